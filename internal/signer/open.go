@@ -45,15 +45,15 @@ func createLog(fileSystem disk.FS, dataPath string, state State, options wal.Opt
 
 // Open restores the signer of a data directory. storedHeight is the highest
 // block that is durable in the log store. A missing or damaged WAL is durably
-// replaced by one that makes the member an observer.
+// replaced by one with the given options, which makes the member an observer.
 func Open(fileSystem disk.FS, dataPath string, keyring *Keyring, storedHeight uint64, options wal.Options) (*Signer, *Stored, error) {
 	directory := filepath.Join(dataPath, WALDirectory)
-	log, records, err := wal.Open(fileSystem, directory, storedHeight, options)
+	log, records, err := wal.Open(fileSystem, directory, storedHeight)
 	var loss error
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, wal.ErrDamaged) {
 		loss = err
 		if err = createLog(fileSystem, dataPath, State{Observer: true}, options); err == nil {
-			log, records, err = wal.Open(fileSystem, directory, storedHeight, options)
+			log, records, err = wal.Open(fileSystem, directory, storedHeight)
 		}
 	}
 	if err != nil {

@@ -17,7 +17,7 @@ import (
 //
 // The error matches fs.ErrNotExist if there is no log, and ErrDamaged if a
 // batch that was durable is missing or altered.
-func Open(fileSystem disk.FS, directory string, storedHeight uint64, _ Options) (*Log, [][]byte, error) {
+func Open(fileSystem disk.FS, directory string, storedHeight uint64) (*Log, [][]byte, error) {
 	header, frames, err := readFrames(fileSystem, directory)
 	if err != nil {
 		return nil, nil, fmt.Errorf("open WAL in %s: %w", directory, err)

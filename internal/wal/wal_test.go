@@ -42,7 +42,7 @@ func writeBlock(log *Log, height, storedHeight uint64) error {
 func createLog(t testing.TB, fileSystem disk.FS, blockCount, storeLag uint64) *Log {
 	t.Helper()
 	require.NoError(t, Create(fileSystem, testDirectory, [][]byte{{0}}, testOptions))
-	log, _, err := Open(fileSystem, testDirectory, 0, testOptions)
+	log, _, err := Open(fileSystem, testDirectory, 0)
 	require.NoError(t, err)
 	for height := uint64(1); height <= blockCount; height++ {
 		require.NoError(t, writeBlock(log, height, height-min(height, storeLag)))
@@ -78,7 +78,7 @@ func TestOpenReturnsEveryBlockAboveStoredHeight(t *testing.T) {
 			createLog(t, fileSystem, blockCount, storeLag)
 			fileSystem.Crash(memdisk.LoseUnsynced)
 			storedHeight := blockCount - min(blockCount, storeLag)
-			_, records, err := Open(fileSystem, testDirectory, storedHeight, testOptions)
+			_, records, err := Open(fileSystem, testDirectory, storedHeight)
 			require.NoError(t, err)
 			if last := checkRecords(t, records, storedHeight); last != blockCount {
 				t.Fatalf("storeLag %d: last height is %d, expected %d", storeLag, last, blockCount)
@@ -98,7 +98,7 @@ func TestFilesDoNotGrowWhileStoreKeepsUp(t *testing.T) {
 func TestStateFollowsRecordsAtFileSwitch(t *testing.T) {
 	fileSystem := memdisk.New(0)
 	createLog(t, fileSystem, 3, 1)
-	_, records, err := Open(fileSystem, testDirectory, 3, testOptions)
+	_, records, err := Open(fileSystem, testDirectory, 3)
 	require.NoError(t, err)
 	if !slices.EqualFunc(records, [][]byte{makeRecord(3), {}}, bytes.Equal) {
 		t.Fatalf("got %d records, expected block 3 and then the state", len(records))
@@ -120,7 +120,7 @@ func requireDetection(t *testing.T, damage func(fileSystem *memdisk.Disk, path s
 		for offset := range int64(len(data)) {
 			fileSystem := original.Clone(0)
 			damage(fileSystem, path, offset)
-			_, records, err := Open(fileSystem, testDirectory, storedHeight, testOptions)
+			_, records, err := Open(fileSystem, testDirectory, storedHeight)
 			if errors.Is(err, ErrDamaged) {
 				damagedCount++
 				continue
@@ -163,7 +163,7 @@ func TestRepeatedCrashesLoseNoAcknowledgedBatch(t *testing.T) {
 		for acknowledgedHeight < 40 {
 			fileSystem.Crash(crashModes[random.IntN(len(crashModes))])
 			fileSystem.FailAfter(random.IntN(14))
-			log, records, err := Open(fileSystem, testDirectory, storedHeight, testOptions)
+			log, records, err := Open(fileSystem, testDirectory, storedHeight)
 			if errors.Is(err, memdisk.ErrInjected) {
 				continue
 			}
@@ -185,12 +185,12 @@ func TestTornFileSwitchIsNotCompletedByLaterOne(t *testing.T) {
 	require.NoError(t, writeBlock(log, 3, 1)) // Two sectors: switches files.
 	path, offset := getFilePath(testDirectory, 1), int64(2*sectorSize)
 	require.NoError(t, fileSystem.FlipBit(path, offset, 0))
-	log, _, err := Open(fileSystem, testDirectory, 1, testOptions)
+	log, _, err := Open(fileSystem, testDirectory, 1)
 	require.NoError(t, err)
 	require.NoError(t, writeBlock(log, 2, 1)) // One sector: stays in file 0.
 	require.NoError(t, fileSystem.FlipBit(path, offset, 0))
 
-	_, records, err := Open(fileSystem, testDirectory, 1, testOptions)
+	_, records, err := Open(fileSystem, testDirectory, 1)
 	require.NoError(t, err)
 	if last := checkRecords(t, records, 1); last != 2 {
 		t.Fatalf("last height is %d, expected 2", last)
@@ -204,7 +204,7 @@ func TestCrashInCreateLeavesOldLogNoLogOrNewLog(t *testing.T) {
 		fileSystem.FailAfter(int(seed % 20))
 		createError := Create(fileSystem, testDirectory, [][]byte{{7}}, testOptions)
 		fileSystem.Crash(crashModes[seed/20%4])
-		_, records, err := Open(fileSystem, testDirectory, 0, testOptions)
+		_, records, err := Open(fileSystem, testDirectory, 0)
 		isNew := err == nil && slices.EqualFunc(records, [][]byte{{7}}, bytes.Equal)
 		isOld := err == nil && checkRecords(t, records, 0) == 2
 		if !isNew && (createError == nil || !isOld && !errors.Is(err, fs.ErrNotExist)) {
@@ -223,7 +223,7 @@ func TestOpenRejectsMissingOrForeignSecondFile(t *testing.T) {
 	require.NoError(t, disk.WriteFileAtomically(fileSystem, path, foreign))
 	require.NoError(t, other.Remove(path))
 	for _, damaged := range []disk.FS{fileSystem, other} {
-		if _, _, err := Open(damaged, testDirectory, 0, testOptions); !errors.Is(err, ErrDamaged) {
+		if _, _, err := Open(damaged, testDirectory, 0); !errors.Is(err, ErrDamaged) {
 			t.Errorf("Open returned %v, expected ErrDamaged", err)
 		}
 	}
@@ -247,7 +247,7 @@ func TestFullDiskStopsGrowthAndLosesNothing(t *testing.T) {
 	if err := writeBlock(log, 5, 0); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("Write returned %v, expected ENOSPC", err)
 	}
-	_, records, err := Open(fileSystem, testDirectory, 0, testOptions)
+	_, records, err := Open(fileSystem, testDirectory, 0)
 	require.NoError(t, err)
 	if last := checkRecords(t, records, 0); last != 4 {
 		t.Fatalf("last height is %d, expected 4", last)
@@ -268,7 +268,7 @@ func TestGoldenFixture(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, disk.WriteFileAtomically(fileSystem, path, data))
 	}
-	_, records, err := Open(fileSystem, testDirectory, 0, testOptions)
+	_, records, err := Open(fileSystem, testDirectory, 0)
 	require.NoError(t, err)
 	if last := checkRecords(t, records, 0); last != 4 {
 		t.Fatalf("last height is %d, expected 4", last)
@@ -279,7 +279,7 @@ func TestOperatingSystemFiles(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, Create(disk.OS{}, directory, nil, Options{}))
 	for height := range uint64(3) {
-		log, records, err := Open(disk.OS{}, directory, 0, Options{})
+		log, records, err := Open(disk.OS{}, directory, 0)
 		require.NoError(t, err)
 		if last := checkRecords(t, records, 0); last != height {
 			t.Fatalf("last height is %d, expected %d", last, height)
