@@ -63,9 +63,20 @@ the stolen one:
 - Proposals are charged by size. The first version let one key cite the same 7.5 MiB of uploads in every small request,
   each of which every member would parse on its consensus goroutine. One maximal proposal can still stall a block.
 
-The first version also let any engineer take leases on invented resource names without bound. Leases, freezes, quota
-counts and uses now have limits. They are global, so a principal who fills one denies new rows to others until they expire
-or are broken; that is visible in the log, and better than every member running out of memory at the same index.
+## Table limits
+
+The first version let any engineer take leases on invented resource names without bound. The second had one limit of 32,768
+rows a table, which one permitted principal could fill in 8 s, and so deny new rows to everyone for up to 30 days.
+
+| Option | Verdict |
+|---|---|
+| A fixed share for each principal | Every freeze and quota row needs an owner, which changes all snapshots, and a share that is safe with 4,000 principals is too small for one automation account. |
+| Evict the oldest row of the largest holder | Ends a lease or freeze that a certificate promises. |
+| Keep the 32,768 rows shared, and add 32,768 at 128 a principal | Chosen. A state within the old limit has the same snapshot bytes. |
+
+A reserved row is charged to its last writer and not to its creator. Otherwise one principal could renew the freezes and
+quota counts that others create, and so exhaust their shares. A requester's own revocations had the same flaw at 2 million
+rows, and use the same mechanism.
 
 ## Snapshot period
 

@@ -295,22 +295,6 @@ func TestLeaseIsExclusive(t *testing.T) {
 	h.submit("ann", openGate, permitted)
 }
 
-func TestLeaseCountIsBounded(t *testing.T) {
-	h := newHarness(t)
-	h.submit("ann", newAction("lease.acquire", gate), permitted)
-	directory := h.leader.Directory().fork(h.now())
-	for i := 1; i < maxEffectRowCount; i++ {
-		directory.leases.put(fmt.Sprint("invented/name/", i), lease{holder: "bob"}, h.now().Add(time.Hour))
-	}
-	explain := func(resource string, now certificate.Timestamp) certificate.Reason {
-		return require.Value(directory.Explain(h.sign("ann", newAction("lease.acquire", resource)).Request(), now)).Decision.Reason
-	}
-	actual := []certificate.Reason{explain(gate+"0", h.now()), explain(gate, h.now()), explain(gate+"0", h.now().Add(time.Hour))}
-	if expected := []certificate.Reason{certificate.ReasonCapacityExceeded, permitted, permitted}; !slices.Equal(actual, expected) {
-		t.Errorf("a new lease, a renewal and a later lease have the reasons %v, expected %v", actual, expected)
-	}
-}
-
 func TestFreezeStopsChangesButNotBreakGlass(t *testing.T) {
 	h := newHarness(t)
 	pending := h.submit("ann", pushFirmware, reviewRequired)

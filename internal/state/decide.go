@@ -99,7 +99,7 @@ func (e *executor) concludeAction(request *certificate.Request, result *policy.R
 		decision.Effects = append(decision.Effects, newOperationEffect(result.Operation, request.Resource, decision.ValiditySeconds))
 	}
 	for _, effect := range decision.Effects {
-		if !e.hasCapacityForEffect(effect) {
+		if !e.hasCapacityForEffect(request.Principal, effect) {
 			return deny(certificate.ReasonCapacityExceeded)
 		}
 	}

@@ -7,10 +7,10 @@ import (
 	"github.com/bulwark-council/bulwark/internal/policy"
 )
 
-// maxEffectRowCount bounds the leases, the freezes and the quota keys in force.
-// Resources need no registration, so a principal could otherwise invent names
-// until every member ran out of memory.
-const maxEffectRowCount = 1 << 15
+// sharedEffectRowCount is the shared pool of each of the lease, freeze and quota
+// tables. Resources need no registration, so without a bound a principal could
+// invent names until every member ran out of memory.
+const sharedEffectRowCount = 1 << 15
 
 // lease gives holder the sole right to approvals for a resource and its descendants.
 type lease struct {
@@ -69,14 +69,14 @@ func newOperationEffect(operation policy.Operation, resource string, seconds uin
 	return certificate.Effect{Kind: certificate.EffectRelease, Key: resource}
 }
 
-func (d *Directory) hasCapacityForEffect(effect certificate.Effect) bool {
+func (d *Directory) hasCapacityForEffect(principal string, effect certificate.Effect) bool {
 	switch effect.Kind {
 	case certificate.EffectQuota:
-		return d.quotas.hasCapacityFor(effect.Key, maxEffectRowCount)
+		return d.quotas.hasCapacityFor(effect.Key, principal, sharedEffectRowCount)
 	case certificate.EffectLease:
-		return d.leases.hasCapacityFor(effect.Key, maxEffectRowCount)
+		return d.leases.hasCapacityFor(effect.Key, principal, sharedEffectRowCount)
 	case certificate.EffectFreeze:
-		return d.freezes.hasCapacityFor(effect.Key, maxEffectRowCount)
+		return d.freezes.hasCapacityFor(effect.Key, principal, sharedEffectRowCount)
 	}
 	return true
 }
@@ -90,15 +90,15 @@ func (e *executor) applyEffects(principal string, effects []certificate.Effect) 
 		case certificate.EffectQuota:
 			uses := append(slices.Clip(e.listQuotaUses(effect.Key)), expiry)
 			slices.Sort(uses) // a policy change can shorten the period
-			e.quotas.put(effect.Key, uses, uses[len(uses)-1])
+			e.quotas.putFor(effect.Key, principal, sharedEffectRowCount, uses, uses[len(uses)-1])
 		case certificate.EffectLease:
 			current, _ := e.leases.get(effect.Key, e.time)
-			e.leases.put(effect.Key, lease{principal, e.logSize}, max(expiry, current.expiry))
+			e.leases.putFor(effect.Key, principal, sharedEffectRowCount, lease{principal, e.logSize}, max(expiry, current.expiry))
 		case certificate.EffectRelease:
 			e.leases.remove(effect.Key)
 		case certificate.EffectFreeze:
 			current, _ := e.freezes.get(effect.Key, e.time)
-			e.freezes.put(effect.Key, struct{}{}, max(expiry, current.expiry))
+			e.freezes.putFor(effect.Key, principal, sharedEffectRowCount, struct{}{}, max(expiry, current.expiry))
 		case certificate.EffectUnfreeze:
 			e.freezes.remove(effect.Key)
 		}

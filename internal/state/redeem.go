@@ -5,9 +5,13 @@ import (
 	"github.com/bulwark-council/bulwark/internal/policy"
 )
 
-// maxUseCount bounds the uses of unexpired approvals. Requesters who revoke
-// their own approvals need no permit, so they get only half of it.
-const maxUseCount = 1 << 22
+const (
+	// maxUseCount bounds the uses that the policy permits.
+	maxUseCount = 1 << 22
+	// sharedUseCount is the shared pool for requesters who revoke their own
+	// approvals, which needs no permit.
+	sharedUseCount = maxUseCount / 2
+)
 
 // use records the redemption or revocation of an approval. Approvals themselves
 // are not in the state: a request that cites one carries its certificate.
@@ -21,14 +25,24 @@ func makeUseKey(request *certificate.Request) string {
 	return string(key[:])
 }
 
+func isOwnRevocation(request *certificate.Request) bool {
+	return request.Kind == certificate.RequestRevoke && request.Principal == request.Target.Principal
+}
+
+func (d *Directory) hasCapacityForUse(request *certificate.Request) bool {
+	if isOwnRevocation(request) {
+		return d.uses.hasCapacityFor(makeUseKey(request), request.Principal, sharedUseCount)
+	}
+	return d.uses.countRows() < maxUseCount
+}
+
 // decideUse decides a redemption or a revocation. It checks the right to do so
 // first, so that only those who have it learn whether the approval is used.
 func (e *executor) decideUse(principal *Principal, input *Input) certificate.Decision {
 	request, approved := &input.request, input.approval.entry.Request
 	isRedemption := request.Kind == certificate.RequestRedeem
 	decision := accept(input.approval.certificate.Index)
-	capacity := maxUseCount / 2
-	if isRedemption || request.Principal != approved.Principal {
+	if !isOwnRevocation(request) {
 		action := policy.ActionRevoke
 		if isRedemption {
 			action = policy.ActionRedeem
@@ -40,7 +54,7 @@ func (e *executor) decideUse(principal *Principal, input *Input) certificate.Dec
 		if !result.IsAllowed {
 			return e.denyByPolicy(&result)
 		}
-		decision.PolicyIDs, capacity = result.PolicyIDs, maxUseCount
+		decision.PolicyIDs = result.PolicyIDs
 	}
 	if e.time >= input.approval.entry.ExpiresAt() {
 		return denyBecauseOf(certificate.ReasonApprovalExpired, decision.RelatedIndex)
@@ -51,7 +65,7 @@ func (e *executor) decideUse(principal *Principal, input *Input) certificate.Dec
 		}
 		return denyBecauseOf(certificate.ReasonAlreadyRedeemed, earlier.value.index)
 	}
-	if e.uses.countRows() >= capacity {
+	if !e.hasCapacityForUse(request) {
 		return deny(certificate.ReasonCapacityExceeded)
 	}
 	if !isRedemption {
@@ -67,5 +81,11 @@ func (e *executor) decideUse(principal *Principal, input *Input) certificate.Dec
 }
 
 func (e *executor) applyUse(input *Input) {
-	e.uses.put(makeUseKey(&input.request), use{input.request.Kind == certificate.RequestRevoke, e.logSize}, input.approval.entry.ExpiresAt())
+	request := &input.request
+	key, value, expiry := makeUseKey(request), use{request.Kind == certificate.RequestRevoke, e.logSize}, input.approval.entry.ExpiresAt()
+	if isOwnRevocation(request) {
+		e.uses.putFor(key, request.Principal, sharedUseCount, value, expiry)
+	} else {
+		e.uses.put(key, value, expiry)
+	}
 }

@@ -46,6 +46,7 @@ func (d *Directory) write(builder *cryptobyte.Builder) {
 	})
 	d.freezes.write(builder, func(struct{}) {})
 	d.proposers.write(builder, func(struct{}) {})
+	d.writeReservations(builder)
 }
 
 func (d *Directory) read(input *cryptobyte.String) bool {
@@ -70,7 +71,7 @@ func (d *Directory) read(input *cryptobyte.String) bool {
 		}) &&
 		d.leases.read(input, func(l *lease) bool { return codec.ReadString8(input, &l.holder) && input.ReadUint64(&l.index) }) &&
 		d.freezes.read(input, func(*struct{}) bool { return true }) &&
-		d.proposers.read(input, func(*struct{}) bool { return true })
+		d.proposers.read(input, func(*struct{}) bool { return true }) && d.readReservations(input)
 }
 
 func (r *registry) getEncoded() []byte {

@@ -25,6 +25,11 @@ type table[V any] struct {
 type trees[V any] struct {
 	byKey    btree.Map[string, row[V]]
 	byExpiry btree.Map[string, struct{}] // keyed by the big-endian expiry and the row's key
+
+	// owners maps the key of each reserved row to its principal, and
+	// reservedCounts each of those principals to their number of rows.
+	owners         btree.Map[string, string]
+	reservedCounts btree.Map[string, int]
 }
 
 type row[V any] struct {
@@ -48,6 +53,7 @@ func (t *table[V]) ensureOwned() *trees[V] {
 			*owned = *t.trees
 		}
 		owned.byKey, owned.byExpiry = *owned.byKey.Copy(), *owned.byExpiry.Copy()
+		owned.owners, owned.reservedCounts = *owned.owners.Copy(), *owned.reservedCounts.Copy()
 		t.trees, t.isOwned = owned, true
 	}
 	return t.trees
@@ -70,12 +76,6 @@ func (t *table[V]) get(key string, now certificate.Timestamp) (row[V], bool) {
 	return row[V]{}, false
 }
 
-// hasCapacityFor reports whether key has a row, or the table has fewer than maxCount.
-func (t *table[V]) hasCapacityFor(key string, maxCount int) bool {
-	_, ok := t.get(key, 0)
-	return ok || t.countRows() < maxCount
-}
-
 func (t *table[V]) put(key string, value V, expiry certificate.Timestamp) {
 	trees, expiryKey := t.ensureOwned(), makeExpiryKey(expiry, key)
 	if previous, ok := trees.byKey.Set(expiryKey[expirySize:], row[V]{value, expiry}); ok {
@@ -87,6 +87,7 @@ func (t *table[V]) put(key string, value V, expiry certificate.Timestamp) {
 func (t *table[V]) remove(key string) {
 	trees := t.ensureOwned()
 	if previous, ok := trees.byKey.Delete(key); ok {
+		trees.releaseRow(key)
 		trees.byExpiry.Delete(makeExpiryKey(previous.expiry, key))
 	}
 }

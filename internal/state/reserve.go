@@ -1,0 +1,111 @@
+package state
+
+import (
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
+)
+
+// A table that principals can grow has two pools of rows. Anyone may fill the
+// shared pool. A row that does not fit there is reserved: it is charged to the
+// principal who last wrote it, so that it takes 256 principals to deny a new row
+// to the others.
+const (
+	maxReservedRowCount     = 1 << 15
+	maxPrincipalReservation = 128
+)
+
+// needsReservation reports whether a write of key would charge principal for one more row.
+func (t *table[V]) needsReservation(key, principal string, sharedCapacity int) bool {
+	if t.trees == nil {
+		return false
+	}
+	if _, exists := t.trees.byKey.Get(key); exists {
+		owner, isReserved := t.trees.owners.Get(key)
+		return isReserved && owner != principal
+	}
+	return t.countRows()-t.countReservedRows() >= sharedCapacity
+}
+
+func (t *table[V]) countReservedRows() int {
+	if t.trees == nil {
+		return 0
+	}
+	return t.trees.owners.Len()
+}
+
+// hasCapacityFor reports whether principal may write the row of key.
+func (t *table[V]) hasCapacityFor(key, principal string, sharedCapacity int) bool {
+	if !t.needsReservation(key, principal, sharedCapacity) {
+		return true
+	}
+	ownCount, _ := t.trees.reservedCounts.Get(principal)
+	return ownCount < maxPrincipalReservation && t.countReservedRows() < maxReservedRowCount
+}
+
+// putFor is put, and charges principal if the row is outside the shared pool.
+func (t *table[V]) putFor(key, principal string, sharedCapacity int, value V, expiry certificate.Timestamp) {
+	if t.needsReservation(key, principal, sharedCapacity) {
+		t.ensureOwned().reserveRow(key, principal)
+	}
+	t.put(key, value, expiry)
+}
+
+func (t *trees[V]) reserveRow(key, principal string) {
+	t.releaseRow(key)
+	count, _ := t.reservedCounts.Get(principal)
+	t.reservedCounts.Set(principal, count+1)
+	t.owners.Set(key, principal)
+}
+
+func (t *trees[V]) releaseRow(key string) {
+	owner, isReserved := t.owners.Delete(key)
+	if !isReserved {
+		return
+	}
+	if count, _ := t.reservedCounts.Get(owner); count > 1 {
+		t.reservedCounts.Set(owner, count-1)
+	} else {
+		t.reservedCounts.Delete(owner)
+	}
+}
+
+// writeReservations ends a snapshot. It adds nothing if no row is reserved.
+func (d *Directory) writeReservations(builder *cryptobyte.Builder) {
+	if d.uses.countReservedRows()+d.quotas.countReservedRows()+d.leases.countReservedRows()+d.freezes.countReservedRows() > 0 {
+		d.uses.writeOwners(builder)
+		d.quotas.writeOwners(builder)
+		d.leases.writeOwners(builder)
+		d.freezes.writeOwners(builder)
+	}
+}
+
+func (d *Directory) readReservations(input *cryptobyte.String) bool {
+	return input.Empty() || d.uses.readOwners(input) && d.quotas.readOwners(input) && d.leases.readOwners(input) && d.freezes.readOwners(input)
+}
+
+func (t *table[V]) writeOwners(builder *cryptobyte.Builder) {
+	builder.AddUint32(uint32(t.countReservedRows()))
+	if t.trees != nil {
+		t.trees.owners.Scan(func(key, owner string) bool {
+			codec.AddBytes16(builder, []byte(key))
+			codec.AddString8(builder, owner)
+			return true
+		})
+	}
+}
+
+func (t *table[V]) readOwners(input *cryptobyte.String) bool {
+	return repeatCounted(input, func() bool {
+		var key []byte
+		var owner string
+		if !codec.ReadBytes16(input, &key) || !codec.ReadString8(input, &owner) {
+			return false
+		}
+		trees := t.ensureOwned()
+		trees.reserveRow(string(key), owner)
+		_, exists := trees.byKey.Get(string(key))
+		return exists
+	})
+}
