@@ -3,6 +3,7 @@ package certificate
 import (
 	"crypto/sha256"
 	"fmt"
+	"math"
 	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -32,6 +33,11 @@ const (
 	MaxRoleCount = 64
 	// MaxKeyCount bounds Change.Keys.
 	MaxKeyCount = 16
+	// MaxProposalItemCount bounds the changes plus the roles of a proposal, and
+	// MaxProposalKeyCount its keys. Every member checks a proposal within one
+	// block, so these bound the time for which other requests wait.
+	MaxProposalItemCount = 1 << 15
+	MaxProposalKeyCount  = 1 << 13
 )
 
 const changeSetVersion = 1
@@ -134,19 +140,37 @@ func (c *Change) write(builder *cryptobyte.Builder) {
 }
 
 // ParseChangeSet is the inverse of ChangeSet.Encode.
-func ParseChangeSet(data []byte) (changes ChangeSet, err error) {
+func ParseChangeSet(data []byte) (ChangeSet, error) {
+	return parseChangeSet(data, math.MaxInt, math.MaxInt)
+}
+
+// ParseProposal is ParseChangeSet, and fails as soon as the changes exceed
+// MaxProposalItemCount or MaxProposalKeyCount.
+func ParseProposal(data []byte) (ChangeSet, error) {
+	return parseChangeSet(data, MaxProposalItemCount, MaxProposalKeyCount)
+}
+
+func parseChangeSet(data []byte, maxItemCount, maxKeyCount int) (changes ChangeSet, err error) {
 	if len(data) > 0 && data[0] != changeSetVersion {
 		return nil, fmt.Errorf("change set version %d is not supported, expected %d", data[0], changeSetVersion)
 	}
+	itemCount, keyCount := 0, 0
 	err = codec.Parse("change set", data, func(input *cryptobyte.String) bool {
 		ok := input.Skip(1)
-		for ok && !input.Empty() {
+		for ok && !input.Empty() && itemCount <= maxItemCount && keyCount <= maxKeyCount {
 			changes = append(changes, Change{})
-			ok = changes[len(changes)-1].read(input)
+			change := &changes[len(changes)-1]
+			ok = change.read(input)
+			itemCount, keyCount = itemCount+1+len(change.Roles), keyCount+len(change.Keys)
 		}
 		return ok
 	})
-	if err != nil {
+	switch {
+	case itemCount > maxItemCount:
+		return nil, fmt.Errorf("change set has more than %d changes and roles; split it at change %d", maxItemCount, len(changes))
+	case keyCount > maxKeyCount:
+		return nil, fmt.Errorf("change set has more than %d keys; split it at change %d", maxKeyCount, len(changes))
+	case err != nil:
 		return nil, err
 	}
 	return changes, nil
@@ -200,6 +224,9 @@ func NewGovernanceRequests(changes ChangeSet, justification string) ([]*Request,
 	}
 	if len(encoded) > MaxChangeSetSize {
 		return nil, fmt.Errorf("change set has %d bytes, the limit is %d; split it", len(encoded), MaxChangeSetSize)
+	}
+	if _, err := ParseProposal(encoded); err != nil {
+		return nil, err
 	}
 	proposal := &Request{Kind: RequestGovernance, Justification: justification}
 	if len(encoded) <= PartSize {

@@ -61,7 +61,27 @@ the stolen one:
 - Suspending an administrator is immediate only if the others, without the proposer, still reach the threshold. Counting
   the proposer would let the thief suspend one of three administrators and become indispensable.
 - Proposals are charged by size. The first version let one key cite the same 7.5 MiB of uploads in every small request,
-  each of which every member would parse on its consensus goroutine. One maximal proposal can still stall a block.
+  each of which every member would parse on its consensus goroutine.
+
+## The cost of one proposal
+
+A size limit of 7.5 MiB did not bound the time to check a proposal: a key costs 5 µs for 34 bytes, a resource 0.8 µs for 9,
+and a Cedar operator 3 µs for 2. The leader and then every voter stalled for a second, which looks like a dead leader, and
+each new leader paid it again. `BenchmarkLargestProposal` gives the longest wait of other requests, with 4 members on 8 shared
+cores at 200 requests/s, in two runs before and three after:
+
+| Proposal | Before: wait, view changes | After: wait, view changes |
+|---|---|---|
+| Principals with a key each | 4.9 to 5.9 s, 1 | 0.21 to 0.27 s, 0 |
+| Resources without attributes | 13.4 to 13.6 s, 1 to 3 | 0.08 to 0.14 s, 0 |
+| Resources with 100 bytes of attributes | 0.38 to 0.39 s, 0 | 0.14 to 0.18 s, 0 |
+| Typical policies | 0.9 to 1.9 s, 1 | 0.26 to 0.28 s, 0 |
+| Policies of only additions | 8.0 to 27.3 s, 1 to 2 | 0.30 to 0.31 s, 0 |
+
+The fix limits what costs time: changes, roles, keys and operators. Parsing stops at the limit, since parsing alone took 0.4 s.
+Checking on another goroutine was rejected: a voter first sees the proposal in a block, so its vote would wait just as long.
+Spreading the check over several blocks would need a new kind of entry, for an import that can simply be split. An
+administrator can still send a burst of maximal proposals until the 20 s charge stops them; that was not measured.
 
 ## Table limits
 

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/policy"
 	"github.com/bulwark-council/bulwark/internal/roster"
 )
 
@@ -30,7 +31,10 @@ func newSetPolicyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "set-policy FILE", Short: "Replace the Cedar policy", Args: cobra.ExactArgs(1)}
 	return newProposalCommand(command, func(_ *session, arguments []string) (certificate.ChangeSet, error) {
 		text, err := readPolicy(arguments[0])
-		return certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: text}}, err
+		if err != nil {
+			return nil, err
+		}
+		return certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: text}}, policy.CheckProposalSize(text)
 	})
 }
 

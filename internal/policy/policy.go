@@ -41,6 +41,10 @@ const (
 	MaxTextSize = 1 << 20
 
 	maxStatementSize = 16 << 10 // without comments and string literals
+
+	// Compiling takes up to 3 µs for each of operatorCharacters. A typical policy has 11.
+	maxProposalOperatorCount = 1 << 15
+	operatorCharacters       = "!&(*+,-.<=>[{|"
 )
 
 var (
@@ -155,6 +159,25 @@ func checkComplexity(text string) error {
 		if longAttributePath.MatchString(statement) {
 			return fmt.Errorf("invalid policy: statement %d has a path of more than 16 attributes", number+1)
 		}
+	}
+	return nil
+}
+
+// CheckProposalSize refuses a text that would take a running council too long
+// to compile. The limit does not apply to a genesis.
+func CheckProposalSize(text string) error {
+	if len(text) > MaxTextSize {
+		return checkComplexity(text)
+	}
+	count := 0
+	for _, character := range stringsAndComments.ReplaceAllString(text, " ") {
+		if strings.ContainsRune(operatorCharacters, character) {
+			count++
+		}
+	}
+	if count > maxProposalOperatorCount {
+		return fmt.Errorf("the policy has %d of the characters %s outside strings and comments, and the limit for a proposal is %d",
+			count, operatorCharacters, maxProposalOperatorCount)
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/policy"
 )
 
 const (
@@ -130,8 +131,21 @@ func (d *Directory) tryChanges(changes certificate.ChangeSet) (*changeResult, er
 	return result, nil
 }
 
-func (e *executor) checkChanges(encoded []byte) error {
-	changes, err := certificate.ParseChangeSet(encoded)
+// parseProposal parses a change set within the limits that keep its check short.
+func parseProposal(encoded []byte) (certificate.ChangeSet, error) {
+	changes, err := certificate.ParseProposal(encoded)
+	if err != nil {
+		return nil, err
+	}
+	// tryChanges refuses a second policy without compiling it.
+	if i := slices.IndexFunc(changes, func(change certificate.Change) bool { return change.Kind == certificate.ChangeSetPolicy }); i >= 0 {
+		err = policy.CheckProposalSize(changes[i].Policy)
+	}
+	return changes, err
+}
+
+func (e *executor) checkChanges(encoded []byte, parse func([]byte) (certificate.ChangeSet, error)) error {
+	changes, err := parse(encoded)
 	if err != nil {
 		return err
 	}
@@ -148,7 +162,7 @@ func (e *executor) checkChanges(encoded []byte) error {
 
 // decideChanges accepts a change set if it applies to the current state.
 func (e *executor) decideChanges(encoded []byte) certificate.Decision {
-	err := e.checkChanges(encoded)
+	err := e.checkChanges(encoded, parseProposal)
 	if err == nil {
 		return accept(0)
 	}
@@ -161,7 +175,7 @@ func (e *executor) decideChanges(encoded []byte) certificate.Decision {
 
 func (e *executor) applyChanges(encoded []byte) error {
 	if e.checked == nil || e.checked.logSize != e.logSize || !bytes.Equal(e.checked.encoded, encoded) {
-		if err := e.checkChanges(encoded); err != nil {
+		if err := e.checkChanges(encoded, certificate.ParseChangeSet); err != nil {
 			return err
 		}
 	}

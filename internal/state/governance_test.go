@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -126,6 +127,38 @@ func TestLargeImportSpansEntriesAndAppliesAtOnce(t *testing.T) {
 	results := h.commit(blockInterval, h.sign("admin-1", newReview(pending, true)), h.sign("eng-1499", openGate))
 	h.requireReason(results[1], reviewed)
 	h.requireReason(results[2], permitted)
+}
+
+func TestProposalWorkIsBounded(t *testing.T) {
+	resource := certificate.Change{Kind: certificate.ChangePutResource, Name: "r"}
+	withRole := certificate.Change{Kind: certificate.ChangePutPrincipal, Name: "p", Roles: []string{"r"}}
+	for name, build := range map[string]func(excess int) certificate.ChangeSet{
+		"changes": func(excess int) certificate.ChangeSet {
+			return slices.Repeat(certificate.ChangeSet{resource}, certificate.MaxProposalItemCount+excess)
+		},
+		"roles": func(excess int) certificate.ChangeSet {
+			return slices.Repeat(certificate.ChangeSet{withRole}, certificate.MaxProposalItemCount/2+excess)
+		},
+		"keys": func(excess int) certificate.ChangeSet {
+			return slices.Repeat(certificate.ChangeSet{changeKeys(certificate.ChangeAddKeys, "ann", "ann")}, certificate.MaxProposalKeyCount+excess)
+		},
+		"operators": func(excess int) certificate.ChangeSet {
+			const fourOperators = `permit (principal is Principal, action, resource) when { true }; // "a, b"` + "\n"
+			return certificate.ChangeSet{setPolicy(strings.Repeat(fourOperators, 1<<13+excess))}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			for excess, expected := range []certificate.Reason{reviewRequired, certificate.ReasonInvalidChange} {
+				proposal := certificate.Request{Kind: certificate.RequestGovernance}
+				for part := range slices.Chunk(require.Value(build(excess).Encode()), certificate.PartSize) {
+					h.submit("admin-0", certificate.Request{Kind: certificate.RequestUpload, Payload: part}, permitted)
+					proposal.Parts = append(proposal.Parts, certificate.HashPart(part))
+				}
+				h.submit("admin-0", proposal, expected)
+			}
+		})
+	}
 }
 
 func TestProposalFloodLimitsOnlyItsSender(t *testing.T) {

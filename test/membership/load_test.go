@@ -33,7 +33,7 @@ func newActionRequest() certificate.Request {
 	return certificate.Request{Kind: certificate.RequestAction, Action: "floodgate.open", Resource: "floodgate/north/0001", Context: requestContext}
 }
 
-func startLoad(t *testing.T, councilClient *client.Client, signer client.Signer, rate int) *load {
+func startLoad(t testing.TB, councilClient *client.Client, signer client.Signer, rate int) *load {
 	ctx, cancel := context.WithCancel(t.Context())
 	var group sync.WaitGroup
 	l := &load{entries: map[uint64][]byte{}, stop: func() { cancel(); group.Wait() }}
@@ -66,7 +66,7 @@ func (l *load) recordResult(latency time.Duration, result *client.Result, err er
 }
 
 // finish stops the load, and fails the test unless every request got an entry of its own.
-func (l *load) finish(t *testing.T) {
+func (l *load) finish(t testing.TB) {
 	l.stop()
 	slices.Sort(l.latencies)
 	count := len(l.latencies)

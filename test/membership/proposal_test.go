@@ -1,0 +1,106 @@
+package membership
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	examplepolicy "github.com/bulwark-council/bulwark/examples/policy"
+	"github.com/bulwark-council/bulwark/internal/counciltest"
+	"github.com/bulwark-council/bulwark/internal/policy"
+	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/require"
+)
+
+// fillChangeSet adds changes until the next one would exceed a limit of a proposal.
+func fillChangeSet(newChange func(name string) certificate.Change) (changes certificate.ChangeSet) {
+	for size, itemCount, keyCount := 1, 0, 0; ; {
+		change := newChange(fmt.Sprintf("n%x", len(changes)))
+		size += len(require.Value(certificate.ChangeSet{change}.Encode())) - 1
+		itemCount, keyCount = itemCount+1+len(change.Roles), keyCount+len(change.Keys)
+		if size > certificate.MaxChangeSetSize || itemCount > certificate.MaxProposalItemCount || keyCount > certificate.MaxProposalKeyCount {
+			return changes
+		}
+		changes = append(changes, change)
+	}
+}
+
+// fillPolicy repeats statement as often as the limits of a policy allow.
+func fillPolicy(statement string) certificate.ChangeSet {
+	for count := (policy.MaxTextSize - len(examplepolicy.Text)) / len(statement); ; count -= 1 + count/50 {
+		text := examplepolicy.Text + strings.Repeat(statement, count)
+		if policy.CheckProposalSize(text) == nil {
+			return certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: text}}
+		}
+	}
+}
+
+func newPrincipalChange(name string) certificate.Change {
+	publicKey, _, err := ed25519.GenerateKey(nil)
+	key := require.Value(certificate.NewPrincipalKey(require.Value(publicKey, err)))
+	return certificate.Change{Kind: certificate.ChangePutPrincipal, Name: name, Roles: []string{"engineer"}, Keys: []certificate.PrincipalKey{key}}
+}
+
+func fillResources(attributeSize int) certificate.ChangeSet {
+	var attributes certificate.Context
+	if attributeSize > 0 {
+		attributes = require.Value(certificate.NewContext(map[string]any{"note": strings.Repeat("x", attributeSize)}))
+	}
+	return fillChangeSet(func(name string) certificate.Change {
+		return certificate.Change{Kind: certificate.ChangePutResource, Name: name, Attributes: attributes}
+	})
+}
+
+// BenchmarkLargestProposal reports how the costliest proposals delay other
+// requests, from the first upload until the change is in force.
+func BenchmarkLargestProposal(b *testing.B) {
+	for _, shape := range []struct {
+		name  string
+		build func() certificate.ChangeSet
+	}{
+		{"principals", func() certificate.ChangeSet { return fillChangeSet(newPrincipalChange) }},
+		{"resources", func() certificate.ChangeSet { return fillResources(0) }},
+		{"attributes", func() certificate.ChangeSet { return fillResources(100) }},
+		{"policy", func() certificate.ChangeSet {
+			return fillPolicy(`permit (principal in Role::"engineer", action == Action::"valve.open", resource in Resource::"valve/north") when { context.percent >= 0 && context has ticket };`)
+		}},
+		{"operators", func() certificate.ChangeSet {
+			return fillPolicy(`permit (principal, action == Action::"sum", resource) when { 0 == 1` + strings.Repeat("+1", 7000) + "};")
+		}},
+	} {
+		b.Run(shape.name, func(b *testing.B) {
+			changes := shape.build()
+			for b.Loop() {
+				measureProposal(b, changes)
+			}
+		})
+	}
+}
+
+func measureProposal(b *testing.B, changes certificate.ChangeSet) {
+	council, ctx := counciltest.Start(b, provision.Options{MemberCount: *memberCount}), counciltest.NewContext(b)
+	councilClient, engineer := council.Connect("eng-0000")
+	adminClient, proposer := council.Connect("admin-0")
+	_, reviewer := council.Connect("admin-1")
+	requests := startLoad(b, councilClient, engineer, *requestRate)
+
+	var proposal *certificate.Request
+	for _, request := range require.Value(certificate.NewGovernanceRequests(changes, "")) {
+		proposal = require.Value(adminClient.Submit(ctx, proposer, *request)).Entry.Request
+	}
+	require.Value(adminClient.Submit(ctx, reviewer, certificate.Request{Kind: certificate.RequestReview, Target: proposal.AsTarget(), Approve: true}))
+	time.Sleep(time.Second) // a view change would follow within this time
+	if decision := require.Value(adminClient.Get(ctx, proposer, proposal.Principal, proposal.ID)).Entry.Decision; decision.Outcome != certificate.OutcomeAccepted {
+		b.Fatalf("the proposal has the reason %s, expected it to be accepted", decision.Reason)
+	}
+
+	requests.finish(b)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(len(changes)), "changes")
+	b.ReportMetric(slices.Max(requests.latencies).Seconds()*1000, "longest-ms")
+	b.ReportMetric(float64(councilClient.Status(ctx, engineer)[0].ViewChangeCount), "view-changes")
+}
