@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/lab"
 	"github.com/bulwark-council/bulwark/internal/lab/wan"
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
+	"github.com/bulwark-council/bulwark/internal/policy"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/textfile"
 )
@@ -127,8 +129,11 @@ func readPolicy(path string) (string, error) {
 		return "", nil
 	}
 	text, err := textfile.Read(path)
-	if len(text) == 0 {
-		return "\n", err
+	if err != nil {
+		return "", err
 	}
-	return string(text), err
+	if _, err := policy.Compile(string(text)); err != nil {
+		return "", fmt.Errorf("%s: %w", path, err)
+	}
+	return cmp.Or(string(text), "\n"), nil
 }

@@ -35,3 +35,18 @@ func TestInputFilesMayHaveCRLFAndAByteOrderMark(t *testing.T) {
 		t.Errorf("readPolicy returned %q, %v, expected %q", text, err, policyText)
 	}
 }
+
+// An error of PreRunE exits with exitUsage.
+func TestRefusedPolicyIsAUsageError(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "policy.cedar")
+	if err := os.WriteFile(path, []byte(`forbid (principal == User::"ada", action, resource);`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	command := newRunCommand()
+	if err := command.Flags().Set("policy", path); err != nil {
+		t.Fatal(err)
+	}
+	if err := command.PreRunE(command, nil); err == nil || !strings.Contains(err.Error(), path) {
+		t.Errorf("PreRunE returned %v, expected an error that names %s", err, path)
+	}
+}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/changeset"
 	"github.com/bulwark-council/bulwark/internal/provision"
 )
 
@@ -64,7 +65,7 @@ func newCouncilShowCommand() *cobra.Command {
 			}
 			var members strings.Builder
 			for _, member := range council.Membership().Members() {
-				members.WriteString("\n" + formatMember(member))
+				members.WriteString("\n" + changeset.FormatMember(member))
 			}
 			return printCouncil(command, flags.councilPath, council, members.String())
 		},

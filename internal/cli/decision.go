@@ -15,6 +15,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/changeset"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/safetext"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
@@ -120,7 +121,7 @@ func (r *decisionReport) print(output io.Writer) {
 	}
 	fields.flush()
 	if r.Changes != nil {
-		printChanges(output, r.Changes, nil)
+		changeset.Print(output, r.Changes, nil)
 	}
 	for _, note := range r.Notes {
 		fmt.Fprintln(output, safetext.Escape(note))

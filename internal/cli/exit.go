@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
+
+	"github.com/bulwark-council/bulwark/internal/safetext"
 )
 
 // Exit codes.
@@ -59,7 +61,7 @@ func reportError(command *cobra.Command, err error) int {
 			return code
 		}
 	}
-	fmt.Fprintf(command.ErrOrStderr(), "bulwark: %s\n", escapeLines(err.Error()))
+	fmt.Fprintf(command.ErrOrStderr(), "bulwark: %s\n", safetext.EscapeLines(err.Error()))
 	if code == exitUsage {
 		fmt.Fprintf(command.ErrOrStderr(), "Run '%s --help' for usage.\n", command.CommandPath())
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/changeset"
 	"github.com/bulwark-council/bulwark/internal/member"
 	"github.com/bulwark-council/bulwark/internal/memberdir"
 	"github.com/bulwark-council/bulwark/internal/provision"
@@ -98,7 +99,7 @@ leaves the machine: for "council assemble" or "governance put-members".`,
 func printDescriptor(command *cobra.Command, directory string, descriptor certificate.Member) error {
 	return printResult(command, descriptor, func(output io.Writer) {
 		fmt.Fprintf(output, "%s\nThe public part is %s. Its recipients should confirm the signing key with you over another channel.\n",
-			formatMember(descriptor), filepath.Join(directory, provision.DescriptorFile))
+			changeset.FormatMember(descriptor), filepath.Join(directory, provision.DescriptorFile))
 	})
 }
 

@@ -48,16 +48,6 @@ func printResult(command *cobra.Command, value any, printText func(io.Writer)) e
 	return nil
 }
 
-// escapeLines is safetext.Escape for text of several lines. It indents all lines
-// but the first, so that none of them can pass for the program's own output.
-func escapeLines(text string) string {
-	lines := strings.Split(strings.TrimRight(text, "\r\n"), "\n")
-	for i, line := range lines {
-		lines[i] = safetext.Escape(strings.ReplaceAll(strings.TrimSuffix(line, "\r"), "\t", "    "))
-	}
-	return strings.Join(lines, "\n    ")
-}
-
 // table prints rows of escaped cells in aligned columns.
 type table struct{ writer *tabwriter.Writer }
 

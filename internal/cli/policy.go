@@ -110,7 +110,7 @@ func newPolicyShowCommand() *cobra.Command {
 					return
 				}
 				for line := range strings.Lines(text) {
-					fmt.Fprintln(output, escapeLines(line))
+					fmt.Fprintln(output, safetext.EscapeLines(line))
 				}
 			})
 		}),

@@ -12,6 +12,8 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/changeset"
+	"github.com/bulwark-council/bulwark/internal/safetext"
 )
 
 func newReviewCommand() *cobra.Command {
@@ -40,7 +42,7 @@ certificate in time.`,
 					return err
 				}
 				// What cannot be shown must not be approved, but may be denied.
-				fmt.Fprintln(s.command.ErrOrStderr(), escapeLines(err.Error()))
+				fmt.Fprintln(s.command.ErrOrStderr(), safetext.EscapeLines(err.Error()))
 			}
 			if !isConfirmed {
 				if err := confirmReview(s.command, isApproval); err != nil {
@@ -69,7 +71,7 @@ func (s *session) showForReview(pending *client.Result) error {
 		if err != nil {
 			return fmt.Errorf("cannot show the proposed changes: %w", err)
 		}
-		printChanges(output, changes, s.client.Council().Membership())
+		changeset.Print(output, changes, s.client.Council().Membership())
 	}
 	fmt.Fprintln(output)
 	return nil

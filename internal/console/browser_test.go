@@ -18,6 +18,8 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/api/apitest"
+	"github.com/bulwark-council/bulwark/internal/changeset"
+	"github.com/bulwark-council/bulwark/internal/require"
 )
 
 const browserTimeout = 3 * time.Minute
@@ -145,6 +147,32 @@ func TestPageInChromium(t *testing.T) {
 	}
 	stop()
 	b.waitForText("#alert", "out of date")
+}
+
+func TestProposalsInChromium(t *testing.T) {
+	b, council := startBrowser(t), apitest.Start(t, 4)
+	c := council.Connect(client.Options{})
+	council.Govern(certificate.Change{Kind: certificate.ChangePutPrincipal, Name: "ada", Roles: []string{"manager"}})
+
+	const lastLine = `permit (principal, action, resource); // <b>last</b>`
+	largePolicy := strings.Repeat("// a comment\n", certificate.PartSize/10) + lastLine
+	requests := require.Value(certificate.NewGovernanceRequests(certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: largePolicy}}, ""))
+	uploads, proposal := requests[:len(requests)-1], requests[len(requests)-1]
+	proposal.ID = c.NewRequestID()
+	for i, upload := range uploads {
+		upload.ID = changeset.DeriveUploadID(proposal.ID, i)
+		apitest.Submit(t, c, "admin-0", *upload, certificate.OutcomeAccepted)
+	}
+	apitest.Submit(t, c, "admin-0", *proposal, certificate.OutcomePending)
+
+	for _, reader := range []string{"admin-1", "auditor-0"} {
+		url, _ := startConsole(t, council, reader)
+		b.runActions(chromedp.Navigate(url))
+		b.waitForText("#decisions", `put-principal "ada" roles ["manager"]`)
+		b.waitForText("#pending", "changes in 2 uploaded parts")
+		b.runActions(chromedp.Click("#pending tbody button"))
+		b.waitForText("#details", "set-policy", lastLine)
+	}
 }
 
 func TestOtherSiteCannotReadInChromium(t *testing.T) {

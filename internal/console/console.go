@@ -68,6 +68,7 @@ func (c *Console) Serve(ctx context.Context) error {
 	mux.Handle("GET /api/overview", serveJSON(func(*http.Request) (any, error) { return c.monitor.getOverview(), nil }))
 	mux.Handle("GET /api/pending", serveJSON(c.listPending))
 	mux.Handle("GET /api/search", serveJSON(c.searchEntries))
+	mux.Handle("GET /api/changes/{index}", serveJSON(c.describeChanges))
 	mux.HandleFunc("GET /api/certificate/{index}", c.serveCertificate)
 
 	ctx, cancel := context.WithCancel(ctx)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/changeset"
 	"github.com/bulwark-council/bulwark/internal/safetext"
 )
 
@@ -25,6 +26,8 @@ type entryView struct {
 	Parameters    string `json:"parameters"`
 	Justification string `json:"justification"`
 	BreakGlass    bool   `json:"break_glass"`
+	// HasChanges means that Parameters only summarizes a change set.
+	HasChanges bool `json:"has_changes"`
 
 	Outcome      string    `json:"outcome"`
 	Reason       string    `json:"reason"`
@@ -79,12 +82,28 @@ func (v *entryView) setRequest(request *certificate.Request) {
 		if !request.Context.IsZero() {
 			v.Parameters = safetext.Escape(request.Context.String())
 		}
+	case request.Kind == certificate.RequestGovernance:
+		v.Parameters, v.HasChanges = summarizeChanges(request), true
 	case request.Kind.HasTarget():
 		v.Resource = request.Target.Principal + " " + request.Target.ID.String()
 	}
 	if request.Kind == certificate.RequestReview {
 		v.Parameters = "approve=" + strconv.FormatBool(request.Approve)
 	}
+}
+
+func summarizeChanges(proposal *certificate.Request) string {
+	if len(proposal.Parts) > 0 {
+		return fmt.Sprintf("changes in %d uploaded parts", len(proposal.Parts))
+	}
+	changes, err := certificate.ParseChangeSet(proposal.Payload)
+	switch {
+	case err != nil || len(changes) == 0:
+		return "malformed change set"
+	case len(changes) == 1:
+		return changeset.FormatChange(&changes[0])
+	}
+	return fmt.Sprintf("%d changes, starting with %s", len(changes), changeset.FormatChange(&changes[0]))
 }
 
 func (v *entryView) setDecision(entry *certificate.Entry) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/changeset"
 	"github.com/bulwark-council/bulwark/internal/safetext"
 )
 
@@ -103,18 +104,42 @@ func newSingleView(result *client.Result, err error) (searchView, error) {
 	return searchView{Entries: []entryView{newEntryView(result)}}, nil
 }
 
-func (c *Console) serveCertificate(writer http.ResponseWriter, request *http.Request) {
+func (c *Console) proveEntry(request *http.Request) (*client.Result, error) {
 	index, err := parseIndex(request.PathValue("index"))
 	if err != nil {
-		writeError(writer, err)
-		return
+		return nil, err
 	}
-	result, err := c.client.Prove(request.Context(), c.signer, index)
+	return c.client.Prove(request.Context(), c.signer, index)
+}
+
+// describeChanges returns the text that `bulwark review` shows for a governance request.
+func (c *Console) describeChanges(request *http.Request) (any, error) {
+	result, err := c.proveEntry(request)
+	if err != nil {
+		return nil, err
+	}
+	proposal := result.Entry.Request
+	if proposal == nil || proposal.Kind != certificate.RequestGovernance {
+		return nil, fmt.Errorf("entry %d holds no governance request", result.Certificate.Index)
+	}
+	changes, err := changeset.Fetch(proposal, func(id certificate.RequestID) (*client.Result, error) {
+		return c.client.Get(request.Context(), c.signer, proposal.Principal, id)
+	})
+	if err != nil {
+		return nil, err
+	}
+	var text strings.Builder
+	changeset.Print(&text, changes, c.client.Council().Membership())
+	return text.String(), nil
+}
+
+func (c *Console) serveCertificate(writer http.ResponseWriter, request *http.Request) {
+	result, err := c.proveEntry(request)
 	if err != nil {
 		writeError(writer, err)
 		return
 	}
 	writer.Header().Set("Content-Type", "application/octet-stream")
-	writer.Header().Set("Content-Disposition", fmt.Sprintf(`attachment; filename="entry-%d.cert"`, index))
+	writer.Header().Set("Content-Disposition", fmt.Sprintf(`attachment; filename="entry-%d.cert"`, result.Certificate.Index))
 	_, _ = writer.Write(result.Certificate.Encode()) // fails only if the browser is gone
 }

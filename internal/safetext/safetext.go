@@ -27,6 +27,16 @@ func Escape(text string) string {
 	return escaped.String()
 }
 
+// EscapeLines is Escape for text of several lines. It indents all lines
+// but the first, so that none of them can pass for the program's own output.
+func EscapeLines(text string) string {
+	lines := strings.Split(strings.TrimRight(text, "\r\n"), "\n")
+	for i, line := range lines {
+		lines[i] = Escape(strings.ReplaceAll(strings.TrimSuffix(line, "\r"), "\t", "    "))
+	}
+	return strings.Join(lines, "\n    ")
+}
+
 // EscapeJSON returns encoded JSON with the same value, in which the characters
 // that Escape replaces and package json leaves alone are \u sequences.
 func EscapeJSON(encoded []byte) []byte {

@@ -47,3 +47,9 @@ func FuzzEscape(f *testing.F) {
 		}
 	})
 }
+
+func TestEscapeLinesIndentsAllButTheFirst(t *testing.T) {
+	if escaped, expected := EscapeLines("error\r\nAPPROVED\rx\n"), "error\n    APPROVED\\rx"; escaped != expected {
+		t.Errorf("EscapeLines returned %q, expected %q", escaped, expected)
+	}
+}

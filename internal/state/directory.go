@@ -86,6 +86,9 @@ func (d *Directory) FindPrincipalByKey(publicKey certificate.PrincipalKey) (*Pri
 // ListPrincipals returns every principal, sorted by name.
 func (d *Directory) ListPrincipals() []*Principal { return listByName(d.registry.principals) }
 
+// ListResources returns every registered resource, sorted by name.
+func (d *Directory) ListResources() []*policy.Resource { return listByName(d.registry.resources) }
+
 // FindResource returns the resource that is registered under exactly this name.
 func (d *Directory) FindResource(name string) (*policy.Resource, bool) {
 	resource, ok := d.registry.resources[name]

@@ -1,3 +1,4 @@
+import { fetchJSON } from "./api.js";
 import { createElement, createSpan, findElement, formatNumber, formatTime, renderIfChanged } from "./dom.js";
 
 const CELLS = {
@@ -35,6 +36,14 @@ export function renderTable(element, entries, columns, emptyText) {
     createElement("tbody", {}, ...entries.map(createRow)))]);
 }
 
+function createChanges(entry) {
+  const element = createElement("pre", { tabIndex: 0 }, "Loading");
+  fetchJSON(`api/changes/${entry.index}`).then(
+    (text) => { element.textContent = text; },
+    (error) => Object.assign(element, { className: "bad", textContent: `Cannot show the changes: ${error.message}` }));
+  return element;
+}
+
 function showDetails(entry) {
   const createHashes = (hashes) => createElement("div", {}, ...hashes.map((hash) => createElement("code", {}, hash)));
   const fields = {
@@ -44,7 +53,8 @@ function showDetails(entry) {
     "Request ID": entry.id,
     "Action": entry.action,
     "Resource": entry.resource,
-    "Parameters": entry.parameters,
+    "Parameters": !entry.has_changes && entry.parameters,
+    "Proposal": entry.has_changes && createChanges(entry),
     "Justification": entry.justification,
     "Policies": entry.policies,
     "Needs": entry.requirements,

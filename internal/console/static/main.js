@@ -1,14 +1,9 @@
+import { fetchJSON } from "./api.js";
 import { findElement } from "./dom.js";
 import { renderMessage, renderTable } from "./entries.js";
 import { renderOverview } from "./overview.js";
 
 const REQUEST_COLUMNS = ["Index", "Time (UTC)", "Principal", "Action", "Resource", "Parameters"];
-
-async function fetchJSON(path) {
-  const response = await fetch(path);
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
-}
 
 async function repeatWhileVisible(intervalMilliseconds, update) {
   for (;;) {

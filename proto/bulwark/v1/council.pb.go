@@ -1915,6 +1915,167 @@ func (x *PrincipalKey) GetStatus() string {
 	return ""
 }
 
+type ListResourcesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lowest name to return.
+	StartName string `protobuf:"bytes,1,opt,name=start_name,json=startName,proto3" json:"start_name,omitempty"`
+	// The most resources to return. 0 and anything above 512 mean 512.
+	PageSize      uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListResourcesRequest) Reset() {
+	*x = ListResourcesRequest{}
+	mi := &file_bulwark_v1_council_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListResourcesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListResourcesRequest) ProtoMessage() {}
+
+func (x *ListResourcesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulwark_v1_council_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListResourcesRequest.ProtoReflect.Descriptor instead.
+func (*ListResourcesRequest) Descriptor() ([]byte, []int) {
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ListResourcesRequest) GetStartName() string {
+	if x != nil {
+		return x.StartName
+	}
+	return ""
+}
+
+func (x *ListResourcesRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+type ListResourcesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the byte order of their names.
+	Resources []*Resource `protobuf:"bytes,1,rep,name=resources,proto3" json:"resources,omitempty"`
+	// The start_name of the next page, or empty after the last.
+	NextName      string `protobuf:"bytes,2,opt,name=next_name,json=nextName,proto3" json:"next_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListResourcesResponse) Reset() {
+	*x = ListResourcesResponse{}
+	mi := &file_bulwark_v1_council_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListResourcesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListResourcesResponse) ProtoMessage() {}
+
+func (x *ListResourcesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulwark_v1_council_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListResourcesResponse.ProtoReflect.Descriptor instead.
+func (*ListResourcesResponse) Descriptor() ([]byte, []int) {
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ListResourcesResponse) GetResources() []*Resource {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
+}
+
+func (x *ListResourcesResponse) GetNextName() string {
+	if x != nil {
+		return x.NextName
+	}
+	return ""
+}
+
+type Resource struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// A JSON object.
+	Attributes    string `protobuf:"bytes,2,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resource) Reset() {
+	*x = Resource{}
+	mi := &file_bulwark_v1_council_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resource) ProtoMessage() {}
+
+func (x *Resource) ProtoReflect() protoreflect.Message {
+	mi := &file_bulwark_v1_council_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resource.ProtoReflect.Descriptor instead.
+func (*Resource) Descriptor() ([]byte, []int) {
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Resource) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Resource) GetAttributes() string {
+	if x != nil {
+		return x.Attributes
+	}
+	return ""
+}
+
 type SearchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The scan starts below this index, or at the end of the log if it is 0.
@@ -1927,7 +2088,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[31]
+	mi := &file_bulwark_v1_council_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2100,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[31]
+	mi := &file_bulwark_v1_council_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2113,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{31}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SearchRequest) GetEndIndex() uint64 {
@@ -1982,7 +2143,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[32]
+	mi := &file_bulwark_v1_council_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2155,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[32]
+	mi := &file_bulwark_v1_council_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2168,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{32}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SearchResponse) GetCertificates() [][]byte {
@@ -2152,7 +2313,19 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\fPrincipalKey\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\tR\tpublicKey\x12\x16\n" +
-	"\x06status\x18\x02 \x01(\tR\x06status\"B\n" +
+	"\x06status\x18\x02 \x01(\tR\x06status\"R\n" +
+	"\x14ListResourcesRequest\x12\x1d\n" +
+	"\n" +
+	"start_name\x18\x01 \x01(\tR\tstartName\x12\x1b\n" +
+	"\tpage_size\x18\x02 \x01(\rR\bpageSize\"h\n" +
+	"\x15ListResourcesResponse\x122\n" +
+	"\tresources\x18\x01 \x03(\v2\x14.bulwark.v1.ResourceR\tresources\x12\x1b\n" +
+	"\tnext_name\x18\x02 \x01(\tR\bnextName\">\n" +
+	"\bResource\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
+	"\n" +
+	"attributes\x18\x02 \x01(\tR\n" +
+	"attributes\"B\n" +
 	"\rSearchRequest\x12\x1b\n" +
 	"\tend_index\x18\x01 \x01(\x04R\bendIndex\x12\x14\n" +
 	"\x05terms\x18\x02 \x03(\tR\x05terms\"S\n" +
@@ -2176,7 +2349,7 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x16REASON_UNAUTHENTICATED\x10\v\x12\x1c\n" +
 	"\x18REASON_PERMISSION_DENIED\x10\f\x12\x14\n" +
 	"\x10REASON_NOT_FOUND\x10\r\x12\x13\n" +
-	"\x0fREASON_INTERNAL\x10\x0e2\xcd\a\n" +
+	"\x0fREASON_INTERNAL\x10\x0e2\xa3\b\n" +
 	"\x0eCouncilService\x12?\n" +
 	"\x06Submit\x12\x19.bulwark.v1.SubmitRequest\x1a\x1a.bulwark.v1.SubmitResponse\x12U\n" +
 	"\fSubmitStream\x12\x1f.bulwark.v1.SubmitStreamRequest\x1a .bulwark.v1.SubmitStreamResponse(\x010\x01\x12K\n" +
@@ -2190,7 +2363,8 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\fListEvidence\x12\x1f.bulwark.v1.ListEvidenceRequest\x1a .bulwark.v1.ListEvidenceResponse\x12?\n" +
 	"\x06DryRun\x12\x19.bulwark.v1.DryRunRequest\x1a\x1a.bulwark.v1.DryRunResponse\x12H\n" +
 	"\tGetPolicy\x12\x1c.bulwark.v1.GetPolicyRequest\x1a\x1d.bulwark.v1.GetPolicyResponse\x12W\n" +
-	"\x0eListPrincipals\x12!.bulwark.v1.ListPrincipalsRequest\x1a\".bulwark.v1.ListPrincipalsResponse\x12?\n" +
+	"\x0eListPrincipals\x12!.bulwark.v1.ListPrincipalsRequest\x1a\".bulwark.v1.ListPrincipalsResponse\x12T\n" +
+	"\rListResources\x12 .bulwark.v1.ListResourcesRequest\x1a!.bulwark.v1.ListResourcesResponse\x12?\n" +
 	"\x06Search\x12\x19.bulwark.v1.SearchRequest\x1a\x1a.bulwark.v1.SearchResponseB?Z=github.com/bulwark-council/bulwark/proto/bulwark/v1;bulwarkv1b\x06proto3"
 
 var (
@@ -2206,7 +2380,7 @@ func file_bulwark_v1_council_proto_rawDescGZIP() []byte {
 }
 
 var file_bulwark_v1_council_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_bulwark_v1_council_proto_goTypes = []any{
 	(Reason)(0),                    // 0: bulwark.v1.Reason
 	(*Refusal)(nil),                // 1: bulwark.v1.Refusal
@@ -2240,8 +2414,11 @@ var file_bulwark_v1_council_proto_goTypes = []any{
 	(*ListPrincipalsResponse)(nil), // 29: bulwark.v1.ListPrincipalsResponse
 	(*Principal)(nil),              // 30: bulwark.v1.Principal
 	(*PrincipalKey)(nil),           // 31: bulwark.v1.PrincipalKey
-	(*SearchRequest)(nil),          // 32: bulwark.v1.SearchRequest
-	(*SearchResponse)(nil),         // 33: bulwark.v1.SearchResponse
+	(*ListResourcesRequest)(nil),   // 32: bulwark.v1.ListResourcesRequest
+	(*ListResourcesResponse)(nil),  // 33: bulwark.v1.ListResourcesResponse
+	(*Resource)(nil),               // 34: bulwark.v1.Resource
+	(*SearchRequest)(nil),          // 35: bulwark.v1.SearchRequest
+	(*SearchResponse)(nil),         // 36: bulwark.v1.SearchResponse
 }
 var file_bulwark_v1_council_proto_depIdxs = []int32{
 	0,  // 0: bulwark.v1.Refusal.reason:type_name -> bulwark.v1.Reason
@@ -2254,37 +2431,40 @@ var file_bulwark_v1_council_proto_depIdxs = []int32{
 	2,  // 7: bulwark.v1.ProveResponse.summary:type_name -> bulwark.v1.Summary
 	30, // 8: bulwark.v1.ListPrincipalsResponse.principals:type_name -> bulwark.v1.Principal
 	31, // 9: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
-	3,  // 10: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
-	5,  // 11: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
-	10, // 12: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
-	12, // 13: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
-	14, // 14: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
-	16, // 15: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
-	18, // 16: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
-	20, // 17: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
-	22, // 18: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
-	24, // 19: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
-	26, // 20: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
-	28, // 21: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
-	32, // 22: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
-	4,  // 23: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
-	7,  // 24: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
-	11, // 25: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
-	13, // 26: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
-	15, // 27: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
-	17, // 28: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
-	19, // 29: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
-	21, // 30: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
-	23, // 31: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
-	25, // 32: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
-	27, // 33: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
-	29, // 34: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
-	33, // 35: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
-	23, // [23:36] is the sub-list for method output_type
-	10, // [10:23] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	34, // 10: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
+	3,  // 11: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
+	5,  // 12: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
+	10, // 13: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
+	12, // 14: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
+	14, // 15: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
+	16, // 16: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
+	18, // 17: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
+	20, // 18: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
+	22, // 19: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
+	24, // 20: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
+	26, // 21: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
+	28, // 22: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
+	32, // 23: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
+	35, // 24: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
+	4,  // 25: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
+	7,  // 26: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
+	11, // 27: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
+	13, // 28: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
+	15, // 29: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
+	17, // 30: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
+	19, // 31: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
+	21, // 32: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
+	23, // 33: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
+	25, // 34: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
+	27, // 35: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
+	29, // 36: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
+	33, // 37: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
+	36, // 38: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
+	25, // [25:39] is the sub-list for method output_type
+	11, // [11:25] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_bulwark_v1_council_proto_init() }
@@ -2298,7 +2478,7 @@ func file_bulwark_v1_council_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulwark_v1_council_proto_rawDesc), len(file_bulwark_v1_council_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -68,6 +68,9 @@ const (
 	// CouncilServiceListPrincipalsProcedure is the fully-qualified name of the CouncilService's
 	// ListPrincipals RPC.
 	CouncilServiceListPrincipalsProcedure = "/bulwark.v1.CouncilService/ListPrincipals"
+	// CouncilServiceListResourcesProcedure is the fully-qualified name of the CouncilService's
+	// ListResources RPC.
+	CouncilServiceListResourcesProcedure = "/bulwark.v1.CouncilService/ListResources"
 	// CouncilServiceSearchProcedure is the fully-qualified name of the CouncilService's Search RPC.
 	CouncilServiceSearchProcedure = "/bulwark.v1.CouncilService/Search"
 )
@@ -100,6 +103,8 @@ type CouncilServiceClient interface {
 	GetPolicy(context.Context, *v1.GetPolicyRequest) (*v1.GetPolicyResponse, error)
 	// Reader, an administrator or auditor. ListPrincipals lists principals and their keys.
 	ListPrincipals(context.Context, *v1.ListPrincipalsRequest) (*v1.ListPrincipalsResponse, error)
+	// Reader, an administrator or auditor. ListResources lists the registered resources.
+	ListResources(context.Context, *v1.ListResourcesRequest) (*v1.ListResourcesResponse, error)
 	// Reader. Search scans the log backwards for entries that the reader may read.
 	Search(context.Context, *v1.SearchRequest) (*v1.SearchResponse, error)
 }
@@ -187,6 +192,12 @@ func NewCouncilServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(councilServiceMethods.ByName("ListPrincipals")),
 			connect.WithClientOptions(opts...),
 		),
+		listResources: connect.NewClient[v1.ListResourcesRequest, v1.ListResourcesResponse](
+			httpClient,
+			baseURL+CouncilServiceListResourcesProcedure,
+			connect.WithSchema(councilServiceMethods.ByName("ListResources")),
+			connect.WithClientOptions(opts...),
+		),
 		search: connect.NewClient[v1.SearchRequest, v1.SearchResponse](
 			httpClient,
 			baseURL+CouncilServiceSearchProcedure,
@@ -210,6 +221,7 @@ type councilServiceClient struct {
 	dryRun         *connect.Client[v1.DryRunRequest, v1.DryRunResponse]
 	getPolicy      *connect.Client[v1.GetPolicyRequest, v1.GetPolicyResponse]
 	listPrincipals *connect.Client[v1.ListPrincipalsRequest, v1.ListPrincipalsResponse]
+	listResources  *connect.Client[v1.ListResourcesRequest, v1.ListResourcesResponse]
 	search         *connect.Client[v1.SearchRequest, v1.SearchResponse]
 }
 
@@ -317,6 +329,15 @@ func (c *councilServiceClient) ListPrincipals(ctx context.Context, req *v1.ListP
 	return nil, err
 }
 
+// ListResources calls bulwark.v1.CouncilService.ListResources.
+func (c *councilServiceClient) ListResources(ctx context.Context, req *v1.ListResourcesRequest) (*v1.ListResourcesResponse, error) {
+	response, err := c.listResources.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Search calls bulwark.v1.CouncilService.Search.
 func (c *councilServiceClient) Search(ctx context.Context, req *v1.SearchRequest) (*v1.SearchResponse, error) {
 	response, err := c.search.CallUnary(ctx, connect.NewRequest(req))
@@ -354,6 +375,8 @@ type CouncilServiceHandler interface {
 	GetPolicy(context.Context, *v1.GetPolicyRequest) (*v1.GetPolicyResponse, error)
 	// Reader, an administrator or auditor. ListPrincipals lists principals and their keys.
 	ListPrincipals(context.Context, *v1.ListPrincipalsRequest) (*v1.ListPrincipalsResponse, error)
+	// Reader, an administrator or auditor. ListResources lists the registered resources.
+	ListResources(context.Context, *v1.ListResourcesRequest) (*v1.ListResourcesResponse, error)
 	// Reader. Search scans the log backwards for entries that the reader may read.
 	Search(context.Context, *v1.SearchRequest) (*v1.SearchResponse, error)
 }
@@ -437,6 +460,12 @@ func NewCouncilServiceHandler(svc CouncilServiceHandler, opts ...connect.Handler
 		connect.WithSchema(councilServiceMethods.ByName("ListPrincipals")),
 		connect.WithHandlerOptions(opts...),
 	)
+	councilServiceListResourcesHandler := connect.NewUnaryHandlerSimple(
+		CouncilServiceListResourcesProcedure,
+		svc.ListResources,
+		connect.WithSchema(councilServiceMethods.ByName("ListResources")),
+		connect.WithHandlerOptions(opts...),
+	)
 	councilServiceSearchHandler := connect.NewUnaryHandlerSimple(
 		CouncilServiceSearchProcedure,
 		svc.Search,
@@ -469,6 +498,8 @@ func NewCouncilServiceHandler(svc CouncilServiceHandler, opts ...connect.Handler
 			councilServiceGetPolicyHandler.ServeHTTP(w, r)
 		case CouncilServiceListPrincipalsProcedure:
 			councilServiceListPrincipalsHandler.ServeHTTP(w, r)
+		case CouncilServiceListResourcesProcedure:
+			councilServiceListResourcesHandler.ServeHTTP(w, r)
 		case CouncilServiceSearchProcedure:
 			councilServiceSearchHandler.ServeHTTP(w, r)
 		default:
@@ -526,6 +557,10 @@ func (UnimplementedCouncilServiceHandler) GetPolicy(context.Context, *v1.GetPoli
 
 func (UnimplementedCouncilServiceHandler) ListPrincipals(context.Context, *v1.ListPrincipalsRequest) (*v1.ListPrincipalsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulwark.v1.CouncilService.ListPrincipals is not implemented"))
+}
+
+func (UnimplementedCouncilServiceHandler) ListResources(context.Context, *v1.ListResourcesRequest) (*v1.ListResourcesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulwark.v1.CouncilService.ListResources is not implemented"))
 }
 
 func (UnimplementedCouncilServiceHandler) Search(context.Context, *v1.SearchRequest) (*v1.SearchResponse, error) {

@@ -1,4 +1,4 @@
-package cli
+package changeset
 
 import (
 	"testing"
@@ -11,7 +11,7 @@ import (
 func TestUploadIDMatchesGoldenValue(t *testing.T) {
 	const expected = "01a2b3c4-d5e6-7818-b40a-70003ef4a614"
 	proposalID := require.Value(certificate.ParseRequestID("01a2b3c4-d5e6-7000-8000-0123456789ab"))
-	if id := deriveUploadID(proposalID, 258); id.String() != expected {
+	if id := DeriveUploadID(proposalID, 258); id.String() != expected {
 		t.Errorf("the ID of part 258 is %s, expected %s", id, expected)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -70,15 +71,9 @@ func (c *Client) GetPrincipal(ctx context.Context, signer Signer, name string) (
 }
 
 func (c *Client) fetchPrincipals(ctx context.Context, signer Signer, message *bulwarkv1.ListPrincipalsRequest) (page []Principal, nextName string, err error) {
-	plan := queryPlan{needsAgreement: true, hedgeDelay: scanHedgeDelay}
-	response, err := takeFirst(runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (*bulwarkv1.ListPrincipalsResponse, claim, error) {
-		response, err := e.getService().ListPrincipals(ctx, message)
-		if err != nil {
-			return nil, claimNothing, err
-		}
-		encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(response)
-		return response, claim(fmt.Sprintf("principals %x", sha256.Sum256(encoded))), err
-	}))
+	response, err := readAgreed(ctx, c, signer, func(ctx context.Context, e *endpoint) (*bulwarkv1.ListPrincipalsResponse, error) {
+		return e.getService().ListPrincipals(ctx, message)
+	})
 	if err != nil {
 		return nil, "", err
 	}
@@ -111,4 +106,52 @@ func parsePrincipal(described *bulwarkv1.Principal) (principal Principal, err er
 		principal.Keys[i] = RegisteredKey{publicKey, publicKey.Fingerprint(), PrincipalStatus(key.GetStatus())}
 	}
 	return principal, nil
+}
+
+// Resource is a registered resource.
+type Resource struct {
+	Name       string              `json:"name"`
+	Attributes certificate.Context `json:"attributes"`
+}
+
+// ListResources returns the registered resources whose names start with prefix,
+// sorted by name. f + 1 members agree on each page of the list. The signer must
+// be an administrator or an auditor.
+func (c *Client) ListResources(ctx context.Context, signer Signer, prefix string) ([]Resource, error) {
+	resources := []Resource{}
+	for startName := prefix; ; {
+		message := &bulwarkv1.ListResourcesRequest{StartName: startName}
+		response, err := readAgreed(ctx, c, signer, func(ctx context.Context, e *endpoint) (*bulwarkv1.ListResourcesResponse, error) {
+			return e.getService().ListResources(ctx, message)
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, described := range response.GetResources() {
+			if !strings.HasPrefix(described.GetName(), prefix) {
+				return resources, nil
+			}
+			attributes, err := certificate.ParseContextJSON([]byte(described.GetAttributes()))
+			if err != nil {
+				return nil, fmt.Errorf("resource %.80q: %w", described.GetName(), err)
+			}
+			resources = append(resources, Resource{described.GetName(), attributes})
+		}
+		if startName = response.GetNextName(); startName == "" {
+			return resources, nil
+		}
+	}
+}
+
+// readAgreed returns a response that f + 1 members give identically.
+func readAgreed[M proto.Message](ctx context.Context, c *Client, signer Signer, call func(context.Context, *endpoint) (M, error)) (M, error) {
+	plan := queryPlan{needsAgreement: true, hedgeDelay: scanHedgeDelay}
+	return takeFirst(runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (M, claim, error) {
+		response, err := call(ctx, e)
+		if err != nil {
+			return response, claimNothing, err
+		}
+		encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(response)
+		return response, claim(fmt.Sprintf("response %x", sha256.Sum256(encoded))), err
+	}))
 }

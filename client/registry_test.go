@@ -48,3 +48,20 @@ func TestListPrincipalsSpansPagesAndIgnoresACorruptMember(t *testing.T) {
 		checkRefusal(t, "an engineer's list", err, bulwarkv1.Reason_REASON_PERMISSION_DENIED)
 	})
 }
+
+func TestListResourcesSpansPagesAndEndsWithThePrefix(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		const addedCount = 600
+		changes := []certificate.Change{{Kind: certificate.ChangePutResource, Name: "a"}, {Kind: certificate.ChangePutResource, Name: "z"}}
+		for i := range addedCount {
+			changes = append(changes, certificate.Change{Kind: certificate.ChangePutResource, Name: fmt.Sprintf("added/%03d", i)})
+		}
+		council.Govern(changes...)
+		council.Members[0].SetFault(apitest.Fault{CorruptsResponses: true})
+
+		resources, err := council.Connect(client.Options{}).ListResources(apitest.NewContext(t), auditor, "added/")
+		if err != nil || len(resources) != addedCount || resources[addedCount-1].Name != "added/599" {
+			t.Fatalf("got %d resources and %v, expected added/000 to added/599", len(resources), err)
+		}
+	})
+}

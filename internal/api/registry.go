@@ -1,0 +1,86 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/policy"
+	"github.com/bulwark-council/bulwark/internal/state"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
+)
+
+// A page of the registry ends at whichever bound it reaches first.
+const (
+	maxRegistryPageLength = 512
+	maxRegistryPageSize   = 1 << 20
+)
+
+type registryPageRequest interface {
+	GetStartName() string
+	GetPageSize() uint32
+}
+
+func (s service) ListPrincipals(ctx context.Context, message *bulwarkv1.ListPrincipalsRequest) (*bulwarkv1.ListPrincipalsResponse, error) {
+	getName := func(principal *state.Principal) string { return principal.Name }
+	page, nextName, err := readRegistryPage(ctx, s, message, (*state.Directory).ListPrincipals, getName, describePrincipal)
+	if err != nil {
+		return nil, err
+	}
+	return &bulwarkv1.ListPrincipalsResponse{Principals: page, NextName: nextName}, nil
+}
+
+func (s service) ListResources(ctx context.Context, message *bulwarkv1.ListResourcesRequest) (*bulwarkv1.ListResourcesResponse, error) {
+	getName := func(resource *policy.Resource) string { return resource.Name }
+	page, nextName, err := readRegistryPage(ctx, s, message, (*state.Directory).ListResources, getName, describeResource)
+	if err != nil {
+		return nil, err
+	}
+	return &bulwarkv1.ListResourcesResponse{Resources: page, NextName: nextName}, nil
+}
+
+// readRegistryPage describes a part of what list returns, which is sorted by getName.
+func readRegistryPage[T any, M proto.Message](ctx context.Context, s service, request registryPageRequest,
+	list func(*state.Directory) []T, getName func(T) string, describe func(T) M,
+) (page []M, nextName string, err error) {
+	caller, err := s.startRead(ctx, s.checkCurrent)
+	if err != nil {
+		return nil, "", err
+	}
+	if !caller.HasRole(certificate.RoleAdministrator) && !caller.HasRole(certificate.RoleAuditor) {
+		return nil, "", s.refuse(bulwarkv1.Reason_REASON_PERMISSION_DENIED, "listing principals or resources needs the role %s or %s", certificate.RoleAdministrator, certificate.RoleAuditor)
+	}
+	if !s.readSlots.acquire(ctx) {
+		return nil, "", s.reportRefusal(overloadedRefusal)
+	}
+	defer s.readSlots.release()
+	items := list(caller.directory)
+	start, _ := slices.BinarySearchFunc(items, request.GetStartName(), func(item T, name string) int { return strings.Compare(getName(item), name) })
+	pageLength, size := int(min(cmp.Or(request.GetPageSize(), maxRegistryPageLength), maxRegistryPageLength)), 0
+	for _, item := range items[start:] {
+		if len(page) == pageLength || size >= maxRegistryPageSize {
+			return page, getName(item), nil
+		}
+		described := describe(item)
+		page, size = append(page, described), size+proto.Size(described)
+	}
+	return page, "", nil
+}
+
+func describeResource(resource *policy.Resource) *bulwarkv1.Resource {
+	return &bulwarkv1.Resource{Name: resource.Name, Attributes: resource.Attributes.String()}
+}
+
+func describePrincipal(principal *state.Principal) *bulwarkv1.Principal {
+	described := &bulwarkv1.Principal{
+		Name: principal.Name, Status: principal.Status.String(), Roles: principal.Roles, Attributes: principal.Attributes.String(),
+	}
+	for _, key := range principal.Keys {
+		described.Keys = append(described.Keys, &bulwarkv1.PrincipalKey{PublicKey: key.PublicKey.String(), Status: key.Status.String()})
+	}
+	return described
+}
