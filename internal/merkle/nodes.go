@@ -38,7 +38,7 @@ func dereference(node *Hash) (Hash, bool) {
 }
 
 // Extension is a frontier with the entries appended after it, and every node
-// that they complete.
+// that they complete. It hashes in batches, which is faster than Frontier.Append.
 //
 // Append never overwrites a node, so a copy stays valid while the original grows.
 type Extension struct {
@@ -49,6 +49,9 @@ type Extension struct {
 
 // NewExtension returns an extension of base with no entries.
 func NewExtension(base *Frontier) Extension { return Extension{base: *base, size: base.size} }
+
+// Reset is NewExtension that reuses the memory of e, which invalidates its copies.
+func (e *Extension) Reset(base *Frontier) { e.base, e.size, e.nodes = *base, base.size, e.nodes[:0] }
 
 // Size returns the number of leaves, including those of the base.
 func (e *Extension) Size() uint64 { return e.size }
@@ -71,14 +74,18 @@ func (e *Extension) Append(entries [][]byte) {
 	oldSize := e.size
 	e.size += uint64(len(entries))
 	e.nodes = append(e.nodes, make([]Hash, CountNodes(e.size)-CountNodes(oldSize))...)
+	hasher := acquireBatch()
+	defer hasher.release()
 	for i, entry := range entries {
-		*e.getNode(0, oldSize+uint64(i)) = HashLeaf(entry)
+		hasher.addLeaf(e.getNode(0, oldSize+uint64(i)), entry)
 	}
 	for level := 1; oldSize>>level < e.size>>level; level++ {
+		hasher.flush()
 		for index := oldSize >> level; index < e.size>>level; index++ {
-			*e.getNode(level, index) = HashChildren(*e.getNode(level-1, 2*index), *e.getNode(level-1, 2*index+1))
+			hasher.addNode(e.getNode(level, index), e.getNode(level-1, 2*index), e.getNode(level-1, 2*index+1))
 		}
 	}
+	hasher.flush()
 }
 
 // Frontier returns the frontier after the last entry.
@@ -95,6 +102,8 @@ func (e *Extension) Frontier() (frontier Frontier) {
 // of the base to Size inclusive.
 func (e *Extension) ComputeRoots(sizes []uint64) []Hash {
 	roots := make([]Hash, len(sizes))
+	hasher := acquireBatch()
+	defer hasher.release()
 	// A root folds one subtree for each set bit of its size, smallest first.
 	for level := range bits.Len64(e.size) {
 		for i, size := range sizes {
@@ -104,9 +113,10 @@ func (e *Extension) ComputeRoots(sizes []uint64) []Hash {
 			if subtree := e.getNode(level, size>>level-1); bits.TrailingZeros64(size) == level {
 				roots[i] = *subtree
 			} else {
-				roots[i] = HashChildren(*subtree, roots[i])
+				hasher.addNode(&roots[i], subtree, &roots[i])
 			}
 		}
+		hasher.flush()
 	}
 	for i, size := range sizes {
 		if size == 0 {
