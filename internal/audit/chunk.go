@@ -43,29 +43,46 @@ func (f *Fault) Error() string {
 }
 
 // chunk is a verified run of one or more blocks.
-type chunk []*certificate.Block
+type chunk struct {
+	start position
+	last  certificate.Header
+	// blocks is nil after a read with discardBlocks.
+	blocks []*certificate.Block
+}
 
-func (c chunk) getLast() *certificate.Header { return &c[len(c)-1].Header }
+func newChunk(blocks []*certificate.Block) *chunk {
+	return &chunk{getPositionBefore(blocks[0]), blocks[len(blocks)-1].Header, blocks}
+}
+
+func (c *chunk) countEntries() uint64 { return c.last.LogSize - c.start.LogSize }
+
+// readMode selects what a read returns. Both modes verify the same.
+type readMode int
+
+const (
+	keepBlocks readMode = iota
+	// discardBlocks decodes every frame into the same memory, which stays in the processor's cache.
+	discardBlocks
+)
 
 // readChunk returns the blocks from height start, and below end. It may return
 // fewer, but at least one. They are ancestors of tip, or tip itself.
-func (r *Reader) readChunk(ctx context.Context, tip *certificate.Header, start, end uint64) (chunk, error) {
+func (r *Reader) readChunk(ctx context.Context, tip *certificate.Header, start, end uint64, mode readMode) (*chunk, error) {
 	if r.config.Archive != nil {
-		blocks, err := r.readChunkFrom(ctx, "the archive", r.config.Archive, tip, start, end)
+		result, err := r.readChunkFrom(ctx, "the archive", r.config.Archive, tip, &chunkRead{start: start, end: end, mode: mode})
 		_, isFault := errors.AsType[*Fault](err)
 		// The members have what is too recent for the archive or damaged in it. Any
 		// other error would silently move the whole load to them.
 		if err == nil || !isFault && !errors.Is(err, logstore.ErrUnavailable) {
-			return blocks, err
+			return result, err
 		}
 	}
-	return tryMembers(ctx, r, r.listBlockSources, func(member memberSource) (chunk, error) {
-		return r.readChunkFrom(ctx, member.String(), member, tip, start, end)
+	return tryMembers(ctx, r, r.listBlockSources, func(member memberSource) (*chunk, error) {
+		return r.readChunkFrom(ctx, member.String(), member, tip, &chunkRead{start: start, end: end, mode: mode})
 	})
 }
 
-func (r *Reader) readChunkFrom(ctx context.Context, name string, source FrameSource, tip *certificate.Header, start, end uint64) (chunk, error) {
-	read := chunkRead{start: start, end: end}
+func (r *Reader) readChunkFrom(ctx context.Context, name string, source FrameSource, tip *certificate.Header, read *chunkRead) (*chunk, error) {
 	err := read.fetchFrames(ctx, source)
 	if err == nil {
 		err = r.authenticateHeader(ctx, tip, read.certified)
@@ -79,16 +96,26 @@ func (r *Reader) readChunkFrom(ctx context.Context, name string, source FrameSou
 	if err != nil {
 		return nil, err
 	}
-	first := read.blocks[0].Height
-	return read.blocks[start-first : min(end, read.certified.Header.Height+1)-first], nil
+	result := read.result
+	if read.certified.Header.Height < result.last.Height {
+		result.last = read.certified.Header
+	}
+	if read.mode == keepBlocks {
+		result.blocks = result.blocks[:result.last.Height+1-read.start]
+	}
+	return &result, nil
 }
 
 // chunkRead collects frames that form a chain up to a QC.
 type chunkRead struct {
 	start, end uint64
+	mode       readMode
 
-	frames    []*logstore.Frame
-	blocks    []*certificate.Block
+	// frames are encoded, for locateFault. frame is the last of them.
+	frames [][]byte
+	frame  *logstore.Frame
+	// result has the blocks of frames from start and below end, some of which may follow certified.
+	result    chunk
 	byteCount int
 	certified *certificate.CertifiedHeader
 }
@@ -101,7 +128,7 @@ func (c *chunkRead) fetchFrames(ctx context.Context, source FrameSource) error {
 	ctx, cancel := context.WithTimeout(ctx, chunkTimeout)
 	defer cancel()
 	// The QC that covers the last block may be in a later frame.
-	for height := c.start; !c.isComplete(); height = c.blocks[len(c.blocks)-1].Height + 1 {
+	for height := c.start; !c.isComplete(); height = c.frame.Last.Height + 1 {
 		frameCount := len(c.frames)
 		for data, err := range source.ReadFrames(ctx, height, max(height, c.end-1)) {
 			if err == nil {
@@ -119,35 +146,51 @@ func (c *chunkRead) fetchFrames(ctx context.Context, source FrameSource) error {
 }
 
 func (c *chunkRead) addFrame(data []byte) error {
-	frame, err := logstore.ParseFrame(data)
-	if err != nil {
+	var previousParent, previousLast certificate.Header
+	if c.frame != nil {
+		previousParent, previousLast = c.frame.Parent, c.frame.Last
+	}
+	if c.frame == nil || c.mode == keepBlocks {
+		c.frame = new(logstore.Frame)
+	}
+	frame := c.frame
+	if err := frame.Parse(data); err != nil {
 		return err
 	}
-	if len(c.frames) == 0 {
+	switch {
+	case len(c.frames) == 0:
 		if frame.FirstHeight() > c.start || frame.Last.Height < c.start {
 			return fmt.Errorf("received heights %d to %d, expected %d", frame.FirstHeight(), frame.Last.Height, c.start)
 		}
-	} else if previous := c.frames[len(c.frames)-1]; frame.Parent == previous.Parent {
+	case frame.Parent == previousParent:
 		// The source was behind, and has now sent a longer version of its last frame.
-		return fmt.Errorf("height %d: %w", previous.Last.Height+1, logstore.ErrUnavailable)
-	} else if frame.Parent != previous.Last {
+		return fmt.Errorf("height %d: %w", previousLast.Height+1, logstore.ErrUnavailable)
+	case frame.Parent != previousLast:
 		return fmt.Errorf("%w: the frame at height %d does not follow the one before", logstore.ErrDamaged, frame.FirstHeight())
 	}
-	c.frames = append(c.frames, frame)
-	blocks, err := frame.Blocks()
-	if err != nil {
+	c.frames = append(c.frames, data)
+	if err := frame.WalkChain(c.addBlock); err != nil {
 		return err
 	}
-	for _, block := range blocks {
-		c.byteCount += block.EncodedSize()
-	}
-	if c.blocks = append(c.blocks, blocks...); c.byteCount > maxChunkBytes {
+	if c.byteCount > maxChunkBytes {
 		return fmt.Errorf("no QC within %d bytes from height %d", maxChunkBytes, c.start)
 	}
 	if frame.Certified != nil && frame.Certified.Header.Height >= c.start {
 		c.certified = frame.Certified
 	}
 	return nil
+}
+
+func (c *chunkRead) addBlock(block *certificate.Block) {
+	if c.byteCount += block.EncodedSize(); block.Height < c.start || block.Height >= c.end {
+		return
+	}
+	if block.Height == c.start {
+		c.result.start = getPositionBefore(block)
+	}
+	if c.result.last = block.Header; c.mode == keepBlocks {
+		c.result.blocks = append(c.result.blocks, new(*block))
+	}
 }
 
 // authenticateHeader checks that certified belongs to the log of tip. A QC of the
@@ -175,15 +218,20 @@ func (r *Reader) authenticateHeader(ctx context.Context, tip *certificate.Header
 
 // locateFault compares the entries of frames, which are consecutive, with the
 // leaf hashes of tip's log.
-func (r *Reader) locateFault(ctx context.Context, tip *certificate.Header, frames []*logstore.Frame) *Fault {
-	if len(frames) == 0 {
-		return &Fault{}
+func (r *Reader) locateFault(ctx context.Context, tip *certificate.Header, frames [][]byte) *Fault {
+	var (
+		entries [][]byte
+		first   uint64
+	)
+	for i, data := range frames {
+		frame, err := logstore.ParseFrame(data)
+		if err != nil {
+			break
+		}
+		if entries = append(entries, frame.Entries...); i == 0 {
+			first = frame.FirstIndex()
+		}
 	}
-	var entries [][]byte
-	for _, frame := range frames {
-		entries = append(entries, frame.Entries...)
-	}
-	first := frames[0].FirstIndex()
 	end := min(first+uint64(len(entries)), tip.LogSize)
 	for start := first; start < end; start += locateBatchSize {
 		var storedIndexes []int64

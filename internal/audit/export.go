@@ -119,13 +119,13 @@ func (e *exporter) exportToTip(ctx context.Context) (hasEnded bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	return end.Height <= tip.Height, e.reader.scanBlocks(ctx, tip, start, end, func(blocks chunk) func() error {
-		records, err := e.Filter.selectRecords(blocks)
+	return end.Height <= tip.Height, e.reader.scanBlocks(ctx, tip, start, end, keepBlocks, func(next *chunk) func() error {
+		records, err := e.Filter.selectRecords(next.blocks)
 		var text []byte
 		if err == nil {
 			text, err = e.Format.encodeRecords(records)
 		}
-		recordCount, last := uint64(len(records)), *blocks.getLast()
+		recordCount, last := uint64(len(records)), next.last
 		return func() error {
 			if err != nil {
 				return err

@@ -93,9 +93,9 @@ func (r *Reader) writeLeafTiles(ctx context.Context, tip *certificate.Header, di
 		return err
 	}
 	var bundle [][]byte
-	return r.scanBlocks(ctx, tip, start, end, func(blocks chunk) func() error {
+	return r.scanBlocks(ctx, tip, start, end, keepBlocks, func(next *chunk) func() error {
 		return func() error {
-			for index, entry := range selection.selectEntries(blocks) {
+			for index, entry := range selection.selectEntries(next.blocks) {
 				if bundle = append(bundle, entry); len(bundle) == tileWidth || index+1 == logSize {
 					if err := directory.writeLeafTile(int64(index/tileWidth), bundle); err != nil {
 						return err
@@ -103,7 +103,7 @@ func (r *Reader) writeLeafTiles(ctx context.Context, tip *certificate.Header, di
 					bundle = nil
 				}
 			}
-			onProgress.report(start, end, blocks.getLast())
+			onProgress.report(start, end, &next.last)
 			return nil
 		}
 	})

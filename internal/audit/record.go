@@ -71,7 +71,7 @@ func matchesResource(pattern, resource string) bool {
 	return false
 }
 
-func (f *Filter) selectRecords(blocks chunk) ([]Record, error) {
+func (f *Filter) selectRecords(blocks []*certificate.Block) ([]Record, error) {
 	var records []Record
 	for index, data := range f.selectEntries(blocks) {
 		entry, err := certificate.ParseEntry(data)
@@ -99,8 +99,8 @@ func (r *Reader) Search(ctx context.Context, filter Filter, yield func(Record) b
 	if err != nil {
 		return err
 	}
-	err = r.scanBlocks(ctx, tip, start, end, func(blocks chunk) func() error {
-		records, err := filter.selectRecords(blocks)
+	err = r.scanBlocks(ctx, tip, start, end, keepBlocks, func(next *chunk) func() error {
+		records, err := filter.selectRecords(next.blocks)
 		return func() error {
 			for _, record := range records {
 				if !yield(record) {

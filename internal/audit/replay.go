@@ -66,10 +66,9 @@ func (r *Reader) Replay(ctx context.Context, options ReplayOptions) (*ReplayResu
 	}
 
 	savedAt := startedAt
-	onVerified := func(blocks chunk) error {
-		last := blocks.getLast()
-		progress.advance(last, last.LogSize-blocks[0].FirstIndex())
-		options.OnProgress.report(start, end, last)
+	onVerified := func(verified *chunk) error {
+		progress.advance(&verified.last, verified.countEntries())
+		options.OnProgress.report(start, end, &verified.last)
 		if time.Since(savedAt) < cursorSaveInterval {
 			return nil
 		}
@@ -79,8 +78,8 @@ func (r *Reader) Replay(ctx context.Context, options ReplayOptions) (*ReplayResu
 	if options.Full {
 		err = r.executeBlocks(ctx, tip, start, end, onVerified)
 	} else {
-		err = r.scanBlocks(ctx, tip, start, end, func(blocks chunk) func() error {
-			return func() error { return onVerified(blocks) }
+		err = r.scanBlocks(ctx, tip, start, end, discardBlocks, func(next *chunk) func() error {
+			return func() error { return onVerified(next) }
 		})
 	}
 	if err := errors.Join(err, file.save(progress)); err != nil {

@@ -21,7 +21,7 @@ type DecisionError = state.EntryError
 
 // run is consecutive blocks that are executed again. err is set when done is closed.
 type run struct {
-	blocks chunk
+	blocks []*certificate.Block
 	done   chan struct{}
 	err    error
 }
@@ -36,13 +36,13 @@ type executor struct {
 
 // executeBlocks is scanBlocks that also decides every request from start on again.
 // It rebuilds the state at start from genesis.
-func (r *Reader) executeBlocks(ctx context.Context, tip *certificate.Header, start, end position, onVerified func(chunk) error) error {
+func (r *Reader) executeBlocks(ctx context.Context, tip *certificate.Header, start, end position, onVerified func(*chunk) error) error {
 	if start.Height >= end.Height {
 		return nil
 	}
 	e := &executor{council: r.config.Council(), runs: make(chan *run, 2*r.config.WorkerCount)}
-	if err := r.scanBlocks(ctx, tip, position{}, start, func(blocks chunk) func() error {
-		return func() error { return e.applyBlocks(blocks) }
+	if err := r.scanBlocks(ctx, tip, position{}, start, keepBlocks, func(next *chunk) func() error {
+		return func() error { return e.applyBlocks(next.blocks) }
 	}); err != nil {
 		return fmt.Errorf("rebuild the state at index %d: %w", start.LogSize, err)
 	}
@@ -53,8 +53,8 @@ func (r *Reader) executeBlocks(ctx context.Context, tip *certificate.Header, sta
 	group.Go(func() error {
 		defer close(e.runs)
 		// Runs that are still in progress may fail at a lower index, and take precedence.
-		scanErr = r.scanBlocks(ctx, tip, start, end, func(blocks chunk) func() error {
-			return func() error { return e.startRuns(ctx, group, workers, blocks) }
+		scanErr = r.scanBlocks(ctx, tip, start, end, keepBlocks, func(next *chunk) func() error {
+			return func() error { return e.startRuns(ctx, group, workers, next.blocks) }
 		})
 		return nil
 	})
@@ -63,7 +63,7 @@ func (r *Reader) executeBlocks(ctx context.Context, tip *certificate.Header, sta
 			if <-next.done; next.err != nil {
 				return fmt.Errorf("the council certified an invalid block: %w", next.err)
 			}
-			if err := onVerified(next.blocks); err != nil {
+			if err := onVerified(newChunk(next.blocks)); err != nil {
 				return err
 			}
 		}
@@ -75,7 +75,7 @@ func (r *Reader) executeBlocks(ctx context.Context, tip *certificate.Header, sta
 	return scanErr
 }
 
-func (e *executor) applyBlocks(blocks chunk) (err error) {
+func (e *executor) applyBlocks(blocks []*certificate.Block) (err error) {
 	for i := 0; i < len(blocks) && err == nil; i++ {
 		if blocks[i].Height == 0 {
 			e.machine, err = state.New(e.council, blocks[i].Entries, state.Options{})
@@ -86,7 +86,7 @@ func (e *executor) applyBlocks(blocks chunk) (err error) {
 	return err
 }
 
-func (e *executor) startRuns(ctx context.Context, group *errgroup.Group, workers chan struct{}, blocks chunk) error {
+func (e *executor) startRuns(ctx context.Context, group *errgroup.Group, workers chan struct{}, blocks []*certificate.Block) error {
 	for len(blocks) > 0 {
 		// The genesis block has no state before it, and is a run by itself.
 		length := 1

@@ -46,7 +46,7 @@ func (s Range) isEndedBy(block *certificate.Block) bool {
 }
 
 // selectEntries yields the entries of blocks whose indexes are in the range.
-func (s Range) selectEntries(blocks chunk) iter.Seq2[uint64, []byte] {
+func (s Range) selectEntries(blocks []*certificate.Block) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
 		for _, block := range blocks {
 			for i, entry := range block.Entries {
@@ -66,6 +66,10 @@ type position struct {
 	LogSize uint64 `json:"log_size"`
 	// Parent is the hash of the previous header. It is unused at height 0.
 	Parent certificate.Hash `json:"parent"`
+}
+
+func getPositionBefore(block *certificate.Block) position {
+	return position{block.Height, block.FirstIndex(), block.Parent}
 }
 
 func getPositionAfter(header *certificate.Header) position {
@@ -93,12 +97,12 @@ func (r *Reader) searchBlocks(ctx context.Context, tip *certificate.Header, low 
 	found := getPositionAfter(tip)
 	for low < found.Height {
 		middle := low + (found.Height-low)/2
-		blocks, err := r.readChunk(ctx, tip, middle, middle+1)
+		probe, err := r.readChunk(ctx, tip, middle, middle+1, keepBlocks)
 		if err != nil {
 			return position{}, err
 		}
-		if block := blocks[0]; predicate(block) {
-			found = position{block.Height, block.FirstIndex(), block.Parent}
+		if predicate(probe.blocks[0]) {
+			found = probe.start
 		} else {
 			low = middle + 1
 		}
@@ -108,12 +112,12 @@ func (r *Reader) searchBlocks(ctx context.Context, tip *certificate.Header, low 
 
 // chunkHandler is called for several chunks at once. The function that it
 // returns is then called for one chunk at a time, in log order.
-type chunkHandler func(blocks chunk) (finish func() error)
+type chunkHandler func(*chunk) (finish func() error)
 
 // scanBlocks reads the blocks between two positions of tip's log in parallel, and
 // checks that they form one chain from start to end.
-func (r *Reader) scanBlocks(ctx context.Context, tip *certificate.Header, start, end position, handle chunkHandler) error {
-	s := &scanner{reader: r, tip: tip, handle: handle, next: start}
+func (r *Reader) scanBlocks(ctx context.Context, tip *certificate.Header, start, end position, mode readMode, handle chunkHandler) error {
+	s := &scanner{reader: r, tip: tip, mode: mode, handle: handle, next: start}
 	if start.Height >= end.Height {
 		return nil
 	}
@@ -131,7 +135,7 @@ func (r *Reader) scanBlocks(ctx context.Context, tip *certificate.Header, start,
 			}
 			group.Go(func() error {
 				defer close(task.done)
-				task.blocks, task.finish, task.err = s.prepareChunk(ctx, task.start, task.end)
+				task.chunk, task.finish, task.err = s.prepareChunk(ctx, task.start, task.end)
 				return nil
 			})
 			height = task.end
@@ -158,6 +162,7 @@ func (r *Reader) scanBlocks(ctx context.Context, tip *certificate.Header, start,
 type scanner struct {
 	reader          *Reader
 	tip             *certificate.Header
+	mode            readMode
 	handle          chunkHandler
 	chunkBlockCount atomic.Uint64
 	next            position
@@ -168,7 +173,7 @@ type scanTask struct {
 	start, end uint64
 	done       chan struct{}
 
-	blocks chunk
+	chunk  *chunk
 	finish func() error
 	err    error
 }
@@ -179,30 +184,30 @@ func (s *scanner) adjustChunkSize(blockCount, entryCount uint64) {
 	s.chunkBlockCount.Store(uint64(min(estimate, maxChunkBlockCount)))
 }
 
-func (s *scanner) prepareChunk(ctx context.Context, start, end uint64) (chunk, func() error, error) {
-	blocks, err := s.reader.readChunk(ctx, s.tip, start, end)
+func (s *scanner) prepareChunk(ctx context.Context, start, end uint64) (*chunk, func() error, error) {
+	next, err := s.reader.readChunk(ctx, s.tip, start, end, s.mode)
 	if err != nil {
 		return nil, nil, err
 	}
-	s.adjustChunkSize(uint64(len(blocks)), blocks.getLast().LogSize-blocks[0].FirstIndex())
-	return blocks, s.handle(blocks), nil
+	s.adjustChunkSize(next.last.Height+1-start, next.countEntries())
+	return next, s.handle(next), nil
 }
 
 // finishTask waits for task, and also reads what its chunk left out.
 func (s *scanner) finishTask(ctx context.Context, task *scanTask) error {
 	<-task.done
 	for task.err == nil {
-		if first := task.blocks[0]; first.Height > 0 && first.Parent != s.next.Parent {
+		if first := task.chunk.start; first.Height > 0 && first.Parent != s.next.Parent {
 			return fmt.Errorf("%w: the certified block at height %d (index %d) does not follow header %s",
-				ErrFork, first.Height, first.FirstIndex(), s.next.Parent)
+				ErrFork, first.Height, first.LogSize, s.next.Parent)
 		}
 		if err := task.finish(); err != nil {
 			return err
 		}
-		if s.next = getPositionAfter(task.blocks.getLast()); s.next.Height == task.end {
+		if s.next = getPositionAfter(&task.chunk.last); s.next.Height == task.end {
 			return nil
 		}
-		task.blocks, task.finish, task.err = s.prepareChunk(ctx, s.next.Height, task.end)
+		task.chunk, task.finish, task.err = s.prepareChunk(ctx, s.next.Height, task.end)
 	}
 	return task.err
 }

@@ -29,7 +29,9 @@ type Frame struct {
 
 	blocks     []blockSummary
 	entryBytes int
-	// updateIndex sets tree, and one fingerprint for each entry.
+	// payload backs the entries of a parsed frame.
+	payload []byte
+	// updateTree sets tree, and updateIndex also one fingerprint for each entry.
 	tree         merkle.Extension
 	fingerprints []uint32
 }
@@ -87,37 +89,40 @@ func (f *Frame) appendBlock(block *certificate.Block) {
 	f.entryBytes += countBytes(block.Entries)
 }
 
+// updateTree hashes the entries that tree lacks. It does not write to a frame
+// whose tree is complete, so the store's frames can be verified concurrently.
+func (f *Frame) updateTree() {
+	if f.tree.Size() == f.FirstIndex()+uint64(len(f.Entries)) {
+		return
+	}
+	if f.tree.Size() <= f.FirstIndex() {
+		f.tree.Reset(&f.Frontier)
+	}
+	f.tree.Append(f.Entries[f.tree.Size()-f.FirstIndex():])
+}
+
 // updateIndex adds the entries that tree and fingerprints lack.
 func (f *Frame) updateIndex() {
-	if len(f.fingerprints) == 0 {
-		f.tree = merkle.NewExtension(&f.Frontier)
-	}
+	f.updateTree()
 	entries := f.Entries[len(f.fingerprints):]
-	f.tree.Append(entries)
 	f.fingerprints = slices.Grow(f.fingerprints, len(entries))
 	for _, entry := range entries {
 		f.fingerprints = append(f.fingerprints, computeEntryFingerprint(entry))
 	}
 }
 
-// buildIndex is VerifyEntries that keeps the nodes and fingerprints.
+// buildIndex is VerifyEntries that also computes the fingerprints.
 func (f *Frame) buildIndex() error {
 	f.updateIndex()
-	return f.checkRoot(&f.tree)
-}
-
-func (f *Frame) computeTree() *merkle.Extension {
-	tree := merkle.NewExtension(&f.Frontier)
-	tree.Append(f.Entries)
-	return &tree
+	return f.VerifyEntries()
 }
 
 // VerifyEntries checks that Entries lead from Parent.Root to Last.Root. It
-// does not check how they are divided into blocks.
-func (f *Frame) VerifyEntries() error { return f.checkRoot(f.computeTree()) }
-
-func (f *Frame) checkRoot(tree *merkle.Extension) error {
-	if frontier := tree.Frontier(); frontier.Root() != f.Last.Root {
+// does not check how they are divided into blocks. The frame keeps the hashes,
+// so Entries must not be modified afterwards.
+func (f *Frame) VerifyEntries() error {
+	f.updateTree()
+	if frontier := f.tree.Frontier(); frontier.Root() != f.Last.Root {
 		return fmt.Errorf("%w: entries [%d, %d) do not match the root at height %d", ErrDamaged, f.FirstIndex(), f.Last.LogSize, f.Last.Height)
 	}
 	return nil
@@ -125,47 +130,49 @@ func (f *Frame) checkRoot(tree *merkle.Extension) error {
 
 // VerifyChain is VerifyEntries that also recomputes every header, and checks
 // that the chain from Parent passes through Certified and ends at Last.
-func (f *Frame) VerifyChain() error { return f.walkChain(func(int, *certificate.Header) {}) }
+func (f *Frame) VerifyChain() error { return f.WalkChain(func(*certificate.Block) {}) }
 
 // Blocks is VerifyChain that returns the blocks.
 func (f *Frame) Blocks() ([]*certificate.Block, error) {
 	storage := make([]certificate.Block, len(f.blocks))
-	blocks := make([]*certificate.Block, len(f.blocks))
-	if err := f.walkChain(func(ordinal int, header *certificate.Header) {
-		storage[ordinal] = certificate.Block{Header: *header, Entries: f.getBlockEntries(ordinal)}
-		blocks[ordinal] = &storage[ordinal]
+	blocks := make([]*certificate.Block, 0, len(f.blocks))
+	if err := f.WalkChain(func(block *certificate.Block) {
+		storage[len(blocks)] = *block
+		blocks = append(blocks, &storage[len(blocks)])
 	}); err != nil {
 		return nil, err
 	}
 	return blocks, nil
 }
 
-func (f *Frame) walkChain(visit func(ordinal int, header *certificate.Header)) error {
+// WalkChain is VerifyChain that calls visit for each block, with a pointer that
+// is valid only during the call. The blocks are verified only once it returns nil.
+func (f *Frame) WalkChain(visit func(*certificate.Block)) error {
 	if f.isGenesis() {
-		visit(0, &f.Last)
+		visit(&certificate.Block{Header: f.Last, Entries: f.Entries})
 		return f.VerifyEntries()
+	}
+	if f.updateTree(); f.tree.Size() != f.Last.LogSize {
+		return f.VerifyEntries() // the caller has added or removed entries
 	}
 	sizes := make([]uint64, len(f.blocks))
 	for i := range sizes {
 		sizes[i] = f.blocks[i].logSize
 	}
-	tree := f.computeTree()
-	if tree.Size() != f.Last.LogSize {
-		return f.checkRoot(tree) // the caller has added or removed entries
-	}
-	header := f.Parent
-	for i, root := range tree.ComputeRoots(sizes) {
-		header = deriveHeader(&header, f.blocks[i], root)
+	block := certificate.Block{Header: f.Parent}
+	header := &block.Header
+	for i, root := range f.tree.ComputeRoots(sizes) {
+		*header, block.Entries = deriveHeader(header, f.blocks[i], root), f.getBlockEntries(i)
 		if i == len(f.blocks)-1 {
-			copySeal(&header, &f.Last)
+			copySeal(header, &f.Last)
 		}
-		if f.Certified != nil && header.Height == f.Certified.Header.Height && header != f.Certified.Header {
+		if f.Certified != nil && header.Height == f.Certified.Header.Height && *header != f.Certified.Header {
 			return fmt.Errorf("%w: entries [%d, %d) and their blocks do not match the certified header at height %d",
 				ErrDamaged, f.FirstIndex(), header.LogSize, header.Height)
 		}
-		visit(i, &header)
+		visit(&block)
 	}
-	if header != f.Last {
+	if *header != f.Last {
 		return fmt.Errorf("%w: entries [%d, %d) and their blocks do not match the header at height %d",
 			ErrDamaged, f.FirstIndex(), f.Last.LogSize, f.Last.Height)
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 	"golang.org/x/crypto/cryptobyte"
@@ -68,37 +69,50 @@ func (f *Frame) encodePayload() []byte {
 // and that Frontier matches Parent, but hashes no entry: call VerifyEntries,
 // VerifyChain or Blocks next. The frame does not alias data.
 func ParseFrame(data []byte) (*Frame, error) {
+	frame := new(Frame)
+	if err := frame.Parse(data); err != nil {
+		return nil, err
+	}
+	return frame, nil
+}
+
+// Parse is ParseFrame that reuses the memory of f. It overwrites the previous
+// Entries, but not the previous Certified. After an error only Parse may use f.
+func (f *Frame) Parse(data []byte) error {
 	var (
-		frame      Frame
 		hashes     []Hash
 		compressed []byte
 	)
+	f.Certified, f.fingerprints = nil, f.fingerprints[:0]
 	err := parseRecord(frameMagic, data, func(input *cryptobyte.String) bool {
-		return frame.Parent.Read(input) && codec.ReadHashes(input, &hashes, 64) && frame.Last.Read(input) &&
-			frame.readCertified(input) && input.ReadBytes(&compressed, len(*input))
+		return f.Parent.Read(input) && codec.ReadHashes(input, &hashes, 64) && f.Last.Read(input) &&
+			f.readCertified(input) && input.ReadBytes(&compressed, len(*input))
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if frame.Frontier, err = merkle.NewFrontier(frame.Parent.LogSize, hashes); err != nil || !frame.hasValidHeaders() {
-		return nil, fmt.Errorf("%w: frame that ends at height %d has inconsistent headers", ErrDamaged, frame.Last.Height)
+	if f.Frontier, err = merkle.NewFrontier(f.Parent.LogSize, hashes); err != nil || !f.hasValidHeaders() {
+		return fmt.Errorf("%w: frame that ends at height %d has inconsistent headers", ErrDamaged, f.Last.Height)
 	}
-	payload, ok := decompressPayload(compressed)
-	if !ok || !frame.readPayload(payload) {
-		return nil, fmt.Errorf("%w: frame of entries [%d, %d) has a malformed payload", ErrDamaged, frame.FirstIndex(), frame.Last.LogSize)
+	f.tree.Reset(&f.Frontier)
+	if !f.decompressPayload(compressed) || !f.readPayload(f.payload) {
+		return fmt.Errorf("%w: frame of entries [%d, %d) has a malformed payload", ErrDamaged, f.FirstIndex(), f.Last.LogSize)
 	}
-	return &frame, nil
+	return nil
 }
 
-func decompressPayload(compressed []byte) ([]byte, bool) {
+func (f *Frame) decompressPayload(compressed []byte) bool {
 	size, err := s2.DecodedLen(compressed)
 	// The bound on the compressed size keeps a peer from padding stored frames.
 	if err != nil || size > MaxFrameSize || len(compressed) > size+size/6+32 {
-		return nil, false
+		return false
 	}
-	payload, err := s2.Decode(nil, compressed)
-	return payload, err == nil
+	f.payload, err = s2.Decode(resizeSlice(f.payload, size), compressed)
+	return err == nil
 }
+
+// resizeSlice returns a slice of the given length, in the memory of buffer if that is large enough.
+func resizeSlice[T any](buffer []T, length int) []T { return slices.Grow(buffer[:0], length)[:length] }
 
 func (f *Frame) readCertified(input *cryptobyte.String) bool {
 	var isPresent bool
@@ -132,7 +146,7 @@ func (f *Frame) readPayload(payload []byte) bool {
 	if len(payload) < 3*blockCount+entryCount {
 		return false
 	}
-	f.blocks = make([]blockSummary, blockCount)
+	f.blocks = resizeSlice(f.blocks, blockCount)
 	for i := range f.blocks {
 		f.blocks[i].proposer = certificate.MemberID(payload[i])
 	}
@@ -154,7 +168,7 @@ func (f *Frame) readPayload(payload []byte) bool {
 		return false
 	}
 	rest := input.data
-	f.Entries, f.entryBytes = make([][]byte, entryCount), len(rest)
+	f.Entries, f.entryBytes = resizeSlice(f.Entries, entryCount), len(rest)
 	for i, size := range sizes {
 		if int(size) > len(rest) {
 			return false

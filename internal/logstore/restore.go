@@ -112,8 +112,11 @@ type restoration struct {
 	source   Source
 	verifyQC func(*certificate.CertifiedHeader) error
 	// writer is nil once the store owns it.
-	writer           *segmentWriter
-	nextHeight       uint64
+	writer     *segmentWriter
+	nextHeight uint64
+	// fetched is reused for every frame from source.
+	fetched Frame
+	// last has what Layout.checkBoundaries needs of the previous frame.
 	last             *Frame
 	uncertifiedBytes int
 	unsyncedBytes    int
@@ -198,8 +201,8 @@ func (r *restoration) addLocalOrFetched() error {
 }
 
 func (r *restoration) addFetched(data []byte) error {
-	frame, err := ParseFrame(data)
-	if err != nil {
+	frame := &r.fetched
+	if err := frame.Parse(data); err != nil {
 		return err
 	}
 	if err := frame.VerifyChain(); err != nil {
@@ -226,7 +229,7 @@ func (r *restoration) addFrame(frame *Frame, data []byte) error {
 	if err := errors.Join(r.store.layout.checkBoundaries(r.last, frame), frame.buildIndex()); err != nil {
 		return err
 	}
-	r.last, r.nextHeight = frame, frame.End().BlockCount
+	r.last, r.nextHeight = &Frame{Last: frame.Last, entryBytes: frame.entryBytes}, frame.End().BlockCount
 	if frame.Last.Sealed && !frame.isGenesis() {
 		r.seals = append(r.seals, frame.Certified)
 	}
