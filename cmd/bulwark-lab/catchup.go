@@ -1,18 +1,14 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
-	"os"
 	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/history"
 	"github.com/bulwark-council/bulwark/internal/lab"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
@@ -20,8 +16,7 @@ import (
 
 type catchUpFlags struct {
 	options    lab.CatchUpOptions
-	behindIDs  []uint
-	lag        uint64
+	behind     lagFlags
 	faultsPath string
 	isJSON     bool
 }
@@ -41,8 +36,7 @@ func newCatchUpCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&f.options.Directory, "dir", "", "the council directory `DIR` that history created")
-	flags.UintSliceVar(&f.behindIDs, "behind", nil, "`IDS` of the members that lag and return")
-	flags.Uint64Var(&f.lag, "lag", 0, "number of requests that they lack, which history must have prepared")
+	f.behind.addTo(command)
 	flags.Float64Var(&f.options.Rate, "rate", 2000, "mean requests a second")
 	flags.DurationVar(&f.options.Window, "window", 10*time.Second, "length of the load before the return, and after the catch-up")
 	flags.StringVar(&f.faultsPath, "faults", "", "the fault schedule in `FILE`, timed from the return, with member IDs or sites as targets")
@@ -52,17 +46,15 @@ func newCatchUpCommand() *cobra.Command {
 
 func (f *catchUpFlags) parse() (err error) {
 	switch {
-	case f.options.Directory == "" || len(f.behindIDs) == 0:
+	case f.options.Directory == "" || len(f.behind.ids) == 0:
 		return errors.New("--dir and --behind are required")
 	case !(f.options.Rate > 0 && f.options.Rate <= workload.MaxRate) || f.options.Window <= 0:
 		return fmt.Errorf("--rate (%v) and --window (%v) must be positive, and the rate at most %.0f", f.options.Rate, f.options.Window, workload.MaxRate)
 	}
-	for _, id := range f.behindIDs {
-		if id > math.MaxUint8 {
-			return fmt.Errorf("--behind has %d, which is not a member ID", id)
-		}
-		f.options.Returning = append(f.options.Returning, certificate.MemberID(id))
+	if err := f.behind.parse(certificate.MaxMemberCount); err != nil {
+		return err
 	}
+	f.options.Returning = f.behind.memberIDs
 	if f.options.Logger = newLogger(); f.faultsPath != "" {
 		f.options.Faults, err = faults.Load(f.faultsPath)
 	}
@@ -70,11 +62,7 @@ func (f *catchUpFlags) parse() (err error) {
 }
 
 func (f *catchUpFlags) run(command *cobra.Command) error {
-	lags := make(map[certificate.MemberID]uint64)
-	for _, id := range f.options.Returning {
-		lags[id] = f.lag
-	}
-	if err := history.Install(f.options.Directory, lags); err != nil {
+	if err := f.behind.installHistory(f.options.Directory); err != nil {
 		return err
 	}
 	debug.SetGCPercent(lab.LoadGCPercent)
@@ -82,13 +70,5 @@ func (f *catchUpFlags) run(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if f.isJSON {
-		err = json.NewEncoder(os.Stdout).Encode(summary)
-	} else {
-		err = summary.WriteText(os.Stdout)
-	}
-	if len(summary.Violations) > 0 {
-		return errors.Join(err, fmt.Errorf("a promise is violated: %q", summary.Violations[0]))
-	}
-	return err
+	return printSummary(summary, summary.Violations, f.isJSON)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"runtime/debug"
 	"time"
 
@@ -16,13 +15,45 @@ import (
 	"github.com/bulwark-council/bulwark/internal/provision"
 )
 
+// lagFlags select the members that lack the end of a generated history.
+type lagFlags struct {
+	ids       []uint
+	lag       uint64
+	memberIDs []certificate.MemberID
+}
+
+func (f *lagFlags) addTo(command *cobra.Command) {
+	command.Flags().UintSliceVar(&f.ids, "behind", nil, "`IDS` of the members that lack the last --lag requests")
+	command.Flags().Uint64Var(&f.lag, "lag", 0, "`COUNT` of requests that the --behind members lack")
+	command.MarkFlagsRequiredTogether("behind", "lag")
+}
+
+// parse accepts the IDs below memberCount.
+func (f *lagFlags) parse(memberCount int) error {
+	for _, id := range f.ids {
+		if id >= uint(memberCount) {
+			return fmt.Errorf("--behind has %d, which is not a member ID", id)
+		}
+		f.memberIDs = append(f.memberIDs, certificate.MemberID(id))
+	}
+	return nil
+}
+
+// installHistory resets every member of the council in directory.
+func (f *lagFlags) installHistory(directory string) error {
+	lags := make(map[certificate.MemberID]uint64)
+	for _, id := range f.memberIDs {
+		lags[id] = f.lag
+	}
+	return history.Install(directory, lags)
+}
+
 type historyFlags struct {
-	council   provision.Options
-	options   history.Options
-	lags      []uint
-	behindIDs []uint
-	behindLag uint64
-	isReset   bool
+	council provision.Options
+	options history.Options
+	lags    []uint
+	behind  lagFlags
+	isReset bool
 }
 
 func newHistoryCommand() *cobra.Command {
@@ -49,10 +80,8 @@ func newHistoryCommand() *cobra.Command {
 	flags.Uint64Var(&f.options.Seed, "seed", 1, "seed of the load")
 	flags.IntVar(&f.options.WorkerCount, "workers", 0, "goroutines that sign and decide requests; by default one for each core")
 	flags.UintSliceVar(&f.lags, "keep-lags", nil, "further values of --lag to prepare for a later --reset")
-	flags.UintSliceVar(&f.behindIDs, "behind", nil, "`IDS` of the members that lack the last --lag requests")
-	flags.Uint64Var(&f.behindLag, "lag", 0, "number of requests that the --behind members lack")
+	f.behind.addTo(command)
 	flags.BoolVar(&f.isReset, "reset", false, "discard every member's data and install the generated log again")
-	command.MarkFlagsRequiredTogether("behind", "lag")
 	for _, generation := range []string{"entries", "rate", "members", "base-port", "hosts", "seed", "workers", "keep-lags"} {
 		command.MarkFlagsMutuallyExclusive("reset", generation)
 	}
@@ -60,22 +89,17 @@ func newHistoryCommand() *cobra.Command {
 }
 
 func (f *historyFlags) parse() error {
-	for _, id := range f.behindIDs {
-		if id > math.MaxUint8 || !f.isReset && id >= uint(f.council.MemberCount) {
-			return fmt.Errorf("--behind has %d, which is not a member ID", id)
-		}
-	}
 	if f.council.Directory == "" {
 		return errors.New("--dir is required")
 	}
 	if f.isReset {
-		return nil
+		return f.behind.parse(certificate.MaxMemberCount)
 	}
-	f.options.Logger, f.options.Lags = newLogger(), []uint64{f.behindLag}
+	f.options.Logger, f.options.Lags = newLogger(), []uint64{f.behind.lag}
 	for _, lag := range f.lags {
 		f.options.Lags = append(f.options.Lags, uint64(lag))
 	}
-	return errors.Join(f.council.Validate(), f.options.Validate())
+	return errors.Join(f.council.Validate(), f.options.Validate(), f.behind.parse(f.council.MemberCount))
 }
 
 func (f *historyFlags) run(ctx context.Context) error {
@@ -89,9 +113,5 @@ func (f *historyFlags) run(ctx context.Context) error {
 			return err
 		}
 	}
-	lags := make(map[certificate.MemberID]uint64)
-	for _, id := range f.behindIDs {
-		lags[certificate.MemberID(id)] = f.behindLag
-	}
-	return history.Install(f.council.Directory, lags)
+	return f.behind.installHistory(f.council.Directory)
 }

@@ -116,7 +116,7 @@ func newCheckCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printSummary(summary, isJSON)
+			return printSummary(summary, summary.Violations, isJSON)
 		},
 	}
 	f.addDirectoryFlag(command)

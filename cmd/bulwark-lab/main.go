@@ -69,15 +69,15 @@ func newChildCommand(name string, run func(context.Context, io.Reader, io.Writer
 
 func newLogger() *slog.Logger { return slog.New(slog.NewTextHandler(os.Stderr, nil)) }
 
-// printSummary returns an error if the summary has a violation.
-func printSummary(summary *lab.Summary, isJSON bool) (err error) {
+// printSummary returns an error if there is a violation.
+func printSummary(summary interface{ WriteText(io.Writer) error }, violations []string, isJSON bool) (err error) {
 	if isJSON {
 		err = json.NewEncoder(os.Stdout).Encode(summary)
 	} else {
 		err = summary.WriteText(os.Stdout)
 	}
-	if len(summary.Violations) > 0 {
-		return errors.Join(err, fmt.Errorf("a promise is violated: %q", summary.Violations[0]))
+	if len(violations) > 0 {
+		return errors.Join(err, fmt.Errorf("a promise is violated: %q", violations[0]))
 	}
 	return err
 }

@@ -46,7 +46,7 @@ func newRunCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printSummary(summary, f.isJSON)
+			return printSummary(summary, summary.Violations, f.isJSON)
 		},
 	}
 	flags, options := command.Flags(), &f.options
