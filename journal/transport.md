@@ -41,5 +41,7 @@ a round trip on an otherwise quiet AMD EPYC virtual machine, 69 to 85 µs on a b
 
 - The first test of a member that missed its own rotation was flaky. It started the member before the change, so the
   member sometimes connected with its old key, and that connection was rightly closed. The test was wrong; it now
-  starts the member afterwards.
+  starts the member afterwards. It still failed, in 57 of 3,000 runs on overloaded cores, and this time the cause was in
+  the product: a dial took the peer's key from the membership before it connected, so it could authenticate a key that was
+  retired meanwhile. It now reads the key after connecting, and 3,000 runs pass.
 - Being connected does not mean being able to catch up; see [catch-up](catch-up.md).

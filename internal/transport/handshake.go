@@ -112,6 +112,10 @@ func (p *peer) dialSession(ctx context.Context, protocol string) (*session, erro
 	if err != nil {
 		return nil, fmt.Errorf("dial member %d: %w", p.id, err)
 	}
+	// A key that was rotated during the dial would make the connection close after retiredTickLimit.
+	if current, ok := t.findMember(p.id); ok {
+		member = current
+	}
 	config := pinning.NewClientConfig(member.TransportKey)
 	config.Certificates = []tls.Certificate{*tlsCertificate}
 	config.NextProtos = []string{protocol}

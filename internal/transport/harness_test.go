@@ -23,6 +23,7 @@ type testNode struct {
 	// isBlackholed discards what this node sends and receives, without closing connections.
 	isBlackholed atomic.Bool
 	onReceive    atomic.Pointer[func(certificate.MemberID, []byte)]
+	onDial       atomic.Pointer[func(certificate.MemberID)]
 
 	mutex           sync.Mutex
 	frames          map[certificate.MemberID][][]byte
@@ -203,6 +204,9 @@ func (c *testCouncil) startNodeWith(id int, membership *certificate.Membership, 
 	node.Transport, err = New(Config{
 		Self: self, Keys: keys, Listener: blackholeListener{listener, node}, Handler: node,
 		Dial: func(ctx context.Context, member certificate.Member) (net.Conn, error) {
+			if hook := node.onDial.Load(); hook != nil {
+				(*hook)(member.ID)
+			}
 			address, ok := c.addresses.Load(member.ID)
 			if !ok {
 				return nil, net.ErrClosed

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/pinning"
 	"github.com/bulwark-council/bulwark/internal/require"
 )
@@ -135,6 +136,33 @@ func FuzzReadFrame(f *testing.F) {
 		}
 		if !bytes.HasPrefix(data, encoded) {
 			t.Errorf("frames encode to %x, which is not a prefix of the input %x", encoded, data)
+		}
+	})
+}
+
+// FuzzHello sends a hello as an authenticated peer, on both sides of the choice
+// between connections. The member must stay connected to the others, and
+// reconnect to that peer.
+func FuzzHello(f *testing.F) {
+	f.Add([]byte{}, true)
+	f.Add(make([]byte, helloSize-1), false)
+	f.Add(make([]byte, helloSize), true)
+	f.Add(append(bytes.Repeat([]byte{0xff}, helloSize), "\x01\x00\x00\x04vote"...), false)
+	f.Fuzz(func(t *testing.T, data []byte, isFromChooser bool) {
+		c, from, to := startCouncil(t, 4, slowTiming), 1, certificate.MemberID(0)
+		if isFromChooser {
+			from, to = 0, 1
+		}
+		unaffected := c.nodes[to].findConnection(2)
+		s := require.Value(c.nodes[from].peers[to].Load().dialSession(t.Context(), peerProtocol))
+		defer s.socket.Close()
+		_, _ = s.tls.Write(data) // the member may close first
+		_ = s.tls.CloseWrite()
+		require.NoError(t, s.socket.SetDeadline(time.Now().Add(testTimeout)))
+		checkClosedByPeer(t, s.tls)
+		c.waitForFullMesh()
+		if c.nodes[to].findConnection(2) != unaffected {
+			t.Error("a hello closed another peer's connection")
 		}
 	})
 }

@@ -183,6 +183,28 @@ func TestMemberThatMissedItsOwnRotationIsReachable(t *testing.T) {
 	}
 }
 
+func TestKeyRotatedDuringADialIsUsedInItsHandshake(t *testing.T) {
+	c := startCouncil(t, 4, slowTiming)
+	oldMembership, oldKey := c.buildMembership(), c.keys[3]
+	isDialing, canDial := wait.NewSignal(), make(chan struct{})
+	c.nodes[0].onDial.Store(new(func(id certificate.MemberID) {
+		if id == 3 {
+			isDialing.Notify()
+			<-canDial
+		}
+	}))
+	c.nodes[3].stop()
+	<-isDialing
+	c.members[3].TransportKey, c.keys[3] = generateKey()
+	c.publishMembership()
+	c.startNodeWith(3, oldMembership, oldKey, c.keys[3])
+	close(canDial)
+	require.WaitUntil(t, testTimeout, "the lagging member is connected", func() bool { return c.nodes[0].isConnected(3) })
+	if key := c.nodes[0].findConnection(3).acceptedKey; key != c.members[3].TransportKey {
+		t.Errorf("the handshake authenticated key %s, expected %s", key, c.members[3].TransportKey)
+	}
+}
+
 func TestStreamsAreAuthenticatedAndBounded(t *testing.T) {
 	c := startCouncil(t, 4, slowTiming)
 	c.nodes[1].HandleStream(func(_ context.Context, from certificate.MemberID, stream net.Conn) {

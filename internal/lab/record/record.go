@@ -144,6 +144,9 @@ func Read(path string) (records []*Record, err error) {
 		} else if err != nil {
 			return nil, fmt.Errorf("read %s, record %d: %w", path, len(records)+1, err)
 		}
+		if record.ID == (certificate.RequestID{}) {
+			return nil, fmt.Errorf("read %s, record %d: it has no id", path, len(records)+1)
+		}
 		records = append(records, record)
 	}
 }

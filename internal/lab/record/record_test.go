@@ -1,6 +1,7 @@
 package record_test
 
 import (
+	"os"
 	"path/filepath"
 	"reflect"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/lab/record"
+	"github.com/bulwark-council/bulwark/internal/require"
 )
 
 func newRecord(number byte, scheduledMilliseconds, completedMilliseconds int, outcome record.Outcome) *record.Record {
@@ -69,4 +71,24 @@ func TestHistoryRoundTrip(t *testing.T) {
 			t.Errorf("%s: read %v, %v; expected %v", name, actual, err, records)
 		}
 	}
+}
+
+func FuzzRead(f *testing.F) {
+	path := filepath.Join(f.TempDir(), "history.jsonl")
+	require.NoError(f, record.Write(path, []*record.Record{newRecord(1, 0, 10, record.Approved), newRecord(2, 0, 10, record.Unknown)}))
+	f.Add(require.Value(os.ReadFile(path)))
+	f.Add([]byte(`null {"outcome": "approved", "context": {"a": [1]}}`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		require.NoError(t, os.WriteFile(path, data, 0o600))
+		records, err := record.Read(path)
+		if err != nil {
+			return
+		}
+		record.Summarize(record.Deduplicate(records), time.Second)
+		record.FindLongestGap(records)
+		require.NoError(t, record.Write(path, records))
+		if again, err := record.Read(path); err != nil || !reflect.DeepEqual(again, records) {
+			t.Errorf("the rewritten history reads as %v, %v; expected %v", again, err, records)
+		}
+	})
 }
