@@ -16,7 +16,7 @@ const maxUncertifiedBytes = 4 * MaxFrameSize
 
 // maxUnsyncedBytes spreads the writes of Restore over time. Flushing a whole
 // segment at once delays every WAL fsync on the same disk.
-const maxUnsyncedBytes = 1 << 20
+const maxUnsyncedBytes = 256 << 10
 
 // Gap is a run of blocks below the tip that the store cannot serve.
 type Gap struct {

@@ -26,13 +26,14 @@ func (m *member) openLedger() (err error) {
 
 func (m *member) newSyncClient() *statesync.Client {
 	return statesync.NewClient(statesync.Config{
-		Self: m.self, Ledger: m.ledger, OpenStream: m.transport.OpenStream, Logger: m.logger,
+		Self: m.self, Ledger: m.ledger, OpenStream: m.transport.OpenStream, Throttle: m.downloadThrottle, Logger: m.logger,
 		GetLeader: func() certificate.MemberID { return m.status.Load().Leader },
 	})
 }
 
 // startSync starts to serve the log to peers, and to keep it durable and whole.
 func (m *member) startSync() {
+	m.downloadThrottle = newThrottle(statesync.DefaultDownloadRate)
 	server := statesync.NewServer(m.ledger, statesync.DefaultServeRate)
 	m.transport.HandleStream(func(ctx context.Context, from certificate.MemberID, stream net.Conn) {
 		if m.options.WrapStream != nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/logstore"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -30,6 +31,8 @@ type Config struct {
 	OpenStream func(ctx context.Context, to certificate.MemberID) (net.Conn, error)
 	// GetLeader returns the member to spare. It is called on any goroutine.
 	GetLeader func() certificate.MemberID
+	// Throttle, if set, paces all downloads from peers together.
+	Throttle logstore.Throttle
 	// Logger defaults to one that discards.
 	Logger *slog.Logger
 	// ResponseTimeout is the wait for a peer that has not failed before. Only tests change the default.

@@ -87,7 +87,11 @@ func (p *peer) fetchChunks(ctx context.Context, r request, maxChunkSize int) ite
 		for isReading := err == nil; isReading; {
 			var chunk []byte
 			chunk, err = readChunk(p, maxChunkSize)
-			isReading = err == nil && yield(chunk, nil)
+			// Only accepted chunks count, so invalid ones cannot delay the other peers.
+			if isReading = err == nil && yield(chunk, nil); isReading && p.config.Throttle != nil {
+				err = p.config.Throttle(ctx, len(chunk))
+				isReading = err == nil
+			}
 		}
 		isComplete := errors.Is(err, errEndOfResponse)
 		if !stopCancel() || !isComplete {

@@ -62,9 +62,7 @@ func (s *peerSet) updateMembers() {
 	for _, member := range membership.Members() {
 		isKnown := slices.ContainsFunc(s.records, func(record *peerRecord) bool { return record.id == member.ID })
 		if !isKnown && member.ID != s.config.Self {
-			// A random order spreads members that return together over their sources.
-			record := &peerRecord{peer: peer{id: member.ID, config: s.config}, roundTrip: unknownRoundTrip}
-			s.records = slices.Insert(s.records, rand.N(len(s.records)+1), record)
+			s.records = append(s.records, &peerRecord{peer: peer{id: member.ID, config: s.config}, roundTrip: unknownRoundTrip})
 		}
 	}
 	for _, record := range s.records {
@@ -109,6 +107,8 @@ func (s *peerSet) leaseBest() (best *peerRecord, released <-chan struct{}, retry
 	defer s.mutex.Unlock()
 	now := time.Now()
 	retryTime = now.Add(maxRetryDelay)
+	// Ties are broken anew for each lease, so members that return together do not keep sharing a source.
+	rand.Shuffle(len(s.records), func(i, j int) { s.records[i], s.records[j] = s.records[j], s.records[i] })
 	for _, record := range s.listCandidates(leader) {
 		switch {
 		case record.isLeased:

@@ -17,7 +17,11 @@ import (
 
 const (
 	// DefaultServeRate is the bytes a second that a member serves to all peers together.
-	DefaultServeRate = 48 << 20
+	// It feeds two peers at DefaultDownloadRate.
+	DefaultServeRate = 64 << 20
+	// DefaultDownloadRate is the bytes a second that a member downloads from all peers together.
+	// It restores six hours of peak load in under four minutes, with about half a core.
+	DefaultDownloadRate = 30 << 20
 
 	// serveBurst is also the largest single write.
 	serveBurst = 256 << 10
