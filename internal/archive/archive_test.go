@@ -144,13 +144,15 @@ func TestRetentionEvictsOnlyOldSegments(t *testing.T) {
 	f.requireAllEntries(f.store)
 }
 
+var objectFaults = map[string]func([]byte) []byte{
+	"frame":     func(data []byte) []byte { data[len(data)/2] ^= 1; return data },
+	"index":     func(data []byte) []byte { data[len(data)-100] ^= 1; return data },
+	"truncated": func(data []byte) []byte { return data[:20] },
+	"deleted":   func([]byte) []byte { return nil },
+}
+
 func TestDamagedObjectIsReplacedBeforeEviction(t *testing.T) {
-	for name, alter := range map[string]func([]byte) []byte{
-		"frame":     func(data []byte) []byte { data[len(data)/2] ^= 1; return data },
-		"index":     func(data []byte) []byte { data[len(data)-100] ^= 1; return data },
-		"truncated": func(data []byte) []byte { return data[:20] },
-		"deleted":   func([]byte) []byte { return nil },
-	} {
+	for name, alter := range objectFaults {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, os.Getenv(serverVariable), 100)
 			archiver := f.newArchiver(Config{})
@@ -216,7 +218,7 @@ func TestInvalidConfigurationIsRefused(t *testing.T) {
 			t.Errorf("Open(%q) = %v, expected an error without the password", rawURL, err)
 		}
 	}
-	for _, text := range []string{``, `{}`, `{"url": "u", "retention_days": -1}`, `{"url": "u", "retention": 1}`, `{"url": "u"} {}`} {
+	for _, text := range []string{``, `{}`, `{"url": "u", "retention_days": -1}`, `{"url": "u", "scrub_days": -1}`, `{"url": "u", "retention": 1}`, `{"url": "u"} {}`} {
 		if _, err := ParseConfig([]byte(text)); err == nil {
 			t.Errorf("ParseConfig accepted %s", text)
 		}

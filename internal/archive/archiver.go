@@ -22,7 +22,7 @@ const (
 	uploadPartSize = 16 << 20
 )
 
-// Archiver uploads a store's sealed segments and evicts the old ones.
+// Archiver uploads a store's sealed segments, evicts the old ones and scrubs their copies.
 type Archiver struct {
 	archive  *Archive
 	store    *logstore.Store
@@ -33,6 +33,10 @@ type Archiver struct {
 	// archived holds the first heights of the segments seen in the archive.
 	archived        map[uint64]bool
 	unarchivedCount atomic.Int64
+
+	// scrubbedAt is when the scrub of the segment before scrubOrdinal was due.
+	scrubbedAt   time.Time
+	scrubOrdinal int
 }
 
 // NewArchiver returns an archiver, and makes store read evicted frames from

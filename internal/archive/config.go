@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -13,7 +14,10 @@ import (
 // ConfigFile is the optional file in a member's directory that enables the archive.
 const ConfigFile = "archive.json"
 
-const maxRetentionDays = 36_500
+const (
+	maxDayCount      = 36_500
+	defaultScrubDays = 30
+)
 
 // Config is the contents of ConfigFile.
 type Config struct {
@@ -24,6 +28,12 @@ type Config struct {
 	IsReadOnly bool `json:"read_only,omitzero"`
 	// RetentionDays is the age at which a segment leaves the local disk. 0 means never.
 	RetentionDays int `json:"retention_days,omitzero"`
+	// ScrubDays is the time in which the member reads every archived segment back once. 0 means 30.
+	ScrubDays int `json:"scrub_days,omitzero"`
+}
+
+func (c Config) getScrubPeriod() time.Duration {
+	return time.Duration(cmp.Or(c.ScrubDays, defaultScrubDays)) * 24 * time.Hour
 }
 
 // Retention returns RetentionDays as a duration.
@@ -52,8 +62,8 @@ func ParseConfig(data []byte) (config Config, err error) {
 	if config.URL == "" {
 		return Config{}, errors.New("url is missing")
 	}
-	if config.RetentionDays < 0 || config.RetentionDays > maxRetentionDays {
-		return Config{}, fmt.Errorf("retention_days is %d, expected 0 to %d", config.RetentionDays, maxRetentionDays)
+	if min(config.RetentionDays, config.ScrubDays) < 0 || max(config.RetentionDays, config.ScrubDays) > maxDayCount {
+		return Config{}, fmt.Errorf("retention_days is %d and scrub_days %d, expected 0 to %d", config.RetentionDays, config.ScrubDays, maxDayCount)
 	}
 	return config, nil
 }

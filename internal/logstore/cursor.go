@@ -115,6 +115,9 @@ func (c *cursor) readEncoded(location frameLocation) ([]byte, error) {
 	if err == nil {
 		_, err = verifyExpectedFrame(data, location.frameRecord)
 	}
+	if IsMissing(err) {
+		c.store.ReportDamagedCopy(c.segment.SegmentRange, height, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: read height %d from the archive: %w", ErrUnavailable, height, err)
 	}
@@ -156,7 +159,7 @@ func (c *cursor) loadFrame(block target) (*Frame, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.reportDamage(frame.buildIndex()); err != nil {
+	if err := c.reportDamage(frame.VerifyEntries()); err != nil {
 		return nil, err
 	}
 	c.store.cache.Add(location.lastHash, frame)

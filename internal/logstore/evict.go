@@ -1,8 +1,8 @@
 package logstore
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 
@@ -62,7 +62,7 @@ func (s *Store) Evict(ctx context.Context, segment SegmentRange, throttle Thrott
 	if err := reader.reportDamage(reader.segment.VerifyIndex()); err != nil {
 		return err
 	}
-	if err := reader.verifyCopy(archive, throttle); err != nil {
+	if _, err := reader.verifyCopy(archive, throttle); err != nil {
 		return fmt.Errorf("verify the archived copy of %s: %w", segment.FileName(), err)
 	}
 	size, err := reader.file.Size()
@@ -85,30 +85,41 @@ func (s *Store) Evict(ctx context.Context, segment SegmentRange, throttle Thrott
 	return s.fileSystem.Remove(s.getPath(segmentsDirectory, segment.FileName()))
 }
 
-// verifyCopy checks that source holds every frame of the open segment.
-func (c *cursor) verifyCopy(source Source, throttle Throttle) error {
+// VerifyCopy downloads a sealed segment from source, evicted or not, and checks
+// its hashes against the local index. It returns the first height that is not verified.
+func (s *Store) VerifyCopy(ctx context.Context, segment SegmentRange, source Source, throttle Throttle) (height uint64, err error) {
+	reader := s.newCursor(ctx)
+	defer reader.close()
+	if err := reader.seek(atHeight(segment.Start.BlockCount)); err != nil {
+		return segment.Start.BlockCount, err
+	}
+	return reader.verifyCopy(source, throttle)
+}
+
+// verifyCopy is VerifyCopy for the open segment.
+func (c *cursor) verifyCopy(source Source, throttle Throttle) (height uint64, err error) {
 	height, endHeight := c.segment.Start.BlockCount, c.segment.End.BlockCount
 	for data, err := range source.ReadFrames(c.ctx, height, endHeight-1) {
 		if err != nil {
-			return err
+			return height, err
 		}
 		location, err := c.locateFrame(atHeight(height))
 		if err != nil {
-			return err
+			return height, err
 		}
 		frame, err := verifyExpectedFrame(data, location.frameRecord)
 		if err != nil {
-			return err
+			return height, err
 		}
 		if frame.FirstHeight() != height {
-			return fmt.Errorf("%w: frame starts at height %d, expected %d", ErrDamaged, frame.FirstHeight(), height)
+			return height, fmt.Errorf("%w: frame starts at height %d, expected %d", ErrDamaged, frame.FirstHeight(), height)
 		}
 		if height = location.end.BlockCount; height == endHeight {
-			return nil
+			return height, nil
 		}
 		if err := throttle(c.ctx, len(data)); err != nil {
-			return err
+			return height, err
 		}
 	}
-	return errors.Join(c.ctx.Err(), fmt.Errorf("%w: the copy ends before height %d", ErrDamaged, height))
+	return height, cmp.Or(c.ctx.Err(), fmt.Errorf("%w: the copy ends before height %d", ErrDamaged, height))
 }

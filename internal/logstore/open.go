@@ -38,7 +38,7 @@ func Open(fileSystem disk.FS, directory string, council *certificate.Council, ge
 		genesis:    council.Genesis().Header(),
 		layout:     cmp.Or(options.Layout, DefaultLayout),
 		logger:     cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		damaged:    make(map[uint64]bool),
+		damaged:    make(map[uint64]damage),
 	}
 	if err := store.open(genesisEntries); err != nil {
 		if store.writer != nil {

@@ -1,7 +1,6 @@
 package logstore
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,65 +16,6 @@ const maxUncertifiedBytes = 4 * MaxFrameSize
 // maxUnsyncedBytes spreads the writes of Restore over time. Flushing a whole
 // segment at once delays every WAL fsync on the same disk.
 const maxUnsyncedBytes = 256 << 10
-
-// Gap is a run of blocks below the tip that the store cannot serve.
-type Gap struct {
-	FirstHeight, LastHeight uint64
-	// IsDamaged means that the gap is one stored segment that failed
-	// verification. Its intact frames are still served.
-	IsDamaged bool
-}
-
-// reportDamage marks segment for repair if err is damage, and returns err with context.
-func (s *Store) reportDamage(segment SegmentRange, err error) error {
-	if !errors.Is(err, ErrDamaged) {
-		return err
-	}
-	s.damageMutex.Lock()
-	defer s.damageMutex.Unlock()
-	if !s.damaged[segment.Start.BlockCount] {
-		s.damaged[segment.Start.BlockCount] = true
-		s.logger.Error("log segment is damaged", "first_height", segment.Start.BlockCount, "first_index", segment.Start.LogSize, "error", err)
-	}
-	return fmt.Errorf("segment at height %d: %w", segment.Start.BlockCount, err)
-}
-
-func (s *Store) clearDamage(segment SegmentRange) {
-	s.damageMutex.Lock()
-	defer s.damageMutex.Unlock()
-	delete(s.damaged, segment.Start.BlockCount)
-}
-
-// Gaps returns the missing and damaged parts of the log, newest first, which
-// is the order in which Restore can verify them.
-func (s *Store) Gaps() []Gap {
-	current := s.view.Load()
-	var gaps []Gap
-	nextHeight := uint64(0)
-	addMissing := func(endHeight uint64) {
-		if nextHeight < endHeight {
-			gaps = append(gaps, Gap{FirstHeight: nextHeight, LastHeight: endHeight - 1})
-		}
-	}
-	for _, segment := range current.sealed {
-		addMissing(segment.Start.BlockCount)
-		nextHeight = segment.End.BlockCount
-	}
-	if current.active.isEmpty() {
-		addMissing(current.listUnwritten()[0].FirstHeight())
-	} else {
-		addMissing(current.active.Start.BlockCount)
-	}
-	s.damageMutex.Lock()
-	defer s.damageMutex.Unlock()
-	for height := range s.damaged {
-		if segment, found := current.findWritten(atHeight(height)); found {
-			gaps = append(gaps, Gap{FirstHeight: height, LastHeight: segment.End.BlockCount - 1, IsDamaged: true})
-		}
-	}
-	slices.SortFunc(gaps, func(a, b Gap) int { return cmp.Compare(b.FirstHeight, a.FirstHeight) })
-	return gaps
-}
 
 // Restore fetches the last segment of a missing gap, or the damaged frames of
 // a damaged one. It trusts nothing from source: the frames must form the chain
@@ -154,6 +94,12 @@ func (r *restoration) backfillSegment(gap Gap) (err error) {
 // repairSegment copies the intact frames of a segment and fetches the others. The
 // active segment may grow or be sealed meanwhile.
 func (r *restoration) repairSegment(firstHeight uint64) error {
+	// Without this probe, every attempt with a source that lacks the frame too would download the others.
+	if known := r.store.getDamage(firstHeight); known.isInArchive {
+		if _, err := fetchFrame(r.ctx, r.source, known.height); err != nil {
+			return err
+		}
+	}
 	r.nextHeight = firstHeight
 	for {
 		current := r.store.view.Load()

@@ -63,8 +63,8 @@ type Store struct {
 	viewMutex sync.Mutex
 
 	damageMutex sync.Mutex
-	// damaged holds the first height of each segment known to be damaged.
-	damaged map[uint64]bool
+	// damaged is keyed by the first height of each segment known to be damaged.
+	damaged map[uint64]damage
 }
 
 // Tip returns the last block's header and commit QC. The QC is zero at genesis.

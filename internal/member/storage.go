@@ -62,7 +62,9 @@ func (m *member) startArchiver(factory promauto.Factory) error {
 	archiver := archive.NewArchiver(bucket, m.ledger.Store, config, newThrottle(archiveBytesPerSecond), m.logger)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "bulwark_unarchived_segments", Help: "Sealed segments that are not in the archive."},
 		func() float64 { return float64(archiver.CountUnarchived()) })
-	m.runStorageTask("archive", factory, func() error { return archiver.Synchronize(m.ctx) })
+	m.runStorageTask("archive", factory, func() error {
+		return errors.Join(archiver.Synchronize(m.ctx), archiver.Scrub(m.ctx, time.Now()))
+	})
 	return nil
 }
 

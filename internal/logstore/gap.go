@@ -1,0 +1,97 @@
+package logstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Gap is a run of blocks below the tip that the store cannot serve.
+type Gap struct {
+	FirstHeight, LastHeight uint64
+	// IsDamaged means that the gap is one stored segment that failed
+	// verification. Its intact frames are still served.
+	IsDamaged bool
+}
+
+// damage is what is known about a damaged segment.
+type damage struct {
+	// isInArchive means that the segment is evicted, and that the archive cannot serve the frame of height.
+	isInArchive bool
+	height      uint64
+}
+
+// reportDamage marks segment for repair if err is damage, and returns err with context.
+func (s *Store) reportDamage(segment SegmentRange, err error) error {
+	if !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	s.recordDamage(segment, damage{}, err)
+	return fmt.Errorf("segment at height %d: %w", segment.Start.BlockCount, err)
+}
+
+// ReportDamagedCopy records that the archive's copy of segment is missing or
+// damaged at height. If the segment is evicted, it becomes a damaged Gap, which
+// Restore brings back to the local disk.
+func (s *Store) ReportDamagedCopy(segment SegmentRange, height uint64, cause error) {
+	if sealed, _ := s.view.Load().findSealed(atHeight(height)); sealed.IsEvicted {
+		s.recordDamage(segment, damage{isInArchive: true, height: height}, cause)
+	}
+}
+
+func (s *Store) recordDamage(segment SegmentRange, found damage, cause error) {
+	s.damageMutex.Lock()
+	defer s.damageMutex.Unlock()
+	_, isKnown := s.damaged[segment.Start.BlockCount]
+	if !isKnown {
+		s.logger.Error("log segment is damaged", "first_height", segment.Start.BlockCount, "first_index", segment.Start.LogSize,
+			"is_in_archive", found.isInArchive, "error", cause)
+	}
+	if !isKnown || found.isInArchive {
+		s.damaged[segment.Start.BlockCount] = found
+	}
+}
+
+func (s *Store) getDamage(firstHeight uint64) damage {
+	s.damageMutex.Lock()
+	defer s.damageMutex.Unlock()
+	return s.damaged[firstHeight]
+}
+
+func (s *Store) clearDamage(segment SegmentRange) {
+	s.damageMutex.Lock()
+	defer s.damageMutex.Unlock()
+	delete(s.damaged, segment.Start.BlockCount)
+}
+
+// Gaps returns the missing and damaged parts of the log, newest first, which
+// is the order in which Restore can verify them.
+func (s *Store) Gaps() []Gap {
+	current := s.view.Load()
+	var gaps []Gap
+	nextHeight := uint64(0)
+	addMissing := func(endHeight uint64) {
+		if nextHeight < endHeight {
+			gaps = append(gaps, Gap{FirstHeight: nextHeight, LastHeight: endHeight - 1})
+		}
+	}
+	for _, segment := range current.sealed {
+		addMissing(segment.Start.BlockCount)
+		nextHeight = segment.End.BlockCount
+	}
+	if current.active.isEmpty() {
+		addMissing(current.listUnwritten()[0].FirstHeight())
+	} else {
+		addMissing(current.active.Start.BlockCount)
+	}
+	s.damageMutex.Lock()
+	defer s.damageMutex.Unlock()
+	for height := range s.damaged {
+		if segment, found := current.findWritten(atHeight(height)); found {
+			gaps = append(gaps, Gap{FirstHeight: height, LastHeight: segment.End.BlockCount - 1, IsDamaged: true})
+		}
+	}
+	slices.SortFunc(gaps, func(a, b Gap) int { return cmp.Compare(b.FirstHeight, a.FirstHeight) })
+	return gaps
+}
