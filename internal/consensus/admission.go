@@ -1,74 +1,84 @@
 package consensus
 
 import (
-	"bytes"
-	"slices"
 	"time"
 
-	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
-// journal/admission.md has the measurements behind these values.
+// No limit in this file depends on the interval between blocks.
+// journal/admission.md has the measurements behind the values.
 const (
-	// A member is congested when congestedHeadCount principals have waited
-	// congestionDelay for a proposal. One censored principal is not congestion.
+	// A member is congested when a request has waited congestionDelay for its
+	// proposal while other blocks were committed. It then holds only as many
+	// requests as it completes in that time and the commit latency.
 	congestionDelay    = 200 * time.Millisecond
-	congestedHeadCount = 4
-	// Under congestion, principals share as many inputs as this member completed
-	// in the last congestionDelay, and at least minCongestedBudget.
-	minCongestedBudget = 128
-	// backlogGrace is how long a new view has to order the requests that waited for it.
-	backlogGrace = 2 * time.Second
+	minCongestedBudget = 512
+	// stallThreshold is a gap between commits that a working leader never leaves.
+	stallThreshold = time.Second
+	// drainPeriod is how long a leader has for the backlog of a stall or a view change.
+	drainPeriod = 2 * time.Second
 
-	// A principal gets one entry per principalInterval, so that its flood cannot take
-	// the members' CPU time from the others. That is 4,000 a second, twice the
-	// incident load of the whole council.
-	principalInterval = 250 * time.Microsecond
-	maxPrincipalBurst = 256
+	// minPrincipalRate, in entries a second, is what a principal gets even if that
+	// slows the others. It is twice the incident load of the whole council.
+	minPrincipalRate = 4000
+	// maxPrincipalCredit bounds the time for which an unused rate accumulates.
+	maxPrincipalCredit = 100 * time.Millisecond
+	// The rate grows while it limits a principal and the commit latency stays within
+	// latencySlack or an eighth of its usual value. These are its time constants.
+	rateGrowthTime  = 500 * time.Millisecond
+	rateDecayTime   = 2 * time.Second
+	rateBackoffTime = 100 * time.Millisecond
+	latencySlack    = 5 * time.Millisecond
 )
 
 // admissionState measures the load that admission control responds to.
 type admissionState struct {
-	// throttledPrincipal reached its limit in the last committed block, or is "".
-	throttledPrincipal string
+	isCongested bool
+	shedAt      time.Duration
+	// drainingUntil ends the drainPeriod of the last stall or view change.
+	drainingUntil time.Duration
 	// completedCounts counts local commits in this congestionDelay and the last.
 	completedCounts [2]int
 	completedPeriod time.Duration
+
+	// A leader gives each principal minPrincipalRate + spareRate entries a second.
+	spareRate float64
+	// usualLatency is the commit latency when no principal was at that limit.
+	usualLatency time.Duration
+	takenAt      time.Duration
 }
 
-// getPrincipalLimit returns how many inputs of one principal and class a leader puts in a block.
-func getPrincipalLimit(parentTime, blockTime certificate.Timestamp) int {
-	return int(min(max(blockTime.Sub(parentTime), minBlockInterval)/principalInterval, maxPrincipalBurst))
+// takeInputs removes at most maxCount inputs for a block from the leader's queue.
+func (r *Replica) takeInputs(maxCount int) []*state.Input {
+	admission := &r.requests.admissionState
+	elapsed := min(r.now-admission.takenAt, maxPrincipalCredit)
+	admission.takenAt = r.now
+	limits := mempool.Limits{Count: maxCount, Bytes: targetBlockBytes, PrincipalCount: maxCount}
+	if !r.isDraining() {
+		limits.PrincipalCount = 1 + int((minPrincipalRate+admission.spareRate)*elapsed.Seconds())
+	}
+	inputs, isLimited := r.requests.queue.Take(limits)
+	if !r.isDraining() {
+		admission.adjustSpareRate(isLimited, r.proposer.commitLatency, elapsed)
+	}
+	return inputs
 }
 
-// noteThrottledPrincipal examines the block that was just committed. A leader
-// skips the duplicates among the inputs that it takes, so a count near the limit suffices.
-func (r *Replica) noteThrottledPrincipal() {
-	r.requests.throttledPrincipal = ""
-	history := r.tree.history
-	block, parent := r.tree.root.block, history[max(0, len(history)-2)].block
-	threshold := getPrincipalLimit(parent.Time, block.Time) * 3 / 4
-	if len(block.Entries) < threshold {
-		return
+// adjustSpareRate lets one principal use the capacity that costs the others no latency.
+func (a *admissionState) adjustSpareRate(isLimited bool, latency, elapsed time.Duration) {
+	change := (minPrincipalRate + a.spareRate) * elapsed.Seconds()
+	switch {
+	case !isLimited && a.spareRate == 0:
+		a.usualLatency = latency
+	case latency > a.usualLatency+max(a.usualLatency/8, latencySlack):
+		a.spareRate = max(a.spareRate-change/rateBackoffTime.Seconds(), 0)
+	case isLimited:
+		a.spareRate += change / rateGrowthTime.Seconds()
+	default:
+		a.spareRate = max(a.spareRate-change/rateDecayTime.Seconds(), 0)
 	}
-	// The leader takes principals in turn, so the last request is of the busiest one.
-	var principal []byte
-	count := 0
-	for _, entry := range slices.Backward(block.Entries) {
-		summary, err := certificate.PeekEntry(entry)
-		if err == nil && summary.Kind == certificate.EntryRequest && (count == 0 || bytes.Equal(summary.Principal, principal)) {
-			principal, count = summary.Principal, count+1
-		}
-	}
-	if count >= threshold {
-		r.requests.throttledPrincipal = string(principal)
-	}
-}
-
-func (r *Replica) isThrottled(input *state.Input) bool {
-	return r.requests.throttledPrincipal != "" && input.Principal() == r.requests.throttledPrincipal
 }
 
 func (r *Replica) countCompletion() {
@@ -79,29 +89,41 @@ func (r *Replica) countCompletion() {
 	admission.completedCounts[0]++
 }
 
-func (r *Replica) getPressure(input *state.Input) mempool.Pressure {
-	pressure := mempool.Pressure{IsThrottled: r.isThrottled(input)}
-	if r.isCongested() {
-		pressure.Budget = max(minCongestedBudget, r.requests.completedCounts[1])
+// getBudget returns how many requests this member holds for ordinary principals.
+// During a stall they wait instead of being shed.
+func (r *Replica) getBudget() int {
+	if !r.requests.isCongested || r.isStalled() {
+		return mempool.MaxPendingCount
 	}
-	return pressure
+	completedCount := time.Duration(r.requests.completedCounts[1])
+	return max(minCongestedBudget, int(completedCount*(congestionDelay+r.proposer.commitLatency)/congestionDelay))
 }
 
-// isCongested reports that requests queue up at the leader although blocks are
-// committed. While none are, as in a view change, and while the backlog of that
-// drains, requests wait instead of being shed.
-func (r *Replica) isCongested() bool {
-	if r.view.number > 0 && r.now < r.view.enteredAt+backlogGrace {
-		return false
+func (r *Replica) isStalled() bool { return r.now-r.monitor.lastCommitAt > stallThreshold }
+
+func (r *Replica) isDraining() bool { return r.now < r.requests.drainingUntil }
+
+// startDrain exempts the backlog of a stall or a view change from shedding and
+// from the limit on each principal.
+func (r *Replica) startDrain() {
+	r.requests.drainingUntil, r.requests.isCongested = r.now+drainPeriod, false
+}
+
+// updateCongestion runs at each commit. Congestion lasts while requests are shed,
+// since the budget keeps their waits below congestionDelay however high the load.
+func (r *Replica) updateCongestion() {
+	requests := &r.requests
+	if r.isDraining() || requests.isCongested && r.now-requests.shedAt < congestionDelay {
+		return
 	}
-	count := 0
-	for head := range r.requests.pending.Heads {
-		if r.monitor.lastCommitAt-head.WaitingSince <= congestionDelay {
-			return false
+	requests.isCongested = false
+	for item := range requests.pending.Local {
+		if r.now-item.WaitingSince <= congestionDelay {
+			return
 		}
-		if count++; count == congestedHeadCount {
-			return true
+		if !item.IsProposed {
+			requests.isCongested = true
+			return
 		}
 	}
-	return false
 }

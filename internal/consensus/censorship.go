@@ -19,14 +19,16 @@ const (
 	broadcastInterval         = 100 * time.Millisecond
 	broadcastBurst            = 2
 	acceptedBroadcastInterval = 80 * time.Millisecond
-	acceptedBroadcastBurst    = 16
+	acceptedBroadcastBurst    = mempool.MaxTimedCountPerOrigin
+	// maxOwnTimedCount keeps what a stall accumulates within the leader's burst.
+	maxOwnTimedCount = acceptedBroadcastBurst / 2
 )
 
 // escalateRequests broadcasts late local inputs. It alternates between the
 // oldest and a recent one: a leader that delays every proposal is just about to
 // order the oldest, so only a recent one shows the whole delay.
 func (r *Replica) escalateRequests() {
-	for {
+	for r.requests.pending.CountTimed(r.self) < maxOwnTimedCount {
 		item := r.findLateItem(r.olderItems, r.monitor.proposeTimeout)
 		if item == nil || !r.getPeer(r.self).timedBroadcasts.allow(r.now, broadcastInterval, broadcastBurst) {
 			return
@@ -51,15 +53,14 @@ func (r *Replica) olderItems(yield func(*mempool.Item) bool) {
 }
 
 // findLateItem returns the first of items that is not timed and has waited for
-// its proposal, or then for its commit, too long. The requests of a throttled
-// principal wait by design.
+// its proposal, or then for its commit, too long.
 func (r *Replica) findLateItem(items iter.Seq[*mempool.Item], proposeTimeout time.Duration) *mempool.Item {
 	for item := range items {
 		timeout := proposeTimeout
 		if item.IsProposed {
 			timeout += r.monitor.commitTimeout
 		}
-		if r.now-item.WaitingSince >= timeout && !item.IsTimed() && !r.isThrottled(item.Input) {
+		if r.now-item.WaitingSince >= timeout && !item.IsTimed() {
 			return item
 		}
 	}

@@ -75,8 +75,7 @@ func (r *Replica) commit(chain []*blockNode, qc *certificate.QC) {
 	r.clock.Confirm(r.reading, header.Time)
 	r.finishRequests(commit.Ordered)
 	r.noteCommit(qc)
-	r.noteThrottledPrincipal()
-	r.noteSpareRoom()
+	r.noteService(chain)
 	r.refreshConvictions()
 	if header.Sealed {
 		r.enterEpoch(header)

@@ -52,11 +52,16 @@ func (r *Replica) resetMonitor() {
 // changeLeader gives a new leader a clean record and this member's requests.
 func (r *Replica) changeLeader() {
 	r.monitor.overdueTotal = 0
+	r.startDrain()
 	r.restartRequests()
 }
 
 func (r *Replica) noteCommit(qc *certificate.QC) {
+	if r.isStalled() {
+		r.startDrain()
+	}
 	r.monitor.lastCommitAt = r.now
+	r.updateCongestion()
 	// Voting on the base again is not progress: a mute leader can do that much.
 	base, _ := r.findBase()
 	if qc.View == r.view.number && qc.Height > base.Height && !r.view.hasCommitted {

@@ -1,42 +1,131 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/mempool"
 )
 
 // Timed broadcasts have a small budget. A leader could serve them and ignore
-// the other requests, as an overloaded one appears to. But a correct leader
-// leaves a request queued only when a block is full, so a member can tell the
-// two apart: a request is omitted if blocks with spare room keep lacking it.
+// the other requests, as an overloaded one appears to. But the committed blocks
+// show how many entries a correct leader would have given any principal with a
+// queued request: its rate in a block with spare room, and otherwise one for each
+// turn of the others. A request is omitted if its principal got fewer, so padding
+// the blocks only raises what the leader owes.
 
-// detourPeriod is how long a member also forwards through peers after an omission.
-const detourPeriod = 5 * time.Second
+const (
+	// detourPeriod is how long a member also forwards through peers after an omission.
+	detourPeriod = 5 * time.Second
+	// minServiceSpan is the least time over which entries are counted.
+	minServiceSpan = 50 * time.Millisecond
+	// serviceLifetime is how long a finished count is held against the leader.
+	serviceLifetime = 250 * time.Millisecond
+	// backlogTolerance is how long a forward may wait in a busy leader's socket.
+	backlogTolerance = 500 * time.Millisecond
+)
+
+// service counts the entries that a run of committed blocks gave each principal.
+type service struct {
+	// startedAt and endedAt are the arrivals of the first and the last block.
+	startedAt, endedAt time.Duration
+	entryCounts        map[string]*int
+	hasFullBlock       bool
+	// owedCount is the least that a principal with a backlog was due.
+	owedCount int
+}
 
 // omissionState detects a leader that drops this member's requests.
 type omissionState struct {
-	// spareRoomAt is the arrival of the last committed block if it had spare room, or 0.
-	spareRoomAt time.Duration
-	detourUntil time.Duration
+	current, finished service
+	finishedAt        time.Duration
+	detourUntil       time.Duration
 }
 
-// noteSpareRoom records the committed block if none of a leader's limits can
-// have kept a request out of it.
-func (r *Replica) noteSpareRoom() {
-	node, history := r.tree.root, r.tree.history
-	entriesInFlight := node.block.LogSize - history[max(0, len(history)-maxPipelineDepth-1)].block.FirstIndex()
-	if r.requests.throttledPrincipal == "" && len(node.block.Entries) < maxPrincipalBurst/2 &&
-		node.block.EncodedSize() < targetBlockBytes && entriesInFlight < maxEntriesInFlight {
-		r.requests.spareRoomAt = node.arrivedAt
-	} else {
-		r.requests.spareRoomAt = 0 // one small block in a backlog must not count against the leader until it drains
+// noteService counts the blocks that were just committed.
+func (r *Replica) noteService(chain []*blockNode) {
+	omission := &r.requests.omissionState
+	current := &omission.current
+	if r.requests.pending.Len() == 0 {
+		*current = service{}
+		return
+	}
+	for _, node := range chain {
+		current.addBlock(node, r.hasSpareRoom(node.block))
+	}
+	if current.endedAt-current.startedAt < minServiceSpan {
+		return
+	}
+	if current.owedCount = max(current.owedCount, current.countTurns()-1); current.owedCount > 0 {
+		omission.current, omission.finished, omission.finishedAt = service{}, *current, r.now
 	}
 }
 
-// getOmissionExcess returns by how much a block with spare room came too late to lack an item sent at sentAt.
+// hasSpareRoom reports that no limit on a whole block kept a request out of block.
+// A leader skips the duplicates among the inputs that it takes, hence the margin.
+func (r *Replica) hasSpareRoom(block *certificate.Block) bool {
+	history := r.tree.history
+	oldest := history[max(0, len(history)-1-int(r.tree.root.block.Height-block.Height)-maxPipelineDepth)].block
+	return len(block.Entries) < maxBlockInputCount/2 && block.EncodedSize() < targetBlockBytes &&
+		block.LogSize < oldest.FirstIndex()+maxEntriesInFlight
+}
+
+func (s *service) addBlock(node *blockNode, hasSpareRoom bool) {
+	if s.entryCounts == nil {
+		s.startedAt, s.endedAt, s.entryCounts = node.arrivedAt, node.arrivedAt, make(map[string]*int)
+	}
+	if hasSpareRoom {
+		// Half the rate allows for jitter between the leader's clock and the arrivals.
+		s.owedCount += max(1, int(minPrincipalRate/2*min(node.arrivedAt-s.endedAt, maxPrincipalCredit)/time.Second))
+	}
+	s.endedAt, s.hasFullBlock = max(s.endedAt, node.arrivedAt), s.hasFullBlock || !hasSpareRoom
+	for _, entry := range node.block.Entries {
+		if summary, err := certificate.PeekEntry(entry); err == nil && summary.Kind == certificate.EntryRequest {
+			count := s.entryCounts[string(summary.Principal)]
+			if count == nil {
+				count = new(int)
+				s.entryCounts[string(summary.Principal)] = count
+			}
+			*count++
+		}
+	}
+}
+
+// countTurns returns the fewest turns in which a leader can have served half of
+// the entries. The other half may be timed or reserved, and so out of turn.
+func (s *service) countTurns() int {
+	counts, total := make([]int, 0, len(s.entryCounts)), 0
+	for _, count := range s.entryCounts {
+		counts, total = append(counts, *count), total+*count
+	}
+	slices.Sort(counts)
+	remaining := total / 2
+	for i, count := range counts {
+		if principalCount := len(counts) - i; count*principalCount >= remaining {
+			return remaining / principalCount / mempool.MaxTurnLength
+		}
+		remaining -= count
+	}
+	return 0
+}
+
+func (s *service) isUnderserved(principal string) bool {
+	count := s.entryCounts[principal]
+	return count == nil || *count < s.owedCount
+}
+
+// getOmissionExcess returns by how much the counted blocks came too late to lack an item sent at sentAt.
 func (r *Replica) getOmissionExcess(sentAt time.Duration) time.Duration {
-	return r.requests.spareRoomAt - max(sentAt, r.monitor.watchingSince) - r.monitor.proposeTimeout - r.monitor.commitTimeout
+	finished := &r.requests.finished
+	if finished.owedCount == 0 || r.now > r.requests.finishedAt+serviceLifetime {
+		return 0
+	}
+	timeout := r.monitor.proposeTimeout + r.monitor.commitTimeout
+	if finished.hasFullBlock || r.isDraining() {
+		timeout += backlogTolerance
+	}
+	return finished.startedAt - max(sentAt, r.monitor.watchingSince) - timeout
 }
 
 // omittedItems iterates over the omitted local items that are not timed, oldest first.
@@ -45,7 +134,7 @@ func (r *Replica) omittedItems(yield func(*mempool.Item) bool) {
 		if r.getOmissionExcess(item.WaitingSince) <= 0 {
 			return
 		}
-		if !item.IsProposed && !item.IsTimed() && !yield(item) {
+		if !item.IsProposed && !item.IsTimed() && r.requests.finished.isUnderserved(item.Input.Principal()) && !yield(item) {
 			return
 		}
 	}

@@ -55,7 +55,7 @@ func (r *Replica) propose() {
 
 	blockTime := max(r.councilTime(), parent.block.Time+1)
 	maxCount := min(room, maxBlockInputCount)
-	inputs := r.requests.queue.Take(maxCount, getPrincipalLimit(parent.block.Time, blockTime), targetBlockBytes)
+	inputs := r.takeInputs(maxCount)
 	layer, entries := r.machine.Build(parent.layer, r.makeBlockContext(parent, blockTime), inputs)
 	frontier := *parent.frontier
 	frontier.AppendEntries(entries)

@@ -57,9 +57,11 @@ func (r *Replica) admit(input *state.Input) error {
 	if err != nil {
 		return err
 	}
-	item, err := r.requests.pending.Admit(input, isReserved, r.getPressure(input), r.now)
+	item, err := r.requests.pending.Admit(input, isReserved, r.getBudget(), r.now)
 	if item != nil {
 		r.forward(item)
+	} else if err != nil {
+		r.requests.shedAt = r.now
 	}
 	return err
 }
@@ -157,12 +159,11 @@ func (r *Replica) enqueue(sender *peer, message *wire.Forward) {
 	for _, input := range message.Inputs {
 		priority := mempool.PriorityNormal
 		if message.Mode == wire.ForwardTimed {
-			if !sender.timedForwards.allow(r.now, acceptedBroadcastInterval/time.Duration(memberCount), acceptedBroadcastBurst*memberCount) {
-				continue
-			}
 			priority = mempool.PriorityTimed
 		}
-		if r.requests.queue.Has(input.Key(), priority) {
+		// A copy costs no token, or resends during a stall would leave none for new inputs.
+		if r.requests.queue.Has(input.Key(), priority) || priority == mempool.PriorityTimed &&
+			!sender.timedForwards.allow(r.now, acceptedBroadcastInterval/time.Duration(memberCount), acceptedBroadcastBurst*memberCount) {
 			continue
 		}
 		isReserved, err := r.machine.Check(input, r.getOrderingTime())
@@ -185,7 +186,7 @@ func (r *Replica) markProposed(ordered []state.Ordered) {
 	}
 	for i := range ordered {
 		if item := r.requests.pending.Find(ordered[i].Key); item != nil && !item.IsProposed {
-			r.requests.pending.MarkProposed(item)
+			item.IsProposed = true
 			if item.IsLocal() {
 				r.host.ObserveLatency(StageOrder, r.now-item.AdmittedAt)
 			}
@@ -258,19 +259,21 @@ func (r *Replica) resendRequests() {
 }
 
 // resendStaleRequests forwards inputs again whose first copy may be lost, and
-// drops those that can no longer be ordered.
+// drops those that can no longer be ordered. A stall explains an input's wait, and
+// copies of a backlog would only slow the leader that has to drain it.
 func (r *Replica) resendStaleRequests() {
+	drainStartedAt := r.requests.drainingUntil - drainPeriod
 	for item := range r.allItems {
-		interval := resendInterval
+		sentAt, interval := max(item.SentAt, drainStartedAt), resendInterval
 		if item.IsTimed() {
-			interval = r.monitor.commitTimeout
+			sentAt, interval = item.SentAt, min(max(r.monitor.commitTimeout, (r.now-item.TimedSince)/4), resendInterval)
 		}
-		if r.now-item.SentAt < interval {
+		if r.now-sentAt < interval {
 			continue
 		}
 		if _, err := r.machine.Check(item.Input, r.getOrderingTime()); err != nil {
 			r.dropRequest(item, err)
-		} else {
+		} else if item.IsTimed() || !r.isStalled() {
 			r.forward(item)
 		}
 	}

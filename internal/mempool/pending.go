@@ -16,19 +16,15 @@ import (
 var ErrOverloaded = errors.New("member is overloaded; retry later")
 
 const (
-	// The hard limits hold a few seconds of requests while the leader is replaced.
-	maxPendingCount = 4096
-	maxPendingBytes = 16 << 20
-	// maxPrincipalCount and maxPrincipalBytes bound one principal's share of them.
-	maxPrincipalCount = 512
-	maxPrincipalBytes = 4 << 20
-	// maxThrottledCount bounds a principal that the leader already serves at its highest rate.
-	maxThrottledCount = 64
+	// MaxPendingCount holds a few seconds of requests while the leader is replaced.
+	MaxPendingCount = 4096
+	// maxPendingBytes fits in this member's share of the leader's queue.
+	maxPendingBytes = 5 << 20
 	// Reserved inputs skip those limits, and have their own.
 	maxReservedCount          = 1024
 	maxPrincipalReservedCount = 64
-	// maxTimedCountPerOrigin bounds what one peer's broadcasts make a member hold.
-	maxTimedCountPerOrigin = 64
+	// MaxTimedCountPerOrigin bounds what one peer's broadcasts make a member hold.
+	MaxTimedCountPerOrigin = 16
 )
 
 // Item is an input that a member tracks until it is committed.
@@ -42,9 +38,9 @@ type Item struct {
 	// IsProposed reports that a proposal of the current view holds the item.
 	IsProposed bool
 
-	isReserved         bool
-	origin             certificate.MemberID
-	local, timed, head *list.Element
+	isReserved   bool
+	origin       certificate.MemberID
+	local, timed *list.Element
 }
 
 // IsLocal reports whether the item was submitted at this member.
@@ -61,17 +57,17 @@ func (u *usage) add(item *Item, sign int) {
 		return
 	}
 	u.count += sign
-	u.bytes += sign * len(item.Input.Bytes())
+	u.bytes += sign * estimateMemory(item.Input)
 }
 
 // Pending tracks local inputs, which were submitted at this member, and timed
 // inputs, which some member broadcast. An input can be both.
 type Pending struct {
-	items               map[certificate.RequestKey]*Item
-	local, timed, heads list.List // oldest first
-	total               usage
-	principals          map[string]usage
-	timedCounts         [certificate.MaxMemberCount]int
+	items        map[certificate.RequestKey]*Item
+	local, timed list.List // oldest first
+	total        usage
+	principals   map[string]usage
+	timedCounts  [certificate.MaxMemberCount]int
 }
 
 // NewPending returns an empty set.
@@ -85,24 +81,19 @@ func (p *Pending) Len() int { return len(p.items) }
 // Find returns the item with the given key, or nil.
 func (p *Pending) Find(key certificate.RequestKey) *Item { return p.items[key] }
 
-// Pressure is the load under which an input arrives. The zero value is none.
-type Pressure struct {
-	// Budget, if not 0, is a number of inputs that principals share equally.
-	Budget int
-	// IsThrottled reports that the input's principal is at its rate limit.
-	IsThrottled bool
-}
+// CountTimed returns the number of timed inputs that origin broadcast.
+func (p *Pending) CountTimed(origin certificate.MemberID) int { return p.timedCounts[origin] }
 
-// Admit adds a local input. It returns nil and no error for one that is
-// already tracked.
-func (p *Pending) Admit(input *state.Input, isReserved bool, pressure Pressure, now time.Duration) (*Item, error) {
+// Admit adds a local input, within a budget of inputs that are not reserved. It
+// returns nil and no error for one that is already tracked.
+func (p *Pending) Admit(input *state.Input, isReserved bool, budget int, now time.Duration) (*Item, error) {
 	item := p.items[input.Key()]
 	isNew := item == nil
 	if !isNew && item.IsLocal() {
 		return nil, nil
 	}
 	used := p.principals[input.Principal()]
-	if input.Principal() != "" && !p.hasCapacity(used, isReserved, pressure) {
+	if input.Principal() != "" && !p.hasCapacity(used, isReserved, budget) {
 		return nil, ErrOverloaded
 	}
 	if isNew {
@@ -111,9 +102,6 @@ func (p *Pending) Admit(input *state.Input, isReserved bool, pressure Pressure, 
 	}
 	item.AdmittedAt, item.WaitingSince, item.isReserved = now, now, isReserved
 	item.local = p.local.PushBack(item)
-	if used == (usage{}) {
-		item.head = p.heads.PushBack(item)
-	}
 	p.updateUsage(item, 1)
 	if !isNew {
 		return nil, nil
@@ -121,18 +109,17 @@ func (p *Pending) Admit(input *state.Input, isReserved bool, pressure Pressure, 
 	return item, nil
 }
 
-func (p *Pending) hasCapacity(used usage, isReserved bool, pressure Pressure) bool {
-	switch {
-	case isReserved:
+// hasCapacity lets a principal hold as much as remains free. One principal can
+// then take half of the budget, and the busiest are shed first, in equal shares.
+func (p *Pending) hasCapacity(used usage, isReserved bool, budget int) bool {
+	if isReserved {
 		return p.total.reservedCount < maxReservedCount && used.reservedCount < maxPrincipalReservedCount
-	case p.total.count >= maxPendingCount || p.total.bytes >= maxPendingBytes:
-		return false
-	case pressure.IsThrottled && used.count >= maxThrottledCount:
-		return false
-	case pressure.Budget > 0 && used.count >= pressure.Budget/(len(p.principals)+1):
-		return false
 	}
-	return used.count < maxPrincipalCount && used.bytes < maxPrincipalBytes
+	// A principal with nothing waiting does not pay for the backlog of the others.
+	if used.count == 0 {
+		budget *= 2
+	}
+	return used.count < min(budget, MaxPendingCount)-p.total.count && used.bytes < maxPendingBytes-p.total.bytes
 }
 
 func (p *Pending) updateUsage(item *Item, sign int) {
@@ -151,7 +138,7 @@ func (p *Pending) updateUsage(item *Item, sign int) {
 // the input is already timed or origin has too many.
 func (p *Pending) StartTiming(input *state.Input, origin certificate.MemberID, now time.Duration) *Item {
 	item := p.items[input.Key()]
-	if item != nil && item.IsTimed() || p.timedCounts[origin] >= maxTimedCountPerOrigin {
+	if item != nil && item.IsTimed() || p.timedCounts[origin] >= MaxTimedCountPerOrigin {
 		return nil
 	}
 	if item == nil {
@@ -162,19 +149,6 @@ func (p *Pending) StartTiming(input *state.Input, origin certificate.MemberID, n
 	item.timed = p.timed.PushBack(item)
 	p.timedCounts[origin]++
 	return item
-}
-
-// MarkProposed records that a proposal holds item.
-func (p *Pending) MarkProposed(item *Item) {
-	item.IsProposed = true
-	p.removeHead(item)
-}
-
-func (p *Pending) removeHead(item *Item) {
-	if item.head != nil {
-		p.heads.Remove(item.head)
-		item.head = nil
-	}
 }
 
 // Remove stops tracking the input with the given key, and returns its item or nil.
@@ -188,7 +162,6 @@ func (p *Pending) Remove(key certificate.RequestKey) *Item {
 		p.local.Remove(item.local)
 		p.updateUsage(item, -1)
 	}
-	p.removeHead(item)
 	if item.IsTimed() {
 		p.timed.Remove(item.timed)
 		p.timedCounts[item.origin]--
@@ -208,11 +181,6 @@ func (p *Pending) LocalBackward(yield func(*Item) bool) {
 		}
 	}
 }
-
-// Heads iterates, oldest first, over the local items that await a proposal and
-// were admitted when their principal had no other. The leader serves principals in
-// turn, so their wait measures the council's load, whatever one principal's backlog.
-func (p *Pending) Heads(yield func(*Item) bool) { iterateItems(&p.heads, yield) }
 
 // Timed iterates over the timed items, oldest first. The loop body may remove
 // the current item.

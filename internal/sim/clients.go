@@ -29,6 +29,9 @@ type clients struct {
 	proposer, reviewer principal
 	engineers          []principal
 	requests           []*certificate.Request
+	// shedCount counts refusals for overload. longestWait is that of an admitted request.
+	shedCount   int
+	longestWait time.Duration
 }
 
 // createPrincipals returns the genesis changes that register the principals.

@@ -185,6 +185,9 @@ func (s *simulation) deliver(from, to *node, message wire.Message) {
 		if s.config.TraceMessages {
 			s.tracef("%s -> %s %s", from, to, describeMessage(message))
 		}
+		if proposal, isProposal := message.(*wire.Proposal); isProposal {
+			receiver.unwrittenEntryCount += len(proposal.Block.Entries)
+		}
 		receiver.observeDelivery(from, message, witnessed)
 		receiver.replica.Receive(receiver.readClocks(), from.id, message)
 	})

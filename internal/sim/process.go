@@ -10,6 +10,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/logstore"
+	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/signer"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/statesync"
@@ -37,6 +38,8 @@ type process struct {
 	signer       *signer.Signer
 	replica      *consensus.Replica
 	storedHeight uint64
+	// unwrittenEntryCount counts the entries of the proposals received since the last WAL write.
+	unwrittenEntryCount int
 
 	// advanceAt is the time of the earliest scheduled Advance, or 0.
 	advanceAt time.Duration
@@ -138,7 +141,9 @@ func (p *process) advance() {
 	}
 	p.checkSigner()
 	if batch != nil {
-		p.post(p.sim.drawDuration(0, p.node.fsyncDelay), func() { p.writeBatch(batch) })
+		delay := p.sim.drawDuration(0, p.node.fsyncDelay) + time.Duration(p.unwrittenEntryCount)*p.node.entryDelay
+		p.unwrittenEntryCount = 0
+		p.post(delay, func() { p.writeBatch(batch) })
 	}
 	p.scheduleAdvance(p.sim.now + max(p.replica.Deadline()-now.Monotonic, 0) + 50*time.Microsecond)
 }
@@ -202,10 +207,17 @@ func (p *process) Commit(commit *consensus.Commit) {
 
 // Refuse implements consensus.Host.
 func (p *process) Refuse(input *state.Input, err error) {
+	if errors.Is(err, mempool.ErrOverloaded) {
+		p.sim.clients.shedCount++
+	}
 	if ordered, isOrdered := errors.AsType[*state.OrderedError](err); isOrdered && input.Principal() != "" {
 		p.sim.checker.checkAnswer(p.node, input.Key(), ordered.Index)
 	}
 }
 
 // ObserveLatency implements consensus.Host.
-func (*process) ObserveLatency(consensus.Stage, time.Duration) {}
+func (p *process) ObserveLatency(stage consensus.Stage, duration time.Duration) {
+	if stage == consensus.StageRequest {
+		p.sim.clients.longestWait = max(p.sim.clients.longestWait, duration)
+	}
+}

@@ -6,25 +6,117 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/disk/memdisk"
+	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-func TestFloodingPrincipalIsLimitedAndDelaysNobody(t *testing.T) {
-	t.Parallel()
-	s := startScenario(t, 4)
+// startSettledScenario returns a council of four that no longer expects a backlog from its start.
+func startSettledScenario(t *testing.T, byzantineIDs ...int) scenario {
+	t.Helper()
+	s := startScenario(t, 4, byzantineIDs...)
+	s.measureLongestWait(s.nodes, 50*time.Millisecond, 4*time.Second)
+	return s
+}
+
+func (s scenario) setCapacity(entriesPerSecond time.Duration) {
+	for _, member := range s.nodes {
+		member.entryDelay = time.Second / entriesPerSecond
+	}
+}
+
+// startFlood takes a principal out of the ordinary load, and sends its requests until stop is called.
+func (s scenario) startFlood(meanInterval time.Duration) (stop func()) {
 	flooder, isStopped := s.clients.engineers[0], false
 	s.clients.engineers = s.clients.engineers[1:]
-	s.repeat(100*time.Microsecond, func() bool {
+	s.repeat(meanInterval, func() bool {
 		s.submit(s.createAction(flooder), choose(s.simulation, s.nodes...))
 		return !isStopped
 	})
-	s.runFor(500 * time.Millisecond)
+	return func() { isStopped = true }
+}
+
+// measureRate returns the entries a second that are committed during run.
+func (s scenario) measureRate(run func()) float64 {
 	before, start := getStatus(s.nodes[0]).LogSize, s.now
+	run()
+	return float64(getStatus(s.nodes[0]).LogSize-before) / (s.now - start).Seconds()
+}
+
+func TestFloodingPrincipalIsLimitedAndDelaysNobody(t *testing.T) {
+	t.Parallel()
+	s := startSettledScenario(t)
+	s.setCapacity(7000)
+	defer s.startFlood(100 * time.Microsecond)()
+	s.runFor(500 * time.Millisecond)
 	// These requests are sent once, so shedding one would fail the test.
-	s.requireLongestWait(s.nodes, 20*time.Millisecond, time.Second, 100*time.Millisecond)
-	isStopped = true
-	rate := float64(getStatus(s.nodes[0]).LogSize-before) / (s.now - start).Seconds()
+	rate := s.measureRate(func() { s.requireLongestWait(s.nodes, 20*time.Millisecond, time.Second, 100*time.Millisecond) })
 	s.require(rate > 2500 && rate < 4200, fmt.Sprintf("up to 4,000 entries/s of the 10,000 offered, not %.0f", rate))
 	s.require(getStatus(s.nodes[1]).View == 0, "no view change")
+}
+
+func TestOnePrincipalCanUseSpareCapacity(t *testing.T) {
+	t.Parallel()
+	s := startSettledScenario(t)
+	defer s.startFlood(100 * time.Microsecond)()
+	s.runFor(time.Second)
+	rate := s.measureRate(func() { s.requireLongestWait(s.nodes, 20*time.Millisecond, 500*time.Millisecond, 100*time.Millisecond) })
+	s.require(rate > 9000, fmt.Sprintf("all of the 10,000 entries/s offered, not %.0f", rate))
+}
+
+func TestOverloadCausesNoViewChange(t *testing.T) {
+	t.Parallel()
+	s := startSettledScenario(t)
+	s.setCapacity(4000)
+	stop := s.offerLoad(time.Second/12_000, s.nodes)
+	s.runFor(2 * time.Second)
+	rate := s.measureRate(func() { s.runFor(2 * time.Second) })
+	stop()
+	s.require(s.clients.shedCount > 0 && rate > 2000, fmt.Sprintf("refusals and over half of the capacity, not %.0f entries/s", rate))
+	s.runFor(2 * time.Second)
+	s.require(getStatus(s.nodes[0]).View == 0 && getStatus(s.nodes[1]).PendingCount == 0, "no view change and no backlog")
+	s.require(s.clients.longestWait < 3*time.Second, "admitted requests to wait less than 3s, not "+s.clients.longestWait.String())
+}
+
+// During the stall every member accumulates timed requests, and forwards them again and again.
+func TestBacklogOfAStallDrainsUnderOneLeader(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 7)
+	defer s.offerLoad(2*time.Millisecond, s.nodes[:4])()
+	heal := s.partition(s.nodes[4:])
+	s.runFor(10 * time.Second)
+	heal()
+	s.require(s.runUntil(time.Second, func() bool { return getStatus(s.nodes[3]).PendingCount < 50 }), "the backlog to drain within 1s")
+	s.requireLongestWait(s.nodes, 10*time.Millisecond, 2*time.Second, 200*time.Millisecond)
+	s.require(s.clients.shedCount == 0 && getStatus(s.nodes[0]).View <= 1, "no refusal, and at most one view change")
+}
+
+// The leader drops what honest members forward, except timed requests, and fills
+// its blocks with the requests of a colluding principal.
+func TestLeaderThatPadsItsBlocksIsReplaced(t *testing.T) {
+	t.Parallel()
+	for name, capacity := range map[string]time.Duration{"to the principal's limit": 100_000, "to the council's capacity": 3000} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startSettledScenario(t, 0)
+			s.setCapacity(capacity)
+			leader, colluder, accomplice := s.nodes[0], s.clients.engineers[0], s.nodes[3]
+			s.clients.engineers = s.clients.engineers[1:]
+			s.repeat(20*time.Millisecond, func() bool {
+				padding := &wire.Forward{Mode: wire.ForwardToLeader}
+				for range 100 {
+					padding.Inputs = append(padding.Inputs, makeInput(s.createAction(colluder)))
+				}
+				leader.process.replica.Receive(leader.process.readClocks(), accomplice.id, padding)
+				return getStatus(leader).View == 0
+			})
+			s.runFor(time.Second)
+			s.dropMessages(func(_, to *node, message wire.Message) bool {
+				forward, isForward := message.(*wire.Forward)
+				return isForward && to == leader && forward.Mode <= wire.ForwardViaPeer
+			})
+			defer s.offerLoad(2*time.Millisecond, s.nodes[1:])()
+			s.require(s.runUntil(6*time.Second, func() bool { return getStatus(s.nodes[1]).View > 0 }), "a view change within 6s")
+		})
+	}
 }
 
 func TestFloodingPeerIsPassedOverAsLeader(t *testing.T) {

@@ -45,23 +45,6 @@ func TestNoViewChangeWithIdleGapsAndBursts(t *testing.T) {
 	s.require(getStatus(s.nodes[0]).View == 0, "no view change")
 }
 
-func TestOverloadCausesNoViewChange(t *testing.T) {
-	t.Parallel()
-	s := startScenario(t, 4)
-	for _, member := range s.nodes {
-		member.fsyncDelay = 50 * time.Millisecond
-	}
-	// One principal offers 8,000 requests a second, of which a block takes 128.
-	for range 8000 {
-		s.submit(s.createAction(s.clients.engineers[1]), choose(s.simulation, s.nodes...))
-		s.runFor(125 * time.Microsecond)
-	}
-	s.requireCertificate(s.nodes, time.Second)
-	s.runFor(2 * time.Second)
-	s.require(s.result.Coverage[CounterRequest] < 7000, "the load to exceed capacity")
-	s.require(getStatus(s.nodes[0]).View == 0 && getStatus(s.nodes[1]).PendingCount == 0, "no view change and no backlog")
-}
-
 func TestSlowLeaderIsReplaced(t *testing.T) {
 	t.Parallel()
 	for _, delay := range []time.Duration{200 * time.Millisecond, 500 * time.Millisecond, 2 * time.Second} {
