@@ -44,3 +44,14 @@ The first attempt failed three of the seven, for two reasons:
 An alert on any one member's metric lets one Byzantine member page the operators, so alerts about the council take the median. promtool
 accepts a rule whose metric does not exist: the break-glass counter was missing when its rule was written. A test now
 compares the rules with a running member's metrics.
+
+## systemd and other platforms
+
+The guide's commands ran as written under Debian 12's systemd 252 in a QEMU guest, with four members on one host: enable,
+readiness, SIGKILL (restarted by the unit), restart, stop (exit 0 in 0.2 s), a wiped `data/`, a key rotation, a missing
+configuration, and a reset of the guest. The hardening broke nothing. From inside the unit's mount namespace, another member's
+directory was read-only and `/home` unreadable. One gap: the unit had no way to pass an archive's credentials.
+
+The arm64 archive under qemu-user and the Windows archive under Wine 10 each ran 40 commands of the guides, served the console
+and voted as a member, with no change. Wine 8 cannot start a Go 1.26 program. Wine 10 refuses an ioctl of Go's UDP sockets,
+with which `demo` reserves ports; with that reservation removed for the trial, the demo ran.

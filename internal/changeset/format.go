@@ -17,7 +17,7 @@ import (
 func Print(output io.Writer, changes certificate.ChangeSet, current *certificate.Membership) {
 	fmt.Fprintf(output, "Changes (%d):\n", len(changes))
 	for _, change := range changes {
-		fmt.Fprintf(output, "  %s\n", FormatChange(&change))
+		fmt.Fprintf(output, "  %s\n", formatChange(&change))
 		switch change.Kind {
 		case certificate.ChangeSetPolicy:
 			for line := range strings.Lines(change.Policy) {
@@ -29,8 +29,23 @@ func Print(output io.Writer, changes certificate.ChangeSet, current *certificate
 	}
 }
 
-// FormatChange shows change on one line, without a policy's text or a membership's members.
-func FormatChange(change *certificate.Change) string {
+// Summarize describes a governance request on one line, without fetching its parts.
+func Summarize(proposal *certificate.Request) string {
+	if len(proposal.Parts) > 0 {
+		return fmt.Sprintf("changes in %d uploaded parts", len(proposal.Parts))
+	}
+	changes, err := certificate.ParseChangeSet(proposal.Payload)
+	switch {
+	case err != nil || len(changes) == 0:
+		return "malformed change set"
+	case len(changes) == 1:
+		return formatChange(&changes[0])
+	}
+	return fmt.Sprintf("%d changes, starting with %s", len(changes), formatChange(&changes[0]))
+}
+
+// formatChange shows change on one line, without a policy's text or a membership's members.
+func formatChange(change *certificate.Change) string {
 	return safetext.Escape(change.Kind.String() + " " + formatFields(change))
 }
 

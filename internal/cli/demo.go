@@ -70,7 +70,7 @@ func runDemo(ctx context.Context, output io.Writer, options provision.Options) e
 		return err
 	}
 	membership := council.Membership()
-	fmt.Fprintf(output, "Starting %d member processes. A decision needs %d signatures, and %d members may fail or lie.\n",
+	fmt.Fprintf(output, "Starting %d member processes. A decision needs %d signatures, and %d members may be down or Byzantine.\n",
 		len(ids), membership.QuorumSize(), membership.FaultLimit())
 	d := &demo{output: output, directory: options.Directory}
 	if d.processes, err = startMembers(ctx, d.directory, ids, nil); err != nil {

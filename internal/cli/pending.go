@@ -1,14 +1,17 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/changeset"
 )
+
+// maxSummaryLength bounds the text of a proposal in the table; `review` shows all of it.
+const maxSummaryLength = 48
 
 func newPendingCommand() *cobra.Command {
 	var flags sessionFlags
@@ -44,8 +47,11 @@ func printPending(output io.Writer, reports []*decisionReport) {
 	rows := newTable(output)
 	rows.addRow("PRINCIPAL", "ID", "ACTION", "RESOURCE", "NEEDS", "REVIEW BY")
 	for _, report := range reports {
-		rows.addRow(report.Principal, report.ID, cmp.Or(report.Action, "("+certificate.RequestGovernance.String()+")"),
-			cmp.Or(report.Resource, "-"), formatRequirements(report.Requirements), formatTime(report.ExpiresAt))
+		action, subject := report.Action, report.Resource
+		if report.Kind == certificate.RequestGovernance {
+			action, subject = "(governance)", fmt.Sprintf("%.*s", maxSummaryLength, changeset.Summarize(report.Request))
+		}
+		rows.addRow(report.Principal, report.ID, action, subject, formatRequirements(report.Requirements), formatTime(report.ExpiresAt))
 	}
 	rows.flush()
 }

@@ -83,27 +83,13 @@ func (v *entryView) setRequest(request *certificate.Request) {
 			v.Parameters = safetext.Escape(request.Context.String())
 		}
 	case request.Kind == certificate.RequestGovernance:
-		v.Parameters, v.HasChanges = summarizeChanges(request), true
+		v.Parameters, v.HasChanges = changeset.Summarize(request), true
 	case request.Kind.HasTarget():
 		v.Resource = request.Target.Principal + " " + request.Target.ID.String()
 	}
 	if request.Kind == certificate.RequestReview {
 		v.Parameters = "approve=" + strconv.FormatBool(request.Approve)
 	}
-}
-
-func summarizeChanges(proposal *certificate.Request) string {
-	if len(proposal.Parts) > 0 {
-		return fmt.Sprintf("changes in %d uploaded parts", len(proposal.Parts))
-	}
-	changes, err := certificate.ParseChangeSet(proposal.Payload)
-	switch {
-	case err != nil || len(changes) == 0:
-		return "malformed change set"
-	case len(changes) == 1:
-		return changeset.FormatChange(&changes[0])
-	}
-	return fmt.Sprintf("%d changes, starting with %s", len(changes), changeset.FormatChange(&changes[0]))
 }
 
 func (v *entryView) setDecision(entry *certificate.Entry) {
