@@ -8,21 +8,33 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
+// minEarlyVoteCount is the smallest batch of votes that is verified before they make a quorum.
+const minEarlyVoteCount = 4
+
 // checkQuorum schedules round for formQCs if the new vote may complete a quorum.
+// Over a WAN it also does so whenever the unverified votes are as many as the missing
+// ones, so that little verification is left when the last vote arrives.
 func (r *Replica) checkQuorum(round *round, vote *heldStatement) {
 	phase := phaseOf(vote.Kind)
-	if !isVote(vote.Kind) || vote.Epoch != r.epoch.number || round.qcs[phase] != nil || round.quorumHashes[phase] != nil {
+	if !isVote(vote.Kind) || vote.Epoch != r.epoch.number || round.qcs[phase] != nil {
 		return
 	}
-	count := 0
+	missingCount, unverifiedCount := r.epoch.membership.QuorumSize(), 0
 	for _, held := range round.statements[phase] {
 		if held != nil && held.Hash == vote.Hash {
-			count++
+			missingCount--
+			if !held.isVerified {
+				unverifiedCount++
+			}
 		}
 	}
-	if count >= r.epoch.membership.QuorumSize() {
+	isScheduled := round.quorumHashes[phase] != nil
+	isWorthVerifying := !isScheduled && !r.monitor.isSingleSite && unverifiedCount >= max(missingCount, minEarlyVoteCount)
+	if missingCount <= 0 || isWorthVerifying {
 		round.quorumHashes[phase] = &vote.Hash
-		r.quorumRounds = append(r.quorumRounds, round)
+		if !isScheduled {
+			r.quorumRounds = append(r.quorumRounds, round)
+		}
 	}
 }
 
@@ -63,8 +75,8 @@ func (r *Replica) isQCNeeded(phase int, key certificate.Rank) bool {
 	return isFirstOfView || key.Height > certified && (phase == secondPhase || key.View == r.view.number)
 }
 
-// assembleQC verifies as few votes for hash as it can, and returns their QC. It
-// discards invalid votes, and returns nil if too few others remain.
+// assembleQC verifies votes for hash until a quorum is valid, and returns their QC,
+// or nil if there are too few. It discards invalid votes.
 func (r *Replica) assembleQC(slots []*heldStatement, hash certificate.Hash) *certificate.QC {
 	var verified, unverified []*heldStatement
 	for _, held := range slots {
@@ -78,12 +90,12 @@ func (r *Replica) assembleQC(slots []*heldStatement, hash certificate.Hash) *cer
 	}
 	quorumSize := r.epoch.membership.QuorumSize()
 	for len(verified) < quorumSize {
-		missingCount := quorumSize - len(verified)
-		if len(unverified) < missingCount {
+		count := min(quorumSize-len(verified), len(unverified))
+		if count == 0 {
 			return nil
 		}
-		verified = append(verified, r.verifyVotes(slots, unverified[:missingCount])...)
-		unverified = unverified[missingCount:]
+		verified = append(verified, r.verifyVotes(slots, unverified[:count])...)
+		unverified = unverified[count:]
 	}
 	votes := verified[:quorumSize]
 	slices.SortFunc(votes, func(a, b *heldStatement) int { return cmp.Compare(a.Signer, b.Signer) })

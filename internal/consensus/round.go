@@ -32,7 +32,7 @@ type round struct {
 	qcs        [phaseCount]*certificate.QC
 	// proposal is the verified prepare vote of the view's leader, or nil.
 	proposal *certificate.SignedStatement
-	// quorumHashes are the hashes for which a phase may have a quorum.
+	// quorumHashes are the hashes whose votes await formQCs.
 	quorumHashes [phaseCount]*certificate.Hash
 }
 
