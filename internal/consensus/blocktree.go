@@ -23,6 +23,8 @@ type blockNode struct {
 	source    certificate.MemberID
 	arrivedAt time.Duration
 	body      *state.Body
+	// isRelayed reports that source passed on the leader's entries unchecked.
+	isRelayed bool
 
 	// frontier is set once the block is executed, and invalid if that failed.
 	frontier *merkle.Frontier
@@ -132,7 +134,11 @@ func (r *Replica) executeChain(target signer.BlockID) ([]*blockNode, error) {
 			// Anyone can pair a signed header with other entries, so this says
 			// nothing about the block itself.
 			delete(r.tree.nodes, node.hash)
-			r.penalize(r.getPeer(node.source), "block entries do not match the header")
+			if node.isRelayed {
+				r.dropRelay(node.source) // a penalty would let a leader silence honest relays
+			} else {
+				r.penalize(r.getPeer(node.source), "block entries do not match the header")
+			}
 			return nil, errUnavailable
 		}
 		if node.invalid != nil {

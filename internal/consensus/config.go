@@ -36,6 +36,8 @@ var ErrNotReady = errors.New("member is catching up or observing; try another me
 type Host interface {
 	// Send delivers a message directly to one peer, or loses it.
 	Send(to certificate.MemberID, message wire.Message)
+	// Multicast is Send to each of several peers.
+	Multicast(to []certificate.MemberID, message wire.Message)
 	// Broadcast delivers a message to every peer, by any route, or loses it.
 	Broadcast(message wire.Message)
 	// Commit reports blocks that are now in the log store and the state machine.

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/clock"
 	"github.com/bulwark-council/bulwark/internal/signer"
@@ -14,34 +16,52 @@ func (r *Replica) receiveProposal(sender *peer, proposal *wire.Proposal) {
 		sender.deferMessage(proposal)
 		return
 	}
-	round := r.admitRound(vote)
-	if round == nil || vote.Epoch != r.epoch.number {
+	if !r.acceptProposalVote(sender, proposal) {
 		return
 	}
-	if vote.Kind != certificate.KindPrepare || vote.Signer != r.epoch.leaderOf(vote.View) ||
-		vote.Height != block.Height || vote.Hash != block.Hash() || block.EncodedSize() > maxBlockBytes {
-		r.penalize(sender, "malformed proposal")
+	r.relayProposal(sender, proposal)
+	// The entries are checked only on execution, so no other member may supply them.
+	isFromLeader, route := sender.id == vote.Signer, r.relays.Route()
+	if !isFromLeader && !route.UsesRelay(sender.id) || block.Height <= r.tree.root.block.Height {
 		return
 	}
-	isKnown := round.proposal != nil && round.proposal.Statement == vote.Statement
-	if !isKnown {
-		if sender.id != r.self && !r.verifyStatements(sender, *vote) {
-			return
-		}
-		r.addStatement(round, sender, vote, true)
-	}
-	// One block per round bounds what an equivocating leader can make a member hold.
-	if round.proposal == nil || round.proposal.Hash != vote.Hash || block.Height <= r.tree.root.block.Height {
-		return
-	}
-	if held := r.tree.nodes[vote.Hash]; held != nil && !held.isAuthentic() && held.invalid == nil && sender.id == vote.Signer && held.source != sender.id {
+	held := r.tree.nodes[vote.Hash]
+	switch {
+	case !isFromLeader:
+	case held == nil && slices.Contains(proposal.Relayed, r.self):
+		r.dropRelay(route.Relay)
+	case held != nil && !held.isAuthentic() && held.invalid == nil && held.source != sender.id:
 		delete(r.tree.nodes, vote.Hash) // unchecked entries from another member must not displace the leader's
 	}
 	node := r.tree.add(block, sender.id, r.now)
 	if node.block == block && node.frontier == nil {
-		node.body = proposal.Body
+		node.body, node.isRelayed = proposal.Body, !isFromLeader
 		r.noteVerification(proposal.VerifyDuration)
 	}
+}
+
+// acceptProposalVote records the leader's vote in a proposal, and reports whether
+// it is the proposal of its round. One block per round bounds what an equivocating
+// leader can make a member hold.
+func (r *Replica) acceptProposalVote(sender *peer, proposal *wire.Proposal) bool {
+	vote, block := &proposal.Vote, proposal.Block
+	round := r.admitRound(vote)
+	if round == nil || vote.Epoch != r.epoch.number {
+		return false
+	}
+	if vote.Kind != certificate.KindPrepare || vote.Signer != r.epoch.leaderOf(vote.View) ||
+		vote.Height != block.Height || vote.Hash != block.Hash() || block.EncodedSize() > maxBlockBytes {
+		r.penalize(sender, "malformed proposal")
+		return false
+	}
+	// The signature counts too, because a relay passes on the one in this message.
+	if round.proposal == nil || *round.proposal != *vote {
+		if sender.id != r.self && !r.verifyStatements(sender, *vote) {
+			return false
+		}
+		r.addStatement(round, sender, vote, true)
+	}
+	return round.proposal != nil && round.proposal.Hash == vote.Hash
 }
 
 // sendPrepareVotes votes for the view's base and for each proposal that the

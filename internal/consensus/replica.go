@@ -36,7 +36,7 @@ type Replica struct {
 	tree  blockTree
 	// rounds holds recent votes, proposals and QCs.
 	rounds map[certificate.Rank]*round
-	// quorumRounds have a quorum of matching votes that is not yet verified.
+	// quorumRounds have matching votes that are due to be verified.
 	quorumRounds []*round
 	// commitQCs are verified and above the committed height, lowest first.
 	commitQCs []*certificate.QC
@@ -108,9 +108,14 @@ func (r *Replica) Receive(now clock.Reading, from certificate.MemberID, message 
 	}
 }
 
+// isHandling reports whether dispatch would act on a message from sender.
+func (r *Replica) isHandling(sender *peer) bool {
+	return !r.fetcher.isBulkSyncing && r.now >= sender.ignoredUntil
+}
+
 // dispatch handles the messages that need the log store and the state machine.
 func (r *Replica) dispatch(sender *peer, message wire.Message) {
-	if r.fetcher.isBulkSyncing || r.now < sender.ignoredUntil {
+	if !r.isHandling(sender) {
 		return
 	}
 	switch message := message.(type) {
@@ -141,9 +146,12 @@ func (r *Replica) FinishBatch(now clock.Reading, batch *signer.Batch) {
 	r.setTime(now)
 	r.finishProcessing()
 	for _, message := range r.signer.Release(batch) {
-		if votes, isVotes := message.(*wire.Votes); isVotes {
-			r.sendVotes(votes)
-		} else {
+		switch message := message.(type) {
+		case *wire.Votes:
+			r.sendVotes(message)
+		case *wire.Proposal:
+			r.sendProposal(message)
+		default:
 			r.host.Broadcast(message)
 		}
 		r.receiveOwn(message)
@@ -171,6 +179,7 @@ func (r *Replica) Advance(now clock.Reading) (*signer.Batch, error) {
 	}
 	if isTickDue {
 		r.updateRoute() // after settle, so that QCs that have arrived count as on time
+		r.bypassLateRelays()
 	}
 	if r.now >= r.nextHeartbeatAt {
 		r.sendHeartbeats()
@@ -240,7 +249,8 @@ func (r *Replica) Deadline() time.Duration {
 	if r.fetcher.isBulkSyncing {
 		return deadline
 	}
-	if r.requests.pending.Len() > 0 || r.fetcher.isMissing || !r.view.hasCommitted || len(r.evidence.gossip) > 0 || r.relays.IsWaiting() {
+	if r.requests.pending.Len() > 0 || r.fetcher.isMissing || !r.view.hasCommitted || len(r.evidence.gossip) > 0 ||
+		r.relays.IsWaiting() || len(r.view.relayedProposals) > 0 {
 		deadline = min(deadline, r.nextTickAt)
 	}
 	if r.proposer.nextProposalAt > r.now && r.view.leader == r.self && r.requests.queue.Len() > 0 {

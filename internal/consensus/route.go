@@ -9,6 +9,9 @@ import (
 // This file carries out the choices of package routing. No rule of consensus
 // depends on it: votes and QCs are accepted from anywhere.
 
+// Route returns this member's choice of relay.
+func (r *Replica) Route() routing.Route { return r.relays.Route() }
+
 // updateRoute chooses this member's relay. The leader and members that do not
 // vote use none, since the leader's pace depends on its QCs and the others have
 // no vote to time one by.
@@ -45,15 +48,18 @@ func (r *Replica) relayQC(qc *certificate.QC) {
 }
 
 func (r *Replica) sendToRoutes(message wire.Message, isRecipient func(*peer) bool) {
+	var recipients []certificate.MemberID
 	for _, member := range r.epoch.membership.Members() {
 		if member.ID != r.self && isRecipient(r.getPeer(member.ID)) {
-			r.host.Send(member.ID, message)
+			recipients = append(recipients, member.ID)
 		}
 	}
+	r.host.Multicast(recipients, message)
 }
 
 // serveNewRoute sends a peer what it missed while it changed its route.
 func (r *Replica) serveNewRoute(peer *peer) {
+	r.resendRelayedProposals(peer)
 	route := peer.heartbeat.Route
 	if r.fetcher.isBulkSyncing || route.HasRelay && route.Relay != r.self || !peer.replies.allow(r.now, replyInterval, replyBurst) {
 		return

@@ -24,6 +24,10 @@ type viewState struct {
 	prepareQCs      []*certificate.QC
 	highestProposal uint64
 	hasProposed     bool
+	// relayedProposals await their members' votes at the leader, oldest first.
+	relayedProposals []relayedProposal
+	// relayedHeight is the highest proposal that this member has passed on as a relay.
+	relayedHeight uint64
 	// hasCommitted reports that a block of this view's leader was committed.
 	hasCommitted bool
 

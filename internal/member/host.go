@@ -10,18 +10,20 @@ import (
 )
 
 // host is the member as a consensus.Host. Its methods run on the consensus goroutine.
-type host struct {
-	*member
-	lastMessage wire.Message
-	lastFrame   []byte
+type host struct{ *member }
+
+func (h *host) Send(to certificate.MemberID, message wire.Message) {
+	h.sendEncoded(to, message, wire.Encode(message))
 }
 
-// Send encodes a message once when consensus sends it to several peers in a row.
-func (h *host) Send(to certificate.MemberID, message wire.Message) {
-	if message != h.lastMessage {
-		h.lastMessage, h.lastFrame = message, wire.Encode(message)
+func (h *host) Multicast(to []certificate.MemberID, message wire.Message) {
+	if len(to) == 0 {
+		return
 	}
-	h.sendEncoded(to, message, h.lastFrame)
+	frame := wire.Encode(message)
+	for _, id := range to {
+		h.sendEncoded(id, message, frame)
+	}
 }
 
 func (h *host) Broadcast(message wire.Message) { h.broadcast(message) }

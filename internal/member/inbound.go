@@ -36,8 +36,6 @@ const (
 
 // inboundState belongs to one peer's goroutine.
 type inboundState struct {
-	// lastProposal is the highest proposal whose requests were verified.
-	lastProposal certificate.Rank
 	// busyUntil is when the peer's frames so far would have arrived at followerByteRate.
 	busyUntil time.Time
 	// isPenalized is set by the consensus goroutine.
@@ -62,7 +60,7 @@ func (m *member) Receive(from certificate.MemberID, frame []byte) {
 		m.checkpoints.Receive(from, message.SignedStatement)
 		return
 	case *wire.Proposal:
-		m.preverifyProposal(from, message)
+		m.prepareProposal(from, message)
 	case *wire.Forward:
 		if message.Mode == wire.ForwardToLeader && !m.isQueueOpen.Load() {
 			return
@@ -102,9 +100,13 @@ func (m *member) throttlePeer(from certificate.MemberID, message wire.Message, s
 		return
 	}
 	cost := size + frameCost
-	switch message.(type) {
+	switch message := message.(type) {
 	case *wire.Blocks:
 		cost /= bulkDiscount
+	case *wire.Proposal:
+		if message.Body != nil {
+			cost = 0 // it came from the relay, and its height is new
+		}
 	case *wire.QC:
 		cost /= qcDiscount
 	case *wire.Forward:
@@ -121,20 +123,6 @@ func (m *member) throttlePeer(from certificate.MemberID, message wire.Message, s
 		m.postEvent(func(replica *consensus.Replica, now clock.Reading) { replica.ReportFlood(now, from) })
 		m.sleep(max(excess, malformedFrameDelay)) // few long pauses cost less than many short ones
 	}
-}
-
-// preverifyProposal moves the cost of client signatures off the consensus
-// goroutine, which verifies any block that this skips.
-func (m *member) preverifyProposal(from certificate.MemberID, proposal *wire.Proposal) {
-	status, inbound, vote := m.status.Load(), &m.inbound[from], &proposal.Vote
-	if from != status.Leader || vote.Epoch != status.Epoch || vote.View != status.View ||
-		status.State == consensus.StateSyncing || vote.Rank().Compare(inbound.lastProposal) <= 0 {
-		return
-	}
-	start := time.Now()
-	inbound.lastProposal = vote.Rank()
-	proposal.Body = m.ledger.Machine.Preverify(proposal.Block.Entries)
-	proposal.VerifyDuration = time.Since(start)
 }
 
 // authenticateForward verifies the requests for a leader's queue and removes the

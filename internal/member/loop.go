@@ -71,6 +71,9 @@ func (m *member) runLoop(replica *consensus.Replica) error {
 			batches <- batch
 		}
 		m.isQueueOpen.Store(replica.IsQueueOpen())
+		if replica.Route() != *m.route.Load() {
+			m.route.Store(new(replica.Route()))
+		}
 		if m.isBulkSyncRequested {
 			m.isBulkSyncRequested = false
 			m.group.Go(m.runBulkSync)

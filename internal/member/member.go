@@ -25,6 +25,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/logstore"
 	"github.com/bulwark-council/bulwark/internal/memberdir"
+	"github.com/bulwark-council/bulwark/internal/routing"
 	"github.com/bulwark-council/bulwark/internal/signer"
 	"github.com/bulwark-council/bulwark/internal/statesync"
 	"github.com/bulwark-council/bulwark/internal/transport"
@@ -56,9 +57,12 @@ type member struct {
 	status atomic.Pointer[consensus.Status]
 	// isQueueOpen is the replica's IsQueueOpen as of the last event.
 	isQueueOpen atomic.Bool
+	// route is the replica's Route as of the last event.
+	route atomic.Pointer[routing.Route]
 	// storedHeight is the highest block that is durable in the log store.
 	storedHeight atomic.Uint64
 	inbound      [certificate.MaxMemberCount]inboundState
+	preverified  rankMark
 	// isBulkSyncRequested belongs to the consensus goroutine.
 	isBulkSyncRequested bool
 }
@@ -89,6 +93,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		events:  make(chan event, eventQueueLength),
 	}
 	m.status.Store(&consensus.Status{State: consensus.StateSyncing, Reason: "starting"})
+	m.route.Store(new(routing.Route))
 	m.metrics = newMetrics(m)
 	if err := m.openLedger(); err != nil {
 		return err

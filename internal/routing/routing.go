@@ -1,14 +1,14 @@
-// Package routing decides which members receive votes.
+// Package routing decides which members receive votes and proposals directly.
 //
 // One member of each site, its relay, receives every vote and passes the QCs
 // that it forms to the others in the site. That keeps three WAN delays per block
-// and sends a vote to 5 members instead of 30. Proposals still go directly from
-// the leader, so a relay can be blamed for exactly one thing: a late QC.
+// and sends a vote to 5 members instead of 30. It also passes on the leader's
+// proposals, so that one copy crosses each WAN link instead of six.
 //
 // Each member chooses its own relay and announces the choice in its heartbeats.
 // A member without a relay receives votes directly and so can be one. A relay
-// cannot forge a QC, and one that withholds a QC is dropped after one timeout.
-// With every relay dropped, routing is all-to-all.
+// can forge neither a QC nor a proposal, and one that withholds either is dropped
+// after one timeout. With every relay dropped, routing is all-to-all.
 package routing
 
 import (
@@ -82,20 +82,23 @@ func (s *Selector) ObserveQC(qc *certificate.Statement) {
 // Reset stops every timer, when the votes can no longer get a QC.
 func (s *Selector) Reset() { s.awaited = s.awaited[:0] }
 
+// BanRelay makes the next Update leave the current relay, of which there must be one.
+func (s *Selector) BanRelay(now time.Duration) {
+	record := &s.records[s.route.Relay]
+	record.bannedUntil = now + baseBan<<record.banShift
+	record.banShift = min(record.banShift+1, maxBanShift)
+	// Trying another relay could cost another timeout for the same votes.
+	s.directUntil = now + directPeriod
+}
+
 // Update bans a relay whose QC is more than timeout late, chooses the first
 // usable candidate, and reports whether the route changed.
 func (s *Selector) Update(now, timeout time.Duration, candidates []certificate.MemberID) bool {
-	if s.route.HasRelay {
-		record := &s.records[s.route.Relay]
-		if now-s.chosenAt > forgiveAfter {
-			record.banShift = 0
-		}
-		if len(s.awaited) > 0 && now-s.awaited[0].sentAt > timeout {
-			record.bannedUntil = now + baseBan<<record.banShift
-			record.banShift = min(record.banShift+1, maxBanShift)
-			// Trying another relay could cost another timeout for the same votes.
-			s.directUntil = now + directPeriod
-		}
+	if s.route.HasRelay && now-s.chosenAt > forgiveAfter {
+		s.records[s.route.Relay].banShift = 0
+	}
+	if len(s.awaited) > 0 && now-s.awaited[0].sentAt > timeout {
+		s.BanRelay(now)
 	}
 	var route Route
 	index := slices.IndexFunc(candidates, func(id certificate.MemberID) bool { return now >= s.records[id].bannedUntil })

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -176,7 +177,14 @@ func (p *process) syncStore() {
 
 // Send implements consensus.Host.
 func (p *process) Send(to certificate.MemberID, message wire.Message) {
-	p.transmit(message, filter(p.sim.nodes, func(target *node) bool { return target.id == to }))
+	p.Multicast([]certificate.MemberID{to}, message)
+}
+
+// Multicast implements consensus.Host.
+func (p *process) Multicast(to []certificate.MemberID, message wire.Message) {
+	if len(to) > 0 {
+		p.transmit(message, filter(p.sim.nodes, func(target *node) bool { return slices.Contains(to, target.id) }))
+	}
 }
 
 // Broadcast implements consensus.Host.

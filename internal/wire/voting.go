@@ -6,6 +6,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
@@ -13,6 +14,8 @@ import (
 type Proposal struct {
 	Vote  certificate.SignedStatement
 	Block *certificate.Block
+	// Relayed lists the members that the leader expects their relays to reach.
+	Relayed []certificate.MemberID
 
 	// Body and VerifyDuration are not encoded. The receiver may set them to the
 	// result and cost of state.Machine.Preverify before consensus sees the message.
@@ -25,11 +28,15 @@ func (*Proposal) messageType() messageType { return typeProposal }
 func (m *Proposal) write(builder *cryptobyte.Builder) {
 	m.Vote.Write(builder)
 	m.Block.Write(builder)
+	codec.AddList(builder, m.Relayed, func(id *certificate.MemberID, builder *cryptobyte.Builder) { builder.AddUint8(uint8(*id)) })
 }
 
 func (m *Proposal) read(input *cryptobyte.String) bool {
 	m.Block = new(certificate.Block)
-	return m.Vote.Read(input) && m.Block.Read(input)
+	return m.Vote.Read(input) && m.Block.Read(input) &&
+		codec.ReadList(input, &m.Relayed, certificate.MaxMemberCount, func(id *certificate.MemberID, input *cryptobyte.String) bool {
+			return codec.ReadByte(input, id)
+		})
 }
 
 // Votes carries prepare and commit votes.

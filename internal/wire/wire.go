@@ -80,7 +80,7 @@ func EstimateSize(message Message) int {
 	size := 2 * statementSize
 	switch message := message.(type) {
 	case *Proposal:
-		size += message.Block.EncodedSize()
+		size += message.Block.EncodedSize() + len(message.Relayed)
 	case *Blocks:
 		for _, block := range message.Blocks {
 			size += block.EncodedSize()

@@ -33,7 +33,7 @@ func makeSamples() []Message {
 			State: StateObserver, Epoch: 1, View: 2, TargetView: 3, HasBase: true, CommittedHeight: 4, PreparedHeight: 5,
 			SentAt: 6, Echo: 7, ProcessingDelay: 8, Watermark: &watermark,
 		},
-		&Proposal{Vote: vote, Block: block},
+		&Proposal{Vote: vote, Block: block, Relayed: []certificate.MemberID{8, 9}},
 		&Votes{Votes: []certificate.SignedStatement{vote, sign(certificate.KindCommit)}},
 		&QC{QC: *qc},
 		&ViewChange{Statement: viewChange, Lock: qc},
