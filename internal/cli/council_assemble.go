@@ -10,10 +10,8 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/roster"
+	"github.com/bulwark-council/bulwark/internal/state"
 )
-
-// defaultThreshold is the number of administrators who must agree to a change.
-const defaultThreshold = 2
 
 // genesisFlags are the flags of a command that creates a genesis.
 type genesisFlags struct {
@@ -85,7 +83,7 @@ always give the same council ID.`,
 	flags.addTo(command)
 	command.Flags().StringVar(&policyPath, "policy", "", "Cedar policy `file`")
 	command.Flags().StringArrayVar(&rosterPaths, "import", nil, "CSV `file` of principals or resources (repeatable)")
-	command.Flags().Uint32Var(&threshold, "threshold", defaultThreshold, "`number` of administrators, counting the proposer, who must agree to a change")
+	command.Flags().Uint32Var(&threshold, "threshold", state.DefaultThreshold, "`number` of administrators, counting the proposer, who must agree to a change")
 	requireFlags(command, "policy", "import")
 	return command
 }

@@ -2,23 +2,16 @@ package cli
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/changeset"
-	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/safetext"
-	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
 // decisionExitCodes is the help text of the commands that report a decision.
@@ -173,91 +166,6 @@ func formatDeadline(deadline time.Time) string {
 	return formatTime(deadline) + " (expired)"
 }
 
-// outputFlag is the --out flag of a command that receives a certificate.
-type outputFlag struct{ outputPath string }
-
-func (f *outputFlag) addTo(command *cobra.Command) {
-	command.Flags().StringVar(&f.outputPath, "out", "", "write the certificate to this `file`")
-}
-
-// checkOutputPath finds a mistyped path before the request is logged.
-func (f *outputFlag) checkOutputPath() error {
-	if f.outputPath == "" {
-		return nil
-	}
-	if info, err := os.Stat(f.outputPath); err == nil && info.IsDir() {
-		return fmt.Errorf("--out %s is a directory", f.outputPath)
-	}
-	if _, err := os.Stat(filepath.Dir(f.outputPath)); err != nil {
-		return fmt.Errorf("--out %s: %w", f.outputPath, err)
-	}
-	return nil
-}
-
-// finishResult saves the certificate of result, prints its decision, and returns the
-// error that gives the exit code. It prints the decision even if saving fails,
-// since the ID is needed to fetch the certificate again.
-func (f *outputFlag) finishResult(command *cobra.Command, result *client.Result, notes ...string) error {
-	report := newDecisionReport(result.Entry, result.Certificate)
-	report.Notes = notes
-	return f.finishReport(command, result, report)
-}
-
-// finishReport is finishResult for a report of result that the caller has built.
-func (f *outputFlag) finishReport(command *cobra.Command, result *client.Result, report *decisionReport) error {
-	var saveErr error
-	if f.outputPath != "" {
-		saveErr = writeOutputFile(f.outputPath, result.Certificate.Encode())
-	}
-	if report.Outcome == certificate.OutcomePending {
-		report.Notes = append(report.Notes, "This is not an approval. Reviewers run: bulwark review "+formatTargetFlags(report.Principal, report.ID))
-	}
-	err := report.printWithExitCode(command)
-	if saveErr != nil {
-		return fmt.Errorf("save the certificate: %w", saveErr)
-	}
-	return err
-}
-
-// writeOutputFile replaces a regular file atomically, and writes through a
-// symbolic link or to a device such as /dev/null.
-func writeOutputFile(path string, data []byte) error {
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-		return os.WriteFile(path, data, 0o644)
-	}
-	return provision.WritePublicFile(path, data)
-}
-
 func formatTargetFlags(principal string, id certificate.RequestID) string {
 	return fmt.Sprintf("--principal %s --id %s", principal, id)
-}
-
-// explainError adds the next step to an error of the client, and gives a
-// timeout its exit code.
-func (s *session) explainError(err error) error {
-	if errors.Is(err, client.ErrUnknownOutcome) || errors.Is(err, context.DeadlineExceeded) {
-		return &exitError{exitUnknown, err}
-	}
-	if refusal, ok := errors.AsType[*client.RefusalError](err); ok && isIdentityRefusal(refusal) {
-		return fmt.Errorf("%w\nsigned as %s with key %s for council %.16s; check --as, --key and --council",
-			err, s.signer.Principal(), s.key.Fingerprint(), s.client.Council().ID())
-	}
-	return err
-}
-
-// explainRequestError is explainError for a call about one request. If the
-// outcome is unknown, it prints the ID with which to ask again.
-func (s *session) explainRequestError(err error, principal string, id certificate.RequestID) error {
-	if !errors.Is(err, client.ErrUnknownOutcome) && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, context.Canceled) {
-		return s.explainError(err)
-	}
-	if isJSON(s.command) {
-		// Standard error has the same facts if this fails.
-		_ = printJSON(s.command, map[string]any{"principal": principal, "id": id, "index": nil, "outcome": "unknown", "signer_count": 0, "error": err.Error()})
-	}
-	return &exitError{exitUnknown, fmt.Errorf("%w\nto learn the outcome, run: bulwark get %s", err, formatTargetFlags(principal, id))}
-}
-
-func isIdentityRefusal(refusal *client.RefusalError) bool {
-	return refusal.Reason == bulwarkv1.Reason_REASON_BAD_SIGNATURE || refusal.Reason == bulwarkv1.Reason_REASON_UNKNOWN_PRINCIPAL
 }

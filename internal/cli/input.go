@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -44,4 +45,21 @@ func parseTextFile[T any](path string, parse func(string) (T, error)) (T, error)
 		}
 		return parse(string(data))
 	})
+}
+
+// readInterruptibly abandons a blocking terminal read when ctx ends.
+func readInterruptibly[T any](ctx context.Context, read func() (T, error)) (T, error) {
+	var value, zero T
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		value, err = read()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return value, err
+	case <-ctx.Done():
+		return zero, context.Cause(ctx)
+	}
 }

@@ -1,9 +1,7 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 
@@ -40,24 +38,6 @@ does. An administrator then registers the public key.`,
 	command.Flags().BoolVar(&isUnencrypted, "no-passphrase", false, "store the private key unencrypted, for a device or a service")
 	addJSONFlag(command)
 	return command
-}
-
-func readNewPassphrase(command *cobra.Command) ([]byte, error) {
-	const alternative = "pass --no-passphrase"
-	passphrase, err := readPassphrase(command, "New passphrase", alternative)
-	if err != nil {
-		return nil, err
-	}
-	repeated, err := readPassphrase(command, "Repeat the passphrase", alternative)
-	switch {
-	case err != nil:
-		return nil, err
-	case !bytes.Equal(passphrase, repeated):
-		return nil, errors.New("the passphrases differ")
-	case len(passphrase) == 0:
-		return nil, errors.New("the passphrase is empty; pass --no-passphrase for an unencrypted key")
-	}
-	return passphrase, nil
 }
 
 func generatePrincipalKey(command *cobra.Command, path, principal string, passphrase []byte) error {

@@ -55,6 +55,9 @@ func checkPolicy(path, casesPath string) (*policyReport, error) {
 		return nil, err
 	}
 	report := &policyReport{PolicyCount: set.Count(), Digest: set.Digest(), Warnings: set.Warnings()}
+	if err := policy.CheckProposalSize(set.Text()); err != nil {
+		report.Warnings = append(report.Warnings, err.Error())
+	}
 	if casesPath == "" {
 		return report, nil
 	}

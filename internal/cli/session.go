@@ -3,19 +3,16 @@ package cli
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/safetext"
-	"github.com/bulwark-council/bulwark/internal/textfile"
 	"github.com/bulwark-council/bulwark/keys"
 )
 
@@ -145,39 +142,4 @@ func (s *session) updateCouncil() (*certificate.Council, error) {
 	defer cancel()
 	council, err := s.client.UpdateCouncil(ctx)
 	return council, s.explainError(err)
-}
-
-// readPassphrase reads the file that BULWARK_PASSPHRASE_FILE names, or else
-// prompts on the terminal. Without a terminal, the error suggests alternative.
-func readPassphrase(command *cobra.Command, prompt, alternative string) ([]byte, error) {
-	if path := os.Getenv("BULWARK_PASSPHRASE_FILE"); path != "" {
-		data, err := textfile.Read(path)
-		return []byte(strings.TrimRight(string(data), "\r\n")), err
-	}
-	descriptor := int(os.Stdin.Fd())
-	state, err := term.GetState(descriptor)
-	if err != nil {
-		return nil, fmt.Errorf("standard input is not a terminal; %s or set BULWARK_PASSPHRASE_FILE", alternative)
-	}
-	fmt.Fprintf(command.ErrOrStderr(), "%s: ", prompt)
-	defer fmt.Fprintln(command.ErrOrStderr())
-	defer func() { _ = term.Restore(descriptor, state) }() // an interrupted read leaves echo off
-	return readInterruptibly(command.Context(), func() ([]byte, error) { return term.ReadPassword(descriptor) })
-}
-
-// readInterruptibly abandons a blocking terminal read when ctx ends.
-func readInterruptibly[T any](ctx context.Context, read func() (T, error)) (T, error) {
-	var value, zero T
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		value, err = read()
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return value, err
-	case <-ctx.Done():
-		return zero, context.Cause(ctx)
-	}
 }

@@ -2,7 +2,6 @@ package provision
 
 import (
 	"crypto/ed25519"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -43,7 +42,7 @@ func CreateMember(path string, options MemberOptions) (certificate.Member, error
 // its DescriptorFile. The member uses the old keys until the council certifies
 // a membership with the new ones.
 func RotateKeys(path string) (certificate.Member, error) {
-	member, err := LoadDescriptor(filepath.Join(path, DescriptorFile))
+	member, err := loadDescriptor(filepath.Join(path, DescriptorFile))
 	if err != nil {
 		return member, err
 	}
@@ -93,53 +92,5 @@ func InstallGenesis(path string, council *certificate.Council, entries [][]byte)
 			return false, fmt.Errorf("initialize the signer of member %d: %w", config.ID, err)
 		}
 	}
-	return isFounder, WriteGenesis(path, council, entries)
-}
-
-// WriteGenesis stores genesis-entries.json and then council.json in directory.
-func WriteGenesis(directory string, council *certificate.Council, entries [][]byte) error {
-	path := filepath.Join(directory, memberdir.GenesisEntriesFile)
-	if err := disk.WriteFileAtomically(disk.OS{}, path, memberdir.EncodeGenesisEntries(entries)); err != nil {
-		return err
-	}
-	return WriteCouncil(GetCouncilPath(directory), council)
-}
-
-// WriteCouncil durably replaces the council.json file at path.
-func WriteCouncil(path string, council *certificate.Council) error {
-	data, err := json.MarshalIndent(council, "", "  ")
-	if err != nil {
-		return err
-	}
-	return WritePublicFile(path, append(data, '\n'))
-}
-
-// WritePublicFile durably replaces the file at path with one that all users
-// can read.
-func WritePublicFile(path string, data []byte) error {
-	if err := disk.WriteFileAtomically(disk.OS{}, path, data); err != nil {
-		return err
-	}
-	return os.Chmod(path, 0o644)
-}
-
-// createDirectory calls fill on a directory that is new or empty, and empties
-// it again if fill fails, so that the command can be repeated.
-func createDirectory(path string, fill func() error) error {
-	if files, err := os.ReadDir(path); len(files) > 0 {
-		return fmt.Errorf("directory %s is not empty: it holds %s", path, files[0].Name())
-	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	if err := disk.CreateDirectory(disk.OS{}, filepath.Clean(path)); err != nil {
-		return err
-	}
-	err := fill()
-	if err != nil {
-		files, _ := os.ReadDir(path)
-		for _, file := range files {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(path, file.Name())))
-		}
-	}
-	return err
+	return isFounder, writeGenesis(path, council, entries)
 }

@@ -54,8 +54,8 @@ func ParseDescriptor(data []byte) (certificate.Member, error) {
 	return file.Member, nil
 }
 
-// LoadDescriptor reads a DescriptorFile.
-func LoadDescriptor(path string) (certificate.Member, error) {
+// loadDescriptor reads a DescriptorFile.
+func loadDescriptor(path string) (certificate.Member, error) {
 	data, err := textfile.Read(path)
 	if err != nil {
 		return certificate.Member{}, err
@@ -71,7 +71,7 @@ func LoadDescriptor(path string) (certificate.Member, error) {
 func LoadDescriptors(paths []string) (members []certificate.Member, err error) {
 	members = make([]certificate.Member, len(paths))
 	for i, path := range paths {
-		if members[i], err = LoadDescriptor(path); err != nil {
+		if members[i], err = loadDescriptor(path); err != nil {
 			return nil, err
 		}
 	}

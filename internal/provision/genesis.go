@@ -21,9 +21,9 @@ type GenesisOptions struct {
 	Predecessor certificate.Hash
 }
 
-// BuildGenesis returns a new council and its genesis entries. It is
+// buildGenesis returns a new council and its genesis entries. It is
 // deterministic, so each site can repeat it and compare the council ID.
-func BuildGenesis(options GenesisOptions) (*certificate.Council, [][]byte, error) {
+func buildGenesis(options GenesisOptions) (*certificate.Council, [][]byte, error) {
 	membership, err := certificate.NewMembership(0, options.Members)
 	if err != nil {
 		return nil, nil, err
@@ -43,9 +43,9 @@ func BuildGenesis(options GenesisOptions) (*certificate.Council, [][]byte, error
 // AssembleGenesis builds a council and writes its public files to directory,
 // which must be new or empty.
 func AssembleGenesis(directory string, options GenesisOptions) (*certificate.Council, error) {
-	council, entries, err := BuildGenesis(options)
+	council, entries, err := buildGenesis(options)
 	if err != nil {
 		return nil, err
 	}
-	return council, createDirectory(directory, func() error { return WriteGenesis(directory, council, entries) })
+	return council, createDirectory(directory, func() error { return writeGenesis(directory, council, entries) })
 }

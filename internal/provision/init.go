@@ -109,7 +109,7 @@ func fillCouncilDirectory(options *Options) (*certificate.Council, error) {
 	}); err != nil {
 		return nil, err
 	}
-	council, entries, err := BuildGenesis(GenesisOptions{Name: testCouncilName, Time: cmp.Or(options.Time, time.Now()), Members: members, Changes: append(changes, options.Changes...)})
+	council, entries, err := buildGenesis(GenesisOptions{Name: testCouncilName, Time: cmp.Or(options.Time, time.Now()), Members: members, Changes: append(changes, options.Changes...)})
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +120,7 @@ func fillCouncilDirectory(options *Options) (*certificate.Council, error) {
 		return nil, err
 	}
 	// council.json comes last, since it marks the directory as complete.
-	return council, WriteGenesis(options.Directory, council, entries)
+	return council, writeGenesis(options.Directory, council, entries)
 }
 
 func runForEach(count int, run func(i int) error) error {

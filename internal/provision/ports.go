@@ -12,7 +12,7 @@ import (
 // council uses: peer, API and metrics, in that order.
 const PortsPerMember = 3
 
-// Automatic ports lie below the ephemeral range, from which the kernel could
+// Automatic ports are below the ephemeral range, from which the kernel could
 // give a stopped member's port to an outgoing connection.
 const (
 	minAutomaticPort = 10000

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// ProposalReviewPeriod is the time that administrators have to review a change set.
-	ProposalReviewPeriod = certificate.MaxReviewPeriod
+	// proposalReviewPeriod is the time that administrators have to review a change set.
+	proposalReviewPeriod = certificate.MaxReviewPeriod
 
 	uploadLifetime          = time.Hour
 	maxPrincipalUploadCount = 2 * certificate.MaxPartCount
@@ -217,7 +217,7 @@ func (e *executor) decideProposal(input *Input) certificate.Decision {
 		return decision
 	}
 	return e.decidePending(input, len(changes), certificate.Decision{
-		ValiditySeconds: uint32(ProposalReviewPeriod / time.Second), Requirements: e.listProposalRequirements(),
+		ValiditySeconds: uint32(proposalReviewPeriod / time.Second), Requirements: e.listProposalRequirements(),
 	})
 }
 

@@ -65,7 +65,7 @@ func (p Poisson) Generate(origin time.Time) iter.Seq[Arrival] {
 			isUrgent := generator.random.Float64() < p.UrgentFraction
 			principal := p.Principal
 			if isUrgent {
-				principal = generator.DrawResponder()
+				principal = generator.drawResponder()
 			} else if principal == nil {
 				principal = generator.DrawPrincipal()
 			}

@@ -48,8 +48,8 @@ func (g *Generator) DrawPrincipal() *Principal {
 	return g.population.Principals[g.principalRanks.Uint64()]
 }
 
-// DrawResponder returns a principal that may mark requests urgent.
-func (g *Generator) DrawResponder() *Principal {
+// drawResponder returns a principal that may mark requests urgent.
+func (g *Generator) drawResponder() *Principal {
 	return g.population.Principals[g.random.IntN(PrincipalCount/responderInterval)*responderInterval+responderInterval/2]
 }
 

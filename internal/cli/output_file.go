@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/provision"
+)
+
+// outputFlag is the --out flag of a command that receives a certificate.
+type outputFlag struct{ outputPath string }
+
+func (f *outputFlag) addTo(command *cobra.Command) {
+	command.Flags().StringVar(&f.outputPath, "out", "", "write the certificate to this `file`")
+}
+
+// checkOutputPath finds a mistyped path before the request is logged.
+func (f *outputFlag) checkOutputPath() error {
+	if f.outputPath == "" {
+		return nil
+	}
+	if info, err := os.Stat(f.outputPath); err == nil && info.IsDir() {
+		return fmt.Errorf("--out %s is a directory", f.outputPath)
+	}
+	if _, err := os.Stat(filepath.Dir(f.outputPath)); err != nil {
+		return fmt.Errorf("--out %s: %w", f.outputPath, err)
+	}
+	return nil
+}
+
+// finishResult saves the certificate of result, prints its decision, and returns the
+// error that gives the exit code. It prints the decision even if saving fails,
+// since the ID is needed to fetch the certificate again.
+func (f *outputFlag) finishResult(command *cobra.Command, result *client.Result, notes ...string) error {
+	report := newDecisionReport(result.Entry, result.Certificate)
+	report.Notes = notes
+	return f.finishReport(command, result, report)
+}
+
+// finishReport is finishResult for a report of result that the caller has built.
+func (f *outputFlag) finishReport(command *cobra.Command, result *client.Result, report *decisionReport) error {
+	var saveErr error
+	if f.outputPath != "" {
+		saveErr = writeOutputFile(f.outputPath, result.Certificate.Encode())
+	}
+	if report.Outcome == certificate.OutcomePending {
+		report.Notes = append(report.Notes, "This is not an approval. Reviewers run: bulwark review "+formatTargetFlags(report.Principal, report.ID))
+	}
+	err := report.printWithExitCode(command)
+	if saveErr != nil {
+		return fmt.Errorf("save the certificate: %w", saveErr)
+	}
+	return err
+}
+
+// writeOutputFile replaces a regular file atomically, and writes through a
+// symbolic link or to a device such as /dev/null.
+func writeOutputFile(path string, data []byte) error {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return os.WriteFile(path, data, 0o644)
+	}
+	return provision.WritePublicFile(path, data)
+}

@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+// recordFlags are the flags --NAME key=value and --NAME-json, which together
+// give one record of typed values.
+type recordFlags struct {
+	name     string
+	pairs    []string
+	jsonText string
+}
+
+func (f *recordFlags) addTo(command *cobra.Command, name, description string) {
+	f.name = name
+	command.Flags().StringArrayVar(&f.pairs, name, nil, description+" as `key=value`; an integer, true or false has that type (repeatable)")
+	command.Flags().StringVar(&f.jsonText, name+"-json", "", "typed values as a JSON `object`, in addition to --"+name)
+}
+
+func (f *recordFlags) parse() (certificate.Context, error) {
+	values := map[string]any{}
+	if f.jsonText != "" {
+		record, err := certificate.ParseContextJSON([]byte(f.jsonText))
+		if err != nil {
+			return record, fmt.Errorf("--%s-json: %w", f.name, err)
+		}
+		values = record.Map()
+	}
+	for _, pair := range f.pairs {
+		key, text, found := strings.Cut(pair, "=")
+		if !found || key == "" {
+			return certificate.Context{}, newUsageError("--%s %.80q is not key=value", f.name, pair)
+		}
+		if _, exists := values[key]; exists {
+			return certificate.Context{}, newUsageError("--%s key %.80q is given twice", f.name, key)
+		}
+		values[key] = parseTypedValue(text)
+	}
+	return certificate.NewContext(values)
+}
+
+// parseTypedValue keeps text a string unless converting it loses nothing, so
+// that an identifier such as 0042 is signed as it was typed.
+func parseTypedValue(text string) any {
+	if integer, err := strconv.ParseInt(text, 10, 64); err == nil && strconv.FormatInt(integer, 10) == text {
+		return integer
+	}
+	if text == "true" || text == "false" {
+		return text == "true"
+	}
+	return text
+}
