@@ -1,5 +1,5 @@
 # Prometheus alert rules for one council, whose members are scraped as the job
-# "bulwark". A member may lie, so alerts about the whole council use the median.
+# "bulwark". A member may be Byzantine, so alerts about the whole council use the median.
 groups:
   - name: bulwark-council
     rules:

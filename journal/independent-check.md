@@ -12,7 +12,7 @@ A model that had written none of the product listed the promises of the starting
 | How many load machines | One process, with a client for each site | One clock makes real-time order exact. Its waits are therefore not per-site latencies. |
 | Client or raw calls | Both | The client hides one member's wrong answer by asking another, which is its job. |
 | How to read logs | Through the audit API: entries once, and every member's leaf hashes | It works across machines, and checks what an auditor would see. |
-| How many faults | f liars all the time, and up to f other faults, or a full outage, on top | Safety must hold when progress cannot. So the only liveness check is an answer within a minute. |
+| How many faults | f Byzantine members all the time, and up to f other faults, or a full outage, on top | Safety must hold when progress cannot. So the only liveness check is an answer within a minute. |
 
 Every check reports how many cases it saw, and the tests plant 31 violations in a real record.
 

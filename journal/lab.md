@@ -3,10 +3,10 @@
 ## Real members, wrapped
 
 Byzantine members could have been a fork of the consensus code, a proxy, or filters around the real member. A fork goes stale, and a proxy cannot
-see inside TLS or sign. So the lab runs `member.Run` with a filter on each message. A liar is then honest except for its one lie, which is the
+see inside TLS or sign. So the lab runs `member.Run` with a filter on each message. A Byzantine member is then honest except for its one fault, which is the
 hardest kind to catch. Deep protocol attacks are left to the simulator.
 
-Three choices keep the liars from being too easy:
+Three choices keep those members from being too easy to detect:
 
 - A censoring leader first recognized a site by who forwarded a request. A hedge through another site would have beaten that. The sending site is
   now a function of the request ID, which the censor computes too.

@@ -57,9 +57,9 @@ If the policy decided who may change the policy, detecting a lock-out would mean
 permitted. With a fixed role and a threshold it is a count. Three rules came from assuming that one administrator's key is
 the stolen one:
 
-- One denial does not reject a proposal, or the thief could veto their own revocation.
+- One denial does not reject a proposal, or the attacker could veto their own revocation.
 - Suspending an administrator is immediate only if the others, without the proposer, still reach the threshold. Counting
-  the proposer would let the thief suspend one of three administrators and become indispensable.
+  the proposer would let the attacker suspend one of three administrators and become indispensable.
 - Proposals are charged by size. The first version let one key cite the same 7.5 MiB of uploads in every small request,
   each of which every member would parse on its consensus goroutine.
 

@@ -174,20 +174,20 @@ func TestBuildStopsAtTheSizeLimit(t *testing.T) {
 
 func TestEvidenceIsLoggedOncePerKey(t *testing.T) {
 	h := newHarness(t)
-	evidence, swapped, innocent, stranger := h.newEvidence(1, 1), h.newEvidence(1, 2), h.newEvidence(2, 1), h.newEvidence(2, 1)
+	evidence, swapped, identical, wrongKey := h.newEvidence(1, 1), h.newEvidence(1, 2), h.newEvidence(2, 1), h.newEvidence(2, 1)
 	swapped.First, swapped.Second = swapped.Second, swapped.First
-	innocent.Second = innocent.First
-	stranger.Key = evidence.Key
-	h.requireRefusal(NewEvidenceInput(innocent), ErrBadEvidence)
-	h.requireRefusal(NewEvidenceInput(stranger), ErrBadEvidence)
-	h.requireRefusal(h.sign("ann", certificate.Request{Kind: certificate.RequestEvidence, Payload: innocent.Encode()}), ErrBadEvidence)
+	identical.Second = identical.First
+	wrongKey.Key = evidence.Key
+	h.requireRefusal(NewEvidenceInput(identical), ErrBadEvidence)
+	h.requireRefusal(NewEvidenceInput(wrongKey), ErrBadEvidence)
+	h.requireRefusal(h.sign("ann", certificate.Request{Kind: certificate.RequestEvidence, Payload: identical.Encode()}), ErrBadEvidence)
 	if results := h.commit(blockInterval, NewEvidenceInput(evidence), NewEvidenceInput(swapped)); len(results) != 1 || !h.replayer.IsConvicted(evidence.Key) {
 		t.Fatalf("%d entries, expected one conviction", len(results))
 	}
 	h.requireRefusal(NewEvidenceInput(swapped), ErrObsolete)
 	h.submit("ann", certificate.Request{Kind: certificate.RequestEvidence, Payload: swapped.Encode()}, certificate.ReasonAlreadyConvicted)
 	h.submit("ann", certificate.Request{Kind: certificate.RequestEvidence, Payload: h.newEvidence(3, 1).Encode()}, permitted)
-	if convictions := h.leader.Directory().ListConvictions(); len(convictions) != 2 || h.leader.IsConvicted(innocent.Key) {
+	if convictions := h.leader.Directory().ListConvictions(); len(convictions) != 2 || h.leader.IsConvicted(identical.Key) {
 		t.Errorf("%d convictions, expected members 1 and 3", len(convictions))
 	}
 }

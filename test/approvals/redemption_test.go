@@ -40,14 +40,14 @@ func TestOneRedemptionSucceedsAcrossALeaderChange(t *testing.T) {
 				ctx := counciltest.NewContext(t)
 				approval, err := councilClient.Submit(ctx, engineer, newAction(pumpAction, pumpResource))
 				c.requireNoError(err)
-				winner := c.redeemDuringFault(clients, device, approval, leaderFault, delay)
+				accepted := c.redeemDuringFault(clients, device, approval, leaderFault, delay)
 				for _, memberClient := range clients {
-					retry, err := memberClient.Redeem(ctx, device, approval.Certificate, winner.ID)
-					if c.requireNoError(err); retry.Certificate.Index != winner.Certificate.Index || !bytes.Equal(retry.Certificate.Entry, winner.Certificate.Entry) {
-						t.Errorf("a retry at member %d got entry %d, expected entry %d", retry.Member, retry.Certificate.Index, winner.Certificate.Index)
+					retry, err := memberClient.Redeem(ctx, device, approval.Certificate, accepted.ID)
+					if c.requireNoError(err); retry.Certificate.Index != accepted.Certificate.Index || !bytes.Equal(retry.Certificate.Entry, accepted.Certificate.Entry) {
+						t.Errorf("a retry at member %d got entry %d, expected entry %d", retry.Member, retry.Certificate.Index, accepted.Certificate.Index)
 					}
 				}
-				if runCount := c.execConcurrently(approval.Certificate, winner.Certificate); runCount != 0 {
+				if runCount := c.execConcurrently(approval.Certificate, accepted.Certificate); runCount != 0 {
 					t.Errorf("replaying the approval and its redemption ran the command %d times", runCount)
 				}
 			}
@@ -92,16 +92,16 @@ func (c *council) redeemDuringFault(clients []*client.Client, device client.Sign
 	c.requireNoError(errors.Join(errs...))
 
 	slices.SortFunc(results, func(a, b *client.Result) int { return int(a.Certificate.Index) - int(b.Certificate.Index) })
-	winner := results[0]
-	if decision := winner.Entry.Decision; decision.Outcome != certificate.OutcomeAccepted {
+	accepted := results[0]
+	if decision := accepted.Entry.Decision; decision.Outcome != certificate.OutcomeAccepted {
 		c.t.Fatalf("%s after %s: the first redemption is %s with the reason %s", leaderFault.name, delay, decision.Outcome, decision.Reason)
 	}
 	for _, result := range results[1:] {
-		if decision := result.Entry.Decision; decision.Reason != certificate.ReasonAlreadyRedeemed || decision.RelatedIndex != winner.Certificate.Index {
-			c.t.Fatalf("%s after %s: entry %d has the decision %+v, expected a denial that cites entry %d", leaderFault.name, delay, result.Certificate.Index, decision, winner.Certificate.Index)
+		if decision := result.Entry.Decision; decision.Reason != certificate.ReasonAlreadyRedeemed || decision.RelatedIndex != accepted.Certificate.Index {
+			c.t.Fatalf("%s after %s: entry %d has the decision %+v, expected a denial that cites entry %d", leaderFault.name, delay, result.Certificate.Index, decision, accepted.Certificate.Index)
 		}
 	}
-	return winner
+	return accepted
 }
 
 // execConcurrently runs `bulwark exec` with each certificate, and returns how often its command ran.

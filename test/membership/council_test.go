@@ -112,8 +112,8 @@ func (c *council) waitUntilVoting(excluded ...certificate.MemberID) {
 // checkQuorumWith kills as many founders as the council tolerates, so that a decision needs the votes of all others.
 func (c *council) checkQuorumWith(required ...certificate.MemberID) {
 	c.t.Helper()
-	victims := slices.DeleteFunc(c.ListRunning(), func(id certificate.MemberID) bool { return slices.Contains(required, id) })
-	c.Kill(victims[:c.client.Council().Membership().FaultLimit()]...)
+	candidates := slices.DeleteFunc(c.ListRunning(), func(id certificate.MemberID) bool { return slices.Contains(required, id) })
+	c.Kill(candidates[:c.client.Council().Membership().FaultLimit()]...)
 	_, err := c.client.Submit(counciltest.NewContext(c.t), c.signer, newActionRequest())
 	require.NoError(c.t, err)
 }

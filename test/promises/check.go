@@ -124,8 +124,8 @@ func (c *checker) hasFault(member int, kind faults.Kind) bool {
 	})
 }
 
-// isTruthful reports whether the unsigned claims of member, or of the public client, must be true.
-func (c *checker) isTruthful(member int) bool {
+// hasHonestResponses reports whether the unsigned claims of member, or of the public client, must be true.
+func (c *checker) hasHonestResponses(member int) bool {
 	return member == viaClient || !c.hasFault(member, faults.CorruptResponses)
 }
 

@@ -55,7 +55,7 @@ func (c *checker) checkSignedRoots() {
 // checkSample returns the sample's tip if it is valid.
 func (c *checker) checkSample(s sample) *certificate.CertifiedHeader {
 	if len(s.Checkpoint) > 0 {
-		if logSize, root, err := c.verifyCheckpoint(s.Checkpoint); err == nil || c.isTruthful(s.Member) {
+		if logSize, root, err := c.verifyCheckpoint(s.Checkpoint); err == nil || c.hasHonestResponses(s.Member) {
 			c.expect(checkSignedRoot, err == nil && c.isRootOfLog(logSize, root), "member %d served a wrong checkpoint of %d entries: %v", s.Member, logSize, err)
 		}
 	}
@@ -63,7 +63,7 @@ func (c *checker) checkSample(s sample) *certificate.CertifiedHeader {
 		return nil
 	}
 	tip, err := c.verifyHeader(s.Tip)
-	c.expect(checkSignedRoot, err == nil || !c.isTruthful(s.Member), "member %d served an invalid tip: %v", s.Member, err)
+	c.expect(checkSignedRoot, err == nil || !c.hasHonestResponses(s.Member), "member %d served an invalid tip: %v", s.Member, err)
 	return tip
 }
 

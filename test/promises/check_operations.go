@@ -56,7 +56,7 @@ func (c *checker) checkOperations() {
 		}
 	}
 	for i := range observations {
-		if o := &observations[i]; o.isProven || c.isTruthful(o.Member) {
+		if o := &observations[i]; o.isProven || c.hasHonestResponses(o.Member) {
 			c.checkAnswer(o, times)
 		}
 	}
@@ -72,7 +72,7 @@ func (c *checker) checkCertificate(recorded *operation) observation {
 		return o
 	}
 	err := c.verifyCertificate(recorded)
-	if err != nil && !c.isTruthful(o.Member) {
+	if err != nil && !c.hasHonestResponses(o.Member) {
 		return o
 	}
 	o.isProven = c.expect(checkCertificate, err == nil, "%v: %v", &o, err) &&

@@ -172,8 +172,8 @@ func (r *recorder) readEarlierRequest(ctx context.Context) {
 		return
 	}
 	o, reader := operation{Request: request.Encode(), IsRead: true}, drawSigner(auditorPrefix)
-	if stranger := drawSigner(engineerPrefix); request.Action == "gate.open" && stranger.Principal() != request.Principal && rand.IntN(10) == 0 {
-		o.MustFail, reader = true, stranger
+	if otherEngineer := drawSigner(engineerPrefix); request.Action == "gate.open" && otherEngineer.Principal() != request.Principal && rand.IntN(10) == 0 {
+		o.MustFail, reader = true, otherEngineer
 	}
 	r.callClient(ctx, o, func(ctx context.Context, c *client.Client) (*client.Result, error) {
 		return c.Get(ctx, reader, request.Principal, request.ID)

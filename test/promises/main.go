@@ -1,4 +1,4 @@
-// Command promises records what clients send and receive while members fail and lie, and
+// Command promises records what clients send and receive while members crash or are Byzantine, and
 // checks the record against the promises in docs/threat-model.md. It uses bulwark-lab to run
 // members and inject faults, and none of the lab's load or checks.
 package main

@@ -18,15 +18,15 @@ const (
 	governanceReviewPeriod = 7 * 24 * time.Hour
 )
 
-// verdict is the part of a decision that the model predicts.
-type verdict struct {
+// prediction is the part of a decision that the model predicts.
+type prediction struct {
 	Outcome  certificate.Outcome
 	Validity time.Duration
 }
 
 var (
-	denied   = verdict{Outcome: certificate.OutcomeDenied}
-	accepted = verdict{Outcome: certificate.OutcomeAccepted}
+	denied   = prediction{Outcome: certificate.OutcomeDenied}
+	accepted = prediction{Outcome: certificate.OutcomeAccepted}
 )
 
 type pendingRequest struct {
@@ -36,7 +36,7 @@ type pendingRequest struct {
 	requiredCount int
 	approvers     []string
 	// final is the decision that the reviews so far call for, or zero.
-	final verdict
+	final prediction
 }
 
 type lease struct {
@@ -67,16 +67,16 @@ func (c *checker) checkDecisions() {
 			continue
 		}
 		expected := m.applyEntry(entry)
-		actual := verdict{entry.Decision.Outcome, time.Duration(entry.Decision.ValiditySeconds) * time.Second}
+		actual := prediction{entry.Decision.Outcome, time.Duration(entry.Decision.ValiditySeconds) * time.Second}
 		c.expect(checkDecision, actual == expected, "entry %d (%v) is %v for the reason %v, expected %v", index, entry.Request.Kind, actual, entry.Decision.Reason, expected)
 	}
 	for key, pending := range m.pending {
 		// Expiries are logged a bounded number per block, so they may trail their deadline.
-		c.expect(checkDecision, pending.final == verdict{} && pending.deadline.Add(maxBlockSkew) > m.now, "request %v was never decided", key)
+		c.expect(checkDecision, pending.final == prediction{} && pending.deadline.Add(maxBlockSkew) > m.now, "request %v was never decided", key)
 	}
 }
 
-func (m *model) applyEntry(entry *certificate.Entry) (result verdict) {
+func (m *model) applyEntry(entry *certificate.Entry) (result prediction) {
 	request := entry.Request
 	switch {
 	case entry.Kind == certificate.EntryDecision:
@@ -102,14 +102,14 @@ func (m *model) applyEntry(entry *certificate.Entry) (result verdict) {
 	return result
 }
 
-func approveFor(request *certificate.Request, validity time.Duration) verdict {
+func approveFor(request *certificate.Request, validity time.Duration) prediction {
 	if request.ValiditySeconds > 0 {
 		validity = min(validity, time.Duration(request.ValiditySeconds)*time.Second)
 	}
-	return verdict{certificate.OutcomeApproved, validity}
+	return prediction{certificate.OutcomeApproved, validity}
 }
 
-func (m *model) decideAction(request *certificate.Request) verdict {
+func (m *model) decideAction(request *certificate.Request) prediction {
 	switch resource := request.Resource; request.Action {
 	case "gate.open":
 		if percent, found := request.Context.Map()["percent"].(int64); found && percent <= maxPercent {
@@ -131,14 +131,14 @@ func (m *model) decideAction(request *certificate.Request) verdict {
 	return denied
 }
 
-func (m *model) addPending(request *certificate.Request, period time.Duration, reviewerRole string, requiredCount int) verdict {
+func (m *model) addPending(request *certificate.Request, period time.Duration, reviewerRole string, requiredCount int) prediction {
 	m.pending[getKey(request)] = &pendingRequest{request: request, deadline: m.now.Add(period), reviewerRole: reviewerRole, requiredCount: requiredCount}
-	return verdict{certificate.OutcomePending, period}
+	return prediction{certificate.OutcomePending, period}
 }
 
-func (m *model) decideReview(request *certificate.Request) verdict {
+func (m *model) decideReview(request *certificate.Request) prediction {
 	pending := m.pending[requestKey{request.Target.Principal, request.Target.ID}]
-	if pending == nil || pending.final != (verdict{}) || m.now >= pending.deadline || request.Target.Digest != pending.request.Digest() {
+	if pending == nil || pending.final != (prediction{}) || m.now >= pending.deadline || request.Target.Digest != pending.request.Digest() {
 		return denied
 	}
 	isRequester, isCancellation := request.Principal == pending.request.Principal, request.Kind == certificate.RequestCancel
@@ -158,21 +158,21 @@ func (m *model) decideReview(request *certificate.Request) verdict {
 	return accepted
 }
 
-// decidePending returns the zero verdict, which no entry has, if no decision is due.
-func (m *model) decidePending(request *certificate.Request) verdict {
+// decidePending returns the zero prediction, which no entry has, if no decision is due.
+func (m *model) decidePending(request *certificate.Request) prediction {
 	pending := m.pending[getKey(request)]
 	delete(m.pending, getKey(request))
 	switch {
 	case pending == nil:
-		return verdict{}
-	case pending.final == verdict{} && m.now >= pending.deadline:
+		return prediction{}
+	case pending.final == prediction{} && m.now >= pending.deadline:
 		return denied
 	default:
 		return pending.final
 	}
 }
 
-func (m *model) decideUse(request *certificate.Request) verdict {
+func (m *model) decideUse(request *certificate.Request) prediction {
 	key := requestKey{request.Target.Principal, request.Target.ID}
 	isPermitted := request.Principal == key.principal
 	if request.Kind == certificate.RequestRedeem {
@@ -190,7 +190,7 @@ func getChange(proposal *certificate.Request) certificate.Change {
 	return mustSucceed(certificate.ParseChangeSet(proposal.Payload))[0]
 }
 
-func (m *model) decideProposal(request *certificate.Request) verdict {
+func (m *model) decideProposal(request *certificate.Request) prediction {
 	switch {
 	case getRole(request.Principal) != "admin":
 		return denied

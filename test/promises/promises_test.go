@@ -44,20 +44,20 @@ func TestPromises(t *testing.T) {
 	}
 }
 
-func TestScheduleHasEveryFaultAndAtMostTenLiars(t *testing.T) {
+func TestScheduleHasEveryFaultAndAtMostTenByzantineMembers(t *testing.T) {
 	members := make([]certificate.Member, 31)
 	for seed := range uint64(20) {
-		kinds, liars := map[faults.Kind]bool{}, map[int]bool{}
+		kinds, byzantineIDs := map[faults.Kind]bool{}, map[int]bool{}
 		for _, fault := range drawSchedule(faultPlan{seed, 40, 30 * time.Second}, members) {
 			kinds[fault.Kind] = true
 			if fault.Kind.IsInProcess() && fault.Kind != faults.ClockSkew {
 				for _, id := range fault.Target.IDs {
-					liars[id] = true
+					byzantineIDs[id] = true
 				}
 			}
 		}
-		if len(kinds) != 16 || len(liars) != 10 {
-			t.Errorf("seed %d gives %d kinds of fault and %d liars, expected 16 and 10", seed, len(kinds), len(liars))
+		if len(kinds) != 16 || len(byzantineIDs) != 10 {
+			t.Errorf("seed %d gives %d kinds of fault and %d Byzantine members, expected 16 and 10", seed, len(kinds), len(byzantineIDs))
 		}
 	}
 }

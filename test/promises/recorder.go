@@ -28,7 +28,7 @@ const (
 	memberTimeout = 5 * time.Second
 )
 
-// recorder sends operations and records their responses. It judges nothing.
+// recorder sends operations and records their responses. It checks nothing.
 type recorder struct {
 	council *certificate.Council
 	// clients has one client for each site.

@@ -10,7 +10,7 @@ import (
 )
 
 // faultPlan determines a fault schedule, which is a series of rounds. The same f
-// members lie in every round. For a third of each round, other faults hit any members.
+// members are Byzantine in every round. For a third of each round, other faults hit any members.
 type faultPlan struct {
 	Seed          uint64
 	RoundCount    int
@@ -37,20 +37,20 @@ type scheduler struct {
 	members    []certificate.Member
 	faultLimit int
 
-	lies, diskFaults, processFaults, leaderFaults, outages *shuffledCycle[faults.Kind]
+	byzantineFaults, diskFaults, processFaults, leaderFaults, outages *shuffledCycle[faults.Kind]
 }
 
 func drawSchedule(plan faultPlan, members []certificate.Member) (schedule []faults.Fault) {
 	s := &scheduler{
 		random: rand.New(rand.NewPCG(plan.Seed, 0)), members: members, faultLimit: getFaultLimit(len(members)),
-		lies:          newCycle(faults.CorruptResponses, faults.SlowResponses, faults.DropRelayed, faults.Flood, faults.MuteLeader, faults.SlowLeader, faults.Censorship),
-		diskFaults:    newCycle(faults.DiskWipe, faults.StaleDisk, faults.BitFlip),
-		processFaults: newCycle(faults.Kill, faults.Pause, faults.Partition, faults.PowerLoss, faults.ClockSkew),
-		leaderFaults:  newCycle(faults.Kill, faults.Pause, faults.Partition, faults.MuteLeader, faults.SlowLeader, faults.Censorship),
-		outages:       newCycle(faults.PowerLoss, faults.Partition, faults.Pause),
+		byzantineFaults: newCycle(faults.CorruptResponses, faults.SlowResponses, faults.DropRelayed, faults.Flood, faults.MuteLeader, faults.SlowLeader, faults.Censorship),
+		diskFaults:      newCycle(faults.DiskWipe, faults.StaleDisk, faults.BitFlip),
+		processFaults:   newCycle(faults.Kill, faults.Pause, faults.Partition, faults.PowerLoss, faults.ClockSkew),
+		leaderFaults:    newCycle(faults.Kill, faults.Pause, faults.Partition, faults.MuteLeader, faults.SlowLeader, faults.Censorship),
+		outages:         newCycle(faults.PowerLoss, faults.Partition, faults.Pause),
 	}
-	// Member 0 leads first, so the run starts under a liar.
-	liars := append([]int{0}, slices.DeleteFunc(s.shuffleMembers(), func(id int) bool { return id == 0 })[:s.faultLimit-1]...)
+	// Member 0 leads first, so the run starts under a Byzantine leader.
+	byzantineIDs := append([]int{0}, slices.DeleteFunc(s.shuffleMembers(), func(id int) bool { return id == 0 })[:s.faultLimit-1]...)
 	extraFaults := newCycle(s.drawMemberFaults, s.drawLeaderFault, s.drawOutage)
 	seconds := plan.RoundDuration.Seconds()
 	for round := range plan.RoundCount {
@@ -60,7 +60,7 @@ func drawSchedule(plan faultPlan, members []certificate.Member) (schedule []faul
 				schedule = append(schedule, fault)
 			}
 		}
-		addFaults(0, 1, s.drawLies(liars, round-plan.RoundCount/2))
+		addFaults(0, 1, s.drawByzantineFaults(byzantineIDs, round-plan.RoundCount/2))
 		addFaults(1.0/3, 2.0/3, extraFaults.drawNext(s.random)())
 	}
 	return schedule
@@ -83,19 +83,19 @@ func (s *scheduler) drawFault(kind faults.Kind, target faults.Target) faults.Fau
 	return fault
 }
 
-// drawLies gives each liar a behavior, or all of them the same one. A convicted member never
+// drawByzantineFaults gives each Byzantine member a behavior, or all of them the same one. A convicted member never
 // leads, so equivocation starts only in the middle round, where roundOffset is 0.
-func (s *scheduler) drawLies(liars []int, roundOffset int) (drawn []faults.Fault) {
+func (s *scheduler) drawByzantineFaults(byzantineIDs []int, roundOffset int) (drawn []faults.Fault) {
 	drawKind := func() faults.Kind {
 		if roundOffset == 0 || roundOffset > 0 && s.random.IntN(3) == 0 {
 			return faults.Equivocation
 		}
-		return s.lies.drawNext(s.random)
+		return s.byzantineFaults.drawNext(s.random)
 	}
 	if s.random.IntN(3) == 0 {
-		return []faults.Fault{s.drawFault(drawKind(), faults.Target{IDs: liars})}
+		return []faults.Fault{s.drawFault(drawKind(), faults.Target{IDs: byzantineIDs})}
 	}
-	for _, id := range liars {
+	for _, id := range byzantineIDs {
 		drawn = append(drawn, s.drawFault(drawKind(), faults.Target{IDs: []int{id}}))
 	}
 	return drawn

@@ -5,7 +5,7 @@
 // source: bulwark/v1/council.proto
 
 // The client API of a council member. Signed structures travel as bytes in
-// their canonical encodings, which docs/formats.md specifies. A member may lie:
+// their canonical encodings, which docs/formats.md specifies. A member may be Byzantine:
 // only what a certificate proves can be trusted.
 
 package bulwarkv1

@@ -37,7 +37,7 @@ function computeRoot(entry: Buffer, index: bigint, logSize: bigint, proof: Buffe
 
 /**
  * Returns the entry that `council` committed, or throws InvalidError.
- * The entry may be a denial: pass it to `parseEntry` and `judgeEntry` before acting.
+ * The entry may be a denial: pass it to `parseEntry` and `checkEntry` before acting.
  */
 export function verifyCertificate(council: Council, file: Buffer): { entry: Buffer; index: bigint; signerCount: number } {
   const { entry, index, proof, certifiedHeader, transitions } = parseExactly(file, readCertificate);

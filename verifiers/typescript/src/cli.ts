@@ -2,7 +2,7 @@ import { readFileSync } from "node:fs";
 import { parseArgs } from "node:util";
 import { verifyCertificate } from "./certificate.js";
 import { parseCouncil } from "./council.js";
-import { judgeEntry, parseEntry } from "./entry.js";
+import { checkEntry, parseEntry } from "./entry.js";
 import { formatId } from "./request.js";
 
 const usage = "usage: cli.js verify [--action ACTION] [--resource RESOURCE] COUNCIL_JSON CERT";
@@ -20,7 +20,7 @@ function verifyFile({ councilPath, certificatePath, ...intent }: ReturnType<type
   const council = parseCouncil(readFileSync(councilPath));
   const certificate = verifyCertificate(council, readFileSync(certificatePath));
   const entry = parseEntry(certificate.entry);
-  const outcome = judgeEntry(entry, { ...intent, time: BigInt(Date.now()) * 1000n });
+  const outcome = checkEntry(entry, { ...intent, time: BigInt(Date.now()) * 1000n });
   const id = entry.request && formatId(entry.request.id);
   console.log(JSON.stringify({ id, index: Number(certificate.index), outcome, signer_count: certificate.signerCount }));
   console.error("Revocation and use were not checked.");

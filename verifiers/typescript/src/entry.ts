@@ -97,7 +97,7 @@ export interface Intent {
  * Returns the outcome of the action in `entry`. Throws InvalidError if `entry` is not the decision for an action,
  * is for another action or resource than `intent`, or is an expired approval.
  */
-export function judgeEntry({ time, request, decision }: Entry, intent: Intent): Outcome {
+export function checkEntry({ time, request, decision }: Entry, intent: Intent): Outcome {
   ensure(request?.kind === "action" && decision, "entry is not the decision for an action");
   ensure((intent.action ?? request.action) === request.action, `decision is for another action than ${intent.action}`);
   ensure((intent.resource ?? request.resource) === request.resource, `decision is for another resource than ${intent.resource}`);

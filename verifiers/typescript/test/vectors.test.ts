@@ -5,7 +5,7 @@ import { concatBytes, InvalidError } from "../src/bytes.js";
 import { verifyCertificate } from "../src/certificate.js";
 import { parseCouncil } from "../src/council.js";
 import { isRegistrable, verifySignature } from "../src/ed25519.js";
-import { judgeEntry, parseEntry } from "../src/entry.js";
+import { checkEntry, parseEntry } from "../src/entry.js";
 import { formatId, type Value } from "../src/request.js";
 
 const loadVectors = (name: string) => JSON.parse(readFileSync(new URL(`../../../../docs/${name}`, import.meta.url), "utf8"));
@@ -69,8 +69,8 @@ for (const vector of entries) {
 test("an approval expires at the end of its use window", () => {
   const entry = parseEntry(decodeHex(entries[0].entry));
   const expiry = entry.time + 900_000_000n;
-  assert.equal(judgeEntry(entry, { time: expiry - 1n }), "approved");
-  assert.throws(() => judgeEntry(entry, { time: expiry }), /expired/);
+  assert.equal(checkEntry(entry, { time: expiry - 1n }), "approved");
+  assert.throws(() => checkEntry(entry, { time: expiry }), /expired/);
 });
 
 test("council file", () => {
