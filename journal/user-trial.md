@@ -44,3 +44,14 @@ a member's `data/` or replacing it with another member's.
   never apply.
 - `floodgate/north/../south` is a descendant of `floodgate/north`. Names are not paths, and `exec` compares them exactly.
 - No command lists registered resources. The console shows that a governance change happened, but not its contents.
+
+## Second trial
+
+The same roles, on 7 members, after the fixes above. All finished.
+
+| Role | What got in the way | Fix |
+|---|---|---|
+| Regulator | `audit search` did not show what a review or redemption was for, and `audit prove` left out the reviewers and policies. | Both are shown. |
+| Reviewer | `pending` and the console showed a proposal only as "governance". | A summary in both, and all changes in the console's details. |
+| Reviewer | `needs 2 engineer` does not count down, because it comes from the certified pending entry. | The guide says so. |
+| Administrator | No command listed the registered resources. | `bulwark resources` |

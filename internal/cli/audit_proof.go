@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -44,6 +45,8 @@ func reportInclusion(command *cobra.Command, proof *certificate.TlogProof, check
 		if entry.Kind.HasRequest() {
 			addRequestFields(fields, entry.Request)
 			fields.addField("outcome", fmt.Sprintf("%s: %s", entry.Decision.Outcome, entry.Decision.Reason.Description()))
+			fields.addField("policies", strings.Join(entry.Decision.PolicyIDs, ", "))
+			fields.addField("reviewers", strings.Join(entry.Decision.Reviewers, ", "))
 		}
 		fields.flush()
 	})

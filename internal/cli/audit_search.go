@@ -99,7 +99,10 @@ func addRecordRow(rows table, record audit.Record, ordinal int) {
 		rows.addRow(record.Index, formatTime(record.BlockTime), "-", "("+record.Kind.String()+")", "-", "-", "-")
 		return
 	}
-	request := record.Request
+	request, subject := record.Request, cmp.Or(record.Request.Resource, "-")
+	if request.Kind.HasTarget() && record.Decision.RelatedIndex != 0 {
+		subject = fmt.Sprintf("(entry %d)", record.Decision.RelatedIndex)
+	}
 	rows.addRow(record.Index, formatTime(record.BlockTime), request.Principal, cmp.Or(request.Action, "("+request.Kind.String()+")"),
-		cmp.Or(request.Resource, "-"), record.Decision.Outcome, record.Decision.Reason)
+		subject, record.Decision.Outcome, record.Decision.Reason)
 }
