@@ -11,6 +11,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/statesync"
 	"github.com/bulwark-council/bulwark/internal/transport"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -30,6 +31,8 @@ type Options struct {
 	WrapAPI     func(http.Handler) http.Handler
 	// WrapStream wraps each catch-up stream that this member serves.
 	WrapStream func(net.Conn) net.Conn
+	// Ledger lets a test fill segments with few entries.
+	Ledger statesync.LedgerOptions
 }
 
 // Interceptor filters a member's traffic. Each filter returns false to drop its

@@ -19,8 +19,9 @@ const (
 )
 
 func (m *member) openLedger() (err error) {
-	m.ledger, err = statesync.OpenLedger(m.options.FS, m.directory.DataPath, m.directory.Council, m.directory.GenesisEntries,
-		statesync.LedgerOptions{Logger: m.logger})
+	options := m.options.Ledger
+	options.Logger = m.logger
+	m.ledger, err = statesync.OpenLedger(m.options.FS, m.directory.DataPath, m.directory.Council, m.directory.GenesisEntries, options)
 	return err
 }
 
