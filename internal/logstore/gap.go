@@ -95,3 +95,16 @@ func (s *Store) Gaps() []Gap {
 	slices.SortFunc(gaps, func(a, b Gap) int { return cmp.Compare(b.FirstHeight, a.FirstHeight) })
 	return gaps
 }
+
+// CountMissingEntries returns the number of entries in the gaps that are not damaged.
+func (s *Store) CountMissingEntries() uint64 {
+	current := s.view.Load()
+	count := current.active.Start.LogSize
+	if current.active.isEmpty() {
+		count = current.listUnwritten()[0].FirstIndex()
+	}
+	for _, segment := range current.sealed {
+		count -= segment.End.LogSize - segment.Start.LogSize
+	}
+	return count
+}

@@ -23,7 +23,6 @@ import (
 	"github.com/bulwark-council/bulwark/internal/checkpoint"
 	"github.com/bulwark-council/bulwark/internal/clock"
 	"github.com/bulwark-council/bulwark/internal/consensus"
-	"github.com/bulwark-council/bulwark/internal/logstore"
 	"github.com/bulwark-council/bulwark/internal/memberdir"
 	"github.com/bulwark-council/bulwark/internal/routing"
 	"github.com/bulwark-council/bulwark/internal/signer"
@@ -50,8 +49,6 @@ type member struct {
 	server      *api.Server
 	checkpoints *checkpoint.Collector
 	metrics     *metrics
-	// downloadThrottle is shared by catch-up and backfill.
-	downloadThrottle logstore.Throttle
 
 	events chan event
 	status atomic.Pointer[consensus.Status]

@@ -132,5 +132,6 @@ func (m *member) registerStorageMetrics(factory promauto.Factory) {
 		func() float64 { return readFreeBytes() / store.EstimateGrowth() / (24 * time.Hour).Seconds() })
 	addGauge("bulwark_log_sealed_segments", "Sealed segments, including evicted ones.", func() float64 { return float64(len(store.ListSealed())) })
 	addGauge("bulwark_log_damaged_segments", "Segments that failed verification and await repair.", func() float64 { return countGaps(true) })
+	addGauge("bulwark_log_missing_entries", "Entries that await backfill.", func() float64 { return float64(store.CountMissingEntries()) })
 	addGauge("bulwark_log_missing_ranges", "Ranges of the log that await backfill.", func() float64 { return countGaps(false) })
 }

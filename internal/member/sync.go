@@ -25,16 +25,15 @@ func (m *member) openLedger() (err error) {
 	return err
 }
 
-func (m *member) newSyncClient() *statesync.Client {
+func (m *member) newSyncClient(bytesPerSecond int) *statesync.Client {
 	return statesync.NewClient(statesync.Config{
-		Self: m.self, Ledger: m.ledger, OpenStream: m.transport.OpenStream, Throttle: m.downloadThrottle, Logger: m.logger,
+		Self: m.self, Ledger: m.ledger, OpenStream: m.transport.OpenStream, Throttle: newThrottle(bytesPerSecond), Logger: m.logger,
 		GetLeader: func() certificate.MemberID { return m.status.Load().Leader },
 	})
 }
 
 // startSync starts to serve the log to peers, and to keep it durable and whole.
 func (m *member) startSync() {
-	m.downloadThrottle = newThrottle(statesync.DefaultDownloadRate)
 	server := statesync.NewServer(m.ledger, statesync.DefaultServeRate)
 	m.transport.HandleStream(func(ctx context.Context, from certificate.MemberID, stream net.Conn) {
 		if m.options.WrapStream != nil {
@@ -53,7 +52,8 @@ func (m *member) repairLog() {
 	if !m.ledger.HasState() {
 		return // Catch-up is fetching what the state needs, which comes first.
 	}
-	if err := m.newSyncClient().Repair(m.ctx); err != nil && m.ctx.Err() == nil {
+	bytesPerSecond := statesync.ComputeBackfillRate(m.ledger.Store.CountMissingEntries())
+	if err := m.newSyncClient(bytesPerSecond).Repair(m.ctx); err != nil && m.ctx.Err() == nil {
 		m.logger.Warn("cannot restore a part of the log from peers", "error", err)
 	}
 }
@@ -72,11 +72,11 @@ func (m *member) restoreMissingState() error {
 	if m.ledger.HasState() && m.ledger.Machine.Membership().Sequence() == m.ledger.Council().Membership().Sequence() {
 		return nil
 	}
-	return m.newSyncClient().CatchUp(m.ctx)
+	return m.newSyncClient(statesync.MaxDownloadRate).CatchUp(m.ctx)
 }
 
 func (m *member) runBulkSync() error {
-	if err := m.newSyncClient().CatchUp(m.ctx); err != nil {
+	if err := m.newSyncClient(statesync.MaxDownloadRate).CatchUp(m.ctx); err != nil {
 		return err
 	}
 	m.postEvent(func(replica *consensus.Replica, now clock.Reading) { replica.FinishBulkSync(now) })

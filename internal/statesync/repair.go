@@ -10,8 +10,25 @@ import (
 	"github.com/bulwark-council/bulwark/internal/logstore"
 )
 
-// archiveTimeout bounds the download of one segment from the archive.
-const archiveTimeout = 2 * time.Minute
+const (
+	// archiveTimeout bounds the download of one segment from the archive.
+	archiveTimeout = 2 * time.Minute
+
+	// MaxDownloadRate is the bytes a second that a member downloads from all peers
+	// together. It restores six hours of peak load in under four minutes, with half a core.
+	MaxDownloadRate = 30 << 20
+	minBackfillRate = 12 << 20
+	// backfillDuration is the time over which a backfill is spread, within those two rates.
+	backfillDuration = 200 * time.Second
+	// typicalEntrySize is the stored size of an entry of the default load.
+	typicalEntrySize = 155
+)
+
+// ComputeBackfillRate returns the bytes a second at which to fetch missingCount
+// entries. The member votes meanwhile, so a short backfill yields to approvals.
+func ComputeBackfillRate(missingCount uint64) int {
+	return int(min(max(float64(missingCount)*typicalEntrySize/backfillDuration.Seconds(), minBackfillRate), MaxDownloadRate))
+}
 
 // Repair restores the missing and damaged segments of the log from the archive or from peers,
 // newest first, and returns when none is left or no peer serves the rest. It

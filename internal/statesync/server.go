@@ -17,11 +17,8 @@ import (
 
 const (
 	// DefaultServeRate is the bytes a second that a member serves to all peers together.
-	// It feeds two peers at DefaultDownloadRate.
+	// It feeds two peers at MaxDownloadRate.
 	DefaultServeRate = 64 << 20
-	// DefaultDownloadRate is the bytes a second that a member downloads from all peers together.
-	// It restores six hours of peak load in under four minutes, with about half a core.
-	DefaultDownloadRate = 30 << 20
 
 	// serveBurst is also the largest single write.
 	serveBurst = 256 << 10
