@@ -187,13 +187,15 @@ func TestEvictionNeedsVerifiedCopyAndKeepsEntriesReadable(t *testing.T) {
 	if paths := listFiles(fileSystem, segmentExtension); len(paths) != 1 {
 		t.Fatalf("local segments are %v, expected only the last", paths)
 	}
-	for _, source := range []Source{nil, newForkedStore(f)} {
+	// A wrong copy is listed for repair. A missing configuration is not.
+	for expectedGapCount, source := range []Source{nil, newForkedStore(f)} {
 		store = f.open(fileSystem)
 		store.SetArchive(source)
-		if _, err := store.Prove(100); !errors.Is(err, ErrUnavailable) || len(store.Gaps()) > 0 {
-			t.Errorf("Prove without a valid archive = %v with gaps %v, expected ErrUnavailable", err, store.Gaps())
+		if _, err := store.Prove(100); !errors.Is(err, ErrUnavailable) || len(store.Gaps()) != expectedGapCount {
+			t.Errorf("Prove without a valid archive = %v with gaps %v, expected ErrUnavailable and %d", err, store.Gaps(), expectedGapCount)
 		}
 	}
+	store = f.open(fileSystem)
 	store.SetArchive(archive)
 	f.scrubAll(store)
 	f.requirePrefix(store)
