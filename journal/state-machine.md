@@ -80,8 +80,13 @@ cores at 200 requests/s, in two runs before and three after:
 
 The fix limits what costs time: changes, roles, keys and operators. Parsing stops at the limit, since parsing alone took 0.4 s.
 Checking on another goroutine was rejected: a voter first sees the proposal in a block, so its vote would wait just as long.
-Spreading the check over several blocks would need a new kind of entry, for an import that can simply be split. An
-administrator can still send a burst of maximal proposals until the 20 s charge stops them; that was not measured.
+Spreading the check over several blocks would need a new kind of entry, for an import that can simply be split.
+
+The charge by size still allowed a burst of 20 s, all in one block. With 100 proposals of 28 KB of additions from one key
+(`BenchmarkProposalBurst`), other requests waited 10.6 to 16.5 s, with 2 view changes in each of three runs. A block now checks
+about 8 KiB, or one larger proposal, for each administrator and denies the rest: 0.5 to 0.8 s, and one view change in three runs
+on a machine with a load average of 28. A denied proposal is still charged, so the burst ends sooner than if the
+rest were deferred.
 
 ## Table limits
 

@@ -43,7 +43,6 @@ a member's `data/` or replacing it with another member's.
 - A `forbid` that names a foreign entity type, such as `User::"ada"`, is refused, although it is valid Cedar. It could
   never apply.
 - `floodgate/north/../south` is a descendant of `floodgate/north`. Names are not paths, and `exec` compares them exactly.
-- No command lists registered resources. The console shows that a governance change happened, but not its contents.
 
 ## Second trial
 

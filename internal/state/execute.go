@@ -36,6 +36,8 @@ type executor struct {
 	buffer    []byte // the unused space for the next entries
 	// checked is the result of the last change set that passed checkChanges.
 	checked *changeResult
+	// proposedSizes holds, by administrator, the bytes of the change sets that the block has checked.
+	proposedSizes map[string]int
 	// details explains denials in a dry run.
 	details []string
 }

@@ -26,6 +26,9 @@ const (
 	proposalCharge        = 20 * time.Millisecond
 	proposalChargePerByte = 10 * time.Microsecond
 	maxProposalCharge     = 20 * time.Second
+	// maxBlockProposalSize keeps a burst within that charge from stalling one
+	// block. It applies to each administrator, and the last proposal may exceed it.
+	maxBlockProposalSize = 8 << 10
 )
 
 // ErrLockout means that a change set would leave fewer active administrators than the threshold.
@@ -204,7 +207,8 @@ func (e *executor) chargeProposal(request *certificate.Request) {
 }
 
 func (e *executor) decideProposal(input *Input) certificate.Decision {
-	if _, mayPropose := e.findProposalCharge(input.request.Principal); !mayPropose {
+	proposer := input.request.Principal
+	if _, mayPropose := e.findProposalCharge(proposer); !mayPropose || e.proposedSizes[proposer] >= maxBlockProposalSize {
 		return deny(certificate.ReasonCapacityExceeded)
 	}
 	changes, err := e.assembleChanges(&input.request)
@@ -212,8 +216,12 @@ func (e *executor) decideProposal(input *Input) certificate.Decision {
 		e.details = append(e.details, err.Error())
 		return deny(certificate.ReasonMissingPart)
 	}
+	if e.proposedSizes == nil {
+		e.proposedSizes = map[string]int{}
+	}
+	e.proposedSizes[proposer] += len(changes)
 	decision := e.decideChanges(changes)
-	if decision.Outcome == certificate.OutcomeDenied || e.isImmediate(e.checked, input.request.Principal) {
+	if decision.Outcome == certificate.OutcomeDenied || e.isImmediate(e.checked, proposer) {
 		return decision
 	}
 	return e.decidePending(input, len(changes), certificate.Decision{

@@ -161,6 +161,16 @@ func TestProposalWorkIsBounded(t *testing.T) {
 	}
 }
 
+func TestBlockChecksOneLargeProposalOfEachAdministrator(t *testing.T) {
+	h := newHarness(t)
+	large := newProposal(setPolicy(strings.Repeat(" ", maxBlockProposalSize)))
+	results := h.commit(blockInterval, h.sign("admin-0", large), h.sign("admin-0", large), h.sign("admin-1", large))
+	for i, expected := range []certificate.Reason{reviewRequired, capacityExceeded, reviewRequired} {
+		h.requireReason(results[i], expected)
+	}
+	h.submit("admin-0", large, reviewRequired)
+}
+
 func TestProposalFloodLimitsOnlyItsSender(t *testing.T) {
 	h := newHarness(t)
 	expensive := certificate.Request{Kind: certificate.RequestGovernance, Parts: make([]certificate.Hash, certificate.MaxPartCount)}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -75,32 +76,53 @@ func BenchmarkLargestProposal(b *testing.B) {
 		b.Run(shape.name, func(b *testing.B) {
 			changes := shape.build()
 			for b.Loop() {
-				measureProposal(b, changes)
+				measureDelay(b, func(council *counciltest.Council) { applyProposal(b, council, changes) })
 			}
+			b.ReportMetric(float64(len(changes)), "changes")
 		})
 	}
 }
 
-func measureProposal(b *testing.B, changes certificate.ChangeSet) {
-	council, ctx := counciltest.Start(b, provision.Options{MemberCount: *memberCount}), counciltest.NewContext(b)
-	councilClient, engineer := council.Connect("eng-0000")
+func applyProposal(b *testing.B, council *counciltest.Council, changes certificate.ChangeSet) {
+	ctx := counciltest.NewContext(b)
 	adminClient, proposer := council.Connect("admin-0")
 	_, reviewer := council.Connect("admin-1")
-	requests := startLoad(b, councilClient, engineer, *requestRate)
-
 	var proposal *certificate.Request
 	for _, request := range require.Value(certificate.NewGovernanceRequests(changes, "")) {
 		proposal = require.Value(adminClient.Submit(ctx, proposer, *request)).Entry.Request
 	}
 	require.Value(adminClient.Submit(ctx, reviewer, certificate.Request{Kind: certificate.RequestReview, Target: proposal.AsTarget(), Approve: true}))
-	time.Sleep(time.Second) // a view change would follow within this time
-	if decision := require.Value(adminClient.Get(ctx, proposer, proposal.Principal, proposal.ID)).Entry.Decision; decision.Outcome != certificate.OutcomeAccepted {
+	if decision := require.Value(adminClient.Wait(ctx, proposer, proposal.Principal, proposal.ID)).Entry.Decision; decision.Outcome != certificate.OutcomeAccepted {
 		b.Fatalf("the proposal has the reason %s, expected it to be accepted", decision.Reason)
 	}
+}
 
+// measureDelay calls run on a new council under load.
+func measureDelay(b *testing.B, run func(*counciltest.Council)) {
+	council := counciltest.Start(b, provision.Options{MemberCount: *memberCount})
+	councilClient, engineer := council.Connect("eng-0000")
+	requests := startLoad(b, councilClient, engineer, *requestRate)
+	run(council)
+	time.Sleep(time.Second) // a view change would follow within this time
 	requests.finish(b)
 	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(float64(len(changes)), "changes")
 	b.ReportMetric(slices.Max(requests.latencies).Seconds()*1000, "longest-ms")
-	b.ReportMetric(float64(councilClient.Status(ctx, engineer)[0].ViewChangeCount), "view-changes")
+	b.ReportMetric(float64(councilClient.Status(counciltest.NewContext(b), engineer)[0].ViewChangeCount), "view-changes")
+}
+
+// BenchmarkProposalBurst has one administrator send costly proposals all at once.
+func BenchmarkProposalBurst(b *testing.B) {
+	const proposalCount = 100
+	text := strings.Repeat("permit (principal, action, resource) when { 0 == 1"+strings.Repeat("+1", 7000)+"};", 2)
+	proposal := require.Value(certificate.NewGovernanceRequests(certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: text}}, ""))[0]
+	for b.Loop() {
+		measureDelay(b, func(council *counciltest.Council) {
+			adminClient, proposer := council.Connect("admin-0")
+			var group sync.WaitGroup
+			for range proposalCount {
+				group.Go(func() { require.Value(adminClient.Submit(counciltest.NewContext(b), proposer, *proposal)) })
+			}
+			group.Wait()
+		})
+	}
 }
