@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/netip"
 	"sync"
@@ -17,6 +18,11 @@ const (
 	maxConnectionCount = 4096
 	// maxHostConnectionCount keeps one remote host from taking every connection.
 	maxHostConnectionCount = 512
+	// Every client reconnects at once after a fault. Pacing their TLS handshakes leaves
+	// consensus the CPU and the link, and one host holds few positions in the queue.
+	handshakesPerSecond   = 500
+	handshakeBurst        = 32
+	maxHostHandshakeCount = 16
 	// A connection whose input fails verification more often than this is read
 	// more slowly, which bounds its cost to a few percent of a core.
 	failuresPerSecond = 500
@@ -68,15 +74,23 @@ func chargeFailures(ctx context.Context, count int) {
 // limitedListener closes the connections that exceed the limits.
 type limitedListener struct {
 	net.Listener
-	gauge prometheus.Gauge
+	gauge      prometheus.Gauge
+	handshakes *rate.Limiter
 
-	mutex       sync.Mutex
-	count       int
-	countByHost map[netip.Addr]int
+	mutex sync.Mutex
+	count int
+	hosts map[netip.Addr]*remoteHost
+}
+
+type remoteHost struct {
+	connectionCount int
+	handshakeSlots  semaphore
 }
 
 func newLimitedListener(listener net.Listener, gauge prometheus.Gauge) *limitedListener {
-	return &limitedListener{Listener: listener, gauge: gauge, countByHost: map[netip.Addr]int{}}
+	return &limitedListener{
+		Listener: listener, gauge: gauge, handshakes: rate.NewLimiter(handshakesPerSecond, handshakeBurst), hosts: map[netip.Addr]*remoteHost{},
+	}
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
@@ -86,29 +100,52 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		address, _ := netip.ParseAddrPort(conn.RemoteAddr().String()) // other networks count as one host
-		if l.adjustCount(address.Addr(), 1) {
-			return &limitedConn{conn, sync.OnceFunc(func() { l.adjustCount(address.Addr(), -1) })}, nil
+		if host := l.adjustCount(address.Addr(), 1); host != nil {
+			return &limitedConn{conn, host, sync.OnceFunc(func() { l.adjustCount(address.Addr(), -1) })}, nil
 		}
 		conn.Close()
 	}
 }
 
-func (l *limitedListener) adjustCount(host netip.Addr, delta int) bool {
+// adjustCount returns nil if the result would exceed a limit.
+func (l *limitedListener) adjustCount(address netip.Addr, delta int) *remoteHost {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.count+delta > maxConnectionCount || l.countByHost[host]+delta > maxHostConnectionCount && !host.IsLoopback() {
-		return false
+	host := l.hosts[address]
+	if host == nil {
+		host = &remoteHost{handshakeSlots: make(semaphore, maxHostHandshakeCount)}
+	}
+	if l.count+delta > maxConnectionCount || host.connectionCount+delta > maxHostConnectionCount && !address.IsLoopback() {
+		return nil
 	}
 	l.count += delta
 	l.gauge.Set(float64(l.count))
-	if l.countByHost[host] += delta; l.countByHost[host] == 0 {
-		delete(l.countByHost, host)
+	l.hosts[address] = host
+	if host.connectionCount += delta; host.connectionCount == 0 {
+		delete(l.hosts, address)
 	}
-	return true
+	return host
+}
+
+// paceHandshake is a tls.Config.GetConfigForClient that keeps the configuration. It
+// runs after the client's hello and before any key exchange, so a silent client holds nothing.
+func (l *limitedListener) paceHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	ctx, cancel := context.WithTimeout(hello.Context(), handshakeTimeout)
+	defer cancel()
+	if conn, ok := hello.Conn.(*limitedConn); ok {
+		select {
+		case conn.host.handshakeSlots <- struct{}{}:
+			defer conn.host.handshakeSlots.release()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return nil, l.handshakes.Wait(ctx)
 }
 
 type limitedConn struct {
 	net.Conn
+	host    *remoteHost
 	release func()
 }
 

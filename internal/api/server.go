@@ -129,6 +129,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	tlsConfig := s.keyring.NewServerConfig(s.getTransportKey)
 	tlsConfig.NextProtos = []string{"h2", "http/1.1"}
 	tlsConfig.SessionTicketsDisabled = true
+	limited := newLimitedListener(listener, s.metrics.connections)
+	tlsConfig.GetConfigForClient = limited.paceHandshake
 	server := &http.Server{
 		Handler:           handler,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
@@ -152,7 +154,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		s.waiters.runSweeper(ctx)
 		_ = server.Close() // its only errors come from closing the listener
 	})
-	err := server.Serve(tls.NewListener(newLimitedListener(listener, s.metrics.connections), tlsConfig))
+	err := server.Serve(tls.NewListener(limited, tlsConfig))
 	cancel()
 	background.Wait()
 	// The member closes the store next, so wait for its readers and admit no more.

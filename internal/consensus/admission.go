@@ -14,7 +14,7 @@ const (
 	// proposal while other blocks were committed. It then holds only as many
 	// requests as it completes in that time and the commit latency.
 	congestionDelay    = 200 * time.Millisecond
-	minCongestedBudget = 512
+	minCongestedBudget = 128
 	// stallThreshold is a gap between commits that a working leader never leaves.
 	stallThreshold = time.Second
 	// drainPeriod is how long a leader has for the backlog of a stall or a view change.

@@ -53,14 +53,15 @@ func (r *Replica) olderItems(yield func(*mempool.Item) bool) {
 }
 
 // findLateItem returns the first of items that is not timed and has waited for
-// its proposal, or then for its commit, too long.
+// its proposal, or then for its commit, too long. The backlog of a principal that
+// gets its share waits by design.
 func (r *Replica) findLateItem(items iter.Seq[*mempool.Item], proposeTimeout time.Duration) *mempool.Item {
 	for item := range items {
 		timeout := proposeTimeout
 		if item.IsProposed {
 			timeout += r.monitor.commitTimeout
 		}
-		if r.now-item.WaitingSince >= timeout && !item.IsTimed() {
+		if r.now-item.WaitingSince >= timeout && !item.IsTimed() && !r.isServed(item.Input) {
 			return item
 		}
 	}
@@ -99,8 +100,12 @@ func (r *Replica) isOrderableByAnyLeader(input *state.Input) bool {
 
 // measureOverdueExcess returns how long the oldest timed input has been overdue.
 func (r *Replica) measureOverdueExcess() time.Duration {
+	timeout := r.monitor.commitTimeout
+	if r.now < r.requests.busyUntil {
+		timeout += backlogTolerance
+	}
 	for item := range r.requests.pending.Timed {
-		excess := r.now - max(item.TimedSince, r.monitor.watchingSince) - r.monitor.commitTimeout
+		excess := r.now - max(item.TimedSince, r.monitor.watchingSince) - timeout
 		if excess <= 0 || r.isOrderableByAnyLeader(item.Input) {
 			return excess
 		}

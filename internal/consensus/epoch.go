@@ -138,6 +138,7 @@ func (r *Replica) alignSigner() bool {
 	}
 	if current.View < r.view.number {
 		r.mustSign(r.signer.SignViewChange(r.view.number))
+		r.noteSignature()
 	}
 	if r.view.newView != nil && current.NewView == nil {
 		r.mustSign(r.signer.AcceptNewView(r.view.newView))

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/clock"
 )
 
 const (
@@ -30,7 +31,7 @@ type monitorState struct {
 	ownTarget, target uint64
 	hasNewComplaints  bool
 
-	// watchingSince is when this member last started to run and vote.
+	// watchingSince is when this member last started to run, vote and hear a quorum.
 	watchingSince time.Duration
 	lastCheckAt   time.Duration
 	lastCommitAt  time.Duration
@@ -78,7 +79,7 @@ func (r *Replica) checkLeader() {
 	monitor := &r.monitor
 	elapsed := r.now - monitor.lastCheckAt
 	monitor.lastCheckAt = r.now
-	if elapsed > pauseThreshold || !r.isVoting() {
+	if elapsed > pauseThreshold || !r.isVoting() || !r.isQuorumHeard() {
 		monitor.watchingSince, elapsed = r.now, 0
 	}
 	r.accumulateOverdueTime(elapsed)
@@ -87,7 +88,8 @@ func (r *Replica) checkLeader() {
 	if cause := r.findComplaintCause(); cause != "" {
 		target = r.chooseTargetView()
 		if monitor.ownTarget == 0 {
-			r.logger.Info("complaining about the leader", "view", r.view.number, "leader", r.view.leader, "cause", cause, "target_view", target)
+			r.logger.Info("complaining about the leader", "view", r.view.number, "leader", r.view.leader, "cause", cause, "target_view", target,
+				"quorum_delay", monitor.quorumDelay.String(), "pending_count", r.requests.pending.Len())
 			if cause == causeOverdue {
 				monitor.overdueComplaintCount++
 				monitor.lastOverdueComplaintAt = r.now
@@ -98,6 +100,18 @@ func (r *Replica) checkLeader() {
 		monitor.hasNewComplaints = true
 	}
 	monitor.ownTarget = target
+}
+
+// isQuorumHeard reports that a quorum's heartbeats arrive on time. While they do not,
+// as in a partition or a congested network, no leader could commit, so none is timed.
+func (r *Replica) isQuorumHeard() bool {
+	count := 1
+	for peer := range r.livePeers {
+		if r.now-peer.lastHeardAt <= r.monitor.silenceTimeout*3/4 {
+			count++
+		}
+	}
+	return count >= r.epoch.membership.QuorumSize()
 }
 
 // accumulateOverdueTime updates the total time for which the oldest timed
@@ -133,6 +147,8 @@ func (r *Replica) findComplaintCause() string {
 		return ""
 	case leader.isConvicted:
 		return "leader is convicted"
+	case r.hasExpiredProposal():
+		return "proposal has expired"
 	case monitor.lastCommitAt < r.recovery.votingSince && r.now < r.recovery.votingSince+startupGrace:
 		return ""
 	}
@@ -153,6 +169,23 @@ func (r *Replica) findComplaintCause() string {
 		return causeOverdue
 	}
 	return ""
+}
+
+// hasExpiredProposal reports that the next block is too old for the votes that it
+// lacks, as after an outage. Its leader may not replace it, so only a new view can go on.
+func (r *Replica) hasExpiredProposal() bool {
+	// The outage may have inflated commitTimeout.
+	timeout := min(r.monitor.commitTimeout, heartbeatInterval)
+	if !r.view.hasCommitted || r.now-max(r.monitor.lastCommitAt, r.monitor.watchingSince) <= timeout {
+		return false
+	}
+	for _, node := range r.tree.nodes {
+		if block := node.block; block.Parent == r.tree.root.hash && block.Proposer == r.view.leader &&
+			block.Time < r.councilTime().Add(-clock.MaxSkew) && r.now-node.arrivedAt > timeout {
+			return true
+		}
+	}
+	return false
 }
 
 // isLeaderUnreachable reports that the leader is silent while work waits. A

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/mempool"
+	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 // Timed broadcasts have a small budget. A leader could serve them and ignore
@@ -22,7 +23,8 @@ const (
 	minServiceSpan = 50 * time.Millisecond
 	// serviceLifetime is how long a finished count is held against the leader.
 	serviceLifetime = 250 * time.Millisecond
-	// backlogTolerance is how long a forward may wait in a busy leader's socket.
+	// backlogTolerance is how much longer a request may wait while blocks are full. It
+	// covers the queues in sockets, which no member can measure.
 	backlogTolerance = 500 * time.Millisecond
 )
 
@@ -40,7 +42,8 @@ type service struct {
 type omissionState struct {
 	current, finished service
 	finishedAt        time.Duration
-	detourUntil       time.Duration
+	// busyUntil is serviceLifetime after the commit of the last full block.
+	busyUntil, detourUntil time.Duration
 }
 
 // noteService counts the blocks that were just committed.
@@ -52,7 +55,10 @@ func (r *Replica) noteService(chain []*blockNode) {
 		return
 	}
 	for _, node := range chain {
-		current.addBlock(node, r.hasSpareRoom(node.block))
+		hasSpareRoom := r.hasSpareRoom(node.block)
+		if current.addBlock(node, hasSpareRoom); !hasSpareRoom {
+			omission.busyUntil = r.now + serviceLifetime
+		}
 	}
 	if current.endedAt-current.startedAt < minServiceSpan {
 		return
@@ -110,15 +116,20 @@ func (s *service) countTurns() int {
 	return 0
 }
 
-func (s *service) isUnderserved(principal string) bool {
-	count := s.entryCounts[principal]
-	return count == nil || *count < s.owedCount
+func (r *Replica) hasRecentService() bool {
+	return r.requests.finished.owedCount > 0 && r.now <= r.requests.finishedAt+serviceLifetime
+}
+
+// isServed reports that recent blocks gave input's principal all that they owed it.
+func (r *Replica) isServed(input *state.Input) bool {
+	count := r.requests.finished.entryCounts[input.Principal()]
+	return r.hasRecentService() && count != nil && *count >= r.requests.finished.owedCount
 }
 
 // getOmissionExcess returns by how much the counted blocks came too late to lack an item sent at sentAt.
 func (r *Replica) getOmissionExcess(sentAt time.Duration) time.Duration {
 	finished := &r.requests.finished
-	if finished.owedCount == 0 || r.now > r.requests.finishedAt+serviceLifetime {
+	if !r.hasRecentService() {
 		return 0
 	}
 	timeout := r.monitor.proposeTimeout + r.monitor.commitTimeout
@@ -134,7 +145,7 @@ func (r *Replica) omittedItems(yield func(*mempool.Item) bool) {
 		if r.getOmissionExcess(item.WaitingSince) <= 0 {
 			return
 		}
-		if !item.IsProposed && !item.IsTimed() && r.requests.finished.isUnderserved(item.Input.Principal()) && !yield(item) {
+		if !item.IsProposed && !item.IsTimed() && !r.isServed(item.Input) && !yield(item) {
 			return
 		}
 	}

@@ -39,6 +39,7 @@ type timeouts struct {
 }
 
 func (r *Replica) updateTimeouts() {
+	r.monitor.expireSamples(r.now)
 	var buffer [64]time.Duration
 	delays := append(buffer[:0], r.getProcessingDelay())
 	localCount := 1
@@ -78,11 +79,22 @@ type processing struct {
 	waitingSince, writingSince time.Duration
 	// verifyDuration is the longest signature verification of a recent proposal.
 	verifyDuration time.Duration
+	// lastDelay stands in for maxDelays while this member signs nothing.
+	lastDelay time.Duration
 	// maxDelays holds the longest delay of this processingPeriod and the last.
 	maxDelays [2]time.Duration
 	// verifyTotals holds the time spent verifying proposals in the same two periods.
 	verifyTotals [2]time.Duration
 	periodStart  time.Duration
+}
+
+// expireSamples runs on a timer. If only votes ended a period, a mute leader would
+// keep the long timeouts of the backlog before it.
+func (p *processing) expireSamples(now time.Duration) {
+	if now > p.periodStart+processingPeriod {
+		p.maxDelays, p.periodStart = [2]time.Duration{0, p.maxDelays[0]}, now
+		p.verifyTotals = [2]time.Duration{0, p.verifyTotals[0]}
+	}
 }
 
 func (r *Replica) noteVerification(duration time.Duration) {
@@ -108,17 +120,13 @@ func (r *Replica) finishProcessing() {
 	}
 	delay := r.now - p.writingSince + p.verifyDuration
 	r.host.ObserveLatency(StageVote, delay)
-	if r.now > p.periodStart+processingPeriod {
-		p.maxDelays, p.periodStart = [2]time.Duration{0, p.maxDelays[0]}, r.now
-		p.verifyTotals = [2]time.Duration{0, p.verifyTotals[0]}
-	}
-	p.maxDelays[0] = max(p.maxDelays[0], delay)
+	p.maxDelays[0], p.lastDelay = max(p.maxDelays[0], delay), delay
 	p.writingSince, p.verifyDuration = 0, 0
 }
 
 func (r *Replica) getProcessingDelay() time.Duration {
 	p := &r.monitor.processing
-	delay := max(p.maxDelays[0], p.maxDelays[1])
+	delay := max(p.maxDelays[0], p.maxDelays[1], p.lastDelay)
 	// Near capacity, proposals also wait in the socket, where no timer sees them.
 	// As in any queue, that wait grows with 1 / (1 - utilization).
 	busy := min(verifyToTotalRatio*slices.Max(p.verifyTotals[:]), maxUtilization)

@@ -45,21 +45,21 @@ func takeInputs(queue *Queue, limits Limits) []*state.Input {
 }
 
 func TestFloodingPrincipalLeavesRoomForOthers(t *testing.T) {
-	for _, budget := range []int{MaxPendingCount, 200} {
-		pending := NewPending()
-		for i, principal := range []string{"flooder", "second", "third"} {
-			if count, expected := admitUntilShed(t, pending, principal, false, budget), budget>>(i+1); count != expected {
-				t.Errorf("budget %d: %s has %d requests, expected %d", budget, principal, count, expected)
-			}
+	pending := NewPending()
+	for i, principal := range []string{"flooder", "second", "third"} {
+		if count, expected := admitUntilShed(t, pending, principal, false, MaxPendingCount), MaxPendingCount>>(i+1); count != expected {
+			t.Errorf("%s has %d requests, expected %d", principal, count, expected)
 		}
 	}
 }
 
-func TestIdlePrincipalIsAdmittedBeyondAShrunkenBudget(t *testing.T) {
+func TestFloodDoesNotFillAShrunkenBudget(t *testing.T) {
 	pending := NewPending()
-	admitUntilShed(t, pending, "flooder", false, 600)
-	if count := admitUntilShed(t, pending, "engineer", false, 200); count != 1 {
-		t.Fatalf("%d requests were admitted, expected 1", count)
+	admitUntilShed(t, pending, "flooder", false, 1000)
+	for principal, expected := range map[string]int{"flooder": 0, "engineer": 100} {
+		if count := admitUntilShed(t, pending, principal, false, 200); count != expected {
+			t.Errorf("%d requests of %s were admitted, expected %d", count, principal, expected)
+		}
 	}
 }
 

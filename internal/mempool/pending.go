@@ -67,7 +67,9 @@ type Pending struct {
 	local, timed list.List // oldest first
 	total        usage
 	principals   map[string]usage
-	timedCounts  [certificate.MaxMemberCount]int
+	// busiestPrincipal held the most inputs when its count last changed.
+	busiestPrincipal string
+	timedCounts      [certificate.MaxMemberCount]int
 }
 
 // NewPending returns an empty set.
@@ -92,8 +94,7 @@ func (p *Pending) Admit(input *state.Input, isReserved bool, budget int, now tim
 	if !isNew && item.IsLocal() {
 		return nil, nil
 	}
-	used := p.principals[input.Principal()]
-	if input.Principal() != "" && !p.hasCapacity(used, isReserved, budget) {
+	if input.Principal() != "" && !p.hasCapacity(input.Principal(), isReserved, budget) {
 		return nil, ErrOverloaded
 	}
 	if isNew {
@@ -111,13 +112,14 @@ func (p *Pending) Admit(input *state.Input, isReserved bool, budget int, now tim
 
 // hasCapacity lets a principal hold as much as remains free. One principal can
 // then take half of the budget, and the busiest are shed first, in equal shares.
-func (p *Pending) hasCapacity(used usage, isReserved bool, budget int) bool {
+func (p *Pending) hasCapacity(principal string, isReserved bool, budget int) bool {
+	used := p.principals[principal]
 	if isReserved {
 		return p.total.reservedCount < maxReservedCount && used.reservedCount < maxPrincipalReservedCount
 	}
-	// A principal with nothing waiting does not pay for the backlog of the others.
-	if used.count == 0 {
-		budget *= 2
+	// A budget can shrink below what one flood holds, which must not lock the others out.
+	if principal != p.busiestPrincipal {
+		budget += p.principals[p.busiestPrincipal].count
 	}
 	return used.count < min(budget, MaxPendingCount)-p.total.count && used.bytes < maxPendingBytes-p.total.bytes
 }
@@ -127,6 +129,9 @@ func (p *Pending) updateUsage(item *Item, sign int) {
 	used := p.principals[principal]
 	used.add(item, sign)
 	p.total.add(item, sign)
+	if used.count > p.principals[p.busiestPrincipal].count {
+		p.busiestPrincipal = principal
+	}
 	if used == (usage{}) {
 		delete(p.principals, principal)
 	} else {

@@ -102,3 +102,67 @@ func TestBadLeadersAreReplaced(t *testing.T) {
 		})
 	}
 }
+
+// The clients' reconnections congest every link just after the leader is lost.
+func TestCongestedNetworkCausesNoFurtherViewChange(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 7)
+	defer s.offerLoad(10*time.Millisecond, s.nodes[1:])()
+	var congestedUntil time.Duration
+	s.addRule(rule{getDelay: func(from, to *node, message wire.Message) time.Duration {
+		if congestedUntil == 0 && isMessageOfType[*wire.NewView](from, to, message) {
+			congestedUntil = s.now + 2*time.Second
+		}
+		return max(congestedUntil-s.now, 0)
+	}})
+	cutPower(s.nodes[:1])
+	s.runFor(time.Second)
+	s.requireCertificate(s.nodes[1:], 2*time.Second)
+	s.runFor(time.Second)
+	s.require(getStatus(s.nodes[2]).View == 1, "one view change")
+}
+
+// A mute leader gives the members no votes from which to measure their delay again.
+func TestTimeoutsShrinkUnderAMuteLeader(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 7, 0, 1)
+	setFsyncDelay := func(delay time.Duration) {
+		for _, member := range s.nodes {
+			member.fsyncDelay = delay
+		}
+	}
+	for delay := 30 * time.Millisecond; delay <= 240*time.Millisecond; delay *= 2 {
+		setFsyncDelay(delay)
+		s.measureLongestWait(s.nodes, 100*time.Millisecond, 2*time.Second)
+	}
+	s.require(getStatus(s.nodes[2]).View == 0, "slow disks to cause no view change")
+	setFsyncDelay(time.Millisecond)
+	s.adversary.rewrites = []rewrite{(*adversary).withholdProposals}
+	s.requireCertificate(s.nodes[2:], 2500*time.Millisecond)
+}
+
+// The blocks in flight when an outage starts are too old for a vote when it ends.
+func TestExpiredProposalsAreAbandonedAtOnce(t *testing.T) {
+	t.Parallel()
+	for name, startOutage := range map[string]func(scenario) (end func()){
+		"partition": func(s scenario) func() { return s.partition(s.nodes[4:]) },
+		"power loss": func(s scenario) func() {
+			s.partition(s.nodes[4:])
+			s.runFor(50 * time.Millisecond)
+			cutPower(s.nodes)
+			s.network.rules = nil
+			return func() { restorePower(s.nodes) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startScenario(t, 7)
+			defer s.offerLoad(5*time.Millisecond, s.nodes[:4])()
+			s.runFor(100 * time.Millisecond)
+			endOutage := startOutage(s)
+			s.runFor(5 * time.Second)
+			endOutage()
+			s.requireVoting(s.nodes, time.Second)
+			s.requireCertificate(s.nodes, 350*time.Millisecond)
+		})
+	}
+}

@@ -247,3 +247,35 @@ func TestAnyTwoQuorumsShareMoreThanFaultLimit(t *testing.T) {
 		})
 	}
 }
+
+// Only one peer saw the signatures that the member lost, and it answers after the epoch has ended.
+func TestLateWatermarkOfAPastEpochCausesNoRejoin(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 7)
+	member, witness := s.nodes[1], s.nodes[6]
+	backup := member.disk.Clone(0)
+	restoreOthers := s.dropMessages(func(from, to *node, _ wire.Message) bool { return from == member && to != witness })
+	restoreVotes := s.dropMessages(func(from, to *node, message wire.Message) bool {
+		return from == member && !isMessageOfType[*wire.Heartbeat](from, to, message)
+	})
+	s.requireCertificate(s.nodes[2:], time.Second)
+	s.runFor(200 * time.Millisecond)
+	healWitness := s.partition([]*node{witness})
+	replaceDisk(member, backup)
+	restoreOthers()
+	restoreVotes()
+	// The witness keeps the old watermark until it answers.
+	restoreHeartbeats := s.dropMessages(func(from, to *node, message wire.Message) bool {
+		return from == member && to == witness && !isMessageOfType[*wire.RecoveryRequest](from, to, message)
+	})
+	s.requireVoting([]*node{member}, 2*time.Second)
+	s.rotateKeys(s.nodes[2:3])
+	s.require(s.runUntil(5*time.Second, func() bool { return getStatus(member).Epoch == 2 }), "a new epoch")
+	s.requireCertificate(s.nodes[:6], time.Second)
+
+	healWitness()
+	s.runFor(time.Second)
+	restoreHeartbeats()
+	s.requireVoting(s.nodes, 2*time.Second)
+	s.require(s.result.Coverage[CounterRejoin] == 0, "no rejoin")
+}
