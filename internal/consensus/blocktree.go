@@ -23,6 +23,8 @@ type blockNode struct {
 	source    certificate.MemberID
 	arrivedAt time.Duration
 	body      *state.Body
+	// isPreverifying reports that the host has yet to deliver body.
+	isPreverifying bool
 	// isRelayed reports that source passed on the leader's entries unchecked.
 	isRelayed bool
 
@@ -118,7 +120,7 @@ func (t *blockTree) findChain(target signer.BlockID) (chain []*blockNode, missin
 	return chain, signer.BlockID{}, target.Hash == t.root.hash
 }
 
-// errUnavailable means that a chain has a gap, or leaves the committed log.
+// errUnavailable means that a chain has a gap, awaits preverification, or leaves the committed log.
 var errUnavailable = errors.New("block is unavailable")
 
 // executeChain returns the uncommitted blocks up to target, all executed. The
@@ -130,6 +132,9 @@ func (r *Replica) executeChain(target signer.BlockID) ([]*blockNode, error) {
 	}
 	parent := r.tree.root
 	for _, node := range chain {
+		if node.isPreverifying {
+			return nil, errUnavailable
+		}
 		if node.frontier == nil && node.invalid == nil && !r.execute(parent, node) {
 			// Anyone can pair a signed header with other entries, so this says
 			// nothing about the block itself.

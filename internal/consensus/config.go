@@ -40,6 +40,9 @@ type Host interface {
 	Multicast(to []certificate.MemberID, message wire.Message)
 	// Broadcast delivers a message to every peer, by any route, or loses it.
 	Broadcast(message wire.Message)
+	// StartPreverify asks the host to run state.Machine.Preverify on the block's entries,
+	// and then to call FinishPreverify. If it declines, the replica verifies them itself.
+	StartPreverify(block *certificate.Block) (isStarted bool)
 	// Commit reports blocks that are now in the log store and the state machine.
 	Commit(commit *Commit)
 	// Refuse reports that a submitted input will not be ordered through this member.

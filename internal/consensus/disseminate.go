@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/clock"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -58,17 +57,8 @@ func (r *Replica) hasUsableRelay(member *peer) bool {
 	return r.isDependable(relay) && !relay.heartbeat.Route.HasRelay
 }
 
-// RelayProposal passes a proposal on to the members that expect it from this one.
-// Receive does so too; calling this first lets them verify its requests while this
-// member does. It reads neither Body nor VerifyDuration.
-func (r *Replica) RelayProposal(now clock.Reading, from certificate.MemberID, proposal *wire.Proposal) {
-	r.setTime(now)
-	if sender := r.getPeer(from); r.isHandling(sender) && !r.isEarly(&proposal.Vote.Statement) && r.acceptProposalVote(sender, proposal) {
-		r.relayProposal(sender, proposal)
-	}
-}
-
-// relayProposal needs a proposal whose vote is verified. Its entries may yet be wrong.
+// relayProposal passes a proposal on to the members that expect it from this one.
+// Its vote is verified, but its entries may yet be wrong.
 func (r *Replica) relayProposal(sender *peer, proposal *wire.Proposal) {
 	vote := &proposal.Vote
 	if sender.id != r.view.leader || vote.View != r.view.number || vote.Height <= r.view.relayedHeight {

@@ -2,7 +2,7 @@
 // a stable leader, view changes, epochs, recovery and evidence.
 //
 // A Replica has no goroutine, clock, socket or file of its own. Its caller
-// reports events (Receive, Submit, SetConnected, FinishBatch, FinishBulkSync)
+// reports events (Receive, Submit, SetConnected, and the Finish methods)
 // and then calls Advance, which acts on them and may return a WAL batch to
 // write. The caller also calls Advance at Deadline. Effects go to a Host. The
 // same events at the same times always give the same effects.

@@ -2,12 +2,18 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/clock"
 	"github.com/bulwark-council/bulwark/internal/signer"
+	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
+
+// minPreverifiedCount is the number of entries from which their signatures take
+// longer than the handover to another goroutine.
+const minPreverifiedCount = 8
 
 func (r *Replica) receiveProposal(sender *peer, proposal *wire.Proposal) {
 	vote, block := &proposal.Vote, proposal.Block
@@ -35,8 +41,17 @@ func (r *Replica) receiveProposal(sender *peer, proposal *wire.Proposal) {
 	}
 	node := r.tree.add(block, sender.id, r.now)
 	if node.block == block && node.frontier == nil {
-		node.body, node.isRelayed = proposal.Body, !isFromLeader
-		r.noteVerification(proposal.VerifyDuration)
+		node.isRelayed = !isFromLeader
+		node.isPreverifying = node.isPreverifying || len(block.Entries) >= minPreverifiedCount && r.host.StartPreverify(block)
+	}
+}
+
+// FinishPreverify reports the result and cost of the work that Host.StartPreverify began.
+func (r *Replica) FinishPreverify(now clock.Reading, block *certificate.Block, body *state.Body, duration time.Duration) {
+	r.setTime(now)
+	r.noteVerification(duration)
+	if node := r.tree.nodes[block.Hash()]; node != nil && node.block == block {
+		node.body, node.isPreverifying = body, false
 	}
 }
 

@@ -15,10 +15,10 @@ const (
 	singleSiteBlockInterval = 20 * time.Millisecond
 	// idleBlockInterval keeps certified time fresh when there are no requests.
 	idleBlockInterval  = 850 * time.Millisecond
-	maxBlockInputCount = 1024
+	maxBlockInputCount = 2048
 	// maxEntriesInFlight keeps the backlog of an overload in the leader's queue,
 	// where timed requests can pass it, instead of in the members' sockets.
-	maxEntriesInFlight = 2560
+	maxEntriesInFlight = 5120
 )
 
 // proposerState paces a leader's proposals.

@@ -108,14 +108,9 @@ func (r *Replica) Receive(now clock.Reading, from certificate.MemberID, message 
 	}
 }
 
-// isHandling reports whether dispatch would act on a message from sender.
-func (r *Replica) isHandling(sender *peer) bool {
-	return !r.fetcher.isBulkSyncing && r.now >= sender.ignoredUntil
-}
-
 // dispatch handles the messages that need the log store and the state machine.
 func (r *Replica) dispatch(sender *peer, message wire.Message) {
-	if !r.isHandling(sender) {
+	if r.fetcher.isBulkSyncing || r.now < sender.ignoredUntil {
 		return
 	}
 	switch message := message.(type) {

@@ -28,6 +28,15 @@ func (h *host) Multicast(to []certificate.MemberID, message wire.Message) {
 
 func (h *host) Broadcast(message wire.Message) { h.broadcast(message) }
 
+func (h *host) StartPreverify(block *certificate.Block) bool {
+	select {
+	case h.proposedBlocks <- block:
+		return true
+	default:
+		return false
+	}
+}
+
 func (h *host) Commit(commit *consensus.Commit) {
 	last := &commit.Blocks[len(commit.Blocks)-1].Header
 	if last.NextMembershipHash != last.MembershipHash {

@@ -28,7 +28,7 @@ const (
 	followerByteRate = 2 << 20
 	followerBurst    = 2 * time.Second
 	frameCost        = 2 << 10
-	// Blocks and forwards that this member needs cost this many times less.
+	// Blocks, proposals and forwards that this member needs cost this many times less.
 	bulkDiscount = 16
 	// A relay sends two QCs a block, and blocks can be 4 ms apart.
 	qcDiscount = 4
@@ -59,8 +59,6 @@ func (m *member) Receive(from certificate.MemberID, frame []byte) {
 	case *wire.Cosignature:
 		m.checkpoints.Receive(from, message.SignedStatement)
 		return
-	case *wire.Proposal:
-		m.prepareProposal(from, message)
 	case *wire.Forward:
 		if message.Mode == wire.ForwardToLeader && !m.isQueueOpen.Load() {
 			return
@@ -100,12 +98,12 @@ func (m *member) throttlePeer(from certificate.MemberID, message wire.Message, s
 		return
 	}
 	cost := size + frameCost
-	switch message := message.(type) {
+	switch message.(type) {
 	case *wire.Blocks:
 		cost /= bulkDiscount
 	case *wire.Proposal:
-		if message.Body != nil {
-			cost = 0 // it came from the relay, and its height is new
+		if m.route.Load().UsesRelay(from) {
+			cost = size/bulkDiscount + frameCost
 		}
 	case *wire.QC:
 		cost /= qcDiscount

@@ -11,6 +11,8 @@ import (
 
 const (
 	eventQueueLength = 256
+	// preverifyQueueLength exceeds the blocks that a correct leader has in flight.
+	preverifyQueueLength = 32
 	// statusInterval is how stale the published status may be.
 	statusInterval = 20 * time.Millisecond
 )
@@ -85,6 +87,23 @@ func (m *member) runLoop(replica *consensus.Replica) error {
 		if next := replica.Deadline(); next != deadline {
 			deadline = next
 			timer.Reset(next - time.Since(m.startedAt))
+		}
+	}
+}
+
+// runPreverifier verifies the client signatures of proposals, in their order.
+func (m *member) runPreverifier() error {
+	for {
+		select {
+		case <-m.ctx.Done():
+			return nil
+		case block := <-m.proposedBlocks:
+			start := time.Now()
+			body := m.ledger.Machine.Preverify(block.Entries)
+			duration := time.Since(start)
+			m.postEvent(func(replica *consensus.Replica, now clock.Reading) {
+				replica.FinishPreverify(now, block, body, duration)
+			})
 		}
 	}
 }

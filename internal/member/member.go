@@ -2,8 +2,8 @@
 // one process.
 //
 // One goroutine owns the consensus.Replica (loop.go). Everything slow runs
-// beside it: each peer's goroutine decodes frames and verifies client
-// signatures, one goroutine writes the WAL, and another syncs the log store.
+// beside it: each peer's goroutine decodes frames, one goroutine verifies the client
+// signatures of proposals, one writes the WAL, and another syncs the log store.
 package member
 
 import (
@@ -51,7 +51,9 @@ type member struct {
 	metrics     *metrics
 
 	events chan event
-	status atomic.Pointer[consensus.Status]
+	// proposedBlocks await runPreverifier.
+	proposedBlocks chan *certificate.Block
+	status         atomic.Pointer[consensus.Status]
 	// isQueueOpen is the replica's IsQueueOpen as of the last event.
 	isQueueOpen atomic.Bool
 	// route is the replica's Route as of the last event.
@@ -59,7 +61,6 @@ type member struct {
 	// storedHeight is the highest block that is durable in the log store.
 	storedHeight atomic.Uint64
 	inbound      [certificate.MaxMemberCount]inboundState
-	preverified  rankMark
 	// isBulkSyncRequested belongs to the consensus goroutine.
 	isBulkSyncRequested bool
 }
@@ -87,7 +88,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		options: options, directory: directory, self: directory.Config.ID, startedAt: time.Now(),
 		logger:  options.Logger.With("member", directory.Config.ID),
 		keyring: signer.NewKeyring(directory.Council.ID(), directory.Config.ID, directory.SigningKeys),
-		events:  make(chan event, eventQueueLength),
+		events:  make(chan event, eventQueueLength), proposedBlocks: make(chan *certificate.Block, preverifyQueueLength),
 	}
 	m.status.Store(&consensus.Status{State: consensus.StateSyncing, Reason: "starting"})
 	m.route.Store(new(routing.Route))
@@ -139,6 +140,7 @@ func (m *member) start(listeners *listeners) (err error) {
 	m.group.Go(func() error { return m.server.Serve(m.ctx, listeners.api) })
 	m.group.Go(func() error { return m.serveOperations(listeners.metrics) })
 	m.group.Go(func() error { m.checkpoints.Run(m.ctx); return nil })
+	m.group.Go(m.runPreverifier)
 	m.group.Go(m.runConsensus)
 	m.logger.Info("started", "peer_address", listeners.peer.Addr().String(), "api_address", listeners.api.Addr().String())
 	return nil

@@ -197,6 +197,13 @@ func (p *process) transmit(message wire.Message, targets []*node) {
 	p.sim.send(p.node, message, targets...)
 }
 
+// StartPreverify implements consensus.Host. The results can come in any order.
+func (p *process) StartPreverify(block *certificate.Block) bool {
+	duration := p.sim.drawDuration(0, p.node.fsyncDelay)
+	p.post(duration, func() { p.replica.FinishPreverify(p.readClocks(), block, p.machine.Preverify(block.Entries), duration) })
+	return true
+}
+
 // Commit implements consensus.Host.
 func (p *process) Commit(commit *consensus.Commit) {
 	if p.node.isHonest() {

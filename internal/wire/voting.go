@@ -1,13 +1,10 @@
 package wire
 
 import (
-	"time"
-
 	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/codec"
-	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 // Proposal is a block with its leader's prepare vote.
@@ -16,11 +13,6 @@ type Proposal struct {
 	Block *certificate.Block
 	// Relayed lists the members that the leader expects their relays to reach.
 	Relayed []certificate.MemberID
-
-	// Body and VerifyDuration are not encoded. The receiver may set them to the
-	// result and cost of state.Machine.Preverify before consensus sees the message.
-	Body           *state.Body
-	VerifyDuration time.Duration
 }
 
 func (*Proposal) messageType() messageType { return typeProposal }
