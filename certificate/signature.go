@@ -16,15 +16,12 @@ type PublicKey [ed25519.PublicKeySize]byte
 // Signature is an Ed25519 signature.
 type Signature [ed25519.SignatureSize]byte
 
-// expandedKeyCapacity bounds the cache of decompressed keys, about 1.6 KiB each.
-const expandedKeyCapacity = 8192
-
 var (
 	// ZIP-215 is the one rule set under which batch and single verification
 	// agree on every input.
 	zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
 
-	expandedKeys = cache.NewVerifier(cache.NewLRUCache(expandedKeyCapacity))
+	expandedKeys = cache.NewVerifier(&keyCache{keys: map[curve.CompressedEdwardsY]*voi.ExpandedPublicKey{}})
 )
 
 // PublicKeyOf returns the public half of key.
