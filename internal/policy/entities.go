@@ -2,7 +2,6 @@ package policy
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/cedar-policy/cedar-go/types"
 
@@ -37,52 +36,21 @@ type Principal struct {
 	Roles      []string
 	Attributes certificate.Context
 
-	once   sync.Once
-	entity types.Entity
+	attributes sharedAttributes
 }
 
 // HasRole reports whether p has role.
 func (p *Principal) HasRole(role string) bool { return slices.Contains(p.Roles, role) }
-
-func (p *Principal) getEntity() types.Entity {
-	p.once.Do(func() {
-		roles := make([]types.EntityUID, len(p.Roles))
-		for i, role := range p.Roles {
-			roles[i] = newUID(roleType, role)
-		}
-		attributes := convertContext(p.Attributes)
-		attributes[nameAttribute] = types.String(p.Name)
-		p.entity = types.Entity{UID: newUID(principalType, p.Name), Parents: types.NewEntityUIDSet(roles...), Attributes: types.NewRecord(attributes)}
-	})
-	return p.entity
-}
 
 // Resource is a registered resource. It must not change once used.
 type Resource struct {
 	Name       string
 	Attributes certificate.Context
 
-	once     sync.Once
-	unfrozen types.Record // the attributes in the usual case, without path
+	attributes sharedAttributes
 }
 
 var unregisteredResource Resource
-
-func (r *Resource) getAttributes(isFrozen bool, path string) types.Record {
-	build := func() types.Record {
-		attributes := convertContext(r.Attributes)
-		attributes[frozenAttribute] = types.Boolean(isFrozen)
-		if path != "" {
-			attributes[pathAttribute] = types.String(path)
-		}
-		return types.NewRecord(attributes)
-	}
-	if isFrozen || path != "" {
-		return build()
-	}
-	r.once.Do(func() { r.unfrozen = build() })
-	return r.unfrozen
-}
 
 // Environment is the council state that policies can read.
 type Environment interface {
@@ -121,7 +89,7 @@ func (r *Request) findResource() *Resource {
 type entities struct {
 	request Request
 	usage
-	resource, current types.Entity
+	principal, resource, current types.Entity
 }
 
 // Get implements types.EntityGetter.
@@ -129,7 +97,10 @@ func (e *entities) Get(uid types.EntityUID) (types.Entity, bool) {
 	request := &e.request
 	switch uid {
 	case newUID(principalType, request.Principal.Name):
-		return request.Principal.getEntity(), true
+		if e.principal.UID.IsZero() {
+			e.principal = e.buildPrincipal(uid)
+		}
+		return e.principal, true
 	case newUID(resourceType, request.Resource):
 		if e.resource.UID.IsZero() {
 			e.resource = e.buildResource(uid)
@@ -146,16 +117,39 @@ func (e *entities) Get(uid types.EntityUID) (types.Entity, bool) {
 	return types.Entity{}, false
 }
 
-func (e *entities) buildResource(uid types.EntityUID) types.Entity {
-	request, entity, path := &e.request, types.Entity{UID: uid}, ""
-	if e.resourcePath {
-		path = request.Resource
+func (e *entities) buildPrincipal(uid types.EntityUID) types.Entity {
+	principal, entity := e.request.Principal, types.Entity{UID: uid}
+	if e.hierarchy {
+		roles := make([]types.EntityUID, len(principal.Roles))
+		for i, role := range principal.Roles {
+			roles[i] = newUID(roleType, role)
+		}
+		entity.Parents = types.NewEntityUIDSet(roles...)
 	}
+	if !e.principalName {
+		entity.Attributes = principal.attributes.getRecord(recordKey{attributes: principal.Attributes})
+		return entity
+	}
+	attributes := convertContext(principal.Attributes)
+	attributes[nameAttribute] = types.String(principal.Name)
+	entity.Attributes = types.NewRecord(attributes)
+	return entity
+}
+
+func (e *entities) buildResource(uid types.EntityUID) types.Entity {
+	request, entity := &e.request, types.Entity{UID: uid}
 	if e.hierarchy {
 		entity.Parents = listAncestors(uid, resourceSeparator)
 	}
+	resource := request.findResource()
 	isFrozen := request.Environment != nil && request.Environment.IsFrozen(request.Resource, request.Time)
-	entity.Attributes = request.findResource().getAttributes(isFrozen, path)
+	if !isFrozen && !e.resourcePath {
+		entity.Attributes = resource.attributes.getRecord(recordKey{attributes: resource.Attributes, isResource: true})
+		return entity
+	}
+	attributes := convertContext(resource.Attributes)
+	attributes[frozenAttribute], attributes[pathAttribute] = types.Boolean(isFrozen), types.String(request.Resource)
+	entity.Attributes = types.NewRecord(attributes)
 	return entity
 }
 

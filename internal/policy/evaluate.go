@@ -100,7 +100,8 @@ func (e *evaluation) evaluateConditions() cedar.Diagnostic {
 	hasConditions := false
 	for _, r := range e.candidates {
 		hasConditions = hasConditions || r.conditions != nil
-		e.wholeContext, e.resourcePath, e.hierarchy = e.wholeContext || r.wholeContext, e.resourcePath || r.resourcePath, e.hierarchy || r.hierarchy
+		e.wholeContext, e.hierarchy = e.wholeContext || r.wholeContext, e.hierarchy || r.hierarchy
+		e.principalName, e.resourcePath = e.principalName || r.principalName, e.resourcePath || r.resourcePath
 		for _, name := range r.contextFields {
 			if _, ok := e.context[types.String(name)]; ok {
 				continue

@@ -84,6 +84,7 @@ type rule struct {
 type usage struct {
 	contextFields []string
 	wholeContext  bool
+	principalName bool
 	resourcePath  bool
 	hierarchy     bool
 }
@@ -249,6 +250,7 @@ func (u *usage) recordUsage(node ast.IsNode) (visitChildren bool) {
 	}
 	u.wholeContext = u.wholeContext || isContext(node)
 	if !isContext(access.Arg) {
+		u.principalName = u.principalName || access.Value == nameAttribute
 		u.resourcePath = u.resourcePath || access.Value == pathAttribute
 		return true
 	}

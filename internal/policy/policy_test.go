@@ -168,7 +168,7 @@ func evaluateWithPlainCedar(text string, request policy.Request) (certificate.Re
 		}
 		return cedar.Entity{UID: cedar.NewEntityUID(cedar.EntityType(entityType), cedar.String(id)), Parents: cedar.NewEntityUIDSet(parents...), Attributes: cedar.NewRecord(attributes)}
 	}
-	principal, action := newEntity("Principal", "ann", "/", nil), newEntity("Action", request.Action, ".", nil)
+	principal, action := newEntity("Principal", "ann", "/", cedar.RecordMap{"name": cedar.String("ann")}), newEntity("Action", request.Action, ".", nil)
 	principal.Parents = cedar.NewEntityUIDSet(cedar.NewEntityUID("Role", "engineer"))
 	resource := newEntity("Resource", request.Resource, "/", cedar.RecordMap{"path": cedar.String(request.Resource), "frozen": cedar.False})
 	var context cedar.Record
@@ -206,6 +206,7 @@ func TestEvaluateAgreesWithPlainCedar(t *testing.T) {
 				draw("", `in Resource::"r"`, `== Resource::"r"`, `in Resource::"r/s"`, `in Resource::"r/"`, `in Resource::""`, "is Resource", `is Resource in Resource::"r"`),
 				draw("", "when { context.n > 1 }", "unless { context has m }", "when { context == {n: 2} }", "when { {c: context}.c has m }", `when { resource in Resource::"r" }`,
 					`when { resource is Resource in Resource::"r/s" }`, `when { resource has path && resource.path like "r*" } unless { resource.frozen }`, `when { action in [Action::"a"] }`,
+					`when { principal.name == "ann" }`, `unless { principal has name }`, `when { principal in Role::"engineer" }`,
 					"when { (if true then context else {}).m.contains(1) }"))
 		}
 		set := require.Value(policy.Compile(text))
