@@ -14,11 +14,15 @@ const (
 	// members often share cores and disks.
 	singleSiteBlockInterval = 20 * time.Millisecond
 	// idleBlockInterval keeps certified time fresh when there are no requests.
-	idleBlockInterval  = 850 * time.Millisecond
-	maxBlockInputCount = 2048
+	idleBlockInterval = 850 * time.Millisecond
+
+	maxBlockInputCount = 1024
 	// maxEntriesInFlight keeps the backlog of an overload in the leader's queue,
 	// where timed requests can pass it, instead of in the members' sockets.
-	maxEntriesInFlight = 5120
+	maxEntriesInFlight = 2560
+	// Both limits double while no block in flight is older than fastCommitLatency.
+	// A council that commits so many entries that soon needs them for its throughput.
+	fastCommitLatency = 300 * time.Millisecond
 )
 
 // proposerState paces a leader's proposals.
@@ -44,17 +48,20 @@ func (r *Replica) propose() {
 	if err != nil || len(chain) >= maxPipelineDepth && r.view.hasProposed {
 		return
 	}
-	parent := r.tree.root
+	parent, limitScale := r.tree.root, 2
 	if len(chain) > 0 {
 		parent = chain[len(chain)-1]
+		if r.now-chain[0].arrivedAt > fastCommitLatency {
+			limitScale = 1
+		}
 	}
-	room := maxEntriesInFlight - int(parent.block.LogSize-r.tree.root.block.LogSize)
+	room := limitScale*maxEntriesInFlight - int(parent.block.LogSize-r.tree.root.block.LogSize)
 	if parent.block.ChildEpoch() != r.epoch.number || room <= 0 {
 		return
 	}
 
 	blockTime := max(r.councilTime(), parent.block.Time+1)
-	maxCount := min(room, maxBlockInputCount)
+	maxCount := min(room, limitScale*maxBlockInputCount)
 	inputs := r.takeInputs(maxCount)
 	layer, entries := r.machine.Build(parent.layer, r.makeBlockContext(parent, blockTime), inputs)
 	frontier := *parent.frontier

@@ -7,11 +7,12 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/routing"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 func TestOnlyFloodingPeersAreReadSlowly(t *testing.T) {
-	const leader, follower = 0, 1
+	const leader, follower, relay = 0, 1, 2
 	for name, testCase := range map[string]struct {
 		from            certificate.MemberID
 		message         wire.Message
@@ -22,6 +23,8 @@ func TestOnlyFloodingPeersAreReadSlowly(t *testing.T) {
 		"votes at 250 blocks/s":       {from: follower, message: new(wire.Votes), size: 130, frameRate: 500},
 		"QCs at 250 blocks/s":         {from: follower, message: new(wire.QC), size: 1500, frameRate: 500},
 		"proposals at capacity":       {from: leader, message: new(wire.Proposal), size: 300 << 10, frameRate: 100},
+		"proposals from the relay":    {from: relay, message: new(wire.Proposal), size: 100 << 10, frameRate: 100},
+		"a flood from the relay":      {from: relay, message: new(wire.Proposal), size: 300, frameRate: 5000, isDelayExpected: true},
 		"forwards to the leader":      {from: follower, message: new(wire.Forward), size: 1500, frameRate: 5000, isQueueOpen: true},
 		"forwards to a follower":      {from: follower, message: new(wire.Forward), size: 1500, frameRate: 5000, isDelayExpected: true},
 		"proposals from a follower":   {from: follower, message: new(wire.Proposal), size: 300 << 10, frameRate: 100, isDelayExpected: true},
@@ -31,6 +34,7 @@ func TestOnlyFloodingPeersAreReadSlowly(t *testing.T) {
 			const duration = 10 * time.Second
 			m := &member{ctx: t.Context(), events: make(chan event, 10_000)}
 			m.status.Store(&consensus.Status{Leader: leader})
+			m.route.Store(&routing.Route{HasRelay: true, Relay: relay})
 			m.isQueueOpen.Store(testCase.isQueueOpen)
 			start := time.Now()
 			for offset := time.Duration(0); offset < duration; offset += time.Second / time.Duration(testCase.frameRate) {

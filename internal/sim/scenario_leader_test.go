@@ -76,15 +76,6 @@ func TestLeaderThatOrdersOnlyTimedRequests(t *testing.T) {
 	}
 }
 
-func TestFiveByzantineRelaysCauseNoViewChange(t *testing.T) {
-	t.Parallel()
-	s := startScenario(t, 31, 1, 2, 3, 4, 5)
-	s.runFor(300 * time.Millisecond)
-	s.adversary.rewrites = []rewrite{(*adversary).withholdQCs}
-	s.requireLongestWait(s.nodes[6:], 50*time.Millisecond, 3*time.Second, 400*time.Millisecond)
-	s.require(getStatus(s.nodes[0]).View == 0, "no view change")
-}
-
 func TestBadLeadersAreReplaced(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {

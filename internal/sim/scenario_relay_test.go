@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// relayedLoadInterval gives blocks that are large enough to go through the relays.
+const relayedLoadInterval = 700 * time.Microsecond
+
+// startRelayScenario returns 31 members on five sites 10 ms apart. Members 1 to 4
+// are the relays of their sites, and the leader is that of its own.
+func startRelayScenario(t *testing.T, byzantineIDs ...int) scenario {
+	t.Helper()
+	s := startScenario(t, 31, byzantineIDs...)
+	for a := range maxSiteCount {
+		for b := range a {
+			s.network.siteDelays[a][b], s.network.siteDelays[b][a] = 5*time.Millisecond, 5*time.Millisecond
+		}
+	}
+	s.runFor(time.Second)
+	return s
+}
+
+func (s scenario) countRelayUsers(relay certificate.MemberID) int {
+	return len(filter(s.nodes, func(member *node) bool { return member.process.replica.Route().UsesRelay(relay) }))
+}
+
+func TestOneCopyOfAProposalCrossesEachLink(t *testing.T) {
+	t.Parallel()
+	s := startRelayScenario(t)
+	copyCounts, passedOnCount := map[uint64]int{}, 0
+	s.dropMessages(func(from, to *node, message wire.Message) bool {
+		if proposal, isProposal := message.(*wire.Proposal); isProposal && len(proposal.Block.Entries) >= 10 {
+			if from.site != to.site {
+				copyCounts[proposal.Vote.Height]++
+			} else if from.id != 0 {
+				passedOnCount++
+			}
+		}
+		return false
+	})
+	s.requireLongestWait(s.nodes, relayedLoadInterval, 200*time.Millisecond, 100*time.Millisecond)
+	s.require(len(copyCounts) > 5 && passedOnCount == 20*len(copyCounts), fmt.Sprintf("20 members to get each of %d blocks from relays, not %d in all", len(copyCounts), passedOnCount))
+	for height, count := range copyCounts {
+		s.require(count == 4, fmt.Sprintf("4 copies of block %d between sites, not %d", height, count))
+	}
+}
+
+func TestByzantineRelaysCostOneShortDelay(t *testing.T) {
+	t.Parallel()
+	for name, rewrites := range map[string][]rewrite{
+		"withheld proposals":         {(*adversary).withholdProposals},
+		"withheld QCs":               {(*adversary).withholdQCs},
+		"withheld proposals and QCs": {(*adversary).withholdProposals, (*adversary).withholdQCs},
+		"altered entries":            {(*adversary).alterBlocks},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startRelayScenario(t, 1, 2, 3, 4)
+			s.require(s.countRelayUsers(1) == 5, "member 1 to be the relay of its site")
+			s.adversary.rewrites = rewrites
+			s.requireLongestWait(s.nodes[5:], relayedLoadInterval, 400*time.Millisecond, 150*time.Millisecond)
+			s.require(s.countRelayUsers(1) < 5 && getStatus(s.nodes[0]).View == 0, "another route and no view change")
+		})
+	}
+}
+
+// A relay cannot check entries before it passes them on, so it must not be blamed for them.
+func TestLeaderCannotGetRelayIgnored(t *testing.T) {
+	t.Parallel()
+	s := startRelayScenario(t, 0)
+	s.adversary.rewrites = []rewrite{(*adversary).withholdProposals}
+	relay, member := s.nodes[1], s.nodes[6]
+	proposal, block := s.adversary.forgeProposal(s.nodes[0], 0, s.checker.getTip(), s.getTrueTime())
+	proposal.Block = &certificate.Block{Header: block.Header, Entries: slices.Repeat([][]byte{{1}}, 20)}
+	proposal.Relayed = []certificate.MemberID{member.id}
+	s.send(s.nodes[0], proposal, relay)
+	s.runFor(30 * time.Millisecond)
+	s.require(!member.process.replica.Route().HasRelay, "the member to drop the relay")
+	s.require(!member.process.replica.IsIgnoring(relay.id), "no penalty for the relay")
+}
+
+func TestFiveByzantineRelaysCauseNoViewChange(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 31, 1, 2, 3, 4, 5)
+	s.runFor(300 * time.Millisecond)
+	s.adversary.rewrites = []rewrite{(*adversary).withholdQCs}
+	s.requireLongestWait(s.nodes[6:], 50*time.Millisecond, 3*time.Second, 400*time.Millisecond)
+	s.require(getStatus(s.nodes[0]).View == 0, "no view change")
+}
