@@ -16,6 +16,7 @@ const (
 	storeSyncInterval = 500 * time.Millisecond
 	snapshotInterval  = 5 * time.Second
 	repairInterval    = 5 * time.Second
+	retiredRetryDelay = 250 * time.Millisecond
 )
 
 func (m *member) openLedger() (err error) {
@@ -69,10 +70,19 @@ func (m *member) syncStore() error {
 // restoreMissingState catches up first if the ledger cannot rebuild its state
 // alone, or if consensus would start under a membership known to be retired.
 func (m *member) restoreMissingState() error {
-	if m.ledger.HasState() && m.ledger.Machine.Membership().Sequence() == m.ledger.Council().Membership().Sequence() {
-		return nil
+	for !m.ledger.HasState() || m.isMembershipRetired() {
+		if err := m.newSyncClient(statesync.MaxDownloadRate).CatchUp(m.ctx); err != nil {
+			return err
+		}
+		if m.isMembershipRetired() { // CatchUp also returns if no peer answers
+			m.sleep(retiredRetryDelay)
+		}
 	}
-	return m.newSyncClient(statesync.MaxDownloadRate).CatchUp(m.ctx)
+	return nil
+}
+
+func (m *member) isMembershipRetired() bool {
+	return m.ledger.Machine.Membership().Sequence() != m.ledger.Council().Membership().Sequence()
 }
 
 func (m *member) runBulkSync() error {
