@@ -45,9 +45,9 @@ type admissionState struct {
 
 	// A leader gives each principal minPrincipalRate + spareRate entries a second.
 	spareRate float64
-	// usualLatency is the commit latency when no principal was at that limit.
-	usualLatency time.Duration
-	takenAt      time.Duration
+	// usualLatency is the commit latency when no principal had lately been at that limit.
+	usualLatency       time.Duration
+	takenAt, limitedAt time.Duration
 }
 
 // takeInputs removes at most maxCount inputs for a block from the leader's queue.
@@ -61,16 +61,19 @@ func (r *Replica) takeInputs(maxCount int) []*state.Input {
 	}
 	inputs, isLimited := r.requests.queue.Take(limits)
 	if !r.isDraining() {
-		admission.adjustSpareRate(isLimited, r.proposer.commitLatency, elapsed)
+		admission.adjustSpareRate(isLimited, r.proposer.commitLatency, r.now, elapsed)
 	}
 	return inputs
 }
 
 // adjustSpareRate lets one principal use the capacity that costs the others no latency.
-func (a *admissionState) adjustSpareRate(isLimited bool, latency, elapsed time.Duration) {
+func (a *admissionState) adjustSpareRate(isLimited bool, latency, now, elapsed time.Duration) {
+	if isLimited {
+		a.limitedAt = now
+	}
 	change := (minPrincipalRate + a.spareRate) * elapsed.Seconds()
 	switch {
-	case !isLimited && a.spareRate == 0:
+	case a.spareRate == 0 && now-a.limitedAt > rateDecayTime:
 		a.usualLatency = latency
 	case latency > a.usualLatency+max(a.usualLatency/8, latencySlack):
 		a.spareRate = max(a.spareRate-change/rateBackoffTime.Seconds(), 0)

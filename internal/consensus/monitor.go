@@ -123,6 +123,10 @@ func (r *Replica) accumulateOverdueTime(elapsed time.Duration) {
 	}
 	if excess := max(r.measureOverdueExcess(), r.measureOmissionExcess()); excess > 0 {
 		monitor.overdueTotal += min(elapsed, excess)
+		// A relay that stays inside its own timeout can make a correct leader late.
+		if monitor.overdueTotal >= r.getOverdueLimit()/2 {
+			r.dropRelay(r.relays.Route().Relay)
+		}
 	} else {
 		monitor.overdueTotal -= elapsed / overdueDrainRatio
 	}

@@ -157,3 +157,18 @@ func TestExpiredProposalsAreAbandonedAtOnce(t *testing.T) {
 		})
 	}
 }
+
+// Each relay delays a proposal and two QCs, and each by less than the relay timeout.
+func TestSlowRelaysCauseNoViewChange(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 31, 1, 2, 3, 4, 5)
+	s.runFor(300 * time.Millisecond)
+	s.addRule(rule{getDelay: func(from, to *node, message wire.Message) time.Duration {
+		if from.isByzantine && (isMessageOfType[*wire.Proposal](from, to, message) || isMessageOfType[*wire.QC](from, to, message)) {
+			return 30 * time.Millisecond
+		}
+		return 0
+	}})
+	s.requireLongestWait(s.nodes[6:], 3*time.Millisecond, 4*time.Second, 400*time.Millisecond)
+	s.require(getStatus(s.nodes[6]).View == 0, "no view change")
+}

@@ -277,5 +277,5 @@ func TestLateWatermarkOfAPastEpochCausesNoRejoin(t *testing.T) {
 	s.runFor(time.Second)
 	restoreHeartbeats()
 	s.requireVoting(s.nodes, 2*time.Second)
-	s.require(s.result.Coverage[CounterRejoin] == 0, "no rejoin")
+	s.require(getStatus(member).Epoch == 2, "no rejoin, which would end epoch 2")
 }
