@@ -15,8 +15,8 @@ const (
 	// requests as it completes in that time and the commit latency.
 	congestionDelay    = 200 * time.Millisecond
 	minCongestedBudget = 128
-	// stallThreshold is a gap between commits that a working leader never leaves.
-	stallThreshold = time.Second
+	// A stall is more than stallThreshold in which a member does not vote or hear a quorum.
+	stallThreshold = 500 * time.Millisecond
 	// drainPeriod is how long a leader has for the backlog of a stall or a view change.
 	drainPeriod = 2 * time.Second
 
@@ -93,16 +93,13 @@ func (r *Replica) countCompletion() {
 }
 
 // getBudget returns how many requests this member holds for ordinary principals.
-// During a stall they wait instead of being shed.
 func (r *Replica) getBudget() int {
-	if !r.requests.isCongested || r.isStalled() {
+	if !r.requests.isCongested {
 		return mempool.MaxPendingCount
 	}
 	completedCount := time.Duration(r.requests.completedCounts[1])
 	return max(minCongestedBudget, int(completedCount*(congestionDelay+r.proposer.commitLatency)/congestionDelay))
 }
-
-func (r *Replica) isStalled() bool { return r.now-r.monitor.lastCommitAt > stallThreshold }
 
 func (r *Replica) isDraining() bool { return r.now < r.requests.drainingUntil }
 

@@ -25,6 +25,7 @@ type blockNode struct {
 	body      *state.Body
 	// isPreverifying reports that the host has yet to deliver body.
 	isPreverifying bool
+	verifyDuration time.Duration
 	// isRelayed reports that source passed on the leader's entries unchecked.
 	isRelayed bool
 
@@ -174,6 +175,7 @@ func (r *Replica) execute(parent, node *blockNode) bool {
 		return true
 	}
 	node.frontier, node.layer = &frontier, layer
+	r.noteVerification(node.verifyDuration) // invalid blocks must not lengthen their leader's timeouts
 	r.markProposed(layer.Ordered())
 	return true
 }

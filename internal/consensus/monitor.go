@@ -31,8 +31,10 @@ type monitorState struct {
 	ownTarget, target uint64
 	hasNewComplaints  bool
 
-	// watchingSince is when this member last started to run, vote and hear a quorum.
+	// watchingSince is when this member last started to run, vote and hear a quorum,
+	// and lastWatchedAt when it last did.
 	watchingSince time.Duration
+	lastWatchedAt time.Duration
 	lastCheckAt   time.Duration
 	lastCommitAt  time.Duration
 	// failedViewCount counts consecutive views that committed nothing.
@@ -58,9 +60,6 @@ func (r *Replica) changeLeader() {
 }
 
 func (r *Replica) noteCommit(qc *certificate.QC) {
-	if r.isStalled() {
-		r.startDrain()
-	}
 	r.monitor.lastCommitAt = r.now
 	r.updateCongestion()
 	// Voting on the base again is not progress: a mute leader can do that much.
@@ -81,6 +80,11 @@ func (r *Replica) checkLeader() {
 	monitor.lastCheckAt = r.now
 	if elapsed > pauseThreshold || !r.isVoting() || !r.isQuorumHeard() {
 		monitor.watchingSince, elapsed = r.now, 0
+		if r.now-monitor.lastWatchedAt > stallThreshold {
+			r.startDrain()
+		}
+	} else {
+		monitor.lastWatchedAt = r.now
 	}
 	r.accumulateOverdueTime(elapsed)
 

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -27,8 +28,9 @@ func (r *Replica) receiveProposal(sender *peer, proposal *wire.Proposal) {
 	}
 	r.relayProposal(sender, proposal)
 	// The entries are checked only on execution, so no other member may supply them.
+	// That includes the leaders of past views, whose blocks are fetched if a QC needs them.
 	isFromLeader, route := sender.id == vote.Signer, r.relays.Route()
-	if !isFromLeader && !route.UsesRelay(sender.id) || block.Height <= r.tree.root.block.Height {
+	if !isFromLeader && !route.UsesRelay(sender.id) || vote.View != r.view.number || block.Height <= r.tree.root.block.Height {
 		return
 	}
 	held := r.tree.nodes[vote.Hash]
@@ -36,22 +38,24 @@ func (r *Replica) receiveProposal(sender *peer, proposal *wire.Proposal) {
 	case !isFromLeader:
 	case held == nil && slices.Contains(proposal.Relayed, r.self):
 		r.dropRelay(route.Relay)
-	case held != nil && !held.isAuthentic() && held.invalid == nil && held.source != sender.id:
+	case held != nil && !held.isAuthentic() && held.invalid == nil && held.source != sender.id &&
+		!slices.EqualFunc(held.block.Entries, block.Entries, bytes.Equal): // an equal copy may be half verified
 		delete(r.tree.nodes, vote.Hash) // unchecked entries from another member must not displace the leader's
 	}
 	node := r.tree.add(block, sender.id, r.now)
 	if node.block == block && node.frontier == nil {
 		node.isRelayed = !isFromLeader
-		node.isPreverifying = node.isPreverifying || len(block.Entries) >= minPreverifiedCount && r.host.StartPreverify(block)
+		node.isPreverifying = node.isPreverifying ||
+			len(block.Entries) >= minPreverifiedCount && block.Proposer == r.view.leader && r.host.StartPreverify(block)
 	}
 }
 
 // FinishPreverify reports the result and cost of the work that Host.StartPreverify began.
+// body is nil if the host abandoned it.
 func (r *Replica) FinishPreverify(now clock.Reading, block *certificate.Block, body *state.Body, duration time.Duration) {
 	r.setTime(now)
-	r.noteVerification(duration)
 	if node := r.tree.nodes[block.Hash()]; node != nil && node.block == block {
-		node.body, node.isPreverifying = body, false
+		node.body, node.verifyDuration, node.isPreverifying = body, duration, false
 	}
 }
 

@@ -273,7 +273,7 @@ func (r *Replica) resendStaleRequests() {
 		}
 		if _, err := r.machine.Check(item.Input, r.getOrderingTime()); err != nil {
 			r.dropRequest(item, err)
-		} else if item.IsTimed() || !r.isStalled() {
+		} else {
 			r.forward(item)
 		}
 	}

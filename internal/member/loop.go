@@ -99,7 +99,10 @@ func (m *member) runPreverifier() error {
 			return nil
 		case block := <-m.proposedBlocks:
 			start := time.Now()
-			body := m.ledger.Machine.Preverify(block.Entries)
+			var body *state.Body
+			if block.Proposer == m.status.Load().Leader { // a replaced leader's blocks must not delay its successor's
+				body = m.ledger.Machine.Preverify(block.Entries)
+			}
 			duration := time.Since(start)
 			m.postEvent(func(replica *consensus.Replica, now clock.Reading) {
 				replica.FinishPreverify(now, block, body, duration)

@@ -19,6 +19,7 @@ var rewrites = []rewrite{
 	(*adversary).hideLock,
 	(*adversary).proposeInvalidBlocks,
 	(*adversary).alterBlocks,
+	(*adversary).misrouteProposals,
 	(*adversary).withholdProposals,
 	(*adversary).withholdQCs,
 	(*adversary).withholdFromHalf,
@@ -122,20 +123,47 @@ func (a *adversary) proposeInvalidBlocks(from *node, message wire.Message, targe
 	return true
 }
 
+func alterEntries(block *certificate.Block) *certificate.Block {
+	return &certificate.Block{Header: block.Header, Entries: append(slices.Clip(block.Entries), []byte("junk"))}
+}
+
 // alterBlocks pairs real headers with other entries.
 func (a *adversary) alterBlocks(from *node, message wire.Message, targets []*node) bool {
-	alter := func(block *certificate.Block) *certificate.Block {
-		return &certificate.Block{Header: block.Header, Entries: append(slices.Clip(block.Entries), []byte("junk"))}
-	}
 	switch original := message.(type) {
 	case *wire.Proposal:
-		a.sendByHalf(from, original, &wire.Proposal{Vote: original.Vote, Block: alter(original.Block)}, targets)
+		a.sendByHalf(from, original, &wire.Proposal{Vote: original.Vote, Block: alterEntries(original.Block)}, targets)
 	case *wire.Blocks:
 		blocks, index := slices.Clone(original.Blocks), a.sim.random.IntN(len(original.Blocks))
-		blocks[index] = alter(blocks[index])
+		blocks[index] = alterEntries(blocks[index])
 		a.sim.send(from, &wire.Blocks{Blocks: blocks}, targets...)
 	default:
 		return false
+	}
+	return true
+}
+
+// misrouteProposals asks honest relays to pass on the real block, a fork or other
+// entries, and sends it to random members whether or not they are listed as relayed.
+func (a *adversary) misrouteProposals(from *node, message wire.Message, _ []*node) bool {
+	original, isProposal := message.(*wire.Proposal)
+	if !isProposal {
+		return false
+	}
+	s, variants := a.sim, []*wire.Proposal{original, original, {Vote: original.Vote, Block: alterEntries(original.Block)}}
+	if original.Vote.Signer == from.id {
+		variants = append(variants, a.extendFork(from, original))
+	}
+	for _, target := range s.nodes {
+		proposal := *choose(s, variants...)
+		proposal.Relayed = nil
+		for _, member := range s.getMembership().Members() {
+			if s.drawChance(0.8) {
+				proposal.Relayed = append(proposal.Relayed, member.ID)
+			}
+		}
+		if s.drawChance(0.7) {
+			s.send(from, &proposal, target)
+		}
 	}
 	return true
 }

@@ -115,14 +115,20 @@ func (s *simulation) submitUntilOrdered(request *certificate.Request, targets []
 	})
 }
 
-// startLoad offers lone requests, bursts that fill the pipeline, and retries
-// of old requests, until the faults end.
+// startLoad offers lone requests, bursts that fill the pipeline, batches whose
+// blocks are relayed and preverified, and retries of old requests, until the faults end.
 func (s *simulation) startLoad() {
 	s.repeat(choose(s, 300*time.Millisecond, time.Second), func() bool {
 		for i := range choose(s, 1, 1, 1, 2, 5) {
 			s.scheduleAfter(time.Duration(i)*12*time.Millisecond, func() {
 				s.submit(s.createAction(choose(s, s.clients.engineers...)), choose(s, s.nodes...), choose(s, s.nodes...))
 			})
+		}
+		if s.drawChance(0.1) {
+			target := choose(s, s.nodes...)
+			for range 12 {
+				s.submit(s.createAction(choose(s, s.clients.engineers...)), target)
+			}
 		}
 		if len(s.clients.requests) > 0 {
 			s.submit(choose(s, s.clients.requests...), choose(s, s.nodes...))

@@ -187,6 +187,9 @@ func (s *simulation) deliver(from, to *node, message wire.Message) {
 		}
 		if proposal, isProposal := message.(*wire.Proposal); isProposal {
 			receiver.unwrittenEntryCount += len(proposal.Block.Entries)
+			if from.isHonest() && from.id != proposal.Vote.Signer {
+				s.count(CounterRelayedProposal)
+			}
 		}
 		receiver.observeDelivery(from, message, witnessed)
 		receiver.replica.Receive(receiver.readClocks(), from.id, message)

@@ -197,10 +197,21 @@ func (p *process) transmit(message wire.Message, targets []*node) {
 	p.sim.send(p.node, message, targets...)
 }
 
-// StartPreverify implements consensus.Host. The results can come in any order.
+// StartPreverify implements consensus.Host. The results can come in any order,
+// and some of the work is declined or abandoned.
 func (p *process) StartPreverify(block *certificate.Block) bool {
+	if p.sim.drawChance(0.1) {
+		return false
+	}
+	p.sim.count(CounterPreverifiedBlock)
 	duration := p.sim.drawDuration(0, p.node.fsyncDelay)
-	p.post(duration, func() { p.replica.FinishPreverify(p.readClocks(), block, p.machine.Preverify(block.Entries), duration) })
+	p.post(duration, func() {
+		var body *state.Body
+		if p.sim.drawChance(0.9) {
+			body = p.machine.Preverify(block.Entries)
+		}
+		p.replica.FinishPreverify(p.readClocks(), block, body, duration)
+	})
 	return true
 }
 

@@ -54,6 +54,8 @@ const (
 	CounterBulkSync           Counter = "bulk_sync"
 	CounterSignatureLoss      Counter = "signature_loss"
 	CounterUndetectedRollback Counter = "undetectable_rollback"
+	CounterRelayedProposal    Counter = "relayed_proposal"
+	CounterPreverifiedBlock   Counter = "preverified_block"
 	CounterTwins              Counter = "twins"
 	CounterScriptedByzantine  Counter = "scripted_byzantine"
 )

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -158,17 +159,19 @@ func TestExpiredProposalsAreAbandonedAtOnce(t *testing.T) {
 	}
 }
 
-// Each relay delays a proposal and two QCs, and each by less than the relay timeout.
-func TestSlowRelaysCauseNoViewChange(t *testing.T) {
+// The former leader signs for its own view a block that looks like an expired one of its successor.
+func TestFormerLeaderCannotSupplyBlocks(t *testing.T) {
 	t.Parallel()
-	s := startScenario(t, 31, 1, 2, 3, 4, 5)
-	s.runFor(300 * time.Millisecond)
-	s.addRule(rule{getDelay: func(from, to *node, message wire.Message) time.Duration {
-		if from.isByzantine && (isMessageOfType[*wire.Proposal](from, to, message) || isMessageOfType[*wire.QC](from, to, message)) {
-			return 30 * time.Millisecond
-		}
-		return 0
-	}})
-	s.requireLongestWait(s.nodes[6:], 3*time.Millisecond, 4*time.Second, 400*time.Millisecond)
-	s.require(getStatus(s.nodes[6]).View == 0, "no view change")
+	s := startScenario(t, 4, 0)
+	s.adversary.rewrites = []rewrite{(*adversary).withholdProposals}
+	s.requireCertificate(s.nodes[1:], 2*time.Second)
+	s.runFor(100 * time.Millisecond)
+	tip := s.checker.getTip()
+	block := &certificate.Block{Header: certificate.Header{Height: tip.Height + 1, Parent: tip.Hash(), Proposer: 1, Epoch: tip.Epoch}}
+	vote := certificate.Statement{Kind: certificate.KindPrepare, Epoch: tip.Epoch, Height: block.Height, Hash: block.Hash()}
+	for _, member := range s.nodes[1:] {
+		member.process.replica.Receive(member.process.readClocks(), 0, &wire.Proposal{Vote: s.adversary.sign(s.nodes[0], vote), Block: block})
+	}
+	s.runFor(time.Second)
+	s.require(getStatus(s.nodes[2]).View == 1, "the successor to stay")
 }

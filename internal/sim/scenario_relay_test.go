@@ -94,3 +94,37 @@ func TestFiveByzantineRelaysCauseNoViewChange(t *testing.T) {
 	s.requireLongestWait(s.nodes[6:], 50*time.Millisecond, 3*time.Second, 400*time.Millisecond)
 	s.require(getStatus(s.nodes[0]).View == 0, "no view change")
 }
+
+// Each relay delays a proposal and two QCs, and each by less than the relay timeout.
+func TestSlowRelaysCauseNoViewChange(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 31, 1, 2, 3, 4, 5)
+	s.runFor(300 * time.Millisecond)
+	s.addRule(rule{getDelay: func(from, to *node, message wire.Message) time.Duration {
+		if from.isByzantine && (isMessageOfType[*wire.Proposal](from, to, message) || isMessageOfType[*wire.QC](from, to, message)) {
+			return 30 * time.Millisecond
+		}
+		return 0
+	}})
+	s.requireLongestWait(s.nodes[6:], 3*time.Millisecond, 4*time.Second, 400*time.Millisecond)
+	s.require(getStatus(s.nodes[6]).View == 0, "no view change")
+}
+
+// A member that is behind gets the leader's copy while it still verifies its relay's.
+func TestLeadersCopyOfARelayedBlockIsNotVerifiedAgain(t *testing.T) {
+	t.Parallel()
+	s := startRelayScenario(t, 0)
+	s.adversary.rewrites = []rewrite{(*adversary).withholdProposals}
+	leader, relay, member := s.nodes[0], s.nodes[1], s.nodes[6]
+	proposal, _ := s.adversary.forgeProposal(leader, 0, s.checker.getTip(), s.getTrueTime(), slices.Repeat([][]byte{{1}}, 20)...)
+	for range 10 {
+		before := s.result.Coverage[CounterPreverifiedBlock]
+		member.process.replica.Receive(member.process.readClocks(), relay.id, proposal)
+		if s.result.Coverage[CounterPreverifiedBlock] > before {
+			member.process.replica.Receive(member.process.readClocks(), leader.id, must(wire.Decode(wire.Encode(proposal))))
+			s.require(s.result.Coverage[CounterPreverifiedBlock] == before+1, "one verification")
+			return
+		}
+	}
+	t.Fatal("the host declined every verification")
+}
