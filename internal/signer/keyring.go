@@ -2,11 +2,8 @@ package signer
 
 import (
 	"crypto/ed25519"
-	"fmt"
 	"slices"
 	"sync/atomic"
-
-	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/bulwark-council/bulwark/certificate"
 )
@@ -45,15 +42,6 @@ func (k *Keyring) find(key certificate.PublicKey) ed25519.PrivateKey {
 		}
 	}
 	return nil
-}
-
-func (k *Keyring) sign(key certificate.PublicKey, statement certificate.Statement) (*certificate.SignedStatement, error) {
-	privateKey := k.find(key)
-	if privateKey == nil {
-		return nil, fmt.Errorf("member %d does not hold the signing key %s", k.self, key)
-	}
-	signature := voi.Sign(voi.PrivateKey(privateKey), statement.SigningBytes(k.councilID))
-	return &certificate.SignedStatement{Statement: statement, Signer: k.self, Signature: certificate.Signature(signature)}, nil
 }
 
 func (k *Keyring) verifyOwn(statement *certificate.SignedStatement, verify certificate.VerifyFunc) bool {

@@ -1,0 +1,61 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+// assembleQC verifies votes for hash until a quorum is valid, and returns their QC,
+// or nil if there are too few. It discards invalid votes.
+func (r *Replica) assembleQC(slots []*heldStatement, hash certificate.Hash) *certificate.QC {
+	var verified, unverified []*heldStatement
+	for _, held := range slots {
+		switch {
+		case held == nil || held.Hash != hash:
+		case held.isVerified:
+			verified = append(verified, held)
+		default:
+			unverified = append(unverified, held)
+		}
+	}
+	quorumSize := r.epoch.membership.QuorumSize()
+	for len(verified) < quorumSize {
+		count := min(quorumSize-len(verified), len(unverified))
+		if count == 0 {
+			return nil
+		}
+		verified = append(verified, r.verifyVotes(slots, unverified[:count])...)
+		unverified = unverified[count:]
+	}
+	votes := verified[:quorumSize]
+	slices.SortFunc(votes, func(a, b *heldStatement) int { return cmp.Compare(a.Signer, b.Signer) })
+	qc := &certificate.QC{
+		Statement: votes[0].Statement,
+		Signers:   make([]certificate.MemberID, quorumSize), Signatures: make([]certificate.Signature, quorumSize),
+	}
+	for i, vote := range votes {
+		qc.Signers[i], qc.Signatures[i] = vote.Signer, vote.Signature
+	}
+	return qc
+}
+
+// verifyVotes verifies matching votes in one batch, and returns the good ones.
+func (r *Replica) verifyVotes(slots, votes []*heldStatement) (valid []*heldStatement) {
+	members, message := r.epoch.membership.Members(), votes[0].SigningBytes(r.councilID)
+	checks := make([]certificate.SignatureCheck, len(votes))
+	for i, vote := range votes {
+		checks[i] = certificate.SignatureCheck{Key: members[r.epoch.positions[vote.Signer]].SigningKey, Message: message, Signature: vote.Signature}
+	}
+	for i, isValid := range r.verify(checks) {
+		if vote := votes[i]; isValid {
+			vote.isVerified = true
+			valid = append(valid, vote)
+		} else {
+			slots[r.epoch.positions[vote.Signer]] = nil
+			r.penalize(r.getPeer(vote.source), "invalid vote signature")
+		}
+	}
+	return valid
+}
