@@ -122,6 +122,20 @@ func TestClientLeavesLostSiteAndReturns(t *testing.T) {
 	})
 }
 
+// Four requests are too few for probes to decide.
+func TestClientLeavesRemotePrimaryAfterSlowStart(t *testing.T) {
+	apitest.Run(t, 16, func(t *testing.T, council *apitest.Council) {
+		setHomeFault(council, apitest.Fault{IsSyncing: true})
+		c := council.Connect(client.Options{Site: apitest.HomeSite})
+		if site := council.Members[requestApproval(t, c).Member].Site; site == apitest.HomeSite {
+			t.Fatalf("the first answer came from %s, expected another site", site)
+		}
+		setHomeFault(council, apitest.Fault{})
+		offerLoad(t, c, 200*time.Millisecond, 600*time.Millisecond)
+		checkLatencies(t, "returned", offerLoad(t, c, time.Second, time.Second), homeLatency)
+	})
+}
+
 func TestLowRateClientReturnsToNearestSite(t *testing.T) {
 	apitest.Run(t, 16, func(t *testing.T, council *apitest.Council) {
 		c, _ := warmUp(t, council)

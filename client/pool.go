@@ -87,6 +87,7 @@ func (c *Client) maintainPool(now time.Time) {
 	if pool.startedAt.IsZero() {
 		pool.startedAt = now
 	}
+	c.returnToNearerMember(now)
 	coveredSites, workingCount := map[string]bool{}, 0
 	if primary := c.router.primary; primary != nil {
 		coveredSites[primary.endpoint.member.Site] = true

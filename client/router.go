@@ -29,6 +29,9 @@ const (
 	evictionInterval = 500 * time.Millisecond
 	maxSuspicionTime = time.Minute
 	probeBanTime     = 10 * time.Minute
+	// The client moves to a nearer member without a probe. That member may be faulty,
+	// so the interval between such moves doubles from minReturnInterval to probeBanTime.
+	minReturnInterval = 2 * time.Second
 	// overloadMemory is the time for which a member's refusal for overload is remembered.
 	overloadMemory = time.Second
 )
@@ -63,6 +66,10 @@ type routerState struct {
 	hedgedSince    time.Time
 	suspicionCount int
 	evictedAt      time.Time
+
+	// returnedAt is the time of the last move to a nearer member, and returnCount counts them.
+	returnedAt  time.Time
+	returnCount int
 }
 
 // race is a call that another member has answered, and the primary has not yet.
@@ -88,6 +95,28 @@ func (c *Client) choosePrimary() *stream {
 		}
 	}
 	return c.router.primary
+}
+
+// returnToNearerMember replaces a primary that a slow start or a fault left at
+// another site. Probes cannot: a copy is in the same block, so it gains only the way back.
+func (c *Client) returnToNearerMember(now time.Time) {
+	r := &c.router
+	if r.primary == nil || now.Sub(r.returnedAt) < min(minReturnInterval<<min(r.returnCount, 16), probeBanTime) {
+		return
+	}
+	nearer := c.findBestEndpoint(func(e *endpoint) bool {
+		if !e.isReady() || !now.After(e.probeAfter) || e.stream.isStalled(now, r.getHedgeDelay()) {
+			return false
+		}
+		if c.options.Site != "" {
+			return r.primary.endpoint.isRemote && !e.isRemote
+		}
+		return 2*e.stream.setupTime < r.primary.setupTime
+	})
+	if nearer != nil {
+		r.primary, r.returnedAt, r.hedgedSince = nearer.stream, now, time.Time{}
+		r.returnCount++
+	}
 }
 
 // chooseStream returns the best stream for another attempt of call, or nil.
@@ -238,6 +267,8 @@ func (c *Client) finishRace(finished *race, winCount int, now time.Time) {
 			c.evictPrimary(finished.winner, now)
 		}
 	case winCount >= probeWinCount:
+		// A stall can lengthen a handshake, so the probes are the better measure of distance.
+		finished.winner.setupTime = min(finished.winner.setupTime, r.primary.setupTime)
 		r.primary = finished.winner
 	default:
 		// The next call repeats the probe.
