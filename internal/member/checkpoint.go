@@ -1,6 +1,9 @@
 package member
 
 import (
+	"math/rand/v2"
+	"time"
+
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/audit"
 	"github.com/bulwark-council/bulwark/internal/checkpoint"
@@ -9,12 +12,16 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
+// cosignatureSpread is the longest delay of a cosignature. All members sign the
+// same block, and their messages would delay the next ones if they came at once.
+const cosignatureSpread = 400 * time.Millisecond
+
 func (m *member) newCheckpointCollector() *checkpoint.Collector {
 	return checkpoint.NewCollector(checkpoint.Config{
 		CouncilID: m.directory.Council.ID(),
 		Sign:      m.signCheckpoint,
 		Broadcast: func(cosignature certificate.SignedStatement) {
-			m.broadcast(&wire.Cosignature{SignedStatement: cosignature})
+			time.AfterFunc(rand.N(cosignatureSpread), func() { m.broadcast(&wire.Cosignature{SignedStatement: cosignature}) })
 		},
 		Report: func(evidence *certificate.Evidence) {
 			m.postEvent(func(replica *consensus.Replica, now clock.Reading) { replica.ReportEvidence(now, evidence) })

@@ -8,10 +8,11 @@ package member
 
 import (
 	"context"
-	"crypto/rand"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync/atomic"
 	"time"
@@ -163,7 +164,7 @@ func (m *member) runConsensus() (err error) {
 		CouncilID: m.directory.Council.ID(), Self: m.self, Store: m.ledger.Store, Machine: m.ledger.Machine,
 		Signer: memberSigner, Stored: stored, Host: &host{member: m}, Logger: m.logger, Verify: certificate.VerifyBatch,
 	}
-	rand.Read(config.Nonce[:])
+	cryptorand.Read(config.Nonce[:])
 	replica, err := consensus.New(config, m.readClock())
 	if err != nil {
 		return err
@@ -176,15 +177,17 @@ func (m *member) readClock() clock.Reading {
 }
 
 // runPeriodically calls task at each interval until the member stops or task fails.
+// Its phase is random, since a quorum hides the pauses of only a few members at a time.
 func (m *member) runPeriodically(interval time.Duration, task func() error) {
 	m.group.Go(func() error {
-		ticker := time.NewTicker(interval)
+		ticker := time.NewTicker(1 + rand.N(interval))
 		defer ticker.Stop()
 		for {
 			select {
 			case <-m.ctx.Done():
 				return nil
 			case <-ticker.C:
+				ticker.Reset(interval)
 				if err := task(); err != nil {
 					return err
 				}

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"math/rand/v2"
 	"os"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
@@ -11,7 +12,8 @@ import (
 // little at normal load, where a small heap is collected many times a second,
 // and too much at capacity, where the deduplication window dominates the heap.
 const (
-	minHeapHeadroom = 64 << 20
+	minHeapHeadroom = 48 << 20
+	maxHeapHeadroom = 80 << 20
 	minGCPercent    = 40
 	maxGCPercent    = 800
 )
@@ -22,10 +24,11 @@ func (m *member) startHeapTuning() {
 		return
 	}
 	sample := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	current := 100
+	// Members allocate alike, so with equal headroom they would all collect at once.
+	headroom, current := minHeapHeadroom+rand.Uint64N(maxHeapHeadroom-minHeapHeadroom), 100
 	m.runPeriodically(250*time.Millisecond, func() error {
 		runtimemetrics.Read(sample)
-		percent := min(max(int(100*minHeapHeadroom/(sample[0].Value.Uint64()+1)), minGCPercent), maxGCPercent)
+		percent := min(max(int(100*headroom/(sample[0].Value.Uint64()+1)), minGCPercent), maxGCPercent)
 		if 5*percent < 4*current || 4*percent > 5*current { // each change stops the world
 			current = percent
 			debug.SetGCPercent(percent)
