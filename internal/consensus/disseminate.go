@@ -5,16 +5,13 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/routing"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 // A leader sends one copy of a proposal to each other site, whose relay passes
 // it on. The leader receives every vote, so it is the one to notice a member
 // that lacks a proposal, and then sends it directly.
-
-// minRelayedSize is the size in bytes from which the copies of a block cost
-// more than the hop through a relay (journal/vote-routing.md).
-const minRelayedSize = 1 << 10
 
 // relayedProposal is a proposal of this leader that went through relays.
 type relayedProposal struct {
@@ -27,7 +24,7 @@ type relayedProposal struct {
 func (r *Replica) sendProposal(released *wire.Proposal) {
 	proposal := &wire.Proposal{Vote: released.Vote, Block: released.Block}
 	mayRelay := r.view.hasCommitted && r.findReleasedInView(&proposal.Vote) != nil &&
-		!r.monitor.isSingleSite && proposal.Block.EncodedSize() >= minRelayedSize
+		routing.IsWorthRelaying(proposal.Block.EncodedSize(), r.monitor.isSingleSite)
 	self, _ := r.epoch.membership.Find(r.self)
 	var recipients []certificate.MemberID
 	for _, member := range r.epoch.membership.Members() {

@@ -56,7 +56,8 @@ func (r *Replica) propose() {
 		}
 	}
 	room := limitScale*maxEntriesInFlight - int(parent.block.LogSize-r.tree.root.block.LogSize)
-	if parent.block.ChildEpoch() != r.epoch.number || room <= 0 {
+	// A block costs much the same whatever it holds, so a backlog waits for room for a large one.
+	if parent.block.ChildEpoch() != r.epoch.number || room <= min(r.requests.queue.Len(), maxBlockInputCount/2) {
 		return
 	}
 
