@@ -31,6 +31,8 @@ type call struct {
 	refusals map[certificate.MemberID]*RefusalError
 	// hedgeCount counts the rounds of attempts after the first.
 	hedgeCount int
+	// hedgedEarlyAt is when hedgeBehindStall made the first of them.
+	hedgedEarlyAt time.Time
 	// backoffCount counts the consecutive rounds in which nothing could be sent.
 	backoffCount       int
 	wasShed, holdsSlot bool
@@ -89,7 +91,7 @@ func (c *Client) SubmitSigned(ctx context.Context, request *certificate.Request)
 	timer := time.NewTimer(delay)
 	defer timer.Stop()
 	for c.lifetime.Err() == nil {
-		isFree := len(call.attempts) == 0
+		isFree := false
 		select {
 		case <-call.answered:
 			result, next, err := c.handleAnswers(call)
@@ -97,7 +99,7 @@ func (c *Client) SubmitSigned(ctx context.Context, request *certificate.Request)
 				return result, err
 			}
 			if next == resendAfterBackoff {
-				timer.Reset(computeBackoff(poolCheckInterval, maxRetryDelay, call.hedgeCount))
+				timer.Reset(c.computeShedBackoff(call))
 			}
 			if next <= resendAfterBackoff {
 				continue
@@ -113,6 +115,12 @@ func (c *Client) SubmitSigned(ctx context.Context, request *certificate.Request)
 		timer.Reset(delay)
 	}
 	return nil, c.newUnknownOutcome(call, errClosed)
+}
+
+func (c *Client) computeShedBackoff(call *call) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return computeBackoff(poolCheckInterval, maxRetryDelay, call.hedgeCount)
 }
 
 func (c *Client) newUnknownOutcome(call *call, cause error) error {
@@ -150,6 +158,13 @@ func (c *Client) dispatchAttempts(call *call, isFree bool) (time.Duration, <-cha
 	now, r := time.Now(), &c.router
 	c.maintainPool(now)
 	isFirst, count := len(call.attempts) == 0, 1
+	isFree = isFree || isFirst
+	if !isFree && !call.wasShed {
+		defer c.hedgeBehindStall(now)
+		if delay := call.hedgedEarlyAt.Add(r.getHedgeDelay()).Sub(now); delay > 0 && call.countPending() > 1 {
+			return delay, nil
+		}
+	}
 	switch {
 	case len(call.refusals) > 1:
 		// The request is probably bad: collect the rest of the f + 1 refusals at once.
@@ -193,6 +208,28 @@ func (c *Client) dispatchAttempts(call *call, isFree bool) (time.Duration, <-cha
 		return computeBackoff(2*r.getHedgeDelay(), 2*maxRetryDelay, call.hedgeCount), streamReady
 	}
 	return r.getHedgeDelay() << min(call.hedgeCount/3, 4), streamReady
+}
+
+// hedgeBehindStall runs when a call is late. If the primary has stopped answering,
+// its newer calls would each be late too, so they do not wait for their own timers.
+func (c *Client) hedgeBehindStall(now time.Time) {
+	r := &c.router
+	if r.primary == nil || !r.primary.isStalled(now, r.getHedgeDelay()/3) || now.Sub(r.hedgedEarlyAt) < earlyHedgeInterval {
+		return
+	}
+	r.hedgedEarlyAt = now
+	for _, call := range r.primary.pending {
+		if len(call.attempts) > 1 {
+			continue
+		}
+		// Most of the budget stays with the calls that have to get past several members.
+		s := c.chooseStream(call, now)
+		if s == nil || r.hedgeBudget.spent > r.hedgeBudget.getCapacity()/4 || !r.hedgeBudget.spend(now, 1) {
+			return
+		}
+		s.enqueue(call, now)
+		call.hedgeCount, call.hedgedEarlyAt = 1, now
+	}
 }
 
 // admitHedge reports whether call may make an extra attempt on s.

@@ -85,6 +85,20 @@ func TestFaultyPrimaryCostsOneShortDelay(t *testing.T) {
 	}
 }
 
+// Only the oldest calls wait a whole hedge delay of 100 ms, which keeps a failover out of the p99.
+func TestStalledPrimaryDelaysFewCalls(t *testing.T) {
+	apitest.Run(t, 10, func(t *testing.T, council *apitest.Council) {
+		c, primary := warmUp(t, council)
+		offerLoad(t, c, 2500*time.Microsecond, 500*time.Millisecond)
+		primary.SetFault(memberFaults["drops requests"])
+		latencies := offerLoad(t, c, 2500*time.Microsecond, 500*time.Millisecond)
+		slow := slices.DeleteFunc(latencies, func(latency time.Duration) bool { return latency < 125*time.Millisecond })
+		if len(slow) > 20 {
+			t.Errorf("%d calls waited over 125ms, expected at most 20", len(slow))
+		}
+	})
+}
+
 func TestFaultyPrimaryDelaysOnlyOneOfSequentialRequests(t *testing.T) {
 	for _, name := range []string{"frozen", "slow", "syncing", "claims overload", "corrupts entries"} {
 		t.Run(name, func(t *testing.T) {

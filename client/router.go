@@ -10,6 +10,8 @@ import (
 const (
 	minHedgeDelay = 100 * time.Millisecond
 	maxHedgeDelay = 180 * time.Millisecond
+	// earlyHedgeInterval spaces out the scans of a stalled primary's calls.
+	earlyHedgeInterval = 10 * time.Millisecond
 	// A call's attempts count as lost once a call that was sent overtakeMargin after them has succeeded.
 	overtakeMargin = time.Second
 
@@ -50,7 +52,7 @@ type routerState struct {
 	// Refusals for overload have their own budget, so that one principal's flood
 	// cannot use up the hedges of the others.
 	hedgeBudget, overloadBudget budget
-	shedAt                      time.Time
+	shedAt, hedgedEarlyAt       time.Time
 
 	callsSinceProbe int
 	// firstCallAt is the time of the first call since probedAt.
