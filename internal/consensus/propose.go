@@ -20,7 +20,7 @@ const (
 	// maxEntriesInFlight keeps the backlog of an overload in the leader's queue,
 	// where timed requests can pass it, instead of in the members' sockets.
 	maxEntriesInFlight = 2560
-	// Both limits double while no block in flight is older than fastCommitLatency.
+	// Both limits double while blocks commit within fastCommitLatency.
 	// A council that commits so many entries that soon needs them for its throughput.
 	fastCommitLatency = 300 * time.Millisecond
 )
@@ -48,16 +48,15 @@ func (r *Replica) propose() {
 	if err != nil || len(chain) >= maxPipelineDepth && r.view.hasProposed {
 		return
 	}
-	parent, limitScale := r.tree.root, 2
+	parent, latency, limitScale := r.tree.root, r.proposer.commitLatency, 1
 	if len(chain) > 0 {
-		parent = chain[len(chain)-1]
-		if r.now-chain[0].arrivedAt > fastCommitLatency {
-			limitScale = 1
-		}
+		parent, latency = chain[len(chain)-1], max(latency, r.now-chain[0].arrivedAt)
+	}
+	if latency < fastCommitLatency {
+		limitScale = 2
 	}
 	room := limitScale*maxEntriesInFlight - int(parent.block.LogSize-r.tree.root.block.LogSize)
-	// A block costs much the same whatever it holds, so a backlog waits for room for a large one.
-	if parent.block.ChildEpoch() != r.epoch.number || room <= min(r.requests.queue.Len(), maxBlockInputCount/2) {
+	if parent.block.ChildEpoch() != r.epoch.number || room <= 0 {
 		return
 	}
 
