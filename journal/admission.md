@@ -66,10 +66,11 @@ flood's p99 was 147 ms and the principal flood's 100 ms, against 76 ms (one run 
   2,700/s, so no one number fits both.
 - Passing unneeded forwards on unverified would have moved their verification to the consensus goroutine whenever the member complained.
 
-## Costs and what is left
+## Costs
 
-- One principal cannot exceed 4,000 requests/s, even on an idle council.
-- In the 60,000/s overload, the ordinary load's longest wait rose from 2.3 s to 10 s between the last two measurements. The flood moved to its own
-  process and the leader's pacing changed in between; the cause was not found.
+- One principal could not exceed 4,000 requests/s, even on an idle council.
+- In the 60,000/s overload, the ordinary load's longest wait rose from 2.3 s to 10 s.
 - A flooder is also a client's member, and the leader ignores its forwards. Each client that picks one pays a hedge delay for a few hundred
   milliseconds of requests. Those requests set the p99 of the member flood.
+
+Changes 1 and 2 were later replaced. [liveness.md](liveness.md) has the reasons.

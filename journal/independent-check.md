@@ -23,7 +23,7 @@ Every check reports how many cases it saw, and the tests plant 31 violations in 
 | A client was told "refused, nothing was logged", and the request was **approved** later | 4 cases in the first run at 31 members, and 1 in the second | Members refused a suspended principal at admission. A member that had not yet seen the suspension kept the request, and it was ordered after the resumption. | Such requests are ordered and denied, at most 20 a second at each member. Only a revocation, which is permanent, is refused. |
 | A member said "not found" for an entry certified long before | Reading the code for the bound on stale reads, then a failing test. Two runs had not hit it. | Freshness was the local time of the last commit, which is recent while a resumed member commits old blocks. | The tip's block time must be recent too. The load now reads a tenth of its entries just after the bound. |
 | 116 requests waited 25 s, of which 21 s on a council with no censor | The longest wait in a run with no violation | The client's hedge budget kept the debt of a burst after its capacity had shrunk with the rate, so it sent no copies for minutes. | The debt is bounded by the capacity, and an overtaken call is resent for free. In the test the wait fell from 27.6 s to 3.4 to 5.3 s, and that in the next fault from 25.9 s to 0.13 s. |
-| Three correct leaders in a row were replaced when a quorum returned to a backlog | Member logs of the 8-minute run, on an overloaded machine | Not established. The complaints were for overdue timed requests. | A false omission at capacity was fixed at the same time, and may be the cause. |
+| Three correct leaders in a row were replaced when a quorum returned to a backlog | Member logs of the 8-minute run, on an overloaded machine | Resent timed requests used up their senders' tokens at the leader. | See [liveness.md](liveness.md). |
 
 For the first finding, the alternative was to document that a refusal is not final. That would have weakened a promise to
 fit the code. Logging every request of a suspended key would let a stolen one fill the log, hence the rate limit.
@@ -58,7 +58,7 @@ Both had five 8-core member machines and one load machine, on a tunnelled networ
 
 The long run was made once. No member stopped by itself, and the largest used 251 MB. What it leaves open:
 
-- Its p99 wait of 15.1 s and its longest of 27.0 s exceed the 10 s outages. The cause of the excess was not analysed.
+- Its p99 wait of 15.1 s and its longest of 27.0 s exceed the 10 s outages. [liveness.md](liveness.md) has the causes.
 - Commits after `ae61880` were not in it. They include `31df038`, which changes when the client opens connections, and
   refactoring of the member, the transport and catch-up.
 - Power loss was the lab's emulation, and the membership never changed.

@@ -32,18 +32,20 @@ were reproduced by their tests before the fix; the tests of 8 to 11 were written
 | 4 | The rollback check compared votes by rank only | A vote of the same rank for another block counted as known | Compare the statement | `TestStateDoesNotCoverAnotherVoteOfTheSameRank` |
 | 5 | Block replies were limited by count, not bytes | 100 small requests/s drew 32 MB/s from one member | 2 MiB/s for each peer | `TestBlockRequestsAreNotAmplified` |
 | 6 | A stalled leader resent up to 768 KiB to each peer every 100 ms | A congested link looks like loss, so this would feed congestion. 3.7 MB were sent in 1 s for 0.6 MB of blocks. | 256 KiB/s for each peer | `TestStalledLeaderLimitsRetransmission` |
-| 7 | A late watermark of an epoch that the member had left made it an observer | A needless rejoin | Ignore it | none |
+| 7 | A late watermark of an epoch that the member had left made it an observer | A needless rejoin | Ignore it | `TestLateWatermarkOfAPastEpochCausesNoRejoin` |
 | 8 | A Byzantine member could fill other members' vote slots with invalid votes for 64 heights ahead | Two single verifications for each real vote, instead of one batch | Verify at once a statement that is not the sender's own | `TestInvalidVoteOfAnotherMemberIsPenalizedOnArrival` |
 | 9 | A forwarded request aliased its frame | One 250-byte request could pin 4 MiB | Copy it | `TestForwardedInputDoesNotAliasFrame` |
 | 10 | A Byzantine member could resend the leader's vote with invalid entries before the real block arrived | The real block was dropped and had to be fetched | The leader's copy replaces an unchecked one | `TestInvalidEntriesDoNotDisplaceLeadersBlock` |
 | 11 | Forged timed forwards were verified on the consensus goroutine without penalty | CPU time | Charge them to the sender's budget. A penalty would hit an honest sender that knows a newer key. | `TestForgedTimedForwardsUseUpSendersBudget` |
-| 12 | A wiped member ran consensus under a retired membership | With leaked retired keys, one Byzantine member could feed it a forged old chain | Bulk catch-up first when `council.json` is ahead of the state | none |
+| 12 | A wiped member ran consensus under a retired membership | With leaked retired keys, one Byzantine member could feed it a forged old chain | Bulk catch-up first when `council.json` is ahead of the state | `TestWipedMemberDoesNotRunARetiredMembership` |
 
 The first fix for bug 1 sent omitted requests only through peers. Byzantine peers would then drop a third of them, which would
 prolong the detour and end in a complaint about an honest leader. The member now sends both ways.
 
-Bug 1 is narrowed, not closed. A leader with a colluding principal can pad its blocks until they look full, and a member then
-cannot tell omission from overload. Timed broadcasts still get through.
+That fix left a leader able to pad its blocks until they looked full; [liveness.md](liveness.md) closes that.
+
+The tests of 7 and 12 were written last, and each fails without its fix. That of 12 also failed with it: catch-up returns when no peer
+answers, so a member that was cut off still started under the retired membership. It now waits.
 
 ## False alarms
 

@@ -1,0 +1,89 @@
+# Liveness after outages and under overload
+
+## Problem
+
+Safety held in every run, but some waits were far longer than their faults: 27 s around a 10 s outage in the independent check, 10 s in an
+overload, and 5.6 s with three view changes on 1,000 machines. Correct leaders were replaced under a backlog.
+
+Unless noted, figures are single runs on five 8-core member machines and two load machines, with the national round trips on a tunnelled network,
+at 2,000 requests/s. All predate proposals through relays. Steps are cumulative:
+
+| Step | Changes |
+|---|---|
+| A | Admission, omission and timed requests (causes 1, 5, 6 and 7) |
+| B | No timing without a quorum, expiring delays, tolerance while blocks are full (causes 2 and 4), and a congested budget of at least 128 instead of 512 |
+| C | The complaint about an expired proposal (cause 3) |
+| D | That complaint after at most 100 ms; a principal that gets its share is not timed; the busiest principal does not count against the others |
+
+| Longest wait | Before | A | B | C | D |
+|---|---|---|---|---|---|
+| First round of the independent check: 11 paused for 10 s, ten Byzantine | 20.1 s | 12.0 s | | 12.1 s | |
+| 10 s pause of 11 members: p99 of the worst second | 11.7 s | 10.7 s | 11.5 s | 11.0 s | 11.1 s |
+| 10 s power loss | 14.4 s | 13.1 s | 13.4 s | 12.6 s | 12.6 s |
+| Overload at 60,000/s | 11.9 s | 5.5 s | 5.3 s | | 3.7 s |
+| Ten mute leaders | 4.1 s | | 3.6 s | | |
+
+What remains above 10 s is the restart (0.7 s) and the backlog of 20,000 requests, which drains at about 15,000/s, the capacity of those machines.
+The client sends its newest calls first, so the oldest wait for the end of the drain.
+
+## Causes
+
+1. **A correct leader dropped timed requests.** In a stall each member collected 64 timed requests from each peer and resent them every
+   100 ms. The leader charged a token for each copy before it looked for duplicates, and its burst was a quarter of one such set. After the stall it
+   dropped the requests on which it was being timed. Copies are now free, a member has 8 broadcasts outstanding, and resends back off.
+   `TestBacklogOfAStallDrainsUnderOneLeader` shows two view changes with the old code and one with the new.
+2. **A mute leader inherited the timeouts of a backlog.** Measured delays expired only when the member voted again. The needless view change
+   of cause 1 led to a mute leader, which then had 4.0 s instead of 0.25 s. They now expire on a timer.
+3. **Proposals expire in an outage.** A member votes only for a block within 3 s of its clock, and a leader may not replace its proposal. So
+   after a longer outage the view is dead, whoever leads. Members now complain about that directly.
+4. **A congested network looked like a bad leader.** On 1,000 machines, members that heard as few as 7 peers still timed the new leader.
+   No leader is now timed while a quorum's heartbeats are late, and the API paces TLS handshakes. The first has a simulator test that fails without it.
+   The gain of pacing was not measured, and a handshake storm was not reproduced here.
+5. **Admission took requests that the leader would not serve for many seconds.** Congestion was measured on principals with nothing else waiting,
+   which round-robin always serves soon, so it was seldom detected. A busy principal could hold 512 requests at each member and got one per rotation:
+   by estimate 20 a second at three times capacity. Congestion is now any request's wait, a principal may hold only as much as remains free,
+   and a turn grows with the principal's backlog.
+6. **The limit of a principal was tied to blocks.** It was at most 256 a block, and applied on an idle council and to the backlog of an outage. It is now a rate
+   that rises with the number of waiting principals and with spare capacity, and is off for 2 s after an outage. In the simulator one principal gets over 9,000 of
+   10,000 offered a second, against 4,050.
+7. **Padding hid omission.** A full block excused everything. But round-robin is checkable: if others had 20 turns, so had every principal with a
+   backlog. That needs the normal class to be offered half of each block, since a member cannot tell which entries were timed. In the simulator a padding leader
+   was replaced 1.3 s after it began to omit, or 3.1 s with the council at capacity; before, not within 6 s.
+8. **A client's failover delayed a quarter of a second of requests.** Each call waited for its own hedge timer. At 400/s that is 0.4% of a 10 s window for each failover, so the p99 of
+   the member flood depended on how many clients had picked a flooder: on one busy machine 161 ms in a run with no such episode, and 275 ms in one with three. The first late call now hedges the others.
+   In the client's test, calls over 125 ms fell from 71 to 12. The machine was too busy to measure the gain in the flood.
+
+## Wrong guesses
+
+- After step A the leader was still replaced 0.7 s after a power loss, for overdue timed requests. I blamed the queue of full blocks and added 500 ms of
+  tolerance. Step B was no better, and after the pause it was worse. The block times showed that nothing had been committed at all, which was cause 3. Until then the complaints that
+  piled up during an outage had hidden it, by forcing a view change at once. The tolerance stayed, for real overloads.
+- Client back-off was the first suspect for the long waits. Once the members were fixed, blocks were full from the first commit to the end of the drain.
+- A stall was first defined as a second without a commit. A slow, overloaded council has such gaps, and each one switched admission control off. It is now the loss of a quorum.
+- Timing a flooder's backlog like any other request looked simpler. But its hedges reach every member, and 31 members then broadcast at their full budget.
+- A congested budget of at least 512 protects bursts, but 31 members then hold over a second of requests.
+
+## Not built
+
+- **A client that gives up on an overload.** Only f + 1 refusals could be believed, which means 11 submissions for each refused request, when the council
+  can least afford them. The caller's deadline does that job.
+- **A leader that serves in arrival order.** It bounds every admitted request's wait without longer turns, but ten Byzantine members could queue seconds of requests ahead of everyone.
+- **A shorter timeout for a new leader's first proposal.** By estimate it would save a second of the 3.6 s of ten mute leaders, at the cost of the slack that large runs need.
+
+## Costs and what is left
+
+- Under one principal's flood, the others' p99 was 181 and 187 ms against the old code's 137 and 150 ms, alternating. The flooder gets about 15% more entries. Measuring the
+  usual latency only without a flood did not help (180 and 230 ms), and the cause is not known. On one busy machine the two were level: 170 and 167 ms.
+- In the overload the council ordered about 10,500 entries a second at step D, against 12,300 before. The flood's generator did not finish in that run, so the offered load may differ.
+- Ten flooding members cause no view change on real machines, but p99 is 450 to 500 ms. Each machine's single-threaded tunnel, shared with two flooders, was about 80% busy.
+
+## Review of relayed proposals and preverification
+
+Reading that code found no safety error, and four of liveness. The random sweep now has blocks that are large enough for both, and a leader that misroutes them.
+
+| Finding | Fix | Test |
+|---|---|---|
+| Relays that delay a proposal and two QCs, each just inside the relay timeout, had a correct leader replaced | Drop the relay at half of the overdue limit | `TestSlowRelaysCauseNoViewChange` |
+| The leader's direct copy displaced an equal relayed block during its verification, so a member that was behind did the work twice | Displace only different entries | `TestLeadersCopyOfARelayedBlockIsNotVerifiedAgain` |
+| A past leader could add blocks for its old view. They used the one preverifier, and could pass for an expired proposal of its successor. | Take entries only from the current view, and skip a replaced leader's queue | `TestFormerLeaderCannotSupplyBlocks`, for the first part |
+| Invalid blocks counted toward the processing delay, and so lengthened their leader's timeouts | Count a block once it has executed | none |
