@@ -60,7 +60,7 @@ The client sends its newest calls first, so the oldest wait for the end of the d
   piled up during an outage had hidden it, by forcing a view change at once. The tolerance stayed, for real overloads.
 - Client back-off was the first suspect for the long waits. Once the members were fixed, blocks were full from the first commit to the end of the drain.
 - A stall was first defined as a second without a commit. A slow, overloaded council has such gaps, and each one switched admission control off. It is now the loss of a quorum.
-- Timing a flooder's backlog like any other request looked simpler. But its hedges reach every member, and 31 members then broadcast at their full budget.
+- Timing a flooder's backlog like any other request looked simpler. But its hedges reach every member, and 31 members can then broadcast at their full budget.
 - A congested budget of at least 512 protects bursts, but 31 members then hold over a second of requests.
 
 ## Not built
@@ -75,7 +75,8 @@ The client sends its newest calls first, so the oldest wait for the end of the d
 - Under one principal's flood, the others' p99 was 181 and 187 ms against the old code's 137 and 150 ms, alternating. The flooder gets about 15% more entries. Measuring the
   usual latency only without a flood did not help (180 and 230 ms), and the cause is not known. On one busy machine the two were level: 170 and 167 ms.
 - In the overload the council ordered about 10,500 entries a second at step D, against 12,300 before. The flood's generator did not finish in that run, so the offered load may differ.
-- Ten flooding members cause no view change on real machines, but p99 is 450 to 500 ms. Each machine's single-threaded tunnel, shared with two flooders, was about 80% busy.
+- Ten flooding members cause no view change on real machines, but p99 is 450 to 500 ms. On the two machines examined, the tunnel process, shared with two flooders, used 80% of a core.
+- Every run of the pause had a stall of about 0.5 s, 5 to 7 s after its end. Blocks continued, but with few requests, so the load machine is suspected. It was not traced.
 
 ## Review of relayed proposals and preverification
 

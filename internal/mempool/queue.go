@@ -26,8 +26,8 @@ const (
 	// queuedInputOverhead approximates the memory of an input beyond its bytes.
 	queuedInputOverhead = 768
 
-	// In its turn a principal gets one input and 1/turnDivisor of its backlog, up to
-	// MaxTurnLength. A burst that members admitted then drains in a few rotations.
+	// MaxTurnLength bounds a principal's turn, which is one input and 1/turnDivisor of
+	// its backlog. A burst that members admitted then drains in a few rotations.
 	MaxTurnLength = 16
 	turnDivisor   = 4
 )
