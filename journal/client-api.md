@@ -73,3 +73,15 @@ gave a longest wait of 201 ms and no failure.
 1,000 clients in one process, all started within 500 ms, as one principal at 2,000/s on the council's own machine: no failure, a first request
 of 2.5 s at the median, and from the third second on p50 31 ms and p99 2.1 s. They made 53,000 submissions for 24,000 requests, and the
 largest member took 156 MiB. The start of 5,000 TLS connections competes with consensus for the same cores there.
+
+## Clients stayed on a member of another site
+
+On real machines the median of the client at `central` was 51 ms in one run and 71 in the next, and a lone request there once took 92 ms. The histories name the
+answering member: it was at `north`, `east` or `west`. Two things put it there. A first handshake that took over 40 ms let another site win. And the first 300 ms of
+load on a cold council are slower than the hedge delay, which looks like a primary that does not forward.
+
+Probes should have corrected that, and did in the tests, where the sites are 40 ms apart. But a probe's copy lands in the same block as the original, so a nearer member
+wins only by the way back, 4 ms from `north`, and the margin was an eighth of the latency. A smaller margin would let a Byzantine member win its way back at will.
+
+The client now moves to a ready member of its own site without a probe, and spaces such moves by an interval that doubles, which bounds what faulty members of that
+site can cost. In the next six runs the median at `central` was 51 to 58 ms with the leader there, against 51 to 71 before.

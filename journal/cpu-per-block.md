@@ -36,10 +36,43 @@ sets it there. The WAN emulation uses `timerfd`, which ignores slack. A producti
 | Faster policy evaluation | It took 14 µs a request in the member against 3 µs in its benchmark. The difference is cold caches, since each member wakes on another core. It falls to 6.5 µs with large blocks. |
 
 The collector took 8% with Go's default headroom, because the heap is small and the garbage is not. The member now keeps
-64 MiB of headroom, or 40% of a large heap, and collects about once a second at 2,000/s.
+about 64 MiB of headroom, or 40% of a large heap, and collects about once a second at 2,000/s.
 
 ## What remains
 
 At 2,000/s and 97 blocks/s the profile was: QC signatures 22%, client signatures 13%, socket reads and writes 16%, the scheduler 10%, WAL writes 9%,
 execution 8%. At 12,000/s it is client signatures 39% and execution 13%, and one more request costs 33 µs on each member.
-Heartbeats between followers are now a third of all messages. Sending them less often is the next step, but the leader-fault timeouts depend on them.
+
+## Fewer heartbeats: less than it looked
+
+An idle council uses 3.3 cores, nearly all for 9,300 heartbeats a second, so I expected to save 2.5 cores at any load. A build with a 400 ms
+interval saved 1.2 cores at 300/s over the WAN, 0.2 at 2,000/s without one, and 0.1 to 0.3 of a real site's 4.7, with no change in latency (one run each).
+A heartbeat is expensive when it wakes an idle process, and cheap when the process is awake. Heartbeats also carry the watermark, so fewer of them
+lengthen the rollback that can go unnoticed. Not taken.
+
+I also considered verifying only every few commit QCs on a member with no waiting client, about 1 core. It would let most members lag a certificate
+by 25 ms, and answer "not found" for it. Not built.
+
+## Everything at once, once a second
+
+Grouping latency by the block's position in its second showed that the blocks just after the start took 2.7 to 2.9 ms longer, on real machines too.
+That is the checkpoint: 930 messages and as many `crypto/ed25519` verifications in a few milliseconds. Smaller peaks came from the log sync and the collector,
+which run in step because members start together and allocate alike. A quorum hides any ten slow members, but not 31.
+
+Cosignatures are now delayed by up to 400 ms, periodic tasks have a random phase, and the headroom is drawn from 48 to 80 MiB. The peak is gone. In two
+alternating pairs on a busy machine p99 was 80.8 and 80.2 ms against 82.9 and 79.2, so the gain in p99 is below what those runs resolve.
+
+## Why 300/s stays more than 10 ms above the floor
+
+A lone request is about 9 ms above the floor, so the wait for the next block may cost 1 ms, which needs about 250 blocks/s and 35 cores.
+
+| 300/s, emulated WAN, one run each | p50 | Cores |
+|---|---|---|
+| Default, 10 ms | 50.6 | 17.3 |
+| 7 ms | 49.9 | 20.1 |
+| `GOMAXPROCS=2` | 51.2 | 16.0 |
+| `GOMAXPROCS=1` | 53.2 | 13.5 |
+
+I suspected the shared disk, with its 6,000 fsyncs a second. With the data on tmpfs the vote stage fell from 1.7 to 0.7 ms and the median at 2,000/s by 4 ms, but
+5 ms blocks were still no better than 10 ms (52.7 and 54.1 against 52.0 and 50.8). So each added block costs the others as much in contention for cores
+as it saves in waiting. On real machines with six members each, 14 ms blocks were as good as 10 ms, and 7 ms were 4 ms worse.

@@ -27,8 +27,39 @@ and its worst case is all-to-all.
 I considered auditing a relay by receiving votes directly now and then, and comparing arrival times. The relay sees that request in the heartbeats and can
 behave for just that long. So there is only the timeout, and a relay that stays inside it goes unnoticed.
 
-## Not built: proposals through the relays
+## Proposals through the relays
 
-The leader sends 30 copies of each block, 36 Mbit/s to each site at 2,000/s. Relaying would cut that by six, which matters for the 100 Mbit/s
-target on real machines and for large requests. But a member that gets neither proposal nor QC has no vote to time its relay by, and would notice only
-from heartbeats, 100 ms later. Its late requests would also count against a correct leader. This is the first thing to try for more bandwidth headroom.
+The leader sent 30 copies of each block, 36 Mbit/s to each site at 2,000/s, and the 100 Mbit/s target was missed on real machines. I had put
+relaying off because a member that gets neither proposal nor QC has no vote to time its relay by.
+
+| Who detects a withheld proposal | Verdict |
+|---|---|
+| The member, from the leader's heartbeats | Up to 100 ms later than a timer would. |
+| The member, from a small signed notice that the leader sends to everyone | Keeps all 30 messages, which cost more than their bytes. |
+| The leader, which receives every vote anyway | Chosen. No new message, and a member that withholds its vote gains only a direct copy. |
+
+The direct copy still names its receiver as relayed. That tells the member to drop the relay for QCs too, so a relay that withholds both costs
+one timeout and not two.
+
+The first draft let a Byzantine leader silence honest relays. A relay forwards before it can check the entries against the header, and the receivers
+penalized it for the mismatch, which stops them reading its complaints. A mismatch now only ends the use of that relay. Review found a second problem:
+five relays that each stayed just inside the timeout added up to a complaint against a correct leader ([admission.md](admission.md)).
+
+On the emulated WAN, two runs each beside other jobs, traffic between sites fell from 22.0 to 8.8 MB/s, and p99 stayed the same: 75.6 and 76.4 ms
+direct, 75.5 and 75.9 relayed. The hop inside the site costs what the leader's 20 fewer writes save. A block under 1 KiB goes directly,
+since a lone request has nothing to save. `experiments/_overlays/direct-proposals` is the other design.
+
+## Verifying votes early
+
+A relay verified all 21 votes when the last arrived, 0.5 ms in each phase. Votes arrive site by site, so it now verifies a batch whenever the unverified
+votes are as many as the missing ones and at least four: at 11, 16 and 20. In the same runs p99 went from 79.0 and 76.8 ms to 75.6 and 76.4, and
+p50 from 54.2 and 53.7 to 52.5 and 54.4. That is about the expected 1 ms, and within the noise.
+
+Forwarding a QC before verifying it would save the same time. But one bad vote would then cost every member of the site a failed batch.
+
+## A well-placed leader
+
+`east` has a worst floor of 48.5 ms and every other site 53.5 or 54.5, so placement is worth 6 ms on this network. I did not make it automatic.
+Only the far sites gain, so members that judge by their own round trips never reach a quorum for the move. If each reports its longest round trip
+instead, a Byzantine member can claim a short one, or shorten its echoes, and so become leader whenever it likes. The order stays a function of the
+member IDs, and the deployment guide says how to assign them.
