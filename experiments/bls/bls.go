@@ -1,48 +1,91 @@
-// Package bls is a QC as one BLS12-381 multisignature, to compare with the
-// product's list of Ed25519 signatures. Signatures are in G1, 48 bytes each.
-// Keys are assumed to come with a proof of possession.
+// Package bls implements BLS12-381 multisignatures with blst, for the overlay
+// _overlays/bls. Signatures are in G1 and public keys are in G2.
+//
+// It is for measurement only: a secret key is derived from a public Identity,
+// so that no key has to be distributed and anyone can sign for any member.
 package bls
 
 import (
-	"crypto/rand"
-	"errors"
-
+	lru "github.com/hashicorp/golang-lru/v2"
 	blst "github.com/supranational/blst/bindings/go"
 )
 
-var domain = []byte("BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_")
+// SignatureSize is the size in bytes of a compressed signature or aggregate.
+const SignatureSize = 48
 
-// Key is a member's key pair.
-type Key struct {
+// cacheCapacity exceeds the member count and the number of votes in flight.
+const cacheCapacity = 1024
+
+// Identity is a member's Ed25519 public key.
+type Identity = [32]byte
+
+// Signature is a compressed signature or aggregate.
+type Signature = [SignatureSize]byte
+
+type keyPair struct {
 	secret *blst.SecretKey
-	Public *blst.P2Affine
+	public *blst.P2Affine
 }
 
-// GenerateKey returns a new key pair.
-func GenerateKey() Key {
-	var seed [32]byte
-	rand.Read(seed[:])
-	secret := blst.KeyGen(seed[:])
-	return Key{secret, new(blst.P2Affine).From(secret)}
-}
+var (
+	domain           = []byte("BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_")
+	negatedGenerator = new(blst.P2).Sub(blst.P2Generator()).ToAffine()
 
-// SignVote returns the compressed signature of message.
-func (k Key) SignVote(message []byte) []byte {
-	return new(blst.P1Affine).Sign(k.secret, message, domain).Compress()
-}
+	deriveKeyPair = memoize(func(identity Identity) keyPair {
+		secret := blst.KeyGen(identity[:])
+		return keyPair{secret, new(blst.P2Affine).From(secret)}
+	})
+	hashToCurve = memoize(func(message string) *blst.P1 { return blst.HashToG1([]byte(message), domain) })
+	// decompressSignature returns nil for a signature that is not a curve point.
+	decompressSignature = memoize(func(signature Signature) *blst.P1Affine { return new(blst.P1Affine).Uncompress(signature[:]) })
+)
 
-// AggregateVotes returns the QC of votes. Only the sum is checked for subgroup
-// membership, by VerifyQC.
-func AggregateVotes(votes [][]byte) ([]byte, error) {
-	var sum blst.P1Aggregate
-	if !sum.AggregateCompressed(votes, false) {
-		return nil, errors.New("a vote is not a curve point")
+func memoize[K comparable, V any](compute func(K) V) func(K) V {
+	cache, _ := lru.New[K, V](cacheCapacity) // fails only for a capacity below 1
+	return func(key K) V {
+		value, found := cache.Get(key)
+		if !found {
+			value = compute(key)
+			cache.Add(key, value)
+		}
+		return value
 	}
-	return sum.ToAffine().Compress(), nil
 }
 
-// VerifyQC reports whether all of signers signed message.
-func VerifyQC(qc, message []byte, signers []*blst.P2Affine) bool {
-	signature := new(blst.P1Affine).Uncompress(qc)
-	return signature != nil && signature.FastAggregateVerify(true, signers, message, domain)
+// SignMessage returns the signature of signer on message.
+func SignMessage(signer Identity, message []byte) Signature {
+	return Signature(hashToCurve(string(message)).Mult(deriveKeyPair(signer).secret).Compress())
+}
+
+// AggregateSignatures returns the sum of signatures, or false if one is not a
+// curve point. Only the sum is checked for subgroup membership, by VerifyAggregate.
+func AggregateSignatures(signatures []Signature) (Signature, bool) {
+	var sum blst.P1
+	for _, signature := range signatures {
+		point := decompressSignature(signature)
+		if point == nil {
+			return Signature{}, false
+		}
+		sum.AddAssign(point)
+	}
+	return Signature(sum.Compress()), true
+}
+
+// VerifyAggregate reports whether all of signers signed message. It costs one
+// Miller loop over two pairs and one final exponentiation, on the caller's thread.
+func VerifyAggregate(signers []Identity, message []byte, aggregate Signature) bool {
+	point := decompressSignature(aggregate)
+	if len(signers) == 0 || point == nil || !point.SigValidate(true) {
+		return false
+	}
+	var publicKey blst.P2
+	for _, signer := range signers {
+		publicKey.AddAssign(deriveKeyPair(signer).public)
+	}
+	pairing := blst.PairingCtx(true, nil)
+	blst.PairingRawAggregate(pairing, negatedGenerator, point)
+	blst.PairingRawAggregate(pairing, publicKey.ToAffine(), hashToCurve(string(message)).ToAffine())
+	product, one := blst.PairingAsFp12(pairing), blst.Fp12One()
+	product.FinalExp()
+	return product.Equals(&one)
 }

@@ -14,52 +14,53 @@ const quorumSize = 21
 
 var message = (&certificate.Statement{Kind: certificate.KindCommit, Epoch: 1, Height: 7}).SigningBytes(certificate.Hash{1})
 
-func signQuorum(t testing.TB) (qc []byte, votes [][]byte, signers []*blst.P2Affine) {
-	for range quorumSize {
-		key := GenerateKey()
-		votes, signers = append(votes, key.SignVote(message)), append(signers, key.Public)
+func signQuorum(t testing.TB) (aggregate Signature, votes []Signature, signers []Identity) {
+	for i := range quorumSize {
+		signer := Identity{byte(i)}
+		votes, signers = append(votes, SignMessage(signer, message)), append(signers, signer)
 	}
-	qc, err := AggregateVotes(votes)
-	if err != nil {
-		t.Fatal(err)
+	aggregate, ok := AggregateSignatures(votes)
+	if !ok {
+		t.Fatal("AggregateSignatures rejected valid votes")
 	}
-	return qc, votes, signers
+	return aggregate, votes, signers
 }
 
-func TestQCNeedsItsMessageAndSigners(t *testing.T) {
-	qc, _, signers := signQuorum(t)
-	if !VerifyQC(qc, message, signers) {
-		t.Error("a valid QC is rejected")
+func TestAggregateNeedsItsMessageAndSigners(t *testing.T) {
+	aggregate, _, signers := signQuorum(t)
+	if !VerifyAggregate(signers, message, aggregate) {
+		t.Error("a valid aggregate is rejected")
 	}
-	if VerifyQC(qc, message[1:], signers) || VerifyQC(qc, message, signers[1:]) {
-		t.Error("a QC is accepted for another message or other signers")
+	if VerifyAggregate(signers, message[1:], aggregate) || VerifyAggregate(signers[1:], message, aggregate) {
+		t.Error("an aggregate is accepted for another message or other signers")
+	}
+	if _, ok := AggregateSignatures([]Signature{{}}); ok || VerifyAggregate(signers, message, Signature{}) {
+		t.Error("a signature that is not a curve point is accepted")
 	}
 }
 
+func TestSignatureMatchesLibrary(t *testing.T) {
+	expected := new(blst.P1Affine).Sign(deriveKeyPair(Identity{}).secret, message, domain).Compress()
+	if actual := SignMessage(Identity{}, message); actual != Signature(expected) {
+		t.Errorf("signature is %x, expected %x", actual, expected)
+	}
+}
+
+// BenchmarkBLS times each operation with warm caches, and the two cached operations apart.
 func BenchmarkBLS(b *testing.B) {
-	blst.SetMaxProcs(1)
-	key := GenerateKey()
-	qc, votes, signers := signQuorum(b)
-	b.Run("sign", func(b *testing.B) {
-		for b.Loop() {
-			key.SignVote(message)
-		}
-	})
-	b.Run("aggregate", func(b *testing.B) {
-		for b.Loop() {
-			if _, err := AggregateVotes(votes); err != nil {
-				b.Fatal(err)
+	aggregate, votes, signers := signQuorum(b)
+	runBenchmark := func(name string, operation func()) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				operation()
 			}
-		}
-	})
-	b.Run("verify", func(b *testing.B) {
-		for b.Loop() {
-			if !VerifyQC(qc, message, signers) {
-				b.Fatal("QC is invalid")
-			}
-		}
-		b.ReportMetric(float64(len(qc)), "signature-bytes")
-	})
+		})
+	}
+	runBenchmark("hash", func() { blst.HashToG1(message, domain) })
+	runBenchmark("decompress", func() { new(blst.P1Affine).Uncompress(aggregate[:]) })
+	runBenchmark("sign", func() { SignMessage(signers[0], message) })
+	runBenchmark("aggregate", func() { AggregateSignatures(votes) })
+	runBenchmark("verify", func() { VerifyAggregate(signers, message, aggregate) })
 }
 
 func BenchmarkEd25519(b *testing.B) {
