@@ -36,6 +36,8 @@ type call struct {
 	// backoffCount counts the consecutive rounds in which nothing could be sent.
 	backoffCount       int
 	wasShed, holdsSlot bool
+	// wasOvertaken reports that a later call had succeeded when the first hedge was sent.
+	wasOvertaken bool
 	// probe is the stream that got a copy of the first attempt, or nil.
 	probe         *stream
 	priorWinCount int
@@ -202,6 +204,9 @@ func (c *Client) dispatchAttempts(call *call, isFree bool) (time.Duration, <-cha
 		r.overloadBudget.recordCall(now, repaymentPerCall)
 		c.probeIfDue(call, now)
 	default:
+		if call.hedgeCount == 0 && !isFree {
+			call.wasOvertaken = r.newestSuccessSentAt.Sub(call.attempts[0].sentAt) > hedgeMargin
+		}
 		call.hedgeCount, call.backoffCount = call.hedgeCount+1, 0
 	}
 	if call.wasShed {

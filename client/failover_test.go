@@ -99,6 +99,25 @@ func TestStalledPrimaryDelaysFewCalls(t *testing.T) {
 	})
 }
 
+func TestClientLeavesPrimaryThatCensorsOnePrincipal(t *testing.T) {
+	apitest.Run(t, 10, func(t *testing.T, council *apitest.Council) {
+		c, primary := warmUp(t, council)
+		primary.SetFault(apitest.Fault{CensoredPrincipal: engineer.Principal()})
+		var others sync.WaitGroup
+		defer others.Wait()
+		others.Go(func() {
+			for range 600 {
+				others.Go(func() {
+					apitest.Submit(t, c, reviewer.Principal(), apitest.NewOpening(20), certificate.OutcomeApproved)
+				})
+				time.Sleep(5 * time.Millisecond)
+			}
+		})
+		checkLatencies(t, "censored", offerLoad(t, c, 40*time.Millisecond, time.Second), failoverLimit)
+		checkLatencies(t, "afterwards", offerLoad(t, c, 40*time.Millisecond, 2*time.Second), remoteLatency)
+	})
+}
+
 func TestFaultyPrimaryDelaysOnlyOneOfSequentialRequests(t *testing.T) {
 	for _, name := range []string{"frozen", "slow", "syncing", "claims overload", "corrupts entries"} {
 		t.Run(name, func(t *testing.T) {

@@ -68,6 +68,7 @@ type routerState struct {
 	hedgedSince    time.Time
 	suspicionCount int
 	evictedAt      time.Time
+	censored       censoredRun
 
 	// returnedAt is the time of the last move to a nearer member, and returnCount counts them.
 	returnedAt  time.Time
@@ -191,6 +192,10 @@ func (c *Client) recordSuccess(call *call, winner *stream, now time.Time) {
 		r.newestSuccessSentAt = first.sentAt
 	}
 	if first.stream != r.primary {
+		return
+	}
+	if call.wasOvertaken && r.recordOvertaken(now) {
+		c.evictNonForwarder(call, now)
 		return
 	}
 	if winner != r.primary {

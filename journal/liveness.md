@@ -52,6 +52,9 @@ The client sends its newest calls first, so the oldest wait for the end of the d
 8. **A client's failover delayed a quarter of a second of requests.** Each call waited for its own hedge timer. At 400/s that is 0.4% of a 10 s window for each failover, so the p99 of
    the member flood depended on how many clients had picked a flooder: on one busy machine 161 ms in a run with no such episode, and 275 ms in one with three. The first late call now hedges the others.
    In the client's test, calls over 125 ms fell from 71 to 12. The machine was too busy to measure the gain in the flood.
+9. **A client kept a primary that censored one principal.** Each answer for another principal cleared the suspicion, so the victim paid a hedge delay for ever.
+   The client now counts calls that needed a hedge while later ones did not. On one machine with ten censoring followers, p99 stayed at 173 to 328 ms before,
+   and is 170 ms for one second and then 74 ms (one run each).
 
 ## Wrong guesses
 

@@ -25,6 +25,8 @@ type Fault struct {
 	IsSyncing bool
 	// DropsRequests makes it order nothing, but answer when others do.
 	DropsRequests bool
+	// CensoredPrincipal is DropsRequests for one principal.
+	CensoredPrincipal string
 	// Refusal refuses every submission.
 	Refusal error
 	// WrongIndex, unless zero, answers every submission with that entry.
@@ -67,7 +69,7 @@ func (m *Member) Submit(inputs []*state.Input) {
 		if fault.WrongIndex != 0 {
 			err = &state.OrderedError{Index: fault.WrongIndex}
 		}
-		if err == nil && !fault.DropsRequests {
+		if err == nil && !fault.DropsRequests && input.Principal() != fault.CensoredPrincipal {
 			err = m.council.Enqueue(input)
 		}
 		if err != nil {
