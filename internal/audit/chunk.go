@@ -68,6 +68,7 @@ const (
 // readChunk returns the blocks from height start, and below end. It may return
 // fewer, but at least one. They are ancestors of tip, or tip itself.
 func (r *Reader) readChunk(ctx context.Context, tip *certificate.Header, start, end uint64, mode readMode) (*chunk, error) {
+	isMissingInArchive := false
 	if r.config.Archive != nil {
 		result, err := r.readChunkFrom(ctx, "the archive", r.config.Archive, tip, &chunkRead{start: start, end: end, mode: mode})
 		_, isFault := errors.AsType[*Fault](err)
@@ -76,10 +77,17 @@ func (r *Reader) readChunk(ctx context.Context, tip *certificate.Header, start, 
 		if err == nil || !isFault && !errors.Is(err, logstore.ErrUnavailable) {
 			return result, err
 		}
+		isMissingInArchive = !isFault
 	}
-	return tryMembers(ctx, r, r.listBlockSources, func(member memberSource) (*chunk, error) {
+	result, err := tryMembers(ctx, r, r.listBlockSources, func(member memberSource) (*chunk, error) {
 		return r.readChunkFrom(ctx, member.String(), member, tip, &chunkRead{start: start, end: end, mode: mode})
 	})
+	if err == nil && isMissingInArchive && result.last.LogSize+r.archiveLagLimit < tip.LogSize {
+		r.archiveWarning.Do(func() {
+			r.config.OnWarning(fmt.Errorf("the archive lacks old entries, such as those near index %d, so the members serve them; check its URL", result.last.LogSize))
+		})
+	}
+	return result, err
 }
 
 func (r *Reader) readChunkFrom(ctx context.Context, name string, source FrameSource, tip *certificate.Header, read *chunkRead) (*chunk, error) {

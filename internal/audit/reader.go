@@ -67,6 +67,9 @@ type Reader struct {
 	config Config
 	// chunkEntryCount is the intended size of a chunk.
 	chunkEntryCount float64
+	// archiveLagLimit is the number of entries before the tip that a working archive may lack.
+	archiveLagLimit uint64
+	archiveWarning  sync.Once
 
 	mutex         sync.Mutex
 	failureCounts map[certificate.MemberID]int
@@ -80,7 +83,7 @@ func NewReader(config Config) *Reader {
 		config.OnWarning = func(error) {}
 	}
 	return &Reader{
-		config: config, chunkEntryCount: defaultChunkEntryCount,
+		config: config, chunkEntryCount: defaultChunkEntryCount, archiveLagLimit: 2 << logstore.DefaultLayout.SegmentBits,
 		failureCounts: make(map[certificate.MemberID]int), turn: rand.IntN(certificate.MaxMemberCount),
 	}
 }

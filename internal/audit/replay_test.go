@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -200,6 +201,23 @@ func TestReplayFallsBackFromADamagedArchive(t *testing.T) {
 	checkWholeReplay(t, newTestReader(t, log, config), log, ReplayOptions{})
 	if !slices.ContainsFunc(recorder.faults, func(fault Fault) bool { return fault.Source == "the archive" && fault.Index == 500 }) {
 		t.Errorf("faults %+v, expected one of the archive at index 500", recorder.faults)
+	}
+}
+
+func TestReplayWarnsOnceAboutAnArchiveThatLacksOldEntries(t *testing.T) {
+	log := newTestLog(t).grow(2000)
+	for archivedCount, expectedCount := range map[int]int32{1: 1, 1700: 0} {
+		var warningCount atomic.Int32
+		reader := newTestReader(t, log, Config{Archive: newTestLog(t).grow(archivedCount).store, OnWarning: func(err error) {
+			if strings.Contains(err.Error(), "the archive lacks") {
+				warningCount.Add(1)
+			}
+		}})
+		reader.archiveLagLimit = 1000
+		checkWholeReplay(t, reader, log, ReplayOptions{})
+		if count := warningCount.Load(); count != expectedCount {
+			t.Errorf("%d warnings with %d archived entries, expected %d", count, archivedCount, expectedCount)
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk/memdisk"
+	"github.com/bulwark-council/bulwark/internal/logstore"
 	"github.com/bulwark-council/bulwark/internal/require"
 )
 
@@ -156,5 +157,36 @@ func TestServerLimitsItsRate(t *testing.T) {
 	}
 	if elapsed, minimum := time.Since(start), time.Duration(cost-serveBurst)*time.Second/byteRate; elapsed < minimum {
 		t.Errorf("%d bytes were served in %v, expected at least %v", cost, elapsed, minimum)
+	}
+}
+
+func TestBackfillIsCountedAndThrottled(t *testing.T) {
+	h := newHistory(t, 4).grow(600)
+	ledger := h.openLedger(memdisk.New(1), testSnapshotLag)
+	client := newNetwork(t, h.source).newClient(ledger)
+	require.NoError(t, client.CatchUp(newTestContext(t)))
+	gap, missingCount := ledger.Store.Gaps()[0], ledger.Store.CountMissingEntries()
+	var expectedBytes, chargedBytes int
+	for data, err := range h.source.Store.ReadFrames(t.Context(), gap.FirstHeight, gap.LastHeight) {
+		require.NoError(t, err)
+		expectedBytes += len(data)
+		missingCount -= uint64(len(require.Value(logstore.ParseFrame(data)).Entries))
+	}
+	if missingCount != 0 {
+		t.Errorf("CountMissingEntries differs by %d from the entries of gap %v", int64(missingCount), gap)
+	}
+	client.config.Throttle = func(_ context.Context, byteCount int) error { chargedBytes += byteCount; return nil }
+	require.NoError(t, client.Repair(newTestContext(t)))
+	// The last frame of each segment ends its response early, and is not charged.
+	if chargedBytes < expectedBytes/2 || chargedBytes > expectedBytes || ledger.Store.CountMissingEntries() > 0 {
+		t.Errorf("%d of %d bytes were charged, and %d entries are missing", chargedBytes, expectedBytes, ledger.Store.CountMissingEntries())
+	}
+}
+
+func TestBackfillRateGrowsWithTheGap(t *testing.T) {
+	for missingCount, expected := range map[uint64]int{0: minBackfillRate, 6_500_000: minBackfillRate, 20_000_000: 15_500_000, 66e9: MaxDownloadRate} {
+		if actual := ComputeBackfillRate(missingCount); actual != expected {
+			t.Errorf("ComputeBackfillRate(%d) = %d, expected %d", missingCount, actual, expected)
+		}
 	}
 }
