@@ -84,4 +84,4 @@ Probes should have corrected that, and did in the tests, where the sites are 40 
 wins only by the way back, 4 ms from `north`, and the margin was an eighth of the latency. A smaller margin would let a Byzantine member win its way back at will.
 
 The client now moves to a ready member of its own site without a probe, and spaces such moves by an interval that doubles, which bounds what faulty members of that
-site can cost. In the next six runs the median at `central` was 51 to 58 ms with the leader there, against 51 to 71 before.
+site can cost. In the next five runs with the leader at `central`, the median there was 52 to 59 ms, against 51 to 71 in the seven before.
