@@ -167,7 +167,7 @@ func (r *Replica) findComplaintCause() string {
 	waitedInView := r.now - max(r.view.enteredAt, monitor.watchingSince)
 	waitedForCommit := r.now - max(monitor.lastCommitAt, monitor.watchingSince)
 	switch {
-	case r.isLeaderUnreachable(leader, waitedForCommit):
+	case r.isLeaderUnreachable(leader):
 		return "leader is unreachable"
 	case !r.view.hasCommitted && waitedInView > viewTimeout:
 		return "view has committed nothing"
@@ -198,7 +198,7 @@ func (r *Replica) hasExpiredProposal() bool {
 
 // isLeaderUnreachable reports that the leader is silent while work waits. A
 // member whose requests are committed does not complain about its own link.
-func (r *Replica) isLeaderUnreachable(leader *peer, waitedForCommit time.Duration) bool {
+func (r *Replica) isLeaderUnreachable(leader *peer) bool {
 	if leader.id == r.self || r.requests.pending.Len() == 0 {
 		return false
 	}
@@ -206,7 +206,9 @@ func (r *Replica) isLeaderUnreachable(leader *peer, waitedForCommit time.Duratio
 	if !leader.isConnected {
 		timeout = r.monitor.commitTimeout
 	}
-	// A commit well after the last heartbeat shows that only the link is down.
-	isLinkFault := r.monitor.lastCommitAt > leader.lastVotingAt+r.monitor.silenceTimeout
-	return !isLinkFault && min(waitedForCommit, r.now-leader.lastVotingAt) > timeout
+	// A committed block that arrived well after the last heartbeat shows that only the link
+	// is down. The time of its commit does not: a dead leader's last blocks can be slow.
+	arrivedAt := r.tree.root.arrivedAt
+	isLinkFault := arrivedAt > leader.lastVotingAt+r.monitor.silenceTimeout
+	return !isLinkFault && r.now-max(arrivedAt, r.monitor.watchingSince, leader.lastVotingAt) > timeout
 }

@@ -175,3 +175,27 @@ func TestFormerLeaderCannotSupplyBlocks(t *testing.T) {
 	s.runFor(time.Second)
 	s.require(getStatus(s.nodes[2]).View == 1, "the successor to stay")
 }
+
+// The last blocks of a silent leader can commit long after its last heartbeat.
+func TestLateCommitDoesNotHideSilentLeader(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 7)
+	s.runFor(200 * time.Millisecond)
+	height := getStatus(s.nodes[1]).Height
+	isVoted := false
+	restoreVotes := s.dropMessages(func(_, _ *node, message wire.Message) bool {
+		isCommitVote := carriesVote(message, certificate.KindCommit)
+		isVoted = isVoted || isCommitVote
+		return isCommitVote
+	})
+	s.submit(s.createAction(s.clients.engineers[0]), s.nodes[0])
+	for !isVoted {
+		s.runFor(time.Millisecond)
+	}
+	s.partition(s.nodes[:1])
+	s.runFor(400 * time.Millisecond)
+	restoreVotes()
+	s.runFor(150 * time.Millisecond)
+	s.require(getStatus(s.nodes[1]).Height > height && getStatus(s.nodes[1]).View == 0, "a late commit in the leader's view")
+	s.requireCertificate(s.nodes[1:], 300*time.Millisecond)
+}
