@@ -31,7 +31,7 @@ const (
 	evictionInterval = 500 * time.Millisecond
 	maxSuspicionTime = time.Minute
 	probeBanTime     = 10 * time.Minute
-	// The client moves to a nearer member without a probe. That member may be faulty,
+	// The client moves to a nearer member that has answered one probe. That member may be faulty,
 	// so the interval between such moves doubles from minReturnInterval to probeBanTime.
 	minReturnInterval = 2 * time.Second
 	// overloadMemory is the time for which a member's refusal for overload is remembered.
@@ -101,7 +101,7 @@ func (c *Client) choosePrimary() *stream {
 }
 
 // returnToNearerMember replaces a primary that a slow start or a fault left at
-// another site. Probes cannot: a copy is in the same block, so it gains only the way back.
+// another site. Races cannot: a copy is in the same block, so it gains only the way back.
 func (c *Client) returnToNearerMember(now time.Time) {
 	r := &c.router
 	if r.primary == nil || now.Sub(r.returnedAt) < min(minReturnInterval<<min(r.returnCount, 16), probeBanTime) {
@@ -116,7 +116,11 @@ func (c *Client) returnToNearerMember(now time.Time) {
 		}
 		return 2*e.stream.setupTime < r.primary.setupTime
 	})
-	if nearer != nil {
+	switch {
+	case nearer == nil:
+	case now.Sub(nearer.stream.probedAt) > maxProbeInterval:
+		r.challenger, r.callsSinceProbe = nearer.stream, probePeriod // it may be cut off from the quorum
+	case nearer.stream.unansweredSince.IsZero():
 		r.primary, r.returnedAt, r.hedgedSince = nearer.stream, now, time.Time{}
 		r.returnCount++
 	}
