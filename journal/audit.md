@@ -81,6 +81,21 @@ on a log of 2 million entries:
 
 Checking only the final root and not every header would save the roots and header hashes, but it would not verify the chain.
 
+A second attempt kept `crypto/sha256`:
+
+| Change | Measured on one core | Before | After |
+|---|---|---|---|
+| [Pre-padded batches](log-store.md#padding-for-cryptosha256) | Frame benchmark, 3 entries a block, Zen 5, two runs | 585,000 and 645,000 | 874,000 and 892,000 |
+| That, and decoding into one reused frame without keeping blocks | Whole replay, 300 requests/s, Zen 3, three runs | 479,000 to 518,000 | 655,000 to 688,000 |
+| The same | Whole replay, 2,000 requests/s | 779,000 to 802,000 | 989,000 to 1,050,000 |
+
+The two Zen 3 columns are from different sittings, and the gain of the reused frame alone was not isolated. The replay
+keeps the compressed frames, so it still names a wrong index. The profile is now 48% inside the SHA instructions' routine,
+12% decompression and 13% TLS and HTTP/2. The roofline at 3.2 entries a block is 16 compressions of 43 ns (6 for the
+leaf, 2 for a node, 6.6 for the roots, 1.3 for the headers) plus 0.15 µs of Snappy: 1.2 million a second on Zen 5, with
+free transport. No two blocks share work in their roots, because the fold starts at the smallest subtree. So a million at
+300 requests/s needs multi-buffer hashing, for which I found no usable Go library.
+
 ### Not done
 
 - `--full --from N` rebuilds the state from genesis. Members keep only their latest snapshot, so a machine that takes the

@@ -73,3 +73,50 @@ the ordinary backfill, newest segment first, so no peer is trusted to say where 
   and 71 ms with one fsync a segment, and 5, 15 and 26 ms with one each MiB. A restored segment is now synced each MiB.
   With that, five runs gave 36.5 ms (35.8 to 38.1) before and 37.3 ms (36.1 to 40.0) during, and a whole site 35.9 and
   43.1 ms; other changes had moved the baseline in between. The five-machine runs above predate this change.
+
+## A whole site at once
+
+One member cost the p99 2%, but six cost it 14% to 20%. I expected the disk again. A p99 for each second, with one
+change at a time, showed CPU instead. All rows are single runs of six members on 32 Zen 3 cores, p99 in ms.
+
+| Variant | Before | During | CPU seconds of the six |
+|---|---|---|---|
+| As it was: 48 MiB/s, fsync each MiB (the host withheld 146 core-seconds) | 36.9 | 59.1 | 241 |
+| fsync each frame | 36.4 | 46.5 | 230 |
+| No chain or QC check in the backfill | 35.1 | 43.7 | 123 |
+| Everything on tmpfs | 31.9 | 35.9 | 190 |
+| Served at 30 MiB/s, fsync each 250 KB | 34.6 | 39.2 | 201 |
+| No lag at all, the first second only | 35.2 | 47.7 | 9 |
+
+Without any disk the rise was still 13%. The machine had idle cores throughout, so the likely path is hardware that
+virtual cores share. The backfill hashed every frame twice, once for the chain and once for the index. With that
+removed, [batched hashing](log-store.md#padding-for-cryptosha256) and one reused frame, it takes 2.4 µs an entry on Zen 5, half of it for the chain.
+
+The next six runs had that code and a lag of 4.4 million:
+
+| Variant | Before | During | Log whole after, s |
+|---|---|---|---|
+| Each server limited to 30 MiB/s | 35.2 | 38.2 | 60 |
+| Each client limited to 30 MiB/s, fsync each MiB | 35.3 | 39.1 | 24 |
+| The same, fsync each 250 KB | 34.4 | 37.2 | 28 |
+| The same, fsync each 4 MB | 34.3 | 38.1 | 28 |
+| The same, `sync_file_range` each 250 KB | 34.3 | 38.9 | 24 |
+| The same, `sync_file_range` each MiB | 34.3 | 37.3 | 24 |
+
+The ways to flush differ by no more than the noise, so the portable fsync stayed, each 256 KiB. The 60 s and 28 s pointed
+at a bug: each member kept its first randomly chosen source for the whole backfill, so members that chose the same one shared
+its rate to the end. Ties are now broken for each segment, and a server's rate feeds two clients.
+
+Five runs with a client limit of 30 MiB/s then gave 36.1 before and 40.4 during, +12%: still a miss. That rate is needed
+only to restore 43 million entries in four minutes, and the member already votes. So a backfill is now spread over 200 s,
+between 12 and 30 MiB/s. Five runs gave 36.9 and 39.7, +8%. Part of that gain is dilution: the first seconds, in which six
+processes start and restore their state, are the worst, and now weigh less in a longer window.
+
+What it costs: the log is whole after 82 s instead of 27, and the limit on the snapshot start moved voting from 1.8 s to
+3 s, or 6 s with a full segment. At 43 million entries nothing can be spread, and one run gave +17%.
+
+## A paused member at full size
+
+At 10,000 requests/s the lab's clients, which ran at idle priority, overloaded their cores and a third of the requests
+failed before the member woke. It had missed 2.4 million entries and applied them in 11 s. At 5,000/s none failed, and it missed
+3.3 million, which exercised a snapshot start inside a running process. Both runs were on a loaded machine, so their latencies mean nothing.

@@ -88,6 +88,28 @@ message length. But they are 168 lines of our own SHA-256 assembly in the one pr
 they help only on some processors, and replay already scales with cores. So the target of a million entries/s a core is met
 from about 20 entries a block, and missed at 3. The assembly is kept in `experiments/_overlays/avx512-sha256`.
 
+## Padding for crypto/sha256
+
+A compression takes 43 ns in a long message, but `Sum256` of a 65-byte node, which has two, took 157 to 183 ns.
+
+| One node hash, Zen 5 | ns |
+|---|---|
+| `sha256.Sum256` | 157, 183 |
+| Padded by the caller, one `Write`, the hash read from `AppendBinary` | 107, 108 |
+| The same in batches of 8, one loop for each step | 81, 97 |
+| `minio/sha256-simd` v1.0.1, its AVX-512 server with 16 goroutines on one core | 285,000 |
+
+That library passes each write through channels and is meant for long streams. The batches ship. They depend on the
+layout of the marshaled state, which a test compares with `Sum256` for every length up to 1,060 bytes.
+
+## Scrubbing the archive
+
+An object was verified once, before eviction. The local scrub's pace, 8 MiB/s without pause, would have had 31 members
+download 21 TB a day from a paid service, so the archive has a period instead. Repair needed no new path: an evicted
+segment with a bad object is marked damaged, the usual repair brings it back to the disk, and the next eviction finds
+the bad object and replaces it. One addition: a repair first asks its source for the frame known to be bad. Otherwise, when
+every peer shares the damaged archive, each attempt would download half a segment before failing.
+
 ## What the tests found
 
 - `Restore` stored each seal as soon as its QC verified. A test with a validly signed fork, which retired keys could
@@ -99,14 +121,15 @@ from about 20 entries a block, and missed at 3. The assembly is kept in `experim
 
 ## Not done
 
-- Evicted objects are not scrubbed. They are verified once, before eviction, and on each read.
+- An object whose index footer is damaged is lost if every member has evicted it, although its frames are intact.
 - Damage in the active segment at start-up discards the intact frames after it, keeping a copy. If every member had such
   damage at once, an operator would have to merge those copies, and there is no tool for it.
 - A lookup of a request that is still pending reads the key index of every segment since, up to the 7-day review limit.
 
 ## At 100 million entries
 
-docs/storage.md has the table. Start-up (0.6 to 1.0 s), memory (111 to 114 MiB) and latency (p50 about 3 ms) were the same
-at 10 and 100 million entries. Two of the six p99 values at 10 million were just above 10 ms, at load averages of 68 and
-87 on 32 cores; all six at 100 million were below it. A quiet machine was not available, and only three of the planned
-five pairs of runs were made. Before the parallel parse, one run started in 1.49 s.
+docs/storage.md has the table. A first series, at load averages of up to 87 on 32 cores, had two p99 values of 10.4 and
+10.5 ms. A profile of the member put 56% of its CPU time in loading frames: 23% hashing, 12% decompression, 8% the read, and 7%
+request fingerprints that a read never uses, which are now skipped. A proof also loads the next frame when its tile ends
+there. Five pairs on a quiet machine then had every p99 between 4.4 and 6.0 ms. The old code was not run there, so
+the gains of the quiet machine, the batches and the fingerprints are not separated. Before the parallel parse, one run started in 1.49 s.
