@@ -127,7 +127,7 @@ func (b *Behavior) FilterOutgoing(to certificate.MemberID, message wire.Message)
 	case *wire.Votes:
 		return b.filterVotes(to, message)
 	case *wire.QC:
-		return b.findFault(faults.DropRelayed) == nil
+		return b.filterRelayed(to, message)
 	case *wire.Blocks:
 		return b.filterBlocks(to, message)
 	case *wire.Heartbeat:
@@ -144,7 +144,7 @@ func (b *Behavior) FilterOutgoing(to certificate.MemberID, message wire.Message)
 
 func (b *Behavior) filterProposal(to certificate.MemberID, proposal *wire.Proposal) bool {
 	if proposal.Vote.Signer != b.self {
-		return b.findFault(faults.DropRelayed) == nil
+		return b.filterRelayed(to, proposal)
 	}
 	fault := b.findFault(faults.MuteLeader, faults.SlowLeader, faults.Equivocation)
 	switch {

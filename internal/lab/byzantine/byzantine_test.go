@@ -51,7 +51,7 @@ func newBehavior(t *testing.T, fault faults.Fault, receive func(certificate.Memb
 }
 
 func newProposal(chain *chaintest.Chain, signer certificate.MemberID) *wire.Proposal {
-	block := chain.Append(time.Second, []byte("entry"))
+	block := chain.Append(time.Second, []byte("an entry that is longer than its framing"))
 	vote := chain.Sign(signer, certificate.Statement{Kind: certificate.KindPrepare, Epoch: block.Epoch, Height: block.Height, Hash: block.Hash()})
 	return &wire.Proposal{Vote: vote, Block: block}
 }
@@ -83,6 +83,34 @@ func TestDropRelayedKeepsOnlyOwnMessages(t *testing.T) {
 	if len(received) != 1 || received[0] != own.Vote || !behavior.FilterOutgoing(1, own) || behavior.FilterOutgoing(1, other) {
 		t.Errorf("member 1 got the votes %v, expected only the sender's own vote and proposal", received)
 	}
+}
+
+func TestCorruptRelayedAltersACopyUnderTheLeadersVote(t *testing.T) {
+	var received *wire.Proposal
+	behavior, chain := newBehavior(t, faults.Fault{Kind: faults.CorruptRelayed}, func(_ certificate.MemberID, message wire.Message) {
+		received = message.(*wire.Proposal)
+	})
+	original := newProposal(chain, 2)
+	if behavior.FilterOutgoing(1, original) || received.Vote != original.Vote || bytes.Equal(received.Block.Entries[0], original.Block.Entries[0]) {
+		t.Errorf("member 1 got %v, expected only the original vote with another entry", received)
+	}
+}
+
+func TestSlowRelayedDelaysOnlyOtherMembersProposals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var delay time.Duration
+		start := time.Now()
+		behavior, chain := newBehavior(t, faults.Fault{Kind: faults.SlowRelayed, DelayMilliseconds: 40}, func(certificate.MemberID, wire.Message) {
+			delay = time.Since(start)
+		})
+		isOwnSent, isOtherSent := behavior.FilterOutgoing(1, newProposal(chain, 0)), behavior.FilterOutgoing(1, newProposal(chain, 2))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		behavior.Run(ctx)
+		if !isOwnSent || isOtherSent || delay != 40*time.Millisecond {
+			t.Errorf("sent at once: own %t, other %t; delay %v; expected true, false and 40ms", isOwnSent, isOtherSent, delay)
+		}
+	})
 }
 
 func TestFloodSendsEveryKindWithinItsBandwidth(t *testing.T) {

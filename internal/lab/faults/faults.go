@@ -37,6 +37,8 @@ const (
 	CorruptResponses Kind = "corrupt_responses"
 	SlowResponses    Kind = "slow_responses"
 	DropRelayed      Kind = "drop_relayed"
+	CorruptRelayed   Kind = "corrupt_relayed"
+	SlowRelayed      Kind = "slow_relayed"
 )
 
 // RequestFlood is extra client load. It has no target.
@@ -44,7 +46,7 @@ const RequestFlood Kind = "request_flood"
 
 var (
 	crashKinds     = []Kind{Kill, PowerLoss, DiskWipe, StaleDisk, BitFlip}
-	inProcessKinds = []Kind{ClockSkew, MuteLeader, SlowLeader, Censorship, Equivocation, Flood, CorruptResponses, SlowResponses, DropRelayed}
+	inProcessKinds = []Kind{ClockSkew, MuteLeader, SlowLeader, Censorship, Equivocation, Flood, CorruptResponses, SlowResponses, DropRelayed, CorruptRelayed, SlowRelayed}
 	allKinds       = slices.Concat(crashKinds, []Kind{Pause, Partition}, inProcessKinds, []Kind{RequestFlood})
 )
 
@@ -74,7 +76,7 @@ type Fault struct {
 	OneWay bool `json:"one_way,omitzero"`
 	// WithClients puts the clients of the target's sites on its side of a partition.
 	WithClients bool `json:"with_clients,omitzero"`
-	// DelayMilliseconds is the delay of slow_leader and slow_responses.
+	// DelayMilliseconds is the delay of slow_leader, slow_relayed and slow_responses.
 	DelayMilliseconds float64 `json:"delay_ms,omitzero"`
 	// SkewMilliseconds is the step of clock_skew. It may be negative.
 	SkewMilliseconds float64 `json:"skew_ms,omitzero"`
@@ -140,7 +142,7 @@ func (f *Fault) setDefaults() {
 		f.Count = 1
 	}
 	switch {
-	case f.Kind == SlowLeader && f.DelayMilliseconds == 0:
+	case (f.Kind == SlowLeader || f.Kind == SlowRelayed) && f.DelayMilliseconds == 0:
 		f.DelayMilliseconds = 500
 	case f.Kind == SlowResponses && f.DelayMilliseconds == 0:
 		f.DelayMilliseconds = 2000
