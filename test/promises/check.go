@@ -33,6 +33,7 @@ const (
 	checkRealTimeOrder = "real-time order"
 	checkEntryTime     = "entry time"
 	checkDecision      = "decisions"
+	checkQuery         = "lists and policy"
 )
 
 // requestKey identifies a request.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -23,29 +24,37 @@ var policyText string
 const (
 	engineerPrefix = "eng"
 	// contractorPrefix names the engineers that are suspended and resumed during a run.
-	contractorPrefix    = "contractor"
+	contractorPrefix = "contractor"
+	// responderPrefix names the engineers that may send urgent and break-glass requests.
+	responderPrefix = "responder"
+	// flooderPrefix names the engineer that sends bursts and fills the lease table.
+	flooderPrefix       = "flooder"
 	devicePrefix        = "device"
 	administratorPrefix = "admin"
 	auditorPrefix       = "auditor"
 )
 
 var principalGroups = map[string]struct {
-	role  string
+	roles []string
 	count int
 }{
-	engineerPrefix:      {"engineer", 4000},
-	contractorPrefix:    {"engineer", 2},
-	devicePrefix:        {"device", 8},
-	administratorPrefix: {"admin", 2},
-	auditorPrefix:       {"auditor", 1},
+	engineerPrefix:      {[]string{"engineer"}, 4000},
+	contractorPrefix:    {[]string{"engineer"}, 2},
+	responderPrefix:     {[]string{"engineer", "responder"}, 20},
+	flooderPrefix:       {[]string{"engineer"}, 1},
+	devicePrefix:        {[]string{"device"}, 8},
+	administratorPrefix: {[]string{"admin"}, 2},
+	auditorPrefix:       {[]string{"auditor"}, 1},
 }
 
 func formatName(prefix string, index int) string { return fmt.Sprintf("%s-%04d", prefix, index) }
 
-func getRole(principal string) string {
+func getRoles(principal string) []string {
 	prefix, _, _ := strings.Cut(principal, "-")
-	return principalGroups[prefix].role
+	return principalGroups[prefix].roles
 }
+
+func hasRole(principal, role string) bool { return slices.Contains(getRoles(principal), role) }
 
 // deriveSigner derives a principal's key from its name, so the recorder needs no key files.
 func deriveSigner(principal string) client.Signer {
@@ -76,7 +85,7 @@ func initCouncil(options provision.Options, plan faultPlan) error {
 			}
 			options.Changes = append(options.Changes, certificate.Change{
 				Kind: certificate.ChangePutPrincipal, Name: signer.Principal(),
-				Roles: []string{getRole(signer.Principal())}, Keys: []certificate.PrincipalKey{key},
+				Roles: getRoles(signer.Principal()), Keys: []certificate.PrincipalKey{key},
 			})
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"path"
 	"sync"
 	"time"
 
@@ -28,7 +29,19 @@ var scenarios = []struct {
 	{1, (*recorder).raceForQuota},
 	{1, (*recorder).raceForLease},
 	{0.5, (*recorder).sendInvalidRequest},
+	{0.5, (*recorder).raceFreeze},
+	{0.5, (*recorder).sendBreakGlass},
+	{1, (*recorder).sendUrgentRequest},
+	{3, (*recorder).acquireLongLease},
 }
+
+const (
+	// meanBurstPeriod is the mean time between two bursts of the flooder. A burst has as many requests as burstLength of the load.
+	meanBurstPeriod = 40 * time.Second
+	burstLength     = 2 * time.Second
+
+	unregisteredPrincipal = "unregistered"
+)
 
 // offerLoad starts scenarios at Poisson arrival times until endAt, and waits for them.
 func (r *recorder) offerLoad(ctx context.Context, endAt time.Time, rate float64) {
@@ -38,11 +51,17 @@ func (r *recorder) offerLoad(ctx context.Context, endAt time.Time, rate float64)
 	for id := range r.members {
 		group.Go(func() { r.sampleMember(loadContext, id) })
 	}
-	group.Go(func() {
-		for loadContext.Err() == nil {
-			r.suspendContractor(ctx)
-		}
-	})
+	// runRepeatedly sleeps for up to maxDelay before each call of run.
+	runRepeatedly := func(maxDelay time.Duration, run func(context.Context)) {
+		group.Go(func() {
+			for sleepFor(loadContext, rand.N(maxDelay)); loadContext.Err() == nil; sleepFor(loadContext, rand.N(maxDelay)) {
+				run(ctx)
+			}
+		})
+	}
+	runRepeatedly(time.Millisecond, r.suspendContractor)
+	runRepeatedly(2*time.Second, r.queryCouncil)
+	runRepeatedly(2*meanBurstPeriod, func(ctx context.Context) { r.sendBurst(ctx, int(rate*burstLength.Seconds())) })
 	for due := time.Now(); loadContext.Err() == nil; due = due.Add(time.Duration(rand.ExpFloat64() / rate * float64(time.Second))) {
 		sleepFor(loadContext, time.Until(due))
 		group.Go(func() { r.runScenario(ctx) })
@@ -242,6 +261,47 @@ func (r *recorder) raceForLease(ctx context.Context) {
 	r.submitNew(ctx, drawBusyEngineer(), newAction("lease.acquire", 2))
 }
 
+// acquireLongLease adds a row to the lease table. At 2,000 scenarios a second, the shared rows are used after 9 minutes.
+func (r *recorder) acquireLongLease(ctx context.Context) {
+	r.submitNew(ctx, drawSigner(flooderPrefix), certificate.Request{Action: "lease.hold", Resource: fmt.Sprintf("lease.hold/%016x", rand.Uint64())})
+}
+
+// raceFreeze freezes a valve or all valves, and then races the end of the freeze against a normal and a break-glass request.
+func (r *recorder) raceFreeze(ctx context.Context) {
+	opening := newAction("valve.open", 20)
+	resource := drawItem([]string{opening.Resource, path.Dir(opening.Resource)})
+	r.submitNew(ctx, drawSigner(engineerPrefix), certificate.Request{Action: "freeze.start", Resource: resource})
+	r.submitConcurrently(ctx,
+		r.signRequest(drawSigner(engineerPrefix), opening), r.signRequest(drawSigner(responderPrefix), markBreakGlass(opening)),
+		r.signRequest(drawSigner(engineerPrefix), certificate.Request{Action: drawItem([]string{"freeze.start", "freeze.end"}), Resource: resource}))
+}
+
+func markBreakGlass(request certificate.Request) certificate.Request {
+	request.BreakGlass, request.Justification = true, "Incident response"
+	return request
+}
+
+// sendBreakGlass tests that break-glass needs its permit, and waives reviewers but no forbid and no quota.
+func (r *recorder) sendBreakGlass(ctx context.Context) {
+	request := markBreakGlass(drawItem([]certificate.Request{drawGateRequest(), newAction("firmware.push", 500), newAction("spillway.open", 2)}))
+	r.submitConcurrently(ctx, r.signRequest(drawSigner(responderPrefix), request), r.signRequest(drawSigner(engineerPrefix), request))
+}
+
+func (r *recorder) sendUrgentRequest(ctx context.Context) {
+	request := drawGateRequest()
+	request.Urgent = true
+	r.submitNew(ctx, drawSigner(responderPrefix), request)
+}
+
+// sendBurst sends requestCount requests of one principal at once, which the admission limits must delay but not lose.
+func (r *recorder) sendBurst(ctx context.Context, requestCount int) {
+	requests := make([]*certificate.Request, requestCount)
+	for i := range requests {
+		requests[i] = r.signRequest(drawSigner(flooderPrefix), drawGateRequest())
+	}
+	r.submitConcurrently(ctx, requests...)
+}
+
 func (r *recorder) sendInvalidRequest(ctx context.Context) {
 	signer := drawSigner(engineerPrefix)
 	request := r.signRequest(signer, drawGateRequest())
@@ -254,7 +314,7 @@ func (r *recorder) sendInvalidRequest(ctx context.Context) {
 		request.ID = certificate.NewRequestID(time.Now().Add(drawItem([]time.Duration{-6 * time.Minute, 24 * time.Hour})))
 		request = r.signRequest(signer, *request)
 	default:
-		request = r.signRequest(deriveSigner("unregistered"), *request)
+		request = r.signRequest(deriveSigner(unregisteredPrincipal), *request)
 	}
 	r.submitToMember(ctx, operation{MustFail: true}, request)
 	r.submitOperation(ctx, operation{MustFail: true}, request)
@@ -263,8 +323,8 @@ func (r *recorder) sendInvalidRequest(ctx context.Context) {
 // suspendContractor suspends a contractor for about a second. Resuming needs a second administrator.
 func (r *recorder) suspendContractor(ctx context.Context) {
 	administrators, name := getSigners()[administratorPrefix], drawSigner(contractorPrefix).Principal()
-	proposeChange := func(signer client.Signer, kind certificate.ChangeKind) *client.Result {
-		payload := mustSucceed(certificate.ChangeSet{{Kind: kind, Name: name}}.Encode())
+	proposeChange := func(signer client.Signer, kind certificate.ChangeKind, others ...certificate.Change) *client.Result {
+		payload := mustSucceed(append(certificate.ChangeSet{{Kind: kind, Name: name}}, others...).Encode())
 		return r.submitNew(ctx, signer, certificate.Request{Kind: certificate.RequestGovernance, Payload: payload})
 	}
 	proposeChange(administrators[0], certificate.ChangeSuspend)
@@ -273,5 +333,7 @@ func (r *recorder) suspendContractor(ctx context.Context) {
 	if pending := proposeChange(administrators[0], certificate.ChangeResume); pending != nil {
 		r.submitNew(ctx, administrators[1], certificate.Request{Kind: certificate.RequestReview, Target: pending.Entry.Request.AsTarget(), Approve: true})
 	}
+	// The second change is invalid, so the first must not apply.
+	proposeChange(administrators[0], certificate.ChangeSuspend, certificate.Change{Kind: certificate.ChangeSuspend, Name: unregisteredPrincipal})
 	sleepFor(ctx, time.Second)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"path"
 	"slices"
 	"time"
 
@@ -12,10 +13,19 @@ const (
 	maxPercent             = 100
 	defaultValidity        = time.Minute
 	leaseValidity          = 2 * time.Second
+	longLeaseValidity      = 30 * 24 * time.Hour
+	freezeValidity         = 2 * time.Second
 	quotaCount             = 3
 	quotaPeriod            = 5 * time.Second
 	firmwareReviewPeriod   = 15 * time.Second
 	governanceReviewPeriod = 7 * 24 * time.Hour
+)
+
+// The size of the lease table, from docs/policy.md.
+const (
+	sharedRowCount = 32768
+	// reservedRowCount is the limit for one principal.
+	reservedRowCount = 128
 )
 
 // prediction is the part of a decision that the model predicts.
@@ -53,15 +63,22 @@ type model struct {
 	approvalExpiries map[requestKey]certificate.Timestamp
 	quotaUses        map[string][]certificate.Timestamp
 	leases           map[string]lease
+	freezeExpiries   map[string]certificate.Timestamp
+	// longLeaseCount counts the flooder's leases, none of which ends during a run.
+	longLeaseCount int
+}
+
+func newModel() *model {
+	return &model{
+		isSuspended: map[string]bool{}, pending: map[requestKey]*pendingRequest{}, approvalExpiries: map[requestKey]certificate.Timestamp{},
+		quotaUses: map[string][]certificate.Timestamp{}, leases: map[string]lease{}, freezeExpiries: map[string]certificate.Timestamp{},
+	}
 }
 
 // checkDecisions requires each decision to be the model's. With the real-time
 // order of the log, this shows that the submissions are linearizable.
 func (c *checker) checkDecisions() {
-	m := &model{
-		isSuspended: map[string]bool{}, pending: map[requestKey]*pendingRequest{}, approvalExpiries: map[requestKey]certificate.Timestamp{},
-		quotaUses: map[string][]certificate.Timestamp{}, leases: map[string]lease{},
-	}
+	m := newModel()
 	for index, entry := range c.entries {
 		if m.now = entry.Time; entry.Request == nil {
 			continue
@@ -83,6 +100,10 @@ func (m *model) applyEntry(entry *certificate.Entry) (result prediction) {
 		result = m.decidePending(request)
 	case m.isSuspended[request.Principal]:
 		result = denied
+	case request.BreakGlass && !hasRole(request.Principal, "responder"):
+		result = denied
+	case request.Action == "lease.hold":
+		result = m.decideLongLease(entry)
 	case request.Kind == certificate.RequestAction:
 		result = m.decideAction(request)
 	case request.Kind == certificate.RequestReview, request.Kind == certificate.RequestCancel:
@@ -96,7 +117,7 @@ func (m *model) applyEntry(entry *certificate.Entry) (result prediction) {
 		m.approvalExpiries[getKey(request)] = m.now.Add(result.Validity)
 	}
 	if result == accepted && request.Kind == certificate.RequestGovernance {
-		change := getChange(request)
+		change := getChanges(request)[0]
 		m.isSuspended[change.Name] = change.Kind == certificate.ChangeSuspend
 	}
 	return result
@@ -116,6 +137,9 @@ func (m *model) decideAction(request *certificate.Request) prediction {
 			return approveFor(request, defaultValidity)
 		}
 	case "firmware.push":
+		if request.BreakGlass {
+			return approveFor(request, defaultValidity)
+		}
 		return m.addPending(request, firmwareReviewPeriod, "engineer", 2)
 	case "spillway.open":
 		if uses := m.quotaUses[resource]; len(uses) < quotaCount || m.now.Sub(uses[len(uses)-quotaCount]) >= quotaPeriod {
@@ -127,8 +151,29 @@ func (m *model) decideAction(request *certificate.Request) prediction {
 			m.leases[resource] = lease{request.Principal, m.now.Add(leaseValidity)}
 			return approveFor(request, leaseValidity)
 		}
+	case "freeze.start":
+		m.freezeExpiries[resource] = m.now.Add(freezeValidity)
+		return approveFor(request, freezeValidity)
+	case "freeze.end":
+		delete(m.freezeExpiries, resource)
+		return approveFor(request, defaultValidity)
+	case "valve.open":
+		if request.BreakGlass || max(m.freezeExpiries[resource], m.freezeExpiries[path.Dir(resource)]) <= m.now {
+			return approveFor(request, defaultValidity)
+		}
 	}
 	return denied
+}
+
+// decideLongLease gives the flooder at least the shared rows, and at most its reserved rows too. Between these bounds
+// it accepts the entry's outcome, which depends on how many shared rows the other principals hold.
+func (m *model) decideLongLease(entry *certificate.Entry) prediction {
+	isDenied := entry.Decision.Reason == certificate.ReasonCapacityExceeded
+	if m.longLeaseCount >= sharedRowCount+reservedRowCount || m.longLeaseCount >= sharedRowCount && isDenied {
+		return denied
+	}
+	m.longLeaseCount++
+	return approveFor(entry.Request, longLeaseValidity)
 }
 
 func (m *model) addPending(request *certificate.Request, period time.Duration, reviewerRole string, requiredCount int) prediction {
@@ -142,7 +187,7 @@ func (m *model) decideReview(request *certificate.Request) prediction {
 		return denied
 	}
 	isRequester, isCancellation := request.Principal == pending.request.Principal, request.Kind == certificate.RequestCancel
-	mayReview := !isRequester && getRole(request.Principal) == pending.reviewerRole && !slices.Contains(pending.approvers, request.Principal)
+	mayReview := !isRequester && hasRole(request.Principal, pending.reviewerRole) && !slices.Contains(pending.approvers, request.Principal)
 	switch {
 	case isCancellation && !isRequester, !isCancellation && !mayReview:
 		return denied
@@ -176,7 +221,7 @@ func (m *model) decideUse(request *certificate.Request) prediction {
 	key := requestKey{request.Target.Principal, request.Target.ID}
 	isPermitted := request.Principal == key.principal
 	if request.Kind == certificate.RequestRedeem {
-		isPermitted = getRole(request.Principal) == "device" && !m.isSuspended[key.principal]
+		isPermitted = hasRole(request.Principal, "device") && !m.isSuspended[key.principal]
 	}
 	if !isPermitted || m.now >= m.approvalExpiries[key] {
 		return denied
@@ -185,16 +230,18 @@ func (m *model) decideUse(request *certificate.Request) prediction {
 	return accepted
 }
 
-// getChange returns the one change that each proposal of the load has.
-func getChange(proposal *certificate.Request) certificate.Change {
-	return mustSucceed(certificate.ParseChangeSet(proposal.Payload))[0]
+// getChanges returns the changes of a proposal. A valid proposal of the load has exactly one.
+func getChanges(proposal *certificate.Request) certificate.ChangeSet {
+	return mustSucceed(certificate.ParseChangeSet(proposal.Payload))
 }
+
+func isInvalidChange(change certificate.Change) bool { return change.Name == unregisteredPrincipal }
 
 func (m *model) decideProposal(request *certificate.Request) prediction {
 	switch {
-	case getRole(request.Principal) != "admin":
+	case !hasRole(request.Principal, "admin"), slices.ContainsFunc(getChanges(request), isInvalidChange):
 		return denied
-	case getChange(request).Kind == certificate.ChangeSuspend:
+	case getChanges(request)[0].Kind == certificate.ChangeSuspend:
 		return accepted
 	default:
 		return m.addPending(request, governanceReviewPeriod, "admin", 1)

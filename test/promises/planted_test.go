@@ -88,6 +88,26 @@ var plantedViolations = []struct {
 	{"quota exceeded", checkDecision, func(m *mutator) { m.overturnDenial(certificate.RequestAction, certificate.ReasonQuotaExhausted) }},
 	{"second redemption accepted", checkDecision, func(m *mutator) { m.overturnDenial(certificate.RequestRedeem, certificate.ReasonAlreadyRedeemed) }},
 	{"engineer governs", checkDecision, func(m *mutator) { m.overturnDenial(certificate.RequestGovernance, certificate.ReasonNotAdministrator) }},
+	{"invalid change set accepted", checkDecision, func(m *mutator) { m.overturnDenial(certificate.RequestGovernance, certificate.ReasonInvalidChange) }},
+	{"break-glass without a permit", checkDecision, func(m *mutator) { m.overturnDenial(certificate.RequestAction, certificate.ReasonBreakGlassNotGranted) }},
+	{"frozen resource approved", checkDecision, func(m *mutator) {
+		m.replaceDecision("valve.open", certificate.ReasonForbidden, certificate.OutcomeApproved, certificate.ReasonPermitted, 60)
+	}},
+	{"break-glass stopped by a freeze", checkDecision, func(m *mutator) {
+		m.replaceDecision("valve.open", certificate.ReasonBreakGlass, certificate.OutcomeDenied, certificate.ReasonForbidden, 0)
+	}},
+	{"lease denied for another principal's rows", checkDecision, func(m *mutator) {
+		m.replaceDecision("lease.acquire", certificate.ReasonPermitted, certificate.OutcomeDenied, certificate.ReasonCapacityExceeded, 0)
+	}},
+	{"hidden pending request", checkQuery, func(m *mutator) { m.editQueries(queryPending, func(q *query) { q.Entries = nil }) }},
+	{"hidden evidence", checkQuery, func(m *mutator) {
+		m.Queries = append(m.Queries, query{Kind: queryEvidence, SentAt: m.StartAt.Add(time.Hour), EndedAt: m.StartAt.Add(time.Hour)})
+	}},
+	{"list with another entry", checkQuery, func(m *mutator) {
+		m.editQueries(queryPending, func(q *query) { q.Entries = map[uint64][]byte{0: m.Log[0]} })
+	}},
+	{"altered policy text", checkQuery, func(m *mutator) { m.editQueries(queryPolicy, func(q *query) { q.Policy += " " }) }},
+	{"failed query", checkAnswered, func(m *mutator) { m.editQueries(queryPolicy, func(q *query) { q.Error = "timeout" }) }},
 }
 
 // mutator edits the record of a correct run of 7 members.
@@ -181,6 +201,24 @@ func (m *mutator) editEntry(kind certificate.RequestKind, reason certificate.Rea
 	})
 	entry := mustSucceed(certificate.ParseEntry(m.Log[index]))
 	edit(entry)
+	m.Log[index] = entry.Encode()
+}
+
+func (m *mutator) editQueries(kind queryKind, edit func(*query)) {
+	for i := range m.Queries {
+		if m.Queries[i].Kind == kind {
+			edit(&m.Queries[i])
+		}
+	}
+}
+
+// replaceDecision edits the first entry that decided action for oldReason.
+func (m *mutator) replaceDecision(action string, oldReason certificate.Reason, outcome certificate.Outcome, reason certificate.Reason, validitySeconds uint32) {
+	index := m.findEntry(func(entry *certificate.Entry) bool {
+		return entry.Request != nil && entry.Request.Action == action && entry.Decision.Reason == oldReason
+	})
+	entry := mustSucceed(certificate.ParseEntry(m.Log[index]))
+	entry.Decision = certificate.Decision{Outcome: outcome, Reason: reason, ValiditySeconds: validitySeconds}
 	m.Log[index] = entry.Encode()
 }
 

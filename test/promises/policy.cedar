@@ -21,3 +21,30 @@ permit (principal in Role::"engineer", action == Action::"spillway.open", resour
 permit (principal in Role::"engineer", action == Action::"lease.acquire", resource);
 
 permit (principal in Role::"device", action == Action::"approval.redeem", resource);
+
+@lease("acquire")
+@validity("30d")
+permit (principal in Role::"engineer", action == Action::"lease.hold", resource);
+
+@freeze("start")
+@validity("2s")
+permit (principal in Role::"engineer", action == Action::"freeze.start", resource);
+
+@freeze("end")
+@validity("1m")
+permit (principal in Role::"engineer", action == Action::"freeze.end", resource);
+
+@validity("1m")
+permit (principal in Role::"engineer", action == Action::"valve.open", resource);
+
+forbid (principal, action == Action::"valve.open", resource)
+when { resource.frozen }
+unless { Request::"current".break_glass };
+
+@break_glass("true")
+@validity("1m")
+permit (
+  principal in Role::"responder",
+  action in [Action::"gate.open", Action::"firmware.push", Action::"spillway.open", Action::"valve.open"],
+  resource
+);

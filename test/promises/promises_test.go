@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -45,19 +46,45 @@ func TestPromises(t *testing.T) {
 }
 
 func TestScheduleHasEveryFaultAndAtMostTenByzantineMembers(t *testing.T) {
+	const siteCount = 5
 	members := make([]certificate.Member, 31)
+	for id := range members {
+		members[id].Site = strconv.Itoa(id % siteCount)
+	}
 	for seed := range uint64(20) {
-		kinds, byzantineIDs := map[faults.Kind]bool{}, map[int]bool{}
+		kinds, relayKinds, byzantineIDs := map[faults.Kind]bool{}, map[faults.Kind]bool{}, map[int]bool{}
 		for _, fault := range drawSchedule(faultPlan{seed, 40, 30 * time.Second}, members) {
 			kinds[fault.Kind] = true
 			if fault.Kind.IsInProcess() && fault.Kind != faults.ClockSkew {
 				for _, id := range fault.Target.IDs {
 					byzantineIDs[id] = true
+					if id > 0 && id < siteCount {
+						relayKinds[fault.Kind] = true
+					}
 				}
 			}
 		}
-		if len(kinds) != 16 || len(byzantineIDs) != 10 {
-			t.Errorf("seed %d gives %d kinds of fault and %d Byzantine members, expected 16 and 10", seed, len(kinds), len(byzantineIDs))
+		if len(kinds) != 18 || len(byzantineIDs) != 10 {
+			t.Errorf("seed %d gives %d kinds of fault and %d Byzantine members, expected 18 and 10", seed, len(kinds), len(byzantineIDs))
+		}
+		if len(relayKinds) != 10 {
+			t.Errorf("seed %d gives the relays the Byzantine behaviors %v, expected all 10", seed, relayKinds)
+		}
+	}
+}
+
+// TestModelBoundsTheLeasesOfOnePrincipal covers the limit that the short run does not reach.
+func TestModelBoundsTheLeasesOfOnePrincipal(t *testing.T) {
+	for reason, expectedCount := range map[certificate.Reason]int{certificate.ReasonPermitted: 32896, certificate.ReasonCapacityExceeded: 32768} {
+		entry := &certificate.Entry{Request: &certificate.Request{Action: "lease.hold"}, Decision: certificate.Decision{Reason: reason}}
+		m, approvalCount := newModel(), 0
+		for range 40000 {
+			if m.applyEntry(entry) != denied {
+				approvalCount++
+			}
+		}
+		if approvalCount != expectedCount {
+			t.Errorf("the model requires %d approvals of entries with the reason %v, expected %d", approvalCount, reason, expectedCount)
 		}
 	}
 }

@@ -49,6 +49,25 @@ type operation struct {
 	HeaderIndex int
 }
 
+// queryKind is a read whose answer the public client combines from f + 1 members.
+type queryKind string
+
+const (
+	queryPending  queryKind = "ListPending"
+	queryEvidence queryKind = "ListEvidence"
+	queryPolicy   queryKind = "GetPolicy"
+)
+
+// query is one such read by the auditor, with its response.
+type query struct {
+	Kind            queryKind
+	SentAt, EndedAt certificate.Timestamp
+	Error           string
+	// Entries has a list's entries by log index.
+	Entries map[uint64][]byte
+	Policy  string
+}
+
 // sample is the checkpoint and the newest certified header that a member served at one time. Either may be empty.
 type sample struct {
 	Member          int
@@ -74,6 +93,7 @@ type record struct {
 	FinalCheckpoint []byte
 
 	Operations []*operation
+	Queries    []query
 	Headers    [][]byte
 	Samples    []sample
 	Log        [][]byte

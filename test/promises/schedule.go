@@ -43,14 +43,14 @@ type scheduler struct {
 func drawSchedule(plan faultPlan, members []certificate.Member) (schedule []faults.Fault) {
 	s := &scheduler{
 		random: rand.New(rand.NewPCG(plan.Seed, 0)), members: members, faultLimit: getFaultLimit(len(members)),
-		byzantineFaults: newCycle(faults.CorruptResponses, faults.SlowResponses, faults.DropRelayed, faults.Flood, faults.MuteLeader, faults.SlowLeader, faults.Censorship),
-		diskFaults:      newCycle(faults.DiskWipe, faults.StaleDisk, faults.BitFlip),
-		processFaults:   newCycle(faults.Kill, faults.Pause, faults.Partition, faults.PowerLoss, faults.ClockSkew),
-		leaderFaults:    newCycle(faults.Kill, faults.Pause, faults.Partition, faults.MuteLeader, faults.SlowLeader, faults.Censorship),
-		outages:         newCycle(faults.PowerLoss, faults.Partition, faults.Pause),
+		byzantineFaults: newCycle(faults.CorruptResponses, faults.SlowResponses, faults.DropRelayed, faults.CorruptRelayed, faults.SlowRelayed,
+			faults.Flood, faults.MuteLeader, faults.SlowLeader, faults.Censorship),
+		diskFaults:    newCycle(faults.DiskWipe, faults.StaleDisk, faults.BitFlip),
+		processFaults: newCycle(faults.Kill, faults.Pause, faults.Partition, faults.PowerLoss, faults.ClockSkew),
+		leaderFaults:  newCycle(faults.Kill, faults.Pause, faults.Partition, faults.MuteLeader, faults.SlowLeader, faults.Censorship),
+		outages:       newCycle(faults.PowerLoss, faults.Partition, faults.Pause),
 	}
-	// Member 0 leads first, so the run starts under a Byzantine leader.
-	byzantineIDs := append([]int{0}, slices.DeleteFunc(s.shuffleMembers(), func(id int) bool { return id == 0 })[:s.faultLimit-1]...)
+	byzantineIDs := s.drawByzantineIDs()
 	extraFaults := newCycle(s.drawMemberFaults, s.drawLeaderFault, s.drawOutage)
 	seconds := plan.RoundDuration.Seconds()
 	for round := range plan.RoundCount {
@@ -68,11 +68,41 @@ func drawSchedule(plan faultPlan, members []certificate.Member) (schedule []faul
 
 func (s *scheduler) shuffleMembers() []int { return s.random.Perm(len(s.members)) }
 
+// drawByzantineIDs returns f members. Member 0 is the first leader. Up to f / 3 others are the lowest
+// IDs of their sites, which are the usual relays, and one is the member that replaces such a relay.
+func (s *scheduler) drawByzantineIDs() []int {
+	ids := []int{0}
+	for _, id := range s.shuffleMembers() {
+		if id != 0 && len(ids) <= s.faultLimit/3 && s.listSiteMembers(id)[0] == id {
+			ids = append(ids, id)
+		}
+	}
+	siteIDs := s.listSiteMembers(ids[len(ids)-1])
+	for _, id := range slices.Concat(siteIDs[:min(2, len(siteIDs))], s.shuffleMembers()) {
+		if len(ids) < s.faultLimit && !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// listSiteMembers returns the ascending IDs at the site of member id.
+func (s *scheduler) listSiteMembers(id int) (ids []int) {
+	for otherID, other := range s.members {
+		if other.Site == s.members[id].Site {
+			ids = append(ids, otherID)
+		}
+	}
+	return ids
+}
+
 func (s *scheduler) drawFault(kind faults.Kind, target faults.Target) faults.Fault {
 	fault := faults.Fault{Kind: kind, Target: target}
 	switch kind {
 	case faults.SlowLeader:
 		fault.DelayMilliseconds = float64(20 + s.random.IntN(1000))
+	case faults.SlowRelayed: // on both sides of the relay timeout
+		fault.DelayMilliseconds = float64(10 + s.random.IntN(200))
 	case faults.ClockSkew:
 		fault.SkewMilliseconds = []float64{-3_600_000, -10_000, 10_000, 3_600_000}[s.random.IntN(4)]
 	case faults.Censorship:
