@@ -63,6 +63,9 @@ The client sends its newest calls first, so the oldest wait for the end of the d
   piled up during an outage had hidden it, by forcing a view change at once. The tolerance stayed, for real overloads.
 - Client back-off was the first suspect for the long waits. Once the members were fixed, blocks were full from the first commit to the end of the drain.
 - A stall was first defined as a second without a commit. A slow, overloaded council has such gaps, and each one switched admission control off. It is now the loss of a quorum.
+- Congestion was first any 200 ms wait at a commit. After a partition the lost leader's last block commits late, so members shed requests just before the view change,
+  and in 4 of 16 runs some waited 0.6 to 1.4 s. That looked like lost forwards; the client's attempts showed the refusals. A block must now have arrived well after the request,
+  and 12 of 12 runs stayed under 0.55 s.
 - Timing a flooder's backlog like any other request looked simpler. But its hedges reach every member, and 31 members can then broadcast at their full budget.
 - A congested budget of at least 512 protects bursts, but 31 members then hold over a second of requests.
 

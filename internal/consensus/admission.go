@@ -117,8 +117,13 @@ func (r *Replica) updateCongestion() {
 		return
 	}
 	requests.isCongested = false
+	lastArrival := r.tree.root.arrivedAt
+	for _, node := range r.tree.nodes {
+		lastArrival = max(lastArrival, node.arrivedAt)
+	}
 	for item := range requests.pending.Local {
-		if r.now-item.WaitingSince <= congestionDelay {
+		// A lost leader's last block can commit late, but has passed over nothing.
+		if r.now-item.WaitingSince <= congestionDelay || lastArrival-item.WaitingSince <= congestionDelay/2 {
 			return
 		}
 		if !item.IsProposed {

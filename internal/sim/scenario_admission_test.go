@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk/memdisk"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -129,4 +130,26 @@ func TestFloodingPeerIsPassedOverAsLeader(t *testing.T) {
 	s.nodes[leader].crash(memdisk.LoseUnsynced)
 	s.requireCertificate(s.nodes[leader+1:], 2*time.Second)
 	s.require(getStatus(s.nodes[6]).View == 2, "the view after the flooder's")
+}
+
+// The requests that wait for a lost leader were not passed over by its last block, however late that commits.
+func TestLateCommitOfALostLeaderShedsNothing(t *testing.T) {
+	t.Parallel()
+	s := startSettledScenario(t)
+	isVoted := false
+	restoreVotes := s.dropMessages(func(_, _ *node, message wire.Message) bool {
+		isCommitVote := carriesVote(message, certificate.KindCommit)
+		isVoted = isVoted || isCommitVote
+		return isCommitVote
+	})
+	s.dropMessages(func(from, to *node, message wire.Message) bool { // no view change ends the wait
+		heartbeat, isHeartbeat := message.(*wire.Heartbeat)
+		return isHeartbeat && heartbeat.TargetView > 0 || isVoted && to.id == 0 && isMessageOfType[*wire.Forward](from, to, message)
+	})
+	defer s.offerLoad(time.Millisecond, s.nodes[1:2])()
+	s.runFor(300 * time.Millisecond)
+	height := getStatus(s.nodes[1]).Height
+	restoreVotes()
+	s.runFor(150 * time.Millisecond)
+	s.require(getStatus(s.nodes[1]).Height > height && s.clients.shedCount == 0, "a late commit and no refusal")
 }
