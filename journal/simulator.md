@@ -40,7 +40,7 @@ were reproduced by their tests before the fix; the tests of 8 to 11 were written
 | 12 | A wiped member ran consensus under a retired membership | With leaked retired keys, one Byzantine member could feed it a forged old chain | Bulk catch-up first when `council.json` is ahead of the state | `TestWipedMemberDoesNotRunARetiredMembership` |
 
 The first fix for bug 1 sent omitted requests only through peers. Byzantine peers would then drop a third of them, which would
-prolong the detour and end in a complaint about an honest leader. The member now sends both ways.
+prolong the rerouting and end in a complaint about an honest leader. The member now sends both ways.
 
 That fix left a leader able to pad its blocks until they looked full; [liveness.md](liveness.md) closes that.
 

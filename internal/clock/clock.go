@@ -12,7 +12,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 )
 
-// MaxSkew is how far a block's time may lie from a voter's council time.
+// MaxSkew is how far a block's time may differ from a voter's council time.
 const MaxSkew = 3 * time.Second
 
 // Reading is a simultaneous reading of both clocks.

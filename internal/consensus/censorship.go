@@ -13,7 +13,7 @@ import (
 
 // A member broadcasts a request that the leader is slow to order, and every
 // member then times the leader on it. Each member has a budget of broadcasts,
-// which the leader serves first, so neither overload nor a liar's broadcasts
+// which the leader serves first, so neither overload nor a Byzantine member's broadcasts
 // can make a correct leader late. Receivers allow more, for jitter.
 const (
 	broadcastInterval         = 100 * time.Millisecond

@@ -52,7 +52,7 @@ func findHighest(values []uint64, rank int) uint64 {
 
 // chooseTargetView returns the next view whose leader looks usable, so that a
 // run of dead leaders costs one view change. A member that cannot reach a
-// quorum cannot judge that, and asks for the next view.
+// quorum cannot determine that, and asks for the next view.
 func (r *Replica) chooseTargetView() uint64 {
 	if r.countLivePeers()+1 >= r.epoch.membership.QuorumSize() {
 		for offset := range uint64(len(r.epoch.leaders)) {

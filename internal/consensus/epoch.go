@@ -25,10 +25,10 @@ func (e *epochState) leaderOf(view uint64) certificate.MemberID {
 	return e.leaders[view%uint64(len(e.leaders))]
 }
 
-// OrderLeaders returns the leaders of views 0, 1, ... of an epoch; the order
+// orderLeaders returns the leaders of views 0, 1, ... of an epoch; the order
 // then repeats. It interleaves sites, so that losing one skips few views, and
 // starts at first, or at the lowest ID if first is not a member.
-func OrderLeaders(membership *certificate.Membership, first certificate.MemberID) []certificate.MemberID {
+func orderLeaders(membership *certificate.Membership, first certificate.MemberID) []certificate.MemberID {
 	rankInSite := make(map[certificate.MemberID]int)
 	siteSizes := make(map[string]int)
 	var leaders []certificate.MemberID
@@ -80,7 +80,7 @@ func (r *Replica) enterEpoch(seal *certificate.Header) {
 	previousLeader, hadCommitted := r.view.leader, r.view.hasCommitted
 	r.epoch = epochState{
 		number: seal.Epoch + 1, membership: membership,
-		seal: signer.BlockID{Height: seal.Height, Hash: seal.Hash()}, leaders: OrderLeaders(membership, seal.Proposer),
+		seal: signer.BlockID{Height: seal.Height, Hash: seal.Hash()}, leaders: orderLeaders(membership, seal.Proposer),
 	}
 	for id := range r.epoch.positions {
 		r.epoch.positions[id] = -1

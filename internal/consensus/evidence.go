@@ -10,7 +10,7 @@ import (
 )
 
 // A signer's votes that disagree with a proposal are gossiped at a limited rate,
-// or ten liars could make every member rebroadcast every vote.
+// or f Byzantine members could make every member rebroadcast every vote.
 const (
 	gossipInterval = 250 * time.Millisecond
 	gossipBurst    = 32
@@ -89,7 +89,7 @@ func (r *Replica) compareWithRound(key certificate.Rank, phase int, held *heldSt
 	}
 }
 
-// gossipIfDisagreeing shares a vote for another block than the round's. A liar
+// gossipIfDisagreeing shares a vote for another block than the round's. A Byzantine member
 // sends each half of the council a different vote, so only gossip brings the two
 // together. The proposal goes too, in case it is the leader that equivocated.
 func (r *Replica) gossipIfDisagreeing(round *round, held *heldStatement) {

@@ -20,7 +20,7 @@ const (
 	// Answers to block and recovery requests are limited for each peer.
 	replyInterval = 20 * time.Millisecond
 	replyBurst    = 16
-	// replyByteRate, in bytes per second, keeps a liar's small requests from
+	// replyByteRate, in bytes per second, keeps a Byzantine member's small requests from
 	// filling this member's links. A lagging member asks several peers.
 	replyByteRate = 2 << 20
 )

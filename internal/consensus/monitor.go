@@ -15,7 +15,7 @@ const (
 	// so a leader cannot escape by being slow only most of the time.
 	overdueLimit      = 500 * time.Millisecond
 	overdueDrainRatio = 20
-	// Ten liars need one honest complaint to replace a leader. So each further
+	// f Byzantine members need one honest complaint to replace a leader. So each further
 	// complaint about a working leader within backoffPeriod doubles overdueLimit.
 	backoffPeriod   = 30 * time.Second
 	maxBackoffShift = 4

@@ -14,14 +14,14 @@ import (
 // show how many entries a correct leader would have given any principal with a
 // queued request: its rate in a block with spare room, and otherwise one for each
 // turn of the others. A request is omitted if its principal got fewer, so padding
-// the blocks only raises what the leader owes.
+// the blocks only raises the required count.
 
 const (
-	// detourPeriod is how long a member also forwards through peers after an omission.
-	detourPeriod = 5 * time.Second
+	// reroutePeriod is how long a member also forwards through peers after an omission.
+	reroutePeriod = 5 * time.Second
 	// minServiceSpan is the least time over which entries are counted.
 	minServiceSpan = 50 * time.Millisecond
-	// serviceLifetime is how long a finished count is held against the leader.
+	// serviceLifetime is how long a finished count applies to the leader.
 	serviceLifetime = 250 * time.Millisecond
 	// backlogTolerance is how much longer a request may wait while blocks are full. It
 	// covers the queues in sockets, which no member can measure.
@@ -34,8 +34,8 @@ type service struct {
 	startedAt, endedAt time.Duration
 	entryCounts        map[string]*int
 	hasFullBlock       bool
-	// owedCount is the least that a principal with a backlog was due.
-	owedCount int
+	// requiredCount is the fewest entries that a correct leader gives a principal with a backlog.
+	requiredCount int
 }
 
 // omissionState detects a leader that drops this member's requests.
@@ -43,7 +43,7 @@ type omissionState struct {
 	current, finished service
 	finishedAt        time.Duration
 	// busyUntil is serviceLifetime after the commit of the last full block.
-	busyUntil, detourUntil time.Duration
+	busyUntil, rerouteUntil time.Duration
 }
 
 // noteService counts the blocks that were just committed.
@@ -63,7 +63,7 @@ func (r *Replica) noteService(chain []*blockNode) {
 	if current.endedAt-current.startedAt < minServiceSpan {
 		return
 	}
-	if current.owedCount = max(current.owedCount, current.countTurns()-1); current.owedCount > 0 {
+	if current.requiredCount = max(current.requiredCount, current.countTurns()-1); current.requiredCount > 0 {
 		omission.current, omission.finished, omission.finishedAt = service{}, *current, r.now
 	}
 }
@@ -83,7 +83,7 @@ func (s *service) addBlock(node *blockNode, hasSpareRoom bool) {
 	}
 	if hasSpareRoom {
 		// Half the rate allows for jitter between the leader's clock and the arrivals.
-		s.owedCount += max(1, int(minPrincipalRate/2*min(node.arrivedAt-s.endedAt, maxPrincipalCredit)/time.Second))
+		s.requiredCount += max(1, int(minPrincipalRate/2*min(node.arrivedAt-s.endedAt, maxPrincipalCredit)/time.Second))
 	}
 	s.endedAt, s.hasFullBlock = max(s.endedAt, node.arrivedAt), s.hasFullBlock || !hasSpareRoom
 	for _, entry := range node.block.Entries {
@@ -117,13 +117,13 @@ func (s *service) countTurns() int {
 }
 
 func (r *Replica) hasRecentService() bool {
-	return r.requests.finished.owedCount > 0 && r.now <= r.requests.finishedAt+serviceLifetime
+	return r.requests.finished.requiredCount > 0 && r.now <= r.requests.finishedAt+serviceLifetime
 }
 
-// isServed reports that recent blocks gave input's principal all that they owed it.
+// isServed reports that recent blocks gave input's principal its required count.
 func (r *Replica) isServed(input *state.Input) bool {
 	count := r.requests.finished.entryCounts[input.Principal()]
-	return r.hasRecentService() && count != nil && *count >= r.requests.finished.owedCount
+	return r.hasRecentService() && count != nil && *count >= r.requests.finished.requiredCount
 }
 
 // getOmissionExcess returns by how much the counted blocks came too late to lack an item sent at sentAt.
@@ -151,12 +151,12 @@ func (r *Replica) omittedItems(yield func(*mempool.Item) bool) {
 	}
 }
 
-// detourOmittedRequests forwards omitted requests again, also through peers. A leader
+// rerouteOmittedRequests forwards omitted requests again, also through peers. A leader
 // that still omits them must do so to every member, and is then replaced.
-func (r *Replica) detourOmittedRequests() {
+func (r *Replica) rerouteOmittedRequests() {
 	for item := range r.omittedItems {
 		if r.getOmissionExcess(item.SentAt) > 0 {
-			r.requests.detourUntil = r.now + detourPeriod
+			r.requests.rerouteUntil = r.now + reroutePeriod
 			r.forward(item)
 		}
 	}

@@ -45,7 +45,7 @@ type peer struct {
 	deferredBytes                 int
 	ignoredUntil, distrustedUntil time.Duration
 
-	timedBroadcasts, timedForwards, detours, gossip, replies rateLimiter
+	timedBroadcasts, timedForwards, reroutes, gossip, replies rateLimiter
 
 	replyBytes, resentBytes byteBudget
 }

@@ -13,7 +13,7 @@ import (
 const watermarkStoreInterval = time.Second
 
 // recoveryState decides whether this member may vote after it starts. A member
-// that has forgotten a signature is as dangerous as a liar.
+// that has forgotten a signature is as dangerous as a Byzantine one.
 type recoveryState struct {
 	nonce  certificate.Hash
 	stored *signer.Stored
@@ -169,9 +169,9 @@ func (r *Replica) submitRejoin() {
 	}
 }
 
-// dropUnusableStatements runs once per epoch and peer. A liar can leave behind a
-// statement for a distant epoch. After the liar is replaced, that would outrank
-// every statement of the seat's next holder and hide its rollbacks.
+// dropUnusableStatements runs once per epoch and peer. A Byzantine member can leave a
+// statement for a distant epoch. After that member is replaced, that would outrank
+// every statement of the next holder of its ID and hide its rollbacks.
 func (r *Replica) dropUnusableStatements() {
 	for peer := range r.livePeers {
 		if peer.heartbeat.Epoch != r.epoch.number || r.recovery.checkedEpochs[peer.id] == r.epoch.number {

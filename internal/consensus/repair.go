@@ -18,8 +18,8 @@ func (r *Replica) repairPeers() {
 	stalledMessages := r.collectStalledMessages()
 	for peer := range r.livePeers {
 		heartbeat := &peer.heartbeat
-		isStuck := peer.lastHeardAt-peer.committedProgressAt >= heartbeatInterval/2
-		if isStuck && heartbeat.CommittedHeight < r.tree.root.block.Height && !r.isCommitInFlight(peer) {
+		isStalled := peer.lastHeardAt-peer.committedProgressAt >= heartbeatInterval/2
+		if isStalled && heartbeat.CommittedHeight < r.tree.root.block.Height && !r.isCommitInFlight(peer) {
 			if qc := r.findCommitQC(heartbeat.Epoch); qc != nil {
 				r.host.Send(peer.id, qc)
 			}

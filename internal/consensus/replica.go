@@ -233,7 +233,7 @@ func (r *Replica) tick() {
 		return
 	}
 	r.escalateRequests()
-	r.detourOmittedRequests()
+	r.rerouteOmittedRequests()
 	r.checkLeader()
 	r.flushGossip()
 }

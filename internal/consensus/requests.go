@@ -15,9 +15,9 @@ import (
 const (
 	// resendInterval is when an input that no proposal holds is forwarded again.
 	resendInterval = time.Second
-	// Detours for a peer that cannot reach the leader are limited for each peer.
-	detourInterval = 500 * time.Microsecond
-	detourBurst    = 1024
+	// These limit, for each peer, the inputs that it reroutes to the leader through this member.
+	rerouteInterval = 500 * time.Microsecond
+	rerouteBurst    = 1024
 	// forgedForwardCost is taken from a peer's budget of timed forwards for each bad signature.
 	forgedForwardCost = 50 * time.Millisecond
 )
@@ -29,8 +29,8 @@ type requestState struct {
 	queue *mempool.Queue
 	// unsent holds the inputs to forward at the end of Advance, by mode.
 	unsent [wire.ForwardTimed + 1][]*state.Input
-	// detourCount rotates the peer through which inputs reach an unreachable leader.
-	detourCount int
+	// rerouteCount rotates the peer through which inputs reach an unreachable leader.
+	rerouteCount int
 	// isProbeNext alternates timed broadcasts between old and recent inputs.
 	isProbeNext bool
 	omissionState
@@ -104,18 +104,18 @@ func (r *Replica) sendForward(message *wire.Forward) {
 		r.enqueue(leader, message)
 	case r.isLive(leader) || r.monitor.lastCommitAt <= leader.lastHeardAt+r.monitor.silenceTimeout:
 		r.host.Send(leader.id, message)
-		if message.Mode == wire.ForwardToLeader && r.now < r.requests.detourUntil {
-			r.sendDetour(message.Inputs)
+		if message.Mode == wire.ForwardToLeader && r.now < r.requests.rerouteUntil {
+			r.sendViaPeer(message.Inputs)
 		}
 	default: // the leader commits, but this member's link to it is down
-		r.sendDetour(message.Inputs)
+		r.sendViaPeer(message.Inputs)
 	}
 }
 
-func (r *Replica) sendDetour(inputs []*state.Input) {
+func (r *Replica) sendViaPeer(inputs []*state.Input) {
 	if peers := slices.Collect(r.livePeers); len(peers) > 0 {
-		r.requests.detourCount++
-		r.host.Send(peers[r.requests.detourCount%len(peers)].id, &wire.Forward{Mode: wire.ForwardViaPeer, Inputs: inputs})
+		r.requests.rerouteCount++
+		r.host.Send(peers[r.requests.rerouteCount%len(peers)].id, &wire.Forward{Mode: wire.ForwardViaPeer, Inputs: inputs})
 	}
 }
 
@@ -128,7 +128,7 @@ func (r *Replica) receiveForward(sender *peer, message *wire.Forward) {
 	default:
 		var inputs []*state.Input
 		for _, input := range message.Inputs {
-			if sender.detours.allow(r.now, detourInterval, detourBurst) && r.isOrderable(input, r.getOrderingTime()) {
+			if sender.reroutes.allow(r.now, rerouteInterval, rerouteBurst) && r.isOrderable(input, r.getOrderingTime()) {
 				inputs = append(inputs, input)
 			}
 		}

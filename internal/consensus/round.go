@@ -153,7 +153,7 @@ func (r *Replica) addStatement(round *round, sender *peer, statement *certificat
 		}
 	}
 	if statement.Signer != sender.id && !r.verifyHeld(arrived) {
-		return // or a liar could fill the slots of other members with invalid signatures
+		return // or a Byzantine member could fill the slots of other members with invalid signatures
 	}
 	*slot = arrived
 	r.checkProposal(round, arrived)

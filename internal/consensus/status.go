@@ -52,7 +52,7 @@ func (r *Replica) Status() Status {
 	status := Status{
 		State: r.getMemberState(), Reason: r.explainState(),
 		Epoch: r.epoch.number, View: r.view.number, Leader: r.view.leader,
-		Successors: OrderLeaders(r.epoch.membership, r.view.leader)[1:],
+		Successors: orderLeaders(r.epoch.membership, r.view.leader)[1:],
 		Height:     tip.Height, LogSize: tip.LogSize, BlockTime: tip.Time,
 		ViewChangeCount: r.installedViewCount,
 		LivePeerCount:   r.countLivePeers(), PendingCount: r.requests.pending.Len(),

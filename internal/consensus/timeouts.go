@@ -20,7 +20,7 @@ const (
 )
 
 // timeouts are derived from quorumDelay: the round trip plus processing delay
-// of the slowest member of the nearest quorum. The liars are too few to push
+// of the slowest member of the nearest quorum. Byzantine members are too few to push
 // it above the value of the slowest honest member.
 type timeouts struct {
 	quorumDelay time.Duration

@@ -63,7 +63,7 @@ func (r *Replica) enterView(number uint64) {
 }
 
 // dropAbandonedBlocks forgets the proposals of past leaders that this member
-// neither voted for nor still tracks, so that bad leaders cannot pile them up.
+// neither voted for nor still tracks, so that Byzantine leaders cannot accumulate them.
 func (r *Replica) dropAbandonedBlocks() {
 	if len(r.commitQCs) > 0 {
 		return // they may be ancestors of a committed block

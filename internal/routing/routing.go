@@ -21,10 +21,10 @@ import (
 const (
 	// A relay is banned for baseBan after a late QC, and for twice as long after
 	// each further one. A QC can be late through no fault of the relay, so
-	// serving for forgiveAfter clears its record.
-	baseBan      = 2 * time.Second
-	maxBanShift  = 10
-	forgiveAfter = 10 * time.Second
+	// serving for failureResetTime clears its record.
+	baseBan          = 2 * time.Second
+	maxBanShift      = 10
+	failureResetTime = 10 * time.Second
 	// directPeriod is how long a member uses no relay at all after a late QC.
 	directPeriod = 300 * time.Millisecond
 	// maxAwaitedCount exceeds the votes that a member can have in flight.
@@ -94,7 +94,7 @@ func (s *Selector) BanRelay(now time.Duration) {
 // Update bans a relay whose QC is more than timeout late, chooses the first
 // usable candidate, and reports whether the route changed.
 func (s *Selector) Update(now, timeout time.Duration, candidates []certificate.MemberID) bool {
-	if s.route.HasRelay && now-s.chosenAt > forgiveAfter {
+	if s.route.HasRelay && now-s.chosenAt > failureResetTime {
 		s.records[s.route.Relay].banShift = 0
 	}
 	if len(s.awaited) > 0 && now-s.awaited[0].sentAt > timeout {

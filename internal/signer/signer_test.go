@@ -90,9 +90,9 @@ func makeNewView(view uint64, base BlockID) *wire.NewView {
 
 func TestVotingRulesHoldAcrossPowerLoss(t *testing.T) {
 	first, firstID := makeChild(testSeal, 0)
-	rival, rivalID := makeChild(testSeal, 1)
+	sibling, siblingID := makeChild(testSeal, 1)
 	second, secondID := makeChild(firstID, 0)
-	rivalChild, _ := makeChild(rivalID, 0)
+	siblingChild, _ := makeChild(siblingID, 0)
 	third, _ := makeChild(secondID, 0)
 	steps := []struct {
 		description string
@@ -101,8 +101,8 @@ func TestVotingRulesHoldAcrossPowerLoss(t *testing.T) {
 	}{
 		{"prepare that skips a height", false, func(s *Signer) error { return s.SignPrepare(second, nil, false) }},
 		{"prepare of the seal's child", true, func(s *Signer) error { return s.SignPrepare(first, nil, false) }},
-		{"second prepare at one height", false, func(s *Signer) error { return s.SignPrepare(rival, nil, false) }},
-		{"prepare on another branch", false, func(s *Signer) error { return s.SignPrepare(rivalChild, nil, false) }},
+		{"second prepare at one height", false, func(s *Signer) error { return s.SignPrepare(sibling, nil, false) }},
+		{"prepare on another branch", false, func(s *Signer) error { return s.SignPrepare(siblingChild, nil, false) }},
 		{"prepare above a QC of another view", false, func(s *Signer) error { return s.SignPrepare(third, makePrepareQC(1, secondID), false) }},
 		{"prepare above a QC of this view", true, func(s *Signer) error { return s.SignPrepare(third, makePrepareQC(0, secondID), false) }},
 		{"commit", true, func(s *Signer) error { return s.SignCommit(makePrepareQC(0, secondID)) }},
@@ -111,10 +111,10 @@ func TestVotingRulesHoldAcrossPowerLoss(t *testing.T) {
 		{"view change", true, func(s *Signer) error { return s.SignViewChange(2) }},
 		{"second view change for one view", false, func(s *Signer) error { return s.SignViewChange(2) }},
 		{"commit in the view that was left", false, func(s *Signer) error { return s.SignCommit(makePrepareQC(0, BlockID{Height: 3})) }},
-		{"prepare without a new view", false, func(s *Signer) error { return s.SignPrepare(rival, nil, false) }},
+		{"prepare without a new view", false, func(s *Signer) error { return s.SignPrepare(sibling, nil, false) }},
 		{"new view of another view", false, func(s *Signer) error { return s.AcceptNewView(makeNewView(1, secondID)) }},
 		{"new view", true, func(s *Signer) error { return s.AcceptNewView(makeNewView(2, secondID)) }},
-		{"second new view", false, func(s *Signer) error { return s.AcceptNewView(makeNewView(2, rivalID)) }},
+		{"second new view", false, func(s *Signer) error { return s.AcceptNewView(makeNewView(2, siblingID)) }},
 		{"own new view after another", false, func(s *Signer) error { return s.SignNewView(nil, nil) }},
 		{"prepare of a child before the base", false, func(s *Signer) error { return s.SignPrepare(third, nil, false) }},
 		{"prepare of the base", true, func(s *Signer) error { return s.SignPrepare(second, nil, false) }},

@@ -18,7 +18,7 @@ type adversary struct {
 	sim *simulation
 	// rewrites are the ways in which the Byzantine members now misbehave.
 	rewrites []rewrite
-	// isInFirstHalf divides the nodes that get one story from those that get the other.
+	// isInFirstHalf divides the nodes that get one version of each message from those that get the other.
 	isInFirstHalf *[maxNodeCount]bool
 	// forkHeads holds the end of the second chain of each view that a Byzantine member leads.
 	forkHeads map[certificate.Rank]*knownBlock

@@ -124,7 +124,7 @@ func (a *adversary) proposeInvalidBlocks(from *node, message wire.Message, targe
 }
 
 func alterEntries(block *certificate.Block) *certificate.Block {
-	return &certificate.Block{Header: block.Header, Entries: append(slices.Clip(block.Entries), []byte("junk"))}
+	return &certificate.Block{Header: block.Header, Entries: append(slices.Clip(block.Entries), []byte("fake"))}
 }
 
 // alterBlocks pairs real headers with other entries.

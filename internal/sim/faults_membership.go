@@ -59,12 +59,12 @@ func (s *simulation) injectMemberChange() bool {
 		}
 	}
 	members = append(members, s.createMember(newID))
-	newcomer := s.findNode(newID)
-	newcomer.history.isImpaired = true
+	added := s.findNode(newID)
+	added.history.isImpaired = true
 	if !s.proposeMembership(members) {
-		s.nodes = s.nodes[:newcomer.index:newcomer.index]
+		s.nodes = s.nodes[:added.index:added.index]
 		return false
 	}
-	newcomer.start()
+	added.start()
 	return true
 }

@@ -99,14 +99,14 @@ func TestLeaderThatPadsItsBlocksIsReplaced(t *testing.T) {
 			t.Parallel()
 			s := startSettledScenario(t, 0)
 			s.setCapacity(capacity)
-			leader, colluder, accomplice := s.nodes[0], s.clients.engineers[0], s.nodes[3]
+			leader, colluder, forwarder := s.nodes[0], s.clients.engineers[0], s.nodes[3]
 			s.clients.engineers = s.clients.engineers[1:]
 			s.repeat(20*time.Millisecond, func() bool {
 				padding := &wire.Forward{Mode: wire.ForwardToLeader}
 				for range 100 {
 					padding.Inputs = append(padding.Inputs, makeInput(s.createAction(colluder)))
 				}
-				leader.process.replica.Receive(leader.process.readClocks(), accomplice.id, padding)
+				leader.process.replica.Receive(leader.process.readClocks(), forwarder.id, padding)
 				return getStatus(leader).View == 0
 			})
 			s.runFor(time.Second)

@@ -64,15 +64,15 @@ func TestSlowLeaderIsReplaced(t *testing.T) {
 // Timed broadcasts have a small budget, so serving them alone must not keep a leader in place.
 func TestLeaderThatOrdersOnlyTimedRequests(t *testing.T) {
 	t.Parallel()
-	for name, victimCount := range map[string]int{"of all members": 6, "of one member": 1} {
+	for name, censoredCount := range map[string]int{"of all members": 6, "of one member": 1} {
 		t.Run(name, func(t *testing.T) {
 			s := startScenario(t, 7, 0)
-			victims := s.nodes[1 : 1+victimCount]
+			censored := s.nodes[1 : 1+censoredCount]
 			s.dropMessages(func(from, to *node, message wire.Message) bool {
 				forward, isForward := message.(*wire.Forward)
-				return isForward && to.isByzantine && slices.Contains(victims, from) && forward.Mode <= wire.ForwardViaPeer
+				return isForward && to.isByzantine && slices.Contains(censored, from) && forward.Mode <= wire.ForwardViaPeer
 			})
-			s.requireLongestWait(victims, 5*time.Millisecond, 3*time.Second, 1500*time.Millisecond)
+			s.requireLongestWait(censored, 5*time.Millisecond, 3*time.Second, 1500*time.Millisecond)
 		})
 	}
 }

@@ -71,7 +71,7 @@ func TestByzantineRelaysCostOneShortDelay(t *testing.T) {
 	}
 }
 
-// A relay cannot check entries before it passes them on, so it must not be blamed for them.
+// A relay cannot check entries before it passes them on, so it must not be penalized for them.
 func TestLeaderCannotGetRelayIgnored(t *testing.T) {
 	t.Parallel()
 	s := startRelayScenario(t, 0)
