@@ -11,16 +11,16 @@ const (
 	// send may each be spending theirs.
 	baseBurst    = 20
 	burstPerCall = 3
-	// maxDebt bounds the excess of spent over a capacity that has shrunk. It is more
+	// maxOverspend bounds the excess of spent over a capacity that has shrunk. It is more
 	// than the capacity of a slow client falls between two calls.
-	maxDebt = 2 * burstPerCall
+	maxOverspend = 2 * burstPerCall
 
 	// In the long run, extra attempts are a tenth of the calls plus one a second.
-	repaymentPerCall   = 0.1
-	repaymentPerSecond = 1
-	// repaymentPerRecovery is for a success while no call is being shed. It makes
+	refillPerCall   = 0.1
+	refillPerSecond = 1
+	// refillPerRecovery is for a success while no call is being shed. It makes
 	// the retries speed up once an overload has ended.
-	repaymentPerRecovery = 2
+	refillPerRecovery = 2
 )
 
 // budget is a leaky bucket that keeps hedges, retries and reconnections from
@@ -37,14 +37,14 @@ type budget struct {
 
 func (b *budget) advanceTo(now time.Time) {
 	seconds := now.Sub(b.updatedAt).Seconds()
-	b.spent, b.callRate, b.updatedAt = max(b.spent-seconds*repaymentPerSecond, 0), b.callRate*math.Exp(-seconds), now
+	b.spent, b.callRate, b.updatedAt = max(b.spent-seconds*refillPerSecond, 0), b.callRate*math.Exp(-seconds), now
 	// Otherwise a burst at a high rate would leave no budget for minutes at a low one.
-	b.spent = min(b.spent, b.getCapacity()+maxDebt)
+	b.spent = min(b.spent, b.getCapacity()+maxOverspend)
 }
 
 func (b *budget) getCapacity() float64 { return baseBurst + min(burstPerCall*b.callRate, b.maxBurst) }
 
-// recordCall counts a call toward the rate, and repays amount.
+// recordCall counts a call toward the rate, and refills the budget by amount.
 func (b *budget) recordCall(now time.Time, amount float64) {
 	b.advanceTo(now)
 	b.spent, b.callRate = max(b.spent-amount, 0), b.callRate+1

@@ -200,8 +200,8 @@ func (c *Client) dispatchAttempts(call *call, isFree bool) (time.Duration, <-cha
 		call.backoffCount++
 		return computeBackoff(poolCheckInterval, maxRetryDelay, call.backoffCount), streamReady
 	case isFirst:
-		r.hedgeBudget.recordCall(now, repaymentPerCall)
-		r.overloadBudget.recordCall(now, repaymentPerCall)
+		r.hedgeBudget.recordCall(now, refillPerCall)
+		r.overloadBudget.recordCall(now, refillPerCall)
 		c.probeIfDue(call, now)
 	default:
 		if call.hedgeCount == 0 && !isFree {

@@ -3,7 +3,7 @@ package client
 import "time"
 
 // A primary that forwards most requests but not all wins every race, and its other
-// answers look healthy. What gives it away is a run of calls that needed a hedge
+// answers look healthy. It is detected by a run of calls that needed a hedge
 // although it answered later ones. A censoring leader looks the same until it is
 // replaced, so each eviction doubles the run that the next one takes.
 const (

@@ -83,7 +83,7 @@ func TestBadRequestIsRefusedOnceEnoughMembersAgree(t *testing.T) {
 	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
 		c, logSize := council.Connect(client.Options{}), council.LogSize()
 		startedAt := time.Now()
-		_, err := c.Submit(apitest.NewContext(t), apitest.NewSigner("stranger"), apitest.NewOpening(20))
+		_, err := c.Submit(apitest.NewContext(t), apitest.NewSigner("unregistered"), apitest.NewOpening(20))
 		checkRefusal(t, "unknown principal", err, bulwarkv1.Reason_REASON_UNKNOWN_PRINCIPAL)
 		if count, elapsed := council.CountSubmissions(), time.Since(startedAt); count < 11 || count > 16 || elapsed > time.Second {
 			t.Errorf("the refusal took %d submissions and %s, expected 11 to 16 within a second", count, elapsed)
@@ -202,7 +202,7 @@ func TestReadsNeedAPartInTheEntry(t *testing.T) {
 		checkRefusal(t, "Prove", err, bulwarkv1.Reason_REASON_PERMISSION_DENIED)
 		_, err = c.GetPolicy(ctx, reviewer)
 		checkRefusal(t, "GetPolicy", err, bulwarkv1.Reason_REASON_PERMISSION_DENIED)
-		_, err = c.GetIdentity(ctx, apitest.NewSigner("stranger"))
+		_, err = c.GetIdentity(ctx, apitest.NewSigner("unregistered"))
 		checkRefusal(t, "GetIdentity", err, bulwarkv1.Reason_REASON_UNKNOWN_PRINCIPAL)
 		if _, err := c.Get(ctx, engineer, engineer.Principal(), c.NewRequestID()); !errors.Is(err, client.ErrNotFound) {
 			t.Errorf("Get of a new ID: got %v, expected not found", err)
@@ -257,28 +257,28 @@ func TestListsSpanPages(t *testing.T) {
 	})
 }
 
-// lyingService answers reads with a stale certificate or with nothing.
-type lyingService struct {
+// byzantineService answers reads with a stale certificate or with nothing.
+type byzantineService struct {
 	bulwarkv1connect.UnimplementedCouncilServiceHandler
 	stale *client.Result
 }
 
-func (s lyingService) Get(_ context.Context, request *bulwarkv1.GetRequest) (*bulwarkv1.GetResponse, error) {
+func (s byzantineService) Get(_ context.Context, request *bulwarkv1.GetRequest) (*bulwarkv1.GetResponse, error) {
 	if request.GetId() != s.stale.ID.String() {
 		return nil, bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_NOT_FOUND, "\x1b[2J").AsError()
 	}
 	return &bulwarkv1.GetResponse{Certificate: s.stale.Certificate.Encode()}, nil
 }
 
-func (s lyingService) Prove(context.Context, *bulwarkv1.ProveRequest) (*bulwarkv1.ProveResponse, error) {
+func (s byzantineService) Prove(context.Context, *bulwarkv1.ProveRequest) (*bulwarkv1.ProveResponse, error) {
 	return &bulwarkv1.ProveResponse{Certificate: s.stale.Certificate.Encode()}, nil
 }
 
-func (s lyingService) ListPending(context.Context, *bulwarkv1.ListPendingRequest) (*bulwarkv1.ListPendingResponse, error) {
+func (s byzantineService) ListPending(context.Context, *bulwarkv1.ListPendingRequest) (*bulwarkv1.ListPendingResponse, error) {
 	return &bulwarkv1.ListPendingResponse{Certificates: [][]byte{s.stale.Certificate.Encode()}}, nil
 }
 
-func (lyingService) GetIdentity(context.Context, *bulwarkv1.GetIdentityRequest) (*bulwarkv1.GetIdentityResponse, error) {
+func (byzantineService) GetIdentity(context.Context, *bulwarkv1.GetIdentityRequest) (*bulwarkv1.GetIdentityResponse, error) {
 	return &bulwarkv1.GetIdentityResponse{Principal: "admin-0"}, nil
 }
 
@@ -288,21 +288,21 @@ func TestReadsOutvoteByzantineMembers(t *testing.T) {
 		stale := apitest.Submit(t, honest, engineer.Principal(), apitest.NewFirmwarePush(), certificate.OutcomePending)
 		requireResult(t, certificate.OutcomeAccepted)(honest.Cancel(ctx, engineer, stale.Entry.Request, ""))
 		pending := apitest.Submit(t, honest, engineer.Principal(), apitest.NewFirmwarePush(), certificate.OutcomePending)
-		_, handler := bulwarkv1connect.NewCouncilServiceHandler(lyingService{stale: stale})
+		_, handler := bulwarkv1connect.NewCouncilServiceHandler(byzantineService{stale: stale})
 		for _, id := range []int{0, 5, 1} { // the three nearest
 			council.Members[id].SetFault(apitest.Fault{Handler: handler})
 		}
-		connectNearLiars := func() *client.Client { return council.Connect(client.Options{Site: apitest.HomeSite}) }
+		connectNearByzantine := func() *client.Client { return council.Connect(client.Options{Site: apitest.HomeSite}) }
 
-		requireResult(t, certificate.OutcomeDenied)(connectNearLiars().Get(ctx, engineer, engineer.Principal(), stale.ID))
-		requireResult(t, certificate.OutcomePending)(connectNearLiars().Get(ctx, engineer, engineer.Principal(), pending.ID))
-		if result, err := connectNearLiars().Prove(ctx, engineer, pending.Certificate.Index); err != nil || result.ID != pending.ID {
+		requireResult(t, certificate.OutcomeDenied)(connectNearByzantine().Get(ctx, engineer, engineer.Principal(), stale.ID))
+		requireResult(t, certificate.OutcomePending)(connectNearByzantine().Get(ctx, engineer, engineer.Principal(), pending.ID))
+		if result, err := connectNearByzantine().Prove(ctx, engineer, pending.Certificate.Index); err != nil || result.ID != pending.ID {
 			t.Errorf("Prove: got %v, %v, expected request %s", result, err, pending.ID)
 		}
-		if list, err := connectNearLiars().ListPending(ctx, engineer); err != nil || len(list) != 1 || list[0].ID != pending.ID {
+		if list, err := connectNearByzantine().ListPending(ctx, engineer); err != nil || len(list) != 1 || list[0].ID != pending.ID {
 			t.Errorf("ListPending: got %v, %v, expected only request %s", list, err, pending.ID)
 		}
-		if identity, err := connectNearLiars().GetIdentity(ctx, engineer); err != nil || identity.Principal != engineer.Principal() {
+		if identity, err := connectNearByzantine().GetIdentity(ctx, engineer); err != nil || identity.Principal != engineer.Principal() {
 			t.Errorf("GetIdentity: got %v, %v, expected %s", identity, err, engineer.Principal())
 		}
 		_, err := council.Connect(client.Options{Members: []certificate.MemberID{0}}).Get(ctx, engineer, engineer.Principal(), pending.ID)

@@ -400,7 +400,7 @@ func TestDroppedRequestsAreResentAfterTheLoadFalls(t *testing.T) {
 				member.SetFault(fault)
 			}
 		}
-		// The hedges for 2 s of dropped requests use up the budget, and the few later calls cannot repay it.
+		// The hedges for 2 s of dropped requests use up the budget, and the few later calls cannot refill it.
 		setFaults(apitest.Fault{DropsRequests: true})
 		var group sync.WaitGroup
 		group.Go(func() {

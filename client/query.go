@@ -73,7 +73,7 @@ func runQuery[T any](ctx context.Context, c *Client, plan queryPlan, ask func(co
 			values, refusal := q.recordAnswer(answer)
 			agreedCount = max(agreedCount, min(len(values), required-1))
 			if len(values) >= required || answer.err == nil && answer.claim == claimNothing {
-				q.penalizeStragglers(hedgeDelay)
+				q.penalizeSlowMembers(hedgeDelay)
 				if refusal != nil {
 					return nil, refusal
 				}
@@ -156,8 +156,8 @@ func (q *query[T]) recordAnswer(answer queryAnswer[T]) (values []T, refusal *Ref
 	return values, refusal
 }
 
-// penalizeStragglers lowers the rank of the members that made the query hedge.
-func (q *query[T]) penalizeStragglers(hedgeDelay time.Duration) {
+// penalizeSlowMembers lowers the rank of the members that made the query hedge.
+func (q *query[T]) penalizeSlowMembers(hedgeDelay time.Duration) {
 	q.client.mutex.Lock()
 	defer q.client.mutex.Unlock()
 	for e, startedAt := range q.running {

@@ -189,7 +189,7 @@ func (c *Client) chooseProbeTarget(now time.Time) (target *stream) {
 func (c *Client) recordSuccess(call *call, winner *stream, now time.Time) {
 	r := &c.router
 	if now.Sub(r.shedAt) > minHedgeDelay {
-		r.overloadBudget.recordCall(now, repaymentPerRecovery)
+		r.overloadBudget.recordCall(now, refillPerRecovery)
 	}
 	first := call.attempts[0]
 	if first.sentAt.After(r.newestSuccessSentAt) {

@@ -159,7 +159,7 @@ func TestBadRequestGetsClearErrorAndIsNotLogged(t *testing.T) {
 		}{
 			{"bad signature", altered.Encode(), bulwarkv1.Reason_REASON_BAD_SIGNATURE, 401, "invalid signature"},
 			{"other council", foreign.Encode(), bulwarkv1.Reason_REASON_BAD_SIGNATURE, 401, "another council"},
-			{"unknown principal", f.signRequest(apitest.NewSigner("stranger"), apitest.NewOpening(20)).Encode(), bulwarkv1.Reason_REASON_UNKNOWN_PRINCIPAL, 401, "stranger"},
+			{"unknown principal", f.signRequest(apitest.NewSigner("unregistered"), apitest.NewOpening(20)).Encode(), bulwarkv1.Reason_REASON_UNKNOWN_PRINCIPAL, 401, "unregistered"},
 			{"key of another principal", f.signRequest(client.NewSigner("eng-0001", engineer), apitest.NewOpening(20)).Encode(), bulwarkv1.Reason_REASON_UNKNOWN_PRINCIPAL, 401, "has no key"},
 			{"old ID", signWithID(certificate.NewRequestID(time.Now().Add(-6 * time.Minute))), bulwarkv1.Reason_REASON_EXPIRED, 400, "time window"},
 			{"future ID", signWithID(certificate.NewRequestID(time.Now().Add(6 * time.Minute))), bulwarkv1.Reason_REASON_EXPIRED, 400, "time window"},

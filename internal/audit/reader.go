@@ -20,9 +20,9 @@ import (
 
 const (
 	retryDelay = 250 * time.Millisecond
-	// stragglerTimeout is how long a poll of all members waits for the rest
+	// slowMemberTimeout is how long a poll of all members waits for the rest
 	// after the first good answer.
-	stragglerTimeout = 2 * time.Second
+	slowMemberTimeout = 2 * time.Second
 	// maxTipSize exceeds a certified header with 256 signatures.
 	maxTipSize = 32 << 10
 )
@@ -196,7 +196,7 @@ func pollMembers[T any](ctx context.Context, r *Reader, list func() []memberSour
 				if err != nil {
 					failures = append(failures, labelError(member.String(), err))
 				} else if results = append(results, result); len(results) == 1 {
-					time.AfterFunc(stragglerTimeout, cancel)
+					time.AfterFunc(slowMemberTimeout, cancel)
 				}
 			})
 		}

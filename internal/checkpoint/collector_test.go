@@ -188,21 +188,21 @@ func TestServedCheckpointNeverRegresses(t *testing.T) {
 
 func TestSplitCosignatureConvictsThroughGossip(t *testing.T) {
 	for _, gossipArrivesFirst := range []bool{false, true} {
-		runWithMember(t, func(t *testing.T, deceived *testMember, statement certificate.Statement) {
-			witness := startMember(t, deceived.chain, 1)
+		runWithMember(t, func(t *testing.T, receiver *testMember, statement certificate.Statement) {
+			witness := startMember(t, receiver.chain, 1)
 			witness.commitTip()
 			forged := statement
 			forged.Hash[0] ^= 1
-			deceived.receiveFrom(forged, 3, 3)
-			if len(deceived.broadcast) != 2 || len(deceived.evidence) != 0 {
-				t.Fatalf("%d broadcasts and %d reports, expected the own cosignature, one gossip and no report", len(deceived.broadcast), len(deceived.evidence))
+			receiver.receiveFrom(forged, 3, 3)
+			if len(receiver.broadcast) != 2 || len(receiver.evidence) != 0 {
+				t.Fatalf("%d broadcasts and %d reports, expected the own cosignature, one gossip and no report", len(receiver.broadcast), len(receiver.evidence))
 			}
 			if gossipArrivesFirst {
-				witness.Receive(0, deceived.broadcast[1])
+				witness.Receive(0, receiver.broadcast[1])
 			}
 			witness.receiveFrom(statement, 3)
-			witness.Receive(0, deceived.broadcast[1])
-			witness.Receive(2, deceived.broadcast[1])
+			witness.Receive(0, receiver.broadcast[1])
+			witness.Receive(2, receiver.broadcast[1])
 			if len(witness.evidence) != 1 {
 				t.Fatalf("%d reports, expected 1", len(witness.evidence))
 			}

@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// GrantLifetime is the time for which a grant can issue tokens.
-	GrantLifetime = time.Hour
+	// grantLifetime is the time for which a grant can issue tokens.
+	grantLifetime = time.Hour
 	// Window is the largest distance between a token's issue time and a member's clock.
 	Window = 2 * time.Minute
 
@@ -54,7 +54,7 @@ func (g *grant) writeUnsigned(builder *cryptobyte.Builder) {
 
 // Covers reports whether the grant can issue a token at the given time.
 func (g *grant) Covers(at certificate.Timestamp) bool {
-	return at >= g.grantedAt && at.Sub(g.grantedAt) <= GrantLifetime
+	return at >= g.grantedAt && at.Sub(g.grantedAt) <= grantLifetime
 }
 
 // Token lets the holder of Key read at one member.

@@ -53,7 +53,7 @@ func TestTokenIsBoundToCouncilMemberAndTime(t *testing.T) {
 	}
 	for _, key := range []crypto.Signer{ed25519.NewKeyFromSeed(make([]byte, 32)), p256Key} {
 		session := newTestSession(t, key)
-		header, late := session.IssueToken(testMember, testTime).String(), testTime.Add(GrantLifetime+time.Second)
+		header, late := session.IssueToken(testMember, testTime).String(), testTime.Add(grantLifetime+time.Second)
 		if err := verifyHeader(header, testCouncil, testMember, testTime.Add(Window)); err != nil {
 			t.Errorf("%T: valid token: %v", key, err)
 		}

@@ -9,7 +9,7 @@
 // Invariants:
 //
 //  1. A block is stored only after a commit QC for it or a descendant has been
-//     verified. No height, size or snapshot that a peer reports is believed
+//     verified. No height, size or snapshot that a peer reports is trusted
 //     without such a QC.
 //  2. Frames are verified while their source is still known, so a failure is
 //     attributed to the peer that caused it.

@@ -15,7 +15,7 @@ const (
 )
 
 // VerifyHeader checks that a membership of council committed the header. A
-// retired membership is believed only up to the seal that retired it.
+// retired membership is trusted only up to the seal that retired it.
 func VerifyHeader(council *certificate.Council, certified *certificate.CertifiedHeader) error {
 	header := &certified.Header
 	membership, found := council.FindMembership(header.MembershipHash)

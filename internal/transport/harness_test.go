@@ -212,7 +212,7 @@ func (c *testCouncil) startNodeWith(id int, membership *certificate.Membership, 
 				return nil, net.ErrClosed
 			}
 			member.PeerAddress = address.(string)
-			conn, err := DialTCP(ctx, member)
+			conn, err := dialTCP(ctx, member)
 			if err != nil {
 				return nil, err
 			}

@@ -106,7 +106,7 @@ func New(config Config) (*Transport, error) {
 		return nil, errors.New("transport: Config.Listener and Config.Handler are required")
 	}
 	if config.Dial == nil {
-		config.Dial = DialTCP
+		config.Dial = dialTCP
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
@@ -126,8 +126,8 @@ func New(config Config) (*Transport, error) {
 	return t, nil
 }
 
-// DialTCP is the default of Config.Dial.
-func DialTCP(ctx context.Context, member certificate.Member) (net.Conn, error) {
+// dialTCP is the default of Config.Dial.
+func dialTCP(ctx context.Context, member certificate.Member) (net.Conn, error) {
 	var dialer net.Dialer
 	return dialer.DialContext(ctx, "tcp", member.PeerAddress)
 }

@@ -208,7 +208,7 @@ func (b *Behavior) FilterIncoming(_ certificate.MemberID, message wire.Message) 
 // FilterSubmitted implements member.Interceptor.
 func (b *Behavior) FilterSubmitted(input *state.Input) bool { return !b.isCensored(input) }
 
-// isCensored recognizes a victim's request by its content, whoever forwards it.
+// isCensored recognizes a censored request by its content, whoever forwards it.
 func (b *Behavior) isCensored(input *state.Input) bool {
 	fault, request := b.findFault(faults.Censorship), input.Request()
 	if fault == nil || request == nil {

@@ -113,7 +113,7 @@ func TestOutageCheckFindsCertificatesWithoutAQuorum(t *testing.T) {
 		isViolation bool
 	}{
 		"one killed":               {[]*faults.Injection{inject(kill, 0)}, false},
-		"two lie":                  {[]*faults.Injection{inject(faults.Fault{Kind: faults.Flood}, 0, 1)}, false},
+		"two flood":                {[]*faults.Injection{inject(faults.Fault{Kind: faults.Flood}, 0, 1)}, false},
 		"one cut off":              {[]*faults.Injection{inject(partition, 0)}, false},
 		"other clients cut off":    {[]*faults.Injection{inject(withClients, 1)}, false},
 		"two killed":               {[]*faults.Injection{inject(kill, 0, 1)}, true},

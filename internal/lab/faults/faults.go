@@ -80,7 +80,7 @@ type Fault struct {
 	DelayMilliseconds float64 `json:"delay_ms,omitzero"`
 	// SkewMilliseconds is the step of clock_skew. It may be negative.
 	SkewMilliseconds float64 `json:"skew_ms,omitzero"`
-	// Principal is the victim of censorship, or the only sender of a request_flood.
+	// Principal is the target of censorship, or the only sender of a request_flood.
 	Principal string `json:"principal,omitzero"`
 	// Site makes censorship drop the requests that this site's members forward.
 	Site string `json:"site,omitzero"`

@@ -36,15 +36,15 @@ func TestResolveTargets(t *testing.T) {
 
 func TestBadFaultsNameTheError(t *testing.T) {
 	for text, expected := range map[string]string{
-		`"kind": "melt", "target": "all"`:                           `kind "melt"`,
+		`"kind": "invalid", "target": "all"`:                        `kind "invalid"`,
 		`"kind": "kill"`:                                            "needs a target",
 		`"kind": "kill", "target": "boss"`:                          `target "boss"`,
 		`"kind": "kill", "target": [256]`:                           "no member 256",
-		`"kind": "kill", "target": "site:moon"`:                     "site:moon",
+		`"kind": "kill", "target": "site:unknown"`:                  "site:unknown",
 		`"kind": "kill", "target": "leader", "count": 5`:            "count is 5",
 		`"kind": "kill", "target": "all", "start_s": 5, "end_s": 4`: "end_s is 4",
 		`"kind": "kill", "target": "all", "begin_s": 5`:             "begin_s",
-		`"kind": "censorship", "target": "all", "site": "moon"`:     `site "moon"`,
+		`"kind": "censorship", "target": "all", "site": "unknown"`:  `site "unknown"`,
 		`"kind": "request_flood", "target": "all"`:                  "takes no target",
 	} {
 		if _, err := resolveFault(text); err == nil || !strings.Contains(err.Error(), expected) {
