@@ -9,18 +9,19 @@ const (
 	loneBlockInterval = 4 * time.Millisecond
 	// The interval stretches on a slow network or machine, so that about this
 	// many blocks are in flight.
-	targetPipelineDepth     = 4
-	singleSitePipelineDepth = 2
-	maxPipelineDepth        = 12
+	targetPipelineDepth = 4
+	maxPipelineDepth    = 12
 )
 
 // chooseBlockInterval returns the least time until the next proposal.
 func (r *Replica) chooseBlockInterval(isLoneRequest bool) time.Duration {
-	switch {
-	case !r.monitor.isSingleSite:
+	if !r.monitor.isSingleSite {
 		return max(minBlockInterval, r.proposer.commitLatency/targetPipelineDepth)
-	case isLoneRequest:
-		return max(loneBlockInterval, r.proposer.commitLatency/singleSitePipelineDepth)
 	}
-	return max(singleSiteBlockInterval, r.proposer.commitLatency/singleSitePipelineDepth)
+	// Without a WAN the latency is all work, to which more blocks in flight would only add.
+	interval := r.proposer.commitLatency * 2 / 3
+	if isLoneRequest {
+		return max(loneBlockInterval, interval)
+	}
+	return max(singleSiteBlockInterval, interval)
 }
