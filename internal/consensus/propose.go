@@ -36,6 +36,23 @@ func (p *proposerState) observeCommitLatency(latency time.Duration) {
 	p.commitLatency += (min(latency, 2*p.commitLatency+minBlockInterval) - p.commitLatency) / 8
 }
 
+// chooseEntryLimits returns how many inputs the block after the uncommitted chain
+// may take, and how many entries may then be in flight.
+func (r *Replica) chooseEntryLimits(chain []*blockNode) (blockLimit, flightLimit int) {
+	latency := r.proposer.commitLatency
+	if len(chain) > 0 {
+		latency = max(latency, r.now-chain[0].arrivedAt)
+	}
+	switch {
+	case !r.view.hasCommitted:
+		// The view's timeout rests on delays that were measured before the backlog.
+		return maxBlockInputCount, maxBlockInputCount
+	case latency < fastCommitLatency && !r.isDraining():
+		return 2 * maxBlockInputCount, 2 * maxEntriesInFlight
+	}
+	return maxBlockInputCount, maxEntriesInFlight
+}
+
 // propose extends this leader's chain by one block, if one is due.
 func (r *Replica) propose() {
 	isDue := r.requests.queue.Len() > 0 && r.now >= r.proposer.nextProposalAt ||
@@ -48,20 +65,18 @@ func (r *Replica) propose() {
 	if err != nil || len(chain) >= maxPipelineDepth && r.view.hasProposed {
 		return
 	}
-	parent, latency, limitScale := r.tree.root, r.proposer.commitLatency, 1
+	parent := r.tree.root
 	if len(chain) > 0 {
-		parent, latency = chain[len(chain)-1], max(latency, r.now-chain[0].arrivedAt)
+		parent = chain[len(chain)-1]
 	}
-	if latency < fastCommitLatency {
-		limitScale = 2
-	}
-	room := limitScale*maxEntriesInFlight - int(parent.block.LogSize-r.tree.root.block.LogSize)
-	if parent.block.ChildEpoch() != r.epoch.number || room <= 0 {
+	blockLimit, flightLimit := r.chooseEntryLimits(chain)
+	room := flightLimit - int(parent.block.LogSize-r.tree.root.block.LogSize)
+	if parent.block.ChildEpoch() != r.epoch.number || room <= 0 && r.view.hasProposed {
 		return
 	}
 
 	blockTime := max(r.councilTime(), parent.block.Time+1)
-	maxCount := min(room, limitScale*maxBlockInputCount)
+	maxCount := min(max(room, 0), blockLimit)
 	inputs := r.takeInputs(maxCount)
 	layer, entries := r.machine.Build(parent.layer, r.makeBlockContext(parent, blockTime), inputs)
 	frontier := *parent.frontier

@@ -153,3 +153,22 @@ func TestLateCommitOfALostLeaderShedsNothing(t *testing.T) {
 	s.runFor(150 * time.Millisecond)
 	s.require(getStatus(s.nodes[1]).Height > height && s.clients.shedCount == 0, "a late commit and no refusal")
 }
+
+// A new view's timeout cannot cover the whole backlog of the view change.
+func TestNewLeaderProposesOneBlockOfBacklogUntilItsFirstCommit(t *testing.T) {
+	t.Parallel()
+	s := startSettledScenario(t)
+	logSize, proposedSize := s.checker.getTip().LogSize, uint64(0)
+	s.dropMessages(func(_, _ *node, message wire.Message) bool {
+		if proposal, isProposal := message.(*wire.Proposal); isProposal && proposal.Vote.View == 1 {
+			proposedSize = max(proposedSize, proposal.Block.LogSize)
+		}
+		return carriesVote(message, certificate.KindCommit)
+	})
+	cutPower(s.nodes[:1])
+	for range 3000 {
+		s.submit(s.createAction(choose(s.simulation, s.clients.engineers...)), choose(s.simulation, s.nodes[1:]...))
+	}
+	s.runFor(time.Second)
+	s.require(proposedSize == logSize+1024, fmt.Sprintf("1,024 entries after index %d, not up to %d", logSize, proposedSize))
+}
