@@ -250,7 +250,7 @@ func (c *Client) startRace(call *call, winner *stream) {
 	// Under load the latencies vary more.
 	margin, winCount := max(hedgeMargin, r.latency/2), call.priorWinCount+1
 	if current.isProbe {
-		margin = max(probeMargin, r.latency/8)
+		margin = max(probeMargin, r.latency/16)
 	}
 	time.AfterFunc(margin, func() {
 		c.mutex.Lock()
