@@ -81,7 +81,7 @@ answering member: it was at `north`, `east` or `west`. Two things put it there. 
 load on a cold council are slower than the hedge delay, which looks like a primary that does not forward.
 
 Probes should have corrected that, and did in the tests, where the sites are 40 ms apart. But a probe's copy lands in the same block as the original, so a nearer member
-wins only by the way back, 4 ms from `north`, and the margin was an eighth of the latency. A smaller margin would let a Byzantine member win its way back at will.
+wins only by the way back, 4 ms from `north`, and the margin was an eighth of the latency. It is now a sixteenth; with none, a Byzantine member could win its way back at will.
 
 The client now moves to a member of its own site that answers one probe, however late. My first version skipped the probe, and kept returning to a site that was cut off. It spaces such moves by an interval that doubles, which bounds what faulty members of that
 site can cost. In the next five runs with the leader at `central`, the median there was 52 to 59 ms, against 51 to 71 in the seven before.
