@@ -81,6 +81,9 @@ The client sends its newest calls first, so the oldest wait for the end of the d
 - Under one principal's flood, the others' p99 was 181 and 187 ms against the old code's 137 and 150 ms, alternating. The flooder gets about 15% more entries. Measuring the
   usual latency only without a flood did not help (180 and 230 ms), and the cause is not known. On one busy machine the two were level: 170 and 167 ms.
 - In the overload the council ordered about 10,500 entries a second at step D, against 12,300 before. The flood's generator did not finish in that run, so the offered load may differ.
+- On one idle machine the member flood still misses its target in some runs: 192 ms against a limit of 150, and 102 to 136 ms in four shorter runs. A flooder's forwards pass between
+  the leader's 100 ms pauses, so its clients see no clean stall, and each loses 110 to 140 requests to hedges. Pauses of 400 ms were meant to make that stall clean. They gave 114 to 244 ms in seven runs, and were not kept.
+- On one machine the overload's longest wait was 4.0 s in one run and 7.9 s in another.
 - Ten flooding members cause no view change on real machines, but p99 is 450 to 500 ms. On the two machines examined, the tunnel process, shared with two flooders, used 80% of a core.
 - Every run of the pause had a stall of about 0.5 s, 5 to 7 s after its end. Blocks continued, but with few requests, so the load machine is suspected. It was not traced.
 
