@@ -115,6 +115,9 @@ processes start and restore their state, are the worst, and now weigh less in a 
 What it costs: the log is whole after 82 s instead of 27, and the limit on the snapshot start moved voting from 1.8 s to
 3 s, or 6 s with a full segment. At 43 million entries nothing can be spread, and one run gave +17%.
 
+On five machines, five runs of a site gave a p99 of 104.9, 110.7, 104.5, 83.5 and 74.3 before, and 114.3, 97.4, 104.0, 97.3
+and 75.0 during. The variation between runs exceeds any effect. The p50 rose in all five, by 1 to 7 ms.
+
 ## A paused member at full size
 
 At 10,000 requests/s the lab's clients, which ran at idle priority, overloaded their cores and a third of the requests
