@@ -83,6 +83,8 @@ The client sends its newest calls first, so the oldest wait for the end of the d
 - In the overload the council ordered about 10,500 entries a second at step D, against 12,300 before. The flood's generator did not finish in that run, so the offered load may differ.
 - On one idle machine the member flood still misses its target in some runs: 192 ms against a limit of 150, and 102 to 136 ms in four shorter runs. A flooder's forwards pass between
   the leader's 100 ms pauses, so its clients see no clean stall, and each loses 110 to 140 requests to hedges. Pauses of 400 ms were meant to make that stall clean. They gave 114 to 244 ms in seven runs, and were not kept.
+  Hedging all of a primary's calls at the first late one, stall or not, was worse: p99 184, 255, 145, 125 and 243 ms against 128, 154, 185, 121 and 128, alternating, over 8 s with 6 s of flood.
+  Without the client's return to its own site it was 134, 197, 237, 142 and 111, so that is not the cause. A flooder passes enough forwards for its client to stay for seconds.
 - On one machine the overload's longest wait was 4.0 s in one run and 7.9 s in another.
 - Ten flooding members cause no view change on real machines, but p99 is 450 to 500 ms. On the two machines examined, the tunnel process, shared with two flooders, used 80% of a core.
 - Every run of the pause had a stall of about 0.5 s, 5 to 7 s after its end. Blocks continued, but with few requests, so the load machine is suspected. It was not traced.
@@ -97,3 +99,12 @@ Reading that code found no safety error, and four of liveness. The random sweep 
 | The leader's direct copy displaced an equal relayed block during its verification, so a member that was behind did the work twice | Displace only different entries | `TestLeadersCopyOfARelayedBlockIsNotVerifiedAgain` |
 | A past leader could add blocks for its old view. They used the one preverifier, and could pass for an expired proposal of its successor. | Take entries only from the current view, and skip a replaced leader's queue | `TestFormerLeaderCannotSupplyBlocks`, for the first part |
 | Invalid blocks counted toward the processing delay, and so lengthened their leader's timeouts | Count a block once it has executed | none |
+
+## Two faults that the lab's targets and the independent check found later
+
+**A late commit hid a silent leader.** One partition of the leader's site cost 1.7 s. A member does not complain about a silent leader if it saw a commit well after
+the last heartbeat, since then only its link is down. But the lost leader's last block can commit that late by itself, once relays time out and votes are resent.
+The rule now uses the block's arrival. `TestLateCommitDoesNotHideSilentLeader` fails without that.
+
+**New leaders drowned in their backlog.** After a 10 s outage, 13 views in a row timed out, seven of them under correct leaders. Each sent up to 5,120 entries to 30 members
+before its first commit, against a timeout measured while idle. A view now has one block in flight until it commits. In five repeats of that outage there were at most 4 view changes each, against 15.
