@@ -47,7 +47,10 @@ five relays that each stayed just inside the timeout added up to a complaint aga
 
 On the emulated WAN, two runs each beside other jobs, traffic between sites fell from 22.0 to 8.8 MB/s, and p99 stayed the same: 75.6 and 76.4 ms
 direct, 75.5 and 75.9 relayed. The hop inside the site costs what the leader's 20 fewer writes save. A block under 1 KiB goes directly,
-since a lone request has nothing to save. `experiments/_overlays/direct-proposals` is the other design.
+since a lone request has nothing to save.
+
+On real machines at 100 Mbit/s, p99 was 149, 98 and 96 ms relayed against 104, 99 and 100 direct, alternating; the 149 was the first run on cold machines. So the cap was
+not what had missed that target, and the gain is bandwidth to spare, not latency. `experiments/_overlays/direct-proposals` is the other design.
 
 ## Verifying votes early
 

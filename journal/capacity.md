@@ -1,0 +1,44 @@
+# Capacity on one machine
+
+**Problem.** The target is 20,000 requests/s with a p99 of 250 ms, for 31 members on 32 vCPUs. At 16,000/s p99 was already up to 340 ms, with a fifth of the cores idle.
+
+Each change in turn, at 16,000/s for 6 s on an otherwise idle machine, three alternating rounds:
+
+| Change, cumulative | p50, ms | p99, ms | Member cores |
+|---|---|---|---|
+| `baseline` | 86, 97, 97 | 171, 214, 191 | 24.9, 24.8, 24.6 |
+| Admission that does not depend on the interval, and earlier work | 91, 88, 91 | 173, 171, 186 | 24.8, 24.5, 24.5 |
+| Requests verified off the connection's goroutine; block limits doubled | 67, 65, 67 | 156, 145, 135 | 24.7, 24.3, 24.5 |
+| A key cache without an LRU list | 67, 63, 65 | 153, 132, 127 | 24.6, 24.1, 24.4 |
+| Shared attribute records | 63, 62, 52 | 142, 137, 106 | 23.9, 23.8, 23.2 |
+| An interval of 2/3 of the commit latency, not 1/2, and the later fixes | 53, 60, 57 | 114, 122, 124 | 23.4, 23.3, 23.4 |
+
+Cores barely move, because the pacing spends what is saved on more and smaller blocks. Latency is the measure.
+
+**QCs waited behind blocks.** Without a WAN the leader is also the relay, and its connection's goroutine spent 20 ms on each block's signatures before it read the QC
+behind it. My first fix would have queued blocks before consensus saw them, but then a QC overtakes its block and the member fetches a copy. So consensus takes the
+block at once and asks the host to verify it. That also checks the leader's signature before any other work.
+
+**Entries in flight capped throughput.** 2,560 entries over a commit latency of 150 ms are 17,000/s. Doubling the limit for good failed the simulator's overload scenario:
+a council of 4,000/s then holds 1.3 s of work ahead of an urgent request. It doubles only while blocks commit within 300 ms.
+
+**Policy time was cache misses.** It cost 7.2 µs a request in a member against 2 to 3 in its benchmark, for one map per principal and resource. Most have the same attributes as
+others, and a principal's name is now added only if a condition reads it. That left 5.5 µs.
+
+## What did not work
+
+| Attempt | Result, single runs |
+|---|---|
+| More blocks in flight, to fill the idle cores | At 20,000/s, p99 was 478 ms with 2, 3.6 s with 3 and 6.2 s with 5. Each block costs 0.15 core-seconds. |
+| Hedging after up to 600 ms instead of 180 | 180 and 222 ms against 208. No gain. |
+| Waiting for room for a large block, instead of blocks of 511 and 1 entries | The simulator's slow council drained in 1.7 to 2.8 s instead of 0.2 to 2.3. Reverted. |
+| One term per key in a batch ([signatures.md](signatures.md)) | p99 396 against 1,194 ms beside other jobs, and 339 against 544 without. It would probably make 20,000/s dependable. It stays an experiment, as our own copy of the verification equation. |
+
+## Why 20,000/s is missed
+
+Members and load need 27 vCPUs, 12 of them inside the signature library, and the pacing's queue is steep there. The host's speed varies by more than the
+margin. Within 45 minutes, with nothing else on the machine, builds that differed by a few constants gave p99 from 180 ms to 20 s. Once over capacity, hedges, refusals and
+retries take a further 2 to 3 cores and the backlog does not clear: a slower machine delivered 9,800/s of the 20,000 offered. That loss of throughput in overload is the next thing to fix.
+
+The square root that decompresses each signature's R is 15% of a member's time. The leader could send the coordinate as a hint, which takes four multiplications to check,
+but the library cannot build a point from one.
