@@ -14,7 +14,7 @@ A model that had written none of the product listed the promises of the starting
 | How to read logs | Through the audit API: entries once, and every member's leaf hashes | It works across machines, and checks what an auditor would see. |
 | How many faults | f Byzantine members all the time, and up to f other faults, or a full outage, on top | Safety must hold when progress cannot. So the only liveness check is an answer within a minute. |
 
-Every check reports how many cases it saw, and the tests plant 31 violations in a real record.
+Every check reports how many cases it saw, and the tests plant 41 violations in a real record.
 
 ## Findings
 
@@ -47,18 +47,80 @@ All ran on a 32-core machine that other work kept at a load average of 45 to 90,
 | 31 | 21, 22 | 4 × 15 s | 2,000 | 147,709 and 148,291 | 0; seed 22 showed the third finding |
 | 31, after the third fix | 22, 31 | 4 × 15 s | 2,000 | 147,611 and 148,223 | 0; seed 22's longest wait fell from 28.2 to 6.4 s |
 
+## Checks added for the repeat
+
+The manual had gained relayed proposals, new admission rules, reserved table rows and new failover rules. Some older promises had no check either.
+
+| Promise | Addition | Planted violation |
+|---|---|---|
+| A faulty relay costs only time | The lab's relays could only drop. They now also alter and delay proposals and QCs. The ten Byzantine members were random, and so held one or two relays; they now hold four of five, and one replacement. | Those of the existing checks |
+| One principal cannot fill the lease table for the others | One principal takes 60 leases a second, so the table is full for the second half of a run. The model gives it 32,768 to 32,896, and predicts the others' leases exactly. | A lease denied for capacity; a unit test of the upper bound |
+| Admission delays requests and loses none | Bursts of 4,000 requests of one principal about every 40 s, and urgent requests | The existing timeout |
+| A freeze stops changes; break-glass waives only reviewers | Races of freezes with both kinds of request; break-glass against a forbid, a quota and a missing permit | Three |
+| A proposal applies wholly or not at all | A suspension followed by an invalid change | One |
+| No member hides a pending request or evidence, or alters the policy text | A twentieth check, `lists and policy` | Five |
+
+A client's record cannot decide which member the client chose, how many copies it sent, or whether a view change was needed. So the failover
+rules are checked only through the answers, and view changes were read from the members' logs.
+
 ## Runs on six machines
 
-Both had five 8-core member machines and one load machine, on a tunnelled network with the national round trips.
+All had five 8-core member machines and one load machine, on a tunnelled network with the national round trips, at 2,000 scenarios a second.
+Each was made once. In every run, no member stopped by itself.
 
-| Commit | Seed | Rounds | Operations | Violations | Longest wait |
-|---|---|---|---|---|---|
-| `1f25ce3` | 2 | 3 × 20 s | 148,552 | 0 | 10.7 s |
-| `ae61880` | 1 | 40 × 30 s | 2,963,375 | 0 | 27.0 s |
+| Commit | Seed | Rounds | Faults | Operations | Violations | View changes | Wait: p50, p90, p99, longest |
+|---|---|---|---|---|---|---|---|
+| `1f25ce3` | 2 | 3 × 20 s | | 148,552 | 0 | | longest 10.7 s |
+| `ae61880` | 1 | 40 × 30 s | 458 | 2,963,375 | 0 | 83 | 0.1, 7.6, 15.1, 27.0 s |
+| `996c4de` | 4101 | 40 × 30 s | 467 | 3,119,403 | 0 | 91 | 0.13, 6.6, 13.1, 20.2 s |
+| `1db08f7`, final | 7302 | 40 × 30 s | 422 | 3,129,178 | 0 | 71 | 0.10, 5.1, 11.7, 19.4 s |
 
-The long run was made once. No member stopped by itself, and the largest used 251 MB. What it leaves open:
+The last two have the added load and faults, so their waits do not compare exactly with the earlier ones. [liveness.md](liveness.md) has the causes of the 27 s.
 
-- Its p99 wait of 15.1 s and its longest of 27.0 s exceed the 10 s outages. [liveness.md](liveness.md) has the causes.
-- Commits after `ae61880` were not in it. They include `31df038`, which changes when the client opens connections, and
-  refactoring of the member, the transport and catch-up.
+### Waits at `996c4de`
+
+| Longest wait | Faults, on top of the ten Byzantine members | Cause |
+|---|---|---|
+| 20.2 s | 11 members paused for 10 s | Then 12 views in a row committed nothing, 7 of them under correct leaders |
+| 18.5 s | 7 mute leaders, and ten flooders | Mute members withhold complaints, so no quorum asked for a view change for 10 s; then a slow drain under the flood |
+| 18.0 s | 8 leaders paused for 10 s | Then 11 views in a row committed nothing, all under correct leaders |
+| 17.7 s | Power loss of all members for 10 s | The restart and the backlog |
+
+**Finding: a backlog replaced correct leaders every 0.3 to 0.4 s**, until f + 1 failures doubled the timeout. Members reported the idle quorum delay of 30 to 50 ms
+throughout, and in one case over 300 ms as soon as a view committed. From the code, the cause was that a new leader, having no measured latency, doubled its limits, and sent up to 5,120
+entries directly to 30 members within the idle timeout. `30caec5` allows 1,024 until the view's first commit.
+
+To test that fix, the faults of the 20.2 s wait were repeated at `1db08f7`: five pauses, 9 s apart. They caused 4, 1, 0, 3 and 0 view changes, against 14. Three leaders that
+proposed correctly were still replaced about 1 s into a backlog. With two flooders the backlog drained at about 5,000 requests a second, and so outlived three of the gaps.
+The client sends its newest calls first, so the longest wait was 47.5 s. There was no violation.
+
+A wrong guess: the 18.5 s wait first looked like a second fault of the timeouts. But all 21 members that did not flood had complained within a second; the mute ones did not send their complaints.
+
+### Waits at `1db08f7`
+
+The seed differs, so this is no controlled comparison with the run before. The member machines were 56 to 69% busy at the median.
+
+| Longest wait | Faults, on top of the ten Byzantine members |
+|---|---|
+| 19.4 s | 11 members cut off for 10 s, while all ten flood |
+| 17.7, 17.5, 16.5, 15.6 and 14.5 s | The five power losses of all members, of 10 s each |
+| 11.6 to 13.2 s | The other eight pauses and partitions of 11 members |
+| 10.7 to 12.8 s | Four rounds whose other faults left fewer than 21 correct members for 10 s |
+| At most 3.7 s | The other 22 rounds |
+
+The logs show 82 moves to a later view; the lab counts the 71 whose new view arrived. Of the 82, 56 left a leader that was Byzantine or itself the target of a fault, or
+fell within a fault of leaders, whose targets the logs do not name. The other 26 replaced a correct, reachable leader:
+
+| Count | When | Judgement |
+|---|---|---|
+| 6 | The proposal had expired in an outage | As designed |
+| 16 | During or at the end of 10 other faults on top of the Byzantine members; 9 of them in one round, with a bare quorum that included Byzantine members | More than f faults, where progress is not promised |
+| 4 | Within 5 s of the end of a stall, one each time, under its backlog | **Open.** The finding above is reduced, not removed. |
+
+None happened in the rest of the run, when the ten Byzantine members were the only faults.
+
+What the runs leave open:
+
 - Power loss was the lab's emulation, and the membership never changed.
+- Of the four tables with reserved rows, only that of leases was filled. The limits on large proposals were not reached.
+- No request flood ran beyond the bursts, and all clients were on one machine.
