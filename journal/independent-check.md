@@ -124,3 +124,6 @@ What the runs leave open:
 - Power loss was the lab's emulation, and the membership never changed.
 - Of the four tables with reserved rows, only that of leases was filled. The limits on large proposals were not reached.
 - No request flood ran beyond the bursts, and all clients were on one machine.
+
+Two members each logged one failed scrub of a seal, 13 to 15 s after restarting from a bit flip. The seal is rewritten from its frame, which they did not hold at that time.
+The scrub repeats every 20 s and logged no second failure; the rewritten file was not inspected.
