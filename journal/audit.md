@@ -102,13 +102,14 @@ free transport. No two blocks share work in their roots, because the fold starts
   last year of seven still reads the first six, without signatures or policy.
 - A search by principal scans its whole time range. An index would be fast, but a member could leave matches out of it.
 
-## The auditors' cost, measured three times
+## The auditors' cost, measured four times
 
 | Commit and host | No auditors, median p99 | Control council | This council |
 |---|---|---|---|
 | Before the replay speed-up, quiet | 31.8 ms | 33.2 | 33.7 (+6%) |
 | `1db08f7`, host withheld 1,768 core-seconds | 52.1 | 176.0 | 144.7 |
 | `1db08f7`, otherwise idle virtual machine | 41.8 | 56.7 | 49.8 (+19%) |
+| The same, 10 minutes later | 60.0 | 152.8 | 144.4 |
 
-In the last two the control, which never touches the measured council, did more harm than the auditors. So they measure the host. I did not find out whether the faster
-replay, which moves more data in the same time, has a share in it. The docs give the last row.
+In the last three the control, which never touches the measured council, did more harm than the auditors. So they mostly measure the host. I did not find out whether the faster
+replay, which moves more data in the same time, has a share in it. Auditors on another machine would settle it.
