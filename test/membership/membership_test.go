@@ -46,9 +46,7 @@ func TestRotateAllKeysAndReplaceMembersUnderLoad(t *testing.T) {
 
 	arguments := []string{"put-members"}
 	for _, founder := range founders {
-		directory := provision.GetMemberPath(c.Directory, founder.ID)
-		c.runCommand(exitSuccess, "member", "rotate", "--dir", directory)
-		arguments = append(arguments, filepath.Join(directory, provision.DescriptorFile))
+		arguments = append(arguments, c.rotateKeys(founder.ID))
 	}
 	c.changeMembership(arguments...)
 	c.waitUntilVoting(offline)
@@ -96,14 +94,19 @@ func TestAddAndRemoveMembersUnderLoad(t *testing.T) {
 	c.checkQuorumWith()
 }
 
+// rotateKeys gives a member new keys, and returns the path of its new descriptor.
+func (c *council) rotateKeys(id certificate.MemberID) string {
+	directory := provision.GetMemberPath(c.Directory, id)
+	c.runCommand(exitSuccess, "member", "rotate", "--dir", directory)
+	return filepath.Join(directory, provision.DescriptorFile)
+}
+
 // The peers can connect to such a member, but refuse the key with which it opens catch-up streams.
 func TestMemberThatMissedOnlyItsOwnRotationCatchesUp(t *testing.T) {
 	c := startCouncil(t, 4)
 	const offline = 3
 	c.Kill(offline)
-	directory := provision.GetMemberPath(c.Directory, offline)
-	c.runCommand(exitSuccess, "member", "rotate", "--dir", directory)
-	c.changeMembership("put-members", filepath.Join(directory, provision.DescriptorFile))
+	c.changeMembership("put-members", c.rotateKeys(offline))
 	for range 200 { // more blocks than peers keep for consensus to fetch
 		_, err := c.client.Submit(counciltest.NewContext(t), c.signer, newActionRequest())
 		require.NoError(t, err)

@@ -40,8 +40,7 @@ func TestWipedMemberDoesNotRunARetiredMembership(t *testing.T) {
 	const wiped = 3
 	c.Kill(wiped)
 	directory := provision.GetMemberPath(c.Directory, wiped)
-	c.runCommand(exitSuccess, "member", "rotate", "--dir", directory)
-	c.changeMembership("put-members", filepath.Join(directory, provision.DescriptorFile))
+	c.changeMembership("put-members", c.rotateKeys(wiped))
 	c.waitUntilVoting(wiped)
 	current, err := c.client.Council().MarshalJSON()
 	require.NoError(t, err)
