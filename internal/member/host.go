@@ -16,15 +16,7 @@ func (h *host) Send(to certificate.MemberID, message wire.Message) {
 	h.sendEncoded(to, message, wire.Encode(message))
 }
 
-func (h *host) Multicast(to []certificate.MemberID, message wire.Message) {
-	if len(to) == 0 {
-		return
-	}
-	frame := wire.Encode(message)
-	for _, id := range to {
-		h.sendEncoded(id, message, frame)
-	}
-}
+func (h *host) Multicast(to []certificate.MemberID, message wire.Message) { h.multicast(to, message) }
 
 func (h *host) Broadcast(message wire.Message) { h.broadcast(message) }
 

@@ -25,13 +25,25 @@ func (m *member) sendEncoded(to certificate.MemberID, message wire.Message, fram
 	}
 }
 
-func (m *member) broadcast(message wire.Message) {
+// multicast encodes message once for all of recipients.
+func (m *member) multicast(recipients []certificate.MemberID, message wire.Message) {
+	if len(recipients) == 0 {
+		return
+	}
 	frame := wire.Encode(message)
+	for _, id := range recipients {
+		m.sendEncoded(id, message, frame)
+	}
+}
+
+func (m *member) broadcast(message wire.Message) {
+	recipients := make([]certificate.MemberID, 0, certificate.MaxMemberCount)
 	for _, peer := range m.ledger.Council().Membership().Members() {
 		if peer.ID != m.self {
-			m.sendEncoded(peer.ID, message, frame)
+			recipients = append(recipients, peer.ID)
 		}
 	}
+	m.multicast(recipients, message)
 }
 
 // SendUnfiltered implements Network.
