@@ -37,7 +37,7 @@ func (c *Client) handleAnswers(call *call) (*Result, nextStep, error) {
 			result, err := c.verifyAnswer(call, answer)
 			if err == nil {
 				c.mutex.Lock()
-				c.recordSuccess(call, answer.stream, time.Now())
+				c.recordSuccess(call, answer.stream, result, time.Now())
 				c.mutex.Unlock()
 				return result, next, nil
 			}

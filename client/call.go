@@ -66,6 +66,12 @@ func (c *call) hasUsed(s *stream) bool {
 	return slices.ContainsFunc(c.attempts, func(a attempt) bool { return a.stream == s })
 }
 
+func (c *call) isUsable(e *endpoint) bool {
+	return e.isReady() && e.stream.pending[c.tag] == nil && len(e.stream.queue) < maxQueueLength && c.refusals[e.member.ID] == nil
+}
+
+func (c *call) isUnused(e *endpoint) bool { return c.isUsable(e) && !c.hasUsed(e.stream) }
+
 func (c *call) countPending() (count int) {
 	for _, attempt := range c.attempts {
 		if attempt.stream.pending[c.tag] != nil {
@@ -166,6 +172,9 @@ func (c *Client) dispatchAttempts(call *call, isFree bool) (time.Duration, <-cha
 		if delay := call.hedgedEarlyAt.Add(r.getHedgeDelay()).Sub(now); delay > 0 && call.countPending() > 1 {
 			return delay, nil
 		}
+		if delay := call.attempts[0].sentAt.Add(r.getHedgeDelay()).Sub(now); delay > 0 && call.hedgeCount == 0 && call.hint == nil {
+			return delay, nil // only the check for a stall was due
+		}
 	}
 	switch {
 	case len(call.refusals) > 1:
@@ -203,6 +212,9 @@ func (c *Client) dispatchAttempts(call *call, isFree bool) (time.Duration, <-cha
 		r.hedgeBudget.recordCall(now, refillPerCall)
 		r.overloadBudget.recordCall(now, refillPerCall)
 		c.probeIfDue(call, now)
+		if r.isBusy() {
+			return min(r.latency+stallCheckMargin, r.getHedgeDelay()), streamReady
+		}
 	default:
 		if call.hedgeCount == 0 && !isFree {
 			call.wasOvertaken = r.newestSuccessSentAt.Sub(call.attempts[0].sentAt) > hedgeMargin
@@ -217,9 +229,10 @@ func (c *Client) dispatchAttempts(call *call, isFree bool) (time.Duration, <-cha
 
 // hedgeBehindStall runs when a call is late. If the primary has stopped answering,
 // its newer calls would each be late too, so they do not wait for their own timers.
+// They are spread over the other members, so the first to succeed names one that forwards.
 func (c *Client) hedgeBehindStall(now time.Time) {
 	r := &c.router
-	if r.primary == nil || !r.primary.isStalled(now, r.getHedgeDelay()/3) || now.Sub(r.hedgedEarlyAt) < earlyHedgeInterval {
+	if r.primary == nil || !r.primary.isStalled(now, max(minStallTime, r.latency/2)) || now.Sub(r.hedgedEarlyAt) < earlyHedgeInterval {
 		return
 	}
 	r.hedgedEarlyAt = now
@@ -228,7 +241,7 @@ func (c *Client) hedgeBehindStall(now time.Time) {
 			continue
 		}
 		// Most of the budget stays with the calls that have to get past several members.
-		s := c.chooseStream(call, now)
+		s := c.chooseLeastLoadedStream(call, now)
 		if s == nil || r.hedgeBudget.spent > r.hedgeBudget.getCapacity()/4 || !r.hedgeBudget.spend(now, 1) {
 			return
 		}

@@ -90,10 +90,64 @@ func TestStalledPrimaryDelaysFewCalls(t *testing.T) {
 		c, primary := warmUp(t, council)
 		offerLoad(t, c, 2500*time.Microsecond, 500*time.Millisecond)
 		primary.SetFault(memberFaults["drops requests"])
-		latencies := offerLoad(t, c, 2500*time.Microsecond, 500*time.Millisecond)
-		slow := slices.DeleteFunc(latencies, func(latency time.Duration) bool { return latency < 125*time.Millisecond })
-		if len(slow) > 20 {
-			t.Errorf("%d calls waited over 125ms, expected at most 20", len(slow))
+		checkSlowCount(t, offerLoad(t, c, 2500*time.Microsecond, 500*time.Millisecond), 125*time.Millisecond, 20)
+	})
+}
+
+// startOtherClient keeps the council proposing blocks for duration.
+func startOtherClient(t *testing.T, council *apitest.Council, member certificate.MemberID, duration time.Duration) (wait func()) {
+	t.Helper()
+	var group sync.WaitGroup
+	other := council.Connect(client.Options{Members: []certificate.MemberID{member}})
+	group.Go(func() { offerLoad(t, other, 10*time.Millisecond, duration) })
+	return group.Wait
+}
+
+func checkSlowCount(t *testing.T, latencies []time.Duration, threshold time.Duration, limit int) {
+	t.Helper()
+	slow := slices.DeleteFunc(latencies, func(latency time.Duration) bool { return latency < threshold })
+	t.Logf("%d calls waited over %s", len(slow), threshold)
+	if len(slow) > limit {
+		t.Errorf("%d calls waited over %s, expected at most %d", len(slow), threshold, limit)
+	}
+}
+
+// Only the farthest of the five members forwards, and the others answer for it.
+func TestBusyClientFindsForwardingMemberInOneRound(t *testing.T) {
+	apitest.Run(t, 5, func(t *testing.T, council *apitest.Council) {
+		defer startOtherClient(t, council, 4, 2500*time.Millisecond)()
+		c, _ := warmUp(t, council)
+		offerLoad(t, c, 2500*time.Microsecond, 500*time.Millisecond)
+		for _, member := range council.Members[:4] {
+			member.SetFault(memberFaults["drops requests"])
+		}
+		checkSlowCount(t, offerLoad(t, c, 2500*time.Microsecond, 1500*time.Millisecond), 150*time.Millisecond, 60)
+	})
+}
+
+// No call waits long enough for its hedge to matter.
+func TestBusyClientLeavesPrimaryThatForwardsInBursts(t *testing.T) {
+	apitest.Run(t, 10, func(t *testing.T, council *apitest.Council) {
+		defer startOtherClient(t, council, 4, 2500*time.Millisecond)()
+		c, primary := warmUp(t, council)
+		offerLoad(t, c, 2500*time.Microsecond, 500*time.Millisecond)
+		primary.SetFault(apitest.Fault{ForwardInterval: 100 * time.Millisecond})
+		checkLatencies(t, "afterwards", offerLoad(t, c, 2500*time.Microsecond, 1500*time.Millisecond)[120:], remoteLatency)
+	})
+}
+
+func TestSlowCommitsKeepPrimary(t *testing.T) {
+	apitest.Run(t, 10, func(t *testing.T, council *apitest.Council) {
+		defer startOtherClient(t, council, 4, 2*time.Second)()
+		c, _ := warmUp(t, council)
+		offerLoad(t, c, 2500*time.Microsecond, 500*time.Millisecond)
+		for _, member := range council.Members {
+			member.SetFault(apitest.Fault{ResponseDelay: 160 * time.Millisecond})
+		}
+		connectionsBefore := council.ConnectionCount.Load()
+		offerLoad(t, c, 2500*time.Microsecond, time.Second)
+		if count := council.ConnectionCount.Load() - connectionsBefore; count > 0 {
+			t.Errorf("the client replaced %d streams, expected none", count)
 		}
 	})
 }

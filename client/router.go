@@ -10,6 +10,10 @@ import (
 const (
 	minHedgeDelay = 100 * time.Millisecond
 	maxHedgeDelay = 180 * time.Millisecond
+	// A busy client gets answers with every block, so it looks for a stall as soon
+	// as a call has taken stallCheckMargin longer than usual.
+	stallCheckMargin = 50 * time.Millisecond
+	minStallTime     = 35 * time.Millisecond
 	// earlyHedgeInterval spaces out the scans of a stalled primary's calls.
 	earlyHedgeInterval = 10 * time.Millisecond
 	// A call's attempts count as lost once a call that was sent overtakeMargin after them has succeeded.
@@ -69,6 +73,7 @@ type routerState struct {
 	suspicionCount int
 	evictedAt      time.Time
 	censored       censoredRun
+	ordering       orderingState
 
 	// returnedAt is the time of the last move to a nearer member, and returnCount counts them.
 	returnedAt  time.Time
@@ -129,22 +134,32 @@ func (c *Client) returnToNearerMember(now time.Time) {
 // chooseStream returns the best stream for another attempt of call, or nil.
 // Streams that the call has not used come first, and then those that answer.
 func (c *Client) chooseStream(call *call, now time.Time) *stream {
-	isUsable := func(e *endpoint) bool {
-		return e.isReady() && e.stream.pending[call.tag] == nil && len(e.stream.queue) < maxQueueLength && call.refusals[e.member.ID] == nil
-	}
-	if primary := c.choosePrimary(); primary != nil && isUsable(primary.endpoint) && !call.hasUsed(primary) {
+	if primary := c.choosePrimary(); primary != nil && call.isUnused(primary.endpoint) {
 		return primary
 	}
-	isUnused := func(e *endpoint) bool { return isUsable(e) && !call.hasUsed(e.stream) }
-	isAnswering := func(e *endpoint) bool {
-		return isUnused(e) && !e.stream.isStalled(now, c.router.getHedgeDelay()) && now.Sub(e.stream.overloadedAt) > overloadMemory
-	}
-	for _, isEligible := range []func(*endpoint) bool{isAnswering, isUnused, isUsable} {
+	isAnswering := func(e *endpoint) bool { return c.isAnswering(call, e, now) }
+	for _, isEligible := range []func(*endpoint) bool{isAnswering, call.isUnused, call.isUsable} {
 		if e := c.findBestEndpoint(isEligible); e != nil {
 			return e.stream
 		}
 	}
 	return nil
+}
+
+// isAnswering reports whether call has yet to use e, and e is neither stalled nor overloaded.
+func (c *Client) isAnswering(call *call, e *endpoint, now time.Time) bool {
+	return call.isUnused(e) && !e.stream.isStalled(now, c.router.getHedgeDelay()) && now.Sub(e.stream.overloadedAt) > overloadMemory
+}
+
+// chooseLeastLoadedStream returns the answering stream with the fewest pending calls, or else any for call.
+func (c *Client) chooseLeastLoadedStream(call *call, now time.Time) *stream {
+	best := c.chooseStream(call, now)
+	for _, e := range c.endpoints {
+		if c.isAnswering(call, e, now) && len(e.stream.pending) < len(best.pending) {
+			best = e.stream
+		}
+	}
+	return best
 }
 
 // probeIfDue copies a new call to the member whose turn it is.
@@ -186,7 +201,7 @@ func (c *Client) chooseProbeTarget(now time.Time) (target *stream) {
 }
 
 // recordSuccess learns from a call that winner answered with a valid certificate.
-func (c *Client) recordSuccess(call *call, winner *stream, now time.Time) {
+func (c *Client) recordSuccess(call *call, winner *stream, result *Result, now time.Time) {
 	r := &c.router
 	if now.Sub(r.shedAt) > minHedgeDelay {
 		r.overloadBudget.recordCall(now, refillPerRecovery)
@@ -195,10 +210,11 @@ func (c *Client) recordSuccess(call *call, winner *stream, now time.Time) {
 	if first.sentAt.After(r.newestSuccessSentAt) {
 		r.newestSuccessSentAt = first.sentAt
 	}
+	forwarding := r.recordOrdering(call, result)
 	if first.stream != r.primary {
 		return
 	}
-	if call.wasOvertaken && r.recordOvertaken(now) {
+	if forwarding == forwardingWithheld || call.wasOvertaken && r.recordOvertaken(now) {
 		c.evictNonForwarder(call, now)
 		return
 	}
@@ -208,9 +224,9 @@ func (c *Client) recordSuccess(call *call, winner *stream, now time.Time) {
 	}
 	r.latency += (min(now.Sub(first.sentAt), maxHedgeDelay) - r.latency) / 8
 	switch {
-	case len(call.attempts) == 1:
+	case forwarding == forwardingConfirmed:
 		r.hedgedSince, r.suspicionCount = time.Time{}, 0
-	case call.hedgeCount == 0:
+	case forwarding == forwardingUnknown:
 	case r.hedgedSince.IsZero():
 		r.hedgedSince = now
 	case now.Sub(r.hedgedSince) > min(minHedgeDelay<<min(r.suspicionCount/4, 16), maxSuspicionTime):

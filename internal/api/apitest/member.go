@@ -27,6 +27,8 @@ type Fault struct {
 	DropsRequests bool
 	// CensoredPrincipal is DropsRequests for one principal.
 	CensoredPrincipal string
+	// ForwardInterval holds submissions until the next multiple of it.
+	ForwardInterval time.Duration
 	// Refusal refuses every submission.
 	Refusal error
 	// WrongIndex, unless zero, answers every submission with that entry.
@@ -64,6 +66,17 @@ func (m *Member) getFault() Fault {
 // Submit implements api.Backend.
 func (m *Member) Submit(inputs []*state.Input) {
 	fault := m.getFault()
+	if interval := fault.ForwardInterval; interval > 0 {
+		m.council.group.Go(func() {
+			time.Sleep(time.Until(time.Now().Truncate(interval).Add(interval)))
+			m.forwardInputs(inputs, fault)
+		})
+		return
+	}
+	m.forwardInputs(inputs, fault)
+}
+
+func (m *Member) forwardInputs(inputs []*state.Input, fault Fault) {
 	for _, input := range inputs {
 		err := fault.Refusal
 		if fault.WrongIndex != 0 {
