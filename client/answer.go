@@ -74,7 +74,6 @@ func (c *Client) recordFailure(call *call, failed answer) (nextStep, error) {
 	case hasReason(failed.err, bulwarkv1.Reason_REASON_OVERLOADED):
 		// From here on the overload budget paces the call.
 		call.wasShed, c.router.shedAt = true, time.Now()
-		c.releaseSlot(call)
 		if call.countPending() > 0 {
 			return awaitTimer, nil
 		}

@@ -34,8 +34,10 @@ type call struct {
 	// hedgedEarlyAt is when hedgeBehindStall made the first of them.
 	hedgedEarlyAt time.Time
 	// backoffCount counts the consecutive rounds in which nothing could be sent.
-	backoffCount       int
-	wasShed, holdsSlot bool
+	backoffCount int
+	wasShed      bool
+	// window is the one in which the call holds a slot, or nil.
+	window *window
 	// wasOvertaken reports that a later call had succeeded when the first hedge was sent.
 	wasOvertaken bool
 	// probe is the stream that got a copy of the first attempt, or nil.
@@ -88,11 +90,8 @@ func (c *Client) SubmitSigned(ctx context.Context, request *certificate.Request)
 		return nil, err
 	}
 	call := &call{tag: c.lastTag.Add(1), request: request, encoded: request.Encode(), answered: wait.NewSignal()}
-	if !request.Urgent {
-		if err := c.window.acquire(ctx); err != nil {
-			return nil, &UnknownOutcomeError{request.ID, err, errBacklog}
-		}
-		call.holdsSlot = true
+	if _, err := call.acquireSlot(ctx, &c.window); err != nil {
+		return nil, &UnknownOutcomeError{request.ID, err, errBacklog}
 	}
 	defer c.finishCall(call)
 	delay, streamReady := c.dispatchAttempts(call, true)
@@ -107,7 +106,11 @@ func (c *Client) SubmitSigned(ctx context.Context, request *certificate.Request)
 				return result, err
 			}
 			if next == resendAfterBackoff {
-				timer.Reset(c.computeShedBackoff(call))
+				backoff, err := c.waitForRetrySlot(ctx, call)
+				if err != nil {
+					return nil, c.newUnknownOutcome(call, err)
+				}
+				timer.Reset(backoff)
 			}
 			if next <= resendAfterBackoff {
 				continue
@@ -125,10 +128,13 @@ func (c *Client) SubmitSigned(ctx context.Context, request *certificate.Request)
 	return nil, c.newUnknownOutcome(call, errClosed)
 }
 
-func (c *Client) computeShedBackoff(call *call) time.Duration {
+// waitForRetrySlot returns the rest of a shed call's backoff. Only calls with a slot
+// poll the budget, so the cost of waiting does not grow with the backlog.
+func (c *Client) waitForRetrySlot(ctx context.Context, call *call) (time.Duration, error) {
+	waitTime, err := call.acquireSlot(ctx, &c.retryWindow)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return computeBackoff(poolCheckInterval, maxRetryDelay, call.hedgeCount)
+	return computeBackoff(poolCheckInterval, maxRetryDelay, call.hedgeCount) - waitTime, err
 }
 
 func (c *Client) newUnknownOutcome(call *call, cause error) error {
@@ -147,13 +153,27 @@ func (c *Client) finishCall(call *call) {
 	for _, attempt := range call.attempts {
 		delete(attempt.stream.pending, call.tag)
 	}
-	c.releaseSlot(call)
+	call.releaseSlot()
 }
 
-func (c *Client) releaseSlot(call *call) {
-	if call.holdsSlot {
-		call.holdsSlot = false
+// acquireSlot moves a call that is not urgent into w, and returns how long that took.
+func (c *call) acquireSlot(ctx context.Context, w *window) (time.Duration, error) {
+	if c.request.Urgent || c.window == w {
+		return 0, nil
+	}
+	c.releaseSlot()
+	startedAt := time.Now()
+	if err := w.acquire(ctx); err != nil {
+		return 0, err
+	}
+	c.window = w
+	return time.Since(startedAt), nil
+}
+
+func (c *call) releaseSlot() {
+	if c.window != nil {
 		c.window.release()
+		c.window = nil
 	}
 }
 

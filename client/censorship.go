@@ -26,7 +26,7 @@ type censoredRun struct {
 func (r *routerState) recordOvertaken(now time.Time) bool {
 	run := &r.censored
 	// An overloaded council serves a principal with a backlog after the others.
-	if now.Sub(r.shedAt) < overloadMemory {
+	if r.isOverloaded(now) {
 		return false
 	}
 	if now.Sub(run.lastAt) > 2*maxSuspicionTime {

@@ -74,7 +74,8 @@ type Client struct {
 	pinnedSequence int
 	clock          councilClock
 	sessions       sessionCache
-	window         window
+	// window holds new calls, and retryWindow those that a member has shed.
+	window, retryWindow window
 
 	// lifetime ends with Close.
 	lifetime context.Context

@@ -141,9 +141,7 @@ func TestSlowCommitsKeepPrimary(t *testing.T) {
 		defer startOtherClient(t, council, 4, 2*time.Second)()
 		c, _ := warmUp(t, council)
 		offerLoad(t, c, 2500*time.Microsecond, 500*time.Millisecond)
-		for _, member := range council.Members {
-			member.SetFault(apitest.Fault{ResponseDelay: 160 * time.Millisecond})
-		}
+		setAllFaults(council, apitest.Fault{ResponseDelay: 160 * time.Millisecond})
 		connectionsBefore := council.ConnectionCount.Load()
 		offerLoad(t, c, 2500*time.Microsecond, time.Second)
 		if count := council.ConnectionCount.Load() - connectionsBefore; count > 0 {
@@ -182,6 +180,12 @@ func TestFaultyPrimaryDelaysOnlyOneOfSequentialRequests(t *testing.T) {
 				checkLatencies(t, "afterwards", latencies[1:], remoteLatency)
 			})
 		})
+	}
+}
+
+func setAllFaults(council *apitest.Council, fault apitest.Fault) {
+	for _, member := range council.Members {
+		member.SetFault(fault)
 	}
 }
 
@@ -333,19 +337,14 @@ func TestKeyRotationFailsNoRequest(t *testing.T) {
 func TestDroppedRequestsAreResentAfterTheLoadFalls(t *testing.T) {
 	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
 		c, _ := warmUp(t, council)
-		setFaults := func(fault apitest.Fault) {
-			for _, member := range council.Members {
-				member.SetFault(fault)
-			}
-		}
 		// The hedges for 2 s of dropped requests use up the budget, and the few later calls cannot refill it.
-		setFaults(apitest.Fault{DropsRequests: true})
+		setAllFaults(council, apitest.Fault{DropsRequests: true})
 		var group sync.WaitGroup
 		group.Go(func() {
 			checkLatencies(t, "dropped", offerLoad(t, c, 4*time.Millisecond, 2*time.Second), 10*time.Second)
 		})
 		time.Sleep(2 * time.Second)
-		setFaults(apitest.Fault{})
+		setAllFaults(council, apitest.Fault{})
 		offerLoad(t, c, 500*time.Millisecond, 20*time.Second)
 		group.Wait()
 

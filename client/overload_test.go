@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/api/apitest"
@@ -28,9 +30,7 @@ func TestHealthyCouncilSeesFewCopies(t *testing.T) {
 func TestOverloadCausesNoRetryStorm(t *testing.T) {
 	apitest.Run(t, 10, func(t *testing.T, council *apitest.Council) {
 		c, _ := warmUp(t, council)
-		for _, member := range council.Members {
-			member.SetFault(apitest.Fault{Refusal: mempool.ErrOverloaded})
-		}
+		setAllFaults(council, apitest.Fault{Refusal: mempool.ErrOverloaded})
 		const requestCount = 3000
 		var group sync.WaitGroup
 		for range requestCount {
@@ -49,9 +49,7 @@ func TestOverloadCausesNoRetryStorm(t *testing.T) {
 		if count > requestCount*115/100 {
 			t.Errorf("%d requests caused %d submissions, expected at most 15%% more", requestCount, count)
 		}
-		for _, member := range council.Members {
-			member.SetFault(apitest.Fault{})
-		}
+		setAllFaults(council, apitest.Fault{})
 		checkLatencies(t, "afterwards", offerLoad(t, c, 10*time.Millisecond, time.Second), remoteLatency)
 	})
 }
@@ -93,6 +91,33 @@ func TestViewChangeCausesNoHandshake(t *testing.T) {
 	})
 }
 
+// The backlog is larger than the window of calls that poll for a retry.
+func TestLargeShedBacklogDrainsOrEndsWithClient(t *testing.T) {
+	for _, isClosed := range []bool{false, true} {
+		apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+			c, _ := warmUp(t, council)
+			setAllFaults(council, apitest.Fault{Refusal: mempool.ErrOverloaded})
+			var group sync.WaitGroup
+			for range 3000 {
+				group.Go(func() {
+					if _, err := c.Submit(t.Context(), engineer, apitest.NewOpening(20)); (err != nil) != isClosed {
+						t.Errorf("got error %v with isClosed = %t", err, isClosed)
+					}
+				})
+				time.Sleep(500 * time.Microsecond)
+			}
+			if isClosed {
+				c.Close()
+			}
+			setAllFaults(council, apitest.Fault{})
+			endedAt := time.Now()
+			if group.Wait(); time.Since(endedAt) > 5*time.Second {
+				t.Errorf("the backlog took %s to end, expected at most 5s", time.Since(endedAt))
+			}
+		})
+	}
+}
+
 func TestShedRequestsRecoverSoonAfterOverload(t *testing.T) {
 	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
 		c, _ := warmUp(t, council)
@@ -101,6 +126,21 @@ func TestShedRequestsRecoverSoonAfterOverload(t *testing.T) {
 			time.AfterFunc(2*time.Second, func() { member.SetFault(apitest.Fault{}) })
 		}
 		checkLatencies(t, "backlog", offerLoad(t, c, time.Millisecond, 2*time.Second), 5*time.Second)
+	})
+}
+
+// Each primary in turn sheds the client's calls, and another member takes their retries.
+func TestOverloadCausesFewEvictions(t *testing.T) {
+	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
+		c, _ := warmUp(t, council)
+		for _, member := range council.Members {
+			member.SetFault(apitest.Fault{Capacity: rate.NewLimiter(180, 10)})
+		}
+		connectionsBefore := council.ConnectionCount.Load()
+		offerLoad(t, c, 5*time.Millisecond, 10*time.Second)
+		if count := council.ConnectionCount.Load() - connectionsBefore; count > 6 {
+			t.Errorf("the client replaced %d streams in 10 s, expected at most 6", count)
+		}
 	})
 }
 

@@ -32,9 +32,10 @@ const (
 	hedgeMargin = 25 * time.Millisecond
 
 	// A slow council resembles a faulty primary, so evictions are spaced out.
-	evictionInterval = 500 * time.Millisecond
-	maxSuspicionTime = time.Minute
-	probeBanTime     = 10 * time.Minute
+	evictionInterval    = 500 * time.Millisecond
+	maxEvictionInterval = 8 * time.Second
+	maxSuspicionTime    = time.Minute
+	probeBanTime        = 10 * time.Minute
 	// The client moves to a nearer member that has answered one probe. That member may be faulty,
 	// so the interval between such moves doubles from minReturnInterval to probeBanTime.
 	minReturnInterval = 2 * time.Second
@@ -72,8 +73,10 @@ type routerState struct {
 	hedgedSince    time.Time
 	suspicionCount int
 	evictedAt      time.Time
-	censored       censoredRun
-	ordering       orderingState
+	// overloadInterval is the least time between evictions while members shed calls.
+	overloadInterval time.Duration
+	censored         censoredRun
+	ordering         orderingState
 
 	// returnedAt is the time of the last move to a nearer member, and returnCount counts them.
 	returnedAt  time.Time
@@ -214,7 +217,7 @@ func (c *Client) recordSuccess(call *call, winner *stream, result *Result, now t
 	if first.stream != r.primary {
 		return
 	}
-	if forwarding == forwardingWithheld || call.wasOvertaken && r.recordOvertaken(now) {
+	if forwarding == forwardingWithheld && r.canEvict(now) || call.wasOvertaken && r.recordOvertaken(now) {
 		c.evictNonForwarder(call, now)
 		return
 	}
@@ -290,7 +293,7 @@ func (c *Client) finishRace(finished *race, winCount int, now time.Time) {
 	switch {
 	case finished.loser != r.primary || !finished.winner.isReady:
 	case !finished.isProbe:
-		if now.Sub(r.evictedAt) > evictionInterval {
+		if now.Sub(r.evictedAt) > evictionInterval && r.canEvict(now) {
 			c.evictPrimary(finished.winner, now)
 		}
 	case winCount >= probeWinCount:
@@ -304,11 +307,23 @@ func (c *Client) finishRace(finished *race, winCount int, now time.Time) {
 	}
 }
 
+func (r *routerState) isOverloaded(now time.Time) bool { return now.Sub(r.shedAt) < overloadMemory }
+
+// canEvict spaces out evictions in an overload. Every primary then looks faulty,
+// and each eviction submits its whole backlog again.
+func (r *routerState) canEvict(now time.Time) bool {
+	return !r.isOverloaded(now) || now.Sub(r.evictedAt) > r.overloadInterval
+}
+
 // evictPrimary closes the primary's stream, which moves its calls to successor
 // at once. A nil successor stands for the best stream.
 func (c *Client) evictPrimary(successor *stream, now time.Time) {
 	r := &c.router
 	evicted := r.primary
+	if !r.isOverloaded(now) || now.Sub(r.evictedAt) > maxSuspicionTime {
+		r.overloadInterval = 0
+	}
+	r.overloadInterval = min(2*r.overloadInterval+evictionInterval, maxEvictionInterval)
 	r.primary, r.evictedAt, r.hedgedSince = successor, now, time.Time{}
 	c.closeStream(evicted, errSlow)
 }

@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/api"
 	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -29,6 +31,8 @@ type Fault struct {
 	CensoredPrincipal string
 	// ForwardInterval holds submissions until the next multiple of it.
 	ForwardInterval time.Duration
+	// Capacity, unless nil, sheds the submissions above its rate.
+	Capacity *rate.Limiter
 	// Refusal refuses every submission.
 	Refusal error
 	// WrongIndex, unless zero, answers every submission with that entry.
@@ -79,6 +83,9 @@ func (m *Member) Submit(inputs []*state.Input) {
 func (m *Member) forwardInputs(inputs []*state.Input, fault Fault) {
 	for _, input := range inputs {
 		err := fault.Refusal
+		if fault.Capacity != nil && !fault.Capacity.Allow() {
+			err = mempool.ErrOverloaded
+		}
 		if fault.WrongIndex != 0 {
 			err = &state.OrderedError{Index: fault.WrongIndex}
 		}
