@@ -17,6 +17,9 @@ const (
 	// bulkSyncDelay is how long committed blocks may stay missing before bulk
 	// catch-up, which reads peers' log stores instead of their recent blocks.
 	bulkSyncDelay = time.Second
+	// maxFetchedEpochCount is the most epochs that a member catches up by fetching. Each
+	// costs about two heartbeat intervals, since peers send one seal's QC at a time.
+	maxFetchedEpochCount = 2
 	// Answers to block and recovery requests are limited for each peer.
 	replyInterval = 20 * time.Millisecond
 	replyBurst    = 16
@@ -162,7 +165,8 @@ func (r *Replica) needsBulkSync() bool {
 	if fetcher.blockedSince == 0 || fetcher.blockedHeight != committed {
 		fetcher.blockedSince, fetcher.blockedHeight = r.now, committed
 	}
-	isFarBehind := r.commitQCs[len(r.commitQCs)-1].Height > committed+historyWindow
+	isFarBehind := r.commitQCs[len(r.commitQCs)-1].Height > committed+historyWindow ||
+		r.isReportedByHonestPeer(func(heartbeat *wire.Heartbeat) bool { return heartbeat.Epoch > r.epoch.number+maxFetchedEpochCount })
 	return r.now >= fetcher.bulkSyncAllowedAt && (isFarBehind || r.now-fetcher.blockedSince > bulkSyncDelay)
 }
 

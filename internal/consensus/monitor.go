@@ -5,6 +5,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/clock"
+	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 const (
@@ -150,6 +151,7 @@ const causeOverdue = "timed requests are overdue"
 // findComplaintCause returns why this member suspects its leader, or "".
 func (r *Replica) findComplaintCause() string {
 	monitor, leader := &r.monitor, r.getPeer(r.view.leader)
+	isBlocked := r.isViewBlocked()
 	switch {
 	case !r.isVoting():
 		return ""
@@ -157,13 +159,15 @@ func (r *Replica) findComplaintCause() string {
 		return "leader is convicted"
 	case r.hasExpiredProposal():
 		return "proposal has expired"
-	case monitor.lastCommitAt < r.recovery.votingSince && r.now < r.recovery.votingSince+startupGrace:
+	case !isBlocked && monitor.lastCommitAt < r.recovery.votingSince && r.now < r.recovery.votingSince+startupGrace:
 		return ""
 	}
-	// Doubling per view would turn f bad leaders into minutes. Only f+1 failed
-	// views in a row show that the timeout itself is too short.
-	growth := min(monitor.failedViewCount/(r.epoch.membership.FaultLimit()+1), maxBackoffShift)
-	viewTimeout := monitor.viewTimeout << growth
+	viewTimeout := monitor.viewTimeout
+	if !isBlocked {
+		// Doubling per view would turn f bad leaders into minutes. Only f+1 failed
+		// views in a row show that the timeout itself is too short.
+		viewTimeout <<= min(monitor.failedViewCount/(r.epoch.membership.FaultLimit()+1), maxBackoffShift)
+	}
 	waitedInView := r.now - max(r.view.enteredAt, monitor.watchingSince)
 	waitedForCommit := r.now - max(monitor.lastCommitAt, monitor.watchingSince)
 	switch {
@@ -177,6 +181,16 @@ func (r *Replica) findComplaintCause() string {
 		return causeOverdue
 	}
 	return ""
+}
+
+// isViewBlocked reports that a longer timeout would not help the view: this member cannot
+// vote for its next proposal, or the live members that neither complain nor have left are
+// fewer than a quorum. startupGrace and the backoff then do not apply, but the base timeouts do.
+func (r *Replica) isViewBlocked() bool {
+	remainingCount := 1 + r.countHeartbeats(func(heartbeat *wire.Heartbeat) bool {
+		return heartbeat.Epoch != r.epoch.number || max(heartbeat.View, heartbeat.TargetView) <= r.view.number
+	})
+	return r.view.hasUntimelyProposal || remainingCount < r.epoch.membership.QuorumSize()
 }
 
 // hasExpiredProposal reports that the next block is too old for the votes that it

@@ -105,6 +105,21 @@ func (r *Replica) countLivePeers() (count int) {
 	return count
 }
 
+// isReportedByHonestPeer reports that the heartbeats of more than f live peers satisfy isMatch.
+func (r *Replica) isReportedByHonestPeer(isMatch func(*wire.Heartbeat) bool) bool {
+	return r.countHeartbeats(isMatch) > r.epoch.membership.FaultLimit()
+}
+
+// countHeartbeats returns the number of live peers whose last heartbeat satisfies isMatch.
+func (r *Replica) countHeartbeats(isMatch func(*wire.Heartbeat) bool) (count int) {
+	for peer := range r.livePeers {
+		if isMatch(&peer.heartbeat) {
+			count++
+		}
+	}
+	return count
+}
+
 // IsIgnoring reports whether a peer is serving a penalty, so that the caller
 // need not read its messages.
 func (r *Replica) IsIgnoring(id certificate.MemberID) bool { return r.now < r.getPeer(id).ignoredUntil }

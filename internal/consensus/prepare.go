@@ -87,11 +87,11 @@ func (r *Replica) acceptProposalVote(sender *peer, proposal *wire.Proposal) bool
 // rules allow, in height order.
 func (r *Replica) sendPrepareVotes() {
 	current, committed := r.signer.Current(), r.tree.root.block.Height
-	if base, known := current.Base(); known {
-		if _, hasHead := current.Head(); !hasHead {
-			r.prepare(base, nil)
-		}
+	base, hasBase := current.Base()
+	if _, hasHead := current.Head(); hasBase && !hasHead {
+		r.prepare(base, nil)
 	}
+	r.view.hasUntimelyProposal = false
 	last, _ := current.LastPrepared()
 	for height := max(last.Height, committed) + 1; height <= min(r.view.highestProposal, committed+voteWindow); height++ {
 		round := r.findRoundInView(height)
@@ -103,8 +103,13 @@ func (r *Replica) sendPrepareVotes() {
 			parentQC = parentRound.findQC()
 		}
 		node := r.tree.nodes[round.proposal.Hash]
-		if node != nil && node.block.Proposer == r.view.leader && r.signer.CanPrepare(&node.block.Header, parentQC) && r.isTimely(node) {
+		if node == nil || node.block.Proposer != r.view.leader || !r.signer.CanPrepare(&node.block.Header, parentQC) {
+			continue
+		}
+		if r.isTimely(node) {
 			r.prepare(node.id(), parentQC)
+		} else if node.id() != base {
+			r.view.hasUntimelyProposal = true
 		}
 	}
 }

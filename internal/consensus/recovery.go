@@ -149,13 +149,9 @@ func (r *Replica) countRecoveryReplies() (count int) {
 
 // isBehind reports that a QC, or at least one honest peer, shows a longer log.
 func (r *Replica) isBehind() bool {
-	aheadCount := 0
-	for peer := range r.livePeers {
-		if peer.heartbeat.Epoch > r.epoch.number || peer.heartbeat.CommittedHeight > r.tree.root.block.Height+voteWindow {
-			aheadCount++
-		}
-	}
-	return len(r.commitQCs) > 0 || aheadCount > r.epoch.membership.FaultLimit() || r.signer.Current().Epoch > r.epoch.number
+	return len(r.commitQCs) > 0 || r.signer.Current().Epoch > r.epoch.number || r.isReportedByHonestPeer(func(heartbeat *wire.Heartbeat) bool {
+		return heartbeat.Epoch > r.epoch.number || heartbeat.CommittedHeight > r.tree.root.block.Height+voteWindow
+	})
 }
 
 // submitRejoin asks the council to seal the epoch, once this observer has caught up.

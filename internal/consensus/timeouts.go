@@ -14,6 +14,8 @@ const (
 	localRoundTrip = 3 * time.Millisecond
 	// processingPeriod is how long one slow vote keeps raising the timeouts.
 	processingPeriod = 500 * time.Millisecond
+	// lastDelayLifetime exceeds the gap between the votes of an idle council.
+	lastDelayLifetime = idleBlockInterval + processingPeriod
 	// Verifying client signatures is about half of the work on a block.
 	verifyToTotalRatio = 2
 	maxUtilization     = processingPeriod * 4 / 5
@@ -79,8 +81,8 @@ type processing struct {
 	waitingSince, writingSince time.Duration
 	// verifyDuration is the longest signature verification of a recent proposal.
 	verifyDuration time.Duration
-	// lastDelay stands in for maxDelays while this member signs nothing.
-	lastDelay time.Duration
+	// lastDelay stands in for maxDelays while this member signs nothing, until lastDelayExpiresAt.
+	lastDelay, lastDelayExpiresAt time.Duration
 	// maxDelays holds the longest delay of this processingPeriod and the last.
 	maxDelays [2]time.Duration
 	// verifyTotals holds the time spent verifying proposals in the same two periods.
@@ -94,6 +96,9 @@ func (p *processing) expireSamples(now time.Duration) {
 	if now > p.periodStart+processingPeriod {
 		p.maxDelays, p.periodStart = [2]time.Duration{0, p.maxDelays[0]}, now
 		p.verifyTotals = [2]time.Duration{0, p.verifyTotals[0]}
+	}
+	if now > p.lastDelayExpiresAt {
+		p.lastDelay = 0
 	}
 }
 
@@ -120,7 +125,8 @@ func (r *Replica) finishProcessing() {
 	}
 	delay := r.now - p.writingSince + p.verifyDuration
 	r.host.ObserveLatency(StageVote, delay)
-	p.maxDelays[0], p.lastDelay = max(p.maxDelays[0], delay), delay
+	p.maxDelays[0] = max(p.maxDelays[0], delay)
+	p.lastDelay, p.lastDelayExpiresAt = delay, r.now+lastDelayLifetime
 	p.writingSince, p.verifyDuration = 0, 0
 }
 

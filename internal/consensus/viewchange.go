@@ -30,6 +30,8 @@ type viewState struct {
 	relayedHeight uint64
 	// hasCommitted reports that a block of this view's leader was committed.
 	hasCommitted bool
+	// hasUntimelyProposal reports that this member refuses its next prepare vote because of the block's time.
+	hasUntimelyProposal bool
 
 	// The leader collects verified view changes and the highest lock among them.
 	viewChanges []certificate.SignedStatement

@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// Only one member of a bare quorum refuses the expired proposal, so the other two must join its complaint.
+func TestExpiredFirstProposalSkipsBackoff(t *testing.T) {
+	t.Parallel()
+	const lastView = 12 // member 0 leads it, and the failed views before it give the maximum backoff
+	s := startScenario(t, 4)
+	restoreMessages := s.dropMessages(func(_, to *node, message wire.Message) bool {
+		if proposal, isProposal := message.(*wire.Proposal); isProposal {
+			return proposal.Vote.View == lastView && to.id >= 2
+		}
+		return carriesVote(message, certificate.KindCommit)
+	})
+	s.require(s.runUntil(time.Minute, func() bool { return getStatus(s.nodes[0]).View == lastView }), "consecutive failed views")
+	s.runFor(200 * time.Millisecond)
+	cutPower(s.nodes[3:])
+	heal := s.partition(s.nodes[2:])
+	s.runFor(5 * time.Second)
+	restoreMessages()
+	heal()
+	s.requireCertificate(s.nodes[:3], time.Second)
+}
+
+// The log stores hold every committed block, so the restarted members commit none from their WALs.
+func TestExpiredProposalSkipsStartupGrace(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 4)
+	heal := s.partition(s.nodes[2:])
+	s.runFor(5 * time.Second)
+	cutPower(s.nodes)
+	heal()
+	restorePower(s.nodes)
+	s.requireCertificate(s.nodes, time.Second)
+}
+
+// The other two members of the bare quorum complain, but they are fewer than f + 1.
+func TestRestartedMembersJoinComplaintOfBareQuorum(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 7)
+	cutPower(s.nodes[:5])
+	restorePower(s.nodes[2:5])
+	s.requireCertificate(s.nodes[2:], time.Second)
+}
+
+func TestStartupGraceCoversLateLeader(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 4)
+	for _, member := range s.nodes {
+		must(member.process.store.Sync()) // a commit from the WAL would end the grace period
+	}
+	cutPower(s.nodes)
+	for _, member := range slices.Backward(s.nodes[1:]) {
+		member.start()
+		s.runFor(300 * time.Millisecond)
+	}
+	s.requireNoCertificate(s.nodes, time.Second)
+	restorePower(s.nodes)
+	s.requireCertificate(s.nodes, time.Second)
+	s.require(getStatus(s.nodes[1]).View == 0, "no view change")
+}
+
+// Votes take longer than the base timeout, and heartbeats do not show that, so only the backoff gives progress.
+func TestByzantineComplaintsDoNotCancelBackoff(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 4, 3)
+	s.adversary.rewrites = []rewrite{func(a *adversary, from *node, message wire.Message, targets []*node) bool {
+		if original, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat {
+			complaint := *original
+			complaint.TargetView = complaint.View + 1
+			a.sim.send(from, &complaint, targets...)
+		}
+		return true
+	}}
+	s.addRule(rule{getDelay: func(_, _ *node, message wire.Message) time.Duration {
+		if carriesVote(message, certificate.KindPrepare) {
+			return 2 * time.Second
+		}
+		return 0
+	}})
+	s.requireCertificate(s.nodes[:3], progressTimeout)
+}
+
+// One slow WAL write precedes an outage, in which the member signs nothing that would replace the sample.
+func TestSlowWriteBeforeOutageLeavesBaseTimeouts(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 4)
+	s.runFor(100 * time.Millisecond)
+	heal := s.partition(s.nodes[2:])
+	s.nodes[1].entryDelay = time.Second
+	s.submit(s.createAction(s.clients.engineers[0]), s.nodes[0])
+	s.runFor(100 * time.Millisecond)
+	s.nodes[1].entryDelay = 0
+	cutPower(s.nodes[:1])
+	s.runFor(5 * time.Second)
+	heal()
+	s.requireCertificate(s.nodes[1:], time.Second)
+}
+
+// The member lacks so few blocks that its peers still hold all of them for fetching.
+func TestMemberManyEpochsBehindUsesBulkCatchUp(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 4)
+	heal := s.partition(s.nodes[3:])
+	for range 30 {
+		s.rotateKeys(s.nodes[:1])
+		s.require(s.runUntil(5*time.Second, func() bool { return !s.isMembershipPending() }), "a key rotation")
+	}
+	cutPower(s.nodes[2:3])
+	heal()
+	s.requireCertificate(excludeNodes(s.nodes, s.nodes[2]), time.Second)
+}
