@@ -84,7 +84,8 @@ func (o *simulateOptions) run(command *cobra.Command) error {
 }
 
 func printSimulationSummary(summary *sim.Summary) {
-	fmt.Printf("%d runs, %.0f simulated seconds; the slowest healed quorum took %.2f s\n", summary.RunCount, summary.SimulatedSeconds, summary.MaxHealingSeconds)
+	fmt.Printf("%d runs, %.0f simulated seconds; the slowest healed quorum took %.2f s, in seed %d\n",
+		summary.RunCount, summary.SimulatedSeconds, summary.MaxHealingSeconds, summary.MaxHealingSeed)
 	for _, memberCount := range slices.Sorted(maps.Keys(summary.RunCountByMembers)) {
 		fmt.Printf("%d runs with %d members\n", summary.RunCountByMembers[memberCount], memberCount)
 	}

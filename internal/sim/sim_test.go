@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"runtime"
 	"testing"
+	"time"
 )
 
 var seedCount = flag.Uint64("seeds", 240, "number of seeds that TestSeeds runs")
@@ -41,6 +42,17 @@ func TestSeeds(t *testing.T) {
 		if summary.RunsReaching[counter] == 0 {
 			t.Errorf("none of %d runs reached %s", count, counter)
 		}
+	}
+}
+
+func TestSummaryNamesSlowestSeed(t *testing.T) {
+	t.Parallel()
+	summary := &Summary{RunCountByMembers: make(map[int]int)}
+	for seed, healingTime := range []time.Duration{time.Second, 3 * time.Second, 2 * time.Second} {
+		summary.add(&Result{Seed: uint64(seed), HealingTime: healingTime})
+	}
+	if summary.MaxHealingSeed != 1 || summary.MaxHealingSeconds != 3 {
+		t.Errorf("the slowest is seed %d with %g s, expected seed 1 with 3 s", summary.MaxHealingSeed, summary.MaxHealingSeconds)
 	}
 }
 

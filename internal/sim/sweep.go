@@ -12,8 +12,9 @@ type Summary struct {
 	RunCount          int         `json:"run_count"`
 	RunCountByMembers map[int]int `json:"run_count_by_members"`
 	SimulatedSeconds  float64     `json:"simulated_seconds"`
-	// MaxHealingSeconds is the longest Result.HealingTime.
+	// MaxHealingSeconds is the longest Result.HealingTime, and MaxHealingSeed a seed that has it.
 	MaxHealingSeconds float64 `json:"max_healing_seconds"`
+	MaxHealingSeed    uint64  `json:"max_healing_seed"`
 	// RunsReaching counts the runs with each event, and Totals the events.
 	RunsReaching Coverage `json:"runs_reaching"`
 	Totals       Coverage `json:"totals"`
@@ -25,7 +26,9 @@ func (s *Summary) add(result *Result) {
 	s.RunCount++
 	s.RunCountByMembers[result.MemberCount]++
 	s.SimulatedSeconds += result.SimulatedTime.Round(time.Second).Seconds()
-	s.MaxHealingSeconds = max(s.MaxHealingSeconds, result.HealingTime.Seconds())
+	if seconds := result.HealingTime.Seconds(); seconds >= s.MaxHealingSeconds {
+		s.MaxHealingSeconds, s.MaxHealingSeed = seconds, result.Seed
+	}
 	for counter, count := range result.Coverage {
 		s.RunsReaching[counter]++
 		s.Totals[counter] += count
