@@ -28,6 +28,8 @@ const (
 	followerByteRate = 2 << 20
 	followerBurst    = 2 * time.Second
 	frameCost        = 2 << 10
+	// A sender that is floodThreshold ahead stops being a relay, before a pause can delay its QCs.
+	floodThreshold = followerBurst / 4
 	// Blocks, proposals and forwards that this member needs cost this many times less.
 	bulkDiscount = 16
 	// A relay sends two QCs a block, and blocks can be 4 ms apart.
@@ -38,6 +40,8 @@ const (
 type inboundState struct {
 	// busyUntil is when the peer's frames so far would have arrived at followerByteRate.
 	busyUntil time.Time
+	// reportedAt is when consensus last learned that the peer floods.
+	reportedAt time.Time
 	// isPenalized is set by the consensus goroutine.
 	isPenalized atomic.Bool
 }
@@ -117,8 +121,12 @@ func (m *member) throttlePeer(from certificate.MemberID, message wire.Message, s
 		inbound.busyUntil = now
 	}
 	inbound.busyUntil = inbound.busyUntil.Add(time.Duration(cost) * time.Second / followerByteRate)
-	if excess := inbound.busyUntil.Sub(now) - followerBurst; excess > 0 {
+	lead := inbound.busyUntil.Sub(now)
+	if lead > floodThreshold && now.Sub(inbound.reportedAt) > floodThreshold {
+		inbound.reportedAt = now
 		m.postEvent(func(replica *consensus.Replica, now clock.Reading) { replica.ReportFlood(now, from) })
+	}
+	if excess := lead - followerBurst; excess > 0 {
 		m.sleep(max(excess, malformedFrameDelay)) // few long pauses cost less than many short ones
 	}
 }

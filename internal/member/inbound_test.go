@@ -19,6 +19,8 @@ func TestOnlyFloodingPeersAreReadSlowly(t *testing.T) {
 		size, frameRate int
 		isQueueOpen     bool
 		isDelayExpected bool
+		// isOnlyReported expects a flood report without a delay.
+		isOnlyReported bool
 	}{
 		"votes at 250 blocks/s":       {from: follower, message: new(wire.Votes), size: 130, frameRate: 500},
 		"QCs at 250 blocks/s":         {from: follower, message: new(wire.QC), size: 1500, frameRate: 500},
@@ -28,6 +30,7 @@ func TestOnlyFloodingPeersAreReadSlowly(t *testing.T) {
 		"forwards to the leader":      {from: follower, message: new(wire.Forward), size: 1500, frameRate: 5000, isQueueOpen: true},
 		"forwards to a follower":      {from: follower, message: new(wire.Forward), size: 1500, frameRate: 5000, isDelayExpected: true},
 		"proposals from a follower":   {from: follower, message: new(wire.Proposal), size: 300 << 10, frameRate: 100, isDelayExpected: true},
+		"a slight excess":             {from: follower, message: new(wire.Votes), size: 130, frameRate: 1060, isOnlyReported: true},
 		"many heartbeats from a peer": {from: follower, message: new(wire.Heartbeat), size: 100, frameRate: 5000, isDelayExpected: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -42,7 +45,7 @@ func TestOnlyFloodingPeersAreReadSlowly(t *testing.T) {
 				m.throttlePeer(testCase.from, testCase.message, testCase.size)
 			}
 			isDelayed, isReported := time.Since(start) > 2*duration, len(m.events) > 0
-			if isDelayed != testCase.isDelayExpected || isReported != testCase.isDelayExpected {
+			if isDelayed != testCase.isDelayExpected || isReported != (testCase.isDelayExpected || testCase.isOnlyReported) {
 				t.Errorf("%s: %v of traffic took %v to read, with %d flood reports", name, duration, time.Since(start), len(m.events))
 			}
 		})
