@@ -18,6 +18,8 @@ const (
 	// In the long run, extra attempts are a tenth of the calls plus one a second.
 	refillPerCall   = 0.1
 	refillPerSecond = 1
+	// refillPerTimelyCall is for a call that succeeded before a hedge was due, which a slow council does not allow.
+	refillPerTimelyCall = 0.4
 	// refillPerRecovery is for a success while no call is being shed. It makes
 	// the retries speed up once an overload has ended.
 	refillPerRecovery = 2
@@ -47,8 +49,11 @@ func (b *budget) getCapacity() float64 { return baseBurst + min(burstPerCall*b.c
 // recordCall counts a call toward the rate, and refills the budget by amount.
 func (b *budget) recordCall(now time.Time, amount float64) {
 	b.advanceTo(now)
-	b.spent, b.callRate = max(b.spent-amount, 0), b.callRate+1
+	b.refill(amount)
+	b.callRate++
 }
+
+func (b *budget) refill(amount float64) { b.spent = max(b.spent-amount, 0) }
 
 // spend reports whether amount was available.
 func (b *budget) spend(now time.Time, amount float64) bool {

@@ -247,26 +247,41 @@ func (c *Client) dispatchAttempts(call *call, isFree bool) (time.Duration, <-cha
 	return r.getHedgeDelay() << min(call.hedgeCount/3, 4), streamReady
 }
 
+// isPrimaryStalled does not count a busy client's calls that others forwarded as answers.
+func (r *routerState) isPrimaryStalled(now time.Time) bool {
+	stallTime := max(minStallTime, r.latency/3)
+	return r.primary.isStalled(now, stallTime) || r.isBusy() && !r.isOverloaded(now) && now.Sub(r.confirmedAt) > stallTime
+}
+
 // hedgeBehindStall runs when a call is late. If the primary has stopped answering,
 // its newer calls would each be late too, so they do not wait for their own timers.
 // They are spread over the other members, so the first to succeed names one that forwards.
 func (c *Client) hedgeBehindStall(now time.Time) {
 	r := &c.router
-	if r.primary == nil || !r.primary.isStalled(now, max(minStallTime, r.latency/2)) || now.Sub(r.hedgedEarlyAt) < earlyHedgeInterval {
+	if r.primary == nil || !r.isPrimaryStalled(now) || now.Sub(r.hedgedEarlyAt) < earlyHedgeInterval {
 		return
 	}
 	r.hedgedEarlyAt = now
 	for _, call := range r.primary.pending {
+		// Half of the budget stays with the calls that have to get past several members.
+		if r.hedgeBudget.spent > r.hedgeBudget.getCapacity()/2 {
+			return
+		}
 		if len(call.attempts) > 1 {
 			continue
 		}
-		// Most of the budget stays with the calls that have to get past several members.
-		s := c.chooseLeastLoadedStream(call, now)
-		if s == nil || r.hedgeBudget.spent > r.hedgeBudget.getCapacity()/4 || !r.hedgeBudget.spend(now, 1) {
-			return
+		copyCount := 1
+		if r.isBusy() && now.Sub(call.attempts[0].sentAt) < r.latency {
+			copyCount = 2 // the call can still be on time, unless its one copy goes to a faulty member
 		}
-		s.enqueue(call, now)
-		call.hedgeCount, call.hedgedEarlyAt = 1, now
+		for range copyCount {
+			s := c.chooseLeastLoadedStream(call, now)
+			if s == nil || !r.hedgeBudget.spend(now, 1) {
+				break
+			}
+			s.enqueue(call, now)
+			call.hedgeCount, call.hedgedEarlyAt = 1, now
+		}
 	}
 }
 

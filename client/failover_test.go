@@ -136,6 +136,20 @@ func TestBusyClientLeavesPrimaryThatForwardsInBursts(t *testing.T) {
 	})
 }
 
+// Every member of the home site answers a probe at once, and would withhold the calls after it.
+func TestBusyClientStaysWithMemberThatForwards(t *testing.T) {
+	apitest.Run(t, 16, func(t *testing.T, council *apitest.Council) {
+		defer startOtherClient(t, council, 4, 4*time.Second)()
+		c, _ := warmUp(t, council)
+		offerLoad(t, c, 2500*time.Microsecond, 500*time.Millisecond)
+		setHomeFault(council, memberFaults["drops requests"])
+		checkLatencies(t, "afterwards", offerLoad(t, c, 2500*time.Microsecond, 3*time.Second)[80:], remoteLatency)
+		setHomeFault(council, apitest.Fault{})
+		offerLoad(t, c, time.Second, 45*time.Second)
+		checkLatencies(t, "returned", offerLoad(t, c, time.Second, time.Second), homeLatency)
+	})
+}
+
 func TestSlowCommitsKeepPrimary(t *testing.T) {
 	apitest.Run(t, 10, func(t *testing.T, council *apitest.Council) {
 		defer startOtherClient(t, council, 4, 2*time.Second)()

@@ -69,7 +69,8 @@ func (r *routerState) recordOrdering(call *call, result *Result) forwarding {
 	age := current.sentAt.Sub(o.reference.sentAt)
 	hasReference, expectedAt := age < maxReferenceAge, o.reference.orderedAt.Add(min(age, maxReferenceAge))
 	threshold := minWithheldTime
-	if !call.hedgedEarlyAt.IsZero() { // an older call has shown the rest of the delay
+	// An older call has shown the rest of the delay, and a single copy shows who forwarded.
+	if !call.hedgedEarlyAt.IsZero() && len(call.attempts) == 2 {
 		threshold = hedgeMargin
 	}
 	switch {

@@ -12,7 +12,7 @@ const (
 	maxHedgeDelay = 180 * time.Millisecond
 	// A busy client gets answers with every block, so it looks for a stall as soon
 	// as a call has taken stallCheckMargin longer than usual.
-	stallCheckMargin = 50 * time.Millisecond
+	stallCheckMargin = 40 * time.Millisecond
 	minStallTime     = 35 * time.Millisecond
 	// earlyHedgeInterval spaces out the scans of a stalled primary's calls.
 	earlyHedgeInterval = 10 * time.Millisecond
@@ -39,6 +39,9 @@ const (
 	// The client moves to a nearer member that has answered one probe. That member may be faulty,
 	// so the interval between such moves doubles from minReturnInterval to probeBanTime.
 	minReturnInterval = 2 * time.Second
+	// After a primary has withheld calls, a successor that forwards is worth more than a nearer
+	// member that may not. holdDownTime keeps the calls that such a member delays under 1%.
+	holdDownTime = 30 * time.Second
 	// overloadMemory is the time for which a member's refusal for overload is remembered.
 	overloadMemory = time.Second
 )
@@ -52,6 +55,8 @@ type routerState struct {
 	primary *stream
 	// latency is a moving average over the calls that the primary answered.
 	latency time.Duration
+	// confirmedAt is when the primary last answered a call that it had forwarded itself.
+	confirmedAt time.Time
 	// newestSuccessSentAt is the latest time at which a successful call was first sent.
 	newestSuccessSentAt time.Time
 	// Refusals for overload have their own budget, so that one principal's flood
@@ -81,6 +86,8 @@ type routerState struct {
 	// returnedAt is the time of the last move to a nearer member, and returnCount counts them.
 	returnedAt  time.Time
 	returnCount int
+	// holdDownUntil suspends those moves, and probes.
+	holdDownUntil time.Time
 }
 
 // race is a call that another member has answered, and the primary has not yet.
@@ -112,7 +119,7 @@ func (c *Client) choosePrimary() *stream {
 // another site. Races cannot: a copy is in the same block, so it gains only the way back.
 func (c *Client) returnToNearerMember(now time.Time) {
 	r := &c.router
-	if r.primary == nil || now.Sub(r.returnedAt) < min(minReturnInterval<<min(r.returnCount, 16), probeBanTime) {
+	if r.primary == nil || now.Before(r.holdDownUntil) || now.Sub(r.returnedAt) < min(minReturnInterval<<min(r.returnCount, 16), probeBanTime) {
 		return
 	}
 	nearer := c.findBestEndpoint(func(e *endpoint) bool {
@@ -172,7 +179,8 @@ func (c *Client) probeIfDue(call *call, now time.Time) {
 	if r.callsSinceProbe == 1 {
 		r.firstCallAt = now
 	}
-	if now.Sub(r.probedAt) < minProbeInterval || r.callsSinceProbe < probePeriod && now.Sub(r.firstCallAt) < maxProbeInterval {
+	if now.Before(r.holdDownUntil) || now.Sub(r.probedAt) < minProbeInterval ||
+		r.callsSinceProbe < probePeriod && now.Sub(r.firstCallAt) < maxProbeInterval {
 		return
 	}
 	target := r.challenger
@@ -210,6 +218,9 @@ func (c *Client) recordSuccess(call *call, winner *stream, result *Result, now t
 		r.overloadBudget.recordCall(now, refillPerRecovery)
 	}
 	first := call.attempts[0]
+	if len(call.attempts) == 1 && now.Sub(first.sentAt) < r.getHedgeDelay() && !r.isOverloaded(now) {
+		r.hedgeBudget.refill(refillPerTimelyCall)
+	}
 	if first.sentAt.After(r.newestSuccessSentAt) {
 		r.newestSuccessSentAt = first.sentAt
 	}
@@ -217,7 +228,12 @@ func (c *Client) recordSuccess(call *call, winner *stream, result *Result, now t
 	if first.stream != r.primary {
 		return
 	}
-	if forwarding == forwardingWithheld && r.canEvict(now) || call.wasOvertaken && r.recordOvertaken(now) {
+	if forwarding == forwardingWithheld && r.canEvict(now) {
+		c.evictNonForwarder(call, now)
+		r.holdDownUntil = now.Add(holdDownTime)
+		return
+	}
+	if call.wasOvertaken && r.recordOvertaken(now) {
 		c.evictNonForwarder(call, now)
 		return
 	}
@@ -225,10 +241,12 @@ func (c *Client) recordSuccess(call *call, winner *stream, result *Result, now t
 		c.startRace(call, winner)
 		return
 	}
-	r.latency += (min(now.Sub(first.sentAt), maxHedgeDelay) - r.latency) / 8
+	if forwarding == forwardingConfirmed || forwarding == forwardingUnknown || !r.isBusy() {
+		r.latency += (min(now.Sub(first.sentAt), maxHedgeDelay) - r.latency) / 8
+	}
 	switch {
 	case forwarding == forwardingConfirmed:
-		r.hedgedSince, r.suspicionCount = time.Time{}, 0
+		r.confirmedAt, r.hedgedSince, r.suspicionCount = now, time.Time{}, 0
 	case forwarding == forwardingUnknown:
 	case r.hedgedSince.IsZero():
 		r.hedgedSince = now
@@ -267,7 +285,7 @@ func (c *Client) startRace(call *call, winner *stream) {
 	}
 	r.race = current
 	// Under load the latencies vary more.
-	margin, winCount := max(hedgeMargin, r.latency/2), call.priorWinCount+1
+	margin, winCount := max(hedgeMargin, r.latency), call.priorWinCount+1
 	if current.isProbe {
 		margin = max(probeMargin, r.latency/16)
 	}
