@@ -1,9 +1,11 @@
 package logstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
@@ -56,14 +58,16 @@ func (s *Store) readSealFile(epoch uint64) (seal certificate.CertifiedHeader, er
 func (s *Store) findSealInFrames(epoch uint64) (certificate.CertifiedHeader, error) {
 	for low, high := uint64(1), s.view.Load().open.End().BlockCount; low < high; {
 		middle := low + (high-low)/2
-		frame, err := s.loadFrame(atHeight(middle))
+		frame, err := s.loadFirstReadableFrame(middle, high)
 		switch {
 		case errors.Is(err, ErrUnavailable):
-			low = middle + 1 // after a snapshot start, the missing segments are the oldest
+			low = middle + 1 // the archive is unreachable, and the evicted segments are the oldest
 		case err != nil:
 			return certificate.CertifiedHeader{}, err
+		case frame == nil:
+			high = middle
 		case frame.Last.Epoch > epoch:
-			high = frame.FirstHeight()
+			high = min(middle, frame.FirstHeight())
 		case frame.Last.Epoch < epoch || !frame.Last.Sealed:
 			low = frame.End().BlockCount
 		default:
@@ -71,6 +75,30 @@ func (s *Store) findSealInFrames(epoch uint64) (certificate.CertifiedHeader, err
 		}
 	}
 	return certificate.CertifiedHeader{}, ErrUnavailable
+}
+
+// loadFirstReadableFrame returns the first frame with a block in [height, endHeight)
+// that is neither missing nor damaged, or nil if there is none.
+func (s *Store) loadFirstReadableFrame(height, endHeight uint64) (*Frame, error) {
+	reader := s.newCursor(context.Background())
+	defer reader.close()
+	for height < endHeight {
+		frame, err := reader.loadFrame(atHeight(height))
+		if !IsMissing(err) {
+			return frame, err
+		}
+		if location, locateError := reader.locateFrame(atHeight(height)); locateError == nil && !reader.isEvicted {
+			height = location.end.BlockCount
+			continue
+		}
+		gaps := s.Gaps()
+		index := slices.IndexFunc(gaps, func(gap Gap) bool { return gap.FirstHeight <= height && height <= gap.LastHeight })
+		if index < 0 {
+			return nil, err
+		}
+		height = gaps[index].LastHeight + 1
+	}
+	return nil, nil
 }
 
 // PutSeal durably stores a seal that lies in a Gap. The caller has verified it.
