@@ -13,10 +13,6 @@ import (
 // one with a valid QC, so that a Byzantine source cannot fill the disk.
 const maxUncertifiedBytes = 4 * MaxFrameSize
 
-// maxUnsyncedBytes spreads the writes of Restore over time. Flushing a whole
-// segment at once delays every WAL fsync on the same disk.
-const maxUnsyncedBytes = 256 << 10
-
 // Restore fetches the last segment of a missing gap, or the damaged frames of
 // a damaged one. It trusts nothing from source: the frames must form the chain
 // that leads to the stored block after them, and verifyQC must accept their
@@ -71,6 +67,7 @@ func (r *restoration) backfillSegment(gap Gap) (err error) {
 	if r.nextHeight < gap.FirstHeight || r.nextHeight > gap.LastHeight {
 		return fmt.Errorf("the source gives a segment at height %d, outside the gap [%d, %d]", r.nextHeight, gap.FirstHeight, gap.LastHeight)
 	}
+	r.writer.index.fingerprints = make([]uint32, 0, 1<<r.store.layout.SegmentBits)
 	for data, err := range r.source.ReadFrames(r.ctx, r.nextHeight, gap.LastHeight) {
 		if err == nil {
 			err = r.addFetched(data)

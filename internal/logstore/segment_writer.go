@@ -2,9 +2,14 @@ package logstore
 
 import (
 	"os"
+	"slices"
 
 	"github.com/bulwark-council/bulwark/internal/disk"
 )
+
+// maxUnsyncedBytes divides a bulk write into several fsyncs. Every WAL fsync on the
+// same disk waits behind a large one, even that of the 6 MB index of a segment.
+const maxUnsyncedBytes = 256 << 10
 
 // segmentWriter appends frames to a segment file.
 type segmentWriter struct {
@@ -31,8 +36,15 @@ func (w *segmentWriter) add(frame *Frame, encoded []byte) error {
 
 // seal appends the index and syncs the file.
 func (w *segmentWriter) seal() error {
-	if _, err := w.file.WriteAt(w.index.encode(), w.index.getDataSize()); err != nil {
-		return err
+	offset := w.index.getDataSize()
+	for part := range slices.Chunk(w.index.encode(), maxUnsyncedBytes) {
+		if _, err := w.file.WriteAt(part, offset); err != nil {
+			return err
+		}
+		if err := w.file.Sync(); err != nil {
+			return err
+		}
+		offset += int64(len(part))
 	}
-	return w.file.Sync()
+	return nil
 }
