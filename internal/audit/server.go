@@ -134,7 +134,7 @@ func (s *server) serveFrames(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", binaryContentType)
 	w.Header().Set("Cache-Control", "no-store")
 	hasStarted := false
-	for frame, err := range s.Store.ReadFrames(r.Context(), first, last) {
+	for frame, err := range s.Store.ScanFrames(r.Context(), first, last) {
 		if err != nil && !hasStarted {
 			writeStoreError(w, err)
 			return

@@ -24,6 +24,8 @@ type cursor struct {
 	segment   *Segment
 	file      disk.File
 	isEvicted bool
+	// buffer holds the last frame that was read from file.
+	buffer []byte
 }
 
 func (s *Store) newCursor(ctx context.Context) *cursor { return &cursor{store: s, ctx: ctx} }
@@ -98,10 +100,11 @@ func (c *cursor) locateFrame(block target) (frameLocation, error) {
 	return location, c.reportDamage(err)
 }
 
-// readEncoded returns the frame at a location in the open segment.
+// readEncoded returns the frame at a location in the open segment. The next call overwrites it.
 func (c *cursor) readEncoded(location frameLocation) ([]byte, error) {
 	if !c.isEvicted {
-		data, err := c.segment.readEncoded(location)
+		data, err := c.segment.readEncoded(location, c.buffer)
+		c.buffer = data
 		return data, c.reportDamage(err)
 	}
 	height := location.end.BlockCount - 1

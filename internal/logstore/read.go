@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -19,7 +20,7 @@ type Source interface {
 	FindSegment(ctx context.Context, height uint64) (firstHeight uint64, err error)
 	// ReadFrames yields, in order, the frames that hold the blocks from
 	// firstHeight to lastHeight inclusive. It ends early at the end of the
-	// source's log, and after an error.
+	// source's log, and after an error. Each frame may overwrite the previous one.
 	ReadFrames(ctx context.Context, firstHeight, lastHeight uint64) iter.Seq2[[]byte, error]
 }
 
@@ -54,8 +55,19 @@ func (s *Store) FindSegment(_ context.Context, height uint64) (firstHeight uint6
 }
 
 // ReadFrames implements Source. The last frame of the log is the open one, of
-// which a later call may return a longer version.
+// which a later call may return a longer version. The caller may retain the frames.
 func (s *Store) ReadFrames(ctx context.Context, firstHeight, lastHeight uint64) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for data, err := range s.ScanFrames(ctx, firstHeight, lastHeight) {
+			if !yield(bytes.Clone(data), err) {
+				return
+			}
+		}
+	}
+}
+
+// ScanFrames is ReadFrames without an allocation for each frame: each may overwrite the previous one.
+func (s *Store) ScanFrames(ctx context.Context, firstHeight, lastHeight uint64) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		reader := s.newCursor(ctx)
 		defer reader.close()

@@ -7,7 +7,7 @@ import "context"
 func (s *Store) MeasureSealedSize(ctx context.Context) (int64, error) {
 	var size int64
 	var index memoryIndex
-	for data, err := range s.ReadFrames(ctx, 0, s.Tip().Header.Height) {
+	for data, err := range s.ScanFrames(ctx, 0, s.Tip().Header.Height) {
 		if err != nil {
 			return 0, err
 		}

@@ -115,8 +115,9 @@ func (s *Segment) locateFrame(block target) (frameLocation, error) {
 }
 
 // readEncoded returns the frame at location, once it has passed its checksum.
-func (s *Segment) readEncoded(location frameLocation) ([]byte, error) {
-	data := make([]byte, location.endOffset-location.offset)
+// The result uses the memory of buffer if that is large enough.
+func (s *Segment) readEncoded(location frameLocation, buffer []byte) ([]byte, error) {
+	data := resizeSlice(buffer, int(location.endOffset-location.offset))
 	if err := readFully(s.data, data, location.offset); err != nil {
 		return nil, err
 	}

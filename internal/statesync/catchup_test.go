@@ -2,7 +2,9 @@ package statesync
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"runtime"
 	"testing"
 	"time"
 
@@ -157,6 +159,31 @@ func TestServerLimitsItsRate(t *testing.T) {
 	}
 	if elapsed, minimum := time.Since(start), time.Duration(cost-serveBurst)*time.Second/byteRate; elapsed < minimum {
 		t.Errorf("%d bytes were served in %v, expected at least %v", cost, elapsed, minimum)
+	}
+}
+
+func TestFrameTransferReusesItsBuffers(t *testing.T) {
+	h := newHistory(t, 4)
+	for range 200 {
+		entry := make([]byte, 32<<10)
+		rand.Read(entry)
+		block := h.chain.Append(blockInterval, entry)
+		certified := h.chain.Certify(certificate.KindCommit, block.Header)
+		require.NoError(t, h.source.Store.Append([]*certificate.Block{block}, &certified.QC))
+	}
+	tipHeight := require.Value(h.source.Store.Sync())
+	source := &peer{id: 1, config: &newNetwork(t, h.source).newClient(h.source).config}
+	defer source.closeStream()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	transferredBytes := uint64(0)
+	for frame, err := range source.ReadFrames(t.Context(), 1, tipHeight-16) { // excludes the open frame, which is encoded on demand
+		require.NoError(t, err)
+		transferredBytes += uint64(len(frame))
+	}
+	runtime.ReadMemStats(&after)
+	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes > transferredBytes*3/4 {
+		t.Errorf("server and client allocated %d bytes to transfer %d, expected at most three quarters of that", allocatedBytes, transferredBytes)
 	}
 }
 

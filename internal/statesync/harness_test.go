@@ -264,7 +264,7 @@ func listChunks(server *Server, r request) (chunks [][]byte) {
 	var response bytes.Buffer
 	_ = server.answerRequest(context.Background(), r, &response)
 	for {
-		chunk, err := readChunk(&response, logstore.MaxFrameSize)
+		chunk, err := readChunk(&response, logstore.MaxFrameSize, nil)
 		if errors.Is(err, io.EOF) {
 			return chunks
 		}

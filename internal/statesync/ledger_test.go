@@ -157,7 +157,7 @@ func FuzzAnswerRequest(f *testing.F) {
 		var response bytes.Buffer
 		_ = server.answerRequest(t.Context(), r, &response) // An error becomes chunkUnavailable.
 		for err == nil {
-			_, err = readChunk(&response, maxValueSize)
+			_, err = readChunk(&response, maxValueSize, nil)
 		}
 		if !errors.Is(err, io.EOF) || !bytes.HasPrefix(data, r.encode()) {
 			t.Errorf("request %+v from %x: %v", r, data, err)
@@ -169,7 +169,7 @@ func FuzzAnswerRequest(f *testing.F) {
 func FuzzReadChunk(f *testing.F) {
 	f.Add([]byte("\x01\x00\x00\x00\x05frame"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		chunk, err := readChunk(bytes.NewReader(data), 64)
+		chunk, err := readChunk(bytes.NewReader(data), 64, nil)
 		if err != nil {
 			return
 		}

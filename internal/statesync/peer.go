@@ -74,7 +74,8 @@ func (p *peer) openStream(ctx context.Context) error {
 }
 
 // fetchChunks yields the data chunks of the response to r. A caller that stops
-// early closes the stream, and the next request opens another.
+// early closes the stream, and the next request opens another. A chunk that is
+// a frame overwrites the previous one.
 func (p *peer) fetchChunks(ctx context.Context, r request, maxChunkSize int) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		if err := p.openStream(ctx); err != nil {
@@ -84,9 +85,12 @@ func (p *peer) fetchChunks(ctx context.Context, r request, maxChunkSize int) ite
 		stream := p.stream
 		stopCancel := context.AfterFunc(ctx, func() { _ = stream.Close() })
 		err := p.sendRequest(r)
+		var chunk, buffer []byte
 		for isReading := err == nil; isReading; {
-			var chunk []byte
-			chunk, err = readChunk(p, maxChunkSize)
+			// A parsed frame does not alias its encoding, but other values may.
+			if chunk, err = readChunk(p, maxChunkSize, buffer); r.kind == requestFrames {
+				buffer = chunk
+			}
 			// Only accepted chunks count, so invalid ones cannot delay the other peers.
 			if isReading = err == nil && yield(chunk, nil); isReading && p.config.Throttle != nil {
 				err = p.config.Throttle(ctx, len(chunk))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 )
 
 // A stream carries one request at a time, each followed by its response:
@@ -85,8 +86,9 @@ func writeChunk(destination io.Writer, kind chunkKind, payload []byte) error {
 }
 
 // readChunk returns the payload of a data chunk of at most maxSize bytes, or
-// errEndOfResponse or errUnavailable for the last chunk of a response.
-func readChunk(source io.Reader, maxSize int) ([]byte, error) {
+// errEndOfResponse or errUnavailable for the last chunk of a response. The
+// payload uses the memory of buffer if that is large enough.
+func readChunk(source io.Reader, maxSize int, buffer []byte) ([]byte, error) {
 	var header [chunkHeaderSize]byte
 	if _, err := io.ReadFull(source, header[:]); err != nil {
 		return nil, err
@@ -99,7 +101,7 @@ func readChunk(source io.Reader, maxSize int) ([]byte, error) {
 	case kind != chunkData || size > int64(maxSize):
 		return nil, fmt.Errorf("chunk has kind %d and %d bytes, expected data of at most %d", kind, size, maxSize)
 	default:
-		payload := make([]byte, size)
+		payload := slices.Grow(buffer[:0], max(int(size), 1))[:size] // never nil
 		_, err := io.ReadFull(source, payload)
 		return payload, err
 	}

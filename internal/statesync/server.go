@@ -69,7 +69,7 @@ func (s *Server) answerRequest(ctx context.Context, r request, output io.Writer)
 	case requestStatus:
 		return s.writeStatus(r.first, output)
 	case requestFrames:
-		for frame, err := range store.ReadFrames(ctx, r.first, r.last) {
+		for frame, err := range store.ScanFrames(ctx, r.first, r.last) {
 			if err == nil {
 				err = writeChunk(output, chunkData, frame)
 			}
