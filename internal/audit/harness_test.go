@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"net/http"
@@ -161,6 +162,7 @@ func newTestReader(t testing.TB, log *testLog, config Config, handlers ...http.H
 	config.Connect = func(id certificate.MemberID) (*http.Client, string, error) {
 		return servers[id].Client(), servers[id].URL, nil
 	}
+	config.Site = cmp.Or(config.Site, "any") // so that every member serves chunks
 	reader := NewReader(config)
 	reader.chunkEntryCount = 200
 	reader.turn = testMemberCount - 2 // so that a replay, after it has polled for the tip, starts at member 0

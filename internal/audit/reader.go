@@ -51,6 +51,10 @@ type Config struct {
 	// Preferred, if set, is tried first for every read. A proof is cheapest at the
 	// member that has just served its entry.
 	Preferred *certificate.MemberID
+	// Site is the site whose members are tried first, so that bulk reads stay off the
+	// links between sites, which carry the votes. If it is empty, FetchTip selects
+	// the nearest. A name that no member has spreads reads over all members.
+	Site string
 	// Archive, if set, is tried before the members for every chunk.
 	Archive FrameSource
 	// WorkerCount is the number of chunks read at once; 0 means one per core.
@@ -70,10 +74,12 @@ type Reader struct {
 	// archiveLagLimit is the number of entries before the tip that a working archive may lack.
 	archiveLagLimit uint64
 	archiveWarning  sync.Once
+	siteSelection   sync.Once
 
 	mutex         sync.Mutex
 	failureCounts map[certificate.MemberID]int
 	turn          int
+	site          string
 }
 
 // NewReader returns a reader. It does no I/O.
@@ -84,27 +90,37 @@ func NewReader(config Config) *Reader {
 	}
 	return &Reader{
 		config: config, chunkEntryCount: defaultChunkEntryCount, archiveLagLimit: 2 << logstore.DefaultLayout.SegmentBits,
-		failureCounts: make(map[certificate.MemberID]int), turn: rand.IntN(certificate.MaxMemberCount),
+		failureCounts: make(map[certificate.MemberID]int), turn: rand.IntN(certificate.MaxMemberCount), site: config.Site,
 	}
 }
 
 // listMembers returns the members in the order in which to try them: those that
-// have failed least come first, and take turns.
+// have failed least come first, then Config.Preferred, then those at Config.Site.
+// Members of equal rank take turns.
 func (r *Reader) listMembers() []memberSource {
-	var sources []memberSource
-	for _, member := range r.config.Council().Membership().Members() {
-		sources = append(sources, memberSource{member.ID, r.config.Connect})
-	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.turn++
-	first := r.turn % len(sources)
-	if preferred := r.config.Preferred; preferred != nil {
-		first = max(0, slices.IndexFunc(sources, func(source memberSource) bool { return source.id == *preferred }))
+	var preferred, local, remote []memberSource
+	for _, member := range r.config.Council().Membership().Members() {
+		source := memberSource{member.ID, r.config.Connect}
+		switch {
+		case r.config.Preferred != nil && member.ID == *r.config.Preferred:
+			preferred = append(preferred, source)
+		case member.Site == r.site:
+			local = append(local, source)
+		default:
+			remote = append(remote, source)
+		}
 	}
-	sources = slices.Concat(sources[first:], sources[:first])
+	r.turn++
+	sources := slices.Concat(preferred, rotateSources(local, r.turn), rotateSources(remote, r.turn))
 	slices.SortStableFunc(sources, func(a, b memberSource) int { return cmp.Compare(r.failureCounts[a.id], r.failureCounts[b.id]) })
 	return sources
+}
+
+func rotateSources(sources []memberSource, offset int) []memberSource {
+	first := offset % max(len(sources), 1)
+	return slices.Concat(sources[first:], sources[:first])
 }
 
 // listBlockSources is listMembers restricted to Config.Member.
@@ -228,6 +244,9 @@ func (r *Reader) FetchTip(ctx context.Context) (*certificate.Header, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	if r.config.Site == "" && r.config.Member == nil {
+		r.siteSelection.Do(func() { r.selectNearestSite(ctx) })
 	}
 	return slices.MaxFunc(tips, func(a, b *certificate.Header) int { return cmp.Compare(a.Height, b.Height) }), nil
 }

@@ -144,7 +144,7 @@ func (f *bulkAuditFlags) wrapRun(run func(command *cobra.Command, reader *audit.
 		if err := f.parse(s.command); err != nil {
 			return err
 		}
-		config := audit.Config{WorkerCount: f.workerCount, Timeout: f.timeout}
+		config := audit.Config{Site: f.getSite(), WorkerCount: f.workerCount, Timeout: f.timeout}
 		if s.command.Flag("member").Changed {
 			config.Member = (*certificate.MemberID)(&f.memberID)
 		}

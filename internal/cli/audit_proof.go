@@ -70,7 +70,7 @@ the entry.`,
 			if err != nil {
 				return s.explainError(err)
 			}
-			reader := newAuditReader(s.command, s.client, nil, audit.Config{Timeout: flags.timeout, Preferred: &result.Member})
+			reader := newAuditReader(s.command, s.client, nil, audit.Config{Timeout: flags.timeout, Preferred: &result.Member, Site: flags.getSite()})
 			proof, checkpoint, err := reader.Prove(s.command.Context(), result.Certificate.Entry, index)
 			if err != nil {
 				return explainAuditError(err)

@@ -48,6 +48,8 @@ type sessionFlags struct {
 	timeout   time.Duration
 }
 
+func (f *sessionFlags) getSite() string { return cmp.Or(f.site, os.Getenv("BULWARK_SITE")) }
+
 func (f *sessionFlags) addTo(command *cobra.Command) {
 	f.councilFlags.addTo(command)
 	flags := command.Flags()
@@ -85,7 +87,7 @@ func (f *sessionFlags) openSession(command *cobra.Command) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := client.Options{Site: cmp.Or(f.site, os.Getenv("BULWARK_SITE"))}
+	options := client.Options{Site: f.getSite()}
 	s := &session{command: command, flags: f, client: client.New(council, options), key: key}
 	s.signer = client.NewSigner(s.findPrincipal(), key)
 	return s, nil
