@@ -96,6 +96,21 @@ leaf, 2 for a node, 6.6 for the roots, 1.3 for the headers) plus 0.15 µs of Sna
 free transport. No two blocks share work in their roots, because the fold starts at the smallest subtree. So a million at
 300 requests/s needs multi-buffer hashing, for which I found no usable Go library.
 
+A third attempt, on one core of a shared 4-core Zen 5 virtual machine (2.6 GHz) with 4 members and 4 million entries, also
+missed. Five alternating runs, in thousands of entries a second:
+
+| Prototype | Runs | Median |
+|---|---|---|
+| As shipped | 606, 572, 549, 587, 643 | 587 |
+| HTTP/1.1, which saves two copies and the window updates | 606, 670, 582, 548, 678 | 606 |
+| One reused buffer for the compressed frames | 609, 674, 619, 656, 677 | 656 |
+| Both | 623, 718, 631, 676, 621 | 631 |
+| Hash batches of 16, not 8 | 589, 701, 561, 704, 660 | 660 |
+
+None was kept. The shipped code gave 580 to 729 in six other runs there, so the gains are within the noise, and the reused buffer loses
+the data that names a wrong index. `Frame.WalkChain` alone took 0.97 µs an entry, of which 0.65 in the SHA instructions' routine, and Snappy
+0.21 µs. So that core would stay below 850,000 with free transport.
+
 ### Not done
 
 - `--full --from N` rebuilds the state from genesis. Members keep only their latest snapshot, so a machine that takes the
@@ -112,4 +127,52 @@ free transport. No two blocks share work in their roots, because the fold starts
 | The same, 10 minutes later | 60.0 | 152.8 | 144.4 |
 
 In the last three the control, which never touches the measured council, did more harm than the auditors. So they mostly measure the host. I did not find out whether the faster
-replay, which moves more data in the same time, has a share in it. Auditors on another machine would settle it.
+replay, which moves more data in the same time, has a share in it.
+
+## Auditors on their own machines
+
+The setup and the final figures are in [docs/audit.md](../docs/audit.md#effect-on-approvals). All figures here are p99 in milliseconds.
+
+### The members' CPU was never the problem
+
+Commit `d469232`, whose replay took chunks from all members in turn, with no bandwidth limit and alternating runs:
+
+| Auditors | Runs | Median |
+|---|---|---|
+| None | 144.4, 99.2, 90.9, 88.0, 82.9 | 90.9 |
+| Proofs only | 128.8, 105.6, 90.2, 89.9, 91.1 | 91.1 |
+| Proofs and replays | 137.7, 115.1, 92.6, 90.9, 90.3 | 92.6 (+2%) |
+| The same, with frames paced in writes of 16 KiB and a burst of 128 KiB | 129.1, 99.8, 95.4, 90.5, 105.0 | 99.8 |
+
+The last run of the last row had 3.4 cores of steal time on one machine. In profiles of three members the auditors' handlers
+added 2.5% of CPU time, and their HTTP/2 writes 2%.
+
+One earlier round gave 143.9 without auditors and 163.2 with them (+13%), with up to 1.3 cores of steal time. I then replaced the three member machines with the most steal time.
+For about two minutes after `bulwark-lab history` had written its copies, the council also stalled for 60 to 100 ms every 5 s.
+A restart of the members did not bring the high p99 back, so I suspect the host's writeback. The first pair of each series without a bandwidth limit lies in that time.
+
+### The links between sites were
+
+A member machine sent 19 MB/s with replays and 2.6 without, and the design allows for links of 100 Mbit/s. With that limit, one run of 14 s each:
+
+| Setting | p99 | Replayed entries/s |
+|---|---|---|
+| No auditors | 102 | |
+| Replay from all members | 549 | 161,000 |
+| Paced as above | 446 | 156,000 |
+| Paced, and 1 MiB/s a member in place of 4 | 427 | 180,000 |
+| 1 MiB/s, not paced | 293 | 182,000 |
+| Replay from the auditor's own site | 95 | 379,000 |
+
+I had guessed that the throttle's burst of 1 MiB was the cause. But a member's limit cannot protect a link that six members share and whose
+capacity none of them knows. Members of one site have consecutive IDs, so the rotation also sent most concurrent chunks over one link. And
+`--site`, which replay, search and export accepted, had no effect on bulk reads.
+
+**Decision: bulk reads prefer one site, by default the nearest.** Alternating at 100 Mbit/s, the old replay gave 693, 734 and 889, with 11 view changes, and the
+new one 93, 95 and 98, with none, under whichever leader the old one had left. The cost: without a bandwidth limit two replays read 344,000 to 378,000 entries/s, against 355,000 to 529,000.
+
+The first version chose the site that answered one poll first. In one of two runs the local machine had 2.5 cores of steal time, and the replay chose a
+site 8 ms away (122 against 101 without auditors). It now takes the minimum of up to 16 round trips a member, and chose its own site in all 26 replays, after that machine was replaced.
+
+Not done: the choice is made once, and failure counts rank above it. A long replay whose whole site restarts moves to the other sites until it is started again.
+An auditor can also still fill a link on purpose.
