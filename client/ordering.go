@@ -8,7 +8,7 @@ import (
 
 // Latency alone does not tell a primary that withholds requests from a slow council.
 // Certificates do: an entry's time shows when the leader had the request, and the
-// heights show whether it proposed other blocks meanwhile (journal/client-api.md).
+// heights show whether it proposed other blocks meanwhile (journal/faulty-primary.md).
 const (
 	// A call was withheld if it was ordered minWithheldTime late, after
 	// minSkippedBlockCount blocks without any call of this client.

@@ -38,7 +38,26 @@ others, and a principal's name is now added only if a condition reads it. That l
 
 Members and load need 27 vCPUs, 12 of them inside the signature library, and the pacing's queue is steep there. The host's speed varies by more than the
 margin. Within 45 minutes, with nothing else on the machine, builds that differed by a few constants gave p99 from 180 ms to 20 s. Once over capacity, hedges, refusals and
-retries take a further 2 to 3 cores and the backlog does not clear: a slower machine delivered 9,800/s of the 20,000 offered. That loss of throughput in overload is the next thing to fix.
+retries take a further 2 to 3 cores and the backlog does not clear: a slower machine delivered 9,800/s of the 20,000 offered. The next section has the cause.
 
 The square root that decompresses each signature's R is 15% of a member's time. The leader could send the coordinate as a hint, which takes four multiplications to check,
 but the library cannot build a point from one.
+
+## Throughput in overload
+
+I had suspected small blocks and dropped relays. But blocks held 650 to 1,100 entries, and refusals cost the members 3% of their time. The waste was in the clients, which share the machine:
+
+- Every shed call polled the retry budget about once a second, under the client's mutex. That work grows with the backlog, so throughput fell the longer the overload lasted.
+  Now 2,048 of them poll, and the rest wait without a timer.
+- A shed call that succeeds elsewhere looks like a primary that claims overload falsely. The five clients evicted primaries over 50 times in a run, each time submitting up to 2,500 calls again.
+  The interval between evictions now doubles while members shed.
+
+20,000/s for 24 s on 26 vCPUs, which carry 12,000/s with p99 0.5 s. Clients wait 15 s.
+
+| Change, cumulative | Certified/s in the last 12 s | Slowest second | Submissions for 480,810 requests | Client cores |
+|---|---|---|---|---|
+| None | 6,545 | 1,000 | 829,000 | 6.4 |
+| A window for retries | 15,097; 10,278 | 10,000; 5,000 | 852,000; 878,000 | 4.3; 5.3 |
+| Fewer evictions | 12,928; 12,427 | 8,000; 2,000 | 737,000; 749,000 | 4.9; 5.3 |
+
+Three pauses of 11 members for 10 s, 2 s apart, gave a longest wait of 32 s. That is no defect: each gap drained 20,000 of the 24,000 requests that had arrived, and a client sends its newest first.
