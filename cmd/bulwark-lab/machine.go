@@ -73,7 +73,7 @@ func newInitCommand() *cobra.Command {
 	flags.StringVar(&options.Directory, "dir", "", "the new council directory `DIR`")
 	flags.IntVar(&options.MemberCount, "members", provision.DefaultMemberCount, "number of members")
 	flags.IntVar(&options.BasePort, "base-port", 0, "first of three ports for each member")
-	flags.StringSliceVar(&options.Hosts, "hosts", nil, "one host for each site (default loopback)")
+	flags.StringSliceVar(&options.Hosts, "hosts", nil, "one host for each site, or for each member (default loopback)")
 	flags.StringVar(&policyPath, "policy", "", "use the Cedar policy in `FILE`")
 	return command
 }

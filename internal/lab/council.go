@@ -14,10 +14,16 @@ import (
 	"github.com/bulwark-council/bulwark/internal/provision"
 )
 
+// referenceSiteCount applies when each member has a host of its own.
+const referenceSiteCount = 5
+
 // InitCouncil creates a test council with the workload's principals and
 // resources and, unless options has one, its policy.
 func InitCouncil(options provision.Options) (council *certificate.Council, err error) {
 	options.Policy = cmp.Or(options.Policy, workload.BuildPolicy())
+	if options.Sites == nil && len(options.Hosts) == options.MemberCount {
+		options.Sites = provision.SpreadMembers(options.MemberCount, referenceSiteCount)
+	}
 	if options.Changes, err = workload.GetPopulation().ListChanges(); err != nil {
 		return nil, err
 	}

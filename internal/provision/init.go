@@ -31,7 +31,7 @@ type Options struct {
 	// BasePort is the first of PortsPerMember ports for each member. If it is 0,
 	// a council on loopback gets a free range.
 	BasePort int
-	// Hosts has one host for each site. By default all members are on loopback.
+	// Hosts has one host for each site, or for each member. By default all members are on loopback.
 	Hosts []string
 	// Sites defaults to SpreadMembers over Hosts, or over five sites.
 	Sites []Site
@@ -60,6 +60,16 @@ func (o *Options) getSites() []Site {
 	return SpreadMembers(o.MemberCount, cmp.Or(len(o.Hosts), len(defaultSiteNames)))
 }
 
+func (o *Options) getHost(siteIndex, memberIndex int) string {
+	switch len(o.Hosts) {
+	case 0:
+		return loopbackHost
+	case o.countMembers():
+		return o.Hosts[memberIndex]
+	}
+	return o.Hosts[siteIndex]
+}
+
 // Validate checks the directory name, the member count, the ports and the hosts.
 func (o *Options) Validate() error {
 	if o.Directory == "" {
@@ -71,8 +81,8 @@ func (o *Options) Validate() error {
 	if maxBasePort := math.MaxUint16 + 1 - o.countMembers()*PortsPerMember; o.BasePort < 0 || o.BasePort > maxBasePort {
 		return fmt.Errorf("base port %d must be between 1 and %d for %d members", o.BasePort, maxBasePort, o.countMembers())
 	}
-	if siteCount := len(o.getSites()); len(o.Hosts) > 0 && len(o.Hosts) != siteCount {
-		return fmt.Errorf("%d hosts are given for %d sites", len(o.Hosts), siteCount)
+	if siteCount := len(o.getSites()); len(o.Hosts) > 0 && len(o.Hosts) != siteCount && len(o.Hosts) != o.countMembers() {
+		return fmt.Errorf("%d hosts are given for %d sites and %d members", len(o.Hosts), siteCount, o.countMembers())
 	}
 	return nil
 }
@@ -135,16 +145,13 @@ func runForEach(count int, run func(i int) error) error {
 // planMembers assigns IDs site by site, and addresses.
 func planMembers(options *Options) (plans []MemberOptions) {
 	for siteIndex, site := range options.getSites() {
-		host := loopbackHost
-		if len(options.Hosts) > 0 {
-			host = options.Hosts[siteIndex]
-		}
-		// A remote host's name or public address may not be one of its interfaces.
-		listenHost := ""
-		if host == "localhost" || net.ParseIP(host).IsLoopback() {
-			listenHost = host
-		}
 		for range site.MemberCount {
+			host := options.getHost(siteIndex, len(plans))
+			// A remote host's name or public address may not be one of its interfaces.
+			listenHost := ""
+			if host == "localhost" || net.ParseIP(host).IsLoopback() {
+				listenHost = host
+			}
 			port := options.BasePort + len(plans)*PortsPerMember
 			plans = append(plans, MemberOptions{
 				Site: site.Name, PeerAddress: joinHostPort(host, port), APIAddress: joinHostPort(host, port+1),
