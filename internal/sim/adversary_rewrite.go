@@ -17,6 +17,7 @@ var rewrites = []rewrite{
 	(*adversary).splitNewViews, (*adversary).splitNewViews,
 	(*adversary).splitVotes,
 	(*adversary).hideLock,
+	(*adversary).ignoreLock,
 	(*adversary).proposeInvalidBlocks,
 	(*adversary).alterBlocks,
 	(*adversary).misrouteProposals,
@@ -99,6 +100,19 @@ func (a *adversary) hideLock(from *node, message wire.Message, targets []*node) 
 		a.sim.send(from, &wire.ViewChange{Statement: a.sign(from, statement), Lock: choose(a.sim, nil, original.Lock)}, targets...)
 	}
 	return isViewChange
+}
+
+// ignoreLock keeps the real view changes of a new view, but starts it from the epoch's seal.
+func (a *adversary) ignoreLock(from *node, message wire.Message, targets []*node) bool {
+	original, isNewView := message.(*wire.NewView)
+	if !isNewView || original.HighestLock == nil {
+		return false
+	}
+	statement := original.Statement.Statement
+	seal := a.sim.checker.findSeal(statement.Epoch)
+	statement.Height, statement.Hash = seal.Height, seal.hash
+	a.sim.send(from, &wire.NewView{Statement: a.sign(from, statement), ViewChanges: original.ViewChanges}, targets...)
+	return true
 }
 
 // proposeInvalidBlocks proposes a time far from every clock, or a request that is already ordered.
