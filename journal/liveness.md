@@ -108,3 +108,41 @@ The rule now uses the block's arrival. `TestLateCommitDoesNotHideSilentLeader` f
 
 **New leaders drowned in their backlog.** After a 10 s outage, 13 views in a row timed out, seven of them under correct leaders. Each sent up to 5,120 entries to 30 members
 before its first commit, against a timeout measured while idle. A view now has one block in flight until it commits. In five repeats of that outage there were at most 4 view changes each, against 15.
+
+## The slow tail of the simulator's recovery times
+
+The slowest recovery of a healed quorum in 100,800 seeds was 6 simulated seconds at `1f25ce3` and 22 at `1db08f7`. The summary did not name the seed; it does now.
+
+**That seed was not found.** 16,592 of the seeds were rerun: about 5,900 in order, and others selected by their enabled faults. Four took over 3 s, and the slowest 3.46 s.
+Their traces suggested a *dense mix*: 4 members, and only `split_locks`, `slow_disk` and `selective_loss`, one every 250 ms (two edited lines in `runFaultPhase`).
+It gives recoveries of 10 to over 30 s at both commits. In 1,000 seeds, `1f25ce3` had 7 over 3 s and one `no progress`, and the code of `1db08f7` had 8 and one.
+So the defects are older than the rise, and 6 and 22 are probably two maxima of one heavy tail.
+
+| # | Cause | Example, before the fix | Fix | Test |
+|---|---|---|---|---|
+| 1 | A proposal that expired, or came from a wrong clock, before its view's first commit. Only views that had committed were checked for expiry, so the view had its backed-off timeout, or the 2 s after a restart. | Seed 781: 2.2 s. Seed 33319: 3.5 s. | A member that refuses a proposal for its time uses the base timeout | `TestExpiredFirstProposalSkipsBackoff`, `TestExpiredProposalSkipsStartupGrace` |
+| 2 | At most f members of a bare quorum complained or had left the view. The others could form no QC, but waited as in cause 1. | Seeds 197 and 300: 2.0 and 2.2 s | A member uses the base timeout when the live members that do not complain are fewer than a quorum | `TestRestartedMembersJoinComplaintOfBareQuorum` |
+| 3 | A member's last processing delay never expired while it signed nothing, as in such a view. The view timeout multiplies it by 5, and the backoff by up to 16. | Dense seed 718: 8 × (100 + 5 × 671 ms) = 27.6 s | It expires after 1.35 s, which exceeds an idle council's gap between votes | `TestSlowWriteBeforeOutageLeavesBaseTimeouts` |
+| 4 | A member less than 128 blocks behind caught up one epoch per 200 ms | 7.3 s for 40 key rotations in a scenario, and now 0.6 s | Bulk catch-up when f + 1 peers are 3 or more epochs ahead | `TestMemberManyEpochsBehindUsesBulkCatchUp` |
+
+Each test fails when its fix alone is reverted. No voting rule and no base timeout changed.
+
+| Simulated seconds, before → after (`9d2035c`) | p50 | p99 | Maximum | Runs over 2 s |
+|---|---|---|---|---|
+| Seeds 0 to 3,999 | 0.05 → 0.05 | 1.98 → 1.12 | 2.26 → 2.22 | 38 → 8 |
+| Fresh seeds 200,000 to 201,999 | 0.05 → 0.05 | 2.02 → 1.17 | 2.24 → 2.34 | 25 → 5 |
+| Dense mix, seeds 0 to 2,999 | 0.12 → 0.11 | 1.99 → 0.76 | over 30 (twice) → 1.74 | 29 → 0 |
+
+Any change alters a seed's whole schedule, so those runs are not paired. With the fixes enabled only from the healing, the 9 slowest of the first 1,000 dense seeds fell from between 2.6 and over 30 s
+to at most 0.63 s. Of the 17 default seeds over 2.3 s, 14 fell below 1 s. The other three wait by design:
+
+- Seed 22895, 2.3 s: the whole quorum restarted without its leader, which gets 2 s to start. A shorter period would cost a view change in ordinary starts.
+- Seed 7761, 2.5 s: a Byzantine leader at the maximum backoff. It cannot be told from the slow network for which the backoff exists.
+- Seed 62879, 2.1 s: consecutive Byzantine leaders.
+
+Wrong guesses and rejected options:
+
+- The first suspect was `083f400`, which restarts the timers after an outage and added the delay of cause 3. Its parent had 6 of 1,000 dense seeds over 3 s, up to 28.6 s, because delays then expired only on a vote.
+- Seeds with frequent key rotations (1,000) and 31-member seeds with scripted Byzantine members (457) had nothing over 2.9 s.
+- Complaining about any first proposal older than 3 s is simpler, but a council whose votes take that long could then never commit. Not built.
+- Resetting the backoff after an outage misses the views that block without one. Not built.

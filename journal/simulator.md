@@ -64,7 +64,13 @@ operator restarts that member, because only a certified block can confirm the co
 
 A clean sweep says little unless the simulator can fail, so it must catch 11 planted bugs. At first the two bugs in new-view
 validation needed 91 and 147 seeds, because a Byzantine member forged a new view only when its replica sent one. With forged new views for
-any view that a Byzantine member leads, they need 78 and 3. A new view that ignores a lock is still the weakest spot.
+any view that a Byzantine member leads, they need 78 and 3.
+
+The 78 was luck. A later change to the timeouts altered the schedules, and the 240 default seeds then missed the new view that ignores a lock:
+1 seed in 720 caught it. The adversary now also strips the lock from its replica's real new view, and 22 in 720 do.
 
 Most planted bugs are caught by a local invariant long before they cause a fork. A missing fsync, for example, is masked by the
 watermarks, which turn the forgetful member into an observer; only the `lost signature` check shows it.
+
+The default fault mix is weak for liveness. Long recoveries need many failed views in a row, and any restart resets that count. A mix of three
+faults found in one minute what 16,592 default seeds did not; see [liveness.md](liveness.md#the-slow-tail-of-the-simulators-recovery-times).
