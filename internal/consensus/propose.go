@@ -12,7 +12,7 @@ const (
 	minBlockInterval = 10 * time.Millisecond
 	// singleSiteBlockInterval applies without a WAN, where latency is to spare and
 	// members often share cores and disks.
-	singleSiteBlockInterval = 20 * time.Millisecond
+	singleSiteBlockInterval = 23 * time.Millisecond
 	// idleBlockInterval keeps certified time fresh when there are no requests.
 	idleBlockInterval = 850 * time.Millisecond
 
