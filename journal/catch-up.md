@@ -118,6 +118,77 @@ What it costs: the log is whole after 82 s instead of 27, and the limit on the s
 On five machines, five runs of a site gave a p99 of 104.9, 110.7, 104.5, 83.5 and 74.3 before, and 114.3, 97.4, 104.0, 97.3
 and 75.0 during. The variation between runs exceeds any effect. The p50 rose in all five, by 1 to 7 ms.
 
+## A site at the full rate
+
+Whole runs differ by more than the effects in question. So `experiments/backfill-variants.patch` makes six members backfill
+without end at 30 MiB/s, and all processes switch to another variant each second, in random order. Each row has 20 such
+seconds of one run on 32 Zen 3 cores, in which the host withheld 13 core-seconds.
+
+    bulwark-lab history --dir big --entries 5100000 --keep-lags 4400000
+    EXP_MODES="x xs N NR NV NVI NF ND NO NP NVF NRVIO" EXP_DURATION=240s \
+        bulwark-lab catch-up --dir big --behind 25,26,27,28,29,30 --lag 4400000 --window 8s
+
+| Mode | Variant | p50, ms | p99, ms | User cores | System cores |
+|---|---|---|---|---|---|
+| x | No backfill | 24.1 | 35.1 | 7.2 | 2.8 |
+| xs | No backfill and no scrub | 24.0 | 35.2 | 6.9 | 2.7 |
+| N | Download only | 24.6 | 36.0 | 7.6 | 3.1 |
+| NR | The same, with reused buffers in client, server and scrub | 24.4 | 35.3 | 7.4 | 3.0 |
+| NV | Download and verify | 25.2 | 37.0 | 10.2 | 3.1 |
+| NVI | The same on a `SCHED_IDLE` thread | 24.8 | 36.3 | 10.2 | 3.4 |
+| NF | Download and write, fsync each 256 KiB | 25.3 | 36.5 | 7.6 | 4.1 |
+| ND | The same, then `FADV_DONTNEED` | 24.8 | 36.3 | 7.7 | 3.4 |
+| NO, NP | Download and write with `O_DIRECT`, 256 KiB or 1 MiB | 24.9, 24.8 | 36.2, 36.3 | 7.7 | 3.3, 3.2 |
+| NVF | Download, verify and write, as the product did | 25.8 | 37.8 | 10.2 | 3.8 |
+| NRVIO | The same with reused buffers, `SCHED_IDLE` and `O_DIRECT` | 25.0 | 36.2 | 10.1 | 3.4 |
+
+There is no single cause: verification costs the p99 about 1 ms, the garbage of one allocation a frame 0.7, and the
+writes 0.5 to 0.8. Requests that the six answered were no slower than the rest, so the cost lies in sharing the machine,
+not the process. The variants never seal a segment. Reading that code showed one more burst: the 6 MB index was flushed by
+one fsync, 1.2 times a second for the site. Its share was not measured by itself.
+
+The product now reuses the buffers and syncs the index each 256 KiB. Three runs at a lag of 43 million, in this order, decided on the page cache:
+
+| Variant | p99 before, during, ms | p99.9 from 12 s on, ms | Read from disk, GiB | Host withheld, core-seconds |
+|---|---|---|---|---|
+| Both changes and `FADV_DONTNEED` | 35.4, 39.4 | 45.1 | 3.9 | 25 |
+| Neither change | 35.0, 39.1 | 43.7 | 0 | 25 |
+| Both changes | 35.1, 37.8 | 40.9 | 0 | 8 |
+
+Not adopted:
+
+- **Dropping the pages, or `O_DIRECT`.** I expected a gain, from the 0.7 system cores. The one run with dropped pages showed none. The likely cause is that
+  segments are then read back from the disk, by the scrub or for a peer, with a readahead of 8 MiB. `O_DIRECT` had no whole run.
+- **A lower thread priority.** A second run of variants met a busy host, which withheld 701 core-seconds. The median p99 of a second
+  was 38.5 ms without backfill, 44.3 with it, and 42.1 to 42.5 with `SCHED_IDLE`, nice 10, `SCHED_BATCH` or `sched_yield`.
+  The overall p99 was 49.6 ms with the backfill, 45 to 47 with `SCHED_IDLE` and 55 with the other three. But `SCHED_IDLE` lost a fifth of the rate, which misses the four minutes,
+  and a starved thread would delay every stop-the-world phase of a member that votes.
+
+Seven runs on another such machine, in this order, at a lag of 43 million:
+
+| Code | p99 before, during, after, ms | Rise | p99.9 during, ms | Log whole after, s | Host withheld, core-seconds |
+|---|---|---|---|---|---|
+| Both changes | 35.9, 38.0, 33.6 | 5.8% | 43.4 | 208 | 10 |
+| Neither | 33.4, 37.6, 35.0 | 12.4% | 40.7 | 204 | 7 |
+| Both changes | 34.4, 38.2, 35.4 | 11.1% | 41.8 | 207 | 9 |
+| Both changes | 34.9, 38.0, 35.9 | 8.7% | 41.6 | 207 | 6 |
+| Neither | 35.4, 37.9, 34.0 | 7.1% | 40.8 | 210 | 6 |
+| Both changes | 35.2, 39.1, 35.7 | 10.9% | 43.1 | 206 | 7 |
+| Both changes | 36.4, 38.4, 35.2 | 5.5% | 41.8 | 207 | 6 |
+
+The medians with both changes, 35.2 and 38.2 ms, meet the target at +8.5%. But **the changes show no gain in whole runs**: without
+them the p99 during the backfill was 0.3 and 0.6 ms below that median. The earlier +17% was one run and did not recur, and the difference
+in the three runs above follows the host's load. The changes stay because they remove garbage and bound an fsync, which tests check; a gain on a slower
+disk is expected, not measured. What remains is three cores of hashing and QC verification and 180 MiB/s of writes, beside 31 members that work in step.
+
+## A damaged seal beside a damaged frame
+
+In a fault run, two members each logged one failed scrub of a seal. A test now damages each of seven seal files together with
+each frame, and with each segment removed. No damaged seal was ever served. But in 34 combinations the seal was refused although its own
+frame was intact: the binary search for it ended at any damaged frame, and took missing segments to be the oldest, which is false
+for a member that lagged. The search now skips what it cannot read. Where the seal's own frame is unreadable, the scrub fails as
+it did in that run, and repair, backfill and catch-up each rewrite the file byte for byte.
+
 ## A paused member at full size
 
 At 10,000 requests/s the lab's clients, which ran at idle priority, overloaded their cores and a third of the requests

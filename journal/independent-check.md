@@ -126,4 +126,4 @@ What the runs leave open:
 - No request flood ran beyond the bursts, and all clients were on one machine.
 
 Two members each logged one failed scrub of a seal, 13 to 15 s after restarting from a bit flip. The seal is rewritten from its frame, which they did not hold at that time.
-The scrub repeats every 20 s and logged no second failure; the rewritten file was not inspected.
+The scrub repeats every 20 s and logged no second failure; the rewritten file was not inspected. [A test](catch-up.md#a-damaged-seal-beside-a-damaged-frame) now reproduces the case and compares the file.
