@@ -5,7 +5,6 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/clock"
-	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 const (
@@ -164,9 +163,7 @@ func (r *Replica) findComplaintCause() string {
 	}
 	viewTimeout := monitor.viewTimeout
 	if !isBlocked {
-		// Doubling per view would turn f bad leaders into minutes. Only f+1 failed
-		// views in a row show that the timeout itself is too short.
-		viewTimeout <<= min(monitor.failedViewCount/(r.epoch.membership.FaultLimit()+1), maxBackoffShift)
+		viewTimeout <<= r.getBackoffShift()
 	}
 	waitedInView := r.now - max(r.view.enteredAt, monitor.watchingSince)
 	waitedForCommit := r.now - max(monitor.lastCommitAt, monitor.watchingSince)
@@ -183,13 +180,26 @@ func (r *Replica) findComplaintCause() string {
 	return ""
 }
 
+// getBackoffShift counts the doublings of the view timeout. One per view would turn f bad leaders
+// into minutes. Only f+1 failed views in a row show that the timeout itself is too short.
+func (r *Replica) getBackoffShift() int {
+	return min(r.monitor.failedViewCount/(r.epoch.membership.FaultLimit()+1), maxBackoffShift)
+}
+
 // isViewBlocked reports that a longer timeout would not help the view: this member cannot
 // vote for its next proposal, or the live members that neither complain nor have left are
 // fewer than a quorum. startupGrace and the backoff then do not apply, but the base timeouts do.
 func (r *Replica) isViewBlocked() bool {
-	remainingCount := 1 + r.countHeartbeats(func(heartbeat *wire.Heartbeat) bool {
-		return heartbeat.Epoch != r.epoch.number || max(heartbeat.View, heartbeat.TargetView) <= r.view.number
-	})
+	// A late heartbeat is a sign of the slow network for which the backoff exists.
+	remainingCount, silenceTimeout := 1, r.monitor.silenceTimeout<<r.getBackoffShift()
+	for _, member := range r.epoch.membership.Members() {
+		peer := r.getPeer(member.ID)
+		isSilent := peer.lastHeardAt == 0 || r.now-peer.lastHeardAt > silenceTimeout
+		isLeaving := peer.heartbeat.Epoch == r.epoch.number && max(peer.heartbeat.View, peer.heartbeat.TargetView) > r.view.number
+		if member.ID != r.self && !isSilent && !isLeaving {
+			remainingCount++
+		}
+	}
 	return r.view.hasUntimelyProposal || remainingCount < r.epoch.membership.QuorumSize()
 }
 

@@ -107,17 +107,13 @@ func (r *Replica) countLivePeers() (count int) {
 
 // isReportedByHonestPeer reports that the heartbeats of more than f live peers satisfy isMatch.
 func (r *Replica) isReportedByHonestPeer(isMatch func(*wire.Heartbeat) bool) bool {
-	return r.countHeartbeats(isMatch) > r.epoch.membership.FaultLimit()
-}
-
-// countHeartbeats returns the number of live peers whose last heartbeat satisfies isMatch.
-func (r *Replica) countHeartbeats(isMatch func(*wire.Heartbeat) bool) (count int) {
+	count := 0
 	for peer := range r.livePeers {
 		if isMatch(&peer.heartbeat) {
 			count++
 		}
 	}
-	return count
+	return count > r.epoch.membership.FaultLimit()
 }
 
 // IsIgnoring reports whether a peer is serving a penalty, so that the caller

@@ -71,6 +71,12 @@ func TestStartupGraceCoversLateLeader(t *testing.T) {
 // Votes take longer than the base timeout, and heartbeats do not show that, so only the backoff gives progress.
 func TestByzantineComplaintsDoNotCancelBackoff(t *testing.T) {
 	t.Parallel()
+	t.Run("timely heartbeats", func(t *testing.T) { requireBackoff(t, 0) })
+	t.Run("jitter on one link", func(t *testing.T) { requireBackoff(t, 500*time.Millisecond) })
+}
+
+func requireBackoff(t *testing.T, heartbeatJitter time.Duration) {
+	t.Helper()
 	s := startScenario(t, 4, 3)
 	s.adversary.rewrites = []rewrite{func(a *adversary, from *node, message wire.Message, targets []*node) bool {
 		if original, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat {
@@ -80,9 +86,12 @@ func TestByzantineComplaintsDoNotCancelBackoff(t *testing.T) {
 		}
 		return true
 	}}
-	s.addRule(rule{getDelay: func(_, _ *node, message wire.Message) time.Duration {
+	s.addRule(rule{getDelay: func(from, to *node, message wire.Message) time.Duration {
 		if carriesVote(message, certificate.KindPrepare) {
 			return 2 * time.Second
+		}
+		if _, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat && heartbeatJitter > 0 && from.id == 1 && to.id == 2 {
+			return heartbeatJitter - s.now%heartbeatJitter
 		}
 		return 0
 	}})
