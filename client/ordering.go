@@ -16,6 +16,11 @@ const (
 	minSkippedBlockCount = 4
 	// Below minBusyCallRate, in calls a second, most blocks hold no call anyway.
 	minBusyCallRate = 100
+	// After a primary has withheld calls, a successor that forwards is worth more than a nearer
+	// member that may not. holdDownTime keeps the calls that such a member delays under 1%.
+	holdDownTime = 30 * time.Second
+	// maxWithheldCount bounds the evictions in one hold-down, since a leader can withhold calls too.
+	maxWithheldCount = 4
 	// maxReferenceAge bounds the drift between the local clock and the council's.
 	maxReferenceAge = 5 * time.Second
 )
@@ -52,7 +57,7 @@ const (
 func (r *routerState) isBusy() bool { return r.hedgeBudget.callRate >= minBusyCallRate }
 
 // recordOrdering takes a successful call, and classifies its first attempt.
-func (r *routerState) recordOrdering(call *call, result *Result) forwarding {
+func (r *routerState) recordOrdering(call *call, result *Result, now time.Time) forwarding {
 	if call.probe != nil {
 		return forwardingUnknown
 	}
@@ -63,11 +68,14 @@ func (r *routerState) recordOrdering(call *call, result *Result) forwarding {
 		}
 		o.height, o.reference = height, o.latest
 	}
-	if len(call.attempts) == 1 && current.sentAt.After(o.latest.sentAt) {
+	// A repeated request returns an old entry, whose time says nothing about this call.
+	if len(call.attempts) == 1 && current.sentAt.After(o.latest.sentAt) && current.orderedAt >= o.latest.orderedAt {
 		o.latest = current
 	}
 	age := current.sentAt.Sub(o.reference.sentAt)
-	hasReference, expectedAt := age < maxReferenceAge, o.reference.orderedAt.Add(min(age, maxReferenceAge))
+	expectedAt := o.reference.orderedAt.Add(min(age, maxReferenceAge))
+	// A reference is wrong if it makes the call later than its whole latency.
+	hasReference := age < maxReferenceAge && current.orderedAt.Sub(expectedAt) < now.Sub(current.sentAt)
 	threshold := minWithheldTime
 	// An older call has shown the rest of the delay, and a single copy shows who forwarded.
 	if !call.hedgedEarlyAt.IsZero() && len(call.attempts) == 2 {
@@ -86,4 +94,29 @@ func (r *routerState) recordOrdering(call *call, result *Result) forwarding {
 		return forwardingUnknown
 	}
 	return forwardingLate
+}
+
+// holdDown suspends probes, and moves to a nearer member.
+type holdDown struct {
+	until time.Time
+	// maxLatency ends it for a successor that is slow.
+	maxLatency    time.Duration
+	evictionCount int
+}
+
+func (r *routerState) isHeldDown(now time.Time) bool {
+	return now.Before(r.holdDown.until) && r.latency < r.holdDown.maxLatency
+}
+
+// startHoldDown takes a withheld call, and reports whether the primary should be replaced.
+func (r *routerState) startHoldDown(now time.Time) bool {
+	if !now.Before(r.holdDown.until) {
+		r.holdDown = holdDown{maxLatency: min(r.latency+minWithheldTime, maxHedgeDelay-hedgeMargin)}
+	}
+	if r.holdDown.evictionCount == maxWithheldCount || !r.canEvict(now) {
+		return false
+	}
+	r.holdDown.until = now.Add(holdDownTime)
+	r.holdDown.evictionCount++
+	return true
 }

@@ -39,9 +39,6 @@ const (
 	// The client moves to a nearer member that has answered one probe. That member may be faulty,
 	// so the interval between such moves doubles from minReturnInterval to probeBanTime.
 	minReturnInterval = 2 * time.Second
-	// After a primary has withheld calls, a successor that forwards is worth more than a nearer
-	// member that may not. holdDownTime keeps the calls that such a member delays under 1%.
-	holdDownTime = 30 * time.Second
 	// overloadMemory is the time for which a member's refusal for overload is remembered.
 	overloadMemory = time.Second
 )
@@ -86,8 +83,7 @@ type routerState struct {
 	// returnedAt is the time of the last move to a nearer member, and returnCount counts them.
 	returnedAt  time.Time
 	returnCount int
-	// holdDownUntil suspends those moves, and probes.
-	holdDownUntil time.Time
+	holdDown    holdDown
 }
 
 // race is a call that another member has answered, and the primary has not yet.
@@ -119,7 +115,7 @@ func (c *Client) choosePrimary() *stream {
 // another site. Races cannot: a copy is in the same block, so it gains only the way back.
 func (c *Client) returnToNearerMember(now time.Time) {
 	r := &c.router
-	if r.primary == nil || now.Before(r.holdDownUntil) || now.Sub(r.returnedAt) < min(minReturnInterval<<min(r.returnCount, 16), probeBanTime) {
+	if r.primary == nil || r.isHeldDown(now) || now.Sub(r.returnedAt) < min(minReturnInterval<<min(r.returnCount, 16), probeBanTime) {
 		return
 	}
 	nearer := c.findBestEndpoint(func(e *endpoint) bool {
@@ -179,7 +175,7 @@ func (c *Client) probeIfDue(call *call, now time.Time) {
 	if r.callsSinceProbe == 1 {
 		r.firstCallAt = now
 	}
-	if now.Before(r.holdDownUntil) || now.Sub(r.probedAt) < minProbeInterval ||
+	if r.isHeldDown(now) || now.Sub(r.probedAt) < minProbeInterval ||
 		r.callsSinceProbe < probePeriod && now.Sub(r.firstCallAt) < maxProbeInterval {
 		return
 	}
@@ -224,16 +220,11 @@ func (c *Client) recordSuccess(call *call, winner *stream, result *Result, now t
 	if first.sentAt.After(r.newestSuccessSentAt) {
 		r.newestSuccessSentAt = first.sentAt
 	}
-	forwarding := r.recordOrdering(call, result)
+	forwarding := r.recordOrdering(call, result, now)
 	if first.stream != r.primary {
 		return
 	}
-	if forwarding == forwardingWithheld && r.canEvict(now) {
-		c.evictNonForwarder(call, now)
-		r.holdDownUntil = now.Add(holdDownTime)
-		return
-	}
-	if call.wasOvertaken && r.recordOvertaken(now) {
+	if forwarding == forwardingWithheld && r.startHoldDown(now) || call.wasOvertaken && r.recordOvertaken(now) {
 		c.evictNonForwarder(call, now)
 		return
 	}
