@@ -14,7 +14,11 @@
 With a WAN, only 25 ms lie between the floor and the target, so the interval is short. Without one, the members usually share a machine, and 9 ms of latency buys 4 cores.
 
 **Shorter is not faster.** I expected 4 to 6 ms blocks to bring 300/s near the floor. In single runs, 6 ms gave a p99 of 107 ms against 86 ms at 2,000/s,
-and 4 ms raised the median at 300/s from 52 to 55 ms. The extra blocks saturate the shared cores and disk. Members with a machine each might gain; that is not measured.
+and 4 ms raised the median at 300/s from 52 to 55 ms. The extra blocks saturate the shared cores and disk. Members with a machine each did not gain either:
+6 ms gave p99 100 ms against 84 and 92 at 2,000/s, and took 1.4 ms off the worst site's median at 300/s (single runs, on tunnels that cost CPU for each packet).
+
+**Without a WAN the interval is now 23 ms.** In five alternating pairs on a busy host it took 14.1 to 14.7 cores against 13.9 to 15.5, less in four of them.
+I expected it to meet both 40 ms and 10 cores. On a slower day it gave 38 to 39 ms at 11.0 to 11.6 cores, so there is no latency left to trade.
 
 ## Two failures at capacity
 

@@ -61,3 +61,14 @@ I had suspected small blocks and dropped relays. But blocks held 650 to 1,100 en
 | Fewer evictions | 12,928; 12,427 | 8,000; 2,000 | 737,000; 749,000 | 4.9; 5.3 |
 
 Three pauses of 11 members for 10 s, 2 s apart, gave a longest wait of 32 s. That is no defect: each gap drained 20,000 of the 24,000 requests that had arrived, and a client sends its newest first.
+
+## The host sets the figure
+
+| Day | Commit | p99 at 16,000/s, ms | `baseline` in turn with it | Higher rates |
+|---|---|---|---|---|
+| Fast host | `1db08f7` | 114, 122, 124 | 171, 214, 191 | 18,000/s: 144, 217, 165. 20,000/s: 19,677, 6,648, 223 |
+| Slow host | `7d566f6` | 432, 4,535, 247 | 6,026, 8,186, 5,466 | 20,000/s: 8 s or more |
+
+The slow host reported almost no steal time in two of those runs, so its other tenants probably shared cores and caches. To rule out a regression I alternated the two commits, just above
+that hour's capacity. At 14,000/s the later had p50 311, 351 and 266 ms against 321, 334 and 408; at 16,000/s, 477, 380 and 314 against 489, 407 and 297.
+In the 350 s overload above, the largest member peaked at 399 MiB.

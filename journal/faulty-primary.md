@@ -45,3 +45,7 @@ which members a client picks varies more between runs than any of them gains.
 
 With ten members unusable, a QC needs all 21 others. That adds about 20 ms of propagation, and every pause of any member delays every request.
 On 26 vCPUs the flood left 3% idle, and such pauses made more requests late than the clients' choices did.
+
+On an idle 32-core machine, 19 of 20 runs of the final code met the target; one gave 165 ms against 76. Twelve of them logged their attempts. A withholding primary cost about 25 late requests,
+and the worst run on a quiet host had 121. So the miss, which has no such log, probably also held a pause of the council. On a host that withheld 3 to 10 cores, two of three runs missed.
+[The review](independent-check.md#the-review-before-7d566f6) found two defects in these rules.

@@ -73,9 +73,10 @@ Each was made once. In every run, no member stopped by itself.
 | `1f25ce3` | 2 | 3 × 20 s | | 148,552 | 0 | | longest 10.7 s |
 | `ae61880` | 1 | 40 × 30 s | 458 | 2,963,375 | 0 | 83 | 0.1, 7.6, 15.1, 27.0 s |
 | `996c4de` | 4101 | 40 × 30 s | 467 | 3,119,403 | 0 | 91 | 0.13, 6.6, 13.1, 20.2 s |
-| `1db08f7`, final | 7302 | 40 × 30 s | 422 | 3,129,178 | 0 | 71 | 0.10, 5.1, 11.7, 19.4 s |
+| `1db08f7` | 7302 | 40 × 30 s | 422 | 3,129,178 | 0 | 71 | 0.10, 5.1, 11.7, 19.4 s |
+| `7d566f6` | 38586 | 40 × 30 s | 449 | 3,109,364 | 0 | 69 | 0.14, 5.9, 12.0, 18.9 s |
 
-The last two have the added load and faults, so their waits do not compare exactly with the earlier ones. [liveness.md](liveness.md) has the causes of the 27 s.
+The last three have the added load and faults, so their waits do not compare exactly with the earlier ones. [liveness.md](liveness.md) has the causes of the 27 s.
 
 ### Waits at `996c4de`
 
@@ -127,3 +128,15 @@ What the runs leave open:
 
 Two members each logged one failed scrub of a seal, 13 to 15 s after restarting from a bit flip. The seal is rewritten from its frame, which they did not hold at that time.
 The scrub repeats every 20 s and logged no second failure; the rewritten file was not inspected. [A test](catch-up.md#a-damaged-seal-beside-a-damaged-frame) now reproduces the case and compares the file.
+
+## The review before `7d566f6`
+
+A helper who wrote none of the changes read them first, and confirmed three defects with scratch tests. All had passed the whole suite. Each now has a test.
+
+| Defect | Effect | Fix |
+|---|---|---|
+| With f members complaining, one late heartbeat on one link cancelled the view backoff | No certificate in 30 simulated seconds, at view 158 | The backoff also applies to the time after which a peer counts as silent |
+| The client took the old entry of a repeated request as its timing reference | 71 changes of primary for 100 retries on a healthy council | A reference never moves back, and cannot make a call later than its whole latency |
+| A successor that slowed down gradually kept the client for the whole hold-down | p50 160 ms instead of 55 | The hold-down ends when latency has risen by 75 ms |
+
+The waits of that commit's run were not broken down by round. One member logged the failed scrub of a seal again, once.

@@ -98,3 +98,22 @@ machine. All five sites computed the same council ID, `doctor` passed, and the r
 - The scrape example could not have worked, since step 2 left metrics on loopback. The guide now says how to open the port. From another
   machine `/metrics` then answers 200 and `/debug/pprof/` 403.
 - The guide did not mention the passphrase of `keygen`, the `descriptors/` directory, or the warning of `doctor` without `--key`.
+
+## A machine for each member
+
+Earlier runs put a site's six members on one machine, and I blamed that for missing p99 80 ms. With 31 machines the p99 was 90 to 94 ms, against 95 to 154 on five in the same hour,
+and 80 to 98 on five on a quieter day. Contention goes, but each hop inside a site now crosses a tunnel of 1 ms, and other tenants took up to 1.8 cores of a relay's machine.
+I replaced the two worst machines before those runs, and others became as bad.
+
+| Attempt, three alternating runs of 8 s | p99, ms |
+|---|---|
+| Default | 93, 102, 86 |
+| `GOMAXPROCS=2` on the 8-core machines | 86, 91, 93 |
+| Proposals sent directly, not through relays | 96, 98, 96 |
+
+I also suspected TCP's congestion window, with 30 small packets in flight from `west`. In 100 samples of every socket on every machine, none had unsent bytes.
+
+After the loss of a site the p99 was worse than `baseline`'s in all three pairs (116 to 135 against 112 to 114). A QC then needs 21 of 24 members, so the relay's extra hop for proposals
+is the likely cause. That was not isolated.
+
+One principal's flood raises the others' p99 by a quarter here, and 2.1 to 2.3 times on five machines. So that cost comes from sharing a machine: the flood's share of 4,000 entries/s triples its members' load.
