@@ -136,7 +136,7 @@ A helper who wrote none of the changes read them first, and confirmed three defe
 | Defect | Effect | Fix |
 |---|---|---|
 | With f members complaining, one late heartbeat on one link cancelled the view backoff | No certificate in 30 simulated seconds, at view 158 | The backoff also applies to the time after which a peer counts as silent |
-| The client took the old entry of a repeated request as its timing reference | 71 changes of primary for 100 retries on a healthy council | A reference never moves back, and cannot make a call later than its whole latency |
+| The client took the old entry of a repeated request as its timing reference | 71 changes of the answering member for 100 retries on a healthy council | A reference never moves back, and cannot make a call later than its whole latency |
 | A successor that slowed down gradually kept the client for the whole hold-down | p50 160 ms instead of 55 | The hold-down ends when latency has risen by 75 ms |
 
 The waits of that commit's run were not broken down by round. One member logged the failed scrub of a seal again, once.
