@@ -67,6 +67,8 @@ type simulation struct {
 	adversary adversary
 	// verified caches signature checks, which every member would otherwise repeat.
 	verified map[verifiedSignature]verifiedMessage
+	// verifiedCount counts signature checks, cached or not.
+	verifiedCount int
 	// isFaulty is true during the first phase.
 	isFaulty bool
 }
@@ -189,6 +191,7 @@ type verifiedMessage struct {
 
 // verifySignatures is certificate.VerifyBatch with a cache.
 func (s *simulation) verifySignatures(checks []certificate.SignatureCheck) []bool {
+	s.verifiedCount += len(checks)
 	results := make([]bool, len(checks))
 	for i, check := range checks {
 		key := verifiedSignature{check.Key, check.Signature}

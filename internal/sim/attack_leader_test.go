@@ -1,0 +1,159 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// The leader of an epoch's view 0 is the proposer of the seal. A replaced leader therefore
+// becomes leader again if the base of the next view is its own sealed block.
+func TestReplacedLeaderDoesNotRegainLeadershipThroughSealedBase(t *testing.T) {
+	t.Skip("fails until the pacemaker is replaced")
+	t.Parallel()
+	s := startScenario(t, 31, 0, 22, 23, 24, 25, 26, 27, 28, 29, 30)
+	s.useNationalWAN()
+	leader, honest, byzantine := s.nodes[0], filter(s.nodes, (*node).isHonest), filter(s.nodes, func(n *node) bool { return n.isByzantine })
+	reference := honest[0]
+	s.adversary.rewrites = []rewrite{sendOnlyHeartbeats}
+	s.runFor(200 * time.Millisecond)
+	orderedCount, offeredCount, startedAt := len(s.checker.requestIndexes), len(s.clients.requests), s.now
+	defer s.offerLoad(200*time.Millisecond, honest)()
+
+	const duration = 2 * time.Minute
+	cycleCount := 0
+	for ; s.now < startedAt+duration && getStatus(reference).Leader == leader.id; cycleCount++ {
+		// Empty blocks prevent the commit timeout until just before the overdue limit.
+		sealAt := s.now + 500*time.Millisecond<<min(max(cycleCount-1, 0), 4) - 400*time.Millisecond
+		for isFirst := true; isFirst || s.now < sealAt; isFirst = false {
+			proposal, block, _ := s.buildProposal(leader, reference, 0, s.checker.getTip(), nil)
+			s.send(leader, proposal, honest...)
+			s.require(s.runUntil(time.Second, func() bool { return getStatus(reference).Height == block.Height }), "the empty block to commit")
+			s.runFor(min(400*time.Millisecond, max(sealAt-s.now, 0)))
+		}
+		epoch := s.checker.getTip().ChildEpoch()
+		rejoin := s.adversary.sign(byzantine[cycleCount%len(byzantine)], certificate.Statement{Kind: certificate.KindRejoin, Epoch: epoch, Hash: s.drawHash()})
+		proposal, block, _ := s.buildProposal(leader, reference, 0, s.checker.getTip(), nil, state.NewRejoinInput(rejoin))
+		s.require(block.Sealed, "the rate limit to allow the rejoin")
+		// Only the Byzantine members can assemble the prepare QC.
+		s.send(leader, proposal, honest[:21-len(byzantine)]...)
+		s.runFor(60 * time.Millisecond)
+		s.sendViewChange(byzantine[1], s.nodes[1], 1, s.adversary.collectVotes(proposal.Vote.Statement))
+		s.runUntil(5*time.Second, func() bool { return getStatus(reference).Epoch > epoch })
+		s.runFor(20 * time.Millisecond)
+	}
+	orderedCount, offeredCount = len(s.checker.requestIndexes)-orderedCount, len(s.clients.requests)-offeredCount
+	t.Logf("%d of %d requests ordered after %d cycles in %s", orderedCount, offeredCount, cycleCount, s.now-startedAt)
+	if orderedCount == 0 {
+		t.Errorf("0 of %d requests were ordered in %s; member 0 was replaced %d times, the leader is %d, the convicted members are %v",
+			offeredCount, (s.now - startedAt).Round(time.Second), cycleCount, getStatus(reference).Leader, s.checker.convicted)
+	}
+}
+
+// A restarted member votes only once it holds no unapplied commit QC. The leader withholds its
+// proposals from that member, so the 20 other honest members never have a quorum of complaints.
+func TestLeaderCannotKeepRestartedMemberFromVoting(t *testing.T) {
+	t.Skip("fails until the pacemaker is replaced")
+	t.Parallel()
+	s := startScenario(t, 31, 0, 22, 23, 24, 25, 26, 27, 28, 29, 30)
+	s.useNationalWAN()
+	leader, honest, restarted := s.nodes[0], filter(s.nodes, (*node).isHonest), s.nodes[21]
+	others := excludeNodes(honest, restarted)
+	s.adversary.rewrites = []rewrite{sendOnlyHeartbeats}
+	s.runFor(200 * time.Millisecond)
+	restartedHeight := getStatus(restarted).Height
+	cutPower([]*node{restarted})
+	s.scheduleAfter(150*time.Millisecond, restarted.start)
+
+	parent, layer := s.checker.getTip(), (*state.Layer)(nil)
+	s.repeat(5*time.Millisecond, func() bool {
+		if restarted.process != nil {
+			restartedHeight = getStatus(restarted).Height // Its heartbeats report this.
+		}
+		if parent.Height < restartedHeight+60 && parent.Height < getStatus(others[0]).Height+12 {
+			var proposal *wire.Proposal
+			proposal, parent, layer = s.buildProposal(leader, others[0], 0, parent, layer)
+			s.send(leader, proposal, others...)
+			s.adversary.supportBlock(leader, proposal.Vote.Statement, honest)
+		}
+		return getStatus(others[0]).View == 0
+	})
+	orderedCount, offeredCount := len(s.checker.requestIndexes), len(s.clients.requests)
+	defer s.offerLoad(200*time.Millisecond, others)()
+	const duration = time.Minute
+	if !s.runUntil(duration, func() bool { return len(s.checker.requestIndexes) > orderedCount }) {
+		t.Errorf("0 of %d requests were ordered in %s; view %d; the restarted member is %s at height %d of %d; the convicted members are %v",
+			len(s.clients.requests)-offeredCount, duration, getStatus(others[0]).View, getStatus(restarted).State,
+			getStatus(restarted).Height, s.checker.getTip().Height, s.checker.convicted)
+	}
+}
+
+// Each leader proposes empty blocks and ignores all forwards. The overdue limit doubles across leaders.
+func TestTenCensoringLeadersAreReplacedInTime(t *testing.T) {
+	t.Skip("fails until the pacemaker is replaced")
+	t.Parallel()
+	s := startScenario(t, 31, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
+	s.useNationalWAN()
+	s.dropMessages(func(from, to *node, message wire.Message) bool {
+		return to.isByzantine && isMessageOfType[*wire.Forward](from, to, message)
+	})
+	startedAt := s.now
+	s.requireCertificate(s.nodes[10:], 2*time.Minute)
+	if wait := s.now - startedAt; wait > 10*time.Second {
+		t.Errorf("the request waited %s until view %d, expected at most 10s", wait.Round(time.Millisecond), getStatus(s.nodes[10]).View)
+	}
+}
+
+// Members that lack the chain below a new view's base fetch it, and discard it at each view change.
+func TestFetchedBaseChainSurvivesViewChanges(t *testing.T) {
+	t.Skip("fails until the pacemaker is replaced")
+	t.Parallel()
+	for _, megabitsPerSecond := range []time.Duration{0, 1000, 100} {
+		t.Run(fmt.Sprintf("%d_mbit", megabitsPerSecond), func(t *testing.T) {
+			s := startScenario(t, 31, 0, 22, 23, 24, 25, 26, 27, 28, 29, 30)
+			s.useNationalWAN()
+			leader, honest := s.nodes[0], filter(s.nodes, (*node).isHonest)
+			s.adversary.rewrites = []rewrite{sendOnlyHeartbeats}
+			s.runFor(200 * time.Millisecond)
+			if megabitsPerSecond > 0 { // Each reply has the whole link, without queueing.
+				s.addRule(rule{getDelay: func(from, to *node, message wire.Message) time.Duration {
+					if from.site != to.site && isMessageOfType[*wire.Blocks](from, to, message) {
+						return time.Duration(wire.EstimateSize(message)) * 8 * time.Microsecond / megabitsPerSecond
+					}
+					return 0
+				}})
+			}
+			parent, layer := s.checker.getTip(), (*state.Layer)(nil)
+			var proposal *wire.Proposal
+			for range 32 {
+				var inputs []*state.Input
+				for range 27 {
+					request := s.createAction(s.clients.engineers[0])
+					request.Context = must(certificate.NewContext(map[string]any{"padding": strings.Repeat("x", 30_000)}))
+					inputs = append(inputs, makeInput(s.signRequest(request, s.clients.engineers[0])))
+				}
+				proposal, parent, layer = s.buildProposal(leader, honest[0], 0, parent, layer, inputs...)
+				s.send(leader, proposal, honest[:11]...)
+			}
+			s.runFor(100 * time.Millisecond)
+			s.require(s.checker.canAssembleQC(proposal.Vote.Statement), "11 honest prepare votes")
+			lock, reportedView := s.adversary.collectVotes(proposal.Vote.Statement), uint64(0)
+			s.repeat(20*time.Millisecond, func() bool {
+				for ; reportedView < getStatus(honest[0]).View+12; reportedView++ {
+					s.sendViewChange(s.nodes[30], s.nodes[(reportedView+1)%31], reportedView+1, lock)
+				}
+				return true
+			})
+			startedAt := s.now
+			isCertified := s.certifyRequest(honest, 4*time.Minute)
+			if wait := s.now - startedAt; wait > 10*time.Second {
+				t.Errorf("certified=%t after %s in view %d, expected a certificate within 10s", isCertified, wait.Round(time.Millisecond), getStatus(honest[0]).View)
+			}
+		})
+	}
+}
