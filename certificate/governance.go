@@ -74,10 +74,13 @@ const (
 	ChangeSetMembership
 	// ChangeSetSnapshotPeriod sets the time between snapshots to Value milliseconds.
 	ChangeSetSnapshotPeriod
+	// ChangeSetRules switches to the RulesVersion Value after its block, which
+	// seals the epoch. As the first change of a genesis, it sets the first version.
+	ChangeSetRules
 )
 
 var changeKindNames = []string{"", "set-policy", "put-principal", "add-keys", "revoke", "suspend", "resume",
-	"put-resource", "delete-resource", "set-threshold", "set-membership", "set-snapshot-period"}
+	"put-resource", "delete-resource", "set-threshold", "set-membership", "set-snapshot-period", "set-rules"}
 
 func (k ChangeKind) String() string { return formatEnum(changeKindNames, k) }
 
@@ -94,6 +97,9 @@ type Change struct {
 	Policy     string         `json:"policy,omitzero"`
 	Value      uint32         `json:"value,omitzero"`
 	Membership *Membership    `json:"membership,omitzero"`
+	// Previous names the state that a change replaces, if Kind.ReplacesValue().
+	// It is optional, and needs Rules2.
+	Previous *Previous `json:"previous,omitzero"`
 }
 
 // ChangeSet is a list of changes that take effect together, in order, or not at all.
@@ -114,6 +120,9 @@ func (c ChangeSet) Encode() ([]byte, error) {
 }
 
 func (c *Change) write(builder *cryptobyte.Builder) {
+	if c.Previous != nil {
+		c.Previous.write(builder, c.Kind)
+	}
 	builder.AddUint8(uint8(c.Kind))
 	if c.Kind >= ChangePutPrincipal && c.Kind <= ChangeDeleteResource {
 		codec.AddString8(builder, c.Name)
@@ -130,7 +139,7 @@ func (c *Change) write(builder *cryptobyte.Builder) {
 	case ChangePutResource:
 		c.Attributes.Write(builder)
 	case ChangeDeleteResource:
-	case ChangeSetThreshold, ChangeSetSnapshotPeriod:
+	case ChangeSetThreshold, ChangeSetSnapshotPeriod, ChangeSetRules:
 		builder.AddUint32(c.Value)
 	case ChangeSetMembership:
 		builder.AddUint24LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes(c.Membership.Encode()) })
@@ -180,6 +189,12 @@ func (c *Change) read(input *cryptobyte.String) bool {
 	if !codec.ReadByte(input, &c.Kind) {
 		return false
 	}
+	if c.Kind == previousTag {
+		c.Previous = new(Previous)
+		if !c.Previous.read(input) || !codec.ReadByte(input, &c.Kind) || !c.Kind.ReplacesValue() {
+			return false
+		}
+	}
 	if c.Kind >= ChangePutPrincipal && c.Kind <= ChangeDeleteResource && !codec.ReadString8(input, &c.Name) {
 		return false
 	}
@@ -198,7 +213,7 @@ func (c *Change) read(input *cryptobyte.String) bool {
 		return c.Attributes.Read(input)
 	case ChangeDeleteResource:
 		return true
-	case ChangeSetThreshold, ChangeSetSnapshotPeriod:
+	case ChangeSetThreshold, ChangeSetSnapshotPeriod, ChangeSetRules:
 		return input.ReadUint32(&c.Value)
 	case ChangeSetMembership:
 		if !input.ReadUint24LengthPrefixed(&contents) {

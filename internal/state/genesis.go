@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,11 +20,15 @@ type GenesisSpec struct {
 	Changes certificate.ChangeSet
 	// SnapshotPeriod defaults to DefaultSnapshotPeriod.
 	SnapshotPeriod time.Duration
+	// Rules defaults to the version that Changes starts with, as those of
+	// ExportGenesis do, and otherwise to certificate.LatestRules.
+	Rules certificate.RulesVersion
 }
 
 // BuildGenesisEntries validates spec and returns the first entries of the log.
 func BuildGenesisEntries(spec GenesisSpec) ([][]byte, error) {
-	changes := spec.Changes
+	rules, changes := cutRules(spec.Changes, certificate.LatestRules)
+	changes = prependRules(cmp.Or(spec.Rules, rules), changes)
 	if spec.SnapshotPeriod != 0 {
 		changes = append(slices.Clip(changes), certificate.Change{Kind: certificate.ChangeSetSnapshotPeriod, Value: uint32(spec.SnapshotPeriod.Milliseconds())})
 	}
@@ -49,7 +54,11 @@ func buildGenesisRegistry(encoded []byte) (*registry, error) {
 	if slices.ContainsFunc(changes, func(change certificate.Change) bool { return change.Kind == certificate.ChangeSetMembership }) {
 		return nil, errors.New("the genesis entries cannot change the membership")
 	}
-	result, err := (&Directory{registry: newRegistry()}).tryChanges(changes)
+	rules, changes := cutRules(changes, certificate.Rules1)
+	if err := rules.Validate(); err != nil {
+		return nil, err
+	}
+	result, err := (&Directory{registry: newRegistry(rules)}).tryChanges(changes)
 	if errors.Is(err, ErrLockout) && result.registry.countAdministrators("") == 0 {
 		err = nil
 	}
@@ -92,7 +101,10 @@ func New(council *certificate.Council, genesisEntries [][]byte, options Options)
 
 // ExportGenesis returns the changes that give a successor council the policy,
 // settings, resources, principals and keys of d, with their statuses.
-func (d *Directory) ExportGenesis() certificate.ChangeSet { return d.registry.listChanges() }
+// It keeps the rules version, under which the policy is known to compile.
+func (d *Directory) ExportGenesis() certificate.ChangeSet {
+	return slices.Insert(d.registry.listChanges(), 0, newRulesChange(d.Rules()))
+}
 
 // listChanges returns the change set that turns a new registry into r.
 func (r *registry) listChanges() certificate.ChangeSet {

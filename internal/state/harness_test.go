@@ -74,6 +74,10 @@ func setPolicy(text string) certificate.Change {
 // newHarness starts with the example policy and testRoles. Each principal has
 // the key of its own name, and ann also has "ann-2".
 func newHarness(t testing.TB, extra ...certificate.Change) *harness {
+	return newHarnessWithRules(t, certificate.LatestRules, extra...)
+}
+
+func newHarnessWithRules(t testing.TB, rules certificate.RulesVersion, extra ...certificate.Change) *harness {
 	changes := certificate.ChangeSet{setPolicy(examplepolicy.Text)}
 	if len(extra) > 0 && extra[0].Kind == certificate.ChangeSetPolicy {
 		changes = nil
@@ -83,7 +87,7 @@ func newHarness(t testing.TB, extra ...certificate.Change) *harness {
 	}
 	slices.SortFunc(changes, func(a, b certificate.Change) int { return bytes.Compare([]byte(a.Name), []byte(b.Name)) })
 	changes = append(append(changes, changeKeys(certificate.ChangeAddKeys, "ann", "ann-2")), extra...)
-	h := &harness{t: t, genesisEntries: require.Value(BuildGenesisEntries(GenesisSpec{Time: chaintest.GenesisTime, Changes: changes, SnapshotPeriod: snapshotPeriod}))}
+	h := &harness{t: t, genesisEntries: require.Value(BuildGenesisEntries(GenesisSpec{Time: chaintest.GenesisTime, Changes: changes, SnapshotPeriod: snapshotPeriod, Rules: rules}))}
 	h.start(t)
 	return h
 }

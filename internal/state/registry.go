@@ -69,6 +69,7 @@ func (p *Principal) isActiveAdministrator() bool {
 // registry is the part of the state that only governance changes. A change set
 // works on a clone.
 type registry struct {
+	rules          certificate.RulesVersion
 	policy         *policy.Set
 	threshold      int
 	snapshotPeriod time.Duration
@@ -81,17 +82,17 @@ type registry struct {
 	encoded    []byte
 }
 
-func newRegistry() *registry {
+func newRegistry(rules certificate.RulesVersion) *registry {
 	denyAll, _ := policy.Compile("") // an empty text is valid
 	return &registry{
-		policy: denyAll, threshold: DefaultThreshold, snapshotPeriod: DefaultSnapshotPeriod, principals: map[string]*Principal{},
+		rules: rules, policy: denyAll, threshold: DefaultThreshold, snapshotPeriod: DefaultSnapshotPeriod, principals: map[string]*Principal{},
 		keyOwners: map[certificate.PrincipalKey]string{}, resources: map[string]*policy.Resource{},
 	}
 }
 
 func (r *registry) clone() *registry {
 	return &registry{
-		policy: r.policy, threshold: r.threshold, snapshotPeriod: r.snapshotPeriod, principals: maps.Clone(r.principals),
+		rules: r.rules, policy: r.policy, threshold: r.threshold, snapshotPeriod: r.snapshotPeriod, principals: maps.Clone(r.principals),
 		keyOwners: maps.Clone(r.keyOwners), resources: maps.Clone(r.resources),
 	}
 }
@@ -109,7 +110,7 @@ func (r *registry) countAdministrators(excluded string) (count int) {
 func (r *registry) applyChange(change *certificate.Change) (err error) {
 	switch change.Kind {
 	case certificate.ChangeSetPolicy:
-		r.policy, err = policy.Compile(change.Policy)
+		r.policy, err = compilePolicy(change.Policy, r.rules)
 	case certificate.ChangePutResource:
 		r.resources[change.Name] = &policy.Resource{Name: change.Name, Attributes: change.Attributes}
 		return certificate.ValidateResource(change.Name)

@@ -77,7 +77,7 @@ func (d *Directory) read(input *cryptobyte.String) bool {
 func (r *registry) getEncoded() []byte {
 	r.encodeOnce.Do(func() {
 		var err error
-		if r.encoded, err = r.listChanges().Encode(); err != nil {
+		if r.encoded, err = prependRules(r.rules, r.listChanges()).Encode(); err != nil {
 			panic("state: the registry does not encode: " + err.Error())
 		}
 	})

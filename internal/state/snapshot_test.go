@@ -22,7 +22,7 @@ const goldenPolicy = `permit (principal, action, resource);
 
 // newFullHarness returns a harness whose latest snapshot has a row in every table.
 func newFullHarness(t testing.TB) *harness {
-	h := newHarness(t, setPolicy(goldenPolicy), certificate.Change{Kind: certificate.ChangePutResource, Name: gate, Attributes: openGate.Context})
+	h := newHarnessWithRules(t, certificate.Rules1, setPolicy(goldenPolicy), certificate.Change{Kind: certificate.ChangePutResource, Name: gate, Attributes: openGate.Context})
 	h.commit(blockInterval, h.newRejoin(1, 1), NewEvidenceInput(h.newEvidence(2, 1)))
 	h.applyChanges(h.newMembershipChange(), changeKeys(certificate.ChangeRevoke, "ann", "ann-2"))
 	h.review("bob", h.submit("ann", pushFirmware, reviewRequired), true, 0)

@@ -1,0 +1,69 @@
+package certificate
+
+import (
+	"fmt"
+	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/bulwark-council/bulwark/internal/codec"
+)
+
+// previousTag starts an encoded change that has a Previous.
+const previousTag ChangeKind = 0xff
+
+// ReplacesValue reports whether a change of this kind overwrites or deletes a
+// value, and so can have a Previous.
+func (k ChangeKind) ReplacesValue() bool {
+	switch k {
+	case ChangeSetPolicy, ChangePutPrincipal, ChangePutResource, ChangeDeleteResource, ChangeSetThreshold, ChangeSetSnapshotPeriod:
+		return true
+	}
+	return false
+}
+
+// Previous is the value that a change replaces, as it is before the change set.
+// The council denies a proposal whose Previous differs from its state, so the
+// difference between a pending or accepted change and its Previous is certified.
+// Fields that the change's kind does not use are zero.
+type Previous struct {
+	// Exists is false for a principal or a resource that is not registered.
+	Exists bool `json:"exists"`
+	// Roles is sorted, without duplicates.
+	Roles      []string `json:"roles,omitempty"`
+	Attributes Context  `json:"attributes,omitzero"`
+	Policy     string   `json:"policy,omitzero"`
+	Value      uint32   `json:"value,omitzero"`
+}
+
+// Equal reports whether p and other are the same value.
+func (p *Previous) Equal(other *Previous) bool {
+	return p.Exists == other.Exists && slices.Equal(p.Roles, other.Roles) && p.Attributes == other.Attributes &&
+		p.Policy == other.Policy && p.Value == other.Value
+}
+
+func (p *Previous) write(builder *cryptobyte.Builder, kind ChangeKind) {
+	if !kind.ReplacesValue() {
+		builder.SetError(fmt.Errorf("a change of kind %s cannot have a previous value", kind))
+	}
+	builder.AddUint8(uint8(previousTag))
+	codec.AddBool(builder, p.Exists)
+	if p.Exists {
+		codec.AddList(builder, p.Roles, func(role *string, builder *cryptobyte.Builder) { codec.AddString8(builder, *role) })
+		p.Attributes.Write(builder)
+		builder.AddUint24LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes([]byte(p.Policy)) })
+		builder.AddUint32(p.Value)
+	}
+}
+
+// read reads what write adds after the tag.
+func (p *Previous) read(input *cryptobyte.String) bool {
+	if ok := codec.ReadBool(input, &p.Exists); !ok || !p.Exists {
+		return ok
+	}
+	var policy cryptobyte.String
+	ok := codec.ReadList(input, &p.Roles, MaxRoleCount, readName) && p.Attributes.Read(input) &&
+		input.ReadUint24LengthPrefixed(&policy) && input.ReadUint32(&p.Value)
+	p.Policy = string(policy)
+	return ok
+}

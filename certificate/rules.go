@@ -1,0 +1,34 @@
+package certificate
+
+import "fmt"
+
+// RulesVersion identifies how a council validates and decides requests. A
+// version never changes once it is released, so that every log replays.
+type RulesVersion uint32
+
+// The rules versions. docs/formats-entries.md lists their differences.
+const (
+	Rules1 RulesVersion = iota + 1
+	Rules2
+
+	// LatestRules is the highest version that this program implements.
+	LatestRules = Rules2
+)
+
+// UnknownRulesError means that a council uses a version above LatestRules.
+type UnknownRulesError struct{ Version RulesVersion }
+
+func (e *UnknownRulesError) Error() string {
+	return fmt.Sprintf("the council uses rules version %d, and this program implements versions 1 to %d; install a newer release", e.Version, LatestRules)
+}
+
+// Validate checks that this program implements v.
+func (v RulesVersion) Validate() error {
+	switch {
+	case v < Rules1:
+		return fmt.Errorf("rules version %d must be at least %d", v, Rules1)
+	case v > LatestRules:
+		return &UnknownRulesError{v}
+	}
+	return nil
+}
