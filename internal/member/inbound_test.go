@@ -35,7 +35,7 @@ func TestOnlyFloodingPeersAreReadSlowly(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			const duration = 10 * time.Second
-			m := &member{ctx: t.Context(), events: make(chan event, 10_000)}
+			m := &member{ctx: t.Context(), startedAt: time.Now(), events: make(chan event, 10_000)}
 			m.status.Store(&consensus.Status{Leader: leader})
 			m.route.Store(&routing.Route{HasRelay: true, Relay: relay})
 			m.isQueueOpen.Store(testCase.isQueueOpen)
