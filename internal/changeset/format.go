@@ -17,7 +17,7 @@ import (
 func Print(output io.Writer, changes certificate.ChangeSet, current *certificate.Membership) {
 	fmt.Fprintf(output, "Changes (%d):\n", len(changes))
 	for _, change := range changes {
-		fmt.Fprintf(output, "  %s\n", formatChange(&change))
+		fmt.Fprintf(output, "  %s\n", FormatChange(&change))
 		switch change.Kind {
 		case certificate.ChangeSetPolicy:
 			for line := range strings.Lines(change.Policy) {
@@ -39,13 +39,13 @@ func Summarize(proposal *certificate.Request) string {
 	case err != nil || len(changes) == 0:
 		return "malformed change set"
 	case len(changes) == 1:
-		return formatChange(&changes[0])
+		return FormatChange(&changes[0])
 	}
-	return fmt.Sprintf("%d changes, starting with %s", len(changes), formatChange(&changes[0]))
+	return fmt.Sprintf("%d changes, starting with %s", len(changes), FormatChange(&changes[0]))
 }
 
-// formatChange shows change on one line, without a policy's text or a membership's members.
-func formatChange(change *certificate.Change) string {
+// FormatChange shows change on one line, without a policy's text or a membership's members.
+func FormatChange(change *certificate.Change) string {
 	return safetext.Escape(change.Kind.String() + " " + formatFields(change))
 }
 
