@@ -237,6 +237,9 @@ func (c Context) Get(fieldName string) (value any, found bool) {
 // Map returns a new map of all fields.
 func (c Context) Map() map[string]any { return maps.Collect(c.All()) }
 
+// EncodedSize returns the size of the canonical encoding of the fields, in bytes.
+func (c Context) EncodedSize() int { return len(c.encoded) }
+
 // IsZero reports whether c has no fields.
 func (c Context) IsZero() bool { return c.encoded == "" }
 

@@ -118,7 +118,7 @@ func explainError(err error) *bulwarkv1.Refusal {
 		return overloadedRefusal
 	case errors.Is(err, state.ErrBadSignature):
 		reason = bulwarkv1.Reason_REASON_BAD_SIGNATURE
-	case errors.Is(err, certificate.ErrRequestTooLarge):
+	case errors.Is(err, certificate.ErrRequestTooLarge), errors.Is(err, state.ErrTooCostly):
 		reason = bulwarkv1.Reason_REASON_TOO_LARGE
 	case errors.Is(err, state.ErrUnknownPrincipal):
 		reason = bulwarkv1.Reason_REASON_UNKNOWN_PRINCIPAL

@@ -17,8 +17,8 @@ const (
 	idleBlockInterval = 850 * time.Millisecond
 	// maxTransitTime bounds the random time from a request's ID to its arrival.
 	maxTransitTime = 30 * time.Millisecond
-	// maxRate keeps a block below state.MaxBlockSize.
-	maxRate = 200_000
+	// maxRate keeps a block below state.MaxBlockCost.
+	maxRate = 60_000
 	// batchWeight is the number of requests and blocks that share one QC. It
 	// gives every frame a QC, as in a real log.
 	batchWeight = 512

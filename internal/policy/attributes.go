@@ -2,6 +2,7 @@ package policy
 
 import (
 	"sync"
+	"time"
 
 	"github.com/cedar-policy/cedar-go/types"
 
@@ -18,40 +19,77 @@ type recordKey struct {
 	isResource bool
 }
 
+// attributeRecord holds registered attributes in Cedar's form.
+type attributeRecord struct {
+	record types.Record
+	shapes map[types.String]shape
+	// work bounds building the record, and copying it to add a name or a path.
+	// It assumes no colliding hashes, because administrators approved the values.
+	work time.Duration
+}
+
 // sharedRecords gives equal attributes one record. Most entities share theirs with
 // many others, so a condition finds it in the processor's cache.
 var sharedRecords = struct {
 	sync.Mutex
-	byKey map[recordKey]types.Record
-}{byKey: map[recordKey]types.Record{}}
+	byKey map[recordKey]*attributeRecord
+}{byKey: map[recordKey]*attributeRecord{}}
 
 // sharedAttributes holds one entity's record from its first use.
 type sharedAttributes struct {
 	once   sync.Once
-	record types.Record
+	record *attributeRecord
 }
 
 // getRecord returns the record for key, which must be the same in every call.
-func (s *sharedAttributes) getRecord(key recordKey) types.Record {
+func (s *sharedAttributes) getRecord(key recordKey) *attributeRecord {
 	s.once.Do(func() { s.record = internRecord(key) })
 	return s.record
 }
 
-func internRecord(key recordKey) types.Record {
+func (p *Principal) getAttributes() *attributeRecord {
+	return p.attributes.getRecord(recordKey{attributes: p.Attributes})
+}
+
+func (r *Resource) getAttributes() *attributeRecord {
+	return r.attributes.getRecord(recordKey{attributes: r.Attributes, isResource: true})
+}
+
+func internRecord(key recordKey) *attributeRecord {
 	sharedRecords.Lock()
-	defer sharedRecords.Unlock()
 	record, found := sharedRecords.byKey[key]
+	sharedRecords.Unlock()
 	if found {
 		return record
 	}
-	attributes := convertContext(key.attributes)
+	record = buildRecord(key)
+	sharedRecords.Lock()
+	defer sharedRecords.Unlock()
+	if len(sharedRecords.byKey) >= maxSharedRecordCount {
+		clear(sharedRecords.byKey)
+	}
+	sharedRecords.byKey[key] = record
+	return record
+}
+
+func buildRecord(key recordKey) *attributeRecord {
+	attributes, shapes, total := types.RecordMap{}, map[types.String]shape{}, emptyRecord
+	for name, value := range key.attributes.All() {
+		measured := measureValue(value)
+		attributes[types.String(name)], shapes[types.String(name)] = convertValue(value), measured.shape
+		total.addField(name, measured)
+	}
 	if key.isResource {
 		attributes[frozenAttribute] = types.False
 	}
-	if len(sharedRecords.byKey) == maxSharedRecordCount {
-		clear(sharedRecords.byKey)
+	return &attributeRecord{record: types.NewRecord(attributes), shapes: shapes, work: total.work}
+}
+
+// copyFields returns the record's fields in a map that the caller may modify.
+func (a *attributeRecord) copyFields() types.RecordMap {
+	fields := make(types.RecordMap, a.record.Len()+2)
+	for name, value := range a.record.All() {
+		fields[name] = value
 	}
-	record = types.NewRecord(attributes)
-	sharedRecords.byKey[key] = record
-	return record
+	return fields
 }

@@ -127,10 +127,10 @@ func (e *entities) buildPrincipal(uid types.EntityUID) types.Entity {
 		entity.Parents = types.NewEntityUIDSet(roles...)
 	}
 	if !e.principalName {
-		entity.Attributes = principal.attributes.getRecord(recordKey{attributes: principal.Attributes})
+		entity.Attributes = principal.getAttributes().record
 		return entity
 	}
-	attributes := convertContext(principal.Attributes)
+	attributes := principal.getAttributes().copyFields()
 	attributes[nameAttribute] = types.String(principal.Name)
 	entity.Attributes = types.NewRecord(attributes)
 	return entity
@@ -144,10 +144,10 @@ func (e *entities) buildResource(uid types.EntityUID) types.Entity {
 	resource := request.findResource()
 	isFrozen := request.Environment != nil && request.Environment.IsFrozen(request.Resource, request.Time)
 	if !isFrozen && !e.resourcePath {
-		entity.Attributes = resource.attributes.getRecord(recordKey{attributes: resource.Attributes, isResource: true})
+		entity.Attributes = resource.getAttributes().record
 		return entity
 	}
-	attributes := convertContext(resource.Attributes)
+	attributes := resource.getAttributes().copyFields()
 	attributes[frozenAttribute], attributes[pathAttribute] = types.Boolean(isFrozen), types.String(request.Resource)
 	entity.Attributes = types.NewRecord(attributes)
 	return entity

@@ -53,35 +53,48 @@ var evaluationPool = sync.Pool{New: func() any {
 	return e
 }}
 
-// Evaluate decides request.
-func (s *Set) Evaluate(request Request) Result {
+func startEvaluation(request Request) *evaluation {
 	e, _ := evaluationPool.Get().(*evaluation)
 	e.request = request
-	e.addCandidates(s.anyAction)
-	e.addCandidates(s.byAction[request.Action])
-	for group := range iterateLineage(request.Action, actionSeparator) {
-		e.addCandidates(s.byGroup[group])
-	}
-	slices.SortFunc(e.candidates, func(a, b *rule) int { return a.number - b.number })
-	e.candidates = slices.Compact(e.candidates)
+	return e
+}
 
-	result := e.computeResult()
-	slices.Sort(result.PolicyIDs)
-	result.PolicyIDs = result.PolicyIDs[:min(len(result.PolicyIDs), certificate.MaxPolicyIDCount)]
-
+func (e *evaluation) release() {
 	clear(e.context)
 	e.entities, e.candidates = entities{}, e.candidates[:0]
 	evaluationPool.Put(e)
+}
+
+// Evaluate decides request.
+func (s *Set) Evaluate(request Request) Result {
+	e := startEvaluation(request)
+	defer e.release()
+	s.findCandidates(e)
+	result := e.computeResult()
+	slices.Sort(result.PolicyIDs)
+	result.PolicyIDs = result.PolicyIDs[:min(len(result.PolicyIDs), certificate.MaxPolicyIDCount)]
 	return result
 }
 
-func (e *evaluation) addCandidates(rules []*rule) {
+// findCandidates sets e.candidates, and returns the number of scopes that it has examined.
+func (s *Set) findCandidates(e *evaluation) (scopeCount int) {
+	scopeCount = e.addCandidates(s.anyAction) + e.addCandidates(s.byAction[e.request.Action])
+	for group := range iterateLineage(e.request.Action, actionSeparator) {
+		scopeCount += 1 + e.addCandidates(s.byGroup[group])
+	}
+	slices.SortFunc(e.candidates, func(a, b *rule) int { return a.number - b.number })
+	e.candidates = slices.Compact(e.candidates)
+	return scopeCount
+}
+
+func (e *evaluation) addCandidates(rules []*rule) (scopeCount int) {
 	for _, r := range rules {
 		if r.resource.matchesResource(e.request.Resource) && r.principal.matchesPrincipal(e.request.Principal) &&
 			(!r.isBreakGlass || e.request.BreakGlass) {
 			e.candidates = append(e.candidates, r)
 		}
 	}
+	return len(rules)
 }
 
 // All implements cedar.PolicyIterator.

@@ -76,6 +76,7 @@ type rule struct {
 
 	// conditions is the policy as an unscoped permit, or nil if it has none.
 	conditions *cedar.Policy
+	bodies     []ast.ConditionType
 	cedarID    cedar.PolicyID
 	usage
 }
@@ -202,7 +203,7 @@ func (s *Set) addRule(id string, policy *ast.Policy) error {
 	}
 	if len(policy.Conditions) > 0 {
 		unscoped := ast.Permit()
-		unscoped.Conditions = policy.Conditions
+		unscoped.Conditions, compiled.bodies = policy.Conditions, policy.Conditions
 		compiled.conditions = cedar.NewPolicyFromAST((*cedarast.Policy)(unscoped))
 		inspectConditions(policy, compiled.recordUsage)
 	}

@@ -1,7 +1,9 @@
 package state
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
 )
@@ -29,6 +31,27 @@ func (d *Directory) authenticateBatch(inputs []*Input) []error {
 		}
 	}
 	return errs
+}
+
+// prepareInputs authenticates the inputs of a proposal against d, which must be
+// committed state. It stops at the first batch with an invalid signature, or
+// once their costs exceed MaxBlockCost.
+func (d *Directory) prepareInputs(inputs []*Input) {
+	const batchSize = 128 // a batch that fails is verified again one signature at a time
+	isForged := func(err error) bool {
+		return errors.Is(err, ErrBadSignature) || errors.Is(err, ErrBadCertificate) || errors.Is(err, ErrBadEvidence)
+	}
+	cost := 0
+	for batch := range slices.Chunk(inputs, batchSize) {
+		for _, input := range batch {
+			if cost += d.computeCost(input); cost > MaxBlockCost {
+				return
+			}
+		}
+		if slices.ContainsFunc(d.authenticateBatch(batch), isForged) {
+			return
+		}
+	}
 }
 
 // findBatchCheck succeeds if one Ed25519 signature is all that input needs verified.

@@ -56,10 +56,14 @@ func (e *executor) decideRequest(input *Input) certificate.Decision {
 }
 
 func (d *Directory) evaluateAction(principal *Principal, request *certificate.Request) policy.Result {
-	return d.registry.policy.Evaluate(policy.Request{
+	return d.registry.policy.Evaluate(d.newActionRequest(principal, request))
+}
+
+func (d *Directory) newActionRequest(principal *Principal, request *certificate.Request) policy.Request {
+	return policy.Request{
 		Principal: principal.Principal, Action: request.Action, Resource: request.Resource, Context: request.Context,
 		Time: d.time, BreakGlass: request.BreakGlass, Environment: d,
-	})
+	}
 }
 
 func (e *executor) decideAction(principal *Principal, input *Input) certificate.Decision {
@@ -130,6 +134,9 @@ func (d *Directory) Explain(request *certificate.Request, now certificate.Timest
 		return Explanation{}, err
 	}
 	if _, _, err := d.findSigner(&signed); err != nil {
+		return Explanation{}, err
+	}
+	if _, err := d.checkCost(input); err != nil {
 		return Explanation{}, err
 	}
 	e := newExecutor(d, BlockContext{Epoch: d.epoch, Time: max(now, d.time), FirstIndex: d.logSize}, nil)

@@ -25,6 +25,10 @@ var (
 	ErrObsolete = errors.New("obsolete input")
 	// ErrRateLimited means that a member has rejoined too often and must retry later.
 	ErrRateLimited = errors.New("too many rejoins")
+	// ErrTooCostly means that an input's cost is above MaxInputCost or MaxActionCost.
+	ErrTooCostly = errors.New("request is too costly")
+	// ErrBlockFull means that an input does not fit in the block, and can be in a later one.
+	ErrBlockFull = errors.New("the block is full")
 )
 
 // OrderedError means that a request's principal and ID are already in the log.

@@ -31,6 +31,9 @@ type executor struct {
 	// findOrdered looks for a request in earlier blocks.
 	findOrdered func(key certificate.RequestKey, idTime certificate.Timestamp) (index uint64, ok bool)
 
+	// isMetered is false only for a certified block under rules 1.
+	isMetered bool
+
 	entries   [][]byte
 	entrySize int
 	buffer    []byte // the unused space for the next entries
@@ -78,10 +81,24 @@ func (e *executor) addSystemEntries() {
 
 // orderInput adds the entries for input, or returns why it cannot be ordered.
 func (e *executor) orderInput(input *Input) error {
-	request := input.Request()
-	if request == nil {
-		return e.orderMemberInput(input)
+	cost, err := e.checkRoom(input)
+	if err != nil {
+		return err
 	}
+	offset := len(e.layer.ordered)
+	if input.Request() == nil {
+		err = e.orderMemberInput(input)
+	} else {
+		err = e.orderRequest(input)
+	}
+	if err == nil {
+		e.layer.ordered[offset].Cost, e.layer.cost = cost, e.layer.cost+cost
+	}
+	return err
+}
+
+func (e *executor) orderRequest(input *Input) error {
+	request := &input.request
 	idTime := request.ID.Time()
 	if err := checkRequestTime(request.ID, e.time); err != nil {
 		return err
@@ -112,7 +129,7 @@ func (e *executor) orderMemberInput(input *Input) error {
 	if err := e.checkMemberInput(input, e.time); err != nil {
 		return err
 	}
-	e.layer.ordered = append(e.layer.ordered, Ordered{input.key, e.logSize})
+	e.layer.ordered = append(e.layer.ordered, Ordered{Key: input.key, Index: e.logSize, Principal: input.Principal()})
 	if input.evidence != nil {
 		e.addEntry(&certificate.Entry{Kind: certificate.EntryEvidence, Evidence: input.evidence})
 	} else {
@@ -133,7 +150,7 @@ func (e *executor) addRequestEntry(kind certificate.EntryKind, input *Input, dec
 	}
 	encoded := certificate.AppendRequestEntry(e.buffer, kind, e.time, input.encoded, decision)
 	e.buffer = encoded[len(encoded):]
-	e.layer.ordered = append(e.layer.ordered, Ordered{input.key, e.logSize})
+	e.layer.ordered = append(e.layer.ordered, Ordered{Key: input.key, Index: e.logSize, Principal: input.Principal()})
 	e.appendEntry(encoded[:len(encoded):len(encoded)], kind, e.applyDecision(kind, input, decision))
 }
 
@@ -164,15 +181,11 @@ func (e *executor) recomputeBlock(body *Body) (*Layer, error) {
 	if body.err != nil {
 		return nil, &EntryError{e.logSize + uint64(body.errOffset), body.err}
 	}
+	e.isMetered = body.isProposal || e.Rules() >= certificate.Rules2
 	e.addSystemEntries()
 	var refusal error
 	for _, input := range body.inputs {
-		if e.isFull() {
-			refusal = fmt.Errorf("the block is already full, with %d entries of %d bytes", len(e.entries), e.entrySize)
-		} else {
-			refusal = e.orderInput(input)
-		}
-		if refusal != nil {
+		if refusal = e.orderInput(input); refusal != nil {
 			break
 		}
 	}

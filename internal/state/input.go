@@ -35,6 +35,7 @@ type Input struct {
 	// isAuthentic records that every signature in a request or in evidence
 	// verified against committed state (invariant 4).
 	isAuthentic atomic.Bool
+	cost        atomic.Pointer[costRecord]
 }
 
 // approval is the parsed certificate of a redemption or revocation.
@@ -152,13 +153,24 @@ type Body struct {
 	// err reports a malformed entry, at the offset errOffset in entries.
 	err       error
 	errOffset int
+	// isProposal applies the cost limits under every rules version.
+	isProposal bool
 }
 
-// ParseBody parses entries without verifying signatures. Execute reports any error.
-func ParseBody(entries [][]byte) *Body {
-	body := &Body{entries: entries, inputs: make([]*Input, 0, len(entries))}
+// ParseBody parses the entries of a block that a QC vouches for, without verifying
+// signatures. Under rules 1 such a block may exceed the cost limits. Execute reports any error.
+func ParseBody(entries [][]byte) *Body { return parseBody(entries, false) }
+
+// parseBody stops as soon as the sizes and signatures of a proposal's inputs exceed MaxBlockCost.
+func parseBody(entries [][]byte, isProposal bool) *Body {
+	body, minCost := &Body{entries: entries, inputs: make([]*Input, 0, len(entries)), isProposal: isProposal}, 0
 	for offset, entry := range entries {
 		input, err := extractInput(entry)
+		if isProposal && input != nil {
+			if minCost += input.getMinCost(); minCost > MaxBlockCost {
+				err = fmt.Errorf("%w: its inputs cost at least %d units, and the limit is %d", ErrBlockFull, minCost, MaxBlockCost)
+			}
+		}
 		if err != nil {
 			body.err, body.errOffset = err, offset
 			break

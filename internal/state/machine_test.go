@@ -166,9 +166,10 @@ func TestBuildStopsAtTheSizeLimit(t *testing.T) {
 	for i := range inputs {
 		inputs[i] = h.sign("ann", large)
 	}
-	firstCount := len(h.commit(blockInterval, inputs...))
-	if size := h.blocks[0].EncodedSize(); size > MaxBlockSize+2*certificate.MaxEntrySize || firstCount+len(h.commit(blockInterval, inputs...)) != len(inputs) {
-		t.Errorf("the first block has %d entries in %d bytes, and the second does not hold the rest", firstCount, size)
+	for _, expected := range []int{32, 32, 16} {
+		if count, size := len(h.commit(blockInterval, inputs...)), h.blocks[len(h.blocks)-1].EncodedSize(); count != expected || size > MaxBlockCost*unitSize {
+			t.Errorf("the block has %d entries in %d bytes, expected %d in at most %d", count, size, expected, MaxBlockCost*unitSize)
+		}
 	}
 }
 

@@ -36,6 +36,17 @@ func (d *Directory) hasCapacityForUse(request *certificate.Request) bool {
 	return d.uses.countRows() < maxUseCount
 }
 
+func (d *Directory) newUseRequest(principal *Principal, input *Input) policy.Request {
+	action, approved := policy.ActionRevoke, input.approval.entry.Request
+	if input.request.Kind == certificate.RequestRedeem {
+		action = policy.ActionRedeem
+	}
+	return policy.Request{
+		Principal: principal.Principal, Action: action, Resource: approved.Resource, Context: approved.Context,
+		Time: d.time, Approved: approved, Environment: d,
+	}
+}
+
 // decideUse decides a redemption or a revocation. It checks the right to do so
 // first, so that only those who have it learn whether the approval is used.
 func (e *executor) decideUse(principal *Principal, input *Input) certificate.Decision {
@@ -43,14 +54,7 @@ func (e *executor) decideUse(principal *Principal, input *Input) certificate.Dec
 	isRedemption := request.Kind == certificate.RequestRedeem
 	decision := accept(input.approval.certificate.Index)
 	if !isOwnRevocation(request) {
-		action := policy.ActionRevoke
-		if isRedemption {
-			action = policy.ActionRedeem
-		}
-		result := e.registry.policy.Evaluate(policy.Request{
-			Principal: principal.Principal, Action: action, Resource: approved.Resource, Context: approved.Context,
-			Time: e.time, Approved: approved, Environment: e.Directory,
-		})
+		result := e.registry.policy.Evaluate(e.newUseRequest(principal, input))
 		if !result.IsAllowed {
 			return e.denyByPolicy(&result)
 		}

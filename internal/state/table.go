@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 	"iter"
+	"sort"
 	"strings"
 
 	"github.com/tidwall/btree"
@@ -99,6 +100,20 @@ func (t *table[V]) scan(prefix string) iter.Seq2[string, row[V]] {
 			t.trees.byKey.Ascend(prefix, func(key string, found row[V]) bool { return strings.HasPrefix(key, prefix) && yield(key, found) })
 		}
 	}
+}
+
+// countPrefix returns the number of rows that scan(prefix) visits, in logarithmic time.
+func (t *table[V]) countPrefix(prefix string) int {
+	for range t.scan(prefix) {
+		findIndex := func(isAfter func(key string) bool) int {
+			return sort.Search(t.countRows(), func(index int) bool {
+				key, _, _ := t.trees.byKey.GetAt(index)
+				return key >= prefix && isAfter(key)
+			})
+		}
+		return findIndex(func(key string) bool { return !strings.HasPrefix(key, prefix) }) - findIndex(func(string) bool { return true })
+	}
+	return 0
 }
 
 // findExpired returns the row that expired first, if one has expired at now.

@@ -1,0 +1,177 @@
+package state
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/policy"
+)
+
+// A cost is an upper bound, in units, of what an input causes at each member.
+// A unit is 1 KiB or 100 µs of one core, of which at most half is on the
+// consensus goroutine. An ordinary request costs 1. Costs decide which blocks
+// are valid, so a change to a constant in this file needs a new rules version.
+const (
+	// MaxBlockCost bounds the sum of the costs of a block's inputs.
+	MaxBlockCost = 1024
+	// MaxInputCost bounds the cost of any input.
+	MaxInputCost = 512
+	// MaxActionCost bounds the cost of an action. A review evaluates the action up
+	// to three times, and must stay within MaxInputCost.
+	MaxActionCost = 128
+
+	unitSize = 1 << 10
+	// unitWork is the part of a unit for execution. The rest is for parsing,
+	// hashing and storing the input, and for verifying one signature.
+	unitWork = 50 * time.Microsecond
+	// signaturesPerUnit applies to the further signatures in an input.
+	signaturesPerUnit = 3
+)
+
+// Upper bounds of the steps of execution. BenchmarkCost compares them with measured times.
+const (
+	entryWork     = 5 * time.Microsecond  // deduplicating an input, finding its signer and encoding its entry
+	entryByteWork = 4 * time.Nanosecond   // encoding, comparing or hashing one byte of a request
+	lookupWork    = 500 * time.Nanosecond // one search of a table or of the registry
+	rowWork       = 20 * time.Microsecond // writing one row, which copies a path of each tree
+	scanWork      = 20 * time.Nanosecond  // visiting one row
+	// reviewWork is that of checking one earlier review and matching it to a role.
+	reviewWork = 10 * time.Microsecond
+)
+
+// costRecord caches the part of an action's cost that only governance changes.
+type costRecord struct {
+	registry *registry
+	work     time.Duration
+}
+
+// GetCost returns the cost of input on top of the committed state. It verifies
+// no signature, and is safe for concurrent use. Check refuses an input whose
+// cost is above its limit, and GetCost then returns at most MaxInputCost.
+func (m *Machine) GetCost(input *Input) int {
+	return min(m.Directory().computeCost(input), MaxInputCost)
+}
+
+func divideUp[T ~int | ~int64](dividend, divisor T) int {
+	return int((dividend + divisor - 1) / divisor)
+}
+
+// getMinCost returns a lower bound of the cost in every state. It covers all that Preverify does.
+func (i *Input) getMinCost() int {
+	return max(divideUp(len(i.encoded), unitSize), 1+i.getSignatureCost())
+}
+
+func (i *Input) getSignatureCost() int {
+	switch {
+	case i.approval != nil:
+		return divideUp(len(i.approval.certificate.QC.Signers), signaturesPerUnit)
+	case i.evidence != nil || i.rejoin != nil:
+		return 1
+	}
+	return 0
+}
+
+func (d *Directory) computeCost(input *Input) int {
+	work := entryWork + time.Duration(len(input.encoded))*entryByteWork
+	// The request of an unknown or inactive principal is refused or denied before any other work.
+	if principal, denial := d.checkSigner(input.request.Principal, input.request.KeyID); denial == 0 {
+		work += d.estimateDecision(principal, input)
+	}
+	return max(input.getMinCost(), divideUp(work, unitWork)+input.getSignatureCost())
+}
+
+// estimateDecision bounds decideRequest and the changes that follow from it.
+func (d *Directory) estimateDecision(principal *Principal, input *Input) time.Duration {
+	switch request := &input.request; request.Kind {
+	case certificate.RequestAction:
+		return d.estimateAction(principal, input)
+	case certificate.RequestReview, certificate.RequestCancel:
+		return d.estimateReviewOrCancel(principal, request)
+	case certificate.RequestRedeem, certificate.RequestRevoke:
+		use := d.newUseRequest(principal, input)
+		return rowWork + d.estimateEvaluation(use) + d.estimateLeaseSearch(use.Resource)
+	case certificate.RequestUpload:
+		return rowWork + maxPrincipalUploadCount*scanWork
+	case certificate.RequestGovernance:
+		if principal.HasRole(certificate.RoleAdministrator) {
+			return estimateChangeSetBySize(len(request.Payload) + len(request.Parts)*certificate.PartSize)
+		}
+	}
+	return rowWork
+}
+
+func (d *Directory) estimateAction(principal *Principal, input *Input) time.Duration {
+	record := input.cost.Load()
+	if record == nil || record.registry != d.registry {
+		record = &costRecord{d.registry, d.estimateEvaluation(d.newActionRequest(principal, &input.request))}
+		input.cost.Store(record)
+	}
+	return record.work + d.estimateLeaseSearch(input.request.Resource)
+}
+
+// estimateEvaluation bounds an evaluation of the policy, and the rows that its result changes.
+func (d *Directory) estimateEvaluation(request policy.Request) time.Duration {
+	const lookupsPerSegment = 4 // registrations, twice; freezes; and leases
+	work := d.registry.policy.EstimateWork(request, MaxInputCost*unitWork)
+	segmentCount := 1 + strings.Count(request.Resource, "/")
+	return work.Duration + time.Duration(work.RowCount)*rowWork + time.Duration(segmentCount*lookupsPerSegment)*lookupWork
+}
+
+func (d *Directory) estimateLeaseSearch(resource string) time.Duration {
+	if d.leases.countRows() == 0 {
+		return 0
+	}
+	return time.Duration(d.leases.countPrefix(resource+"/")) * scanWork
+}
+
+// estimateReviewOrCancel assumes that the request ends the pending one, whose entry is then logged again.
+func (d *Directory) estimateReviewOrCancel(principal *Principal, request *certificate.Request) time.Duration {
+	pending, ok := d.FindPending(request.Target.Principal, request.Target.ID)
+	if !ok {
+		return 0
+	}
+	work := 2*rowWork + time.Duration(len(pending.input.encoded))*unitWork/unitSize
+	if request.Kind == certificate.RequestCancel {
+		return work
+	}
+	work += time.Duration(len(pending.Reviews)) * reviewWork
+	if !pending.isAction() {
+		// Anyone else is refused as a reviewer before the change set is read.
+		if principal.HasRole(certificate.RoleAdministrator) {
+			work = min(work+estimateChangeSetBySize(len(pending.Changes)), maxChangeSetWork)
+		}
+		return work
+	}
+	requester, _ := d.FindPrincipal(pending.Request.Principal) // a principal is never removed
+	return work + 2*d.estimateEvaluation(d.newActionRequest(requester, pending.Request)) + d.estimateLeaseSearch(pending.Request.Resource)
+}
+
+// checkCost returns the cost of input, and ErrTooCostly if it is above the limit for its kind.
+func (d *Directory) checkCost(input *Input) (cost int, err error) {
+	cost, limit := d.computeCost(input), MaxInputCost
+	if input.request.Kind == certificate.RequestAction {
+		limit = MaxActionCost
+	}
+	if cost > limit {
+		return cost, fmt.Errorf("%w: the %s request costs at least %d units under the policy in force, and the limit is %d; "+
+			"the cost of a list that the policy reads grows with the square of its length", ErrTooCostly, input.request.Kind, cost, limit)
+	}
+	return cost, nil
+}
+
+// checkRoom returns the cost of input in the state that precedes it, and
+// ErrBlockFull if it does not fit in the block. It runs before any work on input.
+func (e *executor) checkRoom(input *Input) (cost int, err error) {
+	if e.isFull() {
+		return 0, fmt.Errorf("%w: it has %d entries of %d bytes", ErrBlockFull, len(e.entries), e.entrySize)
+	}
+	if !e.isMetered {
+		return 0, nil
+	}
+	if cost, err = e.checkCost(input); err == nil && e.layer.cost+cost > MaxBlockCost {
+		err = fmt.Errorf("%w: it costs %d units, the next input %d, and the limit is %d", ErrBlockFull, e.layer.cost, cost, MaxBlockCost)
+	}
+	return cost, err
+}
