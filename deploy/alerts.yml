@@ -48,6 +48,13 @@ groups:
           summary: An approval was given without its reviewers.
           runbook: docs/runbooks.md#other-alerts
 
+      - alert: BulwarkReviewWaiting
+        expr: quantile(0.5, bulwark_oldest_pending_age_seconds{job="bulwark"}) > 1800
+        labels: {severity: ticket}
+        annotations:
+          summary: A request has waited for reviewers for more than 30 minutes.
+          runbook: docs/runbooks.md#other-alerts
+
       - alert: BulwarkLeaderUnstable
         expr: quantile(0.5, increase(bulwark_view_changes_total{job="bulwark"}[15m])) > 10
         labels: {severity: ticket}

@@ -7,7 +7,9 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/counciltest"
 	"github.com/bulwark-council/bulwark/internal/memberdir"
 	"github.com/bulwark-council/bulwark/internal/provision"
@@ -48,4 +50,20 @@ func TestAlertRulesUseExportedMetrics(t *testing.T) {
 			t.Errorf("no member exports the metric %s", name)
 		}
 	}
+}
+
+func TestMetricsCountWaitingReviews(t *testing.T) {
+	t.Parallel()
+	council := counciltest.Start(t, provision.Options{})
+	config := require.Value(memberdir.LoadConfig(provision.GetMemberPath(council.Directory, 0)))
+	waitForMetrics := func(pattern string) {
+		require.WaitUntil(t, counciltest.Timeout, "the metrics match "+pattern, func() bool {
+			return regexp.MustCompile(pattern).MatchString(fetchMetrics(t, config.MetricsListen))
+		})
+	}
+	id := certificate.NewRequestID(time.Now()).String()
+	runBulwark(t, council, "eng-0000", 5, "request", "--action", "firmware.push", "--resource", "rtu/north/0001", "--id", id)
+	waitForMetrics(`(?s)\nbulwark_oldest_pending_age_seconds [1-9][0-9.]*\n.*\nbulwark_pending_requests 1\n`)
+	runBulwark(t, council, "eng-0000", 0, "cancel", "--id", id)
+	waitForMetrics(`(?s)\nbulwark_oldest_pending_age_seconds 0\n.*\nbulwark_pending_requests 0\n`)
 }

@@ -64,7 +64,7 @@ always give the same council ID.`,
 			if err != nil {
 				return err
 			}
-			changes, err := roster.Load(rosterPaths...)
+			changes, err := roster.Load(policyText, rosterPaths...)
 			if err != nil {
 				return err
 			}

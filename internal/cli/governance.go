@@ -47,7 +47,13 @@ has the column resource. Every other column is an attribute, whose header may en
 in :int, :bool, :list or :string. Names that are in no file stay as they are.`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	return newProposalCommand(command, func(_ *session, paths []string) (certificate.ChangeSet, error) { return roster.Load(paths...) })
+	return newProposalCommand(command, func(s *session, paths []string) (certificate.ChangeSet, error) {
+		policyText, err := s.fetchPolicy()
+		if err != nil {
+			return nil, err
+		}
+		return roster.Load(policyText, paths...)
+	})
 }
 
 func newPutPrincipalCommand() *cobra.Command {

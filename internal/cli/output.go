@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 	"text/tabwriter"
 	"time"
 
@@ -44,8 +45,32 @@ func printResult(command *cobra.Command, value any, printText func(io.Writer)) e
 	if isJSON(command) {
 		return printJSON(command, value)
 	}
-	printText(command.OutOrStdout())
-	return nil
+	output := &checkedWriter{writer: command.OutOrStdout()}
+	printText(output)
+	return output.getError()
+}
+
+// checkedWriter keeps the first error of writer, for callers that ignore errors.
+// It writes nothing after that error, so the output has no gap.
+type checkedWriter struct {
+	writer io.Writer
+	mutex  sync.Mutex
+	err    error
+}
+
+func (w *checkedWriter) Write(data []byte) (byteCount int, err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.err == nil {
+		byteCount, w.err = w.writer.Write(data)
+	}
+	return byteCount, w.err
+}
+
+func (w *checkedWriter) getError() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.err
 }
 
 // table prints rows of escaped cells in aligned columns.
@@ -68,6 +93,6 @@ func (t table) addField(name string, value any) {
 	}
 }
 
-func (t table) flush() { _ = t.writer.Flush() } // a terminal write error cannot be reported
+func (t table) flush() { _ = t.writer.Flush() } // Run reports an error of standard output
 
 func formatTime(t time.Time) string { return t.UTC().Format(time.RFC3339) }

@@ -50,7 +50,7 @@ func newPolicyCheckCommand() *cobra.Command {
 }
 
 func checkPolicy(path, casesPath string) (*policyReport, error) {
-	set, err := parseTextFile(path, policy.Compile)
+	set, err := compilePolicyFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -100,11 +100,9 @@ func newPolicyShowCommand() *cobra.Command {
 		Short: "Print the policy in force, as an administrator or auditor",
 		Args:  cobra.NoArgs,
 		RunE: flags.wrapRun(func(s *session, _ []string) error {
-			ctx, cancel := s.newContext()
-			defer cancel()
-			text, err := s.client.GetPolicy(ctx, s.signer)
+			text, err := s.fetchPolicy()
 			if err != nil {
-				return s.explainError(err)
+				return err
 			}
 			return printResult(s.command, map[string]string{"policy": text}, func(output io.Writer) {
 				// A redirected copy keeps its digest.
@@ -122,9 +120,22 @@ func newPolicyShowCommand() *cobra.Command {
 	return command
 }
 
+func (s *session) fetchPolicy() (string, error) {
+	ctx, cancel := s.newContext()
+	defer cancel()
+	text, err := s.client.GetPolicy(ctx, s.signer)
+	return text, s.explainError(err)
+}
+
+// compilePolicyFile converts CRLF to LF, so that every copy of a policy has one
+// digest, and gives one council ID.
+func compilePolicyFile(path string) (*policy.Set, error) {
+	return parseTextFile(path, func(text string) (*policy.Set, error) { return policy.Compile(strings.ReplaceAll(text, "\r\n", "\n")) })
+}
+
 // readPolicy returns the text of a policy file that compiles.
 func readPolicy(path string) (string, error) {
-	set, err := parseTextFile(path, policy.Compile)
+	set, err := compilePolicyFile(path)
 	if err != nil {
 		return "", err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/changeset"
+	"github.com/bulwark-council/bulwark/internal/policy"
 )
 
 // changeBuilder turns a command's arguments into changes.
@@ -23,6 +24,9 @@ func newProposalCommand(command *cobra.Command, build changeBuilder) *cobra.Comm
 	command.Long = strings.TrimSpace(command.Short+".\n\n"+command.Long) + decisionExitCodes
 	command.RunE = flags.wrapRun(func(s *session, arguments []string) error {
 		changes, err := build(s, arguments)
+		if err == nil {
+			err = checkAttributeNames(changes)
+		}
 		if err != nil {
 			return err
 		}
@@ -47,6 +51,17 @@ func newProposalCommand(command *cobra.Command, build changeBuilder) *cobra.Comm
 	flags.addTo(command)
 	flags.addReviewFlags(command)
 	return command
+}
+
+func checkAttributeNames(changes certificate.ChangeSet) error {
+	for _, change := range changes {
+		for name := range change.Attributes.All() {
+			if err := policy.CheckAttributeName(change.Kind, name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // previewChanges prints changes and, if they fit one request, evaluates them.

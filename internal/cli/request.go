@@ -24,7 +24,7 @@ func newRequestCommand() *cobra.Command {
 			if request.Context, err = contextFlags.parse(); err != nil {
 				return err
 			}
-			if validity != 0 && (validity < time.Second || validity > certificate.MaxValidity) {
+			if command.Flags().Changed("validity") && (validity < time.Second || validity > certificate.MaxValidity) {
 				return newUsageError("--validity must be between 1s and %v, not %v", certificate.MaxValidity, validity)
 			}
 			request.ValiditySeconds = uint32(validity / time.Second)

@@ -64,7 +64,7 @@ certificate in time.`,
 
 // showForReview prints all that a review of pending signs.
 func (s *session) showForReview(pending *client.Result) error {
-	output := s.command.ErrOrStderr()
+	output := &checkedWriter{writer: s.command.ErrOrStderr()}
 	newDecisionReport(pending.Entry, pending.Certificate).print(output)
 	if pending.Entry.Request.Kind == certificate.RequestGovernance {
 		changes, err := s.fetchChanges(pending.Entry.Request)
@@ -74,7 +74,7 @@ func (s *session) showForReview(pending *client.Result) error {
 		changeset.Print(output, changes, s.client.Council().Membership())
 	}
 	fmt.Fprintln(output)
-	return nil
+	return output.getError()
 }
 
 func confirmReview(command *cobra.Command, isApproval bool) error {

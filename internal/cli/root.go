@@ -23,8 +23,11 @@ func Run(arguments []string) int {
 
 	root := newRootCommand()
 	root.SetArgs(arguments)
+	standardOutput := &checkedWriter{writer: os.Stdout}
+	root.SetOut(standardOutput)
 	hasStarted := false
 	visitCommands(root, func(command *cobra.Command) {
+		refuseRepeatedFlags(command)
 		if run := command.RunE; run != nil {
 			command.RunE = func(command *cobra.Command, arguments []string) error {
 				hasStarted = true
@@ -36,6 +39,13 @@ func Run(arguments []string) int {
 	if err != nil && !hasStarted {
 		// Cobra rejected the flags or the arguments.
 		err = &exitError{exitUsage, err}
+	}
+	// An exit code describes a result, and so must not stand for one that was lost.
+	if writeErr := standardOutput.getError(); writeErr != nil && !errors.Is(err, writeErr) {
+		if exit, ok := errors.AsType[*exitError](err); ok && exit.cause == nil {
+			err = nil
+		}
+		err = errors.Join(writeErr, err)
 	}
 	return reportError(command, err)
 }

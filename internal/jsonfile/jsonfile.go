@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
+	"unicode/utf8"
 )
 
 // Encode returns value as indented JSON. It panics if the type of value has no
@@ -34,9 +36,12 @@ func Parse(data []byte, expectedVersion int, value any) error {
 	return Decode(data, value)
 }
 
-// Decode decodes data into value. It rejects unknown fields, repeated keys and
-// trailing data. A number in an interface value becomes a json.Number.
+// Decode decodes data into value. It rejects unknown fields, repeated keys,
+// invalid Unicode and trailing data. A number in an interface value becomes a json.Number.
 func Decode(data []byte, value any) error {
+	if err := checkUnicode(data); err != nil {
+		return err
+	}
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	decoder.UseNumber()
@@ -49,6 +54,22 @@ func Decode(data []byte, value any) error {
 	decoder = json.NewDecoder(bytes.NewReader(data))
 	decoder.UseNumber()
 	return checkUniqueKeys(decoder)
+}
+
+// escapePattern matches a surrogate pair, a lone surrogate as group 1, or the start of any other escape.
+var escapePattern = regexp.MustCompile(`(?i)\\ud[89ab][0-9a-f]{2}\\ud[c-f][0-9a-f]{2}|(\\ud[89a-f][0-9a-f]{2})|\\.`)
+
+// checkUnicode refuses the text that package json would silently replace by U+FFFD.
+func checkUnicode(data []byte) error {
+	if !utf8.Valid(data) {
+		return errors.New("invalid JSON: the text is not valid UTF-8")
+	}
+	for _, match := range escapePattern.FindAllSubmatch(data, -1) {
+		if match[1] != nil {
+			return fmt.Errorf("invalid JSON: %s is an unpaired surrogate", match[1])
+		}
+	}
+	return nil
 }
 
 // checkUniqueKeys reads the next value and rejects a key that an object

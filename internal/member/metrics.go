@@ -23,6 +23,7 @@ func newMetrics(m *member) *metrics {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	factory := promauto.With(registry)
 	registerStatusMetrics(factory, m)
+	registerReviewMetrics(factory, m)
 	registerTransportMetrics(factory, m)
 
 	latencies := factory.NewHistogramVec(prometheus.HistogramOpts{
@@ -72,7 +73,7 @@ func registerStatusMetrics(factory promauto.Factory, m *member) {
 		func(s *consensus.Status) float64 { return float64(s.BlockTime) / 1e6 })
 	addGauge("bulwark_live_peers", "Other members that are connected and send heartbeats.",
 		func(s *consensus.Status) float64 { return float64(s.LivePeerCount) })
-	addGauge("bulwark_pending_requests", "Requests that this member has admitted or is timing.",
+	addGauge("bulwark_mempool_requests", "Requests that this member has admitted or is timing.",
 		func(s *consensus.Status) float64 { return float64(s.PendingCount) })
 	addGauge("bulwark_convicted_members", "Current members whose key has evidence in the log.",
 		func(s *consensus.Status) float64 { return float64(len(s.Convicted)) })
@@ -97,6 +98,20 @@ func registerStatusMetrics(factory promauto.Factory, m *member) {
 			return 0
 		})
 	}
+}
+
+func registerReviewMetrics(factory promauto.Factory, m *member) {
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "bulwark_pending_requests", Help: "Requests that wait for reviewers."},
+		func() float64 { return float64(len(m.ledger.Machine.Directory().ListPending())) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "bulwark_oldest_pending_age_seconds", Help: "Time for which the oldest pending request has waited for reviewers, or 0 if none waits.",
+	}, func() float64 {
+		directory := m.ledger.Machine.Directory()
+		if pending := directory.ListPending(); len(pending) > 0 {
+			return directory.Time().Sub(pending[0].Time).Seconds()
+		}
+		return 0
+	})
 }
 
 func registerTransportMetrics(factory promauto.Factory, m *member) {

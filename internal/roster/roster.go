@@ -10,9 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
-	"unicode"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/keys"
@@ -22,9 +20,9 @@ import (
 const maxErrorCount = 10
 
 // Load returns one change for each row of the files at paths, or the errors of
-// the first few bad rows.
-func Load(paths ...string) (certificate.ChangeSet, error) {
-	var parser parser
+// the first few bad rows. A role must have the case in which policyText names it.
+func Load(policyText string, paths ...string) (certificate.ChangeSet, error) {
+	parser := parser{roles: newRoleSpellings(policyText)}
 	for _, path := range paths {
 		data, err := os.ReadFile(path)
 		if err != nil {
@@ -36,8 +34,8 @@ func Load(paths ...string) (certificate.ChangeSet, error) {
 }
 
 // Parse is Load for the contents of one file, which errors call name.
-func Parse(name string, data []byte) (certificate.ChangeSet, error) {
-	var parser parser
+func Parse(policyText, name string, data []byte) (certificate.ChangeSet, error) {
+	parser := parser{roles: newRoleSpellings(policyText)}
 	parser.parseFile(name, data)
 	return parser.finish()
 }
@@ -45,6 +43,7 @@ func Parse(name string, data []byte) (certificate.ChangeSet, error) {
 type parser struct {
 	changes   certificate.ChangeSet
 	errs      []error
+	roles     roleSpellings
 	locations map[string]string // where each name and key was first used
 }
 
@@ -67,6 +66,9 @@ func (p *parser) parseFile(name string, data []byte) {
 	for _, row := range table.rows {
 		location := fmt.Sprintf("%s line %d", name, row.line)
 		change, err := table.parseRow(row.cells)
+		if err == nil {
+			err = p.roles.addRoles(change.Roles)
+		}
 		if err == nil {
 			err = p.checkUnique(&change, location)
 		}
@@ -96,6 +98,9 @@ func (p *parser) checkUnique(change *certificate.Change, location string) error 
 
 func (t *table) parseRow(cells []string) (certificate.Change, error) {
 	change := certificate.Change{Kind: t.kind}
+	if err := t.checkNotHeader(cells); err != nil {
+		return change, err
+	}
 	if len(cells) < t.namedColumnCount {
 		return change, fmt.Errorf("row has %d cells, but the header has %d", len(cells), t.namedColumnCount)
 	}
@@ -112,7 +117,9 @@ func (t *table) parseRow(cells []string) (certificate.Change, error) {
 		}
 	}
 	var err error
-	change.Attributes, err = certificate.NewContext(attributes)
+	if change.Attributes, err = certificate.NewContext(attributes); err == nil && t.kind == certificate.ChangePutResource {
+		err = t.checkResourceRow(&change)
+	}
 	return change, err
 }
 
@@ -122,8 +129,6 @@ func parseCell(change *certificate.Change, attributes map[string]any, column col
 	}
 	isPrincipal := change.Kind == certificate.ChangePutPrincipal
 	switch {
-	case column.name == resourceColumn && totalPattern.MatchString(cell):
-		err = fmt.Errorf("%q looks like a total row; delete it", cell)
 	case isPrincipal && column.name == principalColumn:
 		change.Name, err = cell, certificate.ValidateName("principal", cell)
 	case !isPrincipal && column.name == resourceColumn:
@@ -136,20 +141,6 @@ func parseCell(change *certificate.Change, attributes map[string]any, column col
 		attributes[column.name], err = parseAttribute(column, cell)
 	}
 	return err
-}
-
-func parseRoles(cell string) ([]string, error) {
-	roles := strings.FieldsFunc(cell, func(c rune) bool { return unicode.IsSpace(c) || isListSeparator(c) })
-	slices.Sort(roles)
-	if roles = slices.Compact(roles); len(roles) > certificate.MaxRoleCount {
-		return nil, fmt.Errorf("%d roles, the limit is %d", len(roles), certificate.MaxRoleCount)
-	}
-	for _, role := range roles {
-		if err := certificate.ValidateName("role", role); err != nil {
-			return nil, err
-		}
-	}
-	return roles, nil
 }
 
 // ParseKeys parses one or more OpenSSH public keys, one on each line.

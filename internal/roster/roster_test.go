@@ -16,6 +16,8 @@ import (
 	"github.com/bulwark-council/bulwark/internal/roster"
 )
 
+const policyText = `@reviewers("1 manager, 1 SCADA") permit (principal in Role::"engineer", action, resource);`
+
 func readFixture(t testing.TB, name string) string {
 	t.Helper()
 	data, err := os.ReadFile("testdata/" + name)
@@ -26,7 +28,7 @@ func readFixture(t testing.TB, name string) string {
 }
 
 func TestLoadCleanFiles(t *testing.T) {
-	changes, err := roster.Load("testdata/principals.csv", "testdata/resources.csv")
+	changes, err := roster.Load("", "testdata/principals.csv", "testdata/resources.csv")
 	if err != nil || len(changes) != 5 {
 		t.Fatalf("Load returned %d changes, %v; expected 5", len(changes), err)
 	}
@@ -65,7 +67,7 @@ func changeDelimiter(t *testing.T, text string, delimiter rune) string {
 
 func TestSpreadsheetFormsEqualTheCleanFile(t *testing.T) {
 	clean := readFixture(t, "principals.csv")
-	expected, err := roster.Parse("clean", []byte(clean))
+	expected, err := roster.Parse(policyText, "clean", []byte(clean))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -83,7 +85,7 @@ func TestSpreadsheetFormsEqualTheCleanFile(t *testing.T) {
 		"typed header":          strings.Replace(clean, header, " Principal ,ROLES,Public Key,Full name,Site,Grade : INT,On-call:bool", 1),
 		"formatted values":      strings.NewReplacer("1200,true", "1200.00,TRUE", ",north,", ", north\u00a0,").Replace(clean),
 	} {
-		if changes, err := roster.Parse(name, []byte(text)); err != nil || !reflect.DeepEqual(changes, expected) {
+		if changes, err := roster.Parse(policyText, name, []byte(text)); err != nil || !reflect.DeepEqual(changes, expected) {
 			t.Errorf("%s: got %+v, %v", name, changes, err)
 		}
 	}
@@ -113,19 +115,48 @@ func TestErrorsNameTheRowAndCause(t *testing.T) {
 		{`Ada"`, "Ada", "line 2"},
 		{"public_key", "key", "header on line 1: column public_key is missing"},
 		{"site", "full name", "header on line 1: column full_name appears twice"},
+		{"engineer;manager", "former admin", `line 2: column roles: role "former admin" contains a space`},
+		{"engineer;manager", "engineer;not\u00a0admin", "line 2: column roles: role \"not\\u00a0admin\" contains a space"},
+		{"engineer;manager", "Engineer", `line 2: column roles: role "Engineer" differs from the role "engineer" only in case`},
+		{"engineer;manager", "scada", `line 2: column roles: role "scada" differs from the role "SCADA"`},
+		{"engineer;manager", "Crew;crew", `line 2: column roles: role "crew" differs from the role "Crew"`},
+		{"auditor", "AUDITOR", `line 4: column roles: role "AUDITOR" differs`},
+		{joseKey, `"expiry-time=""20200101"" ` + joseKey + `"`, "line 3: column public_key"},
+		{"jose,", "principal,site,public_key,full_name,roles,grade:int,on_call:bool\njose,", "line 3: row looks like a header"},
+		{"full_name", "Name", "header on line 1: the council sets the attribute name itself"},
 		{"principal", "user", "no header with a column"},
 	} {
-		changes, err := roster.Parse("f.csv", []byte(strings.Replace(clean, test.old, test.replacement, 1)))
+		changes, err := roster.Parse(policyText, "f.csv", []byte(strings.Replace(clean, test.old, test.replacement, 1)))
 		if changes != nil || err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("%q as %q: got %d changes and %v, expected an error with %q", test.old, test.replacement, len(changes), err, test.expected)
 		}
 	}
 }
 
-func TestTotalRowIsNotAResource(t *testing.T) {
-	_, err := roster.Parse("f.csv", []byte(readFixture(t, "resources.csv")+"Total,,180,1238,,\n"))
-	if err == nil || !strings.Contains(err.Error(), `line 4: column resource: "Total" looks like a total row`) {
-		t.Errorf("got %v, expected an error for the total row", err)
+func TestAnnotationRowIsNotAResource(t *testing.T) {
+	const header = "resource,owner\nb/1,ada\n"
+	for text, expected := range map[string]string{
+		readFixture(t, "resources.csv") + "Total,,180,1238,,\n": `line 4: column resource: "Total" looks like a total row`,
+		header + "Exported 8 Jan 2027,\n":                       `line 3: column resource: "Exported 8 Jan 2027" could be a heading or a footer`,
+		header + "Exported,ada\n":                               `line 3: column resource: "Exported" could be`,
+		header + "source:,sap\n":                                `line 3: column resource: "source:" could be`,
+		header + "1/8/2027,\n":                                  `line 3: column resource: "1/8/2027" could be`,
+		header + "confidential,\n":                              `line 3: column resource: "confidential" could be`,
+		header + "\nowner,resource\nbob,b/2\n":                  "line 4: row looks like a header, and differs from the header on line 1",
+		"Resource,North region\n" + header:                      "line 2: row looks like a header",
+		"resource,frozen:bool\nb/1,true\n":                      "header on line 1: the council sets the attribute frozen itself",
+		"resource,Path\nb/1,left\n":                             "header on line 1: the council sets the attribute path itself",
+	} {
+		if changes, err := roster.Parse(policyText, "f.csv", []byte(text)); changes != nil || err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%q: got %d changes and %v, expected an error with %q", text, len(changes), err, expected)
+		}
+	}
+}
+
+func TestUnusualResourceRowsAreAccepted(t *testing.T) {
+	changes, err := roster.Parse(policyText, "f.csv", []byte("resource,role\nfloodgate,principal\npump/east/Pump 1,spare\npump/east/2,\n"))
+	if err != nil || len(changes) != 3 {
+		t.Errorf("got %d changes and %v, expected 3", len(changes), err)
 	}
 }
 
@@ -133,7 +164,7 @@ func FuzzParse(f *testing.F) {
 	f.Add([]byte(readFixture(f, "principals.csv")))
 	f.Add([]byte(readFixture(f, "resources.csv")))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		changes, err := roster.Parse("fuzz", data)
+		changes, err := roster.Parse(policyText, "fuzz", data)
 		if err != nil {
 			return
 		}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/policy"
 )
 
 // The columns that are not attributes.
@@ -50,7 +51,10 @@ type table struct {
 	columns []column
 	// namedColumnCount leaves out the trailing columns that have no header.
 	namedColumnCount int
+	headerLine       int
 	rows             []row
+	// hasOnlyLowerCasePaths is the result of checkLowerCasePaths.
+	hasOnlyLowerCasePaths bool
 }
 
 // readTable finds the header, and with it the delimiter, and reads the rows.
@@ -101,10 +105,10 @@ func readRows(reader *csv.Reader) (*table, error) {
 	if err != nil {
 		return nil, err
 	}
+	headerLine, _ := reader.FieldPos(0)
 	t, err := parseHeader(header)
 	if err != nil {
-		line, _ := reader.FieldPos(0)
-		return nil, fmt.Errorf("header on line %d: %w", line, err)
+		return nil, fmt.Errorf("header on line %d: %w", headerLine, err)
 	}
 	for {
 		cells, err := reader.Read()
@@ -125,6 +129,7 @@ func readRows(reader *csv.Reader) (*table, error) {
 	if len(t.rows) == 0 {
 		return nil, errors.New("no rows below the header")
 	}
+	t.headerLine, t.hasOnlyLowerCasePaths = headerLine, t.checkLowerCasePaths()
 	return t, nil
 }
 
@@ -155,6 +160,11 @@ func parseHeader(cells []string) (*table, error) {
 			if !names[required] {
 				return nil, fmt.Errorf("column %s is missing", required)
 			}
+		}
+	}
+	for _, column := range t.columns {
+		if err := policy.CheckAttributeName(t.kind, column.name); err != nil {
+			return nil, err
 		}
 	}
 	return t, nil

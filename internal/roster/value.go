@@ -17,7 +17,6 @@ var (
 	typedPattern = regexp.MustCompile(`^(?i:[+-]?[0-9][0-9.,]*|true|false)$`)
 	// formulaPattern matches a spreadsheet's error values and ="..." text guard.
 	formulaPattern = regexp.MustCompile(`^(?:#(?:N/A|[A-Z/0]+[!?])|#{3,}|=".*")$`)
-	totalPattern   = regexp.MustCompile(`^(?i:(?:sub|grand )?totals?|sum):?$`)
 )
 
 var attributeParsers = map[string]func(cell string) (any, error){
@@ -79,12 +78,14 @@ func parseBoolean(cell string) (any, error) {
 
 func isListSeparator(c rune) bool { return strings.ContainsRune(",;|\n", c) }
 
-func parseList(cell string) (any, error) {
+func parseList(cell string) (any, error) { return splitList(cell), nil }
+
+func splitList(cell string) []string {
 	items := []string{}
 	for item := range strings.FieldsFuncSeq(cell, isListSeparator) {
 		if item = strings.TrimSpace(item); item != "" {
 			items = append(items, item)
 		}
 	}
-	return items, nil
+	return items
 }

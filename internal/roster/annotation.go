@@ -1,0 +1,70 @@
+package roster
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+// A principal's row proves itself by its public key. Almost any text is a valid
+// resource name, so the checks below find the rows that annotate a sheet.
+
+var (
+	totalPattern = regexp.MustCompile(`^(?i:(?:sub|grand )?totals?|sum):?$`)
+	// labelPattern matches a first segment that is a phrase, a label, a comment, a date or a URL's scheme.
+	labelPattern = regexp.MustCompile(`\s|:$|^[^\pL\pN]|^[0-9.:-]+$`)
+)
+
+// checkNotHeader refuses a row that starts a table with other columns.
+func (t *table) checkNotHeader(cells []string) error {
+	hasColumn := func(name string) bool {
+		return slices.ContainsFunc(cells, func(cell string) bool { return parseColumn(cell).name == name })
+	}
+	if hasColumn(principalColumn) && hasColumn(publicKeyColumn) || hasColumn(resourceColumn) && t.kind == certificate.ChangePutResource {
+		return fmt.Errorf("row looks like a header, and differs from the header on line %d; delete the title, or save each table as its own file", t.headerLine)
+	}
+	return nil
+}
+
+// checkResourceRow refuses a row that could be a total, a heading or a footer.
+func (t *table) checkResourceRow(change *certificate.Change) error {
+	firstSegment, _, isPath := strings.Cut(change.Name, "/")
+	var cause string
+	switch {
+	case totalPattern.MatchString(change.Name):
+		return fmt.Errorf("column %s: %q looks like a total row; delete it", resourceColumn, change.Name)
+	case labelPattern.MatchString(firstSegment):
+		cause = "it does not start like a resource path"
+	case !isPath && change.Attributes.IsZero():
+		cause = "it has no slash and no attribute"
+	case !isPath && startsWithCapital(change.Name) && t.hasOnlyLowerCasePaths:
+		cause = "it is a capitalized word among lower-case paths"
+	default:
+		return nil
+	}
+	return fmt.Errorf("column %s: %.40q could be a heading or a footer, because %s; delete the row, or register the resource with `governance put-resource`",
+		resourceColumn, change.Name, cause)
+}
+
+// checkLowerCasePaths reports whether some resource is a path, and no path starts with a capital.
+func (t *table) checkLowerCasePaths() (hasPath bool) {
+	nameIndex := slices.IndexFunc(t.columns, func(c column) bool { return c.name == resourceColumn })
+	for _, row := range t.rows {
+		if nameIndex >= 0 && nameIndex < len(row.cells) && strings.Contains(row.cells[nameIndex], "/") {
+			if hasPath = true; startsWithCapital(row.cells[nameIndex]) {
+				return false
+			}
+		}
+	}
+	return hasPath
+}
+
+func startsWithCapital(text string) bool {
+	first, _ := utf8.DecodeRuneInString(text)
+	return unicode.IsUpper(first)
+}
