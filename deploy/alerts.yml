@@ -49,10 +49,10 @@ groups:
           runbook: docs/runbooks.md#other-alerts
 
       - alert: BulwarkReviewWaiting
-        expr: quantile(0.5, bulwark_oldest_pending_age_seconds{job="bulwark"}) > 1800
+        expr: quantile(0.5, bulwark_oldest_pending_age_seconds{job="bulwark"}) > 900
         labels: {severity: ticket}
         annotations:
-          summary: A request has waited for reviewers for more than 30 minutes.
+          summary: A request has waited for reviewers for more than 15 minutes.
           runbook: docs/runbooks.md#other-alerts
 
       - alert: BulwarkLeaderUnstable

@@ -48,22 +48,22 @@ tests:
           - {labels: '{alertname="BulwarkMemberConvicted"}', value: 1}
           - {labels: '{alertname="BulwarkBreakGlassUsed"}', value: 1}
 
-  - name: a review waits for 35 minutes, and one member exaggerates its age throughout
+  - name: a review waits for 20 minutes, and one member exaggerates its age throughout
     interval: 1m
     input_series:
-      - {series: 'bulwark_oldest_pending_age_seconds{job="bulwark", instance="0"}', values: 9000x40}
-      - {series: 'bulwark_oldest_pending_age_seconds{job="bulwark", instance="1"}', values: 0+60x35 0x4}
-      - {series: 'bulwark_oldest_pending_age_seconds{job="bulwark", instance="2"}', values: 0+60x35 0x4}
+      - {series: 'bulwark_oldest_pending_age_seconds{job="bulwark", instance="0"}', values: 9000x25}
+      - {series: 'bulwark_oldest_pending_age_seconds{job="bulwark", instance="1"}', values: 0+60x20 0x4}
+      - {series: 'bulwark_oldest_pending_age_seconds{job="bulwark", instance="2"}', values: 0+60x20 0x4}
     promql_expr_test:
       - expr: &waiting count(ALERTS{alertstate="firing", alertname="BulwarkReviewWaiting"})
-        eval_time: 29m
+        eval_time: 14m
         exp_samples: []
       - expr: *waiting
-        eval_time: 32m
+        eval_time: 17m
         exp_samples:
           - {labels: '{}', value: 1}
       - expr: *waiting
-        eval_time: 37m
+        eval_time: 22m
         exp_samples: []
 
   - name: no member can be scraped
