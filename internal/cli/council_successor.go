@@ -5,7 +5,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/statesync"
 )
 
@@ -15,17 +14,21 @@ func newCouncilSuccessorCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "successor --name NAME --from MEMBER_DIRECTORY --out DIRECTORY DESCRIPTOR...",
 		Short: "Assemble the genesis that succeeds a council whose quorum is lost for good",
-		Long: `Assemble a genesis that cites the last certified header of a stopped member, and
+		Long: `Assemble a genesis that cites the header that "member inspect" shows, and
 carries over its policy, principals and resources. Pending requests, approvals,
 leases, quotas and freezes are not carried over. The successor has a new council
 ID: every client must be given the new council.json, and none follows by itself.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, descriptorPaths []string) error {
-			err := readStoppedMember(sourceDirectory, func(ledger *statesync.Ledger, tip *certificate.Header) error {
+			err := readStoppedMember(sourceDirectory, func(ledger *statesync.Ledger, report *tipReport) error {
 				if !ledger.HasState() {
 					return fmt.Errorf("the state cannot be rebuilt from %s; use another member", sourceDirectory)
 				}
-				flags.options.Predecessor, flags.options.Changes = tip.Hash(), ledger.Machine.Directory().ExportGenesis()
+				if transitions := ledger.Council().Transitions(); len(transitions) > 0 && transitions[len(transitions)-1].Header.Height > report.Height {
+					return fmt.Errorf("the log in %s ends at height %d, before the certified membership change at height %d; use another member",
+						sourceDirectory, report.Height, transitions[len(transitions)-1].Header.Height)
+				}
+				flags.options.Predecessor, flags.options.Changes = report.Hash, ledger.Machine.Directory().ExportGenesis()
 				return nil
 			})
 			if err != nil {
@@ -35,7 +38,7 @@ ID: every client must be given the new council.json, and none follows by itself.
 		},
 	}
 	flags.addTo(command)
-	command.Flags().StringVar(&sourceDirectory, "from", "", "`directory` of the stopped member with the greatest height")
+	command.Flags().StringVar(&sourceDirectory, "from", "", "`directory` of the stopped member with the greatest epoch, view and height")
 	requireFlags(command, "from")
 	return command
 }

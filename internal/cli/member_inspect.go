@@ -11,29 +11,42 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/memberdir"
+	"github.com/bulwark-council/bulwark/internal/signer"
 	"github.com/bulwark-council/bulwark/internal/statesync"
 )
 
+// tipReport describes the last header of a stopped member for which a client may hold a certificate.
 type tipReport struct {
 	CouncilID certificate.Hash `json:"council_id"`
 	Hash      certificate.Hash `json:"header_hash"`
-	Height    uint64           `json:"height"`
-	LogSize   uint64           `json:"log_size"`
-	Time      time.Time        `json:"time"`
+	// Epoch, View and Height, in that order, rank the reports of several members.
+	Epoch   uint64    `json:"epoch"`
+	View    uint64    `json:"view"`
+	Height  uint64    `json:"height"`
+	LogSize uint64    `json:"log_size"`
+	Time    time.Time `json:"time"`
+	// The disk holds a commit QC up to CertifiedHeight. The blocks above it are locked.
+	CertifiedHeight  uint64 `json:"certified_height"`
+	CertifiedLogSize uint64 `json:"certified_log_size"`
+}
+
+func (r *tipReport) print(output io.Writer) {
+	fmt.Fprintf(output, "header %s at epoch %d, view %d, height %d, log size %d, time %s\n", r.Hash, r.Epoch, r.View, r.Height, r.LogSize, formatTime(r.Time))
+	if r.CertifiedHeight < r.Height {
+		fmt.Fprintf(output, "This disk has a commit QC up to height %d, log size %d. The later blocks are locked: clients may hold certificates for them.\n",
+			r.CertifiedHeight, r.CertifiedLogSize)
+	}
 }
 
 func newMemberInspectCommand() *cobra.Command {
 	var directory string
 	command := &cobra.Command{
 		Use:   "inspect --dir DIRECTORY",
-		Short: "Verify and show the last certified header of a stopped member",
+		Short: "Verify and show the last certified or locked header of a stopped member",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return readStoppedMember(directory, func(_ *statesync.Ledger, tip *certificate.Header) error {
-				report := tipReport{tip.CouncilID, tip.Hash(), tip.Height, tip.LogSize, tip.Time.Time()}
-				return printResult(command, report, func(output io.Writer) {
-					fmt.Fprintf(output, "header %s at height %d, log size %d, time %s\n", report.Hash, report.Height, report.LogSize, formatTime(report.Time))
-				})
+			return readStoppedMember(directory, func(_ *statesync.Ledger, report *tipReport) error {
+				return printResult(command, report, report.print)
 			})
 		},
 	}
@@ -42,9 +55,9 @@ func newMemberInspectCommand() *cobra.Command {
 	return command
 }
 
-// readStoppedMember locks the member directory at path, verifies the QC of its
-// last header, and calls read.
-func readStoppedMember(path string, read func(ledger *statesync.Ledger, tip *certificate.Header) error) (err error) {
+// readStoppedMember locks the member directory at path, verifies its last
+// header, and calls read. If the ledger has its state, Machine is at that header.
+func readStoppedMember(path string, read func(ledger *statesync.Ledger, report *tipReport) error) (err error) {
 	directory, err := memberdir.Load(path)
 	if err != nil {
 		return err
@@ -60,16 +73,23 @@ func readStoppedMember(path string, read func(ledger *statesync.Ledger, tip *cer
 	}
 	defer func() { err = errors.Join(err, ledger.Close()) }()
 
-	tip, council := ledger.Store.Tip(), ledger.Council()
-	if tip.Header.Height == 0 {
-		return fmt.Errorf("%s holds no certified block", directory.DataPath)
+	signerState, stored, err := signer.ReadStored(disk.OS{}, directory.DataPath, ledger.Store.Tip().Header.Height)
+	if err != nil {
+		return err
 	}
-	membership, ok := council.FindMembership(tip.Header.MembershipHash)
-	if !ok {
-		return fmt.Errorf("last header of %s: %w", directory.DataPath, certificate.ErrUnknownMembership)
+	if err := ledger.RecoverCertified(stored.Blocks, stored.CommitQC); err != nil {
+		return err
 	}
-	if err := tip.Verify(council.ID(), membership); err != nil {
+	header, view, err := ledger.ApplyLocked(stored.Blocks, signerState.Lock)
+	if err != nil {
 		return fmt.Errorf("last header of %s: %w", directory.DataPath, err)
 	}
-	return read(ledger, &tip.Header)
+	if header.Height == 0 {
+		return fmt.Errorf("%s holds no certified block", directory.DataPath)
+	}
+	tip := ledger.Store.Tip().Header
+	return read(ledger, &tipReport{
+		CouncilID: header.CouncilID, Hash: header.Hash(), Epoch: header.Epoch, View: view, Height: header.Height,
+		LogSize: header.LogSize, Time: header.Time.Time(), CertifiedHeight: tip.Height, CertifiedLogSize: tip.LogSize,
+	})
 }

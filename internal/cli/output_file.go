@@ -9,7 +9,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/disk"
 )
 
 // outputFlag is the --out flag of a command that receives a certificate.
@@ -64,5 +64,5 @@ func writeOutputFile(path string, data []byte) error {
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 		return os.WriteFile(path, data, 0o644)
 	}
-	return provision.WritePublicFile(path, data)
+	return disk.WritePublicFile(path, data)
 }

@@ -5,17 +5,25 @@ import (
 	"os"
 )
 
-// OS is the operating system's file system. It creates files and directories
-// that only their owner can access.
-type OS struct{}
+// OS is the operating system's file system. By default it creates files and
+// directories that only their owner can access.
+type OS struct {
+	// FileMode, if not 0, is given to each file that is opened with os.O_CREATE, whatever the umask.
+	FileMode os.FileMode
+}
 
 type osFile struct{ *os.File }
 
 // OpenFile implements FS.
-func (OS) OpenFile(path string, flag int) (File, error) {
+func (o OS) OpenFile(path string, flag int) (File, error) {
 	file, err := os.OpenFile(path, flag, 0o600)
 	if err != nil {
 		return nil, err
+	}
+	if o.FileMode != 0 && flag&os.O_CREATE != 0 {
+		if err := file.Chmod(o.FileMode); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
 	}
 	return osFile{file}, nil
 }

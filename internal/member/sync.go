@@ -8,6 +8,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/clock"
 	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/signer"
 	"github.com/bulwark-council/bulwark/internal/statesync"
 )
 
@@ -59,34 +60,47 @@ func (m *member) repairLog() {
 	}
 }
 
+// syncStore makes the log durable, and then the membership changes.
 func (m *member) syncStore() error {
-	height, err := m.ledger.Store.Sync()
+	height, err := m.ledger.Sync()
 	if err == nil {
 		m.storedHeight.Store(height)
 	}
 	return err
 }
 
-// restoreMissingState catches up first if the ledger cannot rebuild its state
-// alone, or if consensus would start under a membership known to be retired.
+// restoreMissingState catches up if the ledger cannot rebuild its state alone,
+// or if consensus would run under a membership known to be retired. The blocks
+// up to the membership change may be only in the WALs of those who voted.
 func (m *member) restoreMissingState() error {
-	for !m.ledger.HasState() || m.isMembershipRetired() {
-		if err := m.newSyncClient(statesync.MaxDownloadRate).CatchUp(m.ctx); err != nil {
+	for isRetry := false; !m.ledger.HasState() || m.isMembershipRetired(); isRetry = true {
+		if isRetry { // CatchUp also returns if no peer has more
+			m.sleep(retiredRetryDelay)
+		}
+		_, stored, err := signer.ReadStored(m.options.FS, m.directory.DataPath, m.storedHeight.Load())
+		if err != nil {
 			return err
 		}
-		if m.isMembershipRetired() { // CatchUp also returns if no peer answers
-			m.sleep(retiredRetryDelay)
+		if err := m.ledger.RecoverCertified(stored.Blocks, stored.CommitQC); err != nil {
+			return err
+		}
+		if err := m.newSyncClient(statesync.MaxDownloadRate).CatchUp(m.ctx); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
 func (m *member) isMembershipRetired() bool {
-	return m.ledger.Machine.Membership().Sequence() != m.ledger.Council().Membership().Sequence()
+	_, found := m.ledger.FindNextTransition()
+	return found
 }
 
 func (m *member) runBulkSync() error {
 	if err := m.newSyncClient(statesync.MaxDownloadRate).CatchUp(m.ctx); err != nil {
+		return err
+	}
+	if err := m.restoreMissingState(); err != nil {
 		return err
 	}
 	m.postEvent(func(replica *consensus.Replica, now clock.Reading) { replica.FinishBulkSync(now) })

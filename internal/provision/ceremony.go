@@ -61,7 +61,7 @@ func generateMemberKeys(path string, member certificate.Member) (_ certificate.M
 		return member, err
 	}
 	descriptor := encodeDescriptor(member, signingKeys[len(signingKeys)-1])
-	return member, WritePublicFile(filepath.Join(path, DescriptorFile), descriptor)
+	return member, disk.WritePublicFile(filepath.Join(path, DescriptorFile), descriptor)
 }
 
 // InstallGenesis makes the member directory at path runnable, and reports

@@ -27,16 +27,7 @@ func WriteCouncil(path string, council *certificate.Council) error {
 	if err != nil {
 		return err
 	}
-	return WritePublicFile(path, append(data, '\n'))
-}
-
-// WritePublicFile durably replaces the file at path with one that all users
-// can read.
-func WritePublicFile(path string, data []byte) error {
-	if err := disk.WriteFileAtomically(disk.OS{}, path, data); err != nil {
-		return err
-	}
-	return os.Chmod(path, 0o644)
+	return disk.WritePublicFile(path, append(data, '\n'))
 }
 
 // createDirectory calls fill on a directory that is new or empty, and empties

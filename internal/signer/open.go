@@ -3,7 +3,6 @@ package signer
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -50,7 +49,7 @@ func Open(fileSystem disk.FS, dataPath string, keyring *Keyring, storedHeight ui
 	directory := filepath.Join(dataPath, WALDirectory)
 	log, records, err := wal.Open(fileSystem, directory, storedHeight)
 	var loss error
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, wal.ErrDamaged) {
+	if isLoss(err) {
 		loss = err
 		if err = createLog(fileSystem, dataPath, State{Observer: true}, options); err == nil {
 			log, records, err = wal.Open(fileSystem, directory, storedHeight)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/statesync"
@@ -38,9 +39,17 @@ func (p *process) copyFrames(source *process) error {
 	if err := p.ledger.Follow(source.ledger.Council().Transitions()...); err != nil {
 		return err
 	}
-	firstHeight := p.store.Tip().Header.Height + 1
-	verifier := statesync.NewFrameVerifier(p.ledger.Council(), firstHeight)
-	for frame, err := range source.store.ReadFrames(context.Background(), firstHeight, source.store.Tip().Header.Height) {
+	firstHeight, tip := p.store.Tip().Header.Height+1, source.store.Tip()
+	if errors.Is(statesync.VerifyHeader(p.ledger.Council(), &tip), statesync.ErrRetired) {
+		return nil
+	}
+	var retired statesync.RetiredChain
+	retired.StartAt(p.ledger.Council(), tip.Header.Height)
+	if err := retired.Extend(context.Background(), source.store, firstHeight); err != nil {
+		return err
+	}
+	verifier := statesync.NewFrameVerifier(p.ledger.Council(), &retired, firstHeight)
+	for frame, err := range source.store.ReadFrames(context.Background(), firstHeight, tip.Header.Height) {
 		var run statesync.Run
 		if err == nil {
 			run, err = verifier.Verify(frame)

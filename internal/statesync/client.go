@@ -43,6 +43,8 @@ type Config struct {
 type Client struct {
 	config Config
 	ledger *Ledger
+	// retired belongs to CatchUp.
+	retired RetiredChain
 }
 
 // NewClient returns a client. It does no I/O.
@@ -67,12 +69,15 @@ func (c *Client) CatchUp(ctx context.Context) error {
 	for {
 		target := c.findTarget(ctx, peers, &probes)
 		isNear := target.Height <= c.ledger.Store.Tip().Header.Height+nearBlockCount
+		council := c.ledger.Council()
 		err := c.runRound(ctx, peers, &target)
 		switch {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
 		case err != nil && !errors.Is(err, errNoSource):
 			return fmt.Errorf("catch up to height %d: %w", target.Height, err)
+		case err != nil && council != c.ledger.Council():
+			// A late probe has retired the membership under which the round began.
 		case isNear && c.ledger.HasState():
 			return nil
 		case err != nil:
@@ -121,7 +126,8 @@ func (c *Client) findTarget(ctx context.Context, peers *peerSet, probes *sync.Wa
 	return target
 }
 
-// probePeer follows the membership changes that a peer proves, and returns its verified tip.
+// probePeer follows the membership changes that a peer proves, and returns its
+// verified tip, or a zero header if only retired keys vouch for that.
 func (c *Client) probePeer(ctx context.Context, peers *peerSet, record *peerRecord) (*certificate.Header, error) {
 	if err := record.openStream(ctx); err != nil {
 		return nil, err
@@ -140,7 +146,9 @@ func (c *Client) probePeer(ctx context.Context, peers *peerSet, record *peerReco
 		case tip != nil:
 			err = errors.New("status continues after the tip")
 		case isTipNext:
-			tip, err = parseVerifiedHeader(council, chunk)
+			if tip, err = parseVerifiedHeader(council, chunk); errors.Is(err, ErrRetired) {
+				tip, err = new(certificate.Header), nil // an honest peer may be behind, too
+			}
 		case len(chunk) == 0:
 			isTipNext = true
 		default:

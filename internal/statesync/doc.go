@@ -8,11 +8,12 @@
 //
 // Invariants:
 //
-//  1. A block is stored only after a commit QC for it or a descendant has been
-//     verified. No height, size or snapshot that a peer reports is trusted
-//     without such a QC.
+//  1. A block from a peer is stored only if it is, or parent hashes link it to, a
+//     header that the latest membership committed or the seal of a known membership
+//     change. The same holds for a tip, a seal and a snapshot's digest.
 //  2. Frames are verified while their source is still known, so a failure is
 //     attributed to the peer that caused it.
 //  3. A crash at any point leaves a directory that OpenLedger accepts. If the
 //     state cannot be rebuilt from it, HasState is false until CatchUp returns.
+//  4. A membership change is stored after the blocks that were appended before it was known.
 package statesync

@@ -29,14 +29,15 @@ func (c *Client) downloadBlocks(ctx context.Context, peers *peerSet, target *cer
 	if target.Height <= tip.Height {
 		return nil
 	}
+	if err := c.authenticateRetired(ctx, peers, target, func(*certificate.Header) bool { return true }); err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	// Each range delivers its batches on a channel of its own, and ranges holds those in order.
 	ranges := make(chan chan []Run, sourceCount-1)
 	group.Go(func() error {
 		defer close(ranges)
-		blockCount := float64(target.Height - tip.Height)
-		rangeWeight := float64(uint64(rangeFrameCount) << c.ledger.options.Store.Layout.FrameBits)
-		step := max(1, uint64(rangeWeight*blockCount/(blockCount+float64(target.LogSize-tip.LogSize))))
+		step := c.computeRangeLength(&tip, target)
 		for first := tip.Height + 1; first <= target.Height; first += step {
 			batches := make(chan []Run)
 			if err := send(ctx, ranges, batches); err != nil {
@@ -50,7 +51,7 @@ func (c *Client) downloadBlocks(ctx context.Context, peers *peerSet, target *cer
 	syncRequests := make(chan struct{})
 	group.Go(func() error {
 		for range syncRequests {
-			if _, err := c.ledger.Store.Sync(); err != nil {
+			if _, err := c.ledger.Sync(); err != nil {
 				return err
 			}
 		}
@@ -61,6 +62,13 @@ func (c *Client) downloadBlocks(ctx context.Context, peers *peerSet, target *cer
 		return c.applyRanges(ctx, ranges, target, apply, syncRequests)
 	})
 	return group.Wait()
+}
+
+// computeRangeLength returns the number of blocks in rangeFrameCount frames, on average between tip and target.
+func (c *Client) computeRangeLength(tip, target *certificate.Header) uint64 {
+	blockCount := float64(target.Height - tip.Height)
+	rangeWeight := float64(uint64(rangeFrameCount) << c.ledger.options.Store.Layout.FrameBits)
+	return max(1, uint64(rangeWeight*blockCount/(blockCount+float64(target.LogSize-tip.LogSize))))
 }
 
 func (c *Client) applyRanges(ctx context.Context, ranges <-chan chan []Run, target *certificate.Header, apply func(Run) error, syncRequests chan<- struct{}) error {
@@ -119,7 +127,7 @@ func (c *Client) fetchRange(ctx context.Context, peers *peerSet, first, last uin
 // fetchRuns passes collect the runs from height first on, until one reaches
 // last or they fill a batch. It returns the verifier that produced them.
 func (c *Client) fetchRuns(ctx context.Context, source *peer, first, last uint64, collect func(Run)) (*FrameVerifier, error) {
-	verifier, certifiedHeight := NewFrameVerifier(c.ledger.Council(), first), first-1
+	verifier, certifiedHeight := NewFrameVerifier(c.ledger.Council(), &c.retired, first), first-1
 	for certifiedHeight < last {
 		// The QC that covers last may be in a later frame than last itself.
 		start, end := verifier.nextHeight, max(verifier.nextHeight, last)

@@ -185,25 +185,3 @@ func TestCatchUpWaitsWhileEveryPeerFails(t *testing.T) {
 	require.NoError(t, network.newClient(ledger).CatchUp(newTestContext(t)))
 	h.checkState(ledger)
 }
-
-func TestRetiredMembershipCannotCertifyBeyondItsSeal(t *testing.T) {
-	h := newHistory(t, 4).grow(20)
-	retired := h.chain.Fork()
-	h.rotateKeys(4)
-	council := h.chain.Council
-	for name, certified := range map[string]certificate.CertifiedHeader{
-		"block before the seal": retired.Certify(certificate.KindCommit, retired.Tip),
-		"seal":                  council.Transitions()[0].CertifiedHeader,
-	} {
-		if err := VerifyHeader(council, &certified); err != nil {
-			t.Errorf("%s: %v", name, err)
-		}
-	}
-	retired.Append(time.Second) // The height of the proposal, which precedes the seal.
-	for range 2 {
-		forged := retired.Certify(certificate.KindCommit, retired.Append(time.Second).Header)
-		if VerifyHeader(council, &forged) == nil {
-			t.Errorf("retired keys certified height %d", forged.Header.Height)
-		}
-	}
-}

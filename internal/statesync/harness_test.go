@@ -48,8 +48,12 @@ type history struct {
 }
 
 func newHistory(t testing.TB, memberCount int) *history {
+	return newHistoryWithPolicy(t, memberCount, "permit (principal, action, resource);")
+}
+
+func newHistoryWithPolicy(t testing.TB, memberCount int, policy string) *history {
 	h := &history{test: t, signers: map[string]*keys.Signer{}, sourceDisk: memdisk.New(0)}
-	changes := certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: "permit (principal, action, resource);"}}
+	changes := certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: policy}}
 	for index, name := range []string{"admin", "reviewer"} {
 		signer, err := keys.NewSigner(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(index)}, ed25519.SeedSize)))
 		require.NoError(t, err)
@@ -98,10 +102,14 @@ func (h *history) openPrefix(fileSystem disk.FS, runCount int, snapshotLag uint6
 	return ledger
 }
 
-// commitBlock orders requests. Some blocks get no QC of their own, so that some frames have none.
 func (h *history) commitBlock(requests ...*certificate.Request) {
+	h.commitBlockAfter(blockInterval, requests...)
+}
+
+// commitBlockAfter orders requests. Some blocks get no QC of their own, so that some frames have none.
+func (h *history) commitBlockAfter(interval time.Duration, requests ...*certificate.Request) {
 	tip := h.chain.Tip
-	blockContext := state.BlockContext{Epoch: tip.ChildEpoch(), Time: tip.Time.Add(blockInterval), FirstIndex: tip.LogSize}
+	blockContext := state.BlockContext{Epoch: tip.ChildEpoch(), Time: tip.Time.Add(interval), FirstIndex: tip.LogSize}
 	var inputs []*state.Input
 	for _, request := range requests {
 		request.Principal, request.ID = cmp.Or(request.Principal, "admin"), certificate.NewRequestID(blockContext.Time.Time())
@@ -115,7 +123,7 @@ func (h *history) commitBlock(requests ...*certificate.Request) {
 		h.test.Fatalf("block has %d entries for %d requests", len(entries), len(requests))
 	}
 	h.builder.Commit(layer)
-	block := h.chain.Append(blockInterval, entries...)
+	block := h.chain.Append(interval, entries...)
 	h.uncertified = append(h.uncertified, block)
 	var certified certificate.CertifiedHeader
 	switch {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"path/filepath"
 	"slices"
@@ -53,9 +52,12 @@ type Ledger struct {
 	options        LedgerOptions
 	hasState       atomic.Bool
 
-	councilMutex   sync.Mutex // serializes Follow
 	council        atomic.Pointer[certificate.Council]
 	councilChanged wait.Signal
+
+	syncMutex sync.Mutex
+	// storedCouncil is the value of council that the next OpenLedger would load.
+	storedCouncil *certificate.Council
 
 	snapshotMutex sync.Mutex
 	// savedDigestIndex identifies the stored snapshot, and is 0 if there is no usable one.
@@ -91,58 +93,9 @@ func OpenLedger(fileSystem disk.FS, directory string, council *certificate.Counc
 	return l, nil
 }
 
-// loadCouncil installs the longer of trusted and the stored council.
-func (l *Ledger) loadCouncil(trusted *certificate.Council) error {
-	l.council.Store(trusted)
-	data, err := disk.ReadFile(l.fileSystem, filepath.Join(l.directory, councilName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	stored, err := certificate.ParseCouncil(data)
-	switch {
-	case err != nil || stored.ID() != trusted.ID():
-		l.options.Logger.Warn("stored membership changes are damaged; they will be fetched again", "error", err)
-	case stored.Membership().Sequence() > trusted.Membership().Sequence():
-		if _, found := stored.FindMembership(trusted.Membership().Hash()); !found {
-			return fmt.Errorf("the stored membership changes conflict with membership %d of the trust root", trusted.Membership().Sequence())
-		}
-		l.council.Store(stored)
-	}
-	return nil
-}
-
 // HasState reports whether Machine is at the tip of Store. If not, only
 // Client.CatchUp may use either for anything but reads. It is safe for concurrent use.
 func (l *Ledger) HasState() bool { return l.hasState.Load() }
-
-// Council returns the latest verified membership changes, which may be ahead
-// of Machine. It is safe for concurrent use.
-func (l *Ledger) Council() *certificate.Council { return l.council.Load() }
-
-// CouncilChanged signals one receiver after Council has changed.
-func (l *Ledger) CouncilChanged() <-chan struct{} { return l.councilChanged }
-
-// Follow verifies membership changes and stores the new ones durably. It is safe for concurrent use.
-func (l *Ledger) Follow(transitions ...certificate.Transition) error {
-	l.councilMutex.Lock()
-	defer l.councilMutex.Unlock()
-	next, err := l.Council().Follow(transitions...)
-	if err != nil || next == l.Council() {
-		return err
-	}
-	data, err := next.MarshalJSON()
-	if err == nil {
-		err = disk.WriteFileAtomically(l.fileSystem, filepath.Join(l.directory, councilName), data)
-	}
-	if err != nil {
-		return fmt.Errorf("store membership %d: %w", next.Membership().Sequence(), err)
-	}
-	l.council.Store(next)
-	l.councilChanged.Notify()
-	return nil
-}
 
 // Apply appends the blocks of a verified run that lie above the tip to Store,
 // and applies them to Machine. After an error the member must stop.
@@ -181,15 +134,15 @@ func (l *Ledger) applyBlocks(machine *state.Machine, run Run) error {
 			continue
 		}
 		seal := certificate.CertifiedHeader{Header: block.Header, QC: *run.QC}
-		if err := l.Follow(certificate.Transition{CertifiedHeader: seal, Next: machine.Membership()}); err != nil {
+		if err := l.Adopt(certificate.Transition{CertifiedHeader: seal, Next: machine.Membership()}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// Close makes the log durable and releases its files.
+// Close calls Sync and releases its files.
 func (l *Ledger) Close() error {
-	_, err := l.Store.Sync()
+	_, err := l.Sync()
 	return errors.Join(err, l.Store.Close())
 }

@@ -81,6 +81,6 @@ func (c *Client) restoreFromArchive(ctx context.Context, gap logstore.Gap) bool 
 // restoreSegment restores one segment of gap from an untrusted source. It is safe for concurrent use.
 func (l *Ledger) restoreSegment(ctx context.Context, gap logstore.Gap, source logstore.Source) error {
 	return l.Store.Restore(ctx, gap, source, func(certified *certificate.CertifiedHeader) error {
-		return VerifyHeader(l.Council(), certified)
+		return verifySignatures(l.Council(), certified) // Restore links the frames to the stored block after them
 	})
 }

@@ -64,8 +64,13 @@ func (l *Ledger) newMachine(snapshot *snapshotFile) (machine *state.Machine, fir
 	if _, isKnown := l.Council().FindMembership(machine.Membership().Hash()); !isKnown {
 		return nil, 0, fmt.Errorf("%w: the changes up to its membership %d are not stored", errNoSnapshot, machine.Membership().Sequence())
 	}
-	firstHeight, err = l.Store.FindHeight(machine.WindowStart())
-	return machine, firstHeight, err
+	windowHeight, err := l.Store.FindHeight(machine.WindowStart())
+	if err != nil {
+		return nil, 0, err
+	}
+	// An empty window starts at the next entry. The empty blocks before that change the state too.
+	afterSnapshot, err := l.Store.FindPosition(machine.Directory().Time() + 1)
+	return machine, min(windowHeight, afterSnapshot.BlockCount), err
 }
 
 type decodedFrame struct {

@@ -106,6 +106,11 @@ func (c *Client) skipToSegment(ctx context.Context, peers *peerSet, anchor *cert
 	if anchor.LogSize <= tip.LogSize+c.ledger.options.SnapshotLag/2 || !layout.StartsSegment(logstore.PositionAfter(&tip), end) {
 		return nil
 	}
+	if err := c.authenticateRetired(ctx, peers, anchor, func(header *certificate.Header) bool {
+		return !layout.StartsSegment(logstore.PositionAfter(header), end)
+	}); err != nil {
+		return err
+	}
 	var (
 		firstFrame *logstore.Frame
 		firstRun   Run
@@ -151,8 +156,12 @@ func (c *Client) repairUntilRestored(ctx context.Context, peers *peerSet, restor
 }
 
 // restoreLatestSeal fetches the seal that opened the tip's epoch, if that lies in a gap.
+// Under a retired membership no QC authenticates it, so it comes with the repair of the gap.
 func (c *Client) restoreLatestSeal(ctx context.Context, peers *peerSet) error {
 	tip := c.ledger.Store.Tip().Header
+	if tip.NextMembershipHash != c.ledger.Council().Membership().Hash() {
+		return nil
+	}
 	epoch := tip.ChildEpoch() - 1
 	if _, err := c.ledger.Store.ReadSeal(epoch); !logstore.IsMissing(err) {
 		return err

@@ -83,8 +83,8 @@ func (l *Ledger) SaveSnapshot() error {
 	if snapshot == nil || digestIndex <= l.savedDigestIndex || !l.HasState() {
 		return nil
 	}
-	// The digest entry must be durable before the snapshot that it replaces is gone.
-	if _, err := l.Store.Sync(); err != nil {
+	// The digest entry and the membership changes must be durable before the previous snapshot is gone.
+	if _, err := l.Sync(); err != nil {
 		return err
 	}
 	file := snapshotFile{digestIndex: digestIndex, data: snapshot.Encode()}

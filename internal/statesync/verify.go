@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -14,21 +15,37 @@ const (
 	maxUncertifiedSize = 4 * logstore.MaxFrameSize
 )
 
-// VerifyHeader checks that a membership of council committed the header. A
-// retired membership is trusted only up to the seal that retired it.
+// ErrRetired means that only the keys of a retired membership vouch for a header.
+var ErrRetired = errors.New("a QC of a retired membership proves nothing by itself")
+
+// VerifyHeader checks that a header is in the log of council: the latest
+// membership committed it, or it is the seal of a known membership change. Any
+// other header with a valid QC gives ErrRetired.
 func VerifyHeader(council *certificate.Council, certified *certificate.CertifiedHeader) error {
-	header := &certified.Header
-	membership, found := council.FindMembership(header.MembershipHash)
-	if !found {
-		return fmt.Errorf("header at height %d: %w", header.Height, certificate.ErrUnknownMembership)
+	if err := verifySignatures(council, certified); err != nil {
+		return err
 	}
-	if transitions := council.Transitions(); membership.Sequence() < uint64(len(transitions)) {
-		if seal := &transitions[membership.Sequence()].Header; header.Height >= seal.Height && *header != *seal {
-			return fmt.Errorf("header at height %d is signed by membership %d, which retired at height %d", header.Height, membership.Sequence(), seal.Height)
+	header := &certified.Header
+	if header.MembershipHash == council.Membership().Hash() {
+		return nil
+	}
+	for _, transition := range council.Transitions() {
+		if transition.Header == *header {
+			return nil
 		}
 	}
-	if err := certified.Verify(council.ID(), membership); err != nil {
-		return fmt.Errorf("header at height %d: %w", header.Height, err)
+	return fmt.Errorf("header at height %d: %w", header.Height, ErrRetired)
+}
+
+// verifySignatures checks the QC against the membership that the header names,
+// which may be retired. The caller must authenticate the header by other means.
+func verifySignatures(council *certificate.Council, certified *certificate.CertifiedHeader) error {
+	err := certificate.ErrUnknownMembership
+	if membership, found := council.FindMembership(certified.Header.MembershipHash); found {
+		err = certified.Verify(council.ID(), membership)
+	}
+	if err != nil {
+		return fmt.Errorf("header at height %d: %w", certified.Header.Height, err)
 	}
 	return nil
 }
@@ -42,6 +59,7 @@ type Run struct {
 // A FrameVerifier turns the consecutive frames of one untrusted source into runs.
 type FrameVerifier struct {
 	council    *certificate.Council
+	retired    *RetiredChain
 	nextHeight uint64
 	// first is the first frame, and last the last header of the latest one.
 	first *logstore.Frame
@@ -53,8 +71,9 @@ type FrameVerifier struct {
 }
 
 // NewFrameVerifier returns a verifier whose first frame must hold firstHeight, which is at least 1.
-func NewFrameVerifier(council *certificate.Council, firstHeight uint64) *FrameVerifier {
-	return &FrameVerifier{council: council, nextHeight: firstHeight}
+// It accepts a QC of a retired membership only in a frame that retired has authenticated.
+func NewFrameVerifier(council *certificate.Council, retired *RetiredChain, firstHeight uint64) *FrameVerifier {
+	return &FrameVerifier{council: council, retired: retired, nextHeight: firstHeight}
 }
 
 // Verify checks the next encoded frame and returns the blocks that it
@@ -69,7 +88,7 @@ func (v *FrameVerifier) Verify(data []byte) (Run, error) {
 		return Run{}, fmt.Errorf("frame of heights [%d, %d] does not continue the chain at height %d", frame.FirstHeight(), frame.Last.Height, v.nextHeight)
 	}
 	if frame.Certified != nil {
-		if err := VerifyHeader(v.council, frame.Certified); err != nil {
+		if err := VerifyHeader(v.council, frame.Certified); err != nil && (!errors.Is(err, ErrRetired) || !v.retired.hasFrame(frame)) {
 			return Run{}, err
 		}
 		v.certifiedSize = v.decodedSize

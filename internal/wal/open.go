@@ -18,12 +18,8 @@ import (
 // The error matches fs.ErrNotExist if there is no log, and ErrDamaged if a
 // batch that was durable is missing or altered.
 func Open(fileSystem disk.FS, directory string, storedHeight uint64) (*Log, [][]byte, error) {
-	header, frames, err := readFrames(fileSystem, directory)
-	if err != nil {
-		return nil, nil, fmt.Errorf("open WAL in %s: %w", directory, err)
-	}
-	log := &Log{header: header}
-	records, err := log.replayFrames(frames, storedHeight)
+	log := new(Log)
+	records, frames, err := log.readRecords(fileSystem, directory, storedHeight)
 	if err != nil {
 		return nil, nil, fmt.Errorf("open WAL in %s: %w", directory, err)
 	}
@@ -31,6 +27,23 @@ func Open(fileSystem disk.FS, directory string, storedHeight uint64) (*Log, [][]
 		return nil, nil, errors.Join(fmt.Errorf("open WAL in %s: %w", directory, err), log.Close())
 	}
 	return log, records, nil
+}
+
+// Read returns the records and errors of Open, but changes no file. Beside a
+// writer it may report damage that a later call does not find.
+func Read(fileSystem disk.FS, directory string, storedHeight uint64) ([][]byte, error) {
+	records, _, err := new(Log).readRecords(fileSystem, directory, storedHeight)
+	if err != nil {
+		return nil, fmt.Errorf("read WAL in %s: %w", directory, err)
+	}
+	return records, nil
+}
+
+func (l *Log) readRecords(fileSystem disk.FS, directory string, storedHeight uint64) (records [][]byte, frames [2][]frame, err error) {
+	if l.header, frames, err = readFrames(fileSystem, directory); err == nil {
+		records, err = l.replayFrames(frames, storedHeight)
+	}
+	return records, frames, err
 }
 
 // openFiles opens both files for writing and makes them durable: after a
