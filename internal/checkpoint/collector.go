@@ -33,8 +33,6 @@ type Config struct {
 	Sign func(header *certificate.Header, membership *certificate.Membership) (certificate.SignedStatement, bool)
 	// Broadcast sends a cosignature to every peer.
 	Broadcast func(cosignature certificate.SignedStatement)
-	// Report receives verified evidence, at most once per member and checkpoint.
-	Report func(evidence *certificate.Evidence)
 }
 
 // round collects the cosignatures of one block.
@@ -44,10 +42,6 @@ type round struct {
 	membership *certificate.Membership
 	// lines holds the verified cosignatures of exactly statement.
 	lines map[certificate.MemberID]certificate.SignedStatement
-	// first holds each member's first verified cosignature of this log size,
-	// with any root and time.
-	first     map[certificate.MemberID]certificate.SignedStatement
-	convicted map[certificate.MemberID]bool
 }
 
 // Collector is safe for concurrent use, except where noted.
@@ -91,8 +85,6 @@ func (c *Collector) Commit(header *certificate.Header, membership *certificate.M
 		statement:  statement,
 		membership: membership,
 		lines:      make(map[certificate.MemberID]certificate.SignedStatement),
-		first:      make(map[certificate.MemberID]certificate.SignedStatement),
-		convicted:  make(map[certificate.MemberID]bool),
 	}:
 	default: // Catch-up outruns signing, and peers have no use for old checkpoints.
 	}
@@ -132,18 +124,10 @@ func (c *Collector) startRound(next *round) {
 	}
 }
 
-// Receive takes a cosignature that the peer from signed or relays.
+// Receive takes a cosignature that the peer from sent. Package evidence finds conflicting ones.
 func (c *Collector) Receive(from certificate.MemberID, cosignature certificate.SignedStatement) {
-	target, key := c.selectRound(from, &cosignature)
-	if target == nil || !certificate.VerifyCosignature(c.config.CouncilID, key, &cosignature) {
-		return
-	}
-	mustGossip, evidence := c.recordCosignature(target, key, &cosignature)
-	if mustGossip {
-		c.config.Broadcast(cosignature)
-	}
-	if evidence != nil {
-		c.config.Report(evidence)
+	if target, key := c.selectRound(from, &cosignature); target != nil && certificate.VerifyCosignature(c.config.CouncilID, key, &cosignature) {
+		c.recordCosignature(target, &cosignature)
 	}
 }
 
@@ -157,21 +141,13 @@ func (c *Collector) selectRound(from certificate.MemberID, cosignature *certific
 		c.early[from] = appendBounded(c.early[from], *cosignature, maxEarlyCount)
 		return nil, certificate.PublicKey{}
 	}
-	// An idle log has several rounds of one size. Prefer the exact one.
-	var target *round
-	for _, candidate := range c.rounds {
-		if candidate.statement.Height == cosignature.Height && (target == nil || target.statement != cosignature.Statement) {
-			target = candidate
+	for _, target := range slices.Backward(c.rounds) { // a seal and its child can share a statement
+		member, isMember := target.membership.Find(cosignature.Signer)
+		if _, hasLine := target.lines[cosignature.Signer]; isMember && !hasLine && target.statement == cosignature.Statement {
+			return target, member.SigningKey
 		}
 	}
-	if target == nil {
-		return nil, certificate.PublicKey{}
-	}
-	member, isMember := target.membership.Find(cosignature.Signer)
-	if !isMember || !target.isNew(cosignature) {
-		return nil, certificate.PublicKey{}
-	}
-	return target, member.SigningKey
+	return nil, certificate.PublicKey{}
 }
 
 func (c *Collector) isEarly(statement *certificate.Statement) bool {
@@ -182,38 +158,14 @@ func (c *Collector) isEarly(statement *certificate.Statement) bool {
 	return statement.Height > newest.Height || statement.Hash == newest.Hash && statement.View > newest.View
 }
 
-// isNew reports whether cosignature, if valid, would change the round.
-func (r *round) isNew(cosignature *certificate.SignedStatement) bool {
-	first, hasFirst := r.first[cosignature.Signer]
-	_, hasLine := r.lines[cosignature.Signer]
-	return !hasFirst || cosignature.Statement == r.statement && !hasLine ||
-		first.Hash != cosignature.Hash && !r.convicted[cosignature.Signer]
-}
-
 // recordCosignature adds a verified cosignature to target.
-func (c *Collector) recordCosignature(target *round, key certificate.PublicKey, cosignature *certificate.SignedStatement) (mustGossip bool, evidence *certificate.Evidence) {
+func (c *Collector) recordCosignature(target *round, cosignature *certificate.SignedStatement) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	signer := cosignature.Signer
-	if _, hasFirst := target.first[signer]; !hasFirst {
-		target.first[signer] = *cosignature
-		// Its signer may have sent the true root to other members only.
-		mustGossip = cosignature.Hash != target.statement.Hash
+	target.lines[cosignature.Signer] = *cosignature
+	if len(target.lines) >= target.membership.QuorumSize() && (c.latest == nil || target.header.Height >= c.latest.header.Height) {
+		c.latest, c.note = target, nil
 	}
-	for _, other := range c.rounds {
-		if first, found := other.first[signer]; found && !target.convicted[signer] &&
-			other.membership.Hash() == target.membership.Hash() && certificate.Conflicts(&first.Statement, &cosignature.Statement) {
-			target.convicted[signer] = true
-			evidence = &certificate.Evidence{Key: key, First: first, Second: *cosignature}
-		}
-	}
-	if cosignature.Statement == target.statement {
-		target.lines[signer] = *cosignature
-		if len(target.lines) >= target.membership.QuorumSize() && (c.latest == nil || target.header.Height >= c.latest.header.Height) {
-			c.latest, c.note = target, nil
-		}
-	}
-	return mustGossip, evidence
 }
 
 // OwnCosignature returns this member's newest cosignature, to resend to a peer

@@ -16,7 +16,6 @@ type testMember struct {
 	*Collector
 	chain     *chaintest.Chain
 	broadcast []certificate.SignedStatement
-	evidence  []*certificate.Evidence
 }
 
 // startMember must be called inside a synctest bubble.
@@ -30,7 +29,6 @@ func startMember(t *testing.T, chain *chaintest.Chain, id certificate.MemberID) 
 		Broadcast: func(cosignature certificate.SignedStatement) {
 			member.broadcast = append(member.broadcast, cosignature)
 		},
-		Report: func(evidence *certificate.Evidence) { member.evidence = append(member.evidence, evidence) },
 	})
 	ctx, cancel := context.WithCancel(t.Context())
 	t.Cleanup(cancel)
@@ -186,33 +184,6 @@ func TestServedCheckpointNeverRegresses(t *testing.T) {
 	})
 }
 
-func TestSplitCosignatureConvictsThroughGossip(t *testing.T) {
-	for _, gossipArrivesFirst := range []bool{false, true} {
-		runWithMember(t, func(t *testing.T, receiver *testMember, statement certificate.Statement) {
-			witness := startMember(t, receiver.chain, 1)
-			witness.commitTip()
-			forged := statement
-			forged.Hash[0] ^= 1
-			receiver.receiveFrom(forged, 3, 3)
-			if len(receiver.broadcast) != 2 || len(receiver.evidence) != 0 {
-				t.Fatalf("%d broadcasts and %d reports, expected the own cosignature, one gossip and no report", len(receiver.broadcast), len(receiver.evidence))
-			}
-			if gossipArrivesFirst {
-				witness.Receive(0, receiver.broadcast[1])
-			}
-			witness.receiveFrom(statement, 3)
-			witness.Receive(0, receiver.broadcast[1])
-			witness.Receive(2, receiver.broadcast[1])
-			if len(witness.evidence) != 1 {
-				t.Fatalf("%d reports, expected 1", len(witness.evidence))
-			}
-			if err := witness.evidence[0].Verify(witness.chain.Council); err != nil || witness.evidence[0].Member() != 3 {
-				t.Errorf("evidence against member %d: %v", witness.evidence[0].Member(), err)
-			}
-		})
-	}
-}
-
 func TestFollowsKeyRotationOnIdleLog(t *testing.T) {
 	runWithMember(t, func(t *testing.T, member *testMember, statement certificate.Statement) {
 		member.receiveFrom(statement, 1, 2)
@@ -220,8 +191,8 @@ func TestFollowsKeyRotationOnIdleLog(t *testing.T) {
 		member.chain.Append(time.Second)
 		member.receiveFrom(certificate.CheckpointStatement(&member.chain.Tip), 2, 3)
 		member.commitTip()
-		if count := len(member.verifyNote(t).Cosignatures); count != 3 || len(member.evidence) != 0 {
-			t.Errorf("%d cosignatures by new keys and %d reports, expected 3 and 0", count, len(member.evidence))
+		if count := len(member.verifyNote(t).Cosignatures); count != 3 {
+			t.Errorf("%d cosignatures by new keys, expected 3", count)
 		}
 	})
 }

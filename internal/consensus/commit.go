@@ -62,6 +62,7 @@ func (r *Replica) commit(chain []*blockNode, qc *certificate.QC) {
 	}
 	for _, node := range chain {
 		r.machine.Commit(node.layer)
+		r.evidence.ObserveCommit(&node.block.Header, node.hash)
 		r.host.ObserveLatency(StageCommit, r.now-node.arrivedAt)
 		r.proposer.observeCommitLatency(r.now - node.arrivedAt)
 	}

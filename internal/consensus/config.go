@@ -50,6 +50,9 @@ type Host interface {
 	// StartBulkSync asks the host to catch up. The host owns the log store and
 	// the state machine from the return of Advance until it calls FinishBulkSync.
 	StartBulkSync()
+	// StartQCLookup asks the host to read the stored commit QC of a height, and then to
+	// call FinishQCLookup. One lookup is in flight at a time.
+	StartQCLookup(height uint64)
 	// ObserveLatency reports the duration of one stage for one block or input.
 	ObserveLatency(stage Stage, duration time.Duration)
 }

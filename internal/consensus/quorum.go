@@ -106,7 +106,7 @@ func (r *Replica) adoptQC(qc *certificate.QC) {
 		r.getPeer(id).recordOwnStatement(&vote)
 		r.addStatement(round, r.getPeer(r.self), &vote, true)
 	}
-	r.inspectRound(round)
+	r.evidence.ObserveQC(r.now, qc)
 
 	if qc.View == r.view.number && (r.view.highestQC == nil || qc.Height > r.view.highestQC.Height) {
 		r.view.highestQC = qc

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/clock"
+	"github.com/bulwark-council/bulwark/internal/evidence"
 	"github.com/bulwark-council/bulwark/internal/logstore"
 	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/routing"
@@ -50,7 +51,7 @@ type Replica struct {
 	monitor  monitorState
 	fetcher  fetcherState
 	recovery recoveryState
-	evidence evidenceState
+	evidence *evidence.Detector
 	relays   routing.Selector
 
 	nextTickAt, nextHeartbeatAt time.Duration
@@ -68,6 +69,7 @@ func New(config Config, now clock.Reading) (*Replica, error) {
 		tree:   blockTree{nodes: make(map[certificate.Hash]*blockNode)},
 	}
 	r.setTime(now)
+	r.evidence = evidence.New(config.CouncilID, config.Self, config.Verify)
 	r.requests.pending, r.requests.queue = mempool.NewPending(), mempool.NewQueue()
 	r.startRecovery(config.Nonce, config.Stored)
 	for _, block := range config.Stored.Blocks {
@@ -105,6 +107,7 @@ func (r *Replica) Receive(now clock.Reading, from certificate.MemberID, message 
 		r.receiveRecoveryReply(sender, message)
 	default:
 		r.dispatch(sender, message)
+		r.observeMessage(sender, message)
 	}
 }
 
@@ -118,8 +121,6 @@ func (r *Replica) dispatch(sender *peer, message wire.Message) {
 		r.receiveProposal(sender, message)
 	case *wire.Votes:
 		r.receiveStatements(sender, message.Votes)
-	case *wire.Gossip:
-		r.receiveStatements(sender, message.Statements)
 	case *wire.QC:
 		r.receiveQC(sender, &message.QC)
 	case *wire.ViewChange:
@@ -185,6 +186,7 @@ func (r *Replica) Advance(now clock.Reading) (*signer.Batch, error) {
 	if !r.fetcher.isBulkSyncing {
 		r.flushForwards()
 		r.fetchMissingBlocks()
+		r.flushGossip()
 	}
 	if r.failure != nil {
 		return nil, r.failure
@@ -235,7 +237,6 @@ func (r *Replica) tick() {
 	r.escalateRequests()
 	r.rerouteOmittedRequests()
 	r.checkLeader()
-	r.flushGossip()
 }
 
 // Deadline returns the monotonic time at which Advance must next be called.
@@ -244,12 +245,12 @@ func (r *Replica) Deadline() time.Duration {
 	if r.fetcher.isBulkSyncing {
 		return deadline
 	}
-	if r.requests.pending.Len() > 0 || r.fetcher.isMissing || !r.view.hasCommitted || len(r.evidence.gossip) > 0 ||
+	if r.requests.pending.Len() > 0 || r.fetcher.isMissing || !r.view.hasCommitted ||
 		r.relays.IsWaiting() || len(r.view.relayedProposals) > 0 {
 		deadline = min(deadline, r.nextTickAt)
 	}
 	if r.proposer.nextProposalAt > r.now && r.view.leader == r.self && r.requests.queue.Len() > 0 {
 		deadline = min(deadline, r.proposer.nextProposalAt)
 	}
-	return deadline
+	return min(deadline, r.evidence.Deadline())
 }

@@ -21,7 +21,6 @@ type heldStatement struct {
 	certificate.SignedStatement
 	source     certificate.MemberID
 	isVerified bool
-	isGossiped bool
 }
 
 // round holds the statements for one (epoch, view, height).
@@ -102,7 +101,7 @@ func (r *Replica) admitRound(statement *certificate.SignedStatement) *round {
 	return r.getRound(key)
 }
 
-// pruneRounds forgets rounds that can yield neither a QC nor evidence worth keeping.
+// pruneRounds forgets rounds that can yield no QC.
 func (r *Replica) pruneRounds() {
 	committed := r.tree.root.block.Height
 	maps.DeleteFunc(r.rounds, func(key certificate.Rank, _ *round) bool {
@@ -129,11 +128,14 @@ func (r *Replica) receiveStatements(sender *peer, statements []certificate.Signe
 }
 
 // addStatement puts a statement in its slot. An invalid signature never displaces
-// or blocks a good one, and two good ones that differ are evidence.
+// or blocks a good one, and the first of two good ones stays.
 func (r *Replica) addStatement(round *round, sender *peer, statement *certificate.SignedStatement, isVerified bool) {
 	position := r.epoch.positions[statement.Signer]
 	if position < 0 {
 		return
+	}
+	if isVerified && !isVote(statement.Kind) { // verified votes are observed with their proposal or QC
+		r.evidence.ObserveVerified(r.now, statement)
 	}
 	slot := &round.statements[phaseOf(statement.Kind)][position]
 	held := *slot
@@ -143,21 +145,14 @@ func (r *Replica) addStatement(round *round, sender *peer, statement *certificat
 		return
 	}
 	arrived := &heldStatement{SignedStatement: *statement, source: sender.id, isVerified: isVerified}
-	if held != nil {
-		if held.isVerified && !isVerified && r.isAccused(statement.Signer) || !r.verifyHeld(arrived) {
-			return
-		}
-		if r.verifyHeld(held) {
-			r.accuseIfConflicting(&held.SignedStatement, statement)
-			return
-		}
+	if held != nil && (r.verifyHeld(held) || !r.verifyHeld(arrived)) {
+		return
 	}
 	if statement.Signer != sender.id && !r.verifyHeld(arrived) {
 		return // or a Byzantine member could fill the slots of other members with invalid signatures
 	}
 	*slot = arrived
 	r.checkProposal(round, arrived)
-	r.inspectStatement(round, arrived)
 	r.checkQuorum(round, arrived)
 }
 
@@ -169,7 +164,7 @@ func (r *Replica) checkProposal(round *round, held *heldStatement) {
 		if held.View == r.view.number {
 			r.view.highestProposal = max(r.view.highestProposal, held.Height)
 		}
-		r.inspectRound(round)
+		r.evidence.ObserveProposal(r.now, round.proposal)
 	}
 }
 

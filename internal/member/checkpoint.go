@@ -7,8 +7,6 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/audit"
 	"github.com/bulwark-council/bulwark/internal/checkpoint"
-	"github.com/bulwark-council/bulwark/internal/clock"
-	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -22,9 +20,6 @@ func (m *member) newCheckpointCollector() *checkpoint.Collector {
 		Sign:      m.signCheckpoint,
 		Broadcast: func(cosignature certificate.SignedStatement) {
 			time.AfterFunc(rand.N(cosignatureSpread), func() { m.broadcast(&wire.Cosignature{SignedStatement: cosignature}) })
-		},
-		Report: func(evidence *certificate.Evidence) {
-			m.postEvent(func(replica *consensus.Replica, now clock.Reading) { replica.ReportEvidence(now, evidence) })
 		},
 	})
 }

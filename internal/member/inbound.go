@@ -33,7 +33,6 @@ func (m *member) Receive(from certificate.MemberID, frame []byte) {
 	}
 	if cosignature, isCosignature := message.(*wire.Cosignature); isCosignature {
 		m.checkpoints.Receive(from, cosignature.SignedStatement)
-		return
 	}
 	isAccepted, pause := m.inbound[from].limiter.Screen(m.getReaderState(), m.ledger.Machine, message)
 	if m.sleep(pause); !isAccepted {

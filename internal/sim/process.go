@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"slices"
@@ -213,6 +214,14 @@ func (p *process) StartPreverify(block *certificate.Block) bool {
 		p.replica.FinishPreverify(p.readClocks(), block, body, duration)
 	})
 	return true
+}
+
+// StartQCLookup implements consensus.Host.
+func (p *process) StartQCLookup(height uint64) {
+	p.post(p.node.fsyncDelay, func() {
+		qc, _ := p.store.ReadCommitQC(context.Background(), height) // a damaged frame has no QC
+		p.replica.FinishQCLookup(qc)
+	})
 }
 
 // Commit implements consensus.Host.

@@ -102,7 +102,7 @@ func (m *NewView) read(input *cryptobyte.String) bool {
 		readOptional(input, &m.HighestLock, (*certificate.QC).Read)
 }
 
-// Cosignature carries a checkpoint cosignature. Consensus ignores it.
+// Cosignature carries a checkpoint cosignature. Consensus only compares it, for evidence.
 type Cosignature struct {
 	certificate.SignedStatement
 }

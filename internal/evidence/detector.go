@@ -1,0 +1,255 @@
+package evidence
+
+import (
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/time/rate"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+const (
+	// maxBacklog bounds the unsettled statements of one sender. An honest member has
+	// at most 64 votes in flight.
+	maxBacklog = 512
+	// forgeryCost is the number of tokens that an invalid signature costs its source.
+	forgeryCost = 32
+	// maxExpectedCount bounds the remembered hashes: three a block, for over 10 s of blocks.
+	maxExpectedCount = 8192
+)
+
+// member is the state for one member ID, as a signer and as a sender.
+type member struct {
+	key certificate.PublicKey
+	// isMember is false for an ID outside the current membership.
+	isMember, isConvicted bool
+	proof                 *certificate.Evidence
+	// limiter pays for the statements that the member passes on for other signers,
+	// and for verifications that its own statements cause.
+	limiter *rate.Limiter
+	// queue awaits settlement or gossip, and lookups a stored QC. Both count as backlog.
+	queue, lookups []record
+}
+
+// Detector compares the statements that one member receives. It belongs to one goroutine.
+type Detector struct {
+	councilID certificate.Hash
+	self      certificate.MemberID
+	verify    certificate.VerifyFunc
+	members   [certificate.MaxMemberCount]member
+	store     store
+
+	// expected holds the hashes of recent proposals, QCs, committed blocks and log roots.
+	expected        *simplelru.LRU[slot, certificate.Hash]
+	committedHeight uint64
+
+	gossip gossipState
+}
+
+// New returns the detector of member self. It ignores all statements until SetMembership.
+func New(councilID certificate.Hash, self certificate.MemberID, verify certificate.VerifyFunc) *Detector {
+	expected, _ := simplelru.NewLRU[slot, certificate.Hash](maxExpectedCount, nil) // fails only for a size below 1
+	return &Detector{
+		councilID: councilID, self: self, verify: verify, store: newStore(), expected: expected,
+		gossip: gossipState{limiter: rate.NewLimiter(gossipRate, gossipBurst)},
+	}
+}
+
+func toTime(now time.Duration) time.Time { return time.Unix(0, int64(now)) }
+
+// SetMembership sets the keys that statements are verified with, and drops the
+// proofs against keys that are convicted or replaced.
+func (d *Detector) SetMembership(membership *certificate.Membership, isConvicted func(certificate.PublicKey) bool) {
+	for id := range d.members {
+		d.members[id].isMember = false
+	}
+	for _, current := range membership.Members() {
+		state := &d.members[current.ID]
+		state.key, state.isMember, state.isConvicted = current.SigningKey, true, isConvicted(current.SigningKey)
+		if state.proof != nil && (state.isConvicted || state.proof.Key != state.key) {
+			state.proof = nil
+		}
+	}
+}
+
+// Proof returns the evidence against a member that is not yet logged, or nil.
+func (d *Detector) Proof(id certificate.MemberID) *certificate.Evidence { return d.members[id].proof }
+
+// AddProof keeps evidence that the caller has verified.
+func (d *Detector) AddProof(proof *certificate.Evidence) { d.members[proof.Member()].proof = proof }
+
+// DropProof forgets evidence that the log cannot take.
+func (d *Detector) DropProof(id certificate.MemberID) { d.members[id].proof = nil }
+
+// isWatched reports whether statements of signer could still yield new evidence.
+func (d *Detector) isWatched(signer certificate.MemberID) bool {
+	state := &d.members[signer]
+	return state.isMember && !state.isConvicted && state.proof == nil && signer != d.self
+}
+
+// origin says how a statement arrived.
+type origin int
+
+const (
+	originGossip origin = iota
+	originMessage
+	originVerified
+)
+
+// Observe takes an unverified statement that sender sent outside gossip.
+func (d *Detector) Observe(now time.Duration, sender certificate.MemberID, statement *certificate.SignedStatement) {
+	d.observe(now, sender, statement, originMessage)
+}
+
+// ObserveGossip takes the unverified statements of a gossip message.
+func (d *Detector) ObserveGossip(now time.Duration, sender certificate.MemberID, statements []certificate.SignedStatement) {
+	for i := range statements {
+		if statements[i].Signer == sender {
+			d.observe(now, sender, &statements[i], originMessage) // no honest member gossips its own
+		} else {
+			d.observe(now, sender, &statements[i], originGossip)
+		}
+	}
+}
+
+// ObserveVerified takes a statement that the member has verified and acts on.
+// It is never refused, so the protocol must bound the number of such statements.
+func (d *Detector) ObserveVerified(now time.Duration, statement *certificate.SignedStatement) {
+	d.observe(now, statement.Signer, statement, originVerified)
+}
+
+// ObserveProposal is ObserveVerified for the leader's prepare vote on a proposal.
+func (d *Detector) ObserveProposal(now time.Duration, vote *certificate.SignedStatement) {
+	if key := getProposalSlot(&vote.Statement); !d.expected.Contains(key) {
+		d.expected.Add(key, vote.Hash)
+	}
+	if held, found := d.observe(now, vote.Signer, vote, originVerified); found {
+		held.getSignature().isProposal = true
+		d.noteQueued(held)
+	}
+}
+
+// ObserveQC is ObserveVerified for each vote of a QC.
+func (d *Detector) ObserveQC(now time.Duration, qc *certificate.QC) {
+	d.expected.Add(getProposalSlot(&qc.Statement), qc.Hash)
+	if qc.Kind == certificate.KindCommit {
+		d.expected.Add(getCommittedSlot(qc.Height), qc.Hash)
+	}
+	for i := range qc.Signers {
+		vote := qc.Vote(i)
+		d.ObserveVerified(now, &vote)
+	}
+}
+
+// ObserveCommit takes a committed header and its hash.
+func (d *Detector) ObserveCommit(header *certificate.Header, hash certificate.Hash) {
+	cosigned := certificate.CheckpointStatement(header)
+	d.expected.Add(getSlot(&cosigned), cosigned.Hash)
+	d.expected.Add(getCommittedSlot(header.Height), hash)
+	d.committedHeight = header.Height
+}
+
+// observe compares statement with the store, and returns its record unless it is refused.
+func (d *Detector) observe(now time.Duration, sender certificate.MemberID, statement *certificate.SignedStatement, from origin) (record, bool) {
+	if statement.Kind == certificate.KindWatermark || statement.Kind == certificate.KindRejoin || !d.isWatched(statement.Signer) {
+		return record{}, false
+	}
+	isPaid := from == originVerified
+	pay := func() bool {
+		isPaid = isPaid || d.getLimiter(sender).AllowN(toTime(now), 1)
+		return isPaid
+	}
+	held, found := d.store.findInSlot(now, statement)
+	if statement.Signer != sender && (!found || held.getSigned() != *statement) && !pay() {
+		return record{}, false
+	}
+	for ; found && held.getSigned() != *statement; held, found = d.store.findInSlot(now, statement) {
+		// The source of a record has paid for its verification, so a forged vote of an honest member costs that member nothing.
+		if other := held.getSignature(); !other.isVerified && other.source == sender && !pay() {
+			return record{}, false
+		}
+		if !d.verifyRecord(now, held) {
+			continue
+		}
+		if !certificate.Conflicts(&held.statement, &statement.Statement) {
+			break // another signature of the statement, or a cosignature of the same root at another time
+		}
+		if pay() && !d.accuse(held.getSigned(), *statement) {
+			d.chargeForgery(now, sender)
+		}
+		return record{}, false
+	}
+
+	state := &d.members[sender]
+	mustQueue := from == originVerified || from == originMessage && len(state.queue)+len(state.lookups) < maxBacklog
+	if !found {
+		if !mustQueue && from != originGossip {
+			return record{}, false
+		}
+		held = d.store.add(now, sender, statement)
+	}
+	signature := held.getSignature()
+	signature.isVerified = signature.isVerified || from == originVerified
+	if mustQueue && !signature.isQueued {
+		signature.isQueued = true
+		state.queue = append(state.queue, held)
+		d.noteQueued(held)
+	}
+	if !found && statement.Kind == certificate.KindViewChange {
+		d.checkViewChange(now, held)
+	}
+	return held, true
+}
+
+// checkViewChange compares a view change with one commit vote that its lock hides,
+// and reports whether there was one.
+func (d *Detector) checkViewChange(now time.Duration, viewChange record) bool {
+	if held := viewChange.getSignature(); held.isDiscarded || !d.isWatched(held.signer) {
+		return false
+	}
+	commit, found := d.store.findHiddenCommit(viewChange)
+	if found && d.verifyRecord(now, viewChange) && d.verifyRecord(now, commit) && !d.accuse(commit.getSigned(), viewChange.getSigned()) {
+		d.store.discard(commit) // verified with a key that has since been replaced
+	}
+	return found
+}
+
+// getLimiter allows the gossip of an honest member, with twice the burst for network delays.
+func (d *Detector) getLimiter(id certificate.MemberID) *rate.Limiter {
+	if d.members[id].limiter == nil {
+		d.members[id].limiter = rate.NewLimiter(gossipRate, 2*gossipBurst)
+	}
+	return d.members[id].limiter
+}
+
+func (d *Detector) chargeForgery(now time.Duration, source certificate.MemberID) {
+	d.getLimiter(source).ReserveN(toTime(now), forgeryCost)
+}
+
+func (d *Detector) getCheck(statement certificate.SignedStatement) certificate.SignatureCheck {
+	return statement.SignatureCheck(d.councilID, d.members[statement.Signer].key)
+}
+
+// verifyRecord verifies a record once. It discards an invalid one and charges its source.
+func (d *Detector) verifyRecord(now time.Duration, held record) bool {
+	signature := held.getSignature()
+	if !signature.isVerified {
+		signature.isVerified = d.verify([]certificate.SignatureCheck{d.getCheck(held.getSigned())})[0]
+	}
+	if !signature.isVerified {
+		d.store.discard(held)
+		d.chargeForgery(now, signature.source)
+	}
+	return signature.isVerified
+}
+
+// accuse keeps two conflicting statements as proof if the signer's current key signed both.
+func (d *Detector) accuse(first, second certificate.SignedStatement) bool {
+	results := d.verify([]certificate.SignatureCheck{d.getCheck(first), d.getCheck(second)})
+	if !results[0] || !results[1] {
+		return false
+	}
+	d.AddProof(&certificate.Evidence{Key: d.members[first.Signer].key, First: first, Second: second})
+	return true
+}

@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// equivocation is a council under load whose last member signs only what the test sends.
+type equivocation struct {
+	scenario
+	byzantine *node
+	halves    [2][]*node
+}
+
+func startEquivocation(t *testing.T, memberCount int) equivocation {
+	t.Parallel()
+	s := startScenario(t, memberCount, memberCount-1)
+	honest := s.nodes[:memberCount-1]
+	s.useNationalWAN()
+	s.adversary.rewrites = []rewrite{sendOnlyHeartbeats}
+	t.Cleanup(s.offerLoad(5*time.Millisecond, honest))
+	s.runFor(4 * time.Second)
+	firstHalf := honest[:2*len(honest)/5]
+	return equivocation{s, s.nodes[memberCount-1], [2][]*node{firstHalf, excludeNodes(honest, firstHalf...)}}
+}
+
+// signCommitVote votes for the committed block at height, or for another if variant is not 0.
+func (e equivocation) signCommitVote(height uint64, variant byte) certificate.SignedStatement {
+	vote := certificate.Statement{Kind: certificate.KindCommit, Epoch: 1, Height: height, Hash: e.checker.chain[height].hash}
+	vote.Hash[0] ^= variant
+	return e.adversary.sign(e.byzantine, vote)
+}
+
+func (e equivocation) sendVotes(recipients []*node, votes ...certificate.SignedStatement) {
+	e.send(e.byzantine, &wire.Votes{Votes: votes}, recipients...)
+}
+
+func (e equivocation) requireConviction() {
+	e.t.Helper()
+	e.require(e.runUntil(10*time.Second, func() bool { return slices.Contains(e.checker.convicted, e.byzantine.id) }), "a conviction within 10 s")
+}
+
+func TestSplitVotesAreLoggedAfterDecoys(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ memberCount, decoyCount int }{{31, 32}, {7, 0}, {7, 500}} {
+		t.Run(fmt.Sprintf("%d members, %d decoys", test.memberCount, test.decoyCount), func(t *testing.T) {
+			e := startEquivocation(t, test.memberCount)
+			height := e.checker.getTip().Height - 8
+			var votes []certificate.SignedStatement
+			for view := range uint64(test.decoyCount) { // a decoy conflicts with no other vote
+				votes = append(votes, e.adversary.sign(e.byzantine, certificate.Statement{Kind: certificate.KindCommit, Epoch: 1, View: view + 1, Height: height}))
+			}
+			e.sendVotes(e.halves[0], e.signCommitVote(height, 0))
+			e.sendVotes(e.halves[1], append(votes, e.signCommitVote(height, 1))...)
+			e.requireConviction()
+		})
+	}
+}
+
+func TestSplitViewChangesAreLogged(t *testing.T) {
+	e := startEquivocation(t, 7)
+	cutPower(e.nodes[:1])
+	e.requireCertificate(e.nodes[1:6], 3*time.Second)
+	for i, half := range e.halves {
+		statement := certificate.Statement{Kind: certificate.KindViewChange, Epoch: 1, View: getStatus(e.nodes[1]).View, Height: 1 << 30, Hash: certificate.Hash{byte(i)}}
+		e.send(e.byzantine, &wire.ViewChange{Statement: e.adversary.sign(e.byzantine, statement)}, half...)
+	}
+	e.requireConviction()
+}
+
+func TestSplitCosignaturesAreLogged(t *testing.T) {
+	e := startEquivocation(t, 7)
+	statement := certificate.CheckpointStatement(&e.checker.getTip().Header)
+	for _, half := range e.halves {
+		e.send(e.byzantine, &wire.Cosignature{SignedStatement: e.adversary.sign(e.byzantine, statement)}, half...)
+		statement.Hash[0] ^= 1
+	}
+	e.requireConviction()
+}
+
+func TestSecondVoteIsLoggedAfter150Heights(t *testing.T) {
+	e := startEquivocation(t, 7)
+	height := e.checker.getTip().Height
+	e.sendVotes(e.halves[0], e.signCommitVote(height, 0))
+	e.require(e.runUntil(time.Minute, func() bool { return e.checker.getTip().Height > height+150 }), "150 more heights")
+	e.sendVotes(e.halves[1], e.signCommitVote(height, 1))
+	e.requireConviction()
+}
+
+func TestVoteAgainstStoredQCIsLogged(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 4, 3)
+	e := equivocation{scenario: s, byzantine: s.nodes[3]}
+	cutPower(s.nodes[2:3]) // every QC now has the vote of member 3
+	s.requireCertificate(s.nodes[:2], time.Second)
+	firstHeight := s.checker.getTip().Height
+	stop := s.offerLoad(time.Millisecond, s.nodes[:2])
+	s.runFor(2 * time.Second) // fills a frame of the log store
+	stop()
+	lastHeight := s.checker.getTip().Height - 2
+	restorePower(s.nodes[2:3])
+	s.runFor(2 * time.Second)
+	cutPower(s.nodes) // the members forget the votes that they hold in memory
+	restorePower(s.nodes)
+	s.requireVoting(s.nodes, 5*time.Second)
+	for height := firstHeight; height <= lastHeight; height++ {
+		if must(s.nodes[0].process.store.ReadCommitQC(t.Context(), height)) != nil {
+			e.sendVotes(s.nodes[:1], e.signCommitVote(height, 1))
+			e.requireConviction()
+			return
+		}
+	}
+	t.Fatalf("no stored QC from height %d to %d", firstHeight, lastHeight)
+}
+
+func TestNothingIsGossipedWithoutAFault(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 7)
+	s.useNationalWAN()
+	s.dropMessages(func(from, _ *node, message wire.Message) bool {
+		if gossip, isGossip := message.(*wire.Gossip); isGossip {
+			t.Errorf("%s gossiped %s", from, describeStatement(&gossip.Statements[0].Statement))
+		}
+		return false
+	})
+	stop := s.offerLoad(5*time.Millisecond, s.nodes)
+	s.runFor(4 * time.Second)
+	stop()
+	s.runFor(4 * time.Second)
+}
