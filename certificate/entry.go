@@ -39,9 +39,14 @@ const (
 	EntrySnapshot
 	// EntryGenesis holds in Payload a part of the ChangeSet that starts the council.
 	EntryGenesis
+	// EntryReadiness records a member's Readiness for the next rules version.
+	EntryReadiness
+	// EntryProof holds in Payload a current certificate of the approval that the
+	// next entry's request cites with a certificate of a retired membership.
+	EntryProof
 )
 
-var entryKindNames = []string{"", "request", "decision", "evidence", "rejoin", "snapshot", "genesis"}
+var entryKindNames = []string{"", "request", "decision", "evidence", "rejoin", "snapshot", "genesis", "readiness", "proof"}
 
 func (k EntryKind) String() string { return formatEnum(entryKindNames, k) }
 
@@ -66,10 +71,11 @@ type Entry struct {
 	Request  *Request `json:"request,omitzero"`
 	Decision Decision `json:"decision,omitzero"`
 
-	Evidence *Evidence        `json:"evidence,omitzero"`
-	Rejoin   *SignedStatement `json:"rejoin,omitzero"`
-	Snapshot SnapshotDigest   `json:"snapshot,omitzero"`
-	Payload  []byte           `json:"payload,omitempty"`
+	Evidence  *Evidence        `json:"evidence,omitzero"`
+	Rejoin    *SignedStatement `json:"rejoin,omitzero"`
+	Readiness *SignedStatement `json:"readiness,omitzero"`
+	Snapshot  SnapshotDigest   `json:"snapshot,omitzero"`
+	Payload   []byte           `json:"payload,omitempty"`
 }
 
 // ExpiresAt returns the first instant after the use window of an approval, or
@@ -104,10 +110,12 @@ func (e *Entry) Encode() []byte {
 			e.Evidence.Write(builder)
 		case EntryRejoin:
 			e.Rejoin.Write(builder)
+		case EntryReadiness:
+			e.Readiness.Write(builder)
 		case EntrySnapshot:
 			builder.AddUint64(e.Snapshot.LogSize)
 			builder.AddBytes(e.Snapshot.Digest[:])
-		case EntryGenesis:
+		case EntryGenesis, EntryProof:
 			codec.AddBytes16(builder, e.Payload)
 		}
 	})
@@ -173,9 +181,12 @@ func (e *Entry) read(input *cryptobyte.String) bool {
 	case EntryRejoin:
 		e.Rejoin = new(SignedStatement)
 		return e.Rejoin.Read(input) && e.Rejoin.Kind == KindRejoin
+	case EntryReadiness:
+		e.Readiness = new(SignedStatement)
+		return e.Readiness.Read(input) && e.Readiness.Kind == KindReadiness
 	case EntrySnapshot:
 		return input.ReadUint64(&e.Snapshot.LogSize) && input.CopyBytes(e.Snapshot.Digest[:])
-	case EntryGenesis:
+	case EntryGenesis, EntryProof:
 		return codec.ReadBytes16(input, &e.Payload)
 	}
 	var request []byte

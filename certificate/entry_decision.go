@@ -85,6 +85,7 @@ const (
 	ReasonInvalidChange
 	ReasonGovernanceLockout
 	ReasonAlreadyConvicted
+	ReasonStaleProposal
 )
 
 var reasonTexts = [...]struct{ name, description string }{
@@ -119,6 +120,7 @@ var reasonTexts = [...]struct{ name, description string }{
 	ReasonInvalidChange:        {"invalid_change", "the change set is malformed or does not apply to the current state"},
 	ReasonGovernanceLockout:    {"governance_lockout", "the change would leave too few active administrators"},
 	ReasonAlreadyConvicted:     {"already_convicted", "the log already holds evidence against this key"},
+	ReasonStaleProposal:        {"stale_proposal", "what the proposal replaces has changed since it was made, or the rules version has; propose it again"},
 }
 
 func (r Reason) isKnown() bool { return r != 0 && int(r) < len(reasonTexts) }

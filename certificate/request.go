@@ -100,7 +100,7 @@ type Request struct {
 
 	Target  Target `json:"target,omitzero"`
 	Approve bool   `json:"approve,omitzero"`
-	// Certificate is an encoded certificate without transitions.
+	// Certificate is an encoded certificate. Rules1 refuses one with transitions, and Rules2 ignores them.
 	Certificate []byte `json:"-"`
 
 	Payload []byte `json:"payload,omitempty"`

@@ -32,3 +32,9 @@ func (v RulesVersion) Validate() error {
 	}
 	return nil
 }
+
+// ReadinessStatement returns the statement by which a member of membership
+// declares that its program implements version.
+func ReadinessStatement(membership *Membership, version RulesVersion) Statement {
+	return Statement{Kind: KindReadiness, Height: uint64(version), Hash: membership.Hash()}
+}

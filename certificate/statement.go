@@ -32,11 +32,14 @@ const (
 	// KindCheckpoint cosigns the log of size Height and root Hash, at the Unix
 	// time View in seconds, in the C2SP tlog-cosignature format.
 	KindCheckpoint
+	// KindReadiness declares that the member, in the membership Hash, implements
+	// the RulesVersion Height.
+	KindReadiness
 )
 
-var statementKindNames = [...]string{"", "prepare", "commit", "view-change", "new-view", "watermark", "rejoin", "checkpoint"}
+var statementKindNames = [...]string{"", "prepare", "commit", "view-change", "new-view", "watermark", "rejoin", "checkpoint", "readiness"}
 
-func (k StatementKind) isKnown() bool { return k >= KindPrepare && k <= KindCheckpoint }
+func (k StatementKind) isKnown() bool { return k >= KindPrepare && k <= KindReadiness }
 
 func (k StatementKind) String() string {
 	if !k.isKnown() {

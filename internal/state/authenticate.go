@@ -16,7 +16,7 @@ func (d *Directory) authenticateBatch(inputs []*Input) []error {
 	for i, input := range inputs {
 		if check, ok := d.findBatchCheck(input); ok {
 			checks, batched = append(checks, check), append(batched, i)
-		} else {
+		} else if errs[i] = d.checkObsolete(input); errs[i] == nil {
 			errs[i] = d.authenticateCommitted(input)
 		}
 	}
@@ -60,7 +60,7 @@ func (d *Directory) findBatchCheck(input *Input) (check certificate.SignatureChe
 		return check, false
 	}
 	_, key, err := d.findSigner(&input.request)
-	if err != nil {
+	if err != nil || d.checkRequestNames(&input.request) != nil {
 		return check, false
 	}
 	if check.Key, ok = key.PublicKey.Ed25519(); ok {
@@ -82,11 +82,17 @@ func (d *Directory) authenticateCommitted(input *Input) error {
 // verifies the signatures that have not been verified yet.
 func (d *Directory) authenticateInput(input *Input) error {
 	if input.rejoin != nil {
-		return d.authenticateRejoin(input.rejoin)
+		return d.authenticateStatement(input.rejoin, certificate.KindRejoin)
+	}
+	if input.readiness != nil {
+		return d.authenticateStatement(input.readiness, certificate.KindReadiness)
 	}
 	if input.Request() != nil {
 		_, key, err := d.findSigner(&input.request)
 		if err != nil {
+			return err
+		}
+		if err := d.checkRequestNames(&input.request); err != nil {
 			return err
 		}
 		if !input.isAuthentic.Load() && !d.isSignedBy(key.PublicKey, input) {
@@ -114,6 +120,10 @@ func (d *Directory) authenticateAttachment(input *Input) error {
 		if !d.members.hasHeldKey(evidence.Member(), evidence.Key) {
 			return fmt.Errorf("%w: %s has never been the key of member %d", ErrBadEvidence, evidence.Key, evidence.Member())
 		}
+		// A retired key may have leaked, and then says nothing about its member.
+		if member, ok := d.Membership().Find(evidence.Member()); d.Rules() >= certificate.Rules2 && (!ok || member.SigningKey != evidence.Key) {
+			return fmt.Errorf("%w: the evidence is against the retired key %s of member %d", ErrObsolete, evidence.Key, evidence.Member())
+		}
 		if !input.isAuthentic.Load() {
 			if err := evidence.VerifyConflict(d.councilID); err != nil {
 				return fmt.Errorf("%w: %w", ErrBadEvidence, err)
@@ -121,15 +131,25 @@ func (d *Directory) authenticateAttachment(input *Input) error {
 		}
 	}
 	if input.approval != nil {
-		proof := input.approval.certificate
-		membership, ok := d.members.findRecentMembership(proof.Header.MembershipHash, d.time)
-		if !ok {
-			return fmt.Errorf("%w: membership %s signed it; fetch a fresh certificate", ErrStaleCertificate, proof.Header.MembershipHash)
+		return d.authenticateApproval(input)
+	}
+	return nil
+}
+
+func (d *Directory) authenticateApproval(input *Input) error {
+	proof, membership := input.approval.certificate, d.Membership()
+	if d.Rules() < certificate.Rules2 {
+		if len(proof.Transitions) > 0 || input.proof != nil {
+			return fmt.Errorf("%w: rules version 1 needs a certificate without transitions", ErrBadCertificate)
 		}
-		if !input.isAuthentic.Load() {
-			if err := proof.Verify(d.councilID, membership); err != nil {
-				return fmt.Errorf("%w: %w", ErrBadCertificate, err)
-			}
+		membership, _ = d.members.findRecentMembership(proof.Header.MembershipHash, d.time)
+	}
+	if proof.Header.MembershipHash != membership.Hash() {
+		return fmt.Errorf("%w: membership %s signed it; fetch a fresh certificate", ErrStaleCertificate, proof.Header.MembershipHash)
+	}
+	if !input.isAuthentic.Load() {
+		if err := proof.Verify(d.councilID, membership); err != nil {
+			return fmt.Errorf("%w: %w", ErrBadCertificate, err)
 		}
 	}
 	return nil

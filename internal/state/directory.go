@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/policy"
@@ -33,6 +34,8 @@ type Directory struct {
 	freezes table[struct{}]                // by resource
 	// proposers holds, by administrator, the time until which their proposals are charged.
 	proposers table[struct{}]
+	// changed holds, by the keys of listSubjects, the index of the last governance change.
+	changed table[uint64]
 
 	marks    []windowMark
 	schedule snapshotSchedule
@@ -50,6 +53,7 @@ func (d *Directory) fork(now certificate.Timestamp) *Directory {
 	shareAndPrune(&next.leases, now)
 	shareAndPrune(&next.freezes, now)
 	shareAndPrune(&next.proposers, now)
+	shareAndPrune(&next.changed, now)
 	return &next
 }
 
@@ -66,6 +70,12 @@ func (d *Directory) Membership() *certificate.Membership { return d.members.memb
 
 // Policy returns the policy in force.
 func (d *Directory) Policy() *policy.Set { return d.registry.policy }
+
+// Threshold returns how many administrators must agree to a change set.
+func (d *Directory) Threshold() int { return d.registry.threshold }
+
+// SnapshotPeriod returns the time between snapshots.
+func (d *Directory) SnapshotPeriod() time.Duration { return d.registry.snapshotPeriod }
 
 // FindPrincipal returns a principal, whatever its status.
 func (d *Directory) FindPrincipal(name string) (*Principal, bool) {

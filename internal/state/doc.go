@@ -15,5 +15,5 @@
 //  4. A key is never removed from its principal or given to another, so a
 //     signature that verifies against committed state verifies permanently.
 //  5. Memory does not grow with the number of decisions: IDs, uses, quotas,
-//     leases, freezes, uploads and pending requests all expire.
+//     leases, freezes, uploads, change records and pending requests all expire.
 package state

@@ -17,11 +17,11 @@ var (
 	// ErrBadCertificate means that a redemption or revocation does not prove its approval.
 	ErrBadCertificate = errors.New("invalid approval certificate")
 	// ErrStaleCertificate means that another membership signed the approval's
-	// certificate. The same ID can be retried with a fresh certificate.
+	// certificate. The same ID can be retried with a fresh certificate, or with Input.WithProof.
 	ErrStaleCertificate = errors.New("approval certificate is not from the current membership")
 	// ErrBadEvidence means that evidence does not convict a member.
 	ErrBadEvidence = errors.New("invalid evidence")
-	// ErrObsolete means that evidence or a rejoin does not apply to the current state.
+	// ErrObsolete means that evidence, a rejoin or a readiness does not apply to the current state.
 	ErrObsolete = errors.New("obsolete input")
 	// ErrRateLimited means that a member has rejoined too often and must retry later.
 	ErrRateLimited = errors.New("too many rejoins")

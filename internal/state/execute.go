@@ -41,6 +41,10 @@ type executor struct {
 	checked *changeResult
 	// proposedSizes holds, by administrator, the bytes of the change sets that the block has checked.
 	proposedSizes map[string]int
+	// switchesRules records that administrators have switched the rules version in this block.
+	switchesRules bool
+	// rulesErr says why a switch that was due at the end of the block did not happen.
+	rulesErr error
 	// details explains denials in a dry run.
 	details []string
 }
@@ -112,6 +116,9 @@ func (e *executor) orderRequest(input *Input) error {
 	if err := e.authenticateInput(input); err != nil {
 		return err
 	}
+	if input.proof != nil {
+		e.addEntry(&certificate.Entry{Kind: certificate.EntryProof, Payload: input.proof})
+	}
 	e.layer.indexes[input.key] = e.logSize
 	e.layer.requests = append(e.layer.requests, orderedRequest{input.key, idTime, e.logSize})
 	e.markRequest(idTime)
@@ -122,17 +129,20 @@ func (e *executor) orderRequest(input *Input) error {
 }
 
 func (e *executor) orderMemberInput(input *Input) error {
+	if err := e.checkMemberInput(input, e.time); err != nil {
+		return err
+	}
 	// The membership that votes on the block decides who may rejoin in it.
 	if err := e.base.authenticateInput(input); err != nil {
 		return err
 	}
-	if err := e.checkMemberInput(input, e.time); err != nil {
-		return err
-	}
 	e.layer.ordered = append(e.layer.ordered, Ordered{Key: input.key, Index: e.logSize, Principal: input.Principal()})
-	if input.evidence != nil {
+	switch {
+	case input.evidence != nil:
 		e.addEntry(&certificate.Entry{Kind: certificate.EntryEvidence, Evidence: input.evidence})
-	} else {
+	case input.readiness != nil:
+		e.addEntry(&certificate.Entry{Kind: certificate.EntryReadiness, Readiness: input.readiness})
+	default:
 		e.addEntry(&certificate.Entry{Kind: certificate.EntryRejoin, Rejoin: input.rejoin})
 	}
 	return nil
@@ -169,6 +179,7 @@ func (e *executor) countEntry(kind certificate.EntryKind) {
 
 // finishBlock ends the block. The state must not change afterwards.
 func (e *executor) finishBlock() *Layer {
+	e.rulesErr = e.switchRulesIfDue()
 	if e.layer.seals {
 		e.epoch++
 	}

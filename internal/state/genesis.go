@@ -27,8 +27,14 @@ type GenesisSpec struct {
 
 // BuildGenesisEntries validates spec and returns the first entries of the log.
 func BuildGenesisEntries(spec GenesisSpec) ([][]byte, error) {
-	rules, changes := cutRules(spec.Changes, certificate.LatestRules)
-	changes = prependRules(cmp.Or(spec.Rules, rules), changes)
+	exportedRules, changes := cutRules(spec.Changes, 0)
+	rules := cmp.Or(spec.Rules, exportedRules, certificate.LatestRules)
+	if exportedRules == 0 { // a successor keeps the names that earlier rules registered
+		if err := newRegistry(rules).checkChangeNames(changes); err != nil {
+			return nil, err
+		}
+	}
+	changes = prependRules(rules, changes)
 	if spec.SnapshotPeriod != 0 {
 		changes = append(slices.Clip(changes), certificate.Change{Kind: certificate.ChangeSetSnapshotPeriod, Value: uint32(spec.SnapshotPeriod.Milliseconds())})
 	}

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -59,7 +60,9 @@ type changeResult struct {
 	logSize uint64
 	encoded []byte
 
-	onlySuspends bool
+	changes certificate.ChangeSet
+
+	onlySuspends, switchesRules bool
 }
 
 func makeUploadKey(principal string, part certificate.Hash) string {
@@ -109,7 +112,7 @@ func (d *Directory) tryChanges(changes certificate.ChangeSet) (*changeResult, er
 	if len(changes) == 0 {
 		return nil, errors.New("the change set is empty")
 	}
-	result := &changeResult{registry: d.registry.clone(), logSize: d.logSize, onlySuspends: true}
+	result := &changeResult{registry: d.registry.clone(), logSize: d.logSize, changes: changes, onlySuspends: true}
 	for i := range changes {
 		change := &changes[i]
 		result.onlySuspends = result.onlySuspends && change.Kind == certificate.ChangeSuspend
@@ -120,6 +123,8 @@ func (d *Directory) tryChanges(changes certificate.ChangeSet) (*changeResult, er
 			err = errors.New("a change set can hold only one change of this kind")
 		case change.Kind == certificate.ChangeSetMembership:
 			result.membership, err = change.Membership, d.members.checkSuccessor(change.Membership)
+		case change.Kind == certificate.ChangeSetRules && d.members != nil: // nil in a genesis
+			result.switchesRules, err = true, d.checkRulesChange(change)
 		default:
 			err = result.registry.applyChange(change)
 		}
@@ -159,19 +164,28 @@ func (e *executor) checkChanges(encoded []byte, parse func([]byte) (certificate.
 	if result.membership != nil && e.layer.nextMembership != nil {
 		return errors.New("the block already changes the membership")
 	}
+	if err := e.checkBlockSwitch(result); err != nil {
+		return err
+	}
 	result.encoded, e.checked = encoded, result
 	return nil
 }
 
-// decideChanges accepts a change set if it applies to the current state.
-func (e *executor) decideChanges(encoded []byte) certificate.Decision {
-	err := e.checkChanges(encoded, parseProposal)
+// decideChanges accepts a change set, proposed at the index proposedAt, if it applies to the current state.
+func (e *executor) decideChanges(encoded []byte, proposedAt uint64) certificate.Decision {
+	err := e.checkChanges(encoded, func(encoded []byte) (certificate.ChangeSet, error) {
+		changes, err := parseProposal(encoded)
+		return changes, cmp.Or(err, e.checkPreconditions(changes, proposedAt), e.registry.checkChangeNames(changes))
+	})
 	if err == nil {
 		return accept(0)
 	}
 	e.details = append(e.details, err.Error())
 	if errors.Is(err, ErrLockout) {
 		return deny(certificate.ReasonGovernanceLockout)
+	}
+	if errors.Is(err, ErrStaleProposal) {
+		return deny(certificate.ReasonStaleProposal)
 	}
 	return deny(certificate.ReasonInvalidChange)
 }
@@ -182,7 +196,12 @@ func (e *executor) applyChanges(encoded []byte) error {
 			return err
 		}
 	}
-	e.registry = e.checked.registry
+	e.registry, e.switchesRules = e.checked.registry, e.switchesRules || e.checked.switchesRules
+	if e.Rules() >= certificate.Rules2 {
+		for i := range e.checked.changes {
+			e.markChanged(listSubjects(&e.checked.changes[i])...)
+		}
+	}
 	if next := e.checked.membership; next != nil {
 		e.members = e.members.withMembership(next, e.time)
 		e.layer.nextMembership, e.layer.seals = next, true
@@ -220,7 +239,7 @@ func (e *executor) decideProposal(input *Input) certificate.Decision {
 		e.proposedSizes = map[string]int{}
 	}
 	e.proposedSizes[proposer] += len(changes)
-	decision := e.decideChanges(changes)
+	decision := e.decideChanges(changes, e.logSize)
 	if decision.Outcome == certificate.OutcomeDenied || e.isImmediate(e.checked, proposer) {
 		return decision
 	}
@@ -249,7 +268,7 @@ func (e *executor) decideReviewedProposal(proposer *Principal, pending *Pending)
 		return deny(certificate.ReasonNotAdministrator), true
 	}
 	if reviewers, ok := assignReviewers(e.listProposalRequirements(), e.listReviewers(pending, true)); ok {
-		decision = e.decideChanges(pending.Changes)
+		decision = e.decideChanges(pending.Changes, pending.Index)
 		if decision.Reviewers = listNames(reviewers); decision.Outcome == certificate.OutcomeAccepted {
 			decision.Reason = certificate.ReasonReviewed
 		}

@@ -13,24 +13,29 @@ import (
 )
 
 // An encoded input is a request, which starts with its version, or one of these
-// tags and a member's message.
+// tags and a member's message. After tagProof come a certificate and a request.
 const (
-	tagEvidence = 0xfe
-	tagRejoin   = 0xff
+	tagProof     = 0xfc
+	tagReadiness = 0xfd
+	tagEvidence  = 0xfe
+	tagRejoin    = 0xff
 
 	memberInputDomain = "bulwark/member-input/v1\x00"
 )
 
 // Input is something to order: a client's request, evidence that a member
-// found, or a member's rejoin. It is safe for concurrent use.
+// found, or a member's rejoin or readiness. It is safe for concurrent use.
 type Input struct {
 	encoded []byte
 	key     certificate.RequestKey
 
-	request  certificate.Request          // zero for a member's message
-	approval *approval                    // for a redemption or revocation
-	evidence *certificate.Evidence        // from a member or in a request
-	rejoin   *certificate.SignedStatement // from a member
+	request   certificate.Request          // zero for a member's message
+	approval  *approval                    // for a redemption or revocation
+	evidence  *certificate.Evidence        // from a member or in a request
+	rejoin    *certificate.SignedStatement // from a member
+	readiness *certificate.SignedStatement // from a member
+	// proof is the encoded certificate that replaces the request's own in approval, or nil.
+	proof []byte
 
 	// isAuthentic records that every signature in a request or in evidence
 	// verified against committed state (invariant 4).
@@ -59,6 +64,24 @@ func ParseInput(data []byte) (*Input, error) {
 			return nil, err
 		}
 		return NewRejoinInput(rejoin), nil
+	case len(data) > 0 && data[0] == tagReadiness:
+		var readiness certificate.SignedStatement
+		if err := codec.Parse("readiness", data[1:], readiness.Read); err != nil {
+			return nil, err
+		}
+		return NewReadinessInput(readiness), nil
+	case len(data) > 0 && data[0] == tagProof:
+		var proof, request []byte
+		if err := codec.Parse("request with a proof", data[1:], func(input *cryptobyte.String) bool {
+			return codec.ReadBytes16(input, &proof) && codec.ReadBytes16(input, &request)
+		}); err != nil {
+			return nil, err
+		}
+		input, err := NewRequestInput(request)
+		if err != nil {
+			return nil, err
+		}
+		return input.WithProof(proof)
 	}
 	return NewRequestInput(data)
 }
@@ -73,7 +96,7 @@ func NewRequestInput(encoded []byte) (*Input, error) {
 	}
 	input.key = request.Key()
 	if request.Kind.HasCertificate() {
-		if input.approval, err = parseApproval(request); err != nil {
+		if input.approval, err = parseApproval(request, request.Certificate); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrBadCertificate, err)
 		}
 	}
@@ -85,9 +108,30 @@ func NewRequestInput(encoded []byte) (*Input, error) {
 	return input, nil
 }
 
-// parseApproval checks everything about a request's certificate but the QC.
-func parseApproval(request *certificate.Request) (*approval, error) {
-	proof, err := certificate.ParseCertificate(request.Certificate)
+// CitedIndex returns the log index of the approval that a redemption or a revocation cites.
+func (i *Input) CitedIndex() uint64 { return i.approval.certificate.Index }
+
+// WithProof returns a copy of a redemption or a revocation that is judged by
+// the encoded certificate proof, which must hold the same entry at the same
+// index as the request's own. The QC of a retired membership proves nothing, so
+// a member adds the current one from its log. The result aliases proof.
+func (i *Input) WithProof(proof []byte) (*Input, error) {
+	if i.approval == nil || len(proof) > certificate.MaxEncodedRequestSize {
+		return nil, fmt.Errorf("%w: a proof of %d bytes cannot accompany this input", ErrBadCertificate, len(proof))
+	}
+	proved, err := parseApproval(&i.request, proof)
+	if err == nil && (proved.certificate.Index != i.CitedIndex() || !bytes.Equal(proved.certificate.Entry, i.approval.certificate.Entry)) {
+		err = fmt.Errorf("the log holds another entry at index %d", i.CitedIndex())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrBadCertificate, err)
+	}
+	return &Input{encoded: i.encoded, key: i.key, request: i.request, approval: proved, proof: proof}, nil
+}
+
+// parseApproval checks everything but the QC about the encoded certificate of request's target.
+func parseApproval(request *certificate.Request, encoded []byte) (*approval, error) {
+	proof, err := certificate.ParseCertificate(encoded)
 	if err != nil {
 		return nil, err
 	}
@@ -97,9 +141,6 @@ func parseApproval(request *certificate.Request) (*approval, error) {
 	}
 	if !entry.IsApproval() || entry.Request.AsTarget() != request.Target {
 		return nil, fmt.Errorf("entry %d is not the approval of request %s of %s", proof.Index, request.Target.ID, request.Target.Principal)
-	}
-	if len(proof.Transitions) > 0 {
-		return nil, fmt.Errorf("it has %d transitions, expected none", len(proof.Transitions))
 	}
 	return &approval{proof, entry}, proof.VerifyInclusion()
 }
@@ -120,6 +161,14 @@ func NewRejoinInput(rejoin certificate.SignedStatement) *Input {
 	return input
 }
 
+// NewReadinessInput wraps a member's statement of certificate.KindReadiness. Its
+// key depends on the member, the version and the membership.
+func NewReadinessInput(readiness certificate.SignedStatement) *Input {
+	input := newMemberInput(tagReadiness, readiness.Write, fmt.Appendf(nil, "%d %d %s", readiness.Signer, readiness.Height, readiness.Hash))
+	input.readiness = &readiness
+	return input
+}
+
 func newMemberInput(tag byte, write func(*cryptobyte.Builder), identity []byte) *Input {
 	hash := sha256.Sum256(bytes.Join([][]byte{[]byte(memberInputDomain), {tag}, identity}, nil))
 	return &Input{key: certificate.RequestKey(hash[:16]), encoded: codec.Encode(320, func(builder *cryptobyte.Builder) {
@@ -128,8 +177,17 @@ func newMemberInput(tag byte, write func(*cryptobyte.Builder), identity []byte) 
 	})}
 }
 
-// Bytes returns the encoding, which for a request is the request's own.
-func (i *Input) Bytes() []byte { return i.encoded }
+// Bytes returns the encoding, which for a request without a proof is the request's own.
+func (i *Input) Bytes() []byte {
+	if i.proof == nil {
+		return i.encoded
+	}
+	return codec.Encode(5+len(i.proof)+len(i.encoded), func(builder *cryptobyte.Builder) {
+		builder.AddUint8(tagProof)
+		codec.AddBytes16(builder, i.proof)
+		codec.AddBytes16(builder, i.encoded)
+	})
+}
 
 // Key identifies the input.
 func (i *Input) Key() certificate.RequestKey { return i.key }
@@ -166,6 +224,9 @@ func parseBody(entries [][]byte, isProposal bool) *Body {
 	body, minCost := &Body{entries: entries, inputs: make([]*Input, 0, len(entries)), isProposal: isProposal}, 0
 	for offset, entry := range entries {
 		input, err := extractInput(entry)
+		if err == nil && input != nil && offset > 0 {
+			input, err = attachLoggedProof(input, entries[offset-1])
+		}
 		if isProposal && input != nil {
 			if minCost += input.getMinCost(); minCost > MaxBlockCost {
 				err = fmt.Errorf("%w: its inputs cost at least %d units, and the limit is %d", ErrBlockFull, minCost, MaxBlockCost)
@@ -182,6 +243,18 @@ func parseBody(entries [][]byte, isProposal bool) *Body {
 	return body
 }
 
+// attachLoggedProof returns input unchanged unless the entry before its own is a proof.
+func attachLoggedProof(input *Input, preceding []byte) (*Input, error) {
+	if input.approval == nil {
+		return input, nil
+	}
+	entry, err := certificate.ParseEntry(preceding)
+	if err != nil || entry.Kind != certificate.EntryProof {
+		return input, err
+	}
+	return input.WithProof(entry.Payload)
+}
+
 // extractInput returns nil for an entry that the state machine adds by itself.
 func extractInput(encoded []byte) (*Input, error) {
 	summary, err := certificate.PeekEntry(encoded)
@@ -190,15 +263,18 @@ func extractInput(encoded []byte) (*Input, error) {
 		return nil, err
 	case summary.Kind == certificate.EntryRequest:
 		return NewRequestInput(summary.Request)
-	case summary.Kind != certificate.EntryEvidence && summary.Kind != certificate.EntryRejoin:
+	case summary.Kind != certificate.EntryEvidence && summary.Kind != certificate.EntryRejoin && summary.Kind != certificate.EntryReadiness:
 		return nil, nil
 	}
 	entry, err := certificate.ParseEntry(encoded)
 	if err != nil {
 		return nil, err
 	}
-	if entry.Kind == certificate.EntryEvidence {
+	switch entry.Kind {
+	case certificate.EntryEvidence:
 		return NewEvidenceInput(entry.Evidence), nil
+	case certificate.EntryReadiness:
+		return NewReadinessInput(*entry.Readiness), nil
 	}
 	return NewRejoinInput(*entry.Rejoin), nil
 }

@@ -17,7 +17,7 @@ const (
 )
 
 // retirementGrace is the time for which certificates of a superseded membership
-// can still be redeemed, so that a change fails no request in flight.
+// can still be redeemed under Rules1. Rules2 needs a current proof instead.
 const retirementGrace = certificate.RequestWindow
 
 // Conviction is logged evidence against one member key.
@@ -51,6 +51,8 @@ type memberState struct {
 	keys        []memberKey // every signing key that a member has had
 	convictions []Conviction
 	rejoins     map[certificate.MemberID]rejoinRecord
+	// ready holds, sorted, the members of membership that implement the next rules version.
+	ready []certificate.MemberID
 }
 
 func (r *memberState) hasHeldKey(id certificate.MemberID, key certificate.PublicKey) bool {
@@ -97,7 +99,7 @@ func (r memberState) withMembership(next *certificate.Membership, now certificat
 		r.retired = slices.DeleteFunc(slices.Clone(r.retired), func(retired retiredMembership) bool { return retired.expiry <= now })
 		r.retired = append(r.retired, retiredMembership{r.membership, now.Add(retirementGrace)})
 	}
-	r.membership, r.keys = next, slices.Clone(r.keys)
+	r.membership, r.keys, r.ready = next, slices.Clone(r.keys), nil
 	for _, member := range next.Members() {
 		if !r.hasHeldKey(member.ID, member.SigningKey) {
 			r.keys = append(r.keys, memberKey{member.ID, member.SigningKey})
@@ -119,32 +121,44 @@ func (r memberState) withRejoin(rejoin *certificate.SignedStatement, now certifi
 	return &r
 }
 
-func (d *Directory) authenticateRejoin(rejoin *certificate.SignedStatement) error {
-	member, ok := d.members.membership.Find(rejoin.Signer)
+// authenticateStatement verifies a rejoin or a readiness of a current member.
+func (d *Directory) authenticateStatement(statement *certificate.SignedStatement, kind certificate.StatementKind) error {
+	member, ok := d.members.membership.Find(statement.Signer)
 	if !ok {
-		return fmt.Errorf("%w: rejoin of member %d, which is not in the membership", ErrObsolete, rejoin.Signer)
+		return fmt.Errorf("%w: %s of member %d, which is not in the membership", ErrObsolete, kind, statement.Signer)
 	}
-	if rejoin.Kind != certificate.KindRejoin || !d.verify([]certificate.SignatureCheck{rejoin.SignatureCheck(d.councilID, member.SigningKey)})[0] {
-		return fmt.Errorf("%w on the rejoin of member %d", ErrBadSignature, rejoin.Signer)
+	if statement.Kind != kind || !d.verify([]certificate.SignatureCheck{statement.SignatureCheck(d.councilID, member.SigningKey)})[0] {
+		return fmt.Errorf("%w on the %s of member %d", ErrBadSignature, kind, statement.Signer)
 	}
 	return nil
 }
 
-// checkMemberInput checks that a member's authentic message still applies at now.
+// checkMemberInput checks that a member's message still applies at now. It
+// verifies no signature, so it comes first.
 func (d *Directory) checkMemberInput(input *Input, now certificate.Timestamp) error {
-	if input.evidence != nil {
+	if err := d.checkObsolete(input); err != nil || input.rejoin == nil {
+		return err
+	}
+	signer := input.rejoin.Signer
+	if allowedAt := d.members.rejoins[signer].refillTime.Add(-(rejoinBurst - 1) * rejoinInterval); now < allowedAt {
+		return fmt.Errorf("%w: member %d can rejoin in %s", ErrRateLimited, signer, allowedAt.Sub(now))
+	}
+	return nil
+}
+
+// checkObsolete is the part of checkMemberInput that needs no time. A request passes.
+func (d *Directory) checkObsolete(input *Input) error {
+	switch rejoin := input.rejoin; {
+	case input.readiness != nil:
+		return d.checkReadiness(input.readiness)
+	case rejoin != nil:
+		if last, hasRejoined := d.members.rejoins[rejoin.Signer]; rejoin.Epoch != d.epoch || hasRejoined && last.sealedEpoch == d.epoch {
+			return fmt.Errorf("%w: member %d cannot rejoin in epoch %d; the current epoch is %d", ErrObsolete, rejoin.Signer, rejoin.Epoch, d.epoch)
+		}
+	case input.Request() == nil:
 		if index, ok := d.members.findConviction(input.evidence.Key); ok {
 			return fmt.Errorf("%w: entry %d already convicts the key of member %d", ErrObsolete, index, input.evidence.Member())
 		}
-		return nil
-	}
-	rejoin := input.rejoin
-	last, hasRejoined := d.members.rejoins[rejoin.Signer]
-	if rejoin.Epoch != d.epoch || hasRejoined && last.sealedEpoch == d.epoch {
-		return fmt.Errorf("%w: member %d cannot rejoin in epoch %d; the current epoch is %d", ErrObsolete, rejoin.Signer, rejoin.Epoch, d.epoch)
-	}
-	if allowedAt := last.refillTime.Add(-(rejoinBurst - 1) * rejoinInterval); now < allowedAt {
-		return fmt.Errorf("%w: member %d can rejoin in %s", ErrRateLimited, rejoin.Signer, allowedAt.Sub(now))
 	}
 	return nil
 }

@@ -28,11 +28,19 @@ func (m *Machine) ApplyBlock(block *certificate.Block) error {
 	e := newExecutor(committed, blockContext, nil)
 	for _, entry := range block.Entries {
 		if err := e.replayEntry(entry, &m.window); err != nil {
+			if unknown, ok := errors.AsType[*certificate.UnknownRulesError](err); ok {
+				return unknown
+			}
 			return &EntryError{e.logSize, err}
 		}
 	}
 	e.layer.seals = block.Sealed
-	m.publishLayer(e.finishBlock())
+	layer := e.finishBlock()
+	// Whether the policy compiles under unknown rules shows only in the seal.
+	if _, isUnknown := errors.AsType[*certificate.UnknownRulesError](e.rulesErr); isUnknown && block.Sealed {
+		return e.rulesErr
+	}
+	m.publishLayer(layer)
 	return nil
 }
 
@@ -148,6 +156,9 @@ func (e *executor) applyMemberEntry(entry *certificate.Entry) error {
 		e.applyEvidence(entry.Evidence)
 	case certificate.EntryRejoin:
 		e.members, e.layer.seals = e.members.withRejoin(entry.Rejoin, e.time), true
+	case certificate.EntryReadiness:
+		e.members = e.members.withReady(append(slices.Clip(e.members.ready), entry.Readiness.Signer)...)
+	case certificate.EntryProof:
 	case certificate.EntrySnapshot:
 		return e.applySnapshotDigest(entry.Snapshot)
 	default:

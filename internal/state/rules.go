@@ -1,6 +1,9 @@
 package state
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -34,4 +37,123 @@ func cutRules(changes certificate.ChangeSet, defaultRules certificate.RulesVersi
 		return certificate.RulesVersion(changes[0].Value), changes[1:]
 	}
 	return defaultRules, changes
+}
+
+// withRules returns a copy of r under another version. It fails if this program
+// lacks that version, or if the policy does not compile under it.
+func (r *registry) withRules(rules certificate.RulesVersion) (*registry, error) {
+	if err := rules.Validate(); err != nil {
+		return nil, err
+	}
+	compiled, err := compilePolicy(r.policy.Text(), rules)
+	if err != nil {
+		return nil, fmt.Errorf("the policy does not compile under rules version %d: %w", rules, err)
+	}
+	next := r.clone()
+	next.rules, next.policy = rules, compiled
+	return next, nil
+}
+
+// ListReadyMembers returns, sorted, the members whose readiness for the version
+// after Rules is in the log.
+func (d *Directory) ListReadyMembers() []certificate.MemberID { return d.members.ready }
+
+// FindDueReadiness returns the statement that the member id has yet to get
+// logged, if this program implements the version after Rules.
+func (d *Directory) FindDueReadiness(id certificate.MemberID) (statement certificate.Statement, ok bool) {
+	_, isMember := d.Membership().Find(id)
+	return d.makeReadinessStatement(), isMember && d.Rules() < certificate.LatestRules && !slices.Contains(d.members.ready, id)
+}
+
+func (d *Directory) makeReadinessStatement() certificate.Statement {
+	return certificate.ReadinessStatement(d.Membership(), d.Rules()+1)
+}
+
+// checkReadiness admits one readiness for each member, membership and version.
+func (d *Directory) checkReadiness(readiness *certificate.SignedStatement) error {
+	if readiness.Statement != d.makeReadinessStatement() || slices.Contains(d.members.ready, readiness.Signer) {
+		return fmt.Errorf("%w: member %d cannot declare readiness for rules version %d in membership %s", ErrObsolete, readiness.Signer, readiness.Height, readiness.Hash)
+	}
+	return nil
+}
+
+func (r memberState) withReady(ready ...certificate.MemberID) *memberState {
+	r.ready = slices.Sorted(slices.Values(ready))
+	return &r
+}
+
+// checkRulesChange checks a certificate.ChangeSetRules. The quorum is required
+// because fewer ready members could not commit a block after the switch.
+func (d *Directory) checkRulesChange(change *certificate.Change) error {
+	if expected := d.Rules() + 1; certificate.RulesVersion(change.Value) != expected {
+		return fmt.Errorf("the council uses rules version %d, so the next is %d, not %d", d.Rules(), expected, change.Value)
+	}
+	if readyCount, quorumSize := len(d.members.ready), d.Membership().QuorumSize(); readyCount < quorumSize {
+		return fmt.Errorf("%d members are ready for rules version %d, below the quorum of %d; upgrade more members", readyCount, change.Value, quorumSize)
+	}
+	return nil
+}
+
+// checkBlockSwitch checks result against an administrators' switch in the same
+// block, whose conditions must still hold when the block ends.
+func (e *executor) checkBlockSwitch(result *changeResult) error {
+	if !result.switchesRules && !e.switchesRules {
+		return nil
+	}
+	if result.membership != nil || e.layer.nextMembership != nil {
+		return errors.New("a block cannot change both the membership and the rules version")
+	}
+	_, err := result.registry.withRules(e.Rules() + 1)
+	return err
+}
+
+// switchRulesIfDue ends a block. The unanimous switch is tried only by a block
+// that logs the last readiness or replaces the policy, because it compiles.
+func (e *executor) switchRulesIfDue() error {
+	isUnanimous := len(e.members.ready) == len(e.Membership().Members())
+	hasChanged := len(e.members.ready) != len(e.base.members.ready) || e.registry.policy != e.base.registry.policy
+	if !e.switchesRules && (!isUnanimous || !hasChanged) {
+		return nil
+	}
+	next, err := e.registry.withRules(e.Rules() + 1)
+	if err != nil {
+		return err
+	}
+	if e.Rules() == certificate.Rules1 {
+		e.markChanged(untrackedSubject)
+	}
+	e.registry, e.members, e.layer.seals = next, e.members.withReady(), true
+	return nil
+}
+
+// checkRequestNames refuses, under Rules2, an action or a resource that could be mistaken for another.
+func (d *Directory) checkRequestNames(request *certificate.Request) error {
+	if d.Rules() < certificate.Rules2 || request.Kind != certificate.RequestAction {
+		return nil
+	}
+	return cmp.Or(certificate.ValidateCanonicalAction(request.Action), certificate.ValidateCanonicalResource(request.Resource))
+}
+
+// checkChangeNames is checkRequestNames for the names that changes would register.
+// It is not part of tryChanges, since a snapshot may hold names from Rules1.
+func (r *registry) checkChangeNames(changes certificate.ChangeSet) error {
+	if r.rules < certificate.Rules2 {
+		return nil
+	}
+	for i := range changes {
+		var err error
+		switch change := &changes[i]; change.Kind {
+		case certificate.ChangePutResource:
+			err = certificate.ValidateCanonicalResource(change.Name)
+		case certificate.ChangePutPrincipal:
+			err = certificate.ValidateCanonicalName("principal", change.Name)
+			for _, role := range change.Roles {
+				err = cmp.Or(err, certificate.ValidateCanonicalName("role", role))
+			}
+		}
+		if err != nil {
+			return &ChangeError{i, &changes[i], err}
+		}
+	}
+	return nil
 }

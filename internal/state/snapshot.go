@@ -1,10 +1,13 @@
 package state
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"sync"
+
+	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/codec"
@@ -71,8 +74,9 @@ func (m *Machine) LatestSnapshot() (snapshot *Snapshot, digestIndex uint64) {
 // every block from the one that holds the index WindowStart.
 func Restore(council *certificate.Council, encoded []byte, options Options) (*Machine, error) {
 	directory := new(Directory)
-	if err := codec.Parse("snapshot", encoded, directory.read); err != nil {
-		return nil, err
+	var registryErr error
+	if err := codec.Parse("snapshot", encoded, func(input *cryptobyte.String) bool { return directory.read(input, &registryErr) }); err != nil {
+		return nil, cmp.Or(registryErr, err)
 	}
 	if directory.councilID != council.ID() {
 		return nil, fmt.Errorf("the snapshot is of council %s, expected %s", directory.councilID, council.ID())

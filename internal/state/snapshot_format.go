@@ -12,12 +12,24 @@ import (
 	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
-// snapshotMagic starts an encoded snapshot, and holds the format's version.
+// A magic starts an encoded snapshot, and holds the format's version.
 // docs/formats-entries.md gives the rest.
-const snapshotMagic = "bulwark/snapshot/v1\x00"
+const (
+	snapshotMagicV1 = "bulwark/snapshot/v1\x00"
+	snapshotMagicV2 = "bulwark/snapshot/v2\x00"
+)
+
+// getSnapshotMagic keeps version 1 for every state that the first release can
+// reach, because the log holds the digests of those snapshots.
+func (d *Directory) getSnapshotMagic() string {
+	if d.Rules() == certificate.Rules1 && len(d.members.ready) == 0 {
+		return snapshotMagicV1
+	}
+	return snapshotMagicV2
+}
 
 func (d *Directory) write(builder *cryptobyte.Builder) {
-	builder.AddBytes([]byte(snapshotMagic))
+	builder.AddBytes([]byte(d.getSnapshotMagic()))
 	builder.AddBytes(d.councilID[:])
 	builder.AddUint64(uint64(d.time))
 	builder.AddUint64(d.logSize)
@@ -46,18 +58,23 @@ func (d *Directory) write(builder *cryptobyte.Builder) {
 	})
 	d.freezes.write(builder, func(struct{}) {})
 	d.proposers.write(builder, func(struct{}) {})
+	if d.getSnapshotMagic() == snapshotMagicV2 {
+		codec.AddList(builder, d.members.ready, func(id *certificate.MemberID, builder *cryptobyte.Builder) { builder.AddUint8(uint8(*id)) })
+		d.changed.write(builder, builder.AddUint64)
+	}
 	d.writeReservations(builder)
 }
 
-func (d *Directory) read(input *cryptobyte.String) bool {
+// read sets registryErr if the registry is well formed and does not apply.
+func (d *Directory) read(input *cryptobyte.String, registryErr *error) bool {
 	var magic []byte
 	d.members = new(memberState)
-	return input.ReadBytes(&magic, len(snapshotMagic)) && string(magic) == snapshotMagic && input.CopyBytes(d.councilID[:]) &&
+	return input.ReadBytes(&magic, len(snapshotMagicV1)) && input.CopyBytes(d.councilID[:]) &&
 		codec.ReadInt64(input, &d.time) && input.ReadUint64(&d.logSize) && input.ReadUint64(&d.epoch) &&
 		codec.ReadList(input, &d.marks, math.MaxUint16, func(mark *windowMark, input *cryptobyte.String) bool {
 			return codec.ReadInt64(input, &mark.expiry) && input.ReadUint64(&mark.index) && mark.index <= d.logSize
 		}) &&
-		d.readRegistry(input) && d.members.read(input) && repeatCounted(input, func() bool { return d.readPending(input) }) &&
+		d.readRegistry(input, registryErr) && d.members.read(input) && repeatCounted(input, func() bool { return d.readPending(input) }) &&
 		d.uploads.read(input, func(part *[]byte) bool {
 			ok := codec.ReadBytes16(input, part)
 			*part = bytes.Clone(*part)
@@ -71,7 +88,13 @@ func (d *Directory) read(input *cryptobyte.String) bool {
 		}) &&
 		d.leases.read(input, func(l *lease) bool { return codec.ReadString8(input, &l.holder) && input.ReadUint64(&l.index) }) &&
 		d.freezes.read(input, func(*struct{}) bool { return true }) &&
-		d.proposers.read(input, func(*struct{}) bool { return true }) && d.readReservations(input)
+		d.proposers.read(input, func(*struct{}) bool { return true }) &&
+		(string(magic) == snapshotMagicV1 || d.readVersion2(input)) && d.readReservations(input) && string(magic) == d.getSnapshotMagic()
+}
+
+func (d *Directory) readVersion2(input *cryptobyte.String) bool {
+	readID := func(id *certificate.MemberID, input *cryptobyte.String) bool { return codec.ReadByte(input, id) }
+	return codec.ReadList(input, &d.members.ready, certificate.MaxMemberCount, readID) && d.changed.read(input, input.ReadUint64)
 }
 
 func (r *registry) getEncoded() []byte {
@@ -84,14 +107,13 @@ func (r *registry) getEncoded() []byte {
 	return r.encoded
 }
 
-func (d *Directory) readRegistry(input *cryptobyte.String) bool {
+func (d *Directory) readRegistry(input *cryptobyte.String, err *error) bool {
 	var encoded []byte
 	if !readBytes32(input, &encoded) {
 		return false
 	}
-	var err error
-	d.registry, err = buildGenesisRegistry(encoded)
-	return err == nil
+	d.registry, *err = buildGenesisRegistry(encoded)
+	return *err == nil
 }
 
 func (r *memberState) write(builder *cryptobyte.Builder) {

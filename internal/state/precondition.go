@@ -1,0 +1,107 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+// Under Rules2, two checks keep a proposal from undoing a change that its
+// proposer did not see. Change.Previous covers the time from the proposer's read
+// to the proposal. The table Directory.changed covers the review period, also
+// for a proposal without Previous and for a value that changed and changed back.
+
+// ErrStaleProposal means that the state which a change replaces has changed.
+var ErrStaleProposal = errors.New("the value that it replaces has changed")
+
+// untrackedSubject is marked at the switch from Rules1, which recorded no subjects.
+const untrackedSubject = ""
+
+// listSubjects names the values that change writes. Revocations and added keys
+// are permanent, so nothing can undo them; a membership has its sequence number.
+func listSubjects(change *certificate.Change) (subjects []string) {
+	switch change.Kind {
+	case certificate.ChangePutResource, certificate.ChangeDeleteResource:
+		return []string{"resource " + change.Name}
+	case certificate.ChangePutPrincipal:
+		return []string{"principal " + change.Name}
+	case certificate.ChangeSuspend, certificate.ChangeResume:
+		for _, key := range change.Keys {
+			subjects = append(subjects, fmt.Sprintf("key %s %08x", change.Name, uint32(key.ID())))
+		}
+		if len(subjects) == 0 {
+			subjects = []string{"status " + change.Name}
+		}
+	default:
+		if change.Kind.ReplacesValue() {
+			subjects = []string{change.Kind.String()}
+		}
+	}
+	return subjects
+}
+
+// findPrevious returns the value that change would replace.
+func (d *Directory) findPrevious(change *certificate.Change) (previous certificate.Previous) {
+	switch change.Kind {
+	case certificate.ChangeSetPolicy:
+		return certificate.Previous{Exists: true, Policy: d.Policy().Text()}
+	case certificate.ChangeSetThreshold:
+		return certificate.Previous{Exists: true, Value: uint32(d.Threshold())}
+	case certificate.ChangeSetSnapshotPeriod:
+		return certificate.Previous{Exists: true, Value: uint32(d.SnapshotPeriod().Milliseconds())}
+	case certificate.ChangePutPrincipal:
+		if principal, ok := d.FindPrincipal(change.Name); ok {
+			return certificate.Previous{Exists: true, Roles: principal.Roles, Attributes: principal.Attributes}
+		}
+	case certificate.ChangePutResource, certificate.ChangeDeleteResource:
+		if resource, ok := d.FindResource(change.Name); ok {
+			return certificate.Previous{Exists: true, Attributes: resource.Attributes}
+		}
+	}
+	return previous
+}
+
+// checkPreconditions checks changes that were proposed at the index proposedAt.
+func (d *Directory) checkPreconditions(changes certificate.ChangeSet, proposedAt uint64) error {
+	for i := range changes {
+		if err := d.checkPrecondition(&changes[i], proposedAt); err != nil {
+			return &ChangeError{i, &changes[i], err}
+		}
+	}
+	return nil
+}
+
+func (d *Directory) checkPrecondition(change *certificate.Change, proposedAt uint64) error {
+	if d.Rules() < certificate.Rules2 {
+		if change.Previous != nil {
+			return fmt.Errorf("a previous value needs rules version %d", certificate.Rules2)
+		}
+		return nil
+	}
+	current := d.findPrevious(change)
+	if change.Previous != nil && !change.Previous.Equal(&current) {
+		return ErrStaleProposal
+	}
+	if change.Kind == certificate.ChangeSuspend {
+		return nil // it only withdraws rights, and must not be delayed
+	}
+	subjects := listSubjects(change)
+	if current.Exists || change.Kind == certificate.ChangeResume {
+		subjects = append(subjects, untrackedSubject)
+	}
+	for _, subject := range subjects {
+		if last, ok := d.changed.get(subject, d.time); ok && last.value > proposedAt {
+			return fmt.Errorf("%w: entry %d is newer than the proposal", ErrStaleProposal, last.value)
+		}
+	}
+	return nil
+}
+
+// markChanged records that the next entry writes subjects. A row outlives every
+// proposal that is pending now.
+func (e *executor) markChanged(subjects ...string) {
+	for _, subject := range subjects {
+		e.changed.put(subject, e.logSize, e.time.Add(proposalReviewPeriod))
+	}
+}
