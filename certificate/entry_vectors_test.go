@@ -122,6 +122,16 @@ func listValidEntries(t testing.TB) []entryVector {
 	add("rejoin", &certificate.Entry{Kind: certificate.EntryRejoin, Time: approval.Time, Rejoin: &rejoin})
 	add("snapshot", &certificate.Entry{Kind: certificate.EntrySnapshot, Time: approval.Time, Snapshot: certificate.SnapshotDigest{LogSize: 5, Digest: exampleCouncilID}})
 	add("genesis", &certificate.Entry{Kind: certificate.EntryGenesis, Time: approval.Time, Payload: require.Value(newExampleChangeSet(t).Encode())})
+	readiness := chain.Sign(2, certificate.ReadinessStatement(chain.Council.Membership(), certificate.Rules2))
+	add("readiness", &certificate.Entry{Kind: certificate.EntryReadiness, Time: approval.Time, Readiness: &readiness})
+	add("proof", &certificate.Entry{Kind: certificate.EntryProof, Time: approval.Time, Payload: chain.Prove(2).Encode()})
+	add("stale proposal", newExampleEntry(*require.Value(certificate.NewGovernanceRequests(certificate.ChangeSet{
+		{Kind: certificate.ChangeSetRules, Value: 2},
+		{Kind: certificate.ChangeSetPolicy, Policy: "// new", Previous: &certificate.Previous{Exists: true, Policy: "// old"}},
+		{Kind: certificate.ChangePutPrincipal, Name: "eng-0000", Previous: &certificate.Previous{Exists: true, Roles: []string{"engineer"}, Attributes: approval.Request.Context}},
+		{Kind: certificate.ChangePutResource, Name: "dam", Previous: &certificate.Previous{}},
+		{Kind: certificate.ChangeSetThreshold, Value: 3, Previous: &certificate.Previous{Exists: true, Value: 2}},
+	}, ""))[0], certificate.Decision{Outcome: certificate.OutcomeDenied, Reason: certificate.ReasonStaleProposal}))
 	return vectors
 }
 
@@ -139,7 +149,7 @@ func listInvalidEntries() (vectors []entryVector) {
 	add("truncated", valid[:len(valid)-1])
 	add("trailing byte", append(slices.Clone(valid), 0))
 	setByte("entry version 2", 0, 2)
-	setByte("entry kind 7", 1, 7)
+	setByte("entry kind 9", 1, 9)
 	setByte("time above 2^63", 2, 0x80)
 	setByte("request version 2", exampleEntryOffset, 2)
 	setByte("request kind 9", exampleEntryOffset+1, 9)

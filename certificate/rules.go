@@ -15,11 +15,11 @@ const (
 	LatestRules = Rules2
 )
 
-// UnknownRulesError means that a council uses a version above LatestRules.
+// UnknownRulesError means that a council uses, or is switching to, a version above LatestRules.
 type UnknownRulesError struct{ Version RulesVersion }
 
 func (e *UnknownRulesError) Error() string {
-	return fmt.Sprintf("the council uses rules version %d, and this program implements versions 1 to %d; install a newer release", e.Version, LatestRules)
+	return fmt.Sprintf("the council needs rules version %d, and this program implements versions 1 to %d; install a newer release", e.Version, LatestRules)
 }
 
 // Validate checks that this program implements v.

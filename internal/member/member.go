@@ -136,6 +136,7 @@ func (m *member) start(listeners *listeners) (err error) {
 	}
 	m.startSync()
 	m.startHeapTuning()
+	m.runPeriodically(readinessInterval, m.submitReadiness)
 	m.startMembership()
 	m.group.Go(func() error { return m.transport.Run(m.ctx) })
 	m.group.Go(func() error { return m.server.Serve(m.ctx, listeners.api) })

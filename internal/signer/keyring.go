@@ -9,7 +9,7 @@ import (
 )
 
 // Keyring holds every generation of a member's signing key. It is safe for
-// concurrent use. Outside this package it signs only checkpoints.
+// concurrent use. Outside this package it signs only checkpoints and readiness.
 type Keyring struct {
 	councilID certificate.Hash
 	self      certificate.MemberID
@@ -33,6 +33,13 @@ func (k *Keyring) Has(key certificate.PublicKey) bool { return k.find(key) != ni
 // a pure function of the header, so it needs no WAL record.
 func (k *Keyring) SignCheckpoint(key certificate.PublicKey, header *certificate.Header) (*certificate.SignedStatement, error) {
 	return k.sign(key, certificate.CheckpointStatement(header))
+}
+
+// SignReadiness signs a statement as certificate.KindReadiness, which conflicts
+// with no other and so needs no WAL record.
+func (k *Keyring) SignReadiness(key certificate.PublicKey, statement certificate.Statement) (*certificate.SignedStatement, error) {
+	statement.Kind = certificate.KindReadiness
+	return k.sign(key, statement)
 }
 
 func (k *Keyring) find(key certificate.PublicKey) ed25519.PrivateKey {

@@ -241,8 +241,8 @@ func TestRedemptionNeedsAValidCertificate(t *testing.T) {
 	}
 }
 
-func TestRetiredMembershipCannotCertifyARedemption(t *testing.T) {
-	h := newHarness(t)
+func TestRules1AcceptsARetiredMembershipOnlyDuringTheGrace(t *testing.T) {
+	h := newHarnessWithRules(t, certificate.Rules1)
 	inFlight, late := h.newUse(certificate.RequestRedeem, h.submit("ann", openGate, permitted)), h.submit("ann", openGate, permitted)
 	stale := h.newUse(certificate.RequestRedeem, late)
 	h.applyChanges(h.newMembershipChange())

@@ -60,21 +60,21 @@ func divideUp[T ~int | ~int64](dividend, divisor T) int {
 
 // getMinCost returns a lower bound of the cost in every state. It covers all that Preverify does.
 func (i *Input) getMinCost() int {
-	return max(divideUp(len(i.encoded), unitSize), 1+i.getSignatureCost())
+	return max(divideUp(len(i.encoded)+len(i.proof), unitSize), 1+i.getSignatureCost())
 }
 
 func (i *Input) getSignatureCost() int {
 	switch {
 	case i.approval != nil:
 		return divideUp(len(i.approval.certificate.QC.Signers), signaturesPerUnit)
-	case i.evidence != nil || i.rejoin != nil:
+	case i.evidence != nil || i.rejoin != nil || i.readiness != nil:
 		return 1
 	}
 	return 0
 }
 
 func (d *Directory) computeCost(input *Input) int {
-	work := entryWork + time.Duration(len(input.encoded))*entryByteWork
+	work := entryWork + time.Duration(len(input.encoded)+len(input.proof))*entryByteWork
 	// The request of an unknown or inactive principal is refused or denied before any other work.
 	if principal, denial := d.checkSigner(input.request.Principal, input.request.KeyID); denial == 0 {
 		work += d.estimateDecision(principal, input)

@@ -43,8 +43,8 @@ type executor struct {
 	proposedSizes map[string]int
 	// switchesRules records that administrators have switched the rules version in this block.
 	switchesRules bool
-	// rulesErr says why a switch that was due at the end of the block did not happen.
-	rulesErr error
+	// unknownRulesErr is set if a switch is due to a version that this program lacks.
+	unknownRulesErr error
 	// details explains denials in a dry run.
 	details []string
 }
@@ -133,6 +133,9 @@ func (e *executor) orderMemberInput(input *Input) error {
 		return err
 	}
 	// The membership that votes on the block decides who may rejoin in it.
+	if input.readiness != nil && e.layer.nextMembership != nil {
+		return fmt.Errorf("%w: the block changes the membership", ErrObsolete)
+	}
 	if err := e.base.authenticateInput(input); err != nil {
 		return err
 	}
@@ -179,7 +182,7 @@ func (e *executor) countEntry(kind certificate.EntryKind) {
 
 // finishBlock ends the block. The state must not change afterwards.
 func (e *executor) finishBlock() *Layer {
-	e.rulesErr = e.switchRulesIfDue()
+	e.switchRulesIfDue()
 	if e.layer.seals {
 		e.epoch++
 	}
@@ -215,7 +218,10 @@ func (e *executor) recomputeBlock(body *Body) (*Layer, error) {
 	if refusal != nil {
 		return nil, &EntryError{e.logSize, refusal}
 	}
-	return e.finishBlock(), nil
+	if layer := e.finishBlock(); e.unknownRulesErr == nil {
+		return layer, nil
+	}
+	return nil, e.unknownRulesErr
 }
 
 func describeEntry(encoded []byte) string {

@@ -193,7 +193,7 @@ func TestP256KeySignsRequests(t *testing.T) {
 }
 
 func TestMembershipChangeSealsOncePerBlock(t *testing.T) {
-	h := newHarness(t)
+	h := newHarnessWithRules(t, certificate.Rules1)
 	genesis, oldEvidence := h.chain.Council.Membership(), h.newEvidence(1, 1)
 	change := h.newMembershipChange()
 	first, second := h.submit("admin-0", newProposal(change), reviewRequired), h.submit("admin-0", newProposal(change), reviewRequired)

@@ -36,9 +36,8 @@ func (m *Machine) ApplyBlock(block *certificate.Block) error {
 	}
 	e.layer.seals = block.Sealed
 	layer := e.finishBlock()
-	// Whether the policy compiles under unknown rules shows only in the seal.
-	if _, isUnknown := errors.AsType[*certificate.UnknownRulesError](e.rulesErr); isUnknown && block.Sealed {
-		return e.rulesErr
+	if e.unknownRulesErr != nil {
+		return e.unknownRulesErr
 	}
 	m.publishLayer(layer)
 	return nil
@@ -141,7 +140,7 @@ func (d *Directory) reexecuteBlock(block *certificate.Block, body *Body) (*Layer
 	e.findOrdered = func(certificate.RequestKey, certificate.Timestamp) (uint64, bool) { return 0, false }
 	layer, err := e.recomputeBlock(body)
 	if err != nil {
-		return nil, err
+		return nil, d.explainUnknownRules(err)
 	}
 	if next := layer.directory.Membership().Hash(); layer.seals != block.Sealed || next != block.NextMembershipHash {
 		return nil, fmt.Errorf("block %d has sealed=%t and next membership %s, expected %t and %s", block.Height, block.Sealed, block.NextMembershipHash, layer.seals, next)

@@ -109,21 +109,30 @@ func (e *executor) checkBlockSwitch(result *changeResult) error {
 
 // switchRulesIfDue ends a block. The unanimous switch is tried only by a block
 // that logs the last readiness or replaces the policy, because it compiles.
-func (e *executor) switchRulesIfDue() error {
+func (e *executor) switchRulesIfDue() {
 	isUnanimous := len(e.members.ready) == len(e.Membership().Members())
 	hasChanged := len(e.members.ready) != len(e.base.members.ready) || e.registry.policy != e.base.registry.policy
 	if !e.switchesRules && (!isUnanimous || !hasChanged) {
-		return nil
+		return
 	}
 	next, err := e.registry.withRules(e.Rules() + 1)
 	if err != nil {
-		return err
+		e.unknownRulesErr = (e.Rules() + 1).Validate()
+		return
 	}
 	if e.Rules() == certificate.Rules1 {
 		e.markChanged(untrackedSubject)
 	}
 	e.registry, e.members, e.layer.seals = next, e.members.withReady(), true
-	return nil
+}
+
+// explainUnknownRules adds the likely cause to an entry that differs from the
+// computed one, once administrators can switch to a version that this program lacks.
+func (d *Directory) explainUnknownRules(err error) error {
+	if _, isEntryError := errors.AsType[*EntryError](err); isEntryError && d.Rules() == certificate.LatestRules && len(d.members.ready) >= d.Membership().QuorumSize() {
+		return fmt.Errorf("%w; %w", err, &certificate.UnknownRulesError{Version: d.Rules() + 1})
+	}
+	return err
 }
 
 // checkRequestNames refuses, under Rules2, an action or a resource that could be mistaken for another.

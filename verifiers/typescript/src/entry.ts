@@ -2,7 +2,7 @@ import { ensure, parseExactly, type Reader } from "./bytes.js";
 import { readSignedStatement } from "./header.js";
 import { readRequest, type Request } from "./request.js";
 
-const entryKinds = ["request", "decision", "evidence", "rejoin", "snapshot", "genesis"] as const;
+const entryKinds = ["request", "decision", "evidence", "rejoin", "snapshot", "genesis", "readiness", "proof"] as const;
 const outcomes = ["approved", "denied", "pending", "accepted"] as const;
 const effectKinds = ["use_quota", "take_lease", "end_lease", "start_freeze", "end_freeze"] as const;
 const reasons = [
@@ -10,7 +10,7 @@ const reasons = [
   "principal_inactive", "key_inactive", "break_glass_not_granted", "quota_exhausted", "lease_held", "capacity_exceeded",
   "reviewer_denied", "review_expired", "cancelled", "not_pending", "digest_mismatch", "self_review", "not_reviewer",
   "already_reviewed", "not_requester", "approval_expired", "already_redeemed", "approval_revoked", "requester_inactive",
-  "not_administrator", "missing_part", "invalid_change", "governance_lockout", "already_convicted",
+  "not_administrator", "missing_part", "invalid_change", "governance_lockout", "already_convicted", "stale_proposal",
 ] as const;
 
 export type Entry = ReturnType<typeof readEntry>;
@@ -68,14 +68,16 @@ function readEntry(reader: Reader) {
     }
     case "evidence":
       return { kind, time, key: reader.readFixed(32), first: readSignedStatement(reader), second: readSignedStatement(reader) };
-    case "rejoin": {
+    case "rejoin":
+    case "readiness": {
       const statement = readSignedStatement(reader);
-      ensure(statement.kind === "rejoin", `rejoin entry holds a ${statement.kind} statement`);
+      ensure(statement.kind === kind, `${kind} entry holds a ${statement.kind} statement`);
       return { kind, time, statement };
     }
     case "snapshot":
       return { kind, time, logSize: reader.readUint64(), digest: reader.readFixed(32) };
     case "genesis":
+    case "proof":
       return { kind, time, payload: reader.readBytes(2) };
   }
 }

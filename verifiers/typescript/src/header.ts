@@ -2,7 +2,7 @@ import { concatBytes, ensure, hashBytes, type Reader } from "./bytes.js";
 import { verifySignature } from "./ed25519.js";
 import type { Membership } from "./membership.js";
 
-const statementKinds = ["prepare", "commit", "view-change", "new-view", "watermark", "rejoin", "checkpoint"] as const;
+const statementKinds = ["prepare", "commit", "view-change", "new-view", "watermark", "rejoin", "checkpoint", "readiness"] as const;
 
 export type CertifiedHeader = ReturnType<typeof readCertifiedHeader>;
 
