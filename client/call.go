@@ -120,7 +120,7 @@ func (c *Client) SubmitSigned(ctx context.Context, request *certificate.Request)
 		case <-streamReady:
 			isFree = true
 		case <-ctx.Done():
-			return nil, c.newUnknownOutcome(call, ctx.Err())
+			return nil, c.newUnknownOutcome(call, context.Cause(ctx))
 		}
 		delay, streamReady = c.dispatchAttempts(call, isFree)
 		timer.Reset(delay)

@@ -53,7 +53,7 @@ func (c *Client) synchronizeClock(ctx context.Context) error {
 	case c.clock.synchronizing <- struct{}{}:
 		defer func() { <-c.clock.synchronizing }()
 	case <-ctx.Done():
-		return &UnknownOutcomeError{Cause: ctx.Err()}
+		return &UnknownOutcomeError{Cause: context.Cause(ctx)}
 	}
 	if time.Since(c.clock.synchronizedAt) < minSynchronizeInterval {
 		c.clock.isSuspect.Store(false)

@@ -69,7 +69,7 @@ func (c *Client) WaitReady(ctx context.Context) error {
 		case <-streamReady:
 		case <-time.After(poolCheckInterval):
 		case <-ctx.Done():
-			return &UnknownOutcomeError{Cause: ctx.Err(), Hint: hint}
+			return &UnknownOutcomeError{Cause: context.Cause(ctx), Hint: hint}
 		case <-c.lifetime.Done():
 			return &UnknownOutcomeError{Cause: errClosed}
 		}

@@ -88,7 +88,7 @@ func runQuery[T any](ctx context.Context, c *Client, plan queryPlan, ask func(co
 			hedgeCount++
 			timer.Reset(hedgeDelay << min(retryCount, 3))
 		case <-ctx.Done():
-			return nil, &UnknownOutcomeError{Cause: ctx.Err(), Hint: q.hint}
+			return nil, &UnknownOutcomeError{Cause: context.Cause(ctx), Hint: q.hint}
 		case <-c.lifetime.Done():
 			return nil, &UnknownOutcomeError{Cause: errClosed}
 		}

@@ -72,7 +72,7 @@ func (c *Client) IssueReadToken(signer Signer, member certificate.MemberID) (str
 		if err != nil {
 			return "", fmt.Errorf("sign read grant: %w", err)
 		}
-		s.grant = grant
+		s.grant, now = grant, certificate.TimestampOf(c.Now()) // the key may have waited for a confirmation
 	}
 	s.tokens[member] = issuedToken{s.grant.IssueToken(member, now).String(), now}
 	return s.tokens[member].header, nil

@@ -43,6 +43,7 @@ func (c *Client) Submit(ctx context.Context, signer Signer, request certificate.
 		c.maintainPool(time.Now())
 		c.mutex.Unlock()
 	}
+	offset := c.clock.offset.Load()
 	signed, err := c.Sign(signer, request)
 	if err != nil {
 		return nil, err
@@ -54,7 +55,8 @@ func (c *Client) Submit(ctx context.Context, signer Signer, request certificate.
 		return nil, err
 	}
 	return retryWithCouncilTime(ctx, c, func() (*Result, error) {
-		if c.Now().Sub(signed.ID.Time().Time()).Abs() > clockTolerance {
+		// A slow signature is no reason to sign again: the key may need another confirmation.
+		if time.Duration(c.clock.offset.Load()-offset).Abs() > clockTolerance {
 			return submit()
 		}
 		return c.SubmitSigned(ctx, signed)

@@ -44,7 +44,7 @@ func (w *window) acquire(ctx context.Context) error {
 	default:
 		w.waiting.Remove(element)
 	}
-	return ctx.Err()
+	return context.Cause(ctx)
 }
 
 func (w *window) release() {

@@ -3,49 +3,103 @@ package keys
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"time"
 
 	"golang.org/x/crypto/ssh"
 	"golang.org/x/crypto/ssh/agent"
 )
 
-// loadFromAgent returns a Signer that asks the ssh-agent at socket to sign
-// with publicKey. An empty comment is replaced by the agent's.
-func loadFromAgent(socket string, publicKey ssh.PublicKey, comment string) (*Signer, error) {
-	if socket == "" {
-		return nil, errors.New("a public key can sign only through ssh-agent, and SSH_AUTH_SOCK is not set")
-	}
-	connection, err := net.Dial("unix", socket)
-	if err != nil {
-		return nil, fmt.Errorf("connect to ssh-agent: %w", err)
-	}
-	signer, err := findAgentSigner(agent.NewClient(connection), publicKey)
-	if err != nil {
-		return nil, errors.Join(err, connection.Close())
-	}
-	signer.comment = cmp.Or(comment, signer.comment)
-	signer.agent = connection
-	return signer, nil
+const (
+	// agentListTimeout bounds the listing of keys, which needs no confirmation.
+	agentListTimeout = 3 * time.Second
+	// defaultConfirmationTimeout leaves a request most of the 5 minutes for which its ID is valid.
+	defaultConfirmationTimeout = time.Minute
+	// agentNoticeDelay is longer than any signature that needs no confirmation.
+	agentNoticeDelay = time.Second
+)
+
+// ErrAgent matches every failure to get a signature from ssh-agent.
+var ErrAgent = errors.New("ssh-agent did not sign")
+
+// agentSigner is the ssh.Signer of a key in ssh-agent. Each call has its own
+// connection, so a call that times out or a restart of the agent breaks no later call.
+type agentSigner struct {
+	// lifetime ends every call.
+	lifetime  context.Context
+	options   Options
+	publicKey ssh.PublicKey
 }
 
-func findAgentSigner(client agent.Agent, publicKey ssh.PublicKey) (*Signer, error) {
-	signers, err := client.Signers()
+// loadFromAgent returns a Signer that asks ssh-agent to sign with publicKey. An
+// empty comment is replaced by the agent's.
+func loadFromAgent(ctx context.Context, options Options, publicKey ssh.PublicKey, comment string) (*Signer, error) {
+	if options.AgentSocket == "" {
+		return nil, errors.New("a public key can sign only through ssh-agent, and SSH_AUTH_SOCK is not set")
+	}
+	listedKeys, err := callAgent(ctx, options.AgentSocket, agentListTimeout, agent.Agent.List)
 	if err != nil {
 		return nil, fmt.Errorf("list ssh-agent keys: %w", err)
 	}
-	for _, signer := range signers {
-		if !areKeysEqual(signer.PublicKey(), publicKey) {
+	for _, listed := range listedKeys {
+		if !areKeysEqual(listed, publicKey) {
 			continue
 		}
-		var comment string
-		if listed, ok := signer.PublicKey().(*agent.Key); ok {
-			comment = listed.Comment
+		remote := &agentSigner{options: options, publicKey: publicKey}
+		signer, err := newSigner(remote, cmp.Or(comment, listed.Comment))
+		if err == nil {
+			remote.lifetime, signer.cancel = context.WithCancel(ctx)
 		}
-		return newSigner(signer, comment)
+		return signer, err
 	}
 	return nil, fmt.Errorf("ssh-agent does not hold key %s; add it with ssh-add", ssh.FingerprintSHA256(publicKey))
+}
+
+func (s *agentSigner) PublicKey() ssh.PublicKey { return s.publicKey }
+
+func (s *agentSigner) Sign(_ io.Reader, message []byte) (*ssh.Signature, error) {
+	if s.options.NotifyWaiting != nil {
+		defer time.AfterFunc(agentNoticeDelay, s.options.NotifyWaiting).Stop()
+	}
+	timeout := cmp.Or(s.options.ConfirmationTimeout, defaultConfirmationTimeout)
+	signature, err := callAgent(s.lifetime, s.options.AgentSocket, timeout, func(client agent.Agent) (*ssh.Signature, error) {
+		return client.Sign(s.publicKey, message)
+	})
+	switch {
+	case err == nil:
+		if err = s.publicKey.Verify(message, signature); err == nil {
+			return signature, nil
+		}
+	case s.lifetime.Err() == nil:
+		// The agent protocol's failure message carries no reason.
+		err = fmt.Errorf("%w; check that ssh-agent runs and is unlocked, that a confirmation or PIN was given, and that the key was not added with ssh-add -h", err)
+	}
+	return nil, fmt.Errorf("%w: %w", ErrAgent, err)
+}
+
+// callAgent runs call on a new connection to socket, which it closes after timeout or when ctx ends.
+func callAgent[T any](ctx context.Context, socket string, timeout time.Duration, call func(agent.Agent) (T, error)) (result T, err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no answer from %s within %s", socket, timeout))
+	defer cancel()
+	connection, err := new(net.Dialer).DialContext(ctx, "unix", socket)
+	if err != nil {
+		return result, fmt.Errorf("connect to ssh-agent: %w", err)
+	}
+	context.AfterFunc(ctx, func() { connection.Close() })
+	// Package agent panics on a well-formed reply of the wrong type.
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("unexpected reply from %s: %v", socket, cause)
+		}
+	}()
+	if result, err = call(agent.NewClient(connection)); err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return result, err
 }
 
 func areKeysEqual(first, second ssh.PublicKey) bool {

@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"context"
 	"crypto"
 	"crypto/ed25519"
 	"encoding/pem"
@@ -8,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/crypto/ssh"
 
@@ -27,34 +29,45 @@ type Options struct {
 	// Passphrase returns the passphrase of the key file at path. It is called
 	// at most once, and only if ssh-agent does not hold the key.
 	Passphrase func(path string) ([]byte, error)
+	// ConfirmationTimeout bounds one signature by ssh-agent, which may wait for a
+	// confirmation, a PIN or a touch. The default is a minute.
+	ConfirmationTimeout time.Duration
+	// NotifyWaiting, unless nil, is called when such a signature has taken a second.
+	NotifyWaiting func()
 }
 
 // Load returns a Signer for the file at path, which holds an OpenSSH private
 // key, or the public key of a key in ssh-agent. The caller must close it.
 func Load(path string, options Options) (*Signer, error) {
+	return LoadContext(context.Background(), path, options)
+}
+
+// LoadContext is Load, and the end of ctx interrupts every call to ssh-agent,
+// including those of the Signer.
+func LoadContext(ctx context.Context, path string, options Options) (*Signer, error) {
 	data, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("read key: %w", err)
 	}
-	signer, err := loadSigner(path, data, options)
+	signer, err := loadSigner(ctx, path, data, options)
 	if err != nil {
 		return nil, fmt.Errorf("load key %s: %w", path, err)
 	}
 	return signer, nil
 }
 
-func loadSigner(path string, data []byte, options Options) (*Signer, error) {
+func loadSigner(ctx context.Context, path string, data []byte, options Options) (*Signer, error) {
 	block, _ := pem.Decode(data)
 	if block == nil {
 		publicKey, comment, _, _, err := ssh.ParseAuthorizedKey(data)
 		if err != nil {
 			return nil, errors.New("file is neither an OpenSSH private key nor an OpenSSH public key")
 		}
-		return loadFromAgent(options.AgentSocket, publicKey, comment)
+		return loadFromAgent(ctx, options, publicKey, comment)
 	}
 	signer, err := ssh.ParsePrivateKey(data)
 	if encrypted, ok := errors.AsType[*ssh.PassphraseMissingError](err); ok {
-		return loadEncrypted(path, data, encrypted.PublicKey, options)
+		return loadEncrypted(ctx, path, data, encrypted.PublicKey, options)
 	}
 	if err != nil {
 		return nil, err
@@ -68,21 +81,26 @@ func loadSigner(path string, data []byte, options Options) (*Signer, error) {
 
 // loadEncrypted prefers ssh-agent to asking for the passphrase, as ssh does.
 // publicKey is nil for the legacy PEM format.
-func loadEncrypted(path string, data []byte, publicKey ssh.PublicKey, options Options) (*Signer, error) {
+func loadEncrypted(ctx context.Context, path string, data []byte, publicKey ssh.PublicKey, options Options) (*Signer, error) {
+	errRequired := ErrPassphraseRequired
 	if publicKey != nil {
 		if _, err := convertPublicKey(publicKey); err != nil {
 			return nil, err
 		}
-		if signer, err := loadFromAgent(options.AgentSocket, publicKey, readPublicComment(path, publicKey)); err == nil {
-			return signer, nil
+		signer, err := loadFromAgent(ctx, options, publicKey, readPublicComment(path, publicKey))
+		if err == nil || ctx.Err() != nil {
+			return signer, err
+		}
+		if options.AgentSocket != "" {
+			errRequired = fmt.Errorf("%w (%w)", errRequired, err)
 		}
 	}
 	if options.Passphrase == nil {
-		return nil, ErrPassphraseRequired
+		return nil, errRequired
 	}
 	passphrase, err := options.Passphrase(path)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrPassphraseRequired, err)
+		return nil, fmt.Errorf("%w: %w", errRequired, err)
 	}
 	defer clear(passphrase)
 	signer, err := ssh.ParsePrivateKeyWithPassphrase(data, passphrase)

@@ -22,7 +22,7 @@ func FuzzLoadSigner(f *testing.F) {
 	path := filepath.Join(f.TempDir(), "key")
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_ = parsePrivateComment(data)
-		signer, err := loadSigner(path, pem.EncodeToMemory(&pem.Block{Type: block.Type, Bytes: data}), Options{})
+		signer, err := loadSigner(t.Context(), path, pem.EncodeToMemory(&pem.Block{Type: block.Type, Bytes: data}), Options{})
 		if err != nil {
 			return
 		}

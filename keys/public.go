@@ -15,13 +15,17 @@ var ErrUnsupportedType = errors.New("unsupported key type")
 
 // ParsePublicKey parses one public key in authorized_keys format, and returns
 // an ed25519.PublicKey or a P-256 *ecdsa.PublicKey with the key's comment.
+// It refuses options, such as expiry-time, because no caller enforces them.
 func ParsePublicKey(text []byte) (publicKey crypto.PublicKey, comment string, err error) {
-	sshKey, comment, _, rest, err := ssh.ParseAuthorizedKey(text)
+	sshKey, comment, options, rest, err := ssh.ParseAuthorizedKey(text)
 	if err != nil {
 		return nil, "", fmt.Errorf(`expected an OpenSSH public key such as "ssh-ed25519 AAAA...": %w`, err)
 	}
 	if len(bytes.TrimSpace(rest)) > 0 {
 		return nil, "", errors.New("expected one OpenSSH public key, found more text after it")
+	}
+	if len(options) > 0 {
+		return nil, "", fmt.Errorf("the key has the authorized_keys options %.80q, which the council cannot enforce; remove them to register the key without restrictions", strings.Join(options, ","))
 	}
 	publicKey, err = convertPublicKey(sshKey)
 	return publicKey, comment, err

@@ -4,12 +4,12 @@
 package keys
 
 import (
+	"context"
 	"crypto"
 	"crypto/ed25519"
 	"crypto/elliptic"
 	"crypto/rand"
 	"fmt"
-	"io"
 	"math/big"
 
 	"golang.org/x/crypto/ssh"
@@ -23,7 +23,7 @@ type Signer struct {
 	signer    ssh.Signer
 	publicKey crypto.PublicKey
 	comment   string
-	agent     io.Closer // the ssh-agent connection, or nil
+	cancel    context.CancelFunc // ends the calls to ssh-agent, or nil
 }
 
 // NewSigner returns a Signer for an in-memory Ed25519 or ECDSA P-256 key.
@@ -57,10 +57,6 @@ func (s *Signer) Fingerprint() string { return ssh.FingerprintSHA256(s.signer.Pu
 // lower half of its range.
 func (s *Signer) Sign(message []byte) ([SignatureSize]byte, error) {
 	signature, err := s.signer.Sign(rand.Reader, message)
-	if err != nil && s.agent != nil {
-		// The agent protocol's failure message carries no reason.
-		return [SignatureSize]byte{}, fmt.Errorf("sign with key %s: %w; check that ssh-agent is unlocked, that a confirmation or PIN was given, and that the key was not added with ssh-add -h", s.Fingerprint(), err)
-	}
 	if err != nil {
 		return [SignatureSize]byte{}, fmt.Errorf("sign with key %s: %w", s.Fingerprint(), err)
 	}
@@ -73,12 +69,12 @@ func (s *Signer) Sign(message []byte) ([SignatureSize]byte, error) {
 	return [SignatureSize]byte(signature.Blob), nil
 }
 
-// Close releases the connection to ssh-agent, if there is one.
+// Close ends the calls to ssh-agent, if the key is there.
 func (s *Signer) Close() error {
-	if s.agent == nil {
-		return nil
+	if s.cancel != nil {
+		s.cancel()
 	}
-	return s.agent.Close()
+	return nil
 }
 
 // convertECDSASignature converts the two mpints of RFC 5656, section 3.1.2, to

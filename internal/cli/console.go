@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -30,7 +29,7 @@ func newConsoleCommand() *cobra.Command {
 
 func (s *session) serveConsole(address string) error {
 	// A refused key ends the command. An outage does not, since the page shows it.
-	ctx, cancel := context.WithTimeout(s.command.Context(), hintTimeout)
+	ctx, cancel := s.newContextWithTimeout(hintTimeout)
 	defer cancel()
 	if _, err := s.client.GetIdentity(ctx, s.signer); err != nil && !errors.Is(err, client.ErrUnknownOutcome) {
 		return s.explainError(err)

@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -61,11 +63,12 @@ func (f *sessionFlags) addTo(command *cobra.Command) {
 
 // session is a connection to the council as one principal.
 type session struct {
-	command *cobra.Command
-	flags   *sessionFlags
-	client  *client.Client
-	signer  client.Signer
-	key     *keys.Signer
+	command  *cobra.Command
+	flags    *sessionFlags
+	client   *client.Client
+	signer   client.Signer
+	key      *keys.Signer
+	timedKey *timedKey
 }
 
 // openSession loads the trust root and the key. The caller must close the session.
@@ -81,39 +84,50 @@ func (f *sessionFlags) openSession(command *cobra.Command) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	key, err := keys.Load(f.keyPath, keys.Options{AgentSocket: os.Getenv("SSH_AUTH_SOCK"), Passphrase: func(path string) ([]byte, error) {
-		return readPassphrase(command, "Passphrase for "+safetext.Escape(path), "use ssh-agent")
-	}})
+	key, err := keys.LoadContext(command.Context(), f.keyPath, keys.Options{
+		AgentSocket: os.Getenv("SSH_AUTH_SOCK"),
+		Passphrase: func(path string) ([]byte, error) {
+			return readPassphrase(command, "Passphrase for "+safetext.Escape(path), "use ssh-agent")
+		},
+		NotifyWaiting: func() {
+			fmt.Fprintln(command.ErrOrStderr(), "Waiting for ssh-agent to sign: confirm the use of the key.")
+		},
+	})
 	if err != nil {
 		return nil, err
 	}
 	options := client.Options{Site: f.getSite()}
-	s := &session{command: command, flags: f, client: client.New(council, options), key: key}
-	s.signer = client.NewSigner(s.findPrincipal(), key)
+	s := &session{command: command, flags: f, client: client.New(council, options), key: key, timedKey: &timedKey{RequestSigner: key}}
+	principal, err := s.findPrincipal()
+	if err != nil {
+		s.close()
+		return nil, err
+	}
+	s.signer = client.NewSigner(principal, s.timedKey)
 	return s, nil
 }
 
 // findPrincipal returns the owner of the key. A key file that is named after
 // its comment, as those from init and keygen are, saves asking the council. A
 // wrong name is harmless: the council refuses the signature.
-func (s *session) findPrincipal() string {
+func (s *session) findPrincipal() (string, error) {
 	fileName := strings.TrimSuffix(filepath.Base(s.flags.keyPath), ".pub")
 	if principal := cmp.Or(s.flags.principal, os.Getenv("BULWARK_PRINCIPAL")); principal != "" {
-		return principal
+		return principal, nil
 	}
 	if s.key.Comment() == fileName {
-		return fileName
+		return fileName, nil
 	}
-	ctx, cancel := context.WithTimeout(s.command.Context(), min(s.flags.timeout, hintTimeout))
+	ctx, cancel := s.newContextWithTimeout(min(s.flags.timeout, hintTimeout))
 	defer cancel()
-	if identity, err := s.client.GetIdentity(ctx, client.NewSigner("", s.key)); err == nil {
-		return identity.Principal
+	if identity, err := s.client.GetIdentity(ctx, client.NewSigner("", s.timedKey)); err == nil || errors.Is(err, keys.ErrAgent) {
+		return identity.Principal, err
 	}
 	// The command's own call reports the outage or the unknown key.
 	if certificate.ValidateName("principal", s.key.Comment()) == nil {
-		return s.key.Comment()
+		return s.key.Comment(), nil
 	}
-	return fileName
+	return fileName, nil
 }
 
 // wrapRun returns a RunE function that calls run with an open session.
@@ -135,7 +149,12 @@ func (s *session) close() {
 
 // newContext returns the context of one call, which ends after --timeout.
 func (s *session) newContext() (context.Context, context.CancelFunc) {
-	return context.WithTimeout(s.command.Context(), s.flags.timeout)
+	return s.newContextWithTimeout(s.flags.timeout)
+}
+
+// newContextWithTimeout returns a context that ends after timeout, not counting the time of signatures.
+func (s *session) newContextWithTimeout(timeout time.Duration) (context.Context, context.CancelFunc) {
+	return s.timedKey.newContext(s.command.Context(), timeout)
 }
 
 // updateCouncil returns the trust root with the latest membership.

@@ -140,7 +140,7 @@ func (s *session) fetchDiagnostics(entry *certificate.Entry) []string {
 	default:
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(s.command.Context(), min(s.flags.timeout, hintTimeout))
+	ctx, cancel := s.newContextWithTimeout(min(s.flags.timeout, hintTimeout))
 	defer cancel()
 	explanation, err := s.client.DryRun(ctx, s.signer, *entry.Request)
 	if err != nil || explanation.Decision.Reason != entry.Decision.Reason {
@@ -164,7 +164,7 @@ func (s *session) waitForDecision(pending *client.Result) (*client.Result, error
 	if !s.command.Flags().Changed("timeout") {
 		timeout += entry.ExpiresAt().Sub(entry.Time)
 	}
-	ctx, cancel := context.WithTimeout(s.command.Context(), timeout)
+	ctx, cancel := s.newContextWithTimeout(timeout)
 	defer cancel()
 	result, err := s.client.Wait(ctx, s.signer, entry.Request.Principal, pending.ID)
 	if err != nil && ctx.Err() != nil {
