@@ -3,8 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
-	"slices"
-	"strings"
+	"iter"
 
 	"google.golang.org/protobuf/proto"
 
@@ -27,7 +26,7 @@ type registryPageRequest interface {
 
 func (s service) ListPrincipals(ctx context.Context, message *bulwarkv1.ListPrincipalsRequest) (*bulwarkv1.ListPrincipalsResponse, error) {
 	getName := func(principal *state.Principal) string { return principal.Name }
-	page, nextName, err := readRegistryPage(ctx, s, message, (*state.Directory).ListPrincipals, getName, describePrincipal)
+	page, nextName, err := readRegistryPage(ctx, s, message, (*state.Directory).IteratePrincipals, getName, describePrincipal)
 	if err != nil {
 		return nil, err
 	}
@@ -36,16 +35,16 @@ func (s service) ListPrincipals(ctx context.Context, message *bulwarkv1.ListPrin
 
 func (s service) ListResources(ctx context.Context, message *bulwarkv1.ListResourcesRequest) (*bulwarkv1.ListResourcesResponse, error) {
 	getName := func(resource *policy.Resource) string { return resource.Name }
-	page, nextName, err := readRegistryPage(ctx, s, message, (*state.Directory).ListResources, getName, describeResource)
+	page, nextName, err := readRegistryPage(ctx, s, message, (*state.Directory).IterateResources, getName, describeResource)
 	if err != nil {
 		return nil, err
 	}
 	return &bulwarkv1.ListResourcesResponse{Resources: page, NextName: nextName}, nil
 }
 
-// readRegistryPage describes a part of what list returns, which is sorted by getName.
+// readRegistryPage describes a part of what iterate yields, which is sorted by getName.
 func readRegistryPage[T any, M proto.Message](ctx context.Context, s service, request registryPageRequest,
-	list func(*state.Directory) []T, getName func(T) string, describe func(T) M,
+	iterate func(*state.Directory, string) iter.Seq[T], getName func(T) string, describe func(T) M,
 ) (page []M, nextName string, err error) {
 	caller, err := s.startRead(ctx, s.checkCurrent)
 	if err != nil {
@@ -58,10 +57,8 @@ func readRegistryPage[T any, M proto.Message](ctx context.Context, s service, re
 		return nil, "", s.reportRefusal(overloadedRefusal)
 	}
 	defer s.readSlots.release()
-	items := list(caller.directory)
-	start, _ := slices.BinarySearchFunc(items, request.GetStartName(), func(item T, name string) int { return strings.Compare(getName(item), name) })
 	pageLength, size := int(min(cmp.Or(request.GetPageSize(), maxRegistryPageLength), maxRegistryPageLength)), 0
-	for _, item := range items[start:] {
+	for item := range iterate(caller.directory, request.GetStartName()) {
 		if len(page) == pageLength || size >= maxRegistryPageSize {
 			return page, getName(item), nil
 		}

@@ -1,8 +1,7 @@
 package state
 
 import (
-	"cmp"
-	"maps"
+	"iter"
 	"slices"
 	"time"
 
@@ -23,9 +22,10 @@ type Directory struct {
 	registry *registry
 	members  *memberState
 
-	pending table[*Pending] // by makePendingKey, until the review deadline
-	// pendingActionSize is the sum of getSize over the pending actions.
-	pendingActionSize int
+	pending        table[*Pending] // by makePendingKey, until the review deadline
+	pendingByIndex sortedMap[uint64, *Pending]
+	// pendingSize is the sum of getSize over the pending requests, and pendingActionSize over the actions.
+	pendingSize, pendingActionSize int
 
 	uploads table[[]byte]                  // by makeUploadKey
 	uses    table[use]                     // by the approval's request key, until it expires
@@ -47,19 +47,20 @@ func (d *Directory) fork(now certificate.Timestamp) *Directory {
 	next.time = now
 	next.expireMarks()
 	next.pending.share() // its rows expire through entries
-	shareAndPrune(&next.uploads, now)
-	shareAndPrune(&next.uses, now)
-	shareAndPrune(&next.quotas, now)
-	shareAndPrune(&next.leases, now)
-	shareAndPrune(&next.freezes, now)
-	shareAndPrune(&next.proposers, now)
-	shareAndPrune(&next.changed, now)
+	next.pendingByIndex = d.pendingByIndex.clone()
+	shareAndPrune(&next.uploads, &next)
+	shareAndPrune(&next.uses, &next)
+	shareAndPrune(&next.quotas, &next)
+	shareAndPrune(&next.leases, &next)
+	shareAndPrune(&next.freezes, &next)
+	shareAndPrune(&next.proposers, &next)
+	shareAndPrune(&next.changed, &next)
 	return &next
 }
 
-func shareAndPrune[V any](t *table[V], now certificate.Timestamp) {
+func shareAndPrune[V any](t *table[V], d *Directory) {
 	t.share()
-	t.prune(now)
+	t.prune(d.time, getPruneLimit(d.Rules()))
 }
 
 // Time returns the time of the block.
@@ -79,38 +80,33 @@ func (d *Directory) SnapshotPeriod() time.Duration { return d.registry.snapshotP
 
 // FindPrincipal returns a principal, whatever its status.
 func (d *Directory) FindPrincipal(name string) (*Principal, bool) {
-	principal, ok := d.registry.principals[name]
-	return principal, ok
+	return d.registry.principals.Get(name)
 }
 
 // FindPrincipalByKey returns the principal that holds or held publicKey, and
 // that key's record. Both must have StatusActive for the key to be usable.
 func (d *Directory) FindPrincipalByKey(publicKey certificate.PrincipalKey) (*Principal, *Key, bool) {
-	principal, ok := d.FindPrincipal(d.registry.keyOwners[publicKey])
+	name, _ := d.registry.keyOwners.Get(makeOwnerKey(publicKey))
+	principal, ok := d.FindPrincipal(name)
 	if !ok {
 		return nil, nil, false
 	}
 	return principal, principal.findKey(publicKey.ID()), true
 }
 
-// ListPrincipals returns every principal, sorted by name.
-func (d *Directory) ListPrincipals() []*Principal { return listByName(d.registry.principals) }
+// IteratePrincipals iterates in name order over the principals from startName on.
+func (d *Directory) IteratePrincipals(startName string) iter.Seq[*Principal] {
+	return d.registry.principals.iterateFrom(startName)
+}
 
-// ListResources returns every registered resource, sorted by name.
-func (d *Directory) ListResources() []*policy.Resource { return listByName(d.registry.resources) }
+// IterateResources iterates in name order over the registered resources from startName on.
+func (d *Directory) IterateResources(startName string) iter.Seq[*policy.Resource] {
+	return d.registry.resources.iterateFrom(startName)
+}
 
 // FindResource returns the resource that is registered under exactly this name.
 func (d *Directory) FindResource(name string) (*policy.Resource, bool) {
-	resource, ok := d.registry.resources[name]
-	return resource, ok
-}
-
-func listByName[V any](items map[string]V) []V {
-	list := make([]V, 0, len(items))
-	for _, name := range slices.Sorted(maps.Keys(items)) {
-		list = append(list, items[name])
-	}
-	return list
+	return d.registry.resources.Get(name)
 }
 
 // FindPending returns a request that waits for reviewers.
@@ -119,17 +115,19 @@ func (d *Directory) FindPending(principal string, id certificate.RequestID) (*Pe
 	return found.value, ok
 }
 
-// ListPending returns the requests that wait for reviewers, in log order.
-func (d *Directory) ListPending() []*Pending {
-	var list []*Pending
-	for _, found := range d.pending.scan("") {
-		if d.time < found.expiry {
-			list = append(list, found.value)
+// IteratePending iterates in log order over the requests that wait for reviewers, from startIndex on.
+func (d *Directory) IteratePending(startIndex uint64) iter.Seq[*Pending] {
+	return func(yield func(*Pending) bool) {
+		for pending := range d.pendingByIndex.iterateFrom(startIndex) {
+			if d.time < pending.Deadline && !yield(pending) {
+				return
+			}
 		}
 	}
-	slices.SortFunc(list, func(a, b *Pending) int { return cmp.Compare(a.Index, b.Index) })
-	return list
 }
+
+// ListPending returns the requests that wait for reviewers, in log order.
+func (d *Directory) ListPending() []*Pending { return slices.Collect(d.IteratePending(0)) }
 
 // ListConvictions returns the logged evidence, in log order.
 func (d *Directory) ListConvictions() []Conviction { return d.members.convictions }

@@ -113,25 +113,39 @@ func (d *Directory) ExportGenesis() certificate.ChangeSet {
 }
 
 // listChanges returns the change set that turns a new registry into r.
-func (r *registry) listChanges() certificate.ChangeSet {
+func (r *registry) listChanges() (changes certificate.ChangeSet) {
+	r.visitChanges(func(batch certificate.ChangeSet) { changes = append(changes, batch...) })
+	return changes
+}
+
+// visitChanges passes the result of listChanges in batches, whose memory it reuses.
+func (r *registry) visitChanges(visit func(batch certificate.ChangeSet)) {
+	const batchLength = 256
 	changes := certificate.ChangeSet{
 		{Kind: certificate.ChangeSetPolicy, Policy: r.policy.Text()},
 		{Kind: certificate.ChangeSetThreshold, Value: uint32(r.threshold)},
 		{Kind: certificate.ChangeSetSnapshotPeriod, Value: uint32(r.snapshotPeriod.Milliseconds())},
 	}
-	for _, resource := range listByName(r.resources) {
-		changes = append(changes, certificate.Change{Kind: certificate.ChangePutResource, Name: resource.Name, Attributes: resource.Attributes})
+	add := func(change certificate.Change) {
+		if len(changes) >= batchLength {
+			visit(changes)
+			changes = changes[:0]
+		}
+		changes = append(changes, change)
 	}
-	for _, principal := range listByName(r.principals) {
-		changes = append(changes, certificate.Change{Kind: certificate.ChangePutPrincipal, Name: principal.Name, Roles: principal.Roles, Attributes: principal.Attributes})
+	for resource := range r.resources.iterateFrom("") {
+		add(certificate.Change{Kind: certificate.ChangePutResource, Name: resource.Name, Attributes: resource.Attributes})
+	}
+	for principal := range r.principals.iterateFrom("") {
+		add(certificate.Change{Kind: certificate.ChangePutPrincipal, Name: principal.Name, Roles: principal.Roles, Attributes: principal.Attributes})
 		for _, key := range principal.Keys {
 			keys := []certificate.PrincipalKey{key.PublicKey}
-			changes = append(changes, certificate.Change{Kind: certificate.ChangeAddKeys, Name: principal.Name, Keys: keys})
+			add(certificate.Change{Kind: certificate.ChangeAddKeys, Name: principal.Name, Keys: keys})
 			changes = appendStatusChange(changes, principal.Name, keys, key.Status)
 		}
 		changes = appendStatusChange(changes, principal.Name, nil, principal.Status)
 	}
-	return changes
+	visit(changes)
 }
 
 func appendStatusChange(changes certificate.ChangeSet, name string, keys []certificate.PrincipalKey, status Status) certificate.ChangeSet {

@@ -3,12 +3,12 @@ package state
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/policy"
 )
 
@@ -67,15 +67,19 @@ func (p *Principal) isActiveAdministrator() bool {
 }
 
 // registry is the part of the state that only governance changes. A change set
-// works on a clone.
+// works on a clone, which shares all that it does not change.
 type registry struct {
 	rules          certificate.RulesVersion
 	policy         *policy.Set
 	threshold      int
 	snapshotPeriod time.Duration
-	principals     map[string]*Principal
-	keyOwners      map[certificate.PrincipalKey]string
-	resources      map[string]*policy.Resource
+	principals     sortedMap[string, *Principal]
+	keyOwners      sortedMap[string, string] // by makeOwnerKey
+	resources      sortedMap[string, *policy.Resource]
+	// administratorCount counts the principals for which isActiveAdministrator is true.
+	administratorCount int
+	// attributeSize is the encoded size of all registered attributes.
+	attributeSize int
 
 	// encoded caches the registry's part of a snapshot, which is most of it.
 	encodeOnce sync.Once
@@ -84,27 +88,27 @@ type registry struct {
 
 func newRegistry(rules certificate.RulesVersion) *registry {
 	denyAll, _ := policy.Compile("") // an empty text is valid
-	return &registry{
-		rules: rules, policy: denyAll, threshold: DefaultThreshold, snapshotPeriod: DefaultSnapshotPeriod, principals: map[string]*Principal{},
-		keyOwners: map[certificate.PrincipalKey]string{}, resources: map[string]*policy.Resource{},
-	}
+	return &registry{rules: rules, policy: denyAll, threshold: DefaultThreshold, snapshotPeriod: DefaultSnapshotPeriod}
 }
 
 func (r *registry) clone() *registry {
 	return &registry{
-		rules: r.rules, policy: r.policy, threshold: r.threshold, snapshotPeriod: r.snapshotPeriod, principals: maps.Clone(r.principals),
-		keyOwners: maps.Clone(r.keyOwners), resources: maps.Clone(r.resources),
+		rules: r.rules, policy: r.policy, threshold: r.threshold, snapshotPeriod: r.snapshotPeriod, principals: r.principals.clone(),
+		keyOwners: r.keyOwners.clone(), resources: r.resources.clone(), administratorCount: r.administratorCount, attributeSize: r.attributeSize,
 	}
 }
 
+func makeOwnerKey(publicKey certificate.PrincipalKey) string {
+	const maxEncodedKeySize = 2 + 65
+	return string(codec.Encode(maxEncodedKeySize, publicKey.Write))
+}
+
 // countAdministrators counts those who can sign, other than the principal excluded.
-func (r *registry) countAdministrators(excluded string) (count int) {
-	for name, principal := range r.principals {
-		if name != excluded && principal.isActiveAdministrator() {
-			count++
-		}
+func (r *registry) countAdministrators(excluded string) int {
+	if principal, ok := r.principals.Get(excluded); ok && principal.isActiveAdministrator() {
+		return r.administratorCount - 1
 	}
-	return count
+	return r.administratorCount
 }
 
 func (r *registry) applyChange(change *certificate.Change) (err error) {
@@ -112,13 +116,17 @@ func (r *registry) applyChange(change *certificate.Change) (err error) {
 	case certificate.ChangeSetPolicy:
 		r.policy, err = compilePolicy(change.Policy, r.rules)
 	case certificate.ChangePutResource:
-		r.resources[change.Name] = &policy.Resource{Name: change.Name, Attributes: change.Attributes}
+		r.attributeSize += change.Attributes.EncodedSize()
+		if previous, ok := r.resources.Set(change.Name, &policy.Resource{Name: change.Name, Attributes: change.Attributes}); ok {
+			r.attributeSize -= previous.Attributes.EncodedSize()
+		}
 		return certificate.ValidateResource(change.Name)
 	case certificate.ChangeDeleteResource:
-		if r.resources[change.Name] == nil {
+		previous, ok := r.resources.Delete(change.Name)
+		if !ok {
 			return errors.New("the resource is not registered")
 		}
-		delete(r.resources, change.Name)
+		r.attributeSize -= previous.Attributes.EncodedSize()
 	case certificate.ChangeSetThreshold:
 		if r.threshold = int(change.Value); change.Value < minThreshold || change.Value > certificate.MaxReviewerCount {
 			return fmt.Errorf("threshold %d must be %d to %d", change.Value, minThreshold, certificate.MaxReviewerCount)
@@ -136,7 +144,11 @@ func (r *registry) applyChange(change *certificate.Change) (err error) {
 
 func (r *registry) changePrincipal(change *certificate.Change) error {
 	principal := new(Principal)
-	if previous, ok := r.principals[change.Name]; ok {
+	if previous, ok := r.principals.Set(change.Name, principal); ok {
+		if previous.isActiveAdministrator() {
+			r.administratorCount--
+		}
+		r.attributeSize -= previous.Attributes.EncodedSize()
 		*principal = *previous
 		principal.Keys = slices.Clone(previous.Keys)
 	} else if change.Kind != certificate.ChangePutPrincipal {
@@ -145,7 +157,17 @@ func (r *registry) changePrincipal(change *certificate.Change) error {
 	if principal.Status == StatusRevoked {
 		return errors.New("the principal is revoked, and its name cannot be used again")
 	}
-	r.principals[change.Name] = principal
+	if err := r.modifyPrincipal(principal, change); err != nil {
+		return err
+	}
+	if principal.isActiveAdministrator() {
+		r.administratorCount++
+	}
+	r.attributeSize += principal.Attributes.EncodedSize()
+	return nil
+}
+
+func (r *registry) modifyPrincipal(principal *Principal, change *certificate.Change) error {
 	switch change.Kind {
 	case certificate.ChangePutPrincipal:
 		principal.Principal = &policy.Principal{Name: change.Name, Roles: slices.Compact(slices.Sorted(slices.Values(change.Roles))), Attributes: change.Attributes}
@@ -177,8 +199,8 @@ func validateNames(principal *policy.Principal) error {
 // addKeys leaves the status of a key that the principal already has unchanged.
 func (r *registry) addKeys(principal *Principal, publicKeys []certificate.PrincipalKey) error {
 	for _, publicKey := range publicKeys {
-		id := publicKey.ID()
-		owner, isOwned := r.keyOwners[publicKey]
+		id, ownerKey := publicKey.ID(), makeOwnerKey(publicKey)
+		owner, isOwned := r.keyOwners.Get(ownerKey)
 		switch existing := principal.findKey(id); {
 		case isOwned && owner != principal.Name:
 			return fmt.Errorf("key %s already belongs to %q", publicKey.Fingerprint(), owner)
@@ -195,7 +217,7 @@ func (r *registry) addKeys(principal *Principal, publicKeys []certificate.Princi
 		if len(principal.Keys) == maxKeyRecordCount {
 			return fmt.Errorf("the principal already has %d keys, counting revoked ones, which is the limit", maxKeyRecordCount)
 		}
-		r.keyOwners[publicKey] = principal.Name
+		r.keyOwners.Set(ownerKey, principal.Name)
 		principal.Keys = append(principal.Keys, Key{PublicKey: publicKey, ID: id})
 	}
 	return nil

@@ -83,11 +83,17 @@ func (d *Directory) addPending(pending *Pending, request []byte) (err error) {
 		return err
 	}
 	pending.Request = &pending.input.request
-	d.pending.put(makePendingKey(pending.Request.Principal, pending.Request.ID), pending, pending.Deadline)
+	d.putPending(pending)
+	d.pendingSize += pending.getSize()
 	if pending.isAction() {
 		d.pendingActionSize += pending.getSize()
 	}
 	return nil
+}
+
+func (d *Directory) putPending(pending *Pending) {
+	d.pending.put(makePendingKey(pending.Request.Principal, pending.Request.ID), pending, pending.Deadline)
+	d.pendingByIndex.Set(pending.Index, pending)
 }
 
 // removePending also finds a request that is past its deadline. It returns nil if there is none.
@@ -98,6 +104,8 @@ func (e *executor) removePending(request *certificate.Request) *Pending {
 		return nil
 	}
 	e.pending.remove(key)
+	e.pendingByIndex.Delete(found.value.Index)
+	e.pendingSize -= found.value.getSize()
 	if found.value.isAction() {
 		e.pendingActionSize -= found.value.getSize()
 	}
@@ -157,7 +165,7 @@ func (e *executor) applyReview(request *certificate.Request) error {
 	pending := *previous
 	pending.Reviews = slices.DeleteFunc(slices.Clone(previous.Reviews), func(review Review) bool { return review.Principal == request.Principal })
 	pending.Reviews = append(pending.Reviews, Review{request.Principal, request.KeyID, request.Approve})
-	e.pending.put(makePendingKey(request.Target.Principal, request.Target.ID), &pending, pending.Deadline)
+	e.putPending(&pending)
 	return nil
 }
 

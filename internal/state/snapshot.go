@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -14,7 +15,8 @@ import (
 )
 
 // certifyDelayDivisor sets the time from a snapshot to the entry with its digest,
-// as a fraction of the snapshot period. Members hash the state in that time.
+// as a fraction of the snapshot period. Members hash the state in that time,
+// which rules 2 lengthen for a large state.
 const certifyDelayDivisor = 10
 
 // Snapshot is the state after one block, without the deduplication window. It
@@ -82,6 +84,7 @@ func Restore(council *certificate.Council, encoded []byte, options Options) (*Ma
 		return nil, fmt.Errorf("the snapshot is of council %s, expected %s", directory.councilID, council.ID())
 	}
 	directory.takeSnapshot()
+	directory.startDigest()
 	return newMachine(directory, directory.getWindowStart(), options), nil
 }
 
@@ -99,11 +102,37 @@ func (d *Directory) takeSnapshot() {
 	d.schedule = snapshotSchedule{lastTime: d.time, uncertified: snapshot}
 }
 
-func (d *Directory) findDueSnapshot() *Snapshot {
-	if snapshot := d.schedule.uncertified; snapshot != nil && d.time >= snapshot.Time.Add(d.registry.snapshotPeriod/certifyDelayDivisor) {
-		return snapshot
+// startDigest hashes the snapshot that d's block took, if any, in the background,
+// so that the block that certifies it does not wait.
+func (d *Directory) startDigest() {
+	if snapshot := d.schedule.uncertified; snapshot != nil && snapshot.Time == d.time {
+		go snapshot.Digest()
 	}
-	return nil
+}
+
+func (d *Directory) findDueSnapshot() *Snapshot {
+	snapshot := d.schedule.uncertified
+	if snapshot == nil {
+		return nil
+	}
+	delay := d.registry.snapshotPeriod / certifyDelayDivisor
+	if d.Rules() >= certificate.Rules2 {
+		delay = max(delay, snapshot.directory.estimateDigestTime())
+	}
+	if d.time < snapshot.Time.Add(delay) {
+		return nil
+	}
+	return snapshot
+}
+
+// estimateDigestTime is about ten times what one core needs to encode and hash
+// d, so that a busy member also finishes before the digest is due.
+func (d *Directory) estimateDigestTime() time.Duration {
+	const rowTime, byteTime = 2 * time.Microsecond, 30 * time.Nanosecond
+	rowCount := d.registry.resources.Len() + d.registry.principals.Len() + d.registry.keyOwners.Len() +
+		d.pending.countRows() + d.uses.countRows() + d.quotas.countRows() + d.leases.countRows() + d.freezes.countRows() + d.changed.countRows()
+	byteCount := d.registry.attributeSize + len(d.Policy().Text()) + d.pendingSize + d.uploads.countRows()*certificate.PartSize
+	return time.Duration(rowCount)*rowTime + time.Duration(byteCount)*byteTime
 }
 
 func (e *executor) applySnapshotDigest(logged certificate.SnapshotDigest) error {

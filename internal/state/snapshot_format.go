@@ -99,10 +99,18 @@ func (d *Directory) readVersion2(input *cryptobyte.String) bool {
 
 func (r *registry) getEncoded() []byte {
 	r.encodeOnce.Do(func() {
-		var err error
-		if r.encoded, err = prependRules(r.rules, r.listChanges()).Encode(); err != nil {
-			panic("state: the registry does not encode: " + err.Error())
+		appendBatch := func(batch certificate.ChangeSet) {
+			encoded, err := batch.Encode()
+			if err != nil {
+				panic("state: the registry does not encode: " + err.Error())
+			}
+			if r.encoded != nil {
+				encoded = encoded[1:] // only the first batch keeps the version
+			}
+			r.encoded = append(r.encoded, encoded...)
 		}
+		appendBatch(prependRules(r.rules, nil))
+		r.visitChanges(appendBatch)
 	})
 	return r.encoded
 }

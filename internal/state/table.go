@@ -11,9 +11,14 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 )
 
-// maxPrunedPerBlock bounds the expired rows that a block removes from one
-// table. It is more than a block can add.
-const maxPrunedPerBlock = 8 * certificate.MaxBlockEntryCount
+// getPruneLimit bounds the expired rows that a block removes from one table.
+// No input pays for this work, so rules 2 spread a burst over several blocks.
+func getPruneLimit(rules certificate.RulesVersion) int {
+	if rules == certificate.Rules1 {
+		return 8 * certificate.MaxBlockEntryCount
+	}
+	return MaxBlockCost / 2 // a use costs at least 2, and the other tables have a smaller capacity
+}
 
 // table is a sorted, copy-on-write map whose rows expire. The zero table is
 // empty. A copy of a table must call share before it is modified.
@@ -129,8 +134,8 @@ func (t *table[V]) findExpired(now certificate.Timestamp) (key string, value V, 
 	return expiryKey[expirySize:], found.value, true
 }
 
-func (t *table[V]) prune(now certificate.Timestamp) {
-	for range maxPrunedPerBlock {
+func (t *table[V]) prune(now certificate.Timestamp, maxCount int) {
+	for range maxCount {
 		key, _, ok := t.findExpired(now)
 		if !ok {
 			return
