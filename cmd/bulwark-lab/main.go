@@ -37,7 +37,7 @@ func runMain() int {
 		Use: "bulwark-lab", Short: "Measure a council under load and faults, and check its promises",
 		SilenceErrors: true, SilenceUsage: true,
 	}
-	root.AddCommand(newRunCommand(), newInitCommand(), newMembersCommand(), newCheckCommand(), newSimulateCommand(), newHistoryCommand(), newCatchUpCommand())
+	root.AddCommand(newRunCommand(), newInitCommand(), newMembersCommand(), newCheckCommand(), newSimulateCommand(), newSearchCommand(), newHistoryCommand(), newCatchUpCommand())
 	root.AddCommand(newChildCommand(harness.AgentCommand, harness.RunAgent), newChildCommand(lab.FloodCommand, lab.RunFlood))
 	// Commands check their flags in PreRunE, so an error before RunE is a usage error.
 	for _, command := range root.Commands() {

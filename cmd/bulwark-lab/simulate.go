@@ -12,7 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/sim"
 )
 
@@ -49,15 +48,13 @@ func newSimulateCommand() *cobra.Command {
 
 func (o *simulateOptions) validate() error {
 	o.isTrace = o.isTrace || o.config.TraceMessages
-	switch memberCount := o.config.MemberCount; {
-	case memberCount != 0 && (memberCount < certificate.MinMemberCount || memberCount > sim.MaxMemberCount):
-		return fmt.Errorf("--members is %d, expected %d to %d", memberCount, certificate.MinMemberCount, sim.MaxMemberCount)
+	switch {
 	case o.seedCount < 1 || o.workerCount < 1:
 		return fmt.Errorf("--count is %d and --workers is %d, expected at least 1", o.seedCount, o.workerCount)
 	case o.isTrace && (o.seedCount > 1 || o.isJSON):
 		return errors.New("a trace needs --count 1, and cannot be combined with --json")
 	}
-	return nil
+	return checkMemberCount(o.config.MemberCount)
 }
 
 func (o *simulateOptions) run(command *cobra.Command) error {

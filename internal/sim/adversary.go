@@ -18,6 +18,10 @@ type adversary struct {
 	sim *simulation
 	// rewrites are the ways in which the Byzantine members now misbehave.
 	rewrites []rewrite
+	// receive, if not nil, takes the messages for the Byzantine members' replicas.
+	receive func(receiver *process, from *node, message wire.Message)
+	// recipients get the forgeries. If it is nil, random members do.
+	recipients []*node
 	// isInFirstHalf divides the nodes that get one version of each message from those that get the other.
 	isInFirstHalf *[maxNodeCount]bool
 	// forkHeads holds the end of the second chain of each view that a Byzantine member leads.

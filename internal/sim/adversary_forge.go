@@ -77,7 +77,11 @@ func (a *adversary) chooseVote() (certificate.Statement, bool) {
 }
 
 func (a *adversary) sendToSome(byzantine *node, message wire.Message) {
-	a.sim.send(byzantine, message, drawSubset(a.sim, a.sim.nodes)...)
+	recipients := a.recipients
+	if recipients == nil {
+		recipients = drawSubset(a.sim, a.sim.nodes)
+	}
+	a.sim.send(byzantine, message, recipients...)
 }
 
 // sendAssembledQC shows some members a QC that perhaps no honest member formed.
@@ -188,15 +192,32 @@ func (a *adversary) replayMessage(byzantine *node) {
 
 // forgeProposal returns a Byzantine member's proposal of a child of parent that no replica built.
 func (a *adversary) forgeProposal(byzantine *node, view uint64, parent *knownBlock, blockTime certificate.Timestamp, entries ...[]byte) (*wire.Proposal, *knownBlock) {
+	return a.signProposal(byzantine, view, makeChildBlock(byzantine, parent, blockTime, entries))
+}
+
+func makeChildBlock(byzantine *node, parent *knownBlock, blockTime certificate.Timestamp, entries [][]byte) *certificate.Block {
 	frontier := parent.frontier
 	frontier.AppendEntries(entries)
-	block := &certificate.Block{Entries: entries, Header: certificate.Header{
+	return &certificate.Block{Entries: entries, Header: certificate.Header{
 		CouncilID: parent.CouncilID, MembershipHash: parent.NextMembershipHash, NextMembershipHash: parent.NextMembershipHash,
 		Epoch: parent.ChildEpoch(), Height: parent.Height + 1, Parent: parent.hash, Proposer: byzantine.id, Time: blockTime,
 		LogSize: frontier.Size(), Root: frontier.Root(),
 	}}
+}
+
+func (a *adversary) signProposal(byzantine *node, view uint64, block *certificate.Block) (*wire.Proposal, *knownBlock) {
 	vote := a.sign(byzantine, certificate.Statement{Kind: certificate.KindPrepare, Epoch: block.Epoch, View: view, Height: block.Height, Hash: block.Hash()})
 	return &wire.Proposal{Vote: vote, Block: block}, a.sim.checker.addBlock(block)
+}
+
+// buildProposal returns leader's valid proposal of a child of parent, using the committed state of reference.
+func (s *simulation) buildProposal(leader, reference *node, view uint64, parent *knownBlock, parentLayer *state.Layer, inputs ...*state.Input) (*wire.Proposal, *knownBlock, *state.Layer) {
+	blockTime := max(s.getTrueTime(), parent.Time+1)
+	layer, entries := reference.process.machine.Build(parentLayer, state.BlockContext{Epoch: parent.ChildEpoch(), Time: blockTime, FirstIndex: parent.LogSize}, inputs)
+	block := makeChildBlock(leader, parent, blockTime, entries)
+	block.Sealed = layer.Seals()
+	proposal, known := s.adversary.signProposal(leader, view, block)
+	return proposal, known, layer
 }
 
 // forgeNewView returns a new view for the same view as original from other view

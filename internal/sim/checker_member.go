@@ -94,8 +94,12 @@ func (p *process) checkNewStatement(statement *certificate.Statement) {
 		p.sim.count(CounterUndetectedRollback)
 		return
 	}
-	for i := range member.history.statements {
-		if earlier := &member.history.statements[i]; certificate.Conflicts(earlier, statement) {
+	statements := member.history.statements
+	if p.sim.isLivenessRun {
+		statements = getLast(statements, 8)
+	}
+	for i := range statements {
+		if earlier := &statements[i]; certificate.Conflicts(earlier, statement) {
 			p.sim.reportViolation(ViolationEquivocation, "%s signed %s and %s", member, describeStatement(earlier), describeStatement(statement))
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
@@ -14,8 +15,9 @@ const engineerCount = 3
 
 // principal is a certificate.RequestSigner.
 type principal struct {
-	name string
-	key  ed25519.PrivateKey
+	name  string
+	key   ed25519.PrivateKey
+	keyID certificate.KeyID
 }
 
 func (p principal) Public() crypto.PublicKey { return p.key.Public() }
@@ -32,21 +34,30 @@ type clients struct {
 	// shedCount counts refusals for overload. longestWait is that of an admitted request.
 	shedCount   int
 	longestWait time.Duration
+	// These, if not nil, see each member's answers.
+	observeCommit  func(*process, *consensus.Commit)
+	observeRefusal func(*process, *state.Input, error)
 }
 
 // createPrincipals returns the genesis changes that register the principals.
-func (s *simulation) createPrincipals() (changes certificate.ChangeSet) {
+func (s *simulation) createPrincipals(engineerCount int) (changes certificate.ChangeSet) {
 	create := func(name, role string) principal {
-		created := principal{name, s.generateKey()}
+		created := principal{name: name, key: s.generateKey()}
+		publicKey := must(certificate.NewPrincipalKey(created.Public()))
+		created.keyID = publicKey.ID()
 		changes = append(changes, certificate.Change{
 			Kind: certificate.ChangePutPrincipal, Name: name, Roles: []string{role},
-			Keys: []certificate.PrincipalKey{must(certificate.NewPrincipalKey(created.Public()))},
+			Keys: []certificate.PrincipalKey{publicKey},
 		})
 		return created
 	}
 	s.clients.proposer, s.clients.reviewer = create("admin-0", certificate.RoleAdministrator), create("admin-1", certificate.RoleAdministrator)
 	for i := range engineerCount {
-		s.clients.engineers = append(s.clients.engineers, create(fmt.Sprintf("eng-%d", i), "engineer"))
+		role := "engineer"
+		if s.isLivenessRun && i < colluderCount {
+			role = certificate.RoleResponder // whose urgent requests use reserved capacity
+		}
+		s.clients.engineers = append(s.clients.engineers, create(fmt.Sprintf("eng-%d", i), role))
 	}
 	return changes
 }

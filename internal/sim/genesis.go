@@ -38,7 +38,8 @@ func (s *simulation) createMember(id certificate.MemberID) certificate.Member {
 	}
 }
 
-func (s *simulation) createCouncil() {
+// createCouncil draws a snapshotPeriod that is 0.
+func (s *simulation) createCouncil(engineerCount int, snapshotPeriod time.Duration) {
 	members := make([]certificate.Member, s.config.MemberCount)
 	for id := range members {
 		members[id] = s.createMember(certificate.MemberID(id))
@@ -46,9 +47,12 @@ func (s *simulation) createCouncil() {
 	}
 	s.memberships = []*certificate.Membership{must(certificate.NewMembership(0, members))}
 
-	changes := append(s.createPrincipals(), certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: policy})
+	changes := append(s.createPrincipals(engineerCount), certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: policy})
+	if snapshotPeriod == 0 {
+		snapshotPeriod = choose(s, 5*time.Second, 10*time.Minute)
+	}
 	s.genesisEntries = must(state.BuildGenesisEntries(state.GenesisSpec{
-		Time: genesisTime, Changes: changes, SnapshotPeriod: choose(s, 5*time.Second, 10*time.Minute),
+		Time: genesisTime, Changes: changes, SnapshotPeriod: snapshotPeriod,
 	}))
 	var frontier merkle.Frontier
 	frontier.AppendEntries(s.genesisEntries)

@@ -26,6 +26,8 @@ type network struct {
 	siteDelays   [maxSiteCount][maxSiteCount]time.Duration
 	lastArrivals [maxNodeCount][maxNodeCount]time.Duration
 	rules        []*rule
+	// links is nil in a run without limits on bandwidth and CPU time.
+	links *links
 	// duplicateProbability applies to every message.
 	duplicateProbability float64
 }
@@ -162,38 +164,55 @@ func (s *simulation) send(from *node, message wire.Message, targets ...*node) {
 		if !s.isConnected(from, to) {
 			continue
 		}
-		s.deliver(from, to, decoded)
+		s.deliver(from, to, decoded, frame)
 		if s.drawChance(s.network.duplicateProbability) {
-			s.deliver(from, to, decoded)
+			s.deliver(from, to, decoded, frame)
 		}
 	}
 }
 
-func (s *simulation) deliver(from, to *node, message wire.Message) {
+// deliver sends frame, of which message is the decoding, or nil if it is malformed.
+func (s *simulation) deliver(from, to *node, message wire.Message, frame []byte) {
 	extraDelay := s.getExtraDelay(from, to, message)
 	if extraDelay == dropped {
 		return
 	}
-	delay, lastArrival := s.network.siteDelays[from.site][to.site], &s.network.lastArrivals[from.index][to.index]
-	*lastArrival = max(*lastArrival, s.now+delay+s.drawDuration(0, delay/10))
-
-	receiver, witnessed := to.process, from.process.history.watermarks[to.id]
-	if reply, isReply := message.(*wire.RecoveryReply); isReply && to.isByzantine {
-		message = hideStatements(reply) // a Byzantine member ignores proof that it has signed elsewhere
+	s.chargeCost(sendCost)
+	sentAt := s.now
+	if s.network.links != nil {
+		sentAt = s.network.links.sendBytes(s.now, from, to, len(frame))
 	}
-	receiver.post(*lastArrival-s.now+extraDelay, func() {
-		if s.config.TraceMessages {
-			s.tracef("%s -> %s %s", from, to, describeMessage(message))
+	delay, lastArrival := s.network.siteDelays[from.site][to.site], &s.network.lastArrivals[from.index][to.index]
+	*lastArrival = max(*lastArrival, sentAt+delay+s.drawDuration(0, delay/10))
+
+	receiver, sent := to.process, delivery{from, frame, message, from.process.history.watermarks[to.id]}
+	if reply, isReply := message.(*wire.RecoveryReply); isReply && to.isByzantine {
+		sent.message = hideStatements(reply) // a Byzantine member ignores proof that it has signed elsewhere
+	}
+	if delay = *lastArrival - s.now + extraDelay; receiver.cpu != nil {
+		receiver.getReader(from).expectFrame(delay, sent)
+	} else {
+		receiver.post(delay, func() { receiver.receiveMessage(sent) })
+	}
+}
+
+func (p *process) receiveMessage(received delivery) {
+	s, from, message := p.sim, received.from, received.message
+	if s.config.TraceMessages {
+		s.tracef("%s -> %s %s", from, p.node, describeMessage(message))
+	}
+	if proposal, isProposal := message.(*wire.Proposal); isProposal {
+		p.unwrittenEntryCount += len(proposal.Block.Entries)
+		if from.isHonest() && from.id != proposal.Vote.Signer {
+			s.count(CounterRelayedProposal)
 		}
-		if proposal, isProposal := message.(*wire.Proposal); isProposal {
-			receiver.unwrittenEntryCount += len(proposal.Block.Entries)
-			if from.isHonest() && from.id != proposal.Vote.Signer {
-				s.count(CounterRelayedProposal)
-			}
-		}
-		receiver.observeDelivery(from, message, witnessed)
-		receiver.replica.Receive(receiver.readClocks(), from.id, message)
-	})
+	}
+	p.observeDelivery(from, message, received.witnessed)
+	if p.node.isByzantine && s.adversary.receive != nil {
+		s.adversary.receive(p, from, message)
+	} else {
+		p.replica.Receive(p.readClocks(), from.id, message)
+	}
 }
 
 func describeMessage(message wire.Message) string {

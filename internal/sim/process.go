@@ -50,16 +50,23 @@ type process struct {
 	// connections holds, by member ID, the peer's process as last reported to the replica.
 	connections [MaxMemberCount + 1]*process
 	history     processHistory
+
+	// cpu is nil, and readers are unused, if computation takes the process no time.
+	cpu     *processor
+	readers [maxNodeCount]*reader
 }
 
 // open restores the member from its disk.
 func (p *process) open() (err error) {
 	s, node, logger := p.sim, p.node, slog.New(logHandler{p.node})
+	if s.network.links != nil && node.isHonest() {
+		p.cpu = new(processor)
+	}
 	if err := disk.CreateDirectory(node.disk, dataPath); err != nil {
 		return err
 	}
 	if p.ledger, err = statesync.OpenLedger(node.disk, dataPath, s.council, s.genesisEntries, statesync.LedgerOptions{
-		Store: logstore.Options{Layout: s.layout}, State: state.Options{Verify: s.verifySignatures}, Logger: logger,
+		Store: logstore.Options{Layout: s.layout}, State: state.Options{Verify: s.verifyAndCharge, ObserveExecution: p.chargeExecution}, Logger: logger,
 	}); err != nil {
 		return err
 	}
@@ -77,7 +84,7 @@ func (p *process) open() (err error) {
 	p.checkRestoredState(stored)
 	if p.replica, err = consensus.New(consensus.Config{
 		CouncilID: s.council.ID(), Self: node.id, Nonce: p.nonce, Store: p.store, Machine: p.machine,
-		Signer: p.signer, Stored: stored, Host: p, Logger: logger, Verify: s.verifySignatures,
+		Signer: p.signer, Stored: stored, Host: p, Logger: logger, Verify: s.verifyAndCharge,
 	}, p.readClocks()); err != nil {
 		return err
 	}
@@ -102,6 +109,8 @@ func (p *process) handleEvent(handler func()) {
 	case p.node.process != p:
 	case p.isPaused:
 		p.backlog = append(p.backlog, handler)
+	case p.cpu != nil:
+		p.queueEvent(handler)
 	default:
 		handler()
 		p.scheduleAdvance(p.sim.now + p.sim.drawDuration(0, maxAdvanceDelay))
@@ -125,8 +134,11 @@ func (p *process) scheduleAdvance(at time.Duration) {
 	p.advanceAt = at
 	p.sim.scheduleAt(at, func() {
 		if p.advanceAt == at && p.node.process == p {
-			p.advanceAt = 0
-			p.advance()
+			if p.advanceAt = 0; p.cpu != nil {
+				p.scheduleTurn(p.sim.now)
+			} else {
+				p.advance()
+			}
 		}
 	})
 }
@@ -143,6 +155,7 @@ func (p *process) advance() {
 	}
 	p.checkSigner()
 	if batch != nil {
+		p.sim.chargeCost(signCost * time.Duration(len(batch.Votes())))
 		delay := p.sim.drawDuration(0, p.node.fsyncDelay) + time.Duration(p.unwrittenEntryCount)*p.node.entryDelay
 		p.unwrittenEntryCount = 0
 		p.post(delay, func() { p.writeBatch(batch) })
@@ -201,6 +214,9 @@ func (p *process) transmit(message wire.Message, targets []*node) {
 // StartPreverify implements consensus.Host. The results can come in any order,
 // and some of the work is declined or abandoned.
 func (p *process) StartPreverify(block *certificate.Block) bool {
+	if p.cpu != nil {
+		return p.queuePreverification(block)
+	}
 	if p.sim.drawChance(0.1) {
 		return false
 	}
@@ -229,6 +245,9 @@ func (p *process) Commit(commit *consensus.Commit) {
 	if p.node.isHonest() {
 		p.sim.checker.checkCommit(p.node, commit)
 	}
+	if observe := p.sim.clients.observeCommit; observe != nil {
+		observe(p, commit)
+	}
 	last := commit.Blocks[len(commit.Blocks)-1]
 	if last.NextMembershipHash == last.MembershipHash {
 		return
@@ -242,6 +261,9 @@ func (p *process) Commit(commit *consensus.Commit) {
 
 // Refuse implements consensus.Host.
 func (p *process) Refuse(input *state.Input, err error) {
+	if observe := p.sim.clients.observeRefusal; observe != nil {
+		observe(p, input, err)
+	}
 	if errors.Is(err, mempool.ErrOverloaded) {
 		p.sim.clients.shedCount++
 	}

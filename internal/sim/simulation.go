@@ -71,6 +71,12 @@ type simulation struct {
 	verifiedCount int
 	// isFaulty is true during the first phase.
 	isFaulty bool
+	// isCharging is true during work whose CPU time counts.
+	isCharging bool
+	// isLivenessRun omits the checks whose cost grows with the length of a run.
+	isLivenessRun bool
+	// trustsSignatures takes every signature but zeros for valid, in a run in which nobody alters one.
+	trustsSignatures bool
 }
 
 // Run simulates one seed.
@@ -99,20 +105,24 @@ func chooseMemberCount(seed uint64) int {
 	return 4
 }
 
-// newSimulation returns a council of honest members, none of them started.
-func newSimulation(config Config) *simulation {
-	s := &simulation{
+func allocateSimulation(config Config) *simulation {
+	return &simulation{
 		config:      config,
 		random:      rand.New(rand.NewPCG(config.Seed, uint64(config.MemberCount))),
 		result:      Result{Seed: config.Seed, MemberCount: config.MemberCount, Coverage: Coverage{}},
 		privateKeys: make(map[certificate.PublicKey]ed25519.PrivateKey),
 		verified:    make(map[verifiedSignature]verifiedMessage),
 	}
+}
+
+// newSimulation returns a council of honest members, none of them started.
+func newSimulation(config Config) *simulation {
+	s := allocateSimulation(config)
 	s.recoverPanic(func() {
 		s.layout = logstore.Layout{FrameBits: choose[uint8](s, 3, 6), SegmentBits: choose[uint8](s, 7, 20)}
 		s.walOptions = wal.Options{FileSize: choose[int64](s, 32<<10, 128<<10)}
 		s.network.initialize(s)
-		s.createCouncil()
+		s.createCouncil(engineerCount, 0)
 		s.checker.initialize(s)
 	})
 	return s
@@ -194,6 +204,10 @@ func (s *simulation) verifySignatures(checks []certificate.SignatureCheck) []boo
 	s.verifiedCount += len(checks)
 	results := make([]bool, len(checks))
 	for i, check := range checks {
+		if isForged := check.Signature == (certificate.Signature{}); isForged || s.trustsSignatures || check.Signature == placeholderSignature {
+			results[i] = !isForged
+			continue
+		}
 		key := verifiedSignature{check.Key, check.Signature}
 		cached, found := s.verified[key]
 		if !found || cached.message != string(check.Message) {

@@ -1,0 +1,171 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// CPU times on one AMD EPYC core. docs/simulator.md gives the source of each.
+const (
+	signCost = 31 * time.Microsecond
+	// A batch of signatures costs batchCost, and signatureCost for each. If one is
+	// invalid, each is then verified alone.
+	batchCost     = 25 * time.Microsecond
+	signatureCost = 21 * time.Microsecond
+	// frameCost covers the socket, TLS and decoding, on a connection's reader.
+	frameCost = 20 * time.Microsecond
+	// eventCost and sendCost are on the consensus goroutine. itemCost is added for
+	// each input or statement in a message.
+	eventCost = 3 * time.Microsecond
+	sendCost  = 2 * time.Microsecond
+	itemCost  = 500 * time.Nanosecond
+	// blockCost and requestCost cover execution, hashing and storage.
+	blockCost   = 100 * time.Microsecond
+	requestCost = 10 * time.Microsecond
+	// byteCost is for each pass over a byte: decryption, or a hash.
+	byteCost = time.Nanosecond
+)
+
+const (
+	// workerCoreCount is the cores of a four-core member that the consensus goroutine leaves.
+	workerCoreCount = 3
+	// wakeUpDelay is from an event to the turn of an idle consensus goroutine.
+	wakeUpDelay = 100 * time.Microsecond
+	// These are the lengths of the member's queues.
+	eventQueueLength     = 256
+	preverifyQueueLength = 32
+)
+
+// processor is the CPU of an honest member: its consensus goroutine, and the cores
+// on which its readers and its preverifier verify signatures.
+type processor struct {
+	events []func()
+	// busyUntil ends the last turn of the consensus goroutine.
+	busyUntil       time.Duration
+	isTurnScheduled bool
+
+	coresBusyUntil [workerCoreCount]time.Duration
+	// preverifications holds the queued work, of which the first is running.
+	preverifications []*certificate.Block
+}
+
+// measureCost runs work and returns the CPU time charged during it. The simulated time
+// advances with each charge, so that what work sends or schedules is that much later.
+func (s *simulation) measureCost(work func()) time.Duration {
+	startedAt := s.now
+	s.isCharging = true
+	work()
+	cost := s.now - startedAt
+	s.now, s.isCharging = startedAt, false
+	return cost
+}
+
+func (s *simulation) chargeCost(cost time.Duration) {
+	if s.isCharging {
+		s.now += cost
+	}
+}
+
+// verifyAndCharge is the certificate.VerifyFunc of a member.
+func (s *simulation) verifyAndCharge(checks []certificate.SignatureCheck) []bool {
+	results, count := s.verifySignatures(checks), time.Duration(len(checks))
+	cost := batchCost + count*signatureCost
+	if count > 1 && slices.Contains(results, false) {
+		cost += count * (batchCost + signatureCost)
+	}
+	for i := range checks {
+		cost += 2 * byteCost * time.Duration(len(checks[i].Message))
+	}
+	s.chargeCost(cost)
+	return results
+}
+
+// chargeExecution is the state.Options.ObserveExecution of a member.
+func (p *process) chargeExecution(inputs []*state.Input) {
+	cost := blockCost
+	for _, input := range inputs {
+		cost += requestCost + 3*byteCost*time.Duration(len(input.Bytes()))
+	}
+	p.sim.chargeCost(cost)
+}
+
+func countItems(message wire.Message) int {
+	if forward, isForward := message.(*wire.Forward); isForward {
+		return len(forward.Inputs)
+	}
+	return len(listStatements(message))
+}
+
+// queueEvent passes handler to the consensus goroutine.
+func (p *process) queueEvent(handler func()) {
+	p.cpu.events = append(p.cpu.events, handler)
+	p.scheduleTurn(p.sim.now + wakeUpDelay)
+}
+
+func (p *process) scheduleTurn(at time.Duration) {
+	if !p.cpu.isTurnScheduled {
+		p.cpu.isTurnScheduled = true
+		p.sim.scheduleAt(max(at, p.cpu.busyUntil), p.runTurn)
+	}
+}
+
+// runTurn is one iteration of the member's loop: the queued events, and then Advance.
+func (p *process) runTurn() {
+	s, cpu := p.sim, p.cpu
+	if p.node.process == p && !p.isPaused {
+		count := min(len(cpu.events), eventQueueLength)
+		cost := s.measureCost(func() {
+			for i := 0; i < count && p.node.process == p; i++ {
+				s.chargeCost(eventCost)
+				cpu.events[i]()
+			}
+			if s.chargeCost(eventCost); p.node.process == p {
+				p.advance()
+			}
+		})
+		cpu.events, cpu.busyUntil = slices.Delete(cpu.events, 0, count), s.now+cost
+	}
+	cpu.isTurnScheduled = false
+	if len(cpu.events) > 0 && p.node.process == p && !p.isPaused {
+		p.scheduleTurn(s.now)
+	}
+}
+
+// reserveCore returns the delay until a core has done work of the given cost.
+func (p *process) reserveCore(cost time.Duration) time.Duration {
+	cores := p.cpu.coresBusyUntil[:]
+	core := &cores[slices.Index(cores, slices.Min(cores))]
+	*core = max(*core, p.sim.now) + cost
+	return *core - p.sim.now
+}
+
+// queuePreverification reports whether the preverifier has room for block.
+func (p *process) queuePreverification(block *certificate.Block) bool {
+	if len(p.cpu.preverifications) > preverifyQueueLength {
+		return false
+	}
+	if p.cpu.preverifications = append(p.cpu.preverifications, block); len(p.cpu.preverifications) == 1 {
+		p.sim.scheduleAfter(0, p.runPreverifier)
+	}
+	return true
+}
+
+func (p *process) runPreverifier() {
+	s, cpu := p.sim, p.cpu
+	block := cpu.preverifications[0]
+	var body *state.Body
+	var duration time.Duration
+	if p.node.process == p && block.Proposer == p.replica.Leader() {
+		duration = p.reserveCore(s.measureCost(func() { body = p.machine.Preverify(block.Entries) }))
+	}
+	s.scheduleAfter(duration, func() {
+		p.handleEvent(func() { p.replica.FinishPreverify(p.readClocks(), block, body, duration) })
+		if cpu.preverifications = cpu.preverifications[1:]; len(cpu.preverifications) > 0 {
+			p.runPreverifier()
+		}
+	})
+}

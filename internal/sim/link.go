@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// siteMegabits is the bandwidth between two members of one site, in Mbit/s.
+	siteMegabits = 10_000
+	// A frame of at least bulkFrameSize takes a share of its link from other connections.
+	bulkFrameSize = 4 << 10
+	// connectionCapacity is the bytes that a sender's queues and the sockets hold. Further frames are lost.
+	connectionCapacity = 16 << 20
+)
+
+// links gives each direction between two sites a bandwidth, which the connections
+// that are busy share equally, as TCP's do.
+type links struct {
+	megabits int
+	// busyUntil holds, by sender and receiver, when the connection has sent its last frame.
+	busyUntil [maxNodeCount][maxNodeCount]time.Duration
+	// bulkSenders holds the busyUntil of the connections that may be sending bulk frames.
+	bulkSenders [maxSiteCount][maxSiteCount][]*time.Duration
+}
+
+// sendBytes returns the time at which the last of size bytes, queued at now, has left from.
+func (l *links) sendBytes(now time.Duration, from, to *node, size int) time.Duration {
+	busyUntil, megabits, shareCount := &l.busyUntil[from.index][to.index], siteMegabits, 1
+	if from.site != to.site {
+		senders := &l.bulkSenders[from.site][to.site]
+		*senders = slices.DeleteFunc(*senders, func(other *time.Duration) bool { return *other <= now })
+		isListed := slices.Contains(*senders, busyUntil)
+		megabits, shareCount = l.megabits, len(*senders)
+		if !isListed {
+			shareCount++
+		}
+		if !isListed && size >= bulkFrameSize {
+			*senders = append(*senders, busyUntil)
+		}
+	}
+	*busyUntil = max(*busyUntil, now) + time.Duration(8*size*shareCount)*time.Microsecond/time.Duration(megabits)
+	return *busyUntil
+}

@@ -1,0 +1,181 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/disk/memdisk"
+	"github.com/bulwark-council/bulwark/internal/logstore"
+	"github.com/bulwark-council/bulwark/internal/wal"
+)
+
+const (
+	// warmUpDuration lets the members finish their start-up before the load and the attack begin.
+	warmUpDuration = 2500 * time.Millisecond
+	// A run outlasts its strategy's duration by at most maxExtension, while a request
+	// has waited for settledWait or a leader may prove to be never replaced.
+	maxExtension = 25 * time.Second
+	settledWait  = 300 * time.Millisecond
+	// maxStoredSize ends a run before the members' simulated disks exhaust the memory.
+	maxStoredSize = 256 << 20
+	// restartAllowance is how long a restarted member may take to connect and catch up.
+	restartAllowance = 500 * time.Millisecond
+	// leaderPollInterval is shorter than any view that fails.
+	leaderPollInterval = 4 * time.Millisecond
+)
+
+// nationalRoundTrips are those of examples/national-wan.json, in milliseconds.
+var nationalRoundTrips = [maxSiteCount][maxSiteCount]time.Duration{
+	{0, 8, 14, 22, 32}, {8, 0, 12, 18, 36}, {14, 12, 0, 16, 26}, {22, 18, 16, 0, 40}, {32, 36, 26, 40, 0},
+}
+
+// countSites gives a small council fewer sites, so that it has relays.
+func countSites(memberCount int) int { return min(memberCount/2, maxSiteCount) }
+
+// useNationalDelays installs the national WAN. Fewer than five sites are the first and the most distant ones.
+func (n *network) useNationalDelays() {
+	sites := slices.Delete([]int{0, 1, 2, 3, 4}, 1, 1+maxSiteCount-n.siteCount)
+	for a, first := range sites {
+		for b, second := range sites {
+			n.siteDelays[a][b] = max(nationalRoundTrips[first][second]*time.Millisecond/2, 250*time.Microsecond)
+		}
+	}
+}
+
+// livenessRun is a council on a healthy network, under honest load and one strategy's attack.
+type livenessRun struct {
+	*simulation
+	strategy          *Strategy
+	honest, byzantine []*node
+	startedAt         time.Duration
+
+	// reference is an honest member that is never restarted. status is its last one.
+	reference     *node
+	status        consensus.Status
+	viewStartedAt time.Duration
+	// tenures holds the leaders so far.
+	tenures []tenure
+	// From outageFrom to outageUntil fewer than a quorum of honest members are connected.
+	outageFrom, outageUntil time.Duration
+
+	load     honestLoad
+	attacker attacker
+	outcome  Outcome
+}
+
+type tenure struct {
+	leader    *node
+	startedAt time.Duration
+}
+
+// RunStrategy simulates strategy, which must be valid. A run that ctx ends has the scores so far.
+func RunStrategy(ctx context.Context, strategy *Strategy, trace io.Writer) *Outcome {
+	r := &livenessRun{simulation: allocateSimulation(Config{Seed: strategy.Seed, MemberCount: strategy.MemberCount, Trace: trace}), strategy: strategy}
+	r.outcome.Scores = make(map[Class]Score)
+	r.recoverPanic(func() {
+		r.startCouncil()
+		r.startAttack()
+		for r.result.Violation == nil && ctx.Err() == nil && !r.isFinished() {
+			r.runFor(100 * time.Millisecond)
+		}
+		r.scoreWaitingCalls()
+		r.scoreLastTenure()
+	})
+	if violation := r.result.Violation; violation != nil {
+		r.outcome.addScore(ClassSafety, Score{Ratio: haltRatio, Detail: violation.Error()})
+	}
+	r.outcome.SimulatedSeconds, r.outcome.Digest = (r.now - r.startedAt).Seconds(), r.result.Digest
+	r.outcome.RequestCount, r.outcome.LeaderCount = len(r.load.calls), len(r.tenures)
+	return &r.outcome
+}
+
+func (r *livenessRun) startCouncil() {
+	s, strategy := r.simulation, r.strategy
+	s.layout, s.walOptions = logstore.Layout{FrameBits: 8, SegmentBits: 20}, wal.Options{FileSize: 1 << 20}
+	s.network.siteCount, s.network.links = countSites(strategy.MemberCount), &links{megabits: strategy.LinkMegabits}
+	s.network.useNationalDelays()
+	s.isLivenessRun = true
+	s.createCouncil(colluderCount+honestPrincipalCount, 10*time.Minute)
+	s.checker.initialize(s)
+	s.trustsSignatures = !slices.ContainsFunc(strategy.Tactics, func(t Tactic) bool { return actions[t.Action].altersSignatures })
+	if place, found := placements[strategy.Byzantine]; found {
+		for i := range s.memberships[0].FaultLimit() {
+			r.byzantine = append(r.byzantine, s.nodes[place(i, s.memberships[0].FaultLimit(), len(s.nodes))])
+		}
+	}
+	s.makeByzantineNodes(r.byzantine, false)
+	r.honest = filter(s.nodes, (*node).isHonest)
+	r.reference = r.honest[0]
+	s.startAll()
+	s.runFor(warmUpDuration)
+}
+
+func (r *livenessRun) startAttack() {
+	r.startedAt = r.now
+	r.pollLeader()
+	r.startLoad()
+	r.startTactics()
+	if restart := r.strategy.Restart; restart != nil {
+		r.scheduleAfter(toDuration(restart.StartMs), func() { r.restartMember(restart) })
+	}
+}
+
+func (r *livenessRun) restartMember(restart *Restart) {
+	members := r.selectMembers(restart.Member, r.honest)
+	if len(members) == 0 {
+		return
+	}
+	if members[0] == r.reference {
+		r.reference = r.honest[1]
+	}
+	members[0].crash(memdisk.LoseUnsynced)
+	r.scheduleAfter(toDuration(restart.DowntimeMs), members[0].start)
+	r.outageFrom, r.outageUntil = r.now, r.now+toDuration(restart.DowntimeMs)+restartAllowance
+}
+
+func (r *livenessRun) getLeader() *node { return r.tenures[len(r.tenures)-1].leader }
+
+// pollLeader follows the reference member's view for the rest of the run.
+func (r *livenessRun) pollLeader() {
+	r.scheduleAfter(leaderPollInterval, r.pollLeader)
+	if r.reference.process == nil {
+		return
+	}
+	previous := r.status
+	r.status = r.reference.process.replica.Status()
+	if r.status.Epoch == previous.Epoch && r.status.View == previous.View {
+		return
+	}
+	r.viewStartedAt = r.now
+	if r.status.Epoch == previous.Epoch && r.status.View > previous.View && r.getLeader().isHonest() && r.now > r.outageUntil {
+		r.outcome.addScore(r.classifyCorrectLeader(), Score{Ratio: replacementRatio, Detail: fmt.Sprintf(
+			"the correct leader %s of view %d was replaced at %s", r.getLeader(), previous.View, roundDuration(r.now-r.startedAt))})
+	}
+	if leader := r.findNode(r.status.Leader); len(r.tenures) == 0 || leader != r.getLeader() {
+		r.tenures = append(r.tenures, tenure{leader, r.now})
+	}
+}
+
+// isFinished reports that running longer would add nothing to the scores.
+func (r *livenessRun) isFinished() bool {
+	overrun := r.now - r.startedAt - toDuration(r.strategy.DurationMs)
+	if r.outcome.GetWorstRatio() >= haltRatio || overrun >= maxExtension {
+		return true
+	}
+	if r.outcome.IsTruncated = r.checker.proposedSize*len(r.nodes) > maxStoredSize; r.outcome.IsTruncated {
+		return true
+	}
+	if oldest := r.load.findOldestWaiting(); oldest != nil && r.now-oldest.sentAt > settledWait {
+		_, score := r.scoreWait(oldest)
+		return score.Ratio >= haltRatio
+	}
+	if overrun < 0 {
+		return false
+	}
+	score, isProven := r.measureLastTenure()
+	return score.Ratio <= 1 || isProven
+}

@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/state"
+)
+
+const (
+	// The attacker has the keys of the first colluderCount engineers.
+	colluderCount        = 10
+	honestPrincipalCount = 100
+	// A client hedges after firstHedgeDelay, and again whenever its wait has doubled.
+	firstHedgeDelay = 150 * time.Millisecond
+	// retryDelay follows a refusal.
+	retryDelay = 20 * time.Millisecond
+)
+
+// placeholderSignature is valid for any request in a liveness run, which saves signing and verifying it.
+var placeholderSignature = certificate.Signature{1}
+
+// call is an honest client's wait for one certificate.
+type call struct {
+	input      *state.Input
+	site       int
+	sentAt     time.Duration
+	answeredAt time.Duration
+	// isWaitingAt marks the processes at which the call is open.
+	isWaitingAt [MaxMemberCount]*process
+}
+
+// honestLoad is the open-loop load of a liveness run.
+type honestLoad struct {
+	calls   []*call
+	waiting map[certificate.RequestKey]*call
+	// answeredCount is the length of a prefix of calls that is answered.
+	answeredCount int
+	contexts      map[int]certificate.Context
+}
+
+func (l *honestLoad) findOldestWaiting() *call {
+	for ; l.answeredCount < len(l.calls); l.answeredCount++ {
+		if oldest := l.calls[l.answeredCount]; oldest.answeredAt == 0 {
+			return oldest
+		}
+	}
+	return nil
+}
+
+// makeRequest returns a request of sender with an ID of idTime, and about size bytes of padding.
+func (r *livenessRun) makeRequest(sender principal, idTime certificate.Timestamp, size int) *certificate.Request {
+	context, found := r.load.contexts[size]
+	if !found {
+		fields := map[string]any{"percent": int64(50)}
+		if size > 0 {
+			fields["padding"] = strings.Repeat("x", size)
+		}
+		context = must(certificate.NewContext(fields))
+		r.load.contexts[size] = context
+	}
+	random := r.drawHash()
+	return &certificate.Request{
+		Kind: certificate.RequestAction, ID: certificate.MakeRequestID(idTime.Time(), [10]byte(random[:])),
+		Principal: sender.name, KeyID: sender.keyID, Signature: placeholderSignature,
+		Action: "floodgate.open", Resource: "floodgate/north/0001", Context: context,
+	}
+}
+
+// startLoad sends requests from every site. A gateway has learned which member answers it.
+// A light client tries any member of its site, and a Byzantine one never answers.
+func (r *livenessRun) startLoad() {
+	r.load.waiting, r.load.contexts = make(map[certificate.RequestKey]*call), make(map[int]certificate.Context)
+	r.clients.observeCommit, r.clients.observeRefusal = r.answerCalls, r.handleRefusal
+	candidates := make([][]*node, r.network.siteCount)
+	for site := range candidates {
+		if candidates[site] = filter(r.nodes, func(member *node) bool { return member.site == site }); !r.strategy.LightClients {
+			nearby := filter(candidates[site], (*node).isHonest)
+			if len(nearby) == 0 {
+				nearby = r.honest
+			}
+			candidates[site] = []*node{choose(r.simulation, nearby...)}
+		}
+	}
+	r.repeat(time.Second/time.Duration(r.strategy.RequestRate), func() bool {
+		request := r.makeRequest(choose(r.simulation, r.clients.engineers[colluderCount:]...), r.getTrueTime(), 0)
+		sent := &call{input: makeInput(request), site: r.random.IntN(len(candidates)), sentAt: r.now}
+		r.load.calls, r.load.waiting[sent.input.Key()] = append(r.load.calls, sent), sent
+		r.sendCall(sent, choose(r.simulation, candidates[sent.site]...))
+		r.scheduleHedge(sent, firstHedgeDelay)
+		return true
+	})
+}
+
+// scheduleHedge sends the call to the leader and to an honest member, once it has waited for wait.
+func (r *livenessRun) scheduleHedge(sent *call, wait time.Duration) {
+	r.scheduleAt(sent.sentAt+wait, func() {
+		if sent.answeredAt == 0 {
+			r.sendCall(sent, r.getLeader())
+			r.sendCall(sent, choose(r.simulation, r.honest...))
+			r.scheduleHedge(sent, 2*wait)
+		}
+	})
+}
+
+func (r *livenessRun) sendCall(sent *call, target *node) {
+	if p := target.process; p != nil && target.isHonest() && sent.answeredAt == 0 && sent.isWaitingAt[target.index] != p {
+		sent.isWaitingAt[target.index] = p
+		r.submitInputs(r.network.siteDelays[sent.site][target.site], p, sent.input)
+	}
+}
+
+// submitInputs does what the API server does, which verifies signatures before the replica sees them.
+func (r *livenessRun) submitInputs(delay time.Duration, target *process, inputs ...*state.Input) {
+	target.machine.Authenticate(inputs)
+	target.post(delay+batchCost+signatureCost, func() {
+		r.chargeCost(itemCost * time.Duration(len(inputs)))
+		target.replica.Submit(target.readClocks(), inputs)
+	})
+}
+
+func (r *livenessRun) findCall(member *process, key certificate.RequestKey) *call {
+	if sent := r.load.waiting[key]; sent != nil && sent.isWaitingAt[member.node.index] == member {
+		return sent
+	}
+	return nil
+}
+
+func (r *livenessRun) answerCalls(member *process, commit *consensus.Commit) {
+	for i := range commit.Ordered {
+		if sent := r.findCall(member, commit.Ordered[i].Key); sent != nil {
+			r.answerCall(member, sent)
+		}
+	}
+}
+
+func (r *livenessRun) answerCall(member *process, sent *call) {
+	r.scheduleAfter(r.network.siteDelays[member.node.site][sent.site], func() {
+		if sent.answeredAt == 0 {
+			sent.answeredAt = r.now
+			delete(r.load.waiting, sent.input.Key())
+			r.outcome.addScore(r.scoreWait(sent))
+		}
+	})
+}
+
+func (r *livenessRun) handleRefusal(member *process, input *state.Input, err error) {
+	sent := r.findCall(member, input.Key())
+	if sent == nil {
+		return
+	}
+	if _, isOrdered := errors.AsType[*state.OrderedError](err); isOrdered {
+		r.answerCall(member, sent)
+		return
+	}
+	sent.isWaitingAt[member.node.index] = nil
+	r.scheduleAfter(r.network.siteDelays[member.node.site][sent.site]+retryDelay, func() { r.sendCall(sent, choose(r.simulation, r.honest...)) })
+}

@@ -1,0 +1,237 @@
+package sim
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+)
+
+// These are drawn with equal probability. A run's cost grows with the square of its member count, and with its rate.
+var (
+	memberCounts = []int{4, 4, 4, 7, 7, 7, 7, 10, 13, 31}
+	requestRates = []int{30, 30, 100, 300, 300, 2000}
+	// Most attacks need a Byzantine leader, so placements that include the first one are repeated.
+	placementNames = append(listKeys(placements), "first", "first", "first_and_last", "first_and_last", "first_and_last")
+)
+
+// scheduleFields are the fields of Tactic that every action reads.
+var scheduleFields = []string{"StartMs", "ActiveMs", "PeriodMs", "PerView", "When", "From"}
+
+// generator draws and mutates strategies.
+type generator struct {
+	*rand.Rand
+	// memberCount is that of every strategy, or 0 to draw it.
+	memberCount int
+}
+
+func pick[T any](g generator, options ...T) T { return options[g.IntN(len(options))] }
+
+// drawLogInt makes every order of magnitude between low and high equally likely.
+func (g generator) drawLogInt(low, high int) int {
+	return int(math.Round(float64(low) * math.Pow(float64(high)/float64(low), g.Float64())))
+}
+
+func (g generator) drawStrategy() *Strategy {
+	strategy := &Strategy{
+		Version: strategyVersion, Seed: g.Uint64N(1 << 32), MemberCount: cmp.Or(g.memberCount, pick(g, memberCounts...)),
+		Byzantine: pick(g, placementNames...), RequestRate: pick(g, requestRates...), LightClients: g.IntN(2) == 0,
+		LinkMegabits: pick(g, 1000, 1000, 1000, 100), DurationMs: pick(g, 1500, 3000, 3000, 6000),
+	}
+	if g.IntN(12) == 0 {
+		strategy.Byzantine = ""
+	}
+	if g.IntN(5) == 0 {
+		strategy.Restart = g.drawRestart()
+	}
+	for range 1 + g.IntN(4) {
+		strategy.Tactics = append(strategy.Tactics, g.drawTactic(strategy))
+	}
+	return strategy
+}
+
+func (g generator) drawRestart() *Restart {
+	return &Restart{Member: pick(g, "one", "one", "one", "leader", "next_leader"), StartMs: g.IntN(1000), DowntimeMs: g.drawLogInt(20, 2000)}
+}
+
+func (g generator) drawTactic(strategy *Strategy) Tactic {
+	tactic := Tactic{Action: actionSubmit}
+	if strategy.Byzantine != "" {
+		var names []string
+		for _, name := range listKeys(actions) {
+			names = append(names, slices.Repeat([]string{name}, actions[name].weight)...)
+		}
+		tactic.Action = pick(g, names...)
+	}
+	g.redrawField(&tactic, "Variant")
+	for _, name := range actions[tactic.Action].fields {
+		g.redrawField(&tactic, name)
+	}
+	for _, name := range scheduleFields {
+		if g.IntN(6) == 0 {
+			g.redrawField(&tactic, name)
+		}
+	}
+	return tactic
+}
+
+// redrawField gives the named field of t a random value.
+func (g generator) redrawField(t *Tactic, name string) {
+	var value any
+	switch name {
+	case "Variant":
+		value = pick(g, append([]string{""}, actions[t.Action].variants...)...)
+	case "StartMs", "ActiveMs", "PeriodMs":
+		value = g.drawLogInt(30, 3000)
+	case "PerView":
+		value = !t.PerView
+	case "When":
+		value = pick(g, "", whenByzantineLeader, whenCorrectLeader)
+	case "From":
+		value = pick(g, "", "leader", "followers", "one", "all_but_one")
+	case "To":
+		value = pick(g, append(listKeys(memberSets), "", "", "", "", "", "", "one", "last_f")...)
+	case "Messages":
+		value = g.drawMessageKinds()
+	case "Field":
+		value = pick(g, listHeartbeatFields()...)
+	case "DelayMs":
+		value = pick(g, 0, g.drawLogInt(5, 1500), g.drawLogInt(20, 500))
+	case "IntervalMs":
+		value = g.drawLogInt(4, 1000)
+	case "Count":
+		value = pick(g, 0, g.drawLogInt(1, 32), g.drawLogInt(16, 1024), g.drawLogInt(128, maxItemCount))
+	case "Size":
+		value = pick(g, 0, 0, g.drawLogInt(100, maxPaddingSize), maxPaddingSize)
+	case "Mode":
+		value = pick(g, 0, 0, 0, 1, 1, 2, 2, 3, 3, 4)
+	}
+	reflect.ValueOf(t).Elem().FieldByName(name).Set(reflect.ValueOf(value))
+}
+
+func (g generator) drawMessageKinds() (kinds []string) {
+	probability := pick(g, 0, 0.15, 0.3, 0.8)
+	for _, kind := range messageKinds {
+		if g.Float64() < probability || probability > 0 && (kind == "Proposal" || kind == "Votes") && g.IntN(3) == 0 {
+			kinds = append(kinds, kind)
+		}
+	}
+	return kinds
+}
+
+// listFields returns the names of the fields that t's action reads.
+func (t *Tactic) listFields() []string {
+	return slices.Concat([]string{"Variant"}, actions[t.Action].fields, scheduleFields)
+}
+
+// mutateStrategy returns parent with a few random changes, one of which may be a tactic of donor.
+func (g generator) mutateStrategy(parent, donor *Strategy) *Strategy {
+	child := parent.clone()
+	for isChanging := true; isChanging; isChanging = g.IntN(2) == 0 {
+		switch choice, count := g.IntN(20), len(child.Tactics); {
+		case choice < 4:
+			g.mutateSetting(child)
+		case choice < 6 && count < maxTacticCount && len(donor.Tactics) > 0:
+			child.Tactics = append(child.Tactics, pick(g, donor.Tactics...))
+		case choice < 11 && count < maxTacticCount || count == 0:
+			child.Tactics = append(child.Tactics, g.drawTactic(child))
+		case choice < 13:
+			index := g.IntN(count)
+			child.Tactics = slices.Delete(child.Tactics, index, index+1)
+		default:
+			g.mutateTactic(&child.Tactics[g.IntN(count)])
+		}
+	}
+	return child
+}
+
+func (g generator) mutateSetting(strategy *Strategy) {
+	other := g.drawStrategy()
+	switch g.IntN(8) {
+	case 0, 1:
+		strategy.MemberCount = other.MemberCount
+	case 2:
+		strategy.Byzantine = other.Byzantine
+	case 3:
+		strategy.RequestRate, strategy.LightClients = other.RequestRate, other.LightClients
+	case 4:
+		strategy.LinkMegabits, strategy.DurationMs = other.LinkMegabits, other.DurationMs
+	case 5:
+		strategy.Seed = other.Seed
+	default:
+		strategy.Restart = pick(g, nil, g.drawRestart(), g.drawRestart())
+	}
+}
+
+func (g generator) mutateTactic(t *Tactic) {
+	name := pick(g, append(t.listFields(), actions[t.Action].fields...)...)
+	field, original := reflect.ValueOf(t).Elem().FieldByName(name), *t
+	switch choice := g.IntN(4); {
+	case choice == 0 && !field.IsZero():
+		field.SetZero()
+	case choice < 3 && field.CanInt() && !field.IsZero(): // The worst value is often just inside a timeout.
+		field.SetInt(int64(math.Ceil(float64(field.Int()) * math.Exp(0.3*g.NormFloat64()))))
+	default:
+		g.redrawField(t, name)
+	}
+	if t.validate() != nil {
+		*t = original
+	}
+}
+
+// listSimplifications returns changes that each make a strategy cheaper or simpler, the
+// most effective first. A change reports false if it does not apply.
+func listSimplifications(strategy *Strategy, isSizeFixed bool) (changes []func(*Strategy) bool) {
+	reduce := func(getField func(*Strategy) *int, values ...int) {
+		for _, value := range values {
+			changes = append(changes, func(s *Strategy) bool {
+				isReduced := *getField(s) > value
+				*getField(s) = value
+				return isReduced
+			})
+		}
+	}
+	reduce(func(s *Strategy) *int { return &s.RequestRate }, 30, 300)
+	if !isSizeFixed {
+		reduce(func(s *Strategy) *int { return &s.MemberCount }, 4, 7)
+	}
+	changes = append(changes, func(s *Strategy) bool { return clearField(reflect.ValueOf(s), "Restart") })
+	for index := range slices.Backward(strategy.Tactics) {
+		changes = append(changes, func(s *Strategy) bool {
+			s.Tactics = slices.Delete(s.Tactics, index, index+1)
+			return true
+		})
+	}
+	reduce(func(s *Strategy) *int { return &s.DurationMs }, 1500)
+	changes = append(changes, func(s *Strategy) bool { return clearField(reflect.ValueOf(s), "LightClients") }, func(s *Strategy) bool {
+		isSlow := s.LinkMegabits < 1000
+		s.LinkMegabits = 1000
+		return isSlow
+	})
+	for index := range strategy.Tactics {
+		for field := range reflect.TypeFor[Tactic]().Fields() {
+			changes = append(changes, func(s *Strategy) bool {
+				return index < len(s.Tactics) && field.Name != "Action" && clearField(reflect.ValueOf(&s.Tactics[index]), field.Name)
+			})
+		}
+		for _, kind := range messageKinds {
+			changes = append(changes, func(s *Strategy) bool {
+				if index >= len(s.Tactics) || len(s.Tactics[index].Messages) < 2 || !slices.Contains(s.Tactics[index].Messages, kind) {
+					return false
+				}
+				s.Tactics[index].Messages = filter(s.Tactics[index].Messages, func(other string) bool { return other != kind })
+				return true
+			})
+		}
+	}
+	return changes
+}
+
+// clearField zeroes a field of the struct at pointer, and reports whether that changed it.
+func clearField(pointer reflect.Value, name string) bool {
+	field := pointer.Elem().FieldByName(name)
+	isChanged := !field.IsZero()
+	field.SetZero()
+	return isChanged
+}

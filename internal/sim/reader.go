@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// delivery is a frame on its way to one process.
+type delivery struct {
+	from  *node
+	frame []byte
+	// message is nil if frame is malformed. All receivers share it.
+	message wire.Message
+	// witnessed is the receiver's highest watermark that the sender held.
+	witnessed *certificate.SignedStatement
+}
+
+// reader is the goroutine that reads one peer's connection, as in package member.
+type reader struct {
+	process *process
+	limiter consensus.Limiter
+	// unreadSize is the bytes that the peer has sent and this reader has not taken.
+	unreadSize int
+	arrived    []delivery
+	// isBusy is true while the reader waits for an event that resumes it.
+	isBusy      bool
+	readyAt     time.Duration
+	isPenalized bool
+}
+
+func (p *process) getReader(from *node) *reader {
+	if p.readers[from.index] == nil {
+		p.readers[from.index] = &reader{process: p}
+	}
+	return p.readers[from.index]
+}
+
+func (p *process) getReaderState() consensus.ReaderState {
+	return consensus.ReaderState{Leader: p.replica.Leader(), Route: p.replica.Route(), IsQueueOpen: p.replica.IsQueueOpen()}
+}
+
+// expectFrame schedules the arrival of a frame, unless the connection is full.
+func (r *reader) expectFrame(delay time.Duration, sent delivery) {
+	if r.unreadSize+len(sent.frame) > connectionCapacity {
+		return
+	}
+	r.unreadSize += len(sent.frame)
+	r.process.sim.scheduleAfter(delay, func() {
+		if r.arrived = append(r.arrived, sent); !r.isBusy {
+			r.readNextFrame()
+		}
+	})
+}
+
+func (r *reader) readNextFrame() {
+	p, s := r.process, r.process.sim
+	if r.isBusy = len(r.arrived) > 0 && p.node.process == p; !r.isBusy {
+		return
+	}
+	if s.now < r.readyAt {
+		s.scheduleAt(r.readyAt, r.readNextFrame)
+		return
+	}
+	next := r.arrived[0]
+	r.arrived[0], r.arrived, r.unreadSize = delivery{}, r.arrived[1:], r.unreadSize-len(next.frame)
+	r.readyAt = s.now + frameCost + byteCost*time.Duration(len(next.frame))
+	if next.message == nil {
+		r.readyAt += consensus.MalformedFrameDelay
+		r.readNextFrame()
+		return
+	}
+	if _, isForward := next.message.(*wire.Forward); isForward {
+		next.message = must(wire.Decode(next.frame)) // An input remembers that it was verified.
+	}
+	var isAccepted bool
+	var pause time.Duration
+	if cost := s.measureCost(func() { isAccepted, pause = r.limiter.Screen(p.getReaderState(), p.machine, next.message) }); cost > 0 {
+		r.readyAt += p.reserveCore(cost)
+	}
+	switch r.readyAt += pause; {
+	case !isAccepted:
+		r.finishFrame(next)
+	case r.readyAt-s.now <= wakeUpDelay: // one event fewer for most frames
+		r.postFrame(next)
+	default:
+		s.scheduleAt(r.readyAt, func() { r.postFrame(next) })
+	}
+}
+
+// postFrame passes a frame to the consensus goroutine, and waits for it if the frame is large or the queue is full.
+func (r *reader) postFrame(next delivery) {
+	p := r.process
+	isBlocking := len(next.frame) > consensus.LargeFrameSize || len(p.cpu.events) >= eventQueueLength
+	p.handleEvent(func() {
+		p.sim.chargeCost(itemCost * time.Duration(countItems(next.message)))
+		p.receiveMessage(next)
+		r.isPenalized = r.isPenalized || p.replica.IsIgnoring(next.from.id)
+		if isBlocking {
+			p.sim.scheduleAfter(0, func() { r.finishFrame(next) })
+		}
+	})
+	if !isBlocking {
+		r.finishFrame(next)
+	}
+}
+
+func (r *reader) finishFrame(read delivery) {
+	p := r.process
+	if r.readyAt = max(r.readyAt, p.sim.now); r.isPenalized {
+		r.readyAt, r.isPenalized = r.readyAt+consensus.PenaltyDelay, false
+	}
+	pause, isFlood := r.limiter.Charge(r.readyAt-p.startedAt, p.getReaderState(), read.from.id, read.message, len(read.frame))
+	if isFlood {
+		p.handleEvent(func() { p.replica.ReportFlood(p.readClocks(), read.from.id) })
+	}
+	r.readyAt += pause
+	r.readNextFrame()
+}

@@ -1,0 +1,213 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+)
+
+// SearchConfig selects a search. With one worker and a RunCount, a seed repeats it exactly.
+type SearchConfig struct {
+	Seed        uint64
+	WorkerCount int
+	// MemberCount is the size of every council. Zero mixes sizes from 4 to 31.
+	MemberCount int
+	// RunCount ends the search once that many runs have started, unless it is 0.
+	RunCount int
+	// Report, if not nil, is called for each new finding, one call at a time.
+	Report func(*Finding)
+}
+
+// Finding is a strategy with its score in one class.
+type Finding struct {
+	Class Class `json:"class"`
+	Score
+	Strategy *Strategy `json:"strategy"`
+	// RunNumber counts the runs that the search had finished when it met the strategy.
+	RunNumber int `json:"run_number"`
+}
+
+// SearchSummary describes a finished search.
+type SearchSummary struct {
+	RunCount          int         `json:"run_count"`
+	RunCountByMembers map[int]int `json:"run_count_by_members"`
+	// TruncatedCount counts the runs that ended at the limit on memory.
+	TruncatedCount   int                `json:"truncated_count"`
+	SimulatedSeconds float64            `json:"simulated_seconds"`
+	Worst            map[Class]*Finding `json:"worst"`
+	// Findings holds the shrunk strategies over a bound, except those that only add to an earlier one.
+	Findings []*Finding `json:"findings"`
+}
+
+// The severities of a score. Shrinking preserves them.
+const (
+	severityWithinBound = iota
+	severityOverBound
+	severityHalt
+)
+
+func (s Score) getSeverity() int {
+	switch {
+	case s.Ratio >= haltRatio:
+		return severityHalt
+	case s.Ratio > 1:
+		return severityOverBound
+	}
+	return severityWithinBound
+}
+
+// explains reports that other is no worse than f, and does all that f does.
+func (f *Finding) explains(other *Finding) bool {
+	features := other.Strategy.listFeatures()
+	return f.Class == other.Class && f.getSeverity() >= other.getSeverity() &&
+		!slices.ContainsFunc(f.Strategy.listFeatures(), func(feature string) bool { return !slices.Contains(features, feature) })
+}
+
+// search keeps the worst strategy for each class, council size and set of features. It
+// mutates those, so that one successful attack does not displace the parents of another.
+type search struct {
+	config SearchConfig
+
+	mutex        sync.Mutex
+	startedCount int
+	summary      SearchSummary
+	classes      []Class
+	parents      map[Class][]*Finding
+	parentIndex  map[string]int
+}
+
+// Search looks for the strategies with the worst waits until ctx ends or config.RunCount is reached.
+func Search(ctx context.Context, config SearchConfig) *SearchSummary {
+	s := &search{
+		config: config, parents: make(map[Class][]*Finding), parentIndex: make(map[string]int),
+		summary: SearchSummary{RunCountByMembers: make(map[int]int), Worst: make(map[Class]*Finding), Findings: []*Finding{}},
+	}
+	var workers sync.WaitGroup
+	for worker := range uint64(config.WorkerCount) {
+		workers.Go(func() {
+			g := generator{rand.New(rand.NewPCG(config.Seed, worker)), config.MemberCount}
+			for ctx.Err() == nil {
+				strategy := s.chooseStrategy(g)
+				if strategy == nil {
+					return
+				}
+				for _, finding := range s.runStrategy(ctx, strategy) {
+					if s.considerFinding(finding) {
+						s.addFinding(s.shrinkFinding(ctx, finding))
+					}
+				}
+			}
+		})
+	}
+	workers.Wait()
+	return &s.summary
+}
+
+// chooseStrategy returns the next strategy to run, or nil after the last.
+func (s *search) chooseStrategy(g generator) *Strategy {
+	const minRandomCount = 40
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.startedCount++; s.config.RunCount > 0 && s.startedCount > s.config.RunCount {
+		return nil
+	}
+	if s.startedCount <= minRandomCount || len(s.classes) == 0 || g.IntN(4) == 0 {
+		return g.drawStrategy()
+	}
+	child := g.mutateStrategy(s.chooseParent(g), s.chooseParent(g))
+	if s.config.MemberCount == 0 && g.IntN(2) == 0 { // Otherwise large councils, which score higher, would take all the time.
+		child.MemberCount = min(child.MemberCount, pick(g, memberCounts...))
+	}
+	return child
+}
+
+// chooseParent returns the worst of a few strategies of one class. Half of
+// the time it prefers those within the bound, since the others are known attacks.
+func (s *search) chooseParent(g generator) *Strategy {
+	candidates, maxSeverity := s.parents[pick(g, s.classes...)], g.IntN(2)
+	best := pick(g, candidates...)
+	for range pick(g, 2, 8, 32) {
+		other := pick(g, candidates...)
+		if other.getSeverity() <= maxSeverity && (other.Ratio > best.Ratio || best.getSeverity() > maxSeverity) {
+			best = other
+		}
+	}
+	return best.Strategy
+}
+
+// runStrategy returns the score of strategy in each class that it has one in.
+func (s *search) runStrategy(ctx context.Context, strategy *Strategy) (findings []*Finding) {
+	outcome := RunStrategy(ctx, strategy, nil)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.summary.RunCount++
+	s.summary.RunCountByMembers[strategy.MemberCount]++
+	s.summary.SimulatedSeconds += outcome.SimulatedSeconds
+	if outcome.IsTruncated {
+		s.summary.TruncatedCount++
+	}
+	for _, class := range outcome.ListClasses() {
+		finding := &Finding{class, outcome.Scores[class], strategy, s.summary.RunCount}
+		if worst := s.summary.Worst[class]; worst == nil || finding.Ratio > worst.Ratio {
+			s.summary.Worst[class] = finding
+		}
+		findings = append(findings, finding)
+	}
+	return findings
+}
+
+func (s *search) isExplained(finding *Finding) bool {
+	return slices.ContainsFunc(s.summary.Findings, func(known *Finding) bool { return known.explains(finding) })
+}
+
+// considerFinding keeps finding as a parent if it can still get worse, and reports whether it is a new attack.
+func (s *search) considerFinding(finding *Finding) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if finding.getSeverity() < severityHalt && finding.Ratio != replacementRatio {
+		key := fmt.Sprint(finding.Class, finding.Strategy.MemberCount, finding.Strategy.listFeatures())
+		parents := s.parents[finding.Class]
+		if len(parents) == 0 {
+			s.classes = append(s.classes, finding.Class)
+		}
+		if index, found := s.parentIndex[key]; !found {
+			s.parentIndex[key], s.parents[finding.Class] = len(parents), append(parents, finding)
+		} else if finding.Ratio >= parents[index].Ratio {
+			parents[index] = finding
+		}
+	}
+	return finding.getSeverity() > severityWithinBound && !s.isExplained(finding)
+}
+
+func (s *search) addFinding(finding *Finding) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isExplained(finding) {
+		s.summary.Findings = append(s.summary.Findings, finding)
+		if s.config.Report != nil {
+			s.config.Report(finding)
+		}
+	}
+}
+
+// shrinkFinding applies each simplification that keeps the class and severity of finding.
+// It stops early if another worker has meanwhile found the same attack.
+func (s *search) shrinkFinding(ctx context.Context, finding *Finding) *Finding {
+	for _, simplify := range listSimplifications(finding.Strategy, s.config.MemberCount != 0) {
+		candidate := finding.Strategy.clone()
+		if ctx.Err() != nil || !simplify(candidate) {
+			continue
+		}
+		for _, result := range s.runStrategy(ctx, candidate) {
+			if result.Class == finding.Class && result.getSeverity() >= finding.getSeverity() {
+				result.RunNumber, finding = finding.RunNumber, result
+				if !s.considerFinding(finding) {
+					return finding
+				}
+			}
+		}
+	}
+	return finding
+}
