@@ -31,9 +31,10 @@ type Frame struct {
 	entryBytes int
 	// payload backs the entries of a parsed frame.
 	payload []byte
-	// updateTree sets tree, and updateIndex also one fingerprint for each entry.
+	// updateTree sets tree, and updateIndex also one fingerprint for each entry, and citations.
 	tree         merkle.Extension
 	fingerprints []uint32
+	citations    []keyRecord
 }
 
 // blockSummary holds the header fields that cannot be recomputed.
@@ -104,10 +105,22 @@ func (f *Frame) updateTree() {
 // updateIndex adds the entries that tree and fingerprints lack.
 func (f *Frame) updateIndex() {
 	f.updateTree()
+	f.updateKeys()
+}
+
+func (f *Frame) updateKeys() {
 	entries := f.Entries[len(f.fingerprints):]
 	f.fingerprints = slices.Grow(f.fingerprints, len(entries))
 	for _, entry := range entries {
-		f.fingerprints = append(f.fingerprints, computeEntryFingerprint(entry))
+		summary, err := certificate.PeekEntry(entry)
+		if err != nil || !summary.Kind.HasRequest() {
+			f.fingerprints = append(f.fingerprints, noFingerprint)
+			continue
+		}
+		if key, isCitation := getCitedKey(&summary); isCitation {
+			f.citations = append(f.citations, keyRecord{computeCitationFingerprint(key), uint32(len(f.fingerprints))})
+		}
+		f.fingerprints = append(f.fingerprints, computeFingerprint(summary.Key()))
 	}
 }
 

@@ -83,7 +83,7 @@ func (f *Frame) Parse(data []byte) error {
 		hashes     []Hash
 		compressed []byte
 	)
-	f.Certified, f.fingerprints = nil, f.fingerprints[:0]
+	f.Certified, f.fingerprints, f.citations = nil, f.fingerprints[:0], f.citations[:0]
 	err := parseRecord(frameMagic, data, func(input *cryptobyte.String) bool {
 		return f.Parent.Read(input) && codec.ReadHashes(input, &hashes, 64) && f.Last.Read(input) &&
 			f.readCertified(input) && input.ReadBytes(&compressed, len(*input))

@@ -20,6 +20,8 @@ type segmentIndex interface {
 	// findFingerprint returns the increasing offsets, from the segment's first
 	// entry, of the entries that have the fingerprint.
 	findFingerprint(fingerprint uint32) ([]uint64, error)
+	// findCitations is findFingerprint for citations, if the index has their records.
+	findCitations(fingerprint uint32) (offsets []uint64, isIndexed bool, err error)
 }
 
 // frameRecord describes the end of a frame, which is the start of the next.
@@ -41,6 +43,7 @@ type memoryIndex struct {
 	frames       []frameRecord
 	nodes        []Hash
 	fingerprints []uint32
+	citations    []keyRecord
 }
 
 // add records a frame that has its nodes and fingerprints.
@@ -50,6 +53,9 @@ func (m *memoryIndex) add(frame *Frame, encodedSize int) {
 	}
 	m.End = frame.End()
 	m.frames = append(m.frames, frameRecord{m.End, m.getDataSize() + int64(encodedSize), frame.Last.Hash()})
+	for _, citation := range frame.citations {
+		m.citations = append(m.citations, keyRecord{citation.fingerprint, uint32(len(m.fingerprints)) + citation.offset})
+	}
 	m.fingerprints = append(m.fingerprints, frame.fingerprints...)
 	for tileCount := frame.FirstIndex()>>tileHeight + 1; tileCount <= m.End.LogSize>>tileHeight; tileCount++ {
 		for level := range bits.TrailingZeros64(tileCount) + 1 {

@@ -33,7 +33,12 @@ const (
 
 // encode returns the sealed form of the index.
 func (m *memoryIndex) encode() []byte {
-	bucketStarts, keyRecords := m.encodeKeys()
+	return m.encodeWithRecords(append([]keyRecord{citationMarker}, m.citations...))
+}
+
+// encodeWithRecords encodes the index with extraRecords after those of the request keys.
+func (m *memoryIndex) encodeWithRecords(extraRecords []keyRecord) []byte {
+	bucketStarts, keyRecords := m.encodeKeys(extraRecords)
 	arrays := codec.Encode(len(keyRecords)+len(m.frames)*frameRecordSize+len(m.nodes)*len(Hash{})+pageSize, func(builder *cryptobyte.Builder) {
 		for _, record := range m.frames {
 			record.end.write(builder)
@@ -62,24 +67,33 @@ func (m *memoryIndex) encode() []byte {
 }
 
 // encodeKeys groups the fingerprints by bucket with a counting sort.
-func (m *memoryIndex) encodeKeys() (bucketStarts [bucketCount + 1]uint32, records []byte) {
+func (m *memoryIndex) encodeKeys(extraRecords []keyRecord) (bucketStarts [bucketCount + 1]uint32, records []byte) {
 	for _, fingerprint := range m.fingerprints {
 		if fingerprint != noFingerprint {
 			bucketStarts[fingerprint>>24+1]++
 		}
+	}
+	for _, extra := range extraRecords {
+		bucketStarts[extra.fingerprint>>24+1]++
 	}
 	for bucket := range bucketCount {
 		bucketStarts[bucket+1] += bucketStarts[bucket]
 	}
 	records = make([]byte, keyRecordSize*bucketStarts[bucketCount])
 	next := bucketStarts
+	addRecord := func(fingerprint, offset uint32) {
+		record := records[keyRecordSize*next[fingerprint>>24]:]
+		binary.BigEndian.PutUint32(record[2:], offset)
+		record[0], record[1], record[2] = byte(fingerprint>>16), byte(fingerprint>>8), byte(fingerprint)
+		next[fingerprint>>24]++
+	}
 	for offset, fingerprint := range m.fingerprints {
 		if fingerprint != noFingerprint {
-			record := records[keyRecordSize*next[fingerprint>>24]:]
-			binary.BigEndian.PutUint32(record[2:], uint32(offset))
-			record[0], record[1], record[2] = byte(fingerprint>>16), byte(fingerprint>>8), byte(fingerprint)
-			next[fingerprint>>24]++
+			addRecord(fingerprint, uint32(offset))
 		}
+	}
+	for _, extra := range extraRecords {
+		addRecord(extra.fingerprint, extra.offset)
 	}
 	return bucketStarts, records
 }
@@ -204,5 +218,6 @@ func (s *sealedIndex) findFingerprint(fingerprint uint32) ([]uint64, error) {
 			offsets = append(offsets, uint64(binary.BigEndian.Uint32(records[2:])&uint24Mask))
 		}
 	}
+	slices.Sort(offsets) // a request key and a citation may share a fingerprint
 	return offsets, nil
 }

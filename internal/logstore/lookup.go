@@ -16,14 +16,6 @@ func computeFingerprint(key certificate.RequestKey) uint32 {
 	return max(binary.BigEndian.Uint32(key[:]), noFingerprint+1)
 }
 
-func computeEntryFingerprint(entry []byte) uint32 {
-	summary, err := certificate.PeekEntry(entry)
-	if err != nil || !summary.Kind.HasRequest() {
-		return noFingerprint
-	}
-	return computeFingerprint(summary.Key())
-}
-
 // Lookup returns the indexes of the entries for a request: none, one, or a
 // pending entry and then its decision. idTime is the time in the request's ID.
 // It limits the search to the segments within certificate.RequestWindow of it,
@@ -82,8 +74,5 @@ func (c *cursor) findCandidates(block target, fingerprint uint32) (indexes []uin
 		indexes, err = c.segment.index.findFingerprint(fingerprint)
 		firstIndex, end, err = c.segment.Start.LogSize, c.segment.End, c.reportDamage(err)
 	}
-	for i := range indexes {
-		indexes[i] += firstIndex
-	}
-	return indexes, end, err
+	return addToAll(indexes, firstIndex), end, err
 }

@@ -134,7 +134,8 @@ func (l *virtualLog) encodeFrame(height uint64) []byte {
 }
 
 func (l *virtualLog) encodeIndex(segment SegmentRange) []byte {
-	index := memoryIndex{SegmentRange: segment, fingerprints: []uint32{computeEntryFingerprint(l.buildEntry(segment.Start.LogSize))}}
+	summary, _ := certificate.PeekEntry(l.buildEntry(segment.Start.LogSize))
+	index := memoryIndex{SegmentRange: segment, fingerprints: []uint32{computeFingerprint(summary.Key())}}
 	for height := segment.Start.BlockCount; height < segment.End.BlockCount; height++ {
 		frame := l.buildHeaders(height)
 		index.frames = append(index.frames, frameRecord{frame.End(), int64(len(index.frames) + 1), frame.Last.Hash()})
