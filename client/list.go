@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -106,42 +105,4 @@ func (c *Client) mergeLists(ctx context.Context, signer Signer, isExpected func(
 		listedByAll[index] = counts[index] == len(lists)
 	}
 	return slices.SortedFunc(maps.Values(byIndex), func(a, b *Result) int { return cmp.Compare(a.Certificate.Index, b.Certificate.Index) }), listedByAll, err
-}
-
-// SearchPage is a part of the results of Search.
-type SearchPage struct {
-	// Results are in descending log order.
-	Results []*Result
-	// NextIndex continues the search as endIndex. It is 0 at the start of the log.
-	NextIndex uint64
-}
-
-// Search has one member scan a bounded part of the log below endIndex, or below
-// its end if endIndex is 0, for requests that match all terms and that the signer
-// may read. The results are verified, but the member can leave some out: only a
-// replay of the log is complete.
-func (c *Client) Search(ctx context.Context, signer Signer, terms []string, endIndex uint64) (*SearchPage, error) {
-	request := &bulwarkv1.SearchRequest{EndIndex: endIndex, Terms: terms}
-	return takeFirst(runRead(ctx, c, signer, queryPlan{hedgeDelay: scanHedgeDelay}, func(ctx context.Context, e *endpoint) (*SearchPage, claim, error) {
-		response, err := e.getService().Search(ctx, request)
-		if err != nil {
-			return nil, claimNothing, err
-		}
-		page := &SearchPage{NextIndex: response.GetNextIndex()}
-		limit := cmp.Or(endIndex, math.MaxUint64)
-		for _, encoded := range response.GetCertificates() {
-			result, err := c.verifyEncoded(ctx, e, encoded)
-			if err != nil {
-				return nil, claimNothing, err
-			}
-			if result.Certificate.Index >= limit || result.Entry.Request == nil {
-				return nil, claimNothing, fmt.Errorf("entry %d is out of order or holds no request", result.Certificate.Index)
-			}
-			page.Results, limit = append(page.Results, result), result.Certificate.Index
-		}
-		if page.NextIndex > limit || page.NextIndex == endIndex && endIndex != 0 {
-			return nil, claimNothing, fmt.Errorf("search does not advance: the next index is %d", page.NextIndex)
-		}
-		return page, claimNothing, nil
-	}))
 }

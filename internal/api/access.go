@@ -144,10 +144,14 @@ func (r reader) mayRead(entry *certificate.Entry) bool {
 // could review a request may read its decision, and whoever may revoke an
 // approval may fetch it to do so.
 func (s *Server) checkAccess(caller reader, proved *certificate.Certificate, entry *certificate.Entry) error {
-	if caller.mayRead(entry) || s.mayReadPendingEntry(caller, entry) || caller.mayRevoke(proved, entry) {
+	if s.mayAccess(caller, proved, entry) {
 		return nil
 	}
 	return s.refuse(bulwarkv1.Reason_REASON_PERMISSION_DENIED, "%s takes no part in this entry, and lacks the role %s", caller.Name, certificate.RoleAuditor)
+}
+
+func (s *Server) mayAccess(caller reader, proved *certificate.Certificate, entry *certificate.Entry) bool {
+	return caller.mayRead(entry) || s.mayReadPendingEntry(caller, entry) || caller.mayRevoke(proved, entry)
 }
 
 func (s *Server) mayReadPendingEntry(caller reader, decision *certificate.Entry) bool {

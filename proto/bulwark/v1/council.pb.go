@@ -885,6 +885,250 @@ func (x *GetResponse) GetSummary() *Summary {
 	return nil
 }
 
+type GetHistoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each of at most 64 requests, the index of its pending entry or of its decision.
+	Indexes []uint64 `protobuf:"varint,1,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	// The lowest log index to return.
+	StartIndex    uint64 `protobuf:"varint,2,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHistoryRequest) Reset() {
+	*x = GetHistoryRequest{}
+	mi := &file_bulwark_v1_council_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHistoryRequest) ProtoMessage() {}
+
+func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_bulwark_v1_council_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
+func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetHistoryRequest) GetIndexes() []uint64 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *GetHistoryRequest) GetStartIndex() uint64 {
+	if x != nil {
+		return x.StartIndex
+	}
+	return 0
+}
+
+// A member can leave entries out, so take the union of f + 1 responses.
+type GetHistoryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 64 certificates, in log order and without transitions: the other
+	// entry of each request, and the accepted requests that cite it.
+	Certificates [][]byte `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	// The start_index of the next page, or 0 after the last.
+	NextIndex uint64 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	// One for each of the indexes.
+	Progress      []*Progress `protobuf:"bytes,3,rep,name=progress,proto3" json:"progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHistoryResponse) Reset() {
+	*x = GetHistoryResponse{}
+	mi := &file_bulwark_v1_council_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHistoryResponse) ProtoMessage() {}
+
+func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_bulwark_v1_council_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
+func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GetHistoryResponse) GetCertificates() [][]byte {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
+}
+
+func (x *GetHistoryResponse) GetNextIndex() uint64 {
+	if x != nil {
+		return x.NextIndex
+	}
+	return 0
+}
+
+func (x *GetHistoryResponse) GetProgress() []*Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+// Progress is the part of a request's history that no certificate proves.
+type Progress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False if the entry holds no request, or if the reader may not read it.
+	IsReadable bool `protobuf:"varint,1,opt,name=is_readable,json=isReadable,proto3" json:"is_readable,omitempty"`
+	// The request is an approval whose use window has ended.
+	IsExpired bool `protobuf:"varint,2,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`
+	// The request is pending, and a review by the reader would count.
+	AwaitsReader bool `protobuf:"varint,3,opt,name=awaits_reader,json=awaitsReader,proto3" json:"awaits_reader,omitempty"`
+	// The reviewers that a pending request still needs.
+	Remaining     []*Requirement `protobuf:"bytes,4,rep,name=remaining,proto3" json:"remaining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Progress) Reset() {
+	*x = Progress{}
+	mi := &file_bulwark_v1_council_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Progress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Progress) ProtoMessage() {}
+
+func (x *Progress) ProtoReflect() protoreflect.Message {
+	mi := &file_bulwark_v1_council_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Progress.ProtoReflect.Descriptor instead.
+func (*Progress) Descriptor() ([]byte, []int) {
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Progress) GetIsReadable() bool {
+	if x != nil {
+		return x.IsReadable
+	}
+	return false
+}
+
+func (x *Progress) GetIsExpired() bool {
+	if x != nil {
+		return x.IsExpired
+	}
+	return false
+}
+
+func (x *Progress) GetAwaitsReader() bool {
+	if x != nil {
+		return x.AwaitsReader
+	}
+	return false
+}
+
+func (x *Progress) GetRemaining() []*Requirement {
+	if x != nil {
+		return x.Remaining
+	}
+	return nil
+}
+
+type Requirement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Role          string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Count         uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Requirement) Reset() {
+	*x = Requirement{}
+	mi := &file_bulwark_v1_council_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Requirement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Requirement) ProtoMessage() {}
+
+func (x *Requirement) ProtoReflect() protoreflect.Message {
+	mi := &file_bulwark_v1_council_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Requirement.ProtoReflect.Descriptor instead.
+func (*Requirement) Descriptor() ([]byte, []int) {
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Requirement) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *Requirement) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 type ProveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -897,7 +1141,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[13]
+	mi := &file_bulwark_v1_council_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1153,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[13]
+	mi := &file_bulwark_v1_council_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1166,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{13}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProveRequest) GetIndex() uint64 {
@@ -949,7 +1193,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[14]
+	mi := &file_bulwark_v1_council_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1205,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[14]
+	mi := &file_bulwark_v1_council_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1218,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{14}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProveResponse) GetCertificate() []byte {
@@ -999,7 +1243,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[15]
+	mi := &file_bulwark_v1_council_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1255,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[15]
+	mi := &file_bulwark_v1_council_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1268,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{15}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{19}
 }
 
 type GetStatusResponse struct {
@@ -1057,7 +1301,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[16]
+	mi := &file_bulwark_v1_council_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1313,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[16]
+	mi := &file_bulwark_v1_council_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1326,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{16}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetStatusResponse) GetMemberId() uint32 {
@@ -1219,7 +1463,7 @@ type GetIdentityRequest struct {
 
 func (x *GetIdentityRequest) Reset() {
 	*x = GetIdentityRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[17]
+	mi := &file_bulwark_v1_council_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1475,7 @@ func (x *GetIdentityRequest) String() string {
 func (*GetIdentityRequest) ProtoMessage() {}
 
 func (x *GetIdentityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[17]
+	mi := &file_bulwark_v1_council_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1488,7 @@ func (x *GetIdentityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIdentityRequest.ProtoReflect.Descriptor instead.
 func (*GetIdentityRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{17}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{21}
 }
 
 type GetIdentityResponse struct {
@@ -1257,7 +1501,7 @@ type GetIdentityResponse struct {
 
 func (x *GetIdentityResponse) Reset() {
 	*x = GetIdentityResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[18]
+	mi := &file_bulwark_v1_council_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1513,7 @@ func (x *GetIdentityResponse) String() string {
 func (*GetIdentityResponse) ProtoMessage() {}
 
 func (x *GetIdentityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[18]
+	mi := &file_bulwark_v1_council_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1526,7 @@ func (x *GetIdentityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIdentityResponse.ProtoReflect.Descriptor instead.
 func (*GetIdentityResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{18}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetIdentityResponse) GetPrincipal() string {
@@ -1309,7 +1553,7 @@ type ListPendingRequest struct {
 
 func (x *ListPendingRequest) Reset() {
 	*x = ListPendingRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[19]
+	mi := &file_bulwark_v1_council_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1565,7 @@ func (x *ListPendingRequest) String() string {
 func (*ListPendingRequest) ProtoMessage() {}
 
 func (x *ListPendingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[19]
+	mi := &file_bulwark_v1_council_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1578,7 @@ func (x *ListPendingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPendingRequest.ProtoReflect.Descriptor instead.
 func (*ListPendingRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{19}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListPendingRequest) GetStartIndex() uint64 {
@@ -1356,7 +1600,7 @@ type ListPendingResponse struct {
 
 func (x *ListPendingResponse) Reset() {
 	*x = ListPendingResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[20]
+	mi := &file_bulwark_v1_council_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1612,7 @@ func (x *ListPendingResponse) String() string {
 func (*ListPendingResponse) ProtoMessage() {}
 
 func (x *ListPendingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[20]
+	mi := &file_bulwark_v1_council_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1625,7 @@ func (x *ListPendingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPendingResponse.ProtoReflect.Descriptor instead.
 func (*ListPendingResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{20}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListPendingResponse) GetCertificates() [][]byte {
@@ -1407,7 +1651,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[21]
+	mi := &file_bulwark_v1_council_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1663,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[21]
+	mi := &file_bulwark_v1_council_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1676,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{21}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListEvidenceRequest) GetStartIndex() uint64 {
@@ -1452,7 +1696,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[22]
+	mi := &file_bulwark_v1_council_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1708,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[22]
+	mi := &file_bulwark_v1_council_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1721,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{22}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListEvidenceResponse) GetCertificates() [][]byte {
@@ -1505,7 +1749,7 @@ type DryRunRequest struct {
 
 func (x *DryRunRequest) Reset() {
 	*x = DryRunRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[23]
+	mi := &file_bulwark_v1_council_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1761,7 @@ func (x *DryRunRequest) String() string {
 func (*DryRunRequest) ProtoMessage() {}
 
 func (x *DryRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[23]
+	mi := &file_bulwark_v1_council_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1774,7 @@ func (x *DryRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunRequest.ProtoReflect.Descriptor instead.
 func (*DryRunRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{23}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DryRunRequest) GetRequest() []byte {
@@ -1552,7 +1796,7 @@ type DryRunResponse struct {
 
 func (x *DryRunResponse) Reset() {
 	*x = DryRunResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[24]
+	mi := &file_bulwark_v1_council_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1808,7 @@ func (x *DryRunResponse) String() string {
 func (*DryRunResponse) ProtoMessage() {}
 
 func (x *DryRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[24]
+	mi := &file_bulwark_v1_council_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1821,7 @@ func (x *DryRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunResponse.ProtoReflect.Descriptor instead.
 func (*DryRunResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{24}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DryRunResponse) GetEntry() []byte {
@@ -1602,7 +1846,7 @@ type GetPolicyRequest struct {
 
 func (x *GetPolicyRequest) Reset() {
 	*x = GetPolicyRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[25]
+	mi := &file_bulwark_v1_council_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1858,7 @@ func (x *GetPolicyRequest) String() string {
 func (*GetPolicyRequest) ProtoMessage() {}
 
 func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[25]
+	mi := &file_bulwark_v1_council_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1871,7 @@ func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*GetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{25}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{29}
 }
 
 type GetPolicyResponse struct {
@@ -1639,7 +1883,7 @@ type GetPolicyResponse struct {
 
 func (x *GetPolicyResponse) Reset() {
 	*x = GetPolicyResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[26]
+	mi := &file_bulwark_v1_council_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1895,7 @@ func (x *GetPolicyResponse) String() string {
 func (*GetPolicyResponse) ProtoMessage() {}
 
 func (x *GetPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[26]
+	mi := &file_bulwark_v1_council_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1908,7 @@ func (x *GetPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyResponse.ProtoReflect.Descriptor instead.
 func (*GetPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{26}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetPolicyResponse) GetText() string {
@@ -1686,7 +1930,7 @@ type ListPrincipalsRequest struct {
 
 func (x *ListPrincipalsRequest) Reset() {
 	*x = ListPrincipalsRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[27]
+	mi := &file_bulwark_v1_council_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1942,7 @@ func (x *ListPrincipalsRequest) String() string {
 func (*ListPrincipalsRequest) ProtoMessage() {}
 
 func (x *ListPrincipalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[27]
+	mi := &file_bulwark_v1_council_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1955,7 @@ func (x *ListPrincipalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsRequest.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{27}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListPrincipalsRequest) GetStartName() string {
@@ -1740,7 +1984,7 @@ type ListPrincipalsResponse struct {
 
 func (x *ListPrincipalsResponse) Reset() {
 	*x = ListPrincipalsResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[28]
+	mi := &file_bulwark_v1_council_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1996,7 @@ func (x *ListPrincipalsResponse) String() string {
 func (*ListPrincipalsResponse) ProtoMessage() {}
 
 func (x *ListPrincipalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[28]
+	mi := &file_bulwark_v1_council_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +2009,7 @@ func (x *ListPrincipalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsResponse.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{28}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListPrincipalsResponse) GetPrincipals() []*Principal {
@@ -1798,7 +2042,7 @@ type Principal struct {
 
 func (x *Principal) Reset() {
 	*x = Principal{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[29]
+	mi := &file_bulwark_v1_council_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +2054,7 @@ func (x *Principal) String() string {
 func (*Principal) ProtoMessage() {}
 
 func (x *Principal) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[29]
+	mi := &file_bulwark_v1_council_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +2067,7 @@ func (x *Principal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Principal.ProtoReflect.Descriptor instead.
 func (*Principal) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{29}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Principal) GetName() string {
@@ -1873,7 +2117,7 @@ type PrincipalKey struct {
 
 func (x *PrincipalKey) Reset() {
 	*x = PrincipalKey{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[30]
+	mi := &file_bulwark_v1_council_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +2129,7 @@ func (x *PrincipalKey) String() string {
 func (*PrincipalKey) ProtoMessage() {}
 
 func (x *PrincipalKey) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[30]
+	mi := &file_bulwark_v1_council_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +2142,7 @@ func (x *PrincipalKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrincipalKey.ProtoReflect.Descriptor instead.
 func (*PrincipalKey) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{30}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PrincipalKey) GetPublicKey() string {
@@ -1927,7 +2171,7 @@ type ListResourcesRequest struct {
 
 func (x *ListResourcesRequest) Reset() {
 	*x = ListResourcesRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[31]
+	mi := &file_bulwark_v1_council_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2183,7 @@ func (x *ListResourcesRequest) String() string {
 func (*ListResourcesRequest) ProtoMessage() {}
 
 func (x *ListResourcesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[31]
+	mi := &file_bulwark_v1_council_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2196,7 @@ func (x *ListResourcesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResourcesRequest.ProtoReflect.Descriptor instead.
 func (*ListResourcesRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{31}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListResourcesRequest) GetStartName() string {
@@ -1981,7 +2225,7 @@ type ListResourcesResponse struct {
 
 func (x *ListResourcesResponse) Reset() {
 	*x = ListResourcesResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[32]
+	mi := &file_bulwark_v1_council_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2237,7 @@ func (x *ListResourcesResponse) String() string {
 func (*ListResourcesResponse) ProtoMessage() {}
 
 func (x *ListResourcesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[32]
+	mi := &file_bulwark_v1_council_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2250,7 @@ func (x *ListResourcesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResourcesResponse.ProtoReflect.Descriptor instead.
 func (*ListResourcesResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{32}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListResourcesResponse) GetResources() []*Resource {
@@ -2034,7 +2278,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[33]
+	mi := &file_bulwark_v1_council_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2290,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[33]
+	mi := &file_bulwark_v1_council_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2303,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{33}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Resource) GetName() string {
@@ -2080,15 +2324,22 @@ type SearchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The scan starts below this index, or at the end of the log if it is 0.
 	EndIndex uint64 `protobuf:"varint,1,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
-	// Each term must occur in the principal, ID, action, resource, kind or outcome.
-	Terms         []string `protobuf:"bytes,2,rep,name=terms,proto3" json:"terms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Each of at most 8 terms must occur, in any case, in a field of the request or its decision.
+	Terms []string `protobuf:"bytes,2,rep,name=terms,proto3" json:"terms,omitempty"`
+	// Microseconds since the Unix epoch. Entries are from the start time on and
+	// before the end time. 0 is no limit.
+	StartTimeUs int64 `protobuf:"varint,3,opt,name=start_time_us,json=startTimeUs,proto3" json:"start_time_us,omitempty"`
+	EndTimeUs   int64 `protobuf:"varint,4,opt,name=end_time_us,json=endTimeUs,proto3" json:"end_time_us,omitempty"`
+	// Also returns the entries that may match once the caller has fetched more: a
+	// proposal by its changes, and a request by a later outcome or its use.
+	IncludesCandidates bool `protobuf:"varint,5,opt,name=includes_candidates,json=includesCandidates,proto3" json:"includes_candidates,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[34]
+	mi := &file_bulwark_v1_council_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2351,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[34]
+	mi := &file_bulwark_v1_council_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2364,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{34}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SearchRequest) GetEndIndex() uint64 {
@@ -2130,12 +2381,33 @@ func (x *SearchRequest) GetTerms() []string {
 	return nil
 }
 
+func (x *SearchRequest) GetStartTimeUs() int64 {
+	if x != nil {
+		return x.StartTimeUs
+	}
+	return 0
+}
+
+func (x *SearchRequest) GetEndTimeUs() int64 {
+	if x != nil {
+		return x.EndTimeUs
+	}
+	return 0
+}
+
+func (x *SearchRequest) GetIncludesCandidates() bool {
+	if x != nil {
+		return x.IncludesCandidates
+	}
+	return false
+}
+
 // One call scans at most 16,384 entries, and returns at most 64.
 type SearchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In descending log order.
 	Certificates [][]byte `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
-	// The end_index that continues the scan, or 0 at the start of the log.
+	// The end_index that continues the scan, or 0 at the start of the log or of the time range.
 	NextIndex     uint64 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2143,7 +2415,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[35]
+	mi := &file_bulwark_v1_council_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2427,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[35]
+	mi := &file_bulwark_v1_council_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2440,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{35}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SearchResponse) GetCertificates() [][]byte {
@@ -2239,7 +2511,26 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\"^\n" +
 	"\vGetResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12-\n" +
-	"\asummary\x18\x02 \x01(\v2\x13.bulwark.v1.SummaryR\asummary\"G\n" +
+	"\asummary\x18\x02 \x01(\v2\x13.bulwark.v1.SummaryR\asummary\"N\n" +
+	"\x11GetHistoryRequest\x12\x18\n" +
+	"\aindexes\x18\x01 \x03(\x04R\aindexes\x12\x1f\n" +
+	"\vstart_index\x18\x02 \x01(\x04R\n" +
+	"startIndex\"\x89\x01\n" +
+	"\x12GetHistoryResponse\x12\"\n" +
+	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
+	"\n" +
+	"next_index\x18\x02 \x01(\x04R\tnextIndex\x120\n" +
+	"\bprogress\x18\x03 \x03(\v2\x14.bulwark.v1.ProgressR\bprogress\"\xa6\x01\n" +
+	"\bProgress\x12\x1f\n" +
+	"\vis_readable\x18\x01 \x01(\bR\n" +
+	"isReadable\x12\x1d\n" +
+	"\n" +
+	"is_expired\x18\x02 \x01(\bR\tisExpired\x12#\n" +
+	"\rawaits_reader\x18\x03 \x01(\bR\fawaitsReader\x125\n" +
+	"\tremaining\x18\x04 \x03(\v2\x17.bulwark.v1.RequirementR\tremaining\"7\n" +
+	"\vRequirement\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\tR\x04role\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"G\n" +
 	"\fProveRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12!\n" +
 	"\fentry_digest\x18\x02 \x01(\fR\ventryDigest\"`\n" +
@@ -2325,10 +2616,13 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x02 \x01(\tR\n" +
-	"attributes\"B\n" +
+	"attributes\"\xb7\x01\n" +
 	"\rSearchRequest\x12\x1b\n" +
 	"\tend_index\x18\x01 \x01(\x04R\bendIndex\x12\x14\n" +
-	"\x05terms\x18\x02 \x03(\tR\x05terms\"S\n" +
+	"\x05terms\x18\x02 \x03(\tR\x05terms\x12\"\n" +
+	"\rstart_time_us\x18\x03 \x01(\x03R\vstartTimeUs\x12\x1e\n" +
+	"\vend_time_us\x18\x04 \x01(\x03R\tendTimeUs\x12/\n" +
+	"\x13includes_candidates\x18\x05 \x01(\bR\x12includesCandidates\"S\n" +
 	"\x0eSearchResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +
@@ -2349,13 +2643,15 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x16REASON_UNAUTHENTICATED\x10\v\x12\x1c\n" +
 	"\x18REASON_PERMISSION_DENIED\x10\f\x12\x14\n" +
 	"\x10REASON_NOT_FOUND\x10\r\x12\x13\n" +
-	"\x0fREASON_INTERNAL\x10\x0e2\xa3\b\n" +
+	"\x0fREASON_INTERNAL\x10\x0e2\xf0\b\n" +
 	"\x0eCouncilService\x12?\n" +
 	"\x06Submit\x12\x19.bulwark.v1.SubmitRequest\x1a\x1a.bulwark.v1.SubmitResponse\x12U\n" +
 	"\fSubmitStream\x12\x1f.bulwark.v1.SubmitStreamRequest\x1a .bulwark.v1.SubmitStreamResponse(\x010\x01\x12K\n" +
 	"\n" +
 	"GetCouncil\x12\x1d.bulwark.v1.GetCouncilRequest\x1a\x1e.bulwark.v1.GetCouncilResponse\x126\n" +
-	"\x03Get\x12\x16.bulwark.v1.GetRequest\x1a\x17.bulwark.v1.GetResponse\x12<\n" +
+	"\x03Get\x12\x16.bulwark.v1.GetRequest\x1a\x17.bulwark.v1.GetResponse\x12K\n" +
+	"\n" +
+	"GetHistory\x12\x1d.bulwark.v1.GetHistoryRequest\x1a\x1e.bulwark.v1.GetHistoryResponse\x12<\n" +
 	"\x05Prove\x12\x18.bulwark.v1.ProveRequest\x1a\x19.bulwark.v1.ProveResponse\x12H\n" +
 	"\tGetStatus\x12\x1c.bulwark.v1.GetStatusRequest\x1a\x1d.bulwark.v1.GetStatusResponse\x12N\n" +
 	"\vGetIdentity\x12\x1e.bulwark.v1.GetIdentityRequest\x1a\x1f.bulwark.v1.GetIdentityResponse\x12N\n" +
@@ -2380,7 +2676,7 @@ func file_bulwark_v1_council_proto_rawDescGZIP() []byte {
 }
 
 var file_bulwark_v1_council_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_bulwark_v1_council_proto_goTypes = []any{
 	(Reason)(0),                    // 0: bulwark.v1.Reason
 	(*Refusal)(nil),                // 1: bulwark.v1.Refusal
@@ -2396,29 +2692,33 @@ var file_bulwark_v1_council_proto_goTypes = []any{
 	(*GetCouncilResponse)(nil),     // 11: bulwark.v1.GetCouncilResponse
 	(*GetRequest)(nil),             // 12: bulwark.v1.GetRequest
 	(*GetResponse)(nil),            // 13: bulwark.v1.GetResponse
-	(*ProveRequest)(nil),           // 14: bulwark.v1.ProveRequest
-	(*ProveResponse)(nil),          // 15: bulwark.v1.ProveResponse
-	(*GetStatusRequest)(nil),       // 16: bulwark.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 17: bulwark.v1.GetStatusResponse
-	(*GetIdentityRequest)(nil),     // 18: bulwark.v1.GetIdentityRequest
-	(*GetIdentityResponse)(nil),    // 19: bulwark.v1.GetIdentityResponse
-	(*ListPendingRequest)(nil),     // 20: bulwark.v1.ListPendingRequest
-	(*ListPendingResponse)(nil),    // 21: bulwark.v1.ListPendingResponse
-	(*ListEvidenceRequest)(nil),    // 22: bulwark.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),   // 23: bulwark.v1.ListEvidenceResponse
-	(*DryRunRequest)(nil),          // 24: bulwark.v1.DryRunRequest
-	(*DryRunResponse)(nil),         // 25: bulwark.v1.DryRunResponse
-	(*GetPolicyRequest)(nil),       // 26: bulwark.v1.GetPolicyRequest
-	(*GetPolicyResponse)(nil),      // 27: bulwark.v1.GetPolicyResponse
-	(*ListPrincipalsRequest)(nil),  // 28: bulwark.v1.ListPrincipalsRequest
-	(*ListPrincipalsResponse)(nil), // 29: bulwark.v1.ListPrincipalsResponse
-	(*Principal)(nil),              // 30: bulwark.v1.Principal
-	(*PrincipalKey)(nil),           // 31: bulwark.v1.PrincipalKey
-	(*ListResourcesRequest)(nil),   // 32: bulwark.v1.ListResourcesRequest
-	(*ListResourcesResponse)(nil),  // 33: bulwark.v1.ListResourcesResponse
-	(*Resource)(nil),               // 34: bulwark.v1.Resource
-	(*SearchRequest)(nil),          // 35: bulwark.v1.SearchRequest
-	(*SearchResponse)(nil),         // 36: bulwark.v1.SearchResponse
+	(*GetHistoryRequest)(nil),      // 14: bulwark.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),     // 15: bulwark.v1.GetHistoryResponse
+	(*Progress)(nil),               // 16: bulwark.v1.Progress
+	(*Requirement)(nil),            // 17: bulwark.v1.Requirement
+	(*ProveRequest)(nil),           // 18: bulwark.v1.ProveRequest
+	(*ProveResponse)(nil),          // 19: bulwark.v1.ProveResponse
+	(*GetStatusRequest)(nil),       // 20: bulwark.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 21: bulwark.v1.GetStatusResponse
+	(*GetIdentityRequest)(nil),     // 22: bulwark.v1.GetIdentityRequest
+	(*GetIdentityResponse)(nil),    // 23: bulwark.v1.GetIdentityResponse
+	(*ListPendingRequest)(nil),     // 24: bulwark.v1.ListPendingRequest
+	(*ListPendingResponse)(nil),    // 25: bulwark.v1.ListPendingResponse
+	(*ListEvidenceRequest)(nil),    // 26: bulwark.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),   // 27: bulwark.v1.ListEvidenceResponse
+	(*DryRunRequest)(nil),          // 28: bulwark.v1.DryRunRequest
+	(*DryRunResponse)(nil),         // 29: bulwark.v1.DryRunResponse
+	(*GetPolicyRequest)(nil),       // 30: bulwark.v1.GetPolicyRequest
+	(*GetPolicyResponse)(nil),      // 31: bulwark.v1.GetPolicyResponse
+	(*ListPrincipalsRequest)(nil),  // 32: bulwark.v1.ListPrincipalsRequest
+	(*ListPrincipalsResponse)(nil), // 33: bulwark.v1.ListPrincipalsResponse
+	(*Principal)(nil),              // 34: bulwark.v1.Principal
+	(*PrincipalKey)(nil),           // 35: bulwark.v1.PrincipalKey
+	(*ListResourcesRequest)(nil),   // 36: bulwark.v1.ListResourcesRequest
+	(*ListResourcesResponse)(nil),  // 37: bulwark.v1.ListResourcesResponse
+	(*Resource)(nil),               // 38: bulwark.v1.Resource
+	(*SearchRequest)(nil),          // 39: bulwark.v1.SearchRequest
+	(*SearchResponse)(nil),         // 40: bulwark.v1.SearchResponse
 }
 var file_bulwark_v1_council_proto_depIdxs = []int32{
 	0,  // 0: bulwark.v1.Refusal.reason:type_name -> bulwark.v1.Reason
@@ -2428,43 +2728,47 @@ var file_bulwark_v1_council_proto_depIdxs = []int32{
 	9,  // 4: bulwark.v1.SubmitStreamResponse.refusals:type_name -> bulwark.v1.TaggedRefusal
 	1,  // 5: bulwark.v1.TaggedRefusal.refusal:type_name -> bulwark.v1.Refusal
 	2,  // 6: bulwark.v1.GetResponse.summary:type_name -> bulwark.v1.Summary
-	2,  // 7: bulwark.v1.ProveResponse.summary:type_name -> bulwark.v1.Summary
-	30, // 8: bulwark.v1.ListPrincipalsResponse.principals:type_name -> bulwark.v1.Principal
-	31, // 9: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
-	34, // 10: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
-	3,  // 11: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
-	5,  // 12: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
-	10, // 13: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
-	12, // 14: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
-	14, // 15: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
-	16, // 16: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
-	18, // 17: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
-	20, // 18: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
-	22, // 19: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
-	24, // 20: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
-	26, // 21: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
-	28, // 22: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
-	32, // 23: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
-	35, // 24: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
-	4,  // 25: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
-	7,  // 26: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
-	11, // 27: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
-	13, // 28: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
-	15, // 29: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
-	17, // 30: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
-	19, // 31: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
-	21, // 32: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
-	23, // 33: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
-	25, // 34: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
-	27, // 35: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
-	29, // 36: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
-	33, // 37: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
-	36, // 38: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
-	25, // [25:39] is the sub-list for method output_type
-	11, // [11:25] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	16, // 7: bulwark.v1.GetHistoryResponse.progress:type_name -> bulwark.v1.Progress
+	17, // 8: bulwark.v1.Progress.remaining:type_name -> bulwark.v1.Requirement
+	2,  // 9: bulwark.v1.ProveResponse.summary:type_name -> bulwark.v1.Summary
+	34, // 10: bulwark.v1.ListPrincipalsResponse.principals:type_name -> bulwark.v1.Principal
+	35, // 11: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
+	38, // 12: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
+	3,  // 13: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
+	5,  // 14: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
+	10, // 15: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
+	12, // 16: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
+	14, // 17: bulwark.v1.CouncilService.GetHistory:input_type -> bulwark.v1.GetHistoryRequest
+	18, // 18: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
+	20, // 19: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
+	22, // 20: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
+	24, // 21: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
+	26, // 22: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
+	28, // 23: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
+	30, // 24: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
+	32, // 25: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
+	36, // 26: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
+	39, // 27: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
+	4,  // 28: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
+	7,  // 29: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
+	11, // 30: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
+	13, // 31: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
+	15, // 32: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
+	19, // 33: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
+	21, // 34: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
+	23, // 35: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
+	25, // 36: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
+	27, // 37: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
+	29, // 38: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
+	31, // 39: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
+	33, // 40: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
+	37, // 41: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
+	40, // 42: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
+	28, // [28:43] is the sub-list for method output_type
+	13, // [13:28] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_bulwark_v1_council_proto_init() }
@@ -2478,7 +2782,7 @@ func file_bulwark_v1_council_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulwark_v1_council_proto_rawDesc), len(file_bulwark_v1_council_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

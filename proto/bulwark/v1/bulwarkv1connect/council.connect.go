@@ -46,6 +46,9 @@ const (
 	CouncilServiceGetCouncilProcedure = "/bulwark.v1.CouncilService/GetCouncil"
 	// CouncilServiceGetProcedure is the fully-qualified name of the CouncilService's Get RPC.
 	CouncilServiceGetProcedure = "/bulwark.v1.CouncilService/Get"
+	// CouncilServiceGetHistoryProcedure is the fully-qualified name of the CouncilService's GetHistory
+	// RPC.
+	CouncilServiceGetHistoryProcedure = "/bulwark.v1.CouncilService/GetHistory"
 	// CouncilServiceProveProcedure is the fully-qualified name of the CouncilService's Prove RPC.
 	CouncilServiceProveProcedure = "/bulwark.v1.CouncilService/Prove"
 	// CouncilServiceGetStatusProcedure is the fully-qualified name of the CouncilService's GetStatus
@@ -87,6 +90,8 @@ type CouncilServiceClient interface {
 	GetCouncil(context.Context, *v1.GetCouncilRequest) (*v1.GetCouncilResponse, error)
 	// Reader. Get returns the current decision for a request.
 	Get(context.Context, *v1.GetRequest) (*v1.GetResponse, error)
+	// Reader. GetHistory returns the reviews, the decision and the use of requests.
+	GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error)
 	// Reader. Prove returns a certificate for an entry under the latest header.
 	Prove(context.Context, *v1.ProveRequest) (*v1.ProveResponse, error)
 	// Reader. GetStatus describes this member, even while it is catching up.
@@ -142,6 +147,12 @@ func NewCouncilServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+CouncilServiceGetProcedure,
 			connect.WithSchema(councilServiceMethods.ByName("Get")),
+			connect.WithClientOptions(opts...),
+		),
+		getHistory: connect.NewClient[v1.GetHistoryRequest, v1.GetHistoryResponse](
+			httpClient,
+			baseURL+CouncilServiceGetHistoryProcedure,
+			connect.WithSchema(councilServiceMethods.ByName("GetHistory")),
 			connect.WithClientOptions(opts...),
 		),
 		prove: connect.NewClient[v1.ProveRequest, v1.ProveResponse](
@@ -213,6 +224,7 @@ type councilServiceClient struct {
 	submitStream   *connect.Client[v1.SubmitStreamRequest, v1.SubmitStreamResponse]
 	getCouncil     *connect.Client[v1.GetCouncilRequest, v1.GetCouncilResponse]
 	get            *connect.Client[v1.GetRequest, v1.GetResponse]
+	getHistory     *connect.Client[v1.GetHistoryRequest, v1.GetHistoryResponse]
 	prove          *connect.Client[v1.ProveRequest, v1.ProveResponse]
 	getStatus      *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	getIdentity    *connect.Client[v1.GetIdentityRequest, v1.GetIdentityResponse]
@@ -251,6 +263,15 @@ func (c *councilServiceClient) GetCouncil(ctx context.Context, req *v1.GetCounci
 // Get calls bulwark.v1.CouncilService.Get.
 func (c *councilServiceClient) Get(ctx context.Context, req *v1.GetRequest) (*v1.GetResponse, error) {
 	response, err := c.get.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetHistory calls bulwark.v1.CouncilService.GetHistory.
+func (c *councilServiceClient) GetHistory(ctx context.Context, req *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error) {
+	response, err := c.getHistory.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -359,6 +380,8 @@ type CouncilServiceHandler interface {
 	GetCouncil(context.Context, *v1.GetCouncilRequest) (*v1.GetCouncilResponse, error)
 	// Reader. Get returns the current decision for a request.
 	Get(context.Context, *v1.GetRequest) (*v1.GetResponse, error)
+	// Reader. GetHistory returns the reviews, the decision and the use of requests.
+	GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error)
 	// Reader. Prove returns a certificate for an entry under the latest header.
 	Prove(context.Context, *v1.ProveRequest) (*v1.ProveResponse, error)
 	// Reader. GetStatus describes this member, even while it is catching up.
@@ -410,6 +433,12 @@ func NewCouncilServiceHandler(svc CouncilServiceHandler, opts ...connect.Handler
 		CouncilServiceGetProcedure,
 		svc.Get,
 		connect.WithSchema(councilServiceMethods.ByName("Get")),
+		connect.WithHandlerOptions(opts...),
+	)
+	councilServiceGetHistoryHandler := connect.NewUnaryHandlerSimple(
+		CouncilServiceGetHistoryProcedure,
+		svc.GetHistory,
+		connect.WithSchema(councilServiceMethods.ByName("GetHistory")),
 		connect.WithHandlerOptions(opts...),
 	)
 	councilServiceProveHandler := connect.NewUnaryHandlerSimple(
@@ -482,6 +511,8 @@ func NewCouncilServiceHandler(svc CouncilServiceHandler, opts ...connect.Handler
 			councilServiceGetCouncilHandler.ServeHTTP(w, r)
 		case CouncilServiceGetProcedure:
 			councilServiceGetHandler.ServeHTTP(w, r)
+		case CouncilServiceGetHistoryProcedure:
+			councilServiceGetHistoryHandler.ServeHTTP(w, r)
 		case CouncilServiceProveProcedure:
 			councilServiceProveHandler.ServeHTTP(w, r)
 		case CouncilServiceGetStatusProcedure:
@@ -525,6 +556,10 @@ func (UnimplementedCouncilServiceHandler) GetCouncil(context.Context, *v1.GetCou
 
 func (UnimplementedCouncilServiceHandler) Get(context.Context, *v1.GetRequest) (*v1.GetResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulwark.v1.CouncilService.Get is not implemented"))
+}
+
+func (UnimplementedCouncilServiceHandler) GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulwark.v1.CouncilService.GetHistory is not implemented"))
 }
 
 func (UnimplementedCouncilServiceHandler) Prove(context.Context, *v1.ProveRequest) (*v1.ProveResponse, error) {

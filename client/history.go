@@ -1,0 +1,187 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
+)
+
+// maxHistoryBatchSize is the number of requests that a member takes in one call.
+const maxHistoryBatchSize = 64
+
+// Use says what became of an approval.
+type Use string
+
+// The uses. All but UseUnused are permanent.
+const (
+	UseUnused   Use = "unused"
+	UseRedeemed Use = "redeemed"
+	UseRevoked  Use = "revoked"
+	UseExpired  Use = "expired"
+)
+
+// History is what the log holds about one request. Each entry is verified, and
+// the entries are the union from f + 1 members, so no liar can hide one. An
+// honest member may lack the last 3 seconds: only a redemption proves that an
+// approval was unused.
+type History struct {
+	// Entries holds, in log order, the request's own entries and its accepted
+	// reviews, cancellation, redemptions and revocation.
+	Entries []*Result
+	// Current is the decision, or else the pending entry.
+	Current *Result
+	// Use is empty unless Current is an approval.
+	Use Use
+	// Remaining are the reviewers that a pending request still needs, and
+	// AwaitsSigner says that a review by the signer would count. f + 1 members agree on both.
+	Remaining    []certificate.Requirement
+	AwaitsSigner bool
+}
+
+// IsFinal reports whether the history can no longer change.
+func (h *History) IsFinal() bool { return !h.Current.IsPending() && h.Use != UseUnused }
+
+// ListCitations returns the entries whose requests cite this one and are of one of kinds.
+func (h *History) ListCitations(kinds ...certificate.RequestKind) []*Result {
+	return slices.DeleteFunc(slices.Clone(h.Entries), func(result *Result) bool {
+		return result.Entry.Request.Key() == h.Current.Entry.Request.Key() || !slices.Contains(kinds, result.Entry.Request.Kind)
+	})
+}
+
+// GetHistory returns the history of the request that known holds.
+func (c *Client) GetHistory(ctx context.Context, signer Signer, known *Result) (*History, error) {
+	history, err := takeFirst(c.GetHistories(ctx, signer, []*Result{known}))
+	if err == nil && history == nil {
+		err = &RefusalError{Reason: bulwarkv1.Reason_REASON_PERMISSION_DENIED, Message: fmt.Sprintf("the signer may not read entry %d", known.Certificate.Index)}
+	}
+	return history, err
+}
+
+// GetHistories is GetHistory for each of known. A history is nil if the signer may not read it.
+func (c *Client) GetHistories(ctx context.Context, signer Signer, known []*Result) (histories []*History, err error) {
+	if slices.ContainsFunc(known, func(result *Result) bool { return result.Entry.Request == nil }) {
+		return nil, errors.New("an entry without a request has no history")
+	}
+	plan := queryPlan{needsAgreement: true, hedgeDelay: scanHedgeDelay}
+	for batch := range slices.Chunk(known, maxHistoryBatchSize) {
+		answers, err := runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (historyAnswer, claim, error) {
+			answer, err := c.fetchHistories(ctx, e, batch)
+			return answer, answer.getClaim(), err
+		})
+		if err != nil {
+			return nil, err
+		}
+		for i, result := range batch {
+			histories = append(histories, mergeHistory(result, answers[0].progress[i], answers))
+		}
+	}
+	return histories, nil
+}
+
+// historyAnswer is one member's answer for a batch of requests.
+type historyAnswer struct {
+	// entries is keyed by the request whose history they are part of.
+	entries  map[certificate.RequestKey][]*Result
+	progress []*bulwarkv1.Progress
+}
+
+func (a historyAnswer) getClaim() claim {
+	text := []byte("progress")
+	for _, progress := range a.progress {
+		text = fmt.Appendln(text, progress.GetIsReadable(), progress.GetIsExpired(), progress.GetAwaitsReader())
+		for _, requirement := range progress.GetRemaining() {
+			text = fmt.Appendf(text, "%d %q", requirement.GetCount(), requirement.GetRole())
+		}
+	}
+	return claim(text)
+}
+
+func (c *Client) fetchHistories(ctx context.Context, e *endpoint, batch []*Result) (historyAnswer, error) {
+	answer, message := historyAnswer{entries: map[certificate.RequestKey][]*Result{}}, &bulwarkv1.GetHistoryRequest{}
+	for _, result := range batch {
+		message.Indexes = append(message.Indexes, result.Certificate.Index)
+		answer.entries[result.Entry.Request.Key()] = nil
+	}
+	for {
+		response, err := e.getService().GetHistory(ctx, message)
+		if err != nil {
+			return answer, err
+		}
+		if answer.progress = response.GetProgress(); len(answer.progress) != len(batch) {
+			return answer, fmt.Errorf("got the progress of %d requests, expected %d", len(answer.progress), len(batch))
+		}
+		for _, encoded := range response.GetCertificates() {
+			result, err := c.verifyEncoded(ctx, e, encoded)
+			if err != nil {
+				return answer, err
+			}
+			if result.Certificate.Index < message.GetStartIndex() || !answer.addEntry(result) {
+				return answer, fmt.Errorf("entry %d is out of order or belongs to no requested history", result.Certificate.Index)
+			}
+			message.StartIndex = result.Certificate.Index + 1
+		}
+		if response.GetNextIndex() == 0 || len(response.GetCertificates()) == 0 {
+			return answer, nil
+		}
+	}
+}
+
+// addEntry reports whether result is an entry or an accepted citation of a requested history.
+func (a historyAnswer) addEntry(result *Result) bool {
+	request := result.Entry.Request
+	if request == nil {
+		return false
+	}
+	key := request.Key()
+	if request.Kind.HasTarget() {
+		if key = request.Target.Key(); result.Entry.Decision.Outcome != certificate.OutcomeAccepted {
+			return false
+		}
+	}
+	_, isRequested := a.entries[key]
+	if isRequested {
+		a.entries[key] = append(a.entries[key], result)
+	}
+	return isRequested
+}
+
+func mergeHistory(known *Result, progress *bulwarkv1.Progress, answers []historyAnswer) *History {
+	if !progress.GetIsReadable() {
+		return nil
+	}
+	key, byIndex := known.Entry.Request.Key(), map[uint64]*Result{}
+	for _, answer := range answers {
+		for _, result := range answer.entries[key] {
+			byIndex[result.Certificate.Index] = result
+		}
+	}
+	byIndex[known.Certificate.Index] = known
+	history := &History{}
+	for _, index := range slices.Sorted(maps.Keys(byIndex)) {
+		if history.Entries = append(history.Entries, byIndex[index]); byIndex[index].Entry.Request.Key() == key {
+			history.Current = byIndex[index]
+		}
+	}
+	switch {
+	case history.Current.IsPending():
+		history.AwaitsSigner = progress.GetAwaitsReader()
+		for _, requirement := range progress.GetRemaining() {
+			history.Remaining = append(history.Remaining, certificate.Requirement{Role: requirement.GetRole(), Count: uint8(requirement.GetCount())})
+		}
+	case !history.Current.Entry.IsApproval():
+	case len(history.ListCitations(certificate.RequestRevoke)) > 0:
+		history.Use = UseRevoked
+	case len(history.ListCitations(certificate.RequestRedeem)) > 0:
+		history.Use = UseRedeemed
+	case progress.GetIsExpired():
+		history.Use = UseExpired
+	default:
+		history.Use = UseUnused
+	}
+	return history
+}
