@@ -107,8 +107,8 @@ func registerReviewMetrics(factory promauto.Factory, m *member) {
 		Name: "bulwark_oldest_pending_age_seconds", Help: "Time for which the oldest pending request has waited for reviewers, or 0 if none waits.",
 	}, func() float64 {
 		directory := m.ledger.Machine.Directory()
-		if pending := directory.ListPending(); len(pending) > 0 {
-			return directory.Time().Sub(pending[0].Time).Seconds()
+		for oldest := range directory.IteratePending(0) {
+			return directory.Time().Sub(oldest.Time).Seconds()
 		}
 		return 0
 	})

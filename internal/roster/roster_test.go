@@ -121,6 +121,8 @@ func TestErrorsNameTheRowAndCause(t *testing.T) {
 		{"engineer;manager", "scada", `line 2: column roles: role "scada" differs from the role "SCADA"`},
 		{"engineer;manager", "Crew;crew", `line 2: column roles: role "crew" differs from the role "Crew"`},
 		{"auditor", "AUDITOR", `line 4: column roles: role "AUDITOR" differs`},
+		{joseKey, `"expiry-time=""20200101"" ` + joseKey + `"`, "expiry-time"},
+		{joseKey, "restrict " + joseKey, "line 3: column public_key"},
 		{"jose,", "principal,site,public_key,full_name,roles,grade:int,on_call:bool\njose,", "line 3: row looks like a header"},
 		{"full_name", "Name", "header on line 1: the council sets the attribute name itself"},
 		{"principal", "user", "no header with a column"},
