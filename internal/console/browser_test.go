@@ -92,9 +92,9 @@ func TestPageInChromium(t *testing.T) {
 	b, council := startBrowser(t), apitest.Start(t, 10)
 	c := council.Connect(client.Options{})
 	const markup = `<img src=x onerror="document.title='injected'">`
-	hostile := certificate.Request{Action: markup, Resource: "gate\u202e1000"}
+	hostile := certificate.Request{Action: markup, Resource: "gate"}
 	var err error
-	if hostile.Context, err = certificate.NewContext(map[string]any{"serial": int64(9007199254740993)}); err != nil {
+	if hostile.Context, err = certificate.NewContext(map[string]any{"serial": int64(9007199254740993), "unit": "gate\u202e1000"}); err != nil {
 		t.Fatal(err)
 	}
 	approval := apitest.Submit(t, c, "eng-0000", apitest.NewOpening(20), certificate.OutcomeApproved)
