@@ -120,6 +120,14 @@ groups:
           summary: The task {{ $labels.task }} of {{ $labels.instance }} keeps failing.
           runbook: docs/runbooks.md#other-alerts
 
+      - alert: BulwarkArchiveBehind
+        expr: bulwark_unarchived_segments{job="bulwark"} > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: Member {{ $labels.instance }} has sealed segments that are not in the archive.
+          runbook: docs/runbooks.md#other-alerts
+
       - alert: BulwarkOverloaded
         expr: rate(bulwark_api_refusals_total{job="bulwark", reason="overloaded"}[5m]) > 0
         for: 10m

@@ -66,6 +66,18 @@ tests:
         eval_time: 22m
         exp_samples: []
 
+  - name: an upload stalls, and another takes ten minutes
+    interval: 1m
+    input_series:
+      - {series: 'bulwark_block_time_seconds{job="bulwark", instance="0"}', values: 0+60x70}
+      - {series: 'bulwark_unarchived_segments{job="bulwark", instance="0"}', values: 1x9 0x60}
+      - {series: 'bulwark_unarchived_segments{job="bulwark", instance="1"}', values: 1x70}
+    promql_expr_test:
+      - expr: ALERTS{alertname="BulwarkArchiveBehind", alertstate="firing"}
+        eval_time: 65m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="BulwarkArchiveBehind", alertstate="firing", instance="1", job="bulwark", severity="ticket"}', value: 1}
+
   - name: no member can be scraped
     interval: 1m
     input_series:

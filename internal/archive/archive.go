@@ -15,6 +15,7 @@ import (
 	"net/url"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -45,6 +46,10 @@ type Archive struct {
 // Credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or else
 // from the AWS shared credentials file; without them requests are anonymous.
 func Open(rawURL, region string, councilID certificate.Hash) (*Archive, error) {
+	return openArchive(rawURL, region, councilID, defaultStallTimeout)
+}
+
+func openArchive(rawURL, region string, councilID certificate.Hash, stallTimeout time.Duration) (*Archive, error) {
 	location, err := url.Parse(rawURL)
 	// The message leaves out rawURL, which may hold a password.
 	if err != nil || location.Scheme != "https" && location.Scheme != "http" || location.Host == "" || location.User != nil || location.RawQuery != "" {
@@ -54,10 +59,15 @@ func Open(rawURL, region string, councilID certificate.Hash) (*Archive, error) {
 	if err := s3utils.CheckValidBucketName(bucket); err != nil {
 		return nil, fmt.Errorf("archive URL %s: %w", location, err)
 	}
+	transport, err := newTransport(location.Scheme == "https", stallTimeout)
+	if err != nil {
+		return nil, err
+	}
 	client, err := minio.New(location.Host, &minio.Options{
 		Creds:      credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
 		Secure:     location.Scheme == "https",
 		Region:     cmp.Or(region, defaultRegion),
+		Transport:  transport,
 		MaxRetries: maxAttemptCount,
 	})
 	if err != nil {

@@ -10,17 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/minio/minio-go/v7"
-
 	"github.com/bulwark-council/bulwark/internal/logstore"
 )
 
-const (
-	// segmentTimeout bounds the upload or the verification of one segment.
-	segmentTimeout = time.Hour
-	// uploadPartSize is the memory that an upload holds.
-	uploadPartSize = 16 << 20
-)
+// segmentTimeout bounds the upload or the verification of one segment.
+const segmentTimeout = time.Hour
 
 // Archiver uploads a store's sealed segments, evicts the old ones and scrubs their copies.
 type Archiver struct {
@@ -31,8 +25,9 @@ type Archiver struct {
 	logger   *slog.Logger
 
 	// archived holds the first heights of the segments seen in the archive.
-	archived        map[uint64]bool
-	unarchivedCount atomic.Int64
+	archived map[uint64]bool
+	// archivedCount is len(archived), for other goroutines.
+	archivedCount atomic.Int64
 
 	// scrubbedAt is when the scrub of the segment before scrubOrdinal was due.
 	scrubbedAt   time.Time
@@ -46,15 +41,23 @@ func NewArchiver(archive *Archive, store *logstore.Store, config Config, throttl
 	return &Archiver{archive: archive, store: store, config: config, throttle: throttle, logger: logger, archived: make(map[uint64]bool)}
 }
 
-// CountUnarchived returns the number of sealed segments that the last pass did
-// not find in the archive. It is safe for concurrent use.
-func (a *Archiver) CountUnarchived() int { return int(a.unarchivedCount.Load()) }
+// CountUnarchived returns the number of sealed segments that have not been seen
+// in the archive. It is safe for concurrent use, and current during a pass.
+func (a *Archiver) CountUnarchived() int {
+	return max(len(a.store.ListSealed())-int(a.archivedCount.Load()), 0)
+}
+
+func (a *Archiver) setArchived(segment logstore.SegmentRange, isArchived bool) {
+	if a.archived[segment.Start.BlockCount] = true; !isArchived {
+		delete(a.archived, segment.Start.BlockCount)
+	}
+	a.archivedCount.Store(int64(len(a.archived)))
+}
 
 // Synchronize makes one pass over the sealed segments. It skips a segment that
 // is damaged on either side, and stops at any other error.
 func (a *Archiver) Synchronize(ctx context.Context) error {
 	sealed := a.store.ListSealed()
-	defer func() { a.unarchivedCount.Store(int64(len(a.listUnarchived(sealed)))) }()
 	if err := a.refreshListing(ctx, sealed); err != nil {
 		return err
 	}
@@ -97,7 +100,7 @@ func (a *Archiver) refreshListing(ctx context.Context, sealed []logstore.SealedS
 			break
 		}
 		if unarchived[0].SegmentRange == object.SegmentRange {
-			a.archived[object.Start.BlockCount] = true
+			a.setArchived(object.SegmentRange, true)
 		}
 	}
 	return nil
@@ -111,35 +114,33 @@ func (a *Archiver) synchronizeSegment(ctx context.Context, segment logstore.Segm
 	ctx, cancel := context.WithTimeout(ctx, segmentTimeout)
 	defer cancel()
 	if !a.archived[height] {
-		if err := a.uploadSegment(ctx, segment); err != nil || !isExpired {
+		if err := a.uploadSegment(ctx, segment, false); err != nil || !isExpired {
 			return err
 		}
 	}
 	err := a.evictSegment(ctx, segment)
 	if errors.Is(err, logstore.ErrDamaged) && !a.config.IsReadOnly {
 		// upload refuses a damaged local file, so this replaces only a damaged object.
-		err = errors.Join(err, a.uploadSegment(ctx, segment))
+		err = errors.Join(err, a.uploadSegment(ctx, segment, true))
 	} else if err != nil {
-		delete(a.archived, height) // the object may have been deleted
+		a.setArchived(segment, false) // the object may have been deleted
 	}
 	return err
 }
 
-func (a *Archiver) uploadSegment(ctx context.Context, segment logstore.SegmentRange) error {
+// uploadSegment keeps an object that another member has uploaded meanwhile, unless canReplace is set.
+func (a *Archiver) uploadSegment(ctx context.Context, segment logstore.SegmentRange, canReplace bool) error {
 	err := a.store.Scrub(ctx, segment.Start.BlockCount, a.throttle)
 	if err == nil {
 		err = a.store.ExportSegment(segment, func(file *io.SectionReader) error {
-			options := minio.PutObjectOptions{ContentType: "application/octet-stream", SendContentMd5: true, PartSize: uploadPartSize, NumThreads: 1}
-			body := throttledReader{ctx, file, a.throttle}
-			_, err := a.archive.client.Client.PutObject(ctx, a.archive.bucket, a.archive.prefix+segment.FileName(), body, file.Size(), options)
-			return err
+			return a.archive.putObject(ctx, segment.FileName(), throttledReader{ctx, file, a.throttle}, file.Size(), canReplace)
 		})
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, errObjectExists) {
 		return fmt.Errorf("upload %s: %w", segment.FileName(), err)
 	}
-	a.archived[segment.Start.BlockCount] = true
-	a.logger.Info("archived a log segment", "name", segment.FileName())
+	a.setArchived(segment, true)
+	a.logger.Info("archived a log segment", "name", segment.FileName(), "by_another_member", err != nil)
 	return nil
 }
 

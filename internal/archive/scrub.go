@@ -45,7 +45,7 @@ func (a *Archiver) Scrub(ctx context.Context, now time.Time) error {
 		}
 		a.store.ReportDamagedCopy(segment.SegmentRange, height, err)
 		if !segment.IsEvicted && !a.config.IsReadOnly {
-			err = errors.Join(err, a.uploadSegment(ctx, segment.SegmentRange))
+			err = errors.Join(err, a.uploadSegment(ctx, segment.SegmentRange, errors.Is(err, logstore.ErrDamaged)))
 		}
 	}
 	a.scrubbedAt, a.scrubOrdinal = a.scrubbedAt.Add(interval), a.scrubOrdinal+1

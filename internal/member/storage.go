@@ -48,6 +48,11 @@ func (m *member) startStorage() error {
 }
 
 func (m *member) startArchiver(factory promauto.Factory) error {
+	countUnarchived := func() int { return 0 }
+	defer func() {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "bulwark_unarchived_segments", Help: "Sealed segments that are not in the archive; 0 without an archive."},
+			func() float64 { return float64(countUnarchived()) })
+	}()
 	config, err := archive.LoadConfig(m.directory.Path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -60,8 +65,7 @@ func (m *member) startArchiver(factory promauto.Factory) error {
 		return err
 	}
 	archiver := archive.NewArchiver(bucket, m.ledger.Store, config, newThrottle(archiveBytesPerSecond), m.logger)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "bulwark_unarchived_segments", Help: "Sealed segments that are not in the archive."},
-		func() float64 { return float64(archiver.CountUnarchived()) })
+	countUnarchived = archiver.CountUnarchived
 	m.runStorageTask("archive", factory, func() error {
 		return errors.Join(archiver.Synchronize(m.ctx), archiver.Scrub(m.ctx, time.Now()))
 	})
