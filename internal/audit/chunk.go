@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sort"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/archive"
 	"github.com/bulwark-council/bulwark/internal/logstore"
 	"github.com/bulwark-council/bulwark/internal/merkle"
 )
@@ -46,23 +49,33 @@ func (f *Fault) Error() string {
 type chunk struct {
 	start position
 	last  certificate.Header
-	// blocks is nil after a read with discardBlocks.
-	blocks []*certificate.Block
+	// blocks and entries hold what the readMode asked for.
+	blocks  []*certificate.Block
+	entries []indexedEntry
+}
+
+type indexedEntry struct {
+	index uint64
+	data  []byte
 }
 
 func newChunk(blocks []*certificate.Block) *chunk {
-	return &chunk{getPositionBefore(blocks[0]), blocks[len(blocks)-1].Header, blocks}
+	return &chunk{start: getPositionBefore(blocks[0]), last: blocks[len(blocks)-1].Header, blocks: blocks}
 }
 
 func (c *chunk) countEntries() uint64 { return c.last.LogSize - c.start.LogSize }
 
-// readMode selects what a read returns. Both modes verify the same.
-type readMode int
+// readMode selects what a read returns. Every mode verifies the same.
+type readMode struct {
+	// Without keepsBlocks, every frame is decoded into the same memory, which stays in the processor's cache.
+	keepsBlocks bool
+	// selectEntry, if set, chooses the entries to copy. It sees them before they are verified.
+	selectEntry func(entry []byte) bool
+}
 
-const (
-	keepBlocks readMode = iota
-	// discardBlocks decodes every frame into the same memory, which stays in the processor's cache.
-	discardBlocks
+var (
+	keepBlocks    = readMode{keepsBlocks: true}
+	discardBlocks = readMode{}
 )
 
 // readChunk returns the blocks from height start, and below end. It may return
@@ -70,7 +83,7 @@ const (
 func (r *Reader) readChunk(ctx context.Context, tip *certificate.Header, start, end uint64, mode readMode) (*chunk, error) {
 	isMissingInArchive := false
 	if r.config.Archive != nil {
-		result, err := r.readChunkFrom(ctx, "the archive", r.config.Archive, tip, &chunkRead{start: start, end: end, mode: mode})
+		result, err := r.readArchivedChunk(ctx, tip, start, end, mode)
 		_, isFault := errors.AsType[*Fault](err)
 		// The members have what is too recent for the archive or damaged in it. Any
 		// other error would silently move the whole load to them.
@@ -88,6 +101,20 @@ func (r *Reader) readChunk(ctx context.Context, tip *certificate.Header, start, 
 		})
 	}
 	return result, err
+}
+
+// readArchivedChunk repeats a read that failed for a transient cause, until Config.Timeout.
+func (r *Reader) readArchivedChunk(ctx context.Context, tip *certificate.Header, start, end uint64, mode readMode) (*chunk, error) {
+	var finalErr error
+	result, err := retryUntilTimeout(ctx, r, func() (*chunk, []error) {
+		result, err := r.readChunkFrom(ctx, "the archive", r.config.Archive, tip, &chunkRead{start: start, end: end, mode: mode})
+		if _, isFault := errors.AsType[*Fault](err); err == nil || isFault || errors.Is(err, logstore.ErrUnavailable) || archive.IsRefusal(err) {
+			finalErr = err
+			return result, nil
+		}
+		return nil, []error{labelError("the archive", err)}
+	})
+	return result, errors.Join(err, finalErr)
 }
 
 func (r *Reader) readChunkFrom(ctx context.Context, name string, source FrameSource, tip *certificate.Header, read *chunkRead) (*chunk, error) {
@@ -108,9 +135,10 @@ func (r *Reader) readChunkFrom(ctx context.Context, name string, source FrameSou
 	if read.certified.Header.Height < result.last.Height {
 		result.last = read.certified.Header
 	}
-	if read.mode == keepBlocks {
+	if read.mode.keepsBlocks {
 		result.blocks = result.blocks[:result.last.Height+1-read.start]
 	}
+	result.entries = result.entries[:sort.Search(len(result.entries), func(i int) bool { return result.entries[i].index >= result.last.LogSize })]
 	return &result, nil
 }
 
@@ -123,7 +151,9 @@ type chunkRead struct {
 	frames [][]byte
 	frame  *logstore.Frame
 	// result has the blocks of frames from start and below end, some of which may follow certified.
-	result    chunk
+	result chunk
+	// buffer is the memory for the next selected entries.
+	buffer    []byte
 	byteCount int
 	certified *certificate.CertifiedHeader
 }
@@ -158,7 +188,7 @@ func (c *chunkRead) addFrame(data []byte) error {
 	if c.frame != nil {
 		previousParent, previousLast = c.frame.Parent, c.frame.Last
 	}
-	if c.frame == nil || c.mode == keepBlocks {
+	if c.frame == nil || c.mode.keepsBlocks {
 		c.frame = new(logstore.Frame)
 	}
 	frame := c.frame
@@ -196,14 +226,25 @@ func (c *chunkRead) addBlock(block *certificate.Block) {
 	if block.Height == c.start {
 		c.result.start = getPositionBefore(block)
 	}
-	if c.result.last = block.Header; c.mode == keepBlocks {
+	if c.result.last = block.Header; c.mode.keepsBlocks {
 		c.result.blocks = append(c.result.blocks, new(*block))
+	}
+	for i := 0; c.mode.selectEntry != nil && i < len(block.Entries); i++ {
+		if entry := block.Entries[i]; c.mode.selectEntry(entry) {
+			if cap(c.buffer) < len(entry) {
+				c.buffer = make([]byte, 0, 4*certificate.MaxEntrySize)
+			}
+			data := append(c.buffer, entry...)
+			c.buffer = data[len(data):]
+			c.result.entries = append(c.result.entries, indexedEntry{block.FirstIndex() + uint64(i), slices.Clip(data)})
+		}
 	}
 }
 
 // authenticateHeader checks that certified belongs to the log of tip. A QC of the
-// latest membership shows that. One of an earlier membership does not, since
-// its keys may have leaked, so its root must also be a prefix of the tip's.
+// latest membership shows that, and so does a transition in the trust root. The
+// keys of an earlier membership may have leaked, so the root that they certified
+// must also be a prefix of the tip's, which authenticates only the entries.
 func (r *Reader) authenticateHeader(ctx context.Context, tip *certificate.Header, certified *certificate.CertifiedHeader) error {
 	council, header := r.config.Council(), &certified.Header
 	membership, isKnown := council.FindMembership(header.MembershipHash)
@@ -213,15 +254,27 @@ func (r *Reader) authenticateHeader(ctx context.Context, tip *certificate.Header
 	if err := certified.Verify(council.ID(), membership); err != nil {
 		return fmt.Errorf("%w: height %d: %w", logstore.ErrDamaged, header.Height, err)
 	}
-	if membership.Hash() == tip.MembershipHash || membership.Hash() == council.Membership().Hash() {
+	seal := findRetiringSeal(council, header)
+	if seal == nil || *seal == *header || *header == *tip {
 		return nil
 	}
-	if header.LogSize <= tip.LogSize {
+	if header.Height < seal.Height && header.LogSize <= min(seal.LogSize, tip.LogSize) {
 		if root, err := r.readPrefixRoot(ctx, newTree(tip.LogSize, tip.Root), header.LogSize); err != nil || root == header.Root {
 			return err
 		}
 	}
 	return fmt.Errorf("%w: retired keys certified a header at height %d that is not in the log", logstore.ErrDamaged, header.Height)
+}
+
+// findRetiringSeal returns the last header of the membership that voted on
+// header, or nil if that is the latest one.
+func findRetiringSeal(council *certificate.Council, header *certificate.Header) *certificate.Header {
+	for _, transition := range council.Transitions() {
+		if transition.Header.MembershipHash == header.MembershipHash {
+			return &transition.Header
+		}
+	}
+	return nil
 }
 
 // locateFault compares the entries of frames, which are consecutive, with the

@@ -92,6 +92,12 @@ type cursor struct {
 	EntryCount uint64 `json:"entry_count"`
 	// OutputSize is the length of the output file that holds them.
 	OutputSize int64 `json:"output_size,omitzero"`
+	// OutputDigest is the SHA-256 of those bytes, if the output is a file.
+	OutputDigest certificate.Hash `json:"output_digest,omitzero"`
+	// RecordVersion is the recordVersion with which an export began, or 0 for version 1.
+	RecordVersion int `json:"record_version,omitzero"`
+	// IsWriting means that standard output may have received entries after Next.
+	IsWriting bool `json:"writing,omitzero"`
 }
 
 func (c *cursor) advance(last *certificate.Header, entryCount uint64) {
@@ -103,6 +109,9 @@ func (c *cursor) advance(last *certificate.Header, entryCount uint64) {
 func (r *Reader) findRemainder(ctx context.Context, tip *certificate.Header, selection Range, progress *cursor) (start, end position, err error) {
 	if progress.Next.Height == 0 {
 		return r.findBounds(ctx, tip, selection)
+	}
+	if after := getPositionAfter(tip); progress.Next.Height == after.Height && progress.Next != after {
+		return start, end, fmt.Errorf("%w: the cursor has header %s at height %d, and the source %s", ErrFork, progress.Next.Parent, tip.Height, after.Parent)
 	}
 	selection.FromIndex, selection.Since = 0, time.Time{}
 	_, end, err = r.findBounds(ctx, tip, selection)

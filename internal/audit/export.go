@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
-	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -31,86 +31,122 @@ type ExportOptions struct {
 	OnProgress ProgressFunc
 }
 
+// ExportResult describes an export, including the calls that it resumed.
+type ExportResult struct {
+	EntryCount uint64 `json:"entry_count"`
+	Coverage
+}
+
 type exporter struct {
 	ExportOptions
 	reader *Reader
+	linker *linker
 	file   stateFile[cursor]
 	cursor *cursor
-	// syncOutput makes what was written to Output durable.
-	syncOutput func() error
+	// output is nil if Output is written.
+	output   *outputFile
+	coverage Coverage
 }
 
-// Export writes the matching entries in log order, and returns how many this
-// call and those before it have written.
-func (r *Reader) Export(ctx context.Context, options ExportOptions) (entryCount uint64, err error) {
-	task := describeTask("export "+string(options.Format), options.Filter)
-	e := &exporter{ExportOptions: options, reader: r, file: stateFile[cursor]{options.CursorPath, r.config.Council().ID(), task}}
-	if e.cursor, err = e.file.load(); err != nil {
-		return 0, err
-	}
-	e.syncOutput = func() error { return nil }
-	if e.OutputPath != "" {
-		output, err := e.openOutput()
+// Export writes the matching entries in log order. It fails if another export
+// has the output or the cursor, or if anything else has changed the output.
+func (r *Reader) Export(ctx context.Context, options ExportOptions) (*ExportResult, error) {
+	for _, path := range []string{options.OutputPath, options.CursorPath} {
+		if path == "" {
+			continue
+		}
+		if target, err := filepath.EvalSymlinks(path); err == nil {
+			path = target
+		}
+		lock, err := lockFile(path + lockExtension)
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
-		defer output.Close() //nolint:errcheck // every write has been synced
-		e.Output, e.syncOutput = output, output.Sync
+		defer lock.Close()
 	}
-	if e.cursor == nil {
-		// Saved first, so that no crash leaves an output without a cursor.
-		e.cursor = new(cursor)
-		if err := e.file.save(e.cursor); err != nil {
-			return 0, err
-		}
+	task := describeTask("export "+string(options.Format), options.Filter)
+	e := &exporter{ExportOptions: options, reader: r, linker: r.newLinker(), file: stateFile[cursor]{options.CursorPath, r.config.Council().ID(), task}}
+	err := e.open()
+	if e.output != nil {
+		defer e.output.file.Close() //nolint:errcheck // every write has been synced
 	}
-	for {
-		hasEnded, err := e.exportToTip(ctx)
-		if e.Follow && errors.Is(err, ErrNoSource) {
-			r.config.OnWarning(err)
-			hasEnded, err = false, nil
-		}
-		if err != nil || hasEnded || !e.Follow {
-			return e.cursor.EntryCount, err
-		}
-		if err := wait.Sleep(ctx, followInterval); err != nil {
-			return e.cursor.EntryCount, err
-		}
+	if err == nil {
+		err = e.run(ctx)
 	}
-}
-
-// openOutput opens the output file, and drops what the cursor does not cover.
-func (e *exporter) openOutput() (*os.File, error) {
-	output, err := os.OpenFile(e.OutputPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if errors.Is(err, errOutputChanged) {
+		err = fmt.Errorf("%w; restore it, or export to a new file with a new cursor: the entries before index %d were written", err, e.cursor.Next.LogSize)
+	}
 	if err != nil {
 		return nil, err
 	}
-	info, err := output.Stat()
+	return &ExportResult{e.cursor.EntryCount, e.coverage}, nil
+}
+
+// open loads the cursor and opens the output file, and says what may be repeated or missing.
+func (e *exporter) open() (err error) {
+	if e.cursor, err = e.file.load(); err != nil {
+		return err
+	}
+	warn := func(format string, arguments ...any) { e.reader.config.OnWarning(fmt.Errorf(format, arguments...)) }
+	if e.OutputPath != "" {
+		var droppedSize int64
+		if e.output, droppedSize, err = openOutputFile(e.OutputPath, e.cursor); err != nil {
+			return err
+		}
+		if droppedSize > 0 {
+			warn("removed the last %d bytes of %s, which its cursor does not cover; continuing from index %d", droppedSize, e.OutputPath, e.cursor.Next.LogSize)
+		}
+	}
 	switch {
-	case err != nil:
-	case e.cursor == nil && info.Size() > 0:
-		err = fmt.Errorf("%s is not empty and has no cursor to resume from; remove it or choose another file", e.OutputPath)
-	case e.cursor != nil && info.Size() < e.cursor.OutputSize:
-		err = fmt.Errorf("%s has %d bytes, but cursor %s covers %d", e.OutputPath, info.Size(), e.CursorPath, e.cursor.OutputSize)
-	case e.cursor != nil:
-		err = os.Truncate(e.OutputPath, e.cursor.OutputSize)
+	case e.cursor == nil:
+		if e.CursorPath != "" && e.output == nil {
+			warn("there is no cursor %s, so the export starts at the beginning of its range", e.CursorPath)
+		}
+		e.cursor = &cursor{RecordVersion: recordVersion}
+	case e.cursor.IsWriting:
+		warn("the previous export stopped during a write, so entries from index %d may repeat", e.cursor.Next.LogSize)
+	case e.cursor.RecordVersion == 0 && (e.Format == FormatCSV || !e.Filter.selectsAll()):
+		warn("an earlier release began this export, so it lacks the newer CSV columns, and the reviews, uses and changes that a filter now finds; export to a new file for those")
 	}
-	if err == nil {
-		err = disk.OS{}.SyncDirectory(filepath.Dir(e.OutputPath))
+	// Saved first, so that no crash leaves an output without a cursor.
+	e.cursor.IsWriting = false
+	if err := e.file.save(e.cursor); err != nil || e.Format != FormatCSV || e.cursor.OutputSize > 0 {
+		return err
 	}
-	if err != nil {
-		return nil, errors.Join(err, output.Close())
+	if err := e.writeOutput([]byte(strings.Join(csvColumns[:e.countColumns()], ",") + "\r\n")); err != nil {
+		return err
 	}
-	return output, nil
+	return e.file.save(e.cursor)
+}
+
+func (e *exporter) countColumns() int {
+	if e.cursor.RecordVersion == 0 {
+		return firstColumnCount
+	}
+	return len(csvColumns)
+}
+
+func (e *exporter) run(ctx context.Context) error {
+	for {
+		hasEnded, err := e.exportToTip(ctx)
+		if e.Follow && errors.Is(err, ErrNoSource) {
+			e.reader.config.OnWarning(err)
+			hasEnded, err = false, nil
+		}
+		if err == nil && e.output != nil {
+			err = e.output.checkUnchanged(e.cursor)
+		}
+		if err != nil || hasEnded || !e.Follow {
+			return err
+		}
+		if err := wait.Sleep(ctx, followInterval); err != nil {
+			return err
+		}
+	}
 }
 
 // exportToTip reports whether the log has grown past the end of the range.
 func (e *exporter) exportToTip(ctx context.Context) (hasEnded bool, err error) {
-	if header := e.Format.getHeader(); header != "" && e.cursor.OutputSize == 0 {
-		if err := e.writeOutput([]byte(header)); err != nil {
-			return false, err
-		}
-	}
 	tip, err := e.reader.FetchTip(ctx)
 	if err != nil {
 		return false, err
@@ -119,13 +155,12 @@ func (e *exporter) exportToTip(ctx context.Context) (hasEnded bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	return end.Height <= tip.Height, e.reader.scanBlocks(ctx, tip, start, end, keepBlocks, func(next *chunk) func() error {
-		records, err := e.Filter.selectRecords(next.blocks)
-		var text []byte
-		if err == nil {
-			text, err = e.Format.encodeRecords(records)
-		}
-		recordCount, last := uint64(len(records)), next.last
+	e.coverage = e.reader.checkCoverage(tip, e.Filter.Range)
+	columnCount := e.countColumns()
+	return end.Height <= tip.Height, e.linker.scanRecords(ctx, tip, start, end, e.Filter.newSelector(), func(records []Record, last *certificate.Header) func() error {
+		records = e.Filter.selectRecords(records)
+		text, err := e.Format.encodeRecords(records, columnCount)
+		recordCount := uint64(len(records))
 		return func() error {
 			if err != nil {
 				return err
@@ -133,17 +168,26 @@ func (e *exporter) exportToTip(ctx context.Context) (hasEnded bool, err error) {
 			if err := e.writeOutput(text); err != nil {
 				return err
 			}
-			e.cursor.advance(&last, recordCount)
-			e.OnProgress.report(start, end, &last)
+			e.cursor.advance(last, recordCount)
+			e.OnProgress.report(start, end, last)
 			return e.file.save(e.cursor)
 		}
 	})
 }
 
-func (e *exporter) writeOutput(text []byte) error {
-	if _, err := e.Output.Write(text); err != nil {
-		return err
+// writeOutput writes text. The caller then saves the cursor.
+func (e *exporter) writeOutput(text []byte) (err error) {
+	switch {
+	case len(text) == 0:
+	case e.output != nil:
+		err = e.output.appendText(e.cursor, text)
+	default:
+		writing := *e.cursor
+		writing.IsWriting = true
+		if err = e.file.save(&writing); err == nil {
+			_, err = e.Output.Write(text)
+		}
 	}
 	e.cursor.OutputSize += int64(len(text))
-	return e.syncOutput()
+	return err
 }

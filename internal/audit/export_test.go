@@ -116,7 +116,7 @@ func TestInterruptedExportLosesAndRepeatsNothing(t *testing.T) {
 		options.OnProgress = nil
 		for _, logSize := range []int{3000, 3000, 3100} {
 			log.grow(logSize)
-			if count := require.Value(reader.Export(t.Context(), options)); count != uint64(logSize) {
+			if count := require.Value(reader.Export(t.Context(), options)).EntryCount; count != uint64(logSize) {
 				t.Fatalf("exported %d entries, expected %d", count, logSize)
 			}
 			checkEachIndexOnce(t, readExportedIndexes(t, format, require.Value(os.ReadFile(path))), logSize)
@@ -143,16 +143,25 @@ func TestExportFollowsUntilTheRangeEnds(t *testing.T) {
 	checkEachIndexOnce(t, readExportedIndexes(t, FormatCSV, output.Bytes()), 250)
 }
 
+func exportTiles(ctx context.Context, reader *Reader, path string, onProgress ProgressFunc) (*certificate.Checkpoint, error) {
+	export, err := reader.OpenTileExport(path)
+	if err != nil {
+		return nil, err
+	}
+	defer export.Close()
+	return export.Update(ctx, onProgress)
+}
+
 func TestExportTilesResumesAndMatchesTheMembers(t *testing.T) {
 	log, directory := newTestLog(t).grow(3000), filepath.Join(t.TempDir(), "static", "log")
 	reader := newTestReader(t, log, Config{WorkerCount: 1})
 	ctx, cancel := context.WithCancel(t.Context())
-	if _, err := reader.ExportTiles(ctx, directory, func(uint64, uint64) { cancel() }); !errors.Is(err, context.Canceled) {
+	if _, err := exportTiles(ctx, reader, directory, func(uint64, uint64) { cancel() }); !errors.Is(err, context.Canceled) {
 		t.Fatalf("error %v, expected a cancellation", err)
 	}
 	for _, logSize := range []int{3000, 3000, 3072, 3500} {
 		handler := log.grow(logSize).newHandler()
-		require.Value(reader.ExportTiles(t.Context(), directory, nil))
+		require.Value(exportTiles(t.Context(), reader, directory, nil))
 		paths := []string{"checkpoint"}
 		for _, tile := range tlog.NewTiles(tileHeight, 0, int64(logSize)) {
 			if paths = append(paths, formatTilePath(tile)); tile.L == 0 {
@@ -167,7 +176,7 @@ func TestExportTilesResumesAndMatchesTheMembers(t *testing.T) {
 		}
 	}
 	forked := newTestLog(t).growAltered(4000, 10)
-	if _, err := newTestReader(t, forked, Config{}).ExportTiles(t.Context(), directory, nil); err == nil {
+	if _, err := exportTiles(t.Context(), newTestReader(t, forked, Config{}), directory, nil); err == nil {
 		t.Error("extended the directory with another history")
 	}
 }
@@ -181,11 +190,11 @@ func TestExportedTilesGetTheModeOfTheirDirectory(t *testing.T) {
 			t.Errorf("%s has mode %v, expected %v", path, mode, expected)
 		}
 	}
-	require.Value(reader.ExportTiles(t.Context(), directory, nil))
+	require.Value(exportTiles(t.Context(), reader, directory, nil))
 	checkMode("checkpoint", 0o600)
 	require.NoError(t, os.Chmod(directory, 0o750))
 	log.grow(300)
-	require.Value(reader.ExportTiles(t.Context(), directory, nil))
+	require.Value(exportTiles(t.Context(), reader, directory, nil))
 	checkMode("checkpoint", 0o640)
 	checkMode("tile/1", 0o750)
 }
@@ -195,7 +204,7 @@ func TestExportEscapesControlCharacters(t *testing.T) {
 	request := &certificate.Request{Kind: certificate.RequestAction, Justification: text, Context: require.Value(certificate.NewContext(map[string]any{"note": text}))}
 	records := []Record{{Entry: &certificate.Entry{Kind: certificate.EntryRequest, Request: request}}}
 	for _, format := range []Format{FormatJSONLines, FormatCSV} {
-		line := strings.TrimSpace(string(require.Value(format.encodeRecords(records))))
+		line := strings.TrimSpace(string(require.Value(format.encodeRecords(records, len(csvColumns)))))
 		if strings.ContainsAny(line, "\x1b\r\u009b\u202e") || strings.Count(line, `[2J\r\u009b\u202e`) != 2 {
 			t.Errorf("the %s line is %q, expected the justification and the context with escapes", format, line)
 		}
@@ -207,7 +216,7 @@ func TestExportTilesOfAHaltedCouncilWarns(t *testing.T) {
 	lastNote := log.Cosign()
 	log.grow(400).setNote(lastNote)
 	var warning error
-	checkpoint, err := newTestReader(t, log, Config{OnWarning: func(err error) { warning = err }}).ExportTiles(t.Context(), t.TempDir(), nil)
+	checkpoint, err := exportTiles(t.Context(), newTestReader(t, log, Config{OnWarning: func(err error) { warning = err }}), t.TempDir(), nil)
 	if err != nil || checkpoint.LogSize != 300 || warning == nil || !strings.Contains(warning.Error(), "300 to 399") {
 		t.Errorf("checkpoint %+v, warning %v, error %v", checkpoint, warning, err)
 	}

@@ -5,49 +5,91 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
-	"sort"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
-	"github.com/bulwark-council/bulwark/internal/merkle"
 )
 
-// ExportTiles brings a static C2SP tlog-tiles directory up to a current
-// checkpoint, which it returns. The checkpoint file is written last, so the
-// directory is always a valid log. Full tiles are written in order and are the
-// cursor: a later call resumes after them.
-func (r *Reader) ExportTiles(ctx context.Context, path string, onProgress ProgressFunc) (*certificate.Checkpoint, error) {
-	directory := tileDirectory(path)
-	oldSize, err := directory.readCheckpointSize(r.config.Council())
+// recheckCostRatio keeps the checks of the existing files of a following export
+// or mirror below a twentieth of its time.
+const recheckCostRatio = 20
+
+// recheckSchedule says when existing files are checked again. The zero value is due.
+type recheckSchedule struct{ dueAt time.Time }
+
+// runIfDue calls check, unless it has run recently.
+func (s *recheckSchedule) runIfDue(check func() error) error {
+	startedAt := time.Now()
+	if startedAt.Before(s.dueAt) {
+		return nil
+	}
+	err := check()
+	if err == nil {
+		s.dueAt = time.Now().Add(recheckCostRatio * time.Since(startedAt))
+	}
+	return err
+}
+
+// TileExport is a static C2SP tlog-tiles directory, locked against other exports.
+type TileExport struct {
+	reader    *Reader
+	directory tileDirectory
+	schedule  recheckSchedule
+	*fileLock
+}
+
+// OpenTileExport creates and locks the directory at path. The caller must close the result.
+func (r *Reader) OpenTileExport(path string) (*TileExport, error) {
+	if err := createDirectories(disk.OS{}, filepath.Clean(path)); err != nil {
+		return nil, err
+	}
+	lock, err := lockFile(filepath.Join(path, lockExtension))
+	return &TileExport{reader: r, directory: tileDirectory(path), fileLock: lock}, err
+}
+
+// Update brings the directory up to a current checkpoint, which it returns. The
+// checkpoint file is written last, so the directory is always a valid log. The
+// first call, and later ones from time to time, check every file and write
+// those that are missing or changed again.
+func (e *TileExport) Update(ctx context.Context, onProgress ProgressFunc) (*certificate.Checkpoint, error) {
+	r, directory := e.reader, e.directory
+	old, err := directory.readCheckpoint(r.config.Council())
 	if err != nil {
 		return nil, err
 	}
-	// The first tip rules out a stale checkpoint, and the second covers the checkpoint.
-	tip, err := r.FetchTip(ctx)
+	checkpoint, tip, err := r.fetchCheckpointAndTip(ctx, old.LogSize)
 	if err != nil {
-		return nil, err
-	}
-	checkpoint, err := r.fetchFinalCheckpoint(ctx, oldSize, tip)
-	if err != nil {
-		return nil, err
-	}
-	if tip, err = r.FetchTip(ctx); err != nil {
-		return nil, err
-	}
-	if tip.LogSize < checkpoint.LogSize {
-		return nil, fmt.Errorf("%w: the tip has %d entries, and the checkpoint %d", ErrNoSource, tip.LogSize, checkpoint.LogSize)
-	}
-	if err := r.writeLeafTiles(ctx, tip, directory, checkpoint.LogSize, onProgress); err != nil {
 		return nil, err
 	}
 	tree := newTree(checkpoint.LogSize, checkpoint.Root)
-	for _, tile := range tlog.NewTiles(tileHeight, int64(oldSize), tree.N) { // lowest level first
+	if old.LogSize > 0 {
+		if root, err := r.readPrefixRoot(ctx, tree, old.LogSize); err != nil || root != old.Root {
+			return nil, cmp.Or(err, fmt.Errorf("the checkpoint in %s is not of this log; keep it as evidence, and export to an empty directory", directory))
+		}
+	}
+	missing, intactSize := []Range{{FromIndex: old.LogSize &^ (tileWidth - 1), ToIndex: checkpoint.LogSize}}, old.LogSize
+	if err := e.schedule.runIfDue(func() (err error) {
+		missing, err = directory.listMissingLeaves(ctx, checkpoint.LogSize, r.config.WorkerCount)
+		intactSize = 0
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	if len(missing) > 0 && min(missing[0].FromIndex+tileWidth, checkpoint.LogSize) <= old.LogSize && intactSize == 0 {
+		r.config.OnWarning(fmt.Errorf("%s has missing or changed files, first at index %d; writing them again", directory, missing[0].FromIndex))
+	}
+	for _, selection := range missing {
+		if err := r.writeLeafTiles(ctx, tip, directory, selection, onProgress); err != nil {
+			e.schedule = recheckSchedule{}
+			return nil, err
+		}
+	}
+	for _, tile := range tlog.NewTiles(tileHeight, int64(intactSize), tree.N) { // lowest level first
 		if tile.L > 0 {
 			if err := directory.writeParentTile(tile); err != nil {
 				return nil, err
@@ -55,9 +97,27 @@ func (r *Reader) ExportTiles(ctx context.Context, path string, onProgress Progre
 		}
 	}
 	if _, err := tlog.TileHashReader(tree, directory).ReadHashes([]int64{tlog.StoredHashIndex(0, tree.N-1)}); err != nil {
-		return nil, fmt.Errorf("the tiles in %s do not match the checkpoint; export to an empty directory: %w", path, err)
+		return nil, fmt.Errorf("the tiles in %s do not match the checkpoint; export to an empty directory: %w", directory, err)
 	}
+	r.checkCoverage(tip, Range{})
 	return checkpoint, directory.writeFile("checkpoint", checkpoint.Note)
+}
+
+// fetchCheckpointAndTip returns the newest checkpoint, and a tip that covers it.
+func (r *Reader) fetchCheckpointAndTip(ctx context.Context, minLogSize uint64) (*certificate.Checkpoint, *certificate.Header, error) {
+	// The first tip rules out a stale checkpoint.
+	tip, err := r.FetchTip(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	checkpoint, err := r.fetchFinalCheckpoint(ctx, minLogSize, tip)
+	if err != nil {
+		return nil, nil, err
+	}
+	if tip, err = r.FetchTip(ctx); err == nil && tip.LogSize < checkpoint.LogSize {
+		err = fmt.Errorf("%w: the tip has %d entries, and the checkpoint %d", ErrNoSource, tip.LogSize, checkpoint.LogSize)
+	}
+	return checkpoint, tip, err
 }
 
 // fetchFinalCheckpoint returns a checkpoint that covers tip. The last blocks of
@@ -81,22 +141,17 @@ func (r *Reader) fetchFinalCheckpoint(ctx context.Context, minLogSize uint64, ti
 	return checkpoint, nil
 }
 
-// writeLeafTiles writes the missing entry bundles and level-0 tiles of a log of logSize entries.
-func (r *Reader) writeLeafTiles(ctx context.Context, tip *certificate.Header, directory tileDirectory, logSize uint64, onProgress ProgressFunc) error {
-	fullTileCount := sort.Search(int(logSize/tileWidth), func(i int) bool {
-		_, err := os.Stat(directory.getPath(formatTilePath(tlog.Tile{H: tileHeight, N: int64(i), W: tileWidth})))
-		return err != nil
-	})
-	selection := Range{FromIndex: uint64(fullTileCount) * tileWidth, ToIndex: logSize}
+// writeLeafTiles writes the entry bundles and level-0 tiles of a range that starts at a tile.
+func (r *Reader) writeLeafTiles(ctx context.Context, tip *certificate.Header, directory tileDirectory, selection Range, onProgress ProgressFunc) error {
 	start, end, err := r.findBounds(ctx, tip, selection)
 	if err != nil {
 		return err
 	}
 	var bundle [][]byte
-	return r.scanBlocks(ctx, tip, start, end, keepBlocks, func(next *chunk) func() error {
+	return r.scanBlocks(ctx, tip, start, end, keepBlocks, func(_ context.Context, next *chunk) func() error {
 		return func() error {
 			for index, entry := range selection.selectEntries(next.blocks) {
-				if bundle = append(bundle, entry); len(bundle) == tileWidth || index+1 == logSize {
+				if bundle = append(bundle, entry); len(bundle) == tileWidth || index+1 == selection.ToIndex {
 					if err := directory.writeLeafTile(int64(index/tileWidth), bundle); err != nil {
 						return err
 					}
@@ -107,148 +162,4 @@ func (r *Reader) writeLeafTiles(ctx context.Context, tip *certificate.Header, di
 			return nil
 		}
 	})
-}
-
-// tileDirectory is the root of a static log. It implements tlog.TileReader.
-type tileDirectory string
-
-func (d tileDirectory) getPath(name string) string {
-	return filepath.Join(string(d), filepath.FromSlash(name))
-}
-
-// readCheckpointSize returns 0 if there is no checkpoint yet.
-func (d tileDirectory) readCheckpointSize(council *certificate.Council) (uint64, error) {
-	note, err := os.ReadFile(d.getPath("checkpoint"))
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
-	}
-	if err != nil {
-		return 0, err
-	}
-	checkpoint, err := verifyPastCheckpoint(council, string(note))
-	if err != nil {
-		return 0, fmt.Errorf("%s: %w", d.getPath("checkpoint"), err)
-	}
-	return checkpoint.LogSize, nil
-}
-
-func (d tileDirectory) writeFile(name string, data []byte) error {
-	path := d.getPath(name)
-	if err := createDirectories(disk.OS{}, filepath.Clean(string(d))); err != nil {
-		return err
-	}
-	root, err := os.Stat(string(d))
-	if err != nil {
-		return err
-	}
-	fileSystem := inheritingFS{directoryMode: root.Mode()}
-	if err := createDirectories(fileSystem, filepath.Dir(path)); err != nil {
-		return err
-	}
-	return disk.WriteFileAtomically(fileSystem, path, data)
-}
-
-// inheritingFS creates files and directories with the permissions of a
-// directory, so that a web server that may read an export can read its updates.
-type inheritingFS struct {
-	disk.OS
-	directoryMode fs.FileMode
-}
-
-func (f inheritingFS) OpenFile(path string, flag int) (disk.File, error) {
-	file, err := f.OS.OpenFile(path, flag)
-	if err != nil {
-		return nil, err
-	}
-	if err := os.Chmod(path, f.directoryMode&0o644); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
-}
-
-func (f inheritingFS) MkdirAll(path string) error {
-	if err := f.OS.MkdirAll(path); err != nil {
-		return err
-	}
-	return os.Chmod(path, f.directoryMode&(0o755|fs.ModeSetgid))
-}
-
-// createDirectories durably creates path and its missing ancestors.
-func createDirectories(fileSystem disk.FS, path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := createDirectories(fileSystem, filepath.Dir(path)); err != nil {
-		return err
-	}
-	return disk.CreateDirectory(fileSystem, path)
-}
-
-// writeTile writes a tile. A full one makes its partial versions unnecessary:
-// the specification tells readers to fall back to it.
-func (d tileDirectory) writeTile(tile tlog.Tile, data []byte) error {
-	name := formatTilePath(tile)
-	if err := d.writeFile(name, data); err != nil || tile.W < tileWidth {
-		return err
-	}
-	return os.RemoveAll(d.getPath(name + ".p"))
-}
-
-// writeLeafTile writes the bundle first, because the hash tile marks both as done.
-func (d tileDirectory) writeLeafTile(number int64, entries [][]byte) error {
-	hashes := make([]certificate.Hash, len(entries))
-	for i, entry := range entries {
-		hashes[i] = merkle.HashLeaf(entry)
-	}
-	if err := d.writeTile(tlog.Tile{H: tileHeight, L: bundleLevel, N: number, W: len(entries)}, encodeBundle(entries)); err != nil {
-		return err
-	}
-	return d.writeTile(tlog.Tile{H: tileHeight, N: number, W: len(entries)}, encodeHashes(hashes))
-}
-
-// writeParentTile computes a tile from the full tiles below it.
-func (d tileDirectory) writeParentTile(tile tlog.Tile) error {
-	hashes := make([]certificate.Hash, tile.W)
-	for i := range hashes {
-		child := tlog.Tile{H: tileHeight, L: tile.L - 1, N: tile.N*tileWidth + int64(i), W: tileWidth}
-		data, err := d.readTile(child)
-		if err != nil {
-			return err
-		}
-		var frontier merkle.Frontier
-		for ; len(data) > 0; data = data[tlog.HashSize:] {
-			frontier.Append(certificate.Hash(data))
-		}
-		hashes[i] = frontier.Root()
-	}
-	return d.writeTile(tile, encodeHashes(hashes))
-}
-
-// readTile falls back from a partial tile to the full one.
-func (d tileDirectory) readTile(tile tlog.Tile) ([]byte, error) {
-	size := tile.W * tlog.HashSize
-	data, err := os.ReadFile(d.getPath(formatTilePath(tile)))
-	if errors.Is(err, fs.ErrNotExist) {
-		tile.W = tileWidth
-		data, err = os.ReadFile(d.getPath(formatTilePath(tile)))
-	}
-	if err != nil {
-		return nil, err
-	}
-	if len(data) != tile.W*tlog.HashSize {
-		return nil, fmt.Errorf("%s has %d bytes, expected %d", d.getPath(formatTilePath(tile)), len(data), tile.W*tlog.HashSize)
-	}
-	return data[:size], nil
-}
-
-func (tileDirectory) Height() int { return tileHeight }
-
-func (tileDirectory) SaveTiles([]tlog.Tile, [][]byte) {}
-
-func (d tileDirectory) ReadTiles(tiles []tlog.Tile) (data [][]byte, err error) {
-	data = make([][]byte, len(tiles))
-	for i := 0; i < len(tiles) && err == nil; i++ {
-		data[i], err = d.readTile(tiles[i])
-	}
-	return data, err
 }

@@ -165,7 +165,8 @@ func newTestReader(t testing.TB, log *testLog, config Config, handlers ...http.H
 	config.Site = cmp.Or(config.Site, "any") // so that every member serves chunks
 	reader := NewReader(config)
 	reader.chunkEntryCount = 200
-	reader.turn = testMemberCount - 2 // so that a replay, after it has polled for the tip, starts at member 0
+	reader.readClock = chaintest.GenesisTime.Time // so that no tip is stale
+	reader.turn = testMemberCount - 2             // so that a replay, after it has polled for the tip, starts at member 0
 	return reader
 }
 

@@ -50,10 +50,11 @@ func (v *Violation) Error() string {
 	return "a quorum cosigned two checkpoints that prove a " + v.Kind + " of the log"
 }
 
-// Verify checks the proof, under any membership that the council has had.
+// Verify checks the proof under the latest membership. For one that needs retired
+// keys, which may have leaked, the error matches certificate.ErrSupersededMembership.
 func (v *Violation) Verify(council *certificate.Council) error {
-	smaller, smallerErr := verifyPastCheckpoint(council, v.Smaller)
-	larger, largerErr := verifyPastCheckpoint(council, v.Larger)
+	smaller, smallerErr := council.VerifyCheckpoint([]byte(v.Smaller))
+	larger, largerErr := council.VerifyCheckpoint([]byte(v.Larger))
 	if err := errors.Join(smallerErr, largerErr); err != nil {
 		return err
 	}
@@ -67,6 +68,8 @@ func (v *Violation) Verify(council *certificate.Council) error {
 	return fmt.Errorf("the checkpoints of sizes %d and %d do not prove a %.20q violation", smaller.LogSize, larger.LogSize, v.Kind)
 }
 
+// verifyPastCheckpoint also accepts retired keys, so the caller must check the
+// result against a current tree.
 func verifyPastCheckpoint(council *certificate.Council, note string) (*certificate.Checkpoint, error) {
 	past, err := certificate.NewCouncil(*council.Genesis())
 	for transitions := council.Transitions(); err == nil; transitions = transitions[1:] {

@@ -88,7 +88,10 @@ func TestMonitorProvesViolations(t *testing.T) {
 			if violation == nil || violation.Kind != test.kind {
 				t.Fatalf("error %v, expected a %s", err, test.kind)
 			}
-			if err := violation.Verify(newTestLog(t).rotateKeys().Council); err != nil {
+			if err := violation.Verify(newTestLog(t).rotateKeys().Council); !errors.Is(err, certificate.ErrSupersededMembership) {
+				t.Errorf("under retired keys: error %v, expected ErrSupersededMembership", err)
+			}
+			if err := violation.Verify(log.Council); err != nil {
 				t.Errorf("%s: %v", test.kind, err)
 			}
 		}

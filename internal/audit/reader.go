@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/logstore"
 	"github.com/bulwark-council/bulwark/internal/wait"
@@ -75,6 +77,9 @@ type Reader struct {
 	archiveLagLimit uint64
 	archiveWarning  sync.Once
 	siteSelection   sync.Once
+	// staleWarning limits the warnings of a command that follows the log.
+	staleWarning rate.Sometimes
+	readClock    func() time.Time
 
 	mutex         sync.Mutex
 	failureCounts map[certificate.MemberID]int
@@ -90,6 +95,7 @@ func NewReader(config Config) *Reader {
 	}
 	return &Reader{
 		config: config, chunkEntryCount: defaultChunkEntryCount, archiveLagLimit: 2 << logstore.DefaultLayout.SegmentBits,
+		staleWarning: rate.Sometimes{Interval: time.Minute}, readClock: time.Now,
 		failureCounts: make(map[certificate.MemberID]int), turn: rand.IntN(certificate.MaxMemberCount), site: config.Site,
 	}
 }

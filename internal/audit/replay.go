@@ -33,9 +33,7 @@ type ReplayResult struct {
 	LogSize    uint64           `json:"log_size"`
 	Root       certificate.Hash `json:"root"`
 	Full       bool             `json:"full"`
-	// TipTime is the time of the newest block that a member had. It is old if
-	// the council has halted, or Config.Member is behind.
-	TipTime time.Time `json:"tip_time"`
+	Coverage
 	// EntriesPerSecond covers this call only.
 	EntriesPerSecond uint64 `json:"entries_per_second"`
 }
@@ -78,19 +76,22 @@ func (r *Reader) Replay(ctx context.Context, options ReplayOptions) (*ReplayResu
 	if options.Full {
 		err = r.executeBlocks(ctx, tip, start, end, onVerified)
 	} else {
-		err = r.scanBlocks(ctx, tip, start, end, discardBlocks, func(next *chunk) func() error {
+		err = r.scanBlocks(ctx, tip, start, end, discardBlocks, func(_ context.Context, next *chunk) func() error {
 			return func() error { return onVerified(next) }
 		})
 	}
 	if err := errors.Join(err, file.save(progress)); err != nil {
 		return nil, err
 	}
+	if transitions := r.config.Council().Transitions(); len(transitions) > 0 && progress.Next.Height <= transitions[len(transitions)-1].Header.Height {
+		r.config.OnWarning(fmt.Errorf("the range ends under retired keys: its entries are in today's log, but only a replay that continues from index %d proves its block headers", progress.Next.LogSize))
+	}
 	return &ReplayResult{
 		EntryCount:       progress.EntryCount,
 		FirstIndex:       progress.Next.LogSize - progress.EntryCount,
 		LogSize:          progress.Next.LogSize,
 		Root:             progress.Root,
-		TipTime:          tip.Time.Time(),
+		Coverage:         r.checkCoverage(tip, options.Range),
 		Full:             options.Full,
 		EntriesPerSecond: uint64(float64(progress.EntryCount-resumedCount) / max(time.Since(startedAt), time.Microsecond).Seconds()),
 	}, nil

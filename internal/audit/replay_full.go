@@ -41,7 +41,7 @@ func (r *Reader) executeBlocks(ctx context.Context, tip *certificate.Header, sta
 		return nil
 	}
 	e := &executor{council: r.config.Council(), runs: make(chan *run, 2*r.config.WorkerCount)}
-	if err := r.scanBlocks(ctx, tip, position{}, start, keepBlocks, func(next *chunk) func() error {
+	if err := r.scanBlocks(ctx, tip, position{}, start, keepBlocks, func(_ context.Context, next *chunk) func() error {
 		return func() error { return e.applyBlocks(next.blocks) }
 	}); err != nil {
 		return fmt.Errorf("rebuild the state at index %d: %w", start.LogSize, err)
@@ -53,7 +53,7 @@ func (r *Reader) executeBlocks(ctx context.Context, tip *certificate.Header, sta
 	group.Go(func() error {
 		defer close(e.runs)
 		// Runs that are still in progress may fail at a lower index, and take precedence.
-		scanErr = r.scanBlocks(ctx, tip, start, end, keepBlocks, func(next *chunk) func() error {
+		scanErr = r.scanBlocks(ctx, tip, start, end, keepBlocks, func(_ context.Context, next *chunk) func() error {
 			return func() error { return e.startRuns(ctx, group, workers, next.blocks) }
 		})
 		return nil
@@ -61,6 +61,9 @@ func (r *Reader) executeBlocks(ctx context.Context, tip *certificate.Header, sta
 	group.Go(func() error {
 		for next := range e.runs {
 			if <-next.done; next.err != nil {
+				if err := r.authenticateChain(ctx, tip, &next.blocks[len(next.blocks)-1].Header); err != nil {
+					return err
+				}
 				return fmt.Errorf("the council certified an invalid block: %w", next.err)
 			}
 			if err := onVerified(newChunk(next.blocks)); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"iter"
 	"log/slog"
 	"net/http"
 	"os"
@@ -14,6 +15,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/archive"
@@ -236,4 +240,35 @@ func TestReplaySplitsAChunkOfLargeEntries(t *testing.T) {
 
 func parseHeights(r *http.Request) (first, last uint64) {
 	return require.Value(strconv.ParseUint(r.FormValue("first"), 10, 64)), require.Value(strconv.ParseUint(r.FormValue("last"), 10, 64))
+}
+
+// flakyArchive fails its first failureCount reads.
+type flakyArchive struct {
+	FrameSource
+	failureCount atomic.Int32
+	err          error
+}
+
+func (a *flakyArchive) ReadFrames(ctx context.Context, firstHeight, lastHeight uint64) iter.Seq2[[]byte, error] {
+	if a.failureCount.Add(-1) < 0 {
+		return a.FrameSource.ReadFrames(ctx, firstHeight, lastHeight)
+	}
+	return func(yield func([]byte, error) bool) { yield(nil, a.err) }
+}
+
+func TestReplayRetriesAnArchiveUnlessItRefuses(t *testing.T) {
+	log := newTestLog(t).grow(100)
+	replay := func(status int, timeout time.Duration) error {
+		source := &flakyArchive{FrameSource: log.store, err: minio.ErrorResponse{StatusCode: status}}
+		source.failureCount.Store(3)
+		_, err := newTestReader(t, log, Config{Archive: source, Timeout: timeout}).Replay(t.Context(), ReplayOptions{})
+		return err
+	}
+	require.NoError(t, replay(http.StatusServiceUnavailable, time.Minute))
+	if err := replay(http.StatusServiceUnavailable, 0); !errors.Is(err, ErrNoSource) {
+		t.Errorf("after the timeout: error %v, expected ErrNoSource", err)
+	}
+	if err := replay(http.StatusForbidden, time.Minute); err == nil || errors.Is(err, ErrNoSource) {
+		t.Errorf("with wrong credentials: error %v, expected a refusal", err)
+	}
 }

@@ -25,6 +25,9 @@ const (
 // members are faulty.
 var ErrFork = errors.New("the log has forked")
 
+// errRetiredForgery is no proof of a fork: retired keys may have leaked.
+var errRetiredForgery = errors.New("a source served headers that retired keys certified and that are not in the log; use another source")
+
 // Range selects entries by index and block time. The zero value selects all.
 type Range struct {
 	// FromIndex is inclusive. ToIndex is exclusive, and 0 means no limit.
@@ -35,14 +38,18 @@ type Range struct {
 	Until time.Time `json:"until,omitzero"`
 }
 
-// isStartedBy reports whether the range starts at or before the end of block.
-func (s Range) isStartedBy(block *certificate.Block) bool {
-	return (s.FromIndex == 0 || block.LogSize > s.FromIndex) && !block.Time.Time().Before(s.Since)
+// isStartedBy reports whether the range starts before entry logSize, and at or before blockTime.
+func (s Range) isStartedBy(logSize uint64, blockTime certificate.Timestamp) bool {
+	return (s.FromIndex == 0 || logSize > s.FromIndex) && !blockTime.Time().Before(s.Since)
 }
 
-// isEndedBy reports whether the range ends at or before the start of block.
-func (s Range) isEndedBy(block *certificate.Block) bool {
-	return s.ToIndex != 0 && block.FirstIndex() >= s.ToIndex || !s.Until.IsZero() && !block.Time.Time().Before(s.Until)
+// isEndedBy reports whether the range ends at or before index or blockTime.
+func (s Range) isEndedBy(index uint64, blockTime certificate.Timestamp) bool {
+	return s.ToIndex != 0 && index >= s.ToIndex || !s.Until.IsZero() && !blockTime.Time().Before(s.Until)
+}
+
+func (s Range) contains(index uint64, blockTime certificate.Timestamp) bool {
+	return s.isStartedBy(index+1, blockTime) && !s.isEndedBy(index, blockTime)
 }
 
 // selectEntries yields the entries of blocks whose indexes are in the range.
@@ -76,43 +83,9 @@ func getPositionAfter(header *certificate.Header) position {
 	return position{header.Height + 1, header.LogSize, header.Hash()}
 }
 
-// findBounds returns the positions between which the selected blocks lie.
-func (r *Reader) findBounds(ctx context.Context, tip *certificate.Header, selection Range) (start, end position, err error) {
-	if selection.FromIndex != 0 || !selection.Since.IsZero() {
-		if start, err = r.searchBlocks(ctx, tip, 0, selection.isStartedBy); err != nil {
-			return start, end, err
-		}
-	}
-	if selection.ToIndex == 0 && selection.Until.IsZero() {
-		return start, getPositionAfter(tip), nil
-	}
-	end, err = r.searchBlocks(ctx, tip, start.Height, selection.isEndedBy)
-	return start, end, err
-}
-
-// searchBlocks returns the position before the first block at or above height
-// low that satisfies a monotonic predicate. It bisects verified blocks: a
-// member's answer would be faster, but could hide entries from a search.
-func (r *Reader) searchBlocks(ctx context.Context, tip *certificate.Header, low uint64, predicate func(*certificate.Block) bool) (position, error) {
-	found := getPositionAfter(tip)
-	for low < found.Height {
-		middle := low + (found.Height-low)/2
-		probe, err := r.readChunk(ctx, tip, middle, middle+1, keepBlocks)
-		if err != nil {
-			return position{}, err
-		}
-		if predicate(probe.blocks[0]) {
-			found = probe.start
-		} else {
-			low = middle + 1
-		}
-	}
-	return found, nil
-}
-
 // chunkHandler is called for several chunks at once. The function that it
 // returns is then called for one chunk at a time, in log order.
-type chunkHandler func(*chunk) (finish func() error)
+type chunkHandler func(context.Context, *chunk) (finish func() error)
 
 // scanBlocks reads the blocks between two positions of tip's log in parallel, and
 // checks that they form one chain from start to end.
@@ -154,7 +127,7 @@ func (r *Reader) scanBlocks(ctx context.Context, tip *certificate.Header, start,
 		return err
 	}
 	if s.next != end {
-		return fmt.Errorf("%w: two certified headers at height %d, %s and %s", ErrFork, end.Height-1, s.next.Parent, end.Parent)
+		return s.newLinkError(end)
 	}
 	return nil
 }
@@ -178,6 +151,15 @@ type scanTask struct {
 	err    error
 }
 
+// newLinkError reports that other differs from the position that the scan has reached.
+func (s *scanner) newLinkError(other position) error {
+	cause := ErrFork
+	if transitions := s.reader.config.Council().Transitions(); len(transitions) > 0 && other.Height <= transitions[len(transitions)-1].Header.Height+1 {
+		cause = errRetiredForgery
+	}
+	return fmt.Errorf("%w: two certified headers at height %d (index %d), %s and %s", cause, other.Height-1, other.LogSize, s.next.Parent, other.Parent)
+}
+
 // adjustChunkSize sizes later chunks for blocks like those of a sample.
 func (s *scanner) adjustChunkSize(blockCount, entryCount uint64) {
 	estimate := math.Ceil(s.reader.chunkEntryCount * float64(blockCount) / float64(entryCount+1))
@@ -190,16 +172,15 @@ func (s *scanner) prepareChunk(ctx context.Context, start, end uint64) (*chunk, 
 		return nil, nil, err
 	}
 	s.adjustChunkSize(next.last.Height+1-start, next.countEntries())
-	return next, s.handle(next), nil
+	return next, s.handle(ctx, next), nil
 }
 
 // finishTask waits for task, and also reads what its chunk left out.
 func (s *scanner) finishTask(ctx context.Context, task *scanTask) error {
 	<-task.done
 	for task.err == nil {
-		if first := task.chunk.start; first.Height > 0 && first.Parent != s.next.Parent {
-			return fmt.Errorf("%w: the certified block at height %d (index %d) does not follow header %s",
-				ErrFork, first.Height, first.LogSize, s.next.Parent)
+		if first := task.chunk.start; first.Height > 0 && first != s.next {
+			return s.newLinkError(first)
 		}
 		if err := task.finish(); err != nil {
 			return err

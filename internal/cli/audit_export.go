@@ -72,12 +72,12 @@ func (f *exportFlags) exportRecords(command *cobra.Command, reader *audit.Reader
 	}
 	progress := f.startProgress(command)
 	options.Output, options.OnProgress = command.OutOrStdout(), progress.update
-	entryCount, err := reader.Export(command.Context(), options)
+	result, err := reader.Export(command.Context(), options)
 	if progress.close(); err != nil || options.OutputPath == "" {
 		return err
 	}
-	return printResult(command, map[string]any{"entry_count": entryCount}, func(output io.Writer) {
-		fmt.Fprintf(output, "%s holds %d entries.\n", options.OutputPath, entryCount)
+	return printResult(command, result, func(output io.Writer) {
+		fmt.Fprintf(output, "%s holds %d entries, from the log up to %s.\n", options.OutputPath, result.EntryCount, formatTime(result.TipTime))
 	})
 }
 
@@ -85,12 +85,17 @@ func (f *exportFlags) exportTiles(command *cobra.Command, reader *audit.Reader) 
 	if f.options.OutputPath == "" || f.options.CursorPath != "" || f.options.Filter != (audit.Filter{}) {
 		return newUsageError("--format tiles needs --out, and takes no range, filter or cursor")
 	}
+	export, err := reader.OpenTileExport(f.options.OutputPath)
+	if err != nil {
+		return err
+	}
+	defer export.Close()
 	for {
 		progress := f.startProgress(command)
-		checkpoint, err := reader.ExportTiles(command.Context(), f.options.OutputPath, progress.update)
+		checkpoint, err := export.Update(command.Context(), progress.update)
 		if progress.close(); err == nil {
-			err = printResult(command, map[string]any{"entry_count": checkpoint.LogSize, "root": checkpoint.Root}, func(output io.Writer) {
-				fmt.Fprintf(output, "%s holds %d entries with root %s.\n", f.options.OutputPath, checkpoint.LogSize, checkpoint.Root)
+			err = printResult(command, map[string]any{"entry_count": checkpoint.LogSize, "root": checkpoint.Root, "time": checkpoint.Time}, func(output io.Writer) {
+				fmt.Fprintf(output, "%s holds %d entries with root %s, up to %s.\n", f.options.OutputPath, checkpoint.LogSize, checkpoint.Root, formatTime(checkpoint.Time))
 			})
 		}
 		if !f.options.Follow || err != nil && !errors.Is(err, audit.ErrNoSource) {

@@ -25,16 +25,16 @@ type inclusionReport struct {
 
 // reportInclusion prints a verified proof, and saves it if outputPath is set.
 func reportInclusion(command *cobra.Command, proof *certificate.TlogProof, checkpoint *certificate.Checkpoint, outputPath string) error {
-	entry, err := certificate.ParseEntry(proof.Entry)
+	record, err := audit.ParseRecord(proof.Index, proof.Entry)
 	if err != nil {
-		return fmt.Errorf("entry %d: %w", proof.Index, err)
+		return err
 	}
 	if outputPath != "" {
 		if err := writeOutputFile(outputPath, proof.Encode()); err != nil {
 			return err
 		}
 	}
-	record := audit.Record{Index: proof.Index, BlockTime: entry.Time.Time(), Entry: entry}
+	entry := record.Entry
 	report := inclusionReport{record, checkpoint.LogSize, checkpoint.Root, checkpoint.Time, len(checkpoint.Cosignatures)}
 	return printResult(command, report, func(output io.Writer) {
 		fmt.Fprintf(output, "Entry %d is in the log that %d members cosigned at %s (%d entries).\n",
@@ -44,6 +44,7 @@ func reportInclusion(command *cobra.Command, proof *certificate.TlogProof, check
 		fields.addField("entry", entry.Kind)
 		if entry.Kind.HasRequest() {
 			addRequestFields(fields, entry.Request)
+			fields.addField("verdict", record.Verdict)
 			fields.addField("outcome", fmt.Sprintf("%s: %s", entry.Decision.Outcome, entry.Decision.Reason.Description()))
 			fields.addField("policies", strings.Join(entry.Decision.PolicyIDs, ", "))
 			fields.addField("reviewers", strings.Join(entry.Decision.Reviewers, ", "))
@@ -129,7 +130,9 @@ func verifyViolation(command *cobra.Command, council *certificate.Council, data 
 	if err != nil {
 		return err
 	}
-	if err := violation.Verify(council); err != nil {
+	if err := violation.Verify(council); errors.Is(err, certificate.ErrSupersededMembership) {
+		return errors.New("the keys that cosigned it have been retired, and may have leaked since; if you know that it is older, verify it with the council.json of its time")
+	} else if err != nil {
 		return err
 	}
 	return printResult(command, violation, func(output io.Writer) { fmt.Fprintf(output, "The proof is valid: %v.\n", violation) })

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -21,7 +22,7 @@ type filterFlags struct {
 func (f *filterFlags) addTo(command *cobra.Command) {
 	f.bulkAuditFlags.addTo(command)
 	flags := command.Flags()
-	flags.StringVar(&f.filter.Principal, "principal", "", "only entries in which this `principal` takes part")
+	flags.StringVar(&f.filter.Principal, "principal", "", "only entries in which this `principal` takes part, or that change it")
 	flags.StringVar(&f.filter.Action, "action", "", "only actions that match this `pattern`, such as 'floodgate.*'")
 	flags.StringVar(&f.filter.Resource, "resource", "", "only resources that match this `pattern`, and their descendants")
 	flags.StringVar(&f.outcome, "outcome", "", "only this `outcome`: approved, denied, pending or accepted")
@@ -93,16 +94,33 @@ func addRecordRow(rows table, record audit.Record, ordinal int) {
 	const pageSize = 1000
 	if ordinal%pageSize == 1 {
 		rows.flush()
-		rows.addRow("INDEX", "TIME", "PRINCIPAL", "ACTION", "RESOURCE", "OUTCOME", "REASON")
+		rows.addRow("INDEX", "TIME", "PRINCIPAL", "ACTION", "RESOURCE", "OUTCOME", "REASON", "SUBJECT")
 	}
 	if !record.Kind.HasRequest() {
-		rows.addRow(record.Index, formatTime(record.BlockTime), "-", "("+record.Kind.String()+")", "-", "-", "-")
+		rows.addRow(record.Index, formatTime(record.BlockTime), "-", "("+record.Kind.String()+")", "-", "-", "-", "")
 		return
 	}
-	request, subject := record.Request, cmp.Or(record.Request.Resource, "-")
-	if request.Kind.HasTarget() && record.Decision.RelatedIndex != 0 {
-		subject = fmt.Sprintf("(entry %d)", record.Decision.RelatedIndex)
+	request := record.Request
+	action, resource := cmp.Or(request.Action, "("+request.Kind.String()+")"), request.Resource
+	if record.Verdict != "" {
+		action = "(review: " + record.Verdict + ")"
 	}
-	rows.addRow(record.Index, formatTime(record.BlockTime), request.Principal, cmp.Or(request.Action, "("+request.Kind.String()+")"),
-		subject, record.Decision.Outcome, record.Decision.Reason)
+	if record.Subject != nil {
+		resource = record.Subject.Resource
+	}
+	rows.addRow(record.Index, formatTime(record.BlockTime), request.Principal, action, cmp.Or(resource, "-"),
+		record.Decision.Outcome, record.Decision.Reason, describeReferences(&record))
+}
+
+// describeReferences shows the request that a record cites, and the changes that either proposes.
+func describeReferences(record *audit.Record) string {
+	const maxChangesSize = 200
+	text := audit.FormatChanges(record.ListChanges(), maxChangesSize)
+	if target := record.Request.Target; record.Request.Kind.HasTarget() {
+		if record.Subject != nil {
+			text = cmp.Or(record.Subject.Action, text)
+		}
+		return strings.TrimSuffix(fmt.Sprintf("%s %s: %s", target.Principal, target.ID, text), ": ")
+	}
+	return text
 }

@@ -1,0 +1,118 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+// maxTipAge is the age at which a source is stale. An idle council also commits blocks.
+const maxTipAge = 30 * time.Second
+
+// Coverage says how recent the source of a result was.
+type Coverage struct {
+	// TipTime is the time of the newest block that the source had. Nothing is known of later entries.
+	TipTime time.Time `json:"tip_time"`
+	// IsStale means that the range reaches beyond a tip that is older than maxTipAge.
+	IsStale bool `json:"stale"`
+}
+
+// checkCoverage also warns if the source is stale.
+func (r *Reader) checkCoverage(tip *certificate.Header, selection Range) Coverage {
+	age := r.readClock().Sub(tip.Time.Time())
+	coverage := Coverage{tip.Time.Time(), age > maxTipAge && !selection.isEndedBy(tip.LogSize, tip.Time)}
+	if coverage.IsStale {
+		r.staleWarning.Do(func() {
+			r.config.OnWarning(fmt.Errorf("the source is stale: it ends before index %d at %s, %s ago, and any later entries are missing from this result",
+				tip.LogSize, coverage.TipTime.Format(time.RFC3339), age.Round(time.Second)))
+		})
+	}
+	return coverage
+}
+
+// findBounds returns the positions between which the selected blocks lie.
+func (r *Reader) findBounds(ctx context.Context, tip *certificate.Header, selection Range) (start, end position, err error) {
+	if selection.FromIndex != 0 || !selection.Since.IsZero() {
+		start, err = r.searchBlocks(ctx, tip, 0, func(block *certificate.Block) bool { return selection.isStartedBy(block.LogSize, block.Time) })
+		if err == nil && start.LogSize > 0 {
+			err = r.confirmBoundary(ctx, tip, start.LogSize-1, func(at certificate.Timestamp) bool { return !selection.isStartedBy(start.LogSize, at) })
+		}
+	}
+	if err != nil || selection.ToIndex == 0 && selection.Until.IsZero() {
+		return start, getPositionAfter(tip), err
+	}
+	end, err = r.searchBlocks(ctx, tip, start.Height, func(block *certificate.Block) bool { return selection.isEndedBy(block.FirstIndex(), block.Time) })
+	if err == nil && end.LogSize < tip.LogSize {
+		err = r.confirmBoundary(ctx, tip, end.LogSize, func(at certificate.Timestamp) bool { return selection.isEndedBy(end.LogSize, at) })
+	}
+	return start, end, err
+}
+
+// confirmBoundary checks with the entry's own time that the entry at index lies
+// outside a range. Retired keys can forge the heights and times of headers, by
+// which the boundary was found, but not an entry.
+func (r *Reader) confirmBoundary(ctx context.Context, tip *certificate.Header, index uint64, isOutside func(certificate.Timestamp) bool) error {
+	if transitions := r.config.Council().Transitions(); len(transitions) == 0 || index > transitions[len(transitions)-1].Header.LogSize {
+		return nil
+	}
+	data, err := r.readEntry(ctx, tip, index)
+	if err != nil {
+		return err
+	}
+	summary, err := certificate.PeekEntry(data)
+	if err == nil && !isOutside(summary.Time) {
+		err = fmt.Errorf("%w: they hide the entry at index %d", errRetiredForgery, index)
+	}
+	return err
+}
+
+// searchBlocks returns the position before the first block at or above height
+// low that satisfies a monotonic predicate. It bisects verified blocks: a
+// member's answer would be faster, but could hide entries from a search.
+func (r *Reader) searchBlocks(ctx context.Context, tip *certificate.Header, low uint64, predicate func(*certificate.Block) bool) (position, error) {
+	found := getPositionAfter(tip)
+	for low < found.Height {
+		middle := low + (found.Height-low)/2
+		probe, err := r.readChunk(ctx, tip, middle, middle+1, keepBlocks)
+		if err != nil {
+			return position{}, err
+		}
+		if predicate(probe.blocks[0]) {
+			found = probe.start
+		} else {
+			low = middle + 1
+		}
+	}
+	return found, nil
+}
+
+// readEntry returns the verified entry at index.
+func (r *Reader) readEntry(ctx context.Context, tip *certificate.Header, index uint64) (entry []byte, err error) {
+	if index >= tip.LogSize {
+		return nil, fmt.Errorf("index %d is beyond the %d entries of the source", index, tip.LogSize)
+	}
+	_, err = r.searchBlocks(ctx, tip, 0, func(block *certificate.Block) bool {
+		if block.FirstIndex() <= index && index < block.LogSize {
+			entry = block.Entries[index-block.FirstIndex()]
+		}
+		return index < block.LogSize
+	})
+	if err == nil && entry == nil {
+		err = fmt.Errorf("%w: they hide the entry at index %d", errRetiredForgery, index)
+	}
+	return entry, err
+}
+
+// authenticateChain checks that header, if retired keys certified it, is an
+// ancestor of the seal that retired them.
+func (r *Reader) authenticateChain(ctx context.Context, tip, header *certificate.Header) error {
+	seal := findRetiringSeal(r.config.Council(), header)
+	if seal == nil {
+		return nil
+	}
+	return r.scanBlocks(ctx, tip, getPositionAfter(header), getPositionAfter(seal), discardBlocks, func(context.Context, *chunk) func() error {
+		return func() error { return nil }
+	})
+}

@@ -1,0 +1,129 @@
+package audit
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/disk"
+)
+
+// errOutputChanged means that something other than the export has changed its file.
+var errOutputChanged = errors.New("the output no longer matches the export")
+
+// outputFile appends to a file, and notices when anything else changes it.
+type outputFile struct {
+	path string
+	file *os.File
+	// written is the state of the file after the last write, and digest that of its contents.
+	written fs.FileInfo
+	digest  hash.Hash
+}
+
+// openOutputFile checks that the file at path starts with what progress covers,
+// and returns the number of bytes after that, which it drops. A nil progress
+// requires an empty file.
+func openOutputFile(path string, progress *cursor) (output *outputFile, droppedSize int64, err error) {
+	var size int64
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return nil, 0, fmt.Errorf("%s is not a regular file; for a pipe, export to standard output", path)
+	} else if err == nil {
+		size = info.Size()
+	}
+	if progress == nil && size > 0 {
+		return nil, 0, fmt.Errorf("%s is not empty and has no cursor to resume from; remove it or choose another file", path)
+	}
+	if progress = cmp.Or(progress, new(cursor)); size < progress.OutputSize {
+		return nil, 0, fmt.Errorf("%w: %s has %d bytes, expected %d", errOutputChanged, path, size, progress.OutputSize)
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, 0, err
+	}
+	output = &outputFile{path: path, file: file}
+	if err = output.verifyContents(progress); err == nil && size > progress.OutputSize {
+		err = os.Truncate(path, progress.OutputSize)
+	}
+	if err == nil {
+		output.written, err = file.Stat()
+	}
+	if err == nil {
+		err = disk.OS{}.SyncDirectory(filepath.Dir(path))
+	}
+	if err != nil {
+		return nil, 0, errors.Join(err, file.Close())
+	}
+	return output, size - progress.OutputSize, nil
+}
+
+// verifyContents hashes the bytes that progress covers. A cursor of the first
+// release has no digest, so the lines are also counted: one an entry, and perhaps a header.
+func (o *outputFile) verifyContents(progress *cursor) error {
+	o.digest = sha256.New()
+	var lines lineCounter
+	if _, err := io.Copy(io.MultiWriter(o.digest, &lines), io.NewSectionReader(o.file, 0, progress.OutputSize)); err != nil {
+		return err
+	}
+	if uint64(lines)-progress.EntryCount > 1 || progress.OutputDigest != (certificate.Hash{}) && progress.OutputDigest != o.getDigest() {
+		return fmt.Errorf("%w: the first %d bytes of %s were edited or replaced", errOutputChanged, progress.OutputSize, o.path)
+	}
+	return nil
+}
+
+type lineCounter uint64
+
+func (c *lineCounter) Write(data []byte) (int, error) {
+	*c += lineCounter(bytes.Count(data, []byte("\n")))
+	return len(data), nil
+}
+
+func (o *outputFile) getDigest() certificate.Hash { return certificate.Hash(o.digest.Sum(nil)) }
+
+// checkIdentity checks that path still names the open file, with expectedSize bytes.
+func (o *outputFile) checkIdentity(expectedSize int64) (fs.FileInfo, error) {
+	info, err := os.Stat(o.path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist), err == nil && !os.SameFile(info, o.written):
+		err = fmt.Errorf("%w: %s was removed, rotated or replaced", errOutputChanged, o.path)
+	case err == nil && info.Size() != expectedSize:
+		err = fmt.Errorf("%w: %s has %d bytes, expected %d", errOutputChanged, o.path, info.Size(), expectedSize)
+	}
+	return info, err
+}
+
+// checkUnchanged checks that the file still holds exactly what progress covers.
+func (o *outputFile) checkUnchanged(progress *cursor) error {
+	info, err := o.checkIdentity(progress.OutputSize)
+	if err == nil && !info.ModTime().Equal(o.written.ModTime()) {
+		o.written, err = info, o.verifyContents(progress)
+	}
+	return err
+}
+
+// appendText durably appends text to what progress covers.
+func (o *outputFile) appendText(progress *cursor, text []byte) error {
+	if err := o.checkUnchanged(progress); err != nil {
+		return err
+	}
+	if _, err := o.file.Write(text); err != nil {
+		return err
+	}
+	if err := o.file.Sync(); err != nil {
+		return err
+	}
+	info, err := o.checkIdentity(progress.OutputSize + int64(len(text)))
+	if err != nil {
+		return err
+	}
+	o.digest.Write(text)
+	o.written, progress.OutputDigest = info, o.getDigest()
+	return nil
+}

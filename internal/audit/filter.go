@@ -1,0 +1,122 @@
+package audit
+
+import (
+	"bytes"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/policy"
+)
+
+// Filter selects entries. An empty field matches every entry, and a field that
+// is set matches only entries with a request.
+type Filter struct {
+	Range
+	// Principal matches the requester, the reviewers, the author of a cited
+	// request, and a principal that a proposal changes.
+	Principal string `json:"principal,omitzero"`
+	// Action and Resource are patterns of path.Match, for a request or the one that
+	// it cites. As in a policy, a resource also matches through its ancestors. It
+	// also matches a proposal that changes it.
+	Action     string              `json:"action,omitzero"`
+	Resource   string              `json:"resource,omitzero"`
+	Outcome    certificate.Outcome `json:"outcome,omitzero"`
+	BreakGlass bool                `json:"break_glass,omitzero"`
+}
+
+// Validate checks the patterns.
+func (f *Filter) Validate() error {
+	for _, pattern := range []string{f.Action, f.Resource} {
+		if _, err := path.Match(pattern, ""); err != nil {
+			return fmt.Errorf("pattern %q: %w", pattern, err)
+		}
+	}
+	return nil
+}
+
+func (f *Filter) selectsAll() bool { return *f == Filter{Range: f.Range} }
+
+func (f *Filter) selectRecords(records []Record) []Record {
+	return slices.DeleteFunc(records, func(record Record) bool { return !f.contains(record.Index, record.Time) || !f.matches(&record) })
+}
+
+func (f *Filter) matches(record *Record) bool {
+	if f.selectsAll() || !record.Kind.HasRequest() {
+		return f.selectsAll()
+	}
+	subject := record.Subject
+	if subject == nil {
+		subject = newSubject(record.Request, record.Changes)
+	}
+	return (f.Principal == "" || record.Involves(f.Principal) || f.isPrincipalChanged(subject.changes)) && f.matchesSubject(subject) &&
+		(f.Outcome == 0 || f.Outcome == record.Decision.Outcome) && (!f.BreakGlass || record.Request.BreakGlass)
+}
+
+func (f *Filter) matchesSubject(subject *Subject) bool {
+	isChanged := func(change certificate.Change) bool {
+		return isResourceChange(&change) && matchesResource(f.Resource, change.Name)
+	}
+	return matchesPattern(f.Action, subject.Action) && (matchesResource(f.Resource, subject.Resource) || slices.ContainsFunc(subject.changes, isChanged))
+}
+
+func (f *Filter) isPrincipalChanged(changes certificate.ChangeSet) bool {
+	return slices.ContainsFunc(changes, func(change certificate.Change) bool { return change.Name == f.Principal && !isResourceChange(&change) })
+}
+
+func isResourceChange(change *certificate.Change) bool {
+	return change.Kind == certificate.ChangePutResource || change.Kind == certificate.ChangeDeleteResource
+}
+
+func matchesPattern(pattern, name string) bool {
+	isMatch, _ := path.Match(pattern, name) // Validate has checked the pattern
+	return pattern == "" || pattern == name || isMatch
+}
+
+func matchesResource(pattern, resource string) bool {
+	if pattern == "" {
+		return true
+	}
+	for name := range policy.ResourceLineage(resource) {
+		if matchesPattern(pattern, name) {
+			return true
+		}
+	}
+	return false
+}
+
+// newSelector returns a test of an encoded entry that passes every match and
+// everything that the linker needs. It spares a scan the parsing of most others.
+func (f *Filter) newSelector() func(entry []byte) bool {
+	if f.selectsAll() {
+		return func([]byte) bool { return true }
+	}
+	literals := [][]byte{[]byte(f.Principal), findLiteral(f.Action), findLiteral(f.Resource)}
+	return func(entry []byte) bool {
+		summary, err := certificate.PeekEntry(entry)
+		isSelfContained := summary.Kind == certificate.EntryRequest && summary.Outcome != certificate.OutcomePending &&
+			(summary.RequestKind == certificate.RequestAction || summary.RequestKind.HasCertificate())
+		if err != nil || !isSelfContained {
+			return true
+		}
+		if summary.RequestKind == certificate.RequestAction && (f.BreakGlass && !summary.BreakGlass || f.Outcome != 0 && f.Outcome != summary.Outcome) {
+			return false
+		}
+		return !slices.ContainsFunc(literals, func(literal []byte) bool { return !bytes.Contains(entry, literal) })
+	}
+}
+
+// findLiteral returns text that every name which matches pattern contains.
+func findLiteral(pattern string) (longest []byte) {
+	if strings.ContainsAny(pattern, `[\`) {
+		return nil
+	}
+	for literal := range strings.FieldsFuncSeq(pattern, func(character rune) bool { return character == '*' || character == '?' }) {
+		if len(literal) > len(longest) {
+			longest = []byte(literal)
+		}
+	}
+	return longest
+}

@@ -1,0 +1,140 @@
+package audit
+
+import (
+	"bytes"
+	"encoding/csv"
+	"fmt"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/require"
+)
+
+const reviewPolicy = lenientPolicy + `
+@id("firmware") @reviewers("1 admin") permit (principal, action == Action::"firmware.push", resource);
+@id("use") permit (principal, action in [Action::"approval.redeem", Action::"approval.revoke"], resource);`
+
+// pushFirmware commits a request of ada that needs a review, and returns it.
+func (l *decidedLog) pushFirmware(resource string) *certificate.Request {
+	request := &certificate.Request{
+		Kind: certificate.RequestAction, Action: "firmware.push", Resource: resource,
+		Context: require.Value(certificate.NewContext(map[string]any{"percent": int64(99)})),
+	}
+	l.requireDecision(certificate.OutcomePending, "ada", request)
+	return request
+}
+
+func (l *decidedLog) requireDecision(expected certificate.Outcome, principal string, requests ...*certificate.Request) {
+	l.t.Helper()
+	if decision := l.decideRequests(principal, requests...); decision.Outcome != expected {
+		l.t.Fatalf("decision %+v, expected %s", decision, expected)
+	}
+}
+
+func newReview(request *certificate.Request, approve bool) *certificate.Request {
+	return &certificate.Request{Kind: certificate.RequestReview, Target: request.AsTarget(), Approve: approve}
+}
+
+// useApproval redeems or revokes the approval at index as bob.
+func (l *decidedLog) useApproval(kind certificate.RequestKind, index uint64) {
+	l.t.Helper()
+	l.requireDecision(certificate.OutcomeAccepted, "bob", require.Value(certificate.NewApprovalRequest(kind, l.Prove(index))))
+}
+
+// newReviewedLog has a redeemed, a revoked and a denied request for rtu/0 to
+// rtu/2, and then a proposal in uploads. Other requests separate all the steps.
+func newReviewedLog(t *testing.T) *decidedLog {
+	log := newDecidedLog(t)
+	log.applyChanges(certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: reviewPolicy})
+	for i, kind := range []certificate.RequestKind{certificate.RequestRedeem, certificate.RequestRevoke, 0} {
+		request := log.pushFirmware(fmt.Sprintf("rtu/%d", i))
+		log.openGates(12, certificate.OutcomeApproved)
+		log.decideRequests("bob", newReview(request, kind != 0))
+		if index := log.Tip.LogSize - 1; kind != 0 {
+			log.openGates(2, certificate.OutcomeApproved)
+			log.useApproval(kind, index)
+		}
+	}
+	changes := certificate.ChangeSet{{Kind: certificate.ChangePutPrincipal, Name: "eve", Roles: []string{"engineer"}}}
+	for i := range 1500 {
+		changes = append(changes, certificate.Change{Kind: certificate.ChangePutResource, Name: fmt.Sprintf("breaker/central/%06d", i)})
+	}
+	requests := require.Value(certificate.NewGovernanceRequests(changes, ""))
+	proposal := requests[len(requests)-1]
+	log.requireDecision(certificate.OutcomeAccepted, "ada", requests[:len(requests)-1]...)
+	log.openGates(25, certificate.OutcomeApproved)
+	log.requireDecision(certificate.OutcomePending, "ada", proposal)
+	log.openGates(12, certificate.OutcomeApproved)
+	log.requireDecision(certificate.OutcomeAccepted, "bob", newReview(proposal, true))
+	return log
+}
+
+func searchRecords(t *testing.T, reader *Reader, filter Filter) (records []Record) {
+	t.Helper()
+	require.NoError(t, reader.Search(t.Context(), filter, func(record Record) bool { records = append(records, record); return true }))
+	return records
+}
+
+func TestSearchFindsReviewsUsesAndChangesFromAnyStart(t *testing.T) {
+	reader := newTestReader(t, newReviewedLog(t).testLog, Config{})
+	for filter, expected := range map[Filter]string{
+		{Resource: "rtu/0"}:                         "action review:approve action redeem",
+		{Resource: "rtu/[1]", Action: "firmware.*"}: "action review:approve action revoke",
+		{Resource: "*/2"}:                           "action review:deny action",
+		{Resource: "breaker/central/001499"}:        "governance review:approve governance",
+		{Principal: "eve"}:                          "governance review:approve governance",
+		{Principal: "breaker/central/001499"}:       "",
+		{Resource: "rtu/0", Principal: "bob"}:       "review:approve action redeem",
+		{Resource: "eve"}:                           "",
+	} {
+		records := searchRecords(t, reader, filter)
+		var kinds []string
+		for i, record := range records {
+			kinds = append(kinds, strings.TrimSuffix(record.Request.Kind.String()+":"+record.Verdict, ":"))
+			filter.FromIndex = record.Index
+			if later := searchRecords(t, reader, filter); !reflect.DeepEqual(later, records[i:]) {
+				t.Errorf("%+v finds %d records, expected the last %d of the whole search", filter, len(later), len(records)-i)
+			}
+		}
+		if actual := strings.Join(kinds, " "); actual != expected {
+			t.Errorf("%+v finds %q, expected %q", filter, actual, expected)
+		}
+	}
+}
+
+func TestExportShowsVerdictsAndChanges(t *testing.T) {
+	reader := newTestReader(t, newReviewedLog(t).testLog, Config{})
+	export := func(format Format, filter Filter) *bytes.Buffer {
+		var output bytes.Buffer
+		require.Value(reader.Export(t.Context(), ExportOptions{Format: format, Filter: filter, Output: &output}))
+		return &output
+	}
+	var reviews []string
+	for _, row := range require.Value(csv.NewReader(export(FormatCSV, Filter{Resource: "rtu"})).ReadAll()) {
+		if row[firstColumnCount] != "" {
+			reviews = append(reviews, strings.Join(row[firstColumnCount:], " "))
+		}
+	}
+	expected := []string{"verdict target_action target_resource changes", "approve firmware.push rtu/0 ", "approve firmware.push rtu/1 ", "deny firmware.push rtu/2 "}
+	if !slices.Equal(reviews, expected) {
+		t.Errorf("the reviews are %q, expected %q", reviews, expected)
+	}
+	for _, test := range []struct {
+		format   Format
+		filter   Filter
+		expected string
+	}{
+		{FormatCSV, Filter{Principal: "eve"}, `breaker/central/000000.* and \d+ more changes`},
+		{FormatJSONLines, Filter{Principal: "eve"}, `"name":"breaker/central/001499"`},
+		{FormatJSONLines, Filter{Resource: "rtu/2"}, `"verdict":"deny"`},
+		{FormatJSONLines, Filter{Range: Range{ToIndex: 1}}, `"changes":.*"name":"bob"`},
+	} {
+		if text := export(test.format, test.filter).String(); !regexp.MustCompile(test.expected).MatchString(text) {
+			t.Errorf("the %s export of %+v does not match %s", test.format, test.filter, test.expected)
+		}
+	}
+}
