@@ -120,27 +120,38 @@ type Resource struct {
 func (c *Client) ListResources(ctx context.Context, signer Signer, prefix string) ([]Resource, error) {
 	resources := []Resource{}
 	for startName := prefix; ; {
-		message := &bulwarkv1.ListResourcesRequest{StartName: startName}
-		response, err := readAgreed(ctx, c, signer, func(ctx context.Context, e *endpoint) (*bulwarkv1.ListResourcesResponse, error) {
-			return e.getService().ListResources(ctx, message)
-		})
+		page, nextName, err := c.fetchResources(ctx, signer, startName)
 		if err != nil {
 			return nil, err
 		}
-		for _, described := range response.GetResources() {
-			if !strings.HasPrefix(described.GetName(), prefix) {
+		for _, resource := range page {
+			if !strings.HasPrefix(resource.Name, prefix) {
 				return resources, nil
 			}
-			attributes, err := certificate.ParseContextJSON([]byte(described.GetAttributes()))
-			if err != nil {
-				return nil, fmt.Errorf("resource %.80q: %w", described.GetName(), err)
-			}
-			resources = append(resources, Resource{described.GetName(), attributes})
+			resources = append(resources, resource)
 		}
-		if startName = response.GetNextName(); startName == "" {
+		if startName = nextName; startName == "" {
 			return resources, nil
 		}
 	}
+}
+
+func (c *Client) fetchResources(ctx context.Context, signer Signer, startName string) (page []Resource, nextName string, err error) {
+	message := &bulwarkv1.ListResourcesRequest{StartName: startName}
+	response, err := readAgreed(ctx, c, signer, func(ctx context.Context, e *endpoint) (*bulwarkv1.ListResourcesResponse, error) {
+		return e.getService().ListResources(ctx, message)
+	})
+	if err != nil {
+		return nil, "", err
+	}
+	for _, described := range response.GetResources() {
+		attributes, err := certificate.ParseContextJSON([]byte(described.GetAttributes()))
+		if err != nil {
+			return nil, "", fmt.Errorf("resource %.80q: %w", described.GetName(), err)
+		}
+		page = append(page, Resource{described.GetName(), attributes})
+	}
+	return page, response.GetNextName(), nil
 }
 
 // readAgreed returns a response that f + 1 members give identically.

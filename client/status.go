@@ -44,6 +44,11 @@ type MemberStatus struct {
 	// RoundTrip is the duration of the call, without connection set-up.
 	RoundTrip time.Duration
 
+	ProgramVersion string
+	// Rules is the version in force, and Ready lists the members that are ready for the next.
+	Rules certificate.RulesVersion
+	Ready []certificate.MemberID
+
 	ViewChangeCount, EvidenceCount uint64
 	Convicted                      []certificate.MemberID
 	LivePeerCount                  int
@@ -136,12 +141,17 @@ func (c *Client) fetchStatus(ctx context.Context, signer Signer, e *endpoint) (M
 		BlockTime:          certificate.Timestamp(response.GetBlockTimeUs()),
 		ClockOffset:        time.UnixMicro(response.GetClockTimeUs()).Sub(localTime.Add(-roundTrip / 2)),
 		RoundTrip:          roundTrip,
+		ProgramVersion:     sanitizeMemberText(response.GetProgramVersion()),
+		Rules:              convertRulesVersion(response.GetRulesVersion()),
 		ViewChangeCount:    response.GetViewChangeCount(),
 		EvidenceCount:      response.GetEvidenceCount(),
 		LivePeerCount:      int(response.GetLivePeerCount()),
 		LatencyP50:         time.Duration(response.GetLatencyP50Us()) * time.Microsecond,
 		LatencyP99:         time.Duration(response.GetLatencyP99Us()) * time.Microsecond,
 		LatencySampleCount: int(response.GetLatencySampleCount()),
+	}
+	for _, id := range response.GetReadyIds() {
+		status.Ready = append(status.Ready, certificate.MemberID(id))
 	}
 	for _, id := range response.GetConvictedIds() {
 		status.Convicted = append(status.Convicted, certificate.MemberID(id))

@@ -56,6 +56,9 @@ func (s *Server) submitAuthentic(inputs []*state.Input, tickets []ticket) (failu
 	directory := s.config.Machine.Directory()
 	accepted := make([]*state.Input, 0, len(inputs))
 	for i, input := range inputs {
+		if errors.Is(errs[i], state.ErrStaleCertificate) {
+			input, errs[i] = s.proveApproval(input, errs[i])
+		}
 		t, status := tickets[i], getSignerStatus(directory, input.Request())
 		switch {
 		case errs[i] != nil:
@@ -102,6 +105,9 @@ func (s *Server) Refuse(input *state.Input, err error) {
 	if ordered, ok := errors.AsType[*state.OrderedError](err); ok {
 		s.waiters.finishSubmissions(input.Key(), outcome{index: ordered.Index, isRetry: true})
 		return
+	}
+	if errors.Is(err, state.ErrStaleCertificate) { // the membership has changed since its admission
+		err = errApprovalNotProven
 	}
 	if errors.Is(err, mempool.ErrOverloaded) {
 		s.waiters.markShed(input.Principal())

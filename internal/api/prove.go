@@ -181,6 +181,9 @@ func buildSummary(proved *certificate.Certificate, entry *certificate.Entry) *bu
 		summary.Principal, summary.Id = entry.Request.Principal, entry.Request.ID.String()
 		summary.Outcome, summary.Reason = entry.Decision.Outcome.String(), entry.Decision.Reason.String()
 	}
+	if entry.IsApproval() {
+		summary.Approval = proved.Encode()
+	}
 	return summary
 }
 

@@ -142,6 +142,11 @@ func (s service) GetStatus(ctx context.Context, _ *bulwarkv1.GetStatusRequest) (
 		LatencyP99Us:       uint32(latency.p99.Microseconds()),
 		LatencySampleCount: uint32(latency.count),
 	}
+	directory := s.config.Machine.Directory()
+	response.RulesVersion, response.ProgramVersion = uint32(directory.Rules()), s.config.ProgramVersion
+	for _, id := range directory.ListReadyMembers() {
+		response.ReadyIds = append(response.ReadyIds, uint32(id))
+	}
 	for _, id := range status.Convicted {
 		response.ConvictedIds = append(response.ConvictedIds, uint32(id))
 	}
@@ -164,7 +169,11 @@ func (s service) GetPolicy(ctx context.Context, _ *bulwarkv1.GetPolicyRequest) (
 	if !caller.HasRole(certificate.RoleAdministrator) && !caller.HasRole(certificate.RoleAuditor) {
 		return nil, s.refuse(bulwarkv1.Reason_REASON_PERMISSION_DENIED, "reading the policy needs the role %s or %s", certificate.RoleAdministrator, certificate.RoleAuditor)
 	}
-	return &bulwarkv1.GetPolicyResponse{Text: caller.directory.Policy().Text()}, nil
+	directory := caller.directory
+	return &bulwarkv1.GetPolicyResponse{
+		Text: directory.Policy().Text(), RulesVersion: uint32(directory.Rules()),
+		Threshold: uint32(directory.Threshold()), SnapshotPeriodMs: uint32(directory.SnapshotPeriod().Milliseconds()),
+	}, nil
 }
 
 func (s service) DryRun(ctx context.Context, message *bulwarkv1.DryRunRequest) (*bulwarkv1.DryRunResponse, error) {

@@ -53,7 +53,9 @@ type Backend interface {
 
 // Config holds what a Server needs. The fields from Logger on are optional.
 type Config struct {
-	Self certificate.MemberID
+	// ProgramVersion is reported by GetStatus.
+	ProgramVersion string
+	Self           certificate.MemberID
 	// Council returns the genesis and every committed membership change.
 	Council func() *certificate.Council
 	Store   *logstore.Store

@@ -21,6 +21,7 @@ func newGovernanceCommand() *cobra.Command {
 		newKeyChangeCommand(certificate.ChangeSuspend, "Suspend a principal, or only some of their keys, without waiting for reviewers"),
 		newKeyChangeCommand(certificate.ChangeResume, "Undo the suspension of a principal or of some of their keys"),
 		newPutResourceCommand(), newDeleteResourceCommand(), newSetThresholdCommand(), newSetSnapshotPeriodCommand(),
+		newSetRulesCommand(),
 		newPutMembersCommand(), newRemoveMembersCommand())
 	command.Long = `Propose a change as an administrator. It takes effect, wholly or not at all, when
 enough other administrators have approved it with "bulwark review".`
@@ -187,5 +188,22 @@ func newSetSnapshotPeriodCommand() *cobra.Command {
 			return nil, newUsageError("snapshot period %q is not a duration such as 10m", arguments[0])
 		}
 		return certificate.ChangeSet{{Kind: certificate.ChangeSetSnapshotPeriod, Value: uint32(period.Milliseconds())}}, nil
+	})
+}
+
+func newSetRulesCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "set-rules VERSION",
+		Short: "Switch to the next rules version before every member is ready",
+		Long: `The council switches by itself once every member is ready. This switches once a
+quorum is. A member whose program lacks the version stops until it is upgraded.`,
+		Args: cobra.ExactArgs(1),
+	}
+	return newProposalCommand(command, func(_ *session, arguments []string) (certificate.ChangeSet, error) {
+		version, err := strconv.ParseUint(arguments[0], 10, 32)
+		if err != nil {
+			return nil, newUsageError("rules version %q is not a positive integer", arguments[0])
+		}
+		return certificate.ChangeSet{{Kind: certificate.ChangeSetRules, Value: uint32(version)}}, nil
 	})
 }

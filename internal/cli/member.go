@@ -48,7 +48,7 @@ func newMemberRunCommand() *cobra.Command {
 				}()
 			}
 			logger := slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
-			return member.Run(ctx, member.Options{Directory: directory, Logger: logger})
+			return member.Run(ctx, member.Options{Directory: directory, Logger: logger, ProgramVersion: readVersion().Version})
 		},
 	}
 	addMemberDirectoryFlag(command, &directory)

@@ -30,7 +30,13 @@ func newProposalCommand(command *cobra.Command, build changeBuilder) *cobra.Comm
 		if err != nil {
 			return err
 		}
+		if changes, err = s.completeChanges(flags.id, changes); err != nil {
+			return err
+		}
 		requests, err := certificate.NewGovernanceRequests(changes, flags.justification)
+		if err == nil && flags.isDryRun && len(requests) > 1 { // the changes alone may fit the one request of a dry run
+			requests, err = certificate.NewGovernanceRequests(removePrevious(changes), flags.justification)
+		}
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -20,20 +21,26 @@ type statusReport struct {
 	CouncilID   certificate.Hash `json:"council_id"`
 	QuorumSize  int              `json:"quorum_size"`
 	VotingCount int              `json:"voting_count"`
-	Members     []memberReport   `json:"members"`
+	// Rules is the highest version that f + 1 members report, and 0 if fewer answer.
+	Rules certificate.RulesVersion `json:"rules_version"`
+	// RulesNote says what the switch to the next version waits for.
+	RulesNote string         `json:"rules_note,omitempty"`
+	Members   []memberReport `json:"members"`
 }
 
 type memberReport struct {
-	ID          certificate.MemberID `json:"id"`
-	Site        string               `json:"site"`
-	State       string               `json:"state"`
-	IsLeader    bool                 `json:"leader"`
-	LogSize     uint64               `json:"log_size"`
-	Epoch       uint64               `json:"epoch"`
-	View        uint64               `json:"view"`
-	Height      uint64               `json:"height"`
-	IsConvicted bool                 `json:"convicted"`
-	Reason      string               `json:"reason,omitempty"`
+	ID             certificate.MemberID     `json:"id"`
+	Site           string                   `json:"site"`
+	State          string                   `json:"state"`
+	IsLeader       bool                     `json:"leader"`
+	LogSize        uint64                   `json:"log_size"`
+	Epoch          uint64                   `json:"epoch"`
+	View           uint64                   `json:"view"`
+	Height         uint64                   `json:"height"`
+	IsConvicted    bool                     `json:"convicted"`
+	Rules          certificate.RulesVersion `json:"rules_version,omitempty"`
+	ProgramVersion string                   `json:"program_version,omitempty"`
+	Reason         string                   `json:"reason,omitempty"`
 }
 
 func newStatusCommand() *cobra.Command {
@@ -78,11 +85,12 @@ func (s *session) fetchStatuses() ([]client.MemberStatus, error) {
 func newStatusReport(council *certificate.Council, statuses []client.MemberStatus) *statusReport {
 	membership := council.Membership()
 	report := &statusReport{CouncilID: council.ID(), QuorumSize: membership.QuorumSize()}
+	report.Rules, report.RulesNote = doctor.DescribeRules(membership, statuses)
 	for _, status := range statuses {
 		member := memberReport{
 			ID: status.Member.ID, Site: status.Member.Site, State: status.State, IsLeader: status.IsLeader,
 			LogSize: status.LogSize, Epoch: status.Epoch, View: status.View, Height: status.Height, Reason: status.Reason,
-			IsConvicted: doctor.IsConvicted(membership, statuses, status.Member.ID),
+			IsConvicted: doctor.IsConvicted(membership, statuses, status.Member.ID), Rules: status.Rules, ProgramVersion: status.ProgramVersion,
 		}
 		if member.State == client.StateVoting {
 			report.VotingCount++
@@ -94,7 +102,7 @@ func newStatusReport(council *certificate.Council, statuses []client.MemberStatu
 
 func (r *statusReport) print(output io.Writer) {
 	rows := newTable(output)
-	rows.addRow("MEMBER", "SITE", "STATE", "EPOCH", "VIEW", "LOG SIZE", "NOTE")
+	rows.addRow("MEMBER", "SITE", "STATE", "EPOCH", "VIEW", "LOG SIZE", "PROGRAM", "NOTE")
 	for _, member := range r.Members {
 		note := member.Reason
 		if member.IsLeader {
@@ -104,13 +112,18 @@ func (r *statusReport) print(output io.Writer) {
 			note = "CONVICTED " + note
 		}
 		if member.State == client.StateUnreachable {
-			rows.addRow(member.ID, member.Site, member.State, "-", "-", "-", note)
+			rows.addRow(member.ID, member.Site, member.State, "-", "-", "-", "-", note)
 		} else {
-			rows.addRow(member.ID, member.Site, member.State, member.Epoch, member.View, member.LogSize, note)
+			rows.addRow(member.ID, member.Site, member.State, member.Epoch, member.View, member.LogSize, cmp.Or(member.ProgramVersion, "unknown"), note)
 		}
 	}
 	rows.flush()
 	fmt.Fprintf(output, "\n%s\n", r.describeQuorum())
+	if r.RulesNote != "" {
+		fmt.Fprintf(output, "Rules version %d is in force; %s\n", r.Rules, r.RulesNote)
+	} else if r.Rules != 0 {
+		fmt.Fprintf(output, "Rules version %d is in force\n", r.Rules)
+	}
 }
 
 func (r *statusReport) describeQuorum() string {

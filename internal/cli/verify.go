@@ -9,6 +9,9 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 )
 
+// maxApprovalLead is how far the local clock may be behind the time of an approval.
+const maxApprovalLead = time.Minute
+
 func newVerifyCommand() *cobra.Command {
 	var flags councilFlags
 	var action, resource string
@@ -16,7 +19,7 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify CERTIFICATE",
 		Short: "Verify a certificate offline",
 		Long: `Verify offline that a quorum certified the decision for an action, and that an
-approval has not expired. This cannot show whether the approval was revoked or
+approval is within its use window. This cannot show whether the approval was revoked or
 already used: only "redeem" and "exec" do.
 
 Exit codes: 0 approved, 1 invalid, expired or for another action or resource,
@@ -69,6 +72,9 @@ func verifyDecision(council *certificate.Council, path, action, resource string)
 		return nil, fmt.Errorf("certificate %s is for resource %q, not %q", path, request.Resource, resource)
 	case entry.IsApproval() && !time.Now().Before(entry.ExpiresAt().Time()):
 		return nil, fmt.Errorf("approval %s expired at %s", path, formatTime(entry.ExpiresAt().Time()))
+	case entry.IsApproval() && time.Until(entry.Time.Time()) > maxApprovalLead:
+		return nil, fmt.Errorf("approval %s is dated %s, in the future, so its expiry cannot be checked offline; check this machine's clock and run `bulwark doctor`",
+			path, formatTime(entry.Time.Time()))
 	}
 	report := newDecisionReport(entry, proof)
 	report.Notes = []string{"Verified offline: revocation and use were not checked."}

@@ -15,6 +15,26 @@ import (
 // MaxSkew is how far a block's time may differ from a voter's council time.
 const MaxSkew = 3 * time.Second
 
+const (
+	// MaxLogLead is how far a committed block can be ahead of a correct member's clock.
+	MaxLogLead = 2 * MaxSkew
+	// leadStep rounds the lead of a log, so that members whose clocks and tips
+	// differ by seconds compute the same one.
+	leadStep = time.Minute
+)
+
+// FollowLog returns the council time for a clock that reads now, after a
+// committed block with the time tipTime. Block times never decrease, so a log
+// that wrong clocks have taken into the future stays there. Time must then
+// still pass in it, or nothing would expire.
+func FollowLog(now, tipTime certificate.Timestamp) certificate.Timestamp {
+	excess := tipTime.Sub(now) - MaxLogLead
+	if excess <= 0 {
+		return now
+	}
+	return now.Add(excess.Truncate(leadStep) + leadStep)
+}
+
 // Reading is a simultaneous reading of both clocks.
 type Reading struct {
 	// Monotonic is positive and never decreases within a process.

@@ -83,7 +83,9 @@ func (r *Replica) setTime(now clock.Reading) {
 	r.reading, r.now = now, now.Monotonic
 }
 
-func (r *Replica) councilTime() certificate.Timestamp { return r.clock.CouncilTime(r.reading) }
+func (r *Replica) councilTime() certificate.Timestamp {
+	return clock.FollowLog(r.clock.CouncilTime(r.reading), r.machine.Directory().Time())
+}
 
 func (r *Replica) fail(err error) {
 	if r.failure == nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/clock"
 )
 
 const (
@@ -37,7 +38,7 @@ func CheckStatuses(membership *certificate.Membership, statuses []client.MemberS
 	if len(reachable) == 0 {
 		return findings
 	}
-	return slices.Concat(findings, checkProgress(reachable, askedAt), checkClocks(reachable), checkConvictions(membership, reachable))
+	return slices.Concat(findings, checkProgress(reachable, askedAt), checkClocks(reachable), checkRules(membership, reachable), checkConvictions(membership, reachable))
 }
 
 func checkQuorum(membership *certificate.Membership, statuses []client.MemberStatus) []Finding {
@@ -95,6 +96,13 @@ func checkClocks(statuses []client.MemberStatus) []Finding {
 	if medianOffset.Abs() > maxClockOffset+medianError {
 		clocks.add(LevelWarning, "this machine's clock differs from the council's by %v", -medianOffset.Round(time.Millisecond))
 	}
+	now := time.Now()
+	lead := computeMedian(statuses, func(status client.MemberStatus) time.Duration {
+		return status.BlockTime.Time().Sub(now.Add(status.ClockOffset))
+	})
+	if lead > clock.MaxLogLead {
+		clocks.add(LevelFailure, "the log's time is %v ahead of the members' clocks, so `bulwark verify` refuses new approvals; see the runbook \"Log time is in the future\"", lead.Round(time.Second))
+	}
 	for _, status := range statuses {
 		if offset := status.ClockOffset - medianOffset; offset.Abs() > maxClockOffset+medianError+status.RoundTrip/2 {
 			clocks.add(LevelFailure, "the clock of member %d differs from the council's by %v", status.Member.ID, offset.Round(time.Millisecond))
@@ -116,11 +124,5 @@ func checkConvictions(membership *certificate.Membership, statuses []client.Memb
 // IsConvicted reports whether more than f members, and so an honest one, say
 // that the log convicts the member id.
 func IsConvicted(membership *certificate.Membership, statuses []client.MemberStatus, id certificate.MemberID) bool {
-	reportCount := 0
-	for _, status := range statuses {
-		if slices.Contains(status.Convicted, id) {
-			reportCount++
-		}
-	}
-	return reportCount > membership.FaultLimit()
+	return isReportedByHonestMember(membership, statuses, func(status client.MemberStatus) bool { return slices.Contains(status.Convicted, id) })
 }

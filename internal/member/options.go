@@ -19,8 +19,10 @@ import (
 // Options configures a member. Only Directory is required. The fields after
 // Logger replace parts of the environment, for the lab.
 type Options struct {
-	Directory string
-	Logger    *slog.Logger
+	// ProgramVersion is reported in the member's status.
+	ProgramVersion string
+	Directory      string
+	Logger         *slog.Logger
 
 	FS        disk.FS
 	WallClock func() time.Time

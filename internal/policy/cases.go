@@ -39,8 +39,10 @@ type Case struct {
 	// Time defaults to the current time.
 	Time time.Time `json:"time"`
 	// ApprovedAction and Requester describe the approval, for ActionRedeem and ActionRevoke.
+	// For ActionReview, they and Justification describe the pending request.
 	ApprovedAction string `json:"approved_action"`
 	Requester      string `json:"requester"`
+	Justification  string `json:"justification"`
 
 	// Outcome is "approved", "denied" or "pending". Reason is checked if it is set.
 	Outcome string `json:"outcome"`
@@ -79,6 +81,9 @@ func (f *CaseFile) validateCase(example *Case) error {
 	if _, ok := f.Principals[example.Principal]; !ok {
 		return fmt.Errorf(`principal %q is not in "principals"`, example.Principal)
 	}
+	if _, ok := f.Principals[example.Requester]; !ok && example.Action == ActionReview {
+		return fmt.Errorf(`requester %q is not in "principals"`, example.Requester)
+	}
 	if example.Action == "" || example.Resource == "" {
 		return errors.New(`"action" and "resource" are required`)
 	}
@@ -107,10 +112,14 @@ func (s *Set) runCase(file *CaseFile, example *Case) CaseResult {
 	if example.Time.IsZero() {
 		request.Time = certificate.TimestampOf(time.Now())
 	}
-	if example.Action == ActionRedeem || example.Action == ActionRevoke {
-		request.Approved = &certificate.Request{Action: example.ApprovedAction, Principal: example.Requester}
+	if example.Action == ActionRedeem || example.Action == ActionRevoke || example.Action == ActionReview {
+		request.Approved = &certificate.Request{Action: example.ApprovedAction, Principal: example.Requester, Justification: example.Justification}
 	}
-	evaluated := s.Evaluate(request)
+	evaluate := s.Evaluate
+	if requester := file.Principals[example.Requester]; example.Action == ActionReview {
+		request.Requester, evaluate = &Principal{Name: example.Requester, Roles: requester.Roles, Attributes: requester.Attributes}, s.EvaluateReview
+	}
+	evaluated := evaluate(request)
 	result := CaseResult{Name: example.Name, Outcome: certificate.OutcomeDenied, Reason: evaluated.Reason, PolicyIDs: evaluated.PolicyIDs, Errors: evaluated.Errors}
 	if len(evaluated.Requirements) > 0 {
 		result.Outcome, result.Reason = certificate.OutcomePending, certificate.ReasonReviewRequired

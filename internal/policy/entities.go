@@ -67,8 +67,10 @@ type Request struct {
 	Context          certificate.Context
 	Time             certificate.Timestamp
 	BreakGlass       bool
-	// Approved is the approved request, for ActionRedeem and ActionRevoke.
+	// Approved is the approved request, for ActionRedeem and ActionRevoke, or the pending one.
 	Approved *certificate.Request
+	// Requester is the principal of Approved. It is set only for EvaluateReview.
+	Requester *Principal
 	// Environment may be nil: then no resource is registered or frozen.
 	Environment Environment
 }
@@ -89,7 +91,7 @@ func (r *Request) findResource() *Resource {
 type entities struct {
 	request Request
 	usage
-	principal, resource, current types.Entity
+	principal, requester, resource, current types.Entity
 }
 
 // Get implements types.EntityGetter.
@@ -98,7 +100,7 @@ func (e *entities) Get(uid types.EntityUID) (types.Entity, bool) {
 	switch uid {
 	case newUID(principalType, request.Principal.Name):
 		if e.principal.UID.IsZero() {
-			e.principal = e.buildPrincipal(uid)
+			e.principal = e.buildPrincipal(uid, request.Principal)
 		}
 		return e.principal, true
 	case newUID(resourceType, request.Resource):
@@ -114,11 +116,17 @@ func (e *entities) Get(uid types.EntityUID) (types.Entity, bool) {
 		}
 		return e.current, true
 	}
-	return types.Entity{}, false
+	if request.Requester == nil || uid != newUID(principalType, request.Requester.Name) {
+		return types.Entity{}, false
+	}
+	if e.requester.UID.IsZero() {
+		e.requester = e.buildPrincipal(uid, request.Requester)
+	}
+	return e.requester, true
 }
 
-func (e *entities) buildPrincipal(uid types.EntityUID) types.Entity {
-	principal, entity := e.request.Principal, types.Entity{UID: uid}
+func (e *entities) buildPrincipal(uid types.EntityUID, principal *Principal) types.Entity {
+	entity := types.Entity{UID: uid}
 	if e.hierarchy {
 		roles := make([]types.EntityUID, len(principal.Roles))
 		for i, role := range principal.Roles {
@@ -161,6 +169,9 @@ func (e *entities) buildCurrent(uid types.EntityUID) types.Entity {
 	if approved := e.request.Approved; approved != nil {
 		attributes["approved_action"] = types.String(approved.Action)
 		attributes["requester"] = newUID(principalType, approved.Principal)
+	}
+	if e.request.Requester != nil {
+		attributes["justification"] = types.String(e.request.Approved.Justification)
 	}
 	return types.Entity{UID: uid, Attributes: types.NewRecord(attributes)}
 }

@@ -78,6 +78,9 @@ func (s *Set) Evaluate(request Request) Result {
 
 // findCandidates sets e.candidates, and returns the number of scopes that it has examined.
 func (s *Set) findCandidates(e *evaluation) (scopeCount int) {
+	if e.request.Requester != nil {
+		return e.addCandidates(s.reviewForbids)
+	}
 	scopeCount = e.addCandidates(s.anyAction) + e.addCandidates(s.byAction[e.request.Action])
 	for group := range iterateLineage(e.request.Action, actionSeparator) {
 		scopeCount += 1 + e.addCandidates(s.byGroup[group])

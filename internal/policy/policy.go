@@ -64,6 +64,8 @@ type Set struct {
 	anyAction []*rule
 	byAction  map[string][]*rule // action == Action::"name"
 	byGroup   map[string][]*rule // action in Action::"name"
+	// reviewForbids are the only rules that decide a review.
+	reviewForbids []*rule
 }
 
 // rule is one compiled policy.
@@ -209,6 +211,9 @@ func (s *Set) addRule(id string, policy *ast.Policy) error {
 	}
 	s.rules = append(s.rules, compiled)
 	s.indexByAction(compiled, policy.Action)
+	if compiled.isForbid && limitsReviews(policy) {
+		s.reviewForbids = append(s.reviewForbids, compiled)
+	}
 	return nil
 }
 

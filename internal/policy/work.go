@@ -82,6 +82,7 @@ func estimateScan(context certificate.Context) time.Duration {
 type estimator struct {
 	request             *Request
 	principal, resource *attributeRecord
+	requester           *attributeRecord // nil except in a review
 	// entity bounds the name of each of the request's entities.
 	entity        shape
 	ancestorCount int
@@ -98,6 +99,10 @@ func (e *estimator) loadEntities() {
 	e.entity = newScalarShape(len(principalType) + max(len(request.Principal.Name), len(request.Action), len(request.Resource)))
 	e.ancestorCount = len(request.Principal.Roles) + strings.Count(request.Action, string(actionSeparator)) + strings.Count(request.Resource, string(resourceSeparator))
 	e.inputWork = e.principal.work + e.resource.work + time.Duration(e.ancestorCount)*ancestorWork
+	if requester := request.Requester; requester != nil {
+		e.requester, e.ancestorCount = requester.getAttributes(), e.ancestorCount+len(requester.Roles)
+		e.inputWork += e.requester.work + time.Duration(len(requester.Roles))*ancestorWork
+	}
 }
 
 func (e *estimator) addInput(value any) shape {
@@ -124,6 +129,9 @@ func (e *estimator) measureContextField(name types.String) shape {
 func (e *estimator) measureAttribute(name types.String) shape {
 	// The longest attribute that the council sets on Request::"current" is a justification.
 	measured := e.principal.shapes[name].widen(e.resource.shapes[name]).widen(e.entity)
+	if e.requester != nil {
+		measured = measured.widen(e.requester.shapes[name])
+	}
 	if e.request.Approved != nil {
 		measured = measured.widen(newScalarShape(max(certificate.MaxActionSize, len(e.request.Approved.Justification))))
 	}

@@ -139,13 +139,13 @@ func (d *Directory) authenticateAttachment(input *Input) error {
 func (d *Directory) authenticateApproval(input *Input) error {
 	proof, membership := input.approval.certificate, d.Membership()
 	if d.Rules() < certificate.Rules2 {
-		if len(proof.Transitions) > 0 || input.proof != nil {
-			return fmt.Errorf("%w: rules version 1 needs a certificate without transitions", ErrBadCertificate)
-		}
 		membership, _ = d.members.findRecentMembership(proof.Header.MembershipHash, d.time)
 	}
 	if proof.Header.MembershipHash != membership.Hash() {
 		return fmt.Errorf("%w: membership %s signed it; fetch a fresh certificate", ErrStaleCertificate, proof.Header.MembershipHash)
+	}
+	if d.Rules() < certificate.Rules2 && (len(proof.Transitions) > 0 || input.proof != nil) {
+		return fmt.Errorf("%w: rules version 1 needs a certificate without transitions", ErrBadCertificate)
 	}
 	if !input.isAuthentic.Load() {
 		if err := proof.Verify(d.councilID, membership); err != nil {

@@ -144,6 +144,14 @@ func (d *Directory) estimateReviewOrCancel(principal *Principal, request *certif
 		}
 		return work
 	}
+	if d.hasReviewRules(pending) {
+		// The decision evaluates every approver again, the new one included.
+		for _, reviewer := range append(d.listReviewers(pending, true), principal, principal) {
+			if work <= MaxInputCost*unitWork {
+				work += d.estimateEvaluation(d.newReviewRequest(reviewer, pending))
+			}
+		}
+	}
 	requester, _ := d.FindPrincipal(pending.Request.Principal) // a principal is never removed
 	return work + 2*d.estimateEvaluation(d.newActionRequest(requester, pending.Request)) + d.estimateLeaseSearch(pending.Request.Resource)
 }

@@ -108,8 +108,8 @@ func NewRequestInput(encoded []byte) (*Input, error) {
 	return input, nil
 }
 
-// CitedIndex returns the log index of the approval that a redemption or a revocation cites.
-func (i *Input) CitedIndex() uint64 { return i.approval.certificate.Index }
+// CitedCertificate returns the certificate of a redemption or a revocation, which the caller must not modify.
+func (i *Input) CitedCertificate() *certificate.Certificate { return i.approval.certificate }
 
 // WithProof returns a copy of a redemption or a revocation that is judged by
 // the encoded certificate proof, which must hold the same entry at the same
@@ -120,8 +120,8 @@ func (i *Input) WithProof(proof []byte) (*Input, error) {
 		return nil, fmt.Errorf("%w: a proof of %d bytes cannot accompany this input", ErrBadCertificate, len(proof))
 	}
 	proved, err := parseApproval(&i.request, proof)
-	if err == nil && (proved.certificate.Index != i.CitedIndex() || !bytes.Equal(proved.certificate.Entry, i.approval.certificate.Entry)) {
-		err = fmt.Errorf("the log holds another entry at index %d", i.CitedIndex())
+	if err == nil && (proved.certificate.Index != i.approval.certificate.Index || !bytes.Equal(proved.certificate.Entry, i.approval.certificate.Entry)) {
+		err = fmt.Errorf("the log holds another entry at index %d", i.approval.certificate.Index)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBadCertificate, err)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/policy"
 )
 
 // Budgets for pending requests, in bytes as getSize counts them. Governance has
@@ -145,11 +146,38 @@ func (e *executor) decideReviewOrCancel(principal *Principal, request *certifica
 		denial = certificate.ReasonNotReviewer
 	case e.hasValidReview(principal, pending):
 		denial = certificate.ReasonAlreadyReviewed
+	default:
+		if result := e.evaluateReview(principal, pending); !result.IsAllowed {
+			decision := e.denyByPolicy(&result)
+			decision.RelatedIndex = pending.Index
+			return decision
+		}
 	}
 	if denial != 0 {
 		return denyBecauseOf(denial, pending.Index)
 	}
 	return accept(pending.Index)
+}
+
+// hasReviewRules reports whether the policy limits the reviewers of pending. It
+// cannot limit those of a proposal, or a policy could block its own replacement.
+func (d *Directory) hasReviewRules(pending *Pending) bool {
+	return d.Rules() >= certificate.Rules2 && pending.isAction() && d.Policy().HasReviewRules()
+}
+
+func (d *Directory) newReviewRequest(reviewer *Principal, pending *Pending) policy.Request {
+	requester, _ := d.FindPrincipal(pending.Request.Principal) // a principal is never removed
+	return policy.Request{
+		Principal: reviewer.Principal, Action: policy.ActionReview, Resource: pending.Request.Resource, Context: pending.Request.Context,
+		Time: d.time, Approved: pending.Request, Requester: requester.Principal, Environment: d,
+	}
+}
+
+func (d *Directory) evaluateReview(reviewer *Principal, pending *Pending) policy.Result {
+	if !d.hasReviewRules(pending) {
+		return policy.Result{IsAllowed: true}
+	}
+	return d.Policy().EvaluateReview(d.newReviewRequest(reviewer, pending))
 }
 
 func (d *Directory) hasValidReview(principal *Principal, pending *Pending) bool {
@@ -212,7 +240,8 @@ func (e *executor) decideReviewed(pending *Pending) (decision certificate.Decisi
 		return denyByReviewers(deniers), true
 	}
 	result := e.evaluateAction(requester, pending.Request)
-	reviewers, ok := assignReviewers(result.Requirements, e.listReviewers(pending, true))
+	approvers := slices.DeleteFunc(e.listReviewers(pending, true), func(reviewer *Principal) bool { return !e.evaluateReview(reviewer, pending).IsAllowed })
+	reviewers, ok := assignReviewers(result.Requirements, approvers)
 	if !ok {
 		return decision, false
 	}

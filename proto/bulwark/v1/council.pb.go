@@ -181,13 +181,16 @@ func (x *Refusal) GetMessage() string {
 
 // Summary repeats fields of a certified entry for display. It is not verified.
 type Summary struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Principal     string                 `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	Outcome       string                 `protobuf:"bytes,4,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
-	SignerCount   uint32                 `protobuf:"varint,6,opt,name=signer_count,json=signerCount,proto3" json:"signer_count,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Principal   string                 `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
+	Id          string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Index       uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Outcome     string                 `protobuf:"bytes,4,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Reason      string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	SignerCount uint32                 `protobuf:"varint,6,opt,name=signer_count,json=signerCount,proto3" json:"signer_count,omitempty"`
+	// For an approval, the certificate without transitions. It fits in a redemption
+	// however often the membership has changed.
+	Approval      []byte `protobuf:"bytes,7,opt,name=approval,proto3" json:"approval,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +265,13 @@ func (x *Summary) GetSignerCount() uint32 {
 		return x.SignerCount
 	}
 	return 0
+}
+
+func (x *Summary) GetApproval() []byte {
+	if x != nil {
+		return x.Approval
+	}
+	return nil
 }
 
 type SubmitRequest struct {
@@ -1295,8 +1305,12 @@ type GetStatusResponse struct {
 	LatencyP50Us       uint32 `protobuf:"varint,16,opt,name=latency_p50_us,json=latencyP50Us,proto3" json:"latency_p50_us,omitempty"`
 	LatencyP99Us       uint32 `protobuf:"varint,17,opt,name=latency_p99_us,json=latencyP99Us,proto3" json:"latency_p99_us,omitempty"`
 	LatencySampleCount uint32 `protobuf:"varint,18,opt,name=latency_sample_count,json=latencySampleCount,proto3" json:"latency_sample_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The rules version in force, and the members whose readiness for the next one is logged.
+	RulesVersion   uint32   `protobuf:"varint,30,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	ReadyIds       []uint32 `protobuf:"varint,31,rep,packed,name=ready_ids,json=readyIds,proto3" json:"ready_ids,omitempty"`
+	ProgramVersion string   `protobuf:"bytes,32,opt,name=program_version,json=programVersion,proto3" json:"program_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1453,6 +1467,27 @@ func (x *GetStatusResponse) GetLatencySampleCount() uint32 {
 		return x.LatencySampleCount
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetRulesVersion() uint32 {
+	if x != nil {
+		return x.RulesVersion
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetReadyIds() []uint32 {
+	if x != nil {
+		return x.ReadyIds
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetProgramVersion() string {
+	if x != nil {
+		return x.ProgramVersion
+	}
+	return ""
 }
 
 type GetIdentityRequest struct {
@@ -1875,10 +1910,14 @@ func (*GetPolicyRequest) Descriptor() ([]byte, []int) {
 }
 
 type GetPolicyResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Text          string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Text         string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	RulesVersion uint32                 `protobuf:"varint,2,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	// The number of administrators who must agree to a change.
+	Threshold        uint32 `protobuf:"varint,3,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	SnapshotPeriodMs uint32 `protobuf:"varint,4,opt,name=snapshot_period_ms,json=snapshotPeriodMs,proto3" json:"snapshot_period_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetPolicyResponse) Reset() {
@@ -1916,6 +1955,27 @@ func (x *GetPolicyResponse) GetText() string {
 		return x.Text
 	}
 	return ""
+}
+
+func (x *GetPolicyResponse) GetRulesVersion() uint32 {
+	if x != nil {
+		return x.RulesVersion
+	}
+	return 0
+}
+
+func (x *GetPolicyResponse) GetThreshold() uint32 {
+	if x != nil {
+		return x.Threshold
+	}
+	return 0
+}
+
+func (x *GetPolicyResponse) GetSnapshotPeriodMs() uint32 {
+	if x != nil {
+		return x.SnapshotPeriodMs
+	}
+	return 0
 }
 
 type ListPrincipalsRequest struct {
@@ -2465,14 +2525,15 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"bulwark.v1\"O\n" +
 	"\aRefusal\x12*\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x12.bulwark.v1.ReasonR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xa2\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xbe\x01\n" +
 	"\aSummary\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x18\n" +
 	"\aoutcome\x18\x04 \x01(\tR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12!\n" +
-	"\fsigner_count\x18\x06 \x01(\rR\vsignerCount\")\n" +
+	"\fsigner_count\x18\x06 \x01(\rR\vsignerCount\x12\x1a\n" +
+	"\bapproval\x18\a \x01(\fR\bapproval\")\n" +
 	"\rSubmitRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\"a\n" +
 	"\x0eSubmitResponse\x12 \n" +
@@ -2537,7 +2598,7 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\rProveResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12-\n" +
 	"\asummary\x18\x02 \x01(\v2\x13.bulwark.v1.SummaryR\asummary\"\x12\n" +
-	"\x10GetStatusRequest\"\xef\x04\n" +
+	"\x10GetStatusRequest\"\xda\x05\n" +
 	"\x11GetStatusResponse\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\rR\bmemberId\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -2557,7 +2618,10 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x13membership_sequence\x18\x0f \x01(\x04R\x12membershipSequence\x12$\n" +
 	"\x0elatency_p50_us\x18\x10 \x01(\rR\flatencyP50Us\x12$\n" +
 	"\x0elatency_p99_us\x18\x11 \x01(\rR\flatencyP99Us\x120\n" +
-	"\x14latency_sample_count\x18\x12 \x01(\rR\x12latencySampleCount\"\x14\n" +
+	"\x14latency_sample_count\x18\x12 \x01(\rR\x12latencySampleCount\x12#\n" +
+	"\rrules_version\x18\x1e \x01(\rR\frulesVersion\x12\x1b\n" +
+	"\tready_ids\x18\x1f \x03(\rR\breadyIds\x12'\n" +
+	"\x0fprogram_version\x18  \x01(\tR\x0eprogramVersion\"\x14\n" +
 	"\x12GetIdentityRequest\"I\n" +
 	"\x13GetIdentityResponse\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x14\n" +
@@ -2581,9 +2645,12 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x0eDryRunResponse\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12 \n" +
 	"\vdiagnostics\x18\x02 \x03(\tR\vdiagnostics\"\x12\n" +
-	"\x10GetPolicyRequest\"'\n" +
+	"\x10GetPolicyRequest\"\x98\x01\n" +
 	"\x11GetPolicyResponse\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\tR\x04text\"S\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\x12#\n" +
+	"\rrules_version\x18\x02 \x01(\rR\frulesVersion\x12\x1c\n" +
+	"\tthreshold\x18\x03 \x01(\rR\tthreshold\x12,\n" +
+	"\x12snapshot_period_ms\x18\x04 \x01(\rR\x10snapshotPeriodMs\"S\n" +
 	"\x15ListPrincipalsRequest\x12\x1d\n" +
 	"\n" +
 	"start_name\x18\x01 \x01(\tR\tstartName\x12\x1b\n" +

@@ -13,6 +13,9 @@ const reasons = [
   "not_administrator", "missing_part", "invalid_change", "governance_lockout", "already_convicted", "stale_proposal",
 ] as const;
 
+/** How far the local clock may be behind the time of an approval, in microseconds. */
+const maxApprovalLead = 60_000_000n;
+
 export type Entry = ReturnType<typeof readEntry>;
 type Outcome = (typeof outcomes)[number];
 
@@ -97,7 +100,7 @@ export interface Intent {
 
 /**
  * Returns the outcome of the action in `entry`. Throws InvalidError if `entry` is not the decision for an action,
- * is for another action or resource than `intent`, or is an expired approval.
+ * is for another action or resource than `intent`, or is an approval outside its use window.
  */
 export function checkEntry({ time, request, decision }: Entry, intent: Intent): Outcome {
   ensure(request?.kind === "action" && decision, "entry is not the decision for an action");
@@ -105,5 +108,6 @@ export function checkEntry({ time, request, decision }: Entry, intent: Intent): 
   ensure((intent.resource ?? request.resource) === request.resource, `decision is for another resource than ${intent.resource}`);
   const expiry = time + BigInt(decision.validitySeconds) * 1_000_000n;
   ensure(decision.outcome !== "approved" || intent.time < expiry, `approval expired at Unix time ${expiry / 1_000_000n}`);
+  ensure(decision.outcome !== "approved" || time - intent.time <= maxApprovalLead, `approval is dated Unix time ${time / 1_000_000n}, in the future`);
   return decision.outcome;
 }

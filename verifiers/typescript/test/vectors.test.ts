@@ -71,6 +71,7 @@ test("an approval expires at the end of its use window", () => {
   const expiry = entry.time + 900_000_000n;
   assert.equal(checkEntry(entry, { time: expiry - 1n }), "approved");
   assert.throws(() => checkEntry(entry, { time: expiry }), /expired/);
+  assert.throws(() => checkEntry(entry, { time: entry.time - 60_000_001n }), /in the future/);
 });
 
 test("council file", () => {

@@ -104,7 +104,7 @@ type CouncilServiceClient interface {
 	ListEvidence(context.Context, *v1.ListEvidenceRequest) (*v1.ListEvidenceResponse, error)
 	// Reader. DryRun evaluates the reader's own request without logging it.
 	DryRun(context.Context, *v1.DryRunRequest) (*v1.DryRunResponse, error)
-	// Reader, an administrator or auditor. GetPolicy returns the policy in force.
+	// Reader, an administrator or auditor. GetPolicy returns the policy and the settings in force.
 	GetPolicy(context.Context, *v1.GetPolicyRequest) (*v1.GetPolicyResponse, error)
 	// Reader, an administrator or auditor. ListPrincipals lists principals and their keys.
 	ListPrincipals(context.Context, *v1.ListPrincipalsRequest) (*v1.ListPrincipalsResponse, error)
@@ -394,7 +394,7 @@ type CouncilServiceHandler interface {
 	ListEvidence(context.Context, *v1.ListEvidenceRequest) (*v1.ListEvidenceResponse, error)
 	// Reader. DryRun evaluates the reader's own request without logging it.
 	DryRun(context.Context, *v1.DryRunRequest) (*v1.DryRunResponse, error)
-	// Reader, an administrator or auditor. GetPolicy returns the policy in force.
+	// Reader, an administrator or auditor. GetPolicy returns the policy and the settings in force.
 	GetPolicy(context.Context, *v1.GetPolicyRequest) (*v1.GetPolicyResponse, error)
 	// Reader, an administrator or auditor. ListPrincipals lists principals and their keys.
 	ListPrincipals(context.Context, *v1.ListPrincipalsRequest) (*v1.ListPrincipalsResponse, error)

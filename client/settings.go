@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
+)
+
+// Settings are the governed values other than principals, resources and members.
+type Settings struct {
+	Rules  certificate.RulesVersion
+	Policy string
+	// Threshold is the number of administrators who must agree to a change.
+	Threshold      uint32
+	SnapshotPeriod time.Duration
+}
+
+// GetSettings returns the settings on which f + 1 members agree. The signer
+// must be an administrator or an auditor.
+func (c *Client) GetSettings(ctx context.Context, signer Signer) (*Settings, error) {
+	response, err := readAgreed(ctx, c, signer, func(ctx context.Context, e *endpoint) (*bulwarkv1.GetPolicyResponse, error) {
+		return e.getService().GetPolicy(ctx, &bulwarkv1.GetPolicyRequest{})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Settings{
+		Rules: convertRulesVersion(response.GetRulesVersion()), Policy: response.GetText(),
+		Threshold: response.GetThreshold(), SnapshotPeriod: time.Duration(response.GetSnapshotPeriodMs()) * time.Millisecond,
+	}, nil
+}
+
+// convertRulesVersion allows for members of the first release, which report none.
+func convertRulesVersion(reported uint32) certificate.RulesVersion {
+	return max(certificate.Rules1, certificate.RulesVersion(reported))
+}
+
+// FindPrincipals is ListPrincipals for those of names that are registered.
+func (c *Client) FindPrincipals(ctx context.Context, signer Signer, names []string) (map[string]Principal, error) {
+	return findByName(names, func(principal Principal) string { return principal.Name }, func(startName string) ([]Principal, string, error) {
+		return c.fetchPrincipals(ctx, signer, &bulwarkv1.ListPrincipalsRequest{StartName: startName})
+	})
+}
+
+// FindResources is ListResources for those of names that are registered.
+func (c *Client) FindResources(ctx context.Context, signer Signer, names []string) (map[string]Resource, error) {
+	return findByName(names, func(resource Resource) string { return resource.Name }, func(startName string) ([]Resource, string, error) {
+		return c.fetchResources(ctx, signer, startName)
+	})
+}
+
+// findByName fetches only the pages that can hold one of names.
+func findByName[T any](names []string, getName func(T) string, fetchPage func(startName string) (page []T, nextName string, err error)) (map[string]T, error) {
+	found := map[string]T{}
+	for remaining := slices.Sorted(slices.Values(names)); len(remaining) > 0; {
+		page, nextName, err := fetchPage(remaining[0])
+		if err != nil {
+			return nil, err
+		}
+		for _, item := range page {
+			if _, isListed := slices.BinarySearch(remaining, getName(item)); isListed {
+				found[getName(item)] = item
+			}
+		}
+		if nextName == "" {
+			break
+		}
+		coveredCount, _ := slices.BinarySearch(remaining, nextName)
+		remaining = remaining[max(coveredCount, 1):]
+	}
+	return found, nil
+}
