@@ -18,6 +18,9 @@ import (
 	"github.com/bulwark-council/bulwark/internal/textfile"
 )
 
+// maxClientCount keeps the connections of one process within the ephemeral ports.
+const maxClientCount = 5000
+
 type runFlags struct {
 	machineFlags
 	options lab.Options
@@ -62,6 +65,8 @@ func newRunCommand() *cobra.Command {
 	flags.BoolVar(&f.isJSON, "json", false, "print the summary as JSON")
 	flags.StringVar(&f.phases, "phases", "", "repeat a `LIST` of rates, such as 2000:20s,0:5s,6000:1s, instead of --rate")
 	flags.Float64Var(&options.UrgentFraction, "urgent", 0, "fraction of requests that responders send as urgent")
+	flags.IntVar(&options.ClientCount, "clients", 0, "spread the load over `N` clients with their own connections (default: one gateway a site)")
+	flags.Float64Var(&options.ColdRate, "cold-rate", 0, "further requests a second, each from a new client")
 	flags.DurationVar(&options.Timeout, "timeout", 30*time.Second, "how long a client waits for one request")
 	flags.IntVar(&options.RetryCount, "retries", 1000, "certified requests to repeat after the load, which must get the same entry")
 	flags.StringVar(&options.Directory, "dir", "", "keep the council, with members' logs and metrics, in the new directory `DIR`")
@@ -80,6 +85,10 @@ func (f *runFlags) parse(command *cobra.Command) (err error) {
 	switch {
 	case !(f.rate >= 0 && f.rate <= workload.MaxRate):
 		return fmt.Errorf("--rate is %v, expected 0 to %.0f", f.rate, workload.MaxRate)
+	case options.ClientCount < 0 || options.ClientCount > maxClientCount:
+		return fmt.Errorf("--clients is %d, expected 0 to %d", options.ClientCount, maxClientCount)
+	case !(options.ColdRate >= 0 && options.ColdRate <= maxClientCount):
+		return fmt.Errorf("--cold-rate is %v, expected 0 to %d", options.ColdRate, maxClientCount)
 	case options.Duration <= 0 || options.Timeout <= 0:
 		return fmt.Errorf("--duration (%v) and --timeout (%v) must be positive", options.Duration, options.Timeout)
 	case !(options.UrgentFraction >= 0 && options.UrgentFraction <= 1):

@@ -61,6 +61,7 @@ func (m *Machine) OfferLoad(ctx context.Context, options Load) (*Summary, error)
 	if err := c.connectClients(ctx, sites, func(string) dialFunc { return nil }); err != nil {
 		return nil, err
 	}
+	statusesBefore := c.fetchStatuses(ctx)
 	if c.origin, err = m.getOrigin(); err != nil {
 		return nil, err
 	}
@@ -74,6 +75,7 @@ func (m *Machine) OfferLoad(ctx context.Context, options Load) (*Summary, error)
 		return nil, err
 	}
 	summary := buildSummary(records, c.origin, c.getDuration(), c.Faults, nil)
+	summary.addStatuses(statusesBefore, c.fetchStatuses(ctx), records, c.council.Membership().FaultLimit())
 	summary.LoadCPUSeconds, summary.Violations = roundHundredths(c.cpuSeconds), c.report.ListViolations()
 	return summary, nil
 }

@@ -163,7 +163,7 @@ func (c *clientSide) offerFloods(ctx context.Context, config *floodConfig) error
 		}
 		flood.Principal, _ = workload.GetPopulation().FindPrincipal(fault.Principal) // nil for all principals
 		group.Go(func() error {
-			return c.recorder.Offer(ctx, c.origin, load.Stream{Arrivals: flood.Generate(c.origin), Clients: c.clients, Timeout: floodTimeout, IsFlood: true})
+			return c.recorder.Offer(ctx, c.origin, load.Stream{Arrivals: flood.Generate(c.origin), Clients: c.clients, Timeout: floodTimeout, Class: record.Flood})
 		})
 	}
 	return group.Wait()

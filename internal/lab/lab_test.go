@@ -91,7 +91,7 @@ func TestDefaultLoadOverAWAN(t *testing.T) {
 	if share := float64(summary.DeniedCount) / float64(summary.OfferedCount); share < 0.07 || share > 0.13 {
 		t.Errorf("the denied share is %v, expected about 0.1", share)
 	}
-	if summary.MemberCPUSeconds <= 0 || summary.MaxMemberRSSBytes < 1<<20 || summary.InterSiteBytes < 250*uint64(summary.OfferedCount) ||
+	if summary.MemberCPUSeconds <= 0 || summary.MaxMemberRSSBytes < 1<<20 || summary.InterSiteBytes < 250*lab.Count(summary.OfferedCount) ||
 		summary.DiskBytesPerEntry < 64 || summary.DiskBytesPerEntry > 250 {
 		t.Errorf("the resource figures are implausible: %+v", summary)
 	}
@@ -122,7 +122,7 @@ func TestTraceWithOwnPolicy(t *testing.T) {
 // A fault without end_s lasts until every request has ended, so requests are
 // certified only if the council works around it. No case depends on speed.
 func TestCouncilSurvivesEachFault(t *testing.T) {
-	type expectation struct{ viewChangeCount, rejoinCount, evidenceCount int }
+	type expectation struct{ viewChangeCount, rejoinCount, evidenceCount lab.Count }
 	for name, testCase := range map[string]struct {
 		fault   string
 		minimum expectation

@@ -31,6 +31,9 @@ const (
 	// LoadGCPercent makes collections in the load generator rare. They scan every
 	// record, and would show up as the council's latency.
 	LoadGCPercent = 400
+	// Clients connect warmUpInterval apart, and the last has warmUpTime to finish.
+	warmUpInterval = 3 * time.Millisecond
+	warmUpTime     = 250 * time.Millisecond
 )
 
 // Load describes the requests of a run.
@@ -41,6 +44,11 @@ type Load struct {
 	Duration       time.Duration
 	Trace          *workload.Trace
 	UrgentFraction float64
+	// ClientCount is the number of clients, rounded up to equal numbers at each
+	// site. Zero means one gateway a site.
+	ClientCount int
+	// ColdRate is the rate of further requests, each from a new client.
+	ColdRate float64
 	// Timeout is how long a client waits for one request.
 	Timeout time.Duration
 	// RetryCount is how many certified requests are repeated after the load.
@@ -94,15 +102,23 @@ func newClientSide(options Load, directory string) (*clientSide, error) {
 
 // connectClients opens the clients of each site. The caller must call close, also after an error.
 func (c *clientSide) connectClients(ctx context.Context, sites []string, newDialer func(site string) dialFunc) (err error) {
-	for _, site := range sites {
-		options := client.Options{Site: site, Dial: newDialer(site)}
-		c.clients = append(c.clients, load.SiteClient{Site: site, Client: client.New(c.council, options)})
+	for len(c.clients) < max(c.ClientCount, 1) {
+		for _, site := range sites {
+			options := client.Options{Site: site, Dial: newDialer(site)}
+			c.clients = append(c.clients, load.SiteClient{Site: site, Client: client.New(c.council, options), Options: options})
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	for _, siteClient := range c.clients {
-		if err := siteClient.WaitReady(ctx); err != nil {
-			return fmt.Errorf("connect the client of site %s: %w", siteClient.Site, err)
+	// A client opens one connection at first, and the others at a later call.
+	for range 2 {
+		for _, siteClient := range c.clients {
+			if err := errors.Join(siteClient.WaitReady(ctx), wait.Sleep(ctx, warmUpInterval)); err != nil {
+				return fmt.Errorf("connect a client of site %s: %w", siteClient.Site, err)
+			}
+		}
+		if err := wait.Sleep(ctx, warmUpTime); err != nil {
+			return err
 		}
 	}
 	if slices.ContainsFunc(c.Faults, func(fault faults.Fault) bool { return fault.Kind == faults.RequestFlood }) {
@@ -140,6 +156,11 @@ func (c *clientSide) offerLoad(ctx context.Context) error {
 	}
 	var group errgroup.Group
 	group.Go(func() error { return c.recorder.Offer(ctx, c.origin, stream) })
+	if c.ColdRate > 0 {
+		arrivals := workload.Poisson{Seed: deriveSeed(c.Seed, "cold"), Phases: []workload.Phase{{Rate: c.ColdRate, Duration: c.getDuration()}}, End: c.getDuration()}
+		cold := load.Stream{Arrivals: arrivals.Generate(c.origin), Clients: c.clients, Timeout: c.Timeout, Class: record.Cold}
+		group.Go(func() error { return c.recorder.Offer(ctx, c.origin, cold) })
+	}
 	if c.flood != nil {
 		group.Go(func() error { return c.flood.call(c.origin) })
 	}

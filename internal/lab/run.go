@@ -116,6 +116,9 @@ func (e *experiment) waitUntilReady(ctx context.Context) error {
 	if err := e.members.WaitUntilHealthy(ctx, 0); err != nil {
 		return fmt.Errorf("the council did not start: %w", err)
 	}
+	if e.ClientCount > 0 {
+		e.members.UseRuntimeTimers()
+	}
 	e.networkPath = e.members.GetNetworkPath()
 	return e.connectClients(ctx, workload.ListSites(e.council.Membership()), e.members.NewClientDialer)
 }
@@ -201,9 +204,9 @@ func (e *experiment) checkResults(ctx context.Context) (*Summary, error) {
 	totals := e.members.GetTotals()
 	ledger.CheckConvictions(totals.Equivocators, e.haltReason == "", &e.report)
 	summary.MemberCount, summary.HaltReason, summary.LoadCPUSeconds = len(e.ids), e.haltReason, roundHundredths(e.cpuSeconds)
-	summary.ViewChangeCount = totals.ViewChangeCount - e.before.ViewChangeCount
+	summary.ViewChangeCount = Count(totals.ViewChangeCount - e.before.ViewChangeCount)
 	summary.MemberCPUSeconds = roundHundredths(e.after.CPUSeconds - e.before.CPUSeconds)
-	summary.MaxMemberRSSBytes, summary.InterSiteBytes = totals.PeakRSSBytes, e.after.InterSiteBytes-e.before.InterSiteBytes
+	summary.MaxMemberRSSBytes, summary.InterSiteBytes = totals.PeakRSSBytes, Count(e.after.InterSiteBytes-e.before.InterSiteBytes)
 	summary.Violations = e.report.ListViolations()
 	return summary, nil
 }

@@ -29,20 +29,21 @@ type Summary struct {
 	FaultWindows []FaultWindow                `json:"fault_windows"`
 	Urgent       record.Statistics            `json:"urgent,omitzero"`
 	Flood        record.Statistics            `json:"flood,omitzero"`
+	Cold         record.Statistics            `json:"cold,omitzero"`
 	RetryCount   int                          `json:"retry_count"`
 
 	// P99BySecond is indexed by the second in which requests were scheduled.
 	P99BySecond       []float64 `json:"p99_ms_by_second"`
 	LongestGap        float64   `json:"longest_gap_ms"`
-	MemberCount       int       `json:"member_count"`
-	ViewChangeCount   int       `json:"view_change_count"`
-	EvidenceCount     int       `json:"evidence_count"`
-	RejoinCount       int       `json:"rejoin_count"`
-	MemberCPUSeconds  float64   `json:"member_cpu_seconds"`
-	LoadCPUSeconds    float64   `json:"load_cpu_seconds"`
-	MaxMemberRSSBytes int64     `json:"max_member_rss_bytes"`
-	InterSiteBytes    uint64    `json:"inter_site_bytes"`
-	DiskBytesPerEntry float64   `json:"disk_bytes_per_entry"`
+	MemberCount       int       `json:"member_count,omitzero"`
+	ViewChangeCount   Count     `json:"view_change_count"`
+	EvidenceCount     Count     `json:"evidence_count"`
+	RejoinCount       Count     `json:"rejoin_count"`
+	MemberCPUSeconds  float64   `json:"member_cpu_seconds,omitzero"`
+	LoadCPUSeconds    float64   `json:"load_cpu_seconds,omitzero"`
+	MaxMemberRSSBytes int64     `json:"max_member_rss_bytes,omitzero"`
+	InterSiteBytes    Count     `json:"inter_site_bytes"`
+	DiskBytesPerEntry float64   `json:"disk_bytes_per_entry,omitzero"`
 	HaltReason        string    `json:"halt_reason,omitzero"`
 	Violations        []string  `json:"violations"`
 }
@@ -75,6 +76,8 @@ func buildSummary(all []*record.Record, origin time.Time, duration time.Duration
 	summary := &Summary{
 		Statistics: record.Summarize(records, duration), Sites: map[string]record.Statistics{}, FaultWindows: []FaultWindow{},
 		Urgent: record.Summarize(record.Deduplicate(selectClass(record.Urgent)), duration), Flood: record.Summarize(selectClass(record.Flood), 0),
+		Cold:            record.Summarize(selectClass(record.Cold), duration),
+		ViewChangeCount: Unmeasured, EvidenceCount: Unmeasured, RejoinCount: Unmeasured, InterSiteBytes: Unmeasured,
 		RetryCount: len(selectClass(record.Retry)), LongestGap: record.ConvertToMilliseconds(record.FindLongestGap(records)),
 	}
 	bySite := map[string][]*record.Record{}
@@ -128,7 +131,7 @@ func summarizeFault(records []*record.Record, origin certificate.Timestamp, dura
 }
 
 func (s *Summary) addLedger(ledger *check.Ledger) {
-	s.EvidenceCount, s.RejoinCount = len(ledger.Convictions), ledger.RejoinCount
+	s.EvidenceCount, s.RejoinCount = Count(len(ledger.Convictions)), Count(ledger.RejoinCount)
 	for i := range s.FaultWindows {
 		window := &s.FaultWindows[i]
 		convictions := slices.DeleteFunc(slices.Clone(ledger.Convictions), func(conviction check.Conviction) bool {
@@ -164,6 +167,7 @@ func (s *Summary) WriteText(output io.Writer) error {
 		addRow("  "+site, s.Sites[site])
 	}
 	addRow("  urgent", s.Urgent)
+	addRow("cold", s.Cold)
 	addRow("flood", s.Flood)
 	for _, window := range s.FaultWindows {
 		addRow(fmt.Sprintf("%s at %v s", window.Kind, window.StartSeconds), window.Statistics)
@@ -171,7 +175,7 @@ func (s *Summary) WriteText(output io.Writer) error {
 		addRow("  settled", window.Settled)
 		addRow("  recovered", window.Recovered)
 	}
-	fmt.Fprintf(table, "\nLongest gap %.0f ms; view changes %d, convictions %d, rejoins %d.\n", s.LongestGap, s.ViewChangeCount, s.EvidenceCount, s.RejoinCount)
+	fmt.Fprintf(table, "\nLongest gap %.0f ms; view changes %s, convictions %s, rejoins %s.\n", s.LongestGap, s.ViewChangeCount, s.EvidenceCount, s.RejoinCount)
 	if s.MemberCount > 0 {
 		fmt.Fprintf(table, "%d members: %.1f CPU seconds (clients %.1f), largest RSS %d MiB, %.1f MB between sites, %.0f bytes an entry on disk.\n",
 			s.MemberCount, s.MemberCPUSeconds, s.LoadCPUSeconds, s.MaxMemberRSSBytes>>20, float64(s.InterSiteBytes)/1e6, s.DiskBytesPerEntry)

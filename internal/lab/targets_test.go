@@ -12,7 +12,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/require"
 )
 
-var isTargetRun = flag.Bool("targets", false, "run TestTargets, which needs 32 idle cores and about 20 minutes")
+var isTargetRun = flag.Bool("targets", false, "run TestTargets, which needs 32 idle cores and about 35 minutes")
 
 // target is one row of the table in docs/fault-tolerance.md. Its name is that
 // of a schedule in examples/faults, except for "no-fault".
@@ -23,7 +23,7 @@ type target struct {
 	check     func(*testing.T, *lab.Summary)
 }
 
-func requireAtMost[T int | int64 | float64](t *testing.T, name string, actual, limit T) {
+func requireAtMost[T ~int | ~int64 | float64](t *testing.T, name string, actual, limit T) {
 	t.Helper()
 	if actual > limit {
 		t.Errorf("%s is %v, expected at most %v", name, actual, limit)
@@ -70,6 +70,12 @@ func checkNoViewChange(t *testing.T, summary *lab.Summary) {
 	requireAtMost(t, "view_change_count", summary.ViewChangeCount, 0)
 }
 
+func checkTwiceNormal(t *testing.T, summary *lab.Summary) {
+	checkFlood(t, summary)
+	requireAtMost(t, "view_change_count", summary.ViewChangeCount, 0)
+	requireAtMost(t, "max_ms", summary.Max, 1000)
+}
+
 func configureIdleAndBursts(options *lab.Options) {
 	options.Phases = []workload.Phase{
 		{Rate: 2000, Duration: 30 * time.Second}, {Rate: 0, Duration: 10 * time.Second}, {Rate: 8000, Duration: 2 * time.Second},
@@ -101,16 +107,40 @@ var targets = []target{
 	{"no-fault", 600, configureIdleAndBursts, checkNoViewChange},
 }
 
+// attackTargets are measured with gateways and with light clients.
+var attackTargets = []target{
+	{"leader-mute", 16, nil, checkLongestWait(700)},
+	{"leader-censors-principal", 16, nil, checkLongestWait(700)},
+	{"leader-equivocates", 16, nil, checkLongestWait(400)},
+	{"leader-site-frozen", 20, nil, checkLongestWait(600)},
+	{"ten-leaders-mute", 20, nil, checkLongestWait(3500)},
+	{"ten-leaders-censor", 20, nil, checkLongestWait(3500)},
+	{"ten-leaders-equivocate", 20, nil, checkLongestWait(1500)},
+	{"leader-slow", 68, nil, checkBadLeader},
+	{"ten-members-withhold", 16, nil, checkTwiceNormal},
+	{"ten-members-delay-responses", 16, nil, checkTwiceNormal},
+	{"ten-members-corrupt-responses", 16, nil, checkTwiceNormal},
+	{"ten-members-lie", 16, nil, checkTwiceNormal},
+	{"ten-principals-flood", 16, nil, checkTwiceNormal},
+}
+
 // TestTargets measures 31 members at 2,000 requests/s over the national WAN.
 func TestTargets(t *testing.T) {
 	if !*isTargetRun {
 		t.Skip("needs -targets")
 	}
+	runTargets(t, targets, 0)
+	t.Run("gateways", func(t *testing.T) { runTargets(t, attackTargets, 0) })
+	t.Run("light-clients", func(t *testing.T) { runTargets(t, attackTargets, 1000) })
+}
+
+func runTargets(t *testing.T, targets []target, clientCount int) {
 	for _, target := range targets {
 		t.Run(target.name, func(t *testing.T) {
 			options := newOptions(t, "")
 			options.MemberCount, options.Seed, options.RetryCount, options.Timeout = 31, 1, 1000, 30*time.Second
 			options.Phases[0].Rate, options.Duration = 2000, target.seconds*time.Second
+			options.ClientCount = clientCount
 			var err error
 			options.Profile, err = wan.LoadProfile("../../examples/national-wan.json")
 			require.NoError(t, err)

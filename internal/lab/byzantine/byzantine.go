@@ -206,7 +206,9 @@ func (b *Behavior) FilterIncoming(_ certificate.MemberID, message wire.Message) 
 }
 
 // FilterSubmitted implements member.Interceptor.
-func (b *Behavior) FilterSubmitted(input *state.Input) bool { return !b.isCensored(input) }
+func (b *Behavior) FilterSubmitted(input *state.Input) bool {
+	return b.findFault(faults.WithholdRequests) == nil && !b.isCensored(input)
+}
 
 // isCensored recognizes a censored request by its content, whoever forwards it.
 func (b *Behavior) isCensored(input *state.Input) bool {

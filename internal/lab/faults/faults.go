@@ -36,6 +36,7 @@ const (
 	Flood            Kind = "flood"
 	CorruptResponses Kind = "corrupt_responses"
 	SlowResponses    Kind = "slow_responses"
+	WithholdRequests Kind = "withhold_requests"
 	DropRelayed      Kind = "drop_relayed"
 	CorruptRelayed   Kind = "corrupt_relayed"
 	SlowRelayed      Kind = "slow_relayed"
@@ -46,7 +47,7 @@ const RequestFlood Kind = "request_flood"
 
 var (
 	crashKinds     = []Kind{Kill, PowerLoss, DiskWipe, StaleDisk, BitFlip}
-	inProcessKinds = []Kind{ClockSkew, MuteLeader, SlowLeader, Censorship, Equivocation, Flood, CorruptResponses, SlowResponses, DropRelayed, CorruptRelayed, SlowRelayed}
+	inProcessKinds = []Kind{ClockSkew, MuteLeader, SlowLeader, Censorship, Equivocation, Flood, CorruptResponses, SlowResponses, WithholdRequests, DropRelayed, CorruptRelayed, SlowRelayed}
 	allKinds       = slices.Concat(crashKinds, []Kind{Pause, Partition}, inProcessKinds, []Kind{RequestFlood})
 )
 

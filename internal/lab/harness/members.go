@@ -185,6 +185,9 @@ func (m *Members) SetProfiling(isProfiling bool) {
 	}
 }
 
+// UseRuntimeTimers sets wan.Network.UsesRuntimeTimers for the clients. Call it before they connect.
+func (m *Members) UseRuntimeTimers() { m.network.UsesRuntimeTimers = true }
+
 // NewClientDialer returns the dial function of the clients at site.
 func (m *Members) NewClientDialer(site string) func(context.Context, certificate.Member) (net.Conn, error) {
 	return NewClientDialer(m.network, m.sites, site)

@@ -22,20 +22,23 @@ import (
 // retryConcurrency bounds the retries in flight, so that they cause no overload.
 const retryConcurrency = 256
 
-// SiteClient is the client of one site.
+// SiteClient is a client at a site.
 type SiteClient struct {
 	Site string
 	*client.Client
+	// Options created Client.
+	Options client.Options
 }
 
 // Stream is one source of load.
 type Stream struct {
 	Arrivals iter.Seq[workload.Arrival]
-	// Clients get equal shares of the requests.
+	// Clients get equal shares of the requests. Their sites repeat in the order of workload.ListSites.
 	Clients []SiteClient
 	// Timeout counts from a request's scheduled time.
 	Timeout time.Duration
-	IsFlood bool
+	// Class is record.Normal, record.Flood, or record.Cold for a new client for each request.
+	Class record.Class
 }
 
 // Recorder sends requests and keeps their records. It is safe for concurrent use.
@@ -84,10 +87,8 @@ func (r *Recorder) Offer(ctx context.Context, origin time.Time, stream Stream) e
 		}
 		// A repeated request goes through another site.
 		siteIndex := (workload.ChooseSite(arrival.Request.ID, len(stream.Clients)) + arrival.RepeatCount) % len(stream.Clients)
-		next := &task{Arrival: arrival, client: stream.Clients[siteIndex], scheduled: origin.Add(arrival.Offset)}
-		if stream.IsFlood {
-			next.class = record.Flood
-		} else if arrival.Request.Urgent {
+		next := &task{Arrival: arrival, client: stream.Clients[siteIndex], class: stream.Class, scheduled: origin.Add(arrival.Offset)}
+		if stream.Class == record.Normal && arrival.Request.Urgent {
 			next.class = record.Urgent
 		}
 		select {
@@ -148,8 +149,14 @@ func (r *Recorder) submit(task *task, timeout time.Duration) *record.Record {
 	request, council := &task.Request, task.client.Council()
 	var response *client.Result
 	err := request.Sign(council.ID(), task.Principal)
+	sender := task.client.Client
+	if err == nil && task.class == record.Cold {
+		sender = client.New(council, task.client.Options)
+		defer sender.Close()
+		err = sender.CheckClock(ctx) // as client.Submit does
+	}
 	if err == nil {
-		response, err = task.client.SubmitSigned(ctx, request)
+		response, err = sender.SubmitSigned(ctx, request)
 	}
 	scheduled := certificate.TimestampOf(task.scheduled)
 	result := &record.Record{
@@ -159,7 +166,7 @@ func (r *Recorder) submit(task *task, timeout time.Duration) *record.Record {
 	if err != nil {
 		result.Outcome, result.Error = classifyError(err), err.Error()
 	} else {
-		r.Certificates.Add(task.client.Council(), request, response.Certificate, r.Report)
+		r.Certificates.Add(sender.Council(), request, response.Certificate, r.Report)
 		result.Outcome, result.Decision = record.Outcome(response.Entry.Decision.Outcome.String()), describeDecision(response)
 	}
 

@@ -42,6 +42,8 @@ const (
 	Urgent Class = "urgent"
 	// Flood is a request of a request_flood fault.
 	Flood Class = "flood"
+	// Cold is the only request of a new client.
+	Cold Class = "cold"
 	// Retry repeats a certified request after the load has ended.
 	Retry Class = "retry"
 )

@@ -29,6 +29,19 @@ const (
 	sendAhead = time.Millisecond
 )
 
+type timer interface {
+	WaitUntil(monotonic.Instant) error
+	SetReadDeadline(time.Time) error
+	Close() error
+}
+
+func (n *Network) newTimer() (timer, error) {
+	if n.UsesRuntimeTimers {
+		return new(monotonic.RuntimeTimer), nil
+	}
+	return monotonic.NewTimer()
+}
+
 type conn struct {
 	net.Conn
 	network *Network
@@ -38,25 +51,25 @@ type conn struct {
 
 	readMutex      sync.Mutex
 	reader         *bufio.Reader
-	readTimer      *monotonic.Timer
+	readTimer      timer
 	isPlain        bool
 	unreadSize     int               // of the current chunk
 	pendingArrival monotonic.Instant // of the current chunk
 	readError      error             // delivered at pendingArrival
 
 	writeMutex    sync.Mutex
-	writeTimer    *monotonic.Timer
+	writeTimer    timer
 	writeBuffer   []byte
 	lastDeparture monotonic.Instant
 }
 
 // newConn takes ownership of socket, also when it fails.
 func newConn(network *Network, socket net.Conn, local Endpoint) (*conn, error) {
-	readTimer, err := monotonic.NewTimer()
+	readTimer, err := network.newTimer()
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
-	writeTimer, err := monotonic.NewTimer()
+	writeTimer, err := network.newTimer()
 	if err != nil {
 		return nil, errors.Join(err, socket.Close(), readTimer.Close())
 	}

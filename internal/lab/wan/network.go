@@ -64,6 +64,9 @@ type sharedState struct {
 // may still use it.
 type Network struct {
 	state *sharedState
+	// UsesRuntimeTimers saves two file descriptors for each later connection, and
+	// adds up to 1 ms to its delays. A process with thousands of connections needs it.
+	UsesRuntimeTimers bool
 }
 
 // Create creates the network's file at path. Other processes then Open it.
