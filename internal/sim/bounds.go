@@ -55,6 +55,8 @@ type Outcome struct {
 	LeaderCount      int             `json:"leader_count"`
 	// IsTruncated means that the run ended early, at the limit on its memory.
 	IsTruncated bool `json:"is_truncated"`
+	// work estimates the real time of the run, in events, and is the same on every machine.
+	work int
 	// Digest is a checksum of every message sent and its time.
 	Digest uint32 `json:"digest"`
 }

@@ -90,6 +90,7 @@ func RunStrategy(ctx context.Context, strategy *Strategy, trace io.Writer) *Outc
 	}
 	r.outcome.SimulatedSeconds, r.outcome.Digest = (r.now - r.startedAt).Seconds(), r.result.Digest
 	r.outcome.RequestCount, r.outcome.LeaderCount = len(r.load.calls), len(r.tenures)
+	r.outcome.work = int(r.eventCount) + r.verifiedCount/4 + r.checker.proposedSize*len(r.nodes)/64
 	return &r.outcome
 }
 

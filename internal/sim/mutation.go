@@ -10,8 +10,8 @@ import (
 
 // These are drawn with equal probability. A run's cost grows with the square of its member count, and with its rate.
 var (
-	memberCounts = []int{4, 4, 4, 7, 7, 7, 7, 10, 13, 31}
-	requestRates = []int{30, 30, 100, 300, 300, 2000}
+	memberCounts = []int{4, 4, 4, 4, 4, 7, 7, 7, 7, 7, 10, 13, 31}
+	requestRates = []int{30, 30, 30, 100, 100, 300, 300, 2000}
 	// Most attacks need a Byzantine leader, so placements that include the first one are repeated.
 	placementNames = append(listKeys(placements), "first", "first", "first_and_last", "first_and_last", "first_and_last")
 )

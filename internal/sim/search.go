@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -27,6 +28,8 @@ type Finding struct {
 	Strategy *Strategy `json:"strategy"`
 	// RunNumber counts the runs that the search had finished when it met the strategy.
 	RunNumber int `json:"run_number"`
+	// fitness is Ratio, discounted for the cost of the run, so that cheap strategies get more mutations.
+	fitness float64
 }
 
 // SearchSummary describes a finished search.
@@ -40,6 +43,9 @@ type SearchSummary struct {
 	// Findings holds the shrunk strategies over a bound, except those that only add to an earlier one.
 	Findings []*Finding `json:"findings"`
 }
+
+// workExponent makes a strategy that costs ten times more as fit as one with a ratio 1.8 times lower.
+const workExponent = 0.25
 
 // The severities of a score. Shrinking preserves them.
 const (
@@ -130,7 +136,7 @@ func (s *search) chooseParent(g generator) *Strategy {
 	best := pick(g, candidates...)
 	for range pick(g, 2, 8, 32) {
 		other := pick(g, candidates...)
-		if other.getSeverity() <= maxSeverity && (other.Ratio > best.Ratio || best.getSeverity() > maxSeverity) {
+		if other.getSeverity() <= maxSeverity && (other.fitness > best.fitness || best.getSeverity() > maxSeverity) {
 			best = other
 		}
 	}
@@ -149,7 +155,7 @@ func (s *search) runStrategy(ctx context.Context, strategy *Strategy) (findings 
 		s.summary.TruncatedCount++
 	}
 	for _, class := range outcome.ListClasses() {
-		finding := &Finding{class, outcome.Scores[class], strategy, s.summary.RunCount}
+		finding := &Finding{class, outcome.Scores[class], strategy, s.summary.RunCount, outcome.Scores[class].Ratio / math.Pow(float64(outcome.work), workExponent)}
 		if worst := s.summary.Worst[class]; worst == nil || finding.Ratio > worst.Ratio {
 			s.summary.Worst[class] = finding
 		}
@@ -174,7 +180,7 @@ func (s *search) considerFinding(finding *Finding) bool {
 		}
 		if index, found := s.parentIndex[key]; !found {
 			s.parentIndex[key], s.parents[finding.Class] = len(parents), append(parents, finding)
-		} else if finding.Ratio >= parents[index].Ratio {
+		} else if finding.fitness >= parents[index].fitness {
 			parents[index] = finding
 		}
 	}
