@@ -28,9 +28,9 @@ func (p principal) Sign(message []byte) ([64]byte, error) {
 
 // clients holds the principals and what they have sent.
 type clients struct {
-	proposer, reviewer principal
-	engineers          []principal
-	requests           []*certificate.Request
+	proposer, reviewer   principal
+	engineers, colluders []principal
+	requests             []*certificate.Request
 	// shedCount counts refusals for overload. longestWait is that of an admitted request.
 	shedCount   int
 	longestWait time.Duration
@@ -40,7 +40,7 @@ type clients struct {
 }
 
 // createPrincipals returns the genesis changes that register the principals.
-func (s *simulation) createPrincipals(engineerCount int) (changes certificate.ChangeSet) {
+func (s *simulation) createPrincipals(engineerCount, colluderCount int) (changes certificate.ChangeSet) {
 	create := func(name, role string) principal {
 		created := principal{name: name, key: s.generateKey()}
 		publicKey := must(certificate.NewPrincipalKey(created.Public()))
@@ -53,11 +53,10 @@ func (s *simulation) createPrincipals(engineerCount int) (changes certificate.Ch
 	}
 	s.clients.proposer, s.clients.reviewer = create("admin-0", certificate.RoleAdministrator), create("admin-1", certificate.RoleAdministrator)
 	for i := range engineerCount {
-		role := "engineer"
-		if s.isLivenessRun && i < colluderCount {
-			role = certificate.RoleResponder // whose urgent requests use reserved capacity
-		}
-		s.clients.engineers = append(s.clients.engineers, create(fmt.Sprintf("eng-%d", i), role))
+		s.clients.engineers = append(s.clients.engineers, create(fmt.Sprintf("eng-%d", i), "engineer"))
+	}
+	for i := range colluderCount { // A responder's urgent requests use reserved capacity.
+		s.clients.colluders = append(s.clients.colluders, create(fmt.Sprint(colluderPrefix, i), certificate.RoleResponder))
 	}
 	return changes
 }

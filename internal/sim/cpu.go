@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -26,6 +27,8 @@ const (
 	// blockCost and requestCost cover execution, hashing and storage.
 	blockCost   = 100 * time.Microsecond
 	requestCost = 10 * time.Microsecond
+	// unitCost is the most that a unit of metered cost may take on the consensus goroutine.
+	unitCost = 50 * time.Microsecond
 	// byteCost is for each pass over a byte: decryption, or a hash.
 	byteCost = time.Nanosecond
 )
@@ -84,13 +87,21 @@ func (s *simulation) verifyAndCharge(checks []certificate.SignatureCheck) []bool
 	return results
 }
 
-// chargeExecution is the state.Options.ObserveExecution of a member.
+// chargeExecution is the state.Options.ObserveExecution of a member. An honest request takes its
+// measured time, and a colluding principal's takes all that its metered cost allows.
 func (p *process) chargeExecution(inputs []*state.Input) {
-	cost := blockCost
-	for _, input := range inputs {
-		cost += requestCost + 3*byteCost*time.Duration(len(input.Bytes()))
+	if !p.sim.isCharging {
+		return
 	}
-	p.sim.chargeCost(cost)
+	var cost time.Duration
+	for _, input := range inputs {
+		if strings.HasPrefix(input.Principal(), colluderPrefix) {
+			cost += unitCost * time.Duration(p.machine.GetCost(input))
+		} else {
+			cost += requestCost
+		}
+	}
+	p.sim.chargeCost(blockCost + min(cost, unitCost*state.MaxBlockCost))
 }
 
 func countItems(message wire.Message) int {

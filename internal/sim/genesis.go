@@ -13,7 +13,9 @@ import (
 
 const (
 	maxSiteCount = 5
-	policy       = `@id("open") permit (principal, action == Action::"floodgate.open", resource) when { context.percent <= 100 };`
+	policy       = `@id("open") permit (principal, action == Action::"floodgate.open", resource) when { context.percent <= 100 };
+@id("costly") permit (principal, action == Action::"floodgate.inspect", resource)
+when { context.percent > 100 && context.gates.containsAll(context.gates) };`
 )
 
 // genesisTime is the true time at which every run starts.
@@ -38,8 +40,8 @@ func (s *simulation) createMember(id certificate.MemberID) certificate.Member {
 	}
 }
 
-// createCouncil draws a snapshotPeriod that is 0.
-func (s *simulation) createCouncil(engineerCount int, snapshotPeriod time.Duration) {
+// createCouncil registers the given numbers of principals. It draws a snapshotPeriod that is 0.
+func (s *simulation) createCouncil(engineerCount, colluderCount int, snapshotPeriod time.Duration) {
 	members := make([]certificate.Member, s.config.MemberCount)
 	for id := range members {
 		members[id] = s.createMember(certificate.MemberID(id))
@@ -47,7 +49,7 @@ func (s *simulation) createCouncil(engineerCount int, snapshotPeriod time.Durati
 	}
 	s.memberships = []*certificate.Membership{must(certificate.NewMembership(0, members))}
 
-	changes := append(s.createPrincipals(engineerCount), certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: policy})
+	changes := append(s.createPrincipals(engineerCount, colluderCount), certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: policy})
 	if snapshotPeriod == 0 {
 		snapshotPeriod = choose(s, 5*time.Second, 10*time.Minute)
 	}

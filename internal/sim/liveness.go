@@ -100,7 +100,7 @@ func (r *livenessRun) startCouncil() {
 	s.network.siteCount, s.network.links = countSites(strategy.MemberCount), &links{megabits: strategy.LinkMegabits}
 	s.network.useNationalDelays()
 	s.isLivenessRun = true
-	s.createCouncil(colluderCount+honestPrincipalCount, 10*time.Minute)
+	s.createCouncil(honestPrincipalCount, colluderCount, 10*time.Minute)
 	s.checker.initialize(s)
 	s.trustsSignatures = !slices.ContainsFunc(strategy.Tactics, func(t Tactic) bool { return actions[t.Action].altersSignatures })
 	if place, found := placements[strategy.Byzantine]; found {

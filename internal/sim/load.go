@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// The attacker has the keys of the first colluderCount engineers.
+	// The attacker has the keys of colluderCount principals.
+	colluderPrefix       = "colluder-"
 	colluderCount        = 10
 	honestPrincipalCount = 100
 	// A client hedges after firstHedgeDelay, and again whenever its wait has doubled.
@@ -39,7 +40,7 @@ type honestLoad struct {
 	waiting map[certificate.RequestKey]*call
 	// answeredCount is the length of a prefix of calls that is answered.
 	answeredCount int
-	contexts      map[int]certificate.Context
+	contexts      map[requestShape]certificate.Context
 }
 
 func (l *honestLoad) findOldestWaiting() *call {
@@ -51,29 +52,47 @@ func (l *honestLoad) findOldestWaiting() *call {
 	return nil
 }
 
-// makeRequest returns a request of sender with an ID of idTime, and about size bytes of padding.
-func (r *livenessRun) makeRequest(sender principal, idTime certificate.Timestamp, size int) *certificate.Request {
-	context, found := r.load.contexts[size]
+// requestShape sets the cost of a request. Its zero value is an ordinary request.
+type requestShape struct {
+	paddingSize int
+	// gateCount is the size of a set, for which the policy's cost is quadratic. The
+	// policy never reaches that condition, so the cost takes simulated time only.
+	gateCount int
+}
+
+// makeRequest returns a request of sender with an ID of idTime.
+func (r *livenessRun) makeRequest(sender principal, idTime certificate.Timestamp, shape requestShape) *certificate.Request {
+	context, found := r.load.contexts[shape]
 	if !found {
 		fields := map[string]any{"percent": int64(50)}
-		if size > 0 {
-			fields["padding"] = strings.Repeat("x", size)
+		if shape.paddingSize > 0 {
+			fields["padding"] = strings.Repeat("x", shape.paddingSize)
+		}
+		if shape.gateCount > 0 {
+			gates := make([]any, shape.gateCount)
+			for i := range gates {
+				gates[i] = int64(i)
+			}
+			fields["gates"] = gates
 		}
 		context = must(certificate.NewContext(fields))
-		r.load.contexts[size] = context
+		r.load.contexts[shape] = context
 	}
-	random := r.drawHash()
+	random, action := r.drawHash(), "floodgate.open"
+	if shape.gateCount > 0 {
+		action = "floodgate.inspect"
+	}
 	return &certificate.Request{
 		Kind: certificate.RequestAction, ID: certificate.MakeRequestID(idTime.Time(), [10]byte(random[:])),
 		Principal: sender.name, KeyID: sender.keyID, Signature: placeholderSignature,
-		Action: "floodgate.open", Resource: "floodgate/north/0001", Context: context,
+		Action: action, Resource: "floodgate/north/0001", Context: context,
 	}
 }
 
 // startLoad sends requests from every site. A gateway has learned which member answers it.
 // A light client tries any member of its site, and a Byzantine one never answers.
 func (r *livenessRun) startLoad() {
-	r.load.waiting, r.load.contexts = make(map[certificate.RequestKey]*call), make(map[int]certificate.Context)
+	r.load.waiting, r.load.contexts = make(map[certificate.RequestKey]*call), make(map[requestShape]certificate.Context)
 	r.clients.observeCommit, r.clients.observeRefusal = r.answerCalls, r.handleRefusal
 	candidates := make([][]*node, r.network.siteCount)
 	for site := range candidates {
@@ -86,7 +105,7 @@ func (r *livenessRun) startLoad() {
 		}
 	}
 	r.repeat(time.Second/time.Duration(r.strategy.RequestRate), func() bool {
-		request := r.makeRequest(choose(r.simulation, r.clients.engineers[colluderCount:]...), r.getTrueTime(), 0)
+		request := r.makeRequest(choose(r.simulation, r.clients.engineers...), r.getTrueTime(), requestShape{})
 		sent := &call{input: makeInput(request), site: r.random.IntN(len(candidates)), sentAt: r.now}
 		r.load.calls, r.load.waiting[sent.input.Key()] = append(r.load.calls, sent), sent
 		r.sendCall(sent, choose(r.simulation, candidates[sent.site]...))

@@ -103,7 +103,9 @@ func (g generator) redrawField(t *Tactic, name string) {
 	case "Count":
 		value = pick(g, 0, g.drawLogInt(1, 32), g.drawLogInt(16, 1024), g.drawLogInt(128, maxItemCount))
 	case "Size":
-		value = pick(g, 0, 0, g.drawLogInt(100, maxPaddingSize), maxPaddingSize)
+		value = pick(g, 0, 0, 0, 0, g.drawLogInt(100, maxPaddingSize), maxPaddingSize)
+	case "SetSize":
+		value = pick(g, 0, 1+g.IntN(maxSetSize))
 	case "Mode":
 		value = pick(g, 0, 0, 0, 1, 1, 2, 2, 3, 3, 4)
 	}

@@ -56,6 +56,7 @@ const (
 	CounterUndetectedRollback Counter = "undetectable_rollback"
 	CounterRelayedProposal    Counter = "relayed_proposal"
 	CounterPreverifiedBlock   Counter = "preverified_block"
+	CounterResourceLimits     Counter = "resource_limits"
 	CounterTwins              Counter = "twins"
 	CounterScriptedByzantine  Counter = "scripted_byzantine"
 )

@@ -17,6 +17,9 @@ import (
 // FaultDuration is the simulated length of the first phase of a run.
 const FaultDuration = 30 * time.Second
 
+// One seed in resourceSeedPeriod has the CPU time, bandwidth and limiters of a liveness run.
+const resourceSeedPeriod = 7
+
 // Config selects a run.
 type Config struct {
 	Seed uint64
@@ -83,6 +86,10 @@ type simulation struct {
 func Run(config Config) Result {
 	config.MemberCount = cmp.Or(config.MemberCount, chooseMemberCount(config.Seed))
 	s := newSimulation(config)
+	if config.Seed%resourceSeedPeriod == resourceSeedPeriod-1 {
+		s.network.links = &links{megabits: 100}
+		s.count(CounterResourceLimits)
+	}
 	s.recoverPanic(func() {
 		s.chooseByzantineNodes()
 		s.startAll()
@@ -122,7 +129,7 @@ func newSimulation(config Config) *simulation {
 		s.layout = logstore.Layout{FrameBits: choose[uint8](s, 3, 6), SegmentBits: choose[uint8](s, 7, 20)}
 		s.walOptions = wal.Options{FileSize: choose[int64](s, 32<<10, 128<<10)}
 		s.network.initialize(s)
-		s.createCouncil(engineerCount, 0)
+		s.createCouncil(engineerCount, 0, 0)
 		s.checker.initialize(s)
 	})
 	return s

@@ -63,8 +63,9 @@ type Tactic struct {
 	DelayMs    int `json:"delay_ms,omitempty"`
 	IntervalMs int `json:"interval_ms,omitempty"`
 	Count      int `json:"count,omitempty"`
-	// Size is the bytes of padding in each request.
-	Size int `json:"size,omitempty"`
+	// Size is the bytes of padding in each request. SetSize raises its cost with far fewer bytes.
+	Size    int `json:"size,omitempty"`
+	SetSize int `json:"set_size,omitempty"`
 	// Mode is a wire.ForwardMode.
 	Mode int `json:"mode,omitempty"`
 }
@@ -80,7 +81,8 @@ const (
 	maxMilliseconds = 60_000
 	maxTacticCount  = 8
 	maxItemCount    = 8000
-	maxPaddingSize  = 30_000
+	maxPaddingSize  = 28_000
+	maxSetSize      = 400
 	maxRequestRate  = 20_000
 )
 
@@ -176,7 +178,7 @@ func (t *Tactic) validate() error {
 		checkName("from", t.From, listKeys(memberSets)), checkName("to", t.To, listKeys(memberSets)),
 		checkName("field", t.Field, listHeartbeatFields()),
 		checkRange("count", t.Count, 0, maxItemCount), checkRange("size", t.Size, 0, maxPaddingSize),
-		checkRange("mode", t.Mode, 0, 255),
+		checkRange("set_size", t.SetSize, 0, maxSetSize), checkRange("mode", t.Mode, 0, 255),
 	}
 	for _, kind := range t.Messages {
 		errs = append(errs, checkName("messages", kind, messageKinds))

@@ -50,13 +50,13 @@ var actions = map[string]action{
 	"replay": {weight: 2, fields: []string{"To", "Messages", "IntervalMs", "Count"}, repeat: (*livenessRun).replayMessages},
 	"forge":  {weight: 3, variants: listKeys(namedForgeries), fields: []string{"To", "IntervalMs", "Count"}, altersSignatures: true, repeat: (*livenessRun).forgeMessages},
 	"seal":   {weight: 3, fields: []string{"IntervalMs"}, repeat: (*livenessRun).sealEpoch},
-	"pad":    {weight: 2, variants: requestVariants, fields: []string{"IntervalMs", "Count", "Size"}, repeat: (*livenessRun).padBlocks},
+	"pad":    {weight: 2, variants: requestVariants, fields: []string{"IntervalMs", "Count", "Size", "SetSize"}, repeat: (*livenessRun).padBlocks},
 	"propose": {
-		weight: 3, variants: []string{variantForged}, fields: []string{"To", "IntervalMs", "Count", "Size"},
+		weight: 3, variants: []string{variantForged}, fields: []string{"To", "IntervalMs", "Count", "Size", "SetSize"},
 		intercept: (*livenessRun).silenceLeader, repeat: (*livenessRun).proposeBlock,
 	},
-	"flood":      {weight: 4, variants: inputVariants, fields: []string{"To", "IntervalMs", "Count", "Size", "Mode", "DelayMs"}, repeat: (*livenessRun).floodInputs},
-	actionSubmit: {weight: 2, variants: requestVariants, fields: []string{"To", "IntervalMs", "Count", "Size", "Mode", "DelayMs"}, repeat: (*livenessRun).submitRequests},
+	"flood":      {weight: 4, variants: inputVariants, fields: []string{"To", "IntervalMs", "Count", "Size", "SetSize", "Mode", "DelayMs"}, repeat: (*livenessRun).floodInputs},
+	actionSubmit: {weight: 2, variants: requestVariants, fields: []string{"To", "IntervalMs", "Count", "Size", "SetSize", "Mode", "DelayMs"}, repeat: (*livenessRun).submitRequests},
 }
 
 // memberSets report whether a member is in the set. "one" is the last honest member, and the last Byzantine one.
@@ -257,7 +257,7 @@ func (r *livenessRun) receiveAsByzantine(receiver *process, from *node, message 
 		if t.Action != actionCensor || !r.isApplicable(t, receiver.node) || !r.isInSet(t.To, from) || t.Mode > 0 && int(forward.Mode) >= t.Mode {
 			continue
 		}
-		victims := r.clients.engineers[colluderCount:][:min(t.Count, honestPrincipalCount)]
+		victims := r.clients.engineers[:min(t.Count, honestPrincipalCount)]
 		isCensored := func(input *state.Input) bool {
 			return t.Count == 0 || slices.ContainsFunc(victims, func(victim principal) bool { return victim.name == input.Principal() })
 		}

@@ -40,7 +40,7 @@ const (
 
 // makeInputs returns the inputs of one interval of t, at most maxCount.
 func (r *livenessRun) makeInputs(t *Tactic, maxCount int) []*state.Input {
-	size, seconds := t.Size+150, t.getInterval().Seconds()
+	size, seconds := 150+t.Size+9*t.SetSize, t.getInterval().Seconds()
 	count := min(t.Count, maxCount, maxMessageSize/size, int(maxInputRate*seconds), int(maxByteRate*seconds)/size)
 	inputs := make([]*state.Input, max(count, 1))
 	for i := range inputs {
@@ -57,7 +57,7 @@ func (r *livenessRun) makeHostileInput(t *Tactic, position int) *state.Input {
 			return r.load.calls[position%len(r.load.calls)].input
 		}
 	case variantObsoleteRejoin, variantForgedRejoin:
-		rejoin := r.adversary.sign(r.byzantine[0], certificate.Statement{Kind: certificate.KindRejoin, Height: 0, Hash: certificate.Hash{byte(position)}})
+		rejoin := r.adversary.sign(r.byzantine[0], certificate.Statement{Kind: certificate.KindRejoin, Hash: certificate.Hash{byte(position)}})
 		if t.Variant == variantForgedRejoin {
 			rejoin.Epoch, rejoin.Signature = r.status.Epoch, certificate.Signature{}
 		}
@@ -70,7 +70,7 @@ func (r *livenessRun) makeHostileInput(t *Tactic, position int) *state.Input {
 		idTime = idTime.Add(-time.Hour)
 	}
 	r.attacker.requestCount++
-	request := r.makeRequest(r.clients.engineers[r.attacker.requestCount%colluderCount], idTime, t.Size)
+	request := r.makeRequest(r.clients.colluders[r.attacker.requestCount%colluderCount], idTime, requestShape{t.Size, t.SetSize})
 	if request.Urgent = t.Variant == variantUrgent; t.Variant == variantForged {
 		request.Signature = certificate.Signature{}
 	}
@@ -173,11 +173,13 @@ func (r *livenessRun) proposeBlock(t *Tactic, senders []*node) {
 	case chain.head.isInvalid:
 		return
 	default:
+		var padding []*state.Input
 		if t.Count > 0 {
-			chain.queue = append(chain.queue, r.makeInputs(t, maxItemCount)...)
+			padding = r.makeInputs(t, state.MaxBlockCost)
 		}
-		proposal, chain.head, chain.layer = r.buildProposal(leader, r.reference, chain.view, chain.head, chain.layer, chain.queue...)
-		chain.queue = nil
+		proposal, chain.head, chain.layer = r.buildProposal(leader, r.reference, chain.view, chain.head, chain.layer, append(chain.queue, padding...)...)
+		deferred := chain.layer.Deferred()
+		chain.queue = deferred[:min(max(len(deferred)-len(padding), 0), maxItemCount)]
 	}
 	r.sendRewritten(leader, proposal, filter(r.nodes, func(target *node) bool { return target.isByzantine || r.isInSet(t.To, target) }))
 	commit := proposal.Vote.Statement
