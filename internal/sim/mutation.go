@@ -45,7 +45,7 @@ func (g generator) drawStrategy() *Strategy {
 	if g.IntN(5) == 0 {
 		strategy.Restart = g.drawRestart()
 	}
-	for range 1 + g.IntN(4) {
+	for range 1 + g.IntN(5) {
 		strategy.Tactics = append(strategy.Tactics, g.drawTactic(strategy))
 	}
 	return strategy
@@ -68,8 +68,14 @@ func (g generator) drawTactic(strategy *Strategy) Tactic {
 	for _, name := range actions[tactic.Action].fields {
 		g.redrawField(&tactic, name)
 	}
+	if g.IntN(2) == 0 { // Half of the tactics have no schedule, and those that repeat do so as fast as they can.
+		if actions[tactic.Action].repeat != nil {
+			tactic.IntervalMs = pick(g, 5, 10, 20)
+		}
+		return tactic
+	}
 	for _, name := range scheduleFields {
-		if g.IntN(6) == 0 {
+		if g.IntN(4) == 0 {
 			g.redrawField(&tactic, name)
 		}
 	}

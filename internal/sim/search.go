@@ -28,7 +28,7 @@ type Finding struct {
 	Strategy *Strategy `json:"strategy"`
 	// RunNumber counts the runs that the search had finished when it met the strategy.
 	RunNumber int `json:"run_number"`
-	// fitness is Ratio, discounted for the cost of the run, so that cheap strategies get more mutations.
+	// fitness is Ratio, discounted for the cost and length of the strategy, so that cheap strategies get more mutations.
 	fitness float64
 }
 
@@ -44,8 +44,12 @@ type SearchSummary struct {
 	Findings []*Finding `json:"findings"`
 }
 
-// workExponent makes a strategy that costs ten times more as fit as one with a ratio 1.8 times lower.
-const workExponent = 0.25
+const (
+	// workExponent makes a strategy that costs ten times more as fit as one with a ratio 1.8 times lower.
+	workExponent = 0.25
+	// tacticDiscount applies for each tactic, so that useless ones do not accumulate.
+	tacticDiscount = 0.96
+)
 
 // The severities of a score. Shrinking preserves them.
 const (
@@ -155,7 +159,8 @@ func (s *search) runStrategy(ctx context.Context, strategy *Strategy) (findings 
 		s.summary.TruncatedCount++
 	}
 	for _, class := range outcome.ListClasses() {
-		finding := &Finding{class, outcome.Scores[class], strategy, s.summary.RunCount, outcome.Scores[class].Ratio / math.Pow(float64(outcome.work), workExponent)}
+		finding := &Finding{class, outcome.Scores[class], strategy, s.summary.RunCount, 0}
+		finding.fitness = finding.Ratio / math.Pow(float64(outcome.work), workExponent) * math.Pow(tacticDiscount, float64(len(strategy.Tactics)))
 		if worst := s.summary.Worst[class]; worst == nil || finding.Ratio > worst.Ratio {
 			s.summary.Worst[class] = finding
 		}

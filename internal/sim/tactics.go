@@ -31,6 +31,7 @@ type action struct {
 // The actions that the run itself looks for.
 const (
 	actionCensor     = "censor"
+	actionComplain   = "complain"
 	actionDisconnect = "disconnect"
 	actionSubmit     = "submit"
 )
@@ -39,23 +40,23 @@ var actions = map[string]action{
 	"withhold":       {weight: 8, fields: []string{"To", "Messages"}, rewrite: (*livenessRun).withholdMessage},
 	"delay":          {weight: 4, fields: []string{"To", "Messages", "DelayMs"}, rewrite: (*livenessRun).delayMessage},
 	"falsify":        {weight: 3, variants: falsifications, fields: []string{"To", "Field", "Count"}, rewrite: (*livenessRun).falsifyHeartbeat},
-	"complain":       {weight: 2, variants: []string{"never"}, fields: []string{"To", "Count"}, rewrite: (*livenessRun).setComplaint},
+	actionComplain:   {weight: 3, variants: []string{variantNever}, fields: []string{"To", "Count"}, rewrite: (*livenessRun).setComplaint},
 	actionCensor:     {weight: 6, fields: []string{"To", "DelayMs", "Count", "Mode"}},
 	actionDisconnect: {weight: 1, fields: []string{"To"}},
-	"split":          {weight: 2, variants: listKeys(splits), fields: []string{"To"}, altersSignatures: true, intercept: (*livenessRun).splitMessage},
+	"split":          {weight: 4, variants: listKeys(splits), fields: []string{"To"}, altersSignatures: true, intercept: (*livenessRun).splitMessage},
 	"report_lock": {
 		weight: 2, variants: []string{"none"}, fields: []string{"IntervalMs", "Count"},
 		intercept: (*livenessRun).withholdViewChange, repeat: (*livenessRun).reportLocks,
 	},
 	"replay": {weight: 2, fields: []string{"To", "Messages", "IntervalMs", "Count"}, repeat: (*livenessRun).replayMessages},
-	"forge":  {weight: 3, variants: listKeys(namedForgeries), fields: []string{"To", "IntervalMs", "Count"}, altersSignatures: true, repeat: (*livenessRun).forgeMessages},
+	"forge":  {weight: 4, variants: listKeys(namedForgeries), fields: []string{"To", "IntervalMs", "Count"}, altersSignatures: true, repeat: (*livenessRun).forgeMessages},
 	"seal":   {weight: 3, fields: []string{"IntervalMs"}, repeat: (*livenessRun).sealEpoch},
 	"pad":    {weight: 2, variants: requestVariants, fields: []string{"IntervalMs", "Count", "Size", "SetSize"}, repeat: (*livenessRun).padBlocks},
 	"propose": {
 		weight: 3, variants: []string{variantForged}, fields: []string{"To", "IntervalMs", "Count", "Size", "SetSize"},
 		intercept: (*livenessRun).silenceLeader, repeat: (*livenessRun).proposeBlock,
 	},
-	"flood":      {weight: 4, variants: inputVariants, fields: []string{"To", "IntervalMs", "Count", "Size", "SetSize", "Mode", "DelayMs"}, repeat: (*livenessRun).floodInputs},
+	"flood":      {weight: 8, variants: inputVariants, fields: []string{"To", "IntervalMs", "Count", "Size", "SetSize", "Mode", "DelayMs"}, repeat: (*livenessRun).floodInputs},
 	actionSubmit: {weight: 2, variants: requestVariants, fields: []string{"To", "IntervalMs", "Count", "Size", "SetSize", "Mode", "DelayMs"}, repeat: (*livenessRun).submitRequests},
 }
 
@@ -109,6 +110,8 @@ type attacker struct {
 	// reportedLocks holds the view changes that were forged, since a second version would be evidence.
 	reportedLocks map[certificate.Rank]*certificate.QC
 	chain         forgedChain
+	// forgedEpochs holds the last epoch in which each member led a forged chain.
+	forgedEpochs [MaxMemberCount]uint64
 }
 
 // countLaterPeers counts the members after this one that are, like it, honest or Byzantine.
@@ -248,7 +251,7 @@ func (r *livenessRun) receiveAsByzantine(receiver *process, from *node, message 
 	r.attacker.lastMessages[getMessageKind(message)] = message
 	forward, isForward := message.(*wire.Forward)
 	if !isForward {
-		receiver.replica.Receive(receiver.readClocks(), from.id, message)
+		receiver.replica.Receive(receiver.readClocks(), from.id, r.hideComplaint(receiver.node, message))
 		return
 	}
 	inputs := forward.Inputs

@@ -145,8 +145,10 @@ func (c *forgedChain) observeSent(from *node, message wire.Message) {
 // silenceLeader withholds what would conflict with the forged chain.
 func (r *livenessRun) silenceLeader(_ *Tactic, from *node, message wire.Message, _ []*node) bool {
 	switch message.(type) {
-	case *wire.Proposal, *wire.Votes, *wire.ViewChange:
+	case *wire.Proposal, *wire.Votes:
 		return r.attacker.chain.isLeading(r, from)
+	case *wire.ViewChange: // Its lock may be below a forged commit vote.
+		return r.attacker.forgedEpochs[from.index] == r.status.Epoch
 	}
 	return false
 }
@@ -159,6 +161,7 @@ func (r *livenessRun) proposeBlock(t *Tactic, senders []*node) {
 	}
 	if !chain.isLeading(r, leader) {
 		*chain = forgedChain{leader: leader, epoch: r.status.Epoch, view: r.status.View, sentHeight: chain.sentHeight}
+		r.attacker.forgedEpochs[leader.index] = chain.epoch
 	}
 	if chain.head == nil || chain.head.Height <= committed.Height {
 		chain.head, chain.layer = r.checker.chain[committed.Height], nil

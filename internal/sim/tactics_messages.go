@@ -70,6 +70,8 @@ func (*livenessRun) falsifyHeartbeat(t *Tactic, message wire.Message) (wire.Mess
 	return &forged, 0
 }
 
+const variantNever = "never"
+
 // setComplaint asks for the view that is Count ahead, or never complains.
 func (*livenessRun) setComplaint(t *Tactic, message wire.Message) (wire.Message, time.Duration) {
 	original, isHeartbeat := message.(*wire.Heartbeat)
@@ -81,6 +83,16 @@ func (*livenessRun) setComplaint(t *Tactic, message wire.Message) (wire.Message,
 		forged.TargetView = forged.View + uint64(max(t.Count, 1))
 	}
 	return &forged, 0
+}
+
+// hideComplaint keeps complaints from a member that never complains, whose replica would otherwise join the view change.
+func (r *livenessRun) hideComplaint(receiver *node, message wire.Message) wire.Message {
+	for i := range r.strategy.Tactics {
+		if t := &r.strategy.Tactics[i]; t.Action == actionComplain && t.Variant == variantNever && r.isApplicable(t, receiver) {
+			message, _ = r.setComplaint(t, message)
+		}
+	}
+	return message
 }
 
 // splits are the rewrites of the safety runs that send members different or invalid messages.
