@@ -83,6 +83,16 @@ func (c *Client) GetHistories(ctx context.Context, signer Signer, known []*Resul
 	return histories, nil
 }
 
+// ListPendingHistories is ListPending with the history of each request.
+func (c *Client) ListPendingHistories(ctx context.Context, signer Signer) ([]*History, error) {
+	pending, err := c.ListPending(ctx, signer)
+	if err != nil {
+		return nil, err
+	}
+	histories, err := c.GetHistories(ctx, signer, pending)
+	return slices.DeleteFunc(histories, func(history *History) bool { return history == nil || !history.Current.IsPending() }), err
+}
+
 // historyAnswer is one member's answer for a batch of requests.
 type historyAnswer struct {
 	// entries is keyed by the request whose history they are part of.

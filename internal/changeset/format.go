@@ -3,31 +3,19 @@ package changeset
 import (
 	"crypto/sha256"
 	"fmt"
-	"io"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/policy"
 	"github.com/bulwark-council/bulwark/internal/safetext"
 )
 
-// Print shows every field of every change. A new membership is shown as
-// its difference from current, if it follows it. current may be nil.
-func Print(output io.Writer, changes certificate.ChangeSet, current *certificate.Membership) {
-	fmt.Fprintf(output, "Changes (%d):\n", len(changes))
-	for _, change := range changes {
-		fmt.Fprintf(output, "  %s\n", FormatChange(&change))
-		switch change.Kind {
-		case certificate.ChangeSetPolicy:
-			for line := range strings.Lines(change.Policy) {
-				fmt.Fprintf(output, "    | %s\n", safetext.EscapeLines(line))
-			}
-		case certificate.ChangeSetMembership:
-			printMembershipChange(output, current, change.Membership)
-		}
-	}
-}
+// privilegedRoles change the council or read its whole log.
+var privilegedRoles = []string{certificate.RoleAdministrator, certificate.RoleAuditor}
 
 // Summarize describes a governance request on one line, without fetching its parts.
 func Summarize(proposal *certificate.Request) string {
@@ -44,24 +32,54 @@ func Summarize(proposal *certificate.Request) string {
 	return fmt.Sprintf("%d changes, starting with %s", len(changes), FormatChange(&changes[0]))
 }
 
-// FormatChange shows change on one line, without a policy's text or a membership's members.
+// FormatChange shows change on one line, as its difference from change.Previous
+// if it has one. It leaves out a policy's text and a membership's members.
 func FormatChange(change *certificate.Change) string {
-	return safetext.Escape(change.Kind.String() + " " + formatFields(change))
+	if differences := listDifferences(change); len(differences) > 0 {
+		return safetext.Escape(formatHeading(change) + ": " + strings.Join(differences, "; "))
+	}
+	return safetext.Escape(formatHeading(change))
+}
+
+// hasPreviousRecord reports whether change updates or deletes a principal or a resource whose fields are known.
+func hasPreviousRecord(change *certificate.Change) bool {
+	return change.Name != "" && change.Previous != nil && change.Previous.Exists
+}
+
+// formatHeading shows change without what listDifferences lists.
+func formatHeading(change *certificate.Change) string {
+	text := change.Kind.String() + " " + formatFields(change)
+	for _, gain := range listGains(change) {
+		text += " [" + gain.formatMark() + "]"
+	}
+	return text
 }
 
 func formatFields(change *certificate.Change) string {
+	formatValue := func(format func(uint32) string) string {
+		if change.Previous == nil {
+			return "to " + format(change.Value)
+		}
+		return "from " + format(change.Previous.Value) + " to " + format(change.Value)
+	}
+	formatNumber := func(value uint32) string { return strconv.FormatUint(uint64(value), 10) }
 	switch change.Kind {
 	case certificate.ChangeSetPolicy:
 		return fmt.Sprintf("with SHA-256 %x", sha256.Sum256([]byte(change.Policy)))
 	case certificate.ChangeSetThreshold:
-		return fmt.Sprintf("to %d administrators", change.Value)
+		return formatValue(formatNumber) + " administrators"
+	case certificate.ChangeSetRules:
+		return formatValue(formatNumber)
 	case certificate.ChangeSetSnapshotPeriod:
-		return fmt.Sprintf("to %v", time.Duration(change.Value)*time.Millisecond)
+		return formatValue(func(value uint32) string { return (time.Duration(value) * time.Millisecond).String() })
 	case certificate.ChangeSetMembership:
 		membership := change.Membership
 		return fmt.Sprintf("%d, of %d members with a quorum of %d", membership.Sequence(), len(membership.Members()), membership.QuorumSize())
 	}
 	text := strconv.Quote(change.Name)
+	if hasPreviousRecord(change) && change.Kind.ReplacesValue() {
+		return text
+	}
 	if change.Kind == certificate.ChangePutPrincipal {
 		text += fmt.Sprintf(" roles %q", change.Roles)
 	}
@@ -71,26 +89,63 @@ func formatFields(change *certificate.Change) string {
 	for _, key := range change.Keys {
 		text += " key " + key.Fingerprint()
 	}
+	if change.Previous != nil && !change.Previous.Exists {
+		text += " (not registered before)"
+	}
 	return text
 }
 
-func printMembershipChange(output io.Writer, current, next *certificate.Membership) {
-	if current == nil || next.Sequence() != current.Sequence()+1 {
-		for _, member := range next.Members() {
-			fmt.Fprintf(output, "    + %s\n", FormatMember(member))
-		}
-		return
-	}
-	for _, member := range current.Members() {
-		if kept, ok := next.Find(member.ID); !ok || *kept != member {
-			fmt.Fprintf(output, "    - %s\n", FormatMember(member))
+// listDifferences returns what change removes, marked "-", changes, marked "~", and adds, marked "+".
+func listDifferences(change *certificate.Change) (differences []string) {
+	addAll := func(prefix string, names []string) {
+		for _, name := range names {
+			differences = append(differences, fmt.Sprintf("%s %q", prefix, name))
 		}
 	}
-	for _, member := range next.Members() {
-		if kept, ok := current.Find(member.ID); !ok || *kept != member {
-			fmt.Fprintf(output, "    + %s\n", FormatMember(member))
+	switch previous := change.Previous; {
+	case change.Kind == certificate.ChangeSetPolicy && previous != nil:
+		comparison, _ := policy.Compare(previous.Policy, change.Policy) // the council denies a text that does not parse
+		addAll("- rule", comparison.Removed)
+		addAll("~ rule", comparison.Changed)
+		addAll("+ rule", comparison.Added)
+	case hasPreviousRecord(change) && change.Kind.ReplacesValue():
+		addAll("- role", subtractRoles(previous.Roles, change.Roles))
+		addAll("+ role", subtractRoles(change.Roles, previous.Roles))
+		differences = append(differences, compareAttributes(previous.Attributes, change.Attributes)...)
+		for _, key := range change.Keys {
+			differences = append(differences, "+ key "+key.Fingerprint())
 		}
 	}
+	return differences
+}
+
+func subtractRoles(roles, others []string) []string {
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(roles))), func(role string) bool { return slices.Contains(others, role) })
+}
+
+func compareAttributes(previous, next certificate.Context) (differences []string) {
+	before, after := formatAttributes(previous), formatAttributes(next)
+	names := slices.AppendSeq(slices.Collect(maps.Keys(before)), maps.Keys(after))
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		if before[name] != "" && before[name] != after[name] {
+			differences = append(differences, "- attribute "+before[name])
+		}
+		if after[name] != "" && before[name] != after[name] {
+			differences = append(differences, "+ attribute "+after[name])
+		}
+	}
+	return differences
+}
+
+// formatAttributes returns, by name, each attribute as a JSON object.
+func formatAttributes(attributes certificate.Context) map[string]string {
+	texts := map[string]string{}
+	for name, value := range attributes.All() {
+		single, _ := certificate.NewContext(map[string]any{name: value}) // a field of a valid context is valid
+		texts[name] = single.String()
+	}
+	return texts
 }
 
 // FormatMember shows every field of member on one line.

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -20,17 +19,6 @@ const decisionExitCodes = `
 Exit codes: 0 approved or accepted, 1 error, 2 usage, 3 denied, 4 no certificate in
 time (the outcome is unknown), 5 pending review.`
 
-// acceptanceDescriptions replace "the request is permitted", which a reviewer
-// would read as a statement about the reviewed request.
-var acceptanceDescriptions = map[certificate.RequestKind]string{
-	certificate.RequestReview:     "the review was counted",
-	certificate.RequestCancel:     "the request was cancelled",
-	certificate.RequestRedeem:     "the approval was redeemed, and cannot be used again",
-	certificate.RequestRevoke:     "the approval was revoked",
-	certificate.RequestGovernance: "the change took effect",
-	certificate.RequestEvidence:   "the evidence was recorded",
-}
-
 // decisionReport is the JSON form of an entry that holds a request.
 type decisionReport struct {
 	*certificate.Request
@@ -46,15 +34,19 @@ type decisionReport struct {
 	IsDryRun        bool      `json:"dry_run,omitzero"`
 	// Changes is the change set of a governance request, if it was fetched.
 	Changes certificate.ChangeSet `json:"changes,omitzero"`
+	*changeset.Diff
+	*historyReport
 	// Notes are what a reader must know besides the outcome.
 	Notes []string `json:"notes,omitzero"`
+
+	entry *certificate.Entry
 }
 
 // newDecisionReport describes entry. proof is nil for a dry run.
 func newDecisionReport(entry *certificate.Entry, proof *certificate.Certificate) *decisionReport {
 	report := &decisionReport{
 		ID: entry.Request.ID, Request: entry.Request, Decision: entry.Decision, ValiditySeconds: entry.Decision.ValiditySeconds,
-		Time: entry.Time.Time(), IsDryRun: proof == nil,
+		Time: entry.Time.Time(), IsDryRun: proof == nil, entry: entry,
 	}
 	if proof != nil {
 		report.Index, report.SignerCount = proof.Index, len(proof.QC.Signers)
@@ -63,6 +55,13 @@ func newDecisionReport(entry *certificate.Entry, proof *certificate.Certificate)
 		report.ExpiresAt = entry.ExpiresAt().Time()
 	}
 	return report
+}
+
+// addErrorNote reports that a part of r is missing, unless err is nil. The decision still stands.
+func (r *decisionReport) addErrorNote(err error) {
+	if err != nil {
+		r.Notes = append(r.Notes, "Note: "+err.Error())
+	}
 }
 
 func (r *decisionReport) getExitCode() int {
@@ -84,22 +83,24 @@ func (r *decisionReport) printWithExitCode(command *cobra.Command) error {
 }
 
 func (r *decisionReport) print(output io.Writer) {
-	headline := strings.ToUpper(r.Outcome.String())
+	headline, description := strings.ToUpper(r.Outcome.String()), r.entry.DescribeReason()
 	if r.IsDryRun {
 		headline = "DRY RUN, would be " + r.Outcome.String()
 	}
-	description := r.Reason.Description()
-	if r.Outcome == certificate.OutcomeAccepted {
-		description = cmp.Or(acceptanceDescriptions[r.Kind], description)
+	if r.historyReport != nil && useDescriptions[r.Use] != "" {
+		headline, description = strings.ToUpper(string(r.Use)), useDescriptions[r.Use]
 	}
 	fmt.Fprintf(output, "%s: %s\n", headline, description)
 	fields := newTable(output)
 	addRequestFields(fields, r.Request)
 	fields.addField("policies", strings.Join(r.PolicyIDs, ", "))
-	fields.addField("needs", formatRequirements(r.Requirements))
+	fields.addField("needs", certificate.FormatRequirements(r.Requirements))
 	fields.addField("reviewers", strings.Join(r.Reviewers, ", "))
 	for _, effect := range r.Effects {
-		fields.addField("effect", fmt.Sprintf("%s %s (%v)", effect.Kind, effect.Key, time.Duration(effect.Seconds)*time.Second))
+		fields.addField("effect", effect)
+	}
+	if r.historyReport != nil {
+		r.addHistoryFields(fields)
 	}
 	if r.Outcome == certificate.OutcomePending {
 		fields.addField("review by", formatDeadline(r.ExpiresAt))
@@ -113,8 +114,12 @@ func (r *decisionReport) print(output io.Writer) {
 		fields.addField("certificate", fmt.Sprintf("log index %d, decided %s, signed by %d members", r.Index, formatTime(r.Time), r.SignerCount))
 	}
 	fields.flush()
-	if r.Changes != nil {
-		changeset.Print(output, r.Changes, nil)
+	r.printDiffAndNotes(output)
+}
+
+func (r *decisionReport) printDiffAndNotes(output io.Writer) {
+	if r.Diff != nil {
+		fmt.Fprint(output, r.Text)
 	}
 	for _, note := range r.Notes {
 		fmt.Fprintln(output, safetext.Escape(note))
@@ -149,14 +154,6 @@ func addRequestFields(fields table, request *certificate.Request) {
 		fields.addField("BREAK-GLASS", true)
 	}
 	fields.addField("justification", request.Justification)
-}
-
-func formatRequirements(requirements []certificate.Requirement) string {
-	texts := make([]string, len(requirements))
-	for i, requirement := range requirements {
-		texts[i] = fmt.Sprintf("%d %s", requirement.Count, requirement.Role)
-	}
-	return strings.Join(texts, " and ")
 }
 
 func formatDeadline(deadline time.Time) string {

@@ -1,11 +1,7 @@
 package cli
 
 import (
-	"fmt"
-
 	"github.com/spf13/cobra"
-
-	"github.com/bulwark-council/bulwark/certificate"
 )
 
 func newGetCommand() *cobra.Command {
@@ -18,8 +14,10 @@ func newGetCommand() *cobra.Command {
 		Short: "Fetch and verify the current decision for a request",
 		Long: `Fetch and verify the current decision for a request that you made or review, or
 for any request if you are an auditor. The certificate is signed by the current
-membership, however old the decision is. For a governance request, it also
-shows the changes.` + decisionExitCodes,
+membership, however old the decision is. It also shows the reviews, whether an
+approval is unused, redeemed, revoked or expired, and what a proposal changes.
+
+The exit code gives the decision, so it is 0 for an approval that has been used.` + decisionExitCodes,
 		Args: cobra.NoArgs,
 		RunE: flags.wrapRun(func(s *session, _ []string) error {
 			result, err := target.fetchDecision(s)
@@ -30,12 +28,8 @@ shows the changes.` + decisionExitCodes,
 				return err
 			}
 			report := newDecisionReport(result.Entry, result.Certificate)
-			if report.Kind == certificate.RequestGovernance {
-				// A denied request's changes may be malformed, and the decision still stands.
-				if report.Changes, err = s.fetchChanges(report.Request); err != nil {
-					report.Notes = []string{fmt.Sprintf("Cannot show the changes: %v", err)}
-				}
-			}
+			result = s.addHistory(report, result)
+			report.addErrorNote(s.addChanges(report))
 			return output.finishReport(s.command, result, report)
 		}),
 	}

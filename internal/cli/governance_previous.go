@@ -17,30 +17,24 @@ func (s *session) completeChanges(id certificate.RequestID, changes certificate.
 	if !slices.ContainsFunc(changes, func(change certificate.Change) bool { return change.Kind.ReplacesValue() }) {
 		return changes, nil
 	}
-	ctx, cancel := s.newContext()
-	defer cancel()
-	settings, err := s.client.GetSettings(ctx, s.signer)
+	current, err := s.newProposalReader().FetchCurrent(changes)
 	if isReadDenied(err) {
 		return changes, nil // the council logs the denial of the proposal
 	} else if err != nil {
 		return nil, s.explainError(err)
-	}
-	current, err := s.fetchRegistry(settings, changes)
-	if err != nil {
-		return nil, err
 	}
 	attached := slices.Clone(changes)
 	var effective certificate.ChangeSet
 	// A name that an earlier change writes no longer has its previous value.
 	isWritten := map[string]bool{}
 	for i := range attached {
-		change := &attached[i]
-		previous, isUnchanged := current.findPrevious(change)
-		if settings.Rules >= certificate.Rules2 {
-			change.Previous = previous
+		change, isUnchanged := current.Complete(attached[i])
+		if current.Settings.Rules < certificate.Rules2 {
+			change.Previous = nil
 		}
+		attached[i] = change
 		if !isUnchanged || isWritten[change.Name] {
-			effective, isWritten[change.Name] = append(effective, *change), true
+			effective, isWritten[change.Name] = append(effective, change), true
 		}
 	}
 	// A retry must repeat the logged bytes, although the values that they replace
@@ -62,64 +56,6 @@ func isReadDenied(err error) bool {
 	return ok && (refusal.Reason == bulwarkv1.Reason_REASON_PERMISSION_DENIED || refusal.Reason == bulwarkv1.Reason_REASON_REVOKED)
 }
 
-// registryValues holds the part of the council's state that a change set replaces.
-type registryValues struct {
-	settings   *client.Settings
-	principals map[string]client.Principal
-	resources  map[string]client.Resource
-}
-
-func (s *session) fetchRegistry(settings *client.Settings, changes certificate.ChangeSet) (*registryValues, error) {
-	var principalNames, resourceNames []string
-	for _, change := range changes {
-		switch change.Kind {
-		case certificate.ChangePutPrincipal:
-			principalNames = append(principalNames, change.Name)
-		case certificate.ChangePutResource, certificate.ChangeDeleteResource:
-			resourceNames = append(resourceNames, change.Name)
-		}
-	}
-	ctx, cancel := s.newContext()
-	defer cancel()
-	values := &registryValues{settings: settings}
-	var err error
-	if values.principals, err = s.client.FindPrincipals(ctx, s.signer, principalNames); err == nil {
-		values.resources, err = s.client.FindResources(ctx, s.signer, resourceNames)
-	}
-	return values, s.explainError(err)
-}
-
-// findPrevious returns the value that change replaces, or nil if its kind replaces none.
-func (v *registryValues) findPrevious(change *certificate.Change) (previous *certificate.Previous, isUnchanged bool) {
-	previous, addsKey := &certificate.Previous{Exists: true}, false
-	switch change.Kind {
-	case certificate.ChangeSetPolicy:
-		previous.Policy = v.settings.Policy
-	case certificate.ChangeSetThreshold:
-		previous.Value = v.settings.Threshold
-	case certificate.ChangeSetSnapshotPeriod:
-		previous.Value = uint32(v.settings.SnapshotPeriod.Milliseconds())
-	case certificate.ChangePutPrincipal:
-		principal, exists := v.principals[change.Name]
-		previous = &certificate.Previous{Exists: exists, Roles: principal.Roles, Attributes: principal.Attributes}
-		// The council must see, and refuse, a change that names a revoked principal or key.
-		addsKey = principal.Status == client.PrincipalRevoked || slices.ContainsFunc(change.Keys, func(key certificate.PrincipalKey) bool {
-			return !slices.ContainsFunc(principal.Keys, func(held client.RegisteredKey) bool {
-				return held.PublicKey == key && held.Status != client.PrincipalRevoked
-			})
-		})
-	case certificate.ChangePutResource, certificate.ChangeDeleteResource:
-		resource, exists := v.resources[change.Name]
-		previous = &certificate.Previous{Exists: exists, Attributes: resource.Attributes}
-	default:
-		return nil, false
-	}
-	next := certificate.Previous{
-		Exists: true, Roles: slices.Compact(slices.Sorted(slices.Values(change.Roles))), Attributes: change.Attributes, Policy: change.Policy, Value: change.Value,
-	}
-	return previous, change.Kind != certificate.ChangeDeleteResource && !addsKey && next.Equal(previous)
-}
-
 // findLoggedChanges returns the change set that the signer proposed under id, or nil.
 func (s *session) findLoggedChanges(id certificate.RequestID) certificate.ChangeSet {
 	if id == (certificate.RequestID{}) {
@@ -131,7 +67,7 @@ func (s *session) findLoggedChanges(id certificate.RequestID) certificate.Change
 	if err != nil || result.Entry.Request.Kind != certificate.RequestGovernance {
 		return nil
 	}
-	logged, _ := s.fetchChanges(result.Entry.Request) // without them, the council reports a conflict
+	logged, _ := s.newProposalReader().FetchChanges(result.Entry.Request) // without them, the council reports a conflict
 	return logged
 }
 
@@ -143,15 +79,20 @@ func removePrevious(changes certificate.ChangeSet) certificate.ChangeSet {
 	return changes
 }
 
-// containsChanges reports whether every change of subset is in changes, apart from its Previous.
+// containsChanges reports whether every change of subset is in changes, apart
+// from its Previous, and with perhaps fewer keys.
 func containsChanges(changes, subset certificate.ChangeSet) bool {
 	encode := func(change certificate.Change) string {
-		encoded, _ := removePrevious(certificate.ChangeSet{change}).Encode() // NewGovernanceRequests reports an error
+		change.Previous, change.Keys = nil, nil
+		encoded, _ := certificate.ChangeSet{change}.Encode() // NewGovernanceRequests reports an error
 		return string(encoded)
 	}
-	isPresent := map[string]bool{}
+	keysByChange := map[string][]certificate.PrincipalKey{}
 	for _, change := range changes {
-		isPresent[encode(change)] = true
+		keysByChange[encode(change)] = change.Keys
 	}
-	return !slices.ContainsFunc(subset, func(change certificate.Change) bool { return !isPresent[encode(change)] })
+	return !slices.ContainsFunc(subset, func(change certificate.Change) bool {
+		keys, isPresent := keysByChange[encode(change)]
+		return !isPresent || slices.ContainsFunc(change.Keys, func(key certificate.PrincipalKey) bool { return !slices.Contains(keys, key) })
+	})
 }

@@ -33,16 +33,9 @@ func (f *outputFlag) checkOutputPath() error {
 	return nil
 }
 
-// finishResult saves the certificate of result, prints its decision, and returns the
+// finishReport saves the certificate of result, prints its report, and returns the
 // error that gives the exit code. It prints the decision even if saving fails,
 // since the ID is needed to fetch the certificate again.
-func (f *outputFlag) finishResult(command *cobra.Command, result *client.Result, notes ...string) error {
-	report := newDecisionReport(result.Entry, result.Certificate)
-	report.Notes = notes
-	return f.finishReport(command, result, report)
-}
-
-// finishReport is finishResult for a report of result that the caller has built.
 func (f *outputFlag) finishReport(command *cobra.Command, result *client.Result, report *decisionReport) error {
 	var saveErr error
 	if f.outputPath != "" {

@@ -10,7 +10,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/changeset"
 )
 
-// maxSummaryLength bounds the text of a proposal in the table; `review` shows all of it.
+// maxSummaryLength bounds the text of a proposal in the table, below which its diff follows.
 const maxSummaryLength = 48
 
 func newPendingCommand() *cobra.Command {
@@ -24,13 +24,14 @@ an auditor. Each is verified against its certificate.`,
 		RunE: flags.wrapRun(func(s *session, _ []string) error {
 			ctx, cancel := s.newContext()
 			defer cancel()
-			results, err := s.client.ListPending(ctx, s.signer)
+			histories, err := s.client.ListPendingHistories(ctx, s.signer)
 			if err != nil {
 				return s.explainError(err)
 			}
-			reports := make([]*decisionReport, len(results))
-			for i, result := range results {
-				reports[i] = newDecisionReport(result.Entry, result.Certificate)
+			reports := make([]*decisionReport, len(histories))
+			for i, history := range histories {
+				reports[i] = newHistoryReport(history)
+				reports[i].addErrorNote(s.addChanges(reports[i]))
 			}
 			return printResult(s.command, map[string]any{"pending": reports}, func(output io.Writer) { printPending(output, reports) })
 		}),
@@ -45,13 +46,24 @@ func printPending(output io.Writer, reports []*decisionReport) {
 		return
 	}
 	rows := newTable(output)
-	rows.addRow("PRINCIPAL", "ID", "ACTION", "RESOURCE", "NEEDS", "REVIEW BY")
+	rows.addRow("PRINCIPAL", "ID", "ACTION", "RESOURCE", "STILL NEEDS", "REVIEW BY", "WAITS FOR YOU")
 	for _, report := range reports {
+		waitsForSigner := "no"
+		if report.AwaitsSigner {
+			waitsForSigner = "yes"
+		}
 		action, subject := report.Action, report.Resource
 		if report.Kind == certificate.RequestGovernance {
 			action, subject = "(governance)", fmt.Sprintf("%.*s", maxSummaryLength, changeset.Summarize(report.Request))
 		}
-		rows.addRow(report.Principal, report.ID, action, subject, formatRequirements(report.Requirements), formatTime(report.ExpiresAt))
+		rows.addRow(report.Principal, report.ID, action, subject, formatRemaining(report.Remaining), formatTime(report.ExpiresAt), waitsForSigner)
 	}
 	rows.flush()
+	for _, report := range reports {
+		if report.Kind != certificate.RequestGovernance {
+			continue
+		}
+		fmt.Fprintf(output, "\nProposal %s of %s\n", report.ID, report.Principal)
+		report.printDiffAndNotes(output)
+	}
 }

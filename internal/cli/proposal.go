@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/changeset"
 	"github.com/bulwark-council/bulwark/internal/policy"
 )
@@ -52,6 +51,7 @@ func newProposalCommand(command *cobra.Command, build changeBuilder) *cobra.Comm
 		if err := s.uploadParts(flags.id, uploads); err != nil {
 			return err
 		}
+		flags.changes = changes
 		return flags.submitRequest(s, proposal)
 	})
 	flags.addTo(command)
@@ -72,13 +72,22 @@ func checkAttributeNames(changes certificate.ChangeSet) error {
 
 // previewChanges prints changes and, if they fit one request, evaluates them.
 func previewChanges(s *session, changes certificate.ChangeSet, proposal *certificate.Request) error {
-	changeset.Print(s.command.ErrOrStderr(), changes, s.client.Council().Membership())
-	if len(proposal.Parts) == 0 {
-		return s.runDryRun(proposal)
+	diff := s.newProposalReader().Describe(&certificate.Entry{}, changes, true)
+	if len(proposal.Parts) > 0 {
+		return printResult(s.command, struct {
+			IsDryRun    bool `json:"dry_run"`
+			ChangeCount int  `json:"change_count"`
+			*changeset.Diff
+		}{true, len(changes), diff}, func(output io.Writer) {
+			fmt.Fprintf(output, "DRY RUN: %d changes are well formed. They are too large for a member to evaluate before they are uploaded.\n%s", len(changes), diff.Text)
+		})
 	}
-	return printResult(s.command, map[string]any{"dry_run": true, "change_count": len(changes)}, func(output io.Writer) {
-		fmt.Fprintf(output, "DRY RUN: %d changes are well formed. They are too large for a member to evaluate before they are uploaded.\n", len(changes))
-	})
+	report, err := s.runDryRun(proposal)
+	if err != nil {
+		return err
+	}
+	report.Changes, report.Diff = changes, diff
+	return report.printWithExitCode(s.command)
 }
 
 // newRequestID returns an ID with the council's time, even if the local clock is wrong.
@@ -110,12 +119,21 @@ func (s *session) uploadParts(proposalID certificate.RequestID, uploads []*certi
 	return group.Wait()
 }
 
-// fetchChanges returns the changes that a governance request commits to.
-func (s *session) fetchChanges(proposal *certificate.Request) (certificate.ChangeSet, error) {
-	return changeset.Fetch(proposal, func(id certificate.RequestID) (*client.Result, error) {
-		ctx, cancel := s.newContext()
-		defer cancel()
-		result, err := s.client.Get(ctx, s.signer, proposal.Principal, id)
-		return result, s.explainError(err)
-	})
+func (s *session) newProposalReader() changeset.Reader {
+	return changeset.Reader{Client: s.client, Signer: s.signer, NewContext: s.newContext}
+}
+
+// addChanges adds to report the changes of its request, if that is a proposal.
+func (s *session) addChanges(report *decisionReport) (err error) {
+	if report.Kind != certificate.RequestGovernance {
+		return nil
+	}
+	reader := s.newProposalReader()
+	if report.Changes == nil {
+		if report.Changes, err = reader.FetchChanges(report.Request); err != nil {
+			return fmt.Errorf("cannot show the proposed changes: %w", s.explainError(err))
+		}
+	}
+	report.Diff = reader.Describe(report.entry, report.Changes, report.Outcome == certificate.OutcomePending)
+	return nil
 }

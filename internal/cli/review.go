@@ -12,7 +12,6 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/changeset"
 	"github.com/bulwark-council/bulwark/internal/safetext"
 )
 
@@ -65,16 +64,12 @@ certificate in time.`,
 // showForReview prints all that a review of pending signs.
 func (s *session) showForReview(pending *client.Result) error {
 	output := &checkedWriter{writer: s.command.ErrOrStderr()}
-	newDecisionReport(pending.Entry, pending.Certificate).print(output)
-	if pending.Entry.Request.Kind == certificate.RequestGovernance {
-		changes, err := s.fetchChanges(pending.Entry.Request)
-		if err != nil {
-			return fmt.Errorf("cannot show the proposed changes: %w", err)
-		}
-		changeset.Print(output, changes, s.client.Council().Membership())
-	}
+	report := newDecisionReport(pending.Entry, pending.Certificate)
+	s.addHistory(report, pending)
+	err := s.addChanges(report)
+	report.print(output)
 	fmt.Fprintln(output)
-	return output.getError()
+	return errors.Join(err, output.getError())
 }
 
 func confirmReview(command *cobra.Command, isApproval bool) error {

@@ -65,6 +65,8 @@ type submitFlags struct {
 	justification string
 	shouldWait    bool
 	isDryRun      bool
+	// changes are those of a proposal, and save fetching its parts to show them.
+	changes certificate.ChangeSet
 }
 
 func (f *submitFlags) addTo(command *cobra.Command) {
@@ -94,7 +96,11 @@ func (f *submitFlags) addReviewFlags(command *cobra.Command) {
 func (f *submitFlags) submitRequest(s *session, request *certificate.Request) error {
 	request.ID, request.Justification = f.id, f.justification
 	if f.isDryRun {
-		return s.runDryRun(request)
+		report, err := s.runDryRun(request)
+		if err != nil {
+			return err
+		}
+		return report.printWithExitCode(s.command)
 	}
 	return f.runCall(s, func(ctx context.Context) (*client.Result, error) { return s.client.Submit(ctx, s.signer, *request) })
 }
@@ -117,7 +123,13 @@ func (f *submitFlags) runCall(s *session, submit func(context.Context) (*client.
 			return err
 		}
 	}
-	return f.finishResult(s.command, result, s.fetchDiagnostics(result.Entry)...)
+	report := newDecisionReport(result.Entry, result.Certificate)
+	report.Changes, report.Notes = f.changes, s.fetchDiagnostics(result.Entry)
+	if result.Entry.Kind == certificate.EntryDecision {
+		result = s.addHistory(report, result) // for the reviewers' reasons
+	}
+	report.addErrorNote(s.addChanges(report))
+	return f.finishReport(s.command, result, report)
 }
 
 // wrapApprovalCall returns the RunE function of a command whose argument is the
@@ -159,7 +171,7 @@ func (s *session) waitForDecision(pending *client.Result) (*client.Result, error
 		return pending, nil
 	}
 	fmt.Fprintf(s.command.ErrOrStderr(), "Waiting for reviewers (%s) to run: bulwark review %s\n",
-		safetext.Escape(formatRequirements(entry.Decision.Requirements)), formatTargetFlags(entry.Request.Principal, pending.ID))
+		safetext.Escape(certificate.FormatRequirements(entry.Decision.Requirements)), formatTargetFlags(entry.Request.Principal, pending.ID))
 	timeout := s.flags.timeout
 	if !s.command.Flags().Changed("timeout") {
 		timeout += entry.ExpiresAt().Sub(entry.Time)
@@ -175,17 +187,17 @@ func (s *session) waitForDecision(pending *client.Result) (*client.Result, error
 	return result, nil
 }
 
-func (s *session) runDryRun(request *certificate.Request) error {
+func (s *session) runDryRun(request *certificate.Request) (*decisionReport, error) {
 	ctx, cancel := s.newContext()
 	defer cancel()
 	explanation, err := s.client.DryRun(ctx, s.signer, *request)
 	if err != nil {
-		return s.explainError(err)
+		return nil, s.explainError(err)
 	}
 	request.Principal = s.signer.Principal()
 	entry := &certificate.Entry{Kind: certificate.EntryRequest, Time: certificate.TimestampOf(s.client.Now()), Request: request, Decision: explanation.Decision}
 	report := newDecisionReport(entry, nil)
 	report.Notes = append(report.Notes, explanation.Diagnostics...)
 	report.Notes = append(report.Notes, "Nothing was logged or certified.")
-	return report.printWithExitCode(s.command)
+	return report, nil
 }

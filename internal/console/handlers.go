@@ -128,9 +128,7 @@ func (c *Console) describeChanges(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	var text strings.Builder
-	changeset.Print(&text, changes, c.client.Council().Membership())
-	return text.String(), nil
+	return changeset.NewDiff(changes, c.client.Council()).Text, nil
 }
 
 func (c *Console) serveCertificate(writer http.ResponseWriter, request *http.Request) {

@@ -107,10 +107,7 @@ func Compile(text string) (*Set, error) {
 	set := &Set{text: text, digest: sha256.Sum256([]byte(text)), byAction: map[string][]*rule{}, byGroup: map[string][]*rule{}}
 	lines := map[string]int{}
 	for number, policy := range policies {
-		id, line := fmt.Sprintf("policy%d", number), policy.Position().Line
-		if annotated, ok := policy.Annotations()["id"]; ok {
-			id = string(annotated)
-		}
+		id, line := getPolicyID(number, policy), policy.Position().Line
 		if firstLine, ok := lines[id]; ok {
 			return nil, fmt.Errorf("invalid policy on line %d: the ID %q is already used on line %d", line, id, firstLine)
 		}

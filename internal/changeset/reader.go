@@ -1,0 +1,131 @@
+package changeset
+
+import (
+	"context"
+	"slices"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
+)
+
+// Reader reads proposals, and the values that they replace, from a council.
+type Reader struct {
+	Client *client.Client
+	Signer client.Signer
+	// NewContext returns the context of one call.
+	NewContext func() (context.Context, context.CancelFunc)
+}
+
+// FetchChanges returns the changes that a governance request commits to.
+func (r Reader) FetchChanges(proposal *certificate.Request) (certificate.ChangeSet, error) {
+	return Fetch(proposal, func(id certificate.RequestID) (*client.Result, error) {
+		ctx, cancel := r.NewContext()
+		defer cancel()
+		return r.Client.Get(ctx, r.Signer, proposal.Principal, id)
+	})
+}
+
+// Describe returns the diff of changes, which entry proposes and which are not
+// decided if isOpen. A proposal of the first release records no replaced value,
+// so while it is open it is compared with the current state.
+func (r Reader) Describe(entry *certificate.Entry, changes certificate.ChangeSet, isOpen bool) *Diff {
+	note := ""
+	lacksValue := func(change certificate.Change) bool { return change.Previous == nil && change.Kind.ReplacesValue() }
+	hasValue := func(change certificate.Change) bool { return change.Previous != nil }
+	switch {
+	case isOpen && slices.ContainsFunc(changes, func(change certificate.Change) bool { return lacksValue(change) || extendsAccess(&change) }):
+		// Without the current state, the diff says which changes it shows whole.
+		if current, err := r.FetchCurrent(changes); err == nil {
+			if slices.ContainsFunc(changes, lacksValue) {
+				note = "Compared with the current state, because the proposal does not record the values that it replaces.\n"
+			}
+			changes = current.fillMissing(changes)
+		}
+	case entry.Kind == certificate.EntryRequest && entry.Decision.Outcome == certificate.OutcomeDenied && slices.ContainsFunc(changes, hasValue):
+		note = "The replaced values are the proposer's claim, which the council has not confirmed.\n"
+	}
+	diff := NewDiff(changes, r.Client.Council())
+	diff.Text = note + diff.Text
+	return diff
+}
+
+// extendsAccess reports whether change lets another key sign with a principal's roles, and does not name them.
+func extendsAccess(change *certificate.Change) bool {
+	return change.Kind == certificate.ChangeAddKeys || change.Kind == certificate.ChangeResume
+}
+
+// Current holds the part of the council's state that a change set replaces, as f + 1 members report it.
+type Current struct {
+	Settings   *client.Settings
+	principals map[string]client.Principal
+	resources  map[string]client.Resource
+}
+
+// FetchCurrent returns the values that changes would replace now.
+func (r Reader) FetchCurrent(changes certificate.ChangeSet) (current *Current, err error) {
+	var principalNames, resourceNames []string
+	for _, change := range changes {
+		switch change.Kind {
+		case certificate.ChangePutPrincipal, certificate.ChangeAddKeys, certificate.ChangeResume:
+			principalNames = append(principalNames, change.Name)
+		case certificate.ChangePutResource, certificate.ChangeDeleteResource:
+			resourceNames = append(resourceNames, change.Name)
+		}
+	}
+	ctx, cancel := r.NewContext()
+	defer cancel()
+	current = &Current{}
+	if current.Settings, err = r.Client.GetSettings(ctx, r.Signer); err != nil {
+		return nil, err
+	}
+	if current.principals, err = r.Client.FindPrincipals(ctx, r.Signer, principalNames); err != nil {
+		return nil, err
+	}
+	current.resources, err = r.Client.FindResources(ctx, r.Signer, resourceNames)
+	return current, err
+}
+
+// Complete returns change with the value that it replaces, and without the keys
+// that its principal holds, so that every key that a reviewer sees is new.
+// isRedundant means that the council would accept it and change nothing.
+func (c *Current) Complete(change certificate.Change) (completed certificate.Change, isRedundant bool) {
+	previous, isRevoked := &certificate.Previous{Exists: true}, false
+	switch change.Kind {
+	case certificate.ChangeSetPolicy:
+		previous.Policy = c.Settings.Policy
+	case certificate.ChangeSetThreshold:
+		previous.Value = c.Settings.Threshold
+	case certificate.ChangeSetSnapshotPeriod:
+		previous.Value = uint32(c.Settings.SnapshotPeriod.Milliseconds())
+	case certificate.ChangePutPrincipal:
+		principal, exists := c.principals[change.Name]
+		previous = &certificate.Previous{Exists: exists, Roles: principal.Roles, Attributes: principal.Attributes}
+		// The council must see, and refuse, a change that names a revoked principal or key.
+		isRevoked = principal.Status == client.PrincipalRevoked
+		change.Keys = slices.DeleteFunc(slices.Clone(change.Keys), func(key certificate.PrincipalKey) bool {
+			return slices.ContainsFunc(principal.Keys, func(held client.RegisteredKey) bool {
+				return held.PublicKey == key && held.Status != client.PrincipalRevoked
+			})
+		})
+	case certificate.ChangePutResource, certificate.ChangeDeleteResource:
+		resource, exists := c.resources[change.Name]
+		previous = &certificate.Previous{Exists: exists, Attributes: resource.Attributes}
+	default:
+		return change, false
+	}
+	change.Previous = previous
+	return change, !isRevoked && isUnchanged(&change)
+}
+
+// fillMissing returns a copy of changes, for display, in which those without a Previous have the current value.
+func (c *Current) fillMissing(changes certificate.ChangeSet) certificate.ChangeSet {
+	changes = slices.Clone(changes)
+	for i, change := range changes {
+		if principal, exists := c.principals[change.Name]; exists && extendsAccess(&change) {
+			changes[i].Previous = &certificate.Previous{Exists: true, Roles: principal.Roles}
+		} else if change.Previous == nil {
+			changes[i], _ = c.Complete(change)
+		}
+	}
+	return changes
+}

@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
+)
+
+// useDescriptions replace the description of an approval that permits nothing any more.
+var useDescriptions = map[client.Use]string{
+	client.UseRedeemed: "the request was approved, and the approval has been used",
+	client.UseRevoked:  "the request was approved, and the approval has been revoked",
+	client.UseExpired:  "the request was approved, and the approval expired unused",
+}
+
+// historyReport is the JSON form of a client.History.
+type historyReport struct {
+	Reviews []reviewReport `json:"reviews"`
+	Use     client.Use     `json:"use,omitzero"`
+	// Uses holds the redemption or the revocation.
+	Uses         []citationReport          `json:"uses,omitzero"`
+	Remaining    []certificate.Requirement `json:"remaining_requirements,omitzero"`
+	AwaitsSigner bool                      `json:"awaits_you,omitzero"`
+}
+
+// citationReport describes an accepted request that cites another.
+type citationReport struct {
+	Principal string `json:"principal"`
+	// Reason is the signer's own text.
+	Reason string    `json:"reason"`
+	Index  uint64    `json:"index"`
+	Time   time.Time `json:"time"`
+}
+
+type reviewReport struct {
+	citationReport
+	Verdict string `json:"verdict"`
+}
+
+func newCitationReport(result *client.Result) citationReport {
+	return citationReport{result.Entry.Request.Principal, result.Entry.Request.Justification, result.Certificate.Index, result.Entry.Time.Time()}
+}
+
+func (c citationReport) format(verb string) string {
+	text := fmt.Sprintf("%s by %s at %s, log index %d", verb, c.Principal, formatTime(c.Time), c.Index)
+	if c.Reason != "" {
+		text += ": " + c.Reason
+	}
+	return text
+}
+
+// newHistoryReport describes the current decision of history, with its reviews and its use.
+func newHistoryReport(history *client.History) *decisionReport {
+	report := newDecisionReport(history.Current.Entry, history.Current.Certificate)
+	report.historyReport = &historyReport{Reviews: []reviewReport{}, Use: history.Use, Remaining: history.Remaining, AwaitsSigner: history.AwaitsSigner}
+	for _, review := range history.ListCitations(certificate.RequestReview) {
+		report.Reviews = append(report.Reviews, reviewReport{newCitationReport(review), review.Entry.Request.Verdict()})
+	}
+	for _, use := range history.ListCitations(certificate.RequestRedeem, certificate.RequestRevoke) {
+		report.Uses = append(report.Uses, newCitationReport(use))
+	}
+	return report
+}
+
+// addHistory updates the report of result with the request's history, and
+// returns the result that it then describes: a pending request may have been decided.
+func (s *session) addHistory(report *decisionReport, result *client.Result) *client.Result {
+	ctx, cancel := s.newContext()
+	defer cancel()
+	history, err := s.client.GetHistory(ctx, s.signer, result)
+	if err != nil {
+		report.addErrorNote(fmt.Errorf("the reviews and the use are UNKNOWN, because too few members answered for them: %w", err))
+		return result
+	}
+	updated := newHistoryReport(history)
+	updated.Changes, updated.Notes = report.Changes, report.Notes
+	*report = *updated
+	return history.Current
+}
+
+func (r *decisionReport) addHistoryFields(fields table) {
+	for _, review := range r.Reviews {
+		fields.addField("review", review.format(review.Verdict))
+	}
+	if r.Outcome == certificate.OutcomePending && len(r.Reviews) > 0 {
+		fields.addField("still needs", formatRemaining(r.Remaining))
+	}
+	for _, use := range r.Uses {
+		fields.addField("use", use.format(string(r.Use)))
+	}
+	if len(r.Uses) == 0 {
+		fields.addField("use", r.Use)
+	}
+}
+
+// formatRemaining allows for a policy that was relaxed after the last review: the next one then decides.
+func formatRemaining(remaining []certificate.Requirement) string {
+	return cmp.Or(certificate.FormatRequirements(remaining), "any review")
+}
