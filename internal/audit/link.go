@@ -107,6 +107,7 @@ func (l *linker) linkRecord(ctx context.Context, tip *certificate.Header, record
 	case len(request.Parts) > 0:
 		record.Changes, err = l.assembleChanges(ctx, tip, record)
 	}
+	record.DescribeChanges(l.reader.config.Council())
 	if decision.Outcome == certificate.OutcomePending {
 		l.subjects.Add(request.Key(), newSubject(request, record.Changes))
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/changeset"
 )
 
 // Record is a verified log entry with its index, and what it refers to.
@@ -21,6 +22,8 @@ type Record struct {
 	Subject *Subject `json:"subject,omitzero"`
 	// Changes are those of a governance request, or in the first entry those of the genesis.
 	Changes certificate.ChangeSet `json:"changes,omitzero"`
+	// Diff is set by DescribeChanges.
+	*changeset.Diff
 }
 
 // Subject describes a request.
@@ -45,10 +48,8 @@ func ParseRecord(index uint64, data []byte) (Record, error) {
 	record := Record{Index: index, BlockTime: entry.Time.Time(), Entry: entry}
 	switch request := entry.Request; {
 	case request == nil:
-	case request.Kind == certificate.RequestReview && request.Approve:
-		record.Verdict = "approve"
 	case request.Kind == certificate.RequestReview:
-		record.Verdict = "deny"
+		record.Verdict = request.Verdict()
 	case request.Kind == certificate.RequestGovernance && len(request.Parts) == 0:
 		record.Changes, _ = certificate.ParseChangeSet(request.Payload) // the council has denied a malformed one
 	case request.Kind.HasCertificate():
@@ -62,6 +63,13 @@ func ParseRecord(index uint64, data []byte) (Record, error) {
 	return record, nil
 }
 
+// DescribeChanges sets the diff of a proposal whose Changes are known.
+func (r *Record) DescribeChanges(council *certificate.Council) {
+	if r.Request != nil && r.Changes != nil {
+		r.Diff = changeset.DescribeLogged(r.Entry, r.Changes, council)
+	}
+}
+
 // ListChanges returns the changes of the record or of its subject.
 func (r *Record) ListChanges() certificate.ChangeSet {
 	if r.Subject != nil {
@@ -69,6 +77,9 @@ func (r *Record) ListChanges() certificate.ChangeSet {
 	}
 	return r.Changes
 }
+
+// Council returns the trust root with every membership change that the reader knows.
+func (r *Reader) Council() *certificate.Council { return r.config.Council() }
 
 var errScanStopped = errors.New("scan stopped")
 

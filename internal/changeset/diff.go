@@ -56,6 +56,16 @@ func NewDiff(changes certificate.ChangeSet, council *certificate.Council) *Diff 
 	return diff
 }
 
+// DescribeLogged is NewDiff for the changes that entry proposes.
+func DescribeLogged(entry *certificate.Entry, changes certificate.ChangeSet, council *certificate.Council) *Diff {
+	diff := NewDiff(changes, council)
+	if entry.Kind == certificate.EntryRequest && entry.Decision.Outcome == certificate.OutcomeDenied &&
+		slices.ContainsFunc(changes, func(change certificate.Change) bool { return change.Previous != nil }) {
+		diff.Text = "The replaced values are the proposer's claim, which the council has not confirmed.\n" + diff.Text
+	}
+	return diff
+}
+
 // chainPrevious returns a copy of changes in which a second change of one
 // subject has the result of the first as its Previous.
 func chainPrevious(changes certificate.ChangeSet) certificate.ChangeSet {

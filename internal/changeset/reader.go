@@ -29,23 +29,18 @@ func (r Reader) FetchChanges(proposal *certificate.Request) (certificate.ChangeS
 // decided if isOpen. A proposal of the first release records no replaced value,
 // so while it is open it is compared with the current state.
 func (r Reader) Describe(entry *certificate.Entry, changes certificate.ChangeSet, isOpen bool) *Diff {
-	note := ""
 	lacksValue := func(change certificate.Change) bool { return change.Previous == nil && change.Kind.ReplacesValue() }
-	hasValue := func(change certificate.Change) bool { return change.Previous != nil }
-	switch {
-	case isOpen && slices.ContainsFunc(changes, func(change certificate.Change) bool { return lacksValue(change) || extendsAccess(&change) }):
-		// Without the current state, the diff says which changes it shows whole.
-		if current, err := r.FetchCurrent(changes); err == nil {
-			if slices.ContainsFunc(changes, lacksValue) {
-				note = "Compared with the current state, because the proposal does not record the values that it replaces.\n"
-			}
-			changes = current.fillMissing(changes)
-		}
-	case entry.Kind == certificate.EntryRequest && entry.Decision.Outcome == certificate.OutcomeDenied && slices.ContainsFunc(changes, hasValue):
-		note = "The replaced values are the proposer's claim, which the council has not confirmed.\n"
+	if !isOpen || !slices.ContainsFunc(changes, func(change certificate.Change) bool { return lacksValue(change) || extendsAccess(&change) }) {
+		return DescribeLogged(entry, changes, r.Client.Council())
 	}
-	diff := NewDiff(changes, r.Client.Council())
-	diff.Text = note + diff.Text
+	current, err := r.FetchCurrent(changes)
+	if err != nil {
+		return NewDiff(changes, r.Client.Council()) // it says which changes it shows whole
+	}
+	diff := NewDiff(current.fillMissing(changes), r.Client.Council())
+	if slices.ContainsFunc(changes, lacksValue) {
+		diff.Text = "Compared with the current state, because the proposal does not record the values that it replaces.\n" + diff.Text
+	}
 	return diff
 }
 

@@ -24,7 +24,7 @@ type inclusionReport struct {
 }
 
 // reportInclusion prints a verified proof, and saves it if outputPath is set.
-func reportInclusion(command *cobra.Command, proof *certificate.TlogProof, checkpoint *certificate.Checkpoint, outputPath string) error {
+func reportInclusion(command *cobra.Command, council *certificate.Council, proof *certificate.TlogProof, checkpoint *certificate.Checkpoint, outputPath string) error {
 	record, err := audit.ParseRecord(proof.Index, proof.Entry)
 	if err != nil {
 		return err
@@ -35,6 +35,7 @@ func reportInclusion(command *cobra.Command, proof *certificate.TlogProof, check
 		}
 	}
 	entry := record.Entry
+	record.DescribeChanges(council)
 	report := inclusionReport{record, checkpoint.LogSize, checkpoint.Root, checkpoint.Time, len(checkpoint.Cosignatures)}
 	return printResult(command, report, func(output io.Writer) {
 		fmt.Fprintf(output, "Entry %d is in the log that %d members cosigned at %s (%d entries).\n",
@@ -50,6 +51,11 @@ func reportInclusion(command *cobra.Command, proof *certificate.TlogProof, check
 			fields.addField("reviewers", strings.Join(entry.Decision.Reviewers, ", "))
 		}
 		fields.flush()
+		if record.Diff != nil {
+			fmt.Fprint(output, record.Text)
+		} else if entry.Request != nil && len(entry.Request.Parts) > 0 {
+			fmt.Fprintf(output, "The changes are in earlier entries. To see them, run: bulwark get %s\n", formatTargetFlags(entry.Request.Principal, entry.Request.ID))
+		}
 	})
 }
 
@@ -76,7 +82,7 @@ the entry.`,
 			if err != nil {
 				return explainAuditError(err)
 			}
-			return reportInclusion(s.command, proof, checkpoint, outputPath)
+			return reportInclusion(s.command, s.client.Council(), proof, checkpoint, outputPath)
 		}),
 	}
 	flags.addTo(command)
@@ -122,7 +128,7 @@ func verifyTlogProof(command *cobra.Command, council *certificate.Council, data 
 	if err != nil {
 		return err
 	}
-	return reportInclusion(command, proof, checkpoint, "")
+	return reportInclusion(command, council, proof, checkpoint, "")
 }
 
 func verifyViolation(command *cobra.Command, council *certificate.Council, data []byte) error {
@@ -160,7 +166,7 @@ reaches that index.`,
 			if err != nil {
 				return err
 			}
-			return reportInclusion(command, proof, checkpoint, outputPath)
+			return reportInclusion(command, reader.Council(), proof, checkpoint, outputPath)
 		}),
 	}
 	flags.addTo(command)

@@ -62,6 +62,8 @@ verified, so no member can hide a match; narrow a large log with --since and
 				return err
 			}
 			rows, matchCount := newTable(command.OutOrStdout()), 0
+			var diffs strings.Builder
+			isListed := map[uint64]bool{}
 			var printErr error
 			err = reader.Search(command.Context(), filter, func(record audit.Record) bool {
 				if matchCount++; limit > 0 && matchCount > limit {
@@ -71,10 +73,16 @@ verified, so no member can hide a match; narrow a large log with --since and
 					printErr = printJSON(command, record)
 				} else {
 					addRecordRow(rows, record, matchCount)
+					// A decision repeats the changes of its pending entry.
+					if record.Diff != nil && (record.Kind == certificate.EntryRequest || !isListed[record.Decision.RelatedIndex]) {
+						fmt.Fprintf(&diffs, "\nEntry %d\n%s", record.Index, record.Text)
+						isListed[record.Index] = true
+					}
 				}
 				return printErr == nil
 			})
 			rows.flush()
+			fmt.Fprint(command.OutOrStdout(), diffs.String())
 			if limit > 0 && matchCount > limit {
 				fmt.Fprintf(command.ErrOrStderr(), "There are more than %d matches; --limit 0 shows all.\n", limit)
 			} else if matchCount == 0 && err == nil {
