@@ -28,6 +28,8 @@ type tipReport struct {
 	// The disk holds a commit QC up to CertifiedHeight. The blocks above it are locked.
 	CertifiedHeight  uint64 `json:"certified_height"`
 	CertifiedLogSize uint64 `json:"certified_log_size"`
+	// MissingHeight, if not 0, is a later block that the disk has a QC for, but not every block up to it.
+	MissingHeight uint64 `json:"missing_height,omitzero"`
 }
 
 func (r *tipReport) print(output io.Writer) {
@@ -35,6 +37,9 @@ func (r *tipReport) print(output io.Writer) {
 	if r.CertifiedHeight < r.Height {
 		fmt.Fprintf(output, "This disk has a commit QC up to height %d, log size %d. The later blocks are locked: clients may hold certificates for them.\n",
 			r.CertifiedHeight, r.CertifiedLogSize)
+	}
+	if r.MissingHeight > 0 {
+		fmt.Fprintf(output, "This disk has a QC for height %d, but not every block up to it. Look for another member that has.\n", r.MissingHeight)
 	}
 }
 
@@ -88,8 +93,14 @@ func readStoppedMember(path string, read func(ledger *statesync.Ledger, report *
 		return fmt.Errorf("%s holds no certified block", directory.DataPath)
 	}
 	tip := ledger.Store.Tip().Header
-	return read(ledger, &tipReport{
+	report := &tipReport{
 		CouncilID: header.CouncilID, Hash: header.Hash(), Epoch: header.Epoch, View: view, Height: header.Height,
 		LogSize: header.LogSize, Time: header.Time.Time(), CertifiedHeight: tip.Height, CertifiedLogSize: tip.LogSize,
-	})
+	}
+	for _, qc := range []*certificate.QC{stored.CommitQC, signerState.Lock} {
+		if qc != nil && qc.Height > header.Height && qc.Rank().Compare(certificate.Rank{Epoch: header.Epoch, View: view, Height: header.Height}) > 0 {
+			report.MissingHeight = max(report.MissingHeight, qc.Height)
+		}
+	}
+	return read(ledger, report)
 }

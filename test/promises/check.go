@@ -33,6 +33,7 @@ const (
 	checkRealTimeOrder = "real-time order"
 	checkEntryTime     = "entry time"
 	checkDecision      = "decisions"
+	checkMembership    = "membership changes"
 	checkQuery         = "lists and policy"
 )
 
@@ -69,6 +70,10 @@ func checkRecord(recorded *record) (*report, error) {
 	if err != nil {
 		return nil, fmt.Errorf("council file of the record: %w", err)
 	}
+	changes, err := parseChanges(recorded.ChangesFile)
+	if err != nil {
+		return nil, err
+	}
 	c := &checker{record: recorded, report: newReport(), verifier: newVerifier(council), indexes: map[requestKey][]uint64{}}
 	c.addTotals(recorded)
 	if err := c.indexLog(); err != nil {
@@ -78,6 +83,7 @@ func checkRecord(recorded *record) (*report, error) {
 	if len(c.Log) == 0 {
 		return c.report, nil // checkMemberLogs has reported why
 	}
+	c.followMemberships(changes)
 	c.checkSignedRoots()
 	c.checkLogEntries()
 	c.checkConvictions()

@@ -89,13 +89,13 @@ func (c *checker) checkConvictions() {
 		if entry.Evidence == nil {
 			continue
 		}
-		member, err := int(entry.Evidence.First.Signer), c.verifyDoubleVote(entry.Evidence)
+		member, err := int(entry.Evidence.First.Signer), c.verifyDoubleVote(entry)
 		c.expect(checkEvidence, err == nil, "entry %d: %v", index, err)
 		c.expect(checkEvidence, c.hasFault(member, faults.Equivocation), "entry %d convicts the honest member %d", index, member)
 		c.expect(checkEvidence, !isConvicted[member], "entry %d convicts member %d again", index, member)
 		isConvicted[member] = true
 	}
-	for member := range c.keys {
+	for member := range c.memberCount {
 		if c.hasFault(member, faults.Equivocation) {
 			c.expect(checkConviction, isConvicted[member], "member %d equivocated and is not convicted", member)
 		}

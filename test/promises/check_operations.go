@@ -140,11 +140,11 @@ func (c *checker) checkTimeline(times timeline) {
 
 // checkOutages requires that no request is both sent and certified while a fault leaves no quorum.
 func (c *checker) checkOutages(times timeline) {
-	quorumSize := getQuorumSize(len(c.keys))
+	quorumSize := getQuorumSize(c.memberCount)
 	for _, fault := range c.Faults {
 		targetCount := len(fault.Target.IDs)
 		isStopped := fault.Kind.IsCrash() || fault.Kind == faults.Pause || fault.Kind == faults.Partition && targetCount < quorumSize
-		if !isStopped || len(c.keys)-targetCount >= quorumSize {
+		if !isStopped || c.memberCount-targetCount >= quorumSize {
 			continue
 		}
 		start, end := c.getFaultTime(fault.Start()+injectionDelay), c.getFaultTime(fault.End()-clockTolerance)

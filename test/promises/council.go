@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	_ "embed"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -74,7 +75,7 @@ var getSigners = sync.OnceValue(func() map[string][]client.Signer {
 
 func getSchedulePath(directory string) string { return filepath.Join(directory, "faults.json") }
 
-// initCouncil creates a council with the checker's principals and policy, and its fault schedule.
+// initCouncil creates a council with the checker's principals and policy, and its schedules of faults and membership changes.
 func initCouncil(options provision.Options, plan faultPlan) error {
 	options.Policy = policyText
 	for _, signers := range getSigners() {
@@ -93,11 +94,21 @@ func initCouncil(options provision.Options, plan faultPlan) error {
 	if err != nil {
 		return err
 	}
-	text, err := json.Marshal(drawSchedule(plan, council.Membership().Members()))
+	members := council.Membership().Members()
+	schedule := drawSchedule(plan, members)
+	changes, wipes := drawMembershipChanges(plan, len(members), schedule)
+	if err := generateMemberships(options.Directory, council.Membership(), changes); err != nil {
+		return err
+	}
+	return errors.Join(writeJSON(getSchedulePath(options.Directory), append(schedule, wipes...)), writeJSON(getChangesPath(options.Directory), changes))
+}
+
+func writeJSON(path string, value any) error {
+	text, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(getSchedulePath(options.Directory), text, 0o600)
+	return os.WriteFile(path, text, 0o600)
 }
 
 // getFaultLimit and getQuorumSize restate docs/formats.md, so that a wrong quorum in the product is found.

@@ -34,7 +34,7 @@ func newInitCommand() *cobra.Command {
 	var plan faultPlan
 	command := &cobra.Command{
 		Use:   "init DIR",
-		Short: "Create a council and a random fault schedule, DIR/faults.json",
+		Short: "Create a council and random schedules, DIR/faults.json and DIR/memberships.json",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			if plan.RoundCount < 1 || plan.RoundDuration <= 0 {

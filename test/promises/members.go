@@ -110,6 +110,10 @@ func (r *recorder) sampleMember(ctx context.Context, id int) {
 func (r *recorder) readLogs(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
+	for _, siteClient := range r.clients {
+		// The connections to single members pin the keys of the client's membership. A failure shows in their calls.
+		_ = retryUntilDone(ctx, func() error { _, err := siteClient.UpdateCouncil(ctx); return err })
+	}
 	r.record.MemberLogs = make([]memberLog, len(r.members))
 	runForMembers := func(ctx context.Context, run func(context.Context, int) error) {
 		var group sync.WaitGroup
@@ -147,7 +151,7 @@ func (r *recorder) fetchFinalCheckpoint(ctx context.Context) (logSize int, err e
 		if err != nil {
 			return err
 		}
-		checkpoint, err := r.council.VerifyCheckpoint(note)
+		checkpoint, err := r.clients[0].Council().VerifyCheckpoint(note)
 		if err != nil {
 			return err
 		}

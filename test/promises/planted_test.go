@@ -2,7 +2,9 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
+	"encoding/json"
 	"slices"
 	"testing"
 	"time"
@@ -31,6 +33,18 @@ var plantedViolations = []struct {
 			certified.QC.Kind = certificate.KindPrepare
 			m.signHeader(certified)
 		})
+	}},
+	{"votes of retired keys", checkCertificate, func(m *mutator) { m.signLastHeaderAsGenesis(false) }},
+	{"header of a retired membership", checkCertificate, func(m *mutator) { m.signLastHeaderAsGenesis(true) }},
+	{"lost membership change", checkMembership, func(m *mutator) {
+		m.Log = m.Log[:m.findEntry(func(entry *certificate.Entry) bool {
+			return entry.Kind == certificate.EntryDecision && entry.Request.Kind == certificate.RequestGovernance && getChanges(entry.Request)[0].Membership != nil
+		})]
+	}},
+	{"membership that nobody approved", checkMembership, func(m *mutator) {
+		changes := mustSucceed(parseChanges(m.ChangesFile))
+		slices.Reverse(changes)
+		m.ChangesFile = mustSucceed(json.Marshal(changes))
 	}},
 	{"invalid proof", checkCertificate, func(m *mutator) { m.findSubmission().Proof[0][0] ^= 1 }},
 	{"certificate of another request", checkCertificate, func(m *mutator) { m.addRetry().Request = m.alterRequest() }},
@@ -175,7 +189,7 @@ func (m *mutator) editHeader(edit func(*certificate.CertifiedHeader)) {
 	m.Headers[index] = certified.Encode()
 }
 
-// signHeader signs the header again, with the keys of the QC's signers.
+// signHeader signs the header again, with the keys that the QC's signers had at genesis.
 func (m *mutator) signHeader(certified *certificate.CertifiedHeader) {
 	certified.QC.Hash = certified.Header.Hash()
 	for i, signer := range certified.QC.Signers {
@@ -185,6 +199,30 @@ func (m *mutator) signHeader(certified *certificate.CertifiedHeader) {
 		}
 		certified.QC.Signatures[i] = certificate.Signature(ed25519.Sign(keys[0], certified.QC.SigningBytes(certified.Header.CouncilID)))
 	}
+}
+
+// signLastHeaderAsGenesis gives the last certificate a QC of the genesis keys of all members, some of which are retired.
+func (m *mutator) signLastHeaderAsGenesis(isMembershipReplaced bool) {
+	last := slices.MaxFunc(m.Operations, func(a, b *operation) int { return cmp.Compare(getClientIndex(a), getClientIndex(b)) })
+	certified := mustSucceed(certificate.ParseCertifiedHeader(m.Headers[last.HeaderIndex]))
+	genesis := mustSucceed(certificate.ParseCouncil(m.CouncilFile)).Membership()
+	if isMembershipReplaced {
+		certified.Header.MembershipHash, certified.Header.NextMembershipHash = genesis.Hash(), genesis.Hash()
+	}
+	certified.QC.Signers, certified.QC.Signatures = nil, make([]certificate.Signature, len(genesis.Members()))
+	for _, member := range genesis.Members() {
+		certified.QC.Signers = append(certified.QC.Signers, member.ID)
+	}
+	m.signHeader(&certified)
+	m.Headers[last.HeaderIndex] = certified.Encode()
+}
+
+// getClientIndex returns the index of the certificate that the public client received, or 0.
+func getClientIndex(o *operation) uint64 {
+	if o.Member != viaClient {
+		return 0
+	}
+	return o.Index
 }
 
 // addFork has a member serve an edited header with a valid QC.

@@ -55,7 +55,7 @@ func TestScheduleHasEveryFaultAndAtMostTenByzantineMembers(t *testing.T) {
 		kinds, relayKinds, byzantineIDs := map[faults.Kind]bool{}, map[faults.Kind]bool{}, map[int]bool{}
 		for _, fault := range drawSchedule(faultPlan{seed, 40, 30 * time.Second}, members) {
 			kinds[fault.Kind] = true
-			if fault.Kind.IsInProcess() && fault.Kind != faults.ClockSkew {
+			if isByzantine(fault) {
 				for _, id := range fault.Target.IDs {
 					byzantineIDs[id] = true
 					if id > 0 && id < siteCount {

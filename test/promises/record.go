@@ -86,7 +86,9 @@ type memberLog struct {
 type record struct {
 	CouncilFile []byte
 	Faults      []faults.Fault
-	// StartAt is time 0 of Faults.
+	// ChangesFile is the schedule of membership changes, in JSON.
+	ChangesFile []byte
+	// StartAt is time 0 of Faults and of the membership changes.
 	StartAt    certificate.Timestamp
 	MemberLogs []memberLog
 	// FinalCheckpoint covers exactly Log.

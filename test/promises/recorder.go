@@ -31,6 +31,7 @@ const (
 // recorder sends operations and records their responses. It checks nothing.
 type recorder struct {
 	council *certificate.Council
+	changes []membershipChange
 	// clients has one client for each site.
 	clients   []*client.Client
 	members   []*memberConnection
@@ -54,6 +55,12 @@ func recordRun(ctx context.Context, directory string, startAt time.Time, rate fl
 		return nil, err
 	}
 	if r.council, err = certificate.ParseCouncil(r.record.CouncilFile); err != nil {
+		return nil, err
+	}
+	if r.record.ChangesFile, err = os.ReadFile(getChangesPath(directory)); err != nil {
+		return nil, err
+	}
+	if r.changes, err = parseChanges(r.record.ChangesFile); err != nil {
 		return nil, err
 	}
 	defer r.closeClients()

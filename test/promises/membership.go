@@ -1,0 +1,126 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/lab/faults"
+	"github.com/bulwark-council/bulwark/internal/provision"
+)
+
+const (
+	// replacementPeriod is the number of rounds from one replacement to the next.
+	replacementPeriod = 3
+	// maxRotationLead is the longest time from the approval of a rotation to the faults of its round.
+	maxRotationLead = 100 * time.Millisecond
+)
+
+// membershipChange gives members new keys. IDs, sites and addresses stay, so that the lab can run and fail every member.
+type membershipChange struct {
+	// At is when the second administrator approves, or later if the previous change took longer.
+	At  time.Duration
+	IDs []int
+	// Next is set by generateMemberships.
+	Next *certificate.Membership
+}
+
+func getChangesPath(directory string) string { return filepath.Join(directory, "memberships.json") }
+
+func parseChanges(data []byte) (changes []membershipChange, err error) {
+	if err := json.Unmarshal(data, &changes); err != nil {
+		return nil, fmt.Errorf("parse the membership changes: %w", err)
+	}
+	return changes, nil
+}
+
+// drawMembershipChanges rotates the keys of some honest members in each round, just before its other faults begin.
+// Every few rounds it also replaces one: the member is killed, and returns with new keys and an empty disk.
+// Byzantine members keep their keys, because the lab signs their false votes with the first generation.
+func drawMembershipChanges(plan faultPlan, memberCount int, schedule []faults.Fault) (changes []membershipChange, wipes []faults.Fault) {
+	random := rand.New(rand.NewPCG(plan.Seed, 1))
+	drawHonestIDs := func() []int {
+		return slices.DeleteFunc(random.Perm(memberCount), func(id int) bool {
+			return slices.ContainsFunc(schedule, func(fault faults.Fault) bool { return isByzantine(fault) && slices.Contains(fault.Target.IDs, id) })
+		})
+	}
+	for round := range plan.RoundCount {
+		getOffset := func(fraction float64) time.Duration {
+			return time.Duration((float64(round) + fraction) * float64(plan.RoundDuration))
+		}
+		ids, lead := drawHonestIDs(), time.Duration(random.Int64N(int64(maxRotationLead)))
+		changes = append(changes, membershipChange{At: getOffset(1.0/3) - lead, IDs: ids[:1+random.IntN(len(ids))]})
+		if round%replacementPeriod == 0 {
+			ids, start := drawHonestIDs()[:1], getOffset(0.75)
+			changes = append(changes, membershipChange{At: start, IDs: ids})
+			wipes = append(wipes, faults.Fault{
+				Kind: faults.DiskWipe, Target: faults.Target{IDs: ids}, StartSeconds: start.Seconds(), EndSeconds: getOffset(0.95).Seconds(),
+			})
+		}
+	}
+	return changes, wipes
+}
+
+func isByzantine(fault faults.Fault) bool {
+	return fault.Kind.IsInProcess() && fault.Kind != faults.ClockSkew
+}
+
+// generateMemberships adds the keys of each change to the members' directories, and sets its Next.
+func generateMemberships(directory string, genesis *certificate.Membership, changes []membershipChange) (err error) {
+	previous := genesis
+	for i := range changes {
+		members := slices.Clone(previous.Members())
+		for _, id := range changes[i].IDs {
+			if members[id], err = provision.RotateKeys(provision.GetMemberPath(directory, members[id].ID)); err != nil {
+				return err
+			}
+		}
+		if changes[i].Next, err = certificate.NewMembership(previous.Sequence()+1, members); err != nil {
+			return err
+		}
+		previous = changes[i].Next
+	}
+	return nil
+}
+
+// changeMemberships proposes each change as soon as the previous one is decided, and approves it at its time.
+func (r *recorder) changeMemberships(ctx context.Context) {
+	administrators := getSigners()[administratorPrefix]
+	for _, change := range r.changes {
+		payload := mustSucceed(certificate.ChangeSet{{Kind: certificate.ChangeSetMembership, Membership: change.Next}}.Encode())
+		pending := r.submitNew(ctx, administrators[0], certificate.Request{Kind: certificate.RequestGovernance, Payload: payload})
+		if pending == nil {
+			return // checkAnswer reports it
+		}
+		sleepFor(ctx, r.record.getFaultTime(change.At).Sub(r.readClock()))
+		r.submitNew(ctx, administrators[1], certificate.Request{Kind: certificate.RequestReview, Target: pending.Entry.Request.AsTarget(), Approve: true})
+	}
+}
+
+// followMemberships gives the verifier the membership changes that the log accepted. They must be those of the schedule.
+func (c *checker) followMemberships(changes []membershipChange) {
+	for index, entry := range c.entries {
+		if entry.Request == nil || entry.Request.Kind != certificate.RequestGovernance || entry.Decision.Outcome != certificate.OutcomeAccepted {
+			continue
+		}
+		for _, change := range getChanges(entry.Request) {
+			if change.Kind != certificate.ChangeSetMembership {
+				continue
+			}
+			endIndex := index
+			for endIndex < len(c.entries) && c.entries[endIndex].Time == entry.Time {
+				endIndex++
+			}
+			c.tenures = append(c.tenures, tenure{change.Membership, entry.Time, uint64(endIndex)})
+		}
+	}
+	c.expect(checkMembership, len(c.tenures) == 1+len(changes), "the log has %d membership changes, expected %d", len(c.tenures)-1, len(changes))
+	for i, change := range changes[:min(len(changes), len(c.tenures)-1)] {
+		c.expect(checkMembership, c.tenures[i+1].membership.Hash() == change.Next.Hash(), "membership %d is not the one that was approved", i+1)
+	}
+}
