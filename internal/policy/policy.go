@@ -16,7 +16,6 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
-	"unicode/utf8"
 
 	"github.com/cedar-policy/cedar-go"
 	cedarast "github.com/cedar-policy/cedar-go/ast"
@@ -34,22 +33,7 @@ const EntityHelp = `Policies see these entities:
   context    the request's parameters, such as context.percent
   Request::"current" has the attributes time and break_glass`
 
-// Limits of the policy text. They bound the stack depth and the time that
-// compiling a proposed policy costs each member.
-const (
-	// MaxTextSize bounds the policy text, in bytes.
-	MaxTextSize = 1 << 20
-
-	maxStatementSize = 16 << 10 // without comments and string literals
-
-	// Compiling takes up to 3 µs for each of operatorCharacters. A typical policy has 11.
-	maxProposalOperatorCount = 1 << 15
-	operatorCharacters       = "!&(*+,-.<=>[{|"
-)
-
 var (
-	stringsAndComments = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|//[^\n]*|/\*(?s:.*?)\*/`)
-	longAttributePath  = regexp.MustCompile(`(?:\.\s*\w+\s*){17}`)
 	syntaxErrorPattern = regexp.MustCompile(`^parser error: parse error at <input>:(\d+):(\d+) "(?:[^"\\]|\\.)*": (.*)$`)
 	unexpectedToken    = regexp.MustCompile(`^exact got (.*) want (.*)$`)
 )
@@ -141,44 +125,11 @@ func explainSyntaxError(text string, err error) error {
 // checkLineEndings refuses a carriage return inside a line. It ends a comment in
 // Cedar and in editors but not in cedar-go, which would drop the policies after it.
 func checkLineEndings(text string) error {
-	for index, line := range strings.Split(text, "\n") {
-		if strings.Contains(strings.TrimRight(line, "\r"), "\r") {
-			return fmt.Errorf("invalid policy on line %d: a carriage return has no line feed; save the file with LF or CRLF line endings", index+1)
+	number := 0
+	for line := range strings.SplitSeq(text, "\n") {
+		if number++; strings.Contains(strings.TrimRight(line, "\r"), "\r") {
+			return fmt.Errorf("invalid policy on line %d: a carriage return has no line feed; save the file with LF or CRLF line endings", number)
 		}
-	}
-	return nil
-}
-
-func checkComplexity(text string) error {
-	if len(text) > MaxTextSize || !utf8.ValidString(text) {
-		return fmt.Errorf("invalid policy: the text has %d bytes, expected at most %d bytes of UTF-8", len(text), MaxTextSize)
-	}
-	for number, statement := range strings.Split(stringsAndComments.ReplaceAllString(text, " "), ";") {
-		if len(statement) > maxStatementSize {
-			return fmt.Errorf("invalid policy: statement %d has %d bytes of code, the limit is %d", number+1, len(statement), maxStatementSize)
-		}
-		if longAttributePath.MatchString(statement) {
-			return fmt.Errorf("invalid policy: statement %d has a path of more than 16 attributes", number+1)
-		}
-	}
-	return nil
-}
-
-// CheckProposalSize refuses a text that would take a running council too long
-// to compile. The limit does not apply to a genesis.
-func CheckProposalSize(text string) error {
-	if len(text) > MaxTextSize {
-		return checkComplexity(text)
-	}
-	count := 0
-	for _, character := range stringsAndComments.ReplaceAllString(text, " ") {
-		if strings.ContainsRune(operatorCharacters, character) {
-			count++
-		}
-	}
-	if count > maxProposalOperatorCount {
-		return fmt.Errorf("the policy has %d of the characters %s outside strings and comments, and the limit for a proposal is %d",
-			count, operatorCharacters, maxProposalOperatorCount)
 	}
 	return nil
 }
@@ -205,6 +156,8 @@ func (s *Set) addRule(id string, policy *ast.Policy) error {
 		unscoped.Conditions, compiled.bodies = policy.Conditions, policy.Conditions
 		compiled.conditions = cedar.NewPolicyFromAST((*cedarast.Policy)(unscoped))
 		inspectConditions(policy, compiled.recordUsage)
+		slices.Sort(compiled.contextFields)
+		compiled.contextFields = slices.Compact(compiled.contextFields)
 	}
 	s.rules = append(s.rules, compiled)
 	s.indexByAction(compiled, policy.Action)
@@ -257,9 +210,7 @@ func (u *usage) recordUsage(node ast.IsNode) (visitChildren bool) {
 		u.resourcePath = u.resourcePath || access.Value == pathAttribute
 		return true
 	}
-	if !slices.Contains(u.contextFields, string(access.Value)) {
-		u.contextFields = append(u.contextFields, string(access.Value))
-	}
+	u.contextFields = append(u.contextFields, string(access.Value))
 	return false
 }
 

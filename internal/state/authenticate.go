@@ -35,7 +35,7 @@ func (d *Directory) authenticateBatch(inputs []*Input) []error {
 
 // prepareInputs authenticates the inputs of a proposal against d, which must be
 // committed state. It stops at the first batch with an invalid signature, or
-// once their costs exceed MaxBlockCost.
+// once their costs exceed MaxBlockCost. It then compiles the policies that they need.
 func (d *Directory) prepareInputs(inputs []*Input) {
 	const batchSize = 128 // a batch that fails is verified again one signature at a time
 	isForged := func(err error) bool {
@@ -51,6 +51,9 @@ func (d *Directory) prepareInputs(inputs []*Input) {
 		if slices.ContainsFunc(d.authenticateBatch(batch), isForged) {
 			return
 		}
+	}
+	for _, input := range inputs {
+		d.precompilePolicy(input)
 	}
 }
 

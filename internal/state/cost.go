@@ -96,7 +96,7 @@ func (d *Directory) estimateDecision(principal *Principal, input *Input) time.Du
 		return rowWork + maxPrincipalUploadCount*scanWork
 	case certificate.RequestGovernance:
 		if principal.HasRole(certificate.RoleAdministrator) {
-			return estimateChangeSetBySize(len(request.Payload) + len(request.Parts)*certificate.PartSize)
+			return 2*rowWork + time.Duration(input.getChangeSetCost(request.Payload))*unitWork
 		}
 	}
 	return rowWork
@@ -140,7 +140,7 @@ func (d *Directory) estimateReviewOrCancel(principal *Principal, request *certif
 	if !pending.isAction() {
 		// Anyone else is refused as a reviewer before the change set is read.
 		if principal.HasRole(certificate.RoleAdministrator) {
-			work = min(work+estimateChangeSetBySize(len(pending.Changes)), maxChangeSetWork)
+			work = min(work+time.Duration(pending.input.getChangeSetCost(pending.Changes))*unitWork, maxChangeSetCost*unitWork)
 		}
 		return work
 	}

@@ -139,6 +139,9 @@ func (d *Directory) Explain(request *certificate.Request, now certificate.Timest
 	if _, err := d.checkCost(input); err != nil {
 		return Explanation{}, err
 	}
+	if err := d.checkProposalCost(input); err != nil {
+		return Explanation{}, err
+	}
 	if err := d.checkRequestNames(&signed); err != nil {
 		return Explanation{}, err
 	}

@@ -119,6 +119,11 @@ func (e *executor) orderRequest(input *Input) error {
 	if input.proof != nil {
 		e.addEntry(&certificate.Entry{Kind: certificate.EntryProof, Payload: input.proof})
 	}
+	if e.isMetered {
+		if err := e.checkProposalCost(input); err != nil {
+			return err
+		}
+	}
 	e.layer.indexes[input.key] = e.logSize
 	e.layer.requests = append(e.layer.requests, orderedRequest{input.key, idTime, e.logSize})
 	e.markRequest(idTime)

@@ -62,7 +62,7 @@ type changeResult struct {
 
 	changes certificate.ChangeSet
 
-	onlySuspends, switchesRules bool
+	onlySuspends, setsPolicy, switchesRules bool
 }
 
 func makeUploadKey(principal string, part certificate.Hash) string {
@@ -86,7 +86,7 @@ func (e *executor) applyUpload(request *certificate.Request) {
 
 // assembleChanges returns a copy of the encoded change set of a governance request.
 func (d *Directory) assembleChanges(request *certificate.Request) ([]byte, error) {
-	changes := bytes.Clone(request.Payload)
+	changes := append(make([]byte, 0, getProposedSize(request)), request.Payload...)
 	for i, part := range request.Parts {
 		upload, ok := d.uploads.get(makeUploadKey(request.Principal, part), d.time)
 		if !ok {
@@ -118,7 +118,7 @@ func (d *Directory) tryChanges(changes certificate.ChangeSet) (*changeResult, er
 		result.onlySuspends = result.onlySuspends && change.Kind == certificate.ChangeSuspend
 		var err error
 		switch {
-		case change.Kind == certificate.ChangeSetPolicy && result.registry.policy != d.registry.policy,
+		case change.Kind == certificate.ChangeSetPolicy && result.setsPolicy,
 			change.Kind == certificate.ChangeSetMembership && result.membership != nil:
 			err = errors.New("a change set can hold only one change of this kind")
 		case change.Kind == certificate.ChangeSetMembership:
@@ -126,6 +126,7 @@ func (d *Directory) tryChanges(changes certificate.ChangeSet) (*changeResult, er
 		case change.Kind == certificate.ChangeSetRules && d.members != nil: // nil in a genesis
 			result.switchesRules, err = true, d.checkRulesChange(change)
 		default:
+			result.setsPolicy = result.setsPolicy || change.Kind == certificate.ChangeSetPolicy
 			err = result.registry.applyChange(change)
 		}
 		if err != nil {
@@ -145,11 +146,12 @@ func parseProposal(encoded []byte) (certificate.ChangeSet, error) {
 	if err != nil {
 		return nil, err
 	}
-	// tryChanges refuses a second policy without compiling it.
-	if i := slices.IndexFunc(changes, func(change certificate.Change) bool { return change.Kind == certificate.ChangeSetPolicy }); i >= 0 {
-		err = policy.CheckProposalSize(changes[i].Policy)
+	if text, ok := findPolicyText(changes); ok {
+		if err := policy.CheckProposalSize(text); err != nil {
+			return nil, err
+		}
 	}
-	return changes, err
+	return changes, nil
 }
 
 func (e *executor) checkChanges(encoded []byte, parse func([]byte) (certificate.ChangeSet, error)) error {
@@ -220,7 +222,7 @@ func (d *Directory) findProposalCharge(proposer string) (until certificate.Times
 func (e *executor) chargeProposal(request *certificate.Request) {
 	_, denial := e.checkSigner(request.Principal, request.KeyID)
 	if until, mayPropose := e.findProposalCharge(request.Principal); mayPropose && denial == 0 {
-		size := len(request.Payload) + len(request.Parts)*certificate.PartSize
+		size := getProposedSize(request)
 		e.proposers.put(request.Principal, struct{}{}, until.Add(proposalCharge+time.Duration(size)*proposalChargePerByte))
 	}
 }

@@ -41,6 +41,8 @@ type Input struct {
 	// verified against committed state (invariant 4).
 	isAuthentic atomic.Bool
 	cost        atomic.Pointer[costRecord]
+	// changes caches the summary of a proposal, whose parts are named by their hashes.
+	changes atomic.Pointer[changeSummary]
 }
 
 // approval is the parsed certificate of a redemption or revocation.

@@ -1,15 +1,137 @@
 package state
 
-import "time"
+import (
+	"fmt"
+	"time"
 
-const (
-	// maxChangeSetWork leaves room within MaxInputCost for the entry of the largest request.
-	maxChangeSetWork = (MaxInputCost - 4) * unitWork
-	// changeByteWork bounds the work for each byte of a change set.
-	changeByteWork = 2 * time.Microsecond
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/policy"
 )
 
-// estimateChangeSetBySize bounds checking and applying a change set without reading it.
-func estimateChangeSetBySize(size int) time.Duration {
-	return min(3*rowWork+time.Duration(size)*changeByteWork, maxChangeSetWork)
+const (
+	// changeUnitWork is a whole unit, because a change set has no signatures to verify.
+	changeUnitWork = 2 * unitWork
+	// maxChangeSetCost leaves room within MaxInputCost for the request or review itself.
+	maxChangeSetCost = MaxInputCost - 6
+
+	// These bound checking and applying a change set, with one exception: a change
+	// takes up to four times changeWork if its name is far from the others in a
+	// registry of 500,000 resources. The charge for the uploads covers that.
+	changeByteWork    = 2 * time.Nanosecond
+	attributeByteWork = 12 * time.Nanosecond
+	changeWork        = 1200 * time.Nanosecond // a change, or a key that it suspends or resumes
+	principalWork     = 2 * time.Microsecond
+	roleWork          = 200 * time.Nanosecond
+	keyWork           = 7 * time.Microsecond // validating a key and recording its owner
+	memberWork        = 25 * time.Microsecond
+)
+
+func getProposedSize(request *certificate.Request) int {
+	return len(request.Payload) + len(request.Parts)*certificate.PartSize
+}
+
+// estimateChanges bounds checking and applying changes, which have size bytes.
+func estimateChanges(changes certificate.ChangeSet, size int) time.Duration {
+	work := time.Duration(size) * changeByteWork
+	for i := range changes {
+		change := &changes[i]
+		work += changeWork + time.Duration(change.Attributes.EncodedSize())*attributeByteWork
+		if previous := change.Previous; previous != nil {
+			work += time.Duration(previous.Attributes.EncodedSize())*attributeByteWork + time.Duration(len(previous.Roles))*roleWork
+		}
+		switch keyCount := time.Duration(len(change.Keys)); change.Kind {
+		case certificate.ChangePutResource, certificate.ChangeDeleteResource:
+		case certificate.ChangeSetPolicy:
+			work += policy.EstimateCompileWork(change.Policy)
+		case certificate.ChangeSetMembership:
+			work += time.Duration(len(change.Membership.Members())) * memberWork
+		case certificate.ChangePutPrincipal, certificate.ChangeAddKeys:
+			work += principalWork + time.Duration(len(change.Roles))*roleWork + keyCount*keyWork
+		default:
+			work += principalWork + keyCount*changeWork
+		}
+	}
+	return work
+}
+
+// changeSummary is what metering needs of a change set.
+type changeSummary struct {
+	work time.Duration
+	// policyText is the text that checking the change set compiles, or "".
+	policyText string
+}
+
+// summarizeChanges parses encoded, which is the change set of the proposal i, on the first call.
+func (i *Input) summarizeChanges(encoded []byte) *changeSummary {
+	if i.changes.Load() == nil {
+		changes, _ := parseProposal(encoded) // if it fails, the proposal is denied after that step
+		text, _ := findPolicyText(changes)
+		i.changes.Store(&changeSummary{estimateChanges(changes, len(encoded)), text})
+	}
+	return i.changes.Load()
+}
+
+// getChangeSetCost returns the charge for the change set of the proposal i. A
+// proposal in parts, for which encoded is nil, has the highest charge, because
+// reading them is work that its sender must be charged for first.
+func (i *Input) getChangeSetCost(encoded []byte) int {
+	if len(encoded) == 0 {
+		return maxChangeSetCost
+	}
+	return min(divideUp(i.summarizeChanges(encoded).work, changeUnitWork), maxChangeSetCost)
+}
+
+func checkChangeWork(work time.Duration) error {
+	if cost := divideUp(work, changeUnitWork); cost > maxChangeSetCost {
+		return fmt.Errorf("%w: checking the change set costs %d units, and the limit is %d; "+
+			"split it, or give its policy fewer statements, shorter lists or less nesting", ErrTooCostly, cost, maxChangeSetCost)
+	}
+	return nil
+}
+
+// CheckChangeSetCost returns ErrTooCostly if a council would refuse a proposal of changes for its cost.
+func CheckChangeSetCost(changes certificate.ChangeSet) error {
+	encoded, err := changes.Encode()
+	if err != nil {
+		return err
+	}
+	return checkChangeWork(estimateChanges(changes, len(encoded)))
+}
+
+// findChangeSummary describes the change set that deciding input would read, or returns nil.
+func (d *Directory) findChangeSummary(input *Input) *changeSummary {
+	request := &input.request
+	if request.Kind != certificate.RequestGovernance && request.Kind != certificate.RequestReview {
+		return nil
+	}
+	if principal, denial := d.checkSigner(request.Principal, request.KeyID); denial != 0 || !principal.HasRole(certificate.RoleAdministrator) {
+		return nil
+	}
+	if request.Kind == certificate.RequestReview {
+		if pending, ok := d.FindPending(request.Target.Principal, request.Target.ID); ok && !pending.isAction() {
+			return pending.input.summarizeChanges(pending.Changes)
+		}
+		return nil
+	}
+	// The result must not depend on the cache: a proposal with a missing part is denied unread.
+	for _, part := range request.Parts {
+		if _, ok := d.uploads.get(makeUploadKey(request.Principal, part), d.time); !ok {
+			return nil
+		}
+	}
+	if summary := input.changes.Load(); summary != nil {
+		return summary
+	}
+	encoded, _ := d.assembleChanges(request) // every part is present
+	return input.summarizeChanges(encoded)
+}
+
+// checkProposalCost refuses an authentic proposal whose contents cost more than the highest charge.
+func (d *Directory) checkProposalCost(input *Input) error {
+	if input.request.Kind == certificate.RequestGovernance {
+		if summary := d.findChangeSummary(input); summary != nil {
+			return checkChangeWork(summary.work)
+		}
+	}
+	return nil
 }

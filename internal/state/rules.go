@@ -7,16 +7,10 @@ import (
 	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/policy"
 )
 
 // Rules returns the version that decides the next block. It is constant within a block.
 func (d *Directory) Rules() certificate.RulesVersion { return d.registry.rules }
-
-// compilePolicy is the only place where the state compiles a policy.
-func compilePolicy(text string, _ certificate.RulesVersion) (*policy.Set, error) {
-	return policy.Compile(text)
-}
 
 func newRulesChange(rules certificate.RulesVersion) certificate.Change {
 	return certificate.Change{Kind: certificate.ChangeSetRules, Value: uint32(rules)}
@@ -111,7 +105,7 @@ func (e *executor) checkBlockSwitch(result *changeResult) error {
 // that logs the last readiness or replaces the policy, because it compiles.
 func (e *executor) switchRulesIfDue() {
 	isUnanimous := len(e.members.ready) == len(e.Membership().Members())
-	hasChanged := len(e.members.ready) != len(e.base.members.ready) || e.registry.policy != e.base.registry.policy
+	hasChanged := len(e.members.ready) != len(e.base.members.ready) || e.Policy().Digest() != e.base.Policy().Digest()
 	if !e.switchesRules && (!isUnanimous || !hasChanged) {
 		return
 	}
