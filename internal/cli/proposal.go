@@ -11,6 +11,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/changeset"
 	"github.com/bulwark-council/bulwark/internal/policy"
+	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 // changeBuilder turns a command's arguments into changes.
@@ -33,6 +34,9 @@ func newProposalCommand(command *cobra.Command, build changeBuilder) *cobra.Comm
 			return err
 		}
 		requests, err := certificate.NewGovernanceRequests(changes, flags.justification)
+		if err == nil {
+			err = state.CheckChangeSetCost(changes)
+		}
 		if err == nil && flags.isDryRun && len(requests) > 1 { // the changes alone may fit the one request of a dry run
 			requests, err = certificate.NewGovernanceRequests(removePrevious(changes), flags.justification)
 		}

@@ -148,15 +148,16 @@ func TestProposalWorkIsBounded(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := newHarness(t)
-			for excess, expected := range []certificate.Reason{reviewRequired, certificate.ReasonInvalidChange} {
-				proposal := certificate.Request{Kind: certificate.RequestGovernance}
-				for part := range slices.Chunk(require.Value(build(excess).Encode()), certificate.PartSize) {
-					h.submit("admin-0", certificate.Request{Kind: certificate.RequestUpload, Payload: part}, permitted)
-					proposal.Parts = append(proposal.Parts, certificate.HashPart(part))
-				}
-				h.submit("admin-0", proposal, expected)
+			h := newHarnessWithRules(t, certificate.Rules1)
+			atLimit := h.uploadProposal(build(0))
+			if name == "changes" {
+				h.submitInput(atLimit, reviewRequired)
+			} else {
+				// The cost limit is lower, except in the log that rules 1 have written.
+				h.requireRefusal(atLimit, ErrTooCostly)
+				h.requireReason(h.commitUnmetered(atLimit)[0], reviewRequired)
 			}
+			h.submitInput(h.uploadProposal(build(1)), certificate.ReasonInvalidChange)
 		})
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/policy"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 // fillChangeSet adds changes until the next one would exceed a limit of a proposal.
@@ -24,6 +25,9 @@ func fillChangeSet(newChange func(name string) certificate.Change) (changes cert
 		size += len(require.Value(certificate.ChangeSet{change}.Encode())) - 1
 		itemCount, keyCount = itemCount+1+len(change.Roles), keyCount+len(change.Keys)
 		if size > certificate.MaxChangeSetSize || itemCount > certificate.MaxProposalItemCount || keyCount > certificate.MaxProposalKeyCount {
+			for state.CheckChangeSetCost(changes) != nil {
+				changes = changes[:len(changes)*49/50]
+			}
 			return changes
 		}
 		changes = append(changes, change)
@@ -34,8 +38,9 @@ func fillChangeSet(newChange func(name string) certificate.Change) (changes cert
 func fillPolicy(statement string) certificate.ChangeSet {
 	for count := (policy.MaxTextSize - len(examplepolicy.Text)) / len(statement); ; count -= 1 + count/50 {
 		text := examplepolicy.Text + strings.Repeat(statement, count)
-		if policy.CheckProposalSize(text) == nil {
-			return certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: text}}
+		changes := certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: text}}
+		if policy.CheckProposalSize(text) == nil && state.CheckChangeSetCost(changes) == nil {
+			return changes
 		}
 	}
 }
@@ -70,7 +75,7 @@ func BenchmarkLargestProposal(b *testing.B) {
 			return fillPolicy(`permit (principal in Role::"engineer", action == Action::"valve.open", resource in Resource::"valve/north") when { context.percent >= 0 && context has ticket };`)
 		}},
 		{"operators", func() certificate.ChangeSet {
-			return fillPolicy(`permit (principal, action == Action::"sum", resource) when { 0 == 1` + strings.Repeat("+1", 7000) + "};")
+			return fillPolicy(`permit (principal, action == Action::"sum", resource) when { 0 == 1` + strings.Repeat("+1", 1000) + "};")
 		}},
 	} {
 		b.Run(shape.name, func(b *testing.B) {
@@ -113,7 +118,7 @@ func measureDelay(b *testing.B, run func(*counciltest.Council)) {
 // BenchmarkProposalBurst has one administrator send costly proposals all at once.
 func BenchmarkProposalBurst(b *testing.B) {
 	const proposalCount = 100
-	text := strings.Repeat("permit (principal, action, resource) when { 0 == 1"+strings.Repeat("+1", 7000)+"};", 2)
+	text := strings.Repeat("permit (principal, action, resource) when { 0 == 1"+strings.Repeat("+1", 1000)+"};", 8)
 	proposal := require.Value(certificate.NewGovernanceRequests(certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: text}}, ""))[0]
 	for b.Loop() {
 		measureDelay(b, func(council *counciltest.Council) {
