@@ -15,15 +15,30 @@ func (s service) ListPending(ctx context.Context, message *bulwarkv1.ListPending
 	if err != nil {
 		return nil, err
 	}
-	var indexes []uint64
-	for _, pending := range caller.directory.ListPending() {
-		if len(indexes) <= maxPageLength && pending.Index >= message.GetStartIndex() &&
-			(caller.HasRole(certificate.RoleAuditor) || pending.Request.Principal == caller.Name || caller.directory.CanReview(caller.Principal, pending)) {
-			indexes = append(indexes, pending.Index)
-		}
+	indexes, ok := s.findPendingPage(ctx, caller, message.GetStartIndex())
+	if !ok {
+		return nil, s.reportRefusal(overloadedRefusal)
 	}
 	certificates, nextIndex, err := s.provePage(ctx, indexes)
 	return &bulwarkv1.ListPendingResponse{Certificates: certificates, NextIndex: nextIndex}, err
+}
+
+// findPendingPage returns the indexes of a page and of the entry after it. It
+// holds a slot, because finding whether the caller can review may evaluate the policy.
+func (s *Server) findPendingPage(ctx context.Context, caller reader, startIndex uint64) (indexes []uint64, ok bool) {
+	if !s.readSlots.acquire(ctx) {
+		return nil, false
+	}
+	defer s.readSlots.release()
+	for pending := range caller.directory.IteratePending(startIndex) {
+		if len(indexes) > maxPageLength || ctx.Err() != nil {
+			break
+		}
+		if caller.HasRole(certificate.RoleAuditor) || pending.Request.Principal == caller.Name || caller.directory.CanReview(caller.Principal, pending) {
+			indexes = append(indexes, pending.Index)
+		}
+	}
+	return indexes, ctx.Err() == nil
 }
 
 func (s service) ListEvidence(ctx context.Context, message *bulwarkv1.ListEvidenceRequest) (*bulwarkv1.ListEvidenceResponse, error) {

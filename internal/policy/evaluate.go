@@ -76,6 +76,15 @@ func (s *Set) Evaluate(request Request) Result {
 	return result
 }
 
+// MayRequire reports whether a policy whose scope matches request has a
+// requirement that satisfies isMatch. It evaluates no condition.
+func (s *Set) MayRequire(request Request, isMatch func(certificate.Requirement) bool) bool {
+	e := startEvaluation(request)
+	defer e.release()
+	s.findCandidates(e)
+	return slices.ContainsFunc(e.candidates, func(r *rule) bool { return slices.ContainsFunc(r.requirements, isMatch) })
+}
+
 // findCandidates sets e.candidates, and returns the number of scopes that it has examined.
 func (s *Set) findCandidates(e *evaluation) (scopeCount int) {
 	if e.request.Requester != nil {

@@ -233,3 +233,14 @@ func TestExpiryBurstIsSpreadOverBlocks(t *testing.T) {
 		}
 	}
 }
+
+func TestListingEvaluatesNoConditionForAReaderWithoutAReviewerRole(t *testing.T) {
+	h := newHarness(t, setPolicy(costPolicy))
+	h.submit("ann", newContextAction("review", gate, map[string]any{"a": listNumbered(300, func(i int) any { return 1000 + i })}), reviewRequired)
+	directory := h.leader.Directory()
+	reader, _ := directory.FindPrincipal("bob")
+	pending := directory.ListPending()[0]
+	if count := testing.AllocsPerRun(10, func() { directory.CanReview(reader, pending) }); count > 20 || directory.CanReview(reader, pending) {
+		t.Errorf("CanReview allocated %.0f times, expected it to return false without converting the 300 items", count)
+	}
+}

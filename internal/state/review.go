@@ -124,7 +124,12 @@ func (d *Directory) CanReview(principal *Principal, pending *Pending) bool {
 		return true
 	}
 	requester, ok := d.FindPrincipal(pending.Request.Principal)
-	return ok && pending.isAction() && slices.ContainsFunc(d.evaluateAction(requester, pending.Request).Requirements, hasRole)
+	if !ok || !pending.isAction() {
+		return false
+	}
+	// A listing asks this of every pending request, and the scopes rule most of them out.
+	request := d.newActionRequest(requester, pending.Request)
+	return d.Policy().MayRequire(request, hasRole) && slices.ContainsFunc(d.Policy().Evaluate(request).Requirements, hasRole)
 }
 
 func (e *executor) decideReviewOrCancel(principal *Principal, request *certificate.Request) certificate.Decision {
