@@ -72,10 +72,16 @@ type tenure struct {
 	startedAt time.Duration
 }
 
+func newLivenessRun(strategy *Strategy, trace io.Writer) *livenessRun {
+	return &livenessRun{
+		simulation: allocateSimulation(Config{Seed: strategy.Seed, MemberCount: strategy.MemberCount, Trace: trace}),
+		strategy:   strategy, outcome: Outcome{Scores: make(map[Class]Score)},
+	}
+}
+
 // RunStrategy simulates strategy, which must be valid. A run that ctx ends has the scores so far.
 func RunStrategy(ctx context.Context, strategy *Strategy, trace io.Writer) *Outcome {
-	r := &livenessRun{simulation: allocateSimulation(Config{Seed: strategy.Seed, MemberCount: strategy.MemberCount, Trace: trace}), strategy: strategy}
-	r.outcome.Scores = make(map[Class]Score)
+	r := newLivenessRun(strategy, trace)
 	r.recoverPanic(func() {
 		r.startCouncil()
 		r.startAttack()

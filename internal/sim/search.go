@@ -88,12 +88,16 @@ type search struct {
 	parentIndex  map[string]int
 }
 
-// Search looks for the strategies with the worst waits until ctx ends or config.RunCount is reached.
-func Search(ctx context.Context, config SearchConfig) *SearchSummary {
-	s := &search{
+func newSearch(config SearchConfig) *search {
+	return &search{
 		config: config, parents: make(map[Class][]*Finding), parentIndex: make(map[string]int),
 		summary: SearchSummary{RunCountByMembers: make(map[int]int), Worst: make(map[Class]*Finding), Findings: []*Finding{}},
 	}
+}
+
+// Search looks for the strategies with the worst waits until ctx ends or config.RunCount is reached.
+func Search(ctx context.Context, config SearchConfig) *SearchSummary {
+	s := newSearch(config)
 	var workers sync.WaitGroup
 	for worker := range uint64(config.WorkerCount) {
 		workers.Go(func() {

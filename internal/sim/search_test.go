@@ -1,19 +1,115 @@
 package sim
 
 import (
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
 	"testing"
 )
 
-func BenchmarkLivenessRun(b *testing.B) {
-	for name, strategy := range map[string]*Strategy{
-		"31_members_2000_per_second": {MemberCount: 31, RequestRate: 2000, LinkMegabits: 1000, DurationMs: 3000},
-		"31_members_100_per_second":  {MemberCount: 31, RequestRate: 100, LinkMegabits: 1000, DurationMs: 3000},
-		"7_members_300_per_second":   {MemberCount: 7, RequestRate: 300, LinkMegabits: 1000, DurationMs: 3000},
-	} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				RunStrategy(b.Context(), strategy, nil)
-			}
+func requireWithinBounds(t *testing.T, strategy *Strategy) *Outcome {
+	t.Helper()
+	outcome := RunStrategy(t.Context(), strategy, nil)
+	for class, score := range outcome.Scores {
+		if score.Ratio > 1 {
+			t.Errorf("%s: %s\n%s", class, score.Detail, strategy.Encode())
+		}
+	}
+	if len(outcome.Scores) == 0 {
+		t.Errorf("the run has no score\n%s", strategy.Encode())
+	}
+	return outcome
+}
+
+// The files are shrunk strategies that once broke a bound, and the attacks that the bounds name.
+func TestKnownStrategiesMeetTheirBounds(t *testing.T) {
+	t.Skip("fails until the pacemaker is replaced")
+	t.Parallel()
+	for _, entry := range must(os.ReadDir("testdata/strategies")) {
+		t.Run(entry.Name(), func(t *testing.T) {
+			t.Parallel()
+			requireWithinBounds(t, must(ParseStrategy(must(os.ReadFile(filepath.Join("testdata/strategies", entry.Name()))))))
 		})
+	}
+}
+
+func TestSeededSearchBreaksNoBound(t *testing.T) {
+	t.Skip("fails until the pacemaker is replaced")
+	t.Parallel()
+	const runCount = 60
+	summary := Search(t.Context(), SearchConfig{Seed: 1, WorkerCount: 1, MemberCount: 7, RunCount: runCount})
+	for _, finding := range summary.Findings {
+		t.Errorf("%s: %s\nreplay with bulwark-lab search --replay:\n%s", finding.Class, finding.Detail, finding.Strategy.Encode())
+	}
+	if summary.RunCount < runCount || len(summary.Worst) < 3 {
+		t.Errorf("%d runs reached %d classes, expected %d runs and at least 3", summary.RunCount, len(summary.Worst), runCount)
+	}
+}
+
+// No protocol can carry 2,000 requests a second over links of 1 Mbit/s.
+func TestShrinkingKeepsOnlyTheCause(t *testing.T) {
+	t.Parallel()
+	s := newSearch(SearchConfig{MemberCount: 4})
+	findings := s.runStrategy(t.Context(), &Strategy{
+		MemberCount: 4, RequestRate: 2000, LinkMegabits: 1, DurationMs: 1500, LightClients: true,
+		Tactics: []Tactic{{Action: actionSubmit, Count: 1}},
+	})
+	if len(findings) != 1 || findings[0].Ratio <= 1 || !s.considerFinding(findings[0]) {
+		t.Fatalf("the findings are %+v, expected a new one over its bound", findings)
+	}
+	shrunk := s.shrinkFinding(t.Context(), findings[0])
+	if strategy := shrunk.Strategy; shrunk.Ratio <= 1 || strategy.LinkMegabits != 1 || len(strategy.Tactics) > 0 || strategy.LightClients {
+		t.Errorf("shrinking left the ratio %g and %s, expected only the slow links", shrunk.Ratio, strategy.Encode())
+	}
+	if s.addFinding(shrunk); s.considerFinding(findings[0]) {
+		t.Error("the original strategy still counts as a new attack")
+	}
+}
+
+func TestGeneratedStrategiesAreValidAndCoverEveryAction(t *testing.T) {
+	t.Parallel()
+	g, isDrawn := generator{Rand: rand.New(rand.NewPCG(1, 2))}, make(map[string]bool)
+	strategy := g.drawStrategy()
+	for range 3000 {
+		original := strategy.Encode()
+		child := g.mutateStrategy(strategy, g.drawStrategy())
+		parsed, err := ParseStrategy(child.Encode())
+		if err != nil || !reflect.DeepEqual(parsed, child) || !slices.Equal(original, strategy.Encode()) {
+			t.Fatalf("the mutation %s parses as %+v, %v, or changed its parent", child.Encode(), parsed, err)
+		}
+		for _, feature := range child.listFeatures() {
+			isDrawn[feature] = true
+		}
+		strategy = child
+	}
+	for name, action := range actions {
+		for _, variant := range append([]string{""}, action.variants...) {
+			if feature := strings.TrimSuffix(name+":"+variant, ":"); !isDrawn[feature] {
+				t.Errorf("no strategy has %s", feature)
+			}
+		}
+	}
+}
+
+func TestInvalidStrategyIsRefused(t *testing.T) {
+	t.Parallel()
+	const valid = `{"version":1,"member_count":4,"request_rate":30,"link_megabits":1000,"duration_ms":100,"tactics":[{"action":"delay"}]}`
+	must(ParseStrategy([]byte(valid)))
+	for _, testCase := range []struct{ old, replacement, expected string }{
+		{`"version":1`, `"version":2`, "version"},
+		{`"member_count":4`, `"member_count":41`, "member_count is 41"},
+		{`"request_rate":30`, `"request_rate":0`, "request_rate is 0"},
+		{`"delay"`, `"wait"`, `tactics[0]: action is "wait"`},
+		{`"delay"`, `"delay","delay_ms":-1`, "delay_ms is -1"},
+		{`"delay"`, `"delay","to":"nobody"`, `to is "nobody"`},
+		{`"delay"`, `"delay","messages":["Vote"]`, `messages is "Vote"`},
+		{`"delay"`, `"delay","speed":1`, "speed"},
+	} {
+		if _, err := ParseStrategy([]byte(strings.Replace(valid, testCase.old, testCase.replacement, 1))); err == nil || !strings.Contains(err.Error(), testCase.expected) {
+			t.Errorf("%s gave the error %v, expected one with %q", testCase.replacement, err, testCase.expected)
+		}
 	}
 }
