@@ -20,6 +20,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/sim"
+	"github.com/bulwark-council/bulwark/internal/textfile"
 )
 
 type searchOptions struct {
@@ -74,7 +75,7 @@ func (o *searchOptions) prepare() error {
 	if err := checkMemberCount(o.config.MemberCount); err != nil || o.replayPath == "" {
 		return err
 	}
-	data, err := os.ReadFile(o.replayPath)
+	data, err := textfile.Read(o.replayPath)
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,10 @@
 // committed as soon as the honest commit votes sent for it, together with the
 // Byzantine members' keys, would make a quorum, whether or not anyone assembles that QC.
 //
+// A liveness run (RunStrategy) instead has a healthy network, charges CPU time and
+// bandwidth, and compares each honest request's wait with its bound while the
+// attacker follows a Strategy. Search looks for the strategies with the worst waits.
+//
 // Nothing here may iterate over a map, read a real clock or start a goroutine
 // in a way that affects a run. docs/simulator.md lists the faults and checks.
 package sim

@@ -46,7 +46,7 @@ func TestForwardedObsoleteInputsDoNotDelayRequests(t *testing.T) {
 				go func() {
 					exit <- member.Run(ctx, member.Options{Directory: path, Logger: slog.New(slog.DiscardHandler), Interceptor: interceptor})
 				}()
-				defer func() { cancel(); <-exit }()
+				defer func() { cancel(); _ = <-exit }()
 				network := <-interceptor.networks
 
 				statement := certificate.Statement{Kind: certificate.KindRejoin, Epoch: 0}

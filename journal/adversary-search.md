@@ -1,0 +1,1 @@
+# Searching for attacks on liveness
