@@ -51,6 +51,36 @@ func (g generator) drawStrategy() *Strategy {
 	return strategy
 }
 
+// listSingleTactics returns one tactic for each action and variant.
+func listSingleTactics() (tactics []Tactic) {
+	for _, name := range listKeys(actions) {
+		for _, variant := range append([]string{""}, actions[name].variants...) {
+			tactics = append(tactics, Tactic{Action: name, Variant: variant})
+		}
+	}
+	return tactics
+}
+
+// drawSingleTacticStrategy returns a cheap strategy in which every Byzantine member
+// applies tactic's action and variant to every peer, always and at a high rate.
+func (g generator) drawSingleTacticStrategy(tactic Tactic, placement string) *Strategy {
+	for _, name := range actions[tactic.Action].fields {
+		switch name {
+		case "To", "Size", "SetSize":
+		case "IntervalMs":
+			tactic.IntervalMs = pick(g, 10, 20, 50)
+		case "Count":
+			tactic.Count = g.drawLogInt(64, maxItemCount)
+		default:
+			g.redrawField(&tactic, name)
+		}
+	}
+	return &Strategy{
+		Version: strategyVersion, Seed: g.Uint64N(1 << 32), MemberCount: cmp.Or(g.memberCount, 7), Byzantine: placement,
+		RequestRate: 30, LinkMegabits: 1000, DurationMs: 1500, Tactics: []Tactic{tactic},
+	}
+}
+
 func (g generator) drawRestart() *Restart {
 	return &Restart{Member: pick(g, "one", "one", "one", "leader", "next_leader"), StartMs: g.IntN(1000), DowntimeMs: g.drawLogInt(20, 2000)}
 }

@@ -51,6 +51,9 @@ const (
 	tacticDiscount = 0.96
 )
 
+// firstPlacements gives each action two runs with a Byzantine first leader, and two with a correct one.
+var firstPlacements = []string{"first_and_last", "last", "first", "successors"}
+
 // The severities of a score. Shrinking preserves them.
 const (
 	severityWithinBound = iota
@@ -121,13 +124,16 @@ func Search(ctx context.Context, config SearchConfig) *SearchSummary {
 
 // chooseStrategy returns the next strategy to run, or nil after the last.
 func (s *search) chooseStrategy(g generator) *Strategy {
-	const minRandomCount = 40
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.startedCount++; s.config.RunCount > 0 && s.startedCount > s.config.RunCount {
 		return nil
 	}
-	if s.startedCount <= minRandomCount || len(s.classes) == 0 || g.IntN(4) == 0 {
+	// The search begins with each action alone, so that every one has a score to improve on.
+	if tactics, index := listSingleTactics(), s.startedCount-1; index < len(tactics)*len(firstPlacements) {
+		return g.drawSingleTacticStrategy(tactics[index%len(tactics)], firstPlacements[index/len(tactics)])
+	}
+	if len(s.classes) == 0 || g.IntN(4) == 0 {
 		return g.drawStrategy()
 	}
 	child := g.mutateStrategy(s.chooseParent(g), s.chooseParent(g))
