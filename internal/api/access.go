@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,27 +16,6 @@ import (
 
 const maxCachedTokenCount = 4096
 
-// tokenCache holds the tokens whose signatures have been verified, by header value.
-type tokenCache struct {
-	mutex  sync.Mutex
-	tokens map[string]*readtoken.Token
-}
-
-func (c *tokenCache) find(header string) *readtoken.Token {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.tokens[header]
-}
-
-func (c *tokenCache) add(header string, token *readtoken.Token) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.tokens == nil || len(c.tokens) == maxCachedTokenCount {
-		c.tokens = map[string]*readtoken.Token{}
-	}
-	c.tokens[header] = token
-}
-
 // reader is an authenticated principal, with the state that authenticated it.
 type reader struct {
 	*state.Principal
@@ -47,9 +25,9 @@ type reader struct {
 // authenticateReader returns the active principal that signed the token in header.
 func (s *Server) authenticateReader(ctx context.Context, header string) (reader, error) {
 	directory := s.config.Machine.Directory()
-	token, err := s.verifyToken(header)
+	current := getCall(ctx)
+	token, err := s.verifyToken(current, header)
 	if err != nil {
-		chargeFailures(ctx, 1)
 		return reader{}, s.refuse(bulwarkv1.Reason_REASON_UNAUTHENTICATED, "%v", err)
 	}
 	// The wall clock serves while the council is halted, and the log's time if
@@ -60,9 +38,9 @@ func (s *Server) authenticateReader(ctx context.Context, header string) (reader,
 	}
 	principal, key, found := directory.FindPrincipalByKey(token.Key)
 	if found && principal.Status == state.StatusActive && key.Status == state.StatusActive {
-		return reader{principal, directory}, nil
+		s.tokens.ContainsOrAdd(header, token)
+		return reader{principal, directory}, s.chargeReader(current, principal.Name)
 	}
-	chargeFailures(ctx, 1)
 	if refusal := s.checkVoting(); refusal != nil { // the state may be out of date
 		return reader{}, s.reportRefusal(refusal)
 	}
@@ -72,19 +50,31 @@ func (s *Server) authenticateReader(ctx context.Context, header string) (reader,
 	return reader{}, s.refuse(bulwarkv1.Reason_REASON_REVOKED, "principal %s or its key is suspended or revoked", principal.Name)
 }
 
-func (s *Server) verifyToken(header string) (*readtoken.Token, error) {
-	if token := s.tokens.find(header); token != nil {
+// chargeReader has principal pay for the rest of the call, or refuses if it is over its budget.
+func (s *Server) chargeReader(current *call, principal string) error {
+	payer := s.accounts.get(principal)
+	if !payer.waitForBalance(current.ctx) {
+		return s.reportRefusal(overBudgetRefusal)
+	}
+	current.reader = payer
+	current.transferOverhead(payer)
+	return nil
+}
+
+func (s *Server) verifyToken(current *call, header string) (*readtoken.Token, error) {
+	if token, found := s.tokens.Get(header); found {
 		return token, nil
 	}
 	token, err := readtoken.Parse(header)
 	if err != nil {
 		return nil, err
 	}
-	if err := token.Verify(s.config.Council().ID(), s.config.Self); err != nil {
+	const cost = 2 * unit // two signatures
+	if err := current.connection.spend(current.ctx, cost); err != nil {
 		return nil, err
 	}
-	s.tokens.add(header, token)
-	return token, nil
+	current.overhead += cost + len(header)
+	return token, token.Verify(s.config.Council().ID(), s.config.Self)
 }
 
 func getAuthorization(ctx context.Context) string {
@@ -115,6 +105,7 @@ func (s *Server) RequireAuditor(next http.Handler) http.Handler {
 			writeError(writer, request, err)
 			return
 		}
+		getCall(request.Context()).isBulk = true
 		next.ServeHTTP(writer, request)
 	})
 }

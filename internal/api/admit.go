@@ -13,35 +13,119 @@ import (
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
-// overloadedRefusal is shared, so that shedding allocates no message.
-var overloadedRefusal = bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_OVERLOADED, "%v", mempool.ErrOverloaded)
+// These refusals are shared, so that shedding allocates no message.
+var (
+	overloadedRefusal = bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_OVERLOADED, "%v", mempool.ErrOverloaded)
+	overBudgetRefusal = bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_OVERLOADED, "the principal is over its rate limit; retry with backoff")
+)
+
+// candidate is a submission that has passed the checks that need no signature.
+type candidate struct {
+	ticket
+	input *state.Input
+	// isNew reports that the request is not ordered, waiting, expired or too costly. Only
+	// then does its principal pay, since anyone who has seen a request can send it again.
+	isNew bool
+	// intakeCost is for bytes and signatures, and totalCost adds execution.
+	intakeCost, totalCost int
+}
+
+// getSignatureCost counts the signature of request, and those of a certificate that it cites.
+func getSignatureCost(request *certificate.Request) int {
+	const signaturesPerUnit = 3
+	return unit * (1 + len(request.Certificate)/len(certificate.Signature{})/signaturesPerUnit)
+}
 
 // admitSubmissions passes the valid submissions to the backend, and posts refusals for the
-// others. The cheap checks come before the signatures.
-func (s *Server) admitSubmissions(ctx context.Context, box *outbox, submissions []*bulwarkv1.Submission) {
+// others. It waits while the connection is in debt, and fails only if the call ends first.
+func (s *Server) admitSubmissions(ctx context.Context, box *outbox, submissions []*bulwarkv1.Submission) error {
 	s.metrics.submissions.Add(float64(len(submissions)))
-	now, notReady, failureCount := time.Now(), s.checkVoting(), 0
-	inputs, tickets := make([]*state.Input, 0, len(submissions)), make([]ticket, 0, len(submissions))
-	for _, submission := range submissions {
-		t := ticket{outbox: box, tag: submission.GetTag(), receivedAt: now}
-		input, err := state.NewRequestInput(submission.GetRequest())
-		switch {
-		case err != nil:
-			failureCount++
-			t.post(outcome{refusal: explainError(err)})
-		case notReady != nil:
-			t.post(outcome{refusal: notReady})
-		case isSheddable(input.Request()) && s.waiters.isShed(input.Principal(), now):
-			t.post(outcome{refusal: overloadedRefusal})
-		default:
-			t.key, t.idTime = input.Key(), input.Request().ID.Time()
-			inputs, tickets = append(inputs, input), append(tickets, t)
+	current, receivedAt := getCall(ctx), time.Now()
+	if len(submissions) == 0 {
+		return current.connection.spend(ctx, messageCost)
+	}
+	for len(submissions) > 0 {
+		count := len(submissions)
+		if !current.connection.isSigned.Load() {
+			count = 1 // one valid signature gets the others out of the budget of unsigned connections
 		}
+		candidates, cost := s.selectCandidates(current.connection, ticket{outbox: box, receivedAt: receivedAt}, submissions[:count])
+		if err := current.connection.spend(ctx, cost); err != nil {
+			return err
+		}
+		if len(candidates) > 0 {
+			s.submitAuthentic(current, candidates)
+		}
+		submissions = submissions[count:]
 	}
-	if len(inputs) > 0 {
-		failureCount += s.submitAuthentic(inputs, tickets)
+	return nil
+}
+
+// selectCandidates refuses what it can without verifying a signature, and returns
+// the rest with the cost that the connection has yet to pay.
+func (s *Server) selectCandidates(conn *connection, t ticket, submissions []*bulwarkv1.Submission) (candidates []candidate, cost int) {
+	now, notReady := time.Now(), s.checkVoting()
+	// pendingCosts holds what the earlier candidates will cost each principal.
+	pendingCosts := map[string]int{}
+	for _, submission := range submissions {
+		t.tag = submission.GetTag()
+		input, err := state.NewRequestInput(submission.GetRequest())
+		if err != nil {
+			cost += unit
+			t.post(outcome{refusal: explainError(err)})
+			continue
+		}
+		request, size := input.Request(), len(submission.GetRequest())
+		t.key, t.idTime = input.Key(), request.ID.Time()
+		next := candidate{ticket: t, input: input, intakeCost: size + getSignatureCost(request)}
+		refusal := notReady
+		if refusal == nil {
+			refusal = s.checkBudgets(conn, &next, pendingCosts[request.Principal], now)
+		}
+		switch {
+		case refusal != nil:
+			cost += messageCost - size*7/8 // parsing costs far less than the price of the bytes
+			t.post(outcome{refusal: refusal})
+			continue
+		case next.isNew:
+			cost += getSignatureCost(request)
+			pendingCosts[request.Principal] += next.totalCost
+		case !conn.isSigned.Load():
+			cost += getRetryCost(request)
+		}
+		candidates = append(candidates, next)
 	}
-	chargeFailures(ctx, failureCount)
+	return candidates, cost
+}
+
+func getRetryCost(request *certificate.Request) int { return getSignatureCost(request) + turnCost/2 }
+
+// checkBudgets sets the cost of next, and refuses it if that cannot be paid. It charges
+// the principal nothing, since the signature may be forged.
+func (s *Server) checkBudgets(conn *connection, next *candidate, pendingCost int, now time.Time) *bulwarkv1.Refusal {
+	request := next.input.Request()
+	if isSheddable(request) && s.waiters.isShed(request.Principal, now) {
+		return overloadedRefusal
+	}
+	next.isNew = !s.waiters.hasSubmission(next.key) && s.config.Machine.IsNewRequest(next.input, certificate.TimestampOf(now))
+	if !next.isNew {
+		if conn.isSigned.Load() && !conn.trySpend(getRetryCost(request)) {
+			return overloadedRefusal
+		}
+		return nil
+	}
+	next.totalCost = s.config.Machine.GetCost(next.input) * unit
+	if !s.canAfford(request, pendingCost+next.totalCost, now) {
+		return overBudgetRefusal
+	}
+	return nil
+}
+
+func (s *Server) canAfford(request *certificate.Request, cost int, now time.Time) bool {
+	if isSheddable(request) {
+		cost += principalReserve
+	}
+	return s.accounts.getBalance(request.Principal, now) >= cost
 }
 
 // isSheddable reports whether request certainly has no claim on reserved capacity.
@@ -49,41 +133,75 @@ func isSheddable(request *certificate.Request) bool {
 	return request.Kind == certificate.RequestAction && !request.Urgent
 }
 
-// submitAuthentic submits the inputs that authenticate, and counts the others.
-func (s *Server) submitAuthentic(inputs []*state.Input, tickets []ticket) (failureCount int) {
+// submitAuthentic verifies the candidates, and submits those that pass.
+func (s *Server) submitAuthentic(current *call, candidates []candidate) {
+	inputs := make([]*state.Input, len(candidates))
+	for i := range candidates {
+		inputs[i] = candidates[i].input
+	}
 	errs := s.authenticator.authenticateInputs(inputs)
-	s.metrics.authenticateSeconds.Observe(time.Since(tickets[0].receivedAt).Seconds())
+	s.metrics.authenticateSeconds.Observe(time.Since(candidates[0].receivedAt).Seconds())
 	directory := s.config.Machine.Directory()
 	accepted := make([]*state.Input, 0, len(inputs))
-	for i, input := range inputs {
+	for i := range candidates {
+		next, status := &candidates[i], getSignerStatus(directory, inputs[i].Request())
 		if errors.Is(errs[i], state.ErrStaleCertificate) {
-			input, errs[i] = s.proveApproval(input, errs[i])
+			current.connection.addCredit(-next.intakeCost - turnCost) // for a proof from the disk, and its verification
+			next.input, errs[i] = s.proveApproval(next.input, errs[i])
 		}
-		t, status := tickets[i], getSignerStatus(directory, input.Request())
 		switch {
 		case errs[i] != nil:
-			failureCount++
 			// A retry of a redemption may carry a certificate that has since been superseded.
-			t.post(outcome{refusal: explainError(errs[i]), needsLookup: errors.Is(errs[i], state.ErrStaleCertificate)})
+			next.post(outcome{refusal: explainError(errs[i]), needsLookup: errors.Is(errs[i], state.ErrStaleCertificate)})
 		case status == state.StatusRevoked:
-			failureCount++
-			t.post(outcome{needsLookup: true, refusal: bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_REVOKED,
-				"principal %s or its key is revoked", input.Principal())})
+			next.post(outcome{needsLookup: true, refusal: bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_REVOKED,
+				"principal %s or its key is revoked", next.input.Principal())})
 		// A suspension can end while some member still holds the request, so a
 		// refusal would not be final. The request is ordered, and so permanently denied.
 		case status == state.StatusSuspended && !s.suspendedLimiter.Allow():
-			failureCount++
-			t.post(outcome{refusal: overloadedRefusal})
-		case !s.waiters.add(waiter{ticket: t}):
-			t.post(outcome{refusal: overloadedRefusal})
-		default:
-			accepted = append(accepted, input)
+			next.post(outcome{refusal: overloadedRefusal})
+		case s.addWaiter(current, next, status == state.StatusActive):
+			accepted = append(accepted, next.input)
+		}
+		if errs[i] != nil || status != state.StatusActive {
+			current.connection.addCredit(-turnCost)
 		}
 	}
 	if len(accepted) > 0 {
 		s.config.Backend.Submit(accepted)
 	}
-	return failureCount
+}
+
+// addWaiter charges for an authentic request and registers its ticket, or else refuses it.
+// An inactive key may be stolen, so its principal does not pay.
+func (s *Server) addWaiter(current *call, next *candidate, isActive bool) bool {
+	added, request := waiter{ticket: next.ticket}, next.input.Request()
+	switch {
+	case !isActive:
+	case !next.isNew:
+		current.connection.isSigned.Store(true)
+	case s.waiters.hasSubmission(next.key): // a copy was verified at the same time
+		current.connection.addCredit(-turnCost / 2)
+	default:
+		payer, isAffordable := s.accounts.get(request.Principal), s.canAfford(request, next.totalCost, time.Now())
+		spentCost := min(next.totalCost, next.intakeCost)
+		payer.charge(spentCost)
+		current.transferOverhead(payer)
+		current.connection.transfer(payer, next.intakeCost+messageCost/4) // with the framing
+		if !isAffordable {                                                // other connections have spent the balance
+			next.post(outcome{refusal: overBudgetRefusal})
+			return false
+		}
+		added.payer, added.executionCost = payer, next.totalCost-spentCost
+	}
+	if !s.waiters.add(added) {
+		next.post(outcome{refusal: overloadedRefusal})
+		return false
+	}
+	if added.executionCost > 0 {
+		added.payer.charge(added.executionCost)
+	}
+	return true
 }
 
 // getSignerStatus returns the status of the request's principal or key, whichever is less active.

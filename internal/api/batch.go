@@ -21,7 +21,7 @@ type authenticationJob struct {
 }
 
 func newBatchAuthenticator(authenticate func([]*state.Input) []error, workerCount int) *batchAuthenticator {
-	return &batchAuthenticator{authenticate, make(semaphore, workerCount), make(chan *authenticationJob, maxCallCount)}
+	return &batchAuthenticator{authenticate, make(semaphore, workerCount), make(chan *authenticationJob, maxOpenCount)}
 }
 
 // authenticateInputs returns the error of each input.

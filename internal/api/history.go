@@ -105,11 +105,12 @@ func describePending(caller reader, request *certificate.Request, progress *bulw
 // It holds a read slot for one step at a time, so a long search delays no other read.
 func (s *Server) findCitations(ctx context.Context, key certificate.RequestKey, startIndex uint64, isFinal func(logstore.Position) bool) (citations []uint64, _ error) {
 	for {
-		if ctx.Err() != nil || !s.readSlots.acquire(ctx) {
+		release, hasSlot := s.readSlots.acquire(ctx)
+		if !hasSlot {
 			return nil, s.reportRefusal(overloadedRefusal)
 		}
 		indexes, end, err := s.config.Store.FindCitations(ctx, key, startIndex)
-		s.readSlots.release()
+		release()
 		if errors.Is(err, logstore.ErrOutOfRange) {
 			return citations, nil
 		} else if err != nil {

@@ -2,154 +2,134 @@ package api
 
 import (
 	"context"
-	"crypto/tls"
-	"net"
-	"net/netip"
-	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
-	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
+	"github.com/bulwark-council/bulwark/internal/state"
 )
 
+// All work is paid for by the connection before it is done. Work that proves to be
+// a principal's own, a new request or a read, is then refunded and charged to that
+// principal. So what a connection keeps paying for is overhead and refused input.
+// journal/api-port.md has the reasons.
+
+// Costs are in bytes. A unit is that of state.Machine.GetCost: 1 KiB, or 100 µs of one core.
 const (
-	maxConnectionCount = 4096
-	// maxHostConnectionCount keeps one remote host from taking every connection.
-	maxHostConnectionCount = 512
-	// Every client reconnects at once after a fault. Pacing their TLS handshakes leaves
-	// consensus the CPU and the link, and one host holds few positions in the queue.
-	handshakesPerSecond   = 500
-	handshakeBurst        = 32
-	maxHostHandshakeCount = 16
-	// A connection whose input fails verification more often than this is read
-	// more slowly, which bounds its cost to a few percent of a core.
-	failuresPerSecond = 500
-	failureBurst      = bulwarkv1.MaxSubmissionCount
+	unit     = 1 << 10
+	unitTime = 100 * time.Microsecond
+	// callCost covers the headers and the handler of a call, and messageCost a read from the socket.
+	callCost    = unit
+	messageCost = unit / 8
+	// turnCost is that of a TLS handshake, and the most that one turn draws from a fairBudget.
+	// It is also added for an invalid signature, which spoils a batch, and for the proof of a retry.
+	turnCost = 4 * unit
+)
+
+// Budgets, in cost a second.
+const (
+	// unsignedRate is for all connections that have shown no valid signature, and
+	// signedRate for all others. Each has a burst of a quarter of a second.
+	unsignedRate = 2000 * unit
+	signedRate   = 5000 * unit
+	// A new connection has initialCredit, for its first requests. Credit returns to
+	// that level at idleRate, which pays for the pings of an idle stream.
+	initialCredit = 24 * unit
+	idleRate      = unit / 4
+	// principalRate is twice the incident load of the whole council. The burst is one second.
+	principalRate = 4000 * unit
+	// A principal's ordinary actions leave principalReserve of the burst to its other
+	// requests, and its reads leave twice that.
+	principalReserve = state.MaxInputCost * unit
+	// remoteRate, a third of a 100 Mbit/s link, is for the read responses that all members
+	// of a site send to clients whose round trip is at least remoteRoundTrip.
+	remoteRate      = 4 << 20
+	remoteRoundTrip = 2 * time.Millisecond
 	// These limit the denials that suspended keys, which may be stolen, add to the log through one member.
 	suspendedPerSecond = 20
 	suspendedBurst     = 100
-	// slotTimeout bounds the wait for a semaphore.
+)
+
+const (
+	// maxOpenCount bounds the connections, and separately the calls in progress.
+	maxOpenCount = 4096
+	// maxAccountCount bounds the principals that have a limiter. One without has its whole burst.
+	maxAccountCount = 1 << 14
+	// slotTimeout bounds the wait of a read for its principal's budget, and for a slot.
 	slotTimeout = time.Second
 )
 
-type semaphore chan struct{}
+// account is the budget of one principal at this member.
+type account struct {
+	principal string
+	limiter   *rate.Limiter
+}
 
-func (s semaphore) tryAcquire() bool {
+// accountTable is safe for concurrent use.
+type accountTable struct{ cache *lru.Cache[string, *account] }
+
+func newAccountTable() accountTable { return accountTable{newCache[*account](maxAccountCount)} }
+
+func newCache[V any](size int) *lru.Cache[string, V] {
+	cache, _ := lru.New[string, V](size) // fails only for a size below 1
+	return cache
+}
+
+// get must be called only for a principal whose signature has been verified.
+func (t accountTable) get(principal string) *account {
+	if found, ok := t.cache.Get(principal); ok {
+		return found
+	}
+	created := &account{principal, rate.NewLimiter(principalRate, principalRate)}
+	if found, ok, _ := t.cache.PeekOrAdd(principal, created); ok {
+		return found
+	}
+	return created
+}
+
+// getBalance charges nothing, so principal may be an unverified name.
+func (t accountTable) getBalance(principal string, now time.Time) int {
+	if found, ok := t.cache.Peek(principal); ok {
+		return int(found.limiter.TokensAt(now))
+	}
+	return principalRate
+}
+
+// charge takes cost even if that leaves a debt. A negative cost is a refund.
+func (a *account) charge(cost int) { a.limiter.ReserveN(time.Now(), min(cost, principalRate)) }
+
+// waitForBalance reports whether the balance is enough for a read within slotTimeout.
+func (a *account) waitForBalance(ctx context.Context) bool {
+	delay := time.Duration((2*principalReserve - a.limiter.Tokens()) / principalRate * float64(time.Second))
+	if delay <= 0 || delay > slotTimeout {
+		return delay <= 0
+	}
 	select {
-	case s <- struct{}{}:
+	case <-time.After(delay):
 		return true
-	default:
+	case <-ctx.Done():
 		return false
 	}
 }
 
-// acquire waits up to slotTimeout, in arrival order.
-func (s semaphore) acquire(ctx context.Context) bool {
-	select {
-	case s <- struct{}{}:
-		return true
-	case <-time.After(slotTimeout):
-	case <-ctx.Done():
+// readSlots bounds the concurrent reads of one kind, so that they leave cores to consensus.
+type readSlots struct{ semaphore *fairSemaphore }
+
+// acquire waits for the caller's budget and turn. release charges the caller for the time.
+func (s readSlots) acquire(ctx context.Context) (release func(), ok bool) {
+	caller := getCall(ctx)
+	if ctx.Err() != nil || caller.reader != nil && !caller.reader.waitForBalance(ctx) {
+		return nil, false
 	}
-	return false
-}
-
-func (s semaphore) release() { <-s }
-
-type failureLimiterKey struct{}
-
-func addFailureLimiter(ctx context.Context, _ net.Conn) context.Context {
-	return context.WithValue(ctx, failureLimiterKey{}, rate.NewLimiter(failuresPerSecond, failureBurst))
-}
-
-// chargeFailures blocks while the caller's connection exceeds its rate of invalid input.
-func chargeFailures(ctx context.Context, count int) {
-	if limiter, ok := ctx.Value(failureLimiterKey{}).(*rate.Limiter); ok && count > 0 {
-		_ = limiter.WaitN(ctx, count) // fails only when the call ends first
-	}
-}
-
-// limitedListener closes the connections that exceed the limits.
-type limitedListener struct {
-	net.Listener
-	gauge      prometheus.Gauge
-	handshakes *rate.Limiter
-
-	mutex sync.Mutex
-	count int
-	hosts map[netip.Addr]*remoteHost
-}
-
-type remoteHost struct {
-	connectionCount int
-	handshakeSlots  semaphore
-}
-
-func newLimitedListener(listener net.Listener, gauge prometheus.Gauge) *limitedListener {
-	return &limitedListener{
-		Listener: listener, gauge: gauge, handshakes: rate.NewLimiter(handshakesPerSecond, handshakeBurst), hosts: map[netip.Addr]*remoteHost{},
-	}
-}
-
-func (l *limitedListener) Accept() (net.Conn, error) {
-	for {
-		conn, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		address, _ := netip.ParseAddrPort(conn.RemoteAddr().String()) // other networks count as one host
-		if host := l.adjustCount(address.Addr(), 1); host != nil {
-			return &limitedConn{conn, host, sync.OnceFunc(func() { l.adjustCount(address.Addr(), -1) })}, nil
-		}
-		conn.Close()
-	}
-}
-
-// adjustCount returns nil if the result would exceed a limit.
-func (l *limitedListener) adjustCount(address netip.Addr, delta int) *remoteHost {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	host := l.hosts[address]
-	if host == nil {
-		host = &remoteHost{handshakeSlots: make(semaphore, maxHostHandshakeCount)}
-	}
-	if l.count+delta > maxConnectionCount || host.connectionCount+delta > maxHostConnectionCount && !address.IsLoopback() {
-		return nil
-	}
-	l.count += delta
-	l.gauge.Set(float64(l.count))
-	l.hosts[address] = host
-	if host.connectionCount += delta; host.connectionCount == 0 {
-		delete(l.hosts, address)
-	}
-	return host
-}
-
-// paceHandshake is a tls.Config.GetConfigForClient that keeps the configuration. It
-// runs after the client's hello and before any key exchange, so a silent client holds nothing.
-func (l *limitedListener) paceHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	ctx, cancel := context.WithTimeout(hello.Context(), handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, slotTimeout)
 	defer cancel()
-	if conn, ok := hello.Conn.(*limitedConn); ok {
-		select {
-		case conn.host.handshakeSlots <- struct{}{}:
-			defer conn.host.handshakeSlots.release()
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+	if s.semaphore.acquire(ctx, caller.getOwner(), 0) != nil {
+		return nil, false
 	}
-	return nil, l.handshakes.Wait(ctx)
-}
-
-type limitedConn struct {
-	net.Conn
-	host    *remoteHost
-	release func()
-}
-
-func (c *limitedConn) Close() error {
-	c.release()
-	return c.Conn.Close()
+	startedAt := time.Now()
+	return func() {
+		s.semaphore.release()
+		caller.chargeTime(time.Since(startedAt))
+	}, true
 }

@@ -1,9 +1,11 @@
 package api
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/tls"
 	"net"
+	"net/http/httptest"
 	"net/netip"
 	"sync"
 	"testing"
@@ -13,29 +15,49 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/chaintest"
 	"github.com/bulwark-council/bulwark/internal/pinning"
 	"github.com/bulwark-council/bulwark/internal/require"
 )
+
+type addressedConn struct {
+	net.Conn
+	address string
+}
+
+func (c addressedConn) RemoteAddr() net.Addr {
+	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(netip.MustParseAddr(c.address), 1))
+}
+
+func newTestListener() *meteredListener {
+	return newMeteredListener(nil, prometheus.NewGauge(prometheus.GaugeOpts{Name: "connections"}))
+}
+
+// connectFrom returns both ends of an in-memory connection that claims to be from address.
+func connectFrom(listener *meteredListener, address string) (serverSide *connection, clientSide net.Conn) {
+	clientSide, socket := net.Pipe()
+	return listener.addConnection(addressedConn{socket, address}), clientSide
+}
 
 func TestHandshakesArePacedAndFairBetweenHosts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 		keyring, err := pinning.NewKeyring([]ed25519.PrivateKey{key})
 		require.NoError(t, err)
-		listener := newLimitedListener(nil, prometheus.NewGauge(prometheus.GaugeOpts{Name: "connections"}))
+		listener := newTestListener()
 		config := keyring.NewServerConfig(nil)
 		config.GetConfigForClient, config.SessionTicketsDisabled = listener.paceHandshake, true
 		runHandshake := func(address string) {
-			clientSide, serverSide := net.Pipe()
+			serverSide, clientSide := connectFrom(listener, address)
 			defer clientSide.Close()
-			conn := &limitedConn{Conn: serverSide, host: listener.adjustCount(netip.MustParseAddr(address), 1)}
-			go func() { _ = tls.Server(conn, config).Handshake() }() // the client reports a failure
+			go func() { _ = tls.Server(serverSide, config).Handshake() }() // the client reports a failure
 			if err := tls.Client(clientSide, pinning.NewClientConfig(certificate.PublicKeyOf(key))).Handshake(); err != nil {
 				t.Errorf("handshake from %s: %v", address, err)
 			}
 		}
 
-		const stormCount = handshakeBurst + handshakesPerSecond/2
+		const handshakesPerSecond = 500
+		const stormCount = handshakesPerSecond/4 + handshakesPerSecond/2 // the burst, and half a second
 		start := time.Now()
 		var storm sync.WaitGroup
 		for range stormCount {
@@ -43,12 +65,120 @@ func TestHandshakesArePacedAndFairBetweenHosts(t *testing.T) {
 		}
 		synctest.Wait()
 		runHandshake("192.0.2.2")
-		if waited, limit := time.Since(start), (maxHostHandshakeCount+2)*time.Second/handshakesPerSecond; waited > limit {
+		if waited, limit := time.Since(start), 3*time.Second/handshakesPerSecond; waited > limit {
 			t.Errorf("another host waited %s, expected at most %s", waited, limit)
 		}
 		storm.Wait()
-		if elapsed := time.Since(start); elapsed < time.Second/2 {
+		if elapsed := time.Since(start); elapsed < time.Second/2-time.Microsecond {
 			t.Errorf("%d handshakes took %s, expected at least 500ms", stormCount, elapsed)
+		}
+	})
+}
+
+func TestFullTablesEvictFromTheLargestOwner(t *testing.T) {
+	listener := newTestListener()
+	idle, _ := connectFrom(listener, "192.0.2.1")
+	gateway, _ := connectFrom(listener, "2001:db8::1")
+	listener.offerOwner(gateway, "hostile")
+	for i := range 2 * maxOpenCount {
+		hostile, _ := connectFrom(listener, netip.AddrFrom16([16]byte{0x20, 0x01, 0x0d, 0xb8, 14: byte(i >> 8), 15: byte(i)}).String())
+		if i%2 == 0 {
+			listener.offerOwner(hostile, "hostile")
+		}
+		listener.startCall(hostile)
+		listener.startCall(hostile)
+		if i == 10 {
+			listener.offerOwner(gateway, "honest")
+		}
+	}
+	fresh, _ := connectFrom(listener, "2001:db8::2")
+	for name, conn := range map[string]*connection{"idle": idle, "gateway": gateway, "fresh": fresh} {
+		if !listener.startCall(conn) || conn.lifetime.Err() != nil {
+			t.Errorf("the %s connection cannot start a call", name)
+		}
+	}
+	for range 2 * maxOpenCount {
+		connectFrom(listener, "192.0.2.2")
+	}
+	if listener.connectionCount != maxOpenCount || listener.callCount > maxOpenCount || idle.lifetime.Err() != nil || gateway.lifetime.Err() != nil {
+		t.Errorf("%d connections and %d calls, expected %d at most; errors of the honest connections: %v, %v",
+			listener.connectionCount, listener.callCount, maxOpenCount, idle.lifetime.Err(), gateway.lifetime.Err())
+	}
+}
+
+func newReadCall(t *testing.T, server *Server, listener *meteredListener, principal string) *call {
+	conn, _ := connectFrom(listener, "192.0.2.1")
+	conn.isSigned.Store(true)
+	created := &call{ResponseWriter: httptest.NewRecorder(), server: server, connection: conn, reader: server.accounts.get(principal)}
+	created.ctx = context.WithValue(t.Context(), callKey{}, created)
+	return created
+}
+
+func TestReadSlotsAreFairAndChargeForTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readTime = 50 * time.Millisecond
+		server, listener, slots := &Server{accounts: newAccountTable()}, newTestListener(), readSlots{newFairSemaphore(1)}
+		read := func(principal string) bool {
+			release, ok := slots.acquire(newReadCall(t, server, listener, principal).ctx)
+			if ok {
+				time.Sleep(readTime)
+				release()
+			}
+			return ok
+		}
+		var flood sync.WaitGroup
+		for range 200 {
+			flood.Go(func() { read("hostile") })
+		}
+		synctest.Wait()
+		startedAt := time.Now()
+		if ok := read("honest"); !ok || time.Since(startedAt) > 3*readTime {
+			t.Errorf("the read succeeded: %t, after %s; expected success within %s", ok, time.Since(startedAt), 3*readTime)
+		}
+		flood.Wait()
+
+		startedAt = time.Now()
+		for range 200 {
+			read("sequential")
+		}
+		if busyFraction := 200 * readTime.Seconds() / time.Since(startedAt).Seconds(); busyFraction > 0.45 {
+			t.Errorf("one principal held a slot for %.2f of the time, expected about 0.4", busyFraction)
+		}
+	})
+}
+
+func TestRemoteReadersShareAThirdOfTheLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		council, siteSize := chaintest.New(t, 31).Council, 0
+		for _, member := range council.Membership().Members() {
+			if member.Site == council.Membership().Members()[0].Site {
+				siteSize++
+			}
+		}
+		server := &Server{
+			config: Config{Council: func() *certificate.Council { return council }}, accounts: newAccountTable(), remoteBudget: newFairBudget(remoteRate, 4*turnCost),
+		}
+		listener := newTestListener()
+		measureWrite := func(principal string, isRemote bool, size int) time.Duration {
+			startedAt, current := time.Now(), newReadCall(t, server, listener, principal)
+			current.connection.isRemote, current.isBulk = isRemote, true
+			_, err := current.Write(make([]byte, size))
+			require.NoError(t, err)
+			return time.Since(startedAt)
+		}
+		const streamCount, streamSize = 16, 1 << 18
+		startedAt := time.Now()
+		var auditor sync.WaitGroup
+		for range streamCount {
+			auditor.Go(func() { measureWrite("auditor", true, streamSize) })
+		}
+		synctest.Wait()
+		if local, small := measureWrite("auditor", false, streamSize), measureWrite("engineer", true, 3000); local > 0 || small > 100*time.Millisecond {
+			t.Errorf("a local bulk read took %s and a small remote read %s, expected 0s and at most 100ms", local, small)
+		}
+		auditor.Wait()
+		if megabits := float64(siteSize) * streamCount * streamSize * 8e-6 / time.Since(startedAt).Seconds(); megabits < 30 || megabits > 35 {
+			t.Errorf("the %d members of the site would send %.1f Mbit/s, expected 30 to 35", siteSize, megabits)
 		}
 	})
 }

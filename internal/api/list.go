@@ -26,10 +26,11 @@ func (s service) ListPending(ctx context.Context, message *bulwarkv1.ListPending
 // findPendingPage returns the indexes of a page and of the entry after it. It
 // holds a slot, because finding whether the caller can review may evaluate the policy.
 func (s *Server) findPendingPage(ctx context.Context, caller reader, startIndex uint64) (indexes []uint64, ok bool) {
-	if !s.readSlots.acquire(ctx) {
+	release, hasSlot := s.readSlots.acquire(ctx)
+	if !hasSlot {
 		return nil, false
 	}
-	defer s.readSlots.release()
+	defer release()
 	for pending := range caller.directory.IteratePending(startIndex) {
 		if len(indexes) > maxPageLength || ctx.Err() != nil {
 			break

@@ -68,10 +68,11 @@ func (s *Server) lookUpRetry(ctx context.Context, o outcome) outcome {
 
 // proveLatest proves the decision for a request, or else its pending entry.
 func (s *Server) proveLatest(ctx context.Context, key certificate.RequestKey, idTime certificate.Timestamp) (*certificate.Certificate, *bulwarkv1.Refusal) {
-	if !s.readSlots.acquire(ctx) {
+	release, hasSlot := s.readSlots.acquire(ctx)
+	if !hasSlot {
 		return nil, overloadedRefusal
 	}
-	defer s.readSlots.release()
+	defer release()
 	notCurrent := s.checkCurrent() // first, because the member may catch up during the lookup
 	indexes, err := s.config.Store.Lookup(key, idTime)
 	if err != nil {

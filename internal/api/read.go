@@ -55,7 +55,7 @@ func (s service) Get(ctx context.Context, message *bulwarkv1.GetRequest) (*bulwa
 
 // waitForDecision returns when request is decided, or after waitTimeout.
 func (s *Server) waitForDecision(ctx context.Context, request *certificate.Request) error {
-	watcher := waiter{ticket{outbox: newOutbox(), key: request.Key(), receivedAt: time.Now()}, true}
+	watcher := waiter{ticket: ticket{outbox: newOutbox(), key: request.Key(), receivedAt: time.Now()}, isWatcher: true}
 	if !s.waiters.add(watcher) {
 		return s.reportRefusal(overloadedRefusal)
 	}
@@ -83,10 +83,11 @@ func (s *Server) parseProved(proved *certificate.Certificate) (*certificate.Entr
 
 // proveOld is proveEntry for an entry that is probably on disk.
 func (s *Server) proveOld(ctx context.Context, index uint64) (*certificate.Certificate, error) {
-	if !s.readSlots.acquire(ctx) {
+	release, hasSlot := s.readSlots.acquire(ctx)
+	if !hasSlot {
 		return nil, s.reportRefusal(overloadedRefusal)
 	}
-	defer s.readSlots.release()
+	defer release()
 	proved, refusal := s.proveEntry(ctx, index)
 	if refusal != nil {
 		return nil, s.reportRefusal(refusal)
@@ -188,10 +189,11 @@ func (s service) DryRun(ctx context.Context, message *bulwarkv1.DryRunRequest) (
 	if request.Principal != caller.Name {
 		return nil, s.refuse(bulwarkv1.Reason_REASON_PERMISSION_DENIED, "%s cannot evaluate a request of %s", caller.Name, request.Principal)
 	}
-	if !s.readSlots.acquire(ctx) {
+	release, hasSlot := s.readSlots.acquire(ctx)
+	if !hasSlot {
 		return nil, s.reportRefusal(overloadedRefusal)
 	}
-	defer s.readSlots.release()
+	defer release()
 	explanation, err := caller.directory.Explain(request, caller.directory.Time())
 	if err != nil {
 		return nil, s.reportRefusal(explainError(err))

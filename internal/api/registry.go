@@ -53,10 +53,11 @@ func readRegistryPage[T any, M proto.Message](ctx context.Context, s service, re
 	if !caller.HasRole(certificate.RoleAdministrator) && !caller.HasRole(certificate.RoleAuditor) {
 		return nil, "", s.refuse(bulwarkv1.Reason_REASON_PERMISSION_DENIED, "listing principals or resources needs the role %s or %s", certificate.RoleAdministrator, certificate.RoleAuditor)
 	}
-	if !s.readSlots.acquire(ctx) {
+	release, hasSlot := s.readSlots.acquire(ctx)
+	if !hasSlot {
 		return nil, "", s.reportRefusal(overloadedRefusal)
 	}
-	defer s.readSlots.release()
+	defer release()
 	pageLength, size := int(min(cmp.Or(request.GetPageSize(), maxRegistryPageLength), maxRegistryPageLength)), 0
 	for item := range iterate(caller.directory, request.GetStartName()) {
 		if len(page) == pageLength || size >= maxRegistryPageSize {

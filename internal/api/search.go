@@ -76,10 +76,11 @@ func (s *Server) findScanRange(message *bulwarkv1.SearchRequest) (first, end uin
 // scanLog returns the indexes of matching entries in descending order, and the
 // end index that continues the scan, or 0.
 func (s *Server) scanLog(ctx context.Context, message *bulwarkv1.SearchRequest, isMatch func(uint64, *certificate.Entry) bool) (indexes []uint64, nextIndex uint64, _ *bulwarkv1.Refusal) {
-	if !s.scanSlots.acquire(ctx) {
+	release, hasSlot := s.scanSlots.acquire(ctx)
+	if !hasSlot {
 		return nil, 0, overloadedRefusal
 	}
-	defer s.scanSlots.release()
+	defer release()
 	first, end, err := s.findScanRange(message)
 	if err != nil {
 		return nil, 0, s.convertStoreError(err)

@@ -3,7 +3,7 @@
 // A submission passes through admission (admit.go), waits under its key until
 // the consensus goroutine resolves or refuses it (waiters.go), and is proved
 // and sent by the goroutine of its caller (submit.go). The consensus goroutine
-// only appends to queues, so no client can delay it.
+// only appends to queues, so no client can delay it. limits.go says who pays for what.
 package api
 
 import (
@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
@@ -27,14 +28,13 @@ import (
 	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/logstore"
 	"github.com/bulwark-council/bulwark/internal/pinning"
+	"github.com/bulwark-council/bulwark/internal/readtoken"
 	"github.com/bulwark-council/bulwark/internal/state"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
 )
 
 const (
-	// maxCallCount bounds the calls and streams in progress.
-	maxCallCount = 4096
 	// callTimeout bounds a whole call. Streams extend it while they make progress.
 	callTimeout      = time.Minute
 	handshakeTimeout = 10 * time.Second
@@ -79,11 +79,15 @@ type Server struct {
 
 	authenticator *batchAuthenticator
 	waiters       *waiterTable
-	tokens        tokenCache
-	// The semaphores keep reads from taking the cores that consensus needs.
-	callSlots, lookupSlots, readSlots, scanSlots semaphore
-	suspendedLimiter                             *rate.Limiter
-	handlers                                     sync.RWMutex
+	// tokens holds the verified read tokens of active keys, by header value.
+	tokens       *lru.Cache[string, *readtoken.Token]
+	accounts     accountTable
+	remoteBudget *fairBudget
+
+	readSlots, scanSlots readSlots
+	lookupSlots          semaphore
+	suspendedLimiter     *rate.Limiter
+	handlers             sync.RWMutex
 }
 
 // NewServer returns a server that does not listen yet.
@@ -101,10 +105,12 @@ func NewServer(config Config) (*Server, error) {
 		authenticator:    newBatchAuthenticator(config.Machine.Authenticate, workerCount),
 		waiters:          newWaiterTable(),
 		suspendedLimiter: rate.NewLimiter(suspendedPerSecond, suspendedBurst),
-		callSlots:        make(semaphore, maxCallCount),
+		tokens:           newCache[*readtoken.Token](maxCachedTokenCount),
+		accounts:         newAccountTable(),
+		remoteBudget:     newFairBudget(remoteRate, 4*turnCost),
 		lookupSlots:      make(semaphore, maxLookupCount),
-		readSlots:        make(semaphore, workerCount),
-		scanSlots:        make(semaphore, 1),
+		readSlots:        readSlots{newFairSemaphore(workerCount)},
+		scanSlots:        readSlots{newFairSemaphore(1)},
 	}
 	// Signatures and hashes do not compress, and decompression could amplify a request.
 	s.mux.Handle(bulwarkv1connect.NewCouncilServiceHandler(service{s},
@@ -131,12 +137,12 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	tlsConfig := s.keyring.NewServerConfig(s.getTransportKey)
 	tlsConfig.NextProtos = []string{"h2", "http/1.1"}
 	tlsConfig.SessionTicketsDisabled = true
-	limited := newLimitedListener(listener, s.metrics.connections)
-	tlsConfig.GetConfigForClient = limited.paceHandshake
+	metered := newMeteredListener(listener, s.metrics.connections)
+	tlsConfig.GetConfigForClient = metered.paceHandshake
 	server := &http.Server{
 		Handler:           handler,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       addFailureLimiter,
+		ConnContext:       addConnection,
 		ReadHeaderTimeout: handshakeTimeout,
 		ReadTimeout:       callTimeout,
 		WriteTimeout:      callTimeout,
@@ -156,7 +162,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		s.waiters.runSweeper(ctx)
 		_ = server.Close() // its only errors come from closing the listener
 	})
-	err := server.Serve(tls.NewListener(limited, tlsConfig))
+	err := server.Serve(tls.NewListener(metered, tlsConfig))
 	cancel()
 	background.Wait()
 	// The member closes the store next, so wait for its readers and admit no more.
@@ -174,23 +180,25 @@ func (s *Server) getTransportKey() [ed25519.PublicKeySize]byte {
 	return certificate.PublicKeyOf(s.config.Keys[0])
 }
 
-type controllerKey struct{}
-
 func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 	if !s.handlers.TryRLock() {
 		writeError(writer, request, s.refuse(bulwarkv1.Reason_REASON_NOT_READY, "member %d is shutting down", s.config.Self))
 		return
 	}
 	defer s.handlers.RUnlock()
-	if !s.callSlots.tryAcquire() {
-		writeError(writer, request, s.refuse(bulwarkv1.Reason_REASON_OVERLOADED, "member %d has %d calls in progress", s.config.Self, maxCallCount))
+	conn, _ := request.Context().Value(connectionKey{}).(*connection) // addConnection adds it to every request
+	// The overhead includes the headers, which the connection has paid for as bytes.
+	current := &call{ResponseWriter: writer, server: s, connection: conn, overhead: callCost + 2*messageCost}
+	current.ctx = context.WithValue(request.Context(), callKey{}, current)
+	if !conn.listener.startCall(conn) {
+		conn.addCredit(-callCost)
+		writeError(writer, request, s.refuse(bulwarkv1.Reason_REASON_OVERLOADED, "member %d has %d calls in progress", s.config.Self, maxOpenCount))
 		return
 	}
-	defer s.callSlots.release()
-	if request.URL.Path == bulwarkv1connect.CouncilServiceSubmitStreamProcedure {
-		request = request.WithContext(context.WithValue(request.Context(), controllerKey{}, http.NewResponseController(writer)))
+	defer conn.listener.endCall(conn)
+	if conn.spend(current.ctx, callCost) == nil {
+		s.mux.ServeHTTP(current, request.WithContext(current.ctx))
 	}
-	s.mux.ServeHTTP(writer, request)
 }
 
 // writeError answers in the caller's protocol, or else with Connect's JSON.

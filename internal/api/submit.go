@@ -19,7 +19,10 @@ const targetResponseSize = 256 << 10
 
 func (s service) Submit(ctx context.Context, message *bulwarkv1.SubmitRequest) (*bulwarkv1.SubmitResponse, error) {
 	box := newOutbox()
-	s.admitSubmissions(ctx, box, []*bulwarkv1.Submission{{Request: message.GetRequest()}})
+	getCall(ctx).isAnswering.Store(true)
+	if err := s.admitSubmissions(ctx, box, []*bulwarkv1.Submission{{Request: message.GetRequest()}}); err != nil {
+		return nil, err
+	}
 	for {
 		select {
 		case <-box.posted:
@@ -83,6 +86,7 @@ func (s service) SubmitStream(ctx context.Context, stream *submitStream) error {
 	if err := session.flushResponse(); err != nil {
 		return err
 	}
+	getCall(ctx).isAnswering.Store(true)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	received := make(chan error, 1)
@@ -103,12 +107,10 @@ func (s *streamSession) runReceiver(ctx context.Context, message *bulwarkv1.Subm
 		if len(submissions) > bulwarkv1.MaxSubmissionCount {
 			return s.refuse(bulwarkv1.Reason_REASON_MALFORMED, "message has %d submissions, the limit is %d", len(submissions), bulwarkv1.MaxSubmissionCount)
 		}
-		if len(submissions) == 0 {
-			chargeFailures(ctx, 1)
-			continue
-		}
 		s.unansweredCount.Add(int64(len(submissions)))
-		s.admitSubmissions(ctx, s.box, submissions)
+		if err := s.admitSubmissions(ctx, s.box, submissions); err != nil {
+			return err
+		}
 		if err := s.box.waitForCapacity(ctx); err != nil {
 			return err
 		}
@@ -132,10 +134,8 @@ func (s *streamSession) runSender(ctx context.Context, received <-chan error) er
 			}
 		case now := <-ticker.C:
 			// A client that does not read blocks Send, and then the deadlines pass.
-			if controller, ok := ctx.Value(controllerKey{}).(*http.ResponseController); ok {
-				deadline := now.Add(callTimeout)
-				_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline) // without them, the client reconnects
-			}
+			controller, deadline := http.NewResponseController(getCall(ctx)), now.Add(callTimeout)
+			_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline) // without them, the client reconnects
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -35,6 +35,9 @@ type waiter struct {
 	ticket
 	// isWatcher marks a read that waits for a decision, and has submitted nothing.
 	isWatcher bool
+	// payer has paid executionCost, which is refunded if the request is refused. It is nil for a retry.
+	payer         *account
+	executionCost int
 }
 
 // latencySummary describes the commits of one sweepInterval.
@@ -73,6 +76,13 @@ func (t *waiterTable) add(w waiter) bool {
 	t.byKey[w.key] = append(waiters, w)
 	t.count++
 	return true
+}
+
+// hasSubmission reports whether a submission with key waits.
+func (t *waiterTable) hasSubmission(key certificate.RequestKey) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.ContainsFunc(t.byKey[key], func(w waiter) bool { return !w.isWatcher })
 }
 
 // removeLocked removes the waiters for key for which finish returns true.
@@ -122,11 +132,14 @@ func (t *waiterTable) resolve(ordered []state.Ordered) {
 	}
 }
 
-// finishSubmissions ends the waits of the submissions with key.
+// finishSubmissions ends the waits of the submissions with key, which will not be executed.
 func (t *waiterTable) finishSubmissions(key certificate.RequestKey, o outcome) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.removeLocked(key, func(w waiter) bool {
+		if w.payer != nil {
+			w.payer.charge(-w.executionCost)
+		}
 		if !w.isWatcher {
 			w.post(o)
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"runtime"
@@ -13,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/lab/check"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/lab/harness"
@@ -20,6 +22,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/lab/record"
 	"github.com/bulwark-council/bulwark/internal/lab/wan"
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
+	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
 // Request floods run in a child process, as they would on other machines. A
@@ -154,6 +157,9 @@ func (c *clientSide) offerFloods(ctx context.Context, config *floodConfig) error
 	defer raiseGCPercent()()
 	var group errgroup.Group
 	for index, fault := range config.Faults {
+		if fault.Kind == faults.ConnectionFlood {
+			c.startConnectionFlood(ctx, &group, fault, min(fault.End(), config.Duration))
+		}
 		if fault.Kind != faults.RequestFlood {
 			continue
 		}
@@ -167,4 +173,21 @@ func (c *clientSide) offerFloods(ctx context.Context, config *floodConfig) error
 		})
 	}
 	return group.Wait()
+}
+
+// startConnectionFlood bypasses the emulated WAN, whose delays would only weaken the flood.
+func (c *clientSide) startConnectionFlood(ctx context.Context, group *errgroup.Group, fault faults.Fault, end time.Duration) {
+	dial := func(ctx context.Context, member certificate.Member) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", member.APIAddress)
+	}
+	for _, member := range c.council.Membership().Members() {
+		group.Go(func() error {
+			ctx, cancel := context.WithDeadline(ctx, c.origin.Add(end))
+			defer cancel()
+			if wait.Sleep(ctx, time.Until(c.origin.Add(fault.Start()))) == nil {
+				faults.FloodConnections(ctx, dial, member, fault.Pattern, fault.ConnectionCount)
+			}
+			return nil
+		})
+	}
 }

@@ -121,7 +121,7 @@ func (c *clientSide) connectClients(ctx context.Context, sites []string, newDial
 			return err
 		}
 	}
-	if slices.ContainsFunc(c.Faults, func(fault faults.Fault) bool { return fault.Kind == faults.RequestFlood }) {
+	if slices.ContainsFunc(c.Faults, func(fault faults.Fault) bool { return fault.Kind.IsClientFlood() }) {
 		c.flood, err = startFloodProcess(floodConfig{c.directory, c.networkPath, sites, c.Seed, c.getDuration(), c.Faults})
 	}
 	return err

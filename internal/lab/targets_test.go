@@ -122,6 +122,7 @@ var attackTargets = []target{
 	{"ten-members-corrupt-responses", 16, nil, checkTwiceNormal},
 	{"ten-members-lie", 16, nil, checkTwiceNormal},
 	{"ten-principals-flood", 16, nil, checkTwiceNormal},
+	{"unauthenticated-connections", 16, nil, checkTwiceNormal},
 }
 
 // TestTargets measures 31 members at 2,000 requests/s over the national WAN.

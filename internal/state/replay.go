@@ -13,6 +13,8 @@ import (
 // the deduplication window after Restore. An *EntryError means that the log or
 // the state is corrupt, and the Machine must be discarded.
 func (m *Machine) ApplyBlock(block *certificate.Block) error {
+	m.windowMutex.Lock()
+	defer m.windowMutex.Unlock()
 	committed := m.Directory()
 	if block.Time <= committed.time && block.LogSize <= committed.logSize {
 		return m.refillWindow(block)

@@ -232,6 +232,9 @@ func (c *Council) commitBlock() {
 		return
 	}
 	layer, entries := c.machine.Build(nil, state.BlockContext{Epoch: parent.ChildEpoch(), Time: parent.Time.Add(interval), FirstIndex: parent.LogSize}, inputs)
+	for _, input := range slices.Backward(layer.Deferred()) {
+		c.queue = slices.Insert(c.queue, 0, queuedInput{input: input})
+	}
 	block := c.chain.Append(interval, entries...)
 	if next := layer.NextMembership(); next != nil {
 		block.Header = c.chain.Seal(next).Header

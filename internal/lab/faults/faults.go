@@ -2,7 +2,7 @@
 package faults
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -42,13 +42,16 @@ const (
 	SlowRelayed      Kind = "slow_relayed"
 )
 
-// RequestFlood is extra client load. It has no target.
-const RequestFlood Kind = "request_flood"
+// Faults that the flood process carries out, as a client. They have no target.
+const (
+	RequestFlood    Kind = "request_flood"
+	ConnectionFlood Kind = "connection_flood"
+)
 
 var (
 	crashKinds     = []Kind{Kill, PowerLoss, DiskWipe, StaleDisk, BitFlip}
 	inProcessKinds = []Kind{ClockSkew, MuteLeader, SlowLeader, Censorship, Equivocation, Flood, CorruptResponses, SlowResponses, WithholdRequests, DropRelayed, CorruptRelayed, SlowRelayed}
-	allKinds       = slices.Concat(crashKinds, []Kind{Pause, Partition}, inProcessKinds, []Kind{RequestFlood})
+	allKinds       = slices.Concat(crashKinds, []Kind{Pause, Partition}, inProcessKinds, []Kind{RequestFlood, ConnectionFlood})
 )
 
 // IsCrash reports whether the fault kills its target and restarts it at the end.
@@ -59,6 +62,9 @@ func (k Kind) DamagesDisk() bool { return k == DiskWipe || k == StaleDisk || k =
 
 // IsInProcess reports whether the member's own process carries out the fault.
 func (k Kind) IsInProcess() bool { return slices.Contains(inProcessKinds, k) }
+
+// IsClientFlood reports whether the flood process carries out the fault.
+func (k Kind) IsClientFlood() bool { return k == RequestFlood || k == ConnectionFlood }
 
 // maxSeconds bounds every time in a schedule, so that it fits a time.Duration.
 const maxSeconds = 1e8
@@ -87,6 +93,9 @@ type Fault struct {
 	Site string `json:"site,omitzero"`
 	// Rate is requests a second for request_flood, and messages a second to each peer for flood.
 	Rate float64 `json:"rate,omitzero"`
+	// Pattern and ConnectionCount, which is for each member, describe a connection_flood.
+	Pattern         Pattern `json:"pattern,omitzero"`
+	ConnectionCount int     `json:"connections,omitzero"`
 }
 
 // Start returns the time from the start of the load to the start of the fault.
@@ -153,6 +162,8 @@ func (f *Fault) setDefaults() {
 		f.Principal = "eng-0000"
 	case f.Kind == Flood && f.Rate == 0:
 		f.Rate = 1000
+	case f.Kind == ConnectionFlood:
+		f.Pattern, f.ConnectionCount = cmp.Or(f.Pattern, PipelinedReads), cmp.Or(f.ConnectionCount, 500)
 	case f.Kind == RequestFlood && f.Rate == 0:
 		f.Rate = 20_000
 	}
@@ -170,9 +181,11 @@ func (f *Fault) validate() error {
 		return fmt.Errorf("count (%d), delay_ms (%v) and rate (%v) must not be negative", f.Count, f.DelayMilliseconds, f.Rate)
 	case max(f.DelayMilliseconds, math.Abs(f.SkewMilliseconds)) > maxSeconds*1e3 || f.Rate > 1e6:
 		return fmt.Errorf("delay_ms (%v), skew_ms (%v) or rate (%v) is too large", f.DelayMilliseconds, f.SkewMilliseconds, f.Rate)
-	case f.Kind == RequestFlood && !f.Target.IsZero():
-		return errors.New("request_flood takes no target")
-	case f.Kind != RequestFlood && f.Target.IsZero():
+	case f.Kind == ConnectionFlood && (!slices.Contains(Patterns, f.Pattern) || f.ConnectionCount < 0 || f.ConnectionCount > 10_000):
+		return fmt.Errorf("pattern is %q and connections is %d, expected one of %v and at most 10000", f.Pattern, f.ConnectionCount, Patterns)
+	case f.Kind.IsClientFlood() && !f.Target.IsZero():
+		return fmt.Errorf("%s takes no target", f.Kind)
+	case !f.Kind.IsClientFlood() && f.Target.IsZero():
 		return fmt.Errorf("%s needs a target", f.Kind)
 	}
 	return nil

@@ -50,7 +50,7 @@ func (m *Members) InjectFaults(ctx context.Context, schedule []faults.Fault, ori
 		if fault.Kind == faults.StaleDisk {
 			steps = append(steps, step{fault.Start() / 2, i.backUpDisks, current})
 		}
-		if fault.Kind != faults.RequestFlood {
+		if !fault.Kind.IsClientFlood() {
 			steps = append(steps, step{fault.Start(), i.beginFault, current}, step{fault.End(), i.endFault, current})
 		}
 	}

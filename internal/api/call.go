@@ -1,0 +1,123 @@
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// call is one HTTP request. As its http.ResponseWriter, it charges for the response.
+type call struct {
+	http.ResponseWriter
+	ctx        context.Context
+	server     *Server
+	connection *connection
+
+	// reader pays for a read once its token is verified. It is nil for other calls.
+	reader *account
+	// isBulk reports that package audit limits the response, in place of the reader's budget.
+	isBulk bool
+	// isAnswering reports that the further responses answer submissions, whose cost includes them.
+	isAnswering atomic.Bool
+	// overhead is what the connection has paid for the call, until a principal takes it over.
+	overhead int
+}
+
+type (
+	connectionKey struct{}
+	callKey       struct{}
+)
+
+func addConnection(ctx context.Context, conn net.Conn) context.Context {
+	if tlsConn, isTLS := conn.(*tls.Conn); isTLS {
+		conn = tlsConn.NetConn()
+	}
+	return context.WithValue(ctx, connectionKey{}, conn)
+}
+
+func getCall(ctx context.Context) *call {
+	found, _ := ctx.Value(callKey{}).(*call) // serveHTTP adds it to every request
+	return found
+}
+
+func (c *call) getOwner() owner {
+	if c.reader != nil {
+		return owner{principal: c.reader.principal}
+	}
+	return c.connection.listener.getOwner(c.connection)
+}
+
+// transferOverhead has payer take over the cost of the call itself, the first time.
+func (c *call) transferOverhead(payer *account) {
+	if c.overhead > 0 {
+		payer.charge(c.overhead)
+		c.connection.transfer(payer, c.overhead)
+		c.overhead = 0
+	}
+}
+
+func (c *call) chargeTime(duration time.Duration) {
+	cost := int(duration * unit / unitTime)
+	if c.reader != nil {
+		c.reader.charge(cost)
+	} else { // the lookup of a retry may have waited for a commit, which is no work
+		c.connection.addCredit(-min(cost, initialCredit))
+	}
+}
+
+func (c *call) Write(data []byte) (int, error) {
+	switch {
+	case c.isAnswering.Load():
+		return c.ResponseWriter.Write(data)
+	case c.reader == nil:
+		if err := c.connection.spend(c.ctx, len(data)); err != nil {
+			return 0, err
+		}
+	case c.isBulk:
+		c.connection.addCredit(len(data) / 64) // for the reader's window updates
+	default:
+		c.reader.charge(len(data))
+	}
+	if !c.connection.isRemote || !c.connection.isSigned.Load() {
+		return c.ResponseWriter.Write(data)
+	}
+	return c.writeRemote(data)
+}
+
+// writeRemote sends data in small parts, since a burst would delay the votes on the same link.
+func (c *call) writeRemote(data []byte) (length int, err error) {
+	budget := c.server.getRemoteBudget()
+	for part := range slices.Chunk(data, turnCost) {
+		if err := budget.draw(c.ctx, c.getOwner(), length, len(part)); err != nil {
+			return length, err
+		}
+		partLength, err := c.ResponseWriter.Write(part)
+		if length += partLength; err != nil {
+			return length, err
+		}
+	}
+	return length, nil
+}
+
+// getRemoteBudget returns this member's equal part of its site's remoteRate.
+func (s *Server) getRemoteBudget() *fairBudget {
+	membership, siteSize := s.config.Council().Membership(), 0
+	self, isMember := membership.Find(s.config.Self)
+	for _, member := range membership.Members() {
+		if !isMember || member.Site == self.Site {
+			siteSize++
+		}
+	}
+	s.remoteBudget.limiter.SetLimit(rate.Limit(remoteRate / siteSize))
+	return s.remoteBudget
+}
+
+func (c *call) Flush() { _ = http.NewResponseController(c.ResponseWriter).Flush() } // the next Write reports a failure
+
+func (c *call) Unwrap() http.ResponseWriter { return c.ResponseWriter }

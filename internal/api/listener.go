@@ -1,0 +1,186 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// meteredListener accepts every connection. When connections or calls reach
+// maxOpenCount it closes a connection of the owner that has the most, so no owner
+// can keep another out by holding them.
+type meteredListener struct {
+	net.Listener
+	gauge                        prometheus.Gauge
+	unsignedBudget, signedBudget *fairBudget
+
+	mutex                      sync.Mutex
+	holdings                   map[owner]*holding
+	connectionCount, callCount int
+}
+
+// holding is what one owner has open.
+type holding struct {
+	connections []*connection
+	callCount   int
+}
+
+func newMeteredListener(listener net.Listener, gauge prometheus.Gauge) *meteredListener {
+	return &meteredListener{
+		Listener: listener, gauge: gauge, holdings: map[owner]*holding{},
+		unsignedBudget: newFairBudget(unsignedRate, unsignedRate/4), signedBudget: newFairBudget(signedRate, signedRate/4),
+	}
+}
+
+func (l *meteredListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return l.addConnection(conn), nil
+}
+
+// getAddressOwner counts an IPv6 /64 network as one address, and so all networks other than IP.
+func getAddressOwner(remote net.Addr) owner {
+	parsed, _ := netip.ParseAddrPort(remote.String())
+	address := parsed.Addr().Unmap()
+	if address.Is6() {
+		address = netip.PrefixFrom(address, 64).Masked().Addr()
+	}
+	return owner{address: address}
+}
+
+func (l *meteredListener) addConnection(conn net.Conn) *connection {
+	added := newConnection(l, conn)
+	l.mutex.Lock()
+	var evicted *connection
+	if l.connectionCount == maxOpenCount {
+		evicted = l.selectEvictedLocked(func(held *holding) int { return len(held.connections) })
+		l.removeLocked(evicted)
+	}
+	l.addLocked(added, getAddressOwner(conn.RemoteAddr()))
+	l.mutex.Unlock()
+	if evicted != nil {
+		evicted.Close()
+	}
+	return added
+}
+
+// selectEvictedLocked takes the owner with the highest count, and of its connections the
+// one with the most calls, and then the one that has gone longest without a principal's work.
+func (l *meteredListener) selectEvictedLocked(getCount func(*holding) int) *connection {
+	var largest *holding
+	for _, held := range l.holdings {
+		if largest == nil || getCount(held) > getCount(largest) {
+			largest = held
+		}
+	}
+	return slices.MaxFunc(largest.connections, func(a, b *connection) int {
+		return cmp.Or(cmp.Compare(a.callCount, b.callCount), b.usedAt.Compare(a.usedAt))
+	})
+}
+
+func (l *meteredListener) addLocked(c *connection, key owner) {
+	if l.holdings[key] == nil {
+		l.holdings[key] = new(holding)
+	}
+	c.owner, c.holding, c.usedAt = key, l.holdings[key], time.Now()
+	c.holding.connections = append(c.holding.connections, c)
+	c.holding.callCount += c.callCount
+	l.connectionCount, l.callCount = l.connectionCount+1, l.callCount+c.callCount
+	l.gauge.Set(float64(l.connectionCount))
+}
+
+func (l *meteredListener) removeLocked(c *connection) {
+	held := c.holding
+	if held == nil {
+		return
+	}
+	if held.connections = slices.DeleteFunc(held.connections, func(other *connection) bool { return other == c }); len(held.connections) == 0 {
+		delete(l.holdings, c.owner)
+	}
+	held.callCount -= c.callCount
+	c.holding, l.connectionCount, l.callCount = nil, l.connectionCount-1, l.callCount-c.callCount
+	l.gauge.Set(float64(l.connectionCount))
+}
+
+func (l *meteredListener) remove(c *connection) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.removeLocked(c)
+}
+
+func (l *meteredListener) getOwner(c *connection) owner {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return c.owner
+}
+
+// offerOwner records that c carried work of principal. A connection belongs to the
+// least loaded of its principals, so a hostile one does not endanger a gateway.
+func (l *meteredListener) offerOwner(c *connection, principal string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if c.usedAt = time.Now(); c.holding == nil || c.owner.principal == principal {
+		return
+	}
+	getLoad := func(held *holding) int {
+		if held == nil {
+			return 0
+		}
+		return len(held.connections) + held.callCount
+	}
+	if key := (owner{principal: principal}); c.owner.principal == "" || getLoad(l.holdings[key])+1+c.callCount < getLoad(c.holding) {
+		l.removeLocked(c)
+		l.addLocked(c, key)
+	}
+}
+
+// startCall reports whether c may start a call, which endCall must then end.
+func (l *meteredListener) startCall(c *connection) bool {
+	l.mutex.Lock()
+	var evicted *connection
+	if l.callCount >= maxOpenCount {
+		if evicted = l.selectEvictedLocked(func(held *holding) int { return held.callCount }); evicted.owner == c.owner && c.owner.principal != "" {
+			l.mutex.Unlock()
+			return false // the principal itself holds the most
+		}
+		l.removeLocked(evicted)
+	}
+	isOpen := c.holding != nil
+	if isOpen {
+		l.addCallsLocked(c, 1)
+	}
+	l.mutex.Unlock()
+	if evicted != nil {
+		evicted.Close()
+	}
+	return isOpen
+}
+
+func (l *meteredListener) endCall(c *connection) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if c.holding != nil {
+		l.addCallsLocked(c, -1)
+	}
+}
+
+func (l *meteredListener) addCallsLocked(c *connection, count int) {
+	c.callCount, c.holding.callCount, l.callCount = c.callCount+count, c.holding.callCount+count, l.callCount+count
+}
+
+// paceHandshake is a tls.Config.GetConfigForClient that keeps the configuration. It
+// runs after the client's hello and before any key exchange, so a silent client holds nothing.
+func (l *meteredListener) paceHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	ctx, cancel := context.WithTimeout(hello.Context(), handshakeTimeout)
+	defer cancel()
+	return nil, l.unsignedBudget.draw(ctx, getAddressOwner(hello.Conn.RemoteAddr()), 0, turnCost)
+}
