@@ -20,19 +20,23 @@ const (
 	MaxLogLead = 2 * MaxSkew
 	// leadStep rounds the lead of a log, so that members whose clocks and tips
 	// differ by seconds compute the same one.
-	leadStep = time.Minute
+	leadStep = 20 * time.Second
+	// The lead shrinks by one second in every slewDivisor.
+	slewDivisor = 100
 )
 
 // FollowLog returns the council time for a clock that reads now, after a
 // committed block with the time tipTime. Block times never decrease, so a log
 // that wrong clocks have taken into the future stays there. Time must then
-// still pass in it, or nothing would expire.
+// still pass in it, or nothing would expire. It passes a little more slowly
+// than on the clock, until the clock has caught up.
 func FollowLog(now, tipTime certificate.Timestamp) certificate.Timestamp {
-	excess := tipTime.Sub(now) - MaxLogLead
-	if excess <= 0 {
+	earliest := tipTime.Add(-MaxLogLead)
+	if earliest <= now {
 		return now
 	}
-	return now.Add(excess.Truncate(leadStep) + leadStep)
+	slowNow, step := now-now/slewDivisor, certificate.Timestamp(leadStep.Microseconds())
+	return slowNow + (earliest-slowNow+step-1)/step*step
 }
 
 // Reading is a simultaneous reading of both clocks.

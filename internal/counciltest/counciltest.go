@@ -5,6 +5,7 @@
 package counciltest
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -88,23 +89,45 @@ func Start(t testing.TB, options provision.Options) *Council {
 	if options.MemberCount == 0 && options.Sites == nil {
 		options.MemberCount = certificate.MinMemberCount
 	}
-	command := localcouncil.NewMemberCommand(BuildBinary(t))
-	pinned, err := provision.Init(options)
+	executable := BuildBinary(t)
+	if _, err := provision.Init(options); err != nil {
+		t.Fatal(err)
+	}
+	return Open(t, options.Directory, executable)
+}
+
+// Open is Start for an existing council. The program at executable runs the
+// members ids, or all if none is given.
+func Open(t testing.TB, directory, executable string, ids ...certificate.MemberID) *Council {
+	t.Helper()
+	pinned, err := certificate.LoadCouncil(provision.GetCouncilPath(directory))
+	if err == nil && len(ids) == 0 {
+		ids, err = provision.ListMembers(directory)
+	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	processes, err := localcouncil.Start(localcouncil.Options{Directory: options.Directory, Command: command})
-	if err != nil {
-		t.Fatal(err)
-	}
-	council := &Council{processes, options.Directory, pinned, t}
+	processes := localcouncil.New(localcouncil.Options{Directory: directory, Command: localcouncil.NewMemberCommand(executable)})
+	council := &Council{processes, directory, pinned, t}
 	t.Cleanup(func() {
 		if processes.Close(); t.Failed() {
 			council.logOutput()
 		}
 	})
-	council.WaitUntilReady()
+	council.Restart(ids...)
 	return council
+}
+
+// RunCommand runs a program, and returns its standard output followed by its standard error.
+func RunCommand(t testing.TB, executable string, expectedExitCode int, arguments ...string) []byte {
+	t.Helper()
+	var output, errorOutput bytes.Buffer
+	command := exec.CommandContext(NewContext(t), executable, arguments...)
+	command.Stdout, command.Stderr = &output, &errorOutput
+	if err := command.Run(); command.ProcessState.ExitCode() != expectedExitCode {
+		t.Fatalf("bulwark %q: got %v, expected exit code %d\n%s%s", arguments, err, expectedExitCode, &output, &errorOutput)
+	}
+	return append(output.Bytes(), errorOutput.Bytes()...)
 }
 
 // NewContext returns a context that ends after Timeout, or with the test.

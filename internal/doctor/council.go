@@ -101,7 +101,7 @@ func checkClocks(statuses []client.MemberStatus) []Finding {
 		return status.BlockTime.Time().Sub(now.Add(status.ClockOffset))
 	})
 	if lead > clock.MaxLogLead {
-		clocks.add(LevelFailure, "the log's time is %v ahead of the members' clocks, so `bulwark verify` refuses new approvals; see the runbook \"Log time is in the future\"", lead.Round(time.Second))
+		clocks.add(LevelFailure, "the log's time is %v ahead of the members' clocks, so `bulwark verify` may refuse new approvals; see the runbook \"Log time is in the future\"", lead.Round(time.Second))
 	}
 	for _, status := range statuses {
 		if offset := status.ClockOffset - medianOffset; offset.Abs() > maxClockOffset+medianError+status.RoundTrip/2 {

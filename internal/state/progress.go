@@ -15,7 +15,7 @@ func (d *Directory) ListRemainingRequirements(pending *Pending) (remaining []cer
 		requester, _ := d.FindPrincipal(pending.Request.Principal) // principals are never removed
 		required = d.evaluateAction(requester, pending.Request).Requirements
 	}
-	approvers := d.listReviewers(pending, true)
+	approvers := d.listApprovers(pending)
 	var filled []certificate.Requirement
 	for _, requirement := range required {
 		for ; requirement.Count > 0; requirement.Count-- {

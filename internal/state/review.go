@@ -212,6 +212,11 @@ func (d *Directory) listReviewers(pending *Pending, approve bool) (reviewers []*
 	return reviewers
 }
 
+// listApprovers returns those whose approval counts under the policy in force.
+func (d *Directory) listApprovers(pending *Pending) []*Principal {
+	return slices.DeleteFunc(d.listReviewers(pending, true), func(reviewer *Principal) bool { return !d.evaluateReview(reviewer, pending).IsAllowed })
+}
+
 // addFollowingDecision adds the final decision, if any, that a review or a cancellation causes.
 func (e *executor) addFollowingDecision(request *certificate.Request, decision *certificate.Decision) {
 	// A repeated review counts for nothing, but a policy change may have made the earlier ones enough.
@@ -245,8 +250,7 @@ func (e *executor) decideReviewed(pending *Pending) (decision certificate.Decisi
 		return denyByReviewers(deniers), true
 	}
 	result := e.evaluateAction(requester, pending.Request)
-	approvers := slices.DeleteFunc(e.listReviewers(pending, true), func(reviewer *Principal) bool { return !e.evaluateReview(reviewer, pending).IsAllowed })
-	reviewers, ok := assignReviewers(result.Requirements, approvers)
+	reviewers, ok := assignReviewers(result.Requirements, e.listApprovers(pending))
 	if !ok {
 		return decision, false
 	}

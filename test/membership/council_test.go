@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -49,13 +48,7 @@ func startCouncil(t *testing.T, memberCount int) *council {
 // runCommand runs bulwark, and returns its standard output followed by its standard error.
 func (c *council) runCommand(expectedExitCode int, arguments ...string) []byte {
 	c.t.Helper()
-	var output, errorOutput bytes.Buffer
-	command := exec.CommandContext(counciltest.NewContext(c.t), counciltest.BuildBinary(c.t), arguments...)
-	command.Stdout, command.Stderr = &output, &errorOutput
-	if err := command.Run(); command.ProcessState.ExitCode() != expectedExitCode {
-		c.t.Fatalf("bulwark %q: got %v, expected exit code %d\n%s%s", arguments, err, expectedExitCode, &output, &errorOutput)
-	}
-	return append(output.Bytes(), errorOutput.Bytes()...)
+	return counciltest.RunCommand(c.t, counciltest.BuildBinary(c.t), expectedExitCode, arguments...)
 }
 
 // runAs is runCommand with a principal's key and the council file of genesis.

@@ -1,0 +1,98 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	examplepolicy "github.com/bulwark-council/bulwark/examples/policy"
+)
+
+const staleProposal = certificate.ReasonStaleProposal
+
+func withPrevious(change certificate.Change, previous certificate.Previous) certificate.Change {
+	change.Previous = &previous
+	return change
+}
+
+func putResource(name string) certificate.Change {
+	return certificate.Change{Kind: certificate.ChangePutResource, Name: name, Attributes: openGate.Context}
+}
+
+func TestOlderProposalCannotUndoANewerChange(t *testing.T) {
+	deleteGate := certificate.Change{Kind: certificate.ChangeDeleteResource, Name: gate}
+	setPeriod := func(milliseconds uint32) certificate.Change {
+		return certificate.Change{Kind: certificate.ChangeSetSnapshotPeriod, Value: milliseconds}
+	}
+	suspend, resume := changeKeys(certificate.ChangeSuspend, "ann"), changeKeys(certificate.ChangeResume, "ann")
+	suspendKey, resumeKey := changeKeys(certificate.ChangeSuspend, "ann", "ann-2"), changeKeys(certificate.ChangeResume, "ann", "ann-2")
+	for name, test := range map[string]struct {
+		older    certificate.Change
+		newer    certificate.ChangeSet
+		expected certificate.Reason
+	}{
+		"policy":                 {setPolicy("// older"), certificate.ChangeSet{setPolicy("// newer")}, staleProposal},
+		"roles":                  {putPrincipal("lead", "manager"), certificate.ChangeSet{putPrincipal("lead")}, staleProposal},
+		"deleted resource":       {putResource(gate), certificate.ChangeSet{deleteGate}, staleProposal},
+		"rewritten resource":     {deleteGate, certificate.ChangeSet{putResource(gate)}, staleProposal},
+		"created and deleted":    {putResource("dam"), certificate.ChangeSet{putResource("dam"), {Kind: certificate.ChangeDeleteResource, Name: "dam"}}, staleProposal},
+		"threshold":              {setThreshold(3), certificate.ChangeSet{setThreshold(2)}, staleProposal},
+		"snapshot period":        {setPeriod(5000), certificate.ChangeSet{setPeriod(6000)}, staleProposal},
+		"suspended again":        {resume, certificate.ChangeSet{resume, suspend}, staleProposal},
+		"key suspended again":    {resumeKey, certificate.ChangeSet{resumeKey, suspendKey}, staleProposal},
+		"another resource":       {putResource(gate), certificate.ChangeSet{putResource(gate + "0")}, reviewed},
+		"roles and a suspension": {putPrincipal("ann", "manager"), certificate.ChangeSet{resume, suspend}, reviewed},
+		"revocation":             {changeKeys(certificate.ChangeRevoke, "ann"), certificate.ChangeSet{putPrincipal("ann"), suspend}, reviewed},
+	} {
+		for rules, expected := range map[certificate.RulesVersion]certificate.Reason{certificate.Rules1: reviewed, certificate.Rules2: test.expected} {
+			t.Run(fmt.Sprintf("%s under rules %d", name, rules), func(t *testing.T) {
+				h := newHarnessWithRules(t, rules, putResource(gate))
+				older := h.submit("admin-2", newProposal(test.older), reviewRequired)
+				h.applyChanges(test.newer...)
+				h.restoreCurrent()
+				h.review("admin-1", older, true, expected)
+				h.submit("admin-2", newProposal(setPolicy("// proposed after the change")), reviewRequired)
+			})
+		}
+	}
+}
+
+func TestProposalMustNameTheCurrentValue(t *testing.T) {
+	h, old := newHarness(t, putResource(gate)), newHarnessWithRules(t, certificate.Rules1, putResource(gate))
+	for _, test := range []struct {
+		change         certificate.Change
+		current, other certificate.Previous
+	}{
+		{setPolicy(""), certificate.Previous{Exists: true, Policy: examplepolicy.Text}, certificate.Previous{Exists: true}},
+		{putPrincipal("lead"), certificate.Previous{Exists: true, Roles: []string{"engineer", "manager"}}, certificate.Previous{Exists: true, Roles: []string{"engineer"}}},
+		{putPrincipal("eve"), certificate.Previous{}, certificate.Previous{Exists: true}},
+		{putResource(gate), certificate.Previous{Exists: true, Attributes: openGate.Context}, certificate.Previous{Exists: true}},
+		{setThreshold(3), certificate.Previous{Exists: true, Value: 2}, certificate.Previous{Exists: true, Value: 3}},
+	} {
+		old.submit("admin-0", newProposal(withPrevious(test.change, test.current)), certificate.ReasonInvalidChange)
+		h.submit("admin-0", newProposal(withPrevious(test.change, test.other)), staleProposal)
+		h.applyChanges(withPrevious(test.change, test.current))
+	}
+}
+
+func TestUnrelatedProposalsDoNotDenyEachOther(t *testing.T) {
+	h := newHarness(t)
+	var proposals []*result
+	for i := range 50 {
+		proposals = append(proposals, h.submit("admin-0", newProposal(withPrevious(putResource(fmt.Sprint("dam/", i)), certificate.Previous{})), reviewRequired))
+	}
+	for _, proposal := range proposals {
+		h.review("admin-1", proposal, true, reviewed)
+	}
+}
+
+func TestProposalsFromBeforeTheSwitchReplaceNothing(t *testing.T) {
+	h := newHarnessWithRules(t, certificate.Rules1)
+	overwrite, creation := h.submit("admin-0", newProposal(setPolicy("")), reviewRequired), h.submit("admin-0", newProposal(putResource(gate)), reviewRequired)
+	revocation := h.submit("admin-0", newProposal(changeKeys(certificate.ChangeRevoke, "ann")), reviewRequired)
+	h.switchRules()
+	h.review("admin-1", overwrite, true, staleProposal)
+	h.review("admin-1", creation, true, reviewed)
+	h.review("admin-1", revocation, true, reviewed)
+	h.applyChanges(setPolicy(""))
+}

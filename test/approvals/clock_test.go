@@ -1,0 +1,72 @@
+//go:build unix
+
+package approvals
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/api/apitest"
+	"github.com/bulwark-council/bulwark/internal/counciltest"
+	"github.com/bulwark-council/bulwark/internal/member"
+	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/require"
+)
+
+func TestApprovalsExpireAfterAStartWithAllClocksAhead(t *testing.T) {
+	const lead = 400 * 24 * time.Hour
+	c := &council{counciltest.Start(t, provision.Options{}), t}
+	ids := c.ListRunning()
+	c.Stop()
+	ctx, stopMembers := context.WithCancel(t.Context())
+	defer stopMembers()
+	var members errgroup.Group
+	for _, id := range ids {
+		members.Go(func() error {
+			return member.Run(ctx, member.Options{
+				Directory: provision.GetMemberPath(c.Directory, id), Logger: slog.New(slog.DiscardHandler), WallClock: func() time.Time { return time.Now().Add(lead) },
+			})
+		})
+	}
+	observer, _ := c.Connect("eng-0000")
+	c.waitUntil("a block is in the future", func() bool {
+		tip, err := observer.GetLatestHeader(counciltest.NewContext(t))
+		return err == nil && time.Until(tip.Header.Time.Time()) > lead/2
+	})
+	stopMembers()
+	c.requireNoError(members.Wait())
+	c.Restart(ids...)
+
+	engineer, engineerSigner := c.Connect("eng-0000")
+	request := apitest.NewOpening(20)
+	request.ValiditySeconds = 2
+	approval := require.Value(engineer.Submit(counciltest.NewContext(t), engineerSigner, request))
+	path := filepath.Join(t.TempDir(), "approval.cert")
+	c.requireNoError(os.WriteFile(path, approval.Certificate.Encode(), 0o600))
+	councilFlag := "--council=" + provision.GetCouncilPath(c.Directory)
+	for expected, arguments := range map[string][]string{
+		"in the future":                {"verify", councilFlag, path},
+		"ahead of the members' clocks": {"doctor", councilFlag, "--key", provision.GetKeyPath(c.Directory, "auditor-0")},
+	} {
+		if output := counciltest.RunCommand(t, counciltest.BuildBinary(t), 1, arguments...); !bytes.Contains(output, []byte(expected)) {
+			t.Errorf("%s does not say %q:\n%s", arguments[0], expected, output)
+		}
+	}
+	// Council time can stand still for clock.MaxLogLead after the restart.
+	c.waitUntil("the log passes the approval's expiry", func() bool {
+		return require.Value(engineer.GetLatestHeader(counciltest.NewContext(t))).Header.Time >= approval.Entry.ExpiresAt()
+	})
+	device, deviceSigner := c.Connect("device-0")
+	redemption := require.Value(device.Redeem(counciltest.NewContext(t), deviceSigner, approval.Certificate, certificate.RequestID{}))
+	if reason := redemption.Entry.Decision.Reason; reason != certificate.ReasonApprovalExpired {
+		t.Errorf("the redemption has the reason %s, expected approval_expired", reason)
+	}
+}

@@ -1,0 +1,126 @@
+//go:build unix
+
+package upgrade
+
+import (
+	"archive/zip"
+	"errors"
+	"flag"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/counciltest"
+	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/require"
+)
+
+const (
+	storedCouncilPath = "testdata/release-1-council.zip"
+	// storedBasePort is in the stored council's genesis. provision.FindFreeBasePort never returns it.
+	storedBasePort = 9400
+)
+
+var shouldWriteCouncil = flag.Bool("write-council", false, "have the first release rewrite "+storedCouncilPath)
+
+func TestMain(m *testing.M) { counciltest.Main(m) }
+
+func waitUntilSwitched(current commandLine) {
+	current.t.Helper()
+	waitUntil(current.t, "rules version 2 is in force", func() bool { return current.runAs("auditor-0", exitSuccess, "status").Rules == 2 })
+}
+
+// checkReleasedCommands requests, verifies and redeems with the first release.
+func checkReleasedCommands(released commandLine) {
+	released.t.Helper()
+	released.openGate("eng-0000", exitSuccess, "floodgate/north/0001", "new.cert")
+	path := released.getPath("new.cert")
+	released.runOffline(exitSuccess, "verify", "--council", provision.GetCouncilPath(released.directory), "--action", "floodgate.open", path)
+	released.runAs("device-0", exitSuccess, "redeem", path)
+	released.requireReason(released.runAs("device-0", exitDenied, "redeem", path), certificate.ReasonAlreadyRedeemed)
+	if refusal := released.openGate("eng-0000", exitError, "floodgate/north//0001 ", "refused.cert"); !strings.Contains(refusal.output, "empty segment") {
+		released.t.Errorf("the refusal of an ambiguous name does not name the cause:\n%s", refusal.output)
+	}
+}
+
+// checkFullReplay requires the replay to cover an entry that is logged now.
+func checkFullReplay(current commandLine) {
+	current.t.Helper()
+	current.openGate("eng-0000", exitSuccess, "floodgate/north/0001", "last.cert")
+	last := require.Value(certificate.ParseCertificate(require.Value(os.ReadFile(current.getPath("last.cert")))))
+	waitUntil(current.t, "a full replay covers the last entry", func() bool {
+		return current.runAs("auditor-0", exitSuccess, "audit", "replay", "--full").EntryCount > last.Index
+	})
+}
+
+func TestReleasedCouncilSwitchesRulesAndKeepsItsState(t *testing.T) {
+	t.Parallel()
+	directory := filepath.Join(t.TempDir(), "council")
+	released, current := commandLine{t, buildRelease(t), directory}, commandLine{t, counciltest.BuildBinary(t), directory}
+	pending := writeCouncil(released, require.Value(provision.FindFreeBasePort(memberCount)))
+
+	council := counciltest.Open(t, directory, current.executable, 0, 1, 2)
+	var status report
+	waitUntil(t, "only member 3 is not ready", func() bool {
+		status = current.runAs("auditor-0", exitSuccess, "status")
+		return strings.Contains(status.RulesNote, "members [3]")
+	})
+	if status.Rules != 1 || status.Members[0].ProgramVersion == "" {
+		t.Fatalf("expected rules version 1 and a program version while a member is not upgraded:\n%s", status.output)
+	}
+	current.openGate("eng-0000", exitSuccess, "floodgate/north//0001 ", "ambiguous.cert")
+	council.Restart(3)
+	waitUntilSwitched(current)
+
+	checkReleasedCommands(released)
+	released.requireReason(released.runAs("device-0", exitDenied, "redeem", released.getPath("used.cert")), certificate.ReasonAlreadyRedeemed)
+	released.runAs("device-0", exitSuccess, "redeem", released.getPath("unused.cert"))
+	released.requireReason(released.openGate("eng-0000", exitDenied, leasedResource, "leased.cert"), certificate.ReasonLeaseHeld)
+	released.approveRequest("eng-0002", "eng-0000", pending.Firmware)
+	released.requireReason(released.runAs("eng-0000", exitSuccess, "get", "--id", pending.Firmware), certificate.ReasonReviewed)
+	current.approveProposal(pending.Creation, exitSuccess)
+	current.requireReason(current.approveProposal(pending.Overwrite, exitDenied), certificate.ReasonStaleProposal)
+	released.approveProposal(released.proposeChange("delete-resource", ambiguousResource), exitSuccess)
+
+	council.Kill(3)
+	require.NoError(t, os.RemoveAll(filepath.Join(provision.GetMemberPath(directory, 3), "data")))
+	council.Restart(3)
+	council.Kill(0)
+	checkFullReplay(current)
+}
+
+func TestStoredCouncilOfAnyAgeIsSwitchedByAdministrators(t *testing.T) {
+	t.Parallel()
+	waitUntil(t, "no other run uses the stored council's ports", func() bool {
+		lock, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", storedBasePort-1))
+		if err == nil {
+			t.Cleanup(func() { _ = lock.Close() })
+		}
+		return err == nil
+	})
+	if *shouldWriteCouncil {
+		writeStoredCouncil(t)
+	}
+	current := commandLine{t, counciltest.BuildBinary(t), extractArchive(t, storedCouncilPath)}
+	council := counciltest.Open(t, current.directory, current.executable, 0, 1, 2)
+	waitUntil(t, "a quorum is ready", func() bool {
+		return strings.Contains(current.runAs("auditor-0", exitSuccess, "status").RulesNote, "members [3]")
+	})
+	current.approveProposal(current.proposeChange("set-rules", "2"), exitSuccess)
+	waitUntilSwitched(current)
+	council.Restart(3)
+	council.Kill(0)
+	checkFullReplay(current)
+}
+
+func writeStoredCouncil(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "council")
+	writeCouncil(commandLine{t, buildRelease(t), directory}, storedBasePort)
+	file := require.Value(os.Create(storedCouncilPath))
+	archive := zip.NewWriter(file)
+	require.NoError(t, errors.Join(archive.AddFS(os.DirFS(directory)), archive.Close(), file.Close()))
+}
