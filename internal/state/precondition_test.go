@@ -15,7 +15,7 @@ func withPrevious(change certificate.Change, previous certificate.Previous) cert
 	return change
 }
 
-func putResource(name string) certificate.Change {
+func registerResource(name string) certificate.Change {
 	return certificate.Change{Kind: certificate.ChangePutResource, Name: name, Attributes: openGate.Context}
 }
 
@@ -33,20 +33,20 @@ func TestOlderProposalCannotUndoANewerChange(t *testing.T) {
 	}{
 		"policy":                 {setPolicy("// older"), certificate.ChangeSet{setPolicy("// newer")}, staleProposal},
 		"roles":                  {putPrincipal("lead", "manager"), certificate.ChangeSet{putPrincipal("lead")}, staleProposal},
-		"deleted resource":       {putResource(gate), certificate.ChangeSet{deleteGate}, staleProposal},
-		"rewritten resource":     {deleteGate, certificate.ChangeSet{putResource(gate)}, staleProposal},
-		"created and deleted":    {putResource("dam"), certificate.ChangeSet{putResource("dam"), {Kind: certificate.ChangeDeleteResource, Name: "dam"}}, staleProposal},
+		"deleted resource":       {registerResource(gate), certificate.ChangeSet{deleteGate}, staleProposal},
+		"rewritten resource":     {deleteGate, certificate.ChangeSet{registerResource(gate)}, staleProposal},
+		"created and deleted":    {registerResource("dam"), certificate.ChangeSet{registerResource("dam"), {Kind: certificate.ChangeDeleteResource, Name: "dam"}}, staleProposal},
 		"threshold":              {setThreshold(3), certificate.ChangeSet{setThreshold(2)}, staleProposal},
 		"snapshot period":        {setPeriod(5000), certificate.ChangeSet{setPeriod(6000)}, staleProposal},
 		"suspended again":        {resume, certificate.ChangeSet{resume, suspend}, staleProposal},
 		"key suspended again":    {resumeKey, certificate.ChangeSet{resumeKey, suspendKey}, staleProposal},
-		"another resource":       {putResource(gate), certificate.ChangeSet{putResource(gate + "0")}, reviewed},
+		"another resource":       {registerResource(gate), certificate.ChangeSet{registerResource(gate + "0")}, reviewed},
 		"roles and a suspension": {putPrincipal("ann", "manager"), certificate.ChangeSet{resume, suspend}, reviewed},
 		"revocation":             {changeKeys(certificate.ChangeRevoke, "ann"), certificate.ChangeSet{putPrincipal("ann"), suspend}, reviewed},
 	} {
 		for rules, expected := range map[certificate.RulesVersion]certificate.Reason{certificate.Rules1: reviewed, certificate.Rules2: test.expected} {
 			t.Run(fmt.Sprintf("%s under rules %d", name, rules), func(t *testing.T) {
-				h := newHarnessWithRules(t, rules, putResource(gate))
+				h := newHarnessWithRules(t, rules, registerResource(gate))
 				older := h.submit("admin-2", newProposal(test.older), reviewRequired)
 				h.applyChanges(test.newer...)
 				h.restoreCurrent()
@@ -58,7 +58,7 @@ func TestOlderProposalCannotUndoANewerChange(t *testing.T) {
 }
 
 func TestProposalMustNameTheCurrentValue(t *testing.T) {
-	h, old := newHarness(t, putResource(gate)), newHarnessWithRules(t, certificate.Rules1, putResource(gate))
+	h, old := newHarness(t, registerResource(gate)), newHarnessWithRules(t, certificate.Rules1, registerResource(gate))
 	for _, test := range []struct {
 		change         certificate.Change
 		current, other certificate.Previous
@@ -66,7 +66,7 @@ func TestProposalMustNameTheCurrentValue(t *testing.T) {
 		{setPolicy(""), certificate.Previous{Exists: true, Policy: examplepolicy.Text}, certificate.Previous{Exists: true}},
 		{putPrincipal("lead"), certificate.Previous{Exists: true, Roles: []string{"engineer", "manager"}}, certificate.Previous{Exists: true, Roles: []string{"engineer"}}},
 		{putPrincipal("eve"), certificate.Previous{}, certificate.Previous{Exists: true}},
-		{putResource(gate), certificate.Previous{Exists: true, Attributes: openGate.Context}, certificate.Previous{Exists: true}},
+		{registerResource(gate), certificate.Previous{Exists: true, Attributes: openGate.Context}, certificate.Previous{Exists: true}},
 		{setThreshold(3), certificate.Previous{Exists: true, Value: 2}, certificate.Previous{Exists: true, Value: 3}},
 	} {
 		old.submit("admin-0", newProposal(withPrevious(test.change, test.current)), certificate.ReasonInvalidChange)
@@ -79,7 +79,7 @@ func TestUnrelatedProposalsDoNotDenyEachOther(t *testing.T) {
 	h := newHarness(t)
 	var proposals []*result
 	for i := range 50 {
-		proposals = append(proposals, h.submit("admin-0", newProposal(withPrevious(putResource(fmt.Sprint("dam/", i)), certificate.Previous{})), reviewRequired))
+		proposals = append(proposals, h.submit("admin-0", newProposal(withPrevious(registerResource(fmt.Sprint("dam/", i)), certificate.Previous{})), reviewRequired))
 	}
 	for _, proposal := range proposals {
 		h.review("admin-1", proposal, true, reviewed)
@@ -88,7 +88,7 @@ func TestUnrelatedProposalsDoNotDenyEachOther(t *testing.T) {
 
 func TestProposalsFromBeforeTheSwitchReplaceNothing(t *testing.T) {
 	h := newHarnessWithRules(t, certificate.Rules1)
-	overwrite, creation := h.submit("admin-0", newProposal(setPolicy("")), reviewRequired), h.submit("admin-0", newProposal(putResource(gate)), reviewRequired)
+	overwrite, creation := h.submit("admin-0", newProposal(setPolicy("")), reviewRequired), h.submit("admin-0", newProposal(registerResource(gate)), reviewRequired)
 	revocation := h.submit("admin-0", newProposal(changeKeys(certificate.ChangeRevoke, "ann")), reviewRequired)
 	h.switchRules()
 	h.review("admin-1", overwrite, true, staleProposal)

@@ -150,8 +150,8 @@ func TestUnknownRulesStopTheMachineWithTheirVersion(t *testing.T) {
 }
 
 func TestAmbiguousNamesAreRefusedAndStayDeletable(t *testing.T) {
-	putResource := certificate.Change{Kind: certificate.ChangePutResource, Name: gate + " "}
-	h := newHarnessWithRules(t, certificate.Rules1, putResource)
+	registration := certificate.Change{Kind: certificate.ChangePutResource, Name: gate + " "}
+	h := newHarnessWithRules(t, certificate.Rules1, registration)
 	h.switchRules()
 	h.restoreCurrent()
 	for _, request := range []certificate.Request{newAction("floodgate.open", gate+"/."), newAction("floodgate.open\u200b", gate)} {
@@ -162,14 +162,14 @@ func TestAmbiguousNamesAreRefusedAndStayDeletable(t *testing.T) {
 			t.Errorf("%q on %q was not refused by every step: %v", request.Action, request.Resource, errs)
 		}
 	}
-	for _, change := range []certificate.Change{putResource, putPrincipal(".."), putPrincipal("eve", ".")} {
+	for _, change := range []certificate.Change{registration, putPrincipal(".."), putPrincipal("eve", ".")} {
 		h.submit("admin-0", newProposal(change), certificate.ReasonInvalidChange)
 		if _, err := BuildGenesisEntries(GenesisSpec{Time: chaintest.GenesisTime, Changes: certificate.ChangeSet{change}}); err == nil || !strings.Contains(err.Error(), "segment") {
 			t.Errorf("a genesis with %q returned %v", change.Name, err)
 		}
 	}
 	require.Value(BuildGenesisEntries(GenesisSpec{Time: chaintest.GenesisTime, Changes: h.leader.Directory().ExportGenesis()}))
-	h.applyChanges(certificate.Change{Kind: certificate.ChangeDeleteResource, Name: putResource.Name})
+	h.applyChanges(certificate.Change{Kind: certificate.ChangeDeleteResource, Name: registration.Name})
 }
 
 func TestRetiredKeysProveNothing(t *testing.T) {

@@ -141,6 +141,7 @@ func writeCouncil(released commandLine, basePort int) (pending pendingIDs) {
 	released.openGate("eng-0000", exitSuccess, "floodgate/north/0001", "used.cert")
 	released.runAs("device-0", exitSuccess, "redeem", released.getPath("used.cert"))
 	released.openGate("eng-0000", exitSuccess, "floodgate/north/0001", "unused.cert")
+	released.openGate("eng-0000", exitSuccess, "floodgate/north/0001", "retired.cert")
 	released.runAs("eng-0001", exitSuccess, "request", "--action", "lease.acquire", "--resource", leasedResource)
 	released.openGate("eng-0000", exitSuccess, "floodgate/north//0001 ", "ambiguous.cert")
 	released.approveProposal(released.proposeChange("put-resource", ambiguousResource), exitSuccess)

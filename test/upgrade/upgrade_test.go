@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/counciltest"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/require"
@@ -44,6 +45,20 @@ func checkReleasedCommands(released commandLine) {
 	released.requireReason(released.runAs("device-0", exitDenied, "redeem", path), certificate.ReasonAlreadyRedeemed)
 	if refusal := released.openGate("eng-0000", exitError, "floodgate/north//0001 ", "refused.cert"); !strings.Contains(refusal.output, "empty segment") {
 		released.t.Errorf("the refusal of an ambiguous name does not name the cause:\n%s", refusal.output)
+	}
+}
+
+// checkRedemptionWithoutRefresh redeems a certificate of the retired membership
+// as a JSON client does, through a member that must forward it.
+func checkRedemptionWithoutRefresh(t *testing.T, council *counciltest.Council, path string) {
+	approval := require.Value(certificate.ParseCertificate(require.Value(os.ReadFile(path))))
+	follower := client.New(council.Pinned, client.Options{Members: []certificate.MemberID{(council.FindLeader() + 1) % memberCount}})
+	defer follower.Close()
+	_, signer := council.Connect("device-0")
+	result, err := follower.Submit(counciltest.NewContext(t), signer, *require.Value(certificate.NewApprovalRequest(certificate.RequestRedeem, approval)))
+	require.NoError(t, err)
+	if decision := result.Entry.Decision; decision.Outcome != certificate.OutcomeAccepted {
+		t.Errorf("the redemption is %s (%s), expected accepted", decision.Outcome, decision.Reason)
 	}
 }
 
@@ -79,6 +94,7 @@ func TestReleasedCouncilSwitchesRulesAndKeepsItsState(t *testing.T) {
 	checkReleasedCommands(released)
 	released.requireReason(released.runAs("device-0", exitDenied, "redeem", released.getPath("used.cert")), certificate.ReasonAlreadyRedeemed)
 	released.runAs("device-0", exitSuccess, "redeem", released.getPath("unused.cert"))
+	checkRedemptionWithoutRefresh(t, council, released.getPath("retired.cert"))
 	released.requireReason(released.openGate("eng-0000", exitDenied, leasedResource, "leased.cert"), certificate.ReasonLeaseHeld)
 	released.approveRequest("eng-0002", "eng-0000", pending.Firmware)
 	released.requireReason(released.runAs("eng-0000", exitSuccess, "get", "--id", pending.Firmware), certificate.ReasonReviewed)
