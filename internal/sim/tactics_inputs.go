@@ -163,7 +163,7 @@ func (r *livenessRun) proposeBlock(t *Tactic, senders []*node) {
 		*chain = forgedChain{leader: leader, epoch: r.status.Epoch, view: r.status.View, sentHeight: chain.sentHeight}
 		r.attacker.forgedEpochs[leader.index] = chain.epoch
 	}
-	if chain.head == nil || chain.head.Height <= committed.Height {
+	if chain.head == nil || chain.head.Height <= committed.Height || chain.head.Time <= committed.Time { // Another tactic may have forked the chain.
 		chain.head, chain.layer = r.checker.chain[committed.Height], nil
 	}
 	if committed.Height < chain.sentHeight || chain.head.Height >= committed.Height+maxChainDepth || chain.head.ChildEpoch() != chain.epoch {
