@@ -16,6 +16,8 @@ member process resubmits it once a second through the path of a client's request
   a block they are.
 - The administrators' change needs a quorum of ready members. Without one it would halt the council. The condition also keeps
   replay exact: the first release denied the change's bytes as malformed, and so does this one in any log without readiness.
+- At first a proposal was also checked against the new rules when it was made. With a build that knew a version 3, one
+  administrator's unreviewed proposal then stopped the member that did not. Only the final decision checks that now.
 - A state that the first release can reach keeps snapshot version 1, because old logs hold those digests.
 
 ## Stale proposals

@@ -166,8 +166,8 @@ func (e *executor) checkChanges(encoded []byte, parse func([]byte) (certificate.
 	if result.membership != nil && e.layer.nextMembership != nil {
 		return errors.New("the block already changes the membership")
 	}
-	if err := e.checkBlockSwitch(result); err != nil {
-		return err
+	if (result.switchesRules || e.switchesRules) && (result.membership != nil || e.layer.nextMembership != nil) {
+		return errors.New("a block cannot change both the membership and the rules version")
 	}
 	result.encoded, e.checked = encoded, result
 	return nil
@@ -179,6 +179,11 @@ func (e *executor) decideChanges(encoded []byte, proposedAt uint64) certificate.
 		changes, err := parseProposal(encoded)
 		return changes, cmp.Or(err, e.checkPreconditions(changes, proposedAt), e.registry.checkChangeNames(changes))
 	})
+	// The policy must compile under the next rules when the block ends. Only a final
+	// decision checks that, so an unreviewed proposal stops no member that lacks them.
+	if err == nil && proposedAt < e.logSize && (e.checked.switchesRules || e.switchesRules) {
+		_, err = e.checked.registry.withRules(e.Rules() + 1)
+	}
 	if err == nil {
 		return accept(0)
 	}

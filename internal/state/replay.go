@@ -30,9 +30,6 @@ func (m *Machine) ApplyBlock(block *certificate.Block) error {
 	e := newExecutor(committed, blockContext, nil)
 	for _, entry := range block.Entries {
 		if err := e.replayEntry(entry, &m.window); err != nil {
-			if unknown, ok := errors.AsType[*certificate.UnknownRulesError](err); ok {
-				return unknown
-			}
 			return &EntryError{e.logSize, err}
 		}
 	}

@@ -88,19 +88,6 @@ func (d *Directory) checkRulesChange(change *certificate.Change) error {
 	return nil
 }
 
-// checkBlockSwitch checks result against an administrators' switch in the same
-// block, whose conditions must still hold when the block ends.
-func (e *executor) checkBlockSwitch(result *changeResult) error {
-	if !result.switchesRules && !e.switchesRules {
-		return nil
-	}
-	if result.membership != nil || e.layer.nextMembership != nil {
-		return errors.New("a block cannot change both the membership and the rules version")
-	}
-	_, err := result.registry.withRules(e.Rules() + 1)
-	return err
-}
-
 // switchRulesIfDue ends a block. The unanimous switch is tried only by a block
 // that logs the last readiness or replaces the policy, because it compiles.
 func (e *executor) switchRulesIfDue() {
@@ -124,7 +111,7 @@ func (e *executor) switchRulesIfDue() {
 // computed one, once administrators can switch to a version that this program lacks.
 func (d *Directory) explainUnknownRules(err error) error {
 	if _, isEntryError := errors.AsType[*EntryError](err); isEntryError && d.Rules() == certificate.LatestRules && len(d.members.ready) >= d.Membership().QuorumSize() {
-		return fmt.Errorf("%w; %w", err, &certificate.UnknownRulesError{Version: d.Rules() + 1})
+		return fmt.Errorf("%w: %w", &certificate.UnknownRulesError{Version: d.Rules() + 1}, err)
 	}
 	return err
 }

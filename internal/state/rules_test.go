@@ -1,6 +1,7 @@
 package state
 
 import (
+	"crypto/sha256"
 	"errors"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/chaintest"
+	"github.com/bulwark-council/bulwark/internal/policy"
 	"github.com/bulwark-council/bulwark/internal/require"
 )
 
@@ -115,6 +117,18 @@ func TestAdministratorsSwitchRulesOnceAQuorumIsReady(t *testing.T) {
 	h.requireRules(certificate.Rules2, true)
 }
 
+func TestRulesSwitchOnlyIfThePolicyCompilesUnderThem(t *testing.T) {
+	const text = "// compiles only under rules version 1"
+	h := newHarnessWithRules(t, certificate.Rules1, setPolicy(text))
+	compiledPolicies.Add(compileKey{sha256.Sum256([]byte(text)), certificate.Rules2}, func() (*policy.Set, error) { return nil, errors.New("invalid") })
+	h.switchRules()
+	h.requireRules(certificate.Rules1, false)
+	h.review("admin-1", h.submit("admin-0", newProposal(newRulesChange(certificate.Rules2)), reviewRequired), true, certificate.ReasonInvalidChange)
+	h.requireRules(certificate.Rules1, false)
+	h.applyChanges(setPolicy(""))
+	h.requireRules(certificate.Rules2, true)
+}
+
 func TestUnknownRulesStopTheMachineWithTheirVersion(t *testing.T) {
 	requireUnknown := func(step string, err error) {
 		t.Helper()
@@ -133,6 +147,7 @@ func TestUnknownRulesStopTheMachineWithTheirVersion(t *testing.T) {
 	} {
 		h := newHarness(t)
 		h.commit(blockInterval, h.newReadiness(0, 1, 2)...)
+		h.submit("admin-2", newProposal(next), reviewRequired) // a proposal alone stops nobody
 		entry := buildEntry(h)
 		entry.Time = h.now().Add(blockInterval)
 		block := h.chain.Append(blockInterval, entry.Encode())
