@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -24,6 +25,8 @@ const (
 	maxConcurrentTrialCount = 24
 	// maxAttemptCount bounds the trials of a point that timing keeps the victim from. Each of them must pass.
 	maxAttemptCount = 3
+	// shortPointCount is the number of points of a scenario that -short tests.
+	shortPointCount = 3
 	// crashSpread is the time that the other members get to reach the victim's crash point, when all crash.
 	crashSpread = 100 * time.Millisecond
 )
@@ -176,6 +179,10 @@ func (r *runner) runUntilReached(t *testing.T, current trial) bool {
 
 func (r *runner) runScenario(t *testing.T, s *scenario) {
 	points := r.runTrial(t, "at the end", trial{scenario: s, crashedIDs: victimIDs, armedIDs: victimIDs, seed: *seed})
+	if testing.Short() {
+		rand.New(rand.NewPCG(*seed, 0)).Shuffle(len(points), func(i, j int) { points[i], points[j] = points[j], points[i] })
+		points = points[:min(len(points), shortPointCount)]
+	}
 	var (
 		trials       sync.WaitGroup
 		reachedCount atomic.Int64
