@@ -15,8 +15,9 @@ const (
 	colluderPrefix       = "colluder-"
 	colluderCount        = 10
 	honestPrincipalCount = 100
-	// A client hedges after firstHedgeDelay, and again whenever its wait has doubled.
-	firstHedgeDelay = 150 * time.Millisecond
+	// These are the values of package client.
+	hedgeDelay      = 100 * time.Millisecond
+	firstHedgeCount = 2
 	// retryDelay follows a refusal.
 	retryDelay = 20 * time.Millisecond
 )
@@ -30,6 +31,9 @@ type call struct {
 	site       int
 	sentAt     time.Duration
 	answeredAt time.Duration
+	// first got the call first, and hedges are the members that will get it next.
+	first  *node
+	hedges []*node
 	// isWaitingAt marks the processes at which the call is open.
 	isWaitingAt [MaxMemberCount]*process
 }
@@ -38,6 +42,8 @@ type call struct {
 type honestLoad struct {
 	calls   []*call
 	waiting map[certificate.RequestKey]*call
+	// preferred holds the member of each site's gateway.
+	preferred [maxSiteCount]*node
 	// answeredCount is the length of a prefix of calls that is answered.
 	answeredCount int
 	contexts      map[requestShape]certificate.Context
@@ -89,39 +95,56 @@ func (r *livenessRun) makeRequest(sender principal, idTime certificate.Timestamp
 	}
 }
 
-// startLoad sends requests from every site. A gateway has learned which member answers it.
+// startLoad sends requests from every site. A gateway keeps its member until a hedge wins.
 // A light client tries any member of its site, and a Byzantine one never answers.
 func (r *livenessRun) startLoad() {
 	r.load.waiting, r.load.contexts = make(map[certificate.RequestKey]*call), make(map[requestShape]certificate.Context)
 	r.clients.observeCommit, r.clients.observeRefusal = r.answerCalls, r.handleRefusal
-	candidates := make([][]*node, r.network.siteCount)
-	for site := range candidates {
-		if candidates[site] = filter(r.nodes, func(member *node) bool { return member.site == site }); !r.strategy.LightClients {
-			nearby := filter(candidates[site], (*node).isHonest)
-			if len(nearby) == 0 {
-				nearby = r.honest
-			}
-			candidates[site] = []*node{choose(r.simulation, nearby...)}
+	nearby := make([][]*node, r.network.siteCount)
+	for site := range nearby {
+		nearby[site] = filter(r.nodes, func(member *node) bool { return member.site == site })
+		candidates := filter(nearby[site], (*node).isHonest)
+		if len(candidates) == 0 {
+			candidates = r.honest
 		}
+		r.load.preferred[site] = choose(r.simulation, candidates...)
 	}
 	r.repeat(time.Second/time.Duration(r.strategy.RequestRate), func() bool {
 		request := r.makeRequest(choose(r.simulation, r.clients.engineers...), r.getTrueTime(), requestShape{})
-		sent := &call{input: makeInput(request), site: r.random.IntN(len(candidates)), sentAt: r.now}
+		sent := &call{input: makeInput(request), site: r.random.IntN(len(nearby)), sentAt: r.now}
 		r.load.calls, r.load.waiting[sent.input.Key()] = append(r.load.calls, sent), sent
-		r.sendCall(sent, choose(r.simulation, candidates[sent.site]...))
-		r.scheduleHedge(sent, firstHedgeDelay)
+		if sent.first = r.load.preferred[sent.site]; r.strategy.LightClients {
+			sent.first = choose(r.simulation, nearby[sent.site]...)
+		}
+		r.sendCall(sent, sent.first)
+		r.scheduleHedge(sent, hedgeDelay)
 		return true
 	})
 }
 
-// scheduleHedge sends the call to the leader and to an honest member, once it has waited for wait.
+// scheduleHedge sends the call to more members once it has waited for wait. As in package client, a light
+// client adds two, and then f+1 in all. A gateway's retry budget allows it one, each time that the wait doubles.
 func (r *livenessRun) scheduleHedge(sent *call, wait time.Duration) {
 	r.scheduleAt(sent.sentAt+wait, func() {
-		if sent.answeredAt == 0 {
-			r.sendCall(sent, r.getLeader())
-			r.sendCall(sent, choose(r.simulation, r.honest...))
-			r.scheduleHedge(sent, 2*wait)
+		if sent.answeredAt != 0 {
+			return
 		}
+		switch {
+		case !r.strategy.LightClients || wait > 2*hedgeDelay:
+			sent.hedges = []*node{choose(r.simulation, r.honest...)}
+		case wait == hedgeDelay:
+			sent.hedges = filter(shuffle(r.simulation, r.nodes), func(member *node) bool { return member != sent.first })
+			sent.hedges = sent.hedges[:max(r.memberships[0].FaultLimit(), firstHedgeCount)]
+		}
+		targets := sent.hedges
+		if wait == hedgeDelay {
+			targets = targets[:min(len(targets), firstHedgeCount)]
+		}
+		sent.hedges = sent.hedges[len(targets):]
+		for _, target := range targets {
+			r.sendCall(sent, target)
+		}
+		r.scheduleHedge(sent, 2*wait)
 	})
 }
 
@@ -159,7 +182,9 @@ func (r *livenessRun) answerCalls(member *process, commit *consensus.Commit) {
 func (r *livenessRun) answerCall(member *process, sent *call) {
 	r.scheduleAfter(r.network.siteDelays[member.node.site][sent.site], func() {
 		if sent.answeredAt == 0 {
-			sent.answeredAt = r.now
+			if sent.answeredAt = r.now; member.node != sent.first && r.load.preferred[sent.site] == sent.first {
+				r.load.preferred[sent.site] = member.node
+			}
 			delete(r.load.waiting, sent.input.Key())
 			r.outcome.addScore(r.scoreWait(sent))
 		}
