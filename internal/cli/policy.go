@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -11,7 +12,9 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/policy"
+	"github.com/bulwark-council/bulwark/internal/roster"
 	"github.com/bulwark-council/bulwark/internal/safetext"
+	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 func newPolicyCommand() *cobra.Command {
@@ -19,49 +22,96 @@ func newPolicyCommand() *cobra.Command {
 }
 
 type policyReport struct {
-	PolicyCount  int                 `json:"policy_count"`
-	Digest       certificate.Hash    `json:"policy_digest"`
-	Warnings     []string            `json:"warnings,omitzero"`
+	PolicyCount int              `json:"policy_count"`
+	Digest      certificate.Hash `json:"policy_digest"`
+	Warnings    []string         `json:"warnings,omitzero"`
+	// Problems are the mismatches with the registry, or the misspelled roles if HasRegistry is false.
+	Problems     []string            `json:"problems,omitzero"`
+	HasRegistry  bool                `json:"registry_checked"`
 	Cases        []policy.CaseResult `json:"cases,omitzero"`
 	FailureCount int                 `json:"failure_count"`
 }
 
+type policyCheckFlags struct {
+	sessionFlags
+	casesPath     string
+	registryPaths []string
+}
+
 func newPolicyCheckCommand() *cobra.Command {
-	var casesPath string
+	var flags policyCheckFlags
 	command := &cobra.Command{
 		Use:   "check FILE",
-		Short: "Validate a Cedar policy and run example cases against it, offline",
-		Long:  "Validate a Cedar policy and run example cases against it, offline. Exits 1 if it is\ninvalid or a case fails.\n\n" + policy.EntityHelp,
-		Args:  cobra.ExactArgs(1),
+		Short: "Validate a Cedar policy, check it against a registry, and run example cases",
+		Long: `Validate a Cedar policy and run example cases against it, offline. With --registry, or
+with --council or --key as an administrator or auditor, also check its roles and
+attributes against those principals and resources. Exits 1 if it is invalid, has a
+problem, or fails a case.
+
+` + policy.EntityHelp,
+		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			report, err := checkPolicy(arguments[0], casesPath)
+			report, err := flags.checkPolicy(command, arguments[0])
 			if err != nil {
 				return err
 			}
-			if err := printResult(command, report, report.print); err != nil || report.FailureCount == 0 {
+			if err := printResult(command, report, report.print); err != nil || report.FailureCount+len(report.Problems) == 0 {
 				return err
 			}
 			return exitWithCode(exitFailure)
 		},
 	}
-	command.Flags().StringVar(&casesPath, "cases", "", "JSON `file` of requests and their expected outcomes")
-	addJSONFlag(command)
+	flags.addTo(command)
+	command.Flags().StringVar(&flags.casesPath, "cases", "", "JSON `file` of requests and their expected outcomes")
+	command.Flags().StringArrayVar(&flags.registryPaths, "registry", nil, "CSV `file` of principals or resources, as for \"governance import\"; repeatable")
 	return command
 }
 
-func checkPolicy(path, casesPath string) (*policyReport, error) {
+// loadRegistry returns nil if no flag names a registry. The environment alone
+// does not, so that the command stays offline.
+func (f *policyCheckFlags) loadRegistry(command *cobra.Command, set *policy.Set) (*policy.Registry, error) {
+	isOnline := f.councilPath != "" || f.keyPath != ""
+	if !isOnline && len(f.registryPaths) == 0 {
+		return nil, nil
+	}
+	registry := newEmptyRegistry()
+	if isOnline {
+		s, err := f.openSession(command)
+		if err != nil {
+			return nil, err
+		}
+		defer s.close()
+		if registry, err = s.fetchRegistry(set); err != nil || len(f.registryPaths) == 0 {
+			return registry, err
+		}
+	}
+	changes, err := roster.Load(set.Text(), f.registryPaths...)
+	return applyToRegistry(registry, changes), err
+}
+
+func (f *policyCheckFlags) checkPolicy(command *cobra.Command, path string) (*policyReport, error) {
 	set, err := compilePolicyFile(path)
 	if err != nil {
 		return nil, err
 	}
-	report := &policyReport{PolicyCount: set.Count(), Digest: set.Digest(), Warnings: set.Warnings()}
-	if err := policy.CheckProposalSize(set.Text()); err != nil {
-		report.Warnings = append(report.Warnings, err.Error())
+	registry, err := f.loadRegistry(command, set)
+	if err != nil {
+		return nil, err
 	}
-	if casesPath == "" {
+	report := &policyReport{PolicyCount: set.Count(), Digest: set.Digest(), Warnings: set.Warnings(), HasRegistry: registry != nil}
+	if report.HasRegistry {
+		report.Problems = policy.SummarizeProblems(set.FindProblems(registry))
+	} else {
+		report.Problems = policy.SummarizeProblems(set.FindMisspelledRoles())
+	}
+	proposal := certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: set.Text()}}
+	if err := cmp.Or(policy.CheckProposalSize(set.Text()), state.CheckChangeSetCost(proposal)); err != nil {
+		report.Warnings = append(report.Warnings, "only a genesis can install this policy: "+err.Error())
+	}
+	if f.casesPath == "" {
 		return report, nil
 	}
-	cases, err := parseTextFile(casesPath, func(text string) (*policy.CaseFile, error) { return policy.ParseCases([]byte(text)) })
+	cases, err := parseTextFile(f.casesPath, func(text string) (*policy.CaseFile, error) { return policy.ParseCases([]byte(text)) })
 	if err != nil {
 		return nil, err
 	}
@@ -78,6 +128,10 @@ func (r *policyReport) print(output io.Writer) {
 	fmt.Fprintf(output, "%d policies are valid. SHA-256: %s\n", r.PolicyCount, r.Digest)
 	for _, warning := range r.Warnings {
 		fmt.Fprintf(output, "warning: %s\n", safetext.Escape(warning))
+	}
+	printProblems(output, r.Problems)
+	if !r.HasRegistry {
+		fmt.Fprintln(output, "Roles and attributes were not checked against a registry; add --council or --registry.")
 	}
 	for _, result := range r.Cases {
 		if result.Failure == "" {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -74,24 +75,45 @@ func checkAttributeNames(changes certificate.ChangeSet) error {
 	return nil
 }
 
-// previewChanges prints changes and, if they fit one request, evaluates them.
-func previewChanges(s *session, changes certificate.ChangeSet, proposal *certificate.Request) error {
+// previewChanges prints changes, evaluates them if they fit one request, and
+// exits 1 if they would make the policy and the registry disagree.
+func previewChanges(s *session, changes certificate.ChangeSet, proposal *certificate.Request) (err error) {
 	diff := s.newProposalReader().Describe(&certificate.Entry{}, changes, true)
-	if len(proposal.Parts) > 0 {
-		return printResult(s.command, struct {
-			IsDryRun    bool `json:"dry_run"`
-			ChangeCount int  `json:"change_count"`
-			*changeset.Diff
-		}{true, len(changes), diff}, func(output io.Writer) {
-			fmt.Fprintf(output, "DRY RUN: %d changes are well formed. They are too large for a member to evaluate before they are uploaded.\n%s", len(changes), diff.Text)
-		})
+	var report *decisionReport
+	if len(proposal.Parts) == 0 {
+		if report, err = s.runDryRun(proposal); err != nil {
+			return err
+		}
+		if report.Changes, report.Diff = changes, diff; report.Outcome == certificate.OutcomeDenied {
+			return report.printWithExitCode(s.command)
+		}
 	}
-	report, err := s.runDryRun(proposal)
+	problems, err := s.findNewProblems(changes)
 	if err != nil {
 		return err
 	}
-	report.Changes, report.Diff = changes, diff
-	return report.printWithExitCode(s.command)
+	exitCode := exitSuccess
+	if report == nil {
+		err = printResult(s.command, struct {
+			IsDryRun    bool `json:"dry_run"`
+			ChangeCount int  `json:"change_count"`
+			*changeset.Diff
+			Problems []string `json:"problems,omitzero"`
+		}{true, len(changes), diff, problems}, func(output io.Writer) {
+			fmt.Fprintf(output, "DRY RUN: %d changes are well formed. They are too large for a member to evaluate before they are uploaded.\n%s", len(changes), diff.Text)
+			printProblems(output, problems)
+		})
+	} else {
+		exitCode, report.Problems = report.getExitCode(), problems
+		err = printResult(s.command, report, func(output io.Writer) {
+			report.print(output)
+			printProblems(output, problems)
+		})
+	}
+	if len(problems) > 0 {
+		exitCode = exitFailure
+	}
+	return cmp.Or(err, exitWithCode(exitCode))
 }
 
 // newRequestID returns an ID with the council's time, even if the local clock is wrong.

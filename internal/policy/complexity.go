@@ -5,6 +5,8 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
+
+	"github.com/cedar-policy/cedar-go/types"
 )
 
 // Limits of the policy text. They bound the stack depth of Cedar's parser.
@@ -197,17 +199,20 @@ type bracketLevel struct {
 	operandWork, earlierWork time.Duration
 	isInCondition, isInSet   bool
 	ifCount                  int
+	// guardCount is the number of times that addGuards copies the contents.
+	guardCount int
 }
 
 func (s *workScanner) closeLevel() {
 	closed := s.levels[len(s.levels)-1]
 	s.levels = s.levels[:len(s.levels)-1]
-	s.levels[len(s.levels)-1].operandWork += min(closed.earlierWork+closed.operandWork, maxStepWork)
+	work := closed.earlierWork + closed.operandWork
+	s.levels[len(s.levels)-1].operandWork += min(work+time.Duration(closed.guardCount)*(work+containerWork), maxStepWork)
 }
 
 func (s *workScanner) scanStatement(statement string) time.Duration {
 	s.levels = append(s.levels[:0], bracketLevel{})
-	setItemCount, tokenCount := 0, 0
+	setItemCount, tokenCount, previousWord := 0, 0, ""
 	for rest := statement; rest != ""; {
 		level, character := &s.levels[len(s.levels)-1], rest[0]
 		word, after := cutWord(rest)
@@ -247,12 +252,13 @@ func (s *workScanner) scanStatement(statement string) time.Duration {
 			}
 			s.levels = append(s.levels, bracketLevel{
 				isInCondition: level.isInCondition || character == '{', isInSet: level.isInSet || character == '[', ifCount: level.ifCount,
+				guardCount: len(extraSyntax[types.Path(previousWord)].prefixes),
 			})
 			s.maxDepth = max(s.maxDepth, len(s.levels)+level.ifCount)
 		case (character == ')' || character == ']' || character == '}') && len(s.levels) > 1:
 			s.closeLevel()
 		}
-		if len(s.levels) > maxStatementSize {
+		if previousWord = word; len(s.levels) > maxStatementSize {
 			return maxStepWork
 		}
 	}

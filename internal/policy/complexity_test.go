@@ -77,6 +77,8 @@ func listCompileShapes(count int) map[string]string {
 		"long entity type":   repeat(wrapCondition(strings.Repeat("a::", 5000) + `"a"`)),
 		"colliding set":      wrapCondition("[" + joinNumbered(count/2, "#", ",") + strings.Repeat(",false", count/2) + "]"),
 		"colliding subsets":  wrapCondition("[" + joinNumbered(count/2, "[#,-#]", ",") + "]"),
+		"conversions":        strings.Repeat(wrapCondition("datetime(context.a)==decimal(context.b)"), count),
+		"nested conversions": nest(count/200+2, "datetime(", "context.a", ")"),
 		"nested has":         nest(count/100+2, "(", "context", " has a.b)"),
 		"long has":           repeat(wrapCondition(strings.Repeat("principal has a"+strings.Repeat(".a", 16)+"||", 20) + "true")),
 	}

@@ -156,7 +156,7 @@ func (e *evaluation) evaluateConditions() cedar.Diagnostic {
 func (e *evaluation) computeResult() (result Result) {
 	diagnostic := e.evaluateConditions()
 	for _, failure := range diagnostic.Errors {
-		result.addError(string(failure.PolicyID), failure.Message)
+		result.addError(string(failure.PolicyID), explainGuardError(failure.Message))
 	}
 	if len(result.Errors) > 0 {
 		return result

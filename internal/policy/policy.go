@@ -58,6 +58,7 @@ type rule struct {
 	number              int // the index in Set.rules
 	isForbid            bool
 	principal, resource scope
+	actions             []string // the actions and groups in the scope, or nil for every action
 	obligations
 
 	// conditions is the policy as an unscoped permit, or nil if it has none.
@@ -76,10 +77,16 @@ type usage struct {
 	hierarchy     bool
 }
 
-// Compile parses and checks a policy text.
-func Compile(text string) (*Set, error) {
+// Compile parses and checks a policy text under the latest rules version.
+func Compile(text string) (*Set, error) { return CompileUnder(certificate.LatestRules, text) }
+
+// CompileUnder is Compile for the given rules version.
+func CompileUnder(rules certificate.RulesVersion, text string) (*Set, error) {
 	if err := checkComplexity(text); err != nil {
 		return nil, err
+	}
+	if rules >= certificate.Rules2 && EstimateCompileWork(text) >= maxStepWork {
+		return nil, fmt.Errorf("invalid policy: compiling it could take over %s; nest fewer has, decimal and datetime expressions, or shorten its lists", maxStepWork)
 	}
 	if err := checkLineEndings(text); err != nil {
 		return nil, err
@@ -96,7 +103,11 @@ func Compile(text string) (*Set, error) {
 			return nil, fmt.Errorf("invalid policy on line %d: the ID %q is already used on line %d", line, id, firstLine)
 		}
 		lines[id] = line
-		if err := set.addRule(id, (*ast.Policy)(policy.AST())); err != nil {
+		tree := (*ast.Policy)(policy.AST())
+		if rules >= certificate.Rules2 {
+			addGuards(tree)
+		}
+		if err := set.addRule(id, tree); err != nil {
 			return nil, fmt.Errorf("invalid policy %.80q on line %d: %w", id, line, err)
 		}
 	}
@@ -169,8 +180,10 @@ func (s *Set) addRule(id string, policy *ast.Policy) error {
 
 func (s *Set) indexByAction(compiled *rule, action ast.IsActionScopeNode) {
 	add := func(index map[string][]*rule, entities ...types.EntityUID) {
+		compiled.actions = []string{}
 		for _, entity := range entities {
 			if entity.Type == actionType {
+				compiled.actions = append(compiled.actions, string(entity.ID))
 				index[string(entity.ID)] = append(index[string(entity.ID)], compiled)
 			}
 		}
@@ -215,8 +228,7 @@ func (u *usage) recordUsage(node ast.IsNode) (visitChildren bool) {
 }
 
 func isContext(node ast.IsNode) bool {
-	variable, ok := node.(ast.NodeTypeVariable)
-	return ok && variable.Name == "context"
+	return isVariable(node, "context")
 }
 
 // Text returns the policy text.

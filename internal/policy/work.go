@@ -188,10 +188,14 @@ func (e *estimator) estimateNode(node ast.IsNode) (result estimate) {
 		return e.estimateIn(node.Left, node.Right)
 	case ast.NodeTypeIsIn:
 		return e.estimateIn(node.Left, node.Entity)
+	case ast.NodeTypeEquals, ast.NodeTypeNotEquals, ast.NodeTypeContains, ast.NodeTypeContainsAll, ast.NodeTypeContainsAny:
+		operands := listOperands(node)
+		result, left, right = e.estimateOperands(operands[0], operands[1])
+		result.work += estimateComparison(left, right)
 	default:
-		leftNode, rightNode, isComparison := splitOperator(node)
-		if result, left, right = e.estimateOperands(leftNode, rightNode); isComparison {
-			result.work += estimateComparison(left, right)
+		result = estimate{shape: newScalarShape(0), work: nodeWork}
+		for _, operand := range listOperands(node) {
+			result.addWork(e.estimateNode(operand))
 		}
 	}
 	return result
@@ -251,21 +255,14 @@ func measureLiteral(value types.Value) shape {
 	return newScalarShape(0) // the parser gives no set or record as a value
 }
 
-// splitOperator returns the operands of the operators that have no case in
-// estimateNode. isComparison is true if the work depends on their sizes.
-func splitOperator(node ast.IsNode) (left, right ast.IsNode, isComparison bool) {
-	switch node.(type) {
-	case ast.NodeTypeEquals, ast.NodeTypeNotEquals, ast.NodeTypeContains, ast.NodeTypeContainsAll, ast.NodeTypeContainsAny:
-		isComparison = true
-	}
+// listOperands returns the children of node.
+func listOperands(node ast.IsNode) (operands []ast.IsNode) {
 	isRoot := true
-	ast.Inspect(ast.NewNode(node), func(child ast.IsNode) bool {
-		if isRoot {
-			isRoot = false
-			return true
+	ast.Inspect(ast.NewNode(node), func(child ast.IsNode) (visitChildren bool) {
+		if visitChildren, isRoot = isRoot, false; !visitChildren {
+			operands = append(operands, child)
 		}
-		left, right = child, left
-		return false
+		return visitChildren
 	})
-	return left, right, isComparison
+	return operands
 }

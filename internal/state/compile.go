@@ -21,7 +21,7 @@ var compiledPolicies, _ = lru.New[compileKey, func() (*policy.Set, error)](8) //
 
 // compilePolicy is the only place where the state compiles a policy.
 func compilePolicy(text string, rules certificate.RulesVersion) (*policy.Set, error) {
-	key, compile := compileKey{sha256.Sum256([]byte(text)), rules}, sync.OnceValues(func() (*policy.Set, error) { return policy.Compile(text) })
+	key, compile := compileKey{sha256.Sum256([]byte(text)), rules}, sync.OnceValues(func() (*policy.Set, error) { return policy.CompileUnder(rules, text) })
 	if earlier, found, _ := compiledPolicies.PeekOrAdd(key, compile); found {
 		compile = earlier
 	}

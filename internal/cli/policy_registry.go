@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/policy"
+	"github.com/bulwark-council/bulwark/internal/safetext"
+)
+
+func newEmptyRegistry() *policy.Registry {
+	return &policy.Registry{Principals: map[string]*policy.Principal{}, Resources: map[string]*policy.Resource{}}
+}
+
+// fetchRegistry returns the council's registry. It lists the resources only if one of sets reads their attributes.
+func (s *session) fetchRegistry(sets ...*policy.Set) (*policy.Registry, error) {
+	ctx, cancel := s.newContext()
+	defer cancel()
+	principals, err := s.client.ListPrincipals(ctx, s.signer)
+	var resources []client.Resource
+	if err == nil && slices.ContainsFunc(sets, (*policy.Set).ReadsResourceAttributes) {
+		resources, err = s.client.ListResources(ctx, s.signer, "")
+	}
+	if err != nil {
+		return nil, s.explainError(fmt.Errorf("list the registry to check the policy against it: %w", err))
+	}
+	registry := newEmptyRegistry()
+	for _, principal := range principals {
+		if principal.Status != client.PrincipalRevoked {
+			registry.Principals[principal.Name] = &policy.Principal{Name: principal.Name, Roles: principal.Roles, Attributes: principal.Attributes}
+		}
+	}
+	for _, resource := range resources {
+		registry.Resources[resource.Name] = &policy.Resource{Name: resource.Name, Attributes: resource.Attributes}
+	}
+	return registry, nil
+}
+
+// applyToRegistry returns a copy of registry with changes.
+func applyToRegistry(registry *policy.Registry, changes certificate.ChangeSet) *policy.Registry {
+	next := &policy.Registry{Principals: maps.Clone(registry.Principals), Resources: maps.Clone(registry.Resources)}
+	for _, change := range changes {
+		switch {
+		case change.Kind == certificate.ChangePutPrincipal:
+			next.Principals[change.Name] = &policy.Principal{Name: change.Name, Roles: change.Roles, Attributes: change.Attributes}
+		case change.Kind == certificate.ChangeRevoke && len(change.Keys) == 0:
+			delete(next.Principals, change.Name)
+		case change.Kind == certificate.ChangePutResource:
+			next.Resources[change.Name] = &policy.Resource{Name: change.Name, Attributes: change.Attributes}
+		case change.Kind == certificate.ChangeDeleteResource:
+			delete(next.Resources, change.Name)
+		}
+	}
+	return next
+}
+
+// findNewProblems describes the mismatches between the policy and the registry that changes would introduce.
+func (s *session) findNewProblems(changes certificate.ChangeSet) ([]string, error) {
+	checkedKinds := []certificate.ChangeKind{
+		certificate.ChangeSetPolicy, certificate.ChangePutPrincipal, certificate.ChangeRevoke, certificate.ChangePutResource, certificate.ChangeDeleteResource,
+	}
+	if !slices.ContainsFunc(changes, func(change certificate.Change) bool { return slices.Contains(checkedKinds, change.Kind) }) {
+		return nil, nil
+	}
+	text, err := s.fetchPolicy()
+	if err != nil {
+		return nil, err
+	}
+	current, err := policy.Compile(text)
+	next := current
+	if i := slices.IndexFunc(changes, func(change certificate.Change) bool { return change.Kind == certificate.ChangeSetPolicy }); i >= 0 && err == nil {
+		next, err = policy.Compile(changes[i].Policy)
+	}
+	if err != nil {
+		return nil, err
+	}
+	registry, err := s.fetchRegistry(current, next)
+	if err != nil {
+		return nil, err
+	}
+	isOld := map[policy.Problem]bool{}
+	for _, problem := range current.FindProblems(registry) {
+		isOld[problem] = true
+	}
+	problems := next.FindProblems(applyToRegistry(registry, changes))
+	return policy.SummarizeProblems(slices.DeleteFunc(problems, func(problem policy.Problem) bool { return isOld[problem] })), nil
+}
+
+func printProblems(output io.Writer, problems []string) {
+	for _, problem := range problems {
+		fmt.Fprintf(output, "PROBLEM: %s\n", safetext.Escape(problem))
+	}
+}

@@ -1,0 +1,251 @@
+package policy
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/cedar-policy/cedar-go/types"
+	"github.com/cedar-policy/cedar-go/x/exp/ast"
+	"github.com/cedar-policy/cedar-go/x/exp/eval"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+const (
+	principalVariable types.String = "principal"
+	resourceVariable  types.String = "resource"
+)
+
+// FindResource implements Environment.
+func (r *Registry) FindResource(name string) (*Resource, bool) {
+	resource, ok := r.Resources[name]
+	return resource, ok
+}
+
+// IsFrozen implements Environment. No resource is frozen.
+func (*Registry) IsFrozen(string, certificate.Timestamp) bool { return false }
+
+func isVariable(node ast.IsNode, name types.String) bool {
+	variable, ok := node.(ast.NodeTypeVariable)
+	return ok && variable.Name == name
+}
+
+// readsAttributes reports whether r reads a registered attribute of variable.
+func (r *rule) readsAttributes(variable types.String) (isRead bool) {
+	isRead = variable == resourceVariable && strings.HasPrefix(r.quota.groupBy, "resource.")
+	builtIn := map[types.String][]types.String{principalVariable: {nameAttribute}, resourceVariable: {pathAttribute, frozenAttribute}}[variable]
+	inspectConditions(&ast.Policy{Conditions: r.bodies}, func(node ast.IsNode) bool {
+		access, ok := node.(ast.NodeTypeAccess)
+		isRead = isRead || ok && isVariable(access.Arg, variable) && !slices.Contains(builtIn, access.Value)
+		return !isRead
+	})
+	return isRead
+}
+
+// listPermits returns the permits that share an action with r. A request that
+// matches none of them is denied whether or not r fails.
+func (s *Set) listPermits(r *rule) (permits []*rule) {
+	if !r.isForbid {
+		return []*rule{r}
+	}
+	isWithin := func(inner, outer []string) bool {
+		return slices.ContainsFunc(inner, func(action string) bool {
+			return slices.ContainsFunc(outer, func(group string) bool { return strings.HasPrefix(action+".", group+".") })
+		})
+	}
+	for _, permit := range s.rules {
+		if !permit.isForbid && (r.actions == nil || permit.actions == nil || isWithin(r.actions, permit.actions) || isWithin(permit.actions, r.actions)) {
+			permits = append(permits, permit)
+		}
+		if slices.Contains(s.reviewForbids, r) {
+			for _, requirement := range permit.requirements {
+				permits = append(permits, &rule{principal: scope{entity: newUID(roleType, requirement.Role)}, resource: permit.resource})
+			}
+		}
+	}
+	return permits
+}
+
+func (s *Set) findAttributeProblems(registry *Registry) (problems []Problem) {
+	principalNames, resourceNames := slices.Sorted(maps.Keys(registry.Principals)), slices.Sorted(maps.Keys(registry.Resources))
+	for _, r := range s.rules {
+		if r.readsAttributes(principalVariable) {
+			permits := s.listPermits(r)
+			for _, name := range principalNames {
+				principal := registry.Principals[name]
+				isInScope := func(r *rule) bool { return r.principal.matchesPrincipal(principal) }
+				if !isInScope(r) || !slices.ContainsFunc(permits, isInScope) {
+					continue
+				}
+				if err := r.findFailure(principalVariable, Request{Principal: principal}); err != nil {
+					problems = append(problems, Problem{fmt.Sprintf("policy %q can fail (%v) for these principals", r.id, err), name})
+				}
+			}
+		}
+		if r.readsAttributes(resourceVariable) {
+			problems = append(problems, r.findResourceProblems(registry, resourceNames, s.listPermits(r))...)
+		}
+	}
+	return problems
+}
+
+func (r *rule) findResourceProblems(registry *Registry, names []string, permits []*rule) (problems []Problem) {
+	getKind := func(name string) string {
+		kind, _, _ := strings.Cut(name, string(resourceSeparator))
+		return kind
+	}
+	check := func(name string) error {
+		return r.findFailure(resourceVariable, Request{Principal: &Principal{}, Resource: name, Environment: registry})
+	}
+	readsName := r.resourcePath || r.hierarchy || len(r.listLiteralNames(resourceType)) > 0
+	failures, passingKinds := map[certificate.Context]error{}, map[string]bool{}
+	for _, name := range names {
+		isInScope := func(r *rule) bool { return r.resource.matchesResource(name) }
+		if !isInScope(r) || !slices.ContainsFunc(permits, isInScope) {
+			continue
+		}
+		attributes := registry.Resources[name].Attributes
+		err, isCached := failures[attributes]
+		if !isCached || readsName {
+			err = check(name)
+			failures[attributes] = err
+		}
+		if err == nil {
+			passingKinds[getKind(name)] = true
+		} else {
+			problems = append(problems, Problem{fmt.Sprintf("policy %q can fail (%v) for these resources", r.id, err), name})
+		}
+	}
+	if len(failures) == 0 {
+		if err := check(string(r.resource.entity.ID)); err != nil {
+			return []Problem{{Text: fmt.Sprintf("policy %q can fail (%v), and no resource in its scope is registered", r.id, err)}}
+		}
+	}
+	if r.resource.entity.IsZero() && r.actions != nil && len(passingKinds) > 0 {
+		// A policy for one action is not meant for the kinds of resource that never have its attributes.
+		problems = slices.DeleteFunc(problems, func(problem Problem) bool { return !passingKinds[getKind(problem.Subject)] })
+	}
+	return problems
+}
+
+// findFailure returns an error that r gives for some request
+// in which variable is the entity in request.
+func (r *rule) findFailure(variable types.String, request Request) error {
+	known := &entities{request: request, usage: r.usage}
+	evaluator := partialEvaluator{variable, eval.Env{
+		Entities: known, Principal: newUID(principalType, request.Principal.Name), Resource: newUID(resourceType, request.Resource),
+	}}
+	for _, condition := range r.bodies {
+		value, err := evaluator.evaluateAs(condition.Body, types.True)
+		if err != nil {
+			// Every entity with the same fault gives the same text.
+			name := map[types.String]types.Value{principalVariable: evaluator.env.Principal, resourceVariable: evaluator.env.Resource}[variable]
+			return errors.New(strings.ReplaceAll(explainGuardError(err.Error()), "`"+name.String()+"`", "the "+string(variable)))
+		}
+		if value == types.Boolean(condition.Condition == ast.ConditionUnless) {
+			return nil
+		}
+	}
+	if variable == resourceVariable {
+		_, err := r.quota.findGroup(&request)
+		return err
+	}
+	return nil
+}
+
+// partialEvaluator evaluates what depends on one variable alone. Every other
+// value is unknown, which is nil, and an unknown condition takes both branches.
+type partialEvaluator struct {
+	variable types.String
+	env      eval.Env
+}
+
+func (p *partialEvaluator) isKnown(root ast.IsNode) bool {
+	isKnown := true
+	ast.Inspect(ast.NewNode(root), func(node ast.IsNode) bool {
+		switch node := node.(type) {
+		case ast.NodeTypeVariable:
+			isKnown = isKnown && node.Name == p.variable
+		case ast.NodeTypeAccess:
+			_, isLiteral := node.Arg.(ast.NodeValue) // such as Request::"current"
+			isKnown = isKnown && !isLiteral && node.Value != frozenAttribute
+		case ast.NodeTypeHas:
+			_, isLiteral := node.Arg.(ast.NodeValue)
+			isKnown = isKnown && !isLiteral
+		}
+		return isKnown
+	})
+	return isKnown
+}
+
+// evaluateAs is evaluate, and fails if the value has the type of none of examples.
+func (p *partialEvaluator) evaluateAs(node ast.IsNode, examples ...types.Value) (types.Value, error) {
+	value, err := p.evaluate(node)
+	if value == nil || len(examples) == 0 || slices.ContainsFunc(examples, func(example types.Value) bool { return eval.TypeName(example) == eval.TypeName(value) }) {
+		return value, err
+	}
+	return nil, fmt.Errorf("type error: expected %s, got %s", eval.TypeName(examples[0]), eval.TypeName(value))
+}
+
+func (p *partialEvaluator) evaluate(node ast.IsNode) (types.Value, error) {
+	if p.isKnown(node) {
+		return eval.Eval(node, p.env)
+	}
+	switch node := node.(type) {
+	case ast.NodeTypeAnd:
+		return p.evaluateBranches(node.Left, node.Right, ast.False().AsIsNode(), types.True)
+	case ast.NodeTypeOr:
+		return p.evaluateBranches(node.Left, ast.True().AsIsNode(), node.Right, types.True)
+	case ast.NodeTypeIfThenElse:
+		return p.evaluateBranches(node.If, node.Then, node.Else)
+	case ast.NodeTypeNot:
+		return p.evaluateBranches(node.Arg, ast.False().AsIsNode(), ast.True().AsIsNode())
+	}
+	for i, operand := range listOperands(node) {
+		if _, err := p.evaluateAs(operand, listOperandExamples(node, i)...); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+func (p *partialEvaluator) evaluateBranches(condition, ifTrue, ifFalse ast.IsNode, examples ...types.Value) (types.Value, error) {
+	value, err := p.evaluateAs(condition, types.True)
+	switch {
+	case err != nil:
+		return nil, err
+	case value == types.True:
+		return p.evaluateAs(ifTrue, examples...)
+	case value == types.False:
+		return p.evaluateAs(ifFalse, examples...)
+	}
+	first, err := p.evaluateAs(ifTrue, examples...)
+	if err != nil {
+		return nil, err
+	}
+	second, err := p.evaluateAs(ifFalse, examples...)
+	if first == nil || second == nil || !first.Equal(second) {
+		return nil, err
+	}
+	return first, nil
+}
+
+// listOperandExamples returns a value of each type that the operand at index may have, or nil for any type.
+func listOperandExamples(node ast.IsNode, index int) []types.Value {
+	switch node.(type) {
+	case ast.NodeTypeLessThan, ast.NodeTypeLessThanOrEqual, ast.NodeTypeGreaterThan, ast.NodeTypeGreaterThanOrEqual:
+		return []types.Value{types.Long(0), types.Datetime{}, types.Duration{}}
+	case ast.NodeTypeAdd, ast.NodeTypeSub, ast.NodeTypeMult:
+		return []types.Value{types.Long(0)}
+	case ast.NodeTypeContainsAll, ast.NodeTypeContainsAny:
+		return []types.Value{types.Set{}}
+	case ast.NodeTypeContains:
+		if index == 0 {
+			return []types.Value{types.Set{}}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,73 @@
+package policy
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/require"
+)
+
+func newTestRegistry() *Registry {
+	registry := &Registry{Principals: map[string]*Principal{}, Resources: map[string]*Resource{}}
+	parse := func(text string) certificate.Context {
+		return require.Value(certificate.ParseContextJSON([]byte(text)))
+	}
+	for name, fields := range map[string][2]string{
+		"ada": {"engineer", `{"site": "north", "clearance": 3}`}, "bob": {"engineer contractor", `{"clearance": ""}`},
+		"cy": {"manager tier1", `{}`}, "rtu": {"device tier2", `{}`},
+	} {
+		registry.Principals[name] = &Principal{Name: name, Roles: strings.Fields(fields[0]), Attributes: parse(fields[1])}
+	}
+	for name, attributes := range map[string]string{"breaker/1": `{"critical": true}`, "breaker/2": `{}`, "valve/1": `{}`, "dam/1": `{"kind": "weir"}`} {
+		registry.Resources[name] = &Resource{Name: name, Attributes: parse(attributes)}
+	}
+	return registry
+}
+
+func TestFindProblems(t *testing.T) {
+	const permit = `permit (principal in Role::"engineer", action in Action::"breaker", resource)`
+	const forbid = permit + `; forbid (principal, action == Action::"breaker.open", resource) when `
+	for text, expected := range map[string]string{
+		`permit (principal in Role::"tier1", action, resource);`:                                                                                  "",
+		`permit (principal in Role::"operator", action, resource);`:                                                                               `names the role "operator", which no principal holds`,
+		`forbid (principal in Role::"contracter", action, resource);`:                                                                             `which no principal holds; a registered role is "contractor"`,
+		`forbid (principal == Principal::"bobby", action, resource);`:                                                                             `the principal "bobby", which is not registered or is revoked`,
+		forbid + `{ principal in [Role::"device", Role::"Manager"] };`:                                                                            `a registered role is "manager"`,
+		`@reviewers("2 manager") ` + permit + ";":                                                                                                 `needs 2 reviewers with the role "manager", and 1 principals hold it`,
+		forbid + `{ principal.site != context.site };`:                                                                                            "(the principal does not have the attribute `site`) for these principals: bob",
+		forbid + `{ principal has site && principal.site != context.site };`:                                                                      "",
+		forbid + `{ !(principal has site) || principal.site != context.site };`:                                                                   "",
+		forbid + `{ principal has site } unless { principal.site == context.site };`:                                                              "",
+		forbid + `{ context.remote && principal has site } when { principal.site == "x" };`:                                                       "",
+		forbid + `{ if principal in Role::"contractor" then true else principal.site == "" };`:                                                    "",
+		forbid + `{ context.remote && principal.clearance < context.level };`:                                                                     "(type error: expected long, got string) for these principals: bob",
+		forbid + `{ Request::"current".break_glass && resource.critical };`:                                                                       "`critical`) for these resources: breaker/2",
+		forbid + `{ resource.frozen && resource.critical };`:                                                                                      "for these resources: breaker/2",
+		forbid + `{ resource == Resource::"breaker/2" || resource.critical };`:                                                                    "",
+		forbid + `{ resource.critcal };`:                                                                                                          "for these resources: breaker/1, breaker/2, dam/1, valve/1",
+		`permit (principal, action, resource in Resource::"dam") when { resource.kind == "weir" };`:                                               "",
+		`permit (principal, action, resource in Resource::"pump") when { resource.kind == "weir" };`:                                              "and no resource in its scope is registered",
+		`@id("q") @quota("1 per 1h by resource.kind") permit (principal, action, resource in Resource::"dam");`:                                   "",
+		`@id("q") @quota("1 per 1h by resource.kind") permit (principal, action, resource in Resource::"valve");`:                                 "for these resources: valve/1",
+		`@reviewers("1 manager") ` + permit + `; forbid (principal, action == Action::"approval.review", resource) unless { principal.trained };`: "for these principals: cy",
+	} {
+		lines := SummarizeProblems(require.Value(Compile(text)).FindProblems(newTestRegistry()))
+		if len(lines) != min(len(expected), 1) || !strings.HasSuffix(strings.Join(lines, ""), expected) {
+			t.Errorf("%s\nhas the problems %q, expected %q", text, lines, expected)
+		}
+	}
+}
+
+func TestMisspelledRoleOfAPrincipalOrAForbidIsFound(t *testing.T) {
+	registry := newTestRegistry()
+	registry.Principals["eve"] = &Principal{Name: "eve", Roles: []string{"contratcor"}}
+	set := require.Value(Compile(`permit (principal in Role::"engineer", action, resource); forbid (principal in Role::"contractor", action, resource);`))
+	if problems := set.FindProblems(registry); len(problems) != 1 || problems[0].Subject != "eve" || len(set.FindMisspelledRoles()) > 0 {
+		t.Errorf("the problems are %q and %q, expected only the role of eve", problems, set.FindMisspelledRoles())
+	}
+	set = require.Value(Compile(`permit (principal in Role::"engineer", action, resource); forbid (principal in Role::"enginer", action, resource);`))
+	if problems := set.FindMisspelledRoles(); len(problems) != 1 {
+		t.Errorf("the problems are %q, expected the role in the forbid", problems)
+	}
+}
