@@ -91,7 +91,7 @@ func (r *Reader) searchBlocks(ctx context.Context, tip *certificate.Header, low 
 // readEntry returns the verified entry at index.
 func (r *Reader) readEntry(ctx context.Context, tip *certificate.Header, index uint64) (entry []byte, err error) {
 	if index >= tip.LogSize {
-		return nil, fmt.Errorf("index %d is beyond the %d entries of the source", index, tip.LogSize)
+		return nil, newBeyondTipError(tip, index)
 	}
 	_, err = r.searchBlocks(ctx, tip, 0, func(block *certificate.Block) bool {
 		if block.FirstIndex() <= index && index < block.LogSize {

@@ -47,9 +47,11 @@ func (f *Fault) Error() string {
 
 // chunk is a verified run of one or more blocks.
 type chunk struct {
-	start position
-	last  certificate.Header
-	// blocks and entries hold what the readMode asked for.
+	start  position
+	last   certificate.Header
+	source string
+	// These hold what the readMode asked for. The last frames may end after last.
+	frames  []logstore.CopiedFrame
 	blocks  []*certificate.Block
 	entries []indexedEntry
 }
@@ -67,8 +69,11 @@ func (c *chunk) countEntries() uint64 { return c.last.LogSize - c.start.LogSize 
 
 // readMode selects what a read returns. Every mode verifies the same.
 type readMode struct {
-	// Without keepsBlocks, every frame is decoded into the same memory, which stays in the processor's cache.
+	// Without keepsBlocks or keepsFrames, every frame is decoded into the same memory, which stays in the processor's cache.
 	keepsBlocks bool
+	keepsFrames bool
+	// workerCount, if set, replaces Config.WorkerCount in a scan.
+	workerCount int
 	// selectEntry, if set, chooses the entries to copy. It sees them before they are verified.
 	selectEntry func(entry []byte) bool
 }
@@ -92,7 +97,7 @@ func (r *Reader) readChunk(ctx context.Context, tip *certificate.Header, start, 
 		}
 		isMissingInArchive = !isFault
 	}
-	result, err := tryMembers(ctx, r, r.listBlockSources, func(member memberSource) (*chunk, error) {
+	result, err := tryMembers(ctx, r, r.listBlockSources, func(member logSource) (*chunk, error) {
 		return r.readChunkFrom(ctx, member.String(), member, tip, &chunkRead{start: start, end: end, mode: mode})
 	})
 	if err == nil && isMissingInArchive && result.last.LogSize+r.archiveLagLimit < tip.LogSize {
@@ -118,6 +123,7 @@ func (r *Reader) readArchivedChunk(ctx context.Context, tip *certificate.Header,
 }
 
 func (r *Reader) readChunkFrom(ctx context.Context, name string, source FrameSource, tip *certificate.Header, read *chunkRead) (*chunk, error) {
+	read.result.source, read.council = name, r.config.Council()
 	err := read.fetchFrames(ctx, source)
 	if err == nil {
 		err = r.authenticateHeader(ctx, tip, read.certified)
@@ -125,7 +131,12 @@ func (r *Reader) readChunkFrom(ctx context.Context, name string, source FrameSou
 	if errors.Is(err, logstore.ErrDamaged) {
 		fault := r.locateFault(ctx, tip, read.frames)
 		fault.Source, fault.Cause = name, err.Error()
-		r.config.OnWarning(fault)
+		if !fault.IsExact {
+			fault.Index = max(fault.Index, read.suspectIndex)
+		}
+		if r.config.Source == nil { // there is no other source to go on with
+			r.config.OnWarning(fault)
+		}
 		return nil, fault
 	}
 	if err != nil {
@@ -146,12 +157,15 @@ func (r *Reader) readChunkFrom(ctx context.Context, name string, source FrameSou
 type chunkRead struct {
 	start, end uint64
 	mode       readMode
+	council    *certificate.Council
 
 	// frames are encoded, for locateFault. frame is the last of them.
 	frames [][]byte
 	frame  *logstore.Frame
 	// result has the blocks of frames from start and below end, some of which may follow certified.
 	result chunk
+	// suspectIndex is the first index of a frame that contradicts itself, or 0.
+	suspectIndex uint64
 	// buffer is the memory for the next selected entries.
 	buffer    []byte
 	byteCount int
@@ -188,7 +202,7 @@ func (c *chunkRead) addFrame(data []byte) error {
 	if c.frame != nil {
 		previousParent, previousLast = c.frame.Parent, c.frame.Last
 	}
-	if c.frame == nil || c.mode.keepsBlocks {
+	if c.frame == nil || c.mode.keepsBlocks || c.mode.keepsFrames {
 		c.frame = new(logstore.Frame)
 	}
 	frame := c.frame
@@ -208,7 +222,15 @@ func (c *chunkRead) addFrame(data []byte) error {
 	}
 	c.frames = append(c.frames, data)
 	if err := frame.WalkChain(c.addBlock); err != nil {
+		c.suspectIndex = frame.FirstIndex()
 		return err
+	}
+	if c.mode.keepsFrames {
+		copied, err := logstore.NewCopiedFrame(frame, data, func(certified *certificate.CertifiedHeader) error { return verifyQC(c.council, certified) })
+		if err != nil {
+			return err
+		}
+		c.result.frames = append(c.result.frames, copied)
 	}
 	if c.byteCount > maxChunkBytes {
 		return fmt.Errorf("no QC within %d bytes from height %d", maxChunkBytes, c.start)
@@ -247,12 +269,8 @@ func (c *chunkRead) addBlock(block *certificate.Block) {
 // must also be a prefix of the tip's, which authenticates only the entries.
 func (r *Reader) authenticateHeader(ctx context.Context, tip *certificate.Header, certified *certificate.CertifiedHeader) error {
 	council, header := r.config.Council(), &certified.Header
-	membership, isKnown := council.FindMembership(header.MembershipHash)
-	if !isKnown {
-		return fmt.Errorf("header at height %d: %w", header.Height, certificate.ErrUnknownMembership)
-	}
-	if err := certified.Verify(council.ID(), membership); err != nil {
-		return fmt.Errorf("%w: height %d: %w", logstore.ErrDamaged, header.Height, err)
+	if err := verifyQC(council, certified); err != nil {
+		return err
 	}
 	seal := findRetiringSeal(council, header)
 	if seal == nil || *seal == *header || *header == *tip {
@@ -264,6 +282,18 @@ func (r *Reader) authenticateHeader(ctx context.Context, tip *certificate.Header
 		}
 	}
 	return fmt.Errorf("%w: retired keys certified a header at height %d that is not in the log", logstore.ErrDamaged, header.Height)
+}
+
+// verifyQC checks that the membership which a header names, retired or not, committed it.
+func verifyQC(council *certificate.Council, certified *certificate.CertifiedHeader) error {
+	membership, isKnown := council.FindMembership(certified.Header.MembershipHash)
+	if !isKnown {
+		return fmt.Errorf("header at height %d: %w", certified.Header.Height, certificate.ErrUnknownMembership)
+	}
+	if err := certified.Verify(council.ID(), membership); err != nil {
+		return fmt.Errorf("%w: height %d: %w", logstore.ErrDamaged, certified.Header.Height, err)
+	}
+	return nil
 }
 
 // findRetiringSeal returns the last header of the membership that voted on

@@ -157,7 +157,8 @@ func (e *exporter) exportToTip(ctx context.Context) (hasEnded bool, err error) {
 	}
 	e.coverage = e.reader.checkCoverage(tip, e.Filter.Range)
 	columnCount := e.countColumns()
-	return end.Height <= tip.Height, e.linker.scanRecords(ctx, tip, start, end, e.Filter.newSelector(), func(records []Record, last *certificate.Header) func() error {
+	mode := readMode{selectEntry: e.Filter.newSelector()}
+	return end.Height <= tip.Height, e.linker.scanRecords(ctx, tip, start, end, mode, func(records []Record, last *certificate.Header) func() error {
 		records = e.Filter.selectRecords(records)
 		text, err := e.Format.encodeRecords(records, columnCount)
 		recordCount := uint64(len(records))

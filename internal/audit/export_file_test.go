@@ -154,7 +154,7 @@ func TestStaleSourceIsReported(t *testing.T) {
 			reader.readClock = log.Tip.Time.Add(test.age).Time
 			return reader
 		}
-		require.NoError(t, newReader().Search(t.Context(), Filter{Range: test.selection}, func(Record) bool { return true }))
+		require.Value(newReader().Search(t.Context(), Filter{Range: test.selection}, func(Record) bool { return true }))
 		result := require.Value(newReader().Export(t.Context(), ExportOptions{Filter: Filter{Range: test.selection}, Output: io.Discard}))
 		if text := warnings.takeText(); result.IsStale != test.isStale || test.isStale != (strings.Count(text, "stale") == 2) {
 			t.Errorf("%+v: result %+v and warnings %q", test, result, text)

@@ -45,7 +45,7 @@ func TestSearch(t *testing.T) {
 				expected = append(expected, index)
 			}
 		}
-		err := reader.Search(t.Context(), test.filter, func(record Record) bool {
+		_, err := reader.Search(t.Context(), test.filter, func(record Record) bool {
 			found = append(found, int(record.Index))
 			return true
 		})
@@ -54,7 +54,7 @@ func TestSearch(t *testing.T) {
 		}
 	}
 	callCount := 0
-	if err := reader.Search(t.Context(), Filter{}, func(Record) bool { callCount++; return false }); err != nil || callCount != 1 {
+	if _, err := reader.Search(t.Context(), Filter{}, func(Record) bool { callCount++; return false }); err != nil || callCount != 1 {
 		t.Errorf("stopped search: %d calls, error %v", callCount, err)
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/logstore"
 )
 
 // recheckCostRatio keeps the checks of the existing files of a following export
@@ -62,9 +63,17 @@ func (e *TileExport) Update(ctx context.Context, onProgress ProgressFunc) (*cert
 	if err != nil {
 		return nil, err
 	}
-	checkpoint, tip, err := r.fetchCheckpointAndTip(ctx, old.LogSize)
+	tip, err := r.FetchTip(ctx)
 	if err != nil {
 		return nil, err
+	}
+	earlierSize := tip.LogSize
+	checkpoint, laterTip, err := r.fetchCheckpointAndTip(ctx, old.LogSize, tip)
+	if err != nil {
+		return nil, err
+	}
+	if tip = &laterTip.Header; checkpoint.LogSize < earlierSize {
+		r.config.OnWarning(fmt.Errorf("no checkpoint covers the entries from index %d to %d; export them as jsonl", checkpoint.LogSize, earlierSize-1))
 	}
 	tree := newTree(checkpoint.LogSize, checkpoint.Root)
 	if old.LogSize > 0 {
@@ -104,18 +113,15 @@ func (e *TileExport) Update(ctx context.Context, onProgress ProgressFunc) (*cert
 }
 
 // fetchCheckpointAndTip returns the newest checkpoint, and a tip that covers it.
-func (r *Reader) fetchCheckpointAndTip(ctx context.Context, minLogSize uint64) (*certificate.Checkpoint, *certificate.Header, error) {
-	// The first tip rules out a stale checkpoint.
-	tip, err := r.FetchTip(ctx)
+// earlierTip rules out a stale checkpoint.
+func (r *Reader) fetchCheckpointAndTip(ctx context.Context, minLogSize uint64, earlierTip *certificate.Header) (*certificate.Checkpoint, *certificate.CertifiedHeader, error) {
+	checkpoint, err := r.fetchFinalCheckpoint(ctx, minLogSize, earlierTip)
 	if err != nil {
 		return nil, nil, err
 	}
-	checkpoint, err := r.fetchFinalCheckpoint(ctx, minLogSize, tip)
-	if err != nil {
-		return nil, nil, err
-	}
-	if tip, err = r.FetchTip(ctx); err == nil && tip.LogSize < checkpoint.LogSize {
-		err = fmt.Errorf("%w: the tip has %d entries, and the checkpoint %d", ErrNoSource, tip.LogSize, checkpoint.LogSize)
+	tip, err := r.fetchCertifiedTip(ctx)
+	if err == nil && tip.Header.LogSize < checkpoint.LogSize {
+		err = fmt.Errorf("%w: the tip has %d entries, and the checkpoint %d", ErrNoSource, tip.Header.LogSize, checkpoint.LogSize)
 	}
 	return checkpoint, tip, err
 }
@@ -124,7 +130,7 @@ func (r *Reader) fetchCheckpointAndTip(ctx context.Context, minLogSize uint64) (
 // a halted council never get one, so it then returns the largest available.
 func (r *Reader) fetchFinalCheckpoint(ctx context.Context, minLogSize uint64, tip *certificate.Header) (*certificate.Checkpoint, error) {
 	checkpoint, err := r.FetchCheckpoint(ctx, max(minLogSize, tip.LogSize))
-	if !errors.Is(err, ErrNoSource) {
+	if !errors.Is(err, ErrNoSource) && !errors.Is(err, logstore.ErrUnavailable) {
 		return checkpoint, err
 	}
 	checkpoints, pollErr := pollMembers(ctx, r, r.listMembers, r.fetchCheckpointFrom)
@@ -134,9 +140,6 @@ func (r *Reader) fetchFinalCheckpoint(ctx context.Context, minLogSize uint64, ti
 	checkpoint = slices.MaxFunc(checkpoints, func(a, b *certificate.Checkpoint) int { return cmp.Compare(a.LogSize, b.LogSize) })
 	if checkpoint.LogSize < minLogSize {
 		return nil, err
-	}
-	if checkpoint.LogSize < tip.LogSize {
-		r.config.OnWarning(fmt.Errorf("no checkpoint covers the entries from index %d to %d; export them as jsonl", checkpoint.LogSize, tip.LogSize-1))
 	}
 	return checkpoint, nil
 }

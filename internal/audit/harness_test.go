@@ -19,6 +19,8 @@ import (
 
 const testMemberCount = 4
 
+var testLayout = logstore.Layout{FrameBits: 6, SegmentBits: 9}
+
 // newTestEntry returns an entry whose principal, resource and outcome depend on index.
 func newTestEntry(index int, blockTime certificate.Timestamp) []byte {
 	entry := certificate.Entry{
@@ -59,7 +61,7 @@ func newTestLog(t testing.TB, genesisEntries ...[]byte) *testLog {
 }
 
 func openTestLog(t testing.TB, chain *chaintest.Chain, genesisEntries [][]byte) *testLog {
-	options := logstore.Options{Layout: logstore.Layout{FrameBits: 6, SegmentBits: 9}}
+	options := logstore.Options{Layout: testLayout}
 	store := require.Value(logstore.Open(memdisk.New(1), "/log", chain.Council, genesisEntries, options))
 	t.Cleanup(func() { store.Close() })
 	return &testLog{Chain: chain, t: t, store: store}
@@ -163,10 +165,15 @@ func newTestReader(t testing.TB, log *testLog, config Config, handlers ...http.H
 		return servers[id].Client(), servers[id].URL, nil
 	}
 	config.Site = cmp.Or(config.Site, "any") // so that every member serves chunks
+	reader := newSmallReader(config)
+	reader.turn = testMemberCount - 2 // so that a replay, after it has polled for the tip, starts at member 0
+	return reader
+}
+
+func newSmallReader(config Config) *Reader {
 	reader := NewReader(config)
-	reader.chunkEntryCount = 200
+	reader.layout, reader.chunkEntryCount = testLayout, 200
 	reader.readClock = chaintest.GenesisTime.Time // so that no tip is stale
-	reader.turn = testMemberCount - 2             // so that a replay, after it has polled for the tip, starts at member 0
 	return reader
 }
 

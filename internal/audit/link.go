@@ -38,7 +38,7 @@ func (r *Reader) newLinker() *linker {
 
 // scanRecords is scanBlocks for the linked records of the selected entries. It
 // parses and handles chunks in parallel, and links them in log order.
-func (l *linker) scanRecords(ctx context.Context, tip *certificate.Header, start, end position, selectEntry func([]byte) bool,
+func (l *linker) scanRecords(ctx context.Context, tip *certificate.Header, start, end position, mode readMode,
 	handle func(records []Record, last *certificate.Header) (finish func() error),
 ) error {
 	// The channel of a height is closed once every block below it is linked.
@@ -48,7 +48,7 @@ func (l *linker) scanRecords(ctx context.Context, tip *certificate.Header, start
 		return turn.(chan struct{})
 	}
 	close(getTurn(start.Height))
-	return l.reader.scanBlocks(ctx, tip, start, end, readMode{selectEntry: selectEntry}, func(ctx context.Context, next *chunk) func() error {
+	return l.reader.scanBlocks(ctx, tip, start, end, mode, func(ctx context.Context, next *chunk) func() error {
 		records, err := parseRecords(next.entries)
 		if next.entries = nil; err == nil {
 			select {

@@ -75,7 +75,7 @@ func newReviewedLog(t *testing.T) *decidedLog {
 
 func searchRecords(t *testing.T, reader *Reader, filter Filter) (records []Record) {
 	t.Helper()
-	require.NoError(t, reader.Search(t.Context(), filter, func(record Record) bool { records = append(records, record); return true }))
+	require.Value(reader.Search(t.Context(), filter, func(record Record) bool { records = append(records, record); return true }))
 	return records
 }
 

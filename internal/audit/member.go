@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/logstore"
 )
@@ -86,6 +88,14 @@ func (m memberSource) fetch(ctx context.Context, path string, maxSize int) ([]by
 		return nil, fmt.Errorf("GET %s: the response exceeds %d bytes", path, maxSize)
 	}
 	return data, err
+}
+
+func (m memberSource) fetchNote(ctx context.Context) ([]byte, error) {
+	return m.fetch(ctx, "checkpoint", certificate.MaxCheckpointSize)
+}
+
+func (m memberSource) fetchTile(ctx context.Context, tile tlog.Tile) ([]byte, error) {
+	return m.fetch(ctx, formatTilePath(tile), tile.W*tlog.HashSize)
 }
 
 // ReadFrames implements FrameSource.

@@ -109,7 +109,7 @@ func (r *Reader) Monitor(ctx context.Context, statePath string) (newest *Observa
 	if err != nil {
 		return nil, 0, err
 	}
-	observations, err := pollMembers(ctx, r, r.listMembers, func(ctx context.Context, member memberSource) (*Observation, error) {
+	observations, err := pollMembers(ctx, r, r.listMembers, func(ctx context.Context, member logSource) (*Observation, error) {
 		checkpoint, err := r.fetchCheckpointFrom(ctx, member)
 		if err != nil {
 			return nil, err

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/sync/errgroup"
 
@@ -13,8 +15,11 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
-// maxTileFetchCount bounds the concurrent requests of one proof.
-const maxTileFetchCount = 16
+const (
+	// maxTileFetchCount bounds the concurrent requests of one proof.
+	maxTileFetchCount = 16
+	cachedTileCount   = 256
+)
 
 var (
 	// ErrNotInLog means that the log has another entry at the index.
@@ -23,8 +28,8 @@ var (
 	errInvalidCheckpoint = errors.New("invalid checkpoint")
 )
 
-func (r *Reader) fetchCheckpointFrom(ctx context.Context, member memberSource) (*certificate.Checkpoint, error) {
-	note, err := member.fetch(ctx, "checkpoint", certificate.MaxCheckpointSize)
+func (r *Reader) fetchCheckpointFrom(ctx context.Context, member logSource) (*certificate.Checkpoint, error) {
+	note, err := member.fetchNote(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +43,7 @@ func (r *Reader) fetchCheckpointFrom(ctx context.Context, member memberSource) (
 // FetchCheckpoint returns a verified checkpoint of at least minLogSize entries.
 // A new entry takes about a second to reach one.
 func (r *Reader) FetchCheckpoint(ctx context.Context, minLogSize uint64) (*certificate.Checkpoint, error) {
-	return tryMembers(ctx, r, r.listMembers, func(member memberSource) (*certificate.Checkpoint, error) {
+	return tryMembers(ctx, r, r.listMembers, func(member logSource) (*certificate.Checkpoint, error) {
 		checkpoint, err := r.fetchCheckpointFrom(ctx, member)
 		if err == nil && checkpoint.LogSize < minLogSize {
 			err = fmt.Errorf("its checkpoint has %d entries, expected at least %d: %w", checkpoint.LogSize, minLogSize, logstore.ErrUnavailable)
@@ -49,28 +54,88 @@ func (r *Reader) FetchCheckpoint(ctx context.Context, minLogSize uint64) (*certi
 	})
 }
 
+// Inclusion proves that an entry is in the log.
+type Inclusion struct {
+	Entry []byte
+	Index uint64
+	// LogSize, Root, Time and SignerCount describe the checkpoint, or the certified header.
+	LogSize     uint64
+	Root        certificate.Hash
+	Time        time.Time
+	SignerCount int
+	// Encoded is a tlog-proof file. It is a certificate if a Source has no checkpoint that covers Index.
+	Encoded []byte
+}
+
+// NewInclusion describes a verified tlog-proof.
+func NewInclusion(proof *certificate.TlogProof, checkpoint *certificate.Checkpoint) *Inclusion {
+	return &Inclusion{proof.Entry, proof.Index, checkpoint.LogSize, checkpoint.Root, checkpoint.Time, len(checkpoint.Cosignatures), proof.Encode()}
+}
+
+// NewCertifiedInclusion describes a verified certificate.
+func NewCertifiedInclusion(proof *certificate.Certificate) *Inclusion {
+	header := &proof.Header
+	return &Inclusion{proof.Entry, proof.Index, header.LogSize, header.Root, header.Time.Time(), len(proof.QC.Signers), proof.Encode()}
+}
+
+// ReadEntry returns the verified entry at index.
+func (r *Reader) ReadEntry(ctx context.Context, index uint64) ([]byte, error) {
+	tip, err := r.FetchTip(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return r.readEntry(ctx, tip, index)
+}
+
 // Prove returns a proof that entry is at index under a current checkpoint. It
 // reads only public data. If it is not, the error matches ErrNotInLog.
-func (r *Reader) Prove(ctx context.Context, entry []byte, index uint64) (*certificate.TlogProof, *certificate.Checkpoint, error) {
+func (r *Reader) Prove(ctx context.Context, entry []byte, index uint64) (*Inclusion, error) {
 	if index >= maxLogSize {
-		return nil, nil, fmt.Errorf("%w: index %d is out of range", ErrNotInLog, index)
+		return nil, fmt.Errorf("%w: index %d is out of range", ErrNotInLog, index)
 	}
 	checkpoint, err := r.FetchCheckpoint(ctx, index+1)
-	if err != nil {
-		return nil, nil, err
+	if r.config.Source != nil && (errors.Is(err, errNoCheckpoint) || errors.Is(err, logstore.ErrUnavailable)) {
+		return r.proveUnderTip(ctx, entry, index)
 	}
-	path, err := readTree(ctx, r, newTree(checkpoint.LogSize, checkpoint.Root), func(hashes tlog.HashReader) (tlog.RecordProof, error) {
-		return tlog.ProveRecord(int64(checkpoint.LogSize), int64(index), hashes)
+	if err != nil {
+		return nil, err
+	}
+	path, err := r.readPath(ctx, entry, index, checkpoint.LogSize, checkpoint.Root)
+	if err != nil {
+		return nil, err
+	}
+	return NewInclusion(&certificate.TlogProof{Entry: entry, Index: index, Proof: path, Checkpoint: checkpoint.Note}, checkpoint), nil
+}
+
+func (r *Reader) proveUnderTip(ctx context.Context, entry []byte, index uint64) (*Inclusion, error) {
+	tip, err := r.fetchCertifiedTip(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if index >= tip.Header.LogSize {
+		return nil, newBeyondTipError(&tip.Header, index)
+	}
+	path, err := r.readPath(ctx, entry, index, tip.Header.LogSize, tip.Header.Root)
+	if err != nil {
+		return nil, err
+	}
+	return NewCertifiedInclusion(&certificate.Certificate{Entry: entry, Index: index, Proof: path, CertifiedHeader: *tip}), nil
+}
+
+func newBeyondTipError(tip *certificate.Header, index uint64) error {
+	return fmt.Errorf("%w: the source ends before index %d, with %d entries at %s", ErrNoSource, index, tip.LogSize, tip.Time.Time().Format(time.RFC3339))
+}
+
+func (r *Reader) readPath(ctx context.Context, entry []byte, index, logSize uint64, root certificate.Hash) ([]certificate.Hash, error) {
+	proof, err := readTree(ctx, r, newTree(logSize, root), func(hashes tlog.HashReader) (tlog.RecordProof, error) {
+		return tlog.ProveRecord(int64(logSize), int64(index), hashes)
 	})
-	if err != nil {
-		return nil, nil, err
-	}
-	proof := &certificate.TlogProof{Entry: entry, Index: index, Proof: convertHashes[certificate.Hash](path), Checkpoint: checkpoint.Note}
+	path := convertHashes[certificate.Hash](proof)
 	// The path is authentic, so only the entry can be wrong.
-	if certificate.VerifyInclusion(entry, index, proof.Proof, checkpoint.LogSize, checkpoint.Root) != nil {
-		return nil, nil, fmt.Errorf("%w: index %d holds another entry", ErrNotInLog, index)
+	if err == nil && certificate.VerifyInclusion(entry, index, path, logSize, root) != nil {
+		err = fmt.Errorf("%w: index %d holds another entry", ErrNotInLog, index)
 	}
-	return proof, checkpoint, nil
+	return path, err
 }
 
 func newTree(logSize uint64, root certificate.Hash) tlog.Tree {
@@ -89,20 +154,38 @@ func (r *Reader) readPrefixRoot(ctx context.Context, tree tlog.Tree, logSize uin
 // readTree runs read on hashes that are authenticated against tree. Each
 // attempt takes all its tiles from one member, so a failure names the faulty member.
 func readTree[T any](ctx context.Context, r *Reader, tree tlog.Tree, read func(tlog.HashReader) (T, error)) (T, error) {
-	return tryMembers(ctx, r, r.listMembers, func(member memberSource) (T, error) {
-		return read(tlog.TileHashReader(tree, &tileReader{ctx, member}))
+	return tryMembers(ctx, r, r.listMembers, func(member logSource) (T, error) {
+		return read(tlog.TileHashReader(tree, &tileReader{ctx, member, r.getTileCache(tree)}))
 	})
+}
+
+// getTileCache returns the cache of tree, which replaces that of another tree.
+// The chunks of a scan under retired keys share their upper tiles.
+func (r *Reader) getTileCache(tree tlog.Tree) *lru.Cache[tlog.Tile, []byte] {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.tileCache == nil || r.cachedTree != tree {
+		r.cachedTree = tree
+		r.tileCache, _ = lru.New[tlog.Tile, []byte](cachedTileCount) // the size is positive
+	}
+	return r.tileCache
 }
 
 // tileReader implements tlog.TileReader.
 type tileReader struct {
 	ctx    context.Context
-	member memberSource
+	member logSource
+	cache  *lru.Cache[tlog.Tile, []byte]
 }
 
 func (*tileReader) Height() int { return tileHeight }
 
-func (*tileReader) SaveTiles([]tlog.Tile, [][]byte) {}
+// SaveTiles receives tiles once they are authenticated.
+func (t *tileReader) SaveTiles(tiles []tlog.Tile, data [][]byte) {
+	for i, tile := range tiles {
+		t.cache.Add(tile, data[i])
+	}
+}
 
 func (t *tileReader) ReadTiles(tiles []tlog.Tile) ([][]byte, error) {
 	data := make([][]byte, len(tiles))
@@ -110,7 +193,10 @@ func (t *tileReader) ReadTiles(tiles []tlog.Tile) ([][]byte, error) {
 	group.SetLimit(maxTileFetchCount)
 	for i, tile := range tiles {
 		group.Go(func() (err error) {
-			data[i], err = t.member.fetch(ctx, formatTilePath(tile), tile.W*tlog.HashSize)
+			var isCached bool
+			if data[i], isCached = t.cache.Get(tile); !isCached {
+				data[i], err = t.member.fetchTile(ctx, tile)
+			}
 			return err
 		})
 	}

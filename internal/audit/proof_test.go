@@ -17,18 +17,18 @@ func TestProve(t *testing.T) {
 	log := newTestLog(t).grow(1000)
 	reader := newTestReader(t, log, Config{})
 	for _, index := range []uint64{0, 255, 256, 767, 768, 999} {
-		proof, _, err := reader.Prove(t.Context(), log.Entries[index], index)
+		proof, err := reader.Prove(t.Context(), log.Entries[index], index)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if _, err := require.Value(certificate.ParseTlogProof(proof.Encode())).Verify(log.Council); err != nil {
+		if _, err := require.Value(certificate.ParseTlogProof(proof.Encoded)).Verify(log.Council); err != nil {
 			t.Errorf("index %d: %v", index, err)
 		}
 	}
-	if _, _, err := reader.Prove(t.Context(), log.Entries[4], 5); !errors.Is(err, ErrNotInLog) {
+	if _, err := reader.Prove(t.Context(), log.Entries[4], 5); !errors.Is(err, ErrNotInLog) {
 		t.Errorf("wrong entry: error %v, expected ErrNotInLog", err)
 	}
-	if _, _, err := reader.Prove(t.Context(), log.Entries[4], 1000); !errors.Is(err, ErrNoSource) {
+	if _, err := reader.Prove(t.Context(), log.Entries[4], 1000); !errors.Is(err, ErrNoSource) {
 		t.Errorf("index beyond the log: error %v, expected ErrNoSource", err)
 	}
 }
@@ -39,15 +39,15 @@ func TestConsistentlyReplacedTileAndBundleAreRejected(t *testing.T) {
 	forged := newTestLog(t).growAltered(1000, index)
 	for _, pattern := range []string{"tile/0/001", "tile/0/", "tile/"} { // one tile, one level, every tile
 		byzantine := routeByPath("tile/entries/", forged.newHandler(), routeByPath(pattern, forged.newHandler(), log.newHandler()))
-		_, _, err := newTestReader(t, log, Config{}, byzantine, byzantine, byzantine, byzantine).Prove(t.Context(), forged.Entries[index], index)
+		_, err := newTestReader(t, log, Config{}, byzantine, byzantine, byzantine, byzantine).Prove(t.Context(), forged.Entries[index], index)
 		if err == nil || !strings.Contains(err.Error(), "inconsistent tile") {
 			t.Errorf("%s replaced on every member: error %v", pattern, err)
 		}
 		reader := newTestReader(t, log, Config{}, byzantine, byzantine, byzantine)
-		if _, _, err := reader.Prove(t.Context(), forged.Entries[index], index); !errors.Is(err, ErrNotInLog) {
+		if _, err := reader.Prove(t.Context(), forged.Entries[index], index); !errors.Is(err, ErrNotInLog) {
 			t.Errorf("%s replaced, forged entry: error %v, expected ErrNotInLog", pattern, err)
 		}
-		if _, _, err := reader.Prove(t.Context(), log.Entries[index], index); err != nil {
+		if _, err := reader.Prove(t.Context(), log.Entries[index], index); err != nil {
 			t.Errorf("%s replaced, true entry: %v", pattern, err)
 		}
 	}

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/time/rate"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -41,8 +43,18 @@ type FrameSource interface {
 	ReadFrames(ctx context.Context, firstHeight, lastHeight uint64) iter.Seq2[[]byte, error]
 }
 
+// logSource is a member or a Source.
+type logSource interface {
+	fmt.Stringer
+	FrameSource
+	fetchNote(ctx context.Context) ([]byte, error)
+	fetchTile(ctx context.Context, tile tlog.Tile) ([]byte, error)
+}
+
 // Config configures a Reader.
 type Config struct {
+	// Source, if set, is read in place of the members. Only WorkerCount and OnWarning then apply.
+	Source *Source
 	// Council returns the trust root, with the transitions known so far.
 	Council func() *certificate.Council
 	// UpdateCouncil, if set, is called when a member names an unknown membership.
@@ -71,42 +83,53 @@ type Config struct {
 // Reader reads and verifies a council's log. It is safe for concurrent use.
 type Reader struct {
 	config Config
+	layout logstore.Layout
 	// chunkEntryCount is the intended size of a chunk.
 	chunkEntryCount float64
+	reportBacklog   int
 	// archiveLagLimit is the number of entries before the tip that a working archive may lack.
 	archiveLagLimit uint64
 	archiveWarning  sync.Once
 	siteSelection   sync.Once
 	// staleWarning limits the warnings of a command that follows the log.
-	staleWarning rate.Sometimes
-	readClock    func() time.Time
+	staleWarning  rate.Sometimes
+	caveatWarning sync.Once
+	readClock     func() time.Time
 
 	mutex         sync.Mutex
-	failureCounts map[certificate.MemberID]int
+	failureCounts map[string]int // by the name of a source
 	turn          int
 	site          string
+	cachedTree    tlog.Tree
+	tileCache     *lru.Cache[tlog.Tile, []byte]
 }
 
 // NewReader returns a reader. It does no I/O.
 func NewReader(config Config) *Reader {
 	config.WorkerCount = cmp.Or(config.WorkerCount, runtime.GOMAXPROCS(0))
+	if config.Source != nil {
+		config = Config{Source: config.Source, Council: config.Source.Council, WorkerCount: config.WorkerCount, OnWarning: config.OnWarning}
+	}
 	if config.OnWarning == nil {
 		config.OnWarning = func(error) {}
 	}
 	return &Reader{
 		config: config, chunkEntryCount: defaultChunkEntryCount, archiveLagLimit: 2 << logstore.DefaultLayout.SegmentBits,
-		staleWarning: rate.Sometimes{Interval: time.Minute}, readClock: time.Now,
-		failureCounts: make(map[certificate.MemberID]int), turn: rand.IntN(certificate.MaxMemberCount), site: config.Site,
+		staleWarning: rate.Sometimes{Interval: time.Minute}, readClock: time.Now, reportBacklog: defaultReportBacklog,
+		failureCounts: make(map[string]int), layout: logstore.DefaultLayout, turn: rand.IntN(certificate.MaxMemberCount), site: config.Site,
 	}
 }
 
 // listMembers returns the members in the order in which to try them: those that
 // have failed least come first, then Config.Preferred, then those at Config.Site.
 // Members of equal rank take turns.
-func (r *Reader) listMembers() []memberSource {
+func (r *Reader) listMembers() []logSource {
+	if r.config.Source != nil {
+		return []logSource{r.config.Source}
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	var preferred, local, remote []memberSource
+	var preferred, local, remote []logSource
 	for _, member := range r.config.Council().Membership().Members() {
 		source := memberSource{member.ID, r.config.Connect}
 		switch {
@@ -120,25 +143,25 @@ func (r *Reader) listMembers() []memberSource {
 	}
 	r.turn++
 	sources := slices.Concat(preferred, rotateSources(local, r.turn), rotateSources(remote, r.turn))
-	slices.SortStableFunc(sources, func(a, b memberSource) int { return cmp.Compare(r.failureCounts[a.id], r.failureCounts[b.id]) })
+	slices.SortStableFunc(sources, func(a, b logSource) int { return cmp.Compare(r.failureCounts[a.String()], r.failureCounts[b.String()]) })
 	return sources
 }
 
-func rotateSources(sources []memberSource, offset int) []memberSource {
+func rotateSources(sources []logSource, offset int) []logSource {
 	first := offset % max(len(sources), 1)
 	return slices.Concat(sources[first:], sources[:first])
 }
 
 // listBlockSources is listMembers restricted to Config.Member.
-func (r *Reader) listBlockSources() []memberSource {
+func (r *Reader) listBlockSources() []logSource {
 	if r.config.Member != nil {
-		return []memberSource{{*r.config.Member, r.config.Connect}}
+		return []logSource{memberSource{*r.config.Member, r.config.Connect}}
 	}
 	return r.listMembers()
 }
 
 // tryMembers returns the result of the first member for which read succeeds.
-func tryMembers[T any](ctx context.Context, r *Reader, list func() []memberSource, read func(memberSource) (T, error)) (T, error) {
+func tryMembers[T any](ctx context.Context, r *Reader, list func() []logSource, read func(logSource) (T, error)) (T, error) {
 	return retryUntilTimeout(ctx, r, func() (result T, failures []error) {
 		for _, member := range list() {
 			result, err := read(member)
@@ -150,13 +173,17 @@ func tryMembers[T any](ctx context.Context, r *Reader, list func() []memberSourc
 				break
 			}
 			if !errors.Is(err, logstore.ErrUnavailable) {
-				r.mutex.Lock()
-				r.failureCounts[member.id]++
-				r.mutex.Unlock()
+				r.countFailure(member.String())
 			}
 		}
 		return result, failures
 	})
+}
+
+func (r *Reader) countFailure(source string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.failureCounts[source]++
 }
 
 // labelError names the source of err, unless err does so itself.
@@ -179,6 +206,9 @@ func retryUntilTimeout[T any](ctx context.Context, r *Reader, attempt func() (T,
 		}
 		if ctx.Err() != nil {
 			return result, context.Cause(ctx)
+		}
+		if r.config.Source != nil {
+			return result, failures[0]
 		}
 		permanent := slices.DeleteFunc(slices.Clone(failures), func(err error) bool {
 			_, isFault := errors.AsType[*Fault](err)
@@ -204,7 +234,7 @@ func isMembershipError(err error) bool {
 }
 
 // pollMembers calls read for all members at once, and returns at least one result.
-func pollMembers[T any](ctx context.Context, r *Reader, list func() []memberSource, read func(context.Context, memberSource) (T, error)) ([]T, error) {
+func pollMembers[T any](ctx context.Context, r *Reader, list func() []logSource, read func(context.Context, logSource) (T, error)) ([]T, error) {
 	return retryUntilTimeout(ctx, r, func() (results []T, failures []error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -233,8 +263,24 @@ func pollMembers[T any](ctx context.Context, r *Reader, list func() []memberSour
 // FetchTip returns the highest header that the latest membership certified and
 // a member has. Unlike a checkpoint, it is also there when the council has halted.
 func (r *Reader) FetchTip(ctx context.Context) (*certificate.Header, error) {
-	tips, err := pollMembers(ctx, r, r.listBlockSources, func(ctx context.Context, member memberSource) (*certificate.Header, error) {
-		data, err := member.fetch(ctx, "tip", maxTipSize)
+	tip, err := r.fetchCertifiedTip(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &tip.Header, nil
+}
+
+func (r *Reader) fetchCertifiedTip(ctx context.Context) (*certificate.CertifiedHeader, error) {
+	if source := r.config.Source; source != nil {
+		err := source.refresh()
+		version := source.current.Load()
+		if version.caveat != nil {
+			r.caveatWarning.Do(func() { r.config.OnWarning(labelError(source.path, version.caveat)) })
+		}
+		return &version.tip, err
+	}
+	tips, err := pollMembers(ctx, r, r.listBlockSources, func(ctx context.Context, member logSource) (*certificate.CertifiedHeader, error) {
+		data, err := member.(memberSource).fetch(ctx, "tip", maxTipSize)
 		if err != nil {
 			return nil, err
 		}
@@ -244,9 +290,9 @@ func (r *Reader) FetchTip(ctx context.Context) (*certificate.Header, error) {
 		}
 		council := r.config.Council()
 		if transitions := council.Transitions(); len(transitions) > 0 && transitions[len(transitions)-1].Header == tip.Header {
-			return &tip.Header, nil
+			return &transitions[len(transitions)-1].CertifiedHeader, nil
 		}
-		return &tip.Header, certificate.NewVerifier(council).VerifyHeader(&tip)
+		return &tip, certificate.NewVerifier(council).VerifyHeader(&tip)
 	})
 	if err != nil {
 		return nil, err
@@ -254,5 +300,5 @@ func (r *Reader) FetchTip(ctx context.Context) (*certificate.Header, error) {
 	if r.config.Site == "" && r.config.Member == nil {
 		r.siteSelection.Do(func() { r.selectNearestSite(ctx) })
 	}
-	return slices.MaxFunc(tips, func(a, b *certificate.Header) int { return cmp.Compare(a.Height, b.Height) }), nil
+	return slices.MaxFunc(tips, func(a, b *certificate.CertifiedHeader) int { return cmp.Compare(a.Header.Height, b.Header.Height) }), nil
 }

@@ -86,17 +86,17 @@ var errScanStopped = errors.New("scan stopped")
 // Search calls yield for each matching entry in log order, until it returns
 // false. It reads and verifies every block in the filter's range, so no source
 // can leave a match out.
-func (r *Reader) Search(ctx context.Context, filter Filter, yield func(Record) bool) error {
+func (r *Reader) Search(ctx context.Context, filter Filter, yield func(Record) bool) (Coverage, error) {
 	tip, err := r.FetchTip(ctx)
 	if err != nil {
-		return err
+		return Coverage{}, err
 	}
 	start, end, err := r.findBounds(ctx, tip, filter.Range)
 	if err != nil {
-		return err
+		return Coverage{}, err
 	}
-	r.checkCoverage(tip, filter.Range)
-	err = r.newLinker().scanRecords(ctx, tip, start, end, filter.newSelector(), func(records []Record, _ *certificate.Header) func() error {
+	coverage := r.checkCoverage(tip, filter.Range)
+	err = r.newLinker().scanRecords(ctx, tip, start, end, readMode{selectEntry: filter.newSelector()}, func(records []Record, _ *certificate.Header) func() error {
 		records = filter.selectRecords(records)
 		return func() error {
 			for _, record := range records {
@@ -108,7 +108,7 @@ func (r *Reader) Search(ctx context.Context, filter Filter, yield func(Record) b
 		}
 	})
 	if errors.Is(err, errScanStopped) {
-		return nil
+		err = nil
 	}
-	return err
+	return coverage, err
 }

@@ -80,6 +80,9 @@ func (r *Reader) Replay(ctx context.Context, options ReplayOptions) (*ReplayResu
 			return func() error { return onVerified(next) }
 		})
 	}
+	if err == nil && r.config.Source != nil {
+		err = r.config.Source.verifyFiles(ctx, start, end)
+	}
 	if err := errors.Join(err, file.save(progress)); err != nil {
 		return nil, err
 	}

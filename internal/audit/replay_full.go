@@ -29,22 +29,18 @@ type run struct {
 // executor applies blocks in order, which trusts their outcomes and is fast,
 // and checks each run on another core against the state that preceded it.
 type executor struct {
-	council *certificate.Council
-	machine *state.Machine
-	runs    chan *run
+	stateBuilder
+	runs chan *run
 }
 
 // executeBlocks is scanBlocks that also decides every request from start on again.
-// It rebuilds the state at start from genesis.
 func (r *Reader) executeBlocks(ctx context.Context, tip *certificate.Header, start, end position, onVerified func(*chunk) error) error {
 	if start.Height >= end.Height {
 		return nil
 	}
-	e := &executor{council: r.config.Council(), runs: make(chan *run, 2*r.config.WorkerCount)}
-	if err := r.scanBlocks(ctx, tip, position{}, start, keepBlocks, func(_ context.Context, next *chunk) func() error {
-		return func() error { return e.applyBlocks(next.blocks) }
-	}); err != nil {
-		return fmt.Errorf("rebuild the state at index %d: %w", start.LogSize, err)
+	e := &executor{stateBuilder{council: r.config.Council()}, make(chan *run, 2*r.config.WorkerCount)}
+	if err := r.buildState(ctx, tip, &e.stateBuilder, start.LogSize, start); err != nil {
+		return err
 	}
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -76,17 +72,6 @@ func (r *Reader) executeBlocks(ctx context.Context, tip *certificate.Header, sta
 		return err
 	}
 	return scanErr
-}
-
-func (e *executor) applyBlocks(blocks []*certificate.Block) (err error) {
-	for i := 0; i < len(blocks) && err == nil; i++ {
-		if blocks[i].Height == 0 {
-			e.machine, err = state.New(e.council, blocks[i].Entries, state.Options{})
-		} else {
-			err = e.machine.ApplyBlock(blocks[i])
-		}
-	}
-	return err
 }
 
 func (e *executor) startRuns(ctx context.Context, group *errgroup.Group, workers chan struct{}, blocks []*certificate.Block) error {

@@ -42,6 +42,10 @@ type decidedLog struct {
 }
 
 func newDecidedLog(t *testing.T) *decidedLog {
+	return newDecidedLogWithRules(t, certificate.LatestRules)
+}
+
+func newDecidedLogWithRules(t *testing.T, rules certificate.RulesVersion) *decidedLog {
 	changes := certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: lenientPolicy}}
 	for _, name := range []string{"ada", "bob"} {
 		changes = append(changes, certificate.Change{
@@ -49,22 +53,26 @@ func newDecidedLog(t *testing.T) *decidedLog {
 			Keys: []certificate.PrincipalKey{require.Value(certificate.NewPrincipalKey(newTestSigner(name).Public()))},
 		})
 	}
-	genesisEntries := require.Value(state.BuildGenesisEntries(state.GenesisSpec{Time: chaintest.GenesisTime, Changes: changes}))
+	genesisEntries := require.Value(state.BuildGenesisEntries(state.GenesisSpec{Time: chaintest.GenesisTime, Changes: changes, Rules: rules}))
 	log := newTestLog(t, genesisEntries...)
 	return &decidedLog{log, require.Value(state.New(log.Council, genesisEntries, state.Options{})), func(uint64, *certificate.Entry) {}}
 }
 
 // decideRequests commits one block of requests, and returns the last decision.
 func (l *decidedLog) decideRequests(principal string, requests ...*certificate.Request) certificate.Decision {
-	const interval = 500 * time.Millisecond
-	next := state.BlockContext{Epoch: l.Tip.ChildEpoch(), Time: l.Tip.Time.Add(interval), FirstIndex: l.Tip.LogSize}
 	var inputs []*state.Input
 	signer := newTestSigner(principal)
 	for _, request := range requests {
-		request.Principal, request.ID = principal, certificate.NewRequestID(next.Time.Time())
+		request.Principal, request.ID = principal, certificate.NewRequestID(l.Tip.Time.Time())
 		require.NoError(l.t, request.Sign(l.Council.ID(), signer))
 		inputs = append(inputs, require.Value(state.NewRequestInput(request.Encode())))
 	}
+	return l.decideInputs(inputs)
+}
+
+func (l *decidedLog) decideInputs(inputs []*state.Input) certificate.Decision {
+	const interval = 500 * time.Millisecond
+	next := state.BlockContext{Epoch: l.Tip.ChildEpoch(), Time: l.Tip.Time.Add(interval), FirstIndex: l.Tip.LogSize}
 	layer, entries := l.machine.Build(nil, next, inputs)
 	l.machine.Commit(layer)
 	var decision certificate.Decision
@@ -77,6 +85,9 @@ func (l *decidedLog) decideRequests(principal string, requests ...*certificate.R
 	block := l.Append(interval, entries...)
 	if membership := layer.NextMembership(); membership != nil {
 		l.commitSeal(block, membership)
+	} else if layer.Seals() {
+		block.Sealed, l.Tip.Sealed = true, true
+		l.commit(block)
 	} else {
 		l.commit(block)
 	}

@@ -17,7 +17,7 @@ func serveForgedFrames(t *testing.T, log, forged *testLog) *Reader {
 
 func TestRetiredKeysProveNothingWhileTheTipIsTheirSeal(t *testing.T) {
 	log := newTestLog(t).grow(1000).rotateKeys()
-	err := serveForgedFrames(t, log, newTestLog(t).growAltered(1000, 40)).Search(t.Context(), Filter{Range: Range{ToIndex: 100}}, func(record Record) bool {
+	_, err := serveForgedFrames(t, log, newTestLog(t).growAltered(1000, 40)).Search(t.Context(), Filter{Range: Range{ToIndex: 100}}, func(record Record) bool {
 		if !bytes.Equal(record.Encode(), log.Entries[record.Index]) {
 			t.Errorf("the search gave a forged entry at index %d", record.Index)
 		}
@@ -34,7 +34,7 @@ func TestRetiredKeysCannotHideEntriesBehindForgedTimes(t *testing.T) {
 	forged.commit(forged.Append(2 * time.Second))
 	forged.growWith(1000, func(index int, _ certificate.Timestamp) []byte { return log.Entries[index] })
 	selection := Range{Until: chaintest.GenesisTime.Add(10 * time.Second).Time()}
-	if err := serveForgedFrames(t, log, forged).Search(t.Context(), Filter{Range: selection}, func(Record) bool { return true }); !errors.Is(err, errRetiredForgery) {
+	if _, err := serveForgedFrames(t, log, forged).Search(t.Context(), Filter{Range: selection}, func(Record) bool { return true }); !errors.Is(err, errRetiredForgery) {
 		t.Errorf("error %v, expected errRetiredForgery", err)
 	}
 	if records := searchRecords(t, newTestReader(t, log, Config{}), Filter{Range: selection}); len(records) != 442 {

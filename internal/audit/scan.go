@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -96,7 +97,7 @@ func (r *Reader) scanBlocks(ctx context.Context, tip *certificate.Header, start,
 	}
 	s.adjustChunkSize(end.Height-start.Height, end.LogSize-start.LogSize)
 	group, ctx := errgroup.WithContext(ctx)
-	tasks := make(chan *scanTask, r.config.WorkerCount)
+	tasks := make(chan *scanTask, cmp.Or(mode.workerCount, r.config.WorkerCount))
 	group.Go(func() error {
 		defer close(tasks)
 		for height := start.Height; height < end.Height; {

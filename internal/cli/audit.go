@@ -23,9 +23,9 @@ import (
 const councilUpdateTimeout = 3 * time.Second
 
 func newAuditCommand() *cobra.Command {
-	return newParentCommand("audit", "Verify, search and export the log",
+	return newParentCommand("audit", "Mirror, verify, search and export the log",
 		newAuditProveCommand(), newAuditVerifyCommand(), newAuditCheckCommand(), newAuditMonitorCommand(),
-		newAuditReplayCommand(), newAuditSearchCommand(), newAuditExportCommand(), newAuditKeysCommand())
+		newAuditMirrorCommand(), newAuditReplayCommand(), newAuditSearchCommand(), newAuditReportCommand(), newAuditExportCommand(), newAuditKeysCommand())
 }
 
 // newAuditReader completes config with a connection. signer is nil for public reads.
@@ -51,11 +51,13 @@ func newAuditReader(command *cobra.Command, councilClient *client.Client, signer
 // publicAuditFlags are the flags of a command that reads only checkpoints and hashes.
 type publicAuditFlags struct {
 	councilFlags
+	sourceFlag
 	timeout time.Duration
 }
 
 func (f *publicAuditFlags) addTo(command *cobra.Command) {
 	f.councilFlags.addTo(command)
+	f.sourceFlag.addTo(command)
 	command.Flags().DurationVar(&f.timeout, "timeout", defaultTimeout, "how long to wait for the council")
 	// Accepted so that one set of flags serves every audit command.
 	command.Flags().String("key", "", "ignored: this command reads only public data")
@@ -63,6 +65,9 @@ func (f *publicAuditFlags) addTo(command *cobra.Command) {
 
 func (f *publicAuditFlags) wrapRun(run func(command *cobra.Command, reader *audit.Reader, arguments []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
+		if f.sourcePath != "" {
+			return f.runOnSource(command, &f.councilFlags, 0, func(reader *audit.Reader) error { return run(command, reader, arguments) })
+		}
 		council, err := f.loadCouncil()
 		if err != nil {
 			return err
@@ -73,23 +78,35 @@ func (f *publicAuditFlags) wrapRun(run func(command *cobra.Command, reader *audi
 	}
 }
 
-// bulkAuditFlags are the flags of a command that reads a range of entries.
-type bulkAuditFlags struct {
+// readerFlags are the flags of a command that reads entries in bulk.
+type readerFlags struct {
 	sessionFlags
+	sourceFlag
 	memberID                  uint8
 	workerCount               int
 	archiveURL, archiveRegion string
-	selection                 audit.Range
-	since, until              string
 }
 
-func (f *bulkAuditFlags) addTo(command *cobra.Command) {
+func (f *readerFlags) addTo(command *cobra.Command) {
 	f.sessionFlags.addTo(command)
+	f.sourceFlag.addTo(command)
 	flags := command.Flags()
 	flags.Uint8Var(&f.memberID, "member", 0, "read only from the member with this `id`")
 	flags.IntVar(&f.workerCount, "workers", 0, "read and verify this many `chunks` at once (default one per core)")
 	flags.StringVar(&f.archiveURL, "archive", "", "read sealed segments from this S3 `URL`, https://HOST/BUCKET[/PREFIX]")
 	flags.StringVar(&f.archiveRegion, "archive-region", "", "the `region` of --archive (default us-east-1)")
+}
+
+// bulkAuditFlags are the flags of a command that reads a range of entries.
+type bulkAuditFlags struct {
+	readerFlags
+	selection    audit.Range
+	since, until string
+}
+
+func (f *bulkAuditFlags) addTo(command *cobra.Command) {
+	f.readerFlags.addTo(command)
+	flags := command.Flags()
 	flags.Uint64Var(&f.selection.FromIndex, "from", 0, "start at this log `index`")
 	flags.Uint64Var(&f.selection.ToIndex, "to", 0, "end before this log `index`")
 	flags.StringVar(&f.since, "since", "", "start at this `time`: RFC 3339, a UTC date such as 2027-01-31, or an age such as 24h or 7d")
@@ -104,8 +121,6 @@ func (f *bulkAuditFlags) parse(command *cobra.Command) (err error) {
 		return err
 	}
 	switch {
-	case f.workerCount < 0:
-		return newUsageError("--workers must not be negative")
 	case command.Flag("to").Changed && f.selection.ToIndex <= f.selection.FromIndex:
 		return newUsageError("--to %d must be above --from %d", f.selection.ToIndex, f.selection.FromIndex)
 	case f.until != "" && !f.selection.Until.After(f.selection.Since):
@@ -140,10 +155,28 @@ func (f *bulkAuditFlags) checkResumable(cursorPath string) error {
 }
 
 func (f *bulkAuditFlags) wrapRun(run func(command *cobra.Command, reader *audit.Reader) error) func(*cobra.Command, []string) error {
-	return f.sessionFlags.wrapRun(func(s *session, _ []string) error {
-		if err := f.parse(s.command); err != nil {
+	return func(command *cobra.Command, arguments []string) error {
+		if err := f.parse(command); err != nil {
 			return err
 		}
+		return f.readerFlags.wrapRun(run)(command, arguments)
+	}
+}
+
+func (f *readerFlags) wrapRun(run func(command *cobra.Command, reader *audit.Reader) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		switch {
+		case f.workerCount < 0:
+			return newUsageError("--workers must not be negative")
+		case f.sourcePath != "":
+			return f.runOnSource(command, &f.councilFlags, f.workerCount, func(reader *audit.Reader) error { return run(command, reader) })
+		}
+		return f.wrapSessionRun(run)(command, arguments)
+	}
+}
+
+func (f *readerFlags) wrapSessionRun(run func(command *cobra.Command, reader *audit.Reader) error) func(*cobra.Command, []string) error {
+	return f.sessionFlags.wrapRun(func(s *session, _ []string) error {
 		config := audit.Config{Site: f.getSite(), WorkerCount: f.workerCount, Timeout: f.timeout}
 		if s.command.Flag("member").Changed {
 			config.Member = (*certificate.MemberID)(&f.memberID)

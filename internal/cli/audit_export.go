@@ -1,17 +1,21 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/audit"
 )
 
-const tileFollowInterval = 5 * time.Second
+const (
+	tileFollowInterval = 5 * time.Second
+	// parquetFollowInterval is long because each pass writes the last part again.
+	parquetFollowInterval = time.Minute
+)
 
 type exportFlags struct {
 	filterFlags
@@ -22,10 +26,11 @@ func newAuditExportCommand() *cobra.Command {
 	var flags exportFlags
 	command := &cobra.Command{
 		Use:   "export",
-		Short: "Export verified entries as JSON Lines, CSV or static tiles",
+		Short: "Export verified entries as JSON Lines, CSV, Parquet or static tiles",
 		Long: `Export verified entries. Running the same command again resumes: with --out, no
 entry is lost or repeated; on standard output with --cursor, a crash can repeat the
-last chunk. --format tiles writes the whole log as a C2SP tlog-tiles directory.`,
+last chunk. --format parquet writes a directory with typed columns, partitioned by
+day. --format tiles writes the whole log as a C2SP tlog-tiles directory.`,
 		Args: cobra.NoArgs,
 		RunE: flags.wrapRun(func(command *cobra.Command, reader *audit.Reader) (err error) {
 			options := &flags.options
@@ -35,10 +40,12 @@ last chunk. --format tiles writes the whole log as a C2SP tlog-tiles directory.`
 			switch options.Format {
 			case audit.FormatJSONLines, audit.FormatCSV:
 				err = flags.exportRecords(command, reader)
+			case "parquet":
+				err = flags.exportParquet(command, reader)
 			case "tiles":
 				err = flags.exportTiles(command, reader)
 			default:
-				return newUsageError("--format %q is not jsonl, csv or tiles", options.Format)
+				return newUsageError("--format %q is not jsonl, csv, parquet or tiles", options.Format)
 			}
 			if options.Follow {
 				return ignoreInterrupt(command, err)
@@ -47,8 +54,8 @@ last chunk. --format tiles writes the whole log as a C2SP tlog-tiles directory.`
 		}),
 	}
 	flags.addTo(command)
-	command.Flags().StringVar((*string)(&flags.options.Format), "format", string(audit.FormatJSONLines), "jsonl, csv or tiles")
-	command.Flags().StringVar(&flags.options.OutputPath, "out", "", "write to this file, or for tiles this directory (default standard output)")
+	command.Flags().StringVar((*string)(&flags.options.Format), "format", string(audit.FormatJSONLines), "jsonl, csv, parquet or tiles")
+	command.Flags().StringVar(&flags.options.OutputPath, "out", "", "write to this file, or for parquet and tiles this directory (default standard output)")
 	command.Flags().StringVar(&flags.options.CursorPath, "cursor", "", "save progress in this `file` (default: --out with .cursor added)")
 	command.Flags().BoolVar(&flags.options.Follow, "follow", false, "keep exporting new entries until interrupted")
 	return command
@@ -73,11 +80,35 @@ func (f *exportFlags) exportRecords(command *cobra.Command, reader *audit.Reader
 	progress := f.startProgress(command)
 	options.Output, options.OnProgress = command.OutOrStdout(), progress.update
 	result, err := reader.Export(command.Context(), options)
-	if progress.close(); err != nil || options.OutputPath == "" {
+	if progress.close(); err != nil {
 		return err
 	}
+	if options.OutputPath != "" {
+		return f.printExport(command, result)
+	}
+	if f.sourcePath != "" {
+		printCoverage(command, result.Coverage)
+	}
+	return nil
+}
+
+func (f *exportFlags) printExport(command *cobra.Command, result *audit.ExportResult) error {
 	return printResult(command, result, func(output io.Writer) {
-		fmt.Fprintf(output, "%s holds %d entries, from the log up to %s.\n", options.OutputPath, result.EntryCount, formatTime(result.TipTime))
+		fmt.Fprintf(output, "%s holds %d entries, from the log up to %s.\n", f.options.OutputPath, result.EntryCount, formatTime(result.TipTime))
+	})
+}
+
+func (f *exportFlags) exportParquet(command *cobra.Command, reader *audit.Reader) error {
+	if f.options.OutputPath == "" || f.options.CursorPath != "" {
+		return newUsageError("--format parquet needs --out, and keeps its cursor there")
+	}
+	export, err := reader.OpenParquetExport(f.options.OutputPath, f.options.Filter)
+	if err != nil {
+		return err
+	}
+	defer export.Close()
+	return repeatUpdate(command, f.options.Follow, parquetFollowInterval, export.Update, func(result *audit.ExportResult) error {
+		return f.printExport(command, result)
 	})
 }
 
@@ -90,19 +121,9 @@ func (f *exportFlags) exportTiles(command *cobra.Command, reader *audit.Reader) 
 		return err
 	}
 	defer export.Close()
-	for {
-		progress := f.startProgress(command)
-		checkpoint, err := export.Update(command.Context(), progress.update)
-		if progress.close(); err == nil {
-			err = printResult(command, map[string]any{"entry_count": checkpoint.LogSize, "root": checkpoint.Root, "time": checkpoint.Time}, func(output io.Writer) {
-				fmt.Fprintf(output, "%s holds %d entries with root %s, up to %s.\n", f.options.OutputPath, checkpoint.LogSize, checkpoint.Root, formatTime(checkpoint.Time))
-			})
-		}
-		if !f.options.Follow || err != nil && !errors.Is(err, audit.ErrNoSource) {
-			return err
-		}
-		if !waitForNextPass(command, err, tileFollowInterval) {
-			return nil
-		}
-	}
+	return repeatUpdate(command, f.options.Follow, tileFollowInterval, export.Update, func(checkpoint *certificate.Checkpoint) error {
+		return printResult(command, map[string]any{"entry_count": checkpoint.LogSize, "root": checkpoint.Root, "time": checkpoint.Time}, func(output io.Writer) {
+			fmt.Fprintf(output, "%s holds %d entries with root %s, up to %s.\n", f.options.OutputPath, checkpoint.LogSize, checkpoint.Root, formatTime(checkpoint.Time))
+		})
+	})
 }

@@ -24,19 +24,19 @@ type inclusionReport struct {
 }
 
 // reportInclusion prints a verified proof, and saves it if outputPath is set.
-func reportInclusion(command *cobra.Command, council *certificate.Council, proof *certificate.TlogProof, checkpoint *certificate.Checkpoint, outputPath string) error {
+func reportInclusion(command *cobra.Command, council *certificate.Council, proof *audit.Inclusion, outputPath string) error {
 	record, err := audit.ParseRecord(proof.Index, proof.Entry)
 	if err != nil {
 		return err
 	}
 	if outputPath != "" {
-		if err := writeOutputFile(outputPath, proof.Encode()); err != nil {
+		if err := writeOutputFile(outputPath, proof.Encoded); err != nil {
 			return err
 		}
 	}
 	entry := record.Entry
 	record.DescribeChanges(council)
-	report := inclusionReport{record, checkpoint.LogSize, checkpoint.Root, checkpoint.Time, len(checkpoint.Cosignatures)}
+	report := inclusionReport{record, proof.LogSize, proof.Root, proof.Time, proof.SignerCount}
 	return printResult(command, report, func(output io.Writer) {
 		fmt.Fprintf(output, "Entry %d is in the log that %d members cosigned at %s (%d entries).\n",
 			report.Index, report.SignerCount, formatTime(report.CheckpointTime), report.LogSize)
@@ -59,8 +59,17 @@ func reportInclusion(command *cobra.Command, council *certificate.Council, proof
 	})
 }
 
+func proveEntry(command *cobra.Command, reader *audit.Reader, entry []byte, index uint64, outputPath string) error {
+	proof, err := reader.Prove(command.Context(), entry, index)
+	if err != nil {
+		return err
+	}
+	return reportInclusion(command, reader.Council(), proof, outputPath)
+}
+
 func newAuditProveCommand() *cobra.Command {
 	var flags sessionFlags
+	var source sourceFlag
 	var index uint64
 	var outputPath string
 	command := &cobra.Command{
@@ -68,7 +77,8 @@ func newAuditProveCommand() *cobra.Command {
 		Short: "Fetch one entry with its proof under a cosigned checkpoint",
 		Long: `Fetch one entry, verify it against a checkpoint that a quorum cosigned, and save
 both as a C2SP tlog-proof file. You need the auditor role unless you took part in
-the entry.`,
+the entry. If --source has no checkpoint that covers the entry, the file is a
+certificate, which "audit verify" also reads.`,
 		Args: cobra.NoArgs,
 		RunE: flags.wrapRun(func(s *session, _ []string) error {
 			ctx, cancel := s.newContext()
@@ -78,14 +88,24 @@ the entry.`,
 				return s.explainError(err)
 			}
 			reader := newAuditReader(s.command, s.client, nil, audit.Config{Timeout: flags.timeout, Preferred: &result.Member, Site: flags.getSite()})
-			proof, checkpoint, err := reader.Prove(s.command.Context(), result.Certificate.Entry, index)
-			if err != nil {
-				return explainAuditError(err)
-			}
-			return reportInclusion(s.command, s.client.Council(), proof, checkpoint, outputPath)
+			return explainAuditError(proveEntry(s.command, reader, result.Certificate.Entry, index, outputPath))
 		}),
 	}
+	runOnCouncil := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if source.sourcePath == "" {
+			return runOnCouncil(command, arguments)
+		}
+		return source.runOnSource(command, &flags.councilFlags, 0, func(reader *audit.Reader) error {
+			entry, err := reader.ReadEntry(command.Context(), index)
+			if err != nil {
+				return err
+			}
+			return proveEntry(command, reader, entry, index, outputPath)
+		})
+	}
 	flags.addTo(command)
+	source.addTo(command)
 	command.Flags().Uint64Var(&index, "index", 0, "the log `index` of the entry")
 	command.Flags().StringVar(&outputPath, "out", "", "write the proof to this `file`")
 	requireFlags(command, "index")
@@ -94,12 +114,13 @@ the entry.`,
 
 func newAuditVerifyCommand() *cobra.Command {
 	var flags councilFlags
+	var source sourceFlag
 	command := &cobra.Command{
 		Use:   "verify PROOF",
 		Short: "Verify a tlog-proof file, or a monitor's proof of a fork, offline",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			council, err := flags.loadCouncil()
+			council, err := source.loadCouncilWithSource(command, &flags)
 			if err != nil {
 				return err
 			}
@@ -113,22 +134,35 @@ func newAuditVerifyCommand() *cobra.Command {
 		},
 	}
 	flags.addTo(command)
+	source.addTo(command)
 	return command
 }
 
 func verifyTlogProof(command *cobra.Command, council *certificate.Council, data []byte) error {
-	proof, err := certificate.ParseTlogProof(data)
-	if err != nil {
-		return err
-	}
-	checkpoint, err := proof.Verify(council)
+	proof, err := verifyInclusionFile(council, data)
 	if errors.Is(err, certificate.ErrSupersededMembership) {
 		return errors.New("the keys that cosigned it have been retired; check it against today's log with `bulwark audit check`")
 	}
 	if err != nil {
 		return err
 	}
-	return reportInclusion(command, council, proof, checkpoint, "")
+	return reportInclusion(command, council, proof, "")
+}
+
+// verifyInclusionFile verifies a tlog-proof or a certificate.
+func verifyInclusionFile(council *certificate.Council, data []byte) (*audit.Inclusion, error) {
+	if proof, err := certificate.ParseCertificate(data); err == nil {
+		return audit.NewCertifiedInclusion(proof), certificate.NewVerifier(council).Verify(proof)
+	}
+	proof, err := certificate.ParseTlogProof(data)
+	if err != nil {
+		return nil, err
+	}
+	checkpoint, err := proof.Verify(council)
+	if err != nil {
+		return nil, err
+	}
+	return audit.NewInclusion(proof, checkpoint), nil
 }
 
 func verifyViolation(command *cobra.Command, council *certificate.Council, data []byte) error {
@@ -162,11 +196,7 @@ reaches that index.`,
 			if err != nil {
 				return err
 			}
-			proof, checkpoint, err := reader.Prove(command.Context(), archived.Entry, archived.Index)
-			if err != nil {
-				return err
-			}
-			return reportInclusion(command, reader.Council(), proof, checkpoint, outputPath)
+			return proveEntry(command, reader, archived.Entry, archived.Index, outputPath)
 		}),
 	}
 	flags.addTo(command)
@@ -187,12 +217,13 @@ func parseArchivedEntry(data []byte) (*certificate.TlogProof, error) {
 
 func newAuditKeysCommand() *cobra.Command {
 	var flags councilFlags
+	var source sourceFlag
 	command := &cobra.Command{
 		Use:   "keys",
 		Short: "Print the checkpoint origin and cosigning keys, for other C2SP verifiers",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			council, err := flags.loadCouncil()
+			council, err := source.loadCouncilWithSource(command, &flags)
 			if err != nil {
 				return err
 			}
@@ -214,5 +245,6 @@ func newAuditKeysCommand() *cobra.Command {
 		},
 	}
 	flags.addTo(command)
+	source.addTo(command)
 	return command
 }

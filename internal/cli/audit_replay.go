@@ -34,17 +34,22 @@ Exit codes: 0 verified, 1 not verified, 2 usage, 4 no source answered.`,
 			result, err := reader.Replay(command.Context(), options)
 			progress.close()
 			if err != nil {
-				return reportReplayError(command, err)
+				return err
 			}
 			return printResult(command, result, func(output io.Writer) {
 				checks := "hashes and headers"
 				if result.Full {
 					checks = "hashes, headers, client signatures and decisions"
 				}
-				fmt.Fprintf(output, "Verified the %s of %d entries from index %d, at %d entries/s.\nRoot at size %d: %s\nThe newest block is from %s.\n",
+				fmt.Fprintf(output, "Verified the %s of %d entries from index %d, at %d entries/s.\nRoot at size %d: %s\nThe source is complete up to %s.\n",
 					checks, result.EntryCount, result.FirstIndex, result.EntriesPerSecond, result.LogSize, result.Root, formatTime(result.TipTime))
 			})
 		}),
+	}
+	// Opening --source can also find damage.
+	run := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return reportReplayError(command, run(command, arguments))
 	}
 	flags.addTo(command)
 	command.Flags().BoolVar(&options.Full, "full", false, "also verify client signatures and decisions")
@@ -54,11 +59,13 @@ Exit codes: 0 verified, 1 not verified, 2 usage, 4 no source answered.`,
 
 // reportReplayError gives the index of a failure its own JSON key.
 func reportReplayError(command *cobra.Command, err error) error {
-	report := map[string]any{"error": err.Error()}
+	var index uint64
 	if fault, ok := errors.AsType[*audit.Fault](err); ok {
-		report["index"] = fault.Index
+		index = fault.Index
 	} else if decision, ok := errors.AsType[*audit.DecisionError](err); ok {
-		report["index"] = decision.Index
+		index = decision.Index
+	} else {
+		return err
 	}
-	return errors.Join(err, printResult(command, report, func(io.Writer) {}))
+	return errors.Join(err, printResult(command, map[string]any{"error": err.Error(), "index": index}, func(io.Writer) {}))
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -46,9 +47,61 @@ func (f *filterFlags) buildFilter() (audit.Filter, error) {
 	return filter, nil
 }
 
+// maxListedChangesSize bounds the changes in a row of a table.
+const maxListedChangesSize = 200
+
+// listingFlags are the flags of a command that lists matches.
+type listingFlags struct {
+	filterFlags
+	limit int
+}
+
+func (f *listingFlags) addTo(command *cobra.Command, defaultLimit int) {
+	f.filterFlags.addTo(command)
+	command.Flags().IntVar(&f.limit, "limit", defaultLimit, "stop after this many matches; 0 for no limit")
+}
+
+// printListing prints the matches that list yields, as JSON lines or as a table.
+// It prints the table in pages, since alignment needs a whole page in memory.
+func printListing[T any](command *cobra.Command, flags *listingFlags,
+	list func(context.Context, audit.Filter, func(T) bool) (audit.Coverage, error), header []any, formatRow func(T) []any,
+) error {
+	const pageSize = 1000
+	filter, err := flags.buildFilter()
+	if err != nil {
+		return err
+	}
+	rows, matchCount := newTable(command.OutOrStdout()), 0
+	var printErr error
+	coverage, err := list(command.Context(), filter, func(match T) bool {
+		if matchCount++; flags.limit > 0 && matchCount > flags.limit {
+			return false
+		}
+		if isJSON(command) {
+			printErr = printJSON(command, match)
+			return printErr == nil
+		}
+		if matchCount%pageSize == 1 {
+			rows.flush()
+			rows.addRow(header...)
+		}
+		rows.addRow(formatRow(match)...)
+		return true
+	})
+	rows.flush()
+	if flags.limit > 0 && matchCount > flags.limit {
+		fmt.Fprintf(command.ErrOrStderr(), "There are more than %d matches; --limit 0 shows all.\n", flags.limit)
+	} else if matchCount == 0 && err == nil {
+		fmt.Fprintln(command.ErrOrStderr(), "No entry matches.")
+	}
+	if err == nil && flags.sourcePath != "" {
+		printCoverage(command, coverage)
+	}
+	return errors.Join(err, printErr)
+}
+
 func newAuditSearchCommand() *cobra.Command {
-	var flags filterFlags
-	var limit int
+	var flags listingFlags
 	command := &cobra.Command{
 		Use:   "search",
 		Short: "Find entries by time, principal, resource and outcome",
@@ -57,56 +110,28 @@ verified, so no member can hide a match; narrow a large log with --since and
 --until. With --json, each entry is one line.`,
 		Args: cobra.NoArgs,
 		RunE: flags.wrapRun(func(command *cobra.Command, reader *audit.Reader) error {
-			filter, err := flags.buildFilter()
-			if err != nil {
-				return err
-			}
-			rows, matchCount := newTable(command.OutOrStdout()), 0
 			var diffs strings.Builder
 			isListed := map[uint64]bool{}
-			var printErr error
-			err = reader.Search(command.Context(), filter, func(record audit.Record) bool {
-				if matchCount++; limit > 0 && matchCount > limit {
-					return false
+			header := []any{"INDEX", "TIME", "PRINCIPAL", "ACTION", "RESOURCE", "OUTCOME", "REASON", "SUBJECT"}
+			err := printListing(command, &flags, reader.Search, header, func(record audit.Record) []any {
+				// A decision repeats the changes of its pending entry.
+				if record.Diff != nil && (record.Kind == certificate.EntryRequest || !isListed[record.Decision.RelatedIndex]) {
+					fmt.Fprintf(&diffs, "\nEntry %d\n%s", record.Index, record.Text)
+					isListed[record.Index] = true
 				}
-				if isJSON(command) {
-					printErr = printJSON(command, record)
-				} else {
-					addRecordRow(rows, record, matchCount)
-					// A decision repeats the changes of its pending entry.
-					if record.Diff != nil && (record.Kind == certificate.EntryRequest || !isListed[record.Decision.RelatedIndex]) {
-						fmt.Fprintf(&diffs, "\nEntry %d\n%s", record.Index, record.Text)
-						isListed[record.Index] = true
-					}
-				}
-				return printErr == nil
+				return formatRecordRow(&record)
 			})
-			rows.flush()
 			fmt.Fprint(command.OutOrStdout(), diffs.String())
-			if limit > 0 && matchCount > limit {
-				fmt.Fprintf(command.ErrOrStderr(), "There are more than %d matches; --limit 0 shows all.\n", limit)
-			} else if matchCount == 0 && err == nil {
-				fmt.Fprintln(command.ErrOrStderr(), "No entry matches.")
-			}
-			return errors.Join(err, printErr)
+			return err
 		}),
 	}
-	flags.addTo(command)
-	command.Flags().IntVar(&limit, "limit", 1000, "stop after this many matches; 0 for no limit")
+	flags.addTo(command, 1000)
 	return command
 }
 
-// addRecordRow adds the ordinal-th row, counting from 1. It prints the table in
-// pages, since alignment needs a whole page in memory.
-func addRecordRow(rows table, record audit.Record, ordinal int) {
-	const pageSize = 1000
-	if ordinal%pageSize == 1 {
-		rows.flush()
-		rows.addRow("INDEX", "TIME", "PRINCIPAL", "ACTION", "RESOURCE", "OUTCOME", "REASON", "SUBJECT")
-	}
+func formatRecordRow(record *audit.Record) []any {
 	if !record.Kind.HasRequest() {
-		rows.addRow(record.Index, formatTime(record.BlockTime), "-", "("+record.Kind.String()+")", "-", "-", "-", "")
-		return
+		return []any{record.Index, formatTime(record.BlockTime), "-", "(" + record.Kind.String() + ")", "-", "-", "-", ""}
 	}
 	request := record.Request
 	action, resource := cmp.Or(request.Action, "("+request.Kind.String()+")"), request.Resource
@@ -116,14 +141,13 @@ func addRecordRow(rows table, record audit.Record, ordinal int) {
 	if record.Subject != nil {
 		resource = record.Subject.Resource
 	}
-	rows.addRow(record.Index, formatTime(record.BlockTime), request.Principal, action, cmp.Or(resource, "-"),
-		record.Decision.Outcome, record.Decision.Reason, describeReferences(&record))
+	return []any{record.Index, formatTime(record.BlockTime), request.Principal, action, cmp.Or(resource, "-"),
+		record.Decision.Outcome, record.Decision.Reason, describeReferences(record)}
 }
 
 // describeReferences shows the request that a record cites, and the changes that either proposes.
 func describeReferences(record *audit.Record) string {
-	const maxChangesSize = 200
-	text := audit.FormatChanges(record.ListChanges(), maxChangesSize)
+	text := audit.FormatChanges(record.ListChanges(), maxListedChangesSize)
 	if target := record.Request.Target; record.Request.Kind.HasTarget() {
 		if record.Subject != nil {
 			text = cmp.Or(record.Subject.Action, text)

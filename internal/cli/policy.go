@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"os"
@@ -148,30 +149,36 @@ func (r *policyReport) print(output io.Writer) {
 }
 
 func newPolicyShowCommand() *cobra.Command {
-	var flags sessionFlags
+	var flags pastStateFlags
 	command := &cobra.Command{
 		Use:   "show",
-		Short: "Print the policy in force, as an administrator or auditor",
+		Short: "Print the policy in force, now or at a past time, as an administrator or auditor",
 		Args:  cobra.NoArgs,
 		RunE: flags.wrapRun(func(s *session, _ []string) error {
 			text, err := s.fetchPolicy()
 			if err != nil {
 				return err
 			}
-			return printResult(s.command, map[string]string{"policy": text}, func(output io.Writer) {
-				// A redirected copy keeps its digest.
-				if !term.IsTerminal(int(os.Stdout.Fd())) {
-					fmt.Fprint(output, text)
-					return
-				}
-				for line := range strings.Lines(text) {
-					fmt.Fprintln(output, safetext.EscapeLines(line))
-				}
-			})
+			return printPolicy(s.command, text)
+		}, func(command *cobra.Command, directory *state.Directory, _ []string) error {
+			return printPolicy(command, directory.Policy().Text())
 		}),
 	}
 	flags.addTo(command)
 	return command
+}
+
+func printPolicy(command *cobra.Command, text string) error {
+	return printResult(command, map[string]any{"policy": text, "policy_digest": certificate.Hash(sha256.Sum256([]byte(text)))}, func(output io.Writer) {
+		// A redirected copy keeps its digest.
+		if !term.IsTerminal(int(os.Stdout.Fd())) {
+			fmt.Fprint(output, text)
+			return
+		}
+		for line := range strings.Lines(text) {
+			fmt.Fprintln(output, safetext.EscapeLines(line))
+		}
+	})
 }
 
 func (s *session) fetchPolicy() (string, error) {

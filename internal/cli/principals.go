@@ -11,33 +11,63 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 const fingerprintPrefix = "SHA256:"
 
 func newPrincipalsCommand() *cobra.Command {
-	var flags sessionFlags
+	var flags pastStateFlags
 	var role string
+	printMatches := func(command *cobra.Command, principals []client.Principal) error {
+		principals = slices.DeleteFunc(principals, func(principal client.Principal) bool {
+			return role != "" && !slices.Contains(principal.Roles, role)
+		})
+		return printResult(command, map[string]any{"principals": principals}, func(output io.Writer) { printPrincipals(output, principals) })
+	}
 	command := &cobra.Command{
 		Use:   "principals [NAME]",
 		Short: "List principals with their roles and keys, as an administrator or auditor",
 		Long: `List every principal, or one, with their roles, attributes and keys. The list is
-not certified: it is the answer of f + 1 members, of which one at least is honest.`,
+not certified: it is the answer of f + 1 members, of which one at least is honest.
+With --at or --source it is rebuilt from the verified log.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: flags.wrapRun(func(s *session, arguments []string) error {
 			principals, err := s.listPrincipals(arguments)
 			if err != nil {
 				return err
 			}
-			principals = slices.DeleteFunc(principals, func(principal client.Principal) bool {
-				return role != "" && !slices.Contains(principal.Roles, role)
-			})
-			return printResult(s.command, map[string]any{"principals": principals}, func(output io.Writer) { printPrincipals(output, principals) })
+			return printMatches(s.command, principals)
+		}, func(command *cobra.Command, directory *state.Directory, arguments []string) error {
+			principals := describePrincipals(directory, arguments)
+			if len(arguments) > 0 && len(principals) == 0 {
+				return fmt.Errorf("no principal %q was registered at %s", arguments[0], formatTime(directory.Time().Time()))
+			}
+			return printMatches(command, principals)
 		}),
 	}
 	flags.addTo(command)
 	command.Flags().StringVar(&role, "role", "", "only principals with this `role`")
 	return command
+}
+
+// describePrincipals is listPrincipals for a state that was rebuilt from the log.
+func describePrincipals(directory *state.Directory, names []string) []client.Principal {
+	principals := []client.Principal{}
+	for principal := range directory.IteratePrincipals("") {
+		if len(names) > 0 && principal.Name != names[0] {
+			continue
+		}
+		keys := make([]client.RegisteredKey, len(principal.Keys))
+		for i, key := range principal.Keys {
+			keys[i] = client.RegisteredKey{PublicKey: key.PublicKey, Fingerprint: key.PublicKey.Fingerprint(), Status: client.PrincipalStatus(key.Status.String())}
+		}
+		principals = append(principals, client.Principal{
+			Name: principal.Name, Status: client.PrincipalStatus(principal.Status.String()),
+			Roles: append([]string{}, principal.Roles...), Attributes: principal.Attributes, Keys: keys,
+		})
+	}
+	return principals
 }
 
 // listPrincipals returns the principal that names holds, or all if it is empty.

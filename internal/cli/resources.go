@@ -2,40 +2,53 @@ package cli
 
 import (
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
+
+	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 func newResourcesCommand() *cobra.Command {
-	var flags sessionFlags
+	var flags pastStateFlags
 	command := &cobra.Command{
 		Use:   "resources [PREFIX]",
 		Short: "List registered resources with their attributes, as an administrator or auditor",
 		Long: `List the registered resources, or those whose names start with PREFIX. A request
 may also name a resource that is not registered. The list is not certified: it is
-the answer of f + 1 members, of which one at least is honest.`,
+the answer of f + 1 members, of which one at least is honest. With --at or
+--source it is rebuilt from the verified log.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: flags.wrapRun(func(s *session, arguments []string) error {
-			prefix := ""
-			if len(arguments) > 0 {
-				prefix = arguments[0]
-			}
 			ctx, cancel := s.newContext()
 			defer cancel()
-			resources, err := s.client.ListResources(ctx, s.signer, prefix)
+			resources, err := s.client.ListResources(ctx, s.signer, strings.Join(arguments, ""))
 			if err != nil {
 				return s.explainError(err)
 			}
-			return printResult(s.command, map[string]any{"resources": resources}, func(output io.Writer) {
-				rows := newTable(output)
-				rows.addRow("RESOURCE", "ATTRIBUTES")
-				for _, resource := range resources {
-					rows.addRow(resource.Name, resource.Attributes)
+			return printResources(s.command, resources)
+		}, func(command *cobra.Command, directory *state.Directory, arguments []string) error {
+			resources := []client.Resource{}
+			for resource := range directory.IterateResources("") {
+				if strings.HasPrefix(resource.Name, strings.Join(arguments, "")) {
+					resources = append(resources, client.Resource{Name: resource.Name, Attributes: resource.Attributes})
 				}
-				rows.flush()
-			})
+			}
+			return printResources(command, resources)
 		}),
 	}
 	flags.addTo(command)
 	return command
+}
+
+func printResources(command *cobra.Command, resources []client.Resource) error {
+	return printResult(command, map[string]any{"resources": resources}, func(output io.Writer) {
+		rows := newTable(output)
+		rows.addRow("RESOURCE", "ATTRIBUTES")
+		for _, resource := range resources {
+			rows.addRow(resource.Name, resource.Attributes)
+		}
+		rows.flush()
+	})
 }

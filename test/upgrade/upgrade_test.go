@@ -107,6 +107,14 @@ func TestReleasedCouncilSwitchesRulesAndKeepsItsState(t *testing.T) {
 	council.Restart(3)
 	council.Kill(0)
 	checkFullReplay(current)
+
+	mirror := current.getPath("mirror")
+	entryCount := current.runAs("auditor-0", exitSuccess, "audit", "mirror", "--out", mirror).EntryCount
+	council.Stop(council.ListRunning()...)
+	replay := current.runOffline(exitSuccess, "audit", "replay", "--full", "--source", mirror, "--council", provision.GetCouncilPath(directory))
+	if entryCount == 0 || replay.EntryCount != entryCount {
+		t.Errorf("the full replay of the mirror covers %d entries, expected %d", replay.EntryCount, entryCount)
+	}
 }
 
 func TestStoredCouncilOfAnyAgeIsSwitchedByAdministrators(t *testing.T) {

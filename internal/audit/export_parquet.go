@@ -1,0 +1,271 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/disk"
+)
+
+// parquetCursorName starts with an underscore, so that Spark passes over it.
+const parquetCursorName = "_export.json"
+
+// ParquetExport is a directory of Parquet files, locked against other exports.
+//
+// Part N holds the entries whose index divided by the size of a segment is N, in
+// one file for each UTC day: day=DATE/part-N.parquet. An entry therefore has one
+// possible file, and writing a part again can neither lose nor repeat it.
+type ParquetExport struct {
+	reader    *Reader
+	directory string
+	filter    Filter
+	file      stateFile[parquetCursor]
+	schedule  recheckSchedule
+	*fileLock
+
+	// mutex guards the fields below while parts are written.
+	mutex   sync.Mutex
+	cursor  *parquetCursor
+	savedAt time.Time
+}
+
+type parquetCursor struct {
+	// LogSize and Root describe a log that holds every exported entry.
+	LogSize uint64                 `json:"log_size"`
+	Root    certificate.Hash       `json:"root"`
+	Parts   map[uint64]parquetPart `json:"parts"`
+}
+
+type parquetPart struct {
+	// ToIndex is the index before which the part ends.
+	ToIndex  uint64 `json:"to"`
+	RowCount uint64 `json:"row_count"`
+	// Files has the SHA-256 of each file, by its path in the export.
+	Files map[string]certificate.Hash `json:"files"`
+}
+
+// OpenParquetExport creates and locks the directory at path. The caller must close the result.
+func (r *Reader) OpenParquetExport(path string, filter Filter) (_ *ParquetExport, err error) {
+	if err := createDirectories(disk.OS{}, filepath.Clean(path)); err != nil {
+		return nil, err
+	}
+	e := &ParquetExport{reader: r, directory: path, filter: filter}
+	e.file = stateFile[parquetCursor]{filepath.Join(path, parquetCursorName), r.config.Council().ID(), describeTask("export parquet", filter)}
+	if e.fileLock, err = lockFile(filepath.Join(path, lockExtension)); err != nil {
+		return nil, err
+	}
+	if e.cursor, err = e.file.load(); err == nil && e.cursor == nil {
+		e.cursor = &parquetCursor{Parts: make(map[uint64]parquetPart)}
+		err = e.checkNoOtherFiles()
+	}
+	if err != nil {
+		e.Close()
+		return nil, err
+	}
+	return e, nil
+}
+
+// Update writes the parts that are new or have grown. The first call, and later
+// ones from time to time, also write again those with a missing or changed file.
+func (e *ParquetExport) Update(ctx context.Context, onProgress ProgressFunc) (*ExportResult, error) {
+	r := e.reader
+	tip, err := r.FetchTip(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := e.followTip(ctx, tip); err != nil {
+		return nil, err
+	}
+	if err := e.schedule.runIfDue(func() error { return e.forgetDamagedParts(ctx) }); err != nil {
+		return nil, err
+	}
+	start, end, err := r.findBounds(ctx, tip, e.filter.Range)
+	if err != nil {
+		return nil, err
+	}
+	var parts []Range
+	var totalCount uint64
+	for index, bits := start.LogSize, r.layout.SegmentBits; index < end.LogSize; index = (index>>bits + 1) << bits {
+		if part := (Range{FromIndex: index, ToIndex: min((index>>bits+1)<<bits, end.LogSize)}); e.cursor.Parts[index>>bits].ToIndex < part.ToIndex {
+			parts, totalCount = append(parts, part), totalCount+part.ToIndex-part.FromIndex
+		}
+	}
+	if err := errors.Join(e.writeParts(ctx, tip, parts, totalCount, onProgress), e.file.save(e.cursor)); err != nil {
+		return nil, err
+	}
+	result := &ExportResult{Coverage: r.checkCoverage(tip, e.filter.Range)}
+	for _, part := range e.cursor.Parts {
+		result.EntryCount += part.RowCount
+	}
+	return result, e.checkNoOtherFiles()
+}
+
+// followTip checks that tip's log holds the exported one, and saves the cursor
+// before any file is written.
+func (e *ParquetExport) followTip(ctx context.Context, tip *certificate.Header) error {
+	if e.cursor.LogSize > tip.LogSize {
+		return newBeyondTipError(tip, e.cursor.LogSize-1)
+	}
+	if e.cursor.LogSize > 0 {
+		if root, err := e.reader.readPrefixRoot(ctx, newTree(tip.LogSize, tip.Root), e.cursor.LogSize); err != nil || root != e.cursor.Root {
+			return cmp.Or(err, fmt.Errorf("%w: %s holds another log of %d entries than the source", ErrFork, e.directory, e.cursor.LogSize))
+		}
+	}
+	e.cursor.LogSize, e.cursor.Root = tip.LogSize, tip.Root
+	return e.file.save(e.cursor)
+}
+
+func (e *ParquetExport) forgetDamagedParts(ctx context.Context) error {
+	numbers := slices.Sorted(maps.Keys(e.cursor.Parts))
+	damagedNames := make([]string, len(numbers))
+	var group errgroup.Group
+	group.SetLimit(e.reader.config.WorkerCount)
+	for i, number := range numbers {
+		group.Go(func() error {
+			for name, expected := range e.cursor.Parts[number].Files {
+				if ctx.Err() == nil && !hasDigest(filepath.Join(e.directory, name), expected) {
+					damagedNames[i] = name
+				}
+			}
+			return context.Cause(ctx)
+		})
+	}
+	err := group.Wait()
+	for i, name := range damagedNames {
+		if name != "" {
+			e.reader.config.OnWarning(fmt.Errorf("%s is missing or changed; writing the part from index %d again",
+				filepath.Join(e.directory, name), numbers[i]<<e.reader.layout.SegmentBits))
+			delete(e.cursor.Parts, numbers[i])
+		}
+	}
+	return err
+}
+
+func hasDigest(path string, expected certificate.Hash) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close() //nolint:errcheck // read-only
+	digest := sha256.New()
+	_, err = io.Copy(digest, file)
+	return err == nil && certificate.Hash(digest.Sum(nil)) == expected
+}
+
+// checkNoOtherFiles refuses a Parquet file whose rows a query would count with the export's.
+func (e *ParquetExport) checkNoOtherFiles() error {
+	isOwn := make(map[string]bool)
+	for _, part := range e.cursor.Parts {
+		for name := range part.Files {
+			isOwn[name] = true
+		}
+	}
+	return fs.WalkDir(os.DirFS(e.directory), ".", func(name string, _ fs.DirEntry, err error) error {
+		if err == nil && strings.HasSuffix(name, ".parquet") && !isOwn[name] {
+			err = fmt.Errorf("%s is not listed in %s; remove it, or export to an empty directory", filepath.Join(e.directory, name), e.file.path)
+		}
+		return err
+	})
+}
+
+func (e *ParquetExport) writeParts(ctx context.Context, tip *certificate.Header, parts []Range, totalCount uint64, onProgress ProgressFunc) error {
+	workerCount, doneCount := e.reader.config.WorkerCount, uint64(0)
+	mode := readMode{selectEntry: e.filter.newSelector(), workerCount: max(workerCount/max(len(parts), 1), 1)}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(workerCount)
+	for _, selection := range parts {
+		group.Go(func() error {
+			part, err := e.writePart(ctx, tip, selection, mode)
+			if err != nil {
+				return err
+			}
+			e.mutex.Lock()
+			defer e.mutex.Unlock()
+			e.cursor.Parts[selection.FromIndex>>e.reader.layout.SegmentBits] = part
+			if doneCount += selection.ToIndex - selection.FromIndex; onProgress != nil {
+				onProgress(doneCount, totalCount)
+			}
+			if time.Since(e.savedAt) < cursorSaveInterval {
+				return nil
+			}
+			e.savedAt = time.Now()
+			return e.file.save(e.cursor)
+		})
+	}
+	return group.Wait()
+}
+
+func (e *ParquetExport) writePart(ctx context.Context, tip *certificate.Header, selection Range, mode readMode) (parquetPart, error) {
+	start, end, err := e.reader.findBounds(ctx, tip, selection)
+	if err != nil {
+		return parquetPart{}, err
+	}
+	writer := &partWriter{directory: e.directory, number: selection.FromIndex >> e.reader.layout.SegmentBits}
+	writer.part = parquetPart{ToIndex: selection.ToIndex, Files: make(map[string]certificate.Hash)}
+	err = e.reader.newLinker().scanRecords(ctx, tip, start, end, mode, func(records []Record, _ *certificate.Header) func() error {
+		records = (&Filter{Range: selection}).selectRecords(e.filter.selectRecords(records))
+		return func() error { return writer.addRecords(records) }
+	})
+	if err == nil {
+		err = writer.commitDay()
+	}
+	if writer.file != nil {
+		writer.file.discard()
+	}
+	return writer.part, err
+}
+
+// partWriter writes the files of one part.
+type partWriter struct {
+	directory string
+	number    uint64
+	part      parquetPart
+	// file, at name in the export, takes the entries before dayEnd. It is nil between days.
+	file   *parquetFile
+	name   string
+	dayEnd time.Time
+}
+
+func (w *partWriter) addRecords(records []Record) (err error) {
+	const day = 24 * time.Hour
+	for i := range records {
+		if blockTime := records[i].BlockTime; !blockTime.Before(w.dayEnd) {
+			if err := w.commitDay(); err != nil {
+				return err
+			}
+			w.name, w.dayEnd = fmt.Sprintf("day=%s/part-%06d.parquet", blockTime.Format(time.DateOnly), w.number), blockTime.Truncate(day).Add(day)
+			if w.file, err = createParquetFile(filepath.Join(w.directory, w.name)); err != nil {
+				return err
+			}
+		}
+		if err := w.file.addRecord(&records[i]); err != nil {
+			return err
+		}
+	}
+	w.part.RowCount += uint64(len(records))
+	return nil
+}
+
+func (w *partWriter) commitDay() (err error) {
+	if w.file != nil {
+		if w.part.Files[w.name], err = w.file.commit(); err == nil {
+			w.file = nil
+		}
+	}
+	return err
+}

@@ -1,0 +1,97 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/require"
+)
+
+func exportParquet(ctx context.Context, reader *Reader, directory string, filter Filter, onProgress ProgressFunc) (*ExportResult, error) {
+	export, err := reader.OpenParquetExport(directory, filter)
+	if err != nil {
+		return nil, err
+	}
+	defer export.Close()
+	return export.Update(ctx, onProgress)
+}
+
+// readParquetRows also checks that each row is in the partition of its day.
+func readParquetRows(t *testing.T, directory string) (rows []parquetRow, indexes []int) {
+	for _, path := range require.Value(filepath.Glob(filepath.Join(directory, "*", "*.parquet"))) {
+		for _, row := range require.Value(parquet.ReadFile[parquetRow](path)) {
+			if day := "day=" + certificate.Timestamp(row.Time).Time().Format(time.DateOnly); day != filepath.Base(filepath.Dir(path)) {
+				t.Fatalf("%s holds a row of %s", path, day)
+			}
+			rows, indexes = append(rows, row), append(indexes, int(row.Index))
+		}
+	}
+	return rows, indexes
+}
+
+func TestParquetExportHoldsEachEntryOnce(t *testing.T) {
+	var warnings warningRecorder
+	log, directory := newTestLog(t).grow(700), t.TempDir()
+	log.commit(log.Append(24 * time.Hour))
+	reader := newTestReader(t, log.grow(1500), Config{WorkerCount: 1, OnWarning: warnings.record})
+	ctx, cancel := context.WithCancel(t.Context())
+	if _, err := exportParquet(ctx, reader, directory, Filter{}, func(uint64, uint64) { cancel() }); !errors.Is(err, context.Canceled) {
+		t.Fatalf("error %v, expected a cancellation", err)
+	}
+	check := func(logSize int, expectedWarning string) {
+		t.Helper()
+		result := require.Value(exportParquet(t.Context(), reader, directory, Filter{}, nil))
+		_, indexes := readParquetRows(t, directory)
+		checkEachIndexOnce(t, indexes, logSize)
+		if text := warnings.takeText(); result.EntryCount != uint64(logSize) || !strings.Contains(text, expectedWarning) || expectedWarning == "" && text != "" {
+			t.Errorf("result %+v and warnings %q, expected %d entries and %q", result, text, logSize, expectedWarning)
+		}
+	}
+	for _, logSize := range []int{1500, 1500, 1510, 2100} {
+		log.grow(logSize)
+		check(logSize, "")
+	}
+	path := filepath.Join(directory, "day=2027-01-02", "part-000001.parquet")
+	for _, damage := range fileDamage {
+		require.NoError(t, damage(path, int(require.Value(os.Stat(path)).Size())))
+		check(2100, "from index 512")
+	}
+
+	requireFailure := func(reader *Reader, filter Filter, expected string) {
+		t.Helper()
+		if _, err := exportParquet(t.Context(), reader, directory, filter, nil); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error %v, expected %q", err, expected)
+		}
+	}
+	requireFailure(reader, Filter{BreakGlass: true}, "it belongs to")
+	requireFailure(newTestReader(t, newTestLog(t).grow(2500), Config{}), Filter{}, ErrFork.Error())
+	require.NoError(t, os.Link(path, path+".copy.parquet"))
+	requireFailure(reader, Filter{}, "copy.parquet is not listed")
+	require.NoError(t, errors.Join(os.Remove(path+".copy.parquet"), os.Remove(filepath.Join(directory, parquetCursorName))))
+	requireFailure(reader, Filter{}, "is not listed")
+}
+
+func TestParquetColumns(t *testing.T) {
+	reader, directory := newTestReader(t, newReviewedLog(t).testLog, Config{}), t.TempDir()
+	require.Value(exportParquet(t.Context(), reader, directory, Filter{Resource: "rtu/2"}, nil))
+	rows, _ := readParquetRows(t, directory)
+	if len(rows) != 3 {
+		t.Fatalf("%d rows, expected a request, its review and its decision", len(rows))
+	}
+	request, review, decision := rows[0], rows[1], rows[2]
+	if request.Context != `{"percent":99}` || request.Outcome != "pending" || !slices.Equal(request.PolicyIDs, []string{"firmware"}) ||
+		review.Verdict != "deny" || review.TargetID != request.ID || review.TargetResource != "rtu/2" || review.RelatedIndex != request.Index ||
+		decision.Kind != "decision" || !slices.Equal(decision.Reviewers, []string{"bob"}) {
+		t.Errorf("rows %+v", rows)
+	}
+	require.MatchFixture(t, "testdata/parquet.schema", []byte(parquet.SchemaOf(parquetRow{}).String()+"\n"))
+}

@@ -1,0 +1,118 @@
+package audit
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/jsonfile"
+	"github.com/bulwark-council/bulwark/internal/logstore"
+	"github.com/bulwark-council/bulwark/internal/state"
+)
+
+const (
+	manifestName       = "mirror.json"
+	manifestVersion    = 1
+	snapshotsDirectory = "snapshots"
+)
+
+// errForeignMirror means that a manifest is intact, but not one to read or to replace.
+var errForeignMirror = errors.New("cannot use the mirror")
+
+// manifest is the commit point of a mirror. A reader trusts none of it.
+type manifest struct {
+	Version int `json:"version"`
+	// Council is a council.json with the transitions up to Tail.
+	Council json.RawMessage `json:"council"`
+	// Checkpoint is a signed note that Tail covers, if the source had one.
+	Checkpoint string `json:"checkpoint,omitzero"`
+	// Tail is the last frame, which ends at the tip. It is nil until the first pass ends.
+	Tail []byte `json:"tail,omitzero"`
+	// Segments has the SHA-256 of each verified segment file, by name.
+	Segments map[string]certificate.Hash `json:"segments,omitempty"`
+	// Snapshots has the digest of each snapshot, by the index of the entry that certifies it.
+	Snapshots map[uint64]certificate.Hash `json:"snapshots,omitempty"`
+	// SnapshotLogSize is the number of entries for which snapshots have been computed.
+	SnapshotLogSize uint64 `json:"snapshot_log_size,omitzero"`
+	// Checksum is the SHA-256 of the file with this field left out.
+	Checksum certificate.Hash `json:"checksum,omitzero"`
+
+	// council is the trust root after the transitions of Council, and tail is Tail parsed.
+	council *certificate.Council
+	tail    *logstore.Frame
+}
+
+// isMirror also recognizes a mirror that has lost its manifest.
+func isMirror(directory string) bool {
+	_, manifestErr := os.Stat(filepath.Join(directory, manifestName))
+	_, segmentsErr := os.Stat(logstore.GetSegmentsPath(directory))
+	return manifestErr == nil || segmentsErr == nil
+}
+
+func (m manifest) encode() []byte {
+	m.Version, m.Checksum = manifestVersion, certificate.Hash{}
+	m.Checksum = sha256.Sum256(jsonfile.Encode(m))
+	return jsonfile.Encode(m)
+}
+
+func loadManifest(directory string, pinned *certificate.Council) (*manifest, error) {
+	data, err := os.ReadFile(filepath.Join(directory, manifestName))
+	if err != nil {
+		return nil, err
+	}
+	m := new(manifest)
+	// The checksum still matches if damage has changed only the version.
+	if json.Unmarshal(data, m) == nil && m.Version > manifestVersion && !bytes.Contains(m.encode(), []byte(m.Checksum.String())) {
+		return nil, fmt.Errorf("%w in %s: it has version %d, expected %d", errForeignMirror, directory, m.Version, manifestVersion)
+	}
+	if !bytes.Equal(m.encode(), data) {
+		return nil, errors.New("it does not match its checksum")
+	}
+	stored, err := certificate.ParseCouncil(m.Council)
+	if err != nil {
+		return nil, err
+	}
+	if stored.ID() != pinned.ID() {
+		return nil, fmt.Errorf("%w in %s: it is of council %s, expected %s", errForeignMirror, directory, stored.ID(), pinned.ID())
+	}
+	if m.council, err = pinned.Follow(stored.Transitions()...); err != nil {
+		return nil, fmt.Errorf("%w in %s: %w", errForeignMirror, directory, err)
+	}
+	if m.Tail == nil {
+		return m, nil
+	}
+	if m.tail, err = logstore.ParseFrame(m.Tail); err == nil && m.tail.Certified == nil {
+		err = errors.New("its last frame has no QC")
+	}
+	return m, err
+}
+
+func (m *manifest) save(directory string, council *certificate.Council) (err error) {
+	if m.Council, err = council.MarshalJSON(); err != nil {
+		return err
+	}
+	return disk.WriteFileAtomically(disk.OS{}, filepath.Join(directory, manifestName), m.encode())
+}
+
+func getSnapshotPath(directory string, index uint64) string {
+	return filepath.Join(directory, snapshotsDirectory, fmt.Sprintf("%012d.snapshot", index))
+}
+
+// readSnapshot returns the snapshot that the entry at index certifies with digest, or a *logstore.CopyError.
+func readSnapshot(directory string, index uint64, digest certificate.Hash) ([]byte, error) {
+	path := getSnapshotPath(directory, index)
+	data, err := os.ReadFile(path)
+	if err == nil && state.HashSnapshot(data) != digest {
+		err = fmt.Errorf("it does not have the digest %s", digest)
+	}
+	if err != nil {
+		return nil, &logstore.CopyError{Index: index, Name: path, Err: err}
+	}
+	return data, nil
+}

@@ -1,0 +1,352 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/logstore"
+)
+
+// Mirror keeps a verified copy of the log in a directory: sealed segments and an
+// active one, as a member stores them, snapshots, and a manifest. The manifest is
+// replaced last, so a reader always finds a whole log.
+type Mirror struct {
+	reader    *Reader
+	directory string
+	lock      *fileLock
+	manifest  *manifest
+	savedAt   time.Time
+	// attemptedInterval is the last snapshot interval for which updateSnapshots has run.
+	attemptedInterval uint64
+	schedule          recheckSchedule
+	// writer continues the active segment. It is nil until the files have been checked.
+	writer *logstore.CopyWriter
+}
+
+// MirrorResult describes a mirror after an update.
+type MirrorResult struct {
+	EntryCount uint64           `json:"entry_count"`
+	Root       certificate.Hash `json:"root"`
+	// CopiedCount counts the entries that this update downloaded, and EntriesPerSecond their rate.
+	CopiedCount      uint64 `json:"copied_count"`
+	EntriesPerSecond uint64 `json:"entries_per_second"`
+	Coverage
+}
+
+// OpenMirror creates and locks the directory at path. The caller must close the result.
+func (r *Reader) OpenMirror(path string) (*Mirror, error) {
+	if err := createDirectories(disk.OS{}, filepath.Clean(path)); err != nil {
+		return nil, err
+	}
+	names, err := disk.OS{}.List(path)
+	if err != nil {
+		return nil, err
+	}
+	// A member's log directory also has segments, and a tail.
+	isOwn := func(name string) bool {
+		return strings.HasPrefix(name, ".") || strings.HasPrefix(name, manifestName) || name == "lost+found"
+	}
+	if slices.Contains(names, "tail") || !isMirror(path) && len(slices.DeleteFunc(names, isOwn)) > 0 {
+		return nil, fmt.Errorf("%s is neither empty nor a mirror", path)
+	}
+	lock, err := lockFile(filepath.Join(path, lockExtension))
+	if err != nil {
+		return nil, err
+	}
+	return &Mirror{reader: r, directory: path, lock: lock}, nil
+}
+
+// Close releases the mirror.
+func (m *Mirror) Close() {
+	m.closeWriter()
+	m.lock.Close()
+}
+
+func (m *Mirror) closeWriter() {
+	if m.writer != nil {
+		_ = m.writer.Close() // the manifest covers only synced frames
+	}
+	m.writer = nil
+}
+
+// Update extends the mirror to a current tip. The first call, and later ones from
+// time to time, check every file and fetch the missing or changed ones again.
+func (m *Mirror) Update(ctx context.Context, onProgress ProgressFunc) (*MirrorResult, error) {
+	for attemptCount := 1; ; attemptCount++ {
+		result, err := m.runPass(ctx, onProgress)
+		if err == nil {
+			// Snapshots only save time, and a log that does not apply is worth keeping.
+			if err := m.updateSnapshots(ctx, result.EntryCount); err != nil && ctx.Err() == nil {
+				m.reader.config.OnWarning(fmt.Errorf("the log is copied, but not all of its snapshots are computed: %w", err))
+			}
+			return result, context.Cause(ctx)
+		}
+		m.closeWriter()
+		if errors.Is(err, errRetiredForgery) {
+			err = errors.Join(err, m.discardUnconfirmed())
+		}
+		// The source that cut its frames wrongly is now the last to be tried.
+		if !errors.Is(err, errWrongBoundary) || attemptCount > m.reader.config.Council().Membership().FaultLimit() {
+			return nil, err
+		}
+	}
+}
+
+func (m *Mirror) runPass(ctx context.Context, onProgress ProgressFunc) (*MirrorResult, error) {
+	r := m.reader
+	if err := m.loadManifest(); err != nil {
+		return nil, err
+	}
+	checkpoint, tip, err := m.fetchEnd(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := m.checkExtension(ctx, &tip.Header); err != nil {
+		return nil, err
+	}
+	if m.writer == nil {
+		m.schedule = recheckSchedule{}
+	}
+	if err := m.schedule.runIfDue(func() error { return m.repairFiles(ctx, &tip.Header) }); err != nil {
+		return nil, err
+	}
+	startedAt, written := time.Now(), m.writer.LastWritten()
+	if written.Height >= tip.Header.Height {
+		return nil, fmt.Errorf("%w: the source ends at height %d, and an interrupted update has reached %d", ErrNoSource, tip.Header.Height, written.Height)
+	}
+	if err := m.copyBlocks(ctx, tip, m.writer, getPositionAfterCopy(&written), getPositionAfter(&tip.Header), onProgress); err != nil {
+		return nil, err
+	}
+	if m.manifest.Tail, err = m.writer.Sync(); err != nil {
+		return nil, err
+	}
+	if checkpoint != nil {
+		m.manifest.Checkpoint = string(checkpoint.Note)
+	}
+	copiedCount := tip.Header.LogSize - written.LogSize
+	rate := uint64(float64(copiedCount) / max(time.Since(startedAt), time.Microsecond).Seconds())
+	return &MirrorResult{tip.Header.LogSize, tip.Header.Root, copiedCount, rate, r.checkCoverage(&tip.Header, Range{})}, m.saveManifest()
+}
+
+// getPositionAfterCopy is getPositionAfter, where a zero header precedes genesis.
+func getPositionAfterCopy(header *certificate.Header) position {
+	if *header == (certificate.Header{}) {
+		return position{}
+	}
+	return getPositionAfter(header)
+}
+
+// loadManifest starts with an empty manifest if the stored one is missing or damaged.
+func (m *Mirror) loadManifest() (err error) {
+	m.manifest, err = loadManifest(m.directory, m.reader.config.Council())
+	if errors.Is(err, errForeignMirror) {
+		return err
+	}
+	if err != nil {
+		if m.manifest = new(manifest); isMirror(m.directory) {
+			m.reader.config.OnWarning(fmt.Errorf("%s: %w; writing it again", filepath.Join(m.directory, manifestName), err))
+		}
+		m.closeWriter()
+	}
+	if m.manifest.Segments == nil {
+		m.manifest.Segments = make(map[string]certificate.Hash)
+	}
+	return nil
+}
+
+func (m *Mirror) saveManifest() error {
+	m.savedAt = time.Now()
+	return m.manifest.save(m.directory, m.reader.config.Council())
+}
+
+// fetchEnd returns a nil checkpoint if no source has one, as after a restart without a quorum.
+func (m *Mirror) fetchEnd(ctx context.Context) (*certificate.Checkpoint, *certificate.CertifiedHeader, error) {
+	r := m.reader
+	tip, err := r.fetchCertifiedTip(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	checkpoint, laterTip, err := r.fetchCheckpointAndTip(ctx, 0, &tip.Header)
+	if errors.Is(err, ErrNoSource) || errors.Is(err, errNoCheckpoint) {
+		r.config.OnWarning(fmt.Errorf("the mirror gets no new checkpoint: %w", err))
+		return nil, tip, nil
+	}
+	return checkpoint, laterTip, err
+}
+
+// checkExtension checks that tip's log holds the mirror's, before any file changes.
+func (m *Mirror) checkExtension(ctx context.Context, tip *certificate.Header) error {
+	if m.manifest.tail == nil {
+		return nil
+	}
+	last := &m.manifest.tail.Last
+	if tip.Height < last.Height {
+		return fmt.Errorf("%w: the source ends at %s, before the mirror does", ErrNoSource, tip.Time.Time().Format(time.RFC3339))
+	}
+	found, err := m.reader.readChunk(ctx, tip, last.Height, last.Height+1, discardBlocks)
+	if err == nil && found.last != *last {
+		err = fmt.Errorf("%w: %s has header %s at height %d, and the source %s; keep the mirror as evidence", ErrFork, m.directory, last.Hash(), last.Height, found.last.Hash())
+	}
+	return err
+}
+
+// errWrongBoundary means that a source divided authentic blocks into other frames than the layout's.
+var errWrongBoundary = errors.New("wrong frame boundaries")
+
+// copyBlocks gives writer the frames between two positions. The last of the log ends at tip.
+func (m *Mirror) copyBlocks(ctx context.Context, tip *certificate.CertifiedHeader, writer *logstore.CopyWriter, start, end position, onProgress ProgressFunc) error {
+	return m.reader.scanBlocks(ctx, &tip.Header, start, end, readMode{keepsFrames: true}, func(_ context.Context, next *chunk) func() error {
+		return func() (err error) {
+			for _, frame := range next.frames {
+				if next.last == tip.Header && frame.FirstHeight() <= tip.Header.Height && frame.Last.Height >= tip.Header.Height {
+					frame, err = frame.CutAfter(tip)
+				} else if frame.Last.Height > next.last.Height {
+					break // the next chunk has it too
+				}
+				if err == nil {
+					err = writer.Add(frame)
+				}
+				if errors.Is(err, logstore.ErrDamaged) {
+					m.reader.countFailure(next.source)
+					return fmt.Errorf("%s served %w: %w", next.source, errWrongBoundary, err)
+				}
+				if err != nil {
+					return err
+				}
+			}
+			onProgress.report(start, end, &next.last)
+			return nil
+		}
+	})
+}
+
+func (m *Mirror) recordSegment(segment logstore.SegmentFile) error {
+	m.manifest.Segments[segment.FileName()] = segment.Digest
+	return m.saveManifestIfDue()
+}
+
+// saveManifestIfDue bounds the work that an interrupted update repeats.
+func (m *Mirror) saveManifestIfDue() error {
+	if time.Since(m.savedAt) < 10*time.Second {
+		return nil
+	}
+	return m.saveManifest()
+}
+
+func (m *Mirror) verifyQC(certified *certificate.CertifiedHeader) error {
+	return verifyQC(m.reader.config.Council(), certified)
+}
+
+func (m *Mirror) warnOfDamage(index uint64, cause error) {
+	m.reader.config.OnWarning(fmt.Errorf("the mirror is damaged from index %d, and is being repaired: %w", index, cause))
+}
+
+// repairFiles checks every file, fills the gaps between the intact segments, and opens m.writer.
+func (m *Mirror) repairFiles(ctx context.Context, tip *certificate.Header) error {
+	m.closeWriter()
+	intact, err := m.listIntactSegments(ctx)
+	if err != nil {
+		return err
+	}
+	m.checkSnapshots()
+	clear(m.manifest.Segments)
+	for _, segment := range intact {
+		m.manifest.Segments[segment.FileName()] = segment.Digest
+	}
+	if err := m.saveManifest(); err != nil {
+		return err
+	}
+	var last certificate.Header
+	for _, segment := range intact {
+		if segment.Parent != last {
+			if err := m.fillGap(ctx, tip, &last, &segment.Parent); err != nil {
+				return err
+			}
+		}
+		last = segment.Last
+	}
+	if m.writer, err = logstore.NewCopyWriter(m.directory, m.reader.layout, last, m.verifyQC, m.recordSegment); err != nil {
+		return err
+	}
+	if written, tail := m.writer.LastWritten(), m.manifest.tail; tail != nil && getPositionAfterCopy(&written).Height < tail.FirstHeight() {
+		m.warnOfDamage(written.LogSize, fmt.Errorf("its intact files end there, expected index %d", tail.FirstIndex()))
+	}
+	return nil
+}
+
+// listIntactSegments leaves a damaged file in place until its replacement is complete.
+func (m *Mirror) listIntactSegments(ctx context.Context) (intact []logstore.SegmentFile, err error) {
+	ranges, err := logstore.ListSegmentFiles(logstore.GetSegmentsPath(m.directory))
+	if err != nil {
+		return nil, err
+	}
+	segments, failures := make([]logstore.SegmentFile, len(ranges)), make([]error, len(ranges))
+	var group errgroup.Group
+	group.SetLimit(m.reader.config.WorkerCount)
+	for i := 0; i < len(ranges) && ctx.Err() == nil; i++ {
+		group.Go(func() error {
+			segments[i], failures[i] = logstore.VerifySegmentFile(m.directory, ranges[i], m.reader.layout, m.manifest.Segments[ranges[i].FileName()], m.verifyQC)
+			return nil
+		})
+	}
+	if err := errors.Join(group.Wait(), context.Cause(ctx)); err != nil {
+		return nil, err
+	}
+	var end logstore.Position
+	for i, segment := range segments {
+		if ranges[i].Start.BlockCount < end.BlockCount {
+			return nil, fmt.Errorf("%s overlaps the segment before it; remove the one that does not belong to this mirror", ranges[i].FileName())
+		}
+		if ranges[i].Start != end {
+			m.warnOfDamage(end.LogSize, errors.New("a segment is missing"))
+		}
+		end = ranges[i].End
+		if damage, isDamage := errors.AsType[*logstore.CopyError](failures[i]); isDamage {
+			m.warnOfDamage(damage.Index, damage)
+		} else if failures[i] != nil {
+			return nil, failures[i]
+		} else {
+			intact = append(intact, segment)
+		}
+	}
+	return intact, nil
+}
+
+// fillGap writes the segments after the header previous, up to the header last.
+func (m *Mirror) fillGap(ctx context.Context, tip, previous, last *certificate.Header) error {
+	start, end := getPositionAfterCopy(previous), getPositionAfter(last)
+	if start.Height >= end.Height {
+		return fmt.Errorf("the segments before and after index %d are of different logs; keep them as evidence, and remove both from the mirror", end.LogSize)
+	}
+	writer, err := logstore.NewCopyWriter(m.directory, m.reader.layout, *previous, nil, m.recordSegment)
+	if err != nil {
+		return err
+	}
+	if err = m.copyBlocks(ctx, &certificate.CertifiedHeader{Header: *tip}, writer, start, end, nil); err == nil {
+		err = writer.FinishGap()
+	}
+	return errors.Join(err, writer.Close())
+}
+
+// discardUnconfirmed removes what an update has written on the word of retired
+// keys, so that the next one fetches it again.
+func (m *Mirror) discardUnconfirmed() error {
+	segmentsPath := logstore.GetSegmentsPath(m.directory)
+	segments, err := logstore.ListSegmentFiles(segmentsPath)
+	for _, segment := range segments {
+		if m.manifest.tail == nil || segment.End.BlockCount > m.manifest.tail.FirstHeight() {
+			err = errors.Join(err, os.Remove(filepath.Join(segmentsPath, segment.FileName())))
+		}
+	}
+	return errors.Join(err, logstore.RemoveActiveCopy(m.directory))
+}

@@ -1,0 +1,75 @@
+package audit
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/require"
+)
+
+// listReport describes each row as "resource outcome reviews use".
+func listReport(t *testing.T, reader *Reader, filter Filter) (lines []string) {
+	require.Value(reader.Report(t.Context(), filter, func(row *ReportRow) bool {
+		line := cmp.Or(row.Resource, row.Kind.String()) + " " + row.Outcome.String()
+		for _, review := range row.Reviews {
+			line += " " + review.Principal + ":" + review.Verdict
+		}
+		lines = append(lines, strings.TrimSpace(line+" "+string(row.Use)))
+		return true
+	}))
+	return lines
+}
+
+func TestReportJoinsReviewsDecisionsAndUses(t *testing.T) {
+	log := newReviewedLog(t)
+	log.decideRequests("bob", newReview(log.pushFirmware("rtu/3"), true))
+	log.commit(log.Append(time.Hour))
+	log.decideRequests("bob", newReview(log.pushFirmware("rtu/4"), true))
+	log.decideRequests("ada", newReview(log.pushFirmware("rtu/5"), true)) // a review of one's own request does not count
+	reader := newTestReader(t, log.testLog, Config{})
+	all := []string{
+		"rtu/0 approved bob:approve redeemed", "rtu/1 approved bob:approve revoked", "rtu/2 denied bob:deny",
+		"rtu/3 approved bob:approve expired", "rtu/4 approved bob:approve unused", "rtu/5 pending",
+	}
+	firstIndex := searchRecords(t, reader, Filter{Resource: "rtu/0"})[0].Index
+	for filter, expected := range map[Filter][]string{
+		{Resource: "rtu"}:                                          all,
+		{Resource: "rtu", Principal: "bob"}:                        all[:5],
+		{Resource: "rtu", Outcome: certificate.OutcomeDenied}:      all[2:3],
+		{Resource: "rtu", Outcome: certificate.OutcomePending}:     all[5:],
+		{Resource: "rtu", Range: Range{ToIndex: firstIndex + 1}}:   all[:1],
+		{Resource: "rtu", Range: Range{FromIndex: firstIndex + 1}}: all[1:],
+		{Principal: "eve"}:                                         {"governance accepted bob:approve"},
+		{BreakGlass: true}:                                         nil,
+	} {
+		if actual := listReport(t, reader, filter); !slices.Equal(actual, expected) {
+			t.Errorf("%+v gives %q, expected %q", filter, actual, expected)
+		}
+	}
+	require.Value(reader.Report(t.Context(), Filter{Resource: "rtu/0"}, func(row *ReportRow) bool {
+		if row.PolicyDigest != sha256.Sum256([]byte(reviewPolicy)) || len(row.Uses) != 1 || row.Uses[0].Principal != "bob" || row.DecisionIndex != row.Reviews[0].Index+1 {
+			t.Errorf("row %+v", row)
+		}
+		return true
+	}))
+}
+
+func TestOpenRequestDoesNotHoldBackTheWholeReport(t *testing.T) {
+	log := newDecidedLog(t)
+	log.applyChanges(certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: reviewPolicy})
+	log.pushFirmware("rtu/0")
+	log.openGates(20, certificate.OutcomeApproved)
+	log.commit(log.Append(time.Hour))
+	reader := newTestReader(t, log.testLog, Config{})
+	ordered := listReport(t, reader, Filter{Action: "f*"})
+	reader.reportBacklog, reader.chunkEntryCount = 100, 1000
+	bounded := listReport(t, reader, Filter{Action: "f*"})
+	if len(ordered) != 401 || ordered[0] != "rtu/0 pending" || !slices.Equal(bounded, append(ordered[1:], ordered[0])) {
+		t.Errorf("%d rows in log order and %d with a backlog, expected 401 with the pending one first and last", len(ordered), len(bounded))
+	}
+}

@@ -1,0 +1,193 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/logstore"
+)
+
+// errNoCheckpoint means that a Source has only QCs, or a checkpoint of retired keys.
+var errNoCheckpoint = errors.New("it has no checkpoint of the latest membership")
+
+// Source is a mirror or a copy of the archive, in a local directory. A Reader
+// trusts it no more than a member.
+type Source struct {
+	path   string
+	pinned *certificate.Council
+	layout logstore.Layout
+	// current is replaced only between the scans of a Reader.
+	current atomic.Pointer[sourceVersion]
+}
+
+// sourceVersion is a source as it was when it was opened.
+type sourceVersion struct {
+	*logstore.Copy
+	council *certificate.Council
+	// manifest is empty for a copy of the archive.
+	manifest *manifest
+	tip      certificate.CertifiedHeader
+	// caveat, if not nil, says why tip is before the end of the files.
+	caveat error
+	// modifiedAt is the time of the last change in the directory that lists the files.
+	modifiedAt time.Time
+}
+
+// OpenSource opens the directory at path. council is the trust root. A changed,
+// missing or truncated file gives a *Fault, here or when it is read.
+func OpenSource(path string, council *certificate.Council) (*Source, error) {
+	return openSource(path, council, logstore.DefaultLayout)
+}
+
+func openSource(path string, council *certificate.Council, layout logstore.Layout) (*Source, error) {
+	// The objects of an archive are under the council's ID.
+	if info, err := os.Stat(filepath.Join(path, council.ID().String())); err == nil && info.IsDir() {
+		path = filepath.Join(path, council.ID().String())
+	}
+	source := &Source{path: path, pinned: council, layout: layout}
+	if err := source.refresh(); err != nil {
+		return nil, err
+	}
+	return source, nil
+}
+
+// refresh opens the source again if it has grown.
+func (s *Source) refresh() error {
+	info, err := os.Stat(s.path)
+	if err != nil {
+		return err
+	}
+	if !info.IsDir() {
+		return fmt.Errorf("%s is not a directory", s.path)
+	}
+	previous := s.current.Load()
+	if previous != nil && info.ModTime().Equal(previous.modifiedAt) {
+		return nil
+	}
+	next := &sourceVersion{council: s.pinned, manifest: new(manifest), modifiedAt: info.ModTime()}
+	if isMirror(s.path) {
+		err = s.openMirror(next)
+	} else {
+		next.Copy, err = logstore.OpenArchiveCopy(s.path, s.pinned.ID())
+	}
+	if err != nil {
+		return s.convertError(err)
+	}
+	if err := next.selectTip(); err != nil {
+		next.Close()
+		return fmt.Errorf("%s: %w", s.path, err)
+	}
+	if s.current.Store(next); previous != nil {
+		previous.Close()
+	}
+	return nil
+}
+
+func (s *Source) openMirror(version *sourceVersion) (err error) {
+	var tail *logstore.Frame
+	loaded, manifestErr := loadManifest(s.path, s.pinned)
+	switch {
+	case errors.Is(manifestErr, errForeignMirror):
+		return manifestErr
+	case manifestErr == nil && loaded.Tail == nil:
+		return fmt.Errorf("the first `bulwark audit mirror` of %s has not finished; run it again", s.path)
+	case manifestErr == nil:
+		version.manifest, version.council, tail = loaded, loaded.council, loaded.tail
+	}
+	version.Copy, err = logstore.OpenCopy(s.path, s.pinned.ID(), s.layout, tail)
+	if damage, isDamage := errors.AsType[*logstore.CopyError](err); isDamage && manifestErr != nil {
+		damage.Name, damage.Err = manifestName, manifestErr
+	}
+	return err
+}
+
+// selectTip chooses the last header that the trust root vouches for.
+func (v *sourceVersion) selectTip() error {
+	v.tip = *v.LastFrame().Certified
+	last := v.tip.Header
+	if last.CouncilID != v.council.ID() {
+		return fmt.Errorf("it holds the log of council %s, expected %s", last.CouncilID, v.council.ID())
+	}
+	if seal := findRetiringSeal(v.council, &last); seal == nil || *seal == last {
+		return verifyQC(v.council, &v.tip)
+	}
+	v.caveat = fmt.Errorf("only retired keys, which may have leaked, certify its last entries, up to index %d; "+
+		"extend it past their retirement, or use the council.json of its time if you trust it", last.LogSize-1)
+	for _, transition := range slices.Backward(v.council.Transitions()) {
+		if transition.Header.Height < last.Height {
+			v.tip = transition.CertifiedHeader
+			return nil
+		}
+	}
+	return v.caveat
+}
+
+// Council returns the trust root, with the transitions in the source.
+func (s *Source) Council() *certificate.Council { return s.current.Load().council }
+
+// Close releases the source's file.
+func (s *Source) Close() { s.current.Load().Close() }
+
+func (s *Source) String() string { return s.path }
+
+// convertError returns a *Fault for damage.
+func (s *Source) convertError(err error) error {
+	if damage, isDamage := errors.AsType[*logstore.CopyError](err); isDamage {
+		return &Fault{Source: s.path, Index: damage.Index, Cause: damage.Error()}
+	}
+	return err
+}
+
+// ReadFrames implements FrameSource.
+func (s *Source) ReadFrames(ctx context.Context, firstHeight, lastHeight uint64) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for data, err := range s.current.Load().ReadFrames(ctx, firstHeight, lastHeight) {
+			if !yield(data, s.convertError(err)) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Source) fetchNote(context.Context) ([]byte, error) {
+	version := s.current.Load()
+	note := []byte(version.manifest.Checkpoint)
+	if _, err := version.council.VerifyCheckpoint(note); len(note) == 0 || errors.Is(err, certificate.ErrSupersededMembership) {
+		return nil, errNoCheckpoint
+	}
+	return note, nil
+}
+
+func (s *Source) fetchTile(_ context.Context, tile tlog.Tile) ([]byte, error) {
+	start := uint64(tile.N) * tileWidth
+	hashes, err := s.current.Load().ReadHashes(tile.L*tileHeight, start, start+uint64(tile.W))
+	return encodeHashes(hashes), s.convertError(err)
+}
+
+// verifyFiles checks the bytes that a scan of the blocks between two positions does not read.
+func (s *Source) verifyFiles(ctx context.Context, start, end position) error {
+	version := s.current.Load()
+	if err := version.VerifyIndexes(ctx, start.Height, end.Height); err != nil {
+		return s.convertError(err)
+	}
+	for _, index := range slices.Sorted(maps.Keys(version.manifest.Snapshots)) {
+		if start.LogSize > index || index >= end.LogSize {
+			continue
+		}
+		if _, err := readSnapshot(s.path, index, version.manifest.Snapshots[index]); err != nil {
+			return s.convertError(err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,178 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/state"
+)
+
+// snapshotIntervalBits gives a mirror one snapshot for every four segments.
+const snapshotIntervalBits = 2
+
+// ReadState returns the state after the last block at or before at, or at the
+// tip if at is zero. It starts from the nearest snapshot of a mirror.
+func (r *Reader) ReadState(ctx context.Context, at time.Time) (*state.Directory, Coverage, error) {
+	var selection Range
+	if !at.IsZero() {
+		if genesisTime := r.config.Council().Genesis().Time.Time(); at.Before(genesisTime) {
+			return nil, Coverage{}, fmt.Errorf("the council did not exist at %s: its genesis is from %s", at.Format(time.RFC3339Nano), genesisTime.Format(time.RFC3339Nano))
+		}
+		selection.Until = at.Add(time.Nanosecond)
+	}
+	tip, err := r.FetchTip(ctx)
+	if err != nil {
+		return nil, Coverage{}, err
+	}
+	_, end, err := r.findBounds(ctx, tip, selection)
+	if err != nil {
+		return nil, Coverage{}, err
+	}
+	builder := &stateBuilder{council: r.config.Council()}
+	if err := r.buildState(ctx, tip, builder, end.LogSize, end); err != nil {
+		return nil, Coverage{}, err
+	}
+	return builder.machine.Directory(), r.checkCoverage(tip, selection), nil
+}
+
+// stateBuilder applies certified blocks, and trusts their outcomes.
+type stateBuilder struct {
+	council *certificate.Council
+	// machine is nil before genesis.
+	machine *state.Machine
+	// onBlock, if set, is called after each block.
+	onBlock func() error
+}
+
+func (b *stateBuilder) applyBlocks(blocks []*certificate.Block) (err error) {
+	for i := 0; i < len(blocks) && err == nil; i++ {
+		if b.machine == nil {
+			b.machine, err = state.New(b.council, blocks[i].Entries, state.Options{})
+		} else {
+			err = b.machine.ApplyBlock(blocks[i])
+		}
+		if err == nil && b.onBlock != nil {
+			err = b.onBlock()
+		}
+	}
+	return err
+}
+
+// buildState brings a new builder to end, from the last snapshot that one of the first logSize entries certifies.
+func (r *Reader) buildState(ctx context.Context, tip *certificate.Header, builder *stateBuilder, logSize uint64, end position) error {
+	start, err := r.restoreSnapshot(ctx, tip, builder, logSize)
+	if err == nil {
+		err = r.scanBlocks(ctx, tip, start, end, keepBlocks, func(_ context.Context, next *chunk) func() error {
+			return func() error { return builder.applyBlocks(next.blocks) }
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("rebuild the state at index %d: %w", end.LogSize, err)
+	}
+	return nil
+}
+
+// restoreSnapshot returns the position from which builder needs the log. It passes over a damaged snapshot.
+func (r *Reader) restoreSnapshot(ctx context.Context, tip *certificate.Header, builder *stateBuilder, logSize uint64) (position, error) {
+	source := r.config.Source
+	if source == nil {
+		return position{}, nil
+	}
+	for _, index := range slices.Backward(slices.Sorted(maps.Keys(source.current.Load().manifest.Snapshots))) {
+		if index >= logSize {
+			continue
+		}
+		data, err := r.readEntry(ctx, tip, index)
+		if err != nil {
+			return position{}, err
+		}
+		record, err := ParseRecord(index, data)
+		if err != nil {
+			return position{}, err
+		}
+		if data, err = readSnapshot(source.path, index, record.Snapshot.Digest); err != nil {
+			r.config.OnWarning(source.convertError(err))
+			continue
+		}
+		if builder.machine, err = state.Restore(builder.council, data, state.Options{}); err != nil {
+			return position{}, err
+		}
+		// The empty blocks after the snapshot's last entry also change the state.
+		start, _, err := r.findBounds(ctx, tip, Range{FromIndex: min(builder.machine.WindowStart(), record.Snapshot.LogSize-1)})
+		return start, err
+	}
+	return position{}, nil
+}
+
+func (m *Mirror) getIntervalBits() uint8 { return m.reader.layout.SegmentBits + snapshotIntervalBits }
+
+// checkSnapshots forgets the damaged snapshots, so that they are computed again.
+func (m *Mirror) checkSnapshots() {
+	for index, digest := range m.manifest.Snapshots {
+		if _, err := readSnapshot(m.directory, index, digest); err != nil {
+			m.warnOfDamage(index, err)
+			delete(m.manifest.Snapshots, index)
+			m.attemptedInterval = 0
+			m.manifest.SnapshotLogSize = min(m.manifest.SnapshotLogSize, index>>m.getIntervalBits()<<m.getIntervalBits()-1)
+		}
+	}
+}
+
+// updateSnapshots applies the mirror's new blocks, and stores the first certified
+// snapshot of each interval. Members keep only their latest one.
+func (m *Mirror) updateSnapshots(ctx context.Context, logSize uint64) error {
+	intervalBits := m.getIntervalBits()
+	if logSize>>intervalBits <= max(m.manifest.SnapshotLogSize>>intervalBits, m.attemptedInterval) {
+		return nil
+	}
+	m.attemptedInterval = logSize >> intervalBits
+	source, err := openSource(m.directory, m.reader.config.Council(), m.reader.layout)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	reader := NewReader(Config{Source: source, WorkerCount: m.reader.config.WorkerCount, OnWarning: m.reader.config.OnWarning})
+	tip, err := reader.FetchTip(ctx)
+	if err != nil {
+		return err
+	}
+	isStored := map[uint64]bool{0: true} // the first interval starts at genesis
+	for index := range m.manifest.Snapshots {
+		isStored[index>>intervalBits] = true
+	}
+	builder := &stateBuilder{council: source.Council()}
+	builder.onBlock = func() error {
+		snapshot, index := builder.machine.LatestSnapshot()
+		if snapshot == nil || isStored[index>>intervalBits] {
+			return nil
+		}
+		isStored[index>>intervalBits] = true
+		return m.storeSnapshot(snapshot, index)
+	}
+	if err := reader.buildState(ctx, tip, builder, m.manifest.SnapshotLogSize, getPositionAfter(tip)); err != nil {
+		return err
+	}
+	m.manifest.SnapshotLogSize = tip.LogSize
+	return m.saveManifest()
+}
+
+func (m *Mirror) storeSnapshot(snapshot *state.Snapshot, index uint64) error {
+	path := getSnapshotPath(m.directory, index)
+	if err := createDirectories(disk.OS{}, filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := disk.WriteFileAtomically(disk.OS{}, path, snapshot.Encode()); err != nil {
+		return err
+	}
+	if m.manifest.Snapshots == nil {
+		m.manifest.Snapshots = make(map[uint64]certificate.Hash)
+	}
+	m.manifest.Snapshots[index], m.manifest.SnapshotLogSize = snapshot.Digest(), max(m.manifest.SnapshotLogSize, index+1)
+	return m.saveManifestIfDue()
+}

@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bulwark-council/bulwark/internal/audit"
+)
+
+const mirrorFollowInterval = 2 * time.Second
+
+func newAuditMirrorCommand() *cobra.Command {
+	var flags readerFlags
+	var outputPath string
+	var shouldFollow bool
+	command := &cobra.Command{
+		Use:   "mirror --out DIRECTORY",
+		Short: "Keep a verified copy of the log, for audits without the council",
+		Long: `Copy the log, its membership changes and its latest checkpoint to a directory, and
+verify all of it. Running the command again checks every file, repairs those that
+are missing or changed, and adds what is new. The other audit commands read the
+directory with --source, also while it is being updated.`,
+		Args: cobra.NoArgs,
+		RunE: flags.wrapRun(func(command *cobra.Command, reader *audit.Reader) error {
+			mirror, err := reader.OpenMirror(outputPath)
+			if err != nil {
+				return err
+			}
+			defer mirror.Close()
+			return repeatUpdate(command, shouldFollow, mirrorFollowInterval, mirror.Update, func(result *audit.MirrorResult) error {
+				return printResult(command, result, func(output io.Writer) {
+					fmt.Fprintf(output, "%s holds %d entries with root %s, and is complete up to %s.\n", outputPath, result.EntryCount, result.Root, formatTime(result.TipTime))
+				})
+			})
+		}),
+	}
+	flags.addTo(command)
+	command.Flags().StringVar(&outputPath, "out", "", "the `directory` of the mirror")
+	command.Flags().BoolVar(&shouldFollow, "follow", false, "keep copying new entries until interrupted")
+	requireFlags(command, "out")
+	return command
+}
+
+// repeatUpdate calls update once, or with shouldFollow until the command is
+// interrupted. An outage is then only a warning.
+func repeatUpdate[T any](command *cobra.Command, shouldFollow bool, interval time.Duration,
+	update func(context.Context, audit.ProgressFunc) (T, error), printUpdate func(T) error,
+) error {
+	for {
+		var progress *auditProgress
+		if !shouldFollow {
+			progress = newAuditProgress(command)
+		}
+		result, err := update(command.Context(), progress.update)
+		if progress.close(); err == nil {
+			err = printUpdate(result)
+		}
+		if !shouldFollow {
+			return err
+		}
+		if err != nil && !errors.Is(err, audit.ErrNoSource) {
+			return ignoreInterrupt(command, err)
+		}
+		if !waitForNextPass(command, err, interval) {
+			return nil
+		}
+	}
+}

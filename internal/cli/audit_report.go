@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bulwark-council/bulwark/internal/audit"
+)
+
+func newAuditReportCommand() *cobra.Command {
+	var flags listingFlags
+	command := &cobra.Command{
+		Use:   "report",
+		Short: "List requests, each with its reviews, decision, policy and use",
+		Long: `List the matching actions and proposals that were made in the range. Each is joined
+with its reviews, its final decision, the policy that decided it and its use, also
+where those come after the range. With --json, each request is one line.
+
+"bulwark policy show --at TIME" prints the policy of a request's decision_time.`,
+		Args: cobra.NoArgs,
+		RunE: flags.wrapRun(func(command *cobra.Command, reader *audit.Reader) error {
+			header := []any{"INDEX", "TIME", "PRINCIPAL", "ACTION", "RESOURCE", "OUTCOME", "REVIEWS", "USE", "POLICY", "DETAILS"}
+			return printListing(command, &flags, reader.Report, header, formatReportRow)
+		}),
+	}
+	flags.addTo(command, 0)
+	return command
+}
+
+func formatReportRow(row *audit.ReportRow) []any {
+	var reviews, details []string
+	for _, review := range row.Reviews {
+		reviews = append(reviews, review.Principal+":"+review.Verdict)
+	}
+	use := cmp.Or(string(row.Use), "-")
+	if len(row.Uses) > 0 {
+		use += " by " + row.Uses[len(row.Uses)-1].Principal
+	}
+	if !row.Context.IsZero() {
+		details = append(details, row.Context.String())
+	}
+	if row.Changes != nil {
+		details = append(details, audit.FormatChanges(row.Changes, maxListedChangesSize))
+	}
+	if row.Justification != "" {
+		details = append(details, strconv.Quote(row.Justification))
+	}
+	return []any{
+		row.Index, formatTime(row.Time), row.Principal, cmp.Or(row.Action, "("+row.Kind.String()+")"), cmp.Or(row.Resource, "-"),
+		fmt.Sprintf("%s (%s)", row.Outcome, row.Reason), cmp.Or(strings.Join(reviews, ","), "-"), use, fmt.Sprintf("%.12s", row.PolicyDigest), strings.Join(details, " "),
+	}
+}

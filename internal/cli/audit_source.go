@@ -1,0 +1,125 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit"
+	"github.com/bulwark-council/bulwark/internal/state"
+)
+
+// sourceFlag is the flag of a command that can work without the council.
+type sourceFlag struct{ sourcePath string }
+
+func (f *sourceFlag) addTo(command *cobra.Command) {
+	command.Flags().StringVar(&f.sourcePath, "source", "", "read this `directory`, a mirror or a copy of the archive; needs no key and no network")
+}
+
+// openSource opens --source. The caller must close the result.
+func (f *sourceFlag) openSource(command *cobra.Command, council *councilFlags) (*audit.Source, error) {
+	for _, name := range []string{"member", "archive"} {
+		if command.Flags().Changed(name) {
+			return nil, newUsageError("--source cannot be combined with --%s", name)
+		}
+	}
+	pinned, err := council.loadCouncil()
+	if err != nil {
+		return nil, err
+	}
+	return audit.OpenSource(f.sourcePath, pinned)
+}
+
+// runOnSource calls run with a reader of --source.
+func (f *sourceFlag) runOnSource(command *cobra.Command, council *councilFlags, workerCount int, run func(*audit.Reader) error) error {
+	source, err := f.openSource(command, council)
+	if err == nil {
+		defer source.Close()
+		err = run(audit.NewReader(audit.Config{Source: source, WorkerCount: workerCount, OnWarning: func(err error) { printAuditWarning(command, err) }}))
+	}
+	if _, isFault := errors.AsType[*audit.Fault](err); isFault {
+		return fmt.Errorf("%w\n`bulwark audit mirror` repairs a mirror", err)
+	}
+	return explainAuditError(err)
+}
+
+// loadCouncilWithSource returns the trust root, with the transitions in --source if that is set.
+func (f *sourceFlag) loadCouncilWithSource(command *cobra.Command, council *councilFlags) (*certificate.Council, error) {
+	if f.sourcePath == "" {
+		return council.loadCouncil()
+	}
+	source, err := f.openSource(command, council)
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	return source.Council(), nil
+}
+
+// pastStateFlags are the flags of a command that shows the current state, or a past one.
+type pastStateFlags struct {
+	sessionFlags
+	sourceFlag
+	at string
+}
+
+func (f *pastStateFlags) addTo(command *cobra.Command) {
+	f.sessionFlags.addTo(command)
+	f.sourceFlag.addTo(command)
+	command.Flags().StringVar(&f.at, "at", "", "rebuild the state at this `time` from the log: RFC 3339, a UTC date, an age such as 7d, or genesis")
+}
+
+// wrapRun returns a RunE function that calls showPast with --at or --source, and otherwise showCurrent.
+func (f *pastStateFlags) wrapRun(showCurrent func(s *session, arguments []string) error,
+	showPast func(command *cobra.Command, directory *state.Directory, arguments []string) error,
+) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		if !command.Flags().Changed("at") && f.sourcePath == "" {
+			return f.sessionFlags.wrapRun(showCurrent)(command, arguments)
+		}
+		at, err := f.parseTime(command)
+		if err != nil {
+			return err
+		}
+		run := func(reader *audit.Reader) error {
+			directory, coverage, err := reader.ReadState(command.Context(), at)
+			if err != nil {
+				return err
+			}
+			if f.sourcePath != "" || at.After(coverage.TipTime) {
+				printCoverage(command, coverage)
+			}
+			return showPast(command, directory, arguments)
+		}
+		if f.sourcePath != "" {
+			return f.runOnSource(command, &f.councilFlags, 0, run)
+		}
+		return f.sessionFlags.wrapRun(func(s *session, _ []string) error {
+			return explainAuditError(run(newAuditReader(command, s.client, s.signer, audit.Config{Site: f.getSite(), Timeout: f.timeout})))
+		})(command, arguments)
+	}
+}
+
+func (f *pastStateFlags) parseTime(command *cobra.Command) (time.Time, error) {
+	if f.at == "" && command.Flags().Changed("at") {
+		return time.Time{}, newUsageError("--at is empty")
+	}
+	if f.at != "genesis" {
+		return parseTimeFlag("at", f.at)
+	}
+	council, err := f.loadCouncil()
+	if err != nil {
+		return time.Time{}, err
+	}
+	return council.Genesis().Time.Time(), nil
+}
+
+// printCoverage says on standard error where the log ended, unless a warning has.
+func printCoverage(command *cobra.Command, coverage audit.Coverage) {
+	if !coverage.IsStale {
+		fmt.Fprintf(command.ErrOrStderr(), "The source is complete up to %s.\n", formatTime(coverage.TipTime))
+	}
+}

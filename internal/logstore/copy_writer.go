@@ -1,0 +1,306 @@
+package logstore
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/disk"
+)
+
+// VerifyQCFunc checks the signatures of a QC.
+type VerifyQCFunc func(*certificate.CertifiedHeader) error
+
+// CopiedFrame is a frame that is ready for a CopyWriter.
+type CopiedFrame struct {
+	*Frame
+	encoded []byte
+}
+
+// NewCopiedFrame indexes a frame whose chain the caller has verified, and checks
+// its QC. The frame must be the parsed form of encoded.
+func NewCopiedFrame(frame *Frame, encoded []byte, verifyQC VerifyQCFunc) (CopiedFrame, error) {
+	frame.updateIndex()
+	if frame.Certified != nil {
+		if err := verifyQC(frame.Certified); err != nil {
+			return CopiedFrame{}, err
+		}
+	}
+	return CopiedFrame{frame, encoded}, nil
+}
+
+// CutAfter returns the blocks of f up to tip, with the QC of tip.
+func (f CopiedFrame) CutAfter(tip *certificate.CertifiedHeader) (CopiedFrame, error) {
+	blocks, err := f.Blocks()
+	if err != nil {
+		return CopiedFrame{}, err
+	}
+	// No boundary of this layout lies within a frame of any other.
+	builder := newFrameBuilder(DefaultLayout, &f.Parent, &f.Frontier)
+	if err := builder.appendBlocks(blocks[:tip.Header.Height-f.Parent.Height], &tip.QC); err != nil || len(builder.closed) > 0 {
+		return CopiedFrame{}, errors.Join(fmt.Errorf("%w: the frame at height %d does not end at the tip", ErrDamaged, f.FirstHeight()), err)
+	}
+	return CopiedFrame{&builder.open, builder.open.Encode()}, nil
+}
+
+// SegmentFile describes a verified segment of a copy.
+type SegmentFile struct {
+	SegmentRange
+	// Parent is the header before its first block, and Last that of its last.
+	Parent, Last certificate.Header
+	// Digest is the SHA-256 of the file.
+	Digest Hash
+}
+
+// frameScan is the state after the valid frames at the start of a file.
+type frameScan struct {
+	layout Layout
+	index  memoryIndex
+	digest hash.Hash
+	parent certificate.Header
+	// last is the last frame, or nil.
+	last *Frame
+}
+
+func newFrameScan(layout Layout) frameScan {
+	return frameScan{layout: cmp.Or(layout, DefaultLayout), digest: sha256.New()}
+}
+
+func (s *frameScan) add(frame CopiedFrame) {
+	if s.last == nil {
+		s.parent = frame.Parent
+	}
+	s.last = frame.Frame
+	s.index.add(frame.Frame, len(frame.encoded))
+	s.digest.Write(frame.encoded)
+}
+
+// readFrames adds the frames of reader up to endHeight, and stops with the first error.
+func (s *frameScan) readFrames(reader io.Reader, endHeight uint64, verifyQC VerifyQCFunc) error {
+	for s.index.End.BlockCount < endHeight {
+		data, err := ReadFrame(reader)
+		if err != nil {
+			return err
+		}
+		frame, err := ParseFrame(data)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(frame.VerifyChain(), s.layout.checkBoundaries(s.last, frame)); err != nil {
+			return err
+		}
+		copied, err := NewCopiedFrame(frame, data, verifyQC)
+		if err != nil {
+			return err
+		}
+		s.add(copied)
+	}
+	return nil
+}
+
+// finish returns the encoded index, and the description of the file that it completes.
+func (s *frameScan) finish() (encodedIndex []byte, segment SegmentFile) {
+	encodedIndex = s.index.encode()
+	s.digest.Write(encodedIndex)
+	return encodedIndex, SegmentFile{s.index.SegmentRange, s.parent, s.last.Last, Hash(s.digest.Sum(nil))}
+}
+
+// GetSegmentsPath returns the directory of the sealed segments of the copy in directory.
+func GetSegmentsPath(directory string) string { return filepath.Join(directory, segmentsDirectory) }
+
+// VerifySegmentFile checks a segment of the copy in directory. Unless the file has
+// verifiedDigest, it recomputes every hash and the index. Damage is a *CopyError.
+func VerifySegmentFile(directory string, segment SegmentRange, layout Layout, verifiedDigest Hash, verifyQC VerifyQCFunc) (SegmentFile, error) {
+	path := filepath.Join(GetSegmentsPath(directory), segment.FileName())
+	file, err := disk.OS{}.OpenFile(path, os.O_RDONLY)
+	if err != nil {
+		return SegmentFile{}, err
+	}
+	defer file.Close() //nolint:errcheck // read-only
+	reader, err := newFileReader(file)
+	if err != nil {
+		return SegmentFile{}, err
+	}
+	digest := sha256.New()
+	if _, err := io.Copy(digest, io.NewSectionReader(file, 0, reader.Size())); err == nil && Hash(digest.Sum(nil)) == verifiedDigest {
+		return readSegmentEnds(reader, segment, verifiedDigest)
+	}
+	scan := newFrameScan(layout)
+	if err := scan.readFrames(reader, segment.End.BlockCount, verifyQC); err != nil {
+		return SegmentFile{}, &CopyError{max(scan.index.End.LogSize, segment.Start.LogSize), path, err}
+	}
+	expectedIndex, result := scan.finish()
+	storedIndex, err := io.ReadAll(io.LimitReader(reader, int64(len(expectedIndex))+1))
+	if err != nil || result.SegmentRange != segment || !bytes.Equal(storedIndex, expectedIndex) {
+		return SegmentFile{}, &CopyError{segment.Start.LogSize, path, fmt.Errorf("%w: its index or its name does not match its frames", ErrDamaged)}
+	}
+	return result, nil
+}
+
+func readSegmentEnds(file *io.SectionReader, expected SegmentRange, digest Hash) (SegmentFile, error) {
+	segment, err := OpenSegment(file, file.Size(), expected)
+	if err != nil {
+		return SegmentFile{}, err
+	}
+	var ends [2]*Frame
+	for i, height := range []uint64{expected.Start.BlockCount, expected.End.BlockCount - 1} {
+		location, err := segment.locateFrame(atHeight(height))
+		if err != nil {
+			return SegmentFile{}, err
+		}
+		data, err := segment.readEncoded(location, nil)
+		if err != nil {
+			return SegmentFile{}, err
+		}
+		if ends[i], err = ParseFrame(data); err != nil {
+			return SegmentFile{}, err
+		}
+	}
+	return SegmentFile{expected, ends[0].Parent, ends[1].Last, digest}, nil
+}
+
+// CopyWriter writes verified frames to segment files that are the same as a
+// member's. It holds back the last frame, of which a longer version may follow.
+type CopyWriter struct {
+	directory, path string
+	onSealed        func(SegmentFile) error
+	file            disk.File
+	scan            frameScan
+	// parent is the header before the first frame of file, and zero before genesis.
+	parent certificate.Header
+	held   CopiedFrame
+}
+
+// NewCopyWriter returns a writer of the frames after parent, which ends a segment
+// or is zero. With verifyQC it continues the valid frames of the active file.
+// Without, it fills a gap, and leaves that file alone.
+func NewCopyWriter(directory string, layout Layout, parent certificate.Header, verifyQC VerifyQCFunc, onSealed func(SegmentFile) error) (*CopyWriter, error) {
+	w := &CopyWriter{directory: directory, path: filepath.Join(directory, restoreName), onSealed: onSealed, scan: newFrameScan(layout), parent: parent}
+	if verifyQC != nil {
+		w.path = filepath.Join(directory, activeName)
+	}
+	err := disk.CreateDirectory(disk.OS{}, GetSegmentsPath(directory))
+	if err == nil {
+		w.file, err = disk.OS{}.OpenFile(w.path, os.O_RDWR|os.O_CREATE)
+	}
+	if err != nil {
+		return nil, err
+	}
+	reader, err := newFileReader(w.file)
+	if err == nil && verifyQC != nil {
+		_ = w.scan.readFrames(reader, maxLogSize, verifyQC) // whatever follows the valid frames is fetched again
+		if w.scan.parent != parent {
+			w.scan = newFrameScan(layout)
+		}
+	}
+	if err == nil {
+		err = w.file.Truncate(w.scan.index.getDataSize())
+	}
+	if err != nil {
+		return nil, errors.Join(err, w.Close())
+	}
+	return w, nil
+}
+
+// LastWritten returns the header with which the files end. It is zero before genesis.
+func (w *CopyWriter) LastWritten() certificate.Header {
+	if w.scan.last != nil {
+		return w.scan.last.Last
+	}
+	return w.parent
+}
+
+// Add takes the next frame, or another version of the last one. If its boundaries
+// are not those of the layout, the error matches ErrDamaged and nothing changes.
+func (w *CopyWriter) Add(frame CopiedFrame) error {
+	previous, previousLast := w.scan.last, w.LastWritten()
+	isNext := w.held.Frame != nil && frame.Parent == w.held.Last
+	if isNext {
+		previous, previousLast = w.held.Frame, w.held.Last
+	}
+	if frame.Parent != previousLast {
+		return fmt.Errorf("%w: the frame at height %d does not follow the one before", ErrDamaged, frame.FirstHeight())
+	}
+	if w.scan.layout.isFirstOfSegment(frame.Frame) {
+		previous = nil
+	}
+	if err := w.scan.layout.checkBoundaries(previous, frame.Frame); err != nil {
+		return err
+	}
+	if isNext {
+		if err := w.writeHeld(); err != nil {
+			return err
+		}
+	}
+	if w.held = frame; previous == nil && w.scan.last != nil {
+		return w.sealFile()
+	}
+	return nil
+}
+
+func (w *CopyWriter) writeHeld() error {
+	if _, err := w.file.WriteAt(w.held.encoded, w.scan.index.getDataSize()); err != nil {
+		return err
+	}
+	w.scan.add(w.held)
+	w.held = CopiedFrame{}
+	return nil
+}
+
+func (w *CopyWriter) sealFile() error {
+	offset := w.scan.index.getDataSize()
+	encodedIndex, segment := w.scan.finish()
+	if _, err := w.file.WriteAt(encodedIndex, offset); err != nil {
+		return err
+	}
+	if err := errors.Join(w.file.Sync(), w.Close()); err != nil {
+		return err
+	}
+	fileSystem, segmentsPath := disk.OS{}, GetSegmentsPath(w.directory)
+	if err := fileSystem.Rename(w.path, filepath.Join(segmentsPath, segment.FileName())); err != nil {
+		return err
+	}
+	file, err := fileSystem.OpenFile(w.path, os.O_RDWR|os.O_CREATE|os.O_EXCL)
+	if err != nil {
+		return err
+	}
+	w.file, w.parent, w.scan = file, segment.Last, newFrameScan(w.scan.layout)
+	return errors.Join(fileSystem.SyncDirectory(segmentsPath), w.onSealed(segment))
+}
+
+// Sync makes the written frames durable, and returns the frame that is held back.
+func (w *CopyWriter) Sync() (tail []byte, err error) {
+	return w.held.encoded, errors.Join(w.file.Sync(), disk.OS{}.SyncDirectory(w.directory))
+}
+
+// FinishGap seals the last segment of a gap, which ends with the last frame added.
+func (w *CopyWriter) FinishGap() error {
+	if err := w.writeHeld(); err != nil {
+		return err
+	}
+	if err := w.sealFile(); err != nil {
+		return err
+	}
+	return errors.Join(w.Close(), disk.OS{}.Remove(w.path))
+}
+
+// Close releases the writer's file. It may be called again.
+func (w *CopyWriter) Close() error {
+	file := w.file
+	if w.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}
+
+// RemoveActiveCopy removes the frames after the sealed segments of the copy in directory.
+func RemoveActiveCopy(directory string) error {
+	return os.RemoveAll(filepath.Join(directory, activeName))
+}
