@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,6 +46,15 @@ type History struct {
 
 // IsFinal reports whether the history can no longer change.
 func (h *History) IsFinal() bool { return !h.Current.IsPending() && h.Use != UseUnused }
+
+// FormatRemaining names the reviewers that a pending request still needs, and is empty for any other.
+func (h *History) FormatRemaining() string {
+	if !h.Current.IsPending() {
+		return ""
+	}
+	// A policy that was relaxed after the last review takes effect with the next one.
+	return cmp.Or(certificate.FormatRequirements(h.Remaining), "any review")
+}
 
 // ListCitations returns the entries whose requests cite this one and are of one of kinds.
 func (h *History) ListCitations(kinds ...certificate.RequestKind) []*Result {

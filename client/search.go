@@ -32,7 +32,7 @@ type SearchFilter struct {
 	Terms []string
 	// Since and Until bound the entry's time, unless they are zero. Until is exclusive.
 	Since, Until time.Time
-	// IncludesCandidates adds every proposal, and the requests that would match
+	// IncludesCandidates adds every proposal and submitted evidence, and the requests that would match
 	// with a later outcome or with their Use.
 	IncludesCandidates bool
 }

@@ -42,7 +42,7 @@ func (s service) Search(ctx context.Context, message *bulwarkv1.SearchRequest) (
 func matchesSearch(index uint64, entry *certificate.Entry, terms []string, includesCandidates bool) bool {
 	laterText := ""
 	switch {
-	case len(terms) == 0, includesCandidates && entry.Request.Kind == certificate.RequestGovernance:
+	case len(terms) == 0, includesCandidates && (entry.Request.Kind == certificate.RequestGovernance || entry.Request.Kind == certificate.RequestEvidence):
 		return true
 	case includesCandidates && entry.IsApproval():
 		laterText = laterUses

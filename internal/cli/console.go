@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -34,7 +37,11 @@ func (s *session) serveConsole(address string) error {
 	if _, err := s.client.GetIdentity(ctx, s.signer); err != nil && !errors.Is(err, client.ErrUnknownOutcome) {
 		return s.explainError(err)
 	}
-	server, err := console.Listen(address, s.client, s.signer)
+	commandFlags, err := s.flags.listPortableFlags()
+	if err != nil {
+		return err
+	}
+	server, err := console.Listen(address, s.client, s.signer, commandFlags...)
 	if err != nil {
 		return err
 	}
@@ -44,4 +51,15 @@ func (s *session) serveConsole(address string) error {
 		return err
 	}
 	return server.Serve(s.command.Context())
+}
+
+// listPortableFlags returns flags that select the same council and principal in any directory and environment.
+func (f *sessionFlags) listPortableFlags() ([]string, error) {
+	councilPath, councilErr := filepath.Abs(f.councilPath)
+	keyPath, keyErr := filepath.Abs(f.keyPath)
+	flags := []string{"--council", councilPath, "--key", keyPath}
+	if principal := cmp.Or(f.principal, os.Getenv("BULWARK_PRINCIPAL")); principal != "" {
+		flags = append(flags, "--as", principal)
+	}
+	return flags, errors.Join(councilErr, keyErr)
 }

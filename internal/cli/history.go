@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -24,6 +23,8 @@ type historyReport struct {
 	Uses         []citationReport          `json:"uses,omitzero"`
 	Remaining    []certificate.Requirement `json:"remaining_requirements,omitzero"`
 	AwaitsSigner bool                      `json:"awaits_you,omitzero"`
+
+	remainingText string
 }
 
 // citationReport describes an accepted request that cites another.
@@ -55,7 +56,9 @@ func (c citationReport) format(verb string) string {
 // newHistoryReport describes the current decision of history, with its reviews and its use.
 func newHistoryReport(history *client.History) *decisionReport {
 	report := newDecisionReport(history.Current.Entry, history.Current.Certificate)
-	report.historyReport = &historyReport{Reviews: []reviewReport{}, Use: history.Use, Remaining: history.Remaining, AwaitsSigner: history.AwaitsSigner}
+	report.historyReport = &historyReport{
+		Reviews: []reviewReport{}, Use: history.Use, Remaining: history.Remaining, AwaitsSigner: history.AwaitsSigner, remainingText: history.FormatRemaining(),
+	}
 	for _, review := range history.ListCitations(certificate.RequestReview) {
 		report.Reviews = append(report.Reviews, reviewReport{newCitationReport(review), review.Entry.Request.Verdict()})
 	}
@@ -86,7 +89,7 @@ func (r *decisionReport) addHistoryFields(fields table) {
 		fields.addField("review", review.format(review.Verdict))
 	}
 	if r.Outcome == certificate.OutcomePending && len(r.Reviews) > 0 {
-		fields.addField("still needs", formatRemaining(r.Remaining))
+		fields.addField("still needs", r.remainingText)
 	}
 	for _, use := range r.Uses {
 		fields.addField("use", use.format(string(r.Use)))
@@ -94,9 +97,4 @@ func (r *decisionReport) addHistoryFields(fields table) {
 	if len(r.Uses) == 0 {
 		fields.addField("use", r.Use)
 	}
-}
-
-// formatRemaining allows for a policy that was relaxed after the last review: the next one then decides.
-func formatRemaining(remaining []certificate.Requirement) string {
-	return cmp.Or(certificate.FormatRequirements(remaining), "any review")
 }

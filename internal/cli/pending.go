@@ -56,7 +56,7 @@ func printPending(output io.Writer, reports []*decisionReport) {
 		if report.Kind == certificate.RequestGovernance {
 			action, subject = "(governance)", fmt.Sprintf("%.*s", maxSummaryLength, changeset.Summarize(report.Request))
 		}
-		rows.addRow(report.Principal, report.ID, action, subject, formatRemaining(report.Remaining), formatTime(report.ExpiresAt), waitsForSigner)
+		rows.addRow(report.Principal, report.ID, action, subject, report.remainingText, formatTime(report.ExpiresAt), waitsForSigner)
 	}
 	rows.flush()
 	for _, report := range reports {

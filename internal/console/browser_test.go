@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -86,6 +87,43 @@ func (b browser) search(query string) {
 	b.t.Helper()
 	b.evaluate(fmt.Sprintf("document.getElementById('query').value = %q", query))
 	b.runActions(chromedp.Click("#search-form button"))
+	b.waitUntil("document.getElementById('decisions').ariaBusy === 'false'")
+}
+
+// waitUntil waits until the JavaScript expression is true.
+func (b browser) waitUntil(expression string) {
+	b.t.Helper()
+	require.WaitUntil(b.t, time.Minute, expression, func() bool { return b.evaluate(expression) == "true" })
+}
+
+// checkLayout fails if anything needs horizontal scrolling. It saves a screenshot
+// in the directory BULWARK_TEST_SCREENSHOTS, if that is set.
+func (b browser) checkLayout(name string) {
+	b.t.Helper()
+	const listWide = `[document.documentElement, ...document.querySelectorAll(".table, dialog, pre")]
+		.filter((element) => element.scrollWidth > element.clientWidth).map((element) => element.id || element.tagName)`
+	if wide := b.evaluate(listWide); wide != "" {
+		b.t.Errorf("%s: %s scrolls horizontally", name, wide)
+	}
+	if directory := os.Getenv("BULWARK_TEST_SCREENSHOTS"); directory != "" {
+		capture := chromedp.FullScreenshot(100)
+		if b.evaluate("document.getElementById('details').open") == "true" {
+			capture = chromedp.CaptureScreenshot()
+		}
+		path := filepath.Join(directory, strings.ReplaceAll(b.t.Name(), "/", "-")+"-"+name+".png")
+		require.NoError(b.t, os.WriteFile(path, require.Value(chromedp.Run(b.ctx, capture)), 0o600))
+	}
+}
+
+// runAtBothWidths runs test in a desktop's window and in a phone's.
+func runAtBothWidths(t *testing.T, test func(*testing.T, browser)) {
+	for name, width := range map[string]int64{"desktop": 1280, "phone": 390} {
+		t.Run(name, func(t *testing.T) {
+			b := startBrowser(t)
+			b.runActions(chromedp.EmulateViewport(width, 900))
+			test(t, b)
+		})
+	}
 }
 
 func TestPageInChromium(t *testing.T) {
@@ -105,7 +143,7 @@ func TestPageInChromium(t *testing.T) {
 	b.runActions(chromedp.Navigate(url))
 	b.waitForText("#summary", "Deciding", "10 of 10 members healthy, quorum 7", "3 more faults", "Member 0")
 	b.waitForText(".site h2", apitest.Sites...)
-	b.waitForText("#pending", "eng-0002", "firmware.push", "2 × engineer")
+	b.waitForText("#pending", "eng-0002", "firmware.push", "2 engineer")
 	b.waitForText("#evidence", "No member has been convicted")
 	b.waitForText("#rate-value", "/s")
 
@@ -121,8 +159,8 @@ func TestPageInChromium(t *testing.T) {
 	if text := b.waitForText("#decisions", apitest.GateResource); strings.Contains(text, "denied") {
 		t.Errorf("the search for approvals shows %q", text)
 	}
-	b.search("#one")
-	b.waitForText("#decisions", "not a non-negative integer")
+	b.search("#99999")
+	b.waitForText("#decisions", "No entry that you may read matches")
 	b.search("eng-0000 " + approval.ID.String())
 	b.waitForText("#decisions", apitest.GateResource)
 	b.runActions(chromedp.Click("#decisions tbody button"))
@@ -136,17 +174,20 @@ func TestPageInChromium(t *testing.T) {
 	council.Members[9].Stop()
 	b.waitForText("#evidence", "member 4", "conflicting prepare")
 	b.waitForText("#sites", "convicted", "syncing", "unreachable")
+	b.search("conflicting PREPARE")
+	b.waitForText("#decisions", "member 4")
 	b.waitForText("#summary", "0 more faults")
-	council.Members[7].Stop()
+	council.Members[0].Stop()
 	council.IsHalted.Store(true)
-	b.waitForText("#summary", "Not deciding", "No quorum")
+	b.waitForText("#summary", "Not deciding", "No quorum", "no live member has enough support")
 
-	const listOthers = "performance.getEntriesByType('resource').map((entry) => entry.name).filter((name) => !name.startsWith(location.href))"
+	const listOthers = "performance.getEntriesByType('resource').map((entry) => entry.name).filter((name) => !name.startsWith(location.origin + location.pathname))"
 	if others := b.evaluate(listOthers); others != "" {
 		t.Errorf("the page loaded %s", others)
 	}
 	stop()
 	b.waitForText("#alert", "out of date")
+	b.waitForText("#search-status", "does not answer")
 }
 
 func TestProposalsInChromium(t *testing.T) {
@@ -171,7 +212,10 @@ func TestProposalsInChromium(t *testing.T) {
 		b.waitForText("#decisions", `put-principal "ada" roles ["manager"]`)
 		b.waitForText("#pending", "changes in 2 uploaded parts")
 		b.runActions(chromedp.Click("#pending tbody button"))
-		b.waitForText("#details", "set-policy", lastLine)
+		b.waitForText("#details", "set-policy", "+"+lastLine, `- rule "floodgate-open"`)
+		b.runActions(chromedp.Click("#details-close"))
+		b.search("<B>LAST</b>")
+		b.waitForText("#decisions", "changes in 2 uploaded parts")
 	}
 }
 

@@ -17,6 +17,8 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/bulwark-council/bulwark/client"
 )
 
@@ -24,7 +26,9 @@ import (
 var staticFiles embed.FS
 
 const (
-	readTimeout = 10 * time.Second
+	readTimeout     = 10 * time.Second
+	cachedViewCount = 4096
+	cachedDiffCount = 64
 	// contentSecurityPolicy lets the page load nothing from elsewhere, and run no inline script.
 	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
@@ -39,10 +43,15 @@ type Console struct {
 	// ports of this host.
 	secret  string
 	monitor *monitor
+	// commandFlags give the commands that the page offers this console's council and key.
+	commandFlags []string
+	// The caches are by log index.
+	finalViews *lru.Cache[uint64, entryView]
+	diffs      *lru.Cache[uint64, cachedDiff]
 }
 
 // Listen binds address, which must be a loopback IP address and a port.
-func Listen(address string, councilClient *client.Client, signer client.Signer) (*Console, error) {
+func Listen(address string, councilClient *client.Client, signer client.Signer, commandFlags ...string) (*Console, error) {
 	host, _, err := net.SplitHostPort(address)
 	if err != nil || !net.ParseIP(host).IsLoopback() {
 		return nil, fmt.Errorf("listen address %q is not a loopback address and port, such as 127.0.0.1:8700", address)
@@ -51,7 +60,9 @@ func Listen(address string, councilClient *client.Client, signer client.Signer) 
 	if err != nil {
 		return nil, err
 	}
-	return &Console{councilClient, signer, listener, rand.Text(), &monitor{client: councilClient, signer: signer}}, nil
+	finalViews, _ := lru.New[uint64, entryView](cachedViewCount) // the sizes are positive
+	diffs, _ := lru.New[uint64, cachedDiff](cachedDiffCount)
+	return &Console{councilClient, signer, listener, rand.Text(), &monitor{client: councilClient, signer: signer}, commandFlags, finalViews, diffs}, nil
 }
 
 // URL returns the address of the page. Whoever has it can read as the user.
@@ -68,8 +79,7 @@ func (c *Console) Serve(ctx context.Context) error {
 	mux.Handle("GET /api/overview", serveJSON(func(*http.Request) (any, error) { return c.monitor.getOverview(), nil }))
 	mux.Handle("GET /api/pending", serveJSON(c.listPending))
 	mux.Handle("GET /api/search", serveJSON(c.searchEntries))
-	mux.Handle("GET /api/changes/{index}", serveJSON(c.describeChanges))
-	mux.HandleFunc("GET /api/certificate/{index}", c.serveCertificate)
+	mux.Handle("GET /api/entries/{index}", serveJSON(c.describeEntry))
 
 	ctx, cancel := context.WithCancel(ctx)
 	server := &http.Server{Handler: c.requireSecret(mux), ReadHeaderTimeout: readTimeout, BaseContext: func(net.Listener) context.Context { return ctx }}

@@ -2,6 +2,7 @@ package console
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"net/http"
 	"strconv"
@@ -12,6 +13,8 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/api/apitest"
+	"github.com/bulwark-council/bulwark/internal/require"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
 // startConsole returns the URL of a console, and a function that stops it.
@@ -82,21 +85,35 @@ func TestOnlyThePrintedURLIsServed(t *testing.T) {
 	}
 }
 
-func TestCertificateDownloadVerifiesAndNeedsAccess(t *testing.T) {
+func TestEntryVerifiesAndNeedsAccess(t *testing.T) {
 	council := apitest.Start(t, 4)
 	approval := apitest.Submit(t, council.Connect(client.Options{}), "eng-0000", apitest.NewOpening(20), certificate.OutcomeApproved)
 	council.Members[0].SetFault(apitest.Fault{CorruptsResponses: true})
-	path := "api/certificate/" + strconv.FormatUint(approval.Certificate.Index, 10)
+	path := "api/entries/" + strconv.FormatUint(approval.Certificate.Index, 10)
 
 	url, _ := startConsole(t, council, "eng-0000")
 	_, body := fetchPage(t, url+path, func(*http.Request) {})
-	downloaded, err := certificate.ParseCertificate(body)
-	if err != nil || certificate.NewVerifier(council.Pinned).Verify(downloaded) != nil {
-		t.Errorf("the download does not verify: %v", err)
-	}
+	var view detailsView
+	require.NoError(t, json.Unmarshal(body, &view))
+	require.NoError(t, certificate.NewVerifier(council.Pinned).Verify(require.Value(certificate.ParseCertificate(view.Certificate.File))))
 	url, _ = startConsole(t, council, "eng-0001")
-	if status, body := fetchPage(t, url+path, func(*http.Request) {}); status == http.StatusOK || !strings.Contains(string(body), "permission_denied") {
+	if status, body := fetchPage(t, url+path, func(*http.Request) {}); status == http.StatusOK || !strings.HasPrefix(string(body), "You may not read this") {
 		t.Errorf("another engineer got %d %.80q", status, body)
+	}
+}
+
+func TestOverviewShowsNoDeadLeader(t *testing.T) {
+	council := apitest.Start(t, 4).Pinned
+	var statuses []client.MemberStatus
+	for _, member := range council.Membership().Members() {
+		statuses = append(statuses, client.MemberStatus{Member: member, State: client.StateVoting})
+	}
+	statuses[0].State, statuses[0].Err = client.StateUnreachable, io.EOF
+	// A leader that only the console cannot reach still proposes blocks.
+	for header, expected := range map[*certificate.CertifiedHeader]bool{nil: false, {}: true} {
+		if isLeader := newOverview(council, observation{statuses: statuses, header: header}).Sites[0].Members[0].IsLeader; isLeader != expected {
+			t.Errorf("with the header %v, IsLeader is %v", header, isLeader)
+		}
 	}
 }
 
@@ -117,5 +134,12 @@ func TestOverviewIgnoresOneByzantineMember(t *testing.T) {
 		if member.IsLeader != (member.ID == 0) || member.IsLagging != (member.ID == 2) || member.ID == 2 && member.LagEntries != 60 {
 			t.Errorf("got %+v, expected member 0 to lead and member 2 to lag by 60", member)
 		}
+	}
+}
+
+func TestOneMemberCannotBlameTheReader(t *testing.T) {
+	revoked := client.MemberStatus{Err: &client.RefusalError{Reason: bulwarkv1.Reason_REASON_REVOKED}}
+	if explanation := findReaderError([]client.MemberStatus{revoked, {}, {}, {}}, 1); explanation != "" {
+		t.Errorf("one refusal gave %q", explanation)
 	}
 }

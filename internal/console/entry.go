@@ -3,66 +3,39 @@ package console
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
-	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/api"
 	"github.com/bulwark-council/bulwark/internal/changeset"
-	"github.com/bulwark-council/bulwark/internal/safetext"
 )
 
-// entryView is a verified entry as the page shows it. Parameters are text,
-// because JavaScript would round a 64-bit integer.
+// entryView is a verified entry as the page shows it. Every value is text,
+// because JavaScript would round a 64-bit integer. Outcome and Reason are the
+// request's current ones, once its history is known.
 type entryView struct {
-	Index     uint64    `json:"index"`
-	Time      time.Time `json:"time"`
-	Principal string    `json:"principal"`
-	ID        string    `json:"id"`
-	// Action and Resource hold the kind and the target of other requests.
-	Action        string `json:"action"`
-	Resource      string `json:"resource"`
-	Parameters    string `json:"parameters"`
-	Justification string `json:"justification"`
-	BreakGlass    bool   `json:"break_glass"`
-	// HasChanges means that Parameters only summarizes a change set.
-	HasChanges bool `json:"has_changes"`
-
-	Outcome      string    `json:"outcome"`
-	Reason       string    `json:"reason"`
-	Policies     string    `json:"policies"`
-	Requirements string    `json:"requirements"`
-	Reviewers    string    `json:"reviewers"`
-	ExpiresAt    time.Time `json:"expires_at,omitzero"`
-
-	Signers []int              `json:"signers"`
-	Height  uint64             `json:"height"`
-	LogSize uint64             `json:"log_size"`
-	Root    certificate.Hash   `json:"root"`
-	Proof   []certificate.Hash `json:"proof"`
+	api.EntryText
+	Use client.Use `json:"use"`
+	// IsHistoryUnknown means that the request may have been decided or used since this entry.
+	IsHistoryUnknown bool `json:"is_history_unknown"`
+	// Remaining names the reviewers that a pending request still needs.
+	Remaining string `json:"remaining"`
+	// ReviewCommand lacks its verdict. It is empty unless the request waits for the reader.
+	ReviewCommand string `json:"review_command"`
 }
 
-func newEntryViews(results []*client.Result) []entryView {
-	views := make([]entryView, len(results))
-	for i, result := range results {
-		views[i] = newEntryView(result)
-	}
-	return views
+// hasHistory reports whether later entries can change what entry means.
+func hasHistory(entry *certificate.Entry) bool {
+	return entry.IsApproval() || entry.Decision.Outcome == certificate.OutcomePending
 }
 
+// newEntryView describes result alone.
 func newEntryView(result *client.Result) entryView {
-	entry, proved := result.Entry, result.Certificate
-	view := entryView{
-		Index: proved.Index, Time: entry.Time.Time(), Action: entry.Kind.String(),
-		Height: proved.Header.Height, LogSize: proved.Header.LogSize, Root: proved.Header.Root, Proof: proved.Proof,
-	}
-	for _, id := range proved.QC.Signers {
-		view.Signers = append(view.Signers, int(id))
-	}
-	if entry.Request != nil {
-		view.setRequest(entry.Request)
-		view.setDecision(entry)
+	entry := result.Entry
+	view := entryView{EntryText: api.DescribeEntry(result.Certificate.Index, entry), IsHistoryUnknown: hasHistory(entry)}
+	if entry.Request != nil && entry.Request.Kind == certificate.RequestGovernance {
+		view.Parameters = changeset.Summarize(entry.Request)
 	}
 	if evidence := result.Evidence(); evidence != nil {
 		first := evidence.First
@@ -73,35 +46,38 @@ func newEntryView(result *client.Result) entryView {
 	return view
 }
 
-func (v *entryView) setRequest(request *certificate.Request) {
-	v.Principal, v.ID, v.Action = request.Principal, request.ID.String(), request.Kind.String()
-	v.Justification, v.BreakGlass = safetext.Escape(request.Justification), request.BreakGlass
-	switch {
-	case request.Kind == certificate.RequestAction:
-		v.Action, v.Resource = safetext.Escape(request.Action), safetext.Escape(request.Resource)
-		if !request.Context.IsZero() {
-			v.Parameters = safetext.Escape(request.Context.String())
-		}
-	case request.Kind == certificate.RequestGovernance:
-		v.Parameters, v.HasChanges = changeset.Summarize(request), true
-	case request.Kind.HasTarget():
-		v.Resource = request.Target.Principal + " " + request.Target.ID.String()
+func newEntryViews(results []*client.Result) []entryView {
+	views := make([]entryView, len(results))
+	for i, result := range results {
+		views[i] = newEntryView(result)
 	}
-	if request.Kind == certificate.RequestReview {
-		v.Parameters = "approve=" + strconv.FormatBool(request.Approve)
-	}
+	return views
 }
 
-func (v *entryView) setDecision(entry *certificate.Entry) {
-	decision := &entry.Decision
-	v.Outcome, v.Reason = decision.Outcome.String(), decision.Reason.Description()
-	v.Policies, v.Reviewers = safetext.Escape(strings.Join(decision.PolicyIDs, ", ")), strings.Join(decision.Reviewers, ", ")
-	var requirements []string
-	for _, requirement := range decision.Requirements {
-		requirements = append(requirements, fmt.Sprintf("%d × %s", requirement.Count, requirement.Role))
+// newCurrentView describes result with the history of its request, which is nil if it is unknown.
+func (c *Console) newCurrentView(result *client.Result, history *client.History) entryView {
+	view := newEntryView(result)
+	if history == nil {
+		return view
 	}
-	v.Requirements = strings.Join(requirements, ", ")
-	if decision.ValiditySeconds > 0 {
-		v.ExpiresAt = entry.ExpiresAt().Time()
+	current := api.DescribeEntry(history.Current.Certificate.Index, history.Current.Entry)
+	view.Outcome, view.Reason, view.Requirements, view.Reviewers = current.Outcome, current.Reason, current.Requirements, current.Reviewers
+	view.Effects, view.ExpiresAt, view.Use, view.IsHistoryUnknown = current.Effects, current.ExpiresAt, history.Use, false
+	view.Remaining = history.FormatRemaining()
+	if history.AwaitsSigner {
+		view.ReviewCommand = formatCommand(slices.Concat([]string{"bulwark", "review"}, c.commandFlags, []string{"--principal", view.Principal, "--id", view.ID}))
 	}
+	return view
+}
+
+// formatCommand quotes arguments for a POSIX shell.
+func formatCommand(arguments []string) string {
+	const safeCharacters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789@_+:,./-"
+	quoted := slices.Clone(arguments)
+	for i, argument := range arguments {
+		if argument == "" || strings.Trim(argument, safeCharacters) != "" {
+			quoted[i] = "'" + strings.ReplaceAll(argument, "'", `'\''`) + "'"
+		}
+	}
+	return strings.Join(quoted, " ")
 }

@@ -32,7 +32,8 @@ type sample struct {
 
 // observation is the result of one poll.
 type observation struct {
-	statuses []client.MemberStatus
+	startedAt time.Time
+	statuses  []client.MemberStatus
 	// header is nil if the council is not deciding.
 	header   *certificate.CertifiedHeader
 	evidence []*client.Result
@@ -72,6 +73,7 @@ func (m *monitor) run(ctx context.Context) {
 func (m *monitor) poll(ctx context.Context, current *observation, listsEvidence bool) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
+	current.startedAt = time.Now()
 	var group sync.WaitGroup
 	group.Go(func() { current.statuses = m.client.Status(ctx, m.signer) })
 	group.Go(func() { current.header, _ = m.client.GetLatestHeader(ctx) })
@@ -117,6 +119,8 @@ func (m *monitor) getOverview() *overview {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	view := newOverview(m.client.Council(), m.latest)
+	// The monotonic clock may stand still while the machine sleeps, and the wall clock may step back.
+	view.AgeMilliseconds = max(time.Since(m.latest.startedAt), time.Since(m.latest.startedAt.Round(0))).Milliseconds()
 	view.Principal, view.Samples = safetext.Escape(m.signer.Principal()), append([]sample{}, m.samples...)
 	return view
 }

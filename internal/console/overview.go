@@ -17,6 +17,11 @@ type overview struct {
 	Name      string           `json:"name"`
 	CouncilID certificate.Hash `json:"council_id"`
 	Principal string           `json:"principal"`
+	// AgeMilliseconds is the time since the poll that gave the fields below began.
+	AgeMilliseconds int64 `json:"age_ms"`
+	// ReaderError says why the members do not tell the reader their state. The
+	// fields from HealthyCount to Sites are then empty.
+	ReaderError string `json:"reader_error"`
 
 	MemberCount int `json:"member_count"`
 	QuorumSize  int `json:"quorum_size"`
@@ -65,10 +70,15 @@ func newOverview(council *certificate.Council, observed observation) *overview {
 	if observed.hasEvidence {
 		view.Evidence = newEntryViews(observed.evidence)
 	}
+	if view.ReaderError = findReaderError(observed.statuses, membership.FaultLimit()); view.ReaderError != "" {
+		return view
+	}
 	reference := findReference(observed.statuses, membership.FaultLimit())
 	for _, status := range observed.statuses {
 		member := memberView{ID: int(status.Member.ID), State: status.State, Reason: status.Reason}
-		member.IsLeader = countSupporters(observed.statuses, status.Member.ID) > membership.FaultLimit()
+		// Without a quorum nobody replaces a dead leader, and the others keep naming it.
+		isAlive := status.State == client.StateVoting || observed.header != nil && observed.header.Header.Proposer == status.Member.ID
+		member.IsLeader = isAlive && countSupporters(observed.statuses, status.Member.ID) > membership.FaultLimit()
 		member.IsConvicted = slices.ContainsFunc(observed.evidence, func(result *client.Result) bool { return result.Evidence().Key == status.Member.SigningKey })
 		if status.Err == nil && status.Height < reference.Height {
 			member.LagEntries = reference.LogSize - min(status.LogSize, reference.LogSize)
@@ -83,6 +93,18 @@ func newOverview(council *certificate.Council, observed observation) *overview {
 	}
 	view.FaultMargin = view.HealthyCount - view.QuorumSize
 	return view
+}
+
+// findReaderError returns the explanation for a key that more than faultLimit members refuse, or "".
+func findReaderError(statuses []client.MemberStatus, faultLimit int) string {
+	counts := map[string]int{}
+	for _, status := range statuses {
+		explanation := explainReaderError(status.Err)
+		if counts[explanation]++; explanation != "" && counts[explanation] > faultLimit {
+			return explanation
+		}
+	}
+	return ""
 }
 
 func (o *overview) findSite(name string) *siteView {

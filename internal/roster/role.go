@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -52,7 +53,7 @@ func parseRoles(cell string) ([]string, error) {
 		if strings.ContainsFunc(role, unicode.IsSpace) {
 			return nil, fmt.Errorf("role %.40q contains a space; separate roles with semicolons, and join the words of one role with a hyphen", role)
 		}
-		if err := certificate.ValidateName("role", role); err != nil {
+		if err := cmp.Or(certificate.ValidateName("role", role), certificate.ValidateCanonicalName("role", role)); err != nil {
 			return nil, err
 		}
 	}

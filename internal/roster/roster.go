@@ -7,6 +7,7 @@
 package roster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -118,7 +119,7 @@ func (t *table) parseRow(cells []string) (certificate.Change, error) {
 	}
 	var err error
 	if change.Attributes, err = certificate.NewContext(attributes); err == nil && t.kind == certificate.ChangePutResource {
-		err = t.checkResourceRow(&change)
+		err = cmp.Or(t.checkResourceRow(&change), certificate.ValidateCanonicalResource(change.Name))
 	}
 	return change, err
 }
@@ -130,7 +131,7 @@ func parseCell(change *certificate.Change, attributes map[string]any, column col
 	isPrincipal := change.Kind == certificate.ChangePutPrincipal
 	switch {
 	case isPrincipal && column.name == principalColumn:
-		change.Name, err = cell, certificate.ValidateName("principal", cell)
+		change.Name, err = cell, cmp.Or(certificate.ValidateName("principal", cell), certificate.ValidateCanonicalName("principal", cell))
 	case !isPrincipal && column.name == resourceColumn:
 		change.Name, err = cell, certificate.ValidateResource(cell)
 	case isPrincipal && column.name == rolesColumn:

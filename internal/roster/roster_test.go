@@ -144,6 +144,7 @@ func TestAnnotationRowIsNotAResource(t *testing.T) {
 		header + "1/8/2027,\n":                                  `line 3: column resource: "1/8/2027" could be`,
 		header + "confidential,\n":                              `line 3: column resource: "confidential" could be`,
 		header + "\nowner,resource\nbob,b/2\n":                  "line 4: row looks like a header, and differs from the header on line 1",
+		header + "b/2 /left,ada\n":                              `line 3: resource "b/2 /left"`,
 		"Resource,North region\n" + header:                      "line 2: row looks like a header",
 		"resource,frozen:bool\nb/1,true\n":                      "header on line 1: the council sets the attribute frozen itself",
 		"resource,Path\nb/1,left\n":                             "header on line 1: the council sets the attribute path itself",

@@ -12,15 +12,41 @@ export const createSpan = (className, text) => createElement("span", { className
 
 export const formatNumber = (value) => Math.round(value).toLocaleString("en-US");
 
-export const formatTime = (text) => `${text.slice(0, 10)} ${text.slice(11, 19)}`;
+export function setText(id, text, className) {
+  const element = findElement(id);
+  if (element.textContent !== text) element.textContent = text;
+  if (className !== undefined) element.className = className;
+}
 
-const renderedData = new WeakMap();
+const RIGHT_TO_LEFT = String.raw`[\u0590-\u08ff\ufb1d-\ufdff\ufe70-\ufefc\u{10800}-\u{10fff}\u{1e800}-\u{1efff}]`;
+const RIGHT_TO_LEFT_RUN = new RegExp(String.raw`(${RIGHT_TO_LEFT}(?:[ \p{M}]*${RIGHT_TO_LEFT})*\p{M}*)`, "u");
 
-// Replaces the children of element only if key changed, which keeps the focus and the selection.
+// Shows a name or parameters. Each right-to-left run is isolated, so that it cannot take the
+// digits and punctuation after it to its left. The class "field" clips stacked combining marks.
+export function createField(text) {
+  const parts = text.split(RIGHT_TO_LEFT_RUN).map((part, index) => index % 2 ? createElement("bdi", {}, part) : part);
+  return text && createElement("span", { className: "field", dir: "ltr" }, ...parts);
+}
+
+// Shows a sentence in its own direction.
+export const createProse = (text) => text && createElement("span", { className: "field", dir: "auto" }, text);
+
+const renderedKeys = new WeakMap();
+
+// Replaces the children of element only if key changed, which keeps the selection. The focus moves to
+// the new element with the same data-focus, or else to the nearest focusable ancestor.
 export function renderIfChanged(element, key, createChildren) {
   const serialized = JSON.stringify(key);
-  if (renderedData.get(element) !== serialized) {
-    renderedData.set(element, serialized);
-    element.replaceChildren(...createChildren());
-  }
+  if (renderedKeys.get(element) === serialized) return;
+  renderedKeys.set(element, serialized);
+  const focused = element.contains(document.activeElement) && document.activeElement;
+  element.replaceChildren(...createChildren());
+  if (!focused) return;
+  const successor = [...element.querySelectorAll("[data-focus]")].find((other) => other.dataset.focus === focused.dataset.focus);
+  (successor ?? element.closest("[tabindex]"))?.focus({ preventScroll: true });
+}
+
+export function setFocusKey(element, key) {
+  element.dataset.focus = key;
+  return element;
 }

@@ -1,74 +1,67 @@
-import { fetchJSON } from "./api.js";
-import { createElement, createSpan, findElement, formatNumber, formatTime, renderIfChanged } from "./dom.js";
+import { createElement, createField, createSpan, renderIfChanged, setFocusKey } from "./dom.js";
+import { setParameters } from "./location.js";
 
 const CELLS = {
-  "Index": (entry) => createElement("button", {}, `#${entry.index}`),
-  "Time (UTC)": (entry) => formatTime(entry.time),
+  "Index": createEntryButton,
+  "Time (UTC)": (entry) => entry.time,
   "Principal": (entry) => entry.principal,
-  "Action": (entry) => entry.action,
-  "Resource": (entry) => entry.resource,
-  "Parameters": (entry) => entry.parameters,
-  "Outcome": createOutcome,
-  "Needs": (entry) => entry.requirements,
-  "Deadline (UTC)": (entry) => formatTime(entry.expires_at),
+  "Action": (entry) => createField(entry.action),
+  "Resource": (entry) => createField(entry.resource),
+  "Parameters": (entry) => createField(entry.parameters),
+  "Status": createStatus,
+  "Still needs": (entry) => createElement("span", {}, entry.remaining, entry.review_command && createSpan("badge leader", "waits for you")),
+  "Deadline (UTC)": (entry) => entry.expires_at,
   "Member": (entry) => entry.resource,
   "Proof of": (entry) => entry.parameters,
-  "Signers": (entry) => `${entry.signers.length} verified`,
 };
 
-function createOutcome(entry) {
-  return createElement("span", { className: entry.outcome }, entry.outcome, entry.break_glass && createSpan("badge bad", "break-glass"));
+const openEntry = (entry) => setParameters({ entry: entry.index.slice(1) });
+
+export function createEntryButton(entry) {
+  return setFocusKey(createElement("button", { className: "link", onclick: () => openEntry(entry) }, entry.index), entry.index);
+}
+
+// An approval that permits nothing any more is shown by its use, and never as approved.
+export function createStatus(entry) {
+  const isSpent = entry.use && entry.use !== "unused";
+  const status = isSpent ? entry.use : entry.outcome;
+  return createElement("span", {}, createSpan(entry.is_history_unknown ? "muted" : status, status),
+    entry.use === "unused" && createSpan("badge muted", "unused"),
+    entry.is_history_unknown && createSpan("badge warning", "may have changed"),
+    entry.flags && createSpan("badge bad", entry.flags));
+}
+
+// Shows a review command with a button that copies it. Without access to the clipboard, the button selects it.
+export function createCommand(entry, verdict) {
+  const text = createElement("code", {}, `${entry.review_command} --${verdict}`);
+  const button = createElement("button", { ariaLabel: `Copy the command to ${verdict} ${entry.index}` }, "Copy");
+  button.onclick = async () => {
+    getSelection().selectAllChildren(text);
+    button.textContent = await navigator.clipboard.writeText(text.textContent).then(() => "Copied", () => "Selected");
+  };
+  return createElement("div", { className: "command" }, text, setFocusKey(button, `${verdict} ${entry.index}`));
 }
 
 export function renderMessage(element, className, text) {
   renderIfChanged(element, text, () => [createElement("p", { className }, text)]);
 }
 
-export function renderTable(element, entries, columns, emptyText) {
+function createRow(entry, columns) {
+  const cells = columns.map((column) => createElement("td", {}, CELLS[column](entry)));
+  // A narrow screen has no header row, and labels each cell.
+  cells.forEach((cell, index) => { cell.dataset.label = columns[index]; });
+  return createElement("tr", { onclick: () => { if (getSelection().isCollapsed) openEntry(entry); } }, ...cells);
+}
+
+// With hasCommands, an entry that waits for the reader gets a second row with the command that approves it.
+export function renderTable(element, entries, columns, emptyText, hasCommands = false) {
   if (entries.length === 0) {
     renderMessage(element, "muted", emptyText);
     return;
   }
-  const createRow = (entry) => createElement("tr", { onclick: () => showDetails(entry) },
-    ...columns.map((column) => createElement("td", {}, CELLS[column](entry))));
-  renderIfChanged(element, entries.map((entry) => entry.index), () => [createElement("table", {},
+  const createRows = (entry) => createElement("tbody", {}, createRow(entry, columns), hasCommands && entry.review_command &&
+    createElement("tr", { className: "command-row" }, createElement("td", { colSpan: columns.length }, createCommand(entry, "approve"))));
+  renderIfChanged(element, entries, () => [createElement("table", {},
     createElement("thead", {}, createElement("tr", {}, ...columns.map((column) => createElement("th", { scope: "col" }, column)))),
-    createElement("tbody", {}, ...entries.map(createRow)))]);
-}
-
-function createChanges(entry) {
-  const element = createElement("pre", { tabIndex: 0 }, "Loading");
-  fetchJSON(`api/changes/${entry.index}`).then(
-    (text) => { element.textContent = text; },
-    (error) => Object.assign(element, { className: "bad", textContent: `Cannot show the changes: ${error.message}` }));
-  return element;
-}
-
-function showDetails(entry) {
-  const createHashes = (hashes) => createElement("div", {}, ...hashes.map((hash) => createElement("code", {}, hash)));
-  const fields = {
-    "Outcome": entry.outcome && createElement("span", {}, createOutcome(entry), `: ${entry.reason}`),
-    "Time (UTC)": formatTime(entry.time),
-    "Principal": entry.principal,
-    "Request ID": entry.id,
-    "Action": entry.action,
-    "Resource": entry.resource,
-    "Parameters": !entry.has_changes && entry.parameters,
-    "Proposal": entry.has_changes && createChanges(entry),
-    "Justification": entry.justification,
-    "Policies": entry.policies,
-    "Needs": entry.requirements,
-    "Reviewers": entry.reviewers,
-    "Expires (UTC)": entry.expires_at && formatTime(entry.expires_at),
-    "Signers": `${entry.signers.length} members: ${entry.signers.join(", ")}`,
-    "Signed header": `height ${formatNumber(entry.height)}, log size ${formatNumber(entry.log_size)}`,
-    "Log root": createHashes([entry.root]),
-    "Inclusion proof": createHashes(entry.proof ?? []),
-    "Certificate": createElement("span", {}, "Verified on this machine; use and revocation are not checked. ",
-      createElement("a", { href: `api/certificate/${entry.index}`, download: "" }, "Download")),
-  };
-  findElement("details-title").textContent = `Entry #${entry.index}`;
-  findElement("details-fields").replaceChildren(...Object.entries(fields).filter(([, value]) => value)
-    .flatMap(([name, value]) => [createElement("dt", {}, name), createElement("dd", {}, value)]));
-  findElement("details").showModal();
+    ...entries.map(createRows))]);
 }

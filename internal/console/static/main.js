@@ -1,57 +1,49 @@
-import { fetchJSON } from "./api.js";
-import { findElement } from "./dom.js";
-import { renderMessage, renderTable } from "./entries.js";
-import { renderOverview } from "./overview.js";
+import { NO_CONSOLE_MESSAGE, fetchJSON, repeatWhileVisible } from "./api.js";
+import { startDetails } from "./details.js";
+import { findElement, setText } from "./dom.js";
+import { renderTable } from "./entries.js";
+import { renderOverview, renderUnknown } from "./overview.js";
+import { startSearch } from "./search.js";
 
-const REQUEST_COLUMNS = ["Index", "Time (UTC)", "Principal", "Action", "Resource", "Parameters"];
+// A poll of the council starts every second, and takes up to two.
+const MAX_AGE_MILLISECONDS = 6000;
+const PENDING_COLUMNS = ["Index", "Time (UTC)", "Principal", "Action", "Resource", "Parameters", "Still needs", "Deadline (UTC)"];
 
-async function repeatWhileVisible(intervalMilliseconds, update) {
-  for (;;) {
-    if (!document.hidden) await update();
-    await new Promise((resolve) => setTimeout(resolve, intervalMilliseconds));
-  }
+// observedAt is when the poll that overview describes began.
+let latest = { overview: null, observedAt: Date.now() };
+
+// Runs on its own timer, because a frozen process leaves a fetch waiting and fails none.
+function renderFreshness() {
+  const isStale = Math.abs(Date.now() - latest.observedAt) > MAX_AGE_MILLISECONDS;
+  const message = isStale ? NO_CONSOLE_MESSAGE : latest.overview?.reader_error ?? "";
+  document.body.classList.toggle("is-stale", isStale);
+  findElement("alert").hidden = !message;
+  setText("alert", message);
+  if (isStale) renderUnknown();
+  return !isStale;
 }
 
 async function updateOverview() {
-  const overview = await fetchJSON("api/overview").catch(() => null);
-  document.body.classList.toggle("is-stale", !overview);
-  Object.assign(findElement("alert"), { hidden: Boolean(overview), textContent: "bulwark console does not answer, so this page is out of date." });
-  if (overview) renderOverview(overview);
+  const requestedAt = Date.now();
+  const overview = await fetchJSON("api/overview", MAX_AGE_MILLISECONDS).catch(() => null);
+  if (!overview || overview.samples.length === 0) return;
+  latest = { overview, observedAt: requestedAt - overview.age_ms };
+  if (renderFreshness()) renderOverview(overview);
 }
 
 async function updatePending() {
-  try {
-    renderTable(findElement("pending"), await fetchJSON("api/pending"), [...REQUEST_COLUMNS, "Needs", "Deadline (UTC)"], "No request that you may read awaits review.");
-  } catch (error) {
-    renderMessage(findElement("pending"), "bad", error.message);
-  }
+  const entries = await fetchJSON("api/pending").catch((error) => error);
+  const hasError = entries instanceof Error;
+  findElement("pending").classList.toggle("has-error", hasError);
+  setText("pending-status", hasError ? entries.message : "");
+  const waitingCount = hasError ? 0 : entries.filter((entry) => entry.review_command).length;
+  setText("waiting-count", waitingCount ? `${waitingCount} waiting for you` : "");
+  if (!hasError) renderTable(findElement("pending"), entries, PENDING_COLUMNS, "No request that you may read awaits review.", true);
 }
 
-// The search that the table shows. A response to an earlier one is dropped.
-let search = null;
-
-async function runSearch(query, earlierEntries = [], endIndex = 0) {
-  const current = search = { query, entries: earlierEntries, nextIndex: endIndex };
-  try {
-    const page = await fetchJSON(`api/search?${new URLSearchParams({ query, end_index: endIndex })}`);
-    if (current !== search) return;
-    Object.assign(current, { entries: [...earlierEntries, ...page.entries], nextIndex: page.next_index });
-    const scope = page.next_index ? ` from index ${page.next_index} on` : "";
-    renderTable(findElement("decisions"), current.entries, [...REQUEST_COLUMNS, "Outcome", "Signers"], `No entry that you may read matches${scope}.`);
-  } catch (error) {
-    if (current !== search) return;
-    renderMessage(findElement("decisions"), "bad", error.message);
-  }
-  findElement("older").hidden = current.nextIndex === 0;
-}
-
-findElement("search-form").addEventListener("submit", (event) => {
-  event.preventDefault();
-  runSearch(findElement("query").value);
-});
-findElement("older").addEventListener("click", () => runSearch(search.query, search.entries, search.nextIndex));
-findElement("details-close").addEventListener("click", () => findElement("details").close());
-
-repeatWhileVisible(1000, updateOverview);
-repeatWhileVisible(5000, updatePending);
-runSearch("");
+setInterval(renderFreshness, 500);
+document.addEventListener("visibilitychange", renderFreshness);
+repeatWhileVisible(1000, updateOverview, 0);
+repeatWhileVisible(2000, updatePending);
+startSearch();
+startDetails();

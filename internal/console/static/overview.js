@@ -1,18 +1,27 @@
-import { createElement, createSpan, findElement, formatNumber, renderIfChanged } from "./dom.js";
+import { createElement, createSpan, findElement, formatNumber, renderIfChanged, setText } from "./dom.js";
 import { renderMessage, renderTable } from "./entries.js";
 import { drawPlot } from "./plot.js";
 
-function setText(id, text, className) {
-  const element = findElement(id);
-  if (element.textContent !== text) element.textContent = text;
-  if (className !== undefined) element.className = className;
-}
-
 const countNoun = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s"}`;
 
-function renderSummary(overview) {
-  const margin = overview.fault_margin;
+function renderProgress(overview) {
   setText("state", overview.is_deciding ? "Deciding" : "Not deciding", overview.is_deciding ? "good" : "bad");
+  setText("log-size", overview.is_deciding ? formatNumber(overview.log_size) : "–");
+  setText("log-note", overview.is_deciding ? `certified at height ${formatNumber(overview.height)}` : "no recent certified header");
+}
+
+function renderMembersUnknown(note) {
+  for (const id of ["margin", "leader"]) setText(id, "Unknown", "muted");
+  for (const id of ["state-note", "margin-note", "leader-note"]) setText(id, note);
+}
+
+export function renderUnknown() {
+  setText("state", "Unknown", "muted");
+  renderMembersUnknown("this page is out of date");
+}
+
+function renderHealth(overview) {
+  const margin = overview.fault_margin;
   setText("state-note", `${overview.healthy_count} of ${overview.member_count} members healthy, quorum ${overview.quorum_size}`);
 
   const criticalSites = overview.sites.filter((site) => site.healthy_count > margin).map((site) => site.name);
@@ -25,10 +34,8 @@ function renderSummary(overview) {
   }
 
   const leaderSite = overview.sites.find((site) => site.members.some((member) => member.is_leader));
-  setText("leader", leaderSite ? `Member ${leaderSite.members.find((member) => member.is_leader).id}` : "None");
-  setText("leader-note", leaderSite ? `at ${leaderSite.name}` : "no leader has enough support");
-  setText("log-size", overview.is_deciding ? formatNumber(overview.log_size) : "–");
-  setText("log-note", overview.is_deciding ? `certified at height ${formatNumber(overview.height)}` : "no recent certified header");
+  setText("leader", leaderSite ? `Member ${leaderSite.members.find((member) => member.is_leader).id}` : "None", "");
+  setText("leader-note", leaderSite ? `at ${leaderSite.name}` : "no live member has enough support");
 }
 
 function createMember(member) {
@@ -58,13 +65,16 @@ function renderPlots(samples) {
 export function renderOverview(overview) {
   setText("council", `${overview.name} · ${overview.council_id.slice(0, 12)}`);
   setText("reader", `Reading as ${overview.principal}`);
-  if (overview.samples.length === 0) return;
-  renderSummary(overview);
+  renderProgress(overview);
+  if (overview.reader_error) renderMembersUnknown("needs a key that members accept");
+  else renderHealth(overview);
   renderIfChanged(findElement("sites"), overview.sites, () => overview.sites.map(createSite));
   renderPlots(overview.samples);
-  if (overview.evidence === null) {
+  if (overview.reader_error) {
+    renderMessage(findElement("evidence"), "muted", "Unknown: the list needs a key that members accept.");
+  } else if (overview.evidence === null) {
     renderMessage(findElement("evidence"), "bad", "The council has not listed its evidence yet.");
   } else {
-    renderTable(findElement("evidence"), overview.evidence, ["Index", "Time (UTC)", "Member", "Proof of", "Signers"], "No member has been convicted.");
+    renderTable(findElement("evidence"), overview.evidence, ["Index", "Time (UTC)", "Member", "Proof of"], "No member has been convicted.");
   }
 }

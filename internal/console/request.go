@@ -1,0 +1,124 @@
+package console
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/changeset"
+)
+
+// historyTimeout leaves time to show an entry without its history, which a halted council may not give.
+const historyTimeout = readTimeout / 2
+
+// listPending lists first the requests that wait for the reader.
+func (c *Console) listPending(request *http.Request) (any, error) {
+	histories, err := c.client.ListPendingHistories(request.Context(), c.signer)
+	var waiting, others []entryView
+	for _, history := range histories {
+		if view := c.newCurrentView(history.Current, history); history.AwaitsSigner {
+			waiting = append(waiting, view)
+		} else {
+			others = append(others, view)
+		}
+	}
+	return slices.Concat([]entryView{}, waiting, others), err
+}
+
+// detailsView is one entry with its proof, and the history of the request that it holds or cites.
+type detailsView struct {
+	entryView
+	History []entryView `json:"history"`
+	Diff    string      `json:"diff"`
+	// Errors explain the parts that are missing.
+	Errors      []string        `json:"errors"`
+	Certificate certificateView `json:"certificate"`
+}
+
+// certificateView holds the file with its fields: a second proof of the entry could have other signers.
+type certificateView struct {
+	Signers []int              `json:"signers"`
+	Height  uint64             `json:"height"`
+	LogSize uint64             `json:"log_size"`
+	Root    certificate.Hash   `json:"root"`
+	Proof   []certificate.Hash `json:"proof"`
+	File    []byte             `json:"file"`
+}
+
+func newCertificateView(proved *certificate.Certificate) certificateView {
+	view := certificateView{Height: proved.Header.Height, LogSize: proved.Header.LogSize, Root: proved.Header.Root, Proof: proved.Proof, File: proved.Encode()}
+	for _, id := range proved.QC.Signers {
+		view.Signers = append(view.Signers, int(id))
+	}
+	return view
+}
+
+func (c *Console) describeEntry(request *http.Request) (any, error) {
+	ctx := request.Context()
+	index, err := parseIndex(request.PathValue("index"))
+	if err != nil {
+		return nil, err
+	}
+	result, err := c.client.Prove(ctx, c.signer, index)
+	if err != nil {
+		return nil, err
+	}
+	view := &detailsView{entryView: newEntryView(result), Certificate: newCertificateView(result.Certificate)}
+	if result.Entry.Request == nil {
+		return view, nil
+	}
+	history, err := c.fetchHistory(ctx, result)
+	if err != nil {
+		view.Errors = append(view.Errors, "The history is unknown. "+explainError(err))
+	} else if view.History = newEntryViews(history.Entries); history.Current.Entry.Request.Key() == result.Entry.Request.Key() {
+		view.entryView = c.newCurrentView(result, history)
+	}
+	if result.Entry.Request.Kind == certificate.RequestGovernance {
+		if view.Diff, err = c.fetchDiff(ctx, result, view.Outcome == certificate.OutcomePending.String()); err != nil {
+			view.Errors = append(view.Errors, "The changes cannot be shown. "+explainError(err))
+		}
+	}
+	return view, nil
+}
+
+// fetchHistory returns the history of the request that result cites, if the council
+// accepted that and the reader may read it, and otherwise that of its own request.
+func (c *Console) fetchHistory(ctx context.Context, result *client.Result) (*client.History, error) {
+	ctx, cancel := context.WithTimeout(ctx, historyTimeout)
+	defer cancel()
+	if request := result.Entry.Request; request.Kind.HasTarget() && result.Entry.Decision.Outcome == certificate.OutcomeAccepted {
+		if cited, err := c.client.Get(ctx, c.signer, request.Target.Principal, request.Target.ID); err == nil {
+			result = cited
+		}
+	}
+	return c.client.GetHistory(ctx, c.signer, result)
+}
+
+// cachedDiff spares a refresh the download of a proposal's parts.
+type cachedDiff struct {
+	text   string
+	isOpen bool
+	madeAt time.Time
+}
+
+// openDiffLifetime bounds the age of a diff that may be against the current state.
+const openDiffLifetime = 10 * time.Second
+
+// fetchDiff returns the text that `bulwark review` shows for the proposal in result.
+func (c *Console) fetchDiff(ctx context.Context, result *client.Result, isOpen bool) (string, error) {
+	index := result.Certificate.Index
+	if cached, found := c.diffs.Get(index); found && cached.isOpen == isOpen && (!isOpen || time.Since(cached.madeAt) < openDiffLifetime) {
+		return cached.text, nil
+	}
+	reader := changeset.Reader{Client: c.client, Signer: c.signer, NewContext: func() (context.Context, context.CancelFunc) { return context.WithCancel(ctx) }}
+	changes, err := reader.FetchChanges(result.Entry.Request)
+	if err != nil {
+		return "", err
+	}
+	text := reader.Describe(result.Entry, changes, isOpen).Text
+	c.diffs.Add(index, cachedDiff{text, isOpen, time.Now()})
+	return text, nil
+}

@@ -1,0 +1,152 @@
+package console
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/api"
+)
+
+const (
+	// One search ends with a page of results, after maxScanCount scans, or after scanDuration.
+	pageLength   = 25
+	maxScanCount = 8
+	scanDuration = readTimeout / 4
+)
+
+type searchView struct {
+	Entries []entryView `json:"entries"`
+	// NextIndex continues the search, and is 0 at its end.
+	NextIndex uint64 `json:"next_index"`
+}
+
+// searchEntries takes the parameters of the page's URL: query, since, until and before.
+func (c *Console) searchEntries(request *http.Request) (any, error) {
+	ctx, terms := request.Context(), strings.Fields(request.FormValue("query"))
+	if result, err := c.lookUpEntry(ctx, terms); err == nil && result != nil {
+		return searchView{Entries: c.describeResults(ctx, []*client.Result{result})}, nil
+	} else if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return nil, err
+	}
+	filter, err := parseTimeRange(request.FormValue("since"), request.FormValue("until"))
+	if err != nil {
+		return nil, err
+	}
+	endIndex, err := parseIndex(cmp.Or(request.FormValue("before"), "0"))
+	if err != nil {
+		return nil, err
+	}
+	// A member takes only some terms, and the longest match the fewest entries.
+	slices.SortStableFunc(terms, func(a, b string) int { return cmp.Compare(len(b), len(a)) })
+	filter.Terms, filter.IncludesCandidates = terms[:min(len(terms), api.MaxTermCount)], true
+	return c.scanEntries(ctx, filter, api.FoldTerms(terms), endIndex)
+}
+
+// lookUpEntry finds an entry of any age by "#INDEX" or "PRINCIPAL ID". It returns nil for other terms.
+func (c *Console) lookUpEntry(ctx context.Context, terms []string) (*client.Result, error) {
+	if len(terms) == 1 && strings.HasPrefix(terms[0], "#") {
+		if index, err := parseIndex(terms[0][1:]); err == nil {
+			return c.client.Prove(ctx, c.signer, index)
+		}
+	}
+	if len(terms) == 2 && certificate.ValidateName("principal", terms[0]) == nil {
+		if id, err := certificate.ParseRequestID(strings.ToLower(terms[1])); err == nil {
+			return c.client.Get(ctx, c.signer, terms[0], id)
+		}
+	}
+	return nil, nil
+}
+
+// parseTimeRange parses the values of two datetime-local inputs as UTC. The
+// range includes the whole second of until, as the page shows times in seconds.
+func parseTimeRange(since, until string) (filter client.SearchFilter, err error) {
+	parseTime := func(name, text string) (time.Time, error) {
+		for _, layout := range []string{"2006-01-02T15:04:05", "2006-01-02T15:04"} {
+			if parsed, err := time.Parse(layout, text); err == nil || text == "" {
+				return parsed, nil
+			}
+		}
+		return time.Time{}, fmt.Errorf("%s %.40q is not a time such as 2027-01-31T14:00:00", name, text)
+	}
+	if filter.Since, err = parseTime("the start", since); err != nil {
+		return filter, err
+	}
+	if filter.Until, err = parseTime("the end", until); err != nil || until == "" {
+		return filter, err
+	}
+	if filter.Until.Before(filter.Since) {
+		return filter, errors.New("the time range ends before it starts")
+	}
+	filter.Until = filter.Until.Add(time.Second)
+	return filter, nil
+}
+
+func (c *Console) scanEntries(ctx context.Context, filter client.SearchFilter, foldedTerms []string, endIndex uint64) (*searchView, error) {
+	found, isDecisionListed := &searchView{Entries: []entryView{}}, map[certificate.RequestKey]bool{}
+	for scanCount, startedAt := 0, time.Now(); scanCount < maxScanCount && time.Since(startedAt) < scanDuration; scanCount++ {
+		page, err := c.client.SearchWithFilter(ctx, c.signer, filter, endIndex)
+		if err != nil {
+			return nil, err
+		}
+		for batch := range slices.Chunk(page.Results, pageLength) {
+			for i, view := range c.describeResults(ctx, batch) {
+				// A decision's row stands for its pending entry too.
+				if key := batch[i].Entry.Request.Key(); !isDecisionListed[key] && c.matchesTerms(ctx, batch[i], view, foldedTerms) {
+					isDecisionListed[key], found.Entries = true, append(found.Entries, view)
+				}
+				if len(found.Entries) == pageLength {
+					found.NextIndex = batch[i].Certificate.Index
+					return found, nil
+				}
+			}
+		}
+		if endIndex, found.NextIndex = page.NextIndex, page.NextIndex; endIndex == 0 {
+			break
+		}
+	}
+	return found, nil
+}
+
+// matchesTerms decides on a member's candidate by the text that the page shows for it.
+// It keeps a proposal whose changes it cannot fetch, because they may match.
+func (c *Console) matchesTerms(ctx context.Context, result *client.Result, view entryView, foldedTerms []string) bool {
+	if view.MatchesAll(foldedTerms, string(view.Use)) {
+		return true
+	}
+	if result.Entry.Request.Kind != certificate.RequestGovernance {
+		return false
+	}
+	diff, err := c.fetchDiff(ctx, result, view.Outcome == certificate.OutcomePending.String())
+	return err != nil || view.MatchesAll(foldedTerms, diff)
+}
+
+// describeResults returns a view of each result with its request's current state.
+func (c *Console) describeResults(ctx context.Context, results []*client.Result) []entryView {
+	ctx, cancel := context.WithTimeout(ctx, historyTimeout)
+	defer cancel()
+	views := newEntryViews(results)
+	var open []*client.Result
+	for i, result := range results {
+		if view, isCached := c.finalViews.Get(result.Certificate.Index); isCached {
+			views[i] = view
+		} else if hasHistory(result.Entry) {
+			open = append(open, result)
+		}
+	}
+	histories, _ := c.client.GetHistories(ctx, c.signer, open) // a view without its history says so
+	for i, history := range histories {
+		view := c.newCurrentView(open[i], history)
+		if views[slices.Index(results, open[i])] = view; history != nil && history.IsFinal() {
+			c.finalViews.Add(open[i].Certificate.Index, view)
+		}
+	}
+	return views
+}

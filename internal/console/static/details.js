@@ -1,0 +1,110 @@
+import { fetchJSON, repeatWhileVisible } from "./api.js";
+import { createElement, createField, createProse, createSpan, findElement, formatNumber, renderIfChanged, setFocusKey, setText } from "./dom.js";
+import { createCommand, createEntryButton, createStatus } from "./entries.js";
+import { getParameter, setParameters, watchParameters } from "./location.js";
+
+const dialog = findElement("details");
+
+// The entry that the dialog shows. A response for an earlier one is dropped.
+let shown = { index: "" };
+
+const createTerms = (fields) => Object.entries(fields).filter(([, value]) => value)
+  .flatMap(([name, value]) => [createElement("dt", {}, name), createElement("dd", {}, value)]);
+
+function describeStep(step, stepIndex) {
+  const actions = { review: `reviewed: ${step.parameters}`, cancel: "cancelled", redeem: "redeemed", revoke: "revoked" };
+  if (actions[step.kind]) return `${step.principal} ${actions[step.kind]}`;
+  if (stepIndex > 0) return `${step.outcome}: ${step.reason}`;
+  return `${step.principal} requested; ${step.requirements ? `needs ${step.requirements}` : step.outcome}`;
+}
+
+function createHistory(entry) {
+  const steps = entry.history.map((step, stepIndex) => {
+    const isRepetition = stepIndex > 0 && step.id === entry.history[0].id && step.principal === entry.history[0].principal;
+    return createElement("li", {}, createEntryButton(step), createSpan("muted", ` ${step.time} `), describeStep(step, stepIndex),
+      !isRepetition && createProse(step.justification));
+  });
+  const next = entry.remaining ? `still needs ${entry.remaining}` : { unused: "not used yet", expired: "expired unused" }[entry.use];
+  return createElement("ol", {}, ...steps, next && createElement("li", { className: "muted" }, next));
+}
+
+function createDiff(text) {
+  const findClass = (line) => /^[A-Z ]+ (admin|auditor): /.test(line) ? "gain" : { "    +": "good", "    -": "bad", "    ~": "warning" }[line.slice(0, 5)] ?? "";
+  const lines = text.trimEnd().split("\n").map((line) => createElement("div", { className: findClass(line) }, createField(line)));
+  const diff = setFocusKey(createElement("pre", { tabIndex: 0 }), "diff");
+  for (const line of lines) diff.append(line); // a large diff has more lines than a call has arguments
+  return diff;
+}
+
+function createFields(entry) {
+  return createTerms({
+    "Status": entry.outcome && createElement("span", {}, createStatus(entry), `: ${entry.reason}`),
+    "Time (UTC)": entry.time,
+    "Principal": entry.principal,
+    "Request ID": entry.id,
+    "Action": createField(entry.action),
+    "Resource": createField(entry.resource),
+    "Parameters": !entry.diff && createField(entry.parameters),
+    "Proposal": entry.diff && createDiff(entry.diff),
+    "Justification": createProse(entry.justification),
+    "Policies": createField(entry.policies),
+    "Reviewers": entry.reviewers,
+    "Effects": createField(entry.effects),
+    "Expires (UTC)": entry.expires_at,
+    "History": entry.history && createHistory(entry),
+    "To approve": entry.review_command && createCommand(entry, "approve"),
+    "To deny": entry.review_command && createCommand(entry, "deny"),
+  });
+}
+
+function createCertificateFields(index, certificate) {
+  const createHashes = (hashes) => createElement("div", {}, ...hashes.map((hash) => createElement("code", {}, hash)));
+  const href = `data:application/octet-stream;base64,${certificate.file}`;
+  return createTerms({
+    "Certificate": createElement("span", {}, "Verified on this machine. ", createElement("a", { href, download: `entry-${index}.cert` }, "Download")),
+    "Signers": `${certificate.signers.length} members: ${certificate.signers.join(", ")}`,
+    "Signed header": `height ${formatNumber(certificate.height)}, log size ${formatNumber(certificate.log_size)}`,
+    "Log root": createHashes([certificate.root]),
+    "Inclusion proof": createHashes(certificate.proof ?? []),
+  });
+}
+
+async function updateDetails() {
+  const current = shown;
+  if (!current.index) return;
+  const { certificate, ...entry } = await fetchJSON(`api/entries/${encodeURIComponent(current.index)}`).catch((error) => ({ errors: [error.message] }));
+  if (current !== shown) return;
+  dialog.ariaBusy = "false";
+  dialog.classList.toggle("has-error", !certificate);
+  setText("details-status", (entry.errors ?? []).join(" "), "bad");
+  if (!certificate) return;
+  renderIfChanged(findElement("details-fields"), entry, () => createFields(entry));
+  // Each response proves the entry under a newer header, and the first proof stays valid.
+  renderIfChanged(findElement("details-certificate"), current.index, () => createCertificateFields(current.index, certificate));
+}
+
+function followLocation() {
+  const index = getParameter("entry");
+  if (index === shown.index) return;
+  const previousIndex = shown.index;
+  shown = { index, openerKey: previousIndex ? shown.openerKey : `#${index}`, openerTable: previousIndex ? shown.openerTable : document.activeElement.closest(".table") };
+  for (const id of ["details-fields", "details-certificate"]) renderIfChanged(findElement(id), null, () => []);
+  if (!index) {
+    dialog.close();
+    // A refresh may have replaced the button to which the browser would return the focus.
+    (shown.openerTable?.querySelector(`[data-focus="${CSS.escape(shown.openerKey)}"]`) ?? shown.openerTable)?.focus();
+    return;
+  }
+  setText("details-title", `Entry #${index}`);
+  setText("details-status", "Loading…", "muted");
+  dialog.ariaBusy = "true";
+  if (!dialog.open) dialog.showModal();
+  updateDetails();
+}
+
+export function startDetails() {
+  findElement("details-close").addEventListener("click", () => dialog.close());
+  dialog.addEventListener("close", () => { if (!dialog.open) setParameters({ entry: "" }); });
+  repeatWhileVisible(2000, updateDetails);
+  watchParameters(followLocation);
+}

@@ -1,0 +1,27 @@
+// The search and the open entry are parameters of the page's URL.
+
+const listeners = [];
+
+export const getParameter = (name) => new URLSearchParams(location.search).get(name) ?? "";
+
+// Returns the page's URL with the given parameters replaced. An empty value removes one.
+export function buildURL(changes) {
+  const url = new URL(location.href);
+  for (const [name, value] of Object.entries(changes)) {
+    if (value) url.searchParams.set(name, value);
+    else url.searchParams.delete(name);
+  }
+  return url.href;
+}
+
+export function setParameters(changes) {
+  if (buildURL(changes) !== location.href) history.pushState(null, "", buildURL(changes));
+  for (const listener of listeners) listener();
+}
+
+// Calls listener now, and whenever the parameters may have changed.
+export function watchParameters(listener) {
+  listeners.push(listener);
+  addEventListener("popstate", listener);
+  listener();
+}
