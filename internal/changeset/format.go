@@ -29,7 +29,14 @@ func Summarize(proposal *certificate.Request) string {
 	case len(changes) == 1:
 		return FormatChange(&changes[0])
 	}
-	return fmt.Sprintf("%d changes, starting with %s", len(changes), FormatChange(&changes[0]))
+	var marks []string
+	for _, change := range chainPrevious(changes) {
+		for _, gain := range listGains(&change) {
+			marks = append(marks, " ["+gain.formatMark()+"]")
+		}
+	}
+	slices.Sort(marks)
+	return fmt.Sprintf("%d changes%s, starting with %s", len(changes), strings.Join(slices.Compact(marks), ""), FormatChange(&changes[0]))
 }
 
 // FormatChange shows change on one line, as its difference from change.Previous

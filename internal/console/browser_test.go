@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	cdpbrowser "github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/chromedp"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -94,6 +95,19 @@ func (b browser) search(query string) {
 func (b browser) waitUntil(expression string) {
 	b.t.Helper()
 	require.WaitUntil(b.t, time.Minute, expression, func() bool { return b.evaluate(expression) == "true" })
+}
+
+// downloadFile clicks the link that selector matches, and returns the file that the browser saves as name.
+func (b browser) downloadFile(selector, name string) (data []byte) {
+	b.t.Helper()
+	directory := b.t.TempDir()
+	require.Value(chromedp.CallBrowser(b.ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: directory}))
+	b.runActions(chromedp.Click(selector))
+	require.WaitUntil(b.t, time.Minute, "the browser has saved "+name, func() bool {
+		data, _ = os.ReadFile(filepath.Join(directory, name))
+		return len(data) > 0
+	})
+	return data
 }
 
 // checkLayout fails if anything needs horizontal scrolling. It saves a screenshot

@@ -1,7 +1,6 @@
 package console
 
 import (
-	"encoding/base64"
 	"fmt"
 	"net/url"
 	"strings"
@@ -70,9 +69,9 @@ func TestRequestHistoryInChromium(t *testing.T) {
 		b.checkLayout("redeemed")
 
 		// The signers are those of the file.
-		_, encoded, _ := strings.Cut(b.evaluate("document.querySelector('#details a').href"), ",")
-		downloaded := require.Value(certificate.ParseCertificate(require.Value(base64.StdEncoding.DecodeString(encoded))))
-		b.waitForText("#details-certificate", downloaded.Header.Root.String(), fmt.Sprintf("height %d,", downloaded.Header.Height))
+		downloaded := require.Value(certificate.ParseCertificate(b.downloadFile("#details a", "entry-"+formatIndex(pending)[1:]+".cert")))
+		b.waitForText("#details-certificate", "the outcome pending", fmt.Sprintf("height %d,", downloaded.Header.Height),
+			strings.NewReplacer("[", "members: ", " ", ", ", "]", "\n").Replace(fmt.Sprint(downloaded.QC.Signers)))
 
 		// The pending entry is no longer shown as pending.
 		b.runActions(chromedp.KeyEvent(kb.Escape))
@@ -102,6 +101,7 @@ func TestSearchInChromium(t *testing.T) {
 		pageURL, _ := startConsole(t, council, "auditor-0")
 		b.runActions(chromedp.Navigate(pageURL))
 		b.waitForRows(revocation, revoked, denied, early)
+		b.waitForText("#pending", "No request that you may read awaits review")
 
 		for query, expected := range map[string][]*client.Result{
 			"ZÜRICH": {early}, `{"PERCENT":37}`: {early}, "Unused": {early}, "Denied": {denied}, "floodgate revoked": {revoked},
@@ -212,7 +212,7 @@ func TestPastMembershipChangeAndSuspendedReaderInChromium(t *testing.T) {
 			certificate.Change{Kind: certificate.ChangePutPrincipal, Name: "eng-0002", Roles: []string{"admin"}, Previous: &certificate.Previous{Exists: true, Roles: []string{"engineer"}}})
 		pageURL, _ := startConsole(t, council, "auditor-0")
 		b.runActions(chromedp.Navigate(pageURL + "?query=gains+admin"))
-		b.waitForText("#decisions", "set-membership")
+		b.waitForText("#decisions", "2 changes [GAINS admin], starting with set-membership")
 		b.runActions(chromedp.Click("#decisions button"))
 		if diff := b.waitForText("#details pre", "- member 6", `GAINS admin: "eng-0002"`); strings.Contains(diff, "+ member") {
 			t.Errorf("the removal of one member is shown as %s", diff)

@@ -3,7 +3,6 @@ package console
 import (
 	"context"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -17,7 +16,7 @@ const historyTimeout = readTimeout / 2
 // listPending lists first the requests that wait for the reader.
 func (c *Console) listPending(request *http.Request) (any, error) {
 	histories, err := c.client.ListPendingHistories(request.Context(), c.signer)
-	var waiting, others []entryView
+	waiting, others := []entryView{}, []entryView{}
 	for _, history := range histories {
 		if view := c.newCurrentView(history.Current, history); history.AwaitsSigner {
 			waiting = append(waiting, view)
@@ -25,7 +24,7 @@ func (c *Console) listPending(request *http.Request) (any, error) {
 			others = append(others, view)
 		}
 	}
-	return slices.Concat([]entryView{}, waiting, others), err
+	return append(waiting, others...), err
 }
 
 // detailsView is one entry with its proof, and the history of the request that it holds or cites.
@@ -40,6 +39,8 @@ type detailsView struct {
 
 // certificateView holds the file with its fields: a second proof of the entry could have other signers.
 type certificateView struct {
+	// Outcome is the one that the file proves, which a later entry may have replaced.
+	Outcome string `json:"outcome"`
 	Signers []int              `json:"signers"`
 	Height  uint64             `json:"height"`
 	LogSize uint64             `json:"log_size"`
@@ -67,6 +68,7 @@ func (c *Console) describeEntry(request *http.Request) (any, error) {
 		return nil, err
 	}
 	view := &detailsView{entryView: newEntryView(result), Certificate: newCertificateView(result.Certificate)}
+	view.Certificate.Outcome = view.Outcome
 	if result.Entry.Request == nil {
 		return view, nil
 	}

@@ -20,7 +20,7 @@ export async function fetchJSON(path, timeoutMilliseconds = DEFAULT_TIMEOUT_MILL
 export async function repeatWhileVisible(intervalMilliseconds, update, slowdownFactor = 3) {
   for (;;) {
     const startedAt = performance.now();
-    if (!document.hidden) await update();
+    if (!document.hidden) await update().catch(reportError);
     const delay = Math.max(intervalMilliseconds, slowdownFactor * (performance.now() - startedAt));
     await new Promise((resolve) => setTimeout(resolve, delay));
   }

@@ -20,7 +20,8 @@ function describeStep(step, stepIndex) {
 
 function createHistory(entry) {
   const steps = entry.history.map((step, stepIndex) => {
-    const isRepetition = stepIndex > 0 && step.id === entry.history[0].id && step.principal === entry.history[0].principal;
+    // A decision repeats its request's justification, and the fields above show the entry's own.
+    const isRepetition = [entry, ...entry.history.slice(0, stepIndex)].some((other) => other.id === step.id && other.principal === step.principal);
     return createElement("li", {}, createEntryButton(step), createSpan("muted", ` ${step.time} `), describeStep(step, stepIndex),
       !isRepetition && createProse(step.justification));
   });
@@ -61,7 +62,7 @@ function createCertificateFields(index, certificate) {
   const createHashes = (hashes) => createElement("div", {}, ...hashes.map((hash) => createElement("code", {}, hash)));
   const href = `data:application/octet-stream;base64,${certificate.file}`;
   return createTerms({
-    "Certificate": createElement("span", {}, "Verified on this machine. ", createElement("a", { href, download: `entry-${index}.cert` }, "Download")),
+    "Certificate": createElement("span", {}, `Verified on this machine${certificate.outcome && `; it proves the outcome ${certificate.outcome}`}. `, createElement("a", { href, download: `entry-${index}.cert` }, "Download")),
     "Signers": `${certificate.signers.length} members: ${certificate.signers.join(", ")}`,
     "Signed header": `height ${formatNumber(certificate.height)}, log size ${formatNumber(certificate.log_size)}`,
     "Log root": createHashes([certificate.root]),

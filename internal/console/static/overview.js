@@ -66,7 +66,7 @@ export function renderOverview(overview) {
   setText("council", `${overview.name} · ${overview.council_id.slice(0, 12)}`);
   setText("reader", `Reading as ${overview.principal}`);
   renderProgress(overview);
-  if (overview.reader_error) renderMembersUnknown("needs a key that members accept");
+  if (overview.reader_error) renderMembersUnknown("members tell their state only to an active key");
   else renderHealth(overview);
   renderIfChanged(findElement("sites"), overview.sites, () => overview.sites.map(createSite));
   renderPlots(overview.samples);
