@@ -32,8 +32,10 @@ type browser struct {
 }
 
 // startBrowser skips the test if there is no Chromium, unless BULWARK_TEST_CHROMIUM names one.
+// It makes the test parallel, since most of its time is spent waiting for the page's timers.
 func startBrowser(t *testing.T) browser {
 	t.Helper()
+	t.Parallel()
 	path, err := exec.LookPath(cmp.Or(os.Getenv("BULWARK_TEST_CHROMIUM"), "chromium"))
 	if err != nil && os.Getenv("BULWARK_TEST_CHROMIUM") == "" {
 		t.Skip("chromium is not on PATH, and BULWARK_TEST_CHROMIUM is not set")
@@ -131,6 +133,7 @@ func (b browser) checkLayout(name string) {
 
 // runAtBothWidths runs test in a desktop's window and in a phone's.
 func runAtBothWidths(t *testing.T, test func(*testing.T, browser)) {
+	t.Parallel()
 	for name, width := range map[string]int64{"desktop": 1280, "phone": 390} {
 		t.Run(name, func(t *testing.T) {
 			b := startBrowser(t)

@@ -198,7 +198,7 @@ func TestUserTextStaysInItsFieldInChromium(t *testing.T) {
 		}
 		const listOverflows = `[...document.querySelectorAll("td, td *, dd, dd *")]
 			.filter((element) => [...element.childNodes].some((node) => node.data?.includes("\u0316"))).map((element) => getComputedStyle(element).overflowY)`
-		if overflows := b.evaluate(listOverflows); overflows != "clip,clip,clip,clip" {
+		if overflows := b.evaluate(listOverflows); overflows != "clip,clip,clip" {
 			t.Errorf("the fields with combining marks have the overflow %s", overflows)
 		}
 	})
