@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/mempool"
+	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/state"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
@@ -248,7 +248,7 @@ func explainError(err error) *bulwarkv1.Refusal {
 		reason = bulwarkv1.Reason_REASON_UNKNOWN_PRINCIPAL
 	case errors.Is(err, state.ErrExpired):
 		reason = bulwarkv1.Reason_REASON_EXPIRED
-	case errors.Is(err, consensus.ErrNotReady):
+	case errors.Is(err, replica.ErrNotReady):
 		reason = bulwarkv1.Reason_REASON_NOT_READY
 	}
 	return bulwarkv1.NewRefusal(reason, "%v", err)

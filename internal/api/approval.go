@@ -5,14 +5,14 @@ import (
 	"fmt"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/mempool"
+	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 // errApprovalNotProven lets the client retry a request that a later attempt, or
 // another member, can prove.
-var errApprovalNotProven = fmt.Errorf("%w: this member cannot prove the approval under the current membership yet", consensus.ErrNotReady)
+var errApprovalNotProven = fmt.Errorf("%w: this member cannot prove the approval under the current membership yet", replica.ErrNotReady)
 
 // proveApproval handles a redemption or a revocation whose signature is valid,
 // and whose certificate failed with staleErr because another membership signed

@@ -25,10 +25,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/logstore"
 	"github.com/bulwark-council/bulwark/internal/pinning"
 	"github.com/bulwark-council/bulwark/internal/readtoken"
+	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/state"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
@@ -48,7 +48,7 @@ type Backend interface {
 	// Submit asks for authenticated inputs to be ordered. The result comes later,
 	// through Server.Resolve or Server.Refuse.
 	Submit([]*state.Input)
-	Status() consensus.Status
+	Status() replica.Status
 }
 
 // Config holds what a Server needs. The fields from Logger on are optional.

@@ -139,3 +139,21 @@ func AddHashes[Hash ~[32]byte](builder *cryptobyte.Builder, hashes []Hash) {
 func ReadHashes[Hash ~[32]byte](input *cryptobyte.String, out *[]Hash, maxCount int) bool {
 	return ReadList(input, out, maxCount, func(hash *Hash, input *cryptobyte.String) bool { return input.CopyBytes((*hash)[:]) })
 }
+
+// AddOptional writes a presence byte, and then value unless it is nil.
+func AddOptional[T any](builder *cryptobyte.Builder, value *T, write func(*T, *cryptobyte.Builder)) {
+	AddBool(builder, value != nil)
+	if value != nil {
+		write(value, builder)
+	}
+}
+
+// ReadOptional is the inverse of AddOptional.
+func ReadOptional[T any](input *cryptobyte.String, out **T, read func(*T, *cryptobyte.String) bool) bool {
+	var present bool
+	if ok := ReadBool(input, &present); !ok || !present {
+		return ok
+	}
+	*out = new(T)
+	return read(*out, input)
+}

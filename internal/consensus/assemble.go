@@ -9,7 +9,7 @@ import (
 
 // assembleQC verifies votes for hash until a quorum is valid, and returns their QC,
 // or nil if there are too few. It discards invalid votes.
-func (r *Replica) assembleQC(slots []*heldStatement, hash certificate.Hash) *certificate.QC {
+func (c *Core) assembleQC(slots []*heldStatement, hash certificate.Hash) *certificate.QC {
 	var verified, unverified []*heldStatement
 	for _, held := range slots {
 		switch {
@@ -20,13 +20,13 @@ func (r *Replica) assembleQC(slots []*heldStatement, hash certificate.Hash) *cer
 			unverified = append(unverified, held)
 		}
 	}
-	quorumSize := r.epoch.membership.QuorumSize()
+	quorumSize := c.epoch.membership.QuorumSize()
 	for len(verified) < quorumSize {
 		count := min(quorumSize-len(verified), len(unverified))
 		if count == 0 {
 			return nil
 		}
-		verified = append(verified, r.verifyVotes(slots, unverified[:count])...)
+		verified = append(verified, c.verifyVotes(slots, unverified[:count])...)
 		unverified = unverified[count:]
 	}
 	votes := verified[:quorumSize]
@@ -42,19 +42,19 @@ func (r *Replica) assembleQC(slots []*heldStatement, hash certificate.Hash) *cer
 }
 
 // verifyVotes verifies matching votes in one batch, and returns the good ones.
-func (r *Replica) verifyVotes(slots, votes []*heldStatement) (valid []*heldStatement) {
-	members, message := r.epoch.membership.Members(), votes[0].SigningBytes(r.councilID)
+func (c *Core) verifyVotes(slots, votes []*heldStatement) (valid []*heldStatement) {
+	members, message := c.epoch.membership.Members(), votes[0].SigningBytes(c.councilID)
 	checks := make([]certificate.SignatureCheck, len(votes))
 	for i, vote := range votes {
-		checks[i] = certificate.SignatureCheck{Key: members[r.epoch.positions[vote.Signer]].SigningKey, Message: message, Signature: vote.Signature}
+		checks[i] = certificate.SignatureCheck{Key: members[c.epoch.positions[vote.Signer]].SigningKey, Message: message, Signature: vote.Signature}
 	}
-	for i, isValid := range r.verify(checks) {
+	for i, isValid := range c.verify(checks) {
 		if vote := votes[i]; isValid {
 			vote.isVerified = true
 			valid = append(valid, vote)
 		} else {
-			slots[r.epoch.positions[vote.Signer]] = nil
-			r.penalize(r.getPeer(vote.source), "invalid vote signature")
+			slots[c.epoch.positions[vote.Signer]] = nil
+			c.penalize(c.getPeer(vote.source), "invalid vote signature")
 		}
 	}
 	return valid

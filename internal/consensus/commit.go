@@ -17,71 +17,70 @@ func blockIDOf(statement *certificate.Statement) signer.BlockID {
 
 // sendCommitVotes votes on every prepare QC in height order. Voting only on the
 // highest would let members pick different heights, so that none gets a quorum.
-func (r *Replica) sendCommitVotes() {
-	for len(r.view.prepareQCs) > 0 {
-		qc := r.view.prepareQCs[0]
-		if qc.Height > r.tree.root.block.Height && r.signer.CanCommit(qc) {
-			chain, err := r.executeChain(blockIDOf(&qc.Statement))
+func (c *Core) sendCommitVotes() {
+	for len(c.view.prepareQCs) > 0 {
+		qc := c.view.prepareQCs[0]
+		if qc.Height > c.tree.root.block.Height && c.signer.CanCommit(qc) {
+			chain, err := c.executeChain(blockIDOf(&qc.Statement))
 			if err != nil {
 				return
 			}
-			r.storeChain(chain)
-			r.mustSign(r.signer.SignCommit(qc))
-			r.noteSignature()
+			c.storeChain(chain)
+			c.mustSign(c.signer.SignCommit(qc))
 		}
-		r.view.prepareQCs = r.view.prepareQCs[1:]
+		c.view.prepareQCs = c.view.prepareQCs[1:]
 	}
 }
 
 // commitCertifiedBlocks applies each commit QC whose blocks are available.
-func (r *Replica) commitCertifiedBlocks() {
-	for len(r.commitQCs) > 0 && r.failure == nil {
-		qc := r.commitQCs[0]
-		chain, err := r.executeChain(blockIDOf(&qc.Statement))
+func (c *Core) commitCertifiedBlocks() {
+	for len(c.commitQCs) > 0 && c.failure == nil {
+		qc := c.commitQCs[0]
+		chain, err := c.executeChain(blockIDOf(&qc.Statement))
 		if errors.Is(err, errUnavailable) {
 			return
 		}
 		if err != nil {
-			r.fail(fmt.Errorf("a quorum committed a block that this member rejects; check that all members run the same release: %w", err))
+			c.fail(fmt.Errorf("a quorum committed a block that this member rejects; check that all members run the same release: %w", err))
 			return
 		}
-		r.commitQCs = r.commitQCs[1:]
-		r.commit(chain, qc)
+		c.commitQCs = c.commitQCs[1:]
+		c.commit(chain, qc)
 	}
 }
 
-func (r *Replica) commit(chain []*blockNode, qc *certificate.QC) {
-	commit := &Commit{QC: qc, Membership: r.epoch.membership}
+func (c *Core) commit(chain []*blockNode, qc *certificate.QC) {
+	commit := &Commit{QC: qc, Membership: c.epoch.membership}
 	for _, node := range chain {
-		commit.Blocks = append(commit.Blocks, node.block)
+		commit.Blocks, commit.ArrivalTimes = append(commit.Blocks, node.block), append(commit.ArrivalTimes, node.arrivedAt)
 		commit.Ordered = append(commit.Ordered, node.layer.Ordered()...)
 	}
-	if err := r.store.Append(commit.Blocks, qc); err != nil {
-		r.fail(fmt.Errorf("append height %d to the log: %w", qc.Height, err))
+	if c.IsVoting() {
+		c.storeChain(chain) // so that the WAL has no gap above the durable log
+	}
+	if err := c.host.Append(commit); err != nil {
+		c.fail(fmt.Errorf("append height %d to the log: %w", qc.Height, err))
 		return
 	}
 	for _, node := range chain {
-		r.machine.Commit(node.layer)
-		r.evidence.ObserveCommit(&node.block.Header, node.hash)
-		r.host.ObserveLatency(StageCommit, r.now-node.arrivedAt)
-		r.proposer.observeCommitLatency(r.now - node.arrivedAt)
+		c.machine.Commit(node.layer)
+		c.evidence.ObserveCommit(&node.block.Header, node.hash)
 	}
-	previousHeight := r.tree.root.block.Height
-	r.tree.commit(chain)
-	r.epoch.commitQC = qc
-	r.signer.StoreCommitQC(qc)
-	r.host.Commit(commit)
+	previousHeight := c.tree.root.block.Height
+	c.tree.commit(chain)
+	c.epoch.commitQC = qc
+	c.signer.StoreCommitQC(qc)
+	if base, _ := c.findBase(); qc.View == c.view.number && qc.Height > base.Height {
+		c.view.hasCommitted = true
+	}
+	c.refreshConvictions()
+	c.host.ObserveCommit(commit)
 
-	header := &r.tree.root.block.Header
-	r.clock.Confirm(r.reading, header.Time)
-	r.finishRequests(commit.Ordered)
-	r.noteCommit(qc)
-	r.noteService(chain)
-	r.refreshConvictions()
+	header := &c.tree.root.block.Header
 	if header.Sealed {
-		r.enterEpoch(header)
+		c.enterEpoch(header)
 	}
 	if header.Height/pruneInterval != previousHeight/pruneInterval {
-		r.pruneRounds()
+		c.pruneRounds()
 	}
 }

@@ -1,12 +1,10 @@
 package consensus
 
 import (
-	"errors"
 	"log/slog"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/logstore"
 	"github.com/bulwark-council/bulwark/internal/signer"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
@@ -14,88 +12,78 @@ import (
 
 // Limits on blocks and on the heights that a member handles.
 const (
-	// voteWindow is how far above its committed height a member votes.
-	voteWindow = 32
+	// VoteWindow is how far above its committed height a member votes.
+	VoteWindow = 32
 	// receiveWindow is how far above it a member keeps proposals and votes.
-	receiveWindow = 2 * voteWindow
-	// historyWindow is how far below it a member keeps votes, as evidence, and
-	// blocks, for lagging peers. A member further behind uses bulk catch-up.
-	historyWindow = 128
+	receiveWindow = 2 * VoteWindow
+	// HistoryWindow is how far below it a member keeps blocks for lagging peers.
+	HistoryWindow = 128
 
-	// A leader stops filling a block at targetBlockBytes of inputs. Voters allow
-	// maxBlockBytes, which adds the last input, outcomes and system entries.
-	targetBlockBytes = 768 << 10
-	maxBlockBytes    = 3 << 20
+	// MaxCostInFlight is the cost of uncommitted blocks at which a member votes for no
+	// further one. It bounds what a Byzantine leader can leave for its successor to fetch.
+	MaxCostInFlight = 3 * state.MaxBlockCost
+	// maxBlockBytes adds the last input, outcomes and system entries to state.MaxBlockSize.
+	maxBlockBytes = 3 << 20
 )
 
-// ErrNotReady means that the member is not voting, so it takes no requests.
-var ErrNotReady = errors.New("member is catching up or observing; try another member")
-
-// Host carries out a Replica's effects. Its methods must not block, and must
-// not call the Replica.
+// Host is what a Core needs from its caller. Its methods must not block, and may
+// call only the Core's methods that change nothing.
 type Host interface {
-	// Send delivers a message directly to one peer, or loses it.
-	Send(to certificate.MemberID, message wire.Message)
-	// Multicast is Send to each of several peers.
-	Multicast(to []certificate.MemberID, message wire.Message)
-	// Broadcast delivers a message to every peer, by any route, or loses it.
-	Broadcast(message wire.Message)
-	// StartPreverify asks the host to run state.Machine.Preverify on the block's entries,
-	// and then to call FinishPreverify. If it declines, the replica verifies them itself.
-	StartPreverify(block *certificate.Block) (isStarted bool)
-	// Commit reports blocks that are now in the log store and the state machine.
-	Commit(commit *Commit)
-	// Refuse reports that a submitted input will not be ordered through this member.
-	Refuse(input *state.Input, err error)
-	// StartBulkSync asks the host to catch up. The host owns the log store and
-	// the state machine from the return of Advance until it calls FinishBulkSync.
-	StartBulkSync()
-	// StartQCLookup asks the host to read the stored commit QC of a height, and then to
-	// call FinishQCLookup. One lookup is in flight at a time.
-	StartQCLookup(height uint64)
-	// ObserveLatency reports the duration of one stage for one block or input.
-	ObserveLatency(stage Stage, duration time.Duration)
+	// ReadClocks returns the monotonic time, with which blocks are stamped on arrival, and the council time.
+	ReadClocks() (time.Duration, certificate.Timestamp)
+	// OrderLeaders returns the leaders of views 0, 1, ... of the epoch after seal. The order then repeats.
+	OrderLeaders(membership *certificate.Membership, seal *certificate.Header) []certificate.MemberID
+	// IsBehindPeers reports that an honest peer claims a later epoch, or a log that is VoteWindow longer.
+	IsBehindPeers() bool
+	// MayRejoinSeal reports whether the member votes now for a new block that holds a rejoin.
+	MayRejoinSeal() bool
+
+	// Penalize reports a message that no honest member sends. IsIgnoring then holds for a while.
+	Penalize(peer certificate.MemberID, cause string)
+	IsIgnoring(peer certificate.MemberID) bool
+	// AcceptsEntries reports whether the entries of a proposal from peer, which is not the leader, are taken.
+	AcceptsEntries(peer certificate.MemberID) bool
+	// RejectEntries reports that entries which peer passed on did not match their header.
+	RejectEntries(peer certificate.MemberID)
+	// StartPreverify asks for state.Machine.Preverify of the block's entries, and then for
+	// a call of FinishPreverify. At most MaxPreverifyCount are in flight.
+	StartPreverify(block *certificate.Block)
+
+	// ObserveProposal reports a proposal whose vote is verified. isNew is false if its block was already held.
+	ObserveProposal(from certificate.MemberID, proposal *wire.Proposal, isNew bool)
+	// ObserveQC reports a verified QC that the member did not have.
+	ObserveQC(qc *certificate.QC)
+	// ObserveExecution reports a valid block that the member has built or executed.
+	ObserveExecution(layer *state.Layer, proposer certificate.MemberID)
+	// ObserveView reports that the view changed. isNewEpoch is true for the first view after a seal.
+	ObserveView(isNewEpoch bool)
+	// Append adds blocks to the log, before the state machine applies them. An error is final.
+	Append(commit *Commit) error
+	// ObserveCommit reports blocks that are now in the log and the state machine.
+	ObserveCommit(commit *Commit)
 }
 
 // Commit is a run of consecutive blocks of one epoch, finalized by one QC.
 type Commit struct {
 	Blocks []*certificate.Block
-	QC     *certificate.QC
+	// ArrivalTimes has the monotonic time at which each block reached this member.
+	ArrivalTimes []time.Duration
+	QC           *certificate.QC
 	// Membership is the one that voted on the blocks.
 	Membership *certificate.Membership
 	Ordered    []state.Ordered
 }
 
-// Stage names a part of a request's latency.
-type Stage string
-
-// The stages, as one member sees them.
-const (
-	// StageOrder runs from admission of an input to the proposal that holds it.
-	StageOrder Stage = "order"
-	// StageVote covers verification, execution and fsync before a vote's release.
-	StageVote Stage = "vote"
-	// StagePrepare runs from the arrival of a block to its prepare QC.
-	StagePrepare Stage = "prepare"
-	// StageCommit runs from the arrival of a block to its commit.
-	StageCommit Stage = "commit"
-	// StageRequest runs from admission of an input to its commit.
-	StageRequest Stage = "request"
-)
-
-// Config holds what a Replica is made of. Store and Machine must be at the
-// same height.
+// Config holds what a Core is made of.
 type Config struct {
 	CouncilID certificate.Hash
 	Self      certificate.MemberID
 	// Nonce must be random and new for each process.
 	Nonce   certificate.Hash
-	Store   *logstore.Store
 	Machine *state.Machine
 	// Signer and Stored are the results of signer.Open.
 	Signer *signer.Signer
 	Stored *signer.Stored
-	Host   Host
 	Logger *slog.Logger
 	// Verify checks members' signatures. It is certificate.VerifyBatch, or a
 	// function with the same results.

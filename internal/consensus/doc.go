@@ -1,13 +1,12 @@
-// Package consensus is the deterministic core of a member: pipelined PBFT with
-// a stable leader, view changes, epochs, recovery and evidence.
+// Package consensus is the voting core of a member: pipelined PBFT with a stable
+// leader, view changes, epochs, the rollback check and evidence.
 //
-// A Replica has no goroutine, clock, socket or file of its own. Its caller
-// reports events (Receive, Submit, SetConnected, and the Finish methods)
-// and then calls Advance, which acts on them and may return a WAL batch to
-// write. The caller also calls Advance at Deadline. Effects go to a Host. The
-// same events at the same times always give the same effects.
+// A Core has no goroutine, timer, socket, disk or log store, and decides nothing
+// by how long it has waited. Its caller reports messages and then calls Settle and
+// Vote. The caller chooses when to change the view and when to propose, and carries
+// the signatures that package signer releases. No choice of the caller can break safety.
 //
-// Event handlers only validate and record. Advance derives every vote from the
+// Receive only validates and records. Vote derives every signature from the
 // recorded state, so the order in which messages arrive does not matter, and a
 // restarted member needs no separate path to resume.
 //
@@ -18,8 +17,10 @@
 //     with its uncommitted ancestors first.
 //  3. A QC, new view or block is used or passed on only after it is verified.
 //  4. Peer input never panics, and the memory that it can occupy is bounded.
-//  5. The log store holds the QC that sealed an epoch durably before the member
-//     signs anything in the next one.
+//  5. The QC that sealed an epoch is durable before the member signs anything in the next one.
+//  6. Between two calls of Settle, a Core executes blocks of less than twice
+//     state.MaxBlockCost, and leaves their client signatures to its Host.
+//  7. A block that a QC vouches for stays cached until its height is committed.
 //
 // docs/protocol.md describes the protocol.
 package consensus

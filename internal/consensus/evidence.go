@@ -2,33 +2,31 @@ package consensus
 
 import (
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/clock"
-	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/evidence"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 // This file connects package evidence to the messages and the log. No rule of
 // voting depends on it.
 
-func (r *Replica) isAccused(id certificate.MemberID) bool {
-	return r.evidence.Proof(id) != nil || r.getPeer(id).isConvicted
-}
+// Evidence returns the detector, from which the caller takes gossip, lookups and proofs.
+func (c *Core) Evidence() *evidence.Detector { return c.evidence }
 
-// ReportEvidence gets verified evidence that was found outside consensus logged.
-func (r *Replica) ReportEvidence(now clock.Reading, evidence *certificate.Evidence) {
-	r.setTime(now)
-	r.evidence.AddProof(evidence)
+// IsConvicted reports whether the log holds evidence against a member's key.
+func (c *Core) IsConvicted(id certificate.MemberID) bool { return c.getPeer(id).isConvicted }
+
+// IsAccused reports whether this member or the log holds evidence against a member's key.
+func (c *Core) IsAccused(id certificate.MemberID) bool {
+	return c.evidence.Proof(id) != nil || c.IsConvicted(id)
 }
 
 // observeMessage shows the detector every statement of a peer's message, whatever
 // its view or age. It runs after consensus, so what consensus verified is a duplicate.
-func (r *Replica) observeMessage(sender *peer, message wire.Message) {
-	if r.fetcher.isBulkSyncing {
-		return // nothing would settle
-	}
+func (c *Core) observeMessage(sender *peer, message wire.Message) {
+	now := c.getNow()
 	observe := func(statements ...certificate.SignedStatement) {
 		for i := range statements {
-			r.evidence.Observe(r.now, sender.id, &statements[i])
+			c.evidence.Observe(now, sender.id, &statements[i])
 		}
 	}
 	switch message := message.(type) {
@@ -44,35 +42,13 @@ func (r *Replica) observeMessage(sender *peer, message wire.Message) {
 	case *wire.Cosignature:
 		observe(message.SignedStatement)
 	case *wire.Gossip:
-		r.evidence.ObserveGossip(r.now, sender.id, message.Statements)
+		c.evidence.ObserveGossip(now, sender.id, message.Statements)
 	}
 }
 
-// flushGossip carries out what the detector asks for.
-func (r *Replica) flushGossip() {
-	if statements := r.evidence.TakeGossip(r.now); len(statements) > 0 {
-		r.host.Broadcast(&wire.Gossip{Statements: statements})
-	}
-	if height, found := r.evidence.TakeLookup(); found {
-		r.host.StartQCLookup(height)
-	}
-}
-
-// FinishQCLookup reports the result of Host.StartQCLookup. qc is nil if none is stored.
-func (r *Replica) FinishQCLookup(qc *certificate.QC) { r.evidence.FinishLookup(qc) }
-
-// submitEvidence forwards each proof until it is logged or proves unusable.
-func (r *Replica) submitEvidence() {
-	for _, member := range r.epoch.membership.Members() {
-		if proof := r.evidence.Proof(member.ID); proof != nil && r.admit(state.NewEvidenceInput(proof)) != nil {
-			r.evidence.DropProof(member.ID)
-		}
-	}
-}
-
-func (r *Replica) refreshConvictions() {
-	r.evidence.SetMembership(r.machine.Membership(), r.machine.IsConvicted)
-	for _, member := range r.machine.Membership().Members() {
-		r.getPeer(member.ID).isConvicted = r.machine.IsConvicted(member.SigningKey)
+func (c *Core) refreshConvictions() {
+	c.evidence.SetMembership(c.machine.Membership(), c.machine.IsConvicted)
+	for _, member := range c.machine.Membership().Members() {
+		c.getPeer(member.ID).isConvicted = c.machine.IsConvicted(member.SigningKey)
 	}
 }

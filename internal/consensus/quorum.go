@@ -12,14 +12,14 @@ import (
 const minEarlyVoteCount = 4
 
 // checkQuorum schedules round for formQCs if the new vote may complete a quorum.
-// Over a WAN it also does so whenever the unverified votes are as many as the missing
+// With VerifiesEarly it also does so whenever the unverified votes are as many as the missing
 // ones, so that little verification is left when the last vote arrives.
-func (r *Replica) checkQuorum(round *round, vote *heldStatement) {
+func (c *Core) checkQuorum(round *round, vote *heldStatement) {
 	phase := phaseOf(vote.Kind)
-	if !isVote(vote.Kind) || vote.Epoch != r.epoch.number || round.qcs[phase] != nil {
+	if !isVote(vote.Kind) || vote.Epoch != c.epoch.number || round.qcs[phase] != nil {
 		return
 	}
-	missingCount, unverifiedCount := r.epoch.membership.QuorumSize(), 0
+	missingCount, unverifiedCount := c.epoch.membership.QuorumSize(), 0
 	for _, held := range round.statements[phase] {
 		if held != nil && held.Hash == vote.Hash {
 			missingCount--
@@ -29,97 +29,96 @@ func (r *Replica) checkQuorum(round *round, vote *heldStatement) {
 		}
 	}
 	isScheduled := round.quorumHashes[phase] != nil
-	isWorthVerifying := !isScheduled && !r.monitor.isSingleSite && unverifiedCount >= max(missingCount, minEarlyVoteCount)
+	isWorthVerifying := !isScheduled && c.VerifiesEarly && unverifiedCount >= max(missingCount, minEarlyVoteCount)
 	if missingCount <= 0 || isWorthVerifying {
 		round.quorumHashes[phase] = &vote.Hash
 		if !isScheduled {
-			r.quorumRounds = append(r.quorumRounds, round)
+			c.quorumRounds = append(c.quorumRounds, round)
 		}
 	}
 }
 
 // formQCs verifies the quorums that have arrived. It starts with the highest
 // commit quorum, which makes every lower one unnecessary.
-func (r *Replica) formQCs() {
-	rounds := r.quorumRounds
-	r.quorumRounds = nil
+func (c *Core) formQCs() {
+	rounds := c.quorumRounds
+	c.quorumRounds = nil
 	slices.SortFunc(rounds, func(a, b *round) int { return b.key.Compare(a.key) })
 	for _, phase := range [...]int{secondPhase, firstPhase} {
 		for _, round := range rounds {
 			hash := round.quorumHashes[phase]
 			round.quorumHashes[phase] = nil
-			if hash == nil || round.qcs[phase] != nil || !r.isQCNeeded(phase, round.key) {
+			if hash == nil || round.qcs[phase] != nil || !c.isQCNeeded(phase, round.key) {
 				continue
 			}
-			if qc := r.assembleQC(round.statements[phase], *hash); qc != nil {
-				r.adoptQC(qc)
+			if qc := c.assembleQC(round.statements[phase], *hash); qc != nil {
+				c.adoptQC(qc)
 			}
 		}
 	}
 }
 
 // isQCNeeded reports whether a QC for a slot would tell this member anything.
-func (r *Replica) isQCNeeded(phase int, key certificate.Rank) bool {
-	if key.Epoch != r.epoch.number || key.View > r.view.number {
-		return key.Epoch == r.epoch.number
+func (c *Core) isQCNeeded(phase int, key certificate.Rank) bool {
+	if key.Epoch != c.epoch.number || key.View > c.view.number {
+		return key.Epoch == c.epoch.number
 	}
-	if round := r.rounds[key]; round != nil && round.qcs[phase] != nil {
+	if round := c.rounds[key]; round != nil && round.qcs[phase] != nil {
 		return false
 	}
-	certified := r.tree.root.block.Height
-	if len(r.commitQCs) > 0 {
-		certified = r.commitQCs[len(r.commitQCs)-1].Height
-	}
+	certified := c.CertifiedHeight()
 	// A QC of this view for the committed block lets a member without the base resume.
-	isFirstOfView := key.View == r.view.number && key.Height == certified && r.view.highestQC == nil
-	return isFirstOfView || key.Height > certified && (phase == secondPhase || key.View == r.view.number)
+	isFirstOfView := key.View == c.view.number && key.Height == certified && c.view.highestQC == nil
+	return isFirstOfView || key.Height > certified && (phase == secondPhase || key.View == c.view.number)
 }
 
-func (r *Replica) receiveQC(sender *peer, qc *certificate.QC) {
+// IsAwaitingQC reports whether the QC for one of this member's votes would tell it anything.
+func (c *Core) IsAwaitingQC(vote *certificate.SignedStatement) bool {
+	return c.IsInView(vote) && c.isQCNeeded(phaseOf(vote.Kind), vote.Rank())
+}
+
+func (c *Core) receiveQC(sender *peer, qc *certificate.QC) {
 	switch {
-	case qc.Epoch == r.epoch.number+1:
+	case qc.Epoch == c.epoch.number+1:
 		sender.deferMessage(&wire.QC{QC: *qc})
-	case isVote(qc.Kind) && r.isQCNeeded(phaseOf(qc.Kind), qc.Rank()) && r.verifyQC(sender, qc):
-		r.adoptQC(qc)
+	case isVote(qc.Kind) && c.isQCNeeded(phaseOf(qc.Kind), qc.Rank()) && c.verifyQC(sender, qc):
+		c.adoptQC(qc)
 	}
 }
 
 // verifyQC checks a QC of the current epoch, and penalizes the sender of a bad one.
-func (r *Replica) verifyQC(sender *peer, qc *certificate.QC) bool {
-	err := qc.VerifyWith(r.verify, r.councilID, r.epoch.membership)
+func (c *Core) verifyQC(sender *peer, qc *certificate.QC) bool {
+	err := qc.VerifyWith(c.verify, c.councilID, c.epoch.membership)
 	if err != nil {
-		r.penalize(sender, err.Error())
+		c.penalize(sender, err.Error())
 	}
 	return err == nil
 }
 
 // adoptQC records a verified QC of the current epoch.
-func (r *Replica) adoptQC(qc *certificate.QC) {
-	if qc.View > r.view.number {
-		r.enterView(qc.View)
+func (c *Core) adoptQC(qc *certificate.QC) {
+	if qc.View > c.view.number {
+		c.EnterView(qc.View)
 	}
-	round, phase := r.getRound(qc.Rank()), phaseOf(qc.Kind)
+	round, phase := c.getRound(qc.Rank()), phaseOf(qc.Kind)
 	round.qcs[phase] = qc
-	r.relayQC(qc)
+	c.host.ObserveQC(qc)
 	for i, id := range qc.Signers {
 		vote := qc.Vote(i)
-		r.getPeer(id).recordOwnStatement(&vote)
-		r.addStatement(round, r.getPeer(r.self), &vote, true)
+		c.getPeer(id).recordOwnStatement(&vote)
+		c.addStatement(round, c.getPeer(c.self), &vote, true)
 	}
-	r.evidence.ObserveQC(r.now, qc)
+	c.evidence.ObserveQC(c.getNow(), qc)
 
-	if qc.View == r.view.number && (r.view.highestQC == nil || qc.Height > r.view.highestQC.Height) {
-		r.view.highestQC = qc
+	if qc.View == c.view.number && (c.view.highestQC == nil || qc.Height > c.view.highestQC.Height) {
+		c.view.highestQC = qc
 	}
 	switch {
-	case qc.Height <= r.tree.root.block.Height:
+	case qc.Height <= c.tree.root.block.Height:
 	case qc.Kind == certificate.KindCommit:
-		r.commitQCs = insertByHeight(r.commitQCs, qc)
-	case qc.View == r.view.number:
-		r.view.prepareQCs = insertByHeight(r.view.prepareQCs, qc)
-		if node := r.tree.nodes[qc.Hash]; node != nil {
-			r.host.ObserveLatency(StagePrepare, r.now-node.arrivedAt)
-		}
+		c.commitQCs = insertByHeight(c.commitQCs, qc)
+	case qc.View == c.view.number:
+		c.view.prepareQCs = insertByHeight(c.view.prepareQCs, qc)
 	}
 }
 
@@ -132,7 +131,7 @@ func insertByHeight(qcs []*certificate.QC, qc *certificate.QC) []*certificate.QC
 	if !found {
 		qcs = slices.Insert(qcs, index, qc)
 	}
-	if len(qcs) > historyWindow {
+	if len(qcs) > HistoryWindow {
 		qcs = slices.Delete(qcs, len(qcs)-2, len(qcs)-1)
 	}
 	return qcs

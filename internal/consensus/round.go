@@ -61,135 +61,135 @@ func roundKeyOf(statement *certificate.Statement) certificate.Rank {
 	return key
 }
 
-func (r *Replica) getRound(key certificate.Rank) *round {
-	found := r.rounds[key]
+func (c *Core) getRound(key certificate.Rank) *round {
+	found := c.rounds[key]
 	if found == nil {
-		memberCount := len(r.epoch.membership.Members())
+		memberCount := len(c.epoch.membership.Members())
 		slots := make([]*heldStatement, phaseCount*memberCount)
 		found = &round{key: key, statements: [phaseCount][]*heldStatement{slots[:memberCount], slots[memberCount:]}}
-		r.rounds[key] = found
+		c.rounds[key] = found
 	}
 	return found
 }
 
-func (r *Replica) findRoundInView(height uint64) *round {
-	return r.rounds[certificate.Rank{Epoch: r.epoch.number, View: r.view.number, Height: height}]
+func (c *Core) findRoundInView(height uint64) *round {
+	return c.rounds[certificate.Rank{Epoch: c.epoch.number, View: c.view.number, Height: height}]
 }
 
 // isRetained reports whether statements for a view of this epoch are kept. The
 // view of the last commit is, because this member may have left it alone.
-func (r *Replica) isRetained(view uint64) bool {
-	return view == r.view.number || view+1 == r.view.number || r.epoch.commitQC != nil && view == r.epoch.commitQC.View
+func (c *Core) isRetained(view uint64) bool {
+	return view == c.view.number || view+1 == c.view.number || c.epoch.commitQC != nil && view == c.epoch.commitQC.View
 }
 
 // admitRound returns the round of a peer's statement, or nil if the statement
 // is malformed or outside the windows.
-func (r *Replica) admitRound(statement *certificate.SignedStatement) *round {
-	if statement.Kind > certificate.KindNewView || r.epoch.positions[statement.Signer] < 0 ||
+func (c *Core) admitRound(statement *certificate.SignedStatement) *round {
+	if statement.Kind > certificate.KindNewView || c.epoch.positions[statement.Signer] < 0 ||
 		isVote(statement.Kind) && statement.Height == 0 {
 		return nil
 	}
 	key := roundKeyOf(&statement.Statement)
-	if found := r.rounds[key]; found != nil {
+	if found := c.rounds[key]; found != nil {
 		return found
 	}
-	committed := r.tree.root.block.Height
-	isInWindow := key.Height == 0 || key.Height <= committed+receiveWindow && key.Height+historyWindow > committed
-	if key.Epoch != r.epoch.number || !r.isRetained(key.View) || !isInWindow {
+	committed := c.tree.root.block.Height
+	isInWindow := key.Height == 0 || key.Height <= committed+receiveWindow && key.Height+HistoryWindow > committed
+	if key.Epoch != c.epoch.number || !c.isRetained(key.View) || !isInWindow {
 		return nil
 	}
-	return r.getRound(key)
+	return c.getRound(key)
 }
 
 // pruneRounds forgets rounds that can yield no QC.
-func (r *Replica) pruneRounds() {
-	committed := r.tree.root.block.Height
-	maps.DeleteFunc(r.rounds, func(key certificate.Rank, _ *round) bool {
+func (c *Core) pruneRounds() {
+	committed := c.tree.root.block.Height
+	maps.DeleteFunc(c.rounds, func(key certificate.Rank, _ *round) bool {
 		if key.Height == 0 || key.Height > committed {
-			return key.Epoch != r.epoch.number || !r.isRetained(key.View)
+			return key.Epoch != c.epoch.number || !c.isRetained(key.View)
 		}
-		return key.Height+historyWindow <= committed || key.Epoch == r.epoch.number && key.View+voteWindow < r.view.number
+		return key.Height+HistoryWindow <= committed || key.Epoch == c.epoch.number && key.View+VoteWindow < c.view.number
 	})
 }
 
-func (r *Replica) receiveStatements(sender *peer, statements []certificate.SignedStatement) {
+func (c *Core) receiveStatements(sender *peer, statements []certificate.SignedStatement) {
 	for i := range statements {
 		statement := &statements[i]
-		if r.now < sender.ignoredUntil {
+		if c.host.IsIgnoring(sender.id) {
 			return
 		}
 		sender.recordOwnStatement(statement)
-		if r.isEarly(&statement.Statement) {
+		if c.isEarly(&statement.Statement) {
 			sender.deferMessage(&wire.Votes{Votes: []certificate.SignedStatement{*statement}})
-		} else if round := r.admitRound(statement); round != nil {
-			r.addStatement(round, sender, statement, sender.id == r.self)
+		} else if round := c.admitRound(statement); round != nil {
+			c.addStatement(round, sender, statement, sender.id == c.self)
 		}
 	}
 }
 
 // addStatement puts a statement in its slot. An invalid signature never displaces
 // or blocks a good one, and the first of two good ones stays.
-func (r *Replica) addStatement(round *round, sender *peer, statement *certificate.SignedStatement, isVerified bool) {
-	position := r.epoch.positions[statement.Signer]
+func (c *Core) addStatement(round *round, sender *peer, statement *certificate.SignedStatement, isVerified bool) {
+	position := c.epoch.positions[statement.Signer]
 	if position < 0 {
 		return
 	}
 	if isVerified && !isVote(statement.Kind) { // verified votes are observed with their proposal or QC
-		r.evidence.ObserveVerified(r.now, statement)
+		c.evidence.ObserveVerified(c.getNow(), statement)
 	}
 	slot := &round.statements[phaseOf(statement.Kind)][position]
 	held := *slot
 	if held != nil && (held.SignedStatement == *statement || held.isVerified && held.Statement == statement.Statement) {
 		held.isVerified = held.isVerified || isVerified
-		r.checkProposal(round, held)
+		c.checkProposal(round, held)
 		return
 	}
 	arrived := &heldStatement{SignedStatement: *statement, source: sender.id, isVerified: isVerified}
-	if held != nil && (r.verifyHeld(held) || !r.verifyHeld(arrived)) {
+	if held != nil && (c.verifyHeld(held) || !c.verifyHeld(arrived)) {
 		return
 	}
-	if statement.Signer != sender.id && !r.verifyHeld(arrived) {
+	if statement.Signer != sender.id && !c.verifyHeld(arrived) {
 		return // or a Byzantine member could fill the slots of other members with invalid signatures
 	}
 	*slot = arrived
-	r.checkProposal(round, arrived)
-	r.checkQuorum(round, arrived)
+	c.checkProposal(round, arrived)
+	c.checkQuorum(round, arrived)
 }
 
 // checkProposal records held as the round's proposal if it is one.
-func (r *Replica) checkProposal(round *round, held *heldStatement) {
+func (c *Core) checkProposal(round *round, held *heldStatement) {
 	if round.proposal == nil && held.isVerified && held.Kind == certificate.KindPrepare &&
-		held.Epoch == r.epoch.number && held.Signer == r.epoch.leaderOf(held.View) {
+		held.Epoch == c.epoch.number && held.Signer == c.epoch.leaderOf(held.View) {
 		round.proposal = &held.SignedStatement
-		if held.View == r.view.number {
-			r.view.highestProposal = max(r.view.highestProposal, held.Height)
+		if held.View == c.view.number {
+			c.view.highestProposal = max(c.view.highestProposal, held.Height)
 		}
-		r.evidence.ObserveProposal(r.now, round.proposal)
+		c.evidence.ObserveProposal(c.getNow(), round.proposal)
 	}
 }
 
 // verifyHeld verifies a statement once, and penalizes the sender of an invalid one.
-func (r *Replica) verifyHeld(held *heldStatement) bool {
+func (c *Core) verifyHeld(held *heldStatement) bool {
 	if !held.isVerified {
-		held.isVerified = r.verifyStatements(r.getPeer(held.source), held.SignedStatement)
+		held.isVerified = c.verifyStatements(c.getPeer(held.source), held.SignedStatement)
 	}
 	return held.isVerified
 }
 
 // verifyStatements checks members' signatures, and penalizes sender if one is bad.
-func (r *Replica) verifyStatements(sender *peer, statements ...certificate.SignedStatement) bool {
+func (c *Core) verifyStatements(sender *peer, statements ...certificate.SignedStatement) bool {
 	checks := make([]certificate.SignatureCheck, len(statements))
 	for i := range statements {
-		member, found := r.epoch.membership.Find(statements[i].Signer)
+		member, found := c.epoch.membership.Find(statements[i].Signer)
 		if !found {
-			r.penalize(sender, "statement of a non-member")
+			c.penalize(sender, "statement of a non-member")
 			return false
 		}
-		checks[i] = statements[i].SignatureCheck(r.councilID, member.SigningKey)
+		checks[i] = statements[i].SignatureCheck(c.councilID, member.SigningKey)
 	}
-	for _, isValid := range r.verify(checks) {
+	for _, isValid := range c.verify(checks) {
 		if !isValid {
-			r.penalize(sender, "invalid signature")
+			c.penalize(sender, "invalid signature")
 			return false
 		}
 	}

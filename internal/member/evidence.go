@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/clock"
-	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/replica"
 )
 
 // lookupPauseFactor limits QC lookups, which Byzantine members can cause, to a twentieth of the time.
@@ -18,7 +18,7 @@ func (h *host) StartQCLookup(height uint64) {
 			h.logger.Debug("cannot compare a vote with the stored QC", "height", height, "error", err)
 		}
 		h.sleep(lookupPauseFactor * time.Since(startedAt))
-		h.postEvent(func(replica *consensus.Replica, _ clock.Reading) { replica.FinishQCLookup(qc) })
+		h.postEvent(func(r *replica.Replica, _ clock.Reading) { r.FinishQCLookup(qc) })
 		return nil
 	})
 }

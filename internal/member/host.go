@@ -4,12 +4,15 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/clock"
 	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/mempool"
+	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-// host is the member as a consensus.Host. Its methods run on the consensus goroutine.
+// host is the member as a replica.Host. Its methods run on the consensus goroutine.
 type host struct{ *member }
 
 func (h *host) Send(to certificate.MemberID, message wire.Message) {
@@ -20,13 +23,26 @@ func (h *host) Multicast(to []certificate.MemberID, message wire.Message) { h.mu
 
 func (h *host) Broadcast(message wire.Message) { h.broadcast(message) }
 
-func (h *host) StartPreverify(block *certificate.Block) bool {
+// SendSeal drops the request if the reader of seals is busy. The peer asks again.
+func (h *host) SendSeal(to certificate.MemberID, epoch uint64) {
 	select {
-	case h.proposedBlocks <- block:
-		return true
+	case h.sealRequests <- sealRequest{to, epoch}:
 	default:
-		return false
 	}
+}
+
+func (h *host) StartPreverify(block *certificate.Block) { h.proposedBlocks <- block }
+
+func (h *host) StartAuthenticate(job *mempool.Job) { h.inputJobs <- job }
+
+func (h *host) StartLogSync(epoch uint64) {
+	h.group.Go(func() error {
+		err := h.storeSeal()
+		if err == nil {
+			h.postEvent(func(r *replica.Replica, _ clock.Reading) { r.FinishLogSync(epoch) })
+		}
+		return err
+	})
 }
 
 func (h *host) Commit(commit *consensus.Commit) {
@@ -47,6 +63,6 @@ func (h *host) Refuse(input *state.Input, err error) { h.server.Refuse(input, er
 
 func (h *host) StartBulkSync() { h.isBulkSyncRequested = true }
 
-func (h *host) ObserveLatency(stage consensus.Stage, duration time.Duration) {
+func (h *host) ObserveLatency(stage replica.Stage, duration time.Duration) {
 	h.metrics.stages[stage].Observe(duration.Seconds())
 }

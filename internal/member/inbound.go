@@ -6,14 +6,14 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/clock"
-	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/wait"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 // inboundState belongs to one peer's goroutine.
 type inboundState struct {
-	limiter consensus.Limiter
+	limiter replica.Limiter
 	// isPenalized is set by the consensus goroutine.
 	isPenalized atomic.Bool
 }
@@ -24,7 +24,7 @@ func (m *member) Receive(from certificate.MemberID, frame []byte) {
 	if err != nil {
 		m.metrics.malformedFrames.Inc()
 		m.logger.Warn("refused a malformed frame", "peer", from, "error", err)
-		m.sleep(consensus.MalformedFrameDelay)
+		m.sleep(replica.MalformedFrameDelay)
 		return
 	}
 	defer m.throttlePeer(from, message, len(frame))
@@ -34,23 +34,22 @@ func (m *member) Receive(from certificate.MemberID, frame []byte) {
 	if cosignature, isCosignature := message.(*wire.Cosignature); isCosignature {
 		m.checkpoints.Receive(from, cosignature.SignedStatement)
 	}
-	isAccepted, pause := m.inbound[from].limiter.Screen(m.getReaderState(), m.ledger.Machine, message)
-	if m.sleep(pause); !isAccepted {
+	if !m.getReaderState().Needs(message) {
 		return
 	}
-	receive := func(replica *consensus.Replica, now clock.Reading) {
-		replica.Receive(now, from, message)
-		if replica.IsIgnoring(from) {
+	receive := func(r *replica.Replica, now clock.Reading) {
+		r.Receive(now, from, message)
+		if r.IsIgnoring(from) {
 			m.inbound[from].isPenalized.Store(true)
 		}
 	}
-	if len(frame) <= consensus.LargeFrameSize {
+	if len(frame) <= replica.LargeFrameSize {
 		m.postEvent(receive)
 		return
 	}
 	handled := make(chan struct{})
-	m.postEvent(func(replica *consensus.Replica, now clock.Reading) {
-		receive(replica, now)
+	m.postEvent(func(r *replica.Replica, now clock.Reading) {
+		receive(r, now)
 		close(handled)
 	})
 	select {
@@ -64,18 +63,18 @@ func (m *member) Receive(from certificate.MemberID, frame []byte) {
 func (m *member) throttlePeer(from certificate.MemberID, message wire.Message, size int) {
 	inbound := &m.inbound[from]
 	if inbound.isPenalized.Load() {
-		m.sleep(consensus.PenaltyDelay)
+		m.sleep(replica.PenaltyDelay)
 		inbound.isPenalized.Store(false)
 	}
 	pause, isFlood := inbound.limiter.Charge(time.Since(m.startedAt), m.getReaderState(), from, message, size)
 	if isFlood {
-		m.postEvent(func(replica *consensus.Replica, now clock.Reading) { replica.ReportFlood(now, from) })
+		m.postEvent(func(r *replica.Replica, now clock.Reading) { r.ReportFlood(now, from) })
 	}
 	m.sleep(pause)
 }
 
-func (m *member) getReaderState() consensus.ReaderState {
-	return consensus.ReaderState{Leader: m.status.Load().Leader, Route: *m.route.Load(), IsQueueOpen: m.isQueueOpen.Load()}
+func (m *member) getReaderState() replica.ReaderState {
+	return replica.ReaderState{Leader: m.status.Load().Leader, Route: *m.route.Load(), IsQueueOpen: m.isQueueOpen.Load()}
 }
 
 func (m *member) sleep(duration time.Duration) {
@@ -86,7 +85,7 @@ func (m *member) sleep(duration time.Duration) {
 
 // Connected implements transport.Handler.
 func (m *member) Connected(id certificate.MemberID) {
-	m.postEvent(func(replica *consensus.Replica, now clock.Reading) { replica.SetConnected(now, id, true) })
+	m.postEvent(func(r *replica.Replica, now clock.Reading) { r.SetConnected(now, id, true) })
 	if cosignature, found := m.checkpoints.OwnCosignature(); found {
 		message := &wire.Cosignature{SignedStatement: cosignature}
 		m.sendEncoded(id, message, wire.Encode(message))
@@ -95,5 +94,5 @@ func (m *member) Connected(id certificate.MemberID) {
 
 // Disconnected implements transport.Handler.
 func (m *member) Disconnected(id certificate.MemberID) {
-	m.postEvent(func(replica *consensus.Replica, now clock.Reading) { replica.SetConnected(now, id, false) })
+	m.postEvent(func(r *replica.Replica, now clock.Reading) { r.SetConnected(now, id, false) })
 }

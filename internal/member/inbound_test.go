@@ -6,8 +6,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/consensus"
-	"github.com/bulwark-council/bulwark/internal/routing"
+	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -36,8 +35,8 @@ func TestOnlyFloodingPeersAreReadSlowly(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			const duration = 10 * time.Second
 			m := &member{ctx: t.Context(), startedAt: time.Now(), events: make(chan event, 10_000)}
-			m.status.Store(&consensus.Status{Leader: leader})
-			m.route.Store(&routing.Route{HasRelay: true, Relay: relay})
+			m.status.Store(&replica.Status{Leader: leader})
+			m.route.Store(&wire.Route{HasRelay: true, Relay: relay})
 			m.isQueueOpen.Store(testCase.isQueueOpen)
 			start := time.Now()
 			for offset := time.Duration(0); offset < duration; offset += time.Second / time.Duration(testCase.frameRate) {

@@ -4,21 +4,19 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/clock"
-	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/signer"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 const (
 	eventQueueLength = 256
-	// preverifyQueueLength exceeds the blocks that a correct leader has in flight.
-	preverifyQueueLength = 32
 	// statusInterval is how stale the published status may be.
 	statusInterval = 20 * time.Millisecond
 )
 
 // event is something to report to the replica, on the consensus goroutine.
-type event func(replica *consensus.Replica, now clock.Reading)
+type event func(r *replica.Replica, now clock.Reading)
 
 // postEvent queues an event. It blocks while the queue is full, which slows down the
 // peer or client that the event came from.
@@ -30,13 +28,15 @@ func (m *member) postEvent(event event) {
 }
 
 // runLoop feeds the replica until the member stops.
-func (m *member) runLoop(replica *consensus.Replica) error {
+func (m *member) runLoop(r *replica.Replica) error {
 	batches, written := make(chan *signer.Batch, 1), make(chan writeResult, 1)
 	writerDone := make(chan struct{})
 	go func() {
 		defer close(writerDone)
 		for batch := range batches {
-			written <- writeResult{batch, batch.Write(m.storedHeight.Load())}
+			startedAt := time.Now()
+			err := batch.Write(m.storedHeight.Load())
+			written <- writeResult{batch, time.Since(startedAt), err}
 		}
 	}()
 	defer func() { close(batches); <-writerDone }()
@@ -50,73 +50,54 @@ func (m *member) runLoop(replica *consensus.Replica) error {
 			return nil
 		case event := <-m.events:
 			now := m.readClock()
-			event(replica, now)
+			event(r, now)
 			// Handling what is already queued lets its votes share one verification and one fsync.
 			for range len(m.events) {
-				(<-m.events)(replica, now)
+				(<-m.events)(r, now)
 			}
 		case result := <-written:
 			if result.err != nil {
 				return result.err
 			}
-			replica.FinishBatch(m.readClock(), result.batch)
+			r.FinishBatch(m.readClock(), result.batch, result.duration)
 		case <-timer.C:
 			deadline = 0
 		}
 
 		now := m.readClock()
-		batch, err := replica.Advance(now)
+		batch, err := r.Advance(now)
 		if err != nil {
 			return err
 		}
 		if batch != nil {
 			batches <- batch
 		}
-		m.isQueueOpen.Store(replica.IsQueueOpen())
-		if replica.Route() != *m.route.Load() {
-			m.route.Store(new(replica.Route()))
+		m.isQueueOpen.Store(r.IsQueueOpen())
+		if r.Route() != *m.route.Load() {
+			m.route.Store(new(r.Route()))
 		}
 		if m.isBulkSyncRequested {
 			m.isBulkSyncRequested = false
 			m.group.Go(m.runBulkSync)
 		}
-		if now.Monotonic >= nextStatusAt || replica.Leader() != m.status.Load().Leader {
+		if now.Monotonic >= nextStatusAt || r.Leader() != m.status.Load().Leader {
 			nextStatusAt = now.Monotonic + statusInterval
-			m.publishStatus(replica.Status())
+			m.publishStatus(r.Status())
 		}
-		if next := replica.Deadline(); next != deadline {
+		if next := r.Deadline(); next != deadline || next <= now.Monotonic {
 			deadline = next
 			timer.Reset(next - time.Since(m.startedAt))
 		}
 	}
 }
 
-// runPreverifier verifies the client signatures of proposals, in their order.
-func (m *member) runPreverifier() error {
-	for {
-		select {
-		case <-m.ctx.Done():
-			return nil
-		case block := <-m.proposedBlocks:
-			start := time.Now()
-			var body *state.Body
-			if block.Proposer == m.status.Load().Leader { // a replaced leader's blocks must not delay its successor's
-				body = m.ledger.Machine.Preverify(block.Entries)
-			}
-			duration := time.Since(start)
-			m.postEvent(func(replica *consensus.Replica, now clock.Reading) {
-				replica.FinishPreverify(now, block, body, duration)
-			})
-		}
-	}
-}
-
 type writeResult struct {
-	batch *signer.Batch
-	err   error
+	batch    *signer.Batch
+	duration time.Duration
+	err      error
 }
 
-func (m *member) publishStatus(status consensus.Status) {
+func (m *member) publishStatus(status replica.Status) {
 	previous := m.status.Swap(&status)
 	if status.Reason != previous.Reason && status.Reason != "" {
 		m.logger.Info("not deciding", "state", status.State.String(), "reason", status.Reason)
@@ -127,7 +108,7 @@ func (m *member) publishStatus(status consensus.Status) {
 }
 
 // Status implements api.Backend and Network.
-func (m *member) Status() consensus.Status { return *m.status.Load() }
+func (m *member) Status() replica.Status { return *m.status.Load() }
 
 // Submit implements api.Backend.
 func (m *member) Submit(inputs []*state.Input) {
@@ -140,5 +121,5 @@ func (m *member) Submit(inputs []*state.Input) {
 		}
 		inputs = allowed
 	}
-	m.postEvent(func(replica *consensus.Replica, now clock.Reading) { replica.Submit(now, inputs) })
+	m.postEvent(func(r *replica.Replica, now clock.Reading) { r.Submit(now, inputs) })
 }

@@ -1,9 +1,9 @@
 // Package member wires consensus, storage, transport and the client API into
 // one process.
 //
-// One goroutine owns the consensus.Replica (loop.go). Everything slow runs
-// beside it: each peer's goroutine decodes frames, one goroutine verifies the client
-// signatures of proposals, one writes the WAL, and another syncs the log store.
+// One goroutine owns the replica.Replica (loop.go). Everything slow runs
+// beside it: each peer's goroutine decodes frames, others verify client
+// signatures (workers.go), one writes the WAL, and another syncs the log store.
 package member
 
 import (
@@ -25,11 +25,13 @@ import (
 	"github.com/bulwark-council/bulwark/internal/clock"
 	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/memberdir"
-	"github.com/bulwark-council/bulwark/internal/routing"
+	"github.com/bulwark-council/bulwark/internal/mempool"
+	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/signer"
 	"github.com/bulwark-council/bulwark/internal/statesync"
 	"github.com/bulwark-council/bulwark/internal/transport"
 	"github.com/bulwark-council/bulwark/internal/wal"
+	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 // member is a running member.
@@ -52,13 +54,16 @@ type member struct {
 	metrics     *metrics
 
 	events chan event
-	// proposedBlocks await runPreverifier.
+	// These channels feed the goroutines of workers.go. The replica never fills the first two.
 	proposedBlocks chan *certificate.Block
-	status         atomic.Pointer[consensus.Status]
+	inputJobs      chan *mempool.Job
+	sealRequests   chan sealRequest
+
+	status atomic.Pointer[replica.Status]
 	// isQueueOpen is the replica's IsQueueOpen as of the last event.
 	isQueueOpen atomic.Bool
 	// route is the replica's Route as of the last event.
-	route atomic.Pointer[routing.Route]
+	route atomic.Pointer[wire.Route]
 	// storedHeight is the highest block that is durable in the log store.
 	storedHeight atomic.Uint64
 	inbound      [certificate.MaxMemberCount]inboundState
@@ -89,10 +94,10 @@ func Run(ctx context.Context, options Options) (err error) {
 		options: options, directory: directory, self: directory.Config.ID, startedAt: time.Now(),
 		logger:  options.Logger.With("member", directory.Config.ID),
 		keyring: signer.NewKeyring(directory.Council.ID(), directory.Config.ID, directory.SigningKeys),
-		events:  make(chan event, eventQueueLength), proposedBlocks: make(chan *certificate.Block, preverifyQueueLength),
+		events:  make(chan event, eventQueueLength),
 	}
-	m.status.Store(&consensus.Status{State: consensus.StateSyncing, Reason: "starting"})
-	m.route.Store(new(routing.Route))
+	m.status.Store(&replica.Status{State: replica.StateSyncing, Reason: "starting"})
+	m.route.Store(new(wire.Route))
 	m.metrics = newMetrics(m)
 	if err := m.openLedger(); err != nil {
 		return err
@@ -143,7 +148,7 @@ func (m *member) start(listeners *listeners) (err error) {
 	m.group.Go(func() error { return m.server.Serve(m.ctx, listeners.api) })
 	m.group.Go(func() error { return m.serveOperations(listeners.metrics) })
 	m.group.Go(func() error { m.checkpoints.Run(m.ctx); return nil })
-	m.group.Go(m.runPreverifier)
+	m.startWorkers()
 	m.group.Go(m.runConsensus)
 	m.logger.Info("started", "peer_address", listeners.peer.Addr().String(), "api_address", listeners.api.Addr().String())
 	return nil
@@ -162,16 +167,16 @@ func (m *member) runConsensus() (err error) {
 	if err := m.restoreMissingState(); err != nil {
 		return err
 	}
-	config := consensus.Config{
-		CouncilID: m.directory.Council.ID(), Self: m.self, Store: m.ledger.Store, Machine: m.ledger.Machine,
-		Signer: memberSigner, Stored: stored, Host: &host{member: m}, Logger: m.logger, Verify: certificate.VerifyBatch,
-	}
+	config := replica.Config{Store: m.ledger.Store, Host: &host{member: m}, Config: consensus.Config{
+		CouncilID: m.directory.Council.ID(), Self: m.self, Machine: m.ledger.Machine,
+		Signer: memberSigner, Stored: stored, Logger: m.logger, Verify: certificate.VerifyBatch,
+	}}
 	cryptorand.Read(config.Nonce[:])
-	replica, err := consensus.New(config, m.readClock())
+	r, err := replica.New(config, m.readClock())
 	if err != nil {
 		return err
 	}
-	return m.runLoop(replica)
+	return m.runLoop(r)
 }
 
 func (m *member) readClock() clock.Reading {

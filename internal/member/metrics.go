@@ -6,13 +6,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/transport"
 )
 
 type metrics struct {
 	registry        *prometheus.Registry
-	stages          map[consensus.Stage]prometheus.Observer
+	stages          map[replica.Stage]prometheus.Observer
 	blockEntries    prometheus.Histogram
 	malformedFrames prometheus.Counter
 	breakGlass      prometheus.Counter
@@ -30,9 +30,9 @@ func newMetrics(m *member) *metrics {
 		Name: "bulwark_stage_latency_seconds", Help: "Latency of each stage of a request, as this member sees it.",
 		Buckets: prometheus.ExponentialBucketsRange(0.00025, 8, 31),
 	}, []string{"stage"})
-	stages := make(map[consensus.Stage]prometheus.Observer)
-	for _, stage := range []consensus.Stage{
-		consensus.StageOrder, consensus.StageVote, consensus.StagePrepare, consensus.StageCommit, consensus.StageRequest,
+	stages := make(map[replica.Stage]prometheus.Observer)
+	for _, stage := range []replica.Stage{
+		replica.StageOrder, replica.StageVote, replica.StagePrepare, replica.StageCommit, replica.StageRequest,
 	} {
 		stages[stage] = latencies.WithLabelValues(string(stage))
 	}
@@ -61,34 +61,34 @@ func (m *metrics) observeBlock(block *certificate.Block) {
 }
 
 func registerStatusMetrics(factory promauto.Factory, m *member) {
-	addGauge := func(name, help string, read func(*consensus.Status) float64) {
+	addGauge := func(name, help string, read func(*replica.Status) float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return read(m.status.Load()) })
 	}
-	addGauge("bulwark_epoch", "Current epoch.", func(s *consensus.Status) float64 { return float64(s.Epoch) })
-	addGauge("bulwark_view", "Current view within the epoch.", func(s *consensus.Status) float64 { return float64(s.View) })
-	addGauge("bulwark_leader", "Member ID of the current leader.", func(s *consensus.Status) float64 { return float64(s.Leader) })
-	addGauge("bulwark_height", "Height of the last committed block.", func(s *consensus.Status) float64 { return float64(s.Height) })
-	addGauge("bulwark_log_size", "Entries in the committed log.", func(s *consensus.Status) float64 { return float64(s.LogSize) })
+	addGauge("bulwark_epoch", "Current epoch.", func(s *replica.Status) float64 { return float64(s.Epoch) })
+	addGauge("bulwark_view", "Current view within the epoch.", func(s *replica.Status) float64 { return float64(s.View) })
+	addGauge("bulwark_leader", "Member ID of the current leader.", func(s *replica.Status) float64 { return float64(s.Leader) })
+	addGauge("bulwark_height", "Height of the last committed block.", func(s *replica.Status) float64 { return float64(s.Height) })
+	addGauge("bulwark_log_size", "Entries in the committed log.", func(s *replica.Status) float64 { return float64(s.LogSize) })
 	addGauge("bulwark_block_time_seconds", "Unix time of the last committed block.",
-		func(s *consensus.Status) float64 { return float64(s.BlockTime) / 1e6 })
+		func(s *replica.Status) float64 { return float64(s.BlockTime) / 1e6 })
 	addGauge("bulwark_live_peers", "Other members that are connected and send heartbeats.",
-		func(s *consensus.Status) float64 { return float64(s.LivePeerCount) })
+		func(s *replica.Status) float64 { return float64(s.LivePeerCount) })
 	addGauge("bulwark_mempool_requests", "Requests that this member has admitted or is timing.",
-		func(s *consensus.Status) float64 { return float64(s.PendingCount) })
+		func(s *replica.Status) float64 { return float64(s.PendingCount) })
 	addGauge("bulwark_convicted_members", "Current members whose key has evidence in the log.",
-		func(s *consensus.Status) float64 { return float64(len(s.Convicted)) })
+		func(s *replica.Status) float64 { return float64(len(s.Convicted)) })
 	addGauge("bulwark_quorum_delay_seconds", "Round trip plus processing delay of the nearest quorum.",
-		func(s *consensus.Status) float64 { return s.QuorumDelay.Seconds() })
+		func(s *replica.Status) float64 { return s.QuorumDelay.Seconds() })
 	addGauge("bulwark_clock_step_seconds", "Step of the wall clock that no certified block has confirmed.",
-		func(s *consensus.Status) float64 { return s.ClockStep.Seconds() })
+		func(s *replica.Status) float64 { return s.ClockStep.Seconds() })
 	addGauge("bulwark_members", "Members of the council.",
-		func(*consensus.Status) float64 { return float64(len(m.ledger.Council().Membership().Members())) })
+		func(*replica.Status) float64 { return float64(len(m.ledger.Council().Membership().Members())) })
 	addGauge("bulwark_quorum_size", "Signatures that a certificate needs.",
-		func(*consensus.Status) float64 { return float64(m.ledger.Council().Membership().QuorumSize()) })
+		func(*replica.Status) float64 { return float64(m.ledger.Council().Membership().QuorumSize()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "bulwark_view_changes_total", Help: "New views seen to commit a block."},
 		func() float64 { return float64(m.status.Load().ViewChangeCount) })
 
-	for state := consensus.StateSyncing; state <= consensus.StateObserver; state++ {
+	for state := replica.StateSyncing; state <= replica.StateObserver; state++ {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "bulwark_state", Help: "1 for this member's state.", ConstLabels: prometheus.Labels{"state": state.String()},
 		}, func() float64 {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/statesync"
 	"github.com/bulwark-council/bulwark/internal/transport"
@@ -51,7 +51,7 @@ type Interceptor interface {
 type Network interface {
 	SendUnfiltered(to certificate.MemberID, message wire.Message)
 	SendFrame(to certificate.MemberID, class transport.Class, frame []byte)
-	Status() consensus.Status
+	Status() replica.Status
 }
 
 func (o *Options) setDefaults() {

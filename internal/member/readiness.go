@@ -3,7 +3,7 @@ package member
 import (
 	"time"
 
-	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
@@ -14,7 +14,7 @@ const readinessInterval = time.Second
 func (m *member) submitReadiness() error {
 	directory := m.ledger.Machine.Directory()
 	statement, isDue := directory.FindDueReadiness(m.self)
-	if !isDue || m.status.Load().State != consensus.StateVoting {
+	if !isDue || m.status.Load().State != replica.StateVoting {
 		return nil
 	}
 	self, _ := directory.Membership().Find(m.self)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/clock"
-	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/signer"
 	"github.com/bulwark-council/bulwark/internal/statesync"
 )
@@ -103,6 +103,6 @@ func (m *member) runBulkSync() error {
 	if err := m.restoreMissingState(); err != nil {
 		return err
 	}
-	m.postEvent(func(replica *consensus.Replica, now clock.Reading) { replica.FinishBulkSync(now) })
+	m.postEvent(func(r *replica.Replica, now clock.Reading) { r.FinishBulkSync(now) })
 	return nil
 }

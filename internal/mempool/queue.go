@@ -1,197 +1,169 @@
 package mempool
 
 import (
+	"maps"
+	"time"
+
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/pacemaker"
 	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-// Priority is a class of the leader's queue. A block takes from each class in order.
-type Priority uint8
-
-// The classes, most urgent first.
+// journal/pacemaker.md has the measurements behind these values.
 const (
-	// PriorityTimed is for inputs on which members time the leader. Serving them
-	// first keeps overload from looking like censorship.
-	PriorityTimed Priority = iota
-	// PriorityReserved is for evidence, rejoins, governance and urgent requests.
-	PriorityReserved
-	PriorityNormal
-	priorityCount
+	// shareBurst is how far a principal may run ahead of its share.
+	shareBurst = 100 * time.Millisecond
+	// A principal's share at the leader is larger by 1/shareMarginRatio than what members demand.
+	shareMarginRatio = 10
+	// Principals get more than their shares only in a block that costs less than spareCostPerPrincipal
+	// for each waiting one, so that a few cannot raise everyone's latency, and a broad load is not limited.
+	spareCostPerPrincipal = 4
 )
+
+// class orders the leader's queue.
+type class uint8
 
 const (
-	// maxQueuedBytesPerOrigin bounds each class for each forwarding member, so
-	// that one member's flood displaces nothing of another's.
-	maxQueuedBytesPerOrigin = maxPendingBytes + 1<<20
-	// queuedInputOverhead approximates the memory of an input beyond its bytes.
-	queuedInputOverhead = 768
-
-	// MaxTurnLength bounds a principal's turn, which is one input and 1/turnDivisor of
-	// its backlog. A burst that members admitted then drains in a few rotations.
-	MaxTurnLength = 16
-	turnDivisor   = 4
+	classTimed class = iota
+	// classReserved is for members' messages, governance and urgent requests.
+	classReserved
+	classNormal
+	classCount
+	// classProposed marks an input of an uncommitted block, whose copies are not queued again.
+	classProposed = classCount
 )
 
-func estimateMemory(input *state.Input) int { return len(input.Bytes()) + queuedInputOverhead }
-
-type queuedInput struct {
-	input    *state.Input
-	origin   certificate.MemberID
-	priority Priority
+// queue holds the verified inputs that a leader has yet to propose.
+type queue struct {
+	queues [classCount]fairQueue
+	// classes has the class of each input. A promoted one leaves a stale entry in its former class.
+	classes     map[certificate.RequestKey]class
+	queuedCount int
+	// paidUntil has, by author, when its share will have paid for its proposed inputs.
+	paidUntil map[string]time.Duration
 }
 
-// principalQueue holds one principal's inputs of one class, oldest first.
-type principalQueue struct {
-	name   string
-	inputs []queuedInput
-	// takenCount counts the inputs that the call of Take numbered takeNumber removed.
-	takenCount int
-	takeNumber uint64
+func newQueue() *queue {
+	return &queue{classes: make(map[certificate.RequestKey]class), paidUntil: make(map[string]time.Duration)}
 }
 
-// fairQueue serves principals round-robin.
-type fairQueue struct {
-	byPrincipal map[string]*principalQueue
-	rotation    []*principalQueue
-	originBytes [certificate.MaxMemberCount]int
+// has reports whether a copy in mode would add nothing.
+func (q *queue) has(key certificate.RequestKey, mode wire.ForwardMode) bool {
+	held, found := q.classes[key]
+	return found && (mode != wire.ForwardTimed || held == classTimed || held == classProposed)
 }
 
-// Queue holds the inputs that a leader has yet to propose.
-type Queue struct {
-	classes [priorityCount]fairQueue
-	// priorities has the highest class of each queued input. A promoted input
-	// leaves a stale copy in its former class, which Take discards.
-	priorities map[certificate.RequestKey]Priority
-	// proposed holds the inputs of uncommitted blocks. Their retries must not be
-	// queued, or they would use up a block's limits without becoming entries.
-	proposed   map[certificate.RequestKey]bool
-	takeNumber uint64
-}
-
-// NewQueue returns an empty queue.
-func NewQueue() *Queue {
-	queue := &Queue{priorities: make(map[certificate.RequestKey]Priority), proposed: make(map[certificate.RequestKey]bool)}
-	for i := range queue.classes {
-		queue.classes[i].byPrincipal = make(map[string]*principalQueue)
+func (q *queue) setClass(key certificate.RequestKey, next class) {
+	q.forget(key)
+	if q.classes[key] = next; next != classProposed {
+		q.queuedCount++
 	}
-	return queue
 }
 
-// Len returns the number of queued inputs.
-func (q *Queue) Len() int { return len(q.priorities) }
-
-// Has reports whether the input is proposed, or queued with at least the given priority.
-func (q *Queue) Has(key certificate.RequestKey, priority Priority) bool {
-	queued, found := q.priorities[key]
-	return found && queued <= priority || q.proposed[key]
-}
-
-// MarkProposed removes an input that an uncommitted block holds, and keeps it out.
-func (q *Queue) MarkProposed(key certificate.RequestKey) {
-	delete(q.priorities, key)
-	q.proposed[key] = true
-}
-
-// MarkCommitted forgets an input that is in the log.
-func (q *Queue) MarkCommitted(key certificate.RequestKey) {
-	delete(q.priorities, key)
-	delete(q.proposed, key)
-}
-
-// ForgetProposed admits proposed inputs again, when their blocks may be abandoned.
-func (q *Queue) ForgetProposed() { clear(q.proposed) }
-
-// Add queues or promotes an input that origin forwarded. It drops the input if
-// origin's share is full; origin forwards it again later.
-func (q *Queue) Add(input *state.Input, origin certificate.MemberID, priority Priority) {
-	class := &q.classes[priority]
-	if q.Has(input.Key(), priority) || class.originBytes[origin]+estimateMemory(input) > maxQueuedBytesPerOrigin {
-		return
-	}
-	q.priorities[input.Key()] = priority
-	class.originBytes[origin] += estimateMemory(input)
-	principal := class.byPrincipal[input.Principal()]
-	if principal == nil {
-		principal = &principalQueue{name: input.Principal()}
-		class.byPrincipal[principal.name], class.rotation = principal, append(class.rotation, principal)
-	}
-	principal.inputs = append(principal.inputs, queuedInput{input, origin, priority})
-}
-
-// Limits bounds the inputs of one block.
-type Limits struct {
-	Count int
-	// Bytes may be exceeded by the last input.
-	Bytes int
-	// PrincipalCount applies to each principal in each class. It is raised to the
-	// number of principals that wait in that class, so it follows a broad load.
-	PrincipalCount int
-}
-
-// selection is the result of Take so far.
-type selection struct {
-	inputs    []*state.Input
-	bytes     int
-	isLimited bool
-}
-
-func (s *selection) hasRoom(limits Limits) bool {
-	return len(s.inputs) < limits.Count && s.bytes < limits.Bytes
-}
-
-// Take removes the inputs of the next block, and reports whether PrincipalCount
-// held any back. The normal class is offered at least half of the block, so that
-// members can tell from the block how many turns it had.
-func (q *Queue) Take(limits Limits) (inputs []*state.Input, isLimited bool) {
-	q.takeNumber++
-	var taken selection
-	half := Limits{(limits.Count + 1) / 2, (limits.Bytes + 1) / 2, limits.PrincipalCount}
-	q.serveClass(PriorityTimed, half, &taken)
-	q.serveClass(PriorityReserved, half, &taken)
-	for _, priority := range [...]Priority{PriorityNormal, PriorityTimed, PriorityReserved} {
-		q.serveClass(priority, limits, &taken)
-	}
-	return taken.inputs, taken.isLimited
-}
-
-// serveClass gives turns until the block is full or every principal is at its limit.
-func (q *Queue) serveClass(priority Priority, limits Limits, taken *selection) {
-	class := &q.classes[priority]
-	principalLimit := max(limits.PrincipalCount, len(class.rotation))
-	for skippedCount := 0; skippedCount < len(class.rotation) && taken.hasRoom(limits); {
-		principal := class.rotation[0]
-		class.rotation[0], class.rotation = nil, class.rotation[1:]
-		if principal.takeNumber != q.takeNumber {
-			principal.takeNumber, principal.takenCount = q.takeNumber, 0
-		}
-		turnEnd := min(principal.takenCount+min(1+len(principal.inputs)/turnDivisor, MaxTurnLength), principalLimit)
-		if principal.takenCount < turnEnd {
-			skippedCount = 0
-		} else {
-			skippedCount, taken.isLimited = skippedCount+1, true
-		}
-		for principal.takenCount < turnEnd && len(principal.inputs) > 0 && taken.hasRoom(limits) {
-			if input := q.popInput(class, principal); input != nil {
-				taken.inputs, taken.bytes = append(taken.inputs, input), taken.bytes+len(input.Bytes())
-				principal.takenCount++
-			}
-		}
-		if len(principal.inputs) == 0 {
-			delete(class.byPrincipal, principal.name)
-		} else {
-			class.rotation = append(class.rotation, principal)
+func (q *queue) forget(key certificate.RequestKey) {
+	if held, found := q.classes[key]; found {
+		delete(q.classes, key)
+		if held != classProposed {
+			q.queuedCount--
 		}
 	}
 }
 
-// popInput removes a principal's oldest input, and returns nil if that is a stale copy.
-func (q *Queue) popInput(class *fairQueue, principal *principalQueue) *state.Input {
-	queued := principal.inputs[0]
-	principal.inputs[0], principal.inputs = queuedInput{}, principal.inputs[1:]
-	class.originBytes[queued.origin] -= estimateMemory(queued.input)
-	if priority, found := q.priorities[queued.input.Key()]; !found || priority != queued.priority {
-		return nil
+// forgetProposed admits proposed inputs again, when their blocks may be abandoned.
+func (q *queue) forgetProposed() {
+	maps.DeleteFunc(q.classes, func(_ certificate.RequestKey, held class) bool { return held == classProposed })
+}
+
+func (p *Pool) enqueue(added entry, isReserved bool) {
+	key, chosen := added.input.Key(), classNormal
+	if added.mode == wire.ForwardTimed {
+		chosen = classTimed
+	} else if isReserved {
+		chosen = classReserved
 	}
-	delete(q.priorities, queued.input.Key())
-	return queued.input
+	isEarlyRejoin := added.input.IsRejoin() && p.host.LeaderTenure() < pacemaker.RejoinProposalTenure*p.host.Timeouts().Late
+	if !isEarlyRejoin && !p.queue.has(key, added.mode) && p.queue.queues[chosen].push(added) {
+		p.queue.setClass(key, chosen)
+	}
+}
+
+// QueueLen returns the number of inputs that await a proposal of this member.
+func (p *Pool) QueueLen() int { return p.queue.queuedCount }
+
+// CloseQueue drops what peers have sent this member as the leader.
+func (p *Pool) CloseQueue() {
+	if len(p.queue.classes) > 0 {
+		p.queue = newQueue()
+	}
+	if len(p.intake.forwarded.rotation) > 0 {
+		p.intake.forwarded = fairQueue{}
+	}
+}
+
+// BlockLimits bounds the cost of one block.
+type BlockLimits struct {
+	// Cost may be exceeded by the last input, up to state.MaxBlockCost.
+	Cost int
+	// SpareCost is the least cost up to which principals get more than their shares.
+	SpareCost int
+}
+
+// Selection is the inputs of a block.
+type Selection struct {
+	Inputs []*state.Input
+	// IsFull reports that BlockLimits.Cost kept an input out.
+	IsFull bool
+
+	entries []entry
+	classes []class
+	cost    int
+}
+
+// TakeBlock removes the inputs of the next block from the queue. Each principal first gets
+// its share, class by class, and then the spare cost. The caller must call FinishBlock.
+func (p *Pool) TakeBlock(limits BlockLimits) *Selection {
+	q, now, taken := p.queue, p.getNow(), new(Selection)
+	maps.DeleteFunc(q.paidUntil, func(_ string, until time.Duration) bool { return until <= now })
+	waitingCount := 0
+	for i := range q.queues {
+		waitingCount += len(q.queues[i].rotation)
+	}
+	spareCost := max(limits.SpareCost, spareCostPerPrincipal*waitingCount)
+	interval := getShareInterval(p.host.Timeouts().ServedRate) * shareMarginRatio / (shareMarginRatio + 1)
+	for _, isSpare := range [...]bool{false, true} {
+		for current := range classCount {
+			q.queues[current].serve(func(author string, first *entry) action {
+				if held, found := q.classes[first.input.Key()]; !found || held != current {
+					return dropEntry
+				}
+				paidUntil := max(q.paidUntil[author], now)
+				switch {
+				case isSpare && taken.cost+first.cost > spareCost, !isSpare && paidUntil >= now+shareBurst:
+					return skipAuthor
+				case taken.IsFull || taken.cost >= limits.Cost || taken.cost+first.cost > state.MaxBlockCost:
+					taken.IsFull = true
+					return stopServing
+				case !isSpare:
+					q.paidUntil[author] = paidUntil + time.Duration(first.cost)*interval
+				}
+				q.setClass(first.input.Key(), classProposed)
+				taken.Inputs, taken.cost = append(taken.Inputs, first.input), taken.cost+first.cost
+				taken.entries, taken.classes = append(taken.entries, *first), append(taken.classes, current)
+				return takeEntry
+			})
+		}
+	}
+	return taken
+}
+
+// FinishBlock queues again the inputs of a selection that did not fit in the block that was built from it.
+func (p *Pool) FinishBlock(taken *Selection, layer *state.Layer) {
+	for _, refusal := range layer.Refused() {
+		p.queue.forget(refusal.Input.Key())
+	}
+	for i := len(taken.entries) - len(layer.Deferred()); i < len(taken.entries); i++ {
+		p.queue.forget(taken.Inputs[i].Key())
+		p.enqueue(taken.entries[i], taken.classes[i] == classReserved)
+	}
 }

@@ -17,8 +17,14 @@ const (
 	recordBlock                 // a block
 	recordPrepare               // a prepare vote
 	recordCommit                // a commit vote and its lock
-	recordMessage               // a view change or a new view, as a wire frame
+	recordMessage               // a view change or a new view, after one of the types below
 	recordWatermarks            // the peers' watermarks
+)
+
+// The stored encoding of these messages is fixed, whatever becomes of the one between members.
+const (
+	messageViewChange = 0x0105
+	messageNewView    = 0x0106
 )
 
 func encodeRecord(recordType uint8, sizeHint int, write func(*cryptobyte.Builder)) []byte {
@@ -57,8 +63,36 @@ func encodeCommitRecord(vote *certificate.SignedStatement, lock *certificate.QC)
 	})
 }
 
-func encodeMessageRecord(message wire.Message) []byte {
-	return append([]byte{recordMessage}, wire.Encode(message)...)
+func encodeViewChangeRecord(message *wire.ViewChange) []byte {
+	return encodeRecord(recordMessage, 1600, func(builder *cryptobyte.Builder) {
+		builder.AddUint16(messageViewChange)
+		message.Statement.Write(builder)
+		codec.AddOptional(builder, message.Lock, (*certificate.QC).Write)
+	})
+}
+
+func encodeNewViewRecord(message *wire.NewView) []byte {
+	return encodeRecord(recordMessage, 4096, func(builder *cryptobyte.Builder) {
+		builder.AddUint16(messageNewView)
+		message.Statement.Write(builder)
+		codec.AddList(builder, message.ViewChanges, (*certificate.SignedStatement).Write)
+		codec.AddOptional(builder, message.HighestLock, (*certificate.QC).Write)
+	})
+}
+
+func readMessageRecord(input *cryptobyte.String, state *State) bool {
+	var messageType uint16
+	switch ok := input.ReadUint16(&messageType); {
+	case ok && messageType == messageViewChange:
+		state.ViewChange = new(wire.ViewChange)
+		return state.ViewChange.Statement.Read(input) && codec.ReadOptional(input, &state.ViewChange.Lock, (*certificate.QC).Read)
+	case ok && messageType == messageNewView:
+		state.NewView = new(wire.NewView)
+		return state.NewView.Statement.Read(input) &&
+			codec.ReadList(input, &state.NewView.ViewChanges, certificate.MaxMemberCount, (*certificate.SignedStatement).Read) &&
+			codec.ReadOptional(input, &state.NewView.HighestLock, (*certificate.QC).Read)
+	}
+	return false
 }
 
 func encodeWatermarksRecord(watermarks []certificate.SignedStatement) []byte {
@@ -77,10 +111,10 @@ func encodeState(state *State, commitQC *certificate.QC, peerWatermarks []certif
 		records = append(records, encodeCommitRecord(state.Commit, state.Lock))
 	}
 	if state.ViewChange != nil {
-		records = append(records, encodeMessageRecord(state.ViewChange))
+		records = append(records, encodeViewChangeRecord(state.ViewChange))
 	}
 	if state.NewView != nil {
-		records = append(records, encodeMessageRecord(state.NewView))
+		records = append(records, encodeNewViewRecord(state.NewView))
 	}
 	return append(records, encodePositionRecord(state, commitQC))
 }
@@ -127,16 +161,7 @@ func readRecord(input *cryptobyte.String, state *State, stored *Stored) bool {
 		state.Commit, state.Lock = new(certificate.SignedStatement), new(certificate.QC)
 		return state.Commit.Read(input) && state.Lock.Read(input)
 	case recordMessage:
-		message, _ := wire.Decode(*input)
-		switch message := message.(type) {
-		case *wire.ViewChange:
-			state.ViewChange = message
-		case *wire.NewView:
-			state.NewView = message
-		default:
-			return false
-		}
-		return input.Skip(len(*input))
+		return readMessageRecord(input, state)
 	case recordWatermarks:
 		return codec.ReadList(input, &stored.PeerWatermarks, certificate.MaxMemberCount, (*certificate.SignedStatement).Read)
 	}

@@ -102,7 +102,7 @@ func (s *Signer) SignViewChange(view uint64) error {
 	}
 	message := &wire.ViewChange{Statement: *signed, Lock: lock}
 	s.current.View, s.current.ViewChange, s.current.NewView = view, message, nil
-	s.next.addRecord(encodeMessageRecord(message))
+	s.next.addRecord(encodeViewChangeRecord(message))
 	s.next.messages = append(s.next.messages, message)
 	return nil
 }
@@ -135,7 +135,7 @@ func (s *Signer) AcceptNewView(message *wire.NewView) error {
 		return ErrRuleViolation
 	}
 	s.current.NewView = message
-	s.next.addRecord(encodeMessageRecord(message))
+	s.next.addRecord(encodeNewViewRecord(message))
 	return nil
 }
 

@@ -180,7 +180,7 @@ func (a *adversary) sendRejoin(byzantine *node) {
 }
 
 func (a *adversary) sendInput(byzantine *node, input *state.Input) {
-	mode := choose(a.sim, wire.ForwardToLeader, wire.ForwardViaPeer, wire.ForwardTimedBroadcast, wire.ForwardTimed)
+	mode := choose(a.sim, wire.ForwardToLeader, wire.ForwardTimedBroadcast, wire.ForwardTimed)
 	a.sendToSome(byzantine, &wire.Forward{Mode: mode, Inputs: []*state.Input{input}})
 }
 

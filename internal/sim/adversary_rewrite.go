@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/routing"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -234,7 +233,7 @@ func (a *adversary) falsifyHeartbeats(from *node, message wire.Message, targets 
 		forged.View, forged.Epoch = choose(s, 0, forged.View+1, math.MaxUint64), choose(s, forged.Epoch, forged.Epoch+1, 0)
 		forged.CommittedHeight, forged.PreparedHeight = choose[uint64](s, 0, math.MaxUint64), choose[uint64](s, 0, math.MaxUint64)
 		forged.SentAt = choose(s, forged.SentAt, math.MaxInt64)
-		forged.Route = choose(s, routing.Route{}, routing.Route{HasRelay: true, Relay: choose(s, s.nodes...).id})
+		forged.Route = choose(s, wire.Route{}, wire.Route{HasRelay: true, Relay: choose(s, s.nodes...).id})
 	}
 	s.send(from, &forged, targets...)
 	return true

@@ -14,7 +14,6 @@ import (
 // The leader of an epoch's view 0 is the proposer of the seal. A replaced leader therefore
 // becomes leader again if the base of the next view is its own sealed block.
 func TestReplacedLeaderDoesNotRegainLeadershipThroughSealedBase(t *testing.T) {
-	t.Skip("fails until the pacemaker is replaced")
 	t.Parallel()
 	s := startScenario(t, 31, 0, 22, 23, 24, 25, 26, 27, 28, 29, 30)
 	s.useNationalWAN()
@@ -58,7 +57,6 @@ func TestReplacedLeaderDoesNotRegainLeadershipThroughSealedBase(t *testing.T) {
 // A restarted member votes only once it holds no unapplied commit QC. The leader withholds its
 // proposals from that member, so the 20 other honest members never have a quorum of complaints.
 func TestLeaderCannotKeepRestartedMemberFromVoting(t *testing.T) {
-	t.Skip("fails until the pacemaker is replaced")
 	t.Parallel()
 	s := startScenario(t, 31, 0, 22, 23, 24, 25, 26, 27, 28, 29, 30)
 	s.useNationalWAN()
@@ -95,7 +93,6 @@ func TestLeaderCannotKeepRestartedMemberFromVoting(t *testing.T) {
 
 // Each leader proposes empty blocks and ignores all forwards. The overdue limit doubles across leaders.
 func TestTenCensoringLeadersAreReplacedInTime(t *testing.T) {
-	t.Skip("fails until the pacemaker is replaced")
 	t.Parallel()
 	s := startScenario(t, 31, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
 	s.useNationalWAN()
@@ -111,7 +108,6 @@ func TestTenCensoringLeadersAreReplacedInTime(t *testing.T) {
 
 // Members that lack the chain below a new view's base fetch it, and discard it at each view change.
 func TestFetchedBaseChainSurvivesViewChanges(t *testing.T) {
-	t.Skip("fails until the pacemaker is replaced")
 	t.Parallel()
 	for _, megabitsPerSecond := range []time.Duration{0, 1000, 100} {
 		t.Run(fmt.Sprintf("%d_mbit", megabitsPerSecond), func(t *testing.T) {
@@ -130,6 +126,7 @@ func TestFetchedBaseChainSurvivesViewChanges(t *testing.T) {
 			}
 			parent, layer := s.checker.getTip(), (*state.Layer)(nil)
 			var proposal *wire.Proposal
+			var votes []certificate.Statement
 			for range 32 {
 				var inputs []*state.Input
 				for range 27 {
@@ -139,10 +136,13 @@ func TestFetchedBaseChainSurvivesViewChanges(t *testing.T) {
 				}
 				proposal, parent, layer = s.buildProposal(leader, honest[0], 0, parent, layer, inputs...)
 				s.send(leader, proposal, honest[:11]...)
+				votes = append(votes, proposal.Vote.Statement)
 			}
 			s.runFor(100 * time.Millisecond)
-			s.require(s.checker.canAssembleQC(proposal.Vote.Statement), "11 honest prepare votes")
-			lock, reportedView := s.adversary.collectVotes(proposal.Vote.Statement), uint64(0)
+			// Members stop voting at consensus.MaxCostInFlight, so the lock is on the longest chain that they allow.
+			votes = filter(votes, s.checker.canAssembleQC)
+			s.require(len(votes) == 4, fmt.Sprintf("11 honest prepare votes for 4 blocks, not %d", len(votes)))
+			lock, reportedView := s.adversary.collectVotes(votes[len(votes)-1]), uint64(0)
 			s.repeat(20*time.Millisecond, func() bool {
 				for ; reportedView < getStatus(honest[0]).View+12; reportedView++ {
 					s.sendViewChange(s.nodes[30], s.nodes[(reportedView+1)%31], reportedView+1, lock)
@@ -151,8 +151,8 @@ func TestFetchedBaseChainSurvivesViewChanges(t *testing.T) {
 			})
 			startedAt := s.now
 			isCertified := s.certifyRequest(honest, 4*time.Minute)
-			if wait := s.now - startedAt; wait > 10*time.Second {
-				t.Errorf("certified=%t after %s in view %d, expected a certificate within 10s", isCertified, wait.Round(time.Millisecond), getStatus(honest[0]).View)
+			if wait := s.now - startedAt; wait > 1200*time.Millisecond {
+				t.Errorf("certified=%t after %s in view %d, expected a certificate within 1.2s", isCertified, wait.Round(time.Millisecond), getStatus(honest[0]).View)
 			}
 		})
 	}

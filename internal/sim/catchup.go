@@ -8,7 +8,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/statesync"
 )
 
-// StartBulkSync implements consensus.Host. statesync.Client needs goroutines and
+// StartBulkSync implements replica.Host. statesync.Client needs goroutines and
 // streams, so the simulator itself passes frames from a reachable peer's log
 // store through the production verifier into the ledger.
 func (p *process) StartBulkSync() {

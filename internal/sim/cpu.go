@@ -38,9 +38,8 @@ const (
 	workerCoreCount = 3
 	// wakeUpDelay is from an event to the turn of an idle consensus goroutine.
 	wakeUpDelay = 100 * time.Microsecond
-	// These are the lengths of the member's queues.
-	eventQueueLength     = 256
-	preverifyQueueLength = 32
+	// eventQueueLength is that of the member.
+	eventQueueLength = 256
 )
 
 // processor is the CPU of an honest member: its consensus goroutine, and the cores
@@ -154,25 +153,17 @@ func (p *process) reserveCore(cost time.Duration) time.Duration {
 	return *core - p.sim.now
 }
 
-// queuePreverification reports whether the preverifier has room for block.
-func (p *process) queuePreverification(block *certificate.Block) bool {
-	if len(p.cpu.preverifications) > preverifyQueueLength {
-		return false
-	}
+func (p *process) queuePreverification(block *certificate.Block) {
 	if p.cpu.preverifications = append(p.cpu.preverifications, block); len(p.cpu.preverifications) == 1 {
 		p.sim.scheduleAfter(0, p.runPreverifier)
 	}
-	return true
 }
 
 func (p *process) runPreverifier() {
 	s, cpu := p.sim, p.cpu
 	block := cpu.preverifications[0]
 	var body *state.Body
-	var duration time.Duration
-	if p.node.process == p && block.Proposer == p.replica.Leader() {
-		duration = p.reserveCore(s.measureCost(func() { body = p.machine.Preverify(block.Entries) }))
-	}
+	duration := p.reserveCore(s.measureCost(func() { body = p.machine.Preverify(block.Entries) }))
 	s.scheduleAfter(duration, func() {
 		p.handleEvent(func() { p.replica.FinishPreverify(p.readClocks(), block, body, duration) })
 		if cpu.preverifications = cpu.preverifications[1:]; len(cpu.preverifications) > 0 {

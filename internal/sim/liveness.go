@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/disk/memdisk"
 	"github.com/bulwark-council/bulwark/internal/logstore"
+	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/wal"
 )
 
@@ -55,7 +55,7 @@ type livenessRun struct {
 
 	// reference is an honest member that is never restarted. status is its last one.
 	reference     *node
-	status        consensus.Status
+	status        replica.Status
 	viewStartedAt time.Duration
 	// tenures holds the leaders so far.
 	tenures []tenure

@@ -202,7 +202,6 @@ func (p *process) receiveMessage(received delivery) {
 		s.tracef("%s -> %s %s", from, p.node, describeMessage(message))
 	}
 	if proposal, isProposal := message.(*wire.Proposal); isProposal {
-		p.unwrittenEntryCount += len(proposal.Block.Entries)
 		if from.isHonest() && from.id != proposal.Vote.Signer {
 			s.count(CounterRelayedProposal)
 		}

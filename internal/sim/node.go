@@ -33,8 +33,7 @@ type node struct {
 	backups []*memdisk.Disk
 	// fsyncDelay is the mean duration of a WAL write.
 	fsyncDelay time.Duration
-	// entryDelay is added to a WAL write for each entry proposed since the last. It
-	// stands for CPU time, and gives the council a capacity.
+	// entryDelay is how long the verifier takes for each entry of a block. It gives the council a capacity.
 	entryDelay time.Duration
 	// wallOffset is the error of the wall clock. Both clocks gain driftPPM.
 	wallOffset time.Duration

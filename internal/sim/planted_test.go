@@ -37,8 +37,8 @@ var plantedBugs = []plantedBug{
 		{"internal/signer/signer.go", "prepareQC.Rank().Compare(current.Lock.Rank()) > 0", "prepareQC.Rank() != current.Lock.Rank()"},
 	}, []ViolationKind{ViolationEquivocation, ViolationLostSignature, ViolationFalseObserver, ViolationFork}},
 	{"two new views in one view", []edit{
-		{"internal/consensus/viewchange.go", "statement.View == r.view.number && hasBase {", "false && hasBase {"},
-		{"internal/consensus/epoch.go", "&& current.NewView == nil {", "&& current.NewView != r.view.newView {"},
+		{"internal/consensus/viewchange.go", "statement.View == c.view.number && hasBase {", "false && hasBase {"},
+		{"internal/consensus/epoch.go", "&& current.NewView == nil {", "&& current.NewView != c.view.newView {"},
 		{"internal/signer/signer.go", "if hasBase || message.Statement.Epoch", "if false && hasBase || message.Statement.Epoch"},
 	}, []ViolationKind{ViolationInvalidNewView}},
 	{"duplicate signers", []edit{
@@ -58,10 +58,10 @@ var plantedBugs = []plantedBug{
 		{"internal/signer/signer.go", "lock := s.current.Lock\n", "var lock *certificate.QC\n"},
 	}, []ViolationKind{ViolationEquivocation}},
 	{"no wait for recovery replies", []edit{
-		{"internal/consensus/recovery.go", "r.countRecoveryReplies()+1 < r.epoch.membership.QuorumSize()", "false"},
+		{"internal/consensus/recovery.go", "c.countRecoveryReplies()+1 >= c.epoch.membership.QuorumSize()", "true"},
 	}, []ViolationKind{ViolationVoteAfterLoss}},
 	{"no retransmission", []edit{
-		{"internal/consensus/heartbeat.go", "r.repairPeers()", ""},
+		{"internal/replica/heartbeat.go", "r.repairPeers()", ""},
 	}, []ViolationKind{ViolationNoProgress, ViolationNoRecovery}},
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/logstore"
 	"github.com/bulwark-council/bulwark/internal/mempool"
+	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/signer"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/statesync"
@@ -26,7 +27,7 @@ const (
 )
 
 // process is one run of a member, from start to crash. It takes the place of
-// package member, and is the replica's consensus.Host.
+// package member, and is the replica's replica.Host.
 type process struct {
 	sim       *simulation
 	node      *node
@@ -38,10 +39,10 @@ type process struct {
 	machine      *state.Machine
 	keyring      *signer.Keyring
 	signer       *signer.Signer
-	replica      *consensus.Replica
+	replica      *replica.Replica
 	storedHeight uint64
-	// unwrittenEntryCount counts the entries of the proposals received since the last WAL write.
-	unwrittenEntryCount int
+	// verifiedAt is when the verifier finishes its work, if the process has no cpu.
+	verifiedAt time.Duration
 
 	// advanceAt is the time of the earliest scheduled Advance, or 0.
 	advanceAt time.Duration
@@ -82,10 +83,10 @@ func (p *process) open() (err error) {
 	}
 	s.checker.observeRestored(node, stored, p.signer.Current().Commit)
 	p.checkRestoredState(stored)
-	if p.replica, err = consensus.New(consensus.Config{
-		CouncilID: s.council.ID(), Self: node.id, Nonce: p.nonce, Store: p.store, Machine: p.machine,
-		Signer: p.signer, Stored: stored, Host: p, Logger: logger, Verify: s.verifyAndCharge,
-	}, p.readClocks()); err != nil {
+	if p.replica, err = replica.New(replica.Config{Store: p.store, Host: p, Config: consensus.Config{
+		CouncilID: s.council.ID(), Self: node.id, Nonce: p.nonce, Machine: p.machine,
+		Signer: p.signer, Stored: stored, Logger: logger, Verify: s.verifyAndCharge,
+	}}, p.readClocks()); err != nil {
 		return err
 	}
 	p.post(s.drawDuration(0, storeSyncInterval), p.syncStore)
@@ -156,30 +157,30 @@ func (p *process) advance() {
 	p.checkSigner()
 	if batch != nil {
 		p.sim.chargeCost(signCost * time.Duration(len(batch.Votes())))
-		delay := p.sim.drawDuration(0, p.node.fsyncDelay) + time.Duration(p.unwrittenEntryCount)*p.node.entryDelay
-		p.unwrittenEntryCount = 0
-		p.post(delay, func() { p.writeBatch(batch) })
+		delay := p.sim.drawDuration(0, p.node.fsyncDelay)
+		p.post(delay, func() { p.writeBatch(batch, delay) })
 	}
 	p.scheduleAdvance(p.sim.now + max(p.replica.Deadline()-now.Monotonic, 0) + 50*time.Microsecond)
 }
 
 // writeBatch leaves time between the fsync and the release, for a crash to fall in.
-func (p *process) writeBatch(batch *signer.Batch) {
+func (p *process) writeBatch(batch *signer.Batch, duration time.Duration) {
 	if err := batch.Write(p.storedHeight); err != nil {
 		p.node.handleFailure(err)
 		return
 	}
-	p.post(p.sim.drawDuration(0, p.node.fsyncDelay), func() {
+	releaseDelay := p.sim.drawDuration(0, p.node.fsyncDelay)
+	p.post(releaseDelay, func() {
 		if p.node.isHonest() { // A relay may use its own vote in a QC without ever sending it.
 			p.sim.checker.observeOwnStatements(p.node, batch.Votes())
 		}
-		p.replica.FinishBatch(p.readClocks(), batch)
+		p.replica.FinishBatch(p.readClocks(), batch, duration+releaseDelay)
 	})
 }
 
 func (p *process) syncStore() {
 	var err error
-	if p.storedHeight, err = p.store.Sync(); err == nil {
+	if p.storedHeight, err = p.ledger.Sync(); err == nil {
 		err = p.ledger.SaveSnapshot()
 	}
 	if err != nil {
@@ -189,19 +190,19 @@ func (p *process) syncStore() {
 	p.post(storeSyncInterval, p.syncStore)
 }
 
-// Send implements consensus.Host.
+// Send implements replica.Host.
 func (p *process) Send(to certificate.MemberID, message wire.Message) {
 	p.Multicast([]certificate.MemberID{to}, message)
 }
 
-// Multicast implements consensus.Host.
+// Multicast implements replica.Host.
 func (p *process) Multicast(to []certificate.MemberID, message wire.Message) {
 	if len(to) > 0 {
 		p.transmit(message, filter(p.sim.nodes, func(target *node) bool { return slices.Contains(to, target.id) }))
 	}
 }
 
-// Broadcast implements consensus.Host.
+// Broadcast implements replica.Host.
 func (p *process) Broadcast(message wire.Message) { p.transmit(message, p.sim.nodes) }
 
 func (p *process) transmit(message wire.Message, targets []*node) {
@@ -211,28 +212,54 @@ func (p *process) transmit(message wire.Message, targets []*node) {
 	p.sim.send(p.node, message, targets...)
 }
 
-// StartPreverify implements consensus.Host. The results can come in any order,
-// and some of the work is declined or abandoned.
-func (p *process) StartPreverify(block *certificate.Block) bool {
-	if p.cpu != nil {
-		return p.queuePreverification(block)
-	}
-	if p.sim.drawChance(0.1) {
-		return false
-	}
-	p.sim.count(CounterPreverifiedBlock)
-	duration := p.sim.drawDuration(0, p.node.fsyncDelay)
-	p.post(duration, func() {
-		var body *state.Body
-		if p.sim.drawChance(0.9) {
-			body = p.machine.Preverify(block.Entries)
+// SendSeal implements replica.Host.
+func (p *process) SendSeal(to certificate.MemberID, epoch uint64) {
+	p.post(p.node.fsyncDelay, func() {
+		if seal, err := p.store.ReadSeal(epoch); err == nil {
+			p.Send(to, &wire.QC{QC: seal.QC})
 		}
-		p.replica.FinishPreverify(p.readClocks(), block, body, duration)
 	})
-	return true
 }
 
-// StartQCLookup implements consensus.Host.
+// StartPreverify implements replica.Host. The results can come in any order.
+func (p *process) StartPreverify(block *certificate.Block) {
+	p.sim.count(CounterPreverifiedBlock)
+	if p.cpu != nil {
+		p.queuePreverification(block)
+		return
+	}
+	duration := time.Duration(len(block.Entries)) * p.node.entryDelay
+	p.verifiedAt = max(p.verifiedAt, p.sim.now) + duration
+	p.post(p.verifiedAt-p.sim.now+p.sim.drawDuration(0, p.node.fsyncDelay), func() {
+		p.replica.FinishPreverify(p.readClocks(), block, p.machine.Preverify(block.Entries), duration)
+	})
+}
+
+// StartAuthenticate implements replica.Host.
+func (p *process) StartAuthenticate(job *mempool.Job) {
+	p.sim.scheduleAfter(0, func() {
+		var errs []error
+		delay := p.sim.drawDuration(0, maxAdvanceDelay)
+		if cost := p.sim.measureCost(func() { errs = p.machine.Authenticate(job.Inputs) }); p.cpu != nil {
+			delay = p.reserveCore(cost)
+		}
+		p.post(delay, func() { p.replica.FinishAuthenticate(p.readClocks(), job, errs) })
+	})
+}
+
+// StartLogSync implements replica.Host.
+func (p *process) StartLogSync(epoch uint64) {
+	p.post(p.sim.drawDuration(0, 4*p.node.fsyncDelay), func() {
+		var err error
+		if p.storedHeight, err = p.ledger.Sync(); err != nil {
+			p.node.handleFailure(err)
+			return
+		}
+		p.replica.FinishLogSync(epoch)
+	})
+}
+
+// StartQCLookup implements replica.Host.
 func (p *process) StartQCLookup(height uint64) {
 	p.post(p.node.fsyncDelay, func() {
 		qc, _ := p.store.ReadCommitQC(context.Background(), height) // a damaged frame has no QC
@@ -240,7 +267,7 @@ func (p *process) StartQCLookup(height uint64) {
 	})
 }
 
-// Commit implements consensus.Host.
+// Commit implements replica.Host.
 func (p *process) Commit(commit *consensus.Commit) {
 	if p.node.isHonest() {
 		p.sim.checker.checkCommit(p.node, commit)
@@ -253,13 +280,13 @@ func (p *process) Commit(commit *consensus.Commit) {
 		return
 	}
 	transition := certificate.Transition{CertifiedHeader: certificate.CertifiedHeader{Header: last.Header, QC: *commit.QC}, Next: p.machine.Membership()}
-	if err := p.ledger.Follow(transition); err != nil {
+	if err := p.ledger.Adopt(transition); err != nil {
 		p.post(0, func() { p.node.handleFailure(err) })
 	}
 	p.sim.refreshConnections()
 }
 
-// Refuse implements consensus.Host.
+// Refuse implements replica.Host.
 func (p *process) Refuse(input *state.Input, err error) {
 	if observe := p.sim.clients.observeRefusal; observe != nil {
 		observe(p, input, err)
@@ -272,9 +299,9 @@ func (p *process) Refuse(input *state.Input, err error) {
 	}
 }
 
-// ObserveLatency implements consensus.Host.
-func (p *process) ObserveLatency(stage consensus.Stage, duration time.Duration) {
-	if stage == consensus.StageRequest {
+// ObserveLatency implements replica.Host.
+func (p *process) ObserveLatency(stage replica.Stage, duration time.Duration) {
+	if stage == replica.StageRequest {
 		p.sim.clients.longestWait = max(p.sim.clients.longestWait, duration)
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -21,7 +21,7 @@ type delivery struct {
 // reader is the goroutine that reads one peer's connection, as in package member.
 type reader struct {
 	process *process
-	limiter consensus.Limiter
+	limiter replica.Limiter
 	// unreadSize is the bytes that the peer has sent and this reader has not taken.
 	unreadSize int
 	arrived    []delivery
@@ -38,8 +38,8 @@ func (p *process) getReader(from *node) *reader {
 	return p.readers[from.index]
 }
 
-func (p *process) getReaderState() consensus.ReaderState {
-	return consensus.ReaderState{Leader: p.replica.Leader(), Route: p.replica.Route(), IsQueueOpen: p.replica.IsQueueOpen()}
+func (p *process) getReaderState() replica.ReaderState {
+	return replica.ReaderState{Leader: p.replica.Leader(), Route: p.replica.Route(), IsQueueOpen: p.replica.IsQueueOpen()}
 }
 
 // expectFrame schedules the arrival of a frame, unless the connection is full.
@@ -68,20 +68,15 @@ func (r *reader) readNextFrame() {
 	r.arrived[0], r.arrived, r.unreadSize = delivery{}, r.arrived[1:], r.unreadSize-len(next.frame)
 	r.readyAt = s.now + frameCost + byteCost*time.Duration(len(next.frame))
 	if next.message == nil {
-		r.readyAt += consensus.MalformedFrameDelay
+		r.readyAt += replica.MalformedFrameDelay
 		r.readNextFrame()
 		return
 	}
 	if _, isForward := next.message.(*wire.Forward); isForward {
 		next.message = must(wire.Decode(next.frame)) // An input remembers that it was verified.
 	}
-	var isAccepted bool
-	var pause time.Duration
-	if cost := s.measureCost(func() { isAccepted, pause = r.limiter.Screen(p.getReaderState(), p.machine, next.message) }); cost > 0 {
-		r.readyAt += p.reserveCore(cost)
-	}
-	switch r.readyAt += pause; {
-	case !isAccepted:
+	switch {
+	case !p.getReaderState().Needs(next.message):
 		r.finishFrame(next)
 	case r.readyAt-s.now <= wakeUpDelay: // one event fewer for most frames
 		r.postFrame(next)
@@ -93,7 +88,7 @@ func (r *reader) readNextFrame() {
 // postFrame passes a frame to the consensus goroutine, and waits for it if the frame is large or the queue is full.
 func (r *reader) postFrame(next delivery) {
 	p := r.process
-	isBlocking := len(next.frame) > consensus.LargeFrameSize || len(p.cpu.events) >= eventQueueLength
+	isBlocking := len(next.frame) > replica.LargeFrameSize || len(p.cpu.events) >= eventQueueLength
 	p.handleEvent(func() {
 		p.sim.chargeCost(itemCost * time.Duration(countItems(next.message)))
 		p.receiveMessage(next)
@@ -110,7 +105,7 @@ func (r *reader) postFrame(next delivery) {
 func (r *reader) finishFrame(read delivery) {
 	p := r.process
 	if r.readyAt = max(r.readyAt, p.sim.now); r.isPenalized {
-		r.readyAt, r.isPenalized = r.readyAt+consensus.PenaltyDelay, false
+		r.readyAt, r.isPenalized = r.readyAt+replica.PenaltyDelay, false
 	}
 	pause, isFlood := r.limiter.Charge(r.readyAt-p.startedAt, p.getReaderState(), read.from.id, read.message, len(read.frame))
 	if isFlood {

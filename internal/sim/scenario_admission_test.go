@@ -92,13 +92,16 @@ func TestBacklogOfAStallDrainsUnderOneLeader(t *testing.T) {
 
 // The leader drops what honest members forward, except timed requests, and fills
 // its blocks with the requests of a colluding principal.
-func TestLeaderThatPadsItsBlocksIsReplaced(t *testing.T) {
+func TestLeaderThatPadsItsBlocksDelaysNobodyForLong(t *testing.T) {
 	t.Parallel()
-	for name, capacity := range map[string]time.Duration{"to the principal's limit": 100_000, "to the council's capacity": 3000} {
+	// Each of the two honest principals stays within its share, which is smaller on slow members.
+	for name, test := range map[string]struct{ capacity, loadInterval time.Duration }{
+		"to the principal's limit": {100_000, 2 * time.Millisecond}, "to the council's capacity": {3000, 8 * time.Millisecond},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := startSettledScenario(t, 0)
-			s.setCapacity(capacity)
+			s.setCapacity(test.capacity)
 			leader, colluder, forwarder := s.nodes[0], s.clients.engineers[0], s.nodes[3]
 			s.clients.engineers = s.clients.engineers[1:]
 			s.repeat(20*time.Millisecond, func() bool {
@@ -112,10 +115,10 @@ func TestLeaderThatPadsItsBlocksIsReplaced(t *testing.T) {
 			s.runFor(time.Second)
 			s.dropMessages(func(_, to *node, message wire.Message) bool {
 				forward, isForward := message.(*wire.Forward)
-				return isForward && to == leader && forward.Mode <= wire.ForwardViaPeer
+				return isForward && to == leader && forward.Mode == wire.ForwardToLeader
 			})
-			defer s.offerLoad(2*time.Millisecond, s.nodes[1:])()
-			s.require(s.runUntil(6*time.Second, func() bool { return getStatus(s.nodes[1]).View > 0 }), "a view change within 6s")
+			defer s.offerLoad(test.loadInterval, s.nodes[1:])()
+			s.requireLongestWait(s.nodes[1:], 20*time.Millisecond, 6*time.Second, time.Second)
 		})
 	}
 }

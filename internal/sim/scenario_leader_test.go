@@ -70,7 +70,7 @@ func TestLeaderThatOrdersOnlyTimedRequests(t *testing.T) {
 			censored := s.nodes[1 : 1+censoredCount]
 			s.dropMessages(func(from, to *node, message wire.Message) bool {
 				forward, isForward := message.(*wire.Forward)
-				return isForward && to.isByzantine && slices.Contains(censored, from) && forward.Mode <= wire.ForwardViaPeer
+				return isForward && to.isByzantine && slices.Contains(censored, from) && forward.Mode == wire.ForwardToLeader
 			})
 			s.requireLongestWait(censored, 5*time.Millisecond, 3*time.Second, 1500*time.Millisecond)
 		})

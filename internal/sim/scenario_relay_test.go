@@ -117,14 +117,10 @@ func TestLeadersCopyOfARelayedBlockIsNotVerifiedAgain(t *testing.T) {
 	s.adversary.rewrites = []rewrite{(*adversary).withholdProposals}
 	leader, relay, member := s.nodes[0], s.nodes[1], s.nodes[6]
 	proposal, _ := s.adversary.forgeProposal(leader, 0, s.checker.getTip(), s.getTrueTime(), slices.Repeat([][]byte{{1}}, 20)...)
-	for range 10 {
-		before := s.result.Coverage[CounterPreverifiedBlock]
-		member.process.replica.Receive(member.process.readClocks(), relay.id, proposal)
-		if s.result.Coverage[CounterPreverifiedBlock] > before {
-			member.process.replica.Receive(member.process.readClocks(), leader.id, must(wire.Decode(wire.Encode(proposal))))
-			s.require(s.result.Coverage[CounterPreverifiedBlock] == before+1, "one verification")
-			return
-		}
+	before := s.result.Coverage[CounterPreverifiedBlock]
+	for _, sender := range []*node{relay, leader} {
+		member.process.replica.Receive(member.process.readClocks(), sender.id, must(wire.Decode(wire.Encode(proposal))))
+		member.process.advance()
+		s.require(s.result.Coverage[CounterPreverifiedBlock] == before+1, "one verification")
 	}
-	t.Fatal("the host declined every verification")
 }

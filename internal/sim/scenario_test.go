@@ -1,15 +1,18 @@
 package sim
 
 import (
+	"flag"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/disk/memdisk"
+	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
+
+var isTraced = flag.Bool("trace-scenarios", false, "print the members' logs in scenarios")
 
 // scenario is a simulation driven by a test. Every safety check runs throughout,
 // and all durations are simulated.
@@ -21,7 +24,11 @@ type scenario struct {
 // startScenario returns a council that has certified a request. Member 0 leads.
 func startScenario(t *testing.T, memberCount int, byzantineIDs ...int) scenario {
 	t.Helper()
-	s := scenario{newSimulation(Config{Seed: 1, MemberCount: memberCount}), t}
+	config := Config{Seed: 1, MemberCount: memberCount}
+	if *isTraced {
+		config.Trace = t.Output()
+	}
+	s := scenario{newSimulation(config), t}
 	t.Cleanup(func() {
 		if s.result.Violation != nil {
 			t.Error(s.result.Violation)
@@ -83,7 +90,7 @@ func (s scenario) readEntry(member *node, request *certificate.Request) *certifi
 	return must(certificate.ParseEntry(proof.Entry))
 }
 
-func getStatus(member *node) consensus.Status { return member.process.replica.Status() }
+func getStatus(member *node) replica.Status { return member.process.replica.Status() }
 
 func cutPower(members []*node) {
 	for _, member := range members {

@@ -33,14 +33,16 @@ func (d *Directory) authenticateBatch(inputs []*Input) []error {
 	return errs
 }
 
+// IsForged reports whether err, a result of Authenticate, shows an invalid signature.
+func IsForged(err error) bool {
+	return errors.Is(err, ErrBadSignature) || errors.Is(err, ErrBadCertificate) || errors.Is(err, ErrBadEvidence)
+}
+
 // prepareInputs authenticates the inputs of a proposal against d, which must be
 // committed state. It stops at the first batch with an invalid signature, or
 // once their costs exceed MaxBlockCost. It then compiles the policies that they need.
 func (d *Directory) prepareInputs(inputs []*Input) {
 	const batchSize = 128 // a batch that fails is verified again one signature at a time
-	isForged := func(err error) bool {
-		return errors.Is(err, ErrBadSignature) || errors.Is(err, ErrBadCertificate) || errors.Is(err, ErrBadEvidence)
-	}
 	cost := 0
 	for batch := range slices.Chunk(inputs, batchSize) {
 		for _, input := range batch {
@@ -48,7 +50,7 @@ func (d *Directory) prepareInputs(inputs []*Input) {
 				return
 			}
 		}
-		if slices.ContainsFunc(d.authenticateBatch(batch), isForged) {
+		if slices.ContainsFunc(d.authenticateBatch(batch), IsForged) {
 			return
 		}
 	}

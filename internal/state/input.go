@@ -197,6 +197,26 @@ func (i *Input) Key() certificate.RequestKey { return i.key }
 // Principal returns the request's principal, or "" for a member's message.
 func (i *Input) Principal() string { return i.request.Principal }
 
+// Author returns the request's principal. For a member's message it returns a name for
+// its kind and the member that it is about, which no principal can have.
+func (i *Input) Author() string {
+	switch {
+	case i.Request() != nil:
+		return i.request.Principal
+	case i.evidence != nil:
+		return string([]byte{0, tagEvidence, byte(i.evidence.Member())})
+	case i.rejoin != nil:
+		return string([]byte{0, tagRejoin, byte(i.rejoin.Signer)})
+	}
+	return string([]byte{0, tagReadiness, byte(i.readiness.Signer)})
+}
+
+// IsRejoin reports whether the input is a member's rejoin.
+func (i *Input) IsRejoin() bool { return i.rejoin != nil }
+
+// Evidence returns the evidence that the input holds, or nil. The caller must not modify it.
+func (i *Input) Evidence() *certificate.Evidence { return i.evidence }
+
 // Request returns the parsed request, or nil for a member's message. The
 // caller must not modify it.
 func (i *Input) Request() *certificate.Request {
@@ -215,7 +235,11 @@ type Body struct {
 	errOffset int
 	// isProposal applies the cost limits under every rules version.
 	isProposal bool
+	minCost    int
 }
+
+// MinCost returns the cost that the sizes and signatures of a proposal's inputs imply.
+func (b *Body) MinCost() int { return b.minCost }
 
 // ParseBody parses the entries of a block that a QC vouches for, without verifying
 // signatures. Under rules 1 such a block may exceed the cost limits. Execute reports any error.
@@ -223,15 +247,15 @@ func ParseBody(entries [][]byte) *Body { return parseBody(entries, false) }
 
 // parseBody stops as soon as the sizes and signatures of a proposal's inputs exceed MaxBlockCost.
 func parseBody(entries [][]byte, isProposal bool) *Body {
-	body, minCost := &Body{entries: entries, inputs: make([]*Input, 0, len(entries)), isProposal: isProposal}, 0
+	body := &Body{entries: entries, inputs: make([]*Input, 0, len(entries)), isProposal: isProposal}
 	for offset, entry := range entries {
 		input, err := extractInput(entry)
 		if err == nil && input != nil && offset > 0 {
 			input, err = attachLoggedProof(input, entries[offset-1])
 		}
 		if isProposal && input != nil {
-			if minCost += input.getMinCost(); minCost > MaxBlockCost {
-				err = fmt.Errorf("%w: its inputs cost at least %d units, and the limit is %d", ErrBlockFull, minCost, MaxBlockCost)
+			if body.minCost += input.getMinCost(); body.minCost > MaxBlockCost {
+				err = fmt.Errorf("%w: its inputs cost at least %d units, and the limit is %d", ErrBlockFull, body.minCost, MaxBlockCost)
 			}
 		}
 		if err != nil {

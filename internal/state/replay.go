@@ -153,7 +153,7 @@ func (e *executor) applyMemberEntry(entry *certificate.Entry) error {
 	case certificate.EntryEvidence:
 		e.applyEvidence(entry.Evidence)
 	case certificate.EntryRejoin:
-		e.members, e.layer.seals = e.members.withRejoin(entry.Rejoin, e.time), true
+		e.members, e.layer.seals, e.layer.hasRejoin = e.members.withRejoin(entry.Rejoin, e.time), true, true
 	case certificate.EntryReadiness:
 		e.members = e.members.withReady(append(slices.Clip(e.members.ready), entry.Readiness.Signer)...)
 	case certificate.EntryProof:

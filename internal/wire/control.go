@@ -8,7 +8,6 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/codec"
-	"github.com/bulwark-council/bulwark/internal/routing"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
@@ -30,6 +29,15 @@ func (s MemberState) String() string {
 	return [...]string{"syncing", "voting", "observer"}[s]
 }
 
+// Route is a member's announced choice of relay. The zero value receives votes directly.
+type Route struct {
+	HasRelay bool
+	Relay    certificate.MemberID
+}
+
+// UsesRelay reports whether the route takes its QCs from relay.
+func (r Route) UsesRelay(relay certificate.MemberID) bool { return r.HasRelay && r.Relay == relay }
+
 // Heartbeat reports the sender's position. It is also the complaint, and the
 // probe for round-trip times. Only the connection authenticates it.
 type Heartbeat struct {
@@ -40,16 +48,20 @@ type Heartbeat struct {
 	TargetView uint64
 	// HasBase reports that the sender knows the base of View.
 	HasBase         bool
-	Route           routing.Route
+	Route           Route
 	CommittedHeight uint64
 	// PreparedHeight is the height of the sender's last prepare vote in View.
 	PreparedHeight uint64
 	// SentAt is the sender's monotonic time. Echo is the SentAt last received
 	// from the addressee plus the time since then, or 0.
 	SentAt, Echo time.Duration
-	// ProcessingDelay is how long the sender recently took to release a vote.
+	// ProcessingDelay is the longest that the sender recently took to verify a block and release its vote.
 	ProcessingDelay time.Duration
-	Watermark       *certificate.SignedStatement
+	// WriteDelay is how long its WAL writes usually take.
+	WriteDelay time.Duration
+	// UnitDelay is how long it takes to verify one unit of cost, or 0 if it has not measured that.
+	UnitDelay time.Duration
+	Watermark *certificate.SignedStatement
 }
 
 func (*Heartbeat) messageType() messageType { return typeHeartbeat }
@@ -61,11 +73,11 @@ func (m *Heartbeat) write(builder *cryptobyte.Builder) {
 	builder.AddUint8(uint8(m.Route.Relay))
 	for _, value := range [...]uint64{
 		m.Epoch, m.View, m.TargetView, m.CommittedHeight, m.PreparedHeight,
-		uint64(m.SentAt), uint64(m.Echo), uint64(m.ProcessingDelay),
+		uint64(m.SentAt), uint64(m.Echo), uint64(m.ProcessingDelay), uint64(m.WriteDelay), uint64(m.UnitDelay),
 	} {
 		builder.AddUint64(value)
 	}
-	writeOptional(builder, m.Watermark, (*certificate.SignedStatement).Write)
+	codec.AddOptional(builder, m.Watermark, (*certificate.SignedStatement).Write)
 }
 
 func (m *Heartbeat) read(input *cryptobyte.String) bool {
@@ -74,8 +86,18 @@ func (m *Heartbeat) read(input *cryptobyte.String) bool {
 		input.ReadUint64(&m.Epoch) && input.ReadUint64(&m.View) && input.ReadUint64(&m.TargetView) &&
 		input.ReadUint64(&m.CommittedHeight) && input.ReadUint64(&m.PreparedHeight) &&
 		codec.ReadInt64(input, &m.SentAt) && codec.ReadInt64(input, &m.Echo) && codec.ReadInt64(input, &m.ProcessingDelay) &&
-		readOptional(input, &m.Watermark, (*certificate.SignedStatement).Read)
+		codec.ReadInt64(input, &m.WriteDelay) && codec.ReadInt64(input, &m.UnitDelay) &&
+		codec.ReadOptional(input, &m.Watermark, (*certificate.SignedStatement).Read)
 }
+
+// QCRequest asks for the receiver's highest commit QC of an epoch.
+type QCRequest struct {
+	Epoch uint64
+}
+
+func (*QCRequest) messageType() messageType             { return typeQCRequest }
+func (m *QCRequest) write(builder *cryptobyte.Builder)  { builder.AddUint64(m.Epoch) }
+func (m *QCRequest) read(input *cryptobyte.String) bool { return input.ReadUint64(&m.Epoch) }
 
 // BlockRequest asks for a block and its ancestors above a height.
 type BlockRequest struct {
@@ -119,9 +141,6 @@ type ForwardMode uint8
 const (
 	// ForwardToLeader asks the leader to order the inputs.
 	ForwardToLeader ForwardMode = iota
-	// ForwardViaPeer asks a peer to pass the inputs on, because the sender
-	// cannot reach the leader.
-	ForwardViaPeer
 	// ForwardTimedBroadcast asks every member to forward and time the inputs.
 	ForwardTimedBroadcast
 	// ForwardTimed tells the leader that the sender is timing the inputs.
@@ -188,10 +207,10 @@ func (*RecoveryReply) messageType() messageType { return typeRecoveryReply }
 func (m *RecoveryReply) write(builder *cryptobyte.Builder) {
 	builder.AddBytes(m.Nonce[:])
 	writeStatements(builder, m.Statements)
-	writeOptional(builder, m.CommitQC, (*certificate.QC).Write)
+	codec.AddOptional(builder, m.CommitQC, (*certificate.QC).Write)
 }
 
 func (m *RecoveryReply) read(input *cryptobyte.String) bool {
 	return input.CopyBytes(m.Nonce[:]) && readStatements(input, &m.Statements, int(certificate.KindWatermark)) &&
-		readOptional(input, &m.CommitQC, (*certificate.QC).Read)
+		codec.ReadOptional(input, &m.CommitQC, (*certificate.QC).Read)
 }

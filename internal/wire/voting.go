@@ -73,11 +73,11 @@ func (*ViewChange) messageType() messageType { return typeViewChange }
 
 func (m *ViewChange) write(builder *cryptobyte.Builder) {
 	m.Statement.Write(builder)
-	writeOptional(builder, m.Lock, (*certificate.QC).Write)
+	codec.AddOptional(builder, m.Lock, (*certificate.QC).Write)
 }
 
 func (m *ViewChange) read(input *cryptobyte.String) bool {
-	return m.Statement.Read(input) && readOptional(input, &m.Lock, (*certificate.QC).Read)
+	return m.Statement.Read(input) && codec.ReadOptional(input, &m.Lock, (*certificate.QC).Read)
 }
 
 // NewView starts a view from the highest lock among a quorum of view changes.
@@ -94,12 +94,12 @@ func (*NewView) messageType() messageType { return typeNewView }
 func (m *NewView) write(builder *cryptobyte.Builder) {
 	m.Statement.Write(builder)
 	writeStatements(builder, m.ViewChanges)
-	writeOptional(builder, m.HighestLock, (*certificate.QC).Write)
+	codec.AddOptional(builder, m.HighestLock, (*certificate.QC).Write)
 }
 
 func (m *NewView) read(input *cryptobyte.String) bool {
 	return m.Statement.Read(input) && readStatements(input, &m.ViewChanges, certificate.MaxMemberCount) &&
-		readOptional(input, &m.HighestLock, (*certificate.QC).Read)
+		codec.ReadOptional(input, &m.HighestLock, (*certificate.QC).Read)
 }
 
 // Cosignature carries a checkpoint cosignature. Consensus only compares it, for evidence.

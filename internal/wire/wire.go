@@ -14,7 +14,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
-const version = 1
+const version = 2
 
 // Limits on the contents of one message.
 const (
@@ -46,6 +46,7 @@ const (
 	typeRecoveryRequest
 	typeRecoveryReply
 	typeCosignature
+	typeQCRequest
 )
 
 var constructors = map[messageType]func() Message{
@@ -62,6 +63,7 @@ var constructors = map[messageType]func() Message{
 	typeRecoveryRequest: func() Message { return new(RecoveryRequest) },
 	typeRecoveryReply:   func() Message { return new(RecoveryReply) },
 	typeCosignature:     func() Message { return new(Cosignature) },
+	typeQCRequest:       func() Message { return new(QCRequest) },
 }
 
 // Encode returns the frame for message.
@@ -122,20 +124,4 @@ func writeStatements(builder *cryptobyte.Builder, statements []certificate.Signe
 
 func readStatements(input *cryptobyte.String, out *[]certificate.SignedStatement, maxCount int) bool {
 	return codec.ReadList(input, out, maxCount, (*certificate.SignedStatement).Read)
-}
-
-func writeOptional[T any](builder *cryptobyte.Builder, value *T, write func(*T, *cryptobyte.Builder)) {
-	codec.AddBool(builder, value != nil)
-	if value != nil {
-		write(value, builder)
-	}
-}
-
-func readOptional[T any](input *cryptobyte.String, out **T, read func(*T, *cryptobyte.String) bool) bool {
-	var present bool
-	if ok := codec.ReadBool(input, &present); !ok || !present {
-		return ok
-	}
-	*out = new(T)
-	return read(*out, input)
 }

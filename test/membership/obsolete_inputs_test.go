@@ -33,7 +33,6 @@ func TestForwardedObsoleteInputsDoNotDelayRequests(t *testing.T) {
 	for _, kind := range []string{"expired_requests", "obsolete_rejoins"} {
 		t.Run(kind, func(t *testing.T) {
 			if kind == "obsolete_rejoins" {
-				t.Skip("fails until the pacemaker is replaced")
 			}
 			c := counciltest.Start(t, provision.Options{MemberCount: 7})
 			councilClient, signer := c.Connect("eng-0000")

@@ -12,8 +12,8 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/api"
-	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/mempool"
+	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -99,9 +99,9 @@ func (m *Member) forwardInputs(inputs []*state.Input, fault Fault) {
 }
 
 // Status implements api.Backend.
-func (m *Member) Status() consensus.Status {
+func (m *Member) Status() replica.Status {
 	tip := m.council.store.Tip().Header
-	status := consensus.Status{State: wire.StateVoting, Epoch: tip.Epoch, Height: tip.Height, LogSize: tip.LogSize, BlockTime: tip.Time}
+	status := replica.Status{State: wire.StateVoting, Epoch: tip.Epoch, Height: tip.Height, LogSize: tip.LogSize, BlockTime: tip.Time}
 	if m.getFault().IsSyncing {
 		status.State = wire.StateSyncing
 	}

@@ -195,7 +195,7 @@ func (b *Behavior) FilterIncoming(_ certificate.MemberID, message wire.Message) 
 			b.lastProposal.Store(&wire.Proposal{Vote: message.Vote, Block: message.Block})
 		}
 	case *wire.Forward:
-		if message.Mode == wire.ForwardViaPeer && b.findFault(faults.DropRelayed) != nil {
+		if message.Mode == wire.ForwardTimedBroadcast && b.findFault(faults.DropRelayed) != nil {
 			return false
 		}
 		if b.findFault(faults.Censorship) != nil {

@@ -12,10 +12,10 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/chaintest"
-	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/lab/byzantine"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/memberdir"
+	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/transport"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -29,7 +29,7 @@ func (n fakeNetwork) SendUnfiltered(to certificate.MemberID, message wire.Messag
 func (n fakeNetwork) SendFrame(to certificate.MemberID, _ transport.Class, frame []byte) {
 	n(to, frame)
 }
-func (n fakeNetwork) Status() consensus.Status { return consensus.Status{} }
+func (n fakeNetwork) Status() replica.Status { return replica.Status{} }
 
 func newBehavior(t *testing.T, fault faults.Fault, receive func(certificate.MemberID, wire.Message)) (*byzantine.Behavior, *chaintest.Chain) {
 	chain := chaintest.New(t, 4, []byte("genesis"))

@@ -17,12 +17,12 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/lab/wan"
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
 	"github.com/bulwark-council/bulwark/internal/localcouncil"
 	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/replica"
 )
 
 // Options configures Members.
@@ -233,7 +233,7 @@ func (m *Members) checkHealth(height, logSize uint64) (isFinal bool, err error) 
 		case strings.HasPrefix(latest.Reason, "council is halted"):
 			return true, fmt.Errorf("%w: member %d says: %s", ErrHalted, id, latest.Reason)
 		case err != nil:
-		case latest.State != consensus.StateVoting.String():
+		case latest.State != replica.StateVoting.String():
 			err = fmt.Errorf("member %d is %s (%s)", id, cmp.Or(latest.State, "starting"), latest.Reason)
 		case latest.Height < height || latest.LogSize < logSize:
 			err = fmt.Errorf("member %d has height %d and %d entries, expected at least %d and %d", id, latest.Height, latest.LogSize, height, logSize)

@@ -1,10 +1,11 @@
-package consensus
+package replica
 
 import (
 	"fmt"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/pacemaker"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -44,22 +45,29 @@ type Status struct {
 }
 
 // Leader returns the leader of the current view.
-func (r *Replica) Leader() certificate.MemberID { return r.view.leader }
+func (r *Replica) Leader() certificate.MemberID { return r.core.Leader() }
+
+// Route returns this member's choice of relay.
+func (r *Replica) Route() wire.Route { return r.router.Route() }
+
+func (r *Replica) countLivePeers() int {
+	return r.pacemaker.CountLivePeers(func(*pacemaker.Peer) bool { return true })
+}
 
 // Status returns the status as of the last event.
 func (r *Replica) Status() Status {
 	tip := r.store.Tip().Header
 	status := Status{
-		State: r.getMemberState(), Reason: r.explainState(),
-		Epoch: r.epoch.number, View: r.view.number, Leader: r.view.leader,
-		Successors: orderLeaders(r.epoch.membership, r.view.leader)[1:],
+		State: r.core.State(), Reason: r.explainState(),
+		Epoch: r.core.Epoch(), View: r.core.View(), Leader: r.core.Leader(),
+		Successors: pacemaker.OrderLeaders(r.core.Membership(), r.core.Leader())[1:],
 		Height:     tip.Height, LogSize: tip.LogSize, BlockTime: tip.Time,
 		ViewChangeCount: r.installedViewCount,
-		LivePeerCount:   r.countLivePeers(), PendingCount: r.requests.pending.Len(),
-		QuorumDelay: r.monitor.quorumDelay, ClockStep: r.clock.UnconfirmedStep(r.reading),
+		LivePeerCount:   r.countLivePeers(), PendingCount: r.pool.Len(),
+		QuorumDelay: r.pacemaker.Timeouts().PeakDelay, ClockStep: r.clock.UnconfirmedStep(r.reading),
 	}
-	for _, member := range r.epoch.membership.Members() {
-		if r.getPeer(member.ID).isConvicted {
+	for _, member := range r.core.Membership().Members() {
+		if r.core.IsConvicted(member.ID) {
 			status.Convicted = append(status.Convicted, member.ID)
 		}
 	}
@@ -68,13 +76,13 @@ func (r *Replica) Status() Status {
 }
 
 func (r *Replica) explainState() string {
-	membership, state := r.epoch.membership, r.getMemberState()
+	membership, state := r.core.Membership(), r.core.State()
 	observerCount := 0
 	if state == StateObserver {
 		observerCount++
 	}
-	for peer := range r.livePeers {
-		if peer.heartbeat.State == StateObserver {
+	for peer := range r.pacemaker.LivePeers {
+		if peer.Heartbeat.State == StateObserver {
 			observerCount++
 		}
 	}
@@ -83,14 +91,14 @@ func (r *Replica) explainState() string {
 	case len(membership.Members())-observerCount < membership.QuorumSize():
 		return fmt.Sprintf("council is halted: %d of %d members are observers, so no quorum of %d can readmit them; start a successor council",
 			observerCount, len(membership.Members()), membership.QuorumSize())
-	case r.fetcher.isBulkSyncing:
+	case r.core.IsSuspended():
 		return "catching up from peers"
-	case !r.recovery.hasKey:
+	case !r.core.HasKey():
 		return fmt.Sprintf("membership %d names no signing key that this member holds", membership.Sequence())
 	case reachableCount < membership.QuorumSize():
 		return fmt.Sprintf("no quorum: %d members are reachable, and %d are needed", reachableCount, membership.QuorumSize())
 	case state == StateObserver:
-		return "waiting to rejoin, because " + r.recovery.observerCause
+		return "waiting to rejoin, because " + r.core.ObserverCause()
 	case state == StateSyncing:
 		return "comparing its disk with what its peers hold"
 	}

@@ -1,0 +1,155 @@
+package consensus
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/evidence"
+	"github.com/bulwark-council/bulwark/internal/signer"
+	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// Core is one member's voting state. It belongs to one goroutine.
+type Core struct {
+	councilID certificate.Hash
+	self      certificate.MemberID
+	machine   *state.Machine
+	signer    *signer.Signer
+	host      Host
+	logger    *slog.Logger
+	verify    certificate.VerifyFunc
+
+	// failure is the first failure of the log or broken trust assumption. It is final.
+	failure error
+	// isSuspended reports that the caller has taken the state machine, from Suspend until Resume.
+	isSuspended bool
+
+	// storedSealEpoch is the latest epoch whose preceding seal is known to be durable.
+	storedSealEpoch uint64
+
+	epoch epochState
+	view  viewState
+	tree  blockTree
+	// rounds holds recent votes, proposals and QCs.
+	rounds map[certificate.Rank]*round
+	// quorumRounds have matching votes that are due to be verified.
+	quorumRounds []*round
+	// commitQCs are verified and above the committed height, lowest first.
+	commitQCs []*certificate.QC
+
+	peers [certificate.MaxMemberCount]*peer
+	// hasDeferredMessages is set when deferred messages may have become current.
+	hasDeferredMessages bool
+	// executedCost is the cost of the blocks executed since the start of Settle.
+	executedCost   int
+	preverifyCount int
+
+	recovery recoveryState
+	evidence *evidence.Detector
+
+	// VerifiesEarly makes the Core verify a part of a quorum's votes while it waits for the rest.
+	// That shortens the wait when votes arrive far apart, and costs CPU time when they do not.
+	VerifiesEarly bool
+}
+
+// New returns a suspended Core. It does not vote until its peers confirm that its disk is current.
+func New(config Config, host Host) *Core {
+	c := &Core{
+		councilID: config.CouncilID, self: config.Self, machine: config.Machine, signer: config.Signer,
+		host: host, logger: config.Logger, verify: config.Verify, isSuspended: true,
+		rounds:   make(map[certificate.Rank]*round),
+		tree:     blockTree{nodes: make(map[certificate.Hash]*blockNode)},
+		evidence: evidence.New(config.CouncilID, config.Self, config.Verify),
+	}
+	c.startRecovery(config.Nonce, config.Stored)
+	for _, block := range config.Stored.Blocks {
+		node := c.tree.add(block, c.self, c.getNow())
+		node.isStored, node.isVouched = true, true
+	}
+	return c
+}
+
+func (c *Core) getNow() time.Duration {
+	now, _ := c.host.ReadClocks()
+	return now
+}
+
+func (c *Core) fail(err error) {
+	if c.failure == nil {
+		c.failure = err
+	}
+}
+
+// Err returns the failure after which the member must stop, or nil.
+func (c *Core) Err() error { return c.failure }
+
+// Receive records a message from the authenticated peer from, or a signature
+// that this member has released. It ignores the types that are not about voting.
+func (c *Core) Receive(from certificate.MemberID, message wire.Message) {
+	sender := c.getPeer(from)
+	switch message := message.(type) {
+	case *wire.Heartbeat:
+		if message.Watermark != nil {
+			sender.recordOwnStatement(message.Watermark)
+		}
+	case *wire.RecoveryReply:
+		c.receiveRecoveryReply(sender, message)
+	default:
+		c.dispatch(sender, message)
+		if from != c.self && !c.isSuspended {
+			c.observeMessage(sender, message)
+		}
+	}
+}
+
+// dispatch handles the messages that need the state machine.
+func (c *Core) dispatch(sender *peer, message wire.Message) {
+	if c.isSuspended || c.host.IsIgnoring(sender.id) {
+		return
+	}
+	switch message := message.(type) {
+	case *wire.Proposal:
+		c.receiveProposal(sender, message)
+	case *wire.Votes:
+		c.receiveStatements(sender, message.Votes)
+	case *wire.QC:
+		c.receiveQC(sender, &message.QC)
+	case *wire.ViewChange:
+		c.receiveViewChange(sender, message)
+	case *wire.NewView:
+		c.receiveNewView(sender, message)
+	}
+}
+
+// Settle applies what the recorded messages prove, until they prove nothing more.
+func (c *Core) Settle() {
+	c.executedCost = 0
+	for c.failure == nil && !c.isSuspended {
+		c.formQCs()
+		c.commitCertifiedBlocks()
+		c.updateRecovery()
+		if !c.hasDeferredMessages {
+			return
+		}
+		c.replayDeferred()
+	}
+}
+
+// Vote signs whatever the rules allow in the current state, except a proposal.
+func (c *Core) Vote() {
+	if !c.CanChangeView() || !c.alignSigner() || !c.IsVoting() {
+		return
+	}
+	c.sendCommitVotes()
+	if c.view.leader == c.self {
+		c.sendNewView()
+	}
+	c.sendPrepareVotes()
+}
+
+// HasWork reports that Settle and Vote may do more without a further event.
+func (c *Core) HasWork() bool {
+	return !c.isSuspended && (c.hasDeferredMessages || c.executedCost >= state.MaxBlockCost)
+}

@@ -1,0 +1,93 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+// This file has the methods that only report the Core's state.
+
+// Epoch returns the number of the current epoch.
+func (c *Core) Epoch() uint64 { return c.epoch.number }
+
+// Membership returns the members of the current epoch.
+func (c *Core) Membership() *certificate.Membership { return c.epoch.membership }
+
+// View returns the number of the current view.
+func (c *Core) View() uint64 { return c.view.number }
+
+// Leader returns the leader of the current view.
+func (c *Core) Leader() certificate.MemberID { return c.view.leader }
+
+// Leaders returns the result of Host.OrderLeaders for the current epoch.
+func (c *Core) Leaders() []certificate.MemberID { return c.epoch.leaders }
+
+// HasBase reports whether the block from which the current view starts is known.
+func (c *Core) HasBase() bool {
+	_, hasBase := c.findBase()
+	return hasBase
+}
+
+// HasViewCommitted reports that a block above the base was committed in the current view.
+// Voting on the base again is not progress: a mute leader can do that much.
+func (c *Core) HasViewCommitted() bool { return c.view.hasCommitted }
+
+// Tip returns the header of the last committed block.
+func (c *Core) Tip() *certificate.Header { return &c.tree.root.block.Header }
+
+// CertifiedHeight returns the height of the highest commit QC, whose blocks may be missing.
+func (c *Core) CertifiedHeight() uint64 {
+	if len(c.commitQCs) > 0 {
+		return c.commitQCs[len(c.commitQCs)-1].Height
+	}
+	return c.tree.root.block.Height
+}
+
+// CommitQC returns the highest commit QC that was applied in the current epoch, or nil.
+func (c *Core) CommitQC() *certificate.QC { return c.epoch.commitQC }
+
+// HighestQC returns the highest QC of the current view, or nil.
+func (c *Core) HighestQC() *certificate.QC { return c.view.highestQC }
+
+// IsInView reports whether statement, which may be nil, is for the current view.
+func (c *Core) IsInView(statement *certificate.SignedStatement) bool {
+	return statement != nil && statement.Epoch == c.epoch.number && statement.View == c.view.number
+}
+
+// FindArrival returns when the uncommitted block with the given hash reached this member.
+func (c *Core) FindArrival(hash certificate.Hash) (time.Duration, bool) {
+	if node := c.tree.nodes[hash]; node != nil {
+		return node.arrivedAt, true
+	}
+	return 0, false
+}
+
+// FindNextBlock returns the current leader's block above the last committed one, and when it arrived.
+func (c *Core) FindNextBlock() (header *certificate.Header, arrivedAt time.Duration) {
+	for _, node := range c.tree.nodes {
+		if block := node.block; block.Parent == c.tree.root.hash && block.Proposer == c.view.leader && (header == nil || block.Time > header.Time) {
+			header, arrivedAt = &block.Header, node.arrivedAt
+		}
+	}
+	return header, arrivedAt
+}
+
+// HasUntimelyProposal reports that this member refuses its next prepare vote because of the block's time.
+func (c *Core) HasUntimelyProposal() bool { return c.view.hasUntimelyProposal }
+
+// HasInvalidProposal reports that the current leader has signed a block that is invalid.
+func (c *Core) HasInvalidProposal() bool { return c.view.hasInvalidProposal }
+
+// IsProposed reports whether the input with the given key is in an uncommitted
+// block that this member has voted for in the current view.
+func (c *Core) IsProposed(key certificate.RequestKey) bool {
+	current := c.signer.Current()
+	last, hasVoted := current.LastPrepared()
+	if !hasVoted || current.Epoch != c.epoch.number || current.View != c.view.number {
+		return false
+	}
+	chain, _, _ := c.tree.findChain(last)
+	return slices.ContainsFunc(chain, func(node *blockNode) bool { return node.layer != nil && node.layer.Holds(key) })
+}

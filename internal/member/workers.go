@@ -1,0 +1,66 @@
+package member
+
+import (
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/clock"
+	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/mempool"
+	"github.com/bulwark-council/bulwark/internal/replica"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// The goroutines in this file do what would block the consensus goroutine.
+
+// sealRequest asks for the QC that sealed epoch to be sent to a lagging peer.
+type sealRequest struct {
+	to    certificate.MemberID
+	epoch uint64
+}
+
+func (m *member) startWorkers() {
+	m.proposedBlocks = make(chan *certificate.Block, consensus.MaxPreverifyCount)
+	m.inputJobs = make(chan *mempool.Job, mempool.MaxJobCount)
+	m.sealRequests = make(chan sealRequest, certificate.MaxMemberCount)
+	startWorker(m, m.proposedBlocks, m.preverifyBlock)
+	for range mempool.MaxJobCount {
+		startWorker(m, m.inputJobs, m.authenticateInputs)
+	}
+	startWorker(m, m.sealRequests, m.sendSeal)
+}
+
+// startWorker passes each of tasks to handle, until the member stops.
+func startWorker[T any](m *member, tasks <-chan T, handle func(T)) {
+	m.group.Go(func() error {
+		for {
+			select {
+			case <-m.ctx.Done():
+				return nil
+			case task := <-tasks:
+				handle(task)
+			}
+		}
+	})
+}
+
+func (m *member) preverifyBlock(block *certificate.Block) {
+	startedAt := time.Now()
+	body := m.ledger.Machine.Preverify(block.Entries)
+	duration := time.Since(startedAt)
+	m.postEvent(func(r *replica.Replica, now clock.Reading) { r.FinishPreverify(now, block, body, duration) })
+}
+
+func (m *member) authenticateInputs(job *mempool.Job) {
+	errs := m.ledger.Machine.Authenticate(job.Inputs)
+	m.postEvent(func(r *replica.Replica, now clock.Reading) { r.FinishAuthenticate(now, job, errs) })
+}
+
+func (m *member) sendSeal(request sealRequest) {
+	seal, err := m.ledger.Store.ReadSeal(request.epoch)
+	if err != nil {
+		m.logger.Debug("cannot read a seal for a lagging peer", "epoch", request.epoch, "error", err)
+		return
+	}
+	m.multicast([]certificate.MemberID{request.to}, &wire.QC{QC: seal.QC})
+}

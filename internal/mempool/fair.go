@@ -1,0 +1,120 @@
+package mempool
+
+import (
+	"bytes"
+	"container/heap"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// maxOriginBytes bounds what one peer has in one fairQueue, so that its flood displaces
+// nothing of another's. It exceeds what an honest member holds.
+const maxOriginBytes = 2 * maxLocalBytes
+
+// entry is one peer's copy of an input.
+type entry struct {
+	input  *state.Input
+	cost   int
+	origin certificate.MemberID
+	mode   wire.ForwardMode
+}
+
+// getID returns the ID of a request, or zero for a member's message.
+func getID(input *state.Input) (id certificate.RequestID) {
+	if request := input.Request(); request != nil {
+		id = request.ID
+	}
+	return id
+}
+
+// flow holds the entries of one author, as a heap with the lowest ID first.
+type flow struct {
+	author  string
+	entries []entry
+}
+
+func (f *flow) Len() int      { return len(f.entries) }
+func (f *flow) Swap(i, j int) { f.entries[i], f.entries[j] = f.entries[j], f.entries[i] }
+func (f *flow) Less(i, j int) bool {
+	first, second := getID(f.entries[i].input), getID(f.entries[j].input)
+	return bytes.Compare(first[:], second[:]) < 0
+}
+
+// Push does nothing: the caller appends the entry first, which saves its conversion to an interface.
+func (*flow) Push(any) {}
+
+func (f *flow) Pop() any {
+	last := len(f.entries) - 1
+	f.entries[last], f.entries = entry{}, f.entries[:last]
+	return nil
+}
+
+// fairQueue serves authors round-robin, and each author's entries in the order of their IDs.
+type fairQueue struct {
+	flows       map[string]*flow
+	rotation    []*flow
+	originBytes [certificate.MaxMemberCount]int
+}
+
+// push reports false if the entry's origin has no room left.
+func (q *fairQueue) push(added entry) bool {
+	size, author := estimateMemory(added.input), added.input.Author()
+	if q.originBytes[added.origin]+size > maxOriginBytes {
+		return false
+	}
+	q.originBytes[added.origin] += size
+	found := q.flows[author]
+	if found == nil {
+		if q.flows == nil {
+			q.flows = make(map[string]*flow)
+		}
+		found = &flow{author: author}
+		q.flows[author], q.rotation = found, append(q.rotation, found)
+	}
+	found.entries = append(found.entries, added)
+	heap.Push(found, nil)
+	return true
+}
+
+// action is what to do with the first entry of the author whose turn it is.
+type action uint8
+
+const (
+	// takeEntry removes the entry and ends the turn, and dropEntry removes it within the turn.
+	takeEntry action = iota
+	dropEntry
+	// skipAuthor ends the turn, and stopServing keeps it for the next call of serve.
+	skipAuthor
+	stopServing
+)
+
+// serve gives turns until the queue is empty, every author is skipped, or decide stops it.
+func (q *fairQueue) serve(decide func(author string, first *entry) action) (isStopped bool) {
+	for skippedCount := 0; skippedCount < len(q.rotation); {
+		current := q.rotation[0]
+		first := current.entries[0]
+		chosen := decide(current.author, &first)
+		switch chosen {
+		case stopServing:
+			return true
+		case skipAuthor:
+			skippedCount++
+		default:
+			skippedCount = 0
+			q.originBytes[first.origin] -= estimateMemory(first.input)
+			heap.Pop(current)
+		}
+		if chosen == dropEntry && current.Len() > 0 {
+			continue
+		}
+		q.rotation[0], q.rotation = nil, q.rotation[1:]
+		if current.Len() > 0 {
+			q.rotation = append(q.rotation, current)
+		} else {
+			delete(q.flows, current.author)
+		}
+	}
+	return false
+}

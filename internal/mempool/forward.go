@@ -1,0 +1,73 @@
+package mempool
+
+import (
+	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// maxForwardBytes is the size at which a message takes no more inputs.
+const maxForwardBytes = 256 << 10
+
+// forward sends an item to the leader, unless a proposal already holds it.
+func (p *Pool) forward(tracked *item) {
+	tracked.sentAt = p.getNow()
+	mode := wire.ForwardToLeader
+	if tracked.timed != nil {
+		mode = wire.ForwardTimed
+	}
+	switch {
+	case tracked.isProposed:
+	case p.host.IsLeader():
+		p.enqueue(entry{input: tracked.input, cost: tracked.cost, origin: p.self, mode: mode}, tracked.isReserved)
+	default:
+		p.unsent[mode] = append(p.unsent[mode], tracked.input)
+	}
+}
+
+// ResendAll forwards every input again, for a new leader or a new connection to it.
+func (p *Pool) ResendAll() {
+	p.unsent[wire.ForwardToLeader], p.unsent[wire.ForwardTimed] = nil, nil
+	for tracked := range p.allItems {
+		p.forward(tracked)
+	}
+}
+
+// ResendStale sends inputs again whose copies may be lost, at intervals that double,
+// and drops those that can no longer be ordered. The caller runs it several times a second.
+func (p *Pool) ResendStale() {
+	now, timeouts := p.getNow(), p.host.Timeouts()
+	p.dropIdlePrincipals(now)
+	for tracked := range p.allItems {
+		// A lost input that is not timed is passed on long before this.
+		since, interval := tracked.waitingSince, timeouts.Late+timeouts.MaxExcuse
+		if tracked.timed != nil {
+			since, interval = tracked.timedSince, timeouts.Late
+		}
+		if now-tracked.sentAt < min(max(interval, tracked.sentAt-since), 4*interval) {
+			continue
+		}
+		if p.refuseIfUnorderable(tracked) {
+			continue
+		}
+		p.forward(tracked)
+		if tracked.isOwn {
+			p.unsent[wire.ForwardTimedBroadcast] = append(p.unsent[wire.ForwardTimedBroadcast], tracked.input)
+		}
+	}
+}
+
+// TakeForwards returns the messages that have accumulated. Those of mode
+// wire.ForwardTimedBroadcast are for every peer, and the others for the leader.
+func (p *Pool) TakeForwards() (messages []*wire.Forward) {
+	for _, mode := range [...]wire.ForwardMode{wire.ForwardTimedBroadcast, wire.ForwardTimed, wire.ForwardToLeader} {
+		var inputs []*state.Input
+		for inputs, p.unsent[mode] = p.unsent[mode], nil; len(inputs) > 0; {
+			count, size := 0, 0
+			for ; count < min(len(inputs), wire.MaxInputCount) && size < maxForwardBytes; count++ {
+				size += len(inputs[count].Bytes())
+			}
+			messages, inputs = append(messages, &wire.Forward{Mode: mode, Inputs: inputs[:count]}), inputs[count:]
+		}
+	}
+	return messages
+}

@@ -1,0 +1,153 @@
+package mempool
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+const (
+	// maxJobCost keeps the wait of an input behind one Job to a few milliseconds.
+	maxJobCost = 128
+	// MaxJobCount is the most Jobs in flight.
+	MaxJobCount = 3
+)
+
+// intake holds peers' inputs until their signatures are verified.
+type intake struct {
+	// passedOn is for every member to time, and forwarded for the leader to order.
+	passedOn, forwarded fairQueue
+	// verifying has the first input of each key that a Job holds.
+	verifying map[certificate.RequestKey]jobInput
+	jobCount  int
+	// ignoredUntil has, for each peer that sent a forged input, when its inputs are taken again.
+	ignoredUntil [certificate.MaxMemberCount]time.Duration
+}
+
+func newIntake() intake { return intake{verifying: make(map[certificate.RequestKey]jobInput)} }
+
+// Job is inputs for state.Machine.Authenticate.
+type Job struct {
+	Inputs []*state.Input
+	// copies has the entries that wait for each input.
+	copies [][]entry
+}
+
+type jobInput struct {
+	job   *Job
+	index int
+}
+
+// Receive takes the inputs of a peer's message.
+func (p *Pool) Receive(from certificate.MemberID, message *wire.Forward) {
+	if p.getNow() < p.intake.ignoredUntil[from] {
+		return
+	}
+	unverified := &p.intake.forwarded
+	if message.Mode == wire.ForwardTimedBroadcast {
+		unverified = &p.intake.passedOn
+	}
+	for _, input := range message.Inputs {
+		received := entry{input: input, origin: from, mode: message.Mode}
+		if p.needsVerification(received) && p.screenInput(input) == nil {
+			received.cost = p.machine.GetCost(input)
+			if !unverified.push(received) {
+				return
+			}
+		}
+	}
+}
+
+// needsVerification reports whether an entry would add anything once it is verified.
+func (p *Pool) needsVerification(received entry) bool {
+	if received.mode != wire.ForwardTimedBroadcast {
+		return !p.queue.has(received.input.Key(), received.mode)
+	}
+	tracked := p.items[received.input.Key()]
+	return (tracked == nil || tracked.timed == nil) && p.canTime(received.input)
+}
+
+// TakeJob returns inputs to verify on another goroutine, or nil. The caller must call FinishJob.
+func (p *Pool) TakeJob() *Job {
+	in, isLeader := &p.intake, p.host.IsLeader()
+	if in.jobCount == MaxJobCount || len(in.passedOn.rotation) == 0 && (!isLeader || len(in.forwarded.rotation) == 0) {
+		return nil
+	}
+	job, now, cost := new(Job), p.getNow(), 0
+	decide := func(_ string, first *entry) action {
+		if cost >= maxJobCost {
+			return stopServing
+		}
+		if now < in.ignoredUntil[first.origin] || !p.needsVerification(*first) {
+			return dropEntry
+		}
+		held, found := in.verifying[first.input.Key()]
+		if found && bytes.Equal(held.job.Inputs[held.index].Bytes(), first.input.Bytes()) {
+			held.job.copies[held.index] = append(held.job.copies[held.index], *first)
+			return dropEntry
+		}
+		if !found {
+			in.verifying[first.input.Key()] = jobInput{job, len(job.Inputs)}
+		}
+		job.Inputs, job.copies, cost = append(job.Inputs, first.input), append(job.copies, []entry{*first}), cost+first.cost
+		return takeEntry
+	}
+	in.passedOn.serve(decide)
+	if isLeader {
+		cost = 0
+		in.forwarded.serve(decide)
+	}
+	if len(job.Inputs) == 0 {
+		return nil
+	}
+	in.jobCount++
+	return job
+}
+
+// FinishJob takes the results of state.Machine.Authenticate for a Job, or nil to abandon it.
+func (p *Pool) FinishJob(job *Job, errs []error) {
+	in, now := &p.intake, p.getNow()
+	in.jobCount--
+	for i, input := range job.Inputs {
+		if in.verifying[input.Key()].job == job {
+			delete(in.verifying, input.Key())
+		}
+		if errs != nil && state.IsForged(errs[i]) {
+			for _, forged := range job.copies[i] {
+				in.ignoredUntil[forged.origin] = now + pacemaker.PenaltyDuration
+			}
+		}
+	}
+	for i, input := range job.Inputs {
+		for _, verified := range job.copies[i] {
+			if errs != nil && errs[i] == nil && now >= in.ignoredUntil[verified.origin] && p.needsVerification(verified) {
+				verified.input = input
+				p.acceptEntry(verified)
+			}
+		}
+	}
+}
+
+func (p *Pool) acceptEntry(verified entry) {
+	input := verified.input
+	if p.screenInput(input) != nil {
+		return
+	}
+	if input.Evidence() != nil {
+		p.host.ObserveEvidence(input.Evidence())
+	}
+	isReserved := p.machine.IsReserved(input)
+	if verified.mode != wire.ForwardTimedBroadcast {
+		p.enqueue(verified, isReserved)
+		return
+	}
+	tracked := p.items[input.Key()]
+	if tracked == nil {
+		tracked = p.trackInput(input, isReserved)
+	}
+	p.startTiming(tracked)
+}

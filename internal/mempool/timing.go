@@ -1,0 +1,193 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// validityMargin keeps the leader from being timed on a request whose ID is so close to
+// its validity limits that a correct leader's clock could refuse it.
+const validityMargin = 10 * time.Second
+
+// timer is the state of timing the leader on one item.
+type timer struct {
+	// isOwn reports that this member passed the item on.
+	isOwn bool
+	// timedSince is firstTimedAt, or the start of the current leader if later.
+	firstTimedAt, timedSince time.Duration
+	// credit is the time that the current leader has earned by serving the principal's earlier inputs.
+	credit time.Duration
+	// excused is how long earlier leaders kept the item beyond their deadlines.
+	excused time.Duration
+}
+
+// isTimeable reports whether any correct leader can order input, which passes state.Machine.Screen.
+func (p *Pool) isTimeable(input *state.Input) bool {
+	if request := input.Request(); request != nil {
+		_, orderingTime := p.host.ReadOrderingClocks()
+		return request.ID.Time().Sub(orderingTime).Abs() < certificate.RequestWindow-validityMargin
+	}
+	return !input.IsRejoin() || p.host.LeaderTenure() >= pacemaker.RejoinTimingTenure*p.host.Timeouts().Late
+}
+
+// canTime limits the timed inputs to what a leader owes in Timeouts.Late, in all and for
+// one principal. A leader that serves only timed inputs therefore still serves those rates.
+func (p *Pool) canTime(input *state.Input) bool {
+	timeouts := p.host.Timeouts()
+	owedCost, heldCost := int(time.Duration(timeouts.OwedRate)*timeouts.Late/time.Second), 0
+	if author := p.principals[input.Author()]; author != nil {
+		heldCost = author.timedCost
+	}
+	if request := input.Request(); request != nil {
+		return heldCost <= owedCost/shareCount && (p.timed.Len() < owedCost || heldCost == 0 && request.Urgent) && p.isTimeable(input)
+	}
+	return heldCost == 0 && p.isTimeable(input)
+}
+
+func (p *Pool) startTiming(tracked *item) {
+	now, author := p.getNow(), tracked.principal
+	tracked.timer = timer{firstTimedAt: now, timedSince: now, credit: max(author.debtUntil-now, 0)}
+	tracked.timed = p.timed.PushBack(tracked)
+	author.timedItems, author.timedCost = append(author.timedItems, tracked), author.timedCost+tracked.cost
+	p.forward(tracked)
+}
+
+func (p *Pool) stopTiming(tracked *item) {
+	if tracked.timed == nil {
+		return
+	}
+	p.timed.Remove(tracked.timed)
+	author := tracked.principal
+	index := slices.Index(author.timedItems, tracked)
+	author.timedItems, author.timedCost = slices.Delete(author.timedItems, index, index+1), author.timedCost-tracked.cost
+	tracked.timed, tracked.timer = nil, timer{}
+}
+
+// passOn has every member time the leader on a local item, if the limits allow it.
+func (p *Pool) passOn(tracked *item) bool {
+	if !p.canTime(tracked.input) {
+		return false
+	}
+	p.startTiming(tracked)
+	tracked.isOwn = true
+	p.unsent[wire.ForwardTimedBroadcast] = append(p.unsent[wire.ForwardTimedBroadcast], tracked.input)
+	return true
+}
+
+// PassOnSlowInputs passes on the local inputs that have waited for timeout. Where the leader has an excuse,
+// or a proposal holds them, one input stands for many, so that an overload is not amplified.
+func (p *Pool) PassOnSlowInputs(timeout time.Duration) {
+	now, timeouts := p.getNow(), p.host.Timeouts()
+	hasOwn := false
+	for tracked := range iterateItems(&p.timed) {
+		if tracked.isOwn && tracked.credit == 0 {
+			if hasOwn = true; tracked.timedSince != tracked.firstTimedAt {
+				return // it has outlasted a leader, and the next one must serve it or go too
+			}
+		}
+	}
+	isSaturated, needsProbe := p.isSaturated(now), false
+	for tracked := range iterateItems(&p.local) {
+		wait := now - tracked.waitingSince
+		if wait < timeout {
+			break
+		}
+		isServed := p.isServed(now, tracked.principal)
+		if !tracked.isProposed && (isServed || isSaturated) && wait > 2*timeouts.Late {
+			p.congestedUntil = now + timeouts.Late
+		}
+		switch {
+		case tracked.timed != nil:
+		case isServed && len(tracked.principal.timedItems) > 0:
+		case isSaturated && hasOwn && !tracked.isReserved:
+		default:
+			needsProbe = needsProbe || !isServed && !isSaturated && tracked.waitingSince > p.probedAt
+			if (!tracked.isProposed || isServed || isSaturated) && p.passOn(tracked) && !isServed {
+				hasOwn = true
+			}
+		}
+	}
+	if needsProbe {
+		p.passOnNewest(now)
+	}
+}
+
+// passOnNewest passes on the newest local input that can be timed. Its commit is also that of
+// the blocks proposed before it, and the time until then shows the whole of a steady delay.
+func (p *Pool) passOnNewest(now time.Duration) {
+	for element := p.local.Back(); element != nil; element = element.Prev() {
+		tracked, _ := element.Value.(*item)
+		if tracked.timed == nil && !p.isServed(now, tracked.principal) && p.passOn(tracked) {
+			p.probedAt = tracked.waitingSince
+			return
+		}
+	}
+}
+
+// JudgeLeader compares the timed inputs with their deadlines. No time before watchingSince
+// counts, and none after caughtUpAt, since which the member may have missed commits.
+func (p *Pool) JudgeLeader(watchingSince, caughtUpAt time.Duration) (verdict pacemaker.Verdict) {
+	now, timeouts := p.getNow(), p.host.Timeouts()
+	isSaturated := p.isSaturated(now)
+	for tracked := range iterateItems(&p.timed) {
+		start := max(tracked.timedSince, watchingSince)
+		if now-start <= timeouts.Late/2+tracked.credit {
+			continue
+		}
+		// Overload, a slow quorum and this member's own lag share one allowance for all leaders.
+		allowance, excuse := max(timeouts.MaxExcuse-tracked.excused, 0), timeouts.Extension
+		isExcused := isSaturated && !tracked.isReserved
+		if isExcused {
+			excuse = allowance
+		}
+		wait, overdueAfter := caughtUpAt-start, timeouts.Overdue+tracked.credit
+		if allowance == 0 {
+			wait = now - start
+		}
+		found := pacemaker.Verdict{
+			IsSlow:    verdict.IsSlow || !isExcused,
+			IsOverdue: verdict.IsOverdue || !isExcused && wait > overdueAfter+timeouts.Extension,
+			IsLate:    wait > max(timeouts.Late, overdueAfter)+min(excuse, allowance),
+		}
+		if found != verdict && p.keepTiming(tracked) {
+			if verdict = found; verdict.IsLate {
+				break
+			}
+		}
+	}
+	return verdict
+}
+
+// keepTiming stops timing an item that a correct leader need not order any more, and reports whether it is still timed.
+func (p *Pool) keepTiming(tracked *item) bool {
+	switch {
+	case p.refuseIfUnorderable(tracked):
+	case p.isTimeable(tracked.input):
+		return true
+	case tracked.local == nil:
+		p.removeItem(tracked)
+	default:
+		p.stopTiming(tracked)
+	}
+	return false
+}
+
+// ChangeLeader sends a new leader every input, and gives it the time of a view change and a new deadline.
+func (p *Pool) ChangeLeader() {
+	now, timeouts := p.getNow(), p.host.Timeouts()
+	p.congestedUntil = 0
+	for tracked := range p.allItems {
+		tracked.waitingSince, tracked.isProposed = now+timeouts.Delay, false
+		if tracked.timed != nil {
+			tracked.excused += max(now-tracked.timedSince-timeouts.Late-timeouts.Delay, 0)
+			tracked.timedSince, tracked.credit = now+timeouts.Delay, 0
+		}
+	}
+	p.queue.forgetProposed()
+	p.ResendAll()
+}

@@ -1,0 +1,90 @@
+package pacemaker
+
+import (
+	"slices"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// A complaint is a heartbeat whose target view is above the sender's view. It
+// does not stop the sender from voting, and it ends when its cause does.
+
+// getRequestedView returns the view that a heartbeat asks for. A member that has left a view asks for the one that it is in.
+func getRequestedView(heartbeat *wire.Heartbeat) uint64 {
+	return max(heartbeat.View, heartbeat.TargetView)
+}
+
+// FollowComplaints echoes a complaint that an honest member must share, and enters the view
+// that a quorum asks for. It reports whether the peers must be told of a new target or view.
+func (p *Pacemaker) FollowComplaints() (hasNews bool) {
+	for p.hasNewComplaints {
+		p.hasNewComplaints = false
+		membership, view := p.core.Membership(), p.core.View()
+		var accusing, requested []uint64
+		for peer := range p.LivePeers {
+			if target := getRequestedView(&peer.Heartbeat); peer.Heartbeat.Epoch == p.core.Epoch() && target > view {
+				if requested = append(requested, target); peer.Heartbeat.View >= view {
+					accusing = append(accusing, target)
+				}
+			}
+		}
+		var target uint64
+		if p.core.CanChangeView() {
+			target = max(p.ownTarget, findHighest(append(accusing, p.ownTarget), membership.FaultLimit()+1))
+		}
+		hasNews, p.target = hasNews || target != p.target, target
+		if next := findHighest(append(requested, target), membership.QuorumSize()); next > view {
+			p.core.EnterView(next)
+			hasNews = true
+		}
+	}
+	return hasNews
+}
+
+// findHighest returns the rank-th highest of values, or 0 if there are fewer. It sorts values.
+func findHighest(values []uint64, rank int) uint64 {
+	if len(values) < rank {
+		return 0
+	}
+	return findRanked(values, len(values)-rank+1, 0)
+}
+
+// chooseTargetView returns the next view whose leader looks usable, so that a
+// run of dead leaders costs one view change. A member that cannot reach a
+// quorum cannot determine that, and asks for the next view.
+func (p *Pacemaker) chooseTargetView() uint64 {
+	leaders, first := p.core.Leaders(), p.core.View()+1
+	if p.tenure.isReplaced {
+		first = max(first, uint64(max(slices.Index(leaders, p.tenure.successor), 0)))
+	}
+	if p.CountLivePeers(func(*Peer) bool { return true })+1 >= p.core.Membership().QuorumSize() {
+		for view := first; view < first+uint64(len(leaders)); view++ {
+			if p.canLead(leaders[view%uint64(len(leaders))]) {
+				return view
+			}
+		}
+	}
+	return first
+}
+
+func (p *Pacemaker) canLead(id certificate.MemberID) bool {
+	return id == p.self && !p.core.IsAccused(id) || p.IsDependable(p.GetPeer(id))
+}
+
+// OrderLeaders returns the leaders of consecutive views; the order then repeats. It
+// interleaves sites, so that losing one skips few views, and starts at first, or at
+// the lowest ID if first is not a member.
+func OrderLeaders(membership *certificate.Membership, first certificate.MemberID) []certificate.MemberID {
+	rankInSite := make(map[certificate.MemberID]int)
+	siteSizes := make(map[string]int)
+	var leaders []certificate.MemberID
+	for _, member := range membership.Members() {
+		rankInSite[member.ID] = siteSizes[member.Site]
+		siteSizes[member.Site]++
+		leaders = append(leaders, member.ID)
+	}
+	slices.SortStableFunc(leaders, func(a, b certificate.MemberID) int { return rankInSite[a] - rankInSite[b] })
+	start := max(0, slices.Index(leaders, first))
+	return slices.Concat(leaders[start:], leaders[:start])
+}

@@ -1,0 +1,226 @@
+package pacemaker
+
+import (
+	"log/slog"
+	"math"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+const (
+	// pauseThreshold is a gap between two ticks that shows that this process did
+	// not run, so that the silence it saw was its own.
+	pauseThreshold = 2 * HeartbeatInterval
+	// A leader that has led for provenTenure times Timeouts.Late ends a run of failed views.
+	provenTenure    = 8
+	maxBackoffShift = 4
+)
+
+// Core is the part of consensus.Core that a Pacemaker reads, and the view that it changes.
+type Core interface {
+	Membership() *certificate.Membership
+	Epoch() uint64
+	View() uint64
+	Leader() certificate.MemberID
+	Leaders() []certificate.MemberID
+	Tip() *certificate.Header
+
+	IsVoting() bool
+	CanChangeView() bool
+	HasViewCommitted() bool
+	HasUntimelyProposal() bool
+	HasInvalidProposal() bool
+	IsAccused(id certificate.MemberID) bool
+
+	EnterView(number uint64)
+}
+
+// Pacemaker is one member's timers. It belongs to one goroutine.
+type Pacemaker struct {
+	self   certificate.MemberID
+	core   Core
+	logger *slog.Logger
+	now    time.Duration
+
+	peers      [certificate.MaxMemberCount]*Peer
+	timeouts   Timeouts
+	processing processing
+
+	tickedAt time.Duration
+	// votingSince is when the member began to vote, or 0. watchingSince is when it
+	// last started to run, vote and hear a quorum.
+	votingSince, watchingSince time.Duration
+	// At sampledAt an honest peer had committed sampledHeight. caughtUpAt is the
+	// time of the last such sample that this member has reached.
+	sampledAt, caughtUpAt time.Duration
+	sampledHeight         uint64
+	// committedAt is the time of the last commit, and blockArrivedAt that at which its block arrived.
+	committedAt, blockArrivedAt time.Duration
+
+	tenure tenure
+	// failedViewCount counts the views that were left since a leader last proved itself.
+	failedViewCount int
+
+	// ownTarget is the view that this member asks for on its own grounds, and
+	// target the one that it announces, including echoes. 0 means no complaint.
+	ownTarget, target uint64
+	hasNewComplaints  bool
+}
+
+// tenure is the record of one leader. It outlasts the seals that the leader proposes.
+type tenure struct {
+	leader certificate.MemberID
+	// startedAt is when this member saw the leader take over. isObserved is false if it led before that.
+	startedAt  time.Duration
+	isObserved bool
+	// provenAt is when the leader last lowered the backoff, or startedAt.
+	provenAt     time.Duration
+	hasCommitted bool
+	// overdueTotal adds up the time for which timed inputs were overdue.
+	overdueTotal time.Duration
+	// If isReplaced, this member had gone on to successor before the leader's seal was committed.
+	isReplaced bool
+	successor  certificate.MemberID
+}
+
+// New returns a pacemaker whose timers start at now.
+func New(self certificate.MemberID, core Core, logger *slog.Logger, now time.Duration) *Pacemaker {
+	return &Pacemaker{self: self, core: core, logger: logger, now: now, tickedAt: now, watchingSince: now}
+}
+
+// SetTime sets the time of the calls that follow.
+func (p *Pacemaker) SetTime(now time.Duration) { p.now = now }
+
+// Target returns the view that this member asks for, or 0.
+func (p *Pacemaker) Target() uint64 { return p.target }
+
+// CommittedAt returns the time of the last commit, or 0.
+func (p *Pacemaker) CommittedAt() time.Duration { return p.committedAt }
+
+// LeaderTenure returns for how long the leader has led, which is unbounded if this member did not see it start.
+func (p *Pacemaker) LeaderTenure() time.Duration {
+	if !p.tenure.isObserved {
+		return math.MaxInt64
+	}
+	return p.now - p.tenure.startedAt
+}
+
+// HasLeaderCommitted reports that the leader has committed a block of its own, in this epoch or before its seal.
+func (p *Pacemaker) HasLeaderCommitted() bool { return p.tenure.hasCommitted }
+
+// ViewCause says why a member is in a new view.
+type ViewCause uint8
+
+// The causes of a new view.
+const (
+	// ViewChanged is a later view of the same epoch.
+	ViewChanged ViewCause = iota
+	// SealCommitted is the first view after a seal that the member committed.
+	SealCommitted
+	// LogResumed is the first view of the epoch in which the member's log ends.
+	LogResumed
+)
+
+// ObserveView starts the timers of a new view, and reports whether its leader has a new tenure.
+func (p *Pacemaker) ObserveView(cause ViewCause) (isNewTenure bool) {
+	previous, leader := p.tenure, p.core.Leader()
+	p.ownTarget, p.target, p.hasNewComplaints = 0, 0, true
+	if cause == ViewChanged {
+		p.failedViewCount++
+	}
+	if isNewTenure = cause != SealCommitted || leader != previous.leader; isNewTenure {
+		p.tenure = tenure{leader: leader, startedAt: p.now, provenAt: p.now, isObserved: p.votingSince != 0}
+		// The proposer of the seal leads the new epoch, unless it has left the membership.
+		p.tenure.isReplaced, p.tenure.successor = cause == SealCommitted && leader == p.core.Tip().Proposer, previous.leader
+	}
+	p.updateTimeouts()
+	return isNewTenure
+}
+
+// ObserveCommit reports a commit whose last block arrived at arrivedAt.
+func (p *Pacemaker) ObserveCommit(arrivedAt time.Duration) {
+	p.committedAt, p.blockArrivedAt = p.now, arrivedAt
+	p.tenure.hasCommitted = p.tenure.hasCommitted || p.core.HasViewCommitted()
+}
+
+// Watch is the time in which a member can judge its leader.
+type Watch struct {
+	// Since is when the member last started to run, vote and hear a quorum.
+	Since time.Duration
+	// Until is the last time at which it is known to have missed no commit that its peers report.
+	Until time.Duration
+	// IsQuorumHeard is false in a partition or a congested network, in which no leader could commit.
+	IsQuorumHeard bool
+
+	elapsed time.Duration
+}
+
+// Tick updates the timeouts. The caller then passes the result to CheckLeader.
+func (p *Pacemaker) Tick() Watch {
+	p.processing.expireSamples(p.now)
+	p.updateTimeouts()
+	heardCount := p.CountLivePeers(func(peer *Peer) bool { return p.now-peer.HeardAt <= p.timeouts.silence*3/4 })
+	watch := Watch{IsQuorumHeard: heardCount+1 >= p.core.Membership().QuorumSize(), elapsed: p.now - p.tickedAt}
+	p.tickedAt = p.now
+	if p.votingSince == 0 && p.core.IsVoting() {
+		p.votingSince = p.now
+	}
+	if watch.elapsed > pauseThreshold || !p.core.IsVoting() || !watch.IsQuorumHeard {
+		p.watchingSince, watch.elapsed = p.now, 0
+	}
+	p.updateCatchUp()
+	p.lowerBackoff()
+	watch.Since, watch.Until = p.watchingSince, p.caughtUpAt
+	return watch
+}
+
+// updateCatchUp samples the peers' height again only once the member has reached the last
+// sample. So a leader that keeps it just behind delays its judgment by one catch-up, not for ever.
+func (p *Pacemaker) updateCatchUp() {
+	height := p.core.Tip().Height
+	if height < p.sampledHeight {
+		return
+	}
+	var buffer [64]uint64
+	heights := buffer[:0]
+	for peer := range p.LivePeers {
+		heights = append(heights, peer.Heartbeat.CommittedHeight)
+	}
+	p.caughtUpAt = p.sampledAt
+	p.sampledAt, p.sampledHeight = p.now, findHighest(heights, p.core.Membership().FaultLimit()+1)
+	if height >= p.sampledHeight {
+		p.caughtUpAt = p.now
+	}
+}
+
+// getBackoffShift counts the doublings of the timeouts. One per view would turn f bad leaders
+// into minutes. Only f + 1 failed views in a row show that the timeouts themselves are too short.
+func (p *Pacemaker) getBackoffShift() int {
+	return min(p.failedViewCount/(p.core.Membership().FaultLimit()+1), maxBackoffShift)
+}
+
+// lowerBackoff undoes one doubling under a leader that lasts. If it was needed, one failed view brings it back.
+func (p *Pacemaker) lowerBackoff() {
+	if p.tenure.hasCommitted && p.now-max(p.tenure.provenAt, p.watchingSince) >= provenTenure*p.timeouts.Late {
+		p.tenure.provenAt = p.now
+		p.failedViewCount = max(p.getBackoffShift()*(p.core.Membership().FaultLimit()+1)-1, 0)
+	}
+}
+
+// isViewBlocked reports that a longer timeout would not help the view: this member cannot
+// vote for its next proposal, or the live members that neither complain nor have left are
+// fewer than a quorum. startupGrace and the backoff then do not apply, but the base timeouts do.
+func (p *Pacemaker) isViewBlocked() bool {
+	// A late heartbeat is a sign of the slow network for which the backoff exists.
+	remainingCount, silence := 1, p.timeouts.silence<<p.getBackoffShift()
+	for _, member := range p.core.Membership().Members() {
+		peer := p.GetPeer(member.ID)
+		isSilent := peer.HeardAt == 0 || p.now-peer.HeardAt > silence
+		isLeaving := peer.Heartbeat.Epoch == p.core.Epoch() && getRequestedView(&peer.Heartbeat) > p.core.View()
+		if member.ID != p.self && !isSilent && !isLeaving {
+			remainingCount++
+		}
+	}
+	return p.core.HasUntimelyProposal() || remainingCount < p.core.Membership().QuorumSize()
+}

@@ -1,0 +1,133 @@
+package pacemaker
+
+import (
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+const (
+	// PenaltyDuration is how long a peer is ignored after it sends what no honest
+	// member sends. It bounds the CPU time that invalid signatures can cost.
+	PenaltyDuration = time.Second
+	// distrustDuration is how long a penalized or flooding peer is passed over as a
+	// relay and as the next leader. Its own messages wait behind its flood.
+	distrustDuration = 5 * PenaltyDuration
+)
+
+// Peer is what the heartbeats of another member have shown.
+type Peer struct {
+	ID          certificate.MemberID
+	IsConnected bool
+	Heartbeat   wire.Heartbeat
+	// HeardAt is the arrival of Heartbeat, or 0.
+	HeardAt time.Duration
+
+	// votingAt is the arrival of the last heartbeat in the voting state.
+	votingAt                      time.Duration
+	ignoredUntil, distrustedUntil time.Duration
+
+	roundTrips     [4]time.Duration
+	roundTripCount int
+	// minRoundTrip estimates the propagation delay. It drifts up between minima.
+	minRoundTrip time.Duration
+}
+
+// GetPeer returns the record of a member, which it creates if needed.
+func (p *Pacemaker) GetPeer(id certificate.MemberID) *Peer {
+	if p.peers[id] == nil {
+		p.peers[id] = &Peer{ID: id}
+	}
+	return p.peers[id]
+}
+
+// ReceiveHeartbeat records a peer's heartbeat.
+func (p *Pacemaker) ReceiveHeartbeat(sender *Peer, heartbeat *wire.Heartbeat) {
+	if view := p.core.View(); getRequestedView(heartbeat) > view || getRequestedView(&sender.Heartbeat) > view {
+		p.hasNewComplaints = true
+	}
+	if heartbeat.Echo > 0 && heartbeat.Echo <= p.now {
+		sender.observeRoundTrip(min(p.now-heartbeat.Echo, maxDelay))
+	}
+	if heartbeat.State == wire.StateVoting {
+		sender.votingAt = p.now
+	}
+	sender.Heartbeat, sender.HeardAt = *heartbeat, p.now
+}
+
+// FillHeartbeat sets the fields of a heartbeat that are about timing.
+func (p *Pacemaker) FillHeartbeat(recipient *Peer, heartbeat *wire.Heartbeat) {
+	heartbeat.TargetView, heartbeat.SentAt = p.target, p.now
+	heartbeat.ProcessingDelay, heartbeat.WriteDelay, heartbeat.UnitDelay = p.processing.report(p.now)
+	if p.IsLive(recipient) {
+		heartbeat.Echo = max(0, recipient.Heartbeat.SentAt+p.now-recipient.HeardAt)
+	}
+}
+
+func (p *Peer) observeRoundTrip(sample time.Duration) {
+	if p.roundTripCount == 0 {
+		p.minRoundTrip = sample
+	}
+	p.minRoundTrip = min(sample, p.minRoundTrip+p.minRoundTrip/128+time.Microsecond)
+	p.roundTrips[p.roundTripCount%len(p.roundTrips)] = sample
+	p.roundTripCount++
+}
+
+// IsLive reports whether a peer is connected and not silent.
+func (p *Pacemaker) IsLive(peer *Peer) bool {
+	return peer.IsConnected && peer.HeardAt != 0 && p.now-peer.HeardAt <= p.timeouts.silence
+}
+
+// IsLiveVoter reports whether a peer is live and says that it votes.
+func (p *Pacemaker) IsLiveVoter(peer *Peer) bool {
+	return p.IsLive(peer) && peer.Heartbeat.State == wire.StateVoting
+}
+
+// IsDependable reports whether a peer can serve as a relay or as the next leader.
+func (p *Pacemaker) IsDependable(peer *Peer) bool {
+	return p.IsLiveVoter(peer) && !p.core.IsAccused(peer.ID) && p.now >= peer.distrustedUntil
+}
+
+// LivePeers iterates over the other members that are live.
+func (p *Pacemaker) LivePeers(yield func(*Peer) bool) {
+	for _, member := range p.core.Membership().Members() {
+		if peer := p.GetPeer(member.ID); member.ID != p.self && p.IsLive(peer) && !yield(peer) {
+			return
+		}
+	}
+}
+
+// CountLivePeers counts the live peers that satisfy isMatch.
+func (p *Pacemaker) CountLivePeers(isMatch func(*Peer) bool) (count int) {
+	for peer := range p.LivePeers {
+		if isMatch(peer) {
+			count++
+		}
+	}
+	return count
+}
+
+// IsReportedByHonestPeer reports that the heartbeats of more than f live peers satisfy isMatch.
+func (p *Pacemaker) IsReportedByHonestPeer(isMatch func(*wire.Heartbeat) bool) bool {
+	return p.CountLivePeers(func(peer *Peer) bool { return isMatch(&peer.Heartbeat) }) > p.core.Membership().FaultLimit()
+}
+
+// IsIgnoring reports whether a peer is serving a penalty.
+func (p *Pacemaker) IsIgnoring(id certificate.MemberID) bool {
+	return p.now < p.GetPeer(id).ignoredUntil
+}
+
+// Distrust passes over a peer that sends more than this member reads.
+func (p *Pacemaker) Distrust(id certificate.MemberID) {
+	p.GetPeer(id).distrustedUntil = p.now + distrustDuration
+}
+
+// Penalize ignores and distrusts a peer that sent an invalid message.
+func (p *Pacemaker) Penalize(id certificate.MemberID, cause string) {
+	if !p.IsIgnoring(id) {
+		p.GetPeer(id).ignoredUntil = p.now + PenaltyDuration
+		p.Distrust(id)
+		p.logger.Warn("ignoring a peer that sent an invalid message", "peer", id, "cause", cause)
+	}
+}

@@ -1,0 +1,61 @@
+package pacemaker
+
+import "time"
+
+const (
+	// processingPeriod is how long one slow vote keeps raising the peak delay.
+	processingPeriod = 500 * time.Millisecond
+	// unitWindow is the cost over which the time to verify one unit is averaged.
+	unitWindow = 2048
+)
+
+// processing measures how long this member takes for its part of a vote. It excludes every
+// wait for a message, since a leader controls those.
+type processing struct {
+	// writingSince dates the WAL batch in flight, or is 0.
+	writingSince time.Duration
+	// verifyDelay is the longest that a block has spent with the verifier since the last batch.
+	verifyDelay time.Duration
+	// maxDelays holds the longest delay of this processingPeriod and the last.
+	maxDelays   [2]time.Duration
+	periodStart time.Duration
+
+	writeDelay, unitDelay time.Duration
+}
+
+// expireSamples runs on a timer. If only votes ended a period, a mute leader would
+// keep the long timeouts of the backlog before it.
+func (p *processing) expireSamples(now time.Duration) {
+	if now > p.periodStart+processingPeriod {
+		p.maxDelays, p.periodStart = [2]time.Duration{0, p.maxDelays[0]}, now
+	}
+}
+
+// report returns the values of a heartbeat.
+func (p *processing) report(now time.Duration) (peakDelay, writeDelay, unitDelay time.Duration) {
+	peakDelay = max(p.maxDelays[0], p.maxDelays[1], p.verifyDelay)
+	if p.writingSince != 0 {
+		peakDelay = max(peakDelay, now-p.writingSince)
+	}
+	return min(peakDelay, maxDelay), min(p.writeDelay, peakDelay, maxDelay), p.unitDelay
+}
+
+// ObserveVerification reports that the verifier worked for duration on a block of the given
+// cost, and that the result came delay after it was requested.
+func (p *Pacemaker) ObserveVerification(cost int, duration, delay time.Duration) {
+	p.processing.verifyDelay = max(p.processing.verifyDelay, delay)
+	p.processing.unitDelay += (duration - p.processing.unitDelay*time.Duration(min(cost, unitWindow))) / unitWindow
+}
+
+// ObserveWriteStart reports that a WAL batch is in flight.
+func (p *Pacemaker) ObserveWriteStart() { p.processing.writingSince = p.now }
+
+// ObserveWrite reports that the batch in flight took duration on the disk, and returns the whole delay of its votes.
+func (p *Pacemaker) ObserveWrite(duration time.Duration) time.Duration {
+	measured := &p.processing
+	delay := p.now - measured.writingSince + measured.verifyDelay
+	measured.maxDelays[0] = max(measured.maxDelays[0], delay)
+	measured.writeDelay += (duration - measured.writeDelay) / 4
+	measured.writingSince, measured.verifyDelay = 0, 0
+	return delay
+}

@@ -1,0 +1,106 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// Core is the part of consensus.Core that a Router reads.
+type Core interface {
+	Membership() *certificate.Membership
+	Leader() certificate.MemberID
+	IsVoting() bool
+	IsInView(statement *certificate.SignedStatement) bool
+	IsAwaitingQC(vote *certificate.SignedStatement) bool
+	HasPrepared(id certificate.MemberID, proposal *certificate.Statement) bool
+}
+
+// Network sends messages, or loses them.
+type Network interface {
+	Multicast(to []certificate.MemberID, message wire.Message)
+}
+
+// Router chooses one member's relay, and the recipients of its proposals, votes and QCs.
+// It is deterministic, and its times are monotonic.
+type Router struct {
+	self     certificate.MemberID
+	core     Core
+	peers    *pacemaker.Pacemaker
+	network  Network
+	selector selector
+
+	// relayed holds the leader's proposals that await their members' votes, oldest first.
+	relayed []relayedProposal
+	// relayedHeight is the highest proposal of this view that the member has passed on as a relay.
+	relayedHeight uint64
+}
+
+// New returns a router that receives votes directly.
+func New(self certificate.MemberID, core Core, peers *pacemaker.Pacemaker, network Network) *Router {
+	return &Router{self: self, core: core, peers: peers, network: network}
+}
+
+// Route returns this member's choice of relay.
+func (r *Router) Route() wire.Route { return r.selector.route }
+
+// IsWaiting reports whether Tick must run again soon, to time a relay.
+func (r *Router) IsWaiting() bool { return len(r.selector.awaited) > 0 || len(r.relayed) > 0 }
+
+// ResetView forgets the proposals and votes of the view that has ended.
+func (r *Router) ResetView() {
+	r.selector.reset()
+	r.relayed, r.relayedHeight = nil, 0
+}
+
+// DropRelay stops using the current relay, if there is one, from the next Tick.
+func (r *Router) DropRelay() { r.selector.isDropRequested = r.selector.route.HasRelay }
+
+// Tick times the relays and chooses this member's. The leader and members that do not vote use none,
+// since the leader's pace depends on its QCs and the others have no vote to time one by.
+func (r *Router) Tick(now time.Duration) {
+	timeouts := r.peers.Timeouts()
+	var candidates []certificate.MemberID
+	if self, isMember := r.core.Membership().Find(r.self); isMember && r.core.IsVoting() && r.core.Leader() != r.self {
+		// Allowing only lower IDs rules out cycles. In a council without a WAN, one relay serves all.
+		for _, member := range r.core.Membership().Members() {
+			if member.ID < r.self && (timeouts.IsSingleSite || member.Site == self.Site) && r.canRelay(r.peers.GetPeer(member.ID)) {
+				candidates = append(candidates, member.ID)
+			}
+		}
+	}
+	r.selector.update(now, timeouts.Reply, candidates)
+	r.bypassLateRelays(now - timeouts.Reply)
+}
+
+func (r *Router) canRelay(peer *pacemaker.Peer) bool {
+	return r.peers.IsDependable(peer) && !peer.Heartbeat.Route.HasRelay
+}
+
+// SendVotes sends this member's released votes to each peer that has no relay.
+func (r *Router) SendVotes(now time.Duration, message *wire.Votes) {
+	for i := range message.Votes {
+		if vote := &message.Votes[i]; r.core.IsAwaitingQC(vote) {
+			r.selector.awaitQC(now, &vote.Statement)
+		}
+	}
+	r.sendToRoutes(message, func(peer *pacemaker.Peer) bool { return !peer.Heartbeat.Route.HasRelay })
+}
+
+// RelayQC passes a QC that this member has just verified to those who rely on it.
+func (r *Router) RelayQC(qc *certificate.QC) {
+	r.selector.observeQC(&qc.Statement)
+	r.sendToRoutes(&wire.QC{QC: *qc}, func(peer *pacemaker.Peer) bool { return peer.Heartbeat.Route.UsesRelay(r.self) })
+}
+
+func (r *Router) sendToRoutes(message wire.Message, isRecipient func(*pacemaker.Peer) bool) {
+	var recipients []certificate.MemberID
+	for _, member := range r.core.Membership().Members() {
+		if member.ID != r.self && isRecipient(r.peers.GetPeer(member.ID)) {
+			recipients = append(recipients, member.ID)
+		}
+	}
+	r.network.Multicast(recipients, message)
+}

@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/clock"
+	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+const watermarkStoreInterval = time.Second
+
+// SetConnected reports that the connection to a peer opened or closed.
+func (r *Replica) SetConnected(now clock.Reading, id certificate.MemberID, isConnected bool) {
+	r.setTime(now)
+	peer := r.pacemaker.GetPeer(id)
+	if peer.IsConnected = isConnected; !isConnected {
+		return
+	}
+	r.connectedPeers[id] = peer
+	r.sendRecoveryRequest(id)
+	r.sendHeartbeat(peer)
+	if id == r.core.Leader() {
+		r.pool.ResendAll()
+	}
+}
+
+// sendHeartbeats sends them once per pacemaker.HeartbeatInterval, and early when this
+// member's state, route, view or complaint changes.
+func (r *Replica) sendHeartbeats() {
+	memberState, route := r.core.State(), r.router.Route()
+	if r.now < r.nextHeartbeatAt && memberState == r.announced.state && route == r.announced.route {
+		return
+	}
+	if memberState != wire.StateVoting && r.announced.state == wire.StateVoting {
+		r.pool.RefuseAll(ErrNotReady)
+	}
+	r.nextHeartbeatAt, r.announced.state, r.announced.route = r.now+pacemaker.HeartbeatInterval, memberState, route
+	isMaintenanceDue := r.now >= r.nextMaintenanceAt
+	for _, peer := range r.connectedPeers {
+		if peer == nil || !peer.IsConnected {
+			continue
+		}
+		if isMaintenanceDue {
+			r.sendRecoveryRequest(peer.ID)
+		}
+		r.sendHeartbeat(peer)
+	}
+	if isMaintenanceDue {
+		r.nextMaintenanceAt = r.nextHeartbeatAt
+		r.runMaintenance()
+	}
+}
+
+func (r *Replica) runMaintenance() {
+	for peer := range r.pacemaker.LivePeers {
+		if peer.Heartbeat.Epoch == r.core.Epoch() {
+			r.core.DropUnusableStatements(peer.ID)
+		}
+	}
+	if r.now >= r.nextWatermarkStoreAt {
+		r.nextWatermarkStoreAt = r.now + watermarkStoreInterval
+		r.core.StorePeerWatermarks()
+	}
+	r.repairPeers()
+	if r.core.IsSuspended() {
+		return
+	}
+	r.pool.ResendStale()
+	if rejoin := r.core.MakeRejoin(); rejoin != nil {
+		_ = r.pool.Submit(rejoin) // the log limits repeated rejoins; the next call retries
+	}
+}
+
+func (r *Replica) sendHeartbeat(peer *pacemaker.Peer) {
+	heartbeat := &wire.Heartbeat{
+		State: r.core.State(), Epoch: r.core.Epoch(), View: r.core.View(), HasBase: r.core.HasBase(),
+		Route: r.router.Route(), CommittedHeight: r.core.Tip().Height, Watermark: r.core.SignWatermark(),
+	}
+	if vote := r.signer.Released().Prepare; r.core.IsInView(vote) {
+		heartbeat.PreparedHeight = vote.Height
+	}
+	r.pacemaker.FillHeartbeat(peer, heartbeat)
+	r.host.Send(peer.ID, heartbeat)
+}
+
+func (r *Replica) receiveHeartbeat(from certificate.MemberID, heartbeat *wire.Heartbeat) {
+	peer, link := r.pacemaker.GetPeer(from), &r.links[from]
+	if heartbeat.PreparedHeight != peer.Heartbeat.PreparedHeight {
+		link.preparedProgressAt = r.now
+	}
+	if link.aheadHeight <= r.core.CertifiedHeight() && heartbeat.CommittedHeight > r.core.CertifiedHeight() {
+		link.aheadHeight, link.qcRequestAt = heartbeat.CommittedHeight, r.now+qcRequestDelay
+		r.fetcher.isPeerAhead = true
+	}
+	hasNewRoute := heartbeat.Route != peer.Heartbeat.Route
+	r.pacemaker.ReceiveHeartbeat(peer, heartbeat)
+	if hasNewRoute {
+		r.serveNewRoute(peer)
+	}
+}
+
+func (r *Replica) sendRecoveryRequest(id certificate.MemberID) {
+	if request := r.core.MakeRecoveryRequest(id); request != nil {
+		r.host.Send(id, request)
+	}
+}
+
+func (r *Replica) answerRecoveryRequest(from certificate.MemberID, request *wire.RecoveryRequest) {
+	if r.links[from].mayReply(r.now, 0) {
+		r.host.Send(from, r.core.MakeRecoveryReply(from, request))
+	}
+}
+
+// IsIgnoring reports whether a peer is serving a penalty, so that the caller need not read its messages.
+func (r *Replica) IsIgnoring(id certificate.MemberID) bool { return r.pacemaker.IsIgnoring(id) }
+
+// ReportFlood reports that a peer sends more than this member reads.
+func (r *Replica) ReportFlood(now clock.Reading, id certificate.MemberID) {
+	r.setTime(now)
+	r.pacemaker.Distrust(id)
+}

@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/clock"
+	"github.com/bulwark-council/bulwark/internal/mempool"
+	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// poolHost is the Replica as a mempool.Host.
+type poolHost Replica
+
+func (h *poolHost) ReadOrderingClocks() (time.Duration, certificate.Timestamp) {
+	return h.now, max((*Replica)(h).getCouncilTime(), h.core.Tip().Time+1)
+}
+
+func (h *poolHost) Timeouts() *pacemaker.Timeouts              { return h.pacemaker.Timeouts() }
+func (h *poolHost) LeaderTenure() time.Duration                { return h.pacemaker.LeaderTenure() }
+func (h *poolHost) IsLeader() bool                             { return (*Replica)(h).isLeader() }
+func (h *poolHost) IsProposed(key certificate.RequestKey) bool { return h.core.IsProposed(key) }
+func (h *poolHost) Refuse(input *state.Input, err error)       { h.host.Refuse(input, err) }
+
+func (h *poolHost) ObserveEvidence(evidence *certificate.Evidence) {
+	if member, found := h.core.Membership().Find(evidence.Member()); found && member.SigningKey == evidence.Key && !h.core.IsAccused(member.ID) {
+		h.core.Evidence().AddProof(evidence)
+	}
+}
+
+func (h *poolHost) ObserveWait(isCommitted bool, wait time.Duration) {
+	stage := StageOrder
+	if isCommitted {
+		stage = StageRequest
+	}
+	h.host.ObserveLatency(stage, wait)
+}
+
+// Submit asks for inputs to be ordered. Each is later in a commit or passed
+// to Host.Refuse, unless one with the same key already waits.
+func (r *Replica) Submit(now clock.Reading, inputs []*state.Input) {
+	r.setTime(now)
+	for _, input := range inputs {
+		err := ErrNotReady
+		if r.core.IsVoting() {
+			err = r.pool.Submit(input)
+		}
+		if err != nil {
+			r.host.Refuse(input, err)
+		}
+	}
+}
+
+// IsQueueOpen reports whether this member keeps forwarded inputs. One that is not
+// the leader does so only during a view change, which the sender may have finished first.
+func (r *Replica) IsQueueOpen() bool {
+	return r.isLeader() || !r.pacemaker.HasLeaderCommitted() || r.pacemaker.Target() != 0
+}
+
+func (r *Replica) receiveForward(from certificate.MemberID, message *wire.Forward) {
+	isNeeded := r.IsQueueOpen()
+	if message.Mode == wire.ForwardTimedBroadcast {
+		isNeeded = r.core.IsVoting()
+	}
+	if isNeeded {
+		r.pool.Receive(from, message)
+	}
+}
+
+// FinishAuthenticate reports the results of Host.StartAuthenticate.
+func (r *Replica) FinishAuthenticate(now clock.Reading, job *mempool.Job, errs []error) {
+	r.setTime(now)
+	if r.core.IsSuspended() {
+		errs = nil
+	}
+	r.pool.FinishJob(job, errs)
+}
+
+// timeInputs passes on slow inputs, and judges the leader by the timed ones.
+func (r *Replica) timeInputs(watch pacemaker.Watch) pacemaker.Verdict {
+	if watch.IsQuorumHeard {
+		timeout := r.pacemaker.Timeouts().PassOn
+		if !r.isLeader() && !r.pacemaker.IsLive(r.pacemaker.GetPeer(r.core.Leader())) {
+			timeout = 0 // the peers may reach it
+		}
+		r.pool.PassOnSlowInputs(timeout)
+	}
+	return r.pool.JudgeLeader(watch.Since, watch.Until)
+}
+
+// flushInputs sends the inputs that accumulated since the last call, and has those of peers verified.
+func (r *Replica) flushInputs() {
+	for _, message := range r.pool.TakeForwards() {
+		if message.Mode == wire.ForwardTimedBroadcast {
+			r.host.Broadcast(message)
+		} else {
+			r.host.Send(r.core.Leader(), message)
+		}
+	}
+	for job := r.pool.TakeJob(); job != nil; job = r.pool.TakeJob() {
+		r.host.StartAuthenticate(job)
+	}
+}

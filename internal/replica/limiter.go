@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// What the reader of a peer's connection does besides following its Limiter.
+const (
+	// A peer has one frame above LargeFrameSize in the event queue at a time,
+	// which bounds the memory that the queue holds.
+	LargeFrameSize = 32 << 10
+	// MalformedFrameDelay is the pause in reading after a frame that does not decode.
+	MalformedFrameDelay = 100 * time.Millisecond
+	// PenaltyDelay is the pause in reading from a peer that the replica ignores.
+	PenaltyDelay = pacemaker.PenaltyDuration
+)
+
+const (
+	// Between two members, honest traffic is a few hundred
+	// small frames a second. Reading slows to readByteRate, with frameCost added
+	// to each frame, once the sender is readBurst ahead of that.
+	readByteRate = 2 << 20
+	readBurst    = 2 * time.Second
+	frameCost    = 2 << 10
+	// A sender that is floodThreshold ahead stops being a relay, before a pause can delay its QCs.
+	floodThreshold = readBurst / 4
+	// Blocks and proposals that this member needs cost this many times less.
+	bulkDiscount = 16
+	// frequentDiscount is for QCs, of which a relay sends two every 4 ms at most, and for the inputs of a leader's queue.
+	frequentDiscount = 4
+)
+
+// ReaderState is the part of a replica's state that the readers of its peers' connections need.
+type ReaderState struct {
+	Leader      certificate.MemberID
+	Route       wire.Route
+	IsQueueOpen bool
+}
+
+// Needs reports whether message is worth passing to the replica.
+func (r ReaderState) Needs(message wire.Message) bool {
+	forward, isForward := message.(*wire.Forward)
+	return !isForward || r.IsQueueOpen || forward.Mode == wire.ForwardTimedBroadcast
+}
+
+// Limiter decides how fast one peer's connection is read, so that a flood waits in its
+// sender's socket. It belongs to that connection's reader, and its zero value is ready to use.
+type Limiter struct {
+	// busyUntil is when the peer's frames so far would have arrived at readByteRate.
+	busyUntil time.Duration
+	// nextReportAt is when a flood may next be reported.
+	nextReportAt time.Duration
+}
+
+// Charge counts a frame of size bytes at the monotonic time now, and returns the pause before
+// the next read. If isFlood, the reader passes that on to Replica.ReportFlood.
+func (l *Limiter) Charge(now time.Duration, reader ReaderState, from certificate.MemberID, message wire.Message, size int) (pause time.Duration, isFlood bool) {
+	cost := size + frameCost
+	switch message.(type) {
+	case *wire.Blocks:
+		cost /= bulkDiscount
+	case *wire.Proposal:
+		if from == reader.Leader || reader.Route.UsesRelay(from) {
+			cost = size/bulkDiscount + frameCost
+		}
+	case *wire.QC:
+		cost /= frequentDiscount
+	case *wire.Forward:
+		if reader.IsQueueOpen {
+			cost = size/frequentDiscount + frameCost/bulkDiscount
+		}
+	}
+	l.busyUntil = max(l.busyUntil, now) + time.Duration(cost)*time.Second/readByteRate
+	lead := l.busyUntil - now
+	if isFlood = lead > floodThreshold && now >= l.nextReportAt; isFlood {
+		l.nextReportAt = now + floodThreshold
+	}
+	if excess := lead - readBurst; excess > 0 {
+		pause = max(excess, MalformedFrameDelay) // few long pauses cost less than many short ones
+	}
+	return pause, isFlood
+}

@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/bulwark-council/bulwark/internal/mempool"
+	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/state"
+)
+
+// journal/block-interval.md has the measurements behind these values.
+const (
+	// minBlockInterval bounds the rate of blocks, whose votes cost far more than
+	// their requests at normal load. After an idle gap a block goes out at once.
+	minBlockInterval = 10 * time.Millisecond
+	// singleSiteBlockInterval applies without a WAN, where latency is to spare and
+	// members often share cores and disks.
+	singleSiteBlockInterval = 23 * time.Millisecond
+	// loneBlockInterval follows a block that carried a single request, so a
+	// sequential client does not wait for a batch that will not come.
+	loneBlockInterval = 4 * time.Millisecond
+	// The interval stretches on a slow network or machine, so that about this
+	// many blocks are in flight.
+	targetPipelineDepth = 4
+	maxPipelineDepth    = 12
+
+	// Principals get more than their shares only while the blocks in flight take less
+	// than spareTime to verify, which bounds what they add to the others' latency.
+	spareTime = 20 * time.Millisecond
+)
+
+// proposerState paces a leader's proposals.
+type proposerState struct {
+	lastProposalAt, nextProposalAt time.Duration
+	// commitLatency is a moving average of the time from proposal to commit.
+	commitLatency time.Duration
+}
+
+func (p *proposerState) observeCommitLatency(latency time.Duration) {
+	p.commitLatency += (min(latency, 2*p.commitLatency+minBlockInterval) - p.commitLatency) / 8
+}
+
+// convertToCost returns the cost that a quorum verifies in duration.
+func (r *Replica) convertToCost(duration time.Duration) int {
+	return int(time.Duration(r.pacemaker.Timeouts().Capacity) * duration / time.Second)
+}
+
+// choosePace returns the least time until the next proposal, and the cost that fills one block's part of spareTime.
+func (r *Replica) choosePace(isLoneRequest bool) (interval time.Duration, spareCost int) {
+	spareCostInFlight := r.convertToCost(spareTime)
+	if !r.pacemaker.Timeouts().IsSingleSite {
+		return max(minBlockInterval, r.proposer.commitLatency/targetPipelineDepth), spareCostInFlight / targetPipelineDepth
+	}
+	// Without a WAN the latency is all work, to which more blocks in flight would only add.
+	interval = singleSiteBlockInterval
+	if isLoneRequest {
+		interval = loneBlockInterval
+	}
+	return max(interval, r.proposer.commitLatency*2/3), spareCostInFlight * 2 / 3
+}
+
+// propose extends this leader's chain by one block, if one is due.
+func (r *Replica) propose() {
+	if !r.isLeader() {
+		return
+	}
+	pipeline, canPropose := r.core.FindPipeline()
+	isEmptyDue := !pipeline.HasProposed || r.now >= r.proposer.lastProposalAt+pacemaker.IdleBlockInterval
+	if !canPropose || !isEmptyDue && (r.pool.QueueLen() == 0 || r.now < r.proposer.nextProposalAt) {
+		return
+	}
+	// The backlog of an overload stays in the queue, where timed inputs can pass it, instead of in the members' sockets.
+	limit := r.convertToCost(r.pacemaker.Timeouts().Late / 2)
+	if !r.pacemaker.HasLeaderCommitted() {
+		limit = min(limit, state.MaxBlockCost) // the votes for a leader's first block must not queue behind its next ones
+	}
+	room := limit - pipeline.Cost
+	if pipeline.HasProposed && (room <= 0 || pipeline.BlockCount >= maxPipelineDepth) {
+		return
+	}
+	_, spareCost := r.choosePace(false)
+	selection := r.pool.TakeBlock(mempool.BlockLimits{Cost: room, SpareCost: spareCost})
+	interval, _ := r.choosePace(pipeline.BlockCount == 0 && len(selection.Inputs) <= 1)
+	if selection.IsFull {
+		interval = minBlockInterval // waiting cannot make a full block larger, and would cap throughput
+	}
+	r.proposer.nextProposalAt = r.now + min(interval, r.pacemaker.Timeouts().Late/4) // the wait counts against the leader
+	if len(selection.Inputs) > 0 || isEmptyDue {
+		r.proposer.lastProposalAt = r.now
+		r.pool.FinishBlock(selection, r.core.Propose(pipeline, selection.Inputs))
+	}
+}

@@ -1,0 +1,140 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+const (
+	// replyByteRate, in bytes per second, keeps a Byzantine member's small requests from filling this
+	// member's links. A lagging member asks several peers. Each reply counts as at least minReplySize.
+	replyByteRate = 2 << 20
+	minReplySize  = 32 << 10
+	// resendByteRate limits the proposals resent to one peer. A congested link
+	// looks like loss, and resending would congest it further.
+	resendByteRate = 256 << 10
+)
+
+// link is the state of repairing one peer, and of being repaired by it.
+type link struct {
+	// preparedProgressAt is when the prepared height in the peer's heartbeats last changed.
+	preparedProgressAt time.Duration
+	// aheadHeight is a committed height that the peer claimed. If this member has no QC for it at qcRequestAt, it asks.
+	aheadHeight uint64
+	qcRequestAt time.Duration
+	// blockRequestAt is when the peer was asked for the missing block, or 0. failedAt is when it last let such a request time out.
+	blockRequestAt, failedAt time.Duration
+
+	replies, resends byteBudget
+}
+
+// byteBudget limits a rate of bytes, with a burst of one second. A message may
+// overdraw it, so that none is too large to send.
+type byteBudget struct{ spentUntil time.Duration }
+
+func (b *byteBudget) trySpend(now time.Duration, byteCount, bytesPerSecond int) bool {
+	if b.spentUntil >= now+time.Second {
+		return false
+	}
+	b.spentUntil = max(b.spentUntil, now) + time.Second*time.Duration(byteCount)/time.Duration(bytesPerSecond)
+	return true
+}
+
+func (l *link) mayReply(now time.Duration, size int) bool {
+	return l.replies.trySpend(now, max(size, minReplySize), replyByteRate)
+}
+
+// repairPeers resends what the heartbeats show to be lost. Any message may be
+// lost, so progress rests on this and never on a first transmission. It runs on
+// this member's own timer, so a peer cannot amplify it.
+func (r *Replica) repairPeers() {
+	stalledMessages := r.collectStalledMessages()
+	for peer := range r.pacemaker.LivePeers {
+		heartbeat := &peer.Heartbeat
+		if heartbeat.Epoch != r.core.Epoch() || heartbeat.View > r.core.View() || !r.core.CanChangeView() {
+			continue
+		}
+		r.repairView(peer)
+		for _, message := range stalledMessages {
+			r.host.Send(peer.ID, message)
+		}
+		if len(stalledMessages) > 0 && r.isLeader() && heartbeat.View == r.core.View() {
+			r.resendProposals(peer)
+		}
+	}
+}
+
+// repairView resends the view change to the leader, or as leader the new view.
+func (r *Replica) repairView(peer *pacemaker.Peer) {
+	released := r.signer.Released()
+	if released.ViewChange == nil || !r.core.IsInView(&released.ViewChange.Statement) ||
+		peer.Heartbeat.View == r.core.View() && peer.Heartbeat.HasBase {
+		return
+	}
+	if peer.ID == r.core.Leader() {
+		r.host.Send(peer.ID, released.ViewChange)
+	} else if r.isLeader() && released.NewView != nil {
+		r.host.Send(peer.ID, released.NewView)
+	}
+}
+
+// listLatestVotes returns this member's last votes of the view. The
+// highest suffice, because a commit QC also finalizes every ancestor.
+func (r *Replica) listLatestVotes() (votes []certificate.SignedStatement) {
+	released := r.signer.Released()
+	for _, vote := range [...]*certificate.SignedStatement{released.Prepare, released.Commit} {
+		if r.core.IsVoting() && r.core.IsInView(vote) {
+			votes = append(votes, *vote)
+		}
+	}
+	return votes
+}
+
+// collectStalledMessages returns this member's latest votes and QC, if they have waited too long for a commit.
+func (r *Replica) collectStalledMessages() (messages []wire.Message) {
+	votes := r.listLatestVotes()
+	if len(votes) == 0 || max(votes[0].Height, votes[len(votes)-1].Height) <= r.core.Tip().Height {
+		return nil
+	}
+	if _, arrivedAt := r.core.FindNextBlock(); r.now-max(arrivedAt, r.pacemaker.CommittedAt()) <= r.pacemaker.Timeouts().Reply*3/2 {
+		return nil
+	}
+	if qc := r.core.HighestQC(); qc != nil {
+		messages = append(messages, &wire.QC{QC: *qc})
+	}
+	return append(messages, &wire.Votes{Votes: votes})
+}
+
+// resendProposals sends a peer the uncommitted proposals that it has not voted for.
+func (r *Replica) resendProposals(peer *pacemaker.Peer) {
+	link := &r.links[peer.ID]
+	if peer.HeardAt-link.preparedProgressAt < pacemaker.HeartbeatInterval/2 {
+		return
+	}
+	for _, proposal := range r.core.ListProposals(peer.Heartbeat.PreparedHeight) {
+		if link.resends.trySpend(r.now, proposal.Block.EncodedSize(), resendByteRate) {
+			r.host.Send(peer.ID, proposal)
+		}
+	}
+}
+
+// serveNewRoute sends a peer what it missed while it changed its route.
+func (r *Replica) serveNewRoute(peer *pacemaker.Peer) {
+	r.router.ResendProposals(peer.ID)
+	route := peer.Heartbeat.Route
+	if route.HasRelay && route.Relay != r.self || !r.links[peer.ID].mayReply(r.now, 0) {
+		return
+	}
+	if route.HasRelay {
+		for _, qc := range [...]*certificate.QC{r.core.CommitQC(), r.core.HighestQC()} {
+			if qc != nil {
+				r.host.Send(peer.ID, &wire.QC{QC: *qc})
+			}
+		}
+	} else if votes := r.listLatestVotes(); len(votes) > 0 {
+		r.host.Send(peer.ID, &wire.Votes{Votes: votes})
+	}
+}

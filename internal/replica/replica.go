@@ -1,0 +1,225 @@
+package replica
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/clock"
+	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/logstore"
+	"github.com/bulwark-council/bulwark/internal/mempool"
+	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/relay"
+	"github.com/bulwark-council/bulwark/internal/signer"
+	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// Replica is one member's part in the protocol. It belongs to one goroutine.
+type Replica struct {
+	self    certificate.MemberID
+	store   *logstore.Store
+	machine *state.Machine
+	signer  *signer.Signer
+	host    Host
+	logger  *slog.Logger
+
+	clock   clock.Clock
+	reading clock.Reading
+	now     time.Duration // reading.Monotonic
+	// failure is a failure to read the log store. It is final.
+	failure error
+
+	core      *consensus.Core
+	pacemaker *pacemaker.Pacemaker
+	pool      *mempool.Pool
+	router    *relay.Router
+
+	// connectedPeers has every peer that was ever connected, member or not.
+	connectedPeers [certificate.MaxMemberCount]*pacemaker.Peer
+	links          [certificate.MaxMemberCount]link
+	proposer       proposerState
+	fetcher        fetcherState
+	// preverifiedSince has the start of each preverification in flight.
+	preverifiedSince map[*certificate.Block]time.Duration
+	// isResuming is set while the core continues from the log store.
+	isResuming bool
+	// announced is what the last heartbeats said about the state and the route.
+	announced struct {
+		state wire.MemberState
+		route wire.Route
+	}
+
+	nextTickAt, nextHeartbeatAt, nextMaintenanceAt, nextWatermarkStoreAt time.Duration
+	// installedViewCount is Status.ViewChangeCount, and isViewCounted reports that it includes the current view.
+	installedViewCount uint64
+	isViewCounted      bool
+}
+
+// New returns a replica that resumes from config's store, machine and signer.
+// It does not vote until its peers confirm that its disk is current.
+func New(config Config, now clock.Reading) (*Replica, error) {
+	r := &Replica{
+		self: config.Self, store: config.Store, machine: config.Machine, signer: config.Signer, host: config.Host, logger: config.Logger,
+		clock: clock.New(now), reading: now, now: now.Monotonic, preverifiedSince: make(map[*certificate.Block]time.Duration),
+	}
+	r.core = consensus.New(config.Config, (*coreHost)(r))
+	r.pacemaker = pacemaker.New(r.self, r.core, r.logger, r.now)
+	r.pool = mempool.New(r.self, config.Machine, (*poolHost)(r))
+	r.router = relay.New(r.self, r.core, r.pacemaker, r.host)
+	r.resumeFromStore()
+	return r, r.getFailure()
+}
+
+func (r *Replica) setTime(now clock.Reading) {
+	r.reading, r.now = now, now.Monotonic
+	r.pacemaker.SetTime(r.now)
+}
+
+func (r *Replica) getCouncilTime() certificate.Timestamp {
+	return clock.FollowLog(r.clock.CouncilTime(r.reading), r.machine.Directory().Time())
+}
+
+func (r *Replica) getFailure() error {
+	if r.failure != nil {
+		return r.failure
+	}
+	return r.core.Err()
+}
+
+func (r *Replica) isLeader() bool { return r.core.Leader() == r.self }
+
+// Receive records a message from the authenticated peer from.
+func (r *Replica) Receive(now clock.Reading, from certificate.MemberID, message wire.Message) {
+	r.setTime(now)
+	if from == r.self {
+		return
+	}
+	r.core.Receive(from, message)
+	switch message := message.(type) {
+	case *wire.Heartbeat:
+		r.receiveHeartbeat(from, message)
+	case *wire.RecoveryRequest:
+		r.answerRecoveryRequest(from, message)
+	case *wire.QCRequest:
+		r.answerQCRequest(from, message)
+	}
+	if r.core.IsSuspended() || r.pacemaker.IsIgnoring(from) {
+		return
+	}
+	switch message := message.(type) {
+	case *wire.BlockRequest:
+		r.answerBlockRequest(from, message)
+	case *wire.Blocks:
+		r.receiveBlocks(from, message)
+	case *wire.Forward:
+		r.receiveForward(from, message)
+	}
+}
+
+// FinishPreverify reports the result of Host.StartPreverify, and the time that it took on its goroutine.
+func (r *Replica) FinishPreverify(now clock.Reading, block *certificate.Block, body *state.Body, duration time.Duration) {
+	r.setTime(now)
+	if startedAt, found := r.preverifiedSince[block]; found {
+		delete(r.preverifiedSince, block)
+		r.pacemaker.ObserveVerification(body.MinCost(), duration, r.now-startedAt)
+		r.core.FinishPreverify(block, body)
+	}
+}
+
+// FinishLogSync reports that the work of Host.StartLogSync is done.
+func (r *Replica) FinishLogSync(epoch uint64) { r.core.MarkSealStored(epoch) }
+
+// FinishBatch reports that the batch from Advance became durable in duration, and
+// sends the signatures that waited for it.
+func (r *Replica) FinishBatch(now clock.Reading, batch *signer.Batch, duration time.Duration) {
+	r.setTime(now)
+	delay := r.pacemaker.ObserveWrite(duration)
+	for _, message := range r.signer.Release(batch) {
+		switch message := message.(type) {
+		case *wire.Votes:
+			r.host.ObserveLatency(StageVote, delay)
+			r.router.SendVotes(r.now, message)
+		case *wire.Proposal:
+			r.router.SendProposal(r.now, message)
+		default:
+			r.host.Broadcast(message)
+		}
+		r.core.Receive(r.self, message)
+	}
+}
+
+// Advance acts on the events so far. It returns the next WAL batch, if there is
+// one and none is in flight. The caller writes it, on any goroutine, and then
+// calls FinishBatch. After an error the member must stop.
+func (r *Replica) Advance(now clock.Reading) (*signer.Batch, error) {
+	r.setTime(now)
+	r.core.Settle()
+	if r.now >= r.nextTickAt {
+		r.tick() // after Settle, so that what has arrived counts as on time
+	}
+	if r.pacemaker.FollowComplaints() {
+		r.nextHeartbeatAt = r.now
+		r.core.Settle()
+	}
+	r.sendHeartbeats()
+	r.core.Vote()
+	if !r.core.IsSuspended() {
+		r.propose()
+		r.flushInputs()
+		r.flushGossip()
+		r.fetchMissingBlocks()
+	}
+	if err := r.getFailure(); err != nil {
+		return nil, err
+	}
+	batch := r.signer.TakeBatch()
+	if batch != nil {
+		r.pacemaker.ObserveWriteStart()
+	}
+	return batch, nil
+}
+
+// tick runs the timers.
+func (r *Replica) tick() {
+	r.nextTickAt = r.now + pacemaker.TickInterval
+	watch := r.pacemaker.Tick()
+	timeouts := r.pacemaker.Timeouts()
+	r.core.VerifiesEarly = !timeouts.IsSingleSite
+	var observed pacemaker.Observation
+	if !r.core.IsSuspended() {
+		observed = pacemaker.Observation{Verdict: r.timeInputs(watch), HasRequests: r.pool.Len() > 0}
+		if header, arrivedAt := r.core.FindNextBlock(); header != nil {
+			// Relays that each stay inside their own timeout can together make a correct leader late.
+			observed.IsSlow = observed.IsSlow || r.now-arrivedAt > timeouts.Late/2+timeouts.Extension
+			if header.Time < r.getCouncilTime().Add(-clock.MaxSkew) && r.pacemaker.HasLeaderCommitted() {
+				observed.ExpiredArrivedAt = arrivedAt
+			}
+		}
+		r.requestCommitQCs()
+		r.submitEvidence()
+	}
+	if observed.IsSlow {
+		r.router.DropRelay()
+	}
+	r.pacemaker.CheckLeader(watch, observed)
+	r.router.Tick(r.now)
+}
+
+// Deadline returns the monotonic time at which Advance must next be called.
+func (r *Replica) Deadline() time.Duration {
+	deadline := r.nextHeartbeatAt
+	switch {
+	case r.core.IsSuspended():
+		return deadline
+	case r.core.HasWork():
+		return r.now
+	case r.pool.Len() > 0 || r.fetcher.isMissing || r.fetcher.isPeerAhead || !r.pacemaker.HasLeaderCommitted() || r.router.IsWaiting():
+		deadline = min(deadline, r.nextTickAt)
+	}
+	if r.proposer.nextProposalAt > r.now && r.isLeader() && r.pool.QueueLen() > 0 {
+		deadline = min(deadline, r.proposer.nextProposalAt)
+	}
+	return min(deadline, r.core.Evidence().Deadline())
+}
