@@ -14,6 +14,8 @@ const (
 	// maxLocalCount holds a few seconds of requests while the leader is replaced.
 	maxLocalCount = 4096
 	maxLocalBytes = 5 << 20
+	// maxPrincipalBytes keeps a few principals' large requests from filling the links to the leader.
+	maxPrincipalBytes = 512 << 10
 	// inputOverhead approximates the memory of an input beyond its bytes.
 	inputOverhead = 768
 	// Reserved inputs skip those limits, and have their own.
@@ -26,7 +28,7 @@ const (
 func estimateMemory(input *state.Input) int { return len(input.Bytes()) + inputOverhead }
 
 // usage counts local inputs.
-type usage struct{ count, bytes, reservedCount int }
+type usage struct{ count, bytes, reservedCount, requestBytes int }
 
 // admission is the state of admission control.
 type admission struct {
@@ -69,6 +71,9 @@ func (p *Pool) Submit(input *state.Input) error {
 // half of the budget, and the busiest are shed first, in equal shares. Under congestion, a
 // principal that the leader owes no more shares only what the member completes in Timeouts.Late.
 func (p *Pool) hasCapacity(now time.Duration, author *principal, isReserved bool) bool {
+	if author.requestBytes >= maxPrincipalBytes {
+		return false
+	}
 	if isReserved {
 		return p.total.reservedCount < maxReservedCount && author.reservedCount < maxPrincipalReservedCount
 	}
@@ -82,6 +87,7 @@ func (p *Pool) hasCapacity(now time.Duration, author *principal, isReserved bool
 
 func (p *Pool) updateUsage(tracked *item, sign int) {
 	for _, used := range [...]*usage{&p.total, &tracked.principal.usage} {
+		used.requestBytes += sign * tracked.input.RequestSize()
 		if tracked.isReserved {
 			used.reservedCount += sign
 		} else {

@@ -58,13 +58,13 @@ type fairQueue struct {
 	originBytes [certificate.MaxMemberCount]int
 }
 
-// push reports false if the entry's origin has no room left.
-func (q *fairQueue) push(added entry) bool {
-	size, author := estimateMemory(added.input), added.input.Author()
-	if q.originBytes[added.origin]+size > maxOriginBytes {
-		return false
-	}
-	q.originBytes[added.origin] += size
+func (q *fairQueue) hasRoom(origin certificate.MemberID) bool {
+	return q.originBytes[origin] < maxOriginBytes
+}
+
+func (q *fairQueue) push(added entry) {
+	author := added.input.Author()
+	q.originBytes[added.origin] += estimateMemory(added.input)
 	found := q.flows[author]
 	if found == nil {
 		if q.flows == nil {
@@ -75,7 +75,6 @@ func (q *fairQueue) push(added entry) bool {
 	}
 	found.entries = append(found.entries, added)
 	heap.Push(found, nil)
-	return true
 }
 
 // action is what to do with the first entry of the author whose turn it is.

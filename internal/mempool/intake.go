@@ -2,10 +2,8 @@ package mempool
 
 import (
 	"bytes"
-	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/pacemaker"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -24,8 +22,6 @@ type intake struct {
 	// verifying has the first input of each key that a Job holds.
 	verifying map[certificate.RequestKey]jobInput
 	jobCount  int
-	// ignoredUntil has, for each peer that sent a forged input, when its inputs are taken again.
-	ignoredUntil [certificate.MaxMemberCount]time.Duration
 }
 
 func newIntake() intake { return intake{verifying: make(map[certificate.RequestKey]jobInput)} }
@@ -44,20 +40,15 @@ type jobInput struct {
 
 // Receive takes the inputs of a peer's message.
 func (p *Pool) Receive(from certificate.MemberID, message *wire.Forward) {
-	if p.getNow() < p.intake.ignoredUntil[from] {
-		return
-	}
 	unverified := &p.intake.forwarded
 	if message.Mode == wire.ForwardTimedBroadcast {
 		unverified = &p.intake.passedOn
 	}
 	for _, input := range message.Inputs {
 		received := entry{input: input, origin: from, mode: message.Mode}
-		if p.needsVerification(received) && p.screenInput(input) == nil {
-			received.cost = p.machine.GetCost(input)
-			if !unverified.push(received) {
-				return
-			}
+		if unverified.hasRoom(from) && p.needsVerification(received) && p.screenInput(input) == nil {
+			received.cost = p.getCost(input)
+			unverified.push(received)
 		}
 	}
 }
@@ -65,7 +56,7 @@ func (p *Pool) Receive(from certificate.MemberID, message *wire.Forward) {
 // needsVerification reports whether an entry would add anything once it is verified.
 func (p *Pool) needsVerification(received entry) bool {
 	if received.mode != wire.ForwardTimedBroadcast {
-		return !p.queue.has(received.input.Key(), received.mode)
+		return p.queue.accepts(&received)
 	}
 	tracked := p.items[received.input.Key()]
 	return (tracked == nil || tracked.timed == nil) && p.canTime(received.input)
@@ -77,12 +68,12 @@ func (p *Pool) TakeJob() *Job {
 	if in.jobCount == MaxJobCount || len(in.passedOn.rotation) == 0 && (!isLeader || len(in.forwarded.rotation) == 0) {
 		return nil
 	}
-	job, now, cost := new(Job), p.getNow(), 0
+	job, cost := new(Job), 0
 	decide := func(_ string, first *entry) action {
 		if cost >= maxJobCost {
 			return stopServing
 		}
-		if now < in.ignoredUntil[first.origin] || !p.needsVerification(*first) {
+		if p.host.IsIgnoring(first.origin) || !p.needsVerification(*first) {
 			return dropEntry
 		}
 		held, found := in.verifying[first.input.Key()]
@@ -110,7 +101,7 @@ func (p *Pool) TakeJob() *Job {
 
 // FinishJob takes the results of state.Machine.Authenticate for a Job, or nil to abandon it.
 func (p *Pool) FinishJob(job *Job, errs []error) {
-	in, now := &p.intake, p.getNow()
+	in := &p.intake
 	in.jobCount--
 	for i, input := range job.Inputs {
 		if in.verifying[input.Key()].job == job {
@@ -118,13 +109,13 @@ func (p *Pool) FinishJob(job *Job, errs []error) {
 		}
 		if errs != nil && state.IsForged(errs[i]) {
 			for _, forged := range job.copies[i] {
-				in.ignoredUntil[forged.origin] = now + pacemaker.PenaltyDuration
+				p.host.Penalize(forged.origin, errs[i].Error())
 			}
 		}
 	}
 	for i, input := range job.Inputs {
 		for _, verified := range job.copies[i] {
-			if errs != nil && errs[i] == nil && now >= in.ignoredUntil[verified.origin] && p.needsVerification(verified) {
+			if errs != nil && errs[i] == nil && !p.host.IsIgnoring(verified.origin) && p.needsVerification(verified) {
 				verified.input = input
 				p.acceptEntry(verified)
 			}

@@ -35,6 +35,9 @@ type Host interface {
 	// IsProposed reports whether the current leader's uncommitted blocks hold an input.
 	IsProposed(key certificate.RequestKey) bool
 
+	// Penalize reports a peer that sent a forged input. IsIgnoring then holds for a while.
+	Penalize(peer certificate.MemberID, cause string)
+	IsIgnoring(peer certificate.MemberID) bool
 	// Refuse reports that a submitted input will not be ordered through this member.
 	Refuse(input *state.Input, err error)
 	// ObserveEvidence reports verified evidence from a peer.
@@ -120,7 +123,7 @@ func (p *Pool) RefuseUnorderable() {
 
 func (p *Pool) trackInput(input *state.Input, isReserved bool) *item {
 	tracked := &item{
-		input: input, cost: p.machine.GetCost(input), principal: p.getPrincipal(input.Author()),
+		input: input, cost: p.getCost(input), principal: p.getPrincipal(input.Author()),
 		isReserved: isReserved, isProposed: p.host.IsProposed(input.Key()),
 	}
 	p.items[input.Key()] = tracked

@@ -48,10 +48,13 @@ func newQueue() *queue {
 	return &queue{classes: make(map[certificate.RequestKey]class), paidUntil: make(map[string]time.Duration)}
 }
 
-// has reports whether a copy in mode would add nothing.
-func (q *queue) has(key certificate.RequestKey, mode wire.ForwardMode) bool {
-	held, found := q.classes[key]
-	return found && (mode != wire.ForwardTimed || held == classTimed || held == classProposed)
+// accepts reports whether a copy of an input would add something, and its origin has room for it.
+func (q *queue) accepts(offered *entry) bool {
+	held, found := q.classes[offered.input.Key()]
+	if offered.mode == wire.ForwardTimed {
+		return (!found || held != classTimed && held != classProposed) && q.queues[classTimed].hasRoom(offered.origin)
+	}
+	return !found && q.queues[classReserved].hasRoom(offered.origin) && q.queues[classNormal].hasRoom(offered.origin)
 }
 
 func (q *queue) setClass(key certificate.RequestKey, next class) {
@@ -83,7 +86,8 @@ func (p *Pool) enqueue(added entry, isReserved bool) {
 		chosen = classReserved
 	}
 	isEarlyRejoin := added.input.IsRejoin() && p.host.LeaderTenure() < pacemaker.RejoinProposalTenure*p.host.Timeouts().Late
-	if !isEarlyRejoin && !p.queue.has(key, added.mode) && p.queue.queues[chosen].push(added) {
+	if !isEarlyRejoin && p.queue.accepts(&added) {
+		p.queue.queues[chosen].push(added)
 		p.queue.setClass(key, chosen)
 	}
 }

@@ -12,6 +12,16 @@ import (
 // principal. Ten colluding principals then make up two thirds of that rate.
 const shareCount = 15
 
+// unitSize is the bytes for which an input is charged one unit, if that is more than its cost in the
+// state machine. It holds an ordinary request. Ten principals' shares then take a fifth of a 100 Mbit/s link.
+const unitSize = 384
+
+func computeCharge(cost, size int) int { return max(cost, (size+unitSize-1)/unitSize) }
+
+func (p *Pool) getCost(input *state.Input) int {
+	return computeCharge(p.machine.GetCost(input), input.RequestSize())
+}
+
 // principal is what the pool knows about one author of inputs.
 type principal struct {
 	usage
@@ -22,6 +32,8 @@ type principal struct {
 	servedUntil time.Duration
 	// debtUntil is the same for the cost beyond the first unit of each, without that limit.
 	debtUntil time.Duration
+	// passedOnAt is when this member last passed on one of its inputs.
+	passedOnAt time.Duration
 }
 
 // service measures the commits of all principals, each up to its share.
@@ -67,7 +79,7 @@ func (p *Pool) countService(now time.Duration, ordered []state.Ordered) {
 		if committed.Cost == 0 || committed.Principal == "" {
 			continue
 		}
-		author, duration := p.getPrincipal(committed.Principal), time.Duration(committed.Cost)*interval
+		author, duration := p.getPrincipal(committed.Principal), time.Duration(computeCharge(committed.Cost, committed.Size))*interval
 		start := max(author.servedUntil, now)
 		author.servedUntil = min(start+duration, limit)
 		p.saturatedUntil = min(max(p.saturatedUntil, now)+max(author.servedUntil-start, 0)/shareCount, limit)

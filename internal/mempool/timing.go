@@ -74,7 +74,7 @@ func (p *Pool) passOn(tracked *item) bool {
 		return false
 	}
 	p.startTiming(tracked)
-	tracked.isOwn = true
+	tracked.isOwn, tracked.principal.passedOnAt = true, tracked.timedSince
 	p.unsent[wire.ForwardTimedBroadcast] = append(p.unsent[wire.ForwardTimedBroadcast], tracked.input)
 	return true
 }
@@ -103,7 +103,7 @@ func (p *Pool) PassOnSlowInputs(timeout time.Duration) {
 		}
 		switch {
 		case tracked.timed != nil:
-		case isServed && len(tracked.principal.timedItems) > 0:
+		case isServed && !p.isSampleDue(now, tracked):
 		case isSaturated && hasOwn && !tracked.isReserved:
 		default:
 			needsProbe = needsProbe || !isServed && !isSaturated && tracked.waitingSince > p.probedAt
@@ -115,6 +115,13 @@ func (p *Pool) PassOnSlowInputs(timeout time.Duration) {
 	if needsProbe {
 		p.passOnNewest(now)
 	}
+}
+
+// isSampleDue reports whether to pass on an item of a principal that gets its share, in case the leader
+// serves only its others. All members together then pass on no more than that share.
+func (p *Pool) isSampleDue(now time.Duration, tracked *item) bool {
+	gap := time.Duration(tracked.cost*len(p.machine.Membership().Members())) * getShareInterval(p.host.Timeouts().OwedRate)
+	return len(tracked.principal.timedItems) == 0 && now-max(tracked.waitingSince, tracked.principal.passedOnAt) >= gap
 }
 
 // passOnNewest passes on the newest local input that can be timed. Its commit is also that of

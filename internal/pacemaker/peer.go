@@ -65,6 +65,9 @@ func (p *Pacemaker) FillHeartbeat(recipient *Peer, heartbeat *wire.Heartbeat) {
 	}
 }
 
+// MinRoundTrip estimates the propagation delay to the peer and back.
+func (p *Peer) MinRoundTrip() time.Duration { return p.minRoundTrip }
+
 func (p *Peer) observeRoundTrip(sample time.Duration) {
 	if p.roundTripCount == 0 {
 		p.minRoundTrip = sample

@@ -21,6 +21,8 @@ type processing struct {
 	periodStart time.Duration
 
 	writeDelay, unitDelay time.Duration
+	// unitCount is the cost that unitDelay averages over.
+	unitCount int
 }
 
 // expireSamples runs on a timer. If only votes ended a period, a mute leader would
@@ -44,7 +46,9 @@ func (p *processing) report(now time.Duration) (peakDelay, writeDelay, unitDelay
 // cost, and that the result came delay after it was requested.
 func (p *Pacemaker) ObserveVerification(cost int, duration, delay time.Duration) {
 	p.processing.verifyDelay = max(p.processing.verifyDelay, delay)
-	p.processing.unitDelay += (duration - p.processing.unitDelay*time.Duration(min(cost, unitWindow))) / unitWindow
+	measured := &p.processing
+	measured.unitCount = min(measured.unitCount+cost, unitWindow)
+	measured.unitDelay += (duration - measured.unitDelay*time.Duration(cost)) / time.Duration(max(measured.unitCount, cost, 1))
 }
 
 // ObserveWriteStart reports that a WAL batch is in flight.

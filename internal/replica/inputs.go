@@ -24,6 +24,11 @@ func (h *poolHost) IsLeader() bool                             { return (*Replic
 func (h *poolHost) IsProposed(key certificate.RequestKey) bool { return h.core.IsProposed(key) }
 func (h *poolHost) Refuse(input *state.Input, err error)       { h.host.Refuse(input, err) }
 
+func (h *poolHost) Penalize(peer certificate.MemberID, cause string) {
+	h.pacemaker.Penalize(peer, cause)
+}
+func (h *poolHost) IsIgnoring(peer certificate.MemberID) bool { return h.pacemaker.IsIgnoring(peer) }
+
 func (h *poolHost) ObserveEvidence(evidence *certificate.Evidence) {
 	if member, found := h.core.Membership().Find(evidence.Member()); found && member.SigningKey == evidence.Key && !h.core.IsAccused(member.ID) {
 		h.core.Evidence().AddProof(evidence)

@@ -28,10 +28,10 @@ const (
 	frameCost    = 2 << 10
 	// A sender that is floodThreshold ahead stops being a relay, before a pause can delay its QCs.
 	floodThreshold = readBurst / 4
-	// Blocks and proposals that this member needs cost this many times less.
+	// Blocks, proposals and forwards that this member needs cost this many times less.
 	bulkDiscount = 16
-	// frequentDiscount is for QCs, of which a relay sends two every 4 ms at most, and for the inputs of a leader's queue.
-	frequentDiscount = 4
+	// A relay sends two QCs a block, and blocks can be 4 ms apart.
+	qcDiscount = 4
 )
 
 // ReaderState is the part of a replica's state that the readers of its peers' connections need.
@@ -68,10 +68,10 @@ func (l *Limiter) Charge(now time.Duration, reader ReaderState, from certificate
 			cost = size/bulkDiscount + frameCost
 		}
 	case *wire.QC:
-		cost /= frequentDiscount
+		cost /= qcDiscount
 	case *wire.Forward:
 		if reader.IsQueueOpen {
-			cost = size/frequentDiscount + frameCost/bulkDiscount
+			cost = (2*size + frameCost) / bulkDiscount
 		}
 	}
 	l.busyUntil = max(l.busyUntil, now) + time.Duration(cost)*time.Second/readByteRate

@@ -40,6 +40,8 @@ type Status struct {
 	LivePeerCount, PendingCount int
 	// QuorumDelay is the measured delay from which the timeouts are derived.
 	QuorumDelay time.Duration
+	// RoundTrips has the propagation delay to each live peer and back.
+	RoundTrips map[certificate.MemberID]time.Duration
 	// ClockStep is how far the wall clock has stepped without confirmation.
 	ClockStep time.Duration
 }
@@ -70,6 +72,10 @@ func (r *Replica) Status() Status {
 		if r.core.IsConvicted(member.ID) {
 			status.Convicted = append(status.Convicted, member.ID)
 		}
+	}
+	status.RoundTrips = make(map[certificate.MemberID]time.Duration, status.LivePeerCount)
+	for peer := range r.pacemaker.LivePeers {
+		status.RoundTrips[peer.ID] = peer.MinRoundTrip()
 	}
 	status.EvidenceCount = uint64(len(status.Convicted))
 	return status

@@ -168,7 +168,7 @@ func (e *executor) addRequestEntry(kind certificate.EntryKind, input *Input, dec
 	}
 	encoded := certificate.AppendRequestEntry(e.buffer, kind, e.time, input.encoded, decision)
 	e.buffer = encoded[len(encoded):]
-	e.layer.ordered = append(e.layer.ordered, Ordered{Key: input.key, Index: e.logSize, Principal: input.Principal(), ID: input.request.ID})
+	e.layer.ordered = append(e.layer.ordered, Ordered{Key: input.key, Index: e.logSize, Principal: input.Principal(), ID: input.request.ID, Size: len(input.encoded)})
 	e.appendEntry(encoded[:len(encoded):len(encoded)], kind, e.applyDecision(kind, input, decision))
 }
 

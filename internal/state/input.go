@@ -191,6 +191,9 @@ func (i *Input) Bytes() []byte {
 	})
 }
 
+// RequestSize returns the size of the encoding, without a proof.
+func (i *Input) RequestSize() int { return len(i.encoded) }
+
 // Key identifies the input.
 func (i *Input) Key() certificate.RequestKey { return i.key }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	peerProtocol   = "bulwark-peer/1"
+	peerProtocol   = "bulwark-peer/2"
 	streamProtocol = "bulwark-stream/1"
 
 	// dialTimeout is short, so that a lost SYN does not delay the recovery from a partition.
@@ -124,6 +125,9 @@ func (p *peer) dialSession(ctx context.Context, protocol string) (*session, erro
 	s.tls = tls.Client(s.socket, config)
 	if err := t.runHandshake(ctx, s); err != nil {
 		_ = conn.Close()
+		if strings.Contains(err.Error(), "no application protocol") { // crypto/tls does not export a peer's alert
+			err = fmt.Errorf("it does not speak %q, so it runs another release; upgrade all members together, as CHANGELOG.md describes: %w", protocol, err)
+		}
 		return nil, fmt.Errorf("handshake with member %d: %w", p.id, err)
 	}
 	return s, nil

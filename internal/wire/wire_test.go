@@ -31,7 +31,7 @@ func makeSamples() []Message {
 	return []Message{
 		&Heartbeat{
 			State: StateObserver, Epoch: 1, View: 2, TargetView: 3, HasBase: true, CommittedHeight: 4, PreparedHeight: 5,
-			SentAt: 6, Echo: 7, ProcessingDelay: 8, Watermark: &watermark,
+			SentAt: 6, Echo: 7, ProcessingDelay: 8, WriteDelay: 9, UnitDelay: 10, Watermark: &watermark,
 		},
 		&Proposal{Vote: vote, Block: block, Relayed: []certificate.MemberID{8, 9}},
 		&Votes{Votes: []certificate.SignedStatement{vote, sign(certificate.KindCommit)}},
@@ -45,11 +45,12 @@ func makeSamples() []Message {
 		&RecoveryRequest{Nonce: certificate.Hash{1}, Epoch: 2},
 		&RecoveryReply{Nonce: certificate.Hash{1}, Statements: []certificate.SignedStatement{watermark}, CommitQC: qc},
 		&Cosignature{SignedStatement: cosignature},
+		&QCRequest{Epoch: 1},
 	}
 }
 
 func TestEveryTypeRoundTripsAndMatchesFixture(t *testing.T) {
-	const path = "testdata/messages-v1.txt"
+	const path = "testdata/messages-v2.txt"
 	var listing strings.Builder
 	for _, message := range makeSamples() {
 		if decoded, err := Decode(Encode(message)); err != nil || !reflect.DeepEqual(decoded, message) {

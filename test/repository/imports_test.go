@@ -62,7 +62,7 @@ func TestProductLinksNoTestOrFaultInjectionCode(t *testing.T) {
 // supplies all input, output, concurrency and randomness.
 func TestConsensusImportsNoSourceOfNondeterminism(t *testing.T) {
 	forbidden := []string{"context", "crypto/rand", "math/rand", "net", "os", "runtime", "sync", "syscall"}
-	for _, directory := range []string{"internal/consensus", "internal/clock", "internal/evidence", "internal/mempool", "internal/routing", "internal/wire"} {
+	for _, directory := range []string{"internal/consensus", "internal/clock", "internal/evidence", "internal/mempool", "internal/pacemaker", "internal/relay", "internal/replica", "internal/wire"} {
 		for _, importPath := range listImports(t, "linux", "Imports", directory) {
 			if isUnderAny(importPath, forbidden) {
 				t.Errorf("%s imports %s", directory, importPath)

@@ -1,0 +1,5 @@
+# The pacemaker
+
+## Problem
+
+Liveness rested on 71 tuned constants, and reviews stopped the council in several ways that the simulator never tried.
