@@ -127,6 +127,7 @@ func listValidEntries(t testing.TB) []entryVector {
 	add("proof", &certificate.Entry{Kind: certificate.EntryProof, Time: approval.Time, Payload: chain.Prove(2).Encode()})
 	add("stale proposal", newExampleEntry(*require.Value(certificate.NewGovernanceRequests(certificate.ChangeSet{
 		{Kind: certificate.ChangeSetRules, Value: 2},
+		{Kind: certificate.ChangeSetLeaderOrder, Sites: []string{"east", "north"}, Previous: &certificate.Previous{Exists: true, Sites: []string{"west"}}},
 		{Kind: certificate.ChangeSetPolicy, Policy: "// new", Previous: &certificate.Previous{Exists: true, Policy: "// old"}},
 		{Kind: certificate.ChangePutPrincipal, Name: "eng-0000", Previous: &certificate.Previous{Exists: true, Roles: []string{"engineer"}, Attributes: approval.Request.Context}},
 		{Kind: certificate.ChangePutResource, Name: "dam", Previous: &certificate.Previous{}},

@@ -77,10 +77,13 @@ const (
 	// ChangeSetRules switches to the RulesVersion Value after its block, which
 	// seals the epoch. As the first change of a genesis, it sets the first version.
 	ChangeSetRules
+	// ChangeSetLeaderOrder sets the preferred sites of the leader to Sites, best
+	// first. An empty list clears the preference. It needs Rules2.
+	ChangeSetLeaderOrder
 )
 
 var changeKindNames = []string{"", "set-policy", "put-principal", "add-keys", "revoke", "suspend", "resume",
-	"put-resource", "delete-resource", "set-threshold", "set-membership", "set-snapshot-period", "set-rules"}
+	"put-resource", "delete-resource", "set-threshold", "set-membership", "set-snapshot-period", "set-rules", "set-leader-order"}
 
 func (k ChangeKind) String() string { return formatEnum(changeKindNames, k) }
 
@@ -97,6 +100,7 @@ type Change struct {
 	Policy     string         `json:"policy,omitzero"`
 	Value      uint32         `json:"value,omitzero"`
 	Membership *Membership    `json:"membership,omitzero"`
+	Sites      []string       `json:"sites,omitempty"`
 	// Previous names the state that a change replaces, if Kind.ReplacesValue().
 	// It is optional, and needs Rules2.
 	Previous *Previous `json:"previous,omitzero"`
@@ -131,7 +135,7 @@ func (c *Change) write(builder *cryptobyte.Builder) {
 	case ChangeSetPolicy:
 		builder.AddUint24LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes([]byte(c.Policy)) })
 	case ChangePutPrincipal:
-		codec.AddList(builder, c.Roles, func(role *string, builder *cryptobyte.Builder) { codec.AddString8(builder, *role) })
+		codec.AddList(builder, c.Roles, writeName)
 		c.Attributes.Write(builder)
 		fallthrough
 	case ChangeAddKeys, ChangeRevoke, ChangeSuspend, ChangeResume:
@@ -141,6 +145,8 @@ func (c *Change) write(builder *cryptobyte.Builder) {
 	case ChangeDeleteResource:
 	case ChangeSetThreshold, ChangeSetSnapshotPeriod, ChangeSetRules:
 		builder.AddUint32(c.Value)
+	case ChangeSetLeaderOrder:
+		codec.AddList(builder, c.Sites, writeName)
 	case ChangeSetMembership:
 		builder.AddUint24LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes(c.Membership.Encode()) })
 	default:
@@ -170,7 +176,7 @@ func parseChangeSet(data []byte, maxItemCount, maxKeyCount int) (changes ChangeS
 			changes = append(changes, Change{})
 			change := &changes[len(changes)-1]
 			ok = change.read(input)
-			itemCount, keyCount = itemCount+1+len(change.Roles), keyCount+len(change.Keys)
+			itemCount, keyCount = itemCount+1+len(change.Roles)+len(change.Sites), keyCount+len(change.Keys)
 		}
 		return ok
 	})
@@ -215,6 +221,8 @@ func (c *Change) read(input *cryptobyte.String) bool {
 		return true
 	case ChangeSetThreshold, ChangeSetSnapshotPeriod, ChangeSetRules:
 		return input.ReadUint32(&c.Value)
+	case ChangeSetLeaderOrder:
+		return codec.ReadList(input, &c.Sites, MaxMemberCount, readName)
 	case ChangeSetMembership:
 		if !input.ReadUint24LengthPrefixed(&contents) {
 			return false
@@ -225,6 +233,8 @@ func (c *Change) read(input *cryptobyte.String) bool {
 	}
 	return false
 }
+
+func writeName(name *string, builder *cryptobyte.Builder) { codec.AddString8(builder, *name) }
 
 // HashPart returns the value by which Request.Parts cites an uploaded payload.
 func HashPart(payload []byte) Hash { return sha256.Sum256(payload) }

@@ -154,10 +154,17 @@ func (m *Membership) Members() []Member { return m.members }
 func (m *Membership) Find(id MemberID) (*Member, bool) { return m.byID[id], m.byID[id] != nil }
 
 // FaultLimit returns f, the number of faulty members that the council tolerates.
-func (m *Membership) FaultLimit() int { return (len(m.members) - 1) / 3 }
+func (m *Membership) FaultLimit() int { return computeFaultLimit(len(m.members)) }
 
 // QuorumSize returns the smallest size for which two quorums share more than f members.
-func (m *Membership) QuorumSize() int { return (len(m.members)+m.FaultLimit())/2 + 1 }
+func (m *Membership) QuorumSize() int { return ComputeQuorumSize(len(m.members)) }
+
+// ComputeQuorumSize returns the QuorumSize of a membership of memberCount members.
+func ComputeQuorumSize(memberCount int) int {
+	return (memberCount+computeFaultLimit(memberCount))/2 + 1
+}
+
+func computeFaultLimit(memberCount int) int { return (memberCount - 1) / 3 }
 
 type membershipJSON struct {
 	Sequence uint64   `json:"sequence"`
@@ -180,4 +187,26 @@ func (m *Membership) UnmarshalJSON(data []byte) error {
 		*m = *membership
 	}
 	return err
+}
+
+// ListSites returns the distinct sites of the members, sorted.
+func (m *Membership) ListSites() (sites []string) {
+	for _, member := range m.Members() {
+		sites = append(sites, member.Site)
+	}
+	slices.Sort(sites)
+	return slices.Compact(sites)
+}
+
+// ValidateLeaderOrder checks that order names distinct elements of sites.
+func ValidateLeaderOrder(order, sites []string) error {
+	for i, site := range order {
+		if !slices.Contains(sites, site) {
+			return fmt.Errorf("leader order: site %.80q has no member; the sites are %q", site, sites)
+		}
+		if slices.Contains(order[:i], site) {
+			return fmt.Errorf("leader order: site %q is listed twice", site)
+		}
+	}
+	return nil
 }

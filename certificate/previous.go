@@ -16,7 +16,7 @@ const previousTag ChangeKind = 0xff
 // value, and so can have a Previous.
 func (k ChangeKind) ReplacesValue() bool {
 	switch k {
-	case ChangeSetPolicy, ChangePutPrincipal, ChangePutResource, ChangeDeleteResource, ChangeSetThreshold, ChangeSetSnapshotPeriod:
+	case ChangeSetPolicy, ChangePutPrincipal, ChangePutResource, ChangeDeleteResource, ChangeSetThreshold, ChangeSetSnapshotPeriod, ChangeSetLeaderOrder:
 		return true
 	}
 	return false
@@ -34,12 +34,13 @@ type Previous struct {
 	Attributes Context  `json:"attributes,omitzero"`
 	Policy     string   `json:"policy,omitzero"`
 	Value      uint32   `json:"value,omitzero"`
+	Sites      []string `json:"sites,omitempty"`
 }
 
 // Equal reports whether p and other are the same value.
 func (p *Previous) Equal(other *Previous) bool {
 	return p.Exists == other.Exists && slices.Equal(p.Roles, other.Roles) && p.Attributes == other.Attributes &&
-		p.Policy == other.Policy && p.Value == other.Value
+		p.Policy == other.Policy && p.Value == other.Value && slices.Equal(p.Sites, other.Sites)
 }
 
 func (p *Previous) write(builder *cryptobyte.Builder, kind ChangeKind) {
@@ -49,10 +50,11 @@ func (p *Previous) write(builder *cryptobyte.Builder, kind ChangeKind) {
 	builder.AddUint8(uint8(previousTag))
 	codec.AddBool(builder, p.Exists)
 	if p.Exists {
-		codec.AddList(builder, p.Roles, func(role *string, builder *cryptobyte.Builder) { codec.AddString8(builder, *role) })
+		codec.AddList(builder, p.Roles, writeName)
 		p.Attributes.Write(builder)
 		builder.AddUint24LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes([]byte(p.Policy)) })
 		builder.AddUint32(p.Value)
+		codec.AddList(builder, p.Sites, writeName)
 	}
 }
 
@@ -63,7 +65,7 @@ func (p *Previous) read(input *cryptobyte.String) bool {
 	}
 	var policy cryptobyte.String
 	ok := codec.ReadList(input, &p.Roles, MaxRoleCount, readName) && p.Attributes.Read(input) &&
-		input.ReadUint24LengthPrefixed(&policy) && input.ReadUint32(&p.Value)
+		input.ReadUint24LengthPrefixed(&policy) && input.ReadUint32(&p.Value) && codec.ReadList(input, &p.Sites, MaxMemberCount, readName)
 	p.Policy = string(policy)
 	return ok
 }

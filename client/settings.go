@@ -16,6 +16,8 @@ type Settings struct {
 	// Threshold is the number of administrators who must agree to a change.
 	Threshold      uint32
 	SnapshotPeriod time.Duration
+	// LeaderOrder lists the preferred sites of the leader, best first.
+	LeaderOrder []string
 }
 
 // GetSettings returns the settings on which f + 1 members agree. The signer
@@ -30,6 +32,7 @@ func (c *Client) GetSettings(ctx context.Context, signer Signer) (*Settings, err
 	return &Settings{
 		Rules: convertRulesVersion(response.GetRulesVersion()), Policy: response.GetText(),
 		Threshold: response.GetThreshold(), SnapshotPeriod: time.Duration(response.GetSnapshotPeriodMs()) * time.Millisecond,
+		LeaderOrder: response.GetLeaderOrder(),
 	}, nil
 }
 

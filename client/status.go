@@ -49,6 +49,11 @@ type MemberStatus struct {
 	Rules certificate.RulesVersion
 	Ready []certificate.MemberID
 
+	// LeaderOrder lists the preferred sites of the leader, best first.
+	LeaderOrder []string
+	// PeerRoundTrips holds the member's measured round trip to each connected peer.
+	PeerRoundTrips map[certificate.MemberID]time.Duration
+
 	ViewChangeCount, EvidenceCount uint64
 	Convicted                      []certificate.MemberID
 	LivePeerCount                  int
@@ -149,6 +154,13 @@ func (c *Client) fetchStatus(ctx context.Context, signer Signer, e *endpoint) (M
 		LatencyP50:         time.Duration(response.GetLatencyP50Us()) * time.Microsecond,
 		LatencyP99:         time.Duration(response.GetLatencyP99Us()) * time.Microsecond,
 		LatencySampleCount: int(response.GetLatencySampleCount()),
+	}
+	for _, site := range response.GetLeaderOrder() {
+		status.LeaderOrder = append(status.LeaderOrder, sanitizeMemberText(site))
+	}
+	status.PeerRoundTrips = map[certificate.MemberID]time.Duration{}
+	for id, microseconds := range response.GetRoundTripsUs() {
+		status.PeerRoundTrips[certificate.MemberID(id)] = time.Duration(microseconds) * time.Microsecond
 	}
 	for _, id := range response.GetReadyIds() {
 		status.Ready = append(status.Ready, certificate.MemberID(id))

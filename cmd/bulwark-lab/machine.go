@@ -74,6 +74,7 @@ func newInitCommand() *cobra.Command {
 	flags.IntVar(&options.MemberCount, "members", provision.DefaultMemberCount, "number of members")
 	flags.IntVar(&options.BasePort, "base-port", 0, "first of three ports for each member")
 	flags.StringSliceVar(&options.Hosts, "hosts", nil, "one host for each site, or for each member (default loopback)")
+	flags.StringSliceVar(&options.LeaderOrder, "leader-order", nil, "preferred `SITES` of the leader, best first")
 	flags.StringVar(&policyPath, "policy", "", "use the Cedar policy in `FILE`")
 	return command
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -59,6 +60,7 @@ func newRunCommand() *cobra.Command {
 	flags.DurationVar(&options.Duration, "duration", 30*time.Second, "how long to offer load")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the load and of bit flips")
 	flags.StringVar(&f.wanPath, "wan", "", "emulate the WAN profile in `FILE`")
+	flags.StringSliceVar(&options.LeaderOrder, "leader-order", nil, "preferred `SITES` of the leader, best first, or none (default: with --wan, the best order for the profile)")
 	flags.StringVar(&f.tracePath, "trace", "", "send the requests in the JSON lines of `FILE` instead of the default load")
 	flags.StringVar(&f.policyPath, "policy", "", "use the Cedar policy in `FILE`")
 	flags.StringVar(&options.HistoryPath, "history", "", "write one JSON line a request to `FILE` (gzip if it ends in .gz)")
@@ -73,7 +75,7 @@ func newRunCommand() *cobra.Command {
 	flags.BoolVar(&options.IsProfiling, "profile", false, "write each member's CPU profile under --dir")
 	flags.StringVar(&f.councilPath, "council", "", "use the running council whose council.json is `FILE`")
 	f.addTo(command)
-	for _, local := range []string{"members", "wan", "policy", "dir", "profile"} {
+	for _, local := range []string{"members", "wan", "leader-order", "policy", "dir", "profile"} {
 		command.MarkFlagsMutuallyExclusive("council", local)
 	}
 	command.MarkFlagsMutuallyExclusive("rate", "phases")
@@ -121,6 +123,11 @@ func (f *runFlags) readInputs() error {
 	}
 	if f.wanPath != "" {
 		options.Profile, wanError = wan.LoadProfile(f.wanPath)
+	}
+	if slices.Equal(options.LeaderOrder, []string{"none"}) {
+		options.LeaderOrder = nil
+	} else if options.LeaderOrder == nil && options.Profile != nil {
+		options.LeaderOrder = lab.SuggestLeaderOrder(options.Profile, options.MemberCount)
 	}
 	if f.tracePath != "" {
 		options.Trace, traceError = workload.LoadTrace(f.tracePath)

@@ -145,6 +145,7 @@ func (s service) GetStatus(ctx context.Context, _ *bulwarkv1.GetStatusRequest) (
 	}
 	directory := s.config.Machine.Directory()
 	response.RulesVersion, response.ProgramVersion = uint32(directory.Rules()), s.config.ProgramVersion
+	response.LeaderOrder = directory.LeaderOrder()
 	for _, id := range directory.ListReadyMembers() {
 		response.ReadyIds = append(response.ReadyIds, uint32(id))
 	}
@@ -174,6 +175,7 @@ func (s service) GetPolicy(ctx context.Context, _ *bulwarkv1.GetPolicyRequest) (
 	return &bulwarkv1.GetPolicyResponse{
 		Text: directory.Policy().Text(), RulesVersion: uint32(directory.Rules()),
 		Threshold: uint32(directory.Threshold()), SnapshotPeriodMs: uint32(directory.SnapshotPeriod().Milliseconds()),
+		LeaderOrder: directory.LeaderOrder(),
 	}, nil
 }
 

@@ -96,7 +96,7 @@ func chainPrevious(changes certificate.ChangeSet) certificate.ChangeSet {
 func getResult(change *certificate.Change) *certificate.Previous {
 	return &certificate.Previous{
 		Exists: change.Kind != certificate.ChangeDeleteResource, Roles: subtractRoles(change.Roles, nil),
-		Attributes: change.Attributes, Policy: change.Policy, Value: change.Value,
+		Attributes: change.Attributes, Policy: change.Policy, Value: change.Value, Sites: change.Sites,
 	}
 }
 

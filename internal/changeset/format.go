@@ -79,6 +79,11 @@ func formatFields(change *certificate.Change) string {
 		return formatValue(formatNumber)
 	case certificate.ChangeSetSnapshotPeriod:
 		return formatValue(func(value uint32) string { return (time.Duration(value) * time.Millisecond).String() })
+	case certificate.ChangeSetLeaderOrder:
+		if change.Previous == nil {
+			return fmt.Sprintf("to %q", change.Sites)
+		}
+		return fmt.Sprintf("from %q to %q", change.Previous.Sites, change.Sites)
 	case certificate.ChangeSetMembership:
 		membership := change.Membership
 		return fmt.Sprintf("%d, of %d members with a quorum of %d", membership.Sequence(), len(membership.Members()), membership.QuorumSize())

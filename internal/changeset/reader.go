@@ -92,6 +92,8 @@ func (c *Current) Complete(change certificate.Change) (completed certificate.Cha
 		previous.Value = c.Settings.Threshold
 	case certificate.ChangeSetSnapshotPeriod:
 		previous.Value = uint32(c.Settings.SnapshotPeriod.Milliseconds())
+	case certificate.ChangeSetLeaderOrder:
+		previous.Sites = c.Settings.LeaderOrder
 	case certificate.ChangePutPrincipal:
 		principal, exists := c.principals[change.Name]
 		previous = &certificate.Previous{Exists: exists, Roles: principal.Roles, Attributes: principal.Attributes}

@@ -49,7 +49,7 @@ func loadOrCreateCouncil(command *cobra.Command, flags *initFlags) (*certificate
 	if errors.Is(err, os.ErrNotExist) {
 		return flags.createCouncil()
 	}
-	for _, name := range []string{"members", "base-port", "hosts", "policy"} {
+	for _, name := range []string{"members", "base-port", "hosts", "policy", "leader-order"} {
 		if command.Flags().Changed(name) {
 			fmt.Fprintf(command.ErrOrStderr(), "bulwark: --%s is ignored because %s already holds a council\n", name, flags.options.Directory)
 		}

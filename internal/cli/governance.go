@@ -21,7 +21,7 @@ func newGovernanceCommand() *cobra.Command {
 		newKeyChangeCommand(certificate.ChangeSuspend, "Suspend a principal, or only some of their keys, without waiting for reviewers"),
 		newKeyChangeCommand(certificate.ChangeResume, "Undo the suspension of a principal or of some of their keys"),
 		newPutResourceCommand(), newDeleteResourceCommand(), newSetThresholdCommand(), newSetSnapshotPeriodCommand(),
-		newSetRulesCommand(),
+		newSetLeaderOrderCommand(), newSetRulesCommand(),
 		newPutMembersCommand(), newRemoveMembersCommand())
 	command.Long = `Propose a change as an administrator. It takes effect, wholly or not at all, when
 enough other administrators have approved it with "bulwark review".`
@@ -188,6 +188,18 @@ func newSetSnapshotPeriodCommand() *cobra.Command {
 			return nil, newUsageError("snapshot period %q is not a duration such as 10m", arguments[0])
 		}
 		return certificate.ChangeSet{{Kind: certificate.ChangeSetSnapshotPeriod, Value: uint32(period.Milliseconds())}}, nil
+	})
+}
+
+func newSetLeaderOrderCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "set-leader-order [SITE...]",
+		Short: "Set the preferred sites of the leader, best first",
+		Long: `Set the preferred sites of the leader, best first. Without a site, it clears the
+preference. "bulwark doctor" suggests an order from the members' round trips.`,
+	}
+	return newProposalCommand(command, func(_ *session, arguments []string) (certificate.ChangeSet, error) {
+		return certificate.ChangeSet{{Kind: certificate.ChangeSetLeaderOrder, Sites: arguments}}, nil
 	})
 }
 

@@ -21,7 +21,12 @@ func (f *initFlags) addTo(command *cobra.Command) {
 	flags.IntVar(&f.options.BasePort, "base-port", 0, "first `port`; member i uses the three ports from base+3i (default: a free range, or 7100 with --hosts)")
 	flags.StringSliceVar(&f.options.Hosts, "hosts", nil, "one `host` for each site, separated by commas (default: five sites on loopback)")
 	flags.StringVar(&f.policyPath, "policy", "", "Cedar policy `file` (default: the example policy)")
+	addLeaderOrderFlag(flags, &f.options.LeaderOrder)
 	requireFlags(command, "dir")
+}
+
+func addLeaderOrderFlag(flags *pflag.FlagSet, sites *[]string) {
+	flags.StringSliceVar(sites, "leader-order", nil, "preferred `sites` of the leader, best first, separated by commas")
 }
 
 func addMemberCountFlag(flags *pflag.FlagSet, memberCount *int) {

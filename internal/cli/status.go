@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,8 +25,10 @@ type statusReport struct {
 	// Rules is the highest version that f + 1 members report, and 0 if fewer answer.
 	Rules certificate.RulesVersion `json:"rules_version"`
 	// RulesNote says what the switch to the next version waits for.
-	RulesNote string         `json:"rules_note,omitempty"`
-	Members   []memberReport `json:"members"`
+	RulesNote string `json:"rules_note,omitempty"`
+	// LeaderOrder is the order that f + 1 members report.
+	LeaderOrder []string       `json:"leader_order"`
+	Members     []memberReport `json:"members"`
 }
 
 type memberReport struct {
@@ -86,6 +89,7 @@ func newStatusReport(council *certificate.Council, statuses []client.MemberStatu
 	membership := council.Membership()
 	report := &statusReport{CouncilID: council.ID(), QuorumSize: membership.QuorumSize()}
 	report.Rules, report.RulesNote = doctor.DescribeRules(membership, statuses)
+	report.LeaderOrder = append([]string{}, doctor.FindLeaderOrder(membership, statuses)...)
 	for _, status := range statuses {
 		member := memberReport{
 			ID: status.Member.ID, Site: status.Member.Site, State: status.State, IsLeader: status.IsLeader,
@@ -119,6 +123,9 @@ func (r *statusReport) print(output io.Writer) {
 	}
 	rows.flush()
 	fmt.Fprintf(output, "\n%s\n", r.describeQuorum())
+	if len(r.LeaderOrder) > 0 {
+		fmt.Fprintf(output, "Leader order: %s\n", strings.Join(r.LeaderOrder, ", "))
+	}
 	if r.RulesNote != "" {
 		fmt.Fprintf(output, "Rules version %d is in force; %s\n", r.Rules, r.RulesNote)
 	} else if r.Rules != 0 {

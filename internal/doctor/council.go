@@ -38,7 +38,8 @@ func CheckStatuses(membership *certificate.Membership, statuses []client.MemberS
 	if len(reachable) == 0 {
 		return findings
 	}
-	return slices.Concat(findings, checkProgress(reachable, askedAt), checkClocks(reachable), checkRules(membership, reachable), checkConvictions(membership, reachable))
+	return slices.Concat(findings, checkProgress(reachable, askedAt), checkClocks(reachable), checkRules(membership, reachable),
+		checkLeaderOrder(membership, reachable), checkConvictions(membership, reachable))
 }
 
 func checkQuorum(membership *certificate.Membership, statuses []client.MemberStatus) []Finding {

@@ -6,8 +6,11 @@ package lab
 import (
 	"cmp"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/doctor"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/lab/wan"
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
@@ -46,6 +49,19 @@ func planSites(profile *wan.Profile, memberCount int) []provision.Site {
 		spread[i].Name = sites[i].Name
 	}
 	return spread
+}
+
+// SuggestLeaderOrder returns the order that "bulwark doctor" would suggest for memberCount members on profile.
+func SuggestLeaderOrder(profile *wan.Profile, memberCount int) []string {
+	var memberSites []string
+	indexes := map[string]int{}
+	for index, site := range planSites(profile, memberCount) {
+		indexes[site.Name] = index
+		memberSites = append(memberSites, slices.Repeat([]string{site.Name}, site.MemberCount)...)
+	}
+	return doctor.ListSiteNames(doctor.RankLeaderSites(memberSites, certificate.ComputeQuorumSize(len(memberSites)), func(from, to string) time.Duration {
+		return profile.Delay[indexes[from]][indexes[to]]
+	}))
 }
 
 // validateSchedule finds the faults that do not fit the council before any process starts.

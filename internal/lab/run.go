@@ -33,6 +33,8 @@ type Options struct {
 	MemberCount int
 	// Profile is nil for no delay.
 	Profile *wan.Profile
+	// LeaderOrder lists the preferred sites of the leader, best first.
+	LeaderOrder []string
 	// Policy is Cedar text that replaces the workload's.
 	Policy string
 	// Directory, if set, is a new directory that keeps the council with its
@@ -89,7 +91,10 @@ func Run(ctx context.Context, options Options) (summary *Summary, err error) {
 
 func (e *experiment) startCouncil() (err error) {
 	options := &e.options
-	layout := provision.Options{Directory: options.Directory, MemberCount: cmp.Or(options.MemberCount, provision.DefaultMemberCount), Policy: options.Policy}
+	layout := provision.Options{
+		Directory: options.Directory, MemberCount: cmp.Or(options.MemberCount, provision.DefaultMemberCount),
+		Policy: options.Policy, LeaderOrder: options.LeaderOrder,
+	}
 	if options.Profile != nil {
 		layout.Sites = planSites(options.Profile, options.MemberCount)
 	}

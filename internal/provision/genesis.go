@@ -2,6 +2,7 @@ package provision
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -16,6 +17,8 @@ type GenesisOptions struct {
 	Members []certificate.Member
 	// Changes installs the policy, the principals and the resources.
 	Changes certificate.ChangeSet
+	// LeaderOrder lists the preferred sites of the leader, best first.
+	LeaderOrder []string
 	// Predecessor is the hash of the last certified header of the council that
 	// this one succeeds, or zero.
 	Predecessor certificate.Hash
@@ -27,6 +30,12 @@ func buildGenesis(options GenesisOptions) (*certificate.Council, [][]byte, error
 	membership, err := certificate.NewMembership(0, options.Members)
 	if err != nil {
 		return nil, nil, err
+	}
+	if err := certificate.ValidateLeaderOrder(options.LeaderOrder, membership.ListSites()); err != nil {
+		return nil, nil, err
+	}
+	if len(options.LeaderOrder) > 0 {
+		options.Changes = append(slices.Clip(options.Changes), certificate.Change{Kind: certificate.ChangeSetLeaderOrder, Sites: options.LeaderOrder})
 	}
 	genesisTime := certificate.TimestampOf(options.Time)
 	entries, err := state.BuildGenesisEntries(state.GenesisSpec{Time: genesisTime, Changes: options.Changes})

@@ -39,6 +39,8 @@ type Options struct {
 	Policy string
 	// Changes are applied at genesis after the example principals and resources.
 	Changes certificate.ChangeSet
+	// LeaderOrder lists the preferred sites of the leader, best first.
+	LeaderOrder []string
 	// Time is the genesis time. The default is now.
 	Time time.Time
 }
@@ -70,7 +72,7 @@ func (o *Options) getHost(siteIndex, memberIndex int) string {
 	return o.Hosts[siteIndex]
 }
 
-// Validate checks the directory name, the member count, the ports and the hosts.
+// Validate checks the directory name, the member count, the ports, the hosts and the leader order.
 func (o *Options) Validate() error {
 	if o.Directory == "" {
 		return errors.New("the council directory has an empty name")
@@ -84,7 +86,11 @@ func (o *Options) Validate() error {
 	if siteCount := len(o.getSites()); len(o.Hosts) > 0 && len(o.Hosts) != siteCount && len(o.Hosts) != o.countMembers() {
 		return fmt.Errorf("%d hosts are given for %d sites and %d members", len(o.Hosts), siteCount, o.countMembers())
 	}
-	return nil
+	var siteNames []string
+	for _, site := range o.getSites() {
+		siteNames = append(siteNames, site.Name)
+	}
+	return certificate.ValidateLeaderOrder(o.LeaderOrder, siteNames)
 }
 
 // Init creates a test council. If it fails, it leaves the directory empty.
@@ -119,7 +125,10 @@ func fillCouncilDirectory(options *Options) (*certificate.Council, error) {
 	}); err != nil {
 		return nil, err
 	}
-	council, entries, err := buildGenesis(GenesisOptions{Name: testCouncilName, Time: cmp.Or(options.Time, time.Now()), Members: members, Changes: append(changes, options.Changes...)})
+	council, entries, err := buildGenesis(GenesisOptions{
+		Name: testCouncilName, Time: cmp.Or(options.Time, time.Now()), Members: members,
+		Changes: append(changes, options.Changes...), LeaderOrder: options.LeaderOrder,
+	})
 	if err != nil {
 		return nil, err
 	}

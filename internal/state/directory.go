@@ -78,6 +78,10 @@ func (d *Directory) Threshold() int { return d.registry.threshold }
 // SnapshotPeriod returns the time between snapshots.
 func (d *Directory) SnapshotPeriod() time.Duration { return d.registry.snapshotPeriod }
 
+// LeaderOrder returns the preferred sites of the leader, best first, or nothing.
+// It may omit sites, and name one whose members have all been removed since.
+func (d *Directory) LeaderOrder() []string { return d.registry.leaderOrder }
+
 // FindPrincipal returns a principal, whatever its status.
 func (d *Directory) FindPrincipal(name string) (*Principal, bool) {
 	return d.registry.principals.Get(name)

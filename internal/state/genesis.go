@@ -126,6 +126,9 @@ func (r *registry) visitChanges(visit func(batch certificate.ChangeSet)) {
 		{Kind: certificate.ChangeSetThreshold, Value: uint32(r.threshold)},
 		{Kind: certificate.ChangeSetSnapshotPeriod, Value: uint32(r.snapshotPeriod.Milliseconds())},
 	}
+	if len(r.leaderOrder) > 0 {
+		changes = append(changes, certificate.Change{Kind: certificate.ChangeSetLeaderOrder, Sites: r.leaderOrder})
+	}
 	add := func(change certificate.Change) {
 		if len(changes) >= batchLength {
 			visit(changes)

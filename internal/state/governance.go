@@ -125,6 +125,9 @@ func (d *Directory) tryChanges(changes certificate.ChangeSet) (*changeResult, er
 			result.membership, err = change.Membership, d.members.checkSuccessor(change.Membership)
 		case change.Kind == certificate.ChangeSetRules && d.members != nil: // nil in a genesis
 			result.switchesRules, err = true, d.checkRulesChange(change)
+		case change.Kind == certificate.ChangeSetLeaderOrder && d.members != nil:
+			sites := cmp.Or(result.membership, d.Membership()).ListSites()
+			err = cmp.Or(result.registry.applyChange(change), certificate.ValidateLeaderOrder(change.Sites, sites))
 		default:
 			result.setsPolicy = result.setsPolicy || change.Kind == certificate.ChangeSetPolicy
 			err = result.registry.applyChange(change)

@@ -50,6 +50,8 @@ func (d *Directory) findPrevious(change *certificate.Change) (previous certifica
 		return certificate.Previous{Exists: true, Value: uint32(d.Threshold())}
 	case certificate.ChangeSetSnapshotPeriod:
 		return certificate.Previous{Exists: true, Value: uint32(d.SnapshotPeriod().Milliseconds())}
+	case certificate.ChangeSetLeaderOrder:
+		return certificate.Previous{Exists: true, Sites: d.LeaderOrder()}
 	case certificate.ChangePutPrincipal:
 		if principal, ok := d.FindPrincipal(change.Name); ok {
 			return certificate.Previous{Exists: true, Roles: principal.Roles, Attributes: principal.Attributes}

@@ -37,7 +37,7 @@ func estimateChanges(changes certificate.ChangeSet, size int) time.Duration {
 		change := &changes[i]
 		work += changeWork + time.Duration(change.Attributes.EncodedSize())*attributeByteWork
 		if previous := change.Previous; previous != nil {
-			work += time.Duration(previous.Attributes.EncodedSize())*attributeByteWork + time.Duration(len(previous.Roles))*roleWork
+			work += time.Duration(previous.Attributes.EncodedSize())*attributeByteWork + time.Duration(len(previous.Roles)+len(previous.Sites))*roleWork
 		}
 		switch keyCount := time.Duration(len(change.Keys)); change.Kind {
 		case certificate.ChangePutResource, certificate.ChangeDeleteResource:
@@ -45,6 +45,8 @@ func estimateChanges(changes certificate.ChangeSet, size int) time.Duration {
 			work += policy.EstimateCompileWork(change.Policy)
 		case certificate.ChangeSetMembership:
 			work += time.Duration(len(change.Membership.Members())) * memberWork
+		case certificate.ChangeSetLeaderOrder:
+			work += memberWork + time.Duration(len(change.Sites))*changeWork
 		case certificate.ChangePutPrincipal, certificate.ChangeAddKeys:
 			work += principalWork + time.Duration(len(change.Roles))*roleWork + keyCount*keyWork
 		default:

@@ -73,6 +73,7 @@ type registry struct {
 	policy         *policy.Set
 	threshold      int
 	snapshotPeriod time.Duration
+	leaderOrder    []string
 	principals     sortedMap[string, *Principal]
 	keyOwners      sortedMap[string, string] // by makeOwnerKey
 	resources      sortedMap[string, *policy.Resource]
@@ -93,8 +94,8 @@ func newRegistry(rules certificate.RulesVersion) *registry {
 
 func (r *registry) clone() *registry {
 	return &registry{
-		rules: r.rules, policy: r.policy, threshold: r.threshold, snapshotPeriod: r.snapshotPeriod, principals: r.principals.clone(),
-		keyOwners: r.keyOwners.clone(), resources: r.resources.clone(), administratorCount: r.administratorCount, attributeSize: r.attributeSize,
+		rules: r.rules, policy: r.policy, threshold: r.threshold, snapshotPeriod: r.snapshotPeriod, leaderOrder: r.leaderOrder,
+		principals: r.principals.clone(), keyOwners: r.keyOwners.clone(), resources: r.resources.clone(), administratorCount: r.administratorCount, attributeSize: r.attributeSize,
 	}
 }
 
@@ -135,6 +136,10 @@ func (r *registry) applyChange(change *certificate.Change) (err error) {
 		r.snapshotPeriod = time.Duration(change.Value) * time.Millisecond
 		if r.snapshotPeriod < minSnapshotPeriod || r.snapshotPeriod > maxSnapshotPeriod {
 			return fmt.Errorf("snapshot period %s must be %s to %s", r.snapshotPeriod, minSnapshotPeriod, maxSnapshotPeriod)
+		}
+	case certificate.ChangeSetLeaderOrder:
+		if r.leaderOrder = change.Sites; r.rules < certificate.Rules2 {
+			return fmt.Errorf("a leader order needs rules version %d", certificate.Rules2)
 		}
 	default:
 		return r.changePrincipal(change)

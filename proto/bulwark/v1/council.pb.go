@@ -1309,8 +1309,12 @@ type GetStatusResponse struct {
 	RulesVersion   uint32   `protobuf:"varint,30,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
 	ReadyIds       []uint32 `protobuf:"varint,31,rep,packed,name=ready_ids,json=readyIds,proto3" json:"ready_ids,omitempty"`
 	ProgramVersion string   `protobuf:"bytes,32,opt,name=program_version,json=programVersion,proto3" json:"program_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The preferred sites of the leader, best first.
+	LeaderOrder []string `protobuf:"bytes,33,rep,name=leader_order,json=leaderOrder,proto3" json:"leader_order,omitempty"`
+	// The measured round trip to each connected peer in microseconds, by member ID.
+	RoundTripsUs  map[uint32]uint32 `protobuf:"bytes,34,rep,name=round_trips_us,json=roundTripsUs,proto3" json:"round_trips_us,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1488,6 +1492,20 @@ func (x *GetStatusResponse) GetProgramVersion() string {
 		return x.ProgramVersion
 	}
 	return ""
+}
+
+func (x *GetStatusResponse) GetLeaderOrder() []string {
+	if x != nil {
+		return x.LeaderOrder
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetRoundTripsUs() map[uint32]uint32 {
+	if x != nil {
+		return x.RoundTripsUs
+	}
+	return nil
 }
 
 type GetIdentityRequest struct {
@@ -1914,8 +1932,9 @@ type GetPolicyResponse struct {
 	Text         string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
 	RulesVersion uint32                 `protobuf:"varint,2,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
 	// The number of administrators who must agree to a change.
-	Threshold        uint32 `protobuf:"varint,3,opt,name=threshold,proto3" json:"threshold,omitempty"`
-	SnapshotPeriodMs uint32 `protobuf:"varint,4,opt,name=snapshot_period_ms,json=snapshotPeriodMs,proto3" json:"snapshot_period_ms,omitempty"`
+	Threshold        uint32   `protobuf:"varint,3,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	SnapshotPeriodMs uint32   `protobuf:"varint,4,opt,name=snapshot_period_ms,json=snapshotPeriodMs,proto3" json:"snapshot_period_ms,omitempty"`
+	LeaderOrder      []string `protobuf:"bytes,5,rep,name=leader_order,json=leaderOrder,proto3" json:"leader_order,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1976,6 +1995,13 @@ func (x *GetPolicyResponse) GetSnapshotPeriodMs() uint32 {
 		return x.SnapshotPeriodMs
 	}
 	return 0
+}
+
+func (x *GetPolicyResponse) GetLeaderOrder() []string {
+	if x != nil {
+		return x.LeaderOrder
+	}
+	return nil
 }
 
 type ListPrincipalsRequest struct {
@@ -2598,7 +2624,7 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\rProveResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12-\n" +
 	"\asummary\x18\x02 \x01(\v2\x13.bulwark.v1.SummaryR\asummary\"\x12\n" +
-	"\x10GetStatusRequest\"\xda\x05\n" +
+	"\x10GetStatusRequest\"\x95\a\n" +
 	"\x11GetStatusResponse\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\rR\bmemberId\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -2621,7 +2647,12 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x14latency_sample_count\x18\x12 \x01(\rR\x12latencySampleCount\x12#\n" +
 	"\rrules_version\x18\x1e \x01(\rR\frulesVersion\x12\x1b\n" +
 	"\tready_ids\x18\x1f \x03(\rR\breadyIds\x12'\n" +
-	"\x0fprogram_version\x18  \x01(\tR\x0eprogramVersion\"\x14\n" +
+	"\x0fprogram_version\x18  \x01(\tR\x0eprogramVersion\x12!\n" +
+	"\fleader_order\x18! \x03(\tR\vleaderOrder\x12U\n" +
+	"\x0eround_trips_us\x18\" \x03(\v2/.bulwark.v1.GetStatusResponse.RoundTripsUsEntryR\froundTripsUs\x1a?\n" +
+	"\x11RoundTripsUsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x14\n" +
 	"\x12GetIdentityRequest\"I\n" +
 	"\x13GetIdentityResponse\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x14\n" +
@@ -2645,12 +2676,13 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x0eDryRunResponse\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12 \n" +
 	"\vdiagnostics\x18\x02 \x03(\tR\vdiagnostics\"\x12\n" +
-	"\x10GetPolicyRequest\"\x98\x01\n" +
+	"\x10GetPolicyRequest\"\xbb\x01\n" +
 	"\x11GetPolicyResponse\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12#\n" +
 	"\rrules_version\x18\x02 \x01(\rR\frulesVersion\x12\x1c\n" +
 	"\tthreshold\x18\x03 \x01(\rR\tthreshold\x12,\n" +
-	"\x12snapshot_period_ms\x18\x04 \x01(\rR\x10snapshotPeriodMs\"S\n" +
+	"\x12snapshot_period_ms\x18\x04 \x01(\rR\x10snapshotPeriodMs\x12!\n" +
+	"\fleader_order\x18\x05 \x03(\tR\vleaderOrder\"S\n" +
 	"\x15ListPrincipalsRequest\x12\x1d\n" +
 	"\n" +
 	"start_name\x18\x01 \x01(\tR\tstartName\x12\x1b\n" +
@@ -2743,7 +2775,7 @@ func file_bulwark_v1_council_proto_rawDescGZIP() []byte {
 }
 
 var file_bulwark_v1_council_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_bulwark_v1_council_proto_goTypes = []any{
 	(Reason)(0),                    // 0: bulwark.v1.Reason
 	(*Refusal)(nil),                // 1: bulwark.v1.Refusal
@@ -2786,6 +2818,7 @@ var file_bulwark_v1_council_proto_goTypes = []any{
 	(*Resource)(nil),               // 38: bulwark.v1.Resource
 	(*SearchRequest)(nil),          // 39: bulwark.v1.SearchRequest
 	(*SearchResponse)(nil),         // 40: bulwark.v1.SearchResponse
+	nil,                            // 41: bulwark.v1.GetStatusResponse.RoundTripsUsEntry
 }
 var file_bulwark_v1_council_proto_depIdxs = []int32{
 	0,  // 0: bulwark.v1.Refusal.reason:type_name -> bulwark.v1.Reason
@@ -2798,44 +2831,45 @@ var file_bulwark_v1_council_proto_depIdxs = []int32{
 	16, // 7: bulwark.v1.GetHistoryResponse.progress:type_name -> bulwark.v1.Progress
 	17, // 8: bulwark.v1.Progress.remaining:type_name -> bulwark.v1.Requirement
 	2,  // 9: bulwark.v1.ProveResponse.summary:type_name -> bulwark.v1.Summary
-	34, // 10: bulwark.v1.ListPrincipalsResponse.principals:type_name -> bulwark.v1.Principal
-	35, // 11: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
-	38, // 12: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
-	3,  // 13: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
-	5,  // 14: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
-	10, // 15: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
-	12, // 16: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
-	14, // 17: bulwark.v1.CouncilService.GetHistory:input_type -> bulwark.v1.GetHistoryRequest
-	18, // 18: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
-	20, // 19: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
-	22, // 20: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
-	24, // 21: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
-	26, // 22: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
-	28, // 23: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
-	30, // 24: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
-	32, // 25: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
-	36, // 26: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
-	39, // 27: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
-	4,  // 28: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
-	7,  // 29: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
-	11, // 30: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
-	13, // 31: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
-	15, // 32: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
-	19, // 33: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
-	21, // 34: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
-	23, // 35: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
-	25, // 36: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
-	27, // 37: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
-	29, // 38: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
-	31, // 39: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
-	33, // 40: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
-	37, // 41: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
-	40, // 42: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
-	28, // [28:43] is the sub-list for method output_type
-	13, // [13:28] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	41, // 10: bulwark.v1.GetStatusResponse.round_trips_us:type_name -> bulwark.v1.GetStatusResponse.RoundTripsUsEntry
+	34, // 11: bulwark.v1.ListPrincipalsResponse.principals:type_name -> bulwark.v1.Principal
+	35, // 12: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
+	38, // 13: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
+	3,  // 14: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
+	5,  // 15: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
+	10, // 16: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
+	12, // 17: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
+	14, // 18: bulwark.v1.CouncilService.GetHistory:input_type -> bulwark.v1.GetHistoryRequest
+	18, // 19: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
+	20, // 20: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
+	22, // 21: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
+	24, // 22: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
+	26, // 23: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
+	28, // 24: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
+	30, // 25: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
+	32, // 26: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
+	36, // 27: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
+	39, // 28: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
+	4,  // 29: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
+	7,  // 30: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
+	11, // 31: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
+	13, // 32: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
+	15, // 33: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
+	19, // 34: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
+	21, // 35: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
+	23, // 36: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
+	25, // 37: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
+	27, // 38: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
+	29, // 39: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
+	31, // 40: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
+	33, // 41: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
+	37, // 42: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
+	40, // 43: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
+	29, // [29:44] is the sub-list for method output_type
+	14, // [14:29] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_bulwark_v1_council_proto_init() }
@@ -2849,7 +2883,7 @@ func file_bulwark_v1_council_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulwark_v1_council_proto_rawDesc), len(file_bulwark_v1_council_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
