@@ -23,9 +23,11 @@ var (
 type candidate struct {
 	ticket
 	input *state.Input
-	// isNew reports that the request is not ordered, waiting, expired or too costly. Only
-	// then does its principal pay, since anyone who has seen a request can send it again.
+	// isNew reports that the request names an active key, and is not ordered, waiting, expired or too
+	// costly. Only then does its principal pay, since anyone who has seen a request can send it again.
 	isNew bool
+	// isCharged reports that the principal has paid.
+	isCharged bool
 	// intakeCost is for bytes and signatures, and totalCost adds execution.
 	intakeCost, totalCost int
 }
@@ -107,7 +109,8 @@ func (s *Server) checkBudgets(conn *connection, next *candidate, pendingCost int
 	if isSheddable(request) && s.waiters.isShed(request.Principal, now) {
 		return overloadedRefusal
 	}
-	next.isNew = !s.waiters.hasSubmission(next.key) && s.config.Machine.IsNewRequest(next.input, certificate.TimestampOf(now))
+	next.isNew = getSignerStatus(s.config.Machine.Directory(), request) == state.StatusActive &&
+		!s.waiters.hasSubmission(next.key) && s.config.Machine.IsNewRequest(next.input, certificate.TimestampOf(now))
 	if !next.isNew {
 		if conn.isSigned.Load() && !conn.trySpend(getRetryCost(request)) {
 			return overloadedRefusal
@@ -167,6 +170,9 @@ func (s *Server) submitAuthentic(current *call, candidates []candidate) {
 			current.connection.addCredit(-turnCost)
 		}
 	}
+	if slices.ContainsFunc(candidates, func(next candidate) bool { return next.isCharged }) {
+		current.connection.addCredit(frameOverhead)
+	}
 	if len(accepted) > 0 {
 		s.config.Backend.Submit(accepted)
 	}
@@ -186,8 +192,9 @@ func (s *Server) addWaiter(current *call, next *candidate, isActive bool) bool {
 		payer, isAffordable := s.accounts.get(request.Principal), s.canAfford(request, next.totalCost, time.Now())
 		spentCost := min(next.totalCost, next.intakeCost)
 		payer.charge(spentCost)
+		next.isCharged = true
 		current.transferOverhead(payer)
-		current.connection.transfer(payer, next.intakeCost+messageCost/4) // with the framing
+		current.connection.transfer(payer, next.intakeCost+messageCost/4) // with the tag
 		if !isAffordable {                                                // other connections have spent the balance
 			next.post(outcome{refusal: overBudgetRefusal})
 			return false

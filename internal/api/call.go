@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"slices"
@@ -34,11 +33,13 @@ type (
 	callKey       struct{}
 )
 
+// addConnection is an http.Server.ConnContext. The context ends when the connection is closed, so
+// the calls of an evicted connection leave every queue.
 func addConnection(ctx context.Context, conn net.Conn) context.Context {
-	if tlsConn, isTLS := conn.(*tls.Conn); isTLS {
-		conn = tlsConn.NetConn()
-	}
-	return context.WithValue(ctx, connectionKey{}, conn)
+	metered := conn.(*plaintextConn).metered //nolint:forcetypeassert // meteredListener accepts no other
+	ctx, cancel := context.WithCancel(ctx)
+	context.AfterFunc(metered.lifetime, cancel)
+	return context.WithValue(ctx, connectionKey{}, metered)
 }
 
 func getCall(ctx context.Context) *call {
@@ -80,7 +81,7 @@ func (c *call) Write(data []byte) (int, error) {
 			return 0, err
 		}
 	case c.isBulk:
-		c.connection.addCredit(len(data) / 64) // for the reader's window updates
+		c.connection.addCredit(len(data) / 16) // for the reader's window updates
 	default:
 		c.reader.charge(len(data))
 	}

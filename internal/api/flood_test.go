@@ -175,6 +175,24 @@ func TestPrincipalOverItsBudgetDelaysNoOtherOnItsConnection(t *testing.T) {
 	})
 }
 
+func TestRefusedRequestsDelayNoOtherOnTheirConnection(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		stream, ordered := f.openRawStream(), f.signRequest(engineer, apitest.NewOpening(20)).Encode()
+		stream.send(ordered)
+		stream.receive(1)
+		for name, hostile := range map[string][]byte{"replays": ordered, "unknown principals": f.signRequest(apitest.NewSigner("unregistered"), apitest.NewOpening(20)).Encode()} {
+			requests := append(slices.Repeat([][]byte{hostile}, 2000), f.signRequest(apitest.NewSigner("eng-0001"), apitest.NewOpening(20)).Encode())
+			startedAt := time.Now()
+			go stream.send(requests...)
+			// In full, each would cost at least 3 units, and all of them 1.2 s.
+			if reason := stream.receive(len(requests))[2000]; reason != 0 || time.Since(startedAt) > 400*time.Millisecond {
+				t.Errorf("behind 2000 %s, a request got %s after %s, expected an entry within 400ms", name, reason, time.Since(startedAt))
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}
+
 func TestForgedAndReplayedRequestsCostTheNamedPrincipalNothing(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		stream, requests := f.openRawStream(), f.signLarge("eng-0000", 101)

@@ -19,9 +19,11 @@ import (
 const (
 	unit     = 1 << 10
 	unitTime = 100 * time.Microsecond
-	// callCost covers the headers and the handler of a call, and messageCost a read from the socket.
+	// callCost covers the headers and the handler of a call, and messageCost one read above TLS.
 	callCost    = unit
 	messageCost = unit / 8
+	// frameOverhead is the refund for the frames around a call or a message, at two reads each.
+	frameOverhead = 4 * messageCost
 	// turnCost is that of a TLS handshake, and the most that one turn draws from a fairBudget.
 	// It is also added for an invalid signature, which spoils a batch, and for the proof of a retry.
 	turnCost = 4 * unit

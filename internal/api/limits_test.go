@@ -30,7 +30,7 @@ func (c addressedConn) RemoteAddr() net.Addr {
 }
 
 func newTestListener() *meteredListener {
-	return newMeteredListener(nil, prometheus.NewGauge(prometheus.GaugeOpts{Name: "connections"}))
+	return newMeteredListener(nil, new(tls.Config), prometheus.NewGauge(prometheus.GaugeOpts{Name: "connections"}))
 }
 
 // connectFrom returns both ends of an in-memory connection that claims to be from address.
@@ -46,7 +46,7 @@ func TestHandshakesArePacedAndFairBetweenHosts(t *testing.T) {
 		require.NoError(t, err)
 		listener := newTestListener()
 		config := keyring.NewServerConfig(nil)
-		config.GetConfigForClient, config.SessionTicketsDisabled = listener.paceHandshake, true
+		config.GetConfigForClient, config.SessionTicketsDisabled = paceHandshake, true
 		runHandshake := func(address string) {
 			serverSide, clientSide := connectFrom(listener, address)
 			defer clientSide.Close()
@@ -104,6 +104,17 @@ func TestFullTablesEvictFromTheLargestOwner(t *testing.T) {
 		t.Errorf("%d connections and %d calls, expected %d at most; errors of the honest connections: %v, %v",
 			listener.connectionCount, listener.callCount, maxOpenCount, idle.lifetime.Err(), gateway.lifetime.Err())
 	}
+}
+
+func TestEvictedConnectionLeavesTheQueues(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, _ := connectFrom(newTestListener(), "192.0.2.1")
+		ctx := addConnection(t.Context(), newPlaintextConn(conn, nil))
+		time.AfterFunc(time.Second, func() { conn.Close() })
+		if err := conn.spend(ctx, 10*unsignedRate); err == nil {
+			t.Error("a closed connection drew ten seconds of the shared budget")
+		}
+	})
 }
 
 func newReadCall(t *testing.T, server *Server, listener *meteredListener, principal string) *call {

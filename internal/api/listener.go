@@ -13,11 +13,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 )
 
-// meteredListener accepts every connection. When connections or calls reach
+// meteredListener accepts every connection, and serves TLS. When connections or calls reach
 // maxOpenCount it closes a connection of the owner that has the most, so no owner
 // can keep another out by holding them.
 type meteredListener struct {
 	net.Listener
+	tlsConfig                    *tls.Config
 	gauge                        prometheus.Gauge
 	unsignedBudget, signedBudget *fairBudget
 
@@ -32,9 +33,10 @@ type holding struct {
 	callCount   int
 }
 
-func newMeteredListener(listener net.Listener, gauge prometheus.Gauge) *meteredListener {
+func newMeteredListener(listener net.Listener, tlsConfig *tls.Config, gauge prometheus.Gauge) *meteredListener {
+	tlsConfig.GetConfigForClient = paceHandshake
 	return &meteredListener{
-		Listener: listener, gauge: gauge, holdings: map[owner]*holding{},
+		Listener: listener, tlsConfig: tlsConfig, gauge: gauge, holdings: map[owner]*holding{},
 		unsignedBudget: newFairBudget(unsignedRate, unsignedRate/4), signedBudget: newFairBudget(signedRate, signedRate/4),
 	}
 }
@@ -44,7 +46,7 @@ func (l *meteredListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return l.addConnection(conn), nil
+	return newPlaintextConn(l.addConnection(conn), l.tlsConfig), nil
 }
 
 // getAddressOwner counts an IPv6 /64 network as one address, and so all networks other than IP.
@@ -179,8 +181,9 @@ func (l *meteredListener) addCallsLocked(c *connection, count int) {
 
 // paceHandshake is a tls.Config.GetConfigForClient that keeps the configuration. It
 // runs after the client's hello and before any key exchange, so a silent client holds nothing.
-func (l *meteredListener) paceHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	ctx, cancel := context.WithTimeout(hello.Context(), handshakeTimeout)
+func paceHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	conn, _ := hello.Conn.(*connection) // newPlaintextConn uses no other
+	ctx, cancel := context.WithTimeout(conn.lifetime, handshakeTimeout)
 	defer cancel()
-	return nil, l.unsignedBudget.draw(ctx, getAddressOwner(hello.Conn.RemoteAddr()), 0, turnCost)
+	return nil, conn.listener.unsignedBudget.draw(ctx, conn.listener.getOwner(conn), 0, turnCost)
 }

@@ -9,7 +9,6 @@ package api
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -137,10 +136,13 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	tlsConfig := s.keyring.NewServerConfig(s.getTransportKey)
 	tlsConfig.NextProtos = []string{"h2", "http/1.1"}
 	tlsConfig.SessionTicketsDisabled = true
-	metered := newMeteredListener(listener, s.metrics.connections)
-	tlsConfig.GetConfigForClient = metered.paceHandshake
+	// The listener serves TLS itself, so that it can charge for each frame.
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
 		Handler:           handler,
+		Protocols:         protocols,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       addConnection,
 		ReadHeaderTimeout: handshakeTimeout,
@@ -162,7 +164,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		s.waiters.runSweeper(ctx)
 		_ = server.Close() // its only errors come from closing the listener
 	})
-	err := server.Serve(tls.NewListener(metered, tlsConfig))
+	err := server.Serve(newMeteredListener(listener, tlsConfig, s.metrics.connections))
 	cancel()
 	background.Wait()
 	// The member closes the store next, so wait for its readers and admit no more.
@@ -187,8 +189,8 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	defer s.handlers.RUnlock()
 	conn, _ := request.Context().Value(connectionKey{}).(*connection) // addConnection adds it to every request
-	// The overhead includes the headers, which the connection has paid for as bytes.
-	current := &call{ResponseWriter: writer, server: s, connection: conn, overhead: callCost + 2*messageCost}
+	// The overhead includes the frames of the headers, which the connection has paid for.
+	current := &call{ResponseWriter: writer, server: s, connection: conn, overhead: callCost + frameOverhead}
 	current.ctx = context.WithValue(request.Context(), callKey{}, current)
 	if !conn.listener.startCall(conn) {
 		conn.addCredit(-callCost)
