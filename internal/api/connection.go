@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -64,24 +63,6 @@ func (c *connection) Close() error {
 	c.cancel()
 	c.listener.remove(c)
 	return c.Conn.Close()
-}
-
-// plaintextConn is a connection above TLS. HTTP/2 reads each frame from it separately,
-// so it charges for frames, and stops between them: one TLS record can open 250 calls.
-type plaintextConn struct {
-	net.Conn
-	metered *connection
-}
-
-func newPlaintextConn(metered *connection, config *tls.Config) *plaintextConn {
-	return &plaintextConn{tls.Server(metered, config), metered}
-}
-
-func (c *plaintextConn) Read(buffer []byte) (int, error) {
-	if c.metered.spend(c.metered.lifetime, messageCost) != nil {
-		return 0, net.ErrClosed
-	}
-	return c.Conn.Read(buffer) // the first makes the handshake
 }
 
 // addCredit adds a refund or a negative charge, and returns the balance.

@@ -77,7 +77,7 @@ func TestUnauthenticatedConnectionsDelayNoRequest(t *testing.T) {
 				startedAt := time.Now()
 				requireSubmitWithin(t, "an established client", established, normalWait)
 				limit := 2 * normalWait
-				if pattern == faults.Reconnects || pattern == faults.StalledCalls { // these queue for a handshake all the time
+				if pattern == faults.Reconnects { // 500 handshakes are always ahead
 					limit = time.Second + normalWait
 				}
 				requireSubmitWithin(t, "a new client", council.Connect(options), limit)
@@ -149,6 +149,24 @@ func (f *fixture) signLarge(principal string, count int) (requests [][]byte) {
 
 func countReason(reasons []bulwarkv1.Reason, expected bulwarkv1.Reason) int {
 	return len(slices.DeleteFunc(slices.Clone(reasons), func(reason bulwarkv1.Reason) bool { return reason != expected }))
+}
+
+func TestNewConnectionMayStartManyCallsAtOnce(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var calls sync.WaitGroup
+		startedAt := time.Now()
+		for range 200 {
+			encoded := f.signRequest(engineer, apitest.NewOpening(20)).Encode()
+			calls.Go(func() {
+				if _, err := f.grpc.Submit(apitest.NewContext(t), &bulwarkv1.SubmitRequest{Request: encoded}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		if calls.Wait(); time.Since(startedAt) > time.Second {
+			t.Errorf("200 calls took %s, expected at most 1s", time.Since(startedAt))
+		}
+	})
 }
 
 func TestPrincipalOverItsBudgetDelaysNoOtherOnItsConnection(t *testing.T) {

@@ -25,7 +25,8 @@ const (
 	// frameOverhead is the refund for the frames around a call or a message, at two reads each.
 	frameOverhead = 4 * messageCost
 	// turnCost is that of a TLS handshake, and the most that one turn draws from a fairBudget.
-	// It is also added for an invalid signature, which spoils a batch, and for the proof of a retry.
+	// It is also added for an invalid signature, which spoils a batch, and for an HTTP/2 stream of
+	// an unsigned connection, which holds a goroutine and buffers if it stalls.
 	turnCost = 4 * unit
 )
 
@@ -37,7 +38,7 @@ const (
 	signedRate   = 5000 * unit
 	// A new connection has initialCredit, for its first requests. Credit returns to
 	// that level at idleRate, which pays for the pings of an idle stream.
-	initialCredit = 24 * unit
+	initialCredit = 32 * unit
 	idleRate      = unit / 4
 	// principalRate is twice the incident load of the whole council. The burst is one second.
 	principalRate = 4000 * unit
