@@ -96,7 +96,7 @@ func rankMeasuredSites(membership *certificate.Membership, statuses []client.Mem
 			isComplete = isComplete && from == to
 			return 0
 		}
-		return samples[len(samples)/2] / 2
+		return samples[(len(samples)-1)/2] / 2
 	})
 	if !isComplete {
 		return nil
