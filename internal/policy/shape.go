@@ -10,7 +10,7 @@ const (
 	probeWork = 30 * time.Nanosecond  // one probe of a set, with its comparison
 	nodeWork  = 60 * time.Nanosecond  // one node of an expression
 	itemWork  = 200 * time.Nanosecond // decoding one value and storing it in a set
-	fieldWork = 700 * time.Nanosecond // storing one field in a record, which sorts and hashes it
+	fieldWork = 900 * time.Nanosecond // storing one field in a record, which sorts and hashes it
 
 	// These saturate the arithmetic, far above every limit.
 	maxShapeCount = 1 << 24

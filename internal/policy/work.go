@@ -188,16 +188,32 @@ func (e *estimator) estimateNode(node ast.IsNode) (result estimate) {
 		return e.estimateIn(node.Left, node.Right)
 	case ast.NodeTypeIsIn:
 		return e.estimateIn(node.Left, node.Entity)
-	case ast.NodeTypeEquals, ast.NodeTypeNotEquals, ast.NodeTypeContains, ast.NodeTypeContainsAll, ast.NodeTypeContainsAny:
-		operands := listOperands(node)
-		result, left, right = e.estimateOperands(operands[0], operands[1])
-		result.work += estimateComparison(left, right)
+	case ast.NodeTypeEquals:
+		return e.estimateComparing(node.BinaryNode)
+	case ast.NodeTypeNotEquals:
+		return e.estimateComparing(node.BinaryNode)
+	case ast.NodeTypeContains:
+		return e.estimateComparing(node.BinaryNode)
+	case ast.NodeTypeContainsAll:
+		return e.estimateComparing(node.BinaryNode)
+	case ast.NodeTypeContainsAny:
+		return e.estimateComparing(node.BinaryNode)
+	case ast.NodeTypeAnd: // the default covers these two frequent operators, but allocates
+		result, _, _ = e.estimateOperands(node.Left, node.Right)
+	case ast.NodeTypeOr:
+		result, _, _ = e.estimateOperands(node.Left, node.Right)
 	default:
 		result = estimate{shape: newScalarShape(0), work: nodeWork}
 		for _, operand := range listOperands(node) {
 			result.addWork(e.estimateNode(operand))
 		}
 	}
+	return result
+}
+
+func (e *estimator) estimateComparing(node ast.BinaryNode) estimate {
+	result, left, right := e.estimateOperands(node.Left, node.Right)
+	result.work += estimateComparison(left, right)
 	return result
 }
 

@@ -75,8 +75,10 @@ func (i *Input) getSignatureCost() int {
 
 func (d *Directory) computeCost(input *Input) int {
 	work := entryWork + time.Duration(len(input.encoded)+len(input.proof))*entryByteWork
-	// The request of an unknown or inactive principal is refused or denied before any other work.
-	if principal, denial := d.checkSigner(input.request.Principal, input.request.KeyID); denial == 0 {
+	if record := input.cost.Load(); record != nil && record.registry == d.registry {
+		work += record.work + d.estimateLeaseSearch(input.request.Resource)
+	} else if principal, denial := d.checkSigner(input.request.Principal, input.request.KeyID); denial == 0 {
+		// The request of an unknown or inactive principal is refused or denied before any other work.
 		work += d.estimateDecision(principal, input)
 	}
 	return max(input.getMinCost(), divideUp(work, unitWork)+input.getSignatureCost())
@@ -103,11 +105,8 @@ func (d *Directory) estimateDecision(principal *Principal, input *Input) time.Du
 }
 
 func (d *Directory) estimateAction(principal *Principal, input *Input) time.Duration {
-	record := input.cost.Load()
-	if record == nil || record.registry != d.registry {
-		record = &costRecord{d.registry, d.estimateEvaluation(d.newActionRequest(principal, &input.request))}
-		input.cost.Store(record)
-	}
+	record := &costRecord{d.registry, d.estimateEvaluation(d.newActionRequest(principal, &input.request))}
+	input.cost.Store(record)
 	return record.work + d.estimateLeaseSearch(input.request.Resource)
 }
 

@@ -39,7 +39,7 @@ func newContextAction(action, resource string, context map[string]any) certifica
 	return certificate.Request{Kind: certificate.RequestAction, Action: action, Resource: resource, Context: require.Value(certificate.NewContext(context))}
 }
 
-// listLargeRegistry gives only every tenth principal a key of its own, to save time.
+// listLargeRegistry gives only every tenth principal a key, to save time.
 func listLargeRegistry(resourceCount, principalCount int) []certificate.Change {
 	return slices.Concat(
 		listNumbered(resourceCount, func(i int) certificate.Change {
@@ -135,7 +135,12 @@ func listCostlyProposals(random *rand.Rand) map[string]func() certificate.Change
 	return map[string]func() certificate.ChangeSet{
 		"one_resource": func() certificate.ChangeSet { return certificate.ChangeSet{putResource("new", nil)} },
 		"resources":    resources(map[string]any{"critical": true}),
-		"attributes":   resources(map[string]any{"flags": slices.Repeat([]any{false}, 2000)}),
+		"sorted_resources": func() certificate.ChangeSet {
+			return fillProposal(func(i int) certificate.Change {
+				return putResource(fmt.Sprintf("pump/%05d", i), map[string]any{"critical": true})
+			})
+		},
+		"attributes": resources(map[string]any{"flags": slices.Repeat([]any{false}, 2000)}),
 		"principals": func() certificate.ChangeSet {
 			return fillProposal(func(i int) certificate.Change {
 				change := certificate.Change{Kind: certificate.ChangePutPrincipal, Name: fmt.Sprintf("eng-%05d-%d", random.IntN(largePrincipalCount), i), Roles: []string{"engineer"}}
@@ -196,7 +201,8 @@ func measureBlock(b *testing.B, h *harness, inputs []*Input) {
 }
 
 // BenchmarkCost compares costs with measured times, in a registry of 500,000
-// resources and 40,000 principals. No row should exceed 100 µs/unit.
+// resources and 40,000 principals. Only the scattered changes of
+// governance/resources should exceed 100 µs/unit; see changeWork.
 func BenchmarkCost(b *testing.B) {
 	names := listNumbered(1000, func(i int) any { return makeResourceName(i) })
 	h := newHarness(b, slices.Concat([]certificate.Change{setPolicy(costPolicy)}, listLargeRegistry(largeResourceCount, largePrincipalCount), []certificate.Change{
