@@ -15,8 +15,8 @@ const (
 	maxChangeSetCost = MaxInputCost - 6
 
 	// These bound checking and applying a change set, with one exception: a change
-	// takes up to four times changeWork if its name is far from the others in a
-	// registry of 500,000 resources. The charge for the uploads covers that.
+	// takes up to six times changeWork if its name is far from the others in a
+	// registry of 500,000 resources. journal/metering.md says why that remains.
 	changeByteWork    = 2 * time.Nanosecond
 	attributeByteWork = 12 * time.Nanosecond
 	changeWork        = 1200 * time.Nanosecond // a change, or a key that it suspends or resumes

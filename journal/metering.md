@@ -1,0 +1,90 @@
+# Metering
+
+## Problem
+
+Limits counted requests and bytes, but work was not proportional to either. At the first release, 24 requests under the
+size limit stopped certification for 5 minutes: a list of 1,800 integers and 16,000 booleans takes quadratic time in
+`types.NewSet`, whose hash of an integer is the integer, and whose probing is linear. With 500,000 resources, each
+proposal copied three maps and each page of a listing sorted them; 50 small proposals halted the council for 80 s.
+
+## Shapes found
+
+A model read cedar-go's evaluator, parser and constant folder, and every loop in `internal/state`.
+
+| Shape | Growth | Who can reach it | Answer |
+|---|---|---|---|
+| Building a set; `[n, -n]` always has the hash 0, and strings use FNV | Quadratic | A requester | Charged |
+| `==`, `containsAll` and `containsAny` on sets, nested or not | Product of the sizes | A requester | Charged |
+| `in` with 127 ancestors; a search of 5,000 fields for each field that is read | Product | A requester | Charged |
+| An error from each matching policy, which quotes a name | 7 µs each | A requester | Charged |
+| The scan of a resource's descendants for a lease | 65,536 rows | A requester | Charged by a count that the tree gives in logarithmic time |
+| `((x has a.b) has a.b)`: the parser copies the left operand | **Exponential** | One administrator | Estimated before parsing |
+| Set literals and `like` on literals, which compiling evaluates | Quadratic | One administrator | The same |
+| Our own regular expression for comments, on `/* ""` repeated | Quadratic | One administrator | A linear scanner, tested against the expression |
+| Our own list of the context fields that a policy reads | Quadratic | One administrator | Sorted |
+| Pruning 65,536 expired rows of each table in one block | Burst | Requesters | 512 a block |
+| `ListPending` sorted every request, and evaluated the policy for each | Per page | A reader | An index by log order; scopes first; the time is charged |
+
+The `has` and comment shapes were not in any report. The sizes that would never finish were not run unguarded.
+
+## Options for the evaluation
+
+| Option | Verdict |
+|---|---|
+| A timeout | Members would disagree. |
+| Removing duplicates before `NewSet` | Cures the reported list and not `[n, -n]`. |
+| Our own evaluator, with fuel and sorted sets | No quadratic charge, but replay would depend on semantics that only we test. |
+| Counting the real probes, by copying cedar-go's hashes | Tight, but depends on unexported code, and costs a sort for each request. |
+| One polynomial for each action, computed at compile time | `principal.region == resource.region` would pay for an unrelated list of 1,000 names, and every request for policies whose scope does not match. |
+| Walking the matching policies with sizes in place of values | Chosen. |
+
+The price is a limit of about 600 items in a list that a policy reads, and a charge that is 12 to 20 times the measured time
+for colliding lists. The estimate is cached in the input for one registry, so a voter computes it while it verifies
+signatures. With the estimate and the trees, `BenchmarkExecute` with 50 policies went from 3.1 to 4.0 µs a request to 5.5 to
+7.6 (three alternating runs at a load average of 70; that benchmark never hits the cache). Two small savings came later.
+
+A block's cost uses the state just before each input, since a block can change the policy or create the request that it
+reviews. The first check needs no state: sizes and signature counts give a lower bound, which covers all of `Preverify`.
+
+An input over its limit is refused, not denied. So no decision changes and no reason code is new, and members can apply the
+limits under rules 1 while old logs replay. A block that a QC vouches for is exempt under rules 1, or a lock from before the
+upgrade could halt the council.
+
+## Proposals
+
+The first charge was by size, 1 unit for 32 bytes, with a refusal if the contents cost more. That refused a policy with a
+list of 1,000 numbers and accepted it once padded. Now an inline proposal pays its estimate, and one in parts pays the
+maximum, because reading 7.5 MiB to price it would itself be unpaid work.
+
+The first compile estimate was 450 ns a token. It was too low by 5.6 times for a chain of 8,000 `!`, and by 2 times for
+folds that fail and for `a::a::...`, and it allowed only 1,450 typical policies. With charges for literals, accesses and the
+length of a statement it allows 2,100; the first release allowed about 3,000, at 0.1 to 0.3 s.
+
+| Random search | Result |
+|---|---|
+| 20,000 policies and contexts, against the evaluation estimate | Worst 1.2 times, for wide records; a field's charge rose from 700 to 900 ns |
+| 53,703 conditions and values, against Cedar 4.16.0 (WebAssembly) | Only signs in `decimal` and `datetime` differ for a requester; none after the guards |
+
+The guards rewrite `decimal(x)` to test `x` first. Cedar has no way to bind a value, so `x` is copied, and the compile
+estimate counts that. Integers beyond 2^53 were not compared, because the reference was called through JavaScript.
+
+## What misses the bound
+
+**Scattered imports.** 32,768 changes at random names in 500,000 resources take 170 to 235 ms for a charge of 50. The profile
+shows two searches of the tree for each change, at 2 µs each, nearly all cache misses. The same number of names in sorted
+order, spread as widely, took 86 to 101 ms before the cost of sorting, so sorting does not reach the bound either. A true
+charge would allow 8,000 rows a proposal, and imports of 31,250 must keep working. Checking the change set in `Preverify`
+would free the consensus goroutine but not hasten the vote, and a leader could make it happen twice. The real fix is to
+apply a large change set over several blocks, which changes the protocol that clients see.
+
+**Compiling delays one vote.** A voter compiles outside the consensus goroutine, but its vote for that block needs the result,
+and the leader compiles in `Build`: up to 50 ms, which is charged. Deciding validity only at the final review would hide it,
+but an invalid policy would then wait for reviewers.
+
+## Policy against registry
+
+Treating every read without `has` as a fault gives false reports for `principal in Role::"device" && principal.site == ...`.
+So the check evaluates each condition with one entity known and everything else unknown. Two more filters removed noise: a
+`forbid` is checked only for entities that some permit for its actions covers, and a policy for one action only for the kinds
+of resource in which some resource passes. It runs in the CLI, so it works for proposals of any size and costs members only
+a listing. It does not block a real proposal, since a `forbid` for a role that nobody holds yet is legitimate.
