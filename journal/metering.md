@@ -25,7 +25,8 @@ A model read cedar-go's evaluator, parser and constant folder, and every loop in
 | Pruning 65,536 expired rows of each table in one block | Burst | Requesters | 512 a block |
 | `ListPending` sorted every request, and evaluated the policy for each | Per page | A reader | An index by log order; scopes first; the time is charged |
 
-The `has` and comment shapes were not in any report. The sizes that would never finish were not run unguarded.
+The `has` and comment shapes were not in any report. With the first release's `policy check`, 16, 18 and 20 levels of `has`
+took 0.2, 0.8 and 2.9 s, in a text of 250 bytes; 12, 24 and 48 KB of unclosed comments took 0.3, 1.8 and 8.0 s.
 
 ## Options for the evaluation
 

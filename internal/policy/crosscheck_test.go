@@ -31,7 +31,7 @@ func TestFindProblems(t *testing.T) {
 	for text, expected := range map[string]string{
 		`permit (principal in Role::"tier1", action, resource);`:                                                                                  "",
 		`permit (principal in Role::"operator", action, resource);`:                                                                               `names the role "operator", which no principal holds`,
-		`forbid (principal in Role::"contracter", action, resource);`:                                                                             `which no principal holds; a registered role is "contractor"`,
+		`forbid (principal in Role::"contracor", action, resource);`:                                                                             `which no principal holds; a registered role is "contractor"`,
 		`forbid (principal == Principal::"bobby", action, resource);`:                                                                             `the principal "bobby", which is not registered or is revoked`,
 		forbid + `{ principal in [Role::"device", Role::"Manager"] };`:                                                                            `a registered role is "manager"`,
 		`@reviewers("2 manager") ` + permit + ";":                                                                                                 `needs 2 reviewers with the role "manager", and 1 principals hold it`,
@@ -66,7 +66,7 @@ func TestMisspelledRoleOfAPrincipalOrAForbidIsFound(t *testing.T) {
 	if problems := set.FindProblems(registry); len(problems) != 1 || problems[0].Subject != "eve" || len(set.FindMisspelledRoles()) > 0 {
 		t.Errorf("the problems are %q and %q, expected only the role of eve", problems, set.FindMisspelledRoles())
 	}
-	set = require.Value(Compile(`permit (principal in Role::"engineer", action, resource); forbid (principal in Role::"enginer", action, resource);`))
+	set = require.Value(Compile(`permit (principal in Role::"engineer", action, resource); forbid (principal in Role::"engneer", action, resource);`))
 	if problems := set.FindMisspelledRoles(); len(problems) != 1 {
 		t.Errorf("the problems are %q, expected the role in the forbid", problems)
 	}
