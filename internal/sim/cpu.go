@@ -36,6 +36,8 @@ const (
 const (
 	// workerCoreCount is the cores of a four-core member that the consensus goroutine leaves.
 	workerCoreCount = 3
+	// A turn of the consensus goroutine that takes longTurnDuration is traced.
+	longTurnDuration = 60 * time.Millisecond
 	// wakeUpDelay is from an event to the turn of an idle consensus goroutine.
 	wakeUpDelay = 100 * time.Microsecond
 	// eventQueueLength is that of the member.
@@ -137,6 +139,9 @@ func (p *process) runTurn() {
 				p.advance()
 			}
 		})
+		if cost > longTurnDuration {
+			s.tracef("%s is busy for %s with %d events", p.node, roundDuration(cost), count)
+		}
 		cpu.events, cpu.busyUntil = slices.Delete(cpu.events, 0, count), s.now+cost
 	}
 	cpu.isTurnScheduled = false

@@ -111,6 +111,8 @@ func (r *reader) finishFrame(read delivery) {
 	if isFlood {
 		p.handleEvent(func() { p.replica.ReportFlood(p.readClocks(), read.from.id) })
 	}
-	r.readyAt += pause
+	if r.readyAt += pause; pause > 0 && read.from.isHonest() {
+		p.sim.tracef("%s stops reading from the honest %s for %s, with %d bytes unread", p.node, read.from, roundDuration(pause), r.unreadSize)
+	}
 	r.readNextFrame()
 }
