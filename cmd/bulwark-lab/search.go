@@ -54,12 +54,13 @@ func newSearchCommand() *cobra.Command {
 	flags.Uint64Var(&options.config.Seed, "seed", 0, "seed of the search; give each machine another")
 	flags.IntVar(&options.config.WorkerCount, "workers", runtime.GOMAXPROCS(0), "number of runs in parallel, each using up to about 2 GB")
 	flags.IntVar(&options.config.MemberCount, "members", 0, "council size (default: a mix from 4 to 31, or the replayed strategy's)")
+	flags.IntVar(&options.config.LinkMegabits, "link-megabits", 1000, "bandwidth between two sites in Mbit/s; the bounds are promised from 1000")
 	flags.StringVar(&options.outputDirectory, "out", "", "directory for the shrunk strategies, and the worst one of each class")
 	flags.StringVar(&options.replayPath, "replay", "", "run the strategy in this file instead of searching")
 	flags.BoolVar(&options.isTrace, "trace", false, "print the members' logs during --replay")
 	flags.BoolVar(&options.isJSON, "json", false, "print the summary as JSON")
 	command.MarkFlagsMutuallyExclusive("trace", "json")
-	for _, name := range []string{"duration", "seed", "workers", "out"} {
+	for _, name := range []string{"duration", "seed", "workers", "out", "link-megabits"} {
 		command.MarkFlagsMutuallyExclusive("replay", name)
 	}
 	return command
@@ -69,6 +70,8 @@ func (o *searchOptions) prepare() error {
 	switch {
 	case o.duration <= 0 || o.config.WorkerCount < 1:
 		return fmt.Errorf("--duration is %s and --workers is %d, expected both above 0", o.duration, o.config.WorkerCount)
+	case o.config.LinkMegabits < 1 || o.config.LinkMegabits > sim.MaxLinkMegabits:
+		return fmt.Errorf("--link-megabits is %d, expected 1 to %d", o.config.LinkMegabits, sim.MaxLinkMegabits)
 	case o.isTrace && o.replayPath == "":
 		return errors.New("--trace needs --replay")
 	}

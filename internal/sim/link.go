@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// siteMegabits is the bandwidth between two members of one site, in Mbit/s.
-	siteMegabits = 10_000
+	// MaxLinkMegabits is the bandwidth between two members of one site, in Mbit/s.
+	MaxLinkMegabits = 10_000
 	// A frame of at least bulkFrameSize takes a share of its link from other connections.
 	bulkFrameSize = 4 << 10
 	// connectionCapacity is the bytes that a sender's queues and the sockets hold. Further frames are lost.
@@ -26,7 +26,7 @@ type links struct {
 
 // sendBytes returns the time at which the last of size bytes, queued at now, has left from.
 func (l *links) sendBytes(now time.Duration, from, to *node, size int) time.Duration {
-	busyUntil, megabits, shareCount := &l.busyUntil[from.index][to.index], siteMegabits, 1
+	busyUntil, megabits, shareCount := &l.busyUntil[from.index][to.index], MaxLinkMegabits, 1
 	if from.site != to.site {
 		senders := &l.bulkSenders[from.site][to.site]
 		*senders = slices.DeleteFunc(*senders, func(other *time.Duration) bool { return *other <= now })

@@ -23,7 +23,8 @@ var scheduleFields = []string{"StartMs", "ActiveMs", "PeriodMs", "PerView", "Whe
 type generator struct {
 	*rand.Rand
 	// memberCount is that of every strategy, or 0 to draw it.
-	memberCount int
+	memberCount  int
+	linkMegabits int
 }
 
 func pick[T any](g generator, options ...T) T { return options[g.IntN(len(options))] }
@@ -37,7 +38,7 @@ func (g generator) drawStrategy() *Strategy {
 	strategy := &Strategy{
 		Version: strategyVersion, Seed: g.Uint64N(1 << 32), MemberCount: cmp.Or(g.memberCount, pick(g, memberCounts...)),
 		Byzantine: pick(g, placementNames...), RequestRate: pick(g, requestRates...), LightClients: g.IntN(2) == 0,
-		LinkMegabits: pick(g, 1000, 1000, 1000, 100), DurationMs: pick(g, 1500, 3000, 3000, 6000),
+		LinkMegabits: g.linkMegabits, DurationMs: pick(g, 1500, 3000, 3000, 6000),
 	}
 	if g.IntN(12) == 0 {
 		strategy.Byzantine = ""
@@ -66,7 +67,7 @@ func listSingleTactics() (tactics []Tactic) {
 func (g generator) drawSingleTacticStrategy(tactic Tactic, placement string) *Strategy {
 	for _, name := range actions[tactic.Action].fields {
 		switch name {
-		case "To", "Size", "SetSize":
+		case "To", "Size", "SetSize", "PrincipalCount":
 		case "IntervalMs":
 			tactic.IntervalMs = pick(g, 10, 20, 50)
 		case "Count":
@@ -77,7 +78,7 @@ func (g generator) drawSingleTacticStrategy(tactic Tactic, placement string) *St
 	}
 	return &Strategy{
 		Version: strategyVersion, Seed: g.Uint64N(1 << 32), MemberCount: cmp.Or(g.memberCount, 7), Byzantine: placement,
-		RequestRate: 30, LinkMegabits: 1000, DurationMs: 1500, Tactics: []Tactic{tactic},
+		RequestRate: 30, LinkMegabits: g.linkMegabits, DurationMs: 1500, Tactics: []Tactic{tactic},
 	}
 }
 
@@ -134,6 +135,11 @@ func (g generator) redrawField(t *Tactic, name string) {
 		value = pick(g, listHeartbeatFields()...)
 	case "DelayMs":
 		value = pick(g, 0, g.drawLogInt(5, 1500), g.drawLogInt(20, 500))
+		if t.Variant == variantExpiring || t.Variant == variantEarly { // Members time no request within 10 s of its limits.
+			value = pick(g, g.drawLogInt(5, 1500), 9800+g.IntN(800), g.IntN(maxMilliseconds))
+		}
+	case "PrincipalCount":
+		value = pick(g, 0, 0, 0, 1, 1+g.IntN(colluderCount))
 	case "IntervalMs":
 		value = g.drawLogInt(4, 1000)
 	case "Count":
@@ -143,7 +149,7 @@ func (g generator) redrawField(t *Tactic, name string) {
 	case "SetSize":
 		value = pick(g, 0, 1+g.IntN(maxSetSize))
 	case "Mode":
-		value = pick(g, 0, 0, 0, 1, 1, 2, 2, 3, 3, 4)
+		value = pick(g, 0, 0, 0, 1, 1, 1, 2, 2, 3) // The last is no mode, and makes a malformed frame.
 	}
 	reflect.ValueOf(t).Elem().FieldByName(name).Set(reflect.ValueOf(value))
 }
@@ -194,7 +200,7 @@ func (g generator) mutateSetting(strategy *Strategy) {
 	case 3:
 		strategy.RequestRate, strategy.LightClients = other.RequestRate, other.LightClients
 	case 4:
-		strategy.LinkMegabits, strategy.DurationMs = other.LinkMegabits, other.DurationMs
+		strategy.DurationMs = other.DurationMs
 	case 5:
 		strategy.Seed = other.Seed
 	default:
@@ -242,11 +248,7 @@ func listSimplifications(strategy *Strategy, isSizeFixed bool) (changes []func(*
 		})
 	}
 	reduce(func(s *Strategy) *int { return &s.DurationMs }, 1500)
-	changes = append(changes, func(s *Strategy) bool { return clearField(reflect.ValueOf(s), "LightClients") }, func(s *Strategy) bool {
-		isSlow := s.LinkMegabits < 1000
-		s.LinkMegabits = 1000
-		return isSlow
-	})
+	changes = append(changes, func(s *Strategy) bool { return clearField(reflect.ValueOf(s), "LightClients") })
 	for index := range strategy.Tactics {
 		for field := range reflect.TypeFor[Tactic]().Fields() {
 			changes = append(changes, func(s *Strategy) bool {

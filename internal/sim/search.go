@@ -15,6 +15,8 @@ type SearchConfig struct {
 	WorkerCount int
 	// MemberCount is the size of every council. Zero mixes sizes from 4 to 31.
 	MemberCount int
+	// LinkMegabits is the bandwidth between two sites, in Mbit/s.
+	LinkMegabits int
 	// RunCount ends the search once that many runs have started, unless it is 0.
 	RunCount int
 	// Report, if not nil, is called for each new finding, one call at a time.
@@ -104,7 +106,7 @@ func Search(ctx context.Context, config SearchConfig) *SearchSummary {
 	var workers sync.WaitGroup
 	for worker := range uint64(config.WorkerCount) {
 		workers.Go(func() {
-			g := generator{rand.New(rand.NewPCG(config.Seed, worker)), config.MemberCount}
+			g := generator{rand.New(rand.NewPCG(config.Seed, worker)), config.MemberCount, config.LinkMegabits}
 			for ctx.Err() == nil {
 				strategy := s.chooseStrategy(g)
 				if strategy == nil {

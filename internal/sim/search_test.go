@@ -40,7 +40,7 @@ func TestSeededSearchBreaksNoBound(t *testing.T) {
 	t.Skip("fails until the pacemaker is replaced")
 	t.Parallel()
 	const runCount = 60
-	summary := Search(t.Context(), SearchConfig{Seed: 1, WorkerCount: 1, MemberCount: 7, RunCount: runCount})
+	summary := Search(t.Context(), SearchConfig{Seed: 1, WorkerCount: 1, MemberCount: 7, LinkMegabits: 1000, RunCount: runCount})
 	for _, finding := range summary.Findings {
 		t.Errorf("%s: %s\nreplay with bulwark-lab search --replay:\n%s", finding.Class, finding.Detail, finding.Strategy.Encode())
 	}
@@ -71,7 +71,7 @@ func TestShrinkingKeepsOnlyTheCause(t *testing.T) {
 
 func TestGeneratedStrategiesAreValidAndCoverEveryAction(t *testing.T) {
 	t.Parallel()
-	g, isDrawn := generator{Rand: rand.New(rand.NewPCG(1, 2))}, make(map[string]bool)
+	g, isDrawn := generator{Rand: rand.New(rand.NewPCG(1, 2)), linkMegabits: 1000}, make(map[string]bool)
 	strategy := g.drawStrategy()
 	for range 3000 {
 		original := strategy.Encode()

@@ -66,6 +66,8 @@ type Tactic struct {
 	// Size is the bytes of padding in each request. SetSize raises its cost with far fewer bytes.
 	Size    int `json:"size,omitempty"`
 	SetSize int `json:"set_size,omitempty"`
+	// PrincipalCount is the number of colluding principals that send them, or 0 for all.
+	PrincipalCount int `json:"principal_count,omitempty"`
 	// Mode is a wire.ForwardMode.
 	Mode int `json:"mode,omitempty"`
 }
@@ -150,7 +152,7 @@ func (s *Strategy) validate() error {
 	err := cmp.Or(
 		checkRange("member_count", s.MemberCount, certificate.MinMemberCount, MaxMemberCount),
 		checkRange("request_rate", s.RequestRate, 1, maxRequestRate),
-		checkRange("link_megabits", s.LinkMegabits, 1, siteMegabits),
+		checkRange("link_megabits", s.LinkMegabits, 1, MaxLinkMegabits),
 		checkRange("duration_ms", s.DurationMs, 1, maxMilliseconds),
 		checkRange("the number of tactics", len(s.Tactics), 0, maxTacticCount),
 		checkName("byzantine", s.Byzantine, listKeys(placements)),
@@ -179,6 +181,7 @@ func (t *Tactic) validate() error {
 		checkName("field", t.Field, listHeartbeatFields()),
 		checkRange("count", t.Count, 0, maxItemCount), checkRange("size", t.Size, 0, maxPaddingSize),
 		checkRange("set_size", t.SetSize, 0, maxSetSize), checkRange("mode", t.Mode, 0, 255),
+		checkRange("principal_count", t.PrincipalCount, 0, colluderCount),
 	}
 	for _, kind := range t.Messages {
 		errs = append(errs, checkName("messages", kind, messageKinds))

@@ -39,7 +39,7 @@ const (
 var actions = map[string]action{
 	"withhold":       {weight: 8, fields: []string{"To", "Messages"}, rewrite: (*livenessRun).withholdMessage},
 	"delay":          {weight: 4, fields: []string{"To", "Messages", "DelayMs"}, rewrite: (*livenessRun).delayMessage},
-	"falsify":        {weight: 3, variants: falsifications, fields: []string{"To", "Field", "Count"}, rewrite: (*livenessRun).falsifyHeartbeat},
+	"falsify":        {weight: 6, variants: falsifications, fields: []string{"To", "Field", "Count"}, rewrite: (*livenessRun).falsifyHeartbeat},
 	actionComplain:   {weight: 3, variants: []string{variantNever}, fields: []string{"To", "Count"}, rewrite: (*livenessRun).setComplaint},
 	actionCensor:     {weight: 6, fields: []string{"To", "DelayMs", "Count", "Mode"}},
 	actionDisconnect: {weight: 1, fields: []string{"To"}},
@@ -51,13 +51,13 @@ var actions = map[string]action{
 	"replay": {weight: 2, fields: []string{"To", "Messages", "IntervalMs", "Count"}, repeat: (*livenessRun).replayMessages},
 	"forge":  {weight: 4, variants: listKeys(namedForgeries), fields: []string{"To", "IntervalMs", "Count"}, altersSignatures: true, repeat: (*livenessRun).forgeMessages},
 	"seal":   {weight: 3, fields: []string{"IntervalMs"}, repeat: (*livenessRun).sealEpoch},
-	"pad":    {weight: 2, variants: requestVariants, fields: []string{"IntervalMs", "Count", "Size", "SetSize"}, repeat: (*livenessRun).padBlocks},
+	"pad":    {weight: 2, variants: requestVariants, fields: []string{"IntervalMs", "Count", "Size", "SetSize", "PrincipalCount"}, repeat: (*livenessRun).padBlocks},
 	"propose": {
-		weight: 3, variants: []string{variantForged}, fields: []string{"To", "IntervalMs", "Count", "Size", "SetSize"},
+		weight: 3, variants: []string{variantForged}, fields: []string{"To", "IntervalMs", "Count", "Size", "SetSize", "PrincipalCount"},
 		intercept: (*livenessRun).silenceLeader, repeat: (*livenessRun).proposeBlock,
 	},
-	"flood":      {weight: 8, variants: inputVariants, fields: []string{"To", "IntervalMs", "Count", "Size", "SetSize", "Mode", "DelayMs"}, repeat: (*livenessRun).floodInputs},
-	actionSubmit: {weight: 2, variants: requestVariants, fields: []string{"To", "IntervalMs", "Count", "Size", "SetSize", "Mode", "DelayMs"}, repeat: (*livenessRun).submitRequests},
+	"flood":      {weight: 8, variants: inputVariants, fields: []string{"To", "IntervalMs", "Count", "Size", "SetSize", "PrincipalCount", "Mode", "DelayMs"}, repeat: (*livenessRun).floodInputs},
+	actionSubmit: {weight: 2, variants: requestVariants, fields: []string{"To", "IntervalMs", "Count", "Size", "SetSize", "PrincipalCount", "Mode", "DelayMs"}, repeat: (*livenessRun).submitRequests},
 }
 
 // memberSets report whether a member is in the set. "one" is the last honest member, and the last Byzantine one.
@@ -78,7 +78,7 @@ var memberSets = map[string]func(r *livenessRun, member *node) bool{
 // messageKinds are the values of Tactic.Messages.
 var messageKinds = []string{
 	"Heartbeat", "Proposal", "Votes", "PrepareQC", "CommitQC", "ViewChange", "NewView",
-	"Gossip", "BlockRequest", "Blocks", "Forward", "RecoveryRequest", "RecoveryReply",
+	"Gossip", "BlockRequest", "Blocks", "Forward", "RecoveryRequest", "RecoveryReply", "QCRequest",
 }
 
 func getMessageKind(message wire.Message) string {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,9 +13,11 @@ import (
 // The variants of an input, besides a valid request of a colluding principal.
 const (
 	variantUrgent = "urgent"
-	// An expiring request is valid for another DelayMs. An early one becomes valid in DelayMs.
+	// An expiring request is valid for another DelayMs. An early one became valid DelayMs ago.
 	variantExpiring = "expiring"
 	variantEarly    = "early"
+	// Each reversed request has an earlier ID than the last.
+	variantReversed = "reversed"
 	variantExpired  = "expired"
 
 	variantForged         = "forged"
@@ -24,7 +27,7 @@ const (
 )
 
 var (
-	requestVariants = []string{variantUrgent, variantExpiring, variantEarly, variantExpired}
+	requestVariants = []string{variantUrgent, variantExpiring, variantEarly, variantReversed, variantExpired}
 	inputVariants   = append([]string{variantForged, variantOrdered, variantObsoleteRejoin, variantForgedRejoin}, requestVariants...)
 )
 
@@ -65,12 +68,14 @@ func (r *livenessRun) makeHostileInput(t *Tactic, position int) *state.Input {
 	case variantExpiring:
 		idTime = idTime.Add(toDuration(t.DelayMs) - certificate.RequestWindow)
 	case variantEarly:
-		idTime = idTime.Add(toDuration(t.DelayMs) + certificate.RequestWindow)
+		idTime = idTime.Add(certificate.RequestWindow - toDuration(t.DelayMs))
+	case variantReversed:
+		idTime = idTime.Add(-2*(r.now-r.startedAt) - time.Duration(position)*time.Millisecond)
 	case variantExpired:
 		idTime = idTime.Add(-time.Hour)
 	}
 	r.attacker.requestCount++
-	request := r.makeRequest(r.clients.colluders[r.attacker.requestCount%colluderCount], idTime, requestShape{t.Size, t.SetSize})
+	request := r.makeRequest(r.clients.colluders[r.attacker.requestCount%cmp.Or(t.PrincipalCount, colluderCount)], idTime, requestShape{t.Size, t.SetSize})
 	if request.Urgent = t.Variant == variantUrgent; t.Variant == variantForged {
 		request.Signature = certificate.Signature{}
 	}

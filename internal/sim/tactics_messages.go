@@ -116,6 +116,9 @@ var namedForgeries = map[string]func(*adversary, *node){
 	"assembled_qc": (*adversary).sendAssembledQC, "invalid_qc": (*adversary).sendInvalidQC, "new_view": (*adversary).sendNewView,
 	"invalid_vote": (*adversary).sendInvalidVote, "distant_statement": (*adversary).sendDistantStatement,
 	"false_evidence": (*adversary).sendFalseEvidence, "old_message": (*adversary).replayMessage,
+	"qc_request": func(a *adversary, byzantine *node) {
+		a.sendToSome(byzantine, &wire.QCRequest{Epoch: 1 + a.sim.random.Uint64N(a.sim.checker.getTip().ChildEpoch())})
+	},
 	"block_request": func(a *adversary, byzantine *node) {
 		a.sendToSome(byzantine, &wire.BlockRequest{Hash: a.sim.checker.getTip().hash})
 	},
