@@ -10,102 +10,71 @@ import (
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
-// nextStep says what a call does after answers that did not end it.
-type nextStep int
-
-const (
-	awaitTimer nextStep = iota
-	resendAfterBackoff
-	resendFromBudget
-	resendFree
-)
-
-// handleAnswers verifies the call's answers. A result or an error ends the call.
-func (c *Client) handleAnswers(call *call) (*Result, nextStep, error) {
-	next := awaitTimer
-	for {
-		c.mutex.Lock()
-		if len(call.answers) == 0 {
-			c.mutex.Unlock()
-			return nil, next, nil
-		}
-		answer := call.answers[0]
-		call.answers = call.answers[1:]
-		c.mutex.Unlock()
-
-		if answer.err == nil {
-			result, err := c.verifyAnswer(call, answer)
-			if err == nil {
-				c.mutex.Lock()
-				c.recordSuccess(call, answer.stream, result, time.Now())
-				c.mutex.Unlock()
-				return result, next, nil
-			}
-			if errors.Is(err, ErrConflict) {
-				return nil, next, err
+// handleAnswers verifies and records the call's answers. Values or an error end the call.
+func (c *Client) handleAnswers(call *call) ([]any, error) {
+	c.mutex.Lock()
+	answers := call.answers
+	call.answers = nil
+	c.mutex.Unlock()
+	for _, answer := range answers {
+		if answer.entry != nil {
+			answer.value, answer.err = c.verifyAnswer(call, answer)
+			if errors.Is(answer.err, ErrConflict) {
+				return nil, answer.err
 			}
 			// A proof from just before a membership change is not a fault.
-			if answer.err = err; !errors.Is(err, certificate.ErrSupersededMembership) {
-				c.failStream(answer.stream, err)
+			if answer.err != nil && !errors.Is(answer.err, certificate.ErrSupersededMembership) {
+				c.failStream(answer.stream, answer.err)
 			}
 		}
-		step, err := c.recordFailure(call, answer)
-		if err != nil {
-			return nil, next, err
+		if values, err := c.recordAnswer(call, answer); values != nil || err != nil {
+			return values, err
 		}
-		next = max(next, step)
 	}
+	return nil, nil
 }
 
-// recordFailure returns a refusal once enough members agree on it.
-func (c *Client) recordFailure(call *call, failed answer) (nextStep, error) {
+// recordAnswer returns the answer's value if that proves itself, or else the
+// values or the refusal once f + 1 members make the same claim.
+func (c *Client) recordAnswer(call *call, answer answer) (values []any, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	member := failed.stream.endpoint.member.ID
-	call.hint = wrapMemberError(member, failed.err)
-	if refusal, isLasting := findLastingRefusal(failed.err); isLasting {
-		if call.refusals == nil {
-			call.refusals = map[certificate.MemberID]*RefusalError{}
+	now, a := time.Now(), answer.attempt
+	a.isFinished, a.value, a.claim, a.err = true, answer.value, answer.claim, answer.err
+	if a.err != nil {
+		call.hint, a.claim = wrapMemberError(a.endpoint.member.ID, a.err), claimNothing
+		refusal, isLasting := findLastingRefusal(a.err)
+		if hasReason(a.err, bulwarkv1.Reason_REASON_OVERLOADED) {
+			// The budget paces the call from here on, so a backlog of such calls blocks no others.
+			call.wasShed, c.budget.isSlow, c.budget.shedAt, a.endpoint.shedAt = true, true, now, now
+			c.window.release(call)
 		}
-		call.refusals[member] = refusal
-		return c.tallyRefusals(call, refusal)
-	}
-	switch {
-	case hasReason(failed.err, bulwarkv1.Reason_REASON_OVERLOADED):
-		// From here on the overload budget paces the call.
-		call.wasShed, c.router.shedAt = true, time.Now()
-		if call.countPending() > 0 {
-			return awaitTimer, nil
+		if !isLasting {
+			return nil, nil
 		}
-		return resendAfterBackoff, nil
-	case call.countPending() > 0 && c.router.primary != nil && call.hasUsed(c.router.primary):
-		return awaitTimer, nil
-	case time.Since(call.attempts[len(call.attempts)-1].sentAt) > 2*maxRetryDelay: // the member's wait has timed out
-		return resendFree, nil
-	case !failed.stream.isReady, errors.Is(failed.err, certificate.ErrSupersededMembership) && call.hedgeCount < 2:
-		return resendFree, nil
+		a.claim, err = claim(refusal.Reason.String()), refusal
 	}
-	return resendFromBudget, nil
-}
-
-func (c *Client) tallyRefusals(call *call, latest *RefusalError) (nextStep, error) {
-	count := 0
-	for _, refusal := range call.refusals {
-		if refusal.Reason == latest.Reason {
-			count++
+	if a.claim == claimNothing {
+		values = []any{a.value}
+	} else {
+		// A member whose key was rotated during the call has two endpoints.
+		var members []certificate.MemberID
+		for _, other := range call.attempts {
+			if id := other.endpoint.member.ID; other.claim == a.claim && (other.err == nil) == (a.err == nil) && !slices.Contains(members, id) {
+				values, members = append(values, other.value), append(members, id)
+			}
+		}
+		if len(values) < c.countRequiredAgreement() {
+			call.agreedCount = max(call.agreedCount, len(values))
+			return nil, nil
 		}
 	}
-	required := c.countRequiredAgreement()
-	switch {
-	case count >= required:
-		return awaitTimer, latest
-	case len(call.refusals) >= len(c.endpoints):
-		clear(call.refusals) // the members disagree, so ask them again later
-		return awaitTimer, nil
-	case call.countPending() > 0 && len(call.refusals)+call.countPending() >= required:
-		return awaitTimer, nil
+	if err != nil {
+		return nil, err
 	}
-	return resendFree, nil
+	c.budget.recordSuccess(call.lastSentAt, now, c.getRoundInterval(call))
+	c.updateScores(call, now)
+	return values, nil
 }
 
 // verifyAnswer checks the certificate, and that its entry holds exactly the
@@ -119,7 +88,7 @@ func (c *Client) verifyAnswer(call *call, answer answer) (*Result, error) {
 	for hash := range slices.Chunk(answer.entry.GetProof(), hashSize) {
 		proof = append(proof, certificate.Hash(hash))
 	}
-	result, err := c.verifyCertificate(answer.stream.endpoint, &certificate.Certificate{
+	result, err := c.verifyCertificate(answer.attempt.endpoint, &certificate.Certificate{
 		Entry: answer.entry.GetEntry(), Index: answer.entry.GetIndex(), Proof: proof, CertifiedHeader: *answer.header,
 	})
 	if err != nil {

@@ -6,61 +6,108 @@ import (
 )
 
 const (
-	// baseBurst gets one call past ten faulty members. The rest of a burst is in
-	// proportion to the client's rate, because a thousand clients with little to
-	// send may each be spending theirs.
-	baseBurst    = 20
-	burstPerCall = 3
-	// maxOverspend bounds the excess of spent over a capacity that has shrunk. It is more
-	// than the capacity of a slow client falls between two calls.
-	maxOverspend = 2 * burstPerCall
+	// baseBurst gets calls past ten faulty members, three of which each call exposes: 10 + 10 + 4.
+	baseBurst = 24
+	// Tokens beyond baseBurst decay with the time constant burstMemory, so the burst is in
+	// proportion to the client's rate: a thousand light clients may each be spending theirs.
+	burstMemory = time.Second
 
-	// In the long run, extra attempts are a tenth of the calls plus one a second.
-	refillPerCall   = 0.1
-	refillPerSecond = 1
-	// refillPerTimelyCall is for a call that succeeded before a hedge was due, which a slow council does not allow.
-	refillPerTimelyCall = 0.4
-	// refillPerRecovery is for a success while no call is being shed. It makes
-	// the retries speed up once an overload has ended.
-	refillPerRecovery = 2
+	// A call earns one token. While the council is slow it earns only
+	// slowRefillPerCall, so hedges are a tenth of the calls plus one every two seconds.
+	slowRefillPerCall = 0.1
+	refillPerSecond   = 0.5
+	// refillPerTimelyCall is above 1 so that retries speed up once an overload has ended.
+	refillPerTimelyCall = 2
 )
 
-// budget is a leaky bucket that keeps hedges, retries and reconnections from
-// multiplying the load on a council that is already slow.
+// budget is a token bucket that keeps hedges and retries from multiplying the
+// load on a council that is already slow. Each costs one token.
 type budget struct {
-	// maxBurst bounds the part of a burst beyond baseBurst.
-	maxBurst float64
-
-	spent float64
-	// callRate is a moving average of the calls per second.
-	callRate  float64
+	tokens    float64
 	updatedAt time.Time
+	// isSlow is set by a call that was shed or reached roundStalled, and cleared by a timely one.
+	isSlow bool
+	// waiting holds the calls that have hedges due.
+	waiting fairQueue
+	// succeededAt is the time of the last success, and shedAt that of the last refusal for overload.
+	succeededAt, shedAt time.Time
+	// exemptedAt is the time of the last round that grantExemption allowed.
+	exemptedAt time.Time
+	// sharedAt is the time of the last call that followed one of another principal.
+	sharedAt      time.Time
+	lastPrincipal string
 }
 
-func (b *budget) advanceTo(now time.Time) {
-	seconds := now.Sub(b.updatedAt).Seconds()
-	b.spent, b.callRate, b.updatedAt = max(b.spent-seconds*refillPerSecond, 0), b.callRate*math.Exp(-seconds), now
-	// Otherwise a burst at a high rate would leave no budget for minutes at a low one.
-	b.spent = min(b.spent, b.getCapacity()+maxOverspend)
+// refill adds amount, after the change that time has made.
+func (b *budget) refill(now time.Time, amount float64) {
+	elapsed := now.Sub(b.updatedAt).Seconds()
+	if b.tokens > baseBurst {
+		b.tokens = baseBurst + (b.tokens-baseBurst)*math.Exp(-elapsed/burstMemory.Seconds())
+	} else {
+		b.tokens = min(b.tokens+elapsed*refillPerSecond, baseBurst)
+	}
+	b.tokens, b.updatedAt = min(b.tokens+amount, maxActiveCallCount), now
 }
 
-func (b *budget) getCapacity() float64 { return baseBurst + min(burstPerCall*b.callRate, b.maxBurst) }
-
-// recordCall counts a call toward the rate, and refills the budget by amount.
-func (b *budget) recordCall(now time.Time, amount float64) {
-	b.advanceTo(now)
-	b.refill(amount)
-	b.callRate++
+func (b *budget) recordCall(principal string, now time.Time) {
+	if b.isSlow {
+		b.refill(now, slowRefillPerCall)
+	} else {
+		b.refill(now, 1)
+	}
+	if principal != b.lastPrincipal && b.lastPrincipal != "" {
+		b.sharedAt = now
+	}
+	b.lastPrincipal = principal
 }
 
-func (b *budget) refill(amount float64) { b.spent = max(b.spent-amount, 0) }
+// recordSuccess takes a call whose last attempt was sent at sentAt. It is timely
+// if that took less than hedgeDelay, and no member shed a call meanwhile.
+func (b *budget) recordSuccess(sentAt, now time.Time, hedgeDelay time.Duration) {
+	if b.succeededAt = now; now.Sub(sentAt) < hedgeDelay && b.shedAt.Before(sentAt) {
+		b.isSlow = b.isSlow && now.Sub(b.shedAt) < maxRetryDelay
+		b.refill(now, refillPerTimelyCall)
+	}
+}
 
-// spend reports whether amount was available.
-func (b *budget) spend(now time.Time, amount float64) bool {
-	b.advanceTo(now)
-	if b.spent+amount > b.getCapacity() {
+// grantExemption lets one long-waiting call a second hedge for free, if the
+// council has answered another meanwhile. Otherwise a stall could empty the
+// budget, and leave the call with a member that withholds it.
+func (b *budget) grantExemption(call *call, now time.Time) bool {
+	if call.wasShed || b.succeededAt.Before(call.startedAt) || min(now.Sub(call.startedAt), now.Sub(b.exemptedAt)) < maxRetryDelay {
 		return false
 	}
-	b.spent += amount
+	b.exemptedAt = now
 	return true
+}
+
+// sendHedges sends as many of the hedges that are due as the budget allows.
+func (c *Client) sendHedges(now time.Time) {
+	b := &c.budget
+	for b.refill(now, 0); b.tokens >= 1; {
+		// A principal with a backlog leaves the others enough for a call to reach the whole pool.
+		maxBacklog := math.MaxInt
+		if b.tokens-1 < baseBurst/2 && now.Sub(b.sharedAt) < scoreMemory {
+			maxBacklog = baseBurst
+		}
+		call := b.waiting.pop(maxBacklog)
+		if call == nil {
+			return
+		}
+		if call.dueHedgeCount == 0 || !c.sendAttempt(call, now) {
+			call.dueHedgeCount = 0
+			continue
+		}
+		b.tokens--
+		if call.dueHedgeCount--; call.dueHedgeCount > 0 {
+			b.waiting.push(call)
+		}
+	}
+}
+
+// requestHedges makes at least count hedges of call due.
+func (c *Client) requestHedges(call *call, count int) {
+	if call.dueHedgeCount = max(call.dueHedgeCount, count); count > 0 {
+		c.budget.waiting.push(call)
+	}
 }

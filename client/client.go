@@ -74,8 +74,6 @@ type Client struct {
 	pinnedSequence int
 	clock          councilClock
 	sessions       sessionCache
-	// window holds new calls, and retryWindow those that a member has shed.
-	window, retryWindow window
 
 	// lifetime ends with Close.
 	lifetime context.Context
@@ -88,10 +86,12 @@ type Client struct {
 	mutex      sync.Mutex
 	membership *certificate.Membership
 	endpoints  []*endpoint
-	// streamReady is closed and replaced when a stream becomes ready.
-	streamReady chan struct{}
-	pool        poolState
-	router      routerState
+	// streamChanged is closed and replaced when a stream becomes ready or fails.
+	streamChanged chan struct{}
+	pool          pool
+	router        router
+	budget        budget
+	window        window
 }
 
 // New returns a client that trusts council. It connects on first use.
@@ -108,9 +108,11 @@ func New(council *certificate.Council, options Options) *Client {
 		options:        options,
 		verifier:       certificate.NewVerifier(council),
 		pinnedSequence: len(council.Transitions()),
-		clock:          councilClock{readLocal: options.Clock, synchronizing: make(chan struct{}, 1)},
-		streamReady:    make(chan struct{}),
-		router:         newRouterState(),
+		clock:          councilClock{readLocal: options.Clock, confirmed: make(chan struct{}), synchronizing: make(chan struct{}, 1)},
+		streamChanged:  make(chan struct{}),
+		pool:           pool{connected: make(chan struct{}), warmed: make(chan struct{}), roundTrips: map[string]time.Duration{}},
+		router:         router{baseline: minHedgeDelay},
+		window:         window{activeCounts: map[string]int{}},
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.updateEndpoints()
@@ -121,7 +123,6 @@ func New(council *certificate.Council, options Options) *Client {
 func (c *Client) Close() {
 	c.mutex.Lock()
 	c.cancel()
-	c.announceStream()
 	c.mutex.Unlock()
 	c.streams.Wait()
 }

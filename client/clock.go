@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,9 +23,10 @@ const (
 type councilClock struct {
 	readLocal func() time.Time
 	offset    atomic.Int64 // a time.Duration
-	// isObserved is set by a member's first message, and isSuspect if its
-	// unverified header disagrees with the clock.
-	isObserved, isSuspect atomic.Bool
+	// confirmed is closed by a synchronization, or by a member's first message
+	// whose unverified header does not contradict the clock.
+	confirmed   chan struct{}
+	confirmOnce sync.Once
 
 	// synchronizing is a semaphore that guards synchronizedAt.
 	synchronizing  chan struct{}
@@ -41,11 +43,12 @@ func (c *Client) NewRequestID() certificate.RequestID { return certificate.NewRe
 func (k *councilClock) read() time.Time { return k.readLocal().Add(time.Duration(k.offset.Load())) }
 
 func (k *councilClock) observeHeader(header *certificate.CertifiedHeader) {
-	defer k.isObserved.Store(true)
-	if header != nil && header.Header.Time.Time().Sub(k.read()).Abs() > clockTolerance {
-		k.isSuspect.Store(true)
+	if header == nil || header.Header.Time.Time().Sub(k.read()).Abs() <= clockTolerance {
+		k.confirm()
 	}
 }
+
+func (k *councilClock) confirm() { k.confirmOnce.Do(func() { close(k.confirmed) }) }
 
 // synchronizeClock sets the clock from the latest certified header.
 func (c *Client) synchronizeClock(ctx context.Context) error {
@@ -56,7 +59,6 @@ func (c *Client) synchronizeClock(ctx context.Context) error {
 		return &UnknownOutcomeError{Cause: context.Cause(ctx)}
 	}
 	if time.Since(c.clock.synchronizedAt) < minSynchronizeInterval {
-		c.clock.isSuspect.Store(false)
 		return nil
 	}
 	header, err := c.GetLatestHeader(ctx)
@@ -68,7 +70,7 @@ func (c *Client) synchronizeClock(ctx context.Context) error {
 		offset = 0
 	}
 	c.clock.offset.Store(int64(offset))
-	c.clock.isSuspect.Store(false)
+	c.clock.confirm()
 	c.clock.synchronizedAt = time.Now()
 	return nil
 }
@@ -90,13 +92,24 @@ func retryWithCouncilTime[T any](ctx context.Context, c *Client, operation func(
 // an ID from a clock that runs ahead would be refused now, but a member could
 // hold the request and order it later.
 func (c *Client) CheckClock(ctx context.Context) error {
-	if !c.clock.isObserved.Load() {
-		if err := c.WaitReady(ctx); err != nil {
-			return err
-		}
+	if isClosed(c.clock.confirmed) {
+		return nil
 	}
-	if c.clock.isSuspect.Load() {
-		return c.synchronizeClock(ctx)
+	if err := c.WaitReady(ctx); err != nil || isClosed(c.clock.confirmed) {
+		return err
+	}
+	// The member may have sent an old header, so the first that agrees with the clock ends the wait.
+	synchronizeCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-c.clock.confirmed:
+			cancel()
+		case <-synchronizeCtx.Done():
+		}
+	}()
+	if err := c.synchronizeClock(synchronizeCtx); !isClosed(c.clock.confirmed) {
+		return err
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"math/rand/v2"
@@ -22,31 +21,27 @@ import (
 const (
 	// connectTimeout bounds the time from dialing to a stream's first message.
 	connectTimeout = 5 * time.Second
-	// pingInterval is the silence after which a connection is tested.
-	pingInterval = 15 * time.Second
-	// idleTimeout closes connections and surplus streams that are not in use.
+	// idleTimeout is the silence after which a connection is tested, or closed if it has no stream.
 	idleTimeout = 30 * time.Second
 )
 
 // endpoint is the client's view of one member. A change of the member's
 // address or TLS key replaces it.
 type endpoint struct {
-	member certificate.Member
-	// isRemote is true if Options.Site names another site.
-	isRemote   bool
+	member     certificate.Member
 	transport  *http.Transport
 	getService func() bulwarkv1connect.CouncilServiceClient
 	// close ends the connections.
 	close func()
 
 	stream *stream
-	// faultCount ranks members. It is never reset, so a member that failed once
-	// is used again only after the others.
-	faultCount int
+	// indexInSite is the member's position in the client's random order of its site.
+	indexInSite int
+	isPooled    bool
 	// failureCount counts consecutive failed streams, and sets retryAt.
 	failureCount int
 	retryAt      time.Time
-	probeAfter   time.Time
+	history
 }
 
 func (c *Client) newEndpoint(member certificate.Member, tlsConfig *tls.Config) *endpoint {
@@ -54,16 +49,15 @@ func (c *Client) newEndpoint(member certificate.Member, tlsConfig *tls.Config) *
 	protocols := new(http.Protocols)
 	protocols.SetHTTP2(true)
 	transport := &http.Transport{
-		DialContext: func(callCtx context.Context, _, _ string) (net.Conn, error) {
+		DialContext: func(_ context.Context, _, _ string) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(lifetime, connectTimeout)
 			defer cancel()
+			dialedAt := time.Now()
 			conn, err := c.options.Dial(ctx, member)
 			if err != nil {
 				return nil, err
 			}
-			if s, ok := callCtx.Value(coldStreamKey{}).(*stream); ok {
-				c.waitForHeadStart(ctx, s)
-			}
+			c.recordConnection(ctx, member.Site, time.Since(dialedAt))
 			return &ownedConn{conn, context.AfterFunc(lifetime, func() { conn.Close() })}, nil
 		},
 		TLSClientConfig:     tlsConfig,
@@ -72,9 +66,9 @@ func (c *Client) newEndpoint(member certificate.Member, tlsConfig *tls.Config) *
 		MaxConnsPerHost:     1,
 		DisableCompression:  true,
 		Protocols:           protocols,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: connectTimeout},
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: idleTimeout, PingTimeout: connectTimeout},
 	}
-	e := &endpoint{member: member, isRemote: c.options.Site != "" && member.Site != c.options.Site, transport: transport, close: cancel}
+	e := &endpoint{member: member, transport: transport, close: cancel}
 	e.getService = sync.OnceValue(func() bulwarkv1connect.CouncilServiceClient {
 		// Signatures and hashes do not compress.
 		return bulwarkv1connect.NewCouncilServiceClient(&http.Client{Transport: transport, CheckRedirect: refuseRedirect}, e.getURL(),
@@ -114,17 +108,23 @@ func (c *Client) updateEndpoints() {
 		if found && member.TransportKey == e.member.TransportKey && member.APIAddress == e.member.APIAddress {
 			return false
 		}
+		if e.stream != nil {
+			c.closeStream(e.stream, errReplaced)
+		}
 		e.close()
 		return true
 	})
+	keptCount := len(c.endpoints)
 	for _, member := range membership.Members() {
 		isAllowed := len(c.options.Members) == 0 || slices.Contains(c.options.Members, member.ID)
 		if isAllowed && c.findEndpoint(member.ID) == nil {
 			c.endpoints = append(c.endpoints, c.newEndpoint(member, pinning.NewClientConfig(member.TransportKey)))
 		}
 	}
-	// The order breaks ties, and so spreads clients over the members of a site.
-	rand.Shuffle(len(c.endpoints), func(i, j int) { c.endpoints[i], c.endpoints[j] = c.endpoints[j], c.endpoints[i] })
+	// The order spreads the clients' pools over the members of each site.
+	added := c.endpoints[keptCount:]
+	rand.Shuffle(len(added), func(i, j int) { added[i], added[j] = added[j], added[i] })
+	c.choosePool()
 }
 
 func (c *Client) findEndpoint(id certificate.MemberID) *endpoint {
@@ -141,41 +141,10 @@ func (c *Client) countRequiredAgreement() int {
 	return max(1, min(c.membership.FaultLimit()+1, len(c.endpoints)))
 }
 
-// compareEndpoints orders members from the most to the least promising.
-func compareEndpoints(a, b *endpoint) int {
-	getSetupTime := func(e *endpoint) time.Duration {
-		if e.isReady() {
-			return e.stream.setupTime
-		}
-		return connectTimeout
-	}
-	return cmp.Or(cmp.Compare(a.faultCount, b.faultCount), compareBools(a.isRemote, b.isRemote), cmp.Compare(getSetupTime(a), getSetupTime(b)))
+// computeBackoff returns base * 2^count, at most maxRetryDelay, with jitter.
+func computeBackoff(base time.Duration, count int) time.Duration {
+	return addJitter(min(base<<min(count, 16), maxRetryDelay))
 }
 
-// compareBools orders false before true.
-func compareBools(a, b bool) int {
-	switch {
-	case a == b:
-		return 0
-	case a:
-		return 1
-	}
-	return -1
-}
-
-// findBestEndpoint returns the most promising endpoint that is eligible, or nil.
-func (c *Client) findBestEndpoint(isEligible func(*endpoint) bool) (best *endpoint) {
-	for _, e := range c.endpoints {
-		if isEligible(e) && (best == nil || compareEndpoints(e, best) < 0) {
-			best = e
-		}
-	}
-	return best
-}
-
-// computeBackoff returns base * 2^count, at most limit, with up to half of it
-// removed at random.
-func computeBackoff(base, limit time.Duration, count int) time.Duration {
-	delay := min(base<<min(count, 16), limit)
-	return delay - rand.N(delay/2)
-}
+// addJitter removes up to half of delay at random.
+func addJitter(delay time.Duration) time.Duration { return delay - rand.N(delay/2) }

@@ -51,7 +51,7 @@ func checkLatencies(t *testing.T, phase string, latencies []time.Duration, limit
 	}
 }
 
-// warmUp returns a client with open streams, and its primary.
+// warmUp returns a client with open streams, and its preferred member.
 func warmUp(t *testing.T, council *apitest.Council) (*client.Client, *apitest.Member) {
 	t.Helper()
 	c := council.Connect(client.Options{})
@@ -71,12 +71,12 @@ var memberFaults = map[string]apitest.Fault{
 	"gives other entry": {WrongIndex: 1},
 }
 
-func TestFaultyPrimaryCostsOneShortDelay(t *testing.T) {
+func TestFaultyMemberCostsOneShortDelay(t *testing.T) {
 	for name, fault := range memberFaults {
 		t.Run(name, func(t *testing.T) {
 			apitest.Run(t, 10, func(t *testing.T, council *apitest.Council) {
-				c, primary := warmUp(t, council)
-				primary.SetFault(fault)
+				c, preferred := warmUp(t, council)
+				preferred.SetFault(fault)
 				checkLatencies(t, "failover", offerLoad(t, c, 5*time.Millisecond, time.Second), failoverLimit)
 				checkLatencies(t, "afterwards", offerLoad(t, c, 5*time.Millisecond, 2*time.Second), remoteLatency)
 			})
@@ -85,19 +85,19 @@ func TestFaultyPrimaryCostsOneShortDelay(t *testing.T) {
 }
 
 // Only the oldest calls wait a whole hedge delay of 100 ms, which keeps a failover out of the p99.
-func TestStalledPrimaryDelaysFewCalls(t *testing.T) {
+func TestStalledMemberDelaysFewCalls(t *testing.T) {
 	apitest.Run(t, 10, func(t *testing.T, council *apitest.Council) {
-		c, primary := warmUp(t, council)
+		c, preferred := warmUp(t, council)
 		offerLoad(t, c, 2500*time.Microsecond, 500*time.Millisecond)
-		primary.SetFault(memberFaults["drops requests"])
+		preferred.SetFault(memberFaults["drops requests"])
 		checkSlowCount(t, offerLoad(t, c, 2500*time.Microsecond, 500*time.Millisecond), 125*time.Millisecond, 20)
 	})
 }
 
-func TestClientLeavesPrimaryThatCensorsOnePrincipal(t *testing.T) {
+func TestClientLeavesMemberThatCensorsOnePrincipal(t *testing.T) {
 	apitest.Run(t, 10, func(t *testing.T, council *apitest.Council) {
-		c, primary := warmUp(t, council)
-		primary.SetFault(apitest.Fault{CensoredPrincipal: engineer.Principal()})
+		c, preferred := warmUp(t, council)
+		preferred.SetFault(apitest.Fault{CensoredPrincipal: engineer.Principal()})
 		var others sync.WaitGroup
 		defer others.Wait()
 		others.Go(func() {
@@ -113,12 +113,12 @@ func TestClientLeavesPrimaryThatCensorsOnePrincipal(t *testing.T) {
 	})
 }
 
-func TestFaultyPrimaryDelaysOnlyOneOfSequentialRequests(t *testing.T) {
+func TestFaultyMemberDelaysOnlyOneOfSequentialRequests(t *testing.T) {
 	for _, name := range []string{"frozen", "slow", "syncing", "claims overload", "corrupts entries"} {
 		t.Run(name, func(t *testing.T) {
 			apitest.Run(t, 10, func(t *testing.T, council *apitest.Council) {
-				c, primary := warmUp(t, council)
-				primary.SetFault(memberFaults[name])
+				c, preferred := warmUp(t, council)
+				preferred.SetFault(memberFaults[name])
 				latencies := offerLoad(t, c, time.Second, 10*time.Second)
 				checkLatencies(t, "failover", latencies[:1], failoverLimit)
 				checkLatencies(t, "afterwards", latencies[1:], remoteLatency)
@@ -143,9 +143,9 @@ func setHomeFault(council *apitest.Council, fault apitest.Fault) {
 
 func TestClientLeavesLostSiteAndReturns(t *testing.T) {
 	apitest.Run(t, 16, func(t *testing.T, council *apitest.Council) {
-		c, primary := warmUp(t, council)
-		if primary.Site != apitest.HomeSite {
-			t.Fatalf("the primary is at %s, expected the nearest site %s", primary.Site, apitest.HomeSite)
+		c, preferred := warmUp(t, council)
+		if preferred.Site != apitest.HomeSite {
+			t.Fatalf("the preferred member is at %s, expected the nearest site %s", preferred.Site, apitest.HomeSite)
 		}
 		setHomeFault(council, apitest.Fault{IsFrozen: true})
 		checkLatencies(t, "failover", offerLoad(t, c, 10*time.Millisecond, time.Second), failoverLimit)
@@ -157,7 +157,7 @@ func TestClientLeavesLostSiteAndReturns(t *testing.T) {
 }
 
 // Four requests are too few for probes to decide.
-func TestClientLeavesRemotePrimaryAfterSlowStart(t *testing.T) {
+func TestClientLeavesRemoteMemberAfterSlowStart(t *testing.T) {
 	apitest.Run(t, 16, func(t *testing.T, council *apitest.Council) {
 		setHomeFault(council, apitest.Fault{IsSyncing: true})
 		c := council.Connect(client.Options{Site: apitest.HomeSite})
@@ -181,10 +181,10 @@ func TestLowRateClientReturnsToNearestSite(t *testing.T) {
 	})
 }
 
-func TestStoppedPrimaryCostsNoTimeout(t *testing.T) {
+func TestStoppedMemberCostsNoTimeout(t *testing.T) {
 	apitest.Run(t, 10, func(t *testing.T, council *apitest.Council) {
-		c, primary := warmUp(t, council)
-		time.AfterFunc(100*time.Millisecond, primary.Stop)
+		c, preferred := warmUp(t, council)
+		time.AfterFunc(100*time.Millisecond, preferred.Stop)
 		checkLatencies(t, "failover", offerLoad(t, c, 5*time.Millisecond, time.Second), homeLatency+remoteLatency)
 	})
 }
@@ -205,14 +205,14 @@ func TestColdClientGetsPastTenFaultyMembers(t *testing.T) {
 	}
 }
 
-func TestCouncilStallKeepsPrimary(t *testing.T) {
+func TestCouncilStallKeepsMember(t *testing.T) {
 	apitest.Run(t, 10, func(t *testing.T, council *apitest.Council) {
-		c, primary := warmUp(t, council)
+		c, preferred := warmUp(t, council)
 		council.IsHalted.Store(true)
 		time.AfterFunc(500*time.Millisecond, func() { council.IsHalted.Store(false) })
 		offerLoad(t, c, 5*time.Millisecond, time.Second)
-		if member := requestApproval(t, c).Member; member != primary.ID {
-			t.Errorf("the primary changed from member %d to %d", primary.ID, member)
+		if member := requestApproval(t, c).Member; member != preferred.ID {
+			t.Errorf("the preferred member changed from member %d to %d", preferred.ID, member)
 		}
 	})
 }
@@ -292,8 +292,8 @@ func TestDroppedRequestsAreResentAfterTheLoadFalls(t *testing.T) {
 		offerLoad(t, c, 500*time.Millisecond, 20*time.Second)
 		group.Wait()
 
-		primary := council.Members[requestApproval(t, c).Member]
-		primary.SetFault(apitest.Fault{DropsRequests: true})
+		preferred := council.Members[requestApproval(t, c).Member]
+		preferred.SetFault(apitest.Fault{DropsRequests: true})
 		checkLatencies(t, "next fault", offerLoad(t, c, time.Second, time.Second), failoverLimit)
 	})
 }

@@ -129,7 +129,7 @@ func TestShedRequestsRecoverSoonAfterOverload(t *testing.T) {
 	})
 }
 
-// Each primary in turn sheds the client's calls, and another member takes their retries.
+// Each preferred member in turn sheds the client's calls, and another member takes their retries.
 func TestOverloadCausesFewEvictions(t *testing.T) {
 	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
 		c, _ := warmUp(t, council)

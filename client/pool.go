@@ -1,161 +1,151 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
-
-	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
-const (
-	// poolCheckInterval spaces out the scans for streams to open and close. It
-	// is also the head start of the preferred or the nearest site.
-	poolCheckInterval = 40 * time.Millisecond
-	// slowConnectTime is the time after which another member of the same site
-	// is tried too. It allows for three round trips to a far site.
-	slowConnectTime = 250 * time.Millisecond
-
-	// connectionCost is what a connection beyond one to each site takes from the budget.
-	connectionCost = 2
-
-	minReconnectDelay = 100 * time.Millisecond
-	maxReconnectDelay = 2 * time.Second
-)
-
-// poolState schedules the opening of streams. The client keeps one working
-// stream to each site, so that a failover never waits for a handshake. It opens
-// more only for a call that has tried those: every client sees a stall of the
-// council at the same time, and their handshakes would prolong it.
-type poolState struct {
-	startedAt    time.Time
-	checkedAt    time.Time
-	grownAt      time.Time
-	wasEverReady bool
-	lastError    error
-	budget       budget
-	// headStartEnd is set when the first connection is established.
-	headStartEnd time.Time
+// pool is the state of the members to which the client keeps streams: f + 1 of
+// them, so that one is honest, spread over all sites. The set is fixed, and a
+// failed member is not replaced. A failover then waits for no handshake, and a
+// thousand clients that lose a site start none.
+//
+// A new client is cold, and connects only to its nearest member, because most
+// processes make one request. It becomes warm after a failure or minHedgeDelay.
+type pool struct {
+	size      int
+	startedAt time.Time
+	// connected is closed by the first TCP connection, and warmed when the client becomes warm.
+	connected, warmed chan struct{}
+	// roundTrips holds the shortest TCP handshake with each site.
+	roundTrips map[string]time.Duration
+	lastError  error
 }
 
-// coldStreamKey marks the context of a stream that races to be the first.
-type coldStreamKey struct{}
-
-// waitForHeadStart delays the TLS handshake of all but the first connection. The
-// TCP handshakes have shown which site is nearest, and a process that makes one
-// request ends before it has paid for the others.
-func (c *Client) waitForHeadStart(ctx context.Context, s *stream) {
-	c.mutex.Lock()
-	delay := max(time.Until(c.pool.headStartEnd), 0)
-	if c.pool.headStartEnd.IsZero() {
-		c.pool.headStartEnd = time.Now().Add(poolCheckInterval)
+func isClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
 	}
-	s.openedAt = s.openedAt.Add(delay)
-	c.mutex.Unlock()
-	_ = wait.Sleep(ctx, delay) // the TLS handshake reports a context that has ended
 }
 
-// WaitReady connects to the council, and returns when a member can take requests.
-func (c *Client) WaitReady(ctx context.Context) error {
-	for {
-		c.mutex.Lock()
-		c.maintainPool(time.Now())
-		isReady, streamReady, hint := slices.ContainsFunc(c.endpoints, (*endpoint).isReady), c.streamReady, c.pool.lastError
-		c.mutex.Unlock()
-		if isReady {
-			return nil
+func (p *pool) markWarm() {
+	if !isClosed(p.warmed) {
+		close(p.warmed)
+	}
+}
+
+func (c *Client) getRoundTrip(site string) time.Duration {
+	if site == c.options.Site {
+		return 0
+	}
+	return cmp.Or(c.pool.roundTrips[site], minHedgeDelay)
+}
+
+// choosePool takes members from each site in turn, starting with Options.Site.
+func (c *Client) choosePool() {
+	counts := map[string]int{}
+	for _, e := range c.endpoints {
+		e.indexInSite = counts[e.member.Site]
+		counts[e.member.Site]++
+	}
+	getRank := func(e *endpoint) int {
+		if e.member.Site == c.options.Site {
+			return 2 * e.indexInSite
 		}
-		select {
-		case <-streamReady:
-		case <-time.After(poolCheckInterval):
-		case <-ctx.Done():
-			return &UnknownOutcomeError{Cause: context.Cause(ctx), Hint: hint}
-		case <-c.lifetime.Done():
-			return &UnknownOutcomeError{Cause: errClosed}
-		}
+		return 2*e.indexInSite + 1
+	}
+	slices.SortStableFunc(c.endpoints, func(a, b *endpoint) int { return getRank(a) - getRank(b) })
+	c.pool.size = max(c.countRequiredAgreement(), len(counts))
+	for i, e := range c.endpoints {
+		e.isPooled = i < c.pool.size
 	}
 }
 
 // maintainPool opens and closes streams. Only calls drive it, so an idle client
 // makes no connection attempts.
 func (c *Client) maintainPool(now time.Time) {
-	pool := &c.pool
-	if now.Sub(pool.checkedAt) < poolCheckInterval {
-		return
+	p := &c.pool
+	if p.startedAt.IsZero() {
+		p.startedAt = now
 	}
-	pool.checkedAt = now
-	if pool.startedAt.IsZero() {
-		pool.startedAt = now
+	if now.Sub(p.startedAt) >= minHedgeDelay {
+		p.markWarm()
 	}
-	c.returnToNearerMember(now)
-	coveredSites, workingCount := map[string]bool{}, 0
-	if primary := c.router.primary; primary != nil {
-		coveredSites[primary.endpoint.member.Site] = true
-	}
-	for _, e := range c.endpoints {
-		if e.stream == nil {
-			continue
-		}
-		if e.stream != c.router.primary && coveredSites[e.member.Site] && now.Sub(e.stream.usedAt) > idleTimeout {
+	isWarm, knowsSite := isClosed(p.warmed), len(c.endpoints) > 0 && c.endpoints[0].member.Site == c.options.Site
+	isPoolReady, hasSpare := false, false
+	for i, e := range c.endpoints { // the pool comes first
+		switch {
+		case e.isPooled:
+			isPoolReady = isPoolReady || e.isReady()
+			if isWarm || i == 0 || !knowsSite && e.indexInSite == 0 {
+				c.openStream(e, now)
+			}
+		case e.stream != nil && isPoolReady && len(e.stream.pending) == 0:
 			c.closeStream(e.stream, errIdle)
-		} else if e.stream.isReady || !e.stream.isStalled(now, 0) {
-			coveredSites[e.member.Site] = true
-			workingCount++
+		default:
+			hasSpare = hasSpare || e.stream != nil
 		}
 	}
-	hasHeadStart := !pool.wasEverReady && pool.lastError == nil && now.Sub(pool.startedAt) < poolCheckInterval &&
-		slices.ContainsFunc(c.endpoints, func(e *endpoint) bool { return e.member.Site == c.options.Site })
-	isNeeded := func(e *endpoint) bool {
-		return e.canConnect(now) && !coveredSites[e.member.Site] && (!hasHeadStart || !e.isRemote)
-	}
-	for e := c.findBestEndpoint(isNeeded); e != nil; e = c.findBestEndpoint(isNeeded) {
-		coveredSites[e.member.Site] = true
-		hasStalledStream := slices.ContainsFunc(c.endpoints, func(other *endpoint) bool { return other.stream != nil && other.member.Site == e.member.Site })
-		if !hasStalledStream || pool.budget.spend(now, connectionCost) {
-			c.openStream(e, now)
-			workingCount++
-		}
-	}
-	if workingCount < 2 && !hasHeadStart && pool.budget.spend(now, connectionCost) {
-		c.openStreams(now, 1)
+	// This client's network may reach no member of the pool.
+	if others := c.endpoints[min(p.size, len(c.endpoints)):]; !isPoolReady && !hasSpare && p.lastError != nil && len(others) > 0 {
+		c.openStream(others[rand.IntN(len(others))], now)
 	}
 }
 
-// openStreams opens up to count more streams.
-func (c *Client) openStreams(now time.Time, count int) {
-	for ; count > 0; count-- {
-		e := c.findBestEndpoint(func(e *endpoint) bool { return e.canConnect(now) })
-		if e == nil {
-			return
-		}
-		c.openStream(e, now)
+// recordConnection takes a TCP handshake. It delays the TLS handshake of all but the
+// first connection of a cold client, which has then found its nearest site.
+func (c *Client) recordConnection(ctx context.Context, site string, roundTrip time.Duration) {
+	c.mutex.Lock()
+	p := &c.pool
+	p.roundTrips[site] = max(min(roundTrip, cmp.Or(p.roundTrips[site], roundTrip)), 1)
+	isFirst, warmAt := !isClosed(p.connected), p.startedAt.Add(minHedgeDelay)
+	if isFirst {
+		close(p.connected)
+	}
+	c.mutex.Unlock()
+	if !isFirst {
+		c.waitWhileCold(ctx, nil, warmAt)
 	}
 }
 
-func (e *endpoint) canConnect(now time.Time) bool { return e.stream == nil && !now.Before(e.retryAt) }
-
-// growPool opens streams for a call that lacks count of them, less those that
-// are being opened. Unless the call is confirming a refusal, at most two open
-// in a hedge delay, and the pool stops at f + 1 streams, of which one is honest.
-func (c *Client) growPool(now time.Time, count int, isConfirming bool) {
-	if count == 0 || !c.pool.wasEverReady {
+// waitWhileCold returns when signal is closed, ctx ends or the client is due to be warm.
+func (c *Client) waitWhileCold(ctx context.Context, signal <-chan struct{}, warmAt time.Time) {
+	if isClosed(c.pool.warmed) {
 		return
 	}
-	openCount := 0
-	for _, e := range c.endpoints {
-		if e.isReady() {
-			openCount++
-		} else if e.stream != nil && !e.stream.isStalled(now, 0) {
-			openCount++
-			count--
+	select {
+	case <-signal:
+	case <-c.pool.warmed:
+	case <-time.After(time.Until(warmAt)):
+	case <-ctx.Done():
+	}
+}
+
+// WaitReady connects to the council, and returns when a member can take requests.
+func (c *Client) WaitReady(ctx context.Context) error {
+	for {
+		c.mutex.Lock()
+		now := time.Now()
+		c.maintainPool(now)
+		isReady, streamChanged, hint := slices.ContainsFunc(c.endpoints, (*endpoint).isReady), c.streamChanged, c.pool.lastError
+		delay := minHedgeDelay - now.Sub(c.pool.startedAt)%minHedgeDelay
+		c.mutex.Unlock()
+		if isReady {
+			return nil
+		}
+		select {
+		case <-streamChanged:
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return &UnknownOutcomeError{Cause: context.Cause(ctx), Hint: hint}
+		case <-c.lifetime.Done():
+			return &UnknownOutcomeError{Cause: errClosed}
 		}
 	}
-	if !isConfirming {
-		count = min(count, 2, c.countRequiredAgreement()-openCount)
-		if count <= 0 || now.Sub(c.pool.grownAt) < minHedgeDelay || !c.pool.budget.spend(now, float64(count*connectionCost)) {
-			return
-		}
-		c.pool.grownAt = now
-	}
-	c.openStreams(now, count)
 }

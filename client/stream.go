@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -16,8 +17,6 @@ import (
 )
 
 const (
-	// maxQueueLength bounds the submissions that wait for a stream's sender.
-	maxQueueLength = 16384
 	// maxBatchSize leaves room in a message for one more request of the largest size.
 	maxBatchSize = bulwarkv1.MaxRequestMessageSize / 2
 	// A stream with busyCallCount calls outstanding sends every batchInterval, so
@@ -28,6 +27,7 @@ const (
 
 var (
 	errIdle           = errors.New("stream is idle")
+	errReplaced       = errors.New("the membership has changed")
 	errConnectTimeout = fmt.Errorf("no answer within %s", connectTimeout)
 )
 
@@ -38,50 +38,39 @@ type stream struct {
 	endpoint *endpoint
 	cancel   context.CancelFunc
 	// queued wakes the sender.
-	queued   wait.Signal
-	openedAt time.Time
+	queued wait.Signal
 
+	// isReady is set by the member's first message. Submissions do not wait for it.
 	isReady bool
-	// setupTime runs from dialing to the member's first message.
-	setupTime time.Duration
-	queue     []*call
-	// pending holds the calls that this stream has not answered, by tag.
-	pending map[uint64]*call
-
-	usedAt, probedAt, overloadedAt time.Time
+	// hasSubmitted is set by the first submission. That goes alone, because a member
+	// reads little from a connection until it has shown a valid signature.
+	hasSubmitted bool
+	// pending holds the attempts that this stream has not answered, by tag.
+	pending map[uint64]*attempt
+	// queue holds the tags that wait for the sender. Those of calls that have ended are skipped.
+	queue []uint64
 	// unansweredSince is the time of the first submission after the last answer, or zero.
 	unansweredSince time.Time
 }
 
-// isStalled reports whether the member is late with its handshake or with every answer.
-func (s *stream) isStalled(now time.Time, hedgeDelay time.Duration) bool {
-	if !s.isReady {
-		return now.Sub(s.openedAt) > slowConnectTime
+func (s *stream) enqueue(a *attempt) {
+	// The queue of a member that does not read stays in proportion to the calls in progress.
+	if len(s.queue) > 2*len(s.pending) {
+		s.queue = slices.DeleteFunc(s.queue, func(tag uint64) bool { return s.pending[tag] == nil })
 	}
-	return !s.unansweredSince.IsZero() && now.Sub(s.unansweredSince) > hedgeDelay
-}
-
-func (s *stream) enqueue(call *call, now time.Time) {
-	s.queue = append(s.queue, call)
-	s.pending[call.tag] = call
-	s.usedAt = now
-	if s.unansweredSince.IsZero() {
-		s.unansweredSince = now
-	}
-	call.attempts = append(call.attempts, attempt{s, now})
+	s.queue = append(s.queue, a.call.tag)
+	s.pending[a.call.tag] = a
 	s.queued.Notify()
 }
 
+// openStream does nothing if e has a stream, or has just failed.
 func (c *Client) openStream(e *endpoint, now time.Time) {
-	if c.lifetime.Err() != nil {
+	if e.stream != nil || now.Before(e.retryAt) || c.lifetime.Err() != nil {
 		return
 	}
 	ctx, cancel := context.WithCancel(c.lifetime)
-	s := &stream{endpoint: e, cancel: cancel, queued: wait.NewSignal(), openedAt: now, usedAt: now, pending: map[uint64]*call{}}
+	s := &stream{endpoint: e, cancel: cancel, queued: wait.NewSignal(), pending: map[uint64]*attempt{}}
 	e.stream = s
-	if !c.pool.wasEverReady && c.pool.lastError == nil && c.options.Site == "" {
-		ctx = context.WithValue(ctx, coldStreamKey{}, s)
-	}
 	c.streams.Go(func() {
 		err := convertError(c.runStream(ctx, s))
 		if errors.Is(err, pinning.ErrKeyMismatch) {
@@ -105,24 +94,21 @@ func (c *Client) closeStream(s *stream, err error) {
 	}
 	s.cancel()
 	e.stream, s.isReady, s.queue = nil, false, nil
-	for _, call := range s.pending {
-		call.deliver(answer{stream: s, err: err})
+	for _, a := range s.pending {
+		a.deliver(answer{err: err})
 	}
 	clear(s.pending)
-	if c.router.primary == s {
-		c.router.primary = nil
+	if c.router.preferred == e {
+		c.router.preferred = nil
 	}
 	if errors.Is(err, errIdle) {
 		return
 	}
-	now := time.Now()
-	e.retryAt = now.Add(computeBackoff(minReconnectDelay, maxReconnectDelay, e.failureCount))
+	e.retryAt = time.Now().Add(computeBackoff(minHedgeDelay, e.failureCount))
 	e.failureCount++
-	e.faultCount++
-	c.pool.lastError, c.pool.checkedAt = wrapMemberError(e.member.ID, err), time.Time{}
-	if e.failureCount == 1 {
-		c.maintainPool(now)
-	}
+	c.pool.lastError = wrapMemberError(e.member.ID, err)
+	c.pool.markWarm()
+	c.announceStream()
 }
 
 // runStream receives until the stream fails.
@@ -138,6 +124,7 @@ func (c *Client) runStream(ctx context.Context, s *stream) error {
 	if err := rpc.Send(&bulwarkv1.SubmitStreamRequest{MembershipSequence: c.Council().Membership().Sequence()}); err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
+	c.streams.Go(func() { c.runSender(ctx, s, rpc) })
 	for isFirst := true; ; isFirst = false {
 		message, err := rpc.Receive()
 		if err != nil {
@@ -151,7 +138,6 @@ func (c *Client) runStream(ctx context.Context, s *stream) error {
 			timeout.Stop()
 			c.clock.observeHeader(header)
 			c.markReady(s)
-			c.streams.Go(func() { c.runSender(ctx, s, rpc) })
 		}
 		if err := c.deliverAnswers(s, header, message); err != nil {
 			return err
@@ -165,15 +151,14 @@ func (c *Client) markReady(s *stream) {
 	if s.endpoint.stream != s {
 		return
 	}
-	s.isReady, s.setupTime = true, time.Since(s.openedAt)
-	s.endpoint.failureCount, c.pool.wasEverReady = 0, true
+	s.isReady, s.endpoint.failureCount = true, 0
 	c.announceStream()
 }
 
-// announceStream wakes the calls that wait for a stream.
+// announceStream wakes WaitReady.
 func (c *Client) announceStream() {
-	close(c.streamReady)
-	c.streamReady = make(chan struct{})
+	close(c.streamChanged)
+	c.streamChanged = make(chan struct{})
 }
 
 // runSender sends what is queued, at once unless the stream is busy.
@@ -198,14 +183,21 @@ func (c *Client) runSender(ctx context.Context, s *stream, rpc *submitStream) {
 func (c *Client) takeBatch(s *stream) (batch []*bulwarkv1.Submission, pause time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for size := 0; len(s.queue) > 0; s.queue[0], s.queue = nil, s.queue[1:] {
-		if len(batch) == bulwarkv1.MaxSubmissionCount || size > maxBatchSize {
+	maxCount := bulwarkv1.MaxSubmissionCount
+	if !s.hasSubmitted {
+		maxCount = 1
+	}
+	for size := 0; len(s.queue) > 0; s.queue = s.queue[1:] {
+		if len(batch) == maxCount || size > maxBatchSize {
 			s.queued.Notify()
 			return batch, 0
 		}
-		if call := s.queue[0]; s.pending[call.tag] == call {
-			batch = append(batch, &bulwarkv1.Submission{Tag: call.tag, Request: call.encoded})
-			size += len(call.encoded)
+		if a := s.pending[s.queue[0]]; a != nil {
+			batch = append(batch, &bulwarkv1.Submission{Tag: a.call.tag, Request: a.call.encoded})
+			size, s.hasSubmitted = size+len(a.call.encoded), true
+			if s.unansweredSince.IsZero() {
+				s.unansweredSince = time.Now()
+			}
 		}
 	}
 	if len(s.pending) >= busyCallCount {
@@ -223,20 +215,16 @@ func (c *Client) deliverAnswers(s *stream, header *certificate.CertifiedHeader, 
 	defer c.mutex.Unlock()
 	deliver := func(tag uint64, answer answer) {
 		s.unansweredSince = time.Time{}
-		if call := s.pending[tag]; call != nil {
+		if a := s.pending[tag]; a != nil {
 			delete(s.pending, tag)
-			call.deliver(answer)
+			a.deliver(answer)
 		}
 	}
 	for _, entry := range message.GetEntries() {
-		c.router.cancelRace(s, entry.GetTag())
 		deliver(entry.GetTag(), answer{stream: s, header: header, entry: entry})
 	}
 	for _, refusal := range message.GetRefusals() {
-		if refusal.GetRefusal().GetReason() == bulwarkv1.Reason_REASON_OVERLOADED {
-			s.overloadedAt = time.Now()
-		}
-		deliver(refusal.GetTag(), answer{stream: s, err: newRefusalError(refusal.GetRefusal())})
+		deliver(refusal.GetTag(), answer{err: newRefusalError(refusal.GetRefusal())})
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
 // Sign returns a signed copy of request. It sets the principal, the ID if that
@@ -24,6 +25,29 @@ func (c *Client) Sign(signer Signer, request certificate.Request) (*certificate.
 	return &request, nil
 }
 
+// SubmitSigned submits a signed request and returns its verified entry: the
+// decision, or a pending entry. It is safe to repeat at any later time.
+func (c *Client) SubmitSigned(ctx context.Context, request *certificate.Request) (*Result, error) {
+	return c.runSubmission(ctx, request, time.Now())
+}
+
+// runSubmission counts the rounds of hedges from startedAt.
+func (c *Client) runSubmission(ctx context.Context, request *certificate.Request, startedAt time.Time) (*Result, error) {
+	if err := request.Validate(); err != nil {
+		return nil, err
+	}
+	call := &call{principal: request.Principal, startedAt: startedAt, wakeup: wait.NewSignal(), request: request, encoded: request.Encode(), tag: c.lastTag.Add(1)}
+	defer c.finishCall(call)
+	if !request.Urgent {
+		if err := c.acquireSlot(ctx, call); err != nil {
+			return nil, &UnknownOutcomeError{request.ID, err, errBacklog}
+		}
+	}
+	value, err := takeFirst(c.runCall(ctx, call))
+	result, _ := value.(*Result)
+	return result, err
+}
+
 // Submit is Sign and then SubmitSigned. A new ID takes the council's time if
 // the local clock is wrong.
 func (c *Client) Submit(ctx context.Context, signer Signer, request certificate.Request) (*Result, error) {
@@ -38,7 +62,7 @@ func (c *Client) Submit(ctx context.Context, signer Signer, request certificate.
 		return submit()
 	}
 	// The first connection is set up while the key signs.
-	if !c.clock.isObserved.Load() {
+	if !isClosed(c.clock.confirmed) {
 		c.mutex.Lock()
 		c.maintainPool(time.Now())
 		c.mutex.Unlock()
@@ -48,6 +72,7 @@ func (c *Client) Submit(ctx context.Context, signer Signer, request certificate.
 	if err != nil {
 		return nil, err
 	}
+	startedAt := time.Now()
 	if err := c.CheckClock(ctx); err != nil {
 		if unknown, ok := errors.AsType[*UnknownOutcomeError](err); ok {
 			unknown.ID = signed.ID
@@ -59,7 +84,7 @@ func (c *Client) Submit(ctx context.Context, signer Signer, request certificate.
 		if time.Duration(c.clock.offset.Load()-offset).Abs() > clockTolerance {
 			return submit()
 		}
-		return c.SubmitSigned(ctx, signed)
+		return c.runSubmission(ctx, signed, startedAt)
 	})
 }
 

@@ -1,63 +1,72 @@
 package client
 
 import (
-	"container/list"
 	"context"
-	"sync"
+	"math"
+	"time"
 )
 
-// maxActiveCallCount bounds the calls that are at members or on their way. It
-// carries 30,000 requests/s at a latency of 60 ms.
+// maxActiveCallCount bounds the submissions that are at members or on their way.
+// It carries 30,000 requests/s at a latency of 60 ms.
 const maxActiveCallCount = 2048
 
-// window admits calls. Without it, an overloaded client would copy its whole
-// backlog to another member at each failover. The newest call goes first, so
-// that latency is normal as soon as an overload ends, whatever the backlog.
+// window admits submissions. Without it, an overloaded client would copy its
+// whole backlog to another member at each failover.
 type window struct {
-	mutex       sync.Mutex
 	activeCount int
-	// waiting holds a channel for each call, which is closed to admit it.
-	waiting list.List
+	// activeCounts is indexed by principal, and has no zeros.
+	activeCounts map[string]int
+	waiting      fairQueue
 }
 
-// acquire waits for a slot.
-func (w *window) acquire(ctx context.Context) error {
-	w.mutex.Lock()
-	if w.activeCount < maxActiveCallCount {
-		w.activeCount++
-		w.mutex.Unlock()
+// hasRoom lets a principal below its equal share into a second window, so that
+// it does not wait for the calls of one that filled the first.
+func (w *window) hasRoom(principal string) bool {
+	return w.activeCount < maxActiveCallCount ||
+		w.activeCount < 2*maxActiveCallCount && w.activeCounts[principal] < maxActiveCallCount/(len(w.activeCounts)+1)
+}
+
+func (w *window) admit(call *call) {
+	call.hasSlot = true
+	w.activeCount++
+	w.activeCounts[call.principal]++
+}
+
+// release frees the call's slot, if it has one.
+func (w *window) release(call *call) {
+	if !call.hasSlot {
+		return
+	}
+	call.hasSlot = false
+	w.activeCount--
+	if w.activeCounts[call.principal]--; w.activeCounts[call.principal] == 0 {
+		delete(w.activeCounts, call.principal)
+	}
+	if w.activeCount >= maxActiveCallCount {
+		return
+	}
+	if next := w.waiting.pop(math.MaxInt); next != nil {
+		w.admit(next)
+		next.startedAt = time.Now()
+		next.wakeup.Notify()
+	}
+}
+
+// acquireSlot waits until the window admits call. After an error the call may still hold a slot.
+func (c *Client) acquireSlot(ctx context.Context, call *call) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.window.hasRoom(call.principal) {
+		c.window.admit(call)
 		return nil
 	}
-	admitted := make(chan struct{})
-	element := w.waiting.PushFront(admitted)
-	w.mutex.Unlock()
+	c.window.waiting.push(call)
+	c.mutex.Unlock()
 	select {
-	case <-admitted:
-		return nil
+	case <-call.wakeup:
 	case <-ctx.Done():
 	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	select {
-	case <-admitted:
-		w.releaseLocked()
-	default:
-		w.waiting.Remove(element)
-	}
+	c.mutex.Lock()
+	c.window.waiting.remove(call)
 	return context.Cause(ctx)
-}
-
-func (w *window) release() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.releaseLocked()
-}
-
-func (w *window) releaseLocked() {
-	if newest := w.waiting.Front(); newest != nil {
-		admitted, _ := w.waiting.Remove(newest).(chan struct{})
-		close(admitted)
-	} else {
-		w.activeCount--
-	}
 }

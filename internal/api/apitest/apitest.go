@@ -56,11 +56,13 @@ type Council struct {
 	// ConnectionCount counts the connections that clients have opened.
 	ConnectionCount atomic.Int64
 
-	t      testing.TB
-	ctx    context.Context
-	group  sync.WaitGroup
-	store  *logstore.Store
-	latest atomic.Pointer[certificate.Council]
+	t     testing.TB
+	ctx   context.Context
+	group sync.WaitGroup
+	store *logstore.Store
+	// firstHeader is the encoded certified header of the first block.
+	firstHeader []byte
+	latest      atomic.Pointer[certificate.Council]
 
 	mutex   sync.Mutex
 	chain   *chaintest.Chain
@@ -108,6 +110,7 @@ func Start(t testing.TB, memberCount int) *Council {
 		c.startMember(member)
 	}
 	c.commitBlock()
+	c.firstHeader = new(c.certifyTip()).Encode()
 	c.group.Go(func() {
 		for ctx.Err() == nil {
 			time.Sleep(blockInterval)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
@@ -16,6 +17,8 @@ import (
 	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
+	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
 )
 
 // Fault describes how a member misbehaves. The zero value is an honest member.
@@ -29,6 +32,10 @@ type Fault struct {
 	DropsRequests bool
 	// CensoredPrincipal is DropsRequests for one principal.
 	CensoredPrincipal string
+	// ShedPrincipal is refused for overload.
+	ShedPrincipal string
+	// ReplaysOldHeader opens each stream with the council's first header, and then stays silent.
+	ReplaysOldHeader bool
 	// ForwardInterval holds submissions until the next multiple of it.
 	ForwardInterval time.Duration
 	// Capacity, unless nil, sheds the submissions above its rate.
@@ -83,7 +90,7 @@ func (m *Member) Submit(inputs []*state.Input) {
 func (m *Member) forwardInputs(inputs []*state.Input, fault Fault) {
 	for _, input := range inputs {
 		err := fault.Refusal
-		if fault.Capacity != nil && !fault.Capacity.Allow() {
+		if fault.Capacity != nil && !fault.Capacity.Allow() || input.Principal() == fault.ShedPrincipal {
 			err = mempool.ErrOverloaded
 		}
 		if fault.WrongIndex != 0 {
@@ -114,8 +121,18 @@ func (m *Member) wrapHandler(next http.Handler) http.Handler {
 			handler.ServeHTTP(writer, request)
 			return
 		}
+		if m.getFault().ReplaysOldHeader {
+			connect.NewBidiStreamHandler(bulwarkv1connect.CouncilServiceSubmitStreamProcedure, m.replayOldHeader).ServeHTTP(writer, request)
+			return
+		}
 		next.ServeHTTP(&corruptingWriter{writer, m}, request)
 	})
+}
+
+func (m *Member) replayOldHeader(ctx context.Context, stream *connect.BidiStream[bulwarkv1.SubmitStreamRequest, bulwarkv1.SubmitStreamResponse]) error {
+	err := stream.Send(&bulwarkv1.SubmitStreamResponse{CertifiedHeader: m.council.firstHeader})
+	<-ctx.Done()
+	return err
 }
 
 type corruptingWriter struct {

@@ -43,12 +43,12 @@ func TestBusyClientFindsForwardingMemberInOneRound(t *testing.T) {
 }
 
 // No call waits long enough for its hedge to matter.
-func TestBusyClientLeavesPrimaryThatForwardsInBursts(t *testing.T) {
+func TestBusyClientLeavesMemberThatForwardsInBursts(t *testing.T) {
 	apitest.Run(t, 10, func(t *testing.T, council *apitest.Council) {
 		defer startOtherClient(t, council, 4, 2500*time.Millisecond)()
-		c, primary := warmUp(t, council)
+		c, preferred := warmUp(t, council)
 		offerLoad(t, c, 2500*time.Microsecond, 500*time.Millisecond)
-		primary.SetFault(apitest.Fault{ForwardInterval: 100 * time.Millisecond})
+		preferred.SetFault(apitest.Fault{ForwardInterval: 100 * time.Millisecond})
 		checkLatencies(t, "afterwards", offerLoad(t, c, 2500*time.Microsecond, 1500*time.Millisecond)[120:], remoteLatency)
 	})
 }
@@ -67,7 +67,7 @@ func TestBusyClientStaysWithMemberThatForwards(t *testing.T) {
 	})
 }
 
-func TestSlowCommitsKeepPrimary(t *testing.T) {
+func TestSlowCommitsKeepMember(t *testing.T) {
 	apitest.Run(t, 10, func(t *testing.T, council *apitest.Council) {
 		defer startOtherClient(t, council, 4, 2*time.Second)()
 		c, _ := warmUp(t, council)
@@ -81,7 +81,7 @@ func TestSlowCommitsKeepPrimary(t *testing.T) {
 	})
 }
 
-func TestRepeatedOldRequestKeepsPrimary(t *testing.T) {
+func TestRepeatedOldRequestKeepsMember(t *testing.T) {
 	apitest.Run(t, 10, func(t *testing.T, council *apitest.Council) {
 		defer startOtherClient(t, council, 4, 3*time.Second)()
 		c, _ := warmUp(t, council)
@@ -107,9 +107,9 @@ func TestRepeatedOldRequestKeepsPrimary(t *testing.T) {
 func TestClientLeavesSlowSuccessorDuringHoldDown(t *testing.T) {
 	apitest.Run(t, 10, func(t *testing.T, council *apitest.Council) {
 		defer startOtherClient(t, council, 4, 3*time.Second)()
-		c, primary := warmUp(t, council)
+		c, preferred := warmUp(t, council)
 		offerLoad(t, c, 5*time.Millisecond, time.Second)
-		primary.SetFault(memberFaults["drops requests"])
+		preferred.SetFault(memberFaults["drops requests"])
 		offerLoad(t, c, 5*time.Millisecond, time.Second)
 		successor := council.Members[requestApproval(t, c).Member]
 		for delay := 10 * time.Millisecond; delay < 100*time.Millisecond; delay += 10 * time.Millisecond {

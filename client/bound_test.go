@@ -1,0 +1,262 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/api/apitest"
+	"github.com/bulwark-council/bulwark/internal/mempool"
+)
+
+// The bounds on the time until an honest member has a request. It then answers within 50 ms.
+const (
+	warmBound  = 220 * time.Millisecond
+	coldBound  = 240 * time.Millisecond
+	answerTime = 51 * time.Millisecond
+)
+
+// adversary corrupts the first ten members that a client dials, except the
+// first at the farthest site. Only that one is honest in the client's pool.
+type adversary struct {
+	council *apitest.Council
+	mutex   sync.Mutex
+	fault   apitest.Fault
+	faulty  []*apitest.Member
+	honest  *apitest.Member
+}
+
+func (a *adversary) dial(ctx context.Context, description certificate.Member) (net.Conn, error) {
+	member := a.council.Members[description.ID]
+	a.mutex.Lock()
+	if a.honest == nil && member.Site == apitest.Sites[len(apitest.Sites)-1] {
+		a.honest = member
+	} else if member != a.honest && len(a.faulty) < 10 && !slices.Contains(a.faulty, member) {
+		a.faulty = append(a.faulty, member)
+		member.SetFault(a.fault)
+	}
+	a.mutex.Unlock()
+	return a.council.Dial(ctx, description)
+}
+
+func (a *adversary) setFault(fault apitest.Fault) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.fault = fault
+	for _, member := range a.faulty {
+		member.SetFault(fault)
+	}
+}
+
+func connectToAdversary(t *testing.T, council *apitest.Council, site string) (*client.Client, *adversary) {
+	a := &adversary{council: council}
+	c := client.New(council.Pinned, client.Options{Site: site, Dial: a.dial})
+	t.Cleanup(c.Close)
+	return c, a
+}
+
+func runWorstFaults(t *testing.T, test func(*testing.T, *apitest.Council, apitest.Fault)) {
+	faults := map[string]apitest.Fault{
+		"greets late and drops":   {DropsRequests: true, ResponseDelay: 48 * time.Millisecond},
+		"claims overload late":    {Refusal: mempool.ErrOverloaded, ResponseDelay: 48 * time.Millisecond},
+		"greets with old headers": {DropsRequests: true, ReplaysOldHeader: true},
+	}
+	for _, faults := range []map[string]apitest.Fault{memberFaults, faults} {
+		for name, fault := range faults {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) { test(t, council, fault) })
+			})
+		}
+	}
+}
+
+func TestColdRequestReachesHonestMemberInTime(t *testing.T) {
+	runWorstFaults(t, func(t *testing.T, council *apitest.Council, fault apitest.Fault) {
+		if fault.ReplaysOldHeader {
+			time.Sleep(61 * time.Second)
+		}
+		for _, site := range []string{"", apitest.HomeSite} {
+			setAllFaults(council, apitest.Fault{})
+			c, a := connectToAdversary(t, council, site)
+			a.setFault(fault)
+			checkLatencies(t, "site "+site, offerLoad(t, c, time.Millisecond, time.Millisecond), coldBound+answerTime)
+		}
+	})
+}
+
+// The faulty members are tried again as their penalties end, ever more rarely.
+func TestLightClientReachesHonestMemberInTime(t *testing.T) {
+	runWorstFaults(t, func(t *testing.T, council *apitest.Council, fault apitest.Fault) {
+		c, a := connectToAdversary(t, council, apitest.HomeSite)
+		offerLoad(t, c, 500*time.Millisecond, 2*time.Second)
+		a.setFault(fault)
+		checkLatencies(t, "attack", offerLoad(t, c, 500*time.Millisecond, 20*time.Second), warmBound+answerTime)
+	})
+}
+
+func TestBusyClientReachesHonestMemberInTime(t *testing.T) {
+	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
+		c, a := connectToAdversary(t, council, apitest.HomeSite)
+		offerLoad(t, c, 10*time.Millisecond, 3*time.Second)
+		a.setFault(memberFaults["drops requests"])
+		checkLatencies(t, "attack", offerLoad(t, c, 10*time.Millisecond, 2*time.Second), warmBound+answerTime)
+	})
+}
+
+func TestWithholdingMembersDelayFewCallsOfLightClient(t *testing.T) {
+	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
+		c := council.Connect(client.Options{Site: apitest.HomeSite})
+		setHomeFault(council, memberFaults["drops requests"])
+		offerLoad(t, c, time.Second, 45*time.Second)
+		offerLoad(t, c, time.Second, 45*time.Second)
+		checkSlowCount(t, offerLoad(t, c, time.Second, 50*time.Second), remoteLatency, 3)
+	})
+}
+
+// The stall empties the budget, and then the newest call is with a member that withholds it.
+func TestEmptyBudgetLeavesNoCallWithFaultyMember(t *testing.T) {
+	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
+		c, a := connectToAdversary(t, council, apitest.HomeSite)
+		offerLoad(t, c, 500*time.Millisecond, 2*time.Second)
+		a.setFault(memberFaults["drops requests"])
+		const stall = 2400 * time.Millisecond
+		council.IsHalted.Store(true)
+		time.AfterFunc(stall, func() { council.IsHalted.Store(false) })
+		checkLatencies(t, "stall", offerLoad(t, c, 500*time.Millisecond, 2500*time.Millisecond), stall+time.Second)
+	})
+}
+
+func TestLostSiteCausesNoHandshake(t *testing.T) {
+	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
+		c, _ := warmUp(t, council)
+		connectionsBefore, submissionsBefore := council.ConnectionCount.Load(), council.CountSubmissions()
+		setHomeFault(council, apitest.Fault{IsFrozen: true})
+		latencies := offerLoad(t, c, 500*time.Millisecond, 10*time.Second)
+		checkLatencies(t, "lost site", latencies, 100*time.Millisecond+remoteLatency)
+		connections, hedges := council.ConnectionCount.Load()-connectionsBefore, council.CountSubmissions()-submissionsBefore-len(latencies)
+		if connections > 0 || hedges > 6 {
+			t.Errorf("%d connections and %d hedges, expected none and at most 2 for each of 3 members", connections, hedges)
+		}
+	})
+}
+
+// writeCountingConn counts the connections on which the client has started TLS.
+type writeCountingConn struct {
+	net.Conn
+	once  sync.Once
+	count *atomic.Int32
+}
+
+func (c *writeCountingConn) Write(data []byte) (int, error) {
+	c.once.Do(func() { c.count.Add(1) })
+	return c.Conn.Write(data)
+}
+
+func TestOneRequestMakesOneHandshakeAtNearestSite(t *testing.T) {
+	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
+		signed := requestApproval(t, council.Connect(client.Options{})).Entry.Request
+		for _, site := range []string{"", apitest.HomeSite} {
+			for name, runCall := range map[string]func(*client.Client) (*client.Result, error){
+				"Submit": func(c *client.Client) (*client.Result, error) {
+					return c.Submit(t.Context(), engineer, apitest.NewOpening(20))
+				},
+				"SubmitSigned": func(c *client.Client) (*client.Result, error) { return c.SubmitSigned(t.Context(), signed) },
+				"Get": func(c *client.Client) (*client.Result, error) {
+					return c.Get(t.Context(), engineer, signed.Principal, signed.ID)
+				},
+			} {
+				var count atomic.Int32
+				c := client.New(council.Pinned, client.Options{Site: site, Dial: func(ctx context.Context, member certificate.Member) (net.Conn, error) {
+					conn, err := council.Dial(ctx, member)
+					return &writeCountingConn{Conn: conn, count: &count}, err
+				}})
+				startedAt := time.Now()
+				requireResult(t, certificate.OutcomeApproved)(runCall(c))
+				if elapsed := time.Since(startedAt); count.Load() != 1 || elapsed > homeLatency {
+					t.Errorf("%s with site %q: %d handshakes in %s, expected 1 in %s", name, site, count.Load(), elapsed, homeLatency)
+				}
+				c.Close()
+			}
+		}
+	})
+}
+
+func TestClientLeavesPoolThatItCannotReach(t *testing.T) {
+	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
+		for _, member := range council.Members[1:] {
+			member.Stop()
+		}
+		for range 5 {
+			if member := requestApproval(t, council.Connect(client.Options{})).Member; member != 0 {
+				t.Errorf("member %d answered, expected 0", member)
+			}
+		}
+	})
+}
+
+func TestHedgesStopOnSlowNetwork(t *testing.T) {
+	apitest.Run(t, 10, func(t *testing.T, council *apitest.Council) {
+		setAllFaults(council, apitest.Fault{ResponseDelay: 130 * time.Millisecond})
+		c := council.Connect(client.Options{})
+		offerLoad(t, c, 500*time.Millisecond, 10*time.Second)
+		before := council.CountSubmissions()
+		latencies := offerLoad(t, c, 500*time.Millisecond, 10*time.Second)
+		if count := council.CountSubmissions() - before; count > len(latencies)*11/10 {
+			t.Errorf("%d requests caused %d submissions, expected at most a tenth more", len(latencies), count)
+		}
+	})
+}
+
+func TestFloodDelaysNoOtherPrincipal(t *testing.T) {
+	for name, fault := range map[string]apitest.Fault{
+		"withheld": {CensoredPrincipal: reviewer.Principal()},
+		"shed":     {ShedPrincipal: reviewer.Principal()},
+	} {
+		t.Run(name, func(t *testing.T) {
+			apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+				c, preferred := warmUp(t, council)
+				setAllFaults(council, fault)
+				ctx, cancel := context.WithCancel(t.Context())
+				var flood sync.WaitGroup
+				defer flood.Wait()
+				defer cancel()
+				for range 3000 {
+					flood.Go(func() { _, _ = c.Submit(ctx, reviewer, apitest.NewOpening(20)) })
+				}
+				time.Sleep(500 * time.Millisecond)
+				checkLatencies(t, "flood", offerLoad(t, c, 20*time.Millisecond, time.Second), remoteLatency)
+				// The flood's retries do not take the hedges of others either.
+				fault.DropsRequests = true
+				preferred.SetFault(fault)
+				checkLatencies(t, "failover", offerLoad(t, c, 20*time.Millisecond, time.Second), failoverLimit)
+			})
+		})
+	}
+}
+
+// An overload penalizes first the four nearer sites, and then the fifth.
+func TestPenaltiesEndWhenWholePoolHasOne(t *testing.T) {
+	apitest.Run(t, 10, func(t *testing.T, council *apitest.Council) {
+		c, preferred := warmUp(t, council)
+		setAllFaults(council, apitest.Fault{Refusal: mempool.ErrOverloaded})
+		for _, member := range council.Members {
+			if member.Site == apitest.Sites[len(apitest.Sites)-1] {
+				member.SetFault(apitest.Fault{})
+			}
+		}
+		requestApproval(t, c)
+		setAllFaults(council, apitest.Fault{Refusal: mempool.ErrOverloaded})
+		preferred.SetFault(apitest.Fault{})
+		time.Sleep(time.Second)
+		requestApproval(t, c)
+		setAllFaults(council, apitest.Fault{})
+		checkLatencies(t, "afterwards", offerLoad(t, c, time.Second, time.Second), homeLatency)
+	})
+}
