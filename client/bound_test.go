@@ -260,3 +260,47 @@ func TestPenaltiesEndWhenWholePoolHasOne(t *testing.T) {
 		checkLatencies(t, "afterwards", offerLoad(t, c, time.Second, time.Second), homeLatency)
 	})
 }
+
+func TestStallOfCouncilLowersNoScore(t *testing.T) {
+	apitest.Run(t, 10, func(t *testing.T, council *apitest.Council) {
+		c, _ := warmUp(t, council)
+		council.IsHalted.Store(true)
+		time.AfterFunc(2*time.Second, func() { council.IsHalted.Store(false) })
+		requestApproval(t, c)
+		time.Sleep(time.Second)
+		checkLatencies(t, "afterwards", offerLoad(t, c, time.Second, time.Second), homeLatency)
+	})
+}
+
+func TestFastMemberIsHedgedEarly(t *testing.T) {
+	apitest.Run(t, 10, func(t *testing.T, council *apitest.Council) {
+		c, preferred := warmUp(t, council)
+		preferred.SetFault(memberFaults["drops requests"])
+		checkLatencies(t, "failover", offerLoad(t, c, time.Second, time.Second), 125*time.Millisecond)
+	})
+}
+
+func TestReadOutlastsOutageOfEveryMember(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		setAllFaults(council, apitest.Fault{IsSyncing: true})
+		time.AfterFunc(3*time.Second, func() { setAllFaults(council, apitest.Fault{}) })
+		if _, err := council.Connect(client.Options{}).GetIdentity(apitest.NewContext(t), engineer); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestStoppedMemberIsDialedWithBackoff(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		council.Members[0].Stop()
+		var dialCount atomic.Int32
+		c := client.New(council.Pinned, client.Options{Dial: func(ctx context.Context, member certificate.Member) (net.Conn, error) {
+			dialCount.Add(1)
+			return council.Dial(ctx, member)
+		}})
+		defer c.Close()
+		if offerLoad(t, c, 10*time.Millisecond, 2*time.Second); dialCount.Load() > 12 {
+			t.Errorf("%d dials in 2 s, expected at most 12", dialCount.Load())
+		}
+	})
+}

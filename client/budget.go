@@ -100,7 +100,7 @@ func (c *Client) sendHedges(now time.Time) {
 		}
 		b.tokens--
 		if call.dueHedgeCount--; call.dueHedgeCount > 0 {
-			b.waiting.push(call)
+			b.waiting.push(call, true)
 		}
 	}
 }
@@ -108,6 +108,6 @@ func (c *Client) sendHedges(now time.Time) {
 // requestHedges makes at least count hedges of call due.
 func (c *Client) requestHedges(call *call, count int) {
 	if call.dueHedgeCount = max(call.dueHedgeCount, count); count > 0 {
-		c.budget.waiting.push(call)
+		c.budget.waiting.push(call, call.wasShed) // as in the window
 	}
 }

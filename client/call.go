@@ -163,7 +163,7 @@ func (c *Client) startCall(ctx context.Context, call *call) time.Duration {
 	}
 	now := time.Now()
 	c.budget.recordCall(call.principal, now)
-	call.roundAt = call.startedAt.Add(c.getRoundInterval(call))
+	call.roundAt = call.startedAt.Add(c.getFirstRoundInterval(call, c.router.preferred, now))
 	return c.advanceCall(call, false, now)
 }
 
@@ -227,7 +227,7 @@ func (c *Client) startRound(call *call, neededCount int, now time.Time) {
 		}
 	}
 	if call.round < roundStalled {
-		call.roundAt = call.roundAt.Add(interval)
+		call.roundAt = call.startedAt.Add(time.Duration(call.round+1) * interval)
 		count += call.dueHedgeCount
 	} else {
 		call.roundAt = now.Add(max(interval, computeBackoff(interval, call.round-roundWholePool)))

@@ -2,22 +2,21 @@ package client
 
 import "container/list"
 
-// fairQueue serves principals round-robin, and each principal's newest call
-// first, so that latency is normal as soon as an overload ends, whatever the backlog.
+// fairQueue serves principals round-robin, and each principal's calls in its order.
 type fairQueue struct {
 	// order holds a *backlog for each entry of backlogs.
 	order    list.List
 	backlogs map[string]*list.Element
 }
 
-// backlog is the calls of one principal, newest first.
+// backlog is the calls of one principal.
 type backlog struct {
 	principal string
 	calls     list.List
 }
 
-// push adds call, unless it is in a queue.
-func (q *fairQueue) push(call *call) {
+// push adds call before or after its principal's others, unless it is in a queue.
+func (q *fairQueue) push(call *call, isFirst bool) {
 	if call.queueElement != nil {
 		return
 	}
@@ -28,7 +27,9 @@ func (q *fairQueue) push(call *call) {
 		q.backlogs[call.principal] = q.order.PushBack(&backlog{principal: call.principal})
 	}
 	b, _ := q.backlogs[call.principal].Value.(*backlog)
-	call.queueElement = b.calls.PushFront(call)
+	if call.queueElement = b.calls.PushBack(call); isFirst {
+		b.calls.MoveToFront(call.queueElement)
+	}
 }
 
 // remove takes call out of q, if it is in a queue.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -23,7 +24,8 @@ const (
 // router keeps one score for each member: the expected wait for its answer.
 // New calls go to the preferred member, so that they share headers and QCs.
 type router struct {
-	preferred *endpoint
+	preferred    *endpoint
+	suspectSites []string
 	// baseline is the lowest recent average latency of any member, less the round trip to it.
 	baseline   time.Duration
 	baselineAt time.Time
@@ -48,19 +50,46 @@ func scaleDuration(duration time.Duration, factor float64) time.Duration {
 	return time.Duration(float64(duration) * factor)
 }
 
-// computeScore returns the member's latency, plus what remains of its penalty.
-// A member without a recent measurement is assumed to take the baseline and its round trip.
-func (c *Client) computeScore(e *endpoint, now time.Time) time.Duration {
-	score := e.latency
+// estimateLatency assumes the baseline and the round trip for a member without a recent measurement.
+func (c *Client) estimateLatency(e *endpoint, now time.Time) time.Duration {
 	if now.Sub(e.measuredAt) > scoreMemory {
-		score = c.router.baseline + c.getRoundTrip(e.member.Site)
+		return c.router.baseline + c.getRoundTrip(e.member.Site)
 	}
+	return e.latency
+}
+
+// isSuspect reports whether the member has a penalty, or is late with every answer.
+func (c *Client) isSuspect(e *endpoint, now time.Time) bool {
+	return now.Before(e.getPenaltyEnd()) || e.getSilence(now) > c.estimateLatency(e, now)+switchMargin
+}
+
+// computeScore returns the member's latency, plus what remains of its penalty. It adds
+// minHedgeDelay for a handshake, and for a suspect at the site, which often fails as a whole.
+func (c *Client) computeScore(e *endpoint, now time.Time) time.Duration {
+	score := max(c.estimateLatency(e, now), e.getSilence(now)) + max(e.getPenaltyEnd().Sub(now), 0)
 	if !e.isReady() {
 		score += minHedgeDelay
-	} else if since := e.stream.unansweredSince; !since.IsZero() {
-		score = max(score, now.Sub(since))
 	}
-	return score + max(e.getPenaltyEnd().Sub(now), 0)
+	if slices.Contains(c.router.suspectSites, e.member.Site) {
+		score += minHedgeDelay
+	}
+	return score
+}
+
+func (e *endpoint) getSilence(now time.Time) time.Duration {
+	if !e.isReady() || e.stream.unansweredSince.IsZero() {
+		return 0
+	}
+	return now.Sub(e.stream.unansweredSince)
+}
+
+// getFirstRoundInterval shortens the first round of a submission to a member that is usually fast.
+func (c *Client) getFirstRoundInterval(call *call, e *endpoint, now time.Time) time.Duration {
+	interval := c.getRoundInterval(call)
+	if !call.isSubmission() || e == nil {
+		return interval
+	}
+	return min(max(scaleDuration(c.estimateLatency(e, now), 1+latencyTolerance), scaleDuration(interval, 1-latencyTolerance)), interval)
 }
 
 // getHedgeDelay exceeds minHedgeDelay only if every member of the pool has been
@@ -75,9 +104,14 @@ func (c *Client) getHedgeDelay() time.Duration {
 	return max(minHedgeDelay, scaleDuration(lowest, 1+latencyTolerance))
 }
 
-// updatePreferred applies the switching rule. If the former member has been
-// silent for longer than the new one takes, or was penalized, its calls follow at once.
+// updatePreferred applies the switching rule. If the former member is suspect, its calls follow at once.
 func (c *Client) updatePreferred(now time.Time) {
+	c.router.suspectSites = c.router.suspectSites[:0]
+	for _, e := range c.endpoints {
+		if e.isPooled && c.isSuspect(e, now) {
+			c.router.suspectSites = append(c.router.suspectSites, e.member.Site)
+		}
+	}
 	former := c.router.preferred
 	best, bestScore := former, time.Duration(0)
 	if former != nil {
@@ -100,7 +134,7 @@ func (c *Client) updatePreferred(now time.Time) {
 		return
 	}
 	c.router.preferred = best
-	if best == former || former == nil || !former.isReady() || c.computeScore(former, now) <= max(former.latency, c.router.baseline)+switchMargin {
+	if best == former || former == nil || !former.isReady() || !c.isSuspect(former, now) {
 		return
 	}
 	for _, pending := range former.stream.pending {
@@ -136,7 +170,7 @@ func (c *Client) chooseEndpoint(call *call, now time.Time) (best *endpoint) {
 		case call.wasShed && call.startedAt.Sub(e.shedAt) < minHedgeDelay:
 			score += scoreMemory // it would shed this call too
 		case call.hasTriedSite(e.member.Site) && !call.needsAgreement():
-			score += minHedgeDelay // a site often fails as a whole
+			score += minHedgeDelay
 		}
 		if best == nil || cmp.Or(cmp.Compare(rank, bestRank), cmp.Compare(score, bestScore)) < 0 {
 			best, bestRank, bestScore = e, rank, score
@@ -152,8 +186,8 @@ func (c *Client) updateScores(call *call, now time.Time) {
 	if call.isSubmission() && (r.stalledCallCount > 0 || !call.startedAt.After(r.stallEndedAt)) {
 		return
 	}
-	limit := scaleDuration(c.getRoundInterval(call), 1+latencyTolerance)
 	for _, a := range call.attempts {
+		limit := scaleDuration(c.getFirstRoundInterval(call, a.endpoint, now), 1+latencyTolerance)
 		// A read that was answered was not withheld.
 		isLate := now.Sub(a.sentAt) > limit && (call.isSubmission() || !a.isFinished)
 		if isLate || a.wasReady && a.err != nil && !a.isExcused() {

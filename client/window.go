@@ -11,7 +11,8 @@ import (
 const maxActiveCallCount = 2048
 
 // window admits submissions. Without it, an overloaded client would copy its
-// whole backlog to another member at each failover.
+// whole backlog to another member at each failover. The newest call goes first, so
+// that latency is normal as soon as an overload ends, whatever the backlog.
 type window struct {
 	activeCount int
 	// activeCounts is indexed by principal, and has no zeros.
@@ -60,7 +61,7 @@ func (c *Client) acquireSlot(ctx context.Context, call *call) error {
 		c.window.admit(call)
 		return nil
 	}
-	c.window.waiting.push(call)
+	c.window.waiting.push(call, true)
 	c.mutex.Unlock()
 	select {
 	case <-call.wakeup:

@@ -1,0 +1,95 @@
+package client
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+var testTime = time.Unix(1e9, 0)
+
+// newPooledClient returns a client with a ready, unmeasured member at each of sites.
+// The round trip is 1 ms to the site "a", 2 ms to "b", and so on.
+func newPooledClient(sites ...string) *Client {
+	c := &Client{pool: pool{roundTrips: map[string]time.Duration{}}, router: router{baseline: 50 * time.Millisecond, baselineAt: testTime}}
+	for _, site := range sites {
+		c.endpoints = append(c.endpoints, &endpoint{member: certificate.Member{Site: site}, isPooled: true, stream: &stream{isReady: true}})
+		c.pool.roundTrips[site] = time.Duration(site[0]-'a'+1) * time.Millisecond
+	}
+	return c
+}
+
+func TestSwitchingRule(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		prepare       func(c *Client, e []*endpoint)
+		expectedIndex int
+	}{
+		"nearest":                   {func(*Client, []*endpoint) {}, 0},
+		"within the margin":         {func(c *Client, e []*endpoint) { c.router.preferred = e[2] }, 2},
+		"connecting":                {func(_ *Client, e []*endpoint) { e[0].stream.isReady = false }, 1},
+		"site with a penalty":       {func(_ *Client, e []*endpoint) { e[0].penalize(testTime) }, 2},
+		"site with a silent member": {func(_ *Client, e []*endpoint) { e[0].stream.unansweredSince = testTime.Add(-70 * time.Millisecond) }, 2},
+		"penalties for all": {func(_ *Client, e []*endpoint) {
+			for i := range e {
+				e[i].penalize(testTime.Add(-time.Duration(i) * time.Second))
+			}
+		}, 0},
+		"council slower for 40 s": {func(c *Client, e []*endpoint) {
+			c.router.preferred, c.router.baselineAt = e[0], testTime.Add(-40*time.Second)
+			for second := -39; second <= 0; second++ {
+				c.recordLatency(e[0], 80*time.Millisecond, testTime.Add(time.Duration(second)*time.Second))
+			}
+		}, 0},
+	} {
+		c := newPooledClient("a", "a", "b")
+		testCase.prepare(c, c.endpoints)
+		if c.updatePreferred(testTime); c.router.preferred != c.endpoints[testCase.expectedIndex] {
+			t.Errorf("%s: member %d is not preferred", name, testCase.expectedIndex)
+		}
+	}
+}
+
+func TestHedgeAvoidsTriedSiteAndSheddingMember(t *testing.T) {
+	c := newPooledClient("a", "a", "b", "c")
+	call := &call{request: new(certificate.Request), startedAt: testTime, attempts: []*attempt{{endpoint: c.endpoints[0], sentAt: testTime}}}
+	if c.chooseEndpoint(call, testTime) != c.endpoints[2] {
+		t.Error("the hedge does not go to the next site")
+	}
+	call.wasShed, c.endpoints[2].shedAt = true, testTime
+	if c.chooseEndpoint(call, testTime) != c.endpoints[3] {
+		t.Error("the retry does not avoid the member that has just shed a call")
+	}
+}
+
+func TestPenaltyDoublesUntilMemberBehaves(t *testing.T) {
+	var h history
+	for _, step := range []struct{ pause, expected time.Duration }{{0, 10}, {1, 20}, {1, 40}, {1, 80}, {1, 160}, {1, 300}, {299, 300}, {301, 10}} {
+		if h.penalize(h.getPenaltyEnd().Add(step.pause * time.Second)); h.penalty != step.expected*time.Second {
+			t.Errorf("the penalty is %s after a pause of %d s, expected %d s", h.penalty, step.pause, step.expected)
+		}
+	}
+}
+
+func TestSlowCouncilLeavesTenthOfCallsForHedges(t *testing.T) {
+	b := budget{isSlow: true, updatedAt: testTime}
+	for range 100 {
+		b.recordCall("a", testTime)
+	}
+	if math.Round(b.tokens) != 10 {
+		t.Errorf("100 calls earned %v tokens, expected 10", b.tokens)
+	}
+}
+
+func TestQueueAlternatesPrincipals(t *testing.T) {
+	var q fairQueue
+	for tag, principal := range []string{"a", "a", "a", "b", "b"} {
+		q.push(&call{principal: principal, tag: uint64(tag)}, true)
+	}
+	for _, expected := range []uint64{2, 4, 1, 3, 0} {
+		if tag := q.pop(math.MaxInt).tag; tag != expected {
+			t.Errorf("got call %d, expected %d", tag, expected)
+		}
+	}
+}
