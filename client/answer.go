@@ -72,7 +72,11 @@ func (c *Client) recordAnswer(call *call, answer answer) (values []any, err erro
 	if err != nil {
 		return nil, err
 	}
-	c.budget.recordSuccess(call.lastSentAt, now, c.getRoundInterval(call))
+	sentAt := call.lastSentAt
+	if call.round >= roundStalled {
+		sentAt = a.sentAt // a hedge just before the end of a stall shows nothing
+	}
+	c.budget.recordSuccess(sentAt, now, c.getRoundInterval(call))
 	c.updateScores(call, now)
 	return values, nil
 }

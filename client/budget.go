@@ -61,7 +61,7 @@ func (b *budget) recordCall(principal string, now time.Time) {
 	b.lastPrincipal = principal
 }
 
-// recordSuccess takes a call whose last attempt was sent at sentAt. It is timely
+// recordSuccess takes a call that an attempt from sentAt completed. It is timely
 // if that took less than hedgeDelay, and no member shed a call meanwhile.
 func (b *budget) recordSuccess(sentAt, now time.Time, hedgeDelay time.Duration) {
 	if b.succeededAt = now; now.Sub(sentAt) < hedgeDelay && b.shedAt.Before(sentAt) {

@@ -195,7 +195,11 @@ func (c *Client) updateScores(call *call, now time.Time) {
 		}
 	}
 	if first := call.attempts[0]; call.isSubmission() && first.wasReady {
-		c.recordLatency(first.endpoint, now.Sub(first.sentAt), now)
+		latency := now.Sub(first.sentAt)
+		if !first.isFinished { // another member has overtaken it, so latency is only a lower bound
+			first.endpoint.latency = max(first.endpoint.latency, latency)
+		}
+		c.recordLatency(first.endpoint, latency, now)
 	}
 }
 
