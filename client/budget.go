@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// baseBurst gets calls past ten faulty members, three of which each call exposes: 10 + 10 + 4.
-	baseBurst = 24
+	// baseBurst takes two calls to the whole pool. Each exposes three faulty members, and they earn what a third needs.
+	baseBurst = 20
 	// Tokens beyond baseBurst decay with the time constant burstMemory, so the burst is in
 	// proportion to the client's rate: a thousand light clients may each be spending theirs.
 	burstMemory = time.Second
@@ -64,6 +64,10 @@ func (b *budget) recordCall(principal string, now time.Time) {
 // recordSuccess takes a call that an attempt from sentAt completed. It is timely
 // if that took less than hedgeDelay, and no member shed a call meanwhile.
 func (b *budget) recordSuccess(sentAt, now time.Time, hedgeDelay time.Duration) {
+	if now.Sub(b.succeededAt) > maxRetryDelay {
+		// The other calls of a stall are about to succeed without an exemption.
+		b.exemptedAt = now.Add(hedgeDelay - maxRetryDelay)
+	}
 	if b.succeededAt = now; now.Sub(sentAt) < hedgeDelay && b.shedAt.Before(sentAt) {
 		b.isSlow = b.isSlow && now.Sub(b.shedAt) < maxRetryDelay
 		b.refill(now, refillPerTimelyCall)
