@@ -147,47 +147,6 @@ func TestLostSiteCausesNoHandshake(t *testing.T) {
 	})
 }
 
-// writeCountingConn counts the connections on which the client has started TLS.
-type writeCountingConn struct {
-	net.Conn
-	once  sync.Once
-	count *atomic.Int32
-}
-
-func (c *writeCountingConn) Write(data []byte) (int, error) {
-	c.once.Do(func() { c.count.Add(1) })
-	return c.Conn.Write(data)
-}
-
-func TestOneRequestMakesOneHandshakeAtNearestSite(t *testing.T) {
-	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
-		signed := requestApproval(t, council.Connect(client.Options{})).Entry.Request
-		for _, site := range []string{"", apitest.HomeSite} {
-			for name, runCall := range map[string]func(*client.Client) (*client.Result, error){
-				"Submit": func(c *client.Client) (*client.Result, error) {
-					return c.Submit(t.Context(), engineer, apitest.NewOpening(20))
-				},
-				"SubmitSigned": func(c *client.Client) (*client.Result, error) { return c.SubmitSigned(t.Context(), signed) },
-				"Get": func(c *client.Client) (*client.Result, error) {
-					return c.Get(t.Context(), engineer, signed.Principal, signed.ID)
-				},
-			} {
-				var count atomic.Int32
-				c := client.New(council.Pinned, client.Options{Site: site, Dial: func(ctx context.Context, member certificate.Member) (net.Conn, error) {
-					conn, err := council.Dial(ctx, member)
-					return &writeCountingConn{Conn: conn, count: &count}, err
-				}})
-				startedAt := time.Now()
-				requireResult(t, certificate.OutcomeApproved)(runCall(c))
-				if elapsed := time.Since(startedAt); count.Load() != 1 || elapsed > homeLatency {
-					t.Errorf("%s with site %q: %d handshakes in %s, expected 1 in %s", name, site, count.Load(), elapsed, homeLatency)
-				}
-				c.Close()
-			}
-		}
-	})
-}
-
 func TestClientLeavesPoolThatItCannotReach(t *testing.T) {
 	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
 		for _, member := range council.Members[1:] {

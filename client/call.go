@@ -35,6 +35,8 @@ type call struct {
 	startedAt time.Time
 	// wakeup signals that answers is not empty, or that the window has admitted the call.
 	wakeup wait.Signal
+	// streamChanged is nil unless the call waits for a member that it can ask.
+	streamChanged <-chan struct{}
 
 	// A submission has request, encoded and tag. A read has startRead, which must not block.
 	request   *certificate.Request
@@ -127,7 +129,7 @@ func (c *Client) runCall(ctx context.Context, call *call) ([]any, error) {
 	if ctx.Err() != nil {
 		return nil, c.newUnknownOutcome(call, context.Cause(ctx))
 	}
-	timer := time.NewTimer(c.startCall(ctx, call))
+	timer := time.NewTimer(c.startCall(call))
 	defer timer.Stop()
 	for {
 		isTimeout := false
@@ -136,6 +138,7 @@ func (c *Client) runCall(ctx context.Context, call *call) ([]any, error) {
 			if values, err := c.handleAnswers(call); values != nil || err != nil {
 				return values, err
 			}
+		case <-call.streamChanged:
 		case <-timer.C:
 			isTimeout = true
 		case <-ctx.Done():
@@ -150,17 +153,9 @@ func (c *Client) runCall(ctx context.Context, call *call) ([]any, error) {
 }
 
 // startCall sends the first attempts, and returns the time until the next round.
-func (c *Client) startCall(ctx context.Context, call *call) time.Duration {
+func (c *Client) startCall(call *call) time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !isClosed(c.pool.connected) && !call.needsAgreement() {
-		// The first connection shows which site is nearest.
-		c.maintainPool(time.Now())
-		warmAt := c.pool.startedAt.Add(minHedgeDelay)
-		c.mutex.Unlock()
-		c.waitWhileCold(ctx, c.pool.connected, warmAt)
-		c.mutex.Lock()
-	}
 	now := time.Now()
 	c.budget.recordCall(call.principal, now)
 	call.roundAt = call.startedAt.Add(c.getFirstRoundInterval(call, c.router.preferred, now))
@@ -185,7 +180,7 @@ func (c *Client) advanceCall(call *call, isTimeout bool, now time.Time) time.Dur
 	}
 	c.maintainPool(now)
 	c.updatePreferred(now)
-	if isTimeout && c.chooseEndpoint(call, now) == nil {
+	if isTimeout && now.Sub(c.pool.startedAt) >= minHedgeDelay && c.chooseEndpoint(call, now) == nil {
 		// Every member has been asked without a result, so start over.
 		call.attempts = slices.DeleteFunc(call.attempts, func(a *attempt) bool { return a.isFinished })
 		call.agreedCount = 0
@@ -204,9 +199,11 @@ func (c *Client) advanceCall(call *call, isTimeout bool, now time.Time) time.Dur
 		c.requestHedges(call, missingCount)
 	}
 	c.sendHedges(now)
-	if missingCount > 0 && call.countRunning() < neededCount {
-		// No member can be asked now.
-		return min(call.roundAt.Sub(now), addJitter(min(max(now.Sub(call.startedAt), minHedgeDelay), maxRetryDelay)))
+	if call.streamChanged = nil; missingCount > 0 && !call.wasShed {
+		call.streamChanged = c.streamChanged
+	}
+	if call.countRunning() < neededCount {
+		return min(call.roundAt.Sub(now), computeBackoff(max(now.Sub(call.startedAt), minHedgeDelay), 0))
 	}
 	return call.roundAt.Sub(now)
 }

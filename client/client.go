@@ -86,7 +86,7 @@ type Client struct {
 	mutex      sync.Mutex
 	membership *certificate.Membership
 	endpoints  []*endpoint
-	// streamChanged is closed and replaced when a stream becomes ready or fails.
+	// streamChanged is closed and replaced when a stream connects, becomes ready or fails.
 	streamChanged chan struct{}
 	pool          pool
 	router        router
@@ -110,7 +110,7 @@ func New(council *certificate.Council, options Options) *Client {
 		pinnedSequence: len(council.Transitions()),
 		clock:          councilClock{readLocal: options.Clock, confirmed: make(chan struct{}), synchronizing: make(chan struct{}, 1)},
 		streamChanged:  make(chan struct{}),
-		pool:           pool{connected: make(chan struct{}), warmed: make(chan struct{}), roundTrips: map[string]time.Duration{}},
+		pool:           pool{warmed: make(chan struct{}), roundTrips: map[string]time.Duration{}},
 		router:         router{baseline: minHedgeDelay},
 		window:         window{activeCounts: map[string]int{}},
 	}

@@ -141,10 +141,8 @@ func (c *Client) countRequiredAgreement() int {
 	return max(1, min(c.membership.FaultLimit()+1, len(c.endpoints)))
 }
 
-// computeBackoff returns base * 2^count, at most maxRetryDelay, with jitter.
+// computeBackoff returns base * 2^count, at most maxRetryDelay, with up to half of it removed at random.
 func computeBackoff(base time.Duration, count int) time.Duration {
-	return addJitter(min(base<<min(count, 16), maxRetryDelay))
+	delay := min(base<<min(count, 16), maxRetryDelay)
+	return delay - rand.N(delay/2)
 }
-
-// addJitter removes up to half of delay at random.
-func addJitter(delay time.Duration) time.Duration { return delay - rand.N(delay/2) }

@@ -18,8 +18,8 @@ import (
 type pool struct {
 	size      int
 	startedAt time.Time
-	// connected is closed by the first TCP connection, and warmed when the client becomes warm.
-	connected, warmed chan struct{}
+	// warmed is closed when the client becomes warm.
+	warmed chan struct{}
 	// roundTrips holds the shortest TCP handshake with each site.
 	roundTrips map[string]time.Duration
 	lastError  error
@@ -103,28 +103,25 @@ func (c *Client) maintainPool(now time.Time) {
 func (c *Client) recordConnection(ctx context.Context, site string, roundTrip time.Duration) {
 	c.mutex.Lock()
 	p := &c.pool
+	isFirst := len(p.roundTrips) == 0
 	p.roundTrips[site] = max(min(roundTrip, cmp.Or(p.roundTrips[site], roundTrip)), 1)
-	isFirst, warmAt := !isClosed(p.connected), p.startedAt.Add(minHedgeDelay)
-	if isFirst {
-		close(p.connected)
-	}
+	warmAt := p.startedAt.Add(minHedgeDelay)
+	c.announceStream()
 	c.mutex.Unlock()
-	if !isFirst {
-		c.waitWhileCold(ctx, nil, warmAt)
-	}
-}
-
-// waitWhileCold returns when signal is closed, ctx ends or the client is due to be warm.
-func (c *Client) waitWhileCold(ctx context.Context, signal <-chan struct{}, warmAt time.Time) {
-	if isClosed(c.pool.warmed) {
+	if isFirst {
 		return
 	}
 	select {
-	case <-signal:
-	case <-c.pool.warmed:
+	case <-p.warmed:
 	case <-time.After(time.Until(warmAt)):
 	case <-ctx.Done():
 	}
+}
+
+// isDistancePending reports whether a new client still waits for a TCP handshake
+// with the member's site. It asks nearer members, which it is about to find.
+func (c *Client) isDistancePending(e *endpoint, now time.Time) bool {
+	return now.Sub(c.pool.startedAt) < minHedgeDelay && e.member.Site != c.options.Site && c.pool.roundTrips[e.member.Site] == 0
 }
 
 // WaitReady connects to the council, and returns when a member can take requests.

@@ -139,12 +139,30 @@ type Explanation struct {
 // DryRun returns the decision on which f + 1 members agree, and logs nothing.
 // The request is sent without a signature, so that no member can order it.
 func (c *Client) DryRun(ctx context.Context, signer Signer, request certificate.Request) (*Explanation, error) {
+	return c.runDryRun(ctx, signer, request, true)
+}
+
+// GetDiagnostics returns one member's account of the errors behind a certified
+// decision, or nil if the request would now get a decision for another reason.
+// Unlike DryRun, it needs only the connection that delivered the decision.
+func (c *Client) GetDiagnostics(ctx context.Context, signer Signer, entry *certificate.Entry) ([]string, error) {
+	if entry.Request == nil {
+		return nil, errors.New("the entry holds no request")
+	}
+	explanation, err := c.runDryRun(ctx, signer, *entry.Request, false)
+	if err != nil || explanation.Decision.Reason != entry.Decision.Reason {
+		return nil, err
+	}
+	return explanation.Diagnostics, nil
+}
+
+func (c *Client) runDryRun(ctx context.Context, signer Signer, request certificate.Request, needsAgreement bool) (*Explanation, error) {
 	unsigned, err := c.Sign(NewSigner(signer.Principal(), blankSigner{signer}), request)
 	if err != nil {
 		return nil, err
 	}
 	message := &bulwarkv1.DryRunRequest{Request: unsigned.Encode()}
-	return takeFirst(runRead(ctx, c, signer, queryPlan{needsAgreement: true}, func(ctx context.Context, e *endpoint) (*Explanation, claim, error) {
+	return takeFirst(runRead(ctx, c, signer, queryPlan{needsAgreement: needsAgreement}, func(ctx context.Context, e *endpoint) (*Explanation, claim, error) {
 		response, err := e.getService().DryRun(ctx, message)
 		if err != nil {
 			return nil, claimNothing, err
@@ -156,6 +174,9 @@ func (c *Client) DryRun(ctx context.Context, signer Signer, request certificate.
 		explanation := &Explanation{Decision: entry.Decision}
 		for _, diagnostic := range response.GetDiagnostics() {
 			explanation.Diagnostics = append(explanation.Diagnostics, sanitizeMemberText(diagnostic))
+		}
+		if !needsAgreement {
+			return explanation, claimNothing, nil
 		}
 		return explanation, claim(fmt.Sprintf("%#v", entry.Decision)), nil
 	}))

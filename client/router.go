@@ -146,7 +146,7 @@ func (c *Client) updatePreferred(now time.Time) {
 
 // chooseEndpoint returns the member for the call's next attempt, or nil.
 func (c *Client) chooseEndpoint(call *call, now time.Time) (best *endpoint) {
-	if e := c.router.preferred; e != nil && e.stream != nil && call.findAttempt(e) == nil {
+	if e := c.router.preferred; e != nil && e.stream != nil && call.findAttempt(e) == nil && !c.isDistancePending(e, now) {
 		return e
 	}
 	var bestRank int
@@ -154,7 +154,7 @@ func (c *Client) chooseEndpoint(call *call, now time.Time) (best *endpoint) {
 	for _, e := range c.endpoints {
 		rank, score := 0, c.computeScore(e, now)
 		switch earlier := call.findAttempt(e); {
-		case call.isSubmission() && e.stream == nil && now.Before(e.retryAt):
+		case c.isDistancePending(e, now), call.isSubmission() && e.stream == nil && now.Before(e.retryAt):
 			continue
 		case earlier != nil:
 			// If the council answers much later calls, the member has lost this one.
@@ -162,14 +162,15 @@ func (c *Client) chooseEndpoint(call *call, now time.Time) (best *endpoint) {
 				continue
 			}
 			rank, score = 2, earlier.sentAt.Sub(now)
+		case call.needsAgreement(): // the nearest members, in or out of the pool
 		case !e.isPooled && !e.isReady():
-			if call.isSubmission() && !call.needsAgreement() {
+			if call.isSubmission() {
 				continue
 			}
 			rank = 1
 		case call.wasShed && call.startedAt.Sub(e.shedAt) < minHedgeDelay:
 			score += scoreMemory // it would shed this call too
-		case call.hasTriedSite(e.member.Site) && !call.needsAgreement():
+		case call.hasTriedSite(e.member.Site):
 			score += minHedgeDelay
 		}
 		if best == nil || cmp.Or(cmp.Compare(rank, bestRank), cmp.Compare(score, bestScore)) < 0 {

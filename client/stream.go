@@ -155,7 +155,7 @@ func (c *Client) markReady(s *stream) {
 	c.announceStream()
 }
 
-// announceStream wakes WaitReady.
+// announceStream wakes the calls that wait for a member.
 func (c *Client) announceStream() {
 	close(c.streamChanged)
 	c.streamChanged = make(chan struct{})

@@ -154,11 +154,8 @@ func (s *session) fetchDiagnostics(entry *certificate.Entry) []string {
 	}
 	ctx, cancel := s.newContextWithTimeout(min(s.flags.timeout, hintTimeout))
 	defer cancel()
-	explanation, err := s.client.DryRun(ctx, s.signer, *entry.Request)
-	if err != nil || explanation.Decision.Reason != entry.Decision.Reason {
-		return nil
-	}
-	return explanation.Diagnostics
+	diagnostics, _ := s.client.GetDiagnostics(ctx, s.signer, entry) // the decision stands without them
+	return diagnostics
 }
 
 const waitFlagUsage = "wait for the decision of a pending request: until its review deadline, or for --timeout if that is given"

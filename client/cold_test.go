@@ -1,0 +1,79 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/api/apitest"
+)
+
+// writeCountingConn counts the connections on which the client has started TLS.
+type writeCountingConn struct {
+	net.Conn
+	once  sync.Once
+	count *atomic.Int32
+}
+
+func (c *writeCountingConn) Write(data []byte) (int, error) {
+	c.once.Do(func() { c.count.Add(1) })
+	return c.Conn.Write(data)
+}
+
+func TestOneRequestMakesOneHandshakeAtNearestSite(t *testing.T) {
+	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
+		signed := requestApproval(t, council.Connect(client.Options{})).Entry.Request
+		for _, site := range []string{"", apitest.HomeSite} {
+			for name, runCall := range map[string]func(*client.Client) (*client.Result, error){
+				"Submit": func(c *client.Client) (*client.Result, error) {
+					return c.Submit(t.Context(), engineer, apitest.NewOpening(20))
+				},
+				"SubmitSigned": func(c *client.Client) (*client.Result, error) { return c.SubmitSigned(t.Context(), signed) },
+				"Get": func(c *client.Client) (*client.Result, error) {
+					return c.Get(t.Context(), engineer, signed.Principal, signed.ID)
+				},
+			} {
+				var count atomic.Int32
+				c := client.New(council.Pinned, client.Options{Site: site, Dial: func(ctx context.Context, member certificate.Member) (net.Conn, error) {
+					conn, err := council.Dial(ctx, member)
+					return &writeCountingConn{Conn: conn, count: &count}, err
+				}})
+				startedAt := time.Now()
+				requireResult(t, certificate.OutcomeApproved)(runCall(c))
+				if elapsed := time.Since(startedAt); count.Load() != 1 || elapsed > homeLatency {
+					t.Errorf("%s with site %q: %d handshakes in %s, expected 1 in %s", name, site, count.Load(), elapsed, homeLatency)
+				}
+				c.Close()
+			}
+		}
+	})
+}
+
+// Seven members are at home, and four more take a TCP handshake to find and three round trips to ask.
+func TestColdAgreementAsksNearestMembers(t *testing.T) {
+	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
+		startedAt := time.Now()
+		_, err := council.Connect(client.Options{}).ListPending(t.Context(), engineer)
+		if elapsed := time.Since(startedAt); err != nil || elapsed > 4*26*time.Millisecond {
+			t.Errorf("got %v after %s, expected a list within 104ms", err, elapsed)
+		}
+	})
+}
+
+func TestDiagnosticsNeedOneRoundTrip(t *testing.T) {
+	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
+		c := council.Connect(client.Options{})
+		withoutPercent := certificate.Request{Action: apitest.OpenAction, Resource: apitest.GateResource}
+		denial := apitest.Submit(t, c, engineer.Principal(), withoutPercent, certificate.OutcomeDenied)
+		startedAt := time.Now()
+		diagnostics, err := c.GetDiagnostics(t.Context(), engineer, denial.Entry)
+		if elapsed := time.Since(startedAt); err != nil || len(diagnostics) == 0 || elapsed > time.Millisecond {
+			t.Errorf("got %q, %v after %s, expected diagnostics within 1ms", diagnostics, err, elapsed)
+		}
+	})
+}
