@@ -21,7 +21,7 @@ const (
 	maxExtension = 25 * time.Second
 	settledWait  = 300 * time.Millisecond
 	// maxStoredSize ends a run before the members' simulated disks exhaust the memory.
-	maxStoredSize = 256 << 20
+	maxStoredSize = 768 << 20
 	// restartAllowance is how long a restarted member may take to connect and catch up.
 	restartAllowance = 500 * time.Millisecond
 	// leaderPollInterval is shorter than any view that fails.
@@ -87,6 +87,7 @@ func RunStrategy(ctx context.Context, strategy *Strategy, trace io.Writer) *Outc
 		r.startAttack()
 		for r.result.Violation == nil && ctx.Err() == nil && !r.isFinished() {
 			r.runFor(100 * time.Millisecond)
+			r.traceProgress()
 		}
 		r.scoreWaitingCalls()
 		r.scoreLastTenure()
@@ -165,6 +166,21 @@ func (r *livenessRun) pollLeader() {
 	if leader := r.findNode(r.status.Leader); len(r.tenures) == 0 || leader != r.getLeader() {
 		r.tenures = append(r.tenures, tenure{leader, r.now})
 	}
+}
+
+// traceProgress prints each member's committed height, and the size of its pool after a slash.
+func (r *livenessRun) traceProgress() {
+	if r.config.Trace == nil {
+		return
+	}
+	line := fmt.Sprintf("%d calls wait; heights", len(r.load.waiting))
+	for _, member := range r.nodes {
+		if member.process != nil {
+			status := member.process.replica.Status()
+			line += fmt.Sprintf(" %s=%d/%d", member, status.Height, status.PendingCount)
+		}
+	}
+	r.tracef("%s", line)
 }
 
 // isFinished reports that running longer would add nothing to the scores.
