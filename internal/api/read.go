@@ -145,7 +145,10 @@ func (s service) GetStatus(ctx context.Context, _ *bulwarkv1.GetStatusRequest) (
 	}
 	directory := s.config.Machine.Directory()
 	response.RulesVersion, response.ProgramVersion = uint32(directory.Rules()), s.config.ProgramVersion
-	response.LeaderOrder = directory.LeaderOrder()
+	response.LeaderOrder, response.RoundTripsUs = directory.LeaderOrder(), map[uint32]uint32{}
+	for id, roundTrip := range status.RoundTrips {
+		response.RoundTripsUs[uint32(id)] = uint32(roundTrip.Microseconds())
+	}
 	for _, id := range directory.ListReadyMembers() {
 		response.ReadyIds = append(response.ReadyIds, uint32(id))
 	}

@@ -19,8 +19,9 @@ func TestDoctorSuggestsTheCentralSiteDespiteALiar(t *testing.T) {
 		var statuses []client.MemberStatus
 		for _, member := range members {
 			status := client.MemberStatus{Member: member, LeaderOrder: []string{firstSite}, PeerRoundTrips: map[certificate.MemberID]time.Duration{}}
-			for _, peer := range members { // the sites lie on a line, 20 ms apart
-				status.PeerRoundTrips[peer.ID] = (time.Duration(member.Site[len(member.Site)-1]) - time.Duration(peer.Site[len(peer.Site)-1])).Abs() * 20 * time.Millisecond
+			for _, peer := range members { // b is 20 ms from a and c, which are 80 ms apart
+				distance := time.Duration(member.Site[0]) - time.Duration(peer.Site[0])
+				status.PeerRoundTrips[peer.ID] = distance * distance * 20 * time.Millisecond
 				if member.ID == 0 {
 					status.LeaderOrder, status.PeerRoundTrips[peer.ID] = []string{"atlantis"}, time.Hour
 				}
