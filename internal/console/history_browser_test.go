@@ -71,7 +71,7 @@ func TestRequestHistoryInChromium(t *testing.T) {
 		// The signers are those of the file.
 		downloaded := require.Value(certificate.ParseCertificate(b.downloadFile("#details a", "entry-"+formatIndex(pending)[1:]+".cert")))
 		b.waitForText("#details-certificate", "the outcome pending", fmt.Sprintf("height %d,", downloaded.Header.Height),
-			strings.NewReplacer("[", "members: ", " ", ", ", "]", "\n").Replace(fmt.Sprint(downloaded.QC.Signers)))
+			strings.NewReplacer("[", "members: ", " ", ", ", "]", "\n").Replace(fmt.Sprintf("%d", downloaded.QC.Signers)))
 
 		// The pending entry is no longer shown as pending.
 		b.runActions(chromedp.KeyEvent(kb.Escape))

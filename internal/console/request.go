@@ -40,7 +40,7 @@ type detailsView struct {
 // certificateView holds the file with its fields: a second proof of the entry could have other signers.
 type certificateView struct {
 	// Outcome is the one that the file proves, which a later entry may have replaced.
-	Outcome string `json:"outcome"`
+	Outcome string             `json:"outcome"`
 	Signers []int              `json:"signers"`
 	Height  uint64             `json:"height"`
 	LogSize uint64             `json:"log_size"`
