@@ -8,6 +8,8 @@ import (
 	"maps"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	"github.com/bulwark-council/bulwark/certificate"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
@@ -73,6 +75,7 @@ func (c *Client) GetHistory(ctx context.Context, signer Signer, known *Result) (
 }
 
 // GetHistories is GetHistory for each of known. A history is nil if the signer may not read it.
+// The error matches errors.ErrUnsupported if f + 1 members lack the method.
 func (c *Client) GetHistories(ctx context.Context, signer Signer, known []*Result) (histories []*History, err error) {
 	if slices.ContainsFunc(known, func(result *Result) bool { return result.Entry.Request == nil }) {
 		return nil, errors.New("an entry without a request has no history")
@@ -81,10 +84,16 @@ func (c *Client) GetHistories(ctx context.Context, signer Signer, known []*Resul
 	for batch := range slices.Chunk(known, maxHistoryBatchSize) {
 		answers, err := runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (historyAnswer, claim, error) {
 			answer, err := c.fetchHistories(ctx, e, batch)
+			if connect.CodeOf(err) == connect.CodeUnimplemented {
+				return historyAnswer{}, "unimplemented", nil
+			}
 			return answer, answer.getClaim(), err
 		})
 		if err != nil {
 			return nil, err
+		}
+		if answers[0].progress == nil {
+			return nil, fmt.Errorf("%w: the members run the first release, which serves no history", errors.ErrUnsupported)
 		}
 		for i, result := range batch {
 			histories = append(histories, mergeHistory(result, answers[0].progress[i], answers))

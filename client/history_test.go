@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -145,6 +146,8 @@ func TestSearchIgnoresCaseAndTakesTimeRange(t *testing.T) {
 			request.Justification = justification
 			results = append(results, apitest.Submit(t, c, "eng-0000", request, certificate.OutcomeApproved))
 		}
+		requireResult(t, certificate.OutcomeAccepted)(c.Redeem(apitest.NewContext(t), device, results[0].Certificate, certificate.RequestID{}))
+		requireResult(t, certificate.OutcomeAccepted)(c.Revoke(apitest.NewContext(t), engineer, results[1].Certificate, ""))
 		getTime := func(i int) time.Time { return results[i].Entry.Time.Time() }
 		for _, test := range []struct {
 			filter   client.SearchFilter
@@ -154,7 +157,10 @@ func TestSearchIgnoresCaseAndTakesTimeRange(t *testing.T) {
 			{client.SearchFilter{Terms: []string{"οδος"}}, []int{1}},
 			{client.SearchFilter{Terms: []string{"unused"}}, nil},
 			{client.SearchFilter{Terms: []string{"unused", "drill"}, IncludesCandidates: true}, []int{2}},
-			{client.SearchFilter{Since: getTime(1)}, []int{2, 1}},
+			{client.SearchFilter{Terms: []string{"revoked", "floodgate"}, IncludesCandidates: true}, []int{1}},
+			{client.SearchFilter{Terms: []string{"redeemed", "floodgate"}, IncludesCandidates: true}, []int{0}},
+			{client.SearchFilter{Terms: []string{"expired"}, IncludesCandidates: true}, nil},
+			{client.SearchFilter{Terms: []string{"floodgate"}, Since: getTime(1)}, []int{2, 1}},
 			{client.SearchFilter{Since: getTime(1), Until: getTime(2)}, []int{1}},
 			{client.SearchFilter{Since: getTime(2), Until: getTime(1)}, nil},
 			{client.SearchFilter{Until: time.Unix(0, 0)}, nil},
@@ -163,6 +169,21 @@ func TestSearchIgnoresCaseAndTakesTimeRange(t *testing.T) {
 			if page.NextIndex != 0 || !slices.EqualFunc(page.Results, test.expected, func(result *client.Result, i int) bool { return result.ID == results[i].ID }) {
 				t.Errorf("%+v found %d entries with the next index %d, expected the requests %v", test.filter, len(page.Results), page.NextIndex, test.expected)
 			}
+		}
+	})
+}
+
+func TestHistoryIsUnsupportedOnlyIfEnoughMembersLackIt(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		c := council.Connect(client.Options{})
+		approval := requestApproval(t, c)
+		council.Members[0].SetFault(apitest.Fault{Handler: http.NotFoundHandler()})
+		checkHistory(t, c, engineer, approval, "eng-0000 action: approved unused")
+		for _, member := range council.Members {
+			member.SetFault(apitest.Fault{Handler: http.NotFoundHandler()})
+		}
+		if _, err := c.GetHistory(apitest.NewContext(t), engineer, approval); !errors.Is(err, errors.ErrUnsupported) {
+			t.Errorf("got %v, expected errors.ErrUnsupported", err)
 		}
 	})
 }

@@ -21,7 +21,10 @@ The page and the members had separate lists of fields, so most visible text coul
 | The console keeps such words to itself, and filters | A search for `denied` would download every entry |
 | Members return the entries that could match, and the console filters by what it shows | One extra flag; proposals are rare, so all of them are candidates |
 
-Chosen: the last. A refresh repeats the whole search. Fetching only newer entries was rejected, because an old row can start
+Chosen: the last, but for approvals. Under load they are nine entries in ten, so as candidates for `revoked` they filled every
+page, and one search could cover only 512 approvals. A member now looks up an approval's use when the match depends on it, and
+ends a scan after 250 ms. With 31 members at 300 requests a second on one busy machine, `revoked` then covered the whole log
+of 14,600 entries in 1.2 s, a word with no match in 0.2 s, and the newest page took 17 ms (one run each). A refresh repeats the whole search. Fetching only newer entries was rejected, because an old row can start
 or stop matching when its approval is used. The wait between refreshes is three times their duration, at least 2 seconds.
 
 ## What the screenshots showed

@@ -3,15 +3,18 @@ package api
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/logstore"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
 const (
-	// A search reads scanStep entries at a time, and at most maxScanLength.
-	scanStep      = 1024
-	maxScanLength = 16 * scanStep
+	// A search reads scanStep entries at a time, and ends after maxScanLength or maxScanDuration.
+	scanStep        = 1024
+	maxScanLength   = 16 * scanStep
+	maxScanDuration = 250 * time.Millisecond
 	// MaxTermCount bounds the terms of one search.
 	MaxTermCount = 8
 
@@ -30,7 +33,7 @@ func (s service) Search(ctx context.Context, message *bulwarkv1.SearchRequest) (
 	}
 	terms := FoldTerms(message.GetTerms())
 	indexes, nextIndex, refusal := s.scanLog(ctx, message, func(index uint64, entry *certificate.Entry) bool {
-		return entry.Request != nil && caller.mayRead(entry) && matchesSearch(index, entry, terms, message.GetIncludesCandidates())
+		return entry.Request != nil && caller.mayRead(entry) && s.matchesSearch(ctx, index, entry, terms, message.GetIncludesCandidates())
 	})
 	if refusal != nil {
 		return nil, s.reportRefusal(refusal)
@@ -39,18 +42,42 @@ func (s service) Search(ctx context.Context, message *bulwarkv1.SearchRequest) (
 	return &bulwarkv1.SearchResponse{Certificates: certificates, NextIndex: nextIndex}, err
 }
 
-func matchesSearch(index uint64, entry *certificate.Entry, terms []string, includesCandidates bool) bool {
-	laterText := ""
-	switch {
-	case len(terms) == 0, includesCandidates && (entry.Request.Kind == certificate.RequestGovernance || entry.Request.Kind == certificate.RequestEvidence):
+func (s *Server) matchesSearch(ctx context.Context, index uint64, entry *certificate.Entry, terms []string, includesCandidates bool) bool {
+	if kind := entry.Request.Kind; len(terms) == 0 || includesCandidates && (kind == certificate.RequestGovernance || kind == certificate.RequestEvidence) {
 		return true
-	case includesCandidates && entry.IsApproval():
-		laterText = laterUses
-	case includesCandidates && entry.Decision.Outcome == certificate.OutcomePending:
-		laterText = laterOutcomes
 	}
 	text := DescribeEntry(index, entry)
-	return text.MatchesAll(terms, laterText)
+	switch {
+	case !includesCandidates:
+	case entry.Decision.Outcome == certificate.OutcomePending:
+		return text.MatchesAll(terms, laterOutcomes)
+	case entry.IsApproval():
+		// Most entries are approvals, so as mere candidates they would fill every page.
+		return text.MatchesAll(terms, laterUses) && (text.MatchesAll(terms, "") || text.MatchesAll(terms, s.findUse(ctx, index, entry)))
+	}
+	return text.MatchesAll(terms, "")
+}
+
+// findUse returns the word of laterUses for the approval at index, or all of them after an error.
+func (s *Server) findUse(ctx context.Context, index uint64, approval *certificate.Entry) string {
+	citations, err := s.findCitations(ctx, approval.Request.Key(), index, func(end logstore.Position) bool { return end.Time >= approval.ExpiresAt() })
+	switch {
+	case err != nil:
+		return laterUses
+	case len(citations) == 0 && time.Now().Before(approval.ExpiresAt().Time()):
+		return "unused"
+	case len(citations) == 0:
+		return "expired"
+	}
+	lastIndex := citations[len(citations)-1]
+	entries, err := s.config.Store.ReadEntries(lastIndex, lastIndex+1)
+	if err != nil {
+		return laterUses
+	}
+	if summary, _ := certificate.PeekEntry(entries[0]); summary.RequestKind == certificate.RequestRevoke { // the store has parsed it
+		return "revoked"
+	}
+	return "redeemed"
 }
 
 // findScanRange returns the entries [first, end) that message selects.
@@ -85,7 +112,8 @@ func (s *Server) scanLog(ctx context.Context, message *bulwarkv1.SearchRequest, 
 	if err != nil {
 		return nil, 0, s.convertStoreError(err)
 	}
-	for limit := end - min(end-first, maxScanLength); end > limit && len(indexes) < maxPageLength; {
+	startedAt, isDone := time.Now(), false
+	for limit := end - min(end-first, maxScanLength); end > limit && !isDone; {
 		start := max(limit, (end-1)/scanStep*scanStep)
 		entries, err := s.config.Store.ReadEntries(start, end)
 		if err != nil {
@@ -94,9 +122,10 @@ func (s *Server) scanLog(ctx context.Context, message *bulwarkv1.SearchRequest, 
 		for _, encoded := range slices.Backward(entries) {
 			end--
 			if entry, err := certificate.ParseEntry(encoded); err == nil && isMatch(end, entry) {
-				if indexes = append(indexes, end); len(indexes) == maxPageLength {
-					break
-				}
+				indexes = append(indexes, end)
+			}
+			if isDone = len(indexes) == maxPageLength || time.Since(startedAt) > maxScanDuration; isDone {
+				break
 			}
 		}
 	}

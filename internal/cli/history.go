@@ -75,7 +75,7 @@ func (s *session) addHistory(report *decisionReport, result *client.Result) *cli
 	defer cancel()
 	history, err := s.client.GetHistory(ctx, s.signer, result)
 	if err != nil {
-		report.addErrorNote(fmt.Errorf("the reviews and the use are UNKNOWN, because too few members answered for them: %w", err))
+		report.addErrorNote(fmt.Errorf("the reviews and the use are UNKNOWN: %w", err))
 		return result
 	}
 	updated := newHistoryReport(history)

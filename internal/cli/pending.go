@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
@@ -22,22 +23,37 @@ func newPendingCommand() *cobra.Command {
 an auditor. Each is verified against its certificate.`,
 		Args: cobra.NoArgs,
 		RunE: flags.wrapRun(func(s *session, _ []string) error {
-			ctx, cancel := s.newContext()
-			defer cancel()
-			histories, err := s.client.ListPendingHistories(ctx, s.signer)
+			reports, err := s.listPending()
 			if err != nil {
 				return s.explainError(err)
 			}
-			reports := make([]*decisionReport, len(histories))
-			for i, history := range histories {
-				reports[i] = newHistoryReport(history)
-				reports[i].addErrorNote(s.addChanges(reports[i]))
+			for _, report := range reports {
+				report.addErrorNote(s.addChanges(report))
 			}
 			return printResult(s.command, map[string]any{"pending": reports}, func(output io.Writer) { printPending(output, reports) })
 		}),
 	}
 	flags.addTo(command)
 	return command
+}
+
+// listPending leaves out the histories if the members are too old to serve them.
+func (s *session) listPending() ([]*decisionReport, error) {
+	ctx, cancel := s.newContext()
+	defer cancel()
+	reports := []*decisionReport{}
+	histories, err := s.client.ListPendingHistories(ctx, s.signer)
+	for _, history := range histories {
+		reports = append(reports, newHistoryReport(history))
+	}
+	if !errors.Is(err, errors.ErrUnsupported) {
+		return reports, err
+	}
+	results, err := s.client.ListPending(ctx, s.signer)
+	for _, result := range results {
+		reports = append(reports, newDecisionReport(result.Entry, result.Certificate))
+	}
+	return reports, err
 }
 
 func printPending(output io.Writer, reports []*decisionReport) {
@@ -48,15 +64,15 @@ func printPending(output io.Writer, reports []*decisionReport) {
 	rows := newTable(output)
 	rows.addRow("PRINCIPAL", "ID", "ACTION", "RESOURCE", "STILL NEEDS", "REVIEW BY", "WAITS FOR YOU")
 	for _, report := range reports {
-		waitsForSigner := "no"
-		if report.AwaitsSigner {
-			waitsForSigner = "yes"
+		remaining, waitsForSigner := "unknown", "unknown"
+		if report.historyReport != nil {
+			remaining, waitsForSigner = report.remainingText, map[bool]string{true: "yes", false: "no"}[report.AwaitsSigner]
 		}
 		action, subject := report.Action, report.Resource
 		if report.Kind == certificate.RequestGovernance {
 			action, subject = "(governance)", fmt.Sprintf("%.*s", maxSummaryLength, changeset.Summarize(report.Request))
 		}
-		rows.addRow(report.Principal, report.ID, action, subject, report.remainingText, formatTime(report.ExpiresAt), waitsForSigner)
+		rows.addRow(report.Principal, report.ID, action, subject, remaining, formatTime(report.ExpiresAt), waitsForSigner)
 	}
 	rows.flush()
 	for _, report := range reports {
