@@ -70,7 +70,7 @@ func (l *meteredListener) addConnection(conn net.Conn) *connection {
 	l.addLocked(added, getAddressOwner(conn.RemoteAddr()))
 	l.mutex.Unlock()
 	if evicted != nil {
-		evicted.Close()
+		_ = evicted.Close() // fails only if it is closed already
 	}
 	return added
 }
@@ -162,7 +162,7 @@ func (l *meteredListener) startCall(c *connection) bool {
 	}
 	l.mutex.Unlock()
 	if evicted != nil {
-		evicted.Close()
+		_ = evicted.Close() // fails only if it is closed already
 	}
 	return isOpen
 }

@@ -10,18 +10,24 @@ import (
 
 // isRemote reports whether a new connection is from another site, by the round
 // trip of its TCP handshake. A client can lengthen that, but cannot shorten it.
-func isRemote(conn net.Conn) (isRemote bool) {
+func isRemote(conn net.Conn) bool {
+	return !getAddressOwner(conn.RemoteAddr()).address.IsLoopback() && getRoundTrip(conn) >= remoteRoundTrip
+}
+
+// getRoundTrip returns the kernel's estimate, or 0 if conn is not an open TCP socket.
+func getRoundTrip(conn net.Conn) (roundTrip time.Duration) {
 	socket, isSocket := conn.(syscall.Conn)
 	if !isSocket {
-		return false
+		return 0
 	}
 	raw, err := socket.SyscallConn()
 	if err != nil {
-		return false
+		return 0
 	}
 	_ = raw.Control(func(descriptor uintptr) { // fails only for a closed socket
-		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-		isRemote = err == nil && time.Duration(info.Rtt)*time.Microsecond >= remoteRoundTrip
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			roundTrip = time.Duration(info.Rtt) * time.Microsecond
+		}
 	})
-	return isRemote && !getAddressOwner(conn.RemoteAddr()).address.IsLoopback()
+	return roundTrip
 }
