@@ -61,6 +61,7 @@ type livenessRun struct {
 	tenures []tenure
 	// From outageFrom to outageUntil fewer than a quorum of honest members are connected.
 	outageFrom, outageUntil time.Duration
+	restarted               *node
 
 	load     honestLoad
 	attacker attacker
@@ -140,12 +141,19 @@ func (r *livenessRun) restartMember(restart *Restart) {
 	if members[0] == r.reference {
 		r.reference = r.honest[1]
 	}
+	r.restarted = members[0]
 	members[0].crash(memdisk.LoseUnsynced)
 	r.scheduleAfter(toDuration(restart.DowntimeMs), members[0].start)
 	r.outageFrom, r.outageUntil = r.now, r.now+toDuration(restart.DowntimeMs)+restartAllowance
 }
 
 func (r *livenessRun) getLeader() *node { return r.tenures[len(r.tenures)-1].leader }
+
+// isLeaderCorrect reports that the leader is honest, has a quorum, and has not crashed during its tenure.
+func (r *livenessRun) isLeaderCorrect() bool {
+	last := r.tenures[len(r.tenures)-1]
+	return last.leader.isHonest() && r.now > r.outageUntil && (last.leader != r.restarted || last.startedAt > r.outageUntil)
+}
 
 // pollLeader follows the reference member's view for the rest of the run.
 func (r *livenessRun) pollLeader() {
@@ -159,7 +167,7 @@ func (r *livenessRun) pollLeader() {
 		return
 	}
 	r.viewStartedAt = r.now
-	if r.status.Epoch == previous.Epoch && r.status.View > previous.View && r.getLeader().isHonest() && r.now > r.outageUntil {
+	if r.status.Epoch == previous.Epoch && r.status.View > previous.View && r.isLeaderCorrect() {
 		r.outcome.addScore(r.classifyCorrectLeader(), Score{Ratio: replacementRatio, Detail: fmt.Sprintf(
 			"the correct leader %s of view %d was replaced at %s", r.getLeader(), previous.View, roundDuration(r.now-r.startedAt))})
 	}
