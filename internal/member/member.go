@@ -104,7 +104,10 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	defer func() { err = errors.Join(err, m.ledger.Close()) }()
 
-	m.group, m.ctx = errgroup.WithContext(ctx)
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	m.group, m.ctx = errgroup.WithContext(running)
+	m.group.Go(func() error { m.resignWhenDone(ctx); stop(); return nil })
 	if err := m.start(listeners); err != nil {
 		return err
 	}

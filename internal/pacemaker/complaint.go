@@ -58,18 +58,28 @@ func (p *Pacemaker) chooseTargetView() uint64 {
 	if p.tenure.isReplaced {
 		first = max(first, uint64(max(slices.Index(leaders, p.tenure.successor), 0)))
 	}
-	if p.CountLivePeers(func(*Peer) bool { return true })+1 >= p.core.Membership().QuorumSize() {
-		for view := first; view < first+uint64(len(leaders)); view++ {
-			if p.canLead(leaders[view%uint64(len(leaders))]) {
-				return view
-			}
+	if p.CountLivePeers(func(*Peer) bool { return true })+1 < p.core.Membership().QuorumSize() {
+		return first
+	}
+	return max(p.findView(first, p.canLead), first)
+}
+
+// findView returns the lowest view from first whose leader satisfies isMatch, or 0.
+func (p *Pacemaker) findView(first uint64, isMatch func(certificate.MemberID) bool) uint64 {
+	leaders := p.core.Leaders()
+	for offset := range uint64(len(leaders)) {
+		if isMatch(leaders[(first+offset)%uint64(len(leaders))]) {
+			return first + offset
 		}
 	}
-	return first
+	return 0
 }
 
 func (p *Pacemaker) canLead(id certificate.MemberID) bool {
-	return id == p.self && !p.core.IsAccused(id) || p.IsDependable(p.GetPeer(id))
+	if id == p.self {
+		return p.core.IsVoting() && !p.core.IsAccused(id) && p.standing != wire.StandingStopping
+	}
+	return p.IsDependable(p.GetPeer(id))
 }
 
 // OrderLeaders returns the leaders of consecutive views; the order then repeats. It

@@ -9,7 +9,7 @@
 //     need only one honest complaint to replace it.
 //  3. A seal restarts no timer of a leader that stays, and brings back no leader that was replaced.
 //  4. Timeouts grow only after f + 1 failed views in a row.
-//  5. No member asks to skip a view whose leader is honest and votes.
+//  5. No member asks to skip a view whose leader is honest and votes, except in a handover.
 //
 // docs/protocol.md derives the bounds on a request's wait from these.
 package pacemaker

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 const (
@@ -42,6 +43,8 @@ type Pacemaker struct {
 	core   Core
 	logger *slog.Logger
 	now    time.Duration
+	// getLeaderOrder returns the governed order of the sites, best first.
+	getLeaderOrder func() []string
 
 	peers      [certificate.MaxMemberCount]*Peer
 	timeouts   Timeouts
@@ -57,6 +60,11 @@ type Pacemaker struct {
 	sampledHeight         uint64
 	// committedAt is the time of the last commit, and blockArrivedAt that at which its block arrived.
 	committedAt, blockArrivedAt time.Duration
+
+	standing wire.Standing
+	// usualWriteAt is when this member's disk was last about as fast as a quorum's.
+	usualWriteAt time.Duration
+	sites        map[string]siteRecord
 
 	tenure tenure
 	// failedViewCount counts the views that were left since a leader last proved itself.
@@ -77,6 +85,8 @@ type tenure struct {
 	// provenAt is when the leader last lowered the backoff, or startedAt.
 	provenAt     time.Duration
 	hasCommitted bool
+	// isProven reports that the leader has lasted for provenTenure, and isHandingOver that only a handover is asked for.
+	isProven, isHandingOver bool
 	// overdueTotal adds up the time for which timed inputs were overdue.
 	overdueTotal time.Duration
 	// If isReplaced, this member had gone on to successor before the leader's seal was committed.
@@ -85,8 +95,11 @@ type tenure struct {
 }
 
 // New returns a pacemaker whose timers start at now.
-func New(self certificate.MemberID, core Core, logger *slog.Logger, now time.Duration) *Pacemaker {
-	return &Pacemaker{self: self, core: core, logger: logger, now: now, tickedAt: now, watchingSince: now}
+func New(self certificate.MemberID, core Core, getLeaderOrder func() []string, logger *slog.Logger, now time.Duration) *Pacemaker {
+	return &Pacemaker{
+		self: self, core: core, getLeaderOrder: getLeaderOrder, logger: logger,
+		now: now, tickedAt: now, watchingSince: now, usualWriteAt: now, sites: make(map[string]siteRecord),
+	}
 }
 
 // SetTime sets the time of the calls that follow.
@@ -126,8 +139,9 @@ const (
 func (p *Pacemaker) ObserveView(cause ViewCause) (isNewTenure bool) {
 	previous, leader := p.tenure, p.core.Leader()
 	p.ownTarget, p.target, p.hasNewComplaints = 0, 0, true
-	if cause == ViewChanged {
+	if cause == ViewChanged && !previous.isHandingOver {
 		p.failedViewCount++
+		p.recordFailure(previous.leader)
 	}
 	if isNewTenure = cause != SealCommitted || leader != previous.leader; isNewTenure {
 		p.tenure = tenure{leader: leader, startedAt: p.now, provenAt: p.now, isObserved: p.votingSince != 0}
@@ -171,6 +185,8 @@ func (p *Pacemaker) Tick() Watch {
 	}
 	p.updateCatchUp()
 	p.lowerBackoff()
+	p.updateStanding()
+	p.updateSites()
 	watch.Since, watch.Until = p.watchingSince, p.caughtUpAt
 	return watch
 }
@@ -203,7 +219,7 @@ func (p *Pacemaker) getBackoffShift() int {
 // lowerBackoff undoes one doubling under a leader that lasts. If it was needed, one failed view brings it back.
 func (p *Pacemaker) lowerBackoff() {
 	if p.tenure.hasCommitted && p.now-max(p.tenure.provenAt, p.watchingSince) >= provenTenure*p.timeouts.Late {
-		p.tenure.provenAt = p.now
+		p.tenure.provenAt, p.tenure.isProven = p.now, true
 		p.failedViewCount = max(p.getBackoffShift()*(p.core.Membership().FaultLimit()+1)-1, 0)
 	}
 }

@@ -25,13 +25,16 @@ type Peer struct {
 	HeardAt time.Duration
 
 	// votingAt is the arrival of the last heartbeat in the voting state.
-	votingAt                      time.Duration
+	// availableAt is that of the last one that offered to lead.
+	votingAt, availableAt         time.Duration
 	ignoredUntil, distrustedUntil time.Duration
 
 	roundTrips     [4]time.Duration
 	roundTripCount int
 	// minRoundTrip estimates the propagation delay. It drifts up between minima.
 	minRoundTrip time.Duration
+	// usualRoundTrip drifts up by only 4 ms an hour. usualRoundTripAt is the last sample within slowMargin of it.
+	usualRoundTrip, usualRoundTripAt time.Duration
 }
 
 // GetPeer returns the record of a member, which it creates if needed.
@@ -48,17 +51,23 @@ func (p *Pacemaker) ReceiveHeartbeat(sender *Peer, heartbeat *wire.Heartbeat) {
 		p.hasNewComplaints = true
 	}
 	if heartbeat.Echo > 0 && heartbeat.Echo <= p.now {
-		sender.observeRoundTrip(min(p.now-heartbeat.Echo, maxDelay))
+		sender.observeRoundTrip(p.now, min(p.now-heartbeat.Echo, maxDelay))
 	}
 	if heartbeat.State == wire.StateVoting {
 		sender.votingAt = p.now
+	}
+	if heartbeat.Standing == wire.StandingAvailable {
+		sender.availableAt = p.now
+	}
+	if sender.HeardAt+p.timeouts.silence < p.now { // an outage is no slowness
+		sender.usualRoundTripAt = p.now
 	}
 	sender.Heartbeat, sender.HeardAt = *heartbeat, p.now
 }
 
 // FillHeartbeat sets the fields of a heartbeat that are about timing.
 func (p *Pacemaker) FillHeartbeat(recipient *Peer, heartbeat *wire.Heartbeat) {
-	heartbeat.TargetView, heartbeat.SentAt = p.target, p.now
+	heartbeat.Standing, heartbeat.TargetView, heartbeat.SentAt = p.standing, p.target, p.now
 	heartbeat.ProcessingDelay, heartbeat.WriteDelay, heartbeat.UnitDelay = p.processing.report(p.now)
 	if p.IsLive(recipient) {
 		heartbeat.Echo = max(0, recipient.Heartbeat.SentAt+p.now-recipient.HeardAt)
@@ -68,9 +77,12 @@ func (p *Pacemaker) FillHeartbeat(recipient *Peer, heartbeat *wire.Heartbeat) {
 // MinRoundTrip estimates the propagation delay to the peer and back.
 func (p *Peer) MinRoundTrip() time.Duration { return p.minRoundTrip }
 
-func (p *Peer) observeRoundTrip(sample time.Duration) {
+func (p *Peer) observeRoundTrip(now, sample time.Duration) {
 	if p.roundTripCount == 0 {
-		p.minRoundTrip = sample
+		p.minRoundTrip, p.usualRoundTrip = sample, sample
+	}
+	if p.usualRoundTrip = min(sample, p.usualRoundTrip+100*time.Nanosecond); sample < p.usualRoundTrip+slowMargin {
+		p.usualRoundTripAt = now
 	}
 	p.minRoundTrip = min(sample, p.minRoundTrip+p.minRoundTrip/128+time.Microsecond)
 	p.roundTrips[p.roundTripCount%len(p.roundTrips)] = sample
@@ -89,7 +101,7 @@ func (p *Pacemaker) IsLiveVoter(peer *Peer) bool {
 
 // IsDependable reports whether a peer can serve as a relay or as the next leader.
 func (p *Pacemaker) IsDependable(peer *Peer) bool {
-	return p.IsLiveVoter(peer) && !p.core.IsAccused(peer.ID) && p.now >= peer.distrustedUntil
+	return p.IsLiveVoter(peer) && peer.Heartbeat.Standing != wire.StandingStopping && !p.core.IsAccused(peer.ID) && p.now >= peer.distrustedUntil
 }
 
 // LivePeers iterates over the other members that are live.

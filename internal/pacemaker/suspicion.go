@@ -1,6 +1,9 @@
 package pacemaker
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// startupGrace lets the leader and a quorum finish starting when all start together.
@@ -34,12 +37,16 @@ func (p *Pacemaker) CheckLeader(watch Watch, observed Observation) {
 		p.tenure.overdueTotal = max(p.tenure.overdueTotal-watch.elapsed/overdueDrainRatio, 0)
 	}
 	var target uint64
-	if cause := p.findComplaintCause(watch, observed); cause != "" {
+	cause := p.findComplaintCause(watch, observed)
+	if cause != "" {
 		target = p.chooseTargetView()
-		if p.ownTarget == 0 {
-			p.logger.Info("complaining about the leader", "view", p.core.View(), "leader", p.core.Leader(), "cause", cause,
-				"target_view", target, "delay", p.timeouts.Delay.String(), "peak_delay", p.timeouts.PeakDelay.String())
-		}
+	} else {
+		target = p.findHandoverView()
+	}
+	p.tenure.isHandingOver = cause == "" && target != 0 && p.tenure.isProven
+	if target != 0 && p.ownTarget == 0 {
+		p.logger.Info("asking for another leader", "view", p.core.View(), "leader", p.core.Leader(), "cause", cmp.Or(cause, "handover"),
+			"target_view", target, "delay", p.timeouts.Delay.String(), "peak_delay", p.timeouts.PeakDelay.String())
 	}
 	p.hasNewComplaints = p.hasNewComplaints || target != 0 || p.ownTarget != 0 || p.target != 0
 	p.ownTarget = target

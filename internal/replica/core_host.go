@@ -18,7 +18,11 @@ func (h *coreHost) ReadClocks() (time.Duration, certificate.Timestamp) {
 }
 
 func (h *coreHost) OrderLeaders(membership *certificate.Membership, seal *certificate.Header) []certificate.MemberID {
-	return pacemaker.OrderLeaders(membership, seal.Proposer)
+	first := seal.Proposer
+	if seal.Epoch == 0 {
+		first = pacemaker.ChooseFirstLeader(membership, (*Replica)(h).getLeaderOrder())
+	}
+	return pacemaker.OrderLeaders(membership, first)
 }
 
 func (h *coreHost) IsBehindPeers() bool {

@@ -27,16 +27,17 @@ func (r *Replica) SetConnected(now clock.Reading, id certificate.MemberID, isCon
 }
 
 // sendHeartbeats sends them once per pacemaker.HeartbeatInterval, and early when this
-// member's state, route, view or complaint changes.
+// member's state, standing, route, view or complaint changes.
 func (r *Replica) sendHeartbeats() {
 	memberState, route := r.core.State(), r.router.Route()
-	if r.now < r.nextHeartbeatAt && memberState == r.announced.state && route == r.announced.route {
+	if r.now < r.nextHeartbeatAt && memberState == r.announced.state && route == r.announced.route && r.pacemaker.Standing() == r.announced.standing {
 		return
 	}
 	if memberState != wire.StateVoting && r.announced.state == wire.StateVoting {
 		r.pool.RefuseAll(ErrNotReady)
 	}
 	r.nextHeartbeatAt, r.announced.state, r.announced.route = r.now+pacemaker.HeartbeatInterval, memberState, route
+	r.announced.standing = r.pacemaker.Standing()
 	isMaintenanceDue := r.now >= r.nextMaintenanceAt
 	for _, peer := range r.connectedPeers {
 		if peer == nil || !peer.IsConnected {
@@ -94,6 +95,9 @@ func (r *Replica) receiveHeartbeat(from certificate.MemberID, heartbeat *wire.He
 		link.aheadHeight, link.qcRequestAt = heartbeat.CommittedHeight, r.now+qcRequestDelay
 		r.fetcher.isPeerAhead = true
 	}
+	if from == r.core.Leader() && heartbeat.Standing != peer.Heartbeat.Standing {
+		r.nextTickAt = r.now
+	}
 	hasNewRoute := heartbeat.Route != peer.Heartbeat.Route
 	r.pacemaker.ReceiveHeartbeat(peer, heartbeat)
 	if hasNewRoute {
@@ -111,6 +115,21 @@ func (r *Replica) answerRecoveryRequest(from certificate.MemberID, request *wire
 	if r.links[from].mayReply(r.now, 0) {
 		r.host.Send(from, r.core.MakeRecoveryReply(from, request))
 	}
+}
+
+// Resign announces that the member is about to stop. It takes no more requests, and
+// its peers choose another leader and other relays. Status.CanStop says when they have.
+func (r *Replica) Resign(now clock.Reading) {
+	r.setTime(now)
+	r.pacemaker.Resign()
+}
+
+// canStop reports that nobody depends on this member, or that too few others are left to take over.
+func (r *Replica) canStop() bool {
+	isNeeded := r.isLeader() || r.pool.Len() > 0 ||
+		r.pacemaker.CountLivePeers(func(peer *pacemaker.Peer) bool { return peer.Heartbeat.Route.UsesRelay(r.self) }) > 0
+	return r.pacemaker.Standing() == wire.StandingStopping &&
+		(!isNeeded || r.pacemaker.CountLivePeers(r.pacemaker.IsDependable) < r.core.Membership().QuorumSize())
 }
 
 // IsIgnoring reports whether a peer is serving a penalty, so that the caller need not read its messages.

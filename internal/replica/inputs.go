@@ -49,7 +49,7 @@ func (r *Replica) Submit(now clock.Reading, inputs []*state.Input) {
 	r.setTime(now)
 	for _, input := range inputs {
 		err := ErrNotReady
-		if r.core.IsVoting() {
+		if r.core.IsVoting() && r.pacemaker.Standing() != wire.StandingStopping {
 			err = r.pool.Submit(input)
 		}
 		if err != nil {

@@ -45,10 +45,11 @@ type Replica struct {
 	preverifiedSince map[*certificate.Block]time.Duration
 	// isResuming is set while the core continues from the log store.
 	isResuming bool
-	// announced is what the last heartbeats said about the state and the route.
+	// announced is what the last heartbeats said about the member.
 	announced struct {
-		state wire.MemberState
-		route wire.Route
+		state    wire.MemberState
+		standing wire.Standing
+		route    wire.Route
 	}
 
 	nextTickAt, nextHeartbeatAt, nextMaintenanceAt, nextWatermarkStoreAt time.Duration
@@ -65,7 +66,7 @@ func New(config Config, now clock.Reading) (*Replica, error) {
 		clock: clock.New(now), reading: now, now: now.Monotonic, preverifiedSince: make(map[*certificate.Block]time.Duration),
 	}
 	r.core = consensus.New(config.Config, (*coreHost)(r))
-	r.pacemaker = pacemaker.New(r.self, r.core, r.logger, r.now)
+	r.pacemaker = pacemaker.New(r.self, r.core, r.getLeaderOrder, r.logger, r.now)
 	r.pool = mempool.New(r.self, config.Machine, (*poolHost)(r))
 	r.router = relay.New(r.self, r.core, r.pacemaker, r.host)
 	r.resumeFromStore()
@@ -87,6 +88,8 @@ func (r *Replica) getFailure() error {
 	}
 	return r.core.Err()
 }
+
+func (r *Replica) getLeaderOrder() []string { return r.machine.Directory().LeaderOrder() }
 
 func (r *Replica) isLeader() bool { return r.core.Leader() == r.self }
 
@@ -215,7 +218,7 @@ func (r *Replica) Deadline() time.Duration {
 		return deadline
 	case r.core.HasWork():
 		return r.now
-	case r.pool.Len() > 0 || r.fetcher.isMissing || r.fetcher.isPeerAhead || !r.pacemaker.HasLeaderCommitted() || r.router.IsWaiting():
+	case r.pacemaker.Standing() == wire.StandingStopping || r.pool.Len() > 0 || r.fetcher.isMissing || r.fetcher.isPeerAhead || !r.pacemaker.HasLeaderCommitted() || r.router.IsWaiting():
 		deadline = min(deadline, r.nextTickAt)
 	}
 	if r.proposer.nextProposalAt > r.now && r.isLeader() && r.pool.QueueLen() > 0 {

@@ -42,6 +42,8 @@ type Status struct {
 	QuorumDelay time.Duration
 	// RoundTrips has the propagation delay to each live peer and back.
 	RoundTrips map[certificate.MemberID]time.Duration
+	// CanStop reports that the member has resigned, and that stopping it now delays no request.
+	CanStop bool
 	// ClockStep is how far the wall clock has stepped without confirmation.
 	ClockStep time.Duration
 }
@@ -64,8 +66,8 @@ func (r *Replica) Status() Status {
 		Epoch: r.core.Epoch(), View: r.core.View(), Leader: r.core.Leader(),
 		Successors: pacemaker.OrderLeaders(r.core.Membership(), r.core.Leader())[1:],
 		Height:     tip.Height, LogSize: tip.LogSize, BlockTime: tip.Time,
-		ViewChangeCount: r.installedViewCount,
-		LivePeerCount:   r.countLivePeers(), PendingCount: r.pool.Len(),
+		ViewChangeCount: r.installedViewCount, CanStop: r.canStop(),
+		LivePeerCount: r.countLivePeers(), PendingCount: r.pool.Len(),
 		QuorumDelay: r.pacemaker.Timeouts().PeakDelay, ClockStep: r.clock.UnconfirmedStep(r.reading),
 	}
 	for _, member := range r.core.Membership().Members() {

@@ -50,6 +50,9 @@ func (s *simulation) createCouncil(engineerCount, colluderCount int, snapshotPer
 	s.memberships = []*certificate.Membership{must(certificate.NewMembership(0, members))}
 
 	changes := append(s.createPrincipals(engineerCount, colluderCount), certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: policy})
+	if len(s.config.LeaderOrder) > 0 {
+		changes = append(changes, certificate.Change{Kind: certificate.ChangeSetLeaderOrder, Sites: s.config.LeaderOrder})
+	}
 	if snapshotPeriod == 0 {
 		snapshotPeriod = choose(s, 5*time.Second, 10*time.Minute)
 	}

@@ -24,7 +24,11 @@ type scenario struct {
 // startScenario returns a council that has certified a request. Member 0 leads.
 func startScenario(t *testing.T, memberCount int, byzantineIDs ...int) scenario {
 	t.Helper()
-	config := Config{Seed: 1, MemberCount: memberCount}
+	return startScenarioWith(t, Config{Seed: 1, MemberCount: memberCount}, byzantineIDs...)
+}
+
+func startScenarioWith(t *testing.T, config Config, byzantineIDs ...int) scenario {
+	t.Helper()
 	if *isTraced {
 		config.Trace = t.Output()
 	}

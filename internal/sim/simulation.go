@@ -27,6 +27,8 @@ type Config struct {
 	MemberCount int
 	// ExceedFaultLimit runs f+1 Byzantine members, which can fork the log.
 	ExceedFaultLimit bool
+	// LeaderOrder is the governed order of the sites, which are named site-0 to site-4.
+	LeaderOrder []string
 	// Trace receives the faults and the members' logs, and with TraceMessages
 	// every message. Tracing does not change a run.
 	Trace         io.Writer

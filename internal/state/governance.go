@@ -206,6 +206,8 @@ func (e *executor) applyChanges(encoded []byte) error {
 			return err
 		}
 	}
+	// The first epoch's leaders follow from the order, which must therefore be the same throughout an epoch.
+	e.layer.seals = e.layer.seals || !slices.Equal(e.registry.leaderOrder, e.checked.registry.leaderOrder)
 	e.registry, e.switchesRules = e.checked.registry, e.switchesRules || e.checked.switchesRules
 	if e.Rules() >= certificate.Rules2 {
 		for i := range e.checked.changes {

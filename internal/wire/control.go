@@ -29,6 +29,18 @@ func (s MemberState) String() string {
 	return [...]string{"syncing", "voting", "observer"}[s]
 }
 
+// Standing says whether a member offers to lead.
+type Standing uint8
+
+// The standings of a member.
+const (
+	StandingAvailable Standing = iota
+	// StandingSlow means that the member's links or disk are slower than they were.
+	StandingSlow
+	// StandingStopping means that the member is about to stop, so it is no relay either.
+	StandingStopping
+)
+
 // Route is a member's announced choice of relay. The zero value receives votes directly.
 type Route struct {
 	HasRelay bool
@@ -41,9 +53,10 @@ func (r Route) UsesRelay(relay certificate.MemberID) bool { return r.HasRelay &&
 // Heartbeat reports the sender's position. It is also the complaint, and the
 // probe for round-trip times. Only the connection authenticates it.
 type Heartbeat struct {
-	State MemberState
-	Epoch uint64
-	View  uint64
+	State    MemberState
+	Standing Standing
+	Epoch    uint64
+	View     uint64
 	// TargetView above View is a complaint that accuses View.
 	TargetView uint64
 	// HasBase reports that the sender knows the base of View.
@@ -68,6 +81,7 @@ func (*Heartbeat) messageType() messageType { return typeHeartbeat }
 
 func (m *Heartbeat) write(builder *cryptobyte.Builder) {
 	builder.AddUint8(uint8(m.State))
+	builder.AddUint8(uint8(m.Standing))
 	codec.AddBool(builder, m.HasBase)
 	codec.AddBool(builder, m.Route.HasRelay)
 	builder.AddUint8(uint8(m.Route.Relay))
@@ -81,7 +95,8 @@ func (m *Heartbeat) write(builder *cryptobyte.Builder) {
 }
 
 func (m *Heartbeat) read(input *cryptobyte.String) bool {
-	return codec.ReadByte(input, &m.State) && m.State <= StateObserver && codec.ReadBool(input, &m.HasBase) &&
+	return codec.ReadByte(input, &m.State) && m.State <= StateObserver &&
+		codec.ReadByte(input, &m.Standing) && m.Standing <= StandingStopping && codec.ReadBool(input, &m.HasBase) &&
 		codec.ReadBool(input, &m.Route.HasRelay) && codec.ReadByte(input, &m.Route.Relay) &&
 		input.ReadUint64(&m.Epoch) && input.ReadUint64(&m.View) && input.ReadUint64(&m.TargetView) &&
 		input.ReadUint64(&m.CommittedHeight) && input.ReadUint64(&m.PreparedHeight) &&
