@@ -97,11 +97,12 @@ func (p *Pacemaker) recordFailure(leader certificate.MemberID) {
 }
 
 // findPreferredSite returns the first site of the governed order that has served its hold-down, or "".
-// The leader's own site needs none, unless the leader resigns.
+// The leader's own site needs none, but if the leader resigns it needs another member that offers to lead.
 func (p *Pacemaker) findPreferredSite(isResigning bool) string {
 	for _, site := range p.getLeaderOrder() {
 		record := p.sites[site]
-		if !isResigning && site == p.getSite(p.core.Leader()) || p.now-record.unavailableAt >= baseHoldDown<<record.failureCount {
+		isOwn := site == p.getSite(p.core.Leader()) && (!isResigning || record.unavailableAt < p.now)
+		if isOwn || p.now-record.unavailableAt >= baseHoldDown<<record.failureCount {
 			return site
 		}
 	}

@@ -85,7 +85,7 @@ type tenure struct {
 	// provenAt is when the leader last lowered the backoff, or startedAt.
 	provenAt     time.Duration
 	hasCommitted bool
-	// isProven reports that the leader has lasted for provenTenure, and isHandingOver that only a handover is asked for.
+	// isProven reports that the leader has lasted for provenTenure or is not isObserved, and isHandingOver that only a handover is asked for.
 	isProven, isHandingOver bool
 	// overdueTotal adds up the time for which timed inputs were overdue.
 	overdueTotal time.Duration
@@ -144,7 +144,7 @@ func (p *Pacemaker) ObserveView(cause ViewCause) (isNewTenure bool) {
 		p.recordFailure(previous.leader)
 	}
 	if isNewTenure = cause != SealCommitted || leader != previous.leader; isNewTenure {
-		p.tenure = tenure{leader: leader, startedAt: p.now, provenAt: p.now, isObserved: p.votingSince != 0}
+		p.tenure = tenure{leader: leader, startedAt: p.now, provenAt: p.now, isObserved: p.votingSince != 0, isProven: p.votingSince == 0}
 		// The proposer of the seal leads the new epoch, unless it has left the membership.
 		p.tenure.isReplaced, p.tenure.successor = cause == SealCommitted && leader == p.core.Tip().Proposer, previous.leader
 	}

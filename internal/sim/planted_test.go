@@ -28,7 +28,7 @@ type plantedBug struct {
 
 var plantedBugs = []plantedBug{
 	{"quorum one too small", []edit{
-		{"certificate/membership.go", "m.FaultLimit())/2 + 1", "m.FaultLimit()) / 2"},
+		{"certificate/membership.go", "computeFaultLimit(memberCount))/2 + 1", "computeFaultLimit(memberCount)) / 2"},
 	}, []ViolationKind{ViolationInvalidVote, ViolationInvalidCommit, ViolationInvalidNewView, ViolationFork}},
 	{"missing fsync", []edit{
 		{"internal/wal/wal.go", "if err := file.Sync(); err != nil {", "if err := error(nil); err != nil {"},
