@@ -234,6 +234,18 @@ func (c Context) Get(fieldName string) (value any, found bool) {
 	return nil, false
 }
 
+// AppendField appends to out an encoding of one field that differs for each value, and for none.
+func (c Context) AppendField(out []byte, fieldName string) []byte {
+	for encoded := c.encoded; encoded != ""; {
+		name, _, _, rest, _ := cutField(encoded)
+		if name == fieldName {
+			return append(append(out, 1), encoded[:len(encoded)-len(rest)]...)
+		}
+		encoded = rest
+	}
+	return append(out, 0)
+}
+
 // Map returns a new map of all fields.
 func (c Context) Map() map[string]any { return maps.Collect(c.All()) }
 

@@ -20,6 +20,9 @@ var acceptanceDescriptions = map[RequestKind]string{
 
 // DescribeReason returns a lower-case sentence that explains the outcome of an entry with a request.
 func (e *Entry) DescribeReason() string {
+	if e.Decision.Outcome == OutcomeAccepted && e.Request.IsFleetUse() && e.Request.Resource != "" {
+		return "for this resource, " + acceptanceDescriptions[e.Request.Kind]
+	}
 	if e.Decision.Outcome == OutcomeAccepted {
 		return cmp.Or(acceptanceDescriptions[e.Request.Kind], e.Decision.Reason.Description())
 	}

@@ -86,6 +86,7 @@ const (
 	ReasonGovernanceLockout
 	ReasonAlreadyConvicted
 	ReasonStaleProposal
+	ReasonResourceNotApproved
 )
 
 var reasonTexts = [...]struct{ name, description string }{
@@ -121,6 +122,7 @@ var reasonTexts = [...]struct{ name, description string }{
 	ReasonGovernanceLockout:    {"governance_lockout", "the change would leave too few active administrators"},
 	ReasonAlreadyConvicted:     {"already_convicted", "the log already holds evidence against this key"},
 	ReasonStaleProposal:        {"stale_proposal", "what the proposal replaces has changed since it was made, or the rules version has; propose it again"},
+	ReasonResourceNotApproved:  {"resource_not_approved", "the fleet approval does not name this resource"},
 }
 
 func (r Reason) isKnown() bool { return r != 0 && int(r) < len(reasonTexts) }
@@ -167,6 +169,9 @@ func (k EffectKind) String() string { return formatEnum(effectKindNames, k) }
 // MarshalText implements encoding.TextMarshaler.
 func (k EffectKind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
 
+// FleetEffectKey stands for the resources of a fleet to which an operation applies.
+const FleetEffectKey = "*"
+
 // Effect is a state change that an approval makes.
 type Effect struct {
 	Kind    EffectKind `json:"kind"`
@@ -184,7 +189,8 @@ type Requirement struct {
 type Decision struct {
 	Outcome Outcome `json:"outcome"`
 	Reason  Reason  `json:"reason"`
-	// Effects is empty unless the outcome is OutcomeApproved.
+	// Effects is empty unless the outcome is OutcomeApproved. For a fleet it is a
+	// summary: the Key of a quota is its policy ID, and any other Key is FleetEffectKey.
 	Effects []Effect `json:"effects,omitempty"`
 	// ValiditySeconds runs from the entry's time: the use window of an approval,
 	// or the review period of a pending request.

@@ -265,18 +265,3 @@ func NewGovernanceRequests(changes ChangeSet, justification string) ([]*Request,
 	}
 	return append(requests, proposal), nil
 }
-
-// NewApprovalRequest returns the RequestRedeem or RequestRevoke for an
-// approval's certificate, without ID, Principal and signature.
-func NewApprovalRequest(kind RequestKind, approval *Certificate) (*Request, error) {
-	entry, err := ParseEntry(approval.Entry)
-	if err != nil {
-		return nil, err
-	}
-	if !entry.IsApproval() {
-		return nil, fmt.Errorf("cannot %s entry %d: it is not an approval", kind, approval.Index)
-	}
-	proof := *approval
-	proof.Transitions = nil
-	return &Request{Kind: kind, Target: entry.Request.AsTarget(), Certificate: proof.Encode()}, nil
-}

@@ -25,8 +25,8 @@ type RequestKind uint8
 
 // The kinds of request, with the fields that each uses besides the common ones.
 const (
-	// RequestAction asks for approval of Action on Resource with Context, for at
-	// most ValiditySeconds. It may set BreakGlass.
+	// RequestAction asks for approval of Action on Resource, or on each of Resources,
+	// with Context, for at most ValiditySeconds. It may set BreakGlass.
 	RequestAction RequestKind = iota + 1
 	// RequestReview approves or denies (Approve) the pending request Target.
 	RequestReview
@@ -55,8 +55,11 @@ func (k RequestKind) MarshalText() ([]byte, error) { return []byte(k.String()), 
 // HasTarget reports whether requests of this kind cite another request.
 func (k RequestKind) HasTarget() bool { return k >= RequestReview && k <= RequestRevoke }
 
-// HasCertificate reports whether requests of this kind carry a certificate.
-func (k RequestKind) HasCertificate() bool { return k == RequestRedeem || k == RequestRevoke }
+// IsUse reports whether requests of this kind redeem or revoke an approval.
+func (k RequestKind) IsUse() bool { return k == RequestRedeem || k == RequestRevoke }
+
+// HasCertificate reports whether requests of this kind carry a certificate, unless Request.IsFleetUse.
+func (k RequestKind) HasCertificate() bool { return k.IsUse() }
 
 func isEnumKnown[T ~uint8](names []string, value T) bool {
 	return int(value) < len(names) && names[value] != ""
@@ -92,9 +95,10 @@ type Request struct {
 	// Justification is free text for reviewers and auditors.
 	Justification string `json:"justification,omitzero"`
 
-	Action   string  `json:"action,omitzero"`
-	Resource string  `json:"resource,omitzero"`
-	Context  Context `json:"context,omitzero"`
+	Action    string      `json:"action,omitzero"`
+	Resource  string      `json:"resource,omitzero"`
+	Resources ResourceSet `json:"resources,omitzero"`
+	Context   Context     `json:"context,omitzero"`
 	// ValiditySeconds shortens the use window that the policy gives; 0 accepts it.
 	ValiditySeconds uint32 `json:"validity_seconds,omitzero"`
 
@@ -168,11 +172,11 @@ func (r *Request) Encode() []byte {
 func (r *Request) estimateSize() int {
 	const fixedSize = 1 + 1 + 16 + 1 + 4 + 1 + 2 + (1 + 16 + 32 + 2) + 64
 	return fixedSize + len(r.Principal) + len(r.Justification) + len(r.Action) + len(r.Resource) + len(r.Context.encoded) +
-		len(r.Target.Principal) + len(r.Certificate) + len(r.Payload) + len(r.Parts)*len(Hash{})
+		len(r.Resources.encoded) + len(r.Target.Principal) + len(r.Certificate) + len(r.Payload) + len(r.Parts)*len(Hash{})
 }
 
 func (r *Request) writeUnsigned(builder *cryptobyte.Builder) {
-	builder.AddUint8(requestVersion)
+	builder.AddUint8(r.getVersion())
 	builder.AddUint8(uint8(r.Kind))
 	builder.AddBytes(r.ID[:])
 	codec.AddString8(builder, r.Principal)
@@ -195,12 +199,21 @@ func (r *Request) writeUnsigned(builder *cryptobyte.Builder) {
 	case RequestAction:
 		builder.AddUint32(r.ValiditySeconds)
 		codec.AddString8(builder, r.Action)
-		codec.AddString8(builder, r.Resource)
+		if r.IsFleet() {
+			r.Resources.write(builder)
+		} else {
+			codec.AddString8(builder, r.Resource)
+		}
 		r.Context.Write(builder)
 	case RequestReview:
 		codec.AddBool(builder, r.Approve)
 	case RequestRedeem, RequestRevoke:
-		codec.AddBytes16(builder, r.Certificate)
+		if r.IsFleetUse() {
+			codec.AddString8(builder, r.Action)
+			codec.AddString8(builder, r.Resource)
+		} else {
+			codec.AddBytes16(builder, r.Certificate)
+		}
 	case RequestGovernance:
 		codec.AddBytes16(builder, r.Payload)
 		codec.AddHashes(builder, r.Parts)
@@ -226,30 +239,30 @@ func ParseRequest(data []byte) (*Request, error) {
 func (r *Request) UnmarshalBinary(data []byte) error {
 	*r = Request{}
 	if len(data) > MaxEncodedRequestSize {
-		return checkRequestSize(len(data), 0)
+		return r.checkSize(len(data))
 	}
-	if len(data) > 0 && data[0] != requestVersion {
-		return fmt.Errorf("request version %d is not supported, expected %d", data[0], requestVersion)
+	if len(data) > 0 && data[0] != requestVersion && data[0] != fleetRequestVersion {
+		return fmt.Errorf("request version %d is not supported, expected %d or %d", data[0], requestVersion, fleetRequestVersion)
 	}
 	if err := codec.Parse("request", data, r.read); err != nil {
 		return err
 	}
-	if err := checkRequestSize(len(data), len(r.Certificate)); err != nil {
+	if err := r.checkSize(len(data)); err != nil {
 		return err
 	}
 	return r.validateFields()
 }
 
 func (r *Request) read(input *cryptobyte.String) bool {
-	var flags uint8
-	ok := input.Skip(1) && codec.ReadByte(input, &r.Kind) && input.CopyBytes(r.ID[:]) && codec.ReadString8(input, &r.Principal) &&
+	var version, flags uint8
+	ok := input.ReadUint8(&version) && codec.ReadByte(input, &r.Kind) && input.CopyBytes(r.ID[:]) && codec.ReadString8(input, &r.Principal) &&
 		input.ReadUint32((*uint32)(&r.KeyID)) && input.ReadUint8(&flags) && flags <= flagUrgent|flagBreakGlass &&
 		readString16(input, &r.Justification)
 	r.Urgent, r.BreakGlass = flags&flagUrgent != 0, flags&flagBreakGlass != 0
-	return ok && r.readBody(input) && input.CopyBytes(r.Signature[:])
+	return ok && r.readBody(input, version == fleetRequestVersion) && r.getVersion() == version && input.CopyBytes(r.Signature[:])
 }
 
-func (r *Request) readBody(input *cryptobyte.String) bool {
+func (r *Request) readBody(input *cryptobyte.String, isFleet bool) bool {
 	if r.Kind.HasTarget() {
 		ok := codec.ReadString8(input, &r.Target.Principal) && input.CopyBytes(r.Target.ID[:]) && input.CopyBytes(r.Target.Digest[:])
 		if !ok {
@@ -258,12 +271,16 @@ func (r *Request) readBody(input *cryptobyte.String) bool {
 	}
 	switch r.Kind {
 	case RequestAction:
-		return input.ReadUint32(&r.ValiditySeconds) && codec.ReadString8(input, &r.Action) && codec.ReadString8(input, &r.Resource) && r.Context.Read(input)
+		return input.ReadUint32(&r.ValiditySeconds) && codec.ReadString8(input, &r.Action) &&
+			(isFleet && r.Resources.read(input) || !isFleet && codec.ReadString8(input, &r.Resource)) && r.Context.Read(input)
 	case RequestReview:
 		return codec.ReadBool(input, &r.Approve)
 	case RequestCancel:
 		return true
 	case RequestRedeem, RequestRevoke:
+		if isFleet {
+			return codec.ReadString8(input, &r.Action) && codec.ReadString8(input, &r.Resource)
+		}
 		return codec.ReadBytes16(input, &r.Certificate)
 	case RequestGovernance:
 		return codec.ReadBytes16(input, &r.Payload) &&

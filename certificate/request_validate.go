@@ -10,9 +10,9 @@ import (
 
 // Size limits of requests, in bytes.
 const (
-	// MaxRequestSize bounds an encoded request, not counting its Certificate.
+	// MaxRequestSize bounds an encoded request, not counting its Certificate or Resources.
 	MaxRequestSize = 32 << 10
-	// MaxEncodedRequestSize bounds an encoded request with its Certificate.
+	// MaxEncodedRequestSize bounds an encoded request with its Certificate or Resources.
 	MaxEncodedRequestSize = 56 << 10
 	// MaxNameSize bounds the name of a principal, a role or a policy.
 	MaxNameSize = 64
@@ -48,9 +48,14 @@ func validateLabel(subject, label string, maxSize int) error {
 	return nil
 }
 
-func checkRequestSize(size, certificateSize int) error {
-	if size-certificateSize > MaxRequestSize {
-		return fmt.Errorf("%w: %d bytes, the limit is %d", ErrRequestTooLarge, size-certificateSize, MaxRequestSize)
+// checkSize checks the size of the encoding of r.
+func (r *Request) checkSize(size int) error {
+	if ownSize := size - len(r.Certificate) - len(r.Resources.encoded); ownSize > MaxRequestSize {
+		return fmt.Errorf("%w: %d bytes, the limit is %d", ErrRequestTooLarge, ownSize, MaxRequestSize)
+	}
+	if size > MaxEncodedRequestSize && r.IsFleet() {
+		return fmt.Errorf("%w: %d bytes with its %d resources, the limit is %d; split the resources between several requests",
+			ErrRequestTooLarge, size, r.Resources.Len(), MaxEncodedRequestSize)
 	}
 	if size > MaxEncodedRequestSize {
 		return fmt.Errorf("%w: %d bytes with the certificate, the limit is %d", ErrRequestTooLarge, size, MaxEncodedRequestSize)
@@ -67,9 +72,9 @@ func (r *Request) Validate() error {
 	case size <= MaxRequestSize:
 		return nil
 	case size > MaxEntrySize: // a field may not fit its length prefix
-		return checkRequestSize(size, len(r.Certificate))
+		return r.checkSize(size)
 	}
-	return checkRequestSize(len(r.Encode()), len(r.Certificate))
+	return r.checkSize(len(r.Encode()))
 }
 
 func (r *Request) validateFields() error {
@@ -90,12 +95,18 @@ func (r *Request) validateFields() error {
 
 func (r *Request) validateBody() error {
 	switch {
+	case r.IsFleet() && r.Resource == "":
+		return validateLabel("action", r.Action, MaxActionSize)
+	case !r.Resources.IsZero():
+		return errors.New("only an action without a single resource can have a set of resources")
 	case r.Kind == RequestAction:
 		return errors.Join(validateLabel("action", r.Action, MaxActionSize), ValidateResource(r.Resource))
+	case r.IsFleetUse():
+		return errors.Join(r.validateTarget(), r.validateFleetUse())
 	case r.Kind.HasCertificate() && len(r.Certificate) == 0:
 		return fmt.Errorf("a %s request needs the approval's certificate", r.Kind)
 	case r.Kind.HasTarget():
-		return errors.Join(r.Target.ID.Validate(), ValidateName("target principal", r.Target.Principal))
+		return r.validateTarget()
 	case r.Kind == RequestGovernance:
 		if (len(r.Payload) == 0) == (len(r.Parts) == 0) || len(r.Parts) > MaxPartCount {
 			return fmt.Errorf("a governance request needs either a payload or 1 to %d parts, and has %d bytes and %d parts", MaxPartCount, len(r.Payload), len(r.Parts))
@@ -104,4 +115,8 @@ func (r *Request) validateBody() error {
 		return fmt.Errorf("the %s request has no payload", r.Kind)
 	}
 	return nil
+}
+
+func (r *Request) validateTarget() error {
+	return errors.Join(r.Target.ID.Validate(), ValidateName("target principal", r.Target.Principal))
 }

@@ -34,12 +34,16 @@ const (
 // approval was unused.
 type History struct {
 	// Entries holds, in log order, the request's own entries and its accepted
-	// reviews, cancellation, redemptions and revocation.
+	// reviews, cancellation, redemption and revocation. It leaves out the uses of
+	// single resources of a fleet.
 	Entries []*Result
 	// Current is the decision, or else the pending entry.
 	Current *Result
-	// Use is empty unless Current is an approval.
+	// Use is empty unless Current is an approval. A fleet's is UseRedeemed once no resource is left.
 	Use Use
+	// UsedResourceCount is the number of a fleet's resources that were redeemed or
+	// revoked singly. It is the least that f + 1 members report, so a liar can only lower it.
+	UsedResourceCount int
 	// Remaining are the reviewers that a pending request still needs, and
 	// AwaitsSigner says that a review by the signer would count. f + 1 members agree on both.
 	Remaining    []certificate.Requirement
@@ -96,7 +100,7 @@ func (c *Client) GetHistories(ctx context.Context, signer Signer, known []*Resul
 			return nil, fmt.Errorf("%w: the members run the first release, which serves no history", errors.ErrUnsupported)
 		}
 		for i, result := range batch {
-			histories = append(histories, mergeHistory(result, answers[0].progress[i], answers))
+			histories = append(histories, mergeHistory(result, i, answers))
 		}
 	}
 	return histories, nil
@@ -168,7 +172,7 @@ func (a historyAnswer) addEntry(result *Result) bool {
 	}
 	key := request.Key()
 	if request.Kind.HasTarget() {
-		if key = request.Target.Key(); result.Entry.Decision.Outcome != certificate.OutcomeAccepted {
+		if key = request.Target.Key(); result.Entry.Decision.Outcome != certificate.OutcomeAccepted || request.IsFleetUse() && request.Resource != "" {
 			return false
 		}
 	}
@@ -179,18 +183,22 @@ func (a historyAnswer) addEntry(result *Result) bool {
 	return isRequested
 }
 
-func mergeHistory(known *Result, progress *bulwarkv1.Progress, answers []historyAnswer) *History {
+// mergeHistory returns the history of known, which is at offset in the batch.
+func mergeHistory(known *Result, offset int, answers []historyAnswer) *History {
+	progress := answers[0].progress[offset]
 	if !progress.GetIsReadable() {
 		return nil
 	}
 	key, byIndex := known.Entry.Request.Key(), map[uint64]*Result{}
+	usedCount := progress.GetUsedResourceCount()
 	for _, answer := range answers {
+		usedCount = min(usedCount, answer.progress[offset].GetUsedResourceCount())
 		for _, result := range answer.entries[key] {
 			byIndex[result.Certificate.Index] = result
 		}
 	}
 	byIndex[known.Certificate.Index] = known
-	history := &History{}
+	history := &History{UsedResourceCount: int(usedCount)}
 	for _, index := range slices.Sorted(maps.Keys(byIndex)) {
 		if history.Entries = append(history.Entries, byIndex[index]); byIndex[index].Entry.Request.Key() == key {
 			history.Current = byIndex[index]
@@ -205,7 +213,7 @@ func mergeHistory(known *Result, progress *bulwarkv1.Progress, answers []history
 	case !history.Current.Entry.IsApproval():
 	case len(history.ListCitations(certificate.RequestRevoke)) > 0:
 		history.Use = UseRevoked
-	case len(history.ListCitations(certificate.RequestRedeem)) > 0:
+	case len(history.ListCitations(certificate.RequestRedeem)) > 0, usedCount > 0 && int(usedCount) == known.Entry.Request.Resources.Len():
 		history.Use = UseRedeemed
 	case progress.GetIsExpired():
 		history.Use = UseExpired

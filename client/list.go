@@ -25,7 +25,7 @@ type page interface {
 // or can review; for an auditor, all of them. No member can hide one.
 func (c *Client) ListPending(ctx context.Context, signer Signer) ([]*Result, error) {
 	results, listedByAll, err := c.mergeLists(ctx, signer, (*Result).IsPending, func(ctx context.Context, e *endpoint, start uint64) (page, error) {
-		return e.getService().ListPending(ctx, &bulwarkv1.ListPendingRequest{StartIndex: start})
+		return e.getService().ListPending(ctx, &bulwarkv1.ListPendingRequest{StartIndex: start, IncludesFleets: true})
 	})
 	if err != nil {
 		return nil, err

@@ -53,7 +53,7 @@ func encodeTimeLimit(limit time.Time) int64 {
 func (c *Client) SearchWithFilter(ctx context.Context, signer Signer, filter SearchFilter, endIndex uint64) (*SearchPage, error) {
 	filter.Since, filter.Until = filter.Since.Truncate(time.Microsecond), filter.Until.Truncate(time.Microsecond)
 	request := &bulwarkv1.SearchRequest{
-		EndIndex: endIndex, Terms: filter.Terms, IncludesCandidates: filter.IncludesCandidates,
+		EndIndex: endIndex, Terms: filter.Terms, IncludesCandidates: filter.IncludesCandidates, IncludesFleets: true,
 		StartTimeUs: encodeTimeLimit(filter.Since), EndTimeUs: encodeTimeLimit(filter.Until),
 	}
 	return takeFirst(runRead(ctx, c, signer, queryPlan{hedgeDelay: scanHedgeDelay}, func(ctx context.Context, e *endpoint) (*SearchPage, claim, error) {

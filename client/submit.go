@@ -110,15 +110,26 @@ func (c *Client) SubmitEvidence(ctx context.Context, signer Signer, evidence *ce
 // id repeats its answer, so code that acts on an approval must not choose it.
 // Package enforce has the whole check.
 func (c *Client) Redeem(ctx context.Context, signer Signer, approval *certificate.Certificate, id certificate.RequestID) (*Result, error) {
-	return c.submitWithApproval(ctx, signer, certificate.Request{Kind: certificate.RequestRedeem, ID: id}, approval)
+	return c.RedeemResource(ctx, signer, approval, "", id)
+}
+
+// RedeemResource is Redeem for an approval that must cover resource. A fleet
+// approval is redeemed once for each of its resources, and needs one named.
+func (c *Client) RedeemResource(ctx context.Context, signer Signer, approval *certificate.Certificate, resource string, id certificate.RequestID) (*Result, error) {
+	return c.submitWithApproval(ctx, signer, certificate.Request{Kind: certificate.RequestRedeem, ID: id, Resource: resource}, approval)
 }
 
 // Revoke withdraws an approval that has not been redeemed.
 func (c *Client) Revoke(ctx context.Context, signer Signer, approval *certificate.Certificate, justification string) (*Result, error) {
-	return c.submitWithApproval(ctx, signer, certificate.Request{Kind: certificate.RequestRevoke, Justification: justification}, approval)
+	return c.RevokeResource(ctx, signer, approval, "", justification)
 }
 
-// submitWithApproval submits the request of template's kind, ID and
+// RevokeResource withdraws a fleet approval for resource or, if that is empty, for every unused one.
+func (c *Client) RevokeResource(ctx context.Context, signer Signer, approval *certificate.Certificate, resource, justification string) (*Result, error) {
+	return c.submitWithApproval(ctx, signer, certificate.Request{Kind: certificate.RequestRevoke, Resource: resource, Justification: justification}, approval)
+}
+
+// submitWithApproval submits the request of template's kind, ID, resource and
 // justification that cites approval.
 func (c *Client) submitWithApproval(ctx context.Context, signer Signer, template certificate.Request, approval *certificate.Certificate) (*Result, error) {
 	for {
@@ -126,7 +137,7 @@ func (c *Client) submitWithApproval(ctx context.Context, signer Signer, template
 		if err != nil {
 			return nil, err
 		}
-		request, err := certificate.NewApprovalRequest(template.Kind, current)
+		request, err := certificate.NewUseRequest(template.Kind, current, template.Resource)
 		if err != nil {
 			return nil, err
 		}

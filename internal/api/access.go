@@ -133,7 +133,7 @@ func (r reader) mayRead(entry *certificate.Entry) bool {
 
 // checkAccess is mayRead with the rules that cost too much for a scan: whoever
 // could review a request may read its decision, and whoever may revoke an
-// approval may fetch it to do so.
+// approval may fetch it to do so, as may the devices of a fleet.
 func (s *Server) checkAccess(caller reader, proved *certificate.Certificate, entry *certificate.Entry) error {
 	if s.mayAccess(caller, proved, entry) {
 		return nil
@@ -142,7 +142,8 @@ func (s *Server) checkAccess(caller reader, proved *certificate.Certificate, ent
 }
 
 func (s *Server) mayAccess(caller reader, proved *certificate.Certificate, entry *certificate.Entry) bool {
-	return caller.mayRead(entry) || s.mayReadPendingEntry(caller, entry) || caller.mayRevoke(proved, entry)
+	return caller.mayRead(entry) || s.mayReadPendingEntry(caller, entry) ||
+		entry.IsApproval() && entry.Request.IsFleet() && caller.directory.MayRedeemFleet(caller.Principal, entry.Request) || caller.mayRevoke(proved, entry)
 }
 
 func (s *Server) mayReadPendingEntry(caller reader, decision *certificate.Entry) bool {
@@ -161,8 +162,11 @@ func (r reader) mayRevoke(proved *certificate.Certificate, approval *certificate
 	if !approval.IsApproval() {
 		return false
 	}
-	explanation, err := r.directory.Explain(&certificate.Request{
-		Kind: certificate.RequestRevoke, ID: approval.Request.ID, Principal: r.Name, Target: approval.Request.AsTarget(), Certificate: proved.Encode(),
-	}, r.directory.Time())
+	revocation, err := certificate.NewApprovalRequest(certificate.RequestRevoke, proved)
+	if err != nil {
+		return false
+	}
+	revocation.ID, revocation.Principal = approval.Request.ID, r.Name
+	explanation, err := r.directory.Explain(revocation, r.directory.Time())
 	return err == nil && explanation.Decision.Outcome == certificate.OutcomeAccepted
 }

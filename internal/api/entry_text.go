@@ -21,8 +21,10 @@ type EntryText struct {
 	ID        string `json:"id"`
 	Kind      string `json:"kind"`
 	// Action and Resource hold the kind and the target of other requests.
-	Action        string `json:"action"`
-	Resource      string `json:"resource"`
+	Action   string `json:"action"`
+	Resource string `json:"resource"`
+	// Resources lists those of a fleet request, one a line.
+	Resources     string `json:"resources"`
 	Parameters    string `json:"parameters"`
 	Justification string `json:"justification"`
 	// Flags holds "break-glass", "urgent" or both.
@@ -69,12 +71,16 @@ func (t *EntryText) setRequest(request *certificate.Request) {
 	}
 	switch {
 	case request.Kind == certificate.RequestAction:
-		t.Action, t.Resource = safetext.Escape(request.Action), safetext.Escape(request.Resource)
+		t.Action, t.Resource = safetext.Escape(request.Action), safetext.Escape(request.DescribeResources())
+		t.Resources = safetext.EscapeLines(strings.Join(slices.Collect(request.Resources.All()), "\n"))
 		if !request.Context.IsZero() {
 			t.Parameters = safetext.Escape(request.Context.String())
 		}
 	case request.Kind.HasTarget():
 		t.Resource = request.Target.Principal + " " + request.Target.ID.String()
+	}
+	if request.IsFleetUse() {
+		t.Parameters = safetext.Escape(strings.TrimSpace(request.Action + " " + request.Resource))
 	}
 	if request.Kind == certificate.RequestReview {
 		t.Parameters = request.Verdict()
@@ -84,7 +90,7 @@ func (t *EntryText) setRequest(request *certificate.Request) {
 // MatchesAll reports whether each of terms, which FoldTerms has returned, occurs in a field or in extraText.
 func (t *EntryText) MatchesAll(terms []string, extraText string) bool {
 	text := foldCase(strings.Join([]string{
-		t.Index, t.Time, t.Principal, t.ID, t.Kind, t.Action, t.Resource, t.Parameters, t.Justification, t.Flags,
+		t.Index, t.Time, t.Principal, t.ID, t.Kind, t.Action, t.Resource, t.Resources, t.Parameters, t.Justification, t.Flags,
 		t.Outcome, t.Reason, t.Policies, t.Requirements, t.Reviewers, t.Effects, t.ExpiresAt, extraText,
 	}, "\n"))
 	return !slices.ContainsFunc(terms, func(term string) bool { return !strings.Contains(text, term) })

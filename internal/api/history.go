@@ -70,7 +70,34 @@ func (s *Server) readHistory(ctx context.Context, caller reader, index uint64) (
 		return nil, nil, s.reportRefusal(notCurrent)
 	}
 	citations, err := s.findCitations(ctx, latest.Request.Key(), indexes[0], isFinal)
+	if err == nil && latest.IsApproval() && latest.Request.IsFleet() {
+		citations, err = s.omitResourceUses(ctx, citations, slices.Max(indexes), progress)
+	}
 	return append(indexes, citations...), progress, err
+}
+
+// omitResourceUses replaces a fleet's uses for single resources by their number,
+// because 2,000 certificates are 5 MB. Those are all the citations after the
+// approval, but for a revocation of the whole, which can only be the last.
+func (s *Server) omitResourceUses(ctx context.Context, citations []uint64, approvalIndex uint64, progress *bulwarkv1.Progress) ([]uint64, error) {
+	reviewCount, _ := slices.BinarySearch(citations, approvalIndex)
+	if reviewCount == len(citations) {
+		return citations, nil
+	}
+	proved, err := s.proveOld(ctx, citations[len(citations)-1])
+	if err != nil {
+		return nil, err
+	}
+	last, err := s.parseProved(proved)
+	if err != nil {
+		return nil, err
+	}
+	kept := citations[:reviewCount]
+	if last.Request.Resource == "" {
+		kept = append(kept, proved.Index)
+	}
+	progress.UsedResourceCount = uint32(len(citations) - len(kept))
+	return kept, nil
 }
 
 // findOwnEntries returns the indexes of the one or two entries that hold the

@@ -15,7 +15,7 @@ func (s service) ListPending(ctx context.Context, message *bulwarkv1.ListPending
 	if err != nil {
 		return nil, err
 	}
-	indexes, ok := s.findPendingPage(ctx, caller, message.GetStartIndex())
+	indexes, ok := s.findPendingPage(ctx, caller, message)
 	if !ok {
 		return nil, s.reportRefusal(overloadedRefusal)
 	}
@@ -25,15 +25,18 @@ func (s service) ListPending(ctx context.Context, message *bulwarkv1.ListPending
 
 // findPendingPage returns the indexes of a page and of the entry after it. It
 // holds a slot, because finding whether the caller can review may evaluate the policy.
-func (s *Server) findPendingPage(ctx context.Context, caller reader, startIndex uint64) (indexes []uint64, ok bool) {
+func (s *Server) findPendingPage(ctx context.Context, caller reader, message *bulwarkv1.ListPendingRequest) (indexes []uint64, ok bool) {
 	release, hasSlot := s.readSlots.acquire(ctx)
 	if !hasSlot {
 		return nil, false
 	}
 	defer release()
-	for pending := range caller.directory.IteratePending(startIndex) {
+	for pending := range caller.directory.IteratePending(message.GetStartIndex()) {
 		if len(indexes) > maxPageLength || ctx.Err() != nil {
 			break
+		}
+		if pending.Request.IsFleet() && !message.GetIncludesFleets() {
+			continue
 		}
 		if caller.HasRole(certificate.RoleAuditor) || pending.Request.Principal == caller.Name || caller.directory.CanReview(caller.Principal, pending) {
 			indexes = append(indexes, pending.Index)

@@ -33,7 +33,10 @@ func (s service) Search(ctx context.Context, message *bulwarkv1.SearchRequest) (
 	}
 	terms := FoldTerms(message.GetTerms())
 	indexes, nextIndex, refusal := s.scanLog(ctx, message, func(index uint64, entry *certificate.Entry) bool {
-		return entry.Request != nil && caller.mayRead(entry) && s.matchesSearch(ctx, index, entry, terms, message.GetIncludesCandidates())
+		if entry.Request == nil || (entry.Request.IsFleet() || entry.Request.IsFleetUse()) && !message.GetIncludesFleets() {
+			return false
+		}
+		return caller.mayRead(entry) && s.matchesSearch(ctx, index, entry, terms, message.GetIncludesCandidates())
 	})
 	if refusal != nil {
 		return nil, s.reportRefusal(refusal)

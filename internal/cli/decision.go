@@ -91,6 +91,9 @@ func (r *decisionReport) print(output io.Writer) {
 	}
 	if r.historyReport != nil && useDescriptions[r.Use] != "" {
 		headline, description = strings.ToUpper(string(r.Use)), useDescriptions[r.Use]
+		if r.IsFleet() {
+			description = "the request was approved, and none of its resources can be redeemed any more"
+		}
 	}
 	fmt.Fprintf(output, "%s: %s\n", headline, description)
 	fields := newTable(output)
@@ -143,6 +146,12 @@ func addRequestFields(fields table, request *certificate.Request) {
 	}
 	fields.addField("action", request.Action)
 	fields.addField("resource", request.Resource)
+	if request.IsFleet() {
+		fields.addField("resources", request.Resources.Len())
+		for resource := range request.Resources.All() {
+			fields.addField("resource", resource)
+		}
+	}
 	if !request.Context.IsZero() {
 		fields.addField("context", request.Context)
 	}

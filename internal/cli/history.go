@@ -20,9 +20,11 @@ type historyReport struct {
 	Reviews []reviewReport `json:"reviews"`
 	Use     client.Use     `json:"use,omitzero"`
 	// Uses holds the redemption or the revocation.
-	Uses         []citationReport          `json:"uses,omitzero"`
-	Remaining    []certificate.Requirement `json:"remaining_requirements,omitzero"`
-	AwaitsSigner bool                      `json:"awaits_you,omitzero"`
+	Uses []citationReport `json:"uses,omitzero"`
+	// UsedResourceCount is set for a fleet approval.
+	UsedResourceCount *int                      `json:"used_resource_count,omitzero"`
+	Remaining         []certificate.Requirement `json:"remaining_requirements,omitzero"`
+	AwaitsSigner      bool                      `json:"awaits_you,omitzero"`
 
 	remainingText string
 }
@@ -59,6 +61,9 @@ func newHistoryReport(history *client.History) *decisionReport {
 	report.historyReport = &historyReport{
 		Reviews: []reviewReport{}, Use: history.Use, Remaining: history.Remaining, AwaitsSigner: history.AwaitsSigner, remainingText: history.FormatRemaining(),
 	}
+	if entry := history.Current.Entry; entry.IsApproval() && entry.Request.IsFleet() {
+		report.UsedResourceCount = &history.UsedResourceCount
+	}
 	for _, review := range history.ListCitations(certificate.RequestReview) {
 		report.Reviews = append(report.Reviews, reviewReport{newCitationReport(review), review.Entry.Request.Verdict()})
 	}
@@ -94,7 +99,9 @@ func (r *decisionReport) addHistoryFields(fields table) {
 	for _, use := range r.Uses {
 		fields.addField("use", use.format(string(r.Use)))
 	}
-	if len(r.Uses) == 0 {
+	if r.UsedResourceCount != nil {
+		fields.addField("use", fmt.Sprintf("%d of %d resources redeemed or revoked singly", *r.UsedResourceCount, r.Resources.Len()))
+	} else if len(r.Uses) == 0 {
 		fields.addField("use", r.Use)
 	}
 }

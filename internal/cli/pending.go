@@ -68,7 +68,7 @@ func printPending(output io.Writer, reports []*decisionReport) {
 		if report.historyReport != nil {
 			remaining, waitsForSigner = report.remainingText, map[bool]string{true: "yes", false: "no"}[report.AwaitsSigner]
 		}
-		action, subject := report.Action, report.Resource
+		action, subject := report.Action, report.DescribeResources()
 		if report.Kind == certificate.RequestGovernance {
 			action, subject = "(governance)", fmt.Sprintf("%.*s", maxSummaryLength, changeset.Summarize(report.Request))
 		}

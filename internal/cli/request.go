@@ -13,9 +13,10 @@ func newRequestCommand() *cobra.Command {
 	var flags submitFlags
 	var contextFlags recordFlags
 	var validity time.Duration
+	var resourcesPath string
 	request := &certificate.Request{Kind: certificate.RequestAction}
 	command := &cobra.Command{
-		Use:     "request --action ACTION --resource RESOURCE",
+		Use:     "request --action ACTION (--resource RESOURCE | --resources-file FILE)",
 		Short:   "Request a decision and verify its certificate",
 		Long:    "Sign a request for an action, wait for the council's decision and verify its certificate." + decisionExitCodes,
 		Example: "  bulwark request --action floodgate.open --resource floodgate/north/0001 --context percent=20 --out approval.cert",
@@ -23,6 +24,11 @@ func newRequestCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			if request.Context, err = contextFlags.parse(); err != nil {
 				return err
+			}
+			if command.Flags().Changed("resources-file") {
+				if request.Resources, err = parseTextFile(resourcesPath, parseResourceList); err != nil {
+					return err
+				}
 			}
 			if command.Flags().Changed("validity") && (validity < time.Second || validity > certificate.MaxValidity) {
 				return newUsageError("--validity must be between 1s and %v, not %v", certificate.MaxValidity, validity)
@@ -42,6 +48,9 @@ func newRequestCommand() *cobra.Command {
 	command.Flags().DurationVar(&validity, "validity", 0, "shorten the approval's use window to this (default: what the policy gives)")
 	command.Flags().BoolVar(&request.Urgent, "urgent", false, "use the capacity reserved for the role "+certificate.RoleResponder)
 	command.Flags().BoolVar(&request.BreakGlass, "break-glass", false, "waive reviewers where the policy grants that; needs --reason")
-	requireFlags(command, "action", "resource")
+	command.Flags().StringVar(&resourcesPath, "resources-file", "", "request the action for every resource in this `file`, one a line, at most 2,000")
+	command.MarkFlagsMutuallyExclusive("resource", "resources-file")
+	command.MarkFlagsOneRequired("resource", "resources-file")
+	requireFlags(command, "action")
 	return command
 }

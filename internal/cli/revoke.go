@@ -11,6 +11,7 @@ import (
 
 func newRevokeCommand() *cobra.Command {
 	var flags submitFlags
+	var resource string
 	command := &cobra.Command{
 		Use:   "revoke CERTIFICATE",
 		Short: "Withdraw an unused approval",
@@ -18,10 +19,11 @@ func newRevokeCommand() *cobra.Command {
 verifies offline. "get --out" fetches the certificate of an approval.` + decisionExitCodes,
 		Args: cobra.ExactArgs(1),
 		RunE: flags.wrapApprovalCall(func(ctx context.Context, s *session, approval *certificate.Certificate) (*client.Result, error) {
-			return s.client.Revoke(ctx, s.signer, approval, flags.justification)
+			return s.client.RevokeResource(ctx, s.signer, approval, resource, flags.justification)
 		}),
 	}
 	flags.addTo(command)
 	flags.addReasonFlag(command)
+	command.Flags().StringVar(&resource, "resource", "", "withdraw a fleet approval for only this `resource` (default: for every unused one)")
 	return command
 }

@@ -136,6 +136,9 @@ func (f *submitFlags) runCall(s *session, submit func(context.Context) (*client.
 // certificate file of an approval.
 func (f *submitFlags) wrapApprovalCall(submit func(context.Context, *session, *certificate.Certificate) (*client.Result, error)) func(*cobra.Command, []string) error {
 	return f.wrapRun(func(s *session, arguments []string) error {
+		if err := rejectEmptyFlags(s.command, "resource"); err != nil {
+			return err
+		}
 		approval, err := readCertificate(arguments[0])
 		if err != nil {
 			return err
@@ -149,6 +152,10 @@ func (f *submitFlags) wrapApprovalCall(submit func(context.Context, *session, *c
 func (s *session) fetchDiagnostics(entry *certificate.Entry) []string {
 	switch entry.Decision.Reason {
 	case certificate.ReasonPolicyError, certificate.ReasonInvalidChange, certificate.ReasonGovernanceLockout, certificate.ReasonMissingPart:
+	case certificate.ReasonNoPermit, certificate.ReasonForbidden, certificate.ReasonBreakGlassNotGranted, certificate.ReasonLeaseHeld, certificate.ReasonQuotaExhausted:
+		if !entry.Request.IsFleet() { // for a fleet, the text names the denied resource
+			return nil
+		}
 	default:
 		return nil
 	}

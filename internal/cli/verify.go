@@ -26,11 +26,8 @@ Exit codes: 0 approved, 1 invalid, expired or for another action or resource,
 2 usage, 3 denied, 5 pending review.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			for _, name := range []string{"action", "resource"} {
-				// An unset shell variable must not turn the check off.
-				if flag := command.Flag(name); flag.Changed && flag.Value.String() == "" {
-					return newUsageError("--%s is empty", name)
-				}
+			if err := rejectEmptyFlags(command, "action", "resource"); err != nil {
+				return err
 			}
 			council, err := flags.loadCouncil()
 			if err != nil {
@@ -68,8 +65,8 @@ func verifyDecision(council *certificate.Council, path, action, resource string)
 		return nil, fmt.Errorf("certificate %s proves entry %d, which is not the decision for an action; check it with `bulwark audit check`", path, proof.Index)
 	case action != "" && request.Action != action:
 		return nil, fmt.Errorf("certificate %s is for action %q, not %q", path, request.Action, action)
-	case resource != "" && request.Resource != resource:
-		return nil, fmt.Errorf("certificate %s is for resource %q, not %q", path, request.Resource, resource)
+	case resource != "" && !request.Covers(resource):
+		return nil, fmt.Errorf("certificate %s is for resource %q, not %q", path, request.DescribeResources(), resource)
 	case entry.IsApproval() && !time.Now().Before(entry.ExpiresAt().Time()):
 		return nil, fmt.Errorf("approval %s expired at %s", path, formatTime(entry.ExpiresAt().Time()))
 	case entry.IsApproval() && time.Until(entry.Time.Time()) > maxApprovalLead:
@@ -79,4 +76,14 @@ func verifyDecision(council *certificate.Council, path, action, resource string)
 	report := newDecisionReport(entry, proof)
 	report.Notes = []string{"Verified offline: revocation and use were not checked."}
 	return report, nil
+}
+
+// rejectEmptyFlags keeps an unset shell variable from turning a check off, or widening a request.
+func rejectEmptyFlags(command *cobra.Command, names ...string) error {
+	for _, name := range names {
+		if flag := command.Flag(name); flag != nil && flag.Changed && flag.Value.String() == "" {
+			return newUsageError("--%s is empty", name)
+		}
+	}
+	return nil
 }

@@ -180,6 +180,12 @@ func parseQuota(text string) (quota quotaRule, err error) {
 	return quota, err
 }
 
+// findKey returns the key under which the quota of the policy policyID counts request.
+func (q *quotaRule) findKey(policyID string, request *Request) (string, error) {
+	group, err := q.findGroup(request)
+	return policyID + ":" + group, err
+}
+
 // findGroup returns the value by which the quota counts request.
 func (q *quotaRule) findGroup(request *Request) (string, error) {
 	switch q.groupBy {

@@ -31,7 +31,7 @@ func TestFindProblems(t *testing.T) {
 	for text, expected := range map[string]string{
 		`permit (principal in Role::"tier1", action, resource);`:                                                                                  "",
 		`permit (principal in Role::"operator", action, resource);`:                                                                               `names the role "operator", which no principal holds`,
-		`forbid (principal in Role::"contracor", action, resource);`:                                                                             `which no principal holds; a registered role is "contractor"`,
+		`forbid (principal in Role::"contracor", action, resource);`:                                                                              `which no principal holds; a registered role is "contractor"`,
 		`forbid (principal == Principal::"bobby", action, resource);`:                                                                             `the principal "bobby", which is not registered or is revoked`,
 		forbid + `{ principal in [Role::"device", Role::"Manager"] };`:                                                                            `a registered role is "manager"`,
 		`@reviewers("2 manager") ` + permit + ";":                                                                                                 `needs 2 reviewers with the role "manager", and 1 principals hold it`,

@@ -19,6 +19,8 @@ type Quota struct {
 	PolicyID, Key string
 	Limit         int
 	Seconds       uint32
+
+	rule *quotaRule
 }
 
 // Result is the outcome of an evaluation. Where several permits are satisfied,
@@ -90,12 +92,18 @@ func (s *Set) findCandidates(e *evaluation) (scopeCount int) {
 	if e.request.Requester != nil {
 		return e.addCandidates(s.reviewForbids)
 	}
-	scopeCount = e.addCandidates(s.anyAction) + e.addCandidates(s.byAction[e.request.Action])
-	for group := range iterateLineage(e.request.Action, actionSeparator) {
-		scopeCount += 1 + e.addCandidates(s.byGroup[group])
-	}
+	scopeCount = s.visitActionRules(e.request.Action, e.addCandidates)
 	slices.SortFunc(e.candidates, func(a, b *rule) int { return a.number - b.number })
 	e.candidates = slices.Compact(e.candidates)
+	return scopeCount
+}
+
+// visitActionRules passes the lists of the rules for action, and returns the sum of the results and of its groups.
+func (s *Set) visitActionRules(action string, visit func([]*rule) int) (scopeCount int) {
+	scopeCount = visit(s.anyAction) + visit(s.byAction[action])
+	for group := range iterateLineage(action, actionSeparator) {
+		scopeCount += 1 + visit(s.byGroup[group])
+	}
 	return scopeCount
 }
 
@@ -225,11 +233,11 @@ func (r *Result) addPermit(permit *rule, request *Request) error {
 		r.Requirements = mergeRequirement(r.Requirements, requirement)
 	}
 	if quota := &permit.quota; quota.limit > 0 {
-		group, err := quota.findGroup(request)
+		key, err := quota.findKey(permit.id, request)
 		if err != nil {
 			return err
 		}
-		r.Quotas = append(r.Quotas, Quota{PolicyID: permit.id, Key: permit.id + ":" + group, Limit: quota.limit, Seconds: quota.seconds})
+		r.Quotas = append(r.Quotas, Quota{PolicyID: permit.id, Key: key, Limit: quota.limit, Seconds: quota.seconds, rule: quota})
 	}
 	if len(r.Quotas) > maxQuotaCount {
 		return fmt.Errorf("%d quotas apply to one request, the limit is %d", len(r.Quotas), maxQuotaCount)

@@ -66,6 +66,7 @@ type rule struct {
 	bodies     []ast.ConditionType
 	cedarID    cedar.PolicyID
 	usage
+	resourceUsage resourceUsage
 }
 
 // usage lists the inputs that conditions read, so that no others are built.
@@ -167,6 +168,7 @@ func (s *Set) addRule(id string, policy *ast.Policy) error {
 		unscoped.Conditions, compiled.bodies = policy.Conditions, policy.Conditions
 		compiled.conditions = cedar.NewPolicyFromAST((*cedarast.Policy)(unscoped))
 		inspectConditions(policy, compiled.recordUsage)
+		inspectConditions(policy, compiled.resourceUsage.record)
 		slices.Sort(compiled.contextFields)
 		compiled.contextFields = slices.Compact(compiled.contextFields)
 	}

@@ -18,7 +18,10 @@ func (s *Set) HasReviewRules() bool { return len(s.reviewForbids) > 0 }
 // EvaluateReview decides request, whose Requester is set and whose Principal is
 // the reviewer. A review needs no permit, since @reviewers grants it.
 func (s *Set) EvaluateReview(request Request) Result {
-	result := s.Evaluate(request)
+	return permitUnlessForbidden(s.Evaluate(request))
+}
+
+func permitUnlessForbidden(result Result) Result {
 	if result.Reason == certificate.ReasonNoPermit {
 		return Result{IsAllowed: true, Reason: certificate.ReasonPermitted}
 	}

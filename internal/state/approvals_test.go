@@ -115,8 +115,8 @@ func TestExpiryIsLoggedInBoundedBlocks(t *testing.T) {
 	for _, expiry := range expiries {
 		h.requireReason(expiry, certificate.ReasonReviewExpired)
 	}
-	if directory := h.leader.Directory(); len(expiries) != len(inputs) || directory.pending.countRows() != 0 || directory.pendingActionSize != 0 {
-		t.Errorf("%d of %d expiries are logged, and %d bytes are pending", len(expiries), len(inputs), directory.pendingActionSize)
+	if directory := h.leader.Directory(); len(expiries) != len(inputs) || directory.pending.countRows() != 0 || directory.getHeldRequestSize() != 0 {
+		t.Errorf("%d of %d expiries are logged, and %d bytes are pending", len(expiries), len(inputs), directory.getHeldRequestSize())
 	}
 }
 
@@ -164,7 +164,7 @@ func TestPendingBudgetIsPerPrincipal(t *testing.T) {
 	h := newHarness(t)
 	large := pushFirmware
 	large.Context = require.Value(certificate.NewContext(map[string]any{"image": strings.Repeat("x", 30<<10)}))
-	for range maxPrincipalActionSize / (32 << 10) {
+	for range pendingBudgets[actionPool].principalSize / (32 << 10) {
 		h.submit("ann", large, reviewRequired)
 	}
 	h.submit("ann", large, certificate.ReasonCapacityExceeded)

@@ -56,6 +56,7 @@ func (d *Directory) prepareInputs(inputs []*Input) {
 	}
 	for _, input := range inputs {
 		d.precompilePolicy(input)
+		_ = d.checkFleet(input) // it groups the resources, and Execute reports the error
 	}
 }
 

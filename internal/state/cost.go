@@ -18,7 +18,7 @@ const (
 	MaxBlockCost = 1024
 	// MaxInputCost bounds the cost of any input.
 	MaxInputCost = 512
-	// MaxActionCost bounds the cost of an action. A review evaluates the action up
+	// MaxActionCost bounds the cost of an action on one resource. A review evaluates the action up
 	// to three times, and must stay within MaxInputCost.
 	MaxActionCost = 128
 
@@ -86,14 +86,16 @@ func (d *Directory) computeCost(input *Input) int {
 
 // estimateDecision bounds decideRequest and the changes that follow from it.
 func (d *Directory) estimateDecision(principal *Principal, input *Input) time.Duration {
+	if fleet := d.findEvaluatedFleet(principal, &input.request); fleet != nil {
+		return time.Duration(getFleetCost(fleet.Resources)) * unitWork
+	}
 	switch request := &input.request; request.Kind {
 	case certificate.RequestAction:
 		return d.estimateAction(principal, input)
 	case certificate.RequestReview, certificate.RequestCancel:
 		return d.estimateReviewOrCancel(principal, request)
 	case certificate.RequestRedeem, certificate.RequestRevoke:
-		use := d.newUseRequest(principal, input)
-		return rowWork + d.estimateEvaluation(use) + d.estimateLeaseSearch(use.Resource)
+		return d.estimateUse(principal, input)
 	case certificate.RequestUpload:
 		return rowWork + maxPrincipalUploadCount*scanWork
 	case certificate.RequestGovernance:
@@ -108,6 +110,14 @@ func (d *Directory) estimateAction(principal *Principal, input *Input) time.Dura
 	record := &costRecord{d.registry, d.estimateEvaluation(d.newActionRequest(principal, &input.request))}
 	input.cost.Store(record)
 	return record.work + d.estimateLeaseSearch(input.request.Resource)
+}
+
+func (d *Directory) estimateUse(principal *Principal, input *Input) time.Duration {
+	cited, _ := d.findCitedApproval(input)
+	if cited.resource == "" { // it finds no approval, or counts the uses of a fleet
+		return 2 * rowWork
+	}
+	return rowWork + d.estimateEvaluation(d.newUseRequest(principal, input.request.Kind, cited.request, cited.resource)) + d.estimateLeaseSearch(cited.resource)
 }
 
 // estimateEvaluation bounds an evaluation of the policy, and the rows that its result changes.
@@ -132,7 +142,7 @@ func (d *Directory) estimateReviewOrCancel(principal *Principal, request *certif
 		return 0
 	}
 	work := 2*rowWork + time.Duration(len(pending.input.encoded))*unitWork/unitSize
-	if request.Kind == certificate.RequestCancel {
+	if request.Kind == certificate.RequestCancel || pending.Request.IsFleet() { // the principal is no reviewer of the fleet
 		return work
 	}
 	work += time.Duration(len(pending.Reviews)) * reviewWork
@@ -158,7 +168,7 @@ func (d *Directory) estimateReviewOrCancel(principal *Principal, request *certif
 // checkCost returns the cost of input, and ErrTooCostly if it is above the limit for its kind.
 func (d *Directory) checkCost(input *Input) (cost int, err error) {
 	cost, limit := d.computeCost(input), MaxInputCost
-	if input.request.Kind == certificate.RequestAction {
+	if input.request.Kind == certificate.RequestAction && !input.request.IsFleet() {
 		limit = MaxActionCost
 	}
 	if cost > limit {

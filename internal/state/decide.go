@@ -18,6 +18,10 @@ func denyBecauseOf(reason certificate.Reason, index uint64) certificate.Decision
 	return certificate.Decision{Outcome: certificate.OutcomeDenied, Reason: reason, RelatedIndex: index}
 }
 
+func denyByQuota(policyID string) certificate.Decision {
+	return certificate.Decision{Outcome: certificate.OutcomeDenied, Reason: certificate.ReasonQuotaExhausted, PolicyIDs: []string{policyID}}
+}
+
 func accept(relatedIndex uint64) certificate.Decision {
 	return certificate.Decision{Outcome: certificate.OutcomeAccepted, Reason: certificate.ReasonPermitted, RelatedIndex: relatedIndex}
 }
@@ -55,8 +59,17 @@ func (e *executor) decideRequest(input *Input) certificate.Decision {
 	return e.decideProposal(input)
 }
 
-func (d *Directory) evaluateAction(principal *Principal, request *certificate.Request) policy.Result {
-	return d.registry.policy.Evaluate(d.newActionRequest(principal, request))
+// verdict is the policy's result for an action, with the effects on each resource if it is a fleet.
+type verdict struct {
+	policy.Result
+	fleet *fleetEffects
+}
+
+func (d *Directory) evaluateAction(principal *Principal, input *Input) verdict {
+	if input.request.IsFleet() {
+		return d.evaluateFleet(principal, input)
+	}
+	return verdict{Result: d.registry.policy.Evaluate(d.newActionRequest(principal, &input.request))}
 }
 
 func (d *Directory) newActionRequest(principal *Principal, request *certificate.Request) policy.Request {
@@ -67,7 +80,7 @@ func (d *Directory) newActionRequest(principal *Principal, request *certificate.
 }
 
 func (e *executor) decideAction(principal *Principal, input *Input) certificate.Decision {
-	result := e.evaluateAction(principal, &input.request)
+	result := e.evaluateAction(principal, input)
 	if len(result.Requirements) == 0 {
 		return e.concludeAction(&input.request, &result)
 	}
@@ -82,20 +95,23 @@ func (e *executor) denyByPolicy(result *policy.Result) certificate.Decision {
 }
 
 // concludeAction gives the final decision of an action that waits for no more reviewers.
-func (e *executor) concludeAction(request *certificate.Request, result *policy.Result) certificate.Decision {
+func (e *executor) concludeAction(request *certificate.Request, result *verdict) certificate.Decision {
 	if !result.IsAllowed {
-		return e.denyByPolicy(result)
-	}
-	if index, ok := e.findLeaseConflict(request.Principal, request.Resource, result.Operation); ok {
-		return denyBecauseOf(certificate.ReasonLeaseHeld, index)
+		return e.denyByPolicy(&result.Result)
 	}
 	decision := certificate.Decision{
 		Outcome: certificate.OutcomeApproved, Reason: result.Reason, PolicyIDs: result.PolicyIDs,
 		ValiditySeconds: policy.MinSeconds(result.ValiditySeconds, request.ValiditySeconds),
 	}
+	if result.fleet != nil {
+		return e.concludeFleet(request, result.fleet, decision)
+	}
+	if index, ok := e.findLeaseConflict(request.Principal, request.Resource, result.Operation); ok {
+		return denyBecauseOf(certificate.ReasonLeaseHeld, index)
+	}
 	for _, quota := range result.Quotas {
 		if len(e.listQuotaUses(quota.Key)) >= quota.Limit {
-			return certificate.Decision{Outcome: certificate.OutcomeDenied, Reason: certificate.ReasonQuotaExhausted, PolicyIDs: []string{quota.PolicyID}}
+			return denyByQuota(quota.PolicyID)
 		}
 		decision.Effects = append(decision.Effects, certificate.Effect{Kind: certificate.EffectQuota, Key: quota.Key, Seconds: quota.Seconds})
 	}
@@ -103,7 +119,7 @@ func (e *executor) concludeAction(request *certificate.Request, result *policy.R
 		decision.Effects = append(decision.Effects, newOperationEffect(result.Operation, request.Resource, decision.ValiditySeconds))
 	}
 	for _, effect := range decision.Effects {
-		if !e.hasCapacityForEffect(request.Principal, effect) {
+		if !e.hasCapacityForEffect(request.Principal, effect.Kind, effect.Key) {
 			return deny(certificate.ReasonCapacityExceeded)
 		}
 	}
@@ -139,7 +155,7 @@ func (d *Directory) Explain(request *certificate.Request, now certificate.Timest
 	if _, err := d.checkCost(input); err != nil {
 		return Explanation{}, err
 	}
-	if err := d.checkProposalCost(input); err != nil {
+	if err := d.checkContentCost(input); err != nil {
 		return Explanation{}, err
 	}
 	if err := d.checkRequestNames(&signed); err != nil {
@@ -151,7 +167,7 @@ func (d *Directory) Explain(request *certificate.Request, now certificate.Timest
 	}
 	decision := e.decideRequest(input)
 	decision.PolicyDigest = d.registry.policy.Digest()
-	if decision.Reason == certificate.ReasonNoPermit {
+	if decision.Reason == certificate.ReasonNoPermit && !signed.IsFleet() {
 		e.details = append(e.details, d.describeEntities(&signed))
 	}
 	return Explanation{decision, e.details}, nil

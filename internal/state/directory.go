@@ -24,11 +24,15 @@ type Directory struct {
 
 	pending        table[*Pending] // by makePendingKey, until the review deadline
 	pendingByIndex sortedMap[uint64, *Pending]
-	// pendingSize is the sum of getSize over the pending requests, and pendingActionSize over the actions.
-	pendingSize, pendingActionSize int
+	// pendingSizes holds, by pendingPool, the sum of getSize over the pending requests.
+	pendingSizes [len(pendingBudgets)]int
+
+	fleets table[*fleetApproval] // by makePendingKey, until the approval expires
+	// fleetSize is the sum of getStoredSize over fleets.
+	fleetSize int
 
 	uploads table[[]byte]                  // by makeUploadKey
-	uses    table[use]                     // by the approval's request key, until it expires
+	uses    table[use]                     // by citedApproval.useKey, until the approval expires
 	quotas  table[[]certificate.Timestamp] // by quota key: when each used unit is free again
 	leases  table[lease]                   // by resource
 	freezes table[struct{}]                // by resource
@@ -48,6 +52,7 @@ func (d *Directory) fork(now certificate.Timestamp) *Directory {
 	next.expireMarks()
 	next.pending.share() // its rows expire through entries
 	next.pendingByIndex = d.pendingByIndex.clone()
+	next.pruneFleets()
 	shareAndPrune(&next.uploads, &next)
 	shareAndPrune(&next.uses, &next)
 	shareAndPrune(&next.quotas, &next)

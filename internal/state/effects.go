@@ -69,16 +69,23 @@ func newOperationEffect(operation policy.Operation, resource string, seconds uin
 	return certificate.Effect{Kind: certificate.EffectRelease, Key: resource}
 }
 
-func (d *Directory) hasCapacityForEffect(principal string, effect certificate.Effect) bool {
-	switch effect.Kind {
+// hasCapacityForEffect reports whether principal may make an effect of kind on the distinct keys.
+func (d *Directory) hasCapacityForEffect(principal string, kind certificate.EffectKind, keys ...string) bool {
+	switch limits := d.getRowLimits(sharedEffectRowCount); kind {
 	case certificate.EffectQuota:
-		return d.quotas.hasCapacityFor(effect.Key, principal, sharedEffectRowCount)
+		return d.quotas.hasCapacityFor(principal, limits, keys...)
 	case certificate.EffectLease:
-		return d.leases.hasCapacityFor(effect.Key, principal, sharedEffectRowCount)
+		return d.leases.hasCapacityFor(principal, limits, keys...)
 	case certificate.EffectFreeze:
-		return d.freezes.hasCapacityFor(effect.Key, principal, sharedEffectRowCount)
+		return d.freezes.hasCapacityFor(principal, limits, keys...)
 	}
 	return true
+}
+
+func (e *executor) addQuotaUses(principal, key string, count int, expiry certificate.Timestamp) {
+	uses := slices.Concat(e.listQuotaUses(key), slices.Repeat([]certificate.Timestamp{expiry}, count))
+	slices.Sort(uses) // a policy change can shorten the period
+	e.quotas.putFor(key, principal, sharedEffectRowCount, uses, uses[len(uses)-1])
 }
 
 // applyEffects never shortens a lease or a freeze: an earlier certificate
@@ -88,9 +95,7 @@ func (e *executor) applyEffects(principal string, effects []certificate.Effect) 
 		expiry := addSeconds(e.time, effect.Seconds)
 		switch effect.Kind {
 		case certificate.EffectQuota:
-			uses := append(slices.Clip(e.listQuotaUses(effect.Key)), expiry)
-			slices.Sort(uses) // a policy change can shorten the period
-			e.quotas.putFor(effect.Key, principal, sharedEffectRowCount, uses, uses[len(uses)-1])
+			e.addQuotaUses(principal, effect.Key, 1, expiry)
 		case certificate.EffectLease:
 			current, _ := e.leases.get(effect.Key, e.time)
 			e.leases.putFor(effect.Key, principal, sharedEffectRowCount, lease{principal, e.logSize}, max(expiry, current.expiry))

@@ -39,6 +39,8 @@ type executor struct {
 	buffer    []byte // the unused space for the next entries
 	// checked is the result of the last change set that passed checkChanges.
 	checked *changeResult
+	// concludedFleet belongs to the fleet approval that is decided and not yet applied.
+	concludedFleet *fleetEffects
 	// proposedSizes holds, by administrator, the bytes of the change sets that the block has checked.
 	proposedSizes map[string]int
 	// switchesRules records that administrators have switched the rules version in this block.
@@ -120,7 +122,7 @@ func (e *executor) orderRequest(input *Input) error {
 		e.addEntry(&certificate.Entry{Kind: certificate.EntryProof, Payload: input.proof})
 	}
 	if e.isMetered {
-		if err := e.checkProposalCost(input); err != nil {
+		if err := e.checkContentCost(input); err != nil {
 			return err
 		}
 	}

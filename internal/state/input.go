@@ -30,7 +30,7 @@ type Input struct {
 	key     certificate.RequestKey
 
 	request   certificate.Request          // zero for a member's message
-	approval  *approval                    // for a redemption or revocation
+	approval  *approval                    // for a redemption or revocation, unless of a fleet
 	evidence  *certificate.Evidence        // from a member or in a request
 	rejoin    *certificate.SignedStatement // from a member
 	readiness *certificate.SignedStatement // from a member
@@ -41,6 +41,7 @@ type Input struct {
 	// verified against committed state (invariant 4).
 	isAuthentic atomic.Bool
 	cost        atomic.Pointer[costRecord]
+	fleet       atomic.Pointer[fleetRecord]
 	// changes caches the summary of a proposal, whose parts are named by their hashes.
 	changes atomic.Pointer[changeSummary]
 }
@@ -97,7 +98,7 @@ func NewRequestInput(encoded []byte) (*Input, error) {
 		return nil, err
 	}
 	input.key = request.Key()
-	if request.Kind.HasCertificate() {
+	if request.Kind.IsUse() && !request.IsFleetUse() {
 		if input.approval, err = parseApproval(request, request.Certificate); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrBadCertificate, err)
 		}
@@ -143,6 +144,9 @@ func parseApproval(request *certificate.Request, encoded []byte) (*approval, err
 	}
 	if !entry.IsApproval() || entry.Request.AsTarget() != request.Target {
 		return nil, fmt.Errorf("entry %d is not the approval of request %s of %s", proof.Index, request.Target.ID, request.Target.Principal)
+	}
+	if entry.Request.IsFleet() {
+		return nil, fmt.Errorf("entry %d is a fleet approval, whose uses name a resource and carry no certificate", proof.Index)
 	}
 	return &approval{proof, entry}, proof.VerifyInclusion()
 }

@@ -11,9 +11,11 @@ import (
 // roles, it gives one of the smallest answers.
 func (d *Directory) ListRemainingRequirements(pending *Pending) (remaining []certificate.Requirement) {
 	required := d.listProposalRequirements()
-	if pending.isAction() {
+	if pending.Request.IsFleet() {
+		required = pending.Requirements // as in CanReview
+	} else if pending.isAction() {
 		requester, _ := d.FindPrincipal(pending.Request.Principal) // principals are never removed
-		required = d.evaluateAction(requester, pending.Request).Requirements
+		required = d.evaluateAction(requester, pending.input).Requirements
 	}
 	approvers := d.listApprovers(pending)
 	var filled []certificate.Requirement

@@ -128,12 +128,12 @@ func (d *Directory) findChangeSummary(input *Input) *changeSummary {
 	return input.summarizeChanges(encoded)
 }
 
-// checkProposalCost refuses an authentic proposal whose contents cost more than the highest charge.
-func (d *Directory) checkProposalCost(input *Input) error {
+// checkContentCost refuses an authentic proposal, or input on a fleet, whose contents cost more than its charge.
+func (d *Directory) checkContentCost(input *Input) error {
 	if input.request.Kind == certificate.RequestGovernance {
 		if summary := d.findChangeSummary(input); summary != nil {
 			return checkChangeWork(summary.work)
 		}
 	}
-	return nil
+	return d.checkFleet(input)
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 )
 
-// ApplyBlock commits a certified block without verifying signatures or
-// evaluating the policy. A block that the state already reflects only refills
+// ApplyBlock commits a certified block without verifying signatures, and evaluates
+// the policy only for the effects of a fleet approval. A block that the state already reflects only refills
 // the deduplication window after Restore. An *EntryError means that the log or
 // the state is corrupt, and the Machine must be discarded.
 func (m *Machine) ApplyBlock(block *certificate.Block) error {
@@ -78,7 +78,7 @@ func (e *executor) replayEntry(encoded []byte, window *window) error {
 	}
 	// Most entries change nothing but the window, and need no parsing.
 	isInert := summary.Kind == certificate.EntryRequest && summary.RequestKind == certificate.RequestAction &&
-		summary.Outcome != certificate.OutcomePending && !summary.HasEffects
+		summary.Outcome != certificate.OutcomePending && !summary.HasEffects && !summary.IsFleet()
 	if !isInert {
 		if err := e.parseAndApply(encoded, summary.Request); err != nil {
 			return err
@@ -182,6 +182,9 @@ func (e *executor) applyDecision(kind certificate.EntryKind, input *Input, decis
 	}
 	switch decision.Outcome {
 	case certificate.OutcomeApproved:
+		if request.IsFleet() {
+			return e.applyFleetApproval(input, decision)
+		}
 		e.applyEffects(request.Principal, decision.Effects)
 	case certificate.OutcomePending:
 		return e.applyPending(input, decision)
@@ -199,7 +202,7 @@ func (e *executor) applyAccepted(input *Input) error {
 	case certificate.RequestReview:
 		return e.applyReview(request)
 	case certificate.RequestRedeem, certificate.RequestRevoke:
-		e.applyUse(input)
+		return e.applyUse(input)
 	case certificate.RequestUpload:
 		e.applyUpload(request)
 	case certificate.RequestGovernance:

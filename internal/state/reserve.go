@@ -16,6 +16,21 @@ const (
 	maxPrincipalReservation = 128
 )
 
+// rowLimits are the sizes of a table's pools.
+type rowLimits struct {
+	shared, reserved int
+	// isProportional also lets a principal hold as many reserved rows as stay free.
+	// Then n principals leave a share of 1 / (n + 1), which can hold a fleet's rows.
+	isProportional bool
+}
+
+func (d *Directory) getRowLimits(shared int) rowLimits {
+	if d.Rules() < certificate.Rules2 {
+		return rowLimits{shared: shared, reserved: maxReservedRowCount}
+	}
+	return rowLimits{shared, shared, true}
+}
+
 // needsReservation reports whether a write of key would charge principal for one more row.
 func (t *table[V]) needsReservation(key, principal string, sharedCapacity int) bool {
 	if t.trees == nil {
@@ -35,13 +50,22 @@ func (t *table[V]) countReservedRows() int {
 	return t.trees.owners.Len()
 }
 
-// hasCapacityFor reports whether principal may write the row of key.
-func (t *table[V]) hasCapacityFor(key, principal string, sharedCapacity int) bool {
-	if !t.needsReservation(key, principal, sharedCapacity) {
-		return true
+// hasCapacityFor reports whether principal may write the rows of the distinct keys.
+func (t *table[V]) hasCapacityFor(principal string, limits rowLimits, keys ...string) bool {
+	if t.trees == nil {
+		return len(keys) <= limits.shared
+	}
+	freeSharedCount, addedCount := limits.shared-(t.countRows()-t.countReservedRows()), 0
+	for _, key := range keys {
+		if _, exists := t.trees.byKey.Get(key); !exists && freeSharedCount > 0 {
+			freeSharedCount--
+		} else if !exists || t.needsReservation(key, principal, limits.shared) {
+			addedCount++
+		}
 	}
 	ownCount, _ := t.trees.reservedCounts.Get(principal)
-	return ownCount < maxPrincipalReservation && t.countReservedRows() < maxReservedRowCount
+	ownCount, freeCount := ownCount+addedCount, limits.reserved-t.countReservedRows()-addedCount
+	return addedCount == 0 || freeCount >= 0 && (ownCount <= maxPrincipalReservation || limits.isProportional && ownCount <= freeCount)
 }
 
 // putFor is put, and charges principal if the row is outside the shared pool.

@@ -33,7 +33,7 @@ func fillSharedPool[V any](h *harness, rowCount int, getTable func(*Directory) *
 
 // exhaustReservation has ann request action for one resource more than she may reserve.
 func exhaustReservation(t *testing.T, action string) *harness {
-	h := newHarness(t, setPolicy(reservationPolicy))
+	h := newHarnessWithRules(t, certificate.Rules1, setPolicy(reservationPolicy))
 	switch action {
 	case "quota":
 		fillSharedPool(h, sharedEffectRowCount-1, func(d *Directory) *table[[]certificate.Timestamp] { return &d.quotas })
@@ -92,15 +92,16 @@ func TestReservedRowIsChargedToItsLastWriter(t *testing.T) {
 
 func TestReservedRowsAreBounded(t *testing.T) {
 	var rows table[struct{}]
+	limits := rowLimits{shared: 1, reserved: maxReservedRowCount}
 	rows.put("shared", struct{}{}, 1)
 	for i := range maxReservedRowCount {
 		key, principal := fmt.Sprint(i), fmt.Sprint("principal-", i/maxPrincipalReservation)
-		if !rows.hasCapacityFor(key, principal, 1) {
+		if !rows.hasCapacityFor(principal, limits, key) {
 			t.Fatalf("%s cannot reserve row %d", principal, i)
 		}
 		rows.putFor(key, principal, 1, struct{}{}, 1)
 	}
-	if rows.hasCapacityFor("new", "ann", 1) {
+	if rows.hasCapacityFor("ann", limits, "new") {
 		t.Errorf("the table accepts more than %d reserved rows", maxReservedRowCount)
 	}
 }
@@ -109,7 +110,7 @@ func TestOnePrincipalCannotBlockRevocations(t *testing.T) {
 	if testing.Short() {
 		t.Skip("fills a table with 2 million rows")
 	}
-	h := newHarness(t)
+	h := newHarnessWithRules(t, certificate.Rules1)
 	var inputs []*Input
 	for range maxPrincipalReservation + 1 {
 		inputs = append(inputs, h.sign("ann", openGate))

@@ -9,16 +9,6 @@ import (
 	"github.com/bulwark-council/bulwark/internal/policy"
 )
 
-// Budgets for pending requests, in bytes as getSize counts them. Governance has
-// its own, so that a backlog of actions cannot block it.
-const (
-	pendingOverhead          = 1 << 10
-	maxPendingActionSize     = 64 << 20
-	maxPrincipalActionSize   = 256 << 10
-	maxPrincipalProposalSize = 2 * certificate.MaxChangeSetSize
-	maxPrincipalPendingCount = 256
-)
-
 // Review is a counted review.
 type Review struct {
 	Principal string
@@ -46,22 +36,13 @@ func makePendingKey(principal string, id certificate.RequestID) string {
 	return principal + " " + string(id[:])
 }
 
-func (p *Pending) getSize() int { return pendingOverhead + len(p.input.encoded) + len(p.Changes) }
+func (p *Pending) getSize() int { return p.input.getStoredSize() + len(p.Changes) }
 
 func (p *Pending) isAction() bool { return p.Request.Kind == certificate.RequestAction }
 
 // decidePending completes decision as pending if the request fits in the budgets.
 func (e *executor) decidePending(input *Input, changeSize int, decision certificate.Decision) certificate.Decision {
-	isAction := input.request.Kind == certificate.RequestAction
-	size := pendingOverhead + len(input.encoded) + changeSize
-	ownSize, ownCount := size, 1
-	for _, found := range e.pending.scan(input.request.Principal + " ") {
-		if found.value.isAction() == isAction {
-			ownSize, ownCount = ownSize+found.value.getSize(), ownCount+1
-		}
-	}
-	if ownCount > maxPrincipalPendingCount || ownSize > maxPrincipalProposalSize ||
-		isAction && (ownSize > maxPrincipalActionSize || e.pendingActionSize+size > maxPendingActionSize) {
+	if !e.hasCapacityForPending(input, changeSize) {
 		return deny(certificate.ReasonCapacityExceeded)
 	}
 	decision.Outcome, decision.Reason = certificate.OutcomePending, certificate.ReasonReviewRequired
@@ -85,10 +66,7 @@ func (d *Directory) addPending(pending *Pending, request []byte) (err error) {
 	}
 	pending.Request = &pending.input.request
 	d.putPending(pending)
-	d.pendingSize += pending.getSize()
-	if pending.isAction() {
-		d.pendingActionSize += pending.getSize()
-	}
+	d.pendingSizes[getPendingPool(pending.Request)] += pending.getSize()
 	return nil
 }
 
@@ -106,15 +84,13 @@ func (e *executor) removePending(request *certificate.Request) *Pending {
 	}
 	e.pending.remove(key)
 	e.pendingByIndex.Delete(found.value.Index)
-	e.pendingSize -= found.value.getSize()
-	if found.value.isAction() {
-		e.pendingActionSize -= found.value.getSize()
-	}
+	e.pendingSizes[getPendingPool(found.value.Request)] -= found.value.getSize()
 	return found.value
 }
 
 // CanReview reports whether principal may review pending: it is not the
 // requester, and has a role that the pending entry or the current policy asks for.
+// Only the entry counts for a fleet, whose evaluation costs too much for a listing.
 func (d *Directory) CanReview(principal *Principal, pending *Pending) bool {
 	if principal.Name == pending.Request.Principal {
 		return false
@@ -124,7 +100,7 @@ func (d *Directory) CanReview(principal *Principal, pending *Pending) bool {
 		return true
 	}
 	requester, ok := d.FindPrincipal(pending.Request.Principal)
-	if !ok || !pending.isAction() {
+	if !ok || !pending.isAction() || pending.Request.IsFleet() {
 		return false
 	}
 	// A listing asks this of every pending request, and the scopes rule most of them out.
@@ -181,6 +157,9 @@ func (d *Directory) newReviewRequest(reviewer *Principal, pending *Pending) poli
 func (d *Directory) evaluateReview(reviewer *Principal, pending *Pending) policy.Result {
 	if !d.hasReviewRules(pending) {
 		return policy.Result{IsAllowed: true}
+	}
+	if pending.Request.IsFleet() {
+		return d.groupPendingResources(pending).Evaluate(d.newReviewRequest(reviewer, pending), nil)
 	}
 	return d.Policy().EvaluateReview(d.newReviewRequest(reviewer, pending))
 }
@@ -249,7 +228,7 @@ func (e *executor) decideReviewed(pending *Pending) (decision certificate.Decisi
 	if deniers := e.listReviewers(pending, false); len(deniers) > 0 {
 		return denyByReviewers(deniers), true
 	}
-	result := e.evaluateAction(requester, pending.Request)
+	result := e.evaluateAction(requester, pending.input)
 	reviewers, ok := assignReviewers(result.Requirements, e.listApprovers(pending))
 	if !ok {
 		return decision, false

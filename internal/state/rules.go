@@ -117,7 +117,14 @@ func (d *Directory) explainUnknownRules(err error) error {
 }
 
 // checkRequestNames refuses, under Rules2, an action or a resource that could be mistaken for another.
+// checkFleet does so for the resources of a fleet, after their sender is known.
 func (d *Directory) checkRequestNames(request *certificate.Request) error {
+	if (request.IsFleet() || request.IsFleetUse()) && d.Rules() < certificate.Rules2 {
+		return fmt.Errorf("a fleet request needs rules version %d, and the council uses version %d", certificate.Rules2, d.Rules())
+	}
+	if request.IsFleet() {
+		return certificate.ValidateCanonicalAction(request.Action)
+	}
 	if d.Rules() < certificate.Rules2 || request.Kind != certificate.RequestAction {
 		return nil
 	}

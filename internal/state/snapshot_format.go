@@ -61,6 +61,10 @@ func (d *Directory) write(builder *cryptobyte.Builder) {
 	if d.getSnapshotMagic() == snapshotMagicV2 {
 		codec.AddList(builder, d.members.ready, func(id *certificate.MemberID, builder *cryptobyte.Builder) { builder.AddUint8(uint8(*id)) })
 		d.changed.write(builder, builder.AddUint64)
+		d.fleets.write(builder, func(fleet *fleetApproval) {
+			builder.AddUint64(fleet.index)
+			codec.AddBytes16(builder, fleet.input.encoded)
+		})
 	}
 	d.writeReservations(builder)
 }
@@ -94,7 +98,17 @@ func (d *Directory) read(input *cryptobyte.String, registryErr *error) bool {
 
 func (d *Directory) readVersion2(input *cryptobyte.String) bool {
 	readID := func(id *certificate.MemberID, input *cryptobyte.String) bool { return codec.ReadByte(input, id) }
-	return codec.ReadList(input, &d.members.ready, certificate.MaxMemberCount, readID) && d.changed.read(input, input.ReadUint64)
+	return codec.ReadList(input, &d.members.ready, certificate.MaxMemberCount, readID) && d.changed.read(input, input.ReadUint64) &&
+		d.fleets.read(input, func(fleet **fleetApproval) bool {
+			var index uint64
+			var request []byte
+			var err error
+			if !input.ReadUint64(&index) || !codec.ReadBytes16(input, &request) {
+				return false
+			}
+			*fleet, err = d.newFleetApproval(index, request)
+			return err == nil
+		})
 }
 
 func (r *registry) getEncoded() []byte {

@@ -1024,9 +1024,12 @@ type Progress struct {
 	// The request is pending, and a review by the reader would count.
 	AwaitsReader bool `protobuf:"varint,3,opt,name=awaits_reader,json=awaitsReader,proto3" json:"awaits_reader,omitempty"`
 	// The reviewers that a pending request still needs.
-	Remaining     []*Requirement `protobuf:"bytes,4,rep,name=remaining,proto3" json:"remaining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Remaining []*Requirement `protobuf:"bytes,4,rep,name=remaining,proto3" json:"remaining,omitempty"`
+	// The resources of a fleet approval that were redeemed or revoked singly. The
+	// response leaves out the certificates of those uses.
+	UsedResourceCount uint32 `protobuf:"varint,5,opt,name=used_resource_count,json=usedResourceCount,proto3" json:"used_resource_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1085,6 +1088,13 @@ func (x *Progress) GetRemaining() []*Requirement {
 		return x.Remaining
 	}
 	return nil
+}
+
+func (x *Progress) GetUsedResourceCount() uint32 {
+	if x != nil {
+		return x.UsedResourceCount
+	}
+	return 0
 }
 
 type Requirement struct {
@@ -1599,9 +1609,11 @@ func (x *GetIdentityResponse) GetRoles() []string {
 type ListPendingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The lowest log index to return.
-	StartIndex    uint64 `protobuf:"varint,1,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StartIndex uint64 `protobuf:"varint,1,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	// Also returns requests of version 2, which a client of the first release cannot parse.
+	IncludesFleets bool `protobuf:"varint,2,opt,name=includes_fleets,json=includesFleets,proto3" json:"includes_fleets,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListPendingRequest) Reset() {
@@ -1639,6 +1651,13 @@ func (x *ListPendingRequest) GetStartIndex() uint64 {
 		return x.StartIndex
 	}
 	return 0
+}
+
+func (x *ListPendingRequest) GetIncludesFleets() bool {
+	if x != nil {
+		return x.IncludesFleets
+	}
+	return false
 }
 
 type ListPendingResponse struct {
@@ -2419,8 +2438,10 @@ type SearchRequest struct {
 	// Also returns the entries that may match once the caller has fetched more: a
 	// proposal by its changes, and a request by a later outcome or its use.
 	IncludesCandidates bool `protobuf:"varint,5,opt,name=includes_candidates,json=includesCandidates,proto3" json:"includes_candidates,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// As in ListPendingRequest.
+	IncludesFleets bool `protobuf:"varint,6,opt,name=includes_fleets,json=includesFleets,proto3" json:"includes_fleets,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SearchRequest) Reset() {
@@ -2484,6 +2505,13 @@ func (x *SearchRequest) GetEndTimeUs() int64 {
 func (x *SearchRequest) GetIncludesCandidates() bool {
 	if x != nil {
 		return x.IncludesCandidates
+	}
+	return false
+}
+
+func (x *SearchRequest) GetIncludesFleets() bool {
+	if x != nil {
+		return x.IncludesFleets
 	}
 	return false
 }
@@ -2607,14 +2635,15 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\x120\n" +
-	"\bprogress\x18\x03 \x03(\v2\x14.bulwark.v1.ProgressR\bprogress\"\xa6\x01\n" +
+	"\bprogress\x18\x03 \x03(\v2\x14.bulwark.v1.ProgressR\bprogress\"\xd6\x01\n" +
 	"\bProgress\x12\x1f\n" +
 	"\vis_readable\x18\x01 \x01(\bR\n" +
 	"isReadable\x12\x1d\n" +
 	"\n" +
 	"is_expired\x18\x02 \x01(\bR\tisExpired\x12#\n" +
 	"\rawaits_reader\x18\x03 \x01(\bR\fawaitsReader\x125\n" +
-	"\tremaining\x18\x04 \x03(\v2\x17.bulwark.v1.RequirementR\tremaining\"7\n" +
+	"\tremaining\x18\x04 \x03(\v2\x17.bulwark.v1.RequirementR\tremaining\x12.\n" +
+	"\x13used_resource_count\x18\x05 \x01(\rR\x11usedResourceCount\"7\n" +
 	"\vRequirement\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\"G\n" +
@@ -2656,10 +2685,11 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x12GetIdentityRequest\"I\n" +
 	"\x13GetIdentityResponse\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x14\n" +
-	"\x05roles\x18\x02 \x03(\tR\x05roles\"5\n" +
+	"\x05roles\x18\x02 \x03(\tR\x05roles\"^\n" +
 	"\x12ListPendingRequest\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\x04R\n" +
-	"startIndex\"X\n" +
+	"startIndex\x12'\n" +
+	"\x0fincludes_fleets\x18\x02 \x01(\bR\x0eincludesFleets\"X\n" +
 	"\x13ListPendingResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +
@@ -2715,13 +2745,14 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x02 \x01(\tR\n" +
-	"attributes\"\xb7\x01\n" +
+	"attributes\"\xe0\x01\n" +
 	"\rSearchRequest\x12\x1b\n" +
 	"\tend_index\x18\x01 \x01(\x04R\bendIndex\x12\x14\n" +
 	"\x05terms\x18\x02 \x03(\tR\x05terms\x12\"\n" +
 	"\rstart_time_us\x18\x03 \x01(\x03R\vstartTimeUs\x12\x1e\n" +
 	"\vend_time_us\x18\x04 \x01(\x03R\tendTimeUs\x12/\n" +
-	"\x13includes_candidates\x18\x05 \x01(\bR\x12includesCandidates\"S\n" +
+	"\x13includes_candidates\x18\x05 \x01(\bR\x12includesCandidates\x12'\n" +
+	"\x0fincludes_fleets\x18\x06 \x01(\bR\x0eincludesFleets\"S\n" +
 	"\x0eSearchResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +

@@ -1,0 +1,264 @@
+package policy
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cedar-policy/cedar-go/types"
+	"github.com/cedar-policy/cedar-go/x/exp/ast"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+// Upper bounds of the work for one resource of a fleet, under the conditions of shape.go.
+const (
+	resourceWork = 400 * time.Nanosecond // decoding its name, or finding or visiting its group
+	segmentWork  = 500 * time.Nanosecond // one search of the registry or of the freezes
+)
+
+// resourceUsage lists all by which the conditions of a rule can tell two resources apart.
+type resourceUsage struct {
+	attributes []string
+	// ancestors holds X for each `resource in X`.
+	ancestors []scope
+	// readsName covers every other use of the resource, or of a resource literal.
+	readsName bool
+}
+
+// record is a visitor for ast.Inspect.
+func (u *resourceUsage) record(node ast.IsNode) (visitChildren bool) {
+	var access ast.StrOpNode
+	switch node := node.(type) {
+	case ast.NodeTypeAccess:
+		access = node.StrOpNode
+	case ast.NodeTypeHas:
+		access = node.StrOpNode
+	case ast.NodeTypeIn:
+		if ancestor, ok := findResourceLiteral(node.Right); ok && isVariable(node.Left, "resource") {
+			u.ancestors = append(u.ancestors, scope{entity: ancestor})
+			return false
+		}
+	}
+	if isVariable(access.Arg, "resource") && access.Value != pathAttribute {
+		u.attributes = append(u.attributes, string(access.Value))
+		return false
+	}
+	_, isLiteral := findResourceLiteral(node)
+	u.readsName = u.readsName || isLiteral || isVariable(node, "resource")
+	return true
+}
+
+func findResourceLiteral(node ast.IsNode) (entity types.EntityUID, ok bool) {
+	literal, _ := node.(ast.NodeValue)
+	entity, ok = literal.Value.(types.EntityUID)
+	return entity, ok && entity.Type == resourceType
+}
+
+// Fleet holds the resources of a request in groups that the policy cannot tell
+// apart but by freezes, so that one evaluation serves a whole group. It is valid
+// for one policy, action and set of registrations, and for reviews of that action.
+type Fleet struct {
+	set *Set
+	// Resources is sorted. It is incomplete if Work is above the limit of NewFleet.
+	Resources []string
+	// Work bounds NewFleet, and finding the quota keys of each resource again.
+	// Its RowCount bounds the quota, lease and freeze rows of an approval.
+	Work Work
+
+	isComplete   bool
+	groupIndexes []uint16 // by index in Resources
+	groups       []resourceGroup
+}
+
+type resourceGroup struct {
+	first       string
+	size        int
+	readsFreeze bool
+	// segmentCount is the sum over the resources.
+	segmentCount int
+}
+
+// NewFleet groups resources for request, whose Resource it ignores. It stops once its work exceeds limit.
+func (s *Set) NewFleet(request Request, resources certificate.ResourceSet, limit time.Duration) *Fleet {
+	rules := slices.Clone(s.reviewForbids)
+	scopeCount := s.visitActionRules(request.Action, func(found []*rule) int {
+		rules = append(rules, found...)
+		return len(found)
+	})
+	fleet := &Fleet{set: s, Resources: make([]string, 0, resources.Len()), Work: Work{Duration: time.Duration(scopeCount) * scopeWork}}
+	indexes, quotaKeys := map[string]uint16{}, map[string]bool{}
+	var key []byte
+	for request.Resource = range resources.All() {
+		if fleet.Work.Duration > limit {
+			return fleet
+		}
+		var readsFreeze bool
+		key, readsFreeze = fleet.appendGroupKey(key[:0], rules, &request, quotaKeys)
+		index, exists := indexes[string(key)]
+		if !exists {
+			index = uint16(len(fleet.groups))
+			indexes[string(key)], fleet.groups = index, append(fleet.groups, resourceGroup{first: request.Resource, readsFreeze: readsFreeze})
+		}
+		fleet.groups[index].size++
+		fleet.groups[index].segmentCount += countSegments(request.Resource)
+		fleet.Resources, fleet.groupIndexes = append(fleet.Resources, request.Resource), append(fleet.groupIndexes, index)
+		fleet.Work.Duration += resourceWork + time.Duration(len(rules))*scopeWork + time.Duration(len(key)+len(request.Resource))*byteWork
+	}
+	fleet.isComplete = true
+	return fleet
+}
+
+func countSegments(resource string) int {
+	return 1 + strings.Count(resource, string(resourceSeparator))
+}
+
+// appendGroupKey appends all that rules can learn about request.Resource, and adds to f.Work.
+func (f *Fleet) appendGroupKey(key []byte, rules []*rule, request *Request, quotaKeys map[string]bool) (_ []byte, readsFreeze bool) {
+	var registration *Resource
+	registrationWork := time.Duration(countSegments(request.Resource)) * segmentWork
+	appendAttribute := func(name string) {
+		if registration == nil {
+			registration, f.Work.Duration = request.findResource(), f.Work.Duration+registrationWork
+		}
+		key, f.Work.Duration = registration.Attributes.AppendField(key, name), f.Work.Duration+scopeWork+estimateScan(registration.Attributes)
+	}
+	hasOperation := false
+	for _, r := range rules {
+		if !r.resource.matchesResource(request.Resource) {
+			continue
+		}
+		// A rule's number determines the layout of what follows it, so a key is unambiguous.
+		if key = binary.BigEndian.AppendUint32(key, uint32(r.number)); r.resourceUsage.readsName {
+			key, readsFreeze = append(append(key, byte(len(request.Resource))), request.Resource...), true
+		}
+		for _, ancestor := range r.resourceUsage.ancestors {
+			if key, f.Work.Duration = append(key, 0), f.Work.Duration+scopeWork; ancestor.matchesResource(request.Resource) {
+				key[len(key)-1] = 1
+			}
+		}
+		for _, name := range r.resourceUsage.attributes {
+			if readsFreeze = readsFreeze || name == frozenAttribute; name != frozenAttribute {
+				appendAttribute(name)
+			}
+		}
+		if hasOperation = hasOperation || r.operation != 0; r.quota.limit == 0 {
+			continue
+		}
+		f.Work.Duration += 2 * resourceWork
+		if name, ok := strings.CutPrefix(r.quota.groupBy, "resource."); ok {
+			appendAttribute(name)
+			f.Work.Duration += 2 * (registrationWork + estimateScan(registration.Attributes))
+		}
+		if quotaKey, _ := r.quota.findKey(r.id, request); !quotaKeys[quotaKey] { // Evaluate reports an error
+			quotaKeys[quotaKey] = true
+			f.Work.Duration, f.Work.RowCount = f.Work.Duration+time.Duration(r.quota.limit)*quotaUseWork, f.Work.RowCount+1
+		}
+	}
+	if hasOperation {
+		f.Work.RowCount++
+	}
+	return key, readsFreeze
+}
+
+// EstimateWork bounds EvaluateEach(request). It returns early once the result exceeds limit.
+func (f *Fleet) EstimateWork(request Request, limit time.Duration) (work time.Duration) {
+	for _, group := range f.groups {
+		if work > limit {
+			break
+		}
+		request.Resource = group.first
+		evaluation := ruleWork + time.Duration(2*countSegments(group.first))*segmentWork + f.set.EstimateWork(request, limit).Duration
+		if work += time.Duration(group.size)*scopeWork + evaluation; group.readsFreeze {
+			work += time.Duration(group.segmentCount)*segmentWork + time.Duration(min(1, group.size-1))*evaluation
+		}
+	}
+	return work
+}
+
+// fixedFreeze lets the first resource of a group stand for one that differs in being frozen.
+type fixedFreeze struct {
+	Environment
+	isFrozen bool
+}
+
+func (e fixedFreeze) IsFrozen(string, certificate.Timestamp) bool { return e.isFrozen }
+
+// EvaluateEach yields each resource with the result of Evaluate for it, or of
+// EvaluateReview if request.Requester is set. Resources share results, whose
+// quota keys hold for only one of them: see Quota.FindKey.
+func (f *Fleet) EvaluateEach(request Request) iter.Seq2[string, *Result] {
+	return func(yield func(string, *Result) bool) {
+		results := make([]struct{ unfrozen, frozen *Result }, len(f.groups))
+		for i, resource := range f.Resources {
+			index := f.groupIndexes[i]
+			result, isFrozen := &results[index].unfrozen, f.groups[index].readsFreeze && request.Environment.IsFrozen(resource, request.Time)
+			if isFrozen {
+				result = &results[index].frozen
+			}
+			if *result == nil {
+				single := request
+				single.Resource, single.Environment = f.groups[index].first, fixedFreeze{request.Environment, isFrozen}
+				if *result = new(f.set.Evaluate(single)); request.Requester != nil {
+					**result = permitUnlessForbidden(**result)
+				}
+			}
+			if !yield(resource, *result) {
+				return
+			}
+		}
+	}
+}
+
+// FindKey returns the key under which q counts request, whose resource has the result that holds q.
+func (q *Quota) FindKey(request *Request) string {
+	key, _ := q.rule.findKey(q.PolicyID, request) // an error would be in that result
+	return key
+}
+
+// Evaluate allows request if it is allowed for every resource, with the strictest
+// periods and reviewers of any. A denial is that of the first denied resource,
+// which Errors names. visit, if not nil, gets each resource until then.
+func (f *Fleet) Evaluate(request Request, visit func(resource string, result *Result)) Result {
+	if !f.isComplete {
+		return Result{Reason: certificate.ReasonPolicyError, Errors: []string{"the resources cost too much to evaluate"}}
+	}
+	combined, merged := Result{IsAllowed: true}, map[*Result]bool{}
+	for resource, result := range f.EvaluateEach(request) {
+		if !merged[result] {
+			if merged[result] = true; result.IsAllowed {
+				combined.merge(result)
+			} else {
+				combined = *result
+			}
+			if !combined.IsAllowed {
+				combined.Errors = append(combined.Errors, fmt.Sprintf("resource %q is denied: %s", resource, combined.Reason.Description()))
+				return combined
+			}
+		}
+		if visit != nil {
+			visit(resource, result)
+		}
+	}
+	return combined
+}
+
+// merge adds an allowed result, without its quotas and operation.
+func (r *Result) merge(other *Result) {
+	r.Reason = other.Reason
+	r.ValiditySeconds, r.ReviewSeconds = MinSeconds(r.ValiditySeconds, other.ValiditySeconds), MinSeconds(r.ReviewSeconds, other.ReviewSeconds)
+	for _, id := range other.PolicyIDs {
+		if i, exists := slices.BinarySearch(r.PolicyIDs, id); !exists {
+			r.PolicyIDs = slices.Insert(r.PolicyIDs, i, id)[:min(len(r.PolicyIDs)+1, certificate.MaxPolicyIDCount)]
+		}
+	}
+	for _, requirement := range other.Requirements {
+		r.Requirements = mergeRequirement(r.Requirements, requirement)
+	}
+	if err := checkReviewerCount(r.Requirements); err != nil {
+		*r = Result{Reason: certificate.ReasonPolicyError, PolicyIDs: r.PolicyIDs, Errors: []string{err.Error()}}
+	}
+}

@@ -1,0 +1,173 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/policy"
+)
+
+// fleetApprovalBudget bounds the fleet approvals that have not expired.
+var fleetApprovalBudget = budget{principalCount: 1024, principalSize: 4 << 20, totalSize: 128 << 20}
+
+// fleetApproval stays in the state until it expires, so that each of its uses
+// is a small request that carries no certificate.
+type fleetApproval struct {
+	index     uint64
+	input     *Input
+	digest    certificate.Hash
+	resources []string // sorted
+}
+
+// fleetEffects is what the policy asks for each resource of a fleet. An entry has
+// room for only a summary, so replay computes it again.
+type fleetEffects struct {
+	resources  []string
+	operations []policy.Operation // by index in resources
+	quotas     []quotaDemand
+}
+
+// quotaDemand is the number of resources that count under one quota key.
+type quotaDemand struct {
+	policy.Quota
+	count int
+}
+
+func (d *Directory) evaluateFleet(principal *Principal, input *Input) verdict {
+	request := d.newActionRequest(principal, &input.request)
+	fleet := d.groupResources(input, request, input.request.Resources)
+	effects, offsets := &fleetEffects{resources: fleet.Resources}, map[string]int{}
+	result := fleet.Evaluate(request, func(resource string, result *policy.Result) {
+		effects.operations, request.Resource = append(effects.operations, result.Operation), resource
+		for _, quota := range result.Quotas {
+			quota.Key = quota.FindKey(&request)
+			if _, exists := offsets[quota.Key]; !exists {
+				offsets[quota.Key], effects.quotas = len(effects.quotas), append(effects.quotas, quotaDemand{Quota: quota})
+			}
+			effects.quotas[offsets[quota.Key]].count++
+		}
+	})
+	return verdict{result, effects}
+}
+
+// listOperations returns the lease and freeze effects of an approval that is valid for seconds.
+func (f *fleetEffects) listOperations(seconds uint32) (effects []certificate.Effect) {
+	for i, operation := range f.operations {
+		if operation != 0 {
+			effects = append(effects, newOperationEffect(operation, f.resources[i], seconds))
+		}
+	}
+	return effects
+}
+
+// concludeFleet completes the approval decision, or denies the whole request.
+func (e *executor) concludeFleet(request *certificate.Request, effects *fleetEffects, decision certificate.Decision) certificate.Decision {
+	for i, resource := range effects.resources {
+		if index, ok := e.findLeaseConflict(request.Principal, resource, effects.operations[i]); ok {
+			e.details = append(e.details, fmt.Sprintf("resource %q is under the lease of entry %d", resource, index))
+			return denyBecauseOf(certificate.ReasonLeaseHeld, index)
+		}
+	}
+	var keys [certificate.EffectUnfreeze + 1][]string
+	addEffect := func(summary certificate.Effect, key string) {
+		keys[summary.Kind] = append(keys[summary.Kind], key)
+		if len(decision.Effects) < certificate.MaxEffectCount && !slices.Contains(decision.Effects, summary) {
+			decision.Effects = append(decision.Effects, summary)
+		}
+	}
+	for _, effect := range effects.listOperations(decision.ValiditySeconds) {
+		addEffect(certificate.Effect{Kind: effect.Kind, Key: certificate.FleetEffectKey, Seconds: effect.Seconds}, effect.Key)
+	}
+	for _, quota := range effects.quotas {
+		if freeCount := max(0, quota.Limit-len(e.listQuotaUses(quota.Key))); quota.count > freeCount {
+			e.details = append(e.details, fmt.Sprintf("quota %q has %d unused approvals, and the resources need %d", quota.Key, freeCount, quota.count))
+			return denyByQuota(quota.PolicyID)
+		}
+		addEffect(certificate.Effect{Kind: certificate.EffectQuota, Key: quota.PolicyID, Seconds: quota.Seconds}, quota.Key)
+	}
+	hasCapacity := e.hasCapacityForFleet(request)
+	for kind := range keys {
+		hasCapacity = hasCapacity && e.hasCapacityForEffect(request.Principal, certificate.EffectKind(kind), keys[kind]...)
+	}
+	if !hasCapacity {
+		return deny(certificate.ReasonCapacityExceeded)
+	}
+	e.concludedFleet = effects
+	return decision
+}
+
+func (d *Directory) hasCapacityForFleet(request *certificate.Request) bool {
+	own := usage{count: 1, size: getStoredSize(request, len(request.Encode()))}
+	totalSize := d.fleetSize + own.size
+	for _, found := range d.fleets.scan(request.Principal + " ") {
+		own = usage{own.count + 1, own.size + found.value.input.getStoredSize()}
+	}
+	return fleetApprovalBudget.admits(own, totalSize, d.isResponderRequest(request))
+}
+
+func (e *executor) applyFleetApproval(input *Input, decision *certificate.Decision) error {
+	request, effects := &input.request, e.concludedFleet
+	if e.concludedFleet = nil; len(decision.Effects) > 0 {
+		if requester, ok := e.FindPrincipal(request.Principal); effects == nil && ok {
+			effects = e.evaluateFleet(requester, input).fleet
+		}
+		if effects == nil || len(effects.operations) != request.Resources.Len() {
+			return errors.New("the policy does not permit the approved fleet")
+		}
+		e.applyEffects(request.Principal, effects.listOperations(decision.ValiditySeconds))
+		for _, quota := range effects.quotas {
+			e.addQuotaUses(request.Principal, quota.Key, quota.count, addSeconds(e.time, quota.Seconds))
+		}
+	}
+	approval, err := e.newFleetApproval(e.logSize, input.encoded)
+	if err == nil {
+		e.fleets.put(makePendingKey(request.Principal, request.ID), approval, addSeconds(e.time, decision.ValiditySeconds))
+	}
+	return err
+}
+
+// newFleetApproval adds to fleetSize. It copies request, which would otherwise keep its whole block in memory.
+func (d *Directory) newFleetApproval(index uint64, request []byte) (*fleetApproval, error) {
+	input, err := NewRequestInput(bytes.Clone(request))
+	if err != nil {
+		return nil, err
+	}
+	d.fleetSize += input.getStoredSize()
+	return &fleetApproval{index, input, input.request.Digest(), slices.Collect(input.request.Resources.All())}, nil
+}
+
+func (d *Directory) pruneFleets() {
+	d.fleets.share()
+	for range getPruneLimit(d.Rules()) {
+		key, approval, ok := d.fleets.findExpired(d.time)
+		if !ok {
+			return
+		}
+		d.fleets.remove(key)
+		d.fleetSize -= approval.input.getStoredSize()
+	}
+}
+
+func (d *Directory) findFleet(target *certificate.Target) (row[*fleetApproval], bool) {
+	return d.fleets.get(makePendingKey(target.Principal, target.ID), d.time)
+}
+
+// MayRedeemFleet reports whether the policy lets principal redeem the approval of
+// the fleet request approved for any of its resources. Its work is bounded by that of a few inputs.
+func (d *Directory) MayRedeemFleet(principal *Principal, approved *certificate.Request) bool {
+	const limit = 4 * maxChangeSetCost * changeUnitWork
+	request := d.newUseRequest(principal, certificate.RequestRedeem, approved, "")
+	fleet := d.Policy().NewFleet(request, approved.Resources, limit)
+	if fleet.Work.Duration+fleet.EstimateWork(request, limit) > limit {
+		return false
+	}
+	for _, result := range fleet.EvaluateEach(request) {
+		if result.IsAllowed {
+			return true
+		}
+	}
+	return false
+}
