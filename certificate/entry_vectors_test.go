@@ -133,6 +133,45 @@ func listValidEntries(t testing.TB) []entryVector {
 		{Kind: certificate.ChangePutResource, Name: "dam", Previous: &certificate.Previous{}},
 		{Kind: certificate.ChangeSetThreshold, Value: 3, Previous: &certificate.Previous{Exists: true, Value: 2}},
 	}, ""))[0], certificate.Decision{Outcome: certificate.OutcomeDenied, Reason: certificate.ReasonStaleProposal}))
+	fleet := newExampleFleet("rtu/north/0001.example", "rtu/north/0002.example", "rtu/süd", "rtu/süd/ä", "rtu/süd/ö", "rtu/süd/ɶ")
+	add("fleet approval", fleet)
+	use := certificate.Request{Kind: certificate.RequestRevoke, Target: fleet.Request.AsTarget(), Action: fleet.Request.Action}
+	add("fleet revocation", newExampleEntry(use, accepted))
+	use.Kind, use.Resource = certificate.RequestRedeem, "rtu/süd"
+	add("fleet redemption", newExampleEntry(use, accepted))
+	use.Resource = "rtu/west"
+	add("fleet redemption of another resource", newExampleEntry(use, certificate.Decision{Outcome: certificate.OutcomeDenied, Reason: certificate.ReasonResourceNotApproved}))
+	return vectors
+}
+
+func newExampleFleet(resources ...string) *certificate.Entry {
+	return newExampleEntry(
+		certificate.Request{Kind: certificate.RequestAction, Action: "firmware.push", Resources: require.Value(certificate.NewResourceSet(resources))},
+		certificate.Decision{Outcome: certificate.OutcomeApproved, Reason: certificate.ReasonPermitted, ValiditySeconds: 900})
+}
+
+// listInvalidFleets returns fleet approvals whose resource list breaks one rule each.
+func listInvalidFleets() (vectors []entryVector) {
+	add := func(name, list string) {
+		entry := newExampleFleet("x")
+		request := bytes.Replace(entry.Request.Encode(), []byte("\x00\x04\x00\x00\x01x"), append([]byte{byte(len(list) >> 8), byte(len(list))}, list...), 1)
+		vectors = append(vectors, entryVector{Name: name, Entry: certificate.AppendRequestEntry(nil, entry.Kind, entry.Time, request, &entry.Decision)})
+	}
+	add("no resource", "")
+	add("empty resource", "\x00\x00\x00")
+	add("truncated resource", "\x00\x00\x02a")
+	add("repeated resource", "\x00\x00\x01a\x01\x00\x00")
+	add("unsorted resources", "\x00\x00\x01b\x00\x00\x01a")
+	add("overlapping prefix and suffix", "\x00\x00\x01a\x01\x01\x01b")
+	add("prefix inside a character", "\x00\x00\x02ä\x01\x00\x02ö")
+	add("suffix inside a character", "\x00\x00\x02ä\x00\x01\x02ö")
+	add("control character in a fleet's resource", "\x00\x00\x01a\x01\x00\x01\n")
+	add("resource of 256 bytes", "\x00\x00\xff"+strings.Repeat("a", 255)+"\xff\x00\x01a")
+	var list []byte
+	for i := range certificate.MaxFleetSize + 1 {
+		list = append(list, 0, 0, 2, byte('0'+i/64), byte('0'+i%64))
+	}
+	add("2,001 resources", string(list))
 	return vectors
 }
 
@@ -152,7 +191,8 @@ func listInvalidEntries() (vectors []entryVector) {
 	setByte("entry version 2", 0, 2)
 	setByte("entry kind 9", 1, 9)
 	setByte("time above 2^63", 2, 0x80)
-	setByte("request version 2", exampleEntryOffset, 2)
+	setByte("request version 2 with a single resource", exampleEntryOffset, 2)
+	setByte("request version 3", exampleEntryOffset, 3)
 	setByte("request kind 9", exampleEntryOffset+1, 9)
 	setByte("unknown flag", bytes.Index(valid, []byte("eng-0000"))+8+4, 4)
 	setByte("context type 6", bytes.Index(valid, []byte("percent"))+7, 6)
@@ -172,6 +212,12 @@ func listInvalidEntries() (vectors []entryVector) {
 	modify("approved cancellation", func(e *certificate.Entry) {
 		e.Request.Target, e.Request.Kind = e.Request.AsTarget(), certificate.RequestCancel
 	})
+	review := newExampleEntry(certificate.Request{Kind: certificate.RequestReview, Target: newExampleApproval().Request.AsTarget()}, certificate.Decision{Outcome: certificate.OutcomeDenied, Reason: certificate.ReasonNotPending}).Encode()
+	add("review of version 2", slices.Replace(review, exampleEntryOffset, exampleEntryOffset+1, 2))
+	modify("fleet redemption without a resource", func(e *certificate.Entry) {
+		e.Request.Target, e.Request.Kind, e.Request.Resource = e.Request.AsTarget(), certificate.RequestRedeem, ""
+		e.Decision.Outcome = certificate.OutcomeAccepted
+	})
 	twoFields := newExampleApproval()
 	twoFields.Request.Context = require.Value(certificate.NewContext(map[string]any{"field1": true, "field2": true}))
 	add("repeated field name", bytes.Replace(twoFields.Encode(), []byte("field2"), []byte("field1"), 1))
@@ -182,7 +228,7 @@ func listInvalidEntries() (vectors []entryVector) {
 // TestEntryVectors fails on any change to the format of requests, entries or
 // change sets. The files under docs/ are its golden fixtures.
 func TestEntryVectors(t *testing.T) {
-	vectors := append(listValidEntries(t), listInvalidEntries()...)
+	vectors := slices.Concat(listValidEntries(t), listInvalidEntries(), listInvalidFleets())
 	for _, vector := range vectors {
 		entry, err := certificate.ParseEntry(vector.Entry)
 		if (err == nil) != vector.Valid {

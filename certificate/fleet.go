@@ -18,7 +18,9 @@ func (r *Request) IsFleet() bool { return r.Kind == RequestAction && !r.Resource
 // IsFleetUse reports whether r redeems or revokes a fleet approval. The council
 // holds that approval in its state, so r carries no Certificate. It repeats the
 // approved Action, and names one Resource, or none to revoke every unused one.
-func (r *Request) IsFleetUse() bool { return r.Kind.IsUse() && r.Action != "" }
+func (r *Request) IsFleetUse() bool {
+	return r.Kind.IsUse() && r.Action != "" && len(r.Certificate) == 0
+}
 
 // IsFleet reports whether the entry's request is a fleet request or the use of one.
 func (s *EntrySummary) IsFleet() bool {
@@ -58,9 +60,6 @@ func (r *Request) DescribeResources() string {
 }
 
 func (r *Request) validateFleetUse() error {
-	if len(r.Certificate) > 0 {
-		return fmt.Errorf("a %s request for a fleet approval cannot carry a certificate", r.Kind)
-	}
 	if r.Kind == RequestRedeem || r.Resource != "" {
 		return errors.Join(validateLabel("action", r.Action, MaxActionSize), ValidateResource(r.Resource))
 	}

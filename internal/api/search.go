@@ -65,7 +65,7 @@ func (s *Server) matchesSearch(ctx context.Context, index uint64, entry *certifi
 func (s *Server) findUse(ctx context.Context, index uint64, approval *certificate.Entry) string {
 	citations, err := s.findCitations(ctx, approval.Request.Key(), index, func(end logstore.Position) bool { return end.Time >= approval.ExpiresAt() })
 	switch {
-	case err != nil:
+	case err != nil, approval.Request.IsFleet(): // fleets are few enough to be candidates
 		return laterUses
 	case len(citations) == 0 && time.Now().Before(approval.ExpiresAt().Time()):
 		return "unused"

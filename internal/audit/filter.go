@@ -20,7 +20,7 @@ type Filter struct {
 	Principal string `json:"principal,omitzero"`
 	// Action and Resource are patterns of path.Match, for a request or the one that
 	// it cites. As in a policy, a resource also matches through its ancestors. It
-	// also matches a proposal that changes it.
+	// also matches a fleet that includes it, and a proposal that changes it.
 	Action     string              `json:"action,omitzero"`
 	Resource   string              `json:"resource,omitzero"`
 	Outcome    certificate.Outcome `json:"outcome,omitzero"`
@@ -59,7 +59,16 @@ func (f *Filter) matchesSubject(subject *Subject) bool {
 	isChanged := func(change certificate.Change) bool {
 		return isResourceChange(&change) && matchesResource(f.Resource, change.Name)
 	}
-	return matchesPattern(f.Action, subject.Action) && (matchesResource(f.Resource, subject.Resource) || slices.ContainsFunc(subject.changes, isChanged))
+	return matchesPattern(f.Action, subject.Action) && (f.matchesAnyResource(subject) || slices.ContainsFunc(subject.changes, isChanged))
+}
+
+func (f *Filter) matchesAnyResource(subject *Subject) bool {
+	for resource := range subject.Resources.All() {
+		if matchesResource(f.Resource, resource) {
+			return true
+		}
+	}
+	return subject.Resources.IsZero() && matchesResource(f.Resource, subject.Resource)
 }
 
 func (f *Filter) isPrincipalChanged(changes certificate.ChangeSet) bool {
@@ -98,7 +107,8 @@ func (f *Filter) newSelector() func(entry []byte) bool {
 		summary, err := certificate.PeekEntry(entry)
 		isSelfContained := summary.Kind == certificate.EntryRequest && summary.Outcome != certificate.OutcomePending &&
 			(summary.RequestKind == certificate.RequestAction || summary.RequestKind.HasCertificate())
-		if err != nil || !isSelfContained {
+		// A fleet's names are compressed, and a report needs all of its uses.
+		if err != nil || !isSelfContained || summary.IsFleet() {
 			return true
 		}
 		if summary.RequestKind == certificate.RequestAction && (f.BreakGlass && !summary.BreakGlass || f.Outcome != 0 && f.Outcome != summary.Outcome) {

@@ -61,19 +61,46 @@ func (f Format) encodeRecords(records []Record, columnCount int) ([]byte, error)
 	writer := csv.NewWriter(&output)
 	writer.UseCRLF = true
 	for i := range records {
-		row, err := records[i].formatRow()
-		if err == nil {
-			err = writer.Write(row[:columnCount])
-		}
-		if err != nil {
-			return nil, err
+		for _, resources := range records[i].listResourceCells() {
+			row, err := records[i].formatRow(resources)
+			if err == nil {
+				err = writer.Write(row[:columnCount])
+			}
+			if err != nil {
+				return nil, err
+			}
 		}
 	}
 	writer.Flush()
 	return output.Bytes(), writer.Error()
 }
 
-func (r *Record) formatRow() ([]string, error) {
+// listResourceCells returns the resource of r, or those of a fleet as JSON arrays
+// that each fit in a cell. Each gets a row.
+func (r *Record) listResourceCells() (cells []string) {
+	if r.Request == nil {
+		return []string{""}
+	}
+	if !r.Request.IsFleet() {
+		return []string{r.Request.Resource}
+	}
+	var cell []byte
+	for resource := range r.Request.Resources.All() {
+		name, _ := json.Marshal(resource) // a string always has a JSON form
+		if name = escapeJSONCell(name); len(cell)+len(name) > maxChangesCellSize {
+			cells, cell = append(cells, "["+string(cell[1:])+"]"), nil
+		}
+		cell = append(append(cell, ','), name...)
+	}
+	return append(cells, "["+string(cell[1:])+"]")
+}
+
+// escapeJSONCell escapes semicolons, because an apostrophe after one would change the value.
+func escapeJSONCell(text []byte) []byte {
+	return bytes.ReplaceAll(safetext.EscapeJSON(text), []byte(";"), []byte(`\u003b`))
+}
+
+func (r *Record) formatRow(resources string) ([]string, error) {
 	row := append(make([]string, 0, len(csvColumns)), strconv.FormatUint(r.Index, 10), r.BlockTime.Format(time.RFC3339Nano), r.Kind.String())
 	if r.Kind.HasRequest() {
 		request, decision := r.Request, &r.Decision
@@ -81,16 +108,14 @@ func (r *Record) formatRow() ([]string, error) {
 		if err != nil {
 			return nil, err
 		}
-		// An apostrophe after a semicolon would change the value, and this escape does not.
-		contextText := strings.ReplaceAll(string(safetext.EscapeJSON(contextJSON)), ";", `\u003b`)
-		row = append(row, request.Kind.String(), request.ID.String(), request.Principal, request.Action, request.Resource,
-			contextText, request.Justification, strconv.FormatBool(request.BreakGlass),
+		row = append(row, request.Kind.String(), request.ID.String(), request.Principal, request.Action, resources,
+			string(escapeJSONCell(contextJSON)), request.Justification, strconv.FormatBool(request.BreakGlass),
 			decision.Outcome.String(), decision.Reason.String(), strings.Join(decision.PolicyIDs, " "), strings.Join(decision.Reviewers, " "))
 		if request.Kind.HasTarget() {
 			row = append(row, request.Target.Principal, request.Target.ID.String(), r.Verdict)
 		}
 		if r.Subject != nil {
-			row = append(row, r.Subject.Action, r.Subject.Resource)
+			row = append(row, r.Subject.Action, r.Subject.DescribeResources())
 		}
 	}
 	row = append(row[:len(csvColumns)-1], FormatChanges(r.Changes, maxChangesCellSize))

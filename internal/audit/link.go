@@ -99,6 +99,8 @@ func (l *linker) linkRecord(ctx context.Context, tip *certificate.Header, record
 		l.uploads.Add(certificate.HashPart(request.Payload), bytes.Clone(request.Payload))
 	case request.Kind == certificate.RequestReview || request.Kind == certificate.RequestCancel:
 		record.Subject, err = l.findSubject(ctx, tip, request.Target.Key(), decision.RelatedIndex)
+	case request.IsFleetUse() && request.Resource == "":
+		record.Subject, err = l.findFleet(ctx, tip, record)
 	case len(request.Parts) > 0 && record.Kind == certificate.EntryDecision:
 		var subject *Subject
 		if subject, err = l.findSubject(ctx, tip, request.Key(), decision.RelatedIndex); subject != nil {
@@ -133,6 +135,22 @@ func (l *linker) findSubject(ctx context.Context, tip *certificate.Header, key c
 	}
 	subject, _ := l.subjects.Get(key)
 	return subject, nil
+}
+
+// findFleet returns the request that a revocation of a whole fleet cites, if it is known.
+func (l *linker) findFleet(ctx context.Context, tip *certificate.Header, revocation *Record) (*Subject, error) {
+	if revocation.Decision.Outcome != certificate.OutcomeAccepted {
+		return l.findSubject(ctx, tip, revocation.Request.Target.Key(), 0)
+	}
+	data, err := l.reader.readEntry(ctx, tip, revocation.Decision.RelatedIndex)
+	if err != nil {
+		return nil, err
+	}
+	approval, err := ParseRecord(revocation.Decision.RelatedIndex, data)
+	if err != nil || approval.Request == nil {
+		return nil, err
+	}
+	return newSubject(approval.Request, nil), nil
 }
 
 // assembleChanges returns the changes in the uploads of a proposal. It searches

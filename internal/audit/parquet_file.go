@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"github.com/parquet-go/parquet-go"
@@ -51,6 +52,8 @@ type parquetRow struct {
 	TargetAction    string   `parquet:"target_action,dict,optional"`
 	TargetResource  string   `parquet:"target_resource,dict,optional"`
 	Changes         string   `parquet:"changes,plain,optional"`
+	// Resources are those of a fleet request, or of the one that the row cites as a whole.
+	Resources []string `parquet:"resources,list" parquet-element:",dict"`
 }
 
 // parquetFile writes the rows of one day and one part to a temporary file.
@@ -94,6 +97,7 @@ func (f *parquetFile) addRecord(record *Record) error {
 		}
 		row.RequestKind, row.ID, row.Principal = request.Kind.String(), request.ID.String(), request.Principal
 		row.Action, row.Resource, row.Context = request.Action, request.Resource, request.Context.String()
+		row.Resources = slices.Collect(request.Resources.All())
 		row.Justification, row.BreakGlass = request.Justification, request.BreakGlass
 		row.Outcome, row.Reason, row.ValiditySeconds = decision.Outcome.String(), decision.Reason.String(), int32(decision.ValiditySeconds)
 		row.PolicyDigest, row.PolicyIDs, row.Reviewers, row.RelatedIndex = f.policyText, decision.PolicyIDs, decision.Reviewers, int64(decision.RelatedIndex)
@@ -103,6 +107,7 @@ func (f *parquetFile) addRecord(record *Record) error {
 	}
 	if record.Subject != nil {
 		row.TargetAction, row.TargetResource = record.Subject.Action, record.Subject.Resource
+		row.Resources = slices.Collect(record.Subject.Resources.All())
 	}
 	if record.Changes != nil {
 		changes, err := json.Marshal(record.Changes)
@@ -111,7 +116,7 @@ func (f *parquetFile) addRecord(record *Record) error {
 		}
 		row.Changes = string(changes)
 	}
-	if len(f.rows) < rowBatchSize && row.Changes == "" {
+	if len(f.rows) < rowBatchSize && row.Changes == "" && row.Resources == nil {
 		return nil
 	}
 	return f.writeRows()

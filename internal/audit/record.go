@@ -31,12 +31,19 @@ type Subject struct {
 	Kind     certificate.RequestKind `json:"kind"`
 	Action   string                  `json:"action,omitzero"`
 	Resource string                  `json:"resource,omitzero"`
+	// Resources is set for a fleet, except where a use names one Resource of it.
+	Resources certificate.ResourceSet `json:"resources,omitzero"`
 
 	changes certificate.ChangeSet
 }
 
 func newSubject(request *certificate.Request, changes certificate.ChangeSet) *Subject {
-	return &Subject{request.Kind, request.Action, request.Resource, changes}
+	return &Subject{request.Kind, request.Action, request.Resource, request.Resources, changes}
+}
+
+// DescribeResources is certificate.Request.DescribeResources.
+func (s *Subject) DescribeResources() string {
+	return (&certificate.Request{Resource: s.Resource, Resources: s.Resources}).DescribeResources()
 }
 
 // ParseRecord returns the record of the entry at index, with what the entry alone tells.
@@ -52,6 +59,10 @@ func ParseRecord(index uint64, data []byte) (Record, error) {
 		record.Verdict = request.Verdict()
 	case request.Kind == certificate.RequestGovernance && len(request.Parts) == 0:
 		record.Changes, _ = certificate.ParseChangeSet(request.Payload) // the council has denied a malformed one
+	case request.IsFleetUse():
+		if request.Resource != "" && entry.Decision.Reason != certificate.ReasonDigestMismatch {
+			record.Subject = &Subject{Kind: certificate.RequestAction, Action: request.Action, Resource: request.Resource}
+		}
 	case request.Kind.HasCertificate():
 		// The council orders such a request only with a valid certificate of its target.
 		if approval, err := certificate.ParseCertificate(request.Certificate); err == nil {

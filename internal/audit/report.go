@@ -23,6 +23,7 @@ type ReportRow struct {
 	ID            certificate.RequestID   `json:"id"`
 	Action        string                  `json:"action"`
 	Resource      string                  `json:"resource"`
+	Resources     certificate.ResourceSet `json:"resources,omitzero"`
 	Context       certificate.Context     `json:"context"`
 	Justification string                  `json:"justification,omitzero"`
 	BreakGlass    bool                    `json:"break_glass"`
@@ -38,7 +39,8 @@ type ReportRow struct {
 	PolicyDigest  certificate.Hash    `json:"policy_digest"`
 	PolicyIDs     []string            `json:"policy_ids,omitempty"`
 
-	// Use is empty unless the request was approved. Uses are its accepted redemptions and revocation.
+	// Use is empty unless the request was approved. Uses are its accepted redemptions and revocations.
+	// A fleet stays unused while any of its resources is.
 	Use       client.Use  `json:"use"`
 	Uses      []ReportUse `json:"uses,omitzero"`
 	ExpiresAt time.Time   `json:"expires_at,omitzero"`
@@ -61,6 +63,8 @@ type ReportUse struct {
 	Kind      certificate.RequestKind `json:"kind"`
 	Index     uint64                  `json:"index"`
 	Time      time.Time               `json:"time"`
+	// Resource is set for the use of one resource of a fleet.
+	Resource string `json:"resource,omitzero"`
 }
 
 func (r *ReportRow) setDecision(record *Record) {
@@ -171,7 +175,7 @@ func (r *reporter) addRequest(record *Record) {
 	}
 	row := &ReportRow{
 		Index: record.Index, Time: record.BlockTime, Kind: request.Kind, Principal: request.Principal, ID: request.ID,
-		Action: request.Action, Resource: request.Resource, Context: request.Context, Justification: request.Justification,
+		Action: request.Action, Resource: request.Resource, Resources: request.Resources, Context: request.Context, Justification: request.Justification,
 		BreakGlass: request.BreakGlass, Changes: record.Changes, Reviews: []ReportReview{}, key: request.Key(),
 	}
 	row.setDecision(record)
@@ -183,9 +187,11 @@ func (r *ReportRow) addCitation(record *Record) {
 	case certificate.RequestReview:
 		r.Reviews = append(r.Reviews, ReportReview{request.Principal, record.Verdict, request.Justification, record.Index, record.BlockTime})
 	case certificate.RequestRedeem, certificate.RequestRevoke:
-		r.Uses = append(r.Uses, ReportUse{request.Principal, request.Kind, record.Index, record.BlockTime})
-		if r.Use = client.UseRedeemed; request.Kind == certificate.RequestRevoke {
+		r.Uses = append(r.Uses, ReportUse{request.Principal, request.Kind, record.Index, record.BlockTime, request.Resource})
+		if request.Kind == certificate.RequestRevoke && request.Resource == "" {
 			r.Use = client.UseRevoked
+		} else if len(r.Uses) >= r.Resources.Len() {
+			r.Use = client.UseRedeemed
 		}
 	}
 }

@@ -37,7 +37,9 @@ func formatReportRow(row *audit.ReportRow) []any {
 		reviews = append(reviews, review.Principal+":"+review.Verdict)
 	}
 	use := cmp.Or(string(row.Use), "-")
-	if len(row.Uses) > 0 {
+	if !row.Resources.IsZero() && row.Use != "" {
+		use += fmt.Sprintf(" (%d uses)", len(row.Uses))
+	} else if len(row.Uses) > 0 {
 		use += " by " + row.Uses[len(row.Uses)-1].Principal
 	}
 	if !row.Context.IsZero() {
@@ -49,8 +51,9 @@ func formatReportRow(row *audit.ReportRow) []any {
 	if row.Justification != "" {
 		details = append(details, strconv.Quote(row.Justification))
 	}
+	subject := audit.Subject{Resource: row.Resource, Resources: row.Resources}
 	return []any{
-		row.Index, formatTime(row.Time), row.Principal, cmp.Or(row.Action, "("+row.Kind.String()+")"), cmp.Or(row.Resource, "-"),
+		row.Index, formatTime(row.Time), row.Principal, cmp.Or(row.Action, "("+row.Kind.String()+")"), cmp.Or(subject.DescribeResources(), "-"),
 		fmt.Sprintf("%s (%s)", row.Outcome, row.Reason), cmp.Or(strings.Join(reviews, ","), "-"), use, fmt.Sprintf("%.12s", row.PolicyDigest), strings.Join(details, " "),
 	}
 }

@@ -134,12 +134,14 @@ func formatRecordRow(record *audit.Record) []any {
 		return []any{record.Index, formatTime(record.BlockTime), "-", "(" + record.Kind.String() + ")", "-", "-", "-", ""}
 	}
 	request := record.Request
-	action, resource := cmp.Or(request.Action, "("+request.Kind.String()+")"), request.Resource
-	if record.Verdict != "" {
+	action, resource := "("+request.Kind.String()+")", request.DescribeResources()
+	if request.Kind == certificate.RequestAction {
+		action = request.Action
+	} else if record.Verdict != "" {
 		action = "(review: " + record.Verdict + ")"
 	}
 	if record.Subject != nil {
-		resource = record.Subject.Resource
+		resource = record.Subject.DescribeResources()
 	}
 	return []any{record.Index, formatTime(record.BlockTime), request.Principal, action, cmp.Or(resource, "-"),
 		record.Decision.Outcome, record.Decision.Reason, describeReferences(record)}

@@ -17,6 +17,8 @@ import (
 type entryView struct {
 	api.EntryText
 	Use client.Use `json:"use"`
+	// FleetUse says how many resources of a fleet approval are used.
+	FleetUse string `json:"fleet_use"`
 	// IsHistoryUnknown means that the request may have been decided or used since this entry.
 	IsHistoryUnknown bool `json:"is_history_unknown"`
 	// Remaining names the reviewers that a pending request still needs.
@@ -64,6 +66,9 @@ func (c *Console) newCurrentView(result *client.Result, history *client.History)
 	view.Outcome, view.Reason, view.Requirements, view.Reviewers = current.Outcome, current.Reason, current.Requirements, current.Reviewers
 	view.Effects, view.ExpiresAt, view.Use, view.IsHistoryUnknown = current.Effects, current.ExpiresAt, history.Use, false
 	view.Remaining = history.FormatRemaining()
+	if entry := history.Current.Entry; entry.IsApproval() && entry.Request.IsFleet() {
+		view.FleetUse = fmt.Sprintf("%d of %d used", history.UsedResourceCount, entry.Request.Resources.Len())
+	}
 	if history.AwaitsSigner {
 		view.ReviewCommand = formatCommand(slices.Concat([]string{"bulwark", "review"}, c.commandFlags, []string{"--principal", view.Principal, "--id", view.ID}))
 	}

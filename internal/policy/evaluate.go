@@ -19,8 +19,8 @@ type Quota struct {
 	PolicyID, Key string
 	Limit         int
 	Seconds       uint32
-
-	rule *quotaRule
+	// GroupBy is the text after "by" in the annotation, or "".
+	GroupBy string
 }
 
 // Result is the outcome of an evaluation. Where several permits are satisfied,
@@ -237,7 +237,7 @@ func (r *Result) addPermit(permit *rule, request *Request) error {
 		if err != nil {
 			return err
 		}
-		r.Quotas = append(r.Quotas, Quota{PolicyID: permit.id, Key: key, Limit: quota.limit, Seconds: quota.seconds, rule: quota})
+		r.Quotas = append(r.Quotas, Quota{PolicyID: permit.id, Key: key, Limit: quota.limit, Seconds: quota.seconds, GroupBy: quota.groupBy})
 	}
 	if len(r.Quotas) > maxQuotaCount {
 		return fmt.Errorf("%d quotas apply to one request, the limit is %d", len(r.Quotas), maxQuotaCount)

@@ -215,7 +215,7 @@ func (f *Fleet) EvaluateEach(request Request) iter.Seq2[string, *Result] {
 
 // FindKey returns the key under which q counts request, whose resource has the result that holds q.
 func (q *Quota) FindKey(request *Request) string {
-	key, _ := q.rule.findKey(q.PolicyID, request) // an error would be in that result
+	key, _ := (&quotaRule{groupBy: q.GroupBy}).findKey(q.PolicyID, request) // an error would be in that result
 	return key
 }
 

@@ -82,7 +82,7 @@ func TestObligationsCombineToTheStrictest(t *testing.T) {
 	expected := policy.Result{
 		IsAllowed: true, Reason: certificate.ReasonPermitted, PolicyIDs: []string{"a", "b", "policy0"}, ValiditySeconds: 5400, ReviewSeconds: 3600,
 		Requirements: []certificate.Requirement{{Role: "engineer", Count: 2}, {Role: "manager", Count: 1}},
-		Quotas:       []policy.Quota{{PolicyID: "b", Key: "b:upper", Limit: 3, Seconds: 3600}, {PolicyID: "a", Key: "a:ann", Limit: 5, Seconds: 86400}},
+		Quotas:       []policy.Quota{{PolicyID: "b", Key: "b:upper", Limit: 3, Seconds: 3600, GroupBy: "resource.dam"}, {PolicyID: "a", Key: "a:ann", Limit: 5, Seconds: 86400, GroupBy: "principal"}},
 	}
 	if !reflect.DeepEqual(result, expected) {
 		t.Errorf("result %+v, expected %+v", result, expected)

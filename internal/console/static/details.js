@@ -25,7 +25,7 @@ function createHistory(entry) {
     return createElement("li", {}, createEntryButton(step), createSpan("muted", ` ${step.time} `), describeStep(step, stepIndex),
       !isRepetition && createProse(step.justification));
   });
-  const next = entry.remaining ? `still needs ${entry.remaining}` : { unused: "not used yet", expired: "expired unused" }[entry.use];
+  const next = entry.remaining ? `still needs ${entry.remaining}` : entry.fleet_use || { unused: "not used yet", expired: "expired unused" }[entry.use];
   return createElement("ol", {}, ...steps, next && createElement("li", { className: "muted" }, next));
 }
 
@@ -37,6 +37,11 @@ function createDiff(text) {
   return diff;
 }
 
+function createResourceList(text) {
+  const lines = text.split("\n").map((name) => createElement("div", {}, createField(name)));
+  return setFocusKey(createElement("pre", { tabIndex: 0 }, ...lines), "resources");
+}
+
 function createFields(entry) {
   return createTerms({
     "Status": entry.outcome && createElement("span", {}, createStatus(entry), `: ${entry.reason}`),
@@ -45,6 +50,7 @@ function createFields(entry) {
     "Request ID": entry.id,
     "Action": createField(entry.action),
     "Resource": createField(entry.resource),
+    "Resources": entry.resources && createResourceList(entry.resources),
     "Parameters": !entry.diff && createField(entry.parameters),
     "Proposal": entry.diff && createDiff(entry.diff),
     "Justification": createProse(entry.justification),

@@ -26,7 +26,7 @@ export function createStatus(entry) {
   const isSpent = entry.use && entry.use !== "unused";
   const status = isSpent ? entry.use : entry.outcome;
   return createElement("span", {}, createSpan(entry.is_history_unknown ? "muted" : status, status),
-    entry.use === "unused" && createSpan("badge muted", "unused"),
+    entry.use === "unused" && createSpan("badge muted", entry.fleet_use || "unused"),
     entry.is_history_unknown && createSpan("badge warning", "may have changed"),
     entry.flags && createSpan("badge bad", entry.flags));
 }

@@ -11,6 +11,7 @@ const reasons = [
   "reviewer_denied", "review_expired", "cancelled", "not_pending", "digest_mismatch", "self_review", "not_reviewer",
   "already_reviewed", "not_requester", "approval_expired", "already_redeemed", "approval_revoked", "requester_inactive",
   "not_administrator", "missing_part", "invalid_change", "governance_lockout", "already_convicted", "stale_proposal",
+  "resource_not_approved",
 ] as const;
 
 /** How far the local clock may be behind the time of an approval, in microseconds. */
@@ -105,7 +106,8 @@ export interface Intent {
 export function checkEntry({ time, request, decision }: Entry, intent: Intent): Outcome {
   ensure(request?.kind === "action" && decision, "entry is not the decision for an action");
   ensure((intent.action ?? request.action) === request.action, `decision is for another action than ${intent.action}`);
-  ensure((intent.resource ?? request.resource) === request.resource, `decision is for another resource than ${intent.resource}`);
+  const resources = request.resources ?? [request.resource];
+  ensure(intent.resource === undefined || resources.includes(intent.resource), `decision is for another resource than ${intent.resource}`);
   const expiry = time + BigInt(decision.validitySeconds) * 1_000_000n;
   ensure(decision.outcome !== "approved" || intent.time < expiry, `approval expired at Unix time ${expiry / 1_000_000n}`);
   ensure(decision.outcome !== "approved" || time - intent.time <= maxApprovalLead, `approval is dated Unix time ${time / 1_000_000n}, in the future`);

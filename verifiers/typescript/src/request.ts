@@ -2,6 +2,7 @@ import { concatBytes, decodeText, ensure, hashBytes, InvalidError, Reader } from
 
 const requestKinds = ["action", "review", "cancel", "redeem", "revoke", "governance", "upload", "evidence"] as const;
 const maxContextDepth = 8;
+const maxFleetSize = 2000;
 
 export type Value = boolean | bigint | string | Value[] | Context;
 export type Context = Map<string, Value>;
@@ -55,9 +56,31 @@ function readName(reader: Reader): string {
 }
 
 function readLabel(reader: Reader, maxLength: number): string {
-  const label = decodeText(reader.readBytes(1, maxLength));
+  return decodeLabel(reader.readBytes(1, maxLength));
+}
+
+function decodeLabel(bytes: Buffer): string {
+  const label = decodeText(bytes);
   ensure(/^\P{Cc}+$/u.test(label), "action or resource is empty or has a control character");
   return label;
+}
+
+function readResources(list: Buffer): string[] {
+  const reader = new Reader(list);
+  const resources = [];
+  let previous: Buffer = Buffer.alloc(0);
+  while (reader.remainingCount > 0) {
+    const prefixSize = reader.readUint(1);
+    const suffixStart = previous.length - reader.readUint(1);
+    ensure(prefixSize <= suffixStart, "shared prefix and suffix overlap");
+    ensure([prefixSize, suffixStart].every((offset) => (previous[offset] ?? 0) >> 6 !== 2), "shared prefix or suffix splits a character");
+    const name = concatBytes(previous.subarray(0, prefixSize), reader.readBytes(1), previous.subarray(suffixStart));
+    ensure(name.length <= 255 && name.compare(previous) > 0, "resources are too long, repeated or unsorted");
+    ensure(resources.push(decodeLabel(name)) <= maxFleetSize, `request has more than ${maxFleetSize} resources`);
+    previous = name;
+  }
+  ensure(resources.length > 0, "fleet request has no resource");
+  return resources;
 }
 
 function readTarget(reader: Reader) {
@@ -70,7 +93,16 @@ function readPayload(reader: Reader): Buffer {
   return payload;
 }
 
-function readBody(reader: Reader, kind: (typeof requestKinds)[number]) {
+function readBody(reader: Reader, kind: (typeof requestKinds)[number], isFleet: boolean) {
+  if (isFleet && kind === "action") {
+    const [validitySeconds, action, resourceList] = [reader.readUint(4), readLabel(reader, 128), reader.readBytes(2)];
+    return { kind, validitySeconds, action, resourceList, resources: readResources(resourceList), context: readFields(reader, 1) };
+  }
+  if (isFleet && (kind === "redeem" || kind === "revoke")) {
+    const [target, action, resource] = [readTarget(reader), readLabel(reader, 128), reader.readBytes(1)];
+    return { kind, target, action, resource: kind === "revoke" && resource.length === 0 ? undefined : decodeLabel(resource) };
+  }
+  ensure(!isFleet, `a ${kind} request cannot have version 2`);
   switch (kind) {
     case "action":
       return { kind, validitySeconds: reader.readUint(4), action: readLabel(reader, 128), resource: readLabel(reader, 255), context: readFields(reader, 1) };
@@ -96,15 +128,16 @@ function readBody(reader: Reader, kind: (typeof requestKinds)[number]) {
 /** Reads a request that fills `reader`. The quorum vouches for its signature, which is not verified. */
 export function readRequest(reader: Reader) {
   const byteCount = reader.remainingCount;
-  const [{ kind, id, principal }, identityBytes] = reader.captureBytes(() => {
-    reader.readVersion("request");
-    return { kind: reader.readEnum("request kind", requestKinds), id: readId(reader), principal: readName(reader) };
+  const [{ version, kind, id, principal }, identityBytes] = reader.captureBytes(() => {
+    const version = reader.readUint(1);
+    ensure(version === 1 || version === 2, `request version ${version} is unsupported`);
+    return { version, kind: reader.readEnum("request kind", requestKinds), id: readId(reader), principal: readName(reader) };
   });
   const keyId = reader.readUint(4);
   const [{ flags, justification, body }, contentBytes] = reader.captureBytes(() => ({
     flags: reader.readUint(1),
     justification: decodeText(reader.readBytes(2, 1024)),
-    body: readBody(reader, kind),
+    body: readBody(reader, kind, version === 2),
   }));
   const signature = reader.readFixed(64);
 
@@ -112,7 +145,7 @@ export function readRequest(reader: Reader) {
   ensure(flags <= 3, `request has unknown flags ${flags}`);
   ensure(!isBreakGlass || (kind === "action" && /[^ \t\r\n]/.test(justification)), "break-glass needs an action and a justification");
   const certificateSize = body.certificate?.length ?? 0;
-  ensure(byteCount <= 57344 && byteCount - certificateSize <= 32768, `request of ${byteCount} bytes is too large`);
+  ensure(byteCount <= 57344 && byteCount - certificateSize - (body.resourceList?.length ?? 0) <= 32768, `request of ${byteCount} bytes is too large`);
 
   // The certificate is the last field, and the digest covers it as an empty bytes16.
   const digestedBytes = body.certificate ? concatBytes(contentBytes.subarray(0, -certificateSize - 2), "\0\0") : contentBytes;

@@ -56,8 +56,8 @@ for (const vector of entries) {
     assert.deepEqual([request?.requestKey.toString("hex"), request?.digest.toString("hex")], [vector.request_key, vector.digest]);
     if (!request) return;
     assert.deepEqual(
-      [request.kind, formatId(request.id), request.principal, request.keyId, request.action, request.resource],
-      ["kind", "id", "principal", "key_id", "action", "resource"].map((name) => expected.request[name]));
+      [request.kind, formatId(request.id), request.principal, request.keyId, request.action, request.resource, request.resources],
+      ["kind", "id", "principal", "key_id", "action", "resource", "resources"].map((name) => expected.request[name]));
     assert.deepEqual(convertToJson(request.context ?? new Map()), expected.request.context ?? {});
     assert.deepEqual(
       [decision.outcome, decision.reason, decision.validitySeconds, decision.policyIds, decision.reviewers],
@@ -72,6 +72,12 @@ test("an approval expires at the end of its use window", () => {
   assert.equal(checkEntry(entry, { time: expiry - 1n }), "approved");
   assert.throws(() => checkEntry(entry, { time: expiry }), /expired/);
   assert.throws(() => checkEntry(entry, { time: entry.time - 60_000_001n }), /in the future/);
+});
+
+test("a fleet approval covers exactly its resources", () => {
+  const entry = parseEntry(decodeHex(entries.find((vector: { name: string }) => vector.name === "fleet approval").entry));
+  assert.equal(checkEntry(entry, { resource: "rtu/süd/ö", time: entry.time }), "approved");
+  for (const resource of ["", "rtu", "rtu/süd/ü"]) assert.throws(() => checkEntry(entry, { resource, time: entry.time }), /another resource/);
 });
 
 test("council file", () => {
