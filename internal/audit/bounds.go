@@ -19,9 +19,11 @@ type Coverage struct {
 	IsStale bool `json:"stale"`
 }
 
-// checkCoverage also warns if the source is stale.
+// checkCoverage also warns if tip was stale when it was fetched.
 func (r *Reader) checkCoverage(tip *certificate.Header, selection Range) Coverage {
-	age := r.readClock().Sub(tip.Time.Time())
+	r.mutex.Lock()
+	age := r.tipFetchedAt.Sub(tip.Time.Time())
+	r.mutex.Unlock()
 	coverage := Coverage{tip.Time.Time(), age > maxTipAge && !selection.isEndedBy(tip.LogSize, tip.Time)}
 	if coverage.IsStale {
 		r.staleWarning.Do(func() {

@@ -74,6 +74,8 @@ type readMode struct {
 	keepsFrames bool
 	// workerCount, if set, replaces Config.WorkerCount in a scan.
 	workerCount int
+	// leavesActions makes scanRecords leave the settled actions unparsed, in chunk.entries.
+	leavesActions bool
 	// selectEntry, if set, chooses the entries to copy. It sees them before they are verified.
 	selectEntry func(entry []byte) bool
 }

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -158,7 +157,8 @@ func (e *exporter) exportToTip(ctx context.Context) (hasEnded bool, err error) {
 	e.coverage = e.reader.checkCoverage(tip, e.Filter.Range)
 	columnCount := e.countColumns()
 	mode := readMode{selectEntry: e.Filter.newSelector()}
-	return end.Height <= tip.Height, e.linker.scanRecords(ctx, tip, start, end, mode, func(records []Record, last *certificate.Header) func() error {
+	return end.Height <= tip.Height, e.linker.scanRecords(ctx, tip, start, end, mode, func(records []Record, next *chunk) func() error {
+		last := &next.last
 		records = e.Filter.selectRecords(records)
 		text, err := e.Format.encodeRecords(records, columnCount)
 		recordCount := uint64(len(records))

@@ -196,3 +196,12 @@ func TestCSVHasNoFormulaUnderAnyDelimiter(t *testing.T) {
 		}
 	}
 }
+
+func TestLongReplayDoesNotMakeItsSourceStale(t *testing.T) {
+	log := newTestLog(t).grow(100)
+	reader := newTestReader(t, log, Config{})
+	onProgress := func(uint64, uint64) { reader.readClock = log.Tip.Time.Add(time.Hour).Time }
+	if result := require.Value(reader.Replay(t.Context(), ReplayOptions{OnProgress: onProgress})); result.IsStale {
+		t.Errorf("result %+v", result)
+	}
+}

@@ -185,7 +185,7 @@ func (e *ParquetExport) checkNoOtherFiles() error {
 
 func (e *ParquetExport) writeParts(ctx context.Context, tip *certificate.Header, parts []Range, totalCount uint64, onProgress ProgressFunc) error {
 	workerCount, doneCount := e.reader.config.WorkerCount, uint64(0)
-	mode := readMode{selectEntry: e.filter.newSelector(), workerCount: max(workerCount/max(len(parts), 1), 1)}
+	mode := readMode{selectEntry: e.filter.newSelector(), leavesActions: true, workerCount: max(workerCount/max(len(parts), 1), 1)}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(workerCount)
 	for _, selection := range parts {
@@ -215,11 +215,11 @@ func (e *ParquetExport) writePart(ctx context.Context, tip *certificate.Header, 
 	if err != nil {
 		return parquetPart{}, err
 	}
-	writer := &partWriter{directory: e.directory, number: selection.FromIndex >> e.reader.layout.SegmentBits}
+	writer := &partWriter{directory: e.directory, filter: e.filter, number: selection.FromIndex >> e.reader.layout.SegmentBits}
+	writer.filter.FromIndex, writer.filter.ToIndex = max(e.filter.FromIndex, selection.FromIndex), min(cmp.Or(e.filter.ToIndex, maxLogSize), selection.ToIndex)
 	writer.part = parquetPart{ToIndex: selection.ToIndex, Files: make(map[string]certificate.Hash)}
-	err = e.reader.newLinker().scanRecords(ctx, tip, start, end, mode, func(records []Record, _ *certificate.Header) func() error {
-		records = (&Filter{Range: selection}).selectRecords(e.filter.selectRecords(records))
-		return func() error { return writer.addRecords(records) }
+	err = e.reader.newLinker().scanRecords(ctx, tip, start, end, mode, func(records []Record, next *chunk) func() error {
+		return func() error { return writer.addChunk(records, next.entries) }
 	})
 	if err == nil {
 		err = writer.commitDay()
@@ -234,30 +234,68 @@ func (e *ParquetExport) writePart(ctx context.Context, tip *certificate.Header, 
 type partWriter struct {
 	directory string
 	number    uint64
+	filter    Filter
 	part      parquetPart
 	// file, at name in the export, takes the entries before dayEnd. It is nil between days.
 	file   *parquetFile
 	name   string
-	dayEnd time.Time
+	dayEnd certificate.Timestamp
 }
 
-func (w *partWriter) addRecords(records []Record) (err error) {
-	const day = 24 * time.Hour
-	for i := range records {
-		if blockTime := records[i].BlockTime; !blockTime.Before(w.dayEnd) {
-			if err := w.commitDay(); err != nil {
-				return err
-			}
-			w.name, w.dayEnd = fmt.Sprintf("day=%s/part-%06d.parquet", blockTime.Format(time.DateOnly), w.number), blockTime.Truncate(day).Add(day)
-			if w.file, err = createParquetFile(filepath.Join(w.directory, w.name)); err != nil {
-				return err
-			}
+// addChunk merges linked records and unparsed actions.
+func (w *partWriter) addChunk(records []Record, actions []indexedEntry) (err error) {
+	for err == nil && len(records)+len(actions) > 0 {
+		if len(actions) == 0 || len(records) > 0 && records[0].Index < actions[0].index {
+			err, records = w.addRecord(&records[0]), records[1:]
+		} else {
+			err, actions = w.addAction(actions[0]), actions[1:]
 		}
-		if err := w.file.addRecord(&records[i]); err != nil {
+	}
+	return err
+}
+
+func (w *partWriter) addAction(entry indexedEntry) error {
+	var action certificate.ActionSummary
+	if !w.filter.selectsAll() || !certificate.PeekAction(entry.data, &action) {
+		record, err := ParseRecord(entry.index, entry.data)
+		if err != nil {
+			return err
+		}
+		return w.addRecord(&record)
+	}
+	if !w.filter.contains(entry.index, action.Time) {
+		return nil
+	}
+	if err := w.startRow(action.Time); err != nil {
+		return err
+	}
+	return w.file.addAction(entry.index, &action)
+}
+
+func (w *partWriter) addRecord(record *Record) error {
+	if !w.filter.selectsRecord(record) {
+		return nil
+	}
+	if err := w.startRow(record.Time); err != nil {
+		return err
+	}
+	return w.file.addRecord(record)
+}
+
+// startRow counts a row, and opens the file of its day.
+func (w *partWriter) startRow(blockTime certificate.Timestamp) (err error) {
+	const day = 24 * time.Hour
+	if blockTime >= w.dayEnd {
+		if err := w.commitDay(); err != nil {
+			return err
+		}
+		dayStart := blockTime.Time().Truncate(day)
+		w.name, w.dayEnd = fmt.Sprintf("day=%s/part-%06d.parquet", dayStart.Format(time.DateOnly), w.number), certificate.TimestampOf(dayStart.Add(day))
+		if w.file, err = createParquetFile(filepath.Join(w.directory, w.name)); err != nil {
 			return err
 		}
 	}
-	w.part.RowCount += uint64(len(records))
+	w.part.RowCount++
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -88,10 +89,29 @@ func TestParquetColumns(t *testing.T) {
 		t.Fatalf("%d rows, expected a request, its review and its decision", len(rows))
 	}
 	request, review, decision := rows[0], rows[1], rows[2]
-	if request.Context != `{"percent":99}` || request.Outcome != "pending" || !slices.Equal(request.PolicyIDs, []string{"firmware"}) ||
+	if string(request.Context) != `{"percent":99}` || request.Outcome != "pending" || !slices.Equal(request.PolicyIDs, []string{"firmware"}) ||
 		review.Verdict != "deny" || review.TargetID != request.ID || review.TargetResource != "rtu/2" || review.RelatedIndex != request.Index ||
 		decision.Kind != "decision" || !slices.Equal(decision.Reviewers, []string{"bob"}) {
 		t.Errorf("rows %+v", rows)
 	}
 	require.MatchFixture(t, "testdata/parquet.schema", []byte(parquet.SchemaOf(parquetRow{}).String()+"\n"))
+}
+
+// A filter makes the export parse each action, which it otherwise avoids.
+func TestParquetRowsDoNotDependOnTheFilter(t *testing.T) {
+	for _, log := range []*testLog{newTestLog(t).grow(300), newReviewedLog(t).testLog} {
+		var files [2][]parquet.Row
+		for i, filter := range []Filter{{Range: Range{FromIndex: 10, ToIndex: 200}}, {Range: Range{FromIndex: 10, ToIndex: 200}, Action: "*"}} {
+			directory := t.TempDir()
+			require.Value(exportParquet(t.Context(), newTestReader(t, log, Config{}), directory, filter, nil))
+			data := require.Value(os.ReadFile(filepath.Join(directory, "day=2027-01-01", "part-000000.parquet")))
+			files[i] = make([]parquet.Row, 190)
+			if count, _ := parquet.NewReader(bytes.NewReader(data)).ReadRows(files[i]); count != 190 {
+				t.Fatalf("%d rows, expected 190", count)
+			}
+		}
+		if !slices.EqualFunc(files[0], files[1], parquet.Row.Equal) {
+			t.Errorf("the rows start with %v without a filter, and %v with one", files[0][0], files[1][0])
+		}
+	}
 }

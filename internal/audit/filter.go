@@ -37,10 +37,16 @@ func (f *Filter) Validate() error {
 	return nil
 }
 
-func (f *Filter) selectsAll() bool { return *f == Filter{Range: f.Range} }
+func (f *Filter) selectsAll() bool {
+	return f.Principal == "" && f.Action == "" && f.Resource == "" && f.Outcome == 0 && !f.BreakGlass
+}
 
 func (f *Filter) selectRecords(records []Record) []Record {
-	return slices.DeleteFunc(records, func(record Record) bool { return !f.contains(record.Index, record.Time) || !f.matches(&record) })
+	return slices.DeleteFunc(records, func(record Record) bool { return !f.selectsRecord(&record) })
+}
+
+func (f *Filter) selectsRecord(record *Record) bool {
+	return f.contains(record.Index, record.Time) && f.matches(record)
 }
 
 func (f *Filter) matches(record *Record) bool {
@@ -105,10 +111,8 @@ func (f *Filter) newSelector() func(entry []byte) bool {
 	literals := [][]byte{[]byte(f.Principal), findLiteral(f.Action), findLiteral(f.Resource)}
 	return func(entry []byte) bool {
 		summary, err := certificate.PeekEntry(entry)
-		isSelfContained := summary.Kind == certificate.EntryRequest && summary.Outcome != certificate.OutcomePending &&
-			(summary.RequestKind == certificate.RequestAction || summary.RequestKind.HasCertificate())
 		// A fleet's names are compressed, and a report needs all of its uses.
-		if err != nil || !isSelfContained || summary.IsFleet() {
+		if err != nil || !isSettledAction(&summary) && !summary.RequestKind.HasCertificate() || summary.IsFleet() {
 			return true
 		}
 		if summary.RequestKind == certificate.RequestAction && (f.BreakGlass && !summary.BreakGlass || f.Outcome != 0 && f.Outcome != summary.Outcome) {

@@ -39,7 +39,7 @@ func (r *Reader) newLinker() *linker {
 // scanRecords is scanBlocks for the linked records of the selected entries. It
 // parses and handles chunks in parallel, and links them in log order.
 func (l *linker) scanRecords(ctx context.Context, tip *certificate.Header, start, end position, mode readMode,
-	handle func(records []Record, last *certificate.Header) (finish func() error),
+	handle func(records []Record, next *chunk) (finish func() error),
 ) error {
 	// The channel of a height is closed once every block below it is linked.
 	var turns sync.Map
@@ -49,8 +49,20 @@ func (l *linker) scanRecords(ctx context.Context, tip *certificate.Header, start
 	}
 	close(getTurn(start.Height))
 	return l.reader.scanBlocks(ctx, tip, start, end, mode, func(ctx context.Context, next *chunk) func() error {
+		var unparsed []indexedEntry
+		if mode.leavesActions {
+			unparsed = make([]indexedEntry, 0, len(next.entries))
+			next.entries = slices.DeleteFunc(next.entries, func(entry indexedEntry) bool {
+				summary, _ := certificate.PeekEntry(entry.data) // parseRecords reports a malformed entry
+				if !isSettledAction(&summary) {
+					return false
+				}
+				unparsed = append(unparsed, entry)
+				return true
+			})
+		}
 		records, err := parseRecords(next.entries)
-		if next.entries = nil; err == nil {
+		if next.entries = unparsed; err == nil {
 			select {
 			case <-getTurn(next.start.Height):
 				turns.Delete(next.start.Height)
@@ -63,8 +75,13 @@ func (l *linker) scanRecords(ctx context.Context, tip *certificate.Header, start
 			return func() error { return err }
 		}
 		close(getTurn(next.last.Height + 1))
-		return handle(records, &next.last)
+		return handle(records, next)
 	})
+}
+
+// isSettledAction reports whether an entry decides an action at once, and so needs no link.
+func isSettledAction(summary *certificate.EntrySummary) bool {
+	return summary.Kind == certificate.EntryRequest && summary.RequestKind == certificate.RequestAction && summary.Outcome != certificate.OutcomePending
 }
 
 func parseRecords(entries []indexedEntry) (records []Record, err error) {

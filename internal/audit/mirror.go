@@ -204,9 +204,17 @@ func (m *Mirror) checkExtension(ctx context.Context, tip *certificate.Header) er
 var errWrongBoundary = errors.New("wrong frame boundaries")
 
 // copyBlocks gives writer the frames between two positions. The last of the log ends at tip.
-func (m *Mirror) copyBlocks(ctx context.Context, tip *certificate.CertifiedHeader, writer *logstore.CopyWriter, start, end position, onProgress ProgressFunc) error {
-	return m.reader.scanBlocks(ctx, &tip.Header, start, end, readMode{keepsFrames: true}, func(_ context.Context, next *chunk) func() error {
+func (m *Mirror) copyBlocks(ctx context.Context, tip *certificate.CertifiedHeader, writer *logstore.CopyWriter, start, end position, onProgress ProgressFunc) (err error) {
+	mode, addBlocks := readMode{keepsFrames: true}, func([]*certificate.Block) {}
+	if start.Height == 0 && m.manifest.SnapshotLogSize == 0 {
+		var finish func() error
+		addBlocks, finish = m.startSnapshots()
+		mode.keepsBlocks = true
+		defer func() { err = errors.Join(err, finish()) }()
+	}
+	return m.reader.scanBlocks(ctx, &tip.Header, start, end, mode, func(_ context.Context, next *chunk) func() error {
 		return func() (err error) {
+			addBlocks(next.blocks)
 			for _, frame := range next.frames {
 				if next.last == tip.Header && frame.FirstHeight() <= tip.Header.Height && frame.Last.Height >= tip.Header.Height {
 					frame, err = frame.CutAfter(tip)
@@ -232,11 +240,7 @@ func (m *Mirror) copyBlocks(ctx context.Context, tip *certificate.CertifiedHeade
 
 func (m *Mirror) recordSegment(segment logstore.SegmentFile) error {
 	m.manifest.Segments[segment.FileName()] = segment.Digest
-	return m.saveManifestIfDue()
-}
-
-// saveManifestIfDue bounds the work that an interrupted update repeats.
-func (m *Mirror) saveManifestIfDue() error {
+	// A segment that an interruption leaves out of the manifest is only slower to check.
 	if time.Since(m.savedAt) < 10*time.Second {
 		return nil
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"hash"
 	"io"
 	"os"
@@ -11,9 +12,12 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/compress/snappy"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/disk"
 )
 
@@ -22,7 +26,8 @@ const (
 	rowGroupRowCount = 1 << 17
 	rowGroupSize     = 32 << 20
 	// rowBatchSize rows stay in the processor's cache while each column is read from them.
-	rowBatchSize = 256
+	rowBatchSize        = 256
+	cachedDecisionCount = 1024
 )
 
 // parquetRow is the schema. An optional column is null for its zero value. IDs
@@ -33,11 +38,11 @@ type parquetRow struct {
 	Kind            string   `parquet:"kind,dict"`
 	RequestKind     string   `parquet:"request_kind,dict,optional"`
 	ID              string   `parquet:"id,plain,optional"`
-	Principal       string   `parquet:"principal,dict,optional"`
-	Action          string   `parquet:"action,dict,optional"`
-	Resource        string   `parquet:"resource,dict,optional"`
-	Context         string   `parquet:"context,plain,optional"`
-	Justification   string   `parquet:"justification,plain,optional"`
+	Principal       []byte   `parquet:"principal,string,dict,optional"`
+	Action          []byte   `parquet:"action,string,dict,optional"`
+	Resource        []byte   `parquet:"resource,string,dict,optional"`
+	Context         []byte   `parquet:"context,string,plain,optional"`
+	Justification   []byte   `parquet:"justification,string,plain,optional"`
 	BreakGlass      bool     `parquet:"break_glass"`
 	Outcome         string   `parquet:"outcome,dict,optional"`
 	Reason          string   `parquet:"reason,dict,optional"`
@@ -56,6 +61,13 @@ type parquetRow struct {
 	Resources []string `parquet:"resources,list" parquet-element:",dict"`
 }
 
+// fastSnappy compresses twice as fast as the library's codec, to files that are a tenth larger.
+type fastSnappy struct{ snappy.Codec }
+
+func (*fastSnappy) Encode(destination, source []byte) ([]byte, error) {
+	return s2.EncodeSnappy(destination[:cap(destination)], source), nil
+}
+
 // parquetFile writes the rows of one day and one part to a temporary file.
 type parquetFile struct {
 	path   string
@@ -65,6 +77,10 @@ type parquetFile struct {
 	// flushedSize is the writer's size after the last row group that rowGroupSize ended.
 	flushedSize int64
 	rows        []parquetRow
+	// contexts holds the Context of the actions in rows.
+	contexts []byte
+	// decisions holds recent decisions by their encoding. Most actions share a few.
+	decisions map[string]*certificate.Decision
 	// policyText is policyDigest in hexadecimal. Consecutive rows share it.
 	policyDigest certificate.Hash
 	policyText   string
@@ -79,29 +95,72 @@ func createParquetFile(path string) (*parquetFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &parquetFile{path: path, file: file, digest: sha256.New(), policyText: certificate.Hash{}.String()}
-	f.writer = parquet.NewGenericWriter[parquetRow](io.MultiWriter(file, f.digest),
-		parquet.Compression(&parquet.Snappy), parquet.MaxRowsPerRowGroup(rowGroupRowCount), parquet.DataPageVersion(1),
+	f := &parquetFile{path: path, file: file, digest: sha256.New(), policyText: certificate.Hash{}.String(), decisions: make(map[string]*certificate.Decision)}
+	options := []parquet.WriterOption{
+		parquet.Compression(new(fastSnappy)), parquet.MaxRowsPerRowGroup(rowGroupRowCount), parquet.DataPageVersion(1),
 		parquet.KeyValueMetadata("bulwark.record_version", strconv.Itoa(recordVersion)),
-		// Bounds of these columns would narrow no query.
-		parquet.SkipPageBounds("context"), parquet.SkipPageBounds("justification"), parquet.SkipPageBounds("changes"))
+	}
+	// The bounds of these columns are the same in nearly every row group, so they would narrow no query.
+	for _, name := range []string{"kind", "request_kind", "principal", "action", "resource", "context", "justification", "outcome", "reason", "policy_digest", "changes"} {
+		options = append(options, parquet.SkipPageBounds(name))
+	}
+	f.writer = parquet.NewGenericWriter[parquetRow](io.MultiWriter(file, f.digest), options...)
 	return f, nil
 }
 
-func (f *parquetFile) addRecord(record *Record) error {
-	f.rows = append(f.rows, parquetRow{Index: int64(record.Index), Time: int64(record.Time), Kind: record.Kind.String(), Verdict: record.Verdict})
-	row := &f.rows[len(f.rows)-1]
-	if request, decision := record.Request, &record.Decision; request != nil {
-		if decision.PolicyDigest != f.policyDigest {
-			f.policyDigest, f.policyText = decision.PolicyDigest, decision.PolicyDigest.String()
+// addAction is addRecord for a settled action, at a third of the cost of parsing it.
+func (f *parquetFile) addAction(index uint64, action *certificate.ActionSummary) error {
+	decision, isCached := f.decisions[string(action.Decision)]
+	if !isCached {
+		decision = new(certificate.Decision)
+		if err := codec.Parse("decision", action.Decision, decision.Read); err != nil {
+			return fmt.Errorf("certified entry at index %d: %w", index, err)
 		}
-		row.RequestKind, row.ID, row.Principal = request.Kind.String(), request.ID.String(), request.Principal
-		row.Action, row.Resource, row.Context = request.Action, request.Resource, request.Context.String()
+		if len(f.decisions) == cachedDecisionCount {
+			clear(f.decisions)
+		}
+		f.decisions[string(action.Decision)] = decision
+	}
+	row, offset := f.addRow(index, action.Time, action.Kind), len(f.contexts)
+	f.contexts = action.AppendContextJSON(f.contexts)
+	row.RequestKind, row.ID, row.Principal = action.RequestKind.String(), action.ID.String(), action.Principal
+	row.Action, row.Resource, row.Context = convertToOptional(action.Action), convertToOptional(action.Resource), f.contexts[offset:]
+	row.Justification, row.BreakGlass = convertToOptional(action.Justification), action.BreakGlass
+	if f.setDecision(row, decision); len(f.rows) < rowBatchSize {
+		return nil
+	}
+	return f.writeRows()
+}
+
+// convertToOptional returns nil for empty text, which is then null.
+func convertToOptional[Text string | []byte](text Text) []byte {
+	if len(text) == 0 {
+		return nil
+	}
+	return []byte(text)
+}
+
+func (f *parquetFile) addRow(index uint64, blockTime certificate.Timestamp, kind certificate.EntryKind) *parquetRow {
+	f.rows = append(f.rows, parquetRow{Index: int64(index), Time: int64(blockTime), Kind: kind.String()})
+	return &f.rows[len(f.rows)-1]
+}
+
+func (f *parquetFile) setDecision(row *parquetRow, decision *certificate.Decision) {
+	if decision.PolicyDigest != f.policyDigest {
+		f.policyDigest, f.policyText = decision.PolicyDigest, decision.PolicyDigest.String()
+	}
+	row.Outcome, row.Reason, row.ValiditySeconds = decision.Outcome.String(), decision.Reason.String(), int32(decision.ValiditySeconds)
+	row.PolicyDigest, row.PolicyIDs, row.Reviewers, row.RelatedIndex = f.policyText, decision.PolicyIDs, decision.Reviewers, int64(decision.RelatedIndex)
+}
+
+func (f *parquetFile) addRecord(record *Record) error {
+	row := f.addRow(record.Index, record.Time, record.Kind)
+	if request := record.Request; request != nil {
+		row.RequestKind, row.ID, row.Principal = request.Kind.String(), request.ID.String(), []byte(request.Principal)
+		row.Action, row.Resource, row.Context = convertToOptional(request.Action), convertToOptional(request.Resource), request.Context.AppendJSON(nil)
+		row.Justification, row.BreakGlass, row.Verdict = convertToOptional(request.Justification), request.BreakGlass, record.Verdict
 		row.Resources = slices.Collect(request.Resources.All())
-		row.Justification, row.BreakGlass = request.Justification, request.BreakGlass
-		row.Outcome, row.Reason, row.ValiditySeconds = decision.Outcome.String(), decision.Reason.String(), int32(decision.ValiditySeconds)
-		row.PolicyDigest, row.PolicyIDs, row.Reviewers, row.RelatedIndex = f.policyText, decision.PolicyIDs, decision.Reviewers, int64(decision.RelatedIndex)
-		if request.Kind.HasTarget() {
+		if f.setDecision(row, &record.Decision); request.Kind.HasTarget() {
 			row.TargetPrincipal, row.TargetID = request.Target.Principal, request.Target.ID.String()
 		}
 	}
@@ -124,7 +183,7 @@ func (f *parquetFile) addRecord(record *Record) error {
 
 func (f *parquetFile) writeRows() error {
 	_, err := f.writer.Write(f.rows)
-	if f.rows = f.rows[:0]; err == nil && f.writer.Size() >= f.flushedSize+rowGroupSize {
+	if f.rows, f.contexts = f.rows[:0], f.contexts[:0]; err == nil && f.writer.Size() >= f.flushedSize+rowGroupSize {
 		err = f.writer.Flush()
 		f.flushedSize = f.writer.Size()
 	}

@@ -100,6 +100,7 @@ type Reader struct {
 	failureCounts map[string]int // by the name of a source
 	turn          int
 	site          string
+	tipFetchedAt  time.Time
 	cachedTree    tlog.Tree
 	tileCache     *lru.Cache[tlog.Tile, []byte]
 }
@@ -271,6 +272,11 @@ func (r *Reader) FetchTip(ctx context.Context) (*certificate.Header, error) {
 }
 
 func (r *Reader) fetchCertifiedTip(ctx context.Context) (*certificate.CertifiedHeader, error) {
+	defer func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.tipFetchedAt = r.readClock()
+	}()
 	if source := r.config.Source; source != nil {
 		err := source.refresh()
 		version := source.current.Load()

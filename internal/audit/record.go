@@ -107,7 +107,7 @@ func (r *Reader) Search(ctx context.Context, filter Filter, yield func(Record) b
 		return Coverage{}, err
 	}
 	coverage := r.checkCoverage(tip, filter.Range)
-	err = r.newLinker().scanRecords(ctx, tip, start, end, readMode{selectEntry: filter.newSelector()}, func(records []Record, _ *certificate.Header) func() error {
+	err = r.newLinker().scanRecords(ctx, tip, start, end, readMode{selectEntry: filter.newSelector()}, func(records []Record, _ *chunk) func() error {
 		records = filter.selectRecords(records)
 		return func() error {
 			for _, record := range records {

@@ -110,7 +110,8 @@ func (r *Reader) Report(ctx context.Context, filter Filter, yield func(*ReportRo
 	}
 	report := &reporter{filter: filter, yield: yield, rows: make(map[certificate.RequestKey]*ReportRow), backlogLimit: r.reportBacklog}
 	mode := readMode{selectEntry: newReportSelector(filter)}
-	err = r.newLinker().scanRecords(ctx, tip, start, getPositionAfter(tip), mode, func(records []Record, last *certificate.Header) func() error {
+	err = r.newLinker().scanRecords(ctx, tip, start, getPositionAfter(tip), mode, func(records []Record, next *chunk) func() error {
+		last := &next.last
 		return func() error {
 			for i := range records {
 				report.addRecord(&records[i])
@@ -170,7 +171,7 @@ func (r *reporter) addRequest(record *Record) {
 	if record.Decision.Outcome == certificate.OutcomePending {
 		known.Principal, known.Outcome = "", 0
 	}
-	if !known.contains(record.Index, record.Time) || !known.matches(record) {
+	if !known.selectsRecord(record) {
 		return
 	}
 	row := &ReportRow{

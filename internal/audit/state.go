@@ -4,17 +4,12 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
-
-// snapshotIntervalBits gives a mirror one snapshot for every four segments.
-const snapshotIntervalBits = 2
 
 // ReadState returns the state after the last block at or before at, or at the
 // tip if at is zero. It starts from the nearest snapshot of a mirror.
@@ -34,7 +29,7 @@ func (r *Reader) ReadState(ctx context.Context, at time.Time) (*state.Directory,
 	if err != nil {
 		return nil, Coverage{}, err
 	}
-	builder := &stateBuilder{council: r.config.Council()}
+	builder := &stateBuilder{council: r.config.Council(), options: state.Options{SkipsDeduplication: true}}
 	if err := r.buildState(ctx, tip, builder, end.LogSize, end); err != nil {
 		return nil, Coverage{}, err
 	}
@@ -44,21 +39,22 @@ func (r *Reader) ReadState(ctx context.Context, at time.Time) (*state.Directory,
 // stateBuilder applies certified blocks, and trusts their outcomes.
 type stateBuilder struct {
 	council *certificate.Council
+	options state.Options
 	// machine is nil before genesis.
 	machine *state.Machine
 	// onBlock, if set, is called after each block.
-	onBlock func() error
+	onBlock func(*certificate.Block) error
 }
 
 func (b *stateBuilder) applyBlocks(blocks []*certificate.Block) (err error) {
 	for i := 0; i < len(blocks) && err == nil; i++ {
 		if b.machine == nil {
-			b.machine, err = state.New(b.council, blocks[i].Entries, state.Options{})
+			b.machine, err = state.New(b.council, blocks[i].Entries, b.options)
 		} else {
 			err = b.machine.ApplyBlock(blocks[i])
 		}
 		if err == nil && b.onBlock != nil {
-			err = b.onBlock()
+			err = b.onBlock(blocks[i])
 		}
 	}
 	return err
@@ -100,7 +96,7 @@ func (r *Reader) restoreSnapshot(ctx context.Context, tip *certificate.Header, b
 			r.config.OnWarning(source.convertError(err))
 			continue
 		}
-		if builder.machine, err = state.Restore(builder.council, data, state.Options{}); err != nil {
+		if builder.machine, err = state.Restore(builder.council, data, builder.options); err != nil {
 			return position{}, err
 		}
 		// The empty blocks after the snapshot's last entry also change the state.
@@ -108,71 +104,4 @@ func (r *Reader) restoreSnapshot(ctx context.Context, tip *certificate.Header, b
 		return start, err
 	}
 	return position{}, nil
-}
-
-func (m *Mirror) getIntervalBits() uint8 { return m.reader.layout.SegmentBits + snapshotIntervalBits }
-
-// checkSnapshots forgets the damaged snapshots, so that they are computed again.
-func (m *Mirror) checkSnapshots() {
-	for index, digest := range m.manifest.Snapshots {
-		if _, err := readSnapshot(m.directory, index, digest); err != nil {
-			m.warnOfDamage(index, err)
-			delete(m.manifest.Snapshots, index)
-			m.attemptedInterval = 0
-			m.manifest.SnapshotLogSize = min(m.manifest.SnapshotLogSize, index>>m.getIntervalBits()<<m.getIntervalBits()-1)
-		}
-	}
-}
-
-// updateSnapshots applies the mirror's new blocks, and stores the first certified
-// snapshot of each interval. Members keep only their latest one.
-func (m *Mirror) updateSnapshots(ctx context.Context, logSize uint64) error {
-	intervalBits := m.getIntervalBits()
-	if logSize>>intervalBits <= max(m.manifest.SnapshotLogSize>>intervalBits, m.attemptedInterval) {
-		return nil
-	}
-	m.attemptedInterval = logSize >> intervalBits
-	source, err := openSource(m.directory, m.reader.config.Council(), m.reader.layout)
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	reader := NewReader(Config{Source: source, WorkerCount: m.reader.config.WorkerCount, OnWarning: m.reader.config.OnWarning})
-	tip, err := reader.FetchTip(ctx)
-	if err != nil {
-		return err
-	}
-	isStored := map[uint64]bool{0: true} // the first interval starts at genesis
-	for index := range m.manifest.Snapshots {
-		isStored[index>>intervalBits] = true
-	}
-	builder := &stateBuilder{council: source.Council()}
-	builder.onBlock = func() error {
-		snapshot, index := builder.machine.LatestSnapshot()
-		if snapshot == nil || isStored[index>>intervalBits] {
-			return nil
-		}
-		isStored[index>>intervalBits] = true
-		return m.storeSnapshot(snapshot, index)
-	}
-	if err := reader.buildState(ctx, tip, builder, m.manifest.SnapshotLogSize, getPositionAfter(tip)); err != nil {
-		return err
-	}
-	m.manifest.SnapshotLogSize = tip.LogSize
-	return m.saveManifest()
-}
-
-func (m *Mirror) storeSnapshot(snapshot *state.Snapshot, index uint64) error {
-	path := getSnapshotPath(m.directory, index)
-	if err := createDirectories(disk.OS{}, filepath.Dir(path)); err != nil {
-		return err
-	}
-	if err := disk.WriteFileAtomically(disk.OS{}, path, snapshot.Encode()); err != nil {
-		return err
-	}
-	if m.manifest.Snapshots == nil {
-		m.manifest.Snapshots = make(map[uint64]certificate.Hash)
-	}
-	m.manifest.Snapshots[index], m.manifest.SnapshotLogSize = snapshot.Digest(), max(m.manifest.SnapshotLogSize, index+1)
-	return m.saveManifestIfDue()
 }

@@ -11,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
 )
@@ -176,6 +178,8 @@ type CopyWriter struct {
 	// parent is the header before the first frame of file, and zero before genesis.
 	parent certificate.Header
 	held   CopiedFrame
+	// syncs holds at most one fsync, which runs while the next frames are written.
+	syncs errgroup.Group
 }
 
 // NewCopyWriter returns a writer of the frames after parent, which ends a segment
@@ -183,6 +187,7 @@ type CopyWriter struct {
 // Without, it fills a gap, and leaves that file alone.
 func NewCopyWriter(directory string, layout Layout, parent certificate.Header, verifyQC VerifyQCFunc, onSealed func(SegmentFile) error) (*CopyWriter, error) {
 	w := &CopyWriter{directory: directory, path: filepath.Join(directory, restoreName), onSealed: onSealed, scan: newFrameScan(layout), parent: parent}
+	w.syncs.SetLimit(1)
 	if verifyQC != nil {
 		w.path = filepath.Join(directory, activeName)
 	}
@@ -251,8 +256,11 @@ func (w *CopyWriter) writeHeld() error {
 	}
 	w.scan.add(w.held)
 	w.held = CopiedFrame{}
+	w.syncs.TryGo(w.file.Sync)
 	return nil
 }
+
+func (w *CopyWriter) syncFile() error { return errors.Join(w.syncs.Wait(), w.file.Sync()) }
 
 func (w *CopyWriter) sealFile() error {
 	offset := w.scan.index.getDataSize()
@@ -260,7 +268,7 @@ func (w *CopyWriter) sealFile() error {
 	if _, err := w.file.WriteAt(encodedIndex, offset); err != nil {
 		return err
 	}
-	if err := errors.Join(w.file.Sync(), w.Close()); err != nil {
+	if err := errors.Join(w.syncFile(), w.Close()); err != nil {
 		return err
 	}
 	fileSystem, segmentsPath := disk.OS{}, GetSegmentsPath(w.directory)
@@ -277,7 +285,7 @@ func (w *CopyWriter) sealFile() error {
 
 // Sync makes the written frames durable, and returns the frame that is held back.
 func (w *CopyWriter) Sync() (tail []byte, err error) {
-	return w.held.encoded, errors.Join(w.file.Sync(), disk.OS{}.SyncDirectory(w.directory))
+	return w.held.encoded, errors.Join(w.syncFile(), disk.OS{}.SyncDirectory(w.directory))
 }
 
 // FinishGap seals the last segment of a gap, which ends with the last frame added.
@@ -297,7 +305,7 @@ func (w *CopyWriter) Close() error {
 	if w.file = nil; file == nil {
 		return nil
 	}
-	return file.Close()
+	return errors.Join(w.syncs.Wait(), file.Close())
 }
 
 // RemoveActiveCopy removes the frames after the sealed segments of the copy in directory.

@@ -28,8 +28,12 @@ func (m *Machine) ApplyBlock(block *certificate.Block) error {
 	}
 	m.window.expire(block.Time)
 	e := newExecutor(committed, blockContext, nil)
+	window := &m.window
+	if m.skipsDeduplication {
+		window = nil
+	}
 	for _, entry := range block.Entries {
-		if err := e.replayEntry(entry, &m.window); err != nil {
+		if err := e.replayEntry(entry, window); err != nil {
 			return &EntryError{e.logSize, err}
 		}
 	}
@@ -71,7 +75,7 @@ func (e *executor) replayEntry(encoded []byte, window *window) error {
 		if err := checkRequestTime(summary.ID, e.time); err != nil {
 			return err
 		}
-		if !window.add(summary.Key(), summary.ID.Time(), e.logSize) {
+		if window != nil && !window.add(summary.Key(), summary.ID.Time(), e.logSize) {
 			return fmt.Errorf("request %s of %s is ordered twice", summary.ID, summary.Principal)
 		}
 		e.markRequest(summary.ID.Time())
