@@ -100,7 +100,17 @@ var splits = map[string]rewrite{
 	"proposals": (*adversary).splitProposals, "new_views": (*adversary).splitNewViews, "votes": (*adversary).splitVotes,
 	"hidden_lock": (*adversary).hideLock, "ignored_lock": (*adversary).ignoreLock, "invalid_blocks": (*adversary).proposeInvalidBlocks,
 	"altered_blocks": (*adversary).alterBlocks, "misrouted_proposals": (*adversary).misrouteProposals,
+	"own_proposals":    (*adversary).splitOwnProposals,
 	"recovery_replies": (*adversary).falsifyRecoveryReplies,
+}
+
+// splitOwnProposals is splitProposals without the other Byzantine members' votes, so that evidence convicts only the leader.
+func (a *adversary) splitOwnProposals(from *node, message wire.Message, targets []*node) bool {
+	original, isProposal := message.(*wire.Proposal)
+	if isProposal = isProposal && original.Vote.Signer == from.id; isProposal {
+		a.sendByHalf(from, original, a.extendFork(from, original), targets)
+	}
+	return isProposal
 }
 
 // splitMessage sends the forged version to the members in To.
