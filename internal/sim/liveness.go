@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk/memdisk"
 	"github.com/bulwark-council/bulwark/internal/logstore"
 	"github.com/bulwark-council/bulwark/internal/replica"
@@ -62,6 +63,8 @@ type livenessRun struct {
 	// From outageFrom to outageUntil fewer than a quorum of honest members are connected.
 	outageFrom, outageUntil time.Duration
 	restarted               *node
+	// viewAfterOutage is the highest view of an honest member at outageUntil.
+	viewAfterOutage certificate.Rank
 
 	load     honestLoad
 	attacker attacker
@@ -145,14 +148,27 @@ func (r *livenessRun) restartMember(restart *Restart) {
 	members[0].crash(memdisk.LoseUnsynced)
 	r.scheduleAfter(toDuration(restart.DowntimeMs), members[0].start)
 	r.outageFrom, r.outageUntil = r.now, r.now+toDuration(restart.DowntimeMs)+restartAllowance
+	r.scheduleAt(r.outageUntil, func() {
+		for _, member := range r.honest {
+			if view := getView(member.process.replica.Status()); view.Compare(r.viewAfterOutage) > 0 {
+				r.viewAfterOutage = view
+			}
+		}
+	})
 }
 
 func (r *livenessRun) getLeader() *node { return r.tenures[len(r.tenures)-1].leader }
 
-// isLeaderCorrect reports that the leader is honest, has a quorum, and has not crashed during its tenure.
-func (r *livenessRun) isLeaderCorrect() bool {
+func getView(status replica.Status) certificate.Rank {
+	return certificate.Rank{Epoch: status.Epoch, View: status.View}
+}
+
+// isLeaderCorrect reports that the leader of view is honest and has not crashed during
+// its tenure, and that no honest member has left that view during an outage.
+func (r *livenessRun) isLeaderCorrect(view certificate.Rank) bool {
 	last := r.tenures[len(r.tenures)-1]
-	return last.leader.isHonest() && r.now > r.outageUntil && (last.leader != r.restarted || last.startedAt > r.outageUntil)
+	return last.leader.isHonest() && r.now > r.outageUntil && (last.leader != r.restarted || last.startedAt > r.outageUntil) &&
+		view.Compare(r.viewAfterOutage) >= 0
 }
 
 // pollLeader follows the reference member's view for the rest of the run.
@@ -167,7 +183,7 @@ func (r *livenessRun) pollLeader() {
 		return
 	}
 	r.viewStartedAt = r.now
-	if r.status.Epoch == previous.Epoch && r.status.View > previous.View && r.isLeaderCorrect() {
+	if r.status.Epoch == previous.Epoch && r.status.View > previous.View && r.isLeaderCorrect(getView(previous)) {
 		r.outcome.addScore(r.classifyCorrectLeader(), Score{Ratio: replacementRatio, Detail: fmt.Sprintf(
 			"the correct leader %s of view %d was replaced at %s", r.getLeader(), previous.View, roundDuration(r.now-r.startedAt))})
 	}

@@ -32,8 +32,6 @@ func (networkInterceptor) FilterSubmitted(*state.Input) bool                    
 func TestForwardedObsoleteInputsDoNotDelayRequests(t *testing.T) {
 	for _, kind := range []string{"expired_requests", "obsolete_rejoins"} {
 		t.Run(kind, func(t *testing.T) {
-			if kind == "obsolete_rejoins" {
-			}
 			c := counciltest.Start(t, provision.Options{MemberCount: 7})
 			councilClient, signer := c.Connect("eng-0000")
 			c.Stop(5, 6)
@@ -41,11 +39,12 @@ func TestForwardedObsoleteInputsDoNotDelayRequests(t *testing.T) {
 			for _, id := range []certificate.MemberID{5, 6} {
 				path := provision.GetMemberPath(c.Directory, id)
 				ctx, cancel := context.WithCancel(context.Background())
-				interceptor, exit := networkInterceptor{make(chan member.Network, 1)}, make(chan error, 1)
+				interceptor, exited := networkInterceptor{make(chan member.Network, 1)}, make(chan struct{})
 				go func() {
-					exit <- member.Run(ctx, member.Options{Directory: path, Logger: slog.New(slog.DiscardHandler), Interceptor: interceptor})
+					defer close(exited)
+					_ = member.Run(ctx, member.Options{Directory: path, Logger: slog.New(slog.DiscardHandler), Interceptor: interceptor})
 				}()
-				defer func() { cancel(); _ = <-exit }()
+				defer func() { cancel(); <-exited }()
 				network := <-interceptor.networks
 
 				statement := certificate.Statement{Kind: certificate.KindRejoin, Epoch: 0}
