@@ -28,6 +28,7 @@ type searchOptions struct {
 	duration                    time.Duration
 	outputDirectory, replayPath string
 	strategy                    *sim.Strategy
+	trace                       sim.Trace
 	isTrace, isJSON             bool
 }
 
@@ -58,8 +59,10 @@ func newSearchCommand() *cobra.Command {
 	flags.StringVar(&options.outputDirectory, "out", "", "directory for the shrunk strategies, and the worst one of each class")
 	flags.StringVar(&options.replayPath, "replay", "", "run the strategy in this file instead of searching")
 	flags.BoolVar(&options.isTrace, "trace", false, "print the members' logs during --replay")
+	flags.BoolVar(&options.trace.HasMessages, "trace-messages", false, "like --trace, with every message")
 	flags.BoolVar(&options.isJSON, "json", false, "print the summary as JSON")
 	command.MarkFlagsMutuallyExclusive("trace", "json")
+	command.MarkFlagsMutuallyExclusive("trace-messages", "json")
 	for _, name := range []string{"duration", "seed", "workers", "out", "link-megabits"} {
 		command.MarkFlagsMutuallyExclusive("replay", name)
 	}
@@ -67,6 +70,7 @@ func newSearchCommand() *cobra.Command {
 }
 
 func (o *searchOptions) prepare() error {
+	o.isTrace = o.isTrace || o.trace.HasMessages
 	switch {
 	case o.duration <= 0 || o.config.WorkerCount < 1:
 		return fmt.Errorf("--duration is %s and --workers is %d, expected both above 0", o.duration, o.config.WorkerCount)
@@ -118,11 +122,10 @@ func (s replaySummary) WriteText(w io.Writer) error {
 }
 
 func (o *searchOptions) replayStrategy(ctx context.Context) error {
-	var trace io.Writer
 	if o.isTrace {
-		trace = os.Stdout
+		o.trace.Output = os.Stdout
 	}
-	outcome := sim.RunStrategy(ctx, o.strategy, trace)
+	outcome := sim.RunStrategy(ctx, o.strategy, o.trace)
 	var violations []string
 	for _, class := range outcome.ListClasses() {
 		if score := outcome.Scores[class]; score.Ratio > 1 {

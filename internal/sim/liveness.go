@@ -76,15 +76,21 @@ type tenure struct {
 	startedAt time.Duration
 }
 
-func newLivenessRun(strategy *Strategy, trace io.Writer) *livenessRun {
+// Trace selects what a liveness run prints. The zero value prints nothing.
+type Trace struct {
+	Output      io.Writer
+	HasMessages bool
+}
+
+func newLivenessRun(strategy *Strategy, trace Trace) *livenessRun {
 	return &livenessRun{
-		simulation: allocateSimulation(Config{Seed: strategy.Seed, MemberCount: strategy.MemberCount, Trace: trace}),
+		simulation: allocateSimulation(Config{Seed: strategy.Seed, MemberCount: strategy.MemberCount, Trace: trace.Output, TraceMessages: trace.HasMessages}),
 		strategy:   strategy, outcome: Outcome{Scores: make(map[Class]Score)},
 	}
 }
 
 // RunStrategy simulates strategy, which must be valid. A run that ctx ends has the scores so far.
-func RunStrategy(ctx context.Context, strategy *Strategy, trace io.Writer) *Outcome {
+func RunStrategy(ctx context.Context, strategy *Strategy, trace Trace) *Outcome {
 	r := newLivenessRun(strategy, trace)
 	r.recoverPanic(func() {
 		r.startCouncil()

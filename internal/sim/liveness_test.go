@@ -10,7 +10,7 @@ import (
 
 func startLivenessRun(t *testing.T, strategy *Strategy) *livenessRun {
 	t.Helper()
-	r := newLivenessRun(strategy, nil)
+	r := newLivenessRun(strategy, Trace{})
 	r.startCouncil()
 	r.startAttack()
 	t.Cleanup(func() {
@@ -36,12 +36,12 @@ func TestEveryActionChangesARunAndReplaysExactly(t *testing.T) {
 	makeStrategy := func(tactics ...Tactic) *Strategy {
 		return &Strategy{MemberCount: 7, Byzantine: "first", RequestRate: 30, LinkMegabits: 1000, DurationMs: 200, Tactics: tactics}
 	}
-	baseline := RunStrategy(t.Context(), makeStrategy(), nil)
+	baseline := RunStrategy(t.Context(), makeStrategy(), Trace{})
 	for name := range actions {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			strategy := makeStrategy(Tactic{Action: name, Field: "SentAt", DelayMs: 20, IntervalMs: 10, Count: 50})
-			first, second := RunStrategy(t.Context(), strategy, nil), RunStrategy(t.Context(), strategy, io.Discard)
+			first, second := RunStrategy(t.Context(), strategy, Trace{}), RunStrategy(t.Context(), strategy, Trace{io.Discard, true})
 			if _, isUnsafe := first.Scores[ClassSafety]; isUnsafe || first.Digest == baseline.Digest || !reflect.DeepEqual(first, second) {
 				t.Errorf("the outcomes are %+v and %+v, expected equal ones that differ from %+v", first, second, baseline)
 			}
@@ -147,7 +147,7 @@ func BenchmarkLivenessRun(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				RunStrategy(b.Context(), strategy, nil)
+				RunStrategy(b.Context(), strategy, Trace{})
 			}
 		})
 	}

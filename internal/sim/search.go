@@ -161,7 +161,7 @@ func (s *search) chooseParent(g generator) *Strategy {
 
 // runStrategy returns the score of strategy in each class that it has one in.
 func (s *search) runStrategy(ctx context.Context, strategy *Strategy) (findings []*Finding) {
-	outcome := RunStrategy(ctx, strategy, nil)
+	outcome := RunStrategy(ctx, strategy, Trace{})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.summary.RunCount++

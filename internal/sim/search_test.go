@@ -12,7 +12,7 @@ import (
 
 func requireWithinBounds(t *testing.T, strategy *Strategy) *Outcome {
 	t.Helper()
-	outcome := RunStrategy(t.Context(), strategy, nil)
+	outcome := RunStrategy(t.Context(), strategy, Trace{})
 	for class, score := range outcome.Scores {
 		if score.Ratio > 1 {
 			t.Errorf("%s: %s\n%s", class, score.Detail, strategy.Encode())
