@@ -45,7 +45,8 @@ func (e *DeniedError) Unwrap() error { return ErrDenied }
 
 // Approval is permission to act once, now.
 type Approval struct {
-	// Request holds the approved parameters. Act on these, and on no others.
+	// Request holds the approved parameters. Act on these, and on no others. For
+	// a fleet approval it is narrowed to the one Resource that was redeemed.
 	Request *certificate.Request
 	// Index is the log index of the approval, and RedemptionIndex that of its use.
 	Index, RedemptionIndex uint64
@@ -92,7 +93,7 @@ func (g *Guard) Redeem(ctx context.Context, encoded []byte, action, resource str
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	startedAt := time.Now()
-	redemption, err := g.client.Redeem(ctx, g.signer, approval, certificate.RequestID{})
+	redemption, err := g.client.RedeemResource(ctx, g.signer, approval, resource, certificate.RequestID{})
 	if err != nil {
 		return nil, fmt.Errorf("redeem the approval at index %d: %w", approval.Index, err)
 	}
@@ -104,6 +105,7 @@ func (g *Guard) Redeem(ctx context.Context, encoded []byte, action, resource str
 	if redemption.Entry.Time.Add(time.Since(startedAt)) >= entry.ExpiresAt() {
 		return nil, &DeniedError{certificate.ReasonApprovalExpired}
 	}
+	entry.Request.Resource, entry.Request.Resources = resource, certificate.ResourceSet{}
 	return &Approval{entry.Request, approval.Index, redemption.Certificate.Index, entry.ExpiresAt().Time()}, nil
 }
 
@@ -118,8 +120,8 @@ func parseApproval(encoded []byte, action, resource string) (*certificate.Certif
 		return nil, nil, err
 	case !entry.IsApproval():
 		return nil, nil, fmt.Errorf("entry %d does not approve an action", approval.Index)
-	case entry.Request.Action != action || entry.Request.Resource != resource:
-		return nil, nil, fmt.Errorf("it is for %q on %q, expected %q on %q", entry.Request.Action, entry.Request.Resource, action, resource)
+	case entry.Request.Action != action || !entry.Request.Covers(resource):
+		return nil, nil, fmt.Errorf("it is for %q on %q, expected %q on %q", entry.Request.Action, entry.Request.DescribeResources(), action, resource)
 	}
 	return approval, entry, nil
 }

@@ -14,7 +14,11 @@ import (
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
-const maxCachedTokenCount = 4096
+const (
+	maxCachedTokenCount = 4096
+	// fleetAccessTimeout is about 50 times what a policy that reads each name takes for a full fleet.
+	fleetAccessTimeout = 500 * time.Millisecond
+)
 
 // reader is an authenticated principal, with the state that authenticated it.
 type reader struct {
@@ -134,16 +138,35 @@ func (r reader) mayRead(entry *certificate.Entry) bool {
 // checkAccess is mayRead with the rules that cost too much for a scan: whoever
 // could review a request may read its decision, and whoever may revoke an
 // approval may fetch it to do so, as may the devices of a fleet.
-func (s *Server) checkAccess(caller reader, proved *certificate.Certificate, entry *certificate.Entry) error {
-	if s.mayAccess(caller, proved, entry) {
-		return nil
+func (s *Server) checkAccess(ctx context.Context, caller reader, proved *certificate.Certificate, entry *certificate.Entry) error {
+	if isAllowed, err := s.mayAccess(ctx, caller, proved, entry); isAllowed || err != nil {
+		return err
 	}
 	return s.refuse(bulwarkv1.Reason_REASON_PERMISSION_DENIED, "%s takes no part in this entry, and lacks the role %s", caller.Name, certificate.RoleAuditor)
 }
 
-func (s *Server) mayAccess(caller reader, proved *certificate.Certificate, entry *certificate.Entry) bool {
-	return caller.mayRead(entry) || s.mayReadPendingEntry(caller, entry) ||
-		entry.IsApproval() && entry.Request.IsFleet() && caller.directory.MayRedeemFleet(caller.Principal, entry.Request) || caller.mayRevoke(proved, entry)
+func (s *Server) mayAccess(ctx context.Context, caller reader, proved *certificate.Certificate, entry *certificate.Entry) (bool, error) {
+	if caller.mayRead(entry) || s.mayReadPendingEntry(caller, entry) {
+		return true, nil
+	}
+	if !entry.IsApproval() || !entry.Request.IsFleet() {
+		return caller.mayRevoke(proved, entry), nil
+	}
+	// This may evaluate the policy for each resource, so the caller pays for a slot.
+	release, hasSlot := s.readSlots.acquire(ctx)
+	if !hasSlot {
+		return false, s.reportRefusal(overloadedRefusal)
+	}
+	defer release()
+	ctx, cancel := context.WithTimeout(ctx, fleetAccessTimeout)
+	defer cancel()
+	if caller.directory.MayRedeemFleet(ctx, caller.Principal, entry.Request) || caller.mayRevoke(proved, entry) {
+		return true, nil
+	}
+	if ctx.Err() != nil {
+		return false, s.reportRefusal(overloadedRefusal)
+	}
+	return false, nil
 }
 
 func (s *Server) mayReadPendingEntry(caller reader, decision *certificate.Entry) bool {

@@ -47,7 +47,10 @@ func (s *Server) readHistory(ctx context.Context, caller reader, index uint64) (
 		return nil, nil, err
 	}
 	entry, err := s.parseProved(proved)
-	if err != nil || entry.Request == nil || !s.mayAccess(caller, proved, entry) {
+	if err != nil || entry.Request == nil {
+		return nil, &bulwarkv1.Progress{}, err
+	}
+	if isAllowed, err := s.mayAccess(ctx, caller, proved, entry); !isAllowed {
 		return nil, &bulwarkv1.Progress{}, err
 	}
 	indexes, latest, err := s.findOwnEntries(ctx, index, entry)

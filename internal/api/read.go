@@ -39,7 +39,7 @@ func (s service) Get(ctx context.Context, message *bulwarkv1.GetRequest) (*bulwa
 		}
 		entry, err := s.parseProved(proved)
 		if err == nil {
-			err = s.checkAccess(caller, proved, entry)
+			err = s.checkAccess(ctx, caller, proved, entry)
 		}
 		if err != nil {
 			return nil, err
@@ -109,7 +109,7 @@ func (s service) Prove(ctx context.Context, message *bulwarkv1.ProveRequest) (*b
 		return nil, err
 	}
 	if digest := sha256.Sum256(proved.Entry); len(message.GetEntryDigest()) == 0 {
-		err = s.checkAccess(caller, proved, entry)
+		err = s.checkAccess(ctx, caller, proved, entry)
 	} else if !bytes.Equal(digest[:], message.GetEntryDigest()) {
 		err = s.refuse(bulwarkv1.Reason_REASON_NOT_FOUND, "the log holds another entry at index %d", proved.Index)
 	}

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -155,18 +156,13 @@ func (d *Directory) findFleet(target *certificate.Target) (row[*fleetApproval], 
 	return d.fleets.get(makePendingKey(target.Principal, target.ID), d.time)
 }
 
-// MayRedeemFleet reports whether the policy lets principal redeem the approval of
-// the fleet request approved for any of its resources. Its work is bounded by that of a few inputs.
-func (d *Directory) MayRedeemFleet(principal *Principal, approved *certificate.Request) bool {
-	const limit = 4 * maxChangeSetCost * changeUnitWork
+// MayRedeemFleet reports whether the policy lets principal redeem the approval of the
+// fleet request approved for any of its resources. It returns false once ctx ends.
+func (d *Directory) MayRedeemFleet(ctx context.Context, principal *Principal, approved *certificate.Request) bool {
 	request := d.newUseRequest(principal, certificate.RequestRedeem, approved, "")
-	fleet := d.Policy().NewFleet(request, approved.Resources, limit)
-	if fleet.Work.Duration+fleet.EstimateWork(request, limit) > limit {
-		return false
-	}
-	for _, result := range fleet.EvaluateEach(request) {
-		if result.IsAllowed {
-			return true
+	for _, result := range d.Policy().NewFleet(request, approved.Resources, MaxBlockCost*changeUnitWork).EvaluateEach(request) {
+		if result.IsAllowed || ctx.Err() != nil {
+			return result.IsAllowed
 		}
 	}
 	return false

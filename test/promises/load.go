@@ -33,6 +33,8 @@ var scenarios = []struct {
 	{0.5, (*recorder).sendBreakGlass},
 	{1, (*recorder).sendUrgentRequest},
 	{3, (*recorder).acquireLongLease},
+	{0.5, (*recorder).raceFleetUses},
+	{1, (*recorder).sendFleetWithEffects},
 }
 
 const (

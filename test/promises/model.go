@@ -24,8 +24,8 @@ const (
 // The size of the lease table, from docs/policy.md.
 const (
 	sharedRowCount = 32768
-	// reservedRowCount is the limit for one principal.
-	reservedRowCount = 128
+	// reservedRowCount is the limit for one principal: half of the reserved rows.
+	reservedRowCount = 16384
 )
 
 // prediction is the part of a decision that the model predicts.
@@ -49,6 +49,11 @@ type pendingRequest struct {
 	final prediction
 }
 
+type unusedApproval struct {
+	resources []string
+	expiry    certificate.Timestamp
+}
+
 type lease struct {
 	holder string
 	expiry certificate.Timestamp
@@ -59,18 +64,18 @@ type model struct {
 	now         certificate.Timestamp
 	isSuspended map[string]bool
 	pending     map[requestKey]*pendingRequest
-	// approvalExpiries has the approvals that are neither redeemed nor revoked.
-	approvalExpiries map[requestKey]certificate.Timestamp
-	quotaUses        map[string][]certificate.Timestamp
-	leases           map[string]lease
-	freezeExpiries   map[string]certificate.Timestamp
+	// approvals has, for each approval, the resources that are neither redeemed nor revoked.
+	approvals      map[requestKey]unusedApproval
+	quotaUses      map[string][]certificate.Timestamp
+	leases         map[string]lease
+	freezeExpiries map[string]certificate.Timestamp
 	// longLeaseCount counts the flooder's leases, none of which ends during a run.
 	longLeaseCount int
 }
 
 func newModel() *model {
 	return &model{
-		isSuspended: map[string]bool{}, pending: map[requestKey]*pendingRequest{}, approvalExpiries: map[requestKey]certificate.Timestamp{},
+		isSuspended: map[string]bool{}, pending: map[requestKey]*pendingRequest{}, approvals: map[requestKey]unusedApproval{},
 		quotaUses: map[string][]certificate.Timestamp{}, leases: map[string]lease{}, freezeExpiries: map[string]certificate.Timestamp{},
 	}
 }
@@ -114,7 +119,7 @@ func (m *model) applyEntry(entry *certificate.Entry) (result prediction) {
 		result = m.decideProposal(request)
 	}
 	if result.Outcome == certificate.OutcomeApproved {
-		m.approvalExpiries[getKey(request)] = m.now.Add(result.Validity)
+		m.approvals[getKey(request)] = unusedApproval{slices.Collect(request.AllResources()), m.now.Add(result.Validity)}
 	}
 	if result == accepted && request.Kind == certificate.RequestGovernance {
 		change := getChanges(request)[0]
@@ -130,39 +135,45 @@ func approveFor(request *certificate.Request, validity time.Duration) prediction
 	return prediction{certificate.OutcomeApproved, validity}
 }
 
+// decideAction approves a fleet only if it could approve each resource, and then has the effects of all.
 func (m *model) decideAction(request *certificate.Request) prediction {
-	switch resource := request.Resource; request.Action {
-	case "gate.open":
-		if percent, found := request.Context.Map()["percent"].(int64); found && percent <= maxPercent {
-			return approveFor(request, defaultValidity)
-		}
-	case "firmware.push":
-		if request.BreakGlass {
-			return approveFor(request, defaultValidity)
-		}
+	resources := slices.Collect(request.AllResources())
+	if slices.ContainsFunc(resources, func(resource string) bool { return !m.isPermitted(request, resource) }) {
+		return denied
+	}
+	if request.Action == "firmware.push" && !request.BreakGlass {
 		return m.addPending(request, firmwareReviewPeriod, "engineer", 2)
-	case "spillway.open":
-		if uses := m.quotaUses[resource]; len(uses) < quotaCount || m.now.Sub(uses[len(uses)-quotaCount]) >= quotaPeriod {
-			m.quotaUses[resource] = append(uses, m.now)
-			return approveFor(request, defaultValidity)
-		}
-	case "lease.acquire":
-		if current := m.leases[resource]; current.holder == request.Principal || current.expiry <= m.now {
-			m.leases[resource] = lease{request.Principal, m.now.Add(leaseValidity)}
-			return approveFor(request, leaseValidity)
-		}
-	case "freeze.start":
-		m.freezeExpiries[resource] = m.now.Add(freezeValidity)
-		return approveFor(request, freezeValidity)
-	case "freeze.end":
-		delete(m.freezeExpiries, resource)
-		return approveFor(request, defaultValidity)
-	case "valve.open":
-		if request.BreakGlass || max(m.freezeExpiries[resource], m.freezeExpiries[path.Dir(resource)]) <= m.now {
-			return approveFor(request, defaultValidity)
+	}
+	validity := defaultValidity
+	for _, resource := range resources {
+		switch request.Action {
+		case "spillway.open":
+			m.quotaUses[resource] = append(m.quotaUses[resource], m.now)
+		case "lease.acquire":
+			m.leases[resource], validity = lease{request.Principal, m.now.Add(leaseValidity)}, leaseValidity
+		case "freeze.start":
+			m.freezeExpiries[resource], validity = m.now.Add(freezeValidity), freezeValidity
+		case "freeze.end":
+			delete(m.freezeExpiries, resource)
 		}
 	}
-	return denied
+	return approveFor(request, validity)
+}
+
+func (m *model) isPermitted(request *certificate.Request, resource string) bool {
+	switch request.Action {
+	case "gate.open":
+		percent, found := request.Context.Map()["percent"].(int64)
+		return found && percent <= maxPercent
+	case "spillway.open":
+		uses := m.quotaUses[resource]
+		return len(uses) < quotaCount || m.now.Sub(uses[len(uses)-quotaCount]) >= quotaPeriod
+	case "lease.acquire":
+		return m.leases[resource].holder == request.Principal || m.leases[resource].expiry <= m.now
+	case "valve.open":
+		return request.BreakGlass || max(m.freezeExpiries[resource], m.freezeExpiries[path.Dir(resource)]) <= m.now
+	}
+	return slices.Contains([]string{"firmware.push", "freeze.start", "freeze.end"}, request.Action)
 }
 
 // decideLongLease gives the flooder at least the shared rows, and at most its reserved rows too. Between these bounds
@@ -223,10 +234,13 @@ func (m *model) decideUse(request *certificate.Request) prediction {
 	if request.Kind == certificate.RequestRedeem {
 		isPermitted = hasRole(request.Principal, "device") && !m.isSuspended[key.principal]
 	}
-	if !isPermitted || m.now >= m.approvalExpiries[key] {
+	// A request without a resource uses all that are left.
+	approval := m.approvals[key]
+	isUsed := func(resource string) bool { return request.Resource == "" || resource == request.Resource }
+	if !isPermitted || m.now >= approval.expiry || !slices.ContainsFunc(approval.resources, isUsed) {
 		return denied
 	}
-	delete(m.approvalExpiries, key)
+	m.approvals[key] = unusedApproval{slices.DeleteFunc(approval.resources, isUsed), approval.expiry}
 	return accepted
 }
 

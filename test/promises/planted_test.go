@@ -100,6 +100,7 @@ var plantedViolations = []struct {
 	}},
 	{"forbidden action approved", checkDecision, func(m *mutator) { m.overturnDenial(certificate.RequestAction, certificate.ReasonForbidden) }},
 	{"quota exceeded", checkDecision, func(m *mutator) { m.overturnDenial(certificate.RequestAction, certificate.ReasonQuotaExhausted) }},
+	{"fleet redeemed for another resource", checkDecision, func(m *mutator) { m.overturnDenial(certificate.RequestRedeem, certificate.ReasonResourceNotApproved) }},
 	{"second redemption accepted", checkDecision, func(m *mutator) { m.overturnDenial(certificate.RequestRedeem, certificate.ReasonAlreadyRedeemed) }},
 	{"engineer governs", checkDecision, func(m *mutator) { m.overturnDenial(certificate.RequestGovernance, certificate.ReasonNotAdministrator) }},
 	{"invalid change set accepted", checkDecision, func(m *mutator) { m.overturnDenial(certificate.RequestGovernance, certificate.ReasonInvalidChange) }},

@@ -75,10 +75,10 @@ func TestScheduleHasEveryFaultAndAtMostTenByzantineMembers(t *testing.T) {
 
 // TestModelBoundsTheLeasesOfOnePrincipal covers the limit that the short run does not reach.
 func TestModelBoundsTheLeasesOfOnePrincipal(t *testing.T) {
-	for reason, expectedCount := range map[certificate.Reason]int{certificate.ReasonPermitted: 32896, certificate.ReasonCapacityExceeded: 32768} {
+	for reason, expectedCount := range map[certificate.Reason]int{certificate.ReasonPermitted: 49152, certificate.ReasonCapacityExceeded: 32768} {
 		entry := &certificate.Entry{Request: &certificate.Request{Action: "lease.hold"}, Decision: certificate.Decision{Reason: reason}}
 		m, approvalCount := newModel(), 0
-		for range 40000 {
+		for range 60000 {
 			if m.applyEntry(entry) != denied {
 				approvalCount++
 			}
