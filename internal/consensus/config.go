@@ -35,7 +35,9 @@ type Host interface {
 	OrderLeaders(membership *certificate.Membership, seal *certificate.Header) []certificate.MemberID
 	// IsBehindPeers reports that an honest peer claims a later epoch, or a log that is VoteWindow longer.
 	IsBehindPeers() bool
-	// MayRejoinSeal reports whether the member votes now for a new block that holds a rejoin.
+	// MayExtend reports whether the member executes a new block now, after uncommitted ones of the given
+	// cost. MayRejoinSeal reports whether it votes now for one that holds a rejoin. Both only delay a vote.
+	MayExtend(costInFlight int) bool
 	MayRejoinSeal() bool
 
 	// Penalize reports a message that no honest member sends. IsIgnoring then holds for a while.

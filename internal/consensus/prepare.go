@@ -104,7 +104,7 @@ func (c *Core) prepareProposal(node *blockNode) bool {
 		return false
 	}
 	ancestors, err := c.executeChain(signer.BlockID{Height: node.block.Height - 1, Hash: node.block.Parent})
-	if err != nil || sumCosts(ancestors) >= MaxCostInFlight {
+	if err != nil || sumCosts(ancestors) >= MaxCostInFlight || node.frontier == nil && !c.host.MayExtend(sumCosts(ancestors)) {
 		return false
 	}
 	chain, err := c.executeChain(node.id())

@@ -76,6 +76,8 @@ type Pool struct {
 	service
 	// probedAt is when the member last passed on its newest input.
 	probedAt time.Duration
+	// pacedUntil is when the leader's blocks so far would have been proposed at the highest rate that it may use.
+	pacedUntil time.Duration
 
 	intake intake
 	queue  *queue
@@ -175,6 +177,7 @@ func (p *Pool) allItems(yield func(*item) bool) {
 
 // MarkProposed records the inputs of a valid block.
 func (p *Pool) MarkProposed(ordered []state.Ordered) {
+	p.chargePace(ordered)
 	for i := 0; i < len(ordered) && len(p.items) > 0; i++ {
 		if tracked := p.items[ordered[i].Key]; tracked != nil && !tracked.isProposed {
 			tracked.isProposed = true

@@ -16,8 +16,8 @@ const (
 	shareBurst = 100 * time.Millisecond
 	// A principal's share at the leader is larger by 1/shareMarginRatio than what members demand.
 	shareMarginRatio = 10
-	// Principals get more than their shares only in a block that costs less than spareCostPerPrincipal
-	// for each waiting one, so that a few cannot raise everyone's latency, and a broad load is not limited.
+	// Under a broad load, principals get more than their shares in a block that costs less than
+	// spareCostPerPrincipal for each waiting one. So the busiest can keep up, but cannot take over.
 	spareCostPerPrincipal = 4
 )
 
@@ -109,8 +109,10 @@ func (p *Pool) CloseQueue() {
 type BlockLimits struct {
 	// Cost may be exceeded by the last input, up to state.MaxBlockCost.
 	Cost int
-	// SpareCost is the least cost up to which principals get more than their shares.
+	// SpareCost is the cost up to which a few principals get more than their shares.
 	SpareCost int
+	// Interval is the time between two blocks.
+	Interval time.Duration
 }
 
 // Selection is the inputs of a block.
@@ -133,7 +135,7 @@ func (p *Pool) TakeBlock(limits BlockLimits) *Selection {
 	for i := range q.queues {
 		waitingCount += len(q.queues[i].rotation)
 	}
-	spareCost := max(limits.SpareCost, spareCostPerPrincipal*waitingCount)
+	spareCost := p.getSpareCost(limits, waitingCount)
 	interval := getShareInterval(p.host.Timeouts().ServedRate) * shareMarginRatio / (shareMarginRatio + 1)
 	for _, isSpare := range [...]bool{false, true} {
 		for current := range classCount {

@@ -146,8 +146,8 @@ func (p *Pool) JudgeLeader(watchingSince, caughtUpAt time.Duration) (verdict pac
 		if now-start <= timeouts.Late/2+tracked.credit {
 			continue
 		}
-		// Overload, a slow quorum and this member's own lag share one allowance for all leaders.
-		allowance, excuse := max(timeouts.MaxExcuse-tracked.excused, 0), timeouts.Extension
+		// Overload, a slow quorum and this member's own lag share one allowance, of which one leader gets half.
+		allowance, excuse := min(max(timeouts.MaxExcuse-tracked.excused, 0), timeouts.MaxExcuse/2), timeouts.Extension
 		isExcused := isSaturated && !tracked.isReserved
 		if isExcused {
 			excuse = allowance
@@ -187,9 +187,10 @@ func (p *Pool) keepTiming(tracked *item) bool {
 // ChangeLeader sends a new leader every input, and gives it the time of a view change and a new deadline.
 func (p *Pool) ChangeLeader() {
 	now, timeouts := p.getNow(), p.host.Timeouts()
-	p.congestedUntil = 0
+	p.congestedUntil, p.pacedUntil = 0, 0
 	for tracked := range p.allItems {
-		tracked.waitingSince, tracked.isProposed = now+timeouts.Delay, false
+		// Nothing is passed on before the leader's first deadline, by which its blocks show a backlog.
+		tracked.waitingSince, tracked.isProposed = now+timeouts.Delay+timeouts.Late-timeouts.PassOn, false
 		if tracked.timed != nil {
 			tracked.excused += max(now-tracked.timedSince-timeouts.Late-timeouts.Delay, 0)
 			tracked.timedSince, tracked.credit = now+timeouts.Delay, 0

@@ -66,7 +66,7 @@ type Pacemaker struct {
 	usualWriteAt time.Duration
 	sites        map[string]siteRecord
 
-	tenure tenure
+	tenure, previousTenure tenure
 	// failedViewCount counts the views that were left since a leader last proved itself.
 	failedViewCount int
 
@@ -146,7 +146,13 @@ func (p *Pacemaker) ObserveView(cause ViewCause) (isNewTenure bool) {
 	if isNewTenure = cause != SealCommitted || leader != previous.leader; isNewTenure {
 		p.tenure = tenure{leader: leader, startedAt: p.now, provenAt: p.now, isObserved: p.votingSince != 0, isProven: p.votingSince == 0}
 		// The proposer of the seal leads the new epoch, unless it has left the membership.
-		p.tenure.isReplaced, p.tenure.successor = cause == SealCommitted && leader == p.core.Tip().Proposer, previous.leader
+		if cause == SealCommitted && leader == p.core.Tip().Proposer {
+			if leader == p.previousTenure.leader {
+				p.tenure = p.previousTenure
+			}
+			p.tenure.isReplaced, p.tenure.successor = true, previous.leader
+		}
+		p.previousTenure = previous
 	}
 	p.updateTimeouts()
 	return isNewTenure

@@ -56,7 +56,7 @@ type Timeouts struct {
 	Overdue time.Duration
 	// Late is T: how long a timed input may wait before a complaint.
 	Late time.Duration
-	// Extension is what PeakDelay adds to Overdue and Late.
+	// Extension is what PeakDelay, or this member's own processing, adds to Overdue and Late.
 	Extension time.Duration
 	// MaxExcuse bounds the extensions of Late for one input, over all leaders.
 	MaxExcuse time.Duration
@@ -117,7 +117,7 @@ func (p *Pacemaker) updateTimeouts() {
 		PassOn:    3*TickInterval + 2*delay,
 		Overdue:   5*TickInterval + 3*delay,
 		Late:      late,
-		Extension: max(4*peakDelay-late, 0),
+		Extension: max(4*max(peakDelay, delay+peak)-late, 0),
 		Reply:     2*TickInterval + 3*peakDelay/2,
 		silence:   2*HeartbeatInterval + 2*peakDelay,
 		Capacity:  capacity, OwedRate: min(capacity*2/3, maxOwedRate), ServedRate: min(peakCapacity*2/3, maxOwedRate),

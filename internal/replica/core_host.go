@@ -31,8 +31,14 @@ func (h *coreHost) IsBehindPeers() bool {
 	})
 }
 
+func (h *coreHost) MayExtend(costInFlight int) bool {
+	h.isVoteDelayed = !h.pool.IsWithinPace()
+	return !h.isVoteDelayed && h.pool.HasRoomInFlight(costInFlight)
+}
+
 func (h *coreHost) MayRejoinSeal() bool {
-	return h.pacemaker.LeaderTenure() >= pacemaker.RejoinVoteTenure*h.pacemaker.Timeouts().Late
+	h.isVoteDelayed = h.pacemaker.LeaderTenure() < pacemaker.RejoinVoteTenure*h.pacemaker.Timeouts().Late
+	return !h.isVoteDelayed
 }
 
 func (h *coreHost) Penalize(peer certificate.MemberID, cause string) {

@@ -24,8 +24,10 @@ type fetcherState struct {
 	isMissing     bool
 	missing       signer.BlockID
 	nextRequestAt time.Duration
-	// fanOut is the number of peers last asked for the block.
+	// fanOut is the number of peers to ask next for the block.
 	fanOut int
+	// servedUntil is Timeouts.Late after the last fetched block.
+	servedUntil time.Duration
 	// isPeerAhead reports that a request for a commit QC may soon be due.
 	isPeerAhead bool
 
@@ -72,25 +74,31 @@ func (r *Replica) fetchMissingBlocks() {
 		return
 	}
 	if missing != fetcher.missing {
-		fetcher.missing, fetcher.nextRequestAt, fetcher.fanOut = missing, r.now+fetchDelay, 1
+		// A member that is being served asks one peer after another, without delay, which uses all their budgets.
+		fetcher.missing, fetcher.nextRequestAt, fetcher.fanOut = missing, r.now+fetchDelay, 2
+		if r.now < fetcher.servedUntil {
+			fetcher.nextRequestAt, fetcher.fanOut = r.now, 1
+		}
 		for i := range r.links {
 			r.links[i].blockRequestAt = 0
 		}
 	}
 	if r.now >= fetcher.nextRequestAt {
 		fetcher.nextRequestAt = r.now + r.pacemaker.Timeouts().Reply
-		fetcher.fanOut = min(2*fetcher.fanOut, r.core.Membership().FaultLimit()+1)
 		r.requestBlock(missing, qc)
+		fetcher.fanOut = min(2*fetcher.fanOut, r.core.Membership().FaultLimit()+1)
 	}
 }
 
 // requestBlock asks fetcherState.fanOut more peers for a block. That doubles with each timeout, so f peers
-// that withhold it cost a few timeouts, and those that did so are asked last from then on.
+// that withhold it cost a few timeouts, and those that did so are then asked last.
 func (r *Replica) requestBlock(missing signer.BlockID, qc *certificate.QC) {
 	var candidates []*pacemaker.Peer
 	for peer := range r.pacemaker.LivePeers {
 		link := &r.links[peer.ID]
-		link.failedAt = max(link.failedAt, link.blockRequestAt)
+		if link.blockRequestAt != 0 {
+			link.turnAt = r.now + pacemaker.PenaltyDuration
+		}
 		// A reply that is still on a slow link is not requested twice.
 		if (link.blockRequestAt == 0 || r.now-link.blockRequestAt > r.pacemaker.Timeouts().Late) && !r.pacemaker.IsIgnoring(peer.ID) {
 			candidates = append(candidates, peer)
@@ -106,7 +114,7 @@ func (r *Replica) requestBlock(missing signer.BlockID, qc *certificate.QC) {
 	}
 	slices.SortFunc(candidates, func(a, b *pacemaker.Peer) int {
 		first, second := getRank(a), getRank(b)
-		return cmp.Or(first/certificate.MaxMemberCount-second/certificate.MaxMemberCount, cmp.Compare(r.links[a.ID].failedAt, r.links[b.ID].failedAt), first-second)
+		return cmp.Or(first/certificate.MaxMemberCount-second/certificate.MaxMemberCount, cmp.Compare(r.links[a.ID].turnAt, r.links[b.ID].turnAt), first-second)
 	})
 	for _, peer := range candidates[:min(r.fetcher.fanOut, len(candidates))] {
 		r.links[peer.ID].blockRequestAt = r.now
@@ -137,8 +145,8 @@ func (r *Replica) receiveBlocks(from certificate.MemberID, message *wire.Blocks)
 		return
 	}
 	// A peer that sends less than it could is no faster than one that sends nothing.
-	if _, qc := r.core.FindMissingBlock(); qc != nil && wire.EstimateSize(message) < maxReplyBytes {
-		link.failedAt = r.now
+	link.blockRequestAt, link.turnAt, r.fetcher.servedUntil = 0, r.now, r.now+r.pacemaker.Timeouts().Late
+	if missing, _ := r.core.FindMissingBlock(); missing.Hash == message.Blocks[len(message.Blocks)-1].Parent && wire.EstimateSize(message) < maxReplyBytes {
+		link.turnAt += pacemaker.PenaltyDuration
 	}
-	link.blockRequestAt = 0
 }

@@ -75,12 +75,12 @@ func (r *Replica) propose() {
 		limit = min(limit, state.MaxBlockCost) // the votes for a leader's first block must not queue behind its next ones
 	}
 	room := limit - pipeline.Cost
-	if pipeline.HasProposed && (room <= 0 || pipeline.BlockCount >= maxPipelineDepth) {
+	if pipeline.HasProposed && (room <= 0 || pipeline.BlockCount >= maxPipelineDepth || !r.pool.HasRoomInFlight(pipeline.Cost)) {
 		return
 	}
-	_, spareCost := r.choosePace(false)
-	selection := r.pool.TakeBlock(mempool.BlockLimits{Cost: room, SpareCost: spareCost})
-	interval, _ := r.choosePace(pipeline.BlockCount == 0 && len(selection.Inputs) <= 1)
+	interval, spareCost := r.choosePace(false)
+	selection := r.pool.TakeBlock(mempool.BlockLimits{Cost: room, SpareCost: spareCost, Interval: interval})
+	interval, _ = r.choosePace(pipeline.BlockCount == 0 && len(selection.Inputs) <= 1)
 	if selection.IsFull {
 		interval = minBlockInterval // waiting cannot make a full block larger, and would cap throughput
 	}

@@ -25,8 +25,8 @@ type link struct {
 	// aheadHeight is a committed height that the peer claimed. If this member has no QC for it at qcRequestAt, it asks.
 	aheadHeight uint64
 	qcRequestAt time.Duration
-	// blockRequestAt is when the peer was asked for the missing block, or 0. failedAt is when it last let such a request time out.
-	blockRequestAt, failedAt time.Duration
+	// blockRequestAt is when the peer was asked for the missing block, or 0. Peers are asked in the order of turnAt.
+	blockRequestAt, turnAt time.Duration
 
 	replies, resends byteBudget
 }

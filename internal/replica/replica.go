@@ -43,6 +43,8 @@ type Replica struct {
 	fetcher        fetcherState
 	// preverifiedSince has the start of each preverification in flight.
 	preverifiedSince map[*certificate.Block]time.Duration
+	// isVoteDelayed reports that the last Advance withheld a vote that only time can allow.
+	isVoteDelayed bool
 	// isResuming is set while the core continues from the log store.
 	isResuming bool
 	// announced is what the last heartbeats said about the member.
@@ -167,6 +169,7 @@ func (r *Replica) Advance(now clock.Reading) (*signer.Batch, error) {
 		r.core.Settle()
 	}
 	r.sendHeartbeats()
+	r.isVoteDelayed = false
 	r.core.Vote()
 	if !r.core.IsSuspended() {
 		r.propose()
@@ -218,7 +221,8 @@ func (r *Replica) Deadline() time.Duration {
 		return deadline
 	case r.core.HasWork():
 		return r.now
-	case r.pacemaker.Standing() == wire.StandingStopping || r.pool.Len() > 0 || r.fetcher.isMissing || r.fetcher.isPeerAhead || !r.pacemaker.HasLeaderCommitted() || r.router.IsWaiting():
+	case r.pacemaker.Standing() == wire.StandingStopping || r.pool.Len() > 0 || r.isVoteDelayed ||
+		r.fetcher.isMissing || r.fetcher.isPeerAhead || !r.pacemaker.HasLeaderCommitted() || r.router.IsWaiting():
 		deadline = min(deadline, r.nextTickAt)
 	}
 	if r.proposer.nextProposalAt > r.now && r.isLeader() && r.pool.QueueLen() > 0 {

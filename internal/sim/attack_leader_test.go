@@ -138,10 +138,10 @@ func TestFetchedBaseChainSurvivesViewChanges(t *testing.T) {
 				s.send(leader, proposal, honest[:11]...)
 				votes = append(votes, proposal.Vote.Statement)
 			}
-			s.runFor(100 * time.Millisecond)
-			// Members stop voting at consensus.MaxCostInFlight, so the lock is on the longest chain that they allow.
+			s.runFor(300 * time.Millisecond)
+			// Members limit the cost in flight, so the lock is on the longest chain that they allow.
 			votes = filter(votes, s.checker.canAssembleQC)
-			s.require(len(votes) == 4, fmt.Sprintf("11 honest prepare votes for 4 blocks, not %d", len(votes)))
+			s.require(len(votes) == 2, fmt.Sprintf("11 honest prepare votes for 2 blocks, not %d", len(votes)))
 			lock, reportedView := s.adversary.collectVotes(votes[len(votes)-1]), uint64(0)
 			s.repeat(20*time.Millisecond, func() bool {
 				for ; reportedView < getStatus(honest[0]).View+12; reportedView++ {
