@@ -85,8 +85,7 @@ func (p *Pool) enqueue(added entry, isReserved bool) {
 	} else if isReserved {
 		chosen = classReserved
 	}
-	isEarlyRejoin := added.input.IsRejoin() && p.host.LeaderTenure() < pacemaker.RejoinProposalTenure*p.host.Timeouts().Late
-	if !isEarlyRejoin && p.queue.accepts(&added) {
+	if p.queue.accepts(&added) {
 		p.queue.queues[chosen].push(added)
 		p.queue.setClass(key, chosen)
 	}
@@ -137,6 +136,7 @@ func (p *Pool) TakeBlock(limits BlockLimits) *Selection {
 	}
 	spareCost := p.getSpareCost(limits, waitingCount)
 	interval := getShareInterval(p.host.Timeouts().ServedRate) * shareMarginRatio / (shareMarginRatio + 1)
+	mayRejoin := p.host.LeaderTenure() >= pacemaker.RejoinProposalTenure*p.host.Timeouts().Late
 	for _, isSpare := range [...]bool{false, true} {
 		for current := range classCount {
 			q.queues[current].serve(func(author string, first *entry) action {
@@ -145,7 +145,7 @@ func (p *Pool) TakeBlock(limits BlockLimits) *Selection {
 				}
 				paidUntil := max(q.paidUntil[author], now)
 				switch {
-				case isSpare && taken.cost+first.cost > spareCost, !isSpare && paidUntil >= now+shareBurst:
+				case !mayRejoin && first.input.IsRejoin(), isSpare && taken.cost+first.cost > spareCost, !isSpare && paidUntil >= now+shareBurst:
 					return skipAuthor
 				case taken.IsFull || taken.cost >= limits.Cost || taken.cost+first.cost > state.MaxBlockCost:
 					taken.IsFull = true
