@@ -113,8 +113,8 @@ the data that names a wrong index. `Frame.WalkChain` alone took 0.97 µs an entr
 
 ### Not done
 
-- `--full --from N` rebuilds the state from genesis. Members keep only their latest snapshot, so a machine that takes the
-  last year of seven still reads the first six, without signatures or policy.
+- From members, `--full --from N` rebuilds the state from genesis, because they keep only their latest snapshot.
+  A [mirror](mirror.md) computes its own.
 - A search by principal scans its whole time range. An index would be fast, but a member could leave matches out of it.
 
 ## The auditors' cost, measured four times

@@ -40,12 +40,14 @@ type ReportRow struct {
 	PolicyIDs     []string            `json:"policy_ids,omitempty"`
 
 	// Use is empty unless the request was approved. Uses are its accepted redemptions and revocations.
-	// A fleet stays unused while any of its resources is.
+	// Both cover only those resources of a fleet that the filter matches, and it stays unused while any of them is.
 	Use       client.Use  `json:"use"`
 	Uses      []ReportUse `json:"uses,omitzero"`
 	ExpiresAt time.Time   `json:"expires_at,omitzero"`
 
 	key certificate.RequestKey
+	// selectedCount is the number of a fleet's resources that Filter.Resource matches.
+	selectedCount int
 }
 
 // ReportReview is a counted review.
@@ -160,7 +162,7 @@ func (r *reporter) addRecord(record *Record) {
 		r.addRequest(record)
 	case request.Kind.HasTarget() && record.Decision.Outcome == certificate.OutcomeAccepted:
 		if row := r.rows[request.Target.Key()]; row != nil {
-			row.addCitation(record)
+			row.addCitation(record, r.filter.Resource)
 		}
 	}
 }
@@ -179,19 +181,29 @@ func (r *reporter) addRequest(record *Record) {
 		Action: request.Action, Resource: request.Resource, Resources: request.Resources, Context: request.Context, Justification: request.Justification,
 		BreakGlass: request.BreakGlass, Changes: record.Changes, Reviews: []ReportReview{}, key: request.Key(),
 	}
+	for resource := range request.Resources.All() {
+		if matchesResource(r.filter.Resource, resource) {
+			row.selectedCount++
+		}
+	}
 	row.setDecision(record)
 	r.queue, r.rows[row.key] = append(r.queue, row), row
 }
 
-func (r *ReportRow) addCitation(record *Record) {
+func (r *ReportRow) addCitation(record *Record, resourcePattern string) {
 	switch request := record.Request; request.Kind {
 	case certificate.RequestReview:
 		r.Reviews = append(r.Reviews, ReportReview{request.Principal, record.Verdict, request.Justification, record.Index, record.BlockTime})
 	case certificate.RequestRedeem, certificate.RequestRevoke:
+		if r.Use != client.UseUnused || request.Resource != "" && !matchesResource(resourcePattern, request.Resource) {
+			return
+		}
 		r.Uses = append(r.Uses, ReportUse{request.Principal, request.Kind, record.Index, record.BlockTime, request.Resource})
-		if request.Kind == certificate.RequestRevoke && request.Resource == "" {
+		isRedemption := func(use ReportUse) bool { return use.Kind == certificate.RequestRedeem }
+		switch isLast := len(r.Uses) >= r.selectedCount; {
+		case request.Kind == certificate.RequestRevoke && request.Resource == "", isLast && !slices.ContainsFunc(r.Uses, isRedemption):
 			r.Use = client.UseRevoked
-		} else if len(r.Uses) >= r.Resources.Len() {
+		case isLast:
 			r.Use = client.UseRedeemed
 		}
 	}

@@ -73,3 +73,25 @@ func TestOpenRequestDoesNotHoldBackTheWholeReport(t *testing.T) {
 		t.Errorf("%d rows in log order and %d with a backlog, expected 401 with the pending one first and last", len(ordered), len(bounded))
 	}
 }
+
+func TestReportGivesTheUseOfTheSelectedResourcesOfAFleet(t *testing.T) {
+	log := newDecidedLog(t)
+	log.applyChanges(certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: reviewPolicy})
+	log.requireDecision(certificate.OutcomeApproved, "ada", &certificate.Request{
+		Kind: certificate.RequestAction, Action: "pump.start", Resources: require.Value(certificate.NewResourceSet([]string{"pump/1", "pump/2", "pump/3"})),
+		Context: require.Value(certificate.NewContext(map[string]any{"percent": int64(20)})),
+	})
+	approval := log.Prove(log.Tip.LogSize - 1)
+	check := func(kind certificate.RequestKind, resource string, expectedUses map[string]string) {
+		t.Helper()
+		log.requireDecision(certificate.OutcomeAccepted, "bob", require.Value(certificate.NewUseRequest(kind, approval, resource)))
+		for pattern, expected := range expectedUses {
+			if lines := listReport(t, newTestReader(t, log.testLog, Config{}), Filter{Resource: pattern}); !slices.Equal(lines, []string{"action approved " + expected}) {
+				t.Errorf("after the %s of %q, %s gives %q, expected %s", kind, resource, pattern, lines, expected)
+			}
+		}
+	}
+	check(certificate.RequestRedeem, "pump/1", map[string]string{"pump/1": "redeemed", "pump/2": "unused", "pump": "unused"})
+	check(certificate.RequestRevoke, "pump/2", map[string]string{"pump/2": "revoked", "pump/[12]": "redeemed", "pump": "unused"})
+	check(certificate.RequestRevoke, "", map[string]string{"pump/1": "redeemed", "pump/3": "revoked", "pump": "revoked"})
+}
