@@ -36,7 +36,7 @@ func parseResourceList(text string) (set certificate.ResourceSet, err error) {
 
 func checkListLine(name string) error {
 	switch {
-	case strings.ContainsAny(name, ",;\t\"") || strings.HasPrefix(name, "#"):
+	case strings.ContainsAny(name, ",;\t\"`") || strings.HasPrefix(name, "#"):
 		return fmt.Errorf("%.80q has a comma, semicolon, tab, quote or comment; put only one resource name on each line", name)
 	case strings.EqualFold(name, "resource") || strings.EqualFold(name, "resources") || strings.EqualFold(name, "name"):
 		return fmt.Errorf("%q looks like a column header; remove it", name)

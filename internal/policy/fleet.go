@@ -23,10 +23,36 @@ const (
 // resourceUsage lists all by which the conditions of a rule can tell two resources apart.
 type resourceUsage struct {
 	attributes []string
-	// ancestors holds X for each `resource in X`.
-	ancestors []scope
+	// nameTests are the expressions `resource in X`, `resource == X` and `resource.path like P`.
+	nameTests []nameTest
 	// readsName covers every other use of the resource, or of a resource literal.
 	readsName bool
+}
+
+// nameTest is a Boolean expression that depends only on the name of the resource.
+type nameTest struct {
+	isTrueFor func(resource string) bool
+	// patternSize is 0 unless it matches a pattern.
+	patternSize int64
+}
+
+// findNameTest recognizes the most common tests, so that they do not give each resource its own group.
+func findNameTest(node ast.IsNode) (test nameTest, ok bool) {
+	compare := func(operands ast.BinaryNode, isExact bool) (nameTest, bool) {
+		entity, ok := findResourceLiteral(operands.Right)
+		return nameTest{isTrueFor: (&scope{entity: entity, isExact: isExact}).matchesResource}, ok && isVariable(operands.Left, "resource")
+	}
+	switch node := node.(type) {
+	case ast.NodeTypeIn:
+		return compare(node.BinaryNode, false)
+	case ast.NodeTypeEquals:
+		return compare(node.BinaryNode, true)
+	case ast.NodeTypeLike:
+		if access, _ := node.Arg.(ast.NodeTypeAccess); access.Value == pathAttribute && isVariable(access.Arg, "resource") {
+			return nameTest{func(resource string) bool { return node.Value.Match(types.String(resource)) }, int64(len(node.Value.MarshalCedar()))}, true
+		}
+	}
+	return test, false
 }
 
 // record is a visitor for ast.Inspect.
@@ -37,11 +63,10 @@ func (u *resourceUsage) record(node ast.IsNode) (visitChildren bool) {
 		access = node.StrOpNode
 	case ast.NodeTypeHas:
 		access = node.StrOpNode
-	case ast.NodeTypeIn:
-		if ancestor, ok := findResourceLiteral(node.Right); ok && isVariable(node.Left, "resource") {
-			u.ancestors = append(u.ancestors, scope{entity: ancestor})
-			return false
-		}
+	}
+	if test, ok := findNameTest(node); ok {
+		u.nameTests = append(u.nameTests, test)
+		return false
 	}
 	if isVariable(access.Arg, "resource") && access.Value != pathAttribute {
 		u.attributes = append(u.attributes, string(access.Value))
@@ -68,6 +93,8 @@ type Fleet struct {
 	// Work bounds NewFleet, and finding the quota keys of each resource again.
 	// Its RowCount bounds the quota, lease and freeze rows of an approval.
 	Work Work
+	// MayNeedReviewers is true if a policy with @reviewers has a resource in its scope.
+	MayNeedReviewers bool
 
 	isComplete   bool
 	groupIndexes []uint16 // by index in Resources
@@ -135,8 +162,9 @@ func (f *Fleet) appendGroupKey(key []byte, rules []*rule, request *Request, quot
 		if key = binary.BigEndian.AppendUint32(key, uint32(r.number)); r.resourceUsage.readsName {
 			key, readsFreeze = append(append(key, byte(len(request.Resource))), request.Resource...), true
 		}
-		for _, ancestor := range r.resourceUsage.ancestors {
-			if key, f.Work.Duration = append(key, 0), f.Work.Duration+scopeWork; ancestor.matchesResource(request.Resource) {
+		for _, test := range r.resourceUsage.nameTests {
+			f.Work.Duration += nodeWork + estimateLike(int64(len(request.Resource)), test.patternSize)
+			if key = append(key, 0); test.isTrueFor(request.Resource) {
 				key[len(key)-1] = 1
 			}
 		}
@@ -145,6 +173,7 @@ func (f *Fleet) appendGroupKey(key []byte, rules []*rule, request *Request, quot
 				appendAttribute(name)
 			}
 		}
+		f.MayNeedReviewers = f.MayNeedReviewers || len(r.requirements) > 0
 		if hasOperation = hasOperation || r.operation != 0; r.quota.limit == 0 {
 			continue
 		}

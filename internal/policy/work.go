@@ -179,11 +179,8 @@ func (e *estimator) estimateNode(node ast.IsNode) (result estimate) {
 			result.work += extensionWork + time.Duration(estimated.byteCount)*parseByteWork
 		}
 	case ast.NodeTypeLike:
-		// A search for a literal can compare all of it at each offset.
-		const bytesPerStep = 32
 		result, left, _ = e.estimateOperands(node.Arg, nil)
-		patternSize := int64(len(node.Value.MarshalCedar()))
-		result.work += min(time.Duration(left.byteCount*(2+patternSize/bytesPerStep))*byteWork+time.Duration(patternSize)*parseByteWork, maxStepWork)
+		result.work += estimateLike(left.byteCount, int64(len(node.Value.MarshalCedar())))
 	case ast.NodeTypeIn:
 		return e.estimateIn(node.Left, node.Right)
 	case ast.NodeTypeIsIn:
@@ -215,6 +212,12 @@ func (e *estimator) estimateComparing(node ast.BinaryNode) estimate {
 	result, left, right := e.estimateOperands(node.Left, node.Right)
 	result.work += estimateComparison(left, right)
 	return result
+}
+
+// estimateLike allows for a search for a literal that compares all of it at each offset.
+func estimateLike(textSize, patternSize int64) time.Duration {
+	const bytesPerStep = 32
+	return min(time.Duration(textSize*(2+patternSize/bytesPerStep))*byteWork+time.Duration(patternSize)*parseByteWork, maxStepWork)
 }
 
 func (e *estimator) estimateAccess(node ast.StrOpNode) estimate {

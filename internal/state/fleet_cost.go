@@ -124,7 +124,7 @@ func (d *Directory) estimateFleet(principal *Principal, input *Input, subject *c
 	work += fleet.Work.Duration + time.Duration(fleet.Work.RowCount)*fleetRowWork + time.Duration(len(pending.Reviews))*reviewWork +
 		d.estimateFleetLeaseSearch(fleet.Resources)
 	work += fleet.EstimateWork(d.newActionRequest(requester, subject), limit-work)
-	if d.hasReviewRules(pending) {
+	if d.hasReviewRules(pending) && (fleet.MayNeedReviewers || input.request.Kind == certificate.RequestReview) {
 		for _, reviewer := range reviewers {
 			work += fleet.EstimateWork(d.newReviewRequest(reviewer, pending), limit-work)
 		}

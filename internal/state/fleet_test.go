@@ -134,7 +134,7 @@ forbid (principal == Principal::"bob", action == Action::"approval.review", reso
 // Resources share an evaluation, which must never change the result for one of them.
 func TestFleetIsDecidedAsItsResourcesAre(t *testing.T) {
 	conditions := []string{
-		`resource has zone`, `resource has zone && resource.zone == 1`, `resource.zone == "1"`, `resource.frozen`, `resource.path like "*/1"`,
+		`resource has zone`, `resource has zone && resource.zone == 1`, `resource.zone == "1"`, `resource.frozen`, `resource.path like "*/1"`, `resource.path == "b/1"`,
 		`resource in Resource::"a/2"`, `resource in [Resource::"b", Resource::"a/1"]`, `resource == Resource::"b/2"`, `Resource::"a/2" has zone`,
 		`Resource::"b/2" in Resource::"b"`, `{r: resource}.r has zone`, `(if context.percent > 0 then resource else principal) has zone`,
 	}
@@ -165,12 +165,19 @@ func TestFleetIsDecidedAsItsResourcesAre(t *testing.T) {
 	}
 }
 
+func TestExamplePolicyDecidesFullFleets(t *testing.T) {
+	h := newHarness(t)
+	h.submit("ann", newFleet("lease.acquire", listUnits(certificate.MaxFleetSize)...), permitted)
+	h.submit("dee", newFleet("firmware.push", listUnits(certificate.MaxFleetSize)...), reviewRequired)
+	h.submit("boss", newFleet("freeze.start", listUnits(certificate.MaxFleetSize)...), permitted)
+}
+
 func TestFleetIsRefused(t *testing.T) {
 	old := newHarnessWithRules(t, certificate.Rules1)
 	if _, err := old.leader.Check(old.sign("ann", newFleet("pump.start", "pump/1")), old.now()); err == nil || !strings.Contains(err.Error(), "rules version 2") {
 		t.Errorf("under rules 1, got %v", err)
 	}
-	h := newHarness(t, setPolicy(strings.Repeat(`permit (principal, action, resource) when { resource.path like "*7*" };`, 20)))
+	h := newHarness(t, setPolicy(strings.Repeat(`permit (principal, action, resource) when { resource.path == principal.name };`, 20)))
 	if _, err := h.leader.Check(h.sign("ann", newFleet("x", "a", "b/../c")), h.now()); err == nil || !strings.Contains(err.Error(), "segment") {
 		t.Errorf("for an ambiguous name, got %v", err)
 	}
@@ -200,6 +207,7 @@ func BenchmarkFleetCost(b *testing.B) {
 	h := newHarness(b, append([]certificate.Change{setPolicy(`
 permit (principal, action == Action::"plain", resource) unless { resource.frozen || resource.critical };
 permit (principal, action == Action::"path", resource) when { resource.path like "breaker/*" };
+permit (principal, action == Action::"name", resource) when { resource != Resource::"x" };
 @lease("acquire") permit (principal, action == Action::"lease", resource);
 @id("q") @quota("100 per 1h by resource") permit (principal, action == Action::"quota", resource);
 @reviewers("1 engineer") permit (principal, action == Action::"review", resource) unless { resource.frozen };
@@ -210,7 +218,7 @@ permit (principal, action == Action::"approval.redeem", resource);`)}, listLarge
 		others := listNumbered(len(units), func(i int) string { return makeResourceName(i*97 + 1 + offset) })
 		h.commitUnchecked(h.sign("ann", newFleet("lease", others...)), h.sign("ann", newFleet("quota", others...)))
 	}
-	for _, action := range []string{"plain", "path", "lease", "quota", "review"} {
+	for _, action := range []string{"plain", "path", "name", "lease", "quota", "review"} {
 		b.Run(action, func(b *testing.B) { measureBlock(b, h, []*Input{h.sign("ann", newFleet(action, units...))}) })
 	}
 	pending, approved := h.sign("ann", newFleet("review", units...)), h.sign("ann", newFleet("plain", units...))
