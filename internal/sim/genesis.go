@@ -30,11 +30,13 @@ func (s *simulation) generateKey() ed25519.PrivateKey {
 	return key
 }
 
+func formatSite(site int) string { return fmt.Sprintf("site-%d", site) }
+
 // createMember returns the description of a new member, and adds its node with an empty disk.
 func (s *simulation) createMember(id certificate.MemberID) certificate.Member {
 	node := s.addNode(id, s.generateKey())
 	return certificate.Member{
-		ID: id, Site: fmt.Sprintf("site-%d", node.site),
+		ID: id, Site: formatSite(node.site),
 		SigningKey: certificate.PublicKeyOf(node.keys[0]), TransportKey: certificate.PublicKeyOf(s.generateKey()),
 		PeerAddress: fmt.Sprintf("member-%d.invalid:1", id), APIAddress: fmt.Sprintf("member-%d.invalid:2", id),
 	}

@@ -117,6 +117,9 @@ func (r *livenessRun) startCouncil() {
 	s.network.siteCount, s.network.links = countSites(strategy.MemberCount), &links{megabits: strategy.LinkMegabits}
 	s.network.useNationalDelays()
 	s.isLivenessRun = true
+	for site := 0; strategy.HasLeaderOrder && site < s.network.siteCount; site++ {
+		s.config.LeaderOrder = append(s.config.LeaderOrder, formatSite(site))
+	}
 	s.createCouncil(honestPrincipalCount, colluderCount, 10*time.Minute)
 	s.checker.initialize(s)
 	s.trustsSignatures = !slices.ContainsFunc(strategy.Tactics, func(t Tactic) bool { return actions[t.Action].altersSignatures })
@@ -177,6 +180,12 @@ func (r *livenessRun) isLeaderCorrect(view certificate.Rank) bool {
 		view.Compare(r.viewAfterOutage) >= 0
 }
 
+// isHandover reports that the status names a new leader at a preferred site, after a tenure too long for a failed view.
+func (r *livenessRun) isHandover() bool {
+	last := r.tenures[len(r.tenures)-1]
+	return r.strategy.HasLeaderOrder && r.findNode(r.status.Leader).site < last.leader.site && r.now-last.startedAt > oneLeaderBound
+}
+
 // pollLeader follows the reference member's view for the rest of the run.
 func (r *livenessRun) pollLeader() {
 	r.scheduleAfter(leaderPollInterval, r.pollLeader)
@@ -189,7 +198,7 @@ func (r *livenessRun) pollLeader() {
 		return
 	}
 	r.viewStartedAt = r.now
-	if r.status.Epoch == previous.Epoch && r.status.View > previous.View && r.isLeaderCorrect(getView(previous)) {
+	if r.status.Epoch == previous.Epoch && r.status.View > previous.View && r.isLeaderCorrect(getView(previous)) && !r.isHandover() {
 		r.outcome.addScore(r.classifyCorrectLeader(), Score{Ratio: replacementRatio, Detail: fmt.Sprintf(
 			"the correct leader %s of view %d was replaced at %s", r.getLeader(), previous.View, roundDuration(r.now-r.startedAt))})
 	}

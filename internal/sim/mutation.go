@@ -43,6 +43,9 @@ func (g generator) drawStrategy() *Strategy {
 	if g.IntN(12) == 0 {
 		strategy.Byzantine = ""
 	}
+	if g.IntN(10) == 0 { // A handover to a site whose leader has failed comes after a hold-down of 10 s.
+		strategy.HasLeaderOrder, strategy.DurationMs, strategy.RequestRate = true, 14_000, min(strategy.RequestRate, 100)
+	}
 	if g.IntN(5) == 0 {
 		strategy.Restart = g.drawRestart()
 	}
@@ -200,7 +203,7 @@ func (g generator) mutateSetting(strategy *Strategy) {
 	case 3:
 		strategy.RequestRate, strategy.LightClients = other.RequestRate, other.LightClients
 	case 4:
-		strategy.DurationMs = other.DurationMs
+		strategy.DurationMs, strategy.HasLeaderOrder = other.DurationMs, other.HasLeaderOrder
 	case 5:
 		strategy.Seed = other.Seed
 	default:
@@ -248,7 +251,9 @@ func listSimplifications(strategy *Strategy, isSizeFixed bool) (changes []func(*
 		})
 	}
 	reduce(func(s *Strategy) *int { return &s.DurationMs }, 1500)
-	changes = append(changes, func(s *Strategy) bool { return clearField(reflect.ValueOf(s), "LightClients") })
+	for _, name := range []string{"LightClients", "HasLeaderOrder"} {
+		changes = append(changes, func(s *Strategy) bool { return clearField(reflect.ValueOf(s), name) })
+	}
 	for index := range strategy.Tactics {
 		for field := range reflect.TypeFor[Tactic]().Fields() {
 			changes = append(changes, func(s *Strategy) bool {

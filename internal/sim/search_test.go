@@ -29,9 +29,6 @@ func TestKnownStrategiesMeetTheirBounds(t *testing.T) {
 	t.Parallel()
 	for _, entry := range must(os.ReadDir("testdata/strategies")) {
 		t.Run(entry.Name(), func(t *testing.T) {
-			if entry.Name() == "long-uncommitted-chain.json" {
-				t.Skip("fails until the cost of a new view's base extends its leader's deadline")
-			}
 			t.Parallel()
 			requireWithinBounds(t, must(ParseStrategy(must(os.ReadFile(filepath.Join("testdata/strategies", entry.Name()))))))
 		})

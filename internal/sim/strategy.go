@@ -23,13 +23,15 @@ type Strategy struct {
 	Seed        uint64 `json:"seed"`
 	MemberCount int    `json:"member_count"`
 	// Byzantine is a key of placements. It chooses f members, or none if it is empty.
-	Byzantine    string   `json:"byzantine,omitempty"`
-	RequestRate  int      `json:"request_rate"`
-	LightClients bool     `json:"light_clients,omitempty"`
-	LinkMegabits int      `json:"link_megabits"`
-	DurationMs   int      `json:"duration_ms"`
-	Restart      *Restart `json:"restart,omitempty"`
-	Tactics      []Tactic `json:"tactics"`
+	Byzantine    string `json:"byzantine,omitempty"`
+	RequestRate  int    `json:"request_rate"`
+	LightClients bool   `json:"light_clients,omitempty"`
+	LinkMegabits int    `json:"link_megabits"`
+	DurationMs   int    `json:"duration_ms"`
+	// HasLeaderOrder prefers the sites in the order of their indexes, so that leaders hand over.
+	HasLeaderOrder bool     `json:"leader_order,omitempty"`
+	Restart        *Restart `json:"restart,omitempty"`
+	Tactics        []Tactic `json:"tactics"`
 }
 
 // Restart cuts the power of the first honest member in the set Member.
