@@ -74,13 +74,18 @@ estimate counts that. Integers beyond 2^53 were not compared, because the refere
 **Scattered imports.** 32,768 changes at random names in 500,000 resources take 170 to 235 ms for a charge of 50. The profile
 shows two searches of the tree for each change, at 2 µs each, nearly all cache misses. The same number of names in sorted
 order, spread as widely, took 86 to 101 ms before the cost of sorting, so sorting does not reach the bound either. A true
-charge would allow 8,000 rows a proposal, and imports of 31,250 must keep working. Checking the change set in `Preverify`
-would free the consensus goroutine but not hasten the vote, and a leader could make it happen twice. The real fix is to
+charge would allow 8,000 rows a proposal, and imports of 31,250 must keep working. The real fix is to
 apply a large change set over several blocks, which changes the protocol that clients see.
 
-**Compiling delays one vote.** A voter compiles outside the consensus goroutine, but its vote for that block needs the result,
-and the leader compiles in `Build`: up to 50 ms, which is charged. Deciding validity only at the final review would hide it,
-but an invalid policy would then wait for reviewers.
+**Where the check runs.** The first guess was that a check outside the consensus goroutine gains nothing, since the vote
+needs its result. That overlooked heartbeats: 2 of 3 runs of 16 imports replaced a correct leader as unreachable. Now the
+leader checks in the background before it takes the input, and a voter in `Preverify`. That at first stalled every upload
+after an import, because the pacemaker divided the check's time by the block's two units and concluded that the members had
+no capacity; such a block is no longer a sample. An administrator who times a suspension just before a large proposal can
+still force the check onto the consensus goroutine.
+
+**Compiling delays one vote.** The vote for the proposal's own block needs the result: up to 50 ms, which is charged. Deciding
+validity only at the final review would hide it, but an invalid policy would then wait for reviewers.
 
 ## Policy against registry
 

@@ -65,7 +65,8 @@ func sumCosts(chain []*blockNode) (cost int) {
 }
 
 func (n *blockNode) needsPreverify() bool {
-	return n.body == nil && n.frontier == nil && n.invalid == nil && len(n.block.Entries) >= minPreverifiedCount
+	return n.body == nil && n.frontier == nil && n.invalid == nil &&
+		(len(n.block.Entries) >= minPreverifiedCount || state.MayHoldChangeSet(n.block.Entries))
 }
 
 // requestBody has the host verify a block's client signatures, if it has room for the work.

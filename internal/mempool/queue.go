@@ -147,6 +147,8 @@ func (p *Pool) TakeBlock(limits BlockLimits) *Selection {
 				switch {
 				case !mayRejoin && first.input.IsRejoin(), isSpare && taken.cost+first.cost > spareCost, !isSpare && paidUntil >= now+shareBurst:
 					return skipAuthor
+				case !p.machine.PrepareInput(first.input, first.cost):
+					return skipAuthor
 				case taken.IsFull || taken.cost >= limits.Cost || taken.cost+first.cost > state.MaxBlockCost:
 					taken.IsFull = true
 					return stopServing

@@ -128,7 +128,11 @@ func (r *Replica) FinishPreverify(now clock.Reading, block *certificate.Block, b
 	r.setTime(now)
 	if startedAt, found := r.preverifiedSince[block]; found {
 		delete(r.preverifiedSince, block)
-		r.pacemaker.ObserveVerification(body.MinCost(), duration, r.now-startedAt)
+		cost := body.MinCost()
+		if body.HasCheckedChangeSet() {
+			cost, duration = 0, 0 // it says nothing about the capacity for requests
+		}
+		r.pacemaker.ObserveVerification(cost, duration, r.now-startedAt)
 		r.core.FinishPreverify(block, body)
 	}
 }

@@ -67,7 +67,7 @@ func (p *process) open() (err error) {
 		return err
 	}
 	if p.ledger, err = statesync.OpenLedger(node.disk, dataPath, s.council, s.genesisEntries, statesync.LedgerOptions{
-		Store: logstore.Options{Layout: s.layout}, State: state.Options{Verify: s.verifyAndCharge, ObserveExecution: p.chargeExecution}, Logger: logger,
+		Store: logstore.Options{Layout: s.layout}, State: state.Options{Verify: s.verifyAndCharge, ObserveExecution: p.chargeExecution, IsSynchronous: true}, Logger: logger,
 	}); err != nil {
 		return err
 	}

@@ -40,7 +40,7 @@ func IsForged(err error) bool {
 
 // prepareInputs authenticates the inputs of a proposal against d, which must be
 // committed state. It stops at the first batch with an invalid signature, or
-// once their costs exceed MaxBlockCost. It then compiles the policies that they need.
+// once their costs exceed MaxBlockCost. It then checks their change sets.
 func (d *Directory) prepareInputs(inputs []*Input) {
 	const batchSize = 128 // a batch that fails is verified again one signature at a time
 	cost := 0
@@ -55,8 +55,8 @@ func (d *Directory) prepareInputs(inputs []*Input) {
 		}
 	}
 	for _, input := range inputs {
-		d.precompilePolicy(input)
 		_ = d.checkFleet(input) // it groups the resources, and Execute reports the error
+		d.runPrecheck(input)
 	}
 }
 

@@ -15,8 +15,8 @@ type compileKey struct {
 	rules  certificate.RulesVersion
 }
 
-// compiledPolicies lets Preverify compile for Execute, and a proposal for its
-// final review. A miss costs time, which the input is charged for in any case.
+// compiledPolicies keeps a proposal's policy for its final review. A miss costs
+// time, which the input is charged for in any case.
 var compiledPolicies, _ = lru.New[compileKey, func() (*policy.Set, error)](8) // fails only for a size below 1
 
 // compilePolicy is the only place where the state compiles a policy.
@@ -26,17 +26,6 @@ func compilePolicy(text string, rules certificate.RulesVersion) (*policy.Set, er
 		compile = earlier
 	}
 	return compile()
-}
-
-// precompilePolicy compiles the policy that an authentic input proposes or
-// reviews, so that the consensus goroutine need not.
-func (d *Directory) precompilePolicy(input *Input) {
-	if !input.isAuthentic.Load() {
-		return
-	}
-	if summary := d.findChangeSummary(input); summary != nil && summary.policyText != "" && checkChangeWork(summary.work) == nil {
-		_, _ = compilePolicy(summary.policyText, d.Rules()) // Execute reports the error
-	}
 }
 
 // findPolicyText returns the first policy in changes. tryChanges refuses a second without compiling it.

@@ -208,18 +208,6 @@ func TestPolicyThatIsSlowToCompileIsRefused(t *testing.T) {
 	}
 }
 
-func TestPreverifyCompilesAProposedPolicy(t *testing.T) {
-	h := newHarness(t)
-	text := strings.Repeat(`permit (principal, action, resource) when { context.a == 1 };`, 400)
-	layer, entries := h.buildUnmetered(h.sign("admin-0", newProposal(setPolicy(text))))
-	countAllocations := func(run func()) float64 { return testing.AllocsPerRun(1, func() { compiledPolicies.Purge(); run() }) }
-	preverifyCount := countAllocations(func() { h.voter.Preverify(entries) })
-	totalCount := countAllocations(func() { require.Value(h.voter.Execute(nil, layer.block, h.voter.Preverify(entries))) })
-	if totalCount > 1.5*preverifyCount {
-		t.Errorf("Preverify allocates %.0f times and Execute %.0f times, expected Preverify to compile", preverifyCount, totalCount-preverifyCount)
-	}
-}
-
 func TestExpiryBurstIsSpreadOverBlocks(t *testing.T) {
 	h := newHarness(t, setPolicy(costPolicy))
 	signer := deriveSigner("ann")

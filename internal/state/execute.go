@@ -37,10 +37,12 @@ type executor struct {
 	entries   [][]byte
 	entrySize int
 	buffer    []byte // the unused space for the next entries
-	// checked is the result of the last change set that passed checkChanges.
+	// checked is the result of the last change set that passed checkAgainstBlock.
 	checked *changeResult
 	// concludedFleet belongs to the fleet approval that is decided and not yet applied.
 	concludedFleet *fleetEffects
+	// precheck is that of the request being ordered, or nil.
+	precheck *precheck
 	// proposedSizes holds, by administrator, the bytes of the change sets that the block has checked.
 	proposedSizes map[string]int
 	// switchesRules records that administrators have switched the rules version in this block.
@@ -129,6 +131,7 @@ func (e *executor) orderRequest(input *Input) error {
 	e.layer.indexes[input.key] = e.logSize
 	e.layer.requests = append(e.layer.requests, orderedRequest{input.key, idTime, e.logSize})
 	e.markRequest(idTime)
+	e.precheck = input.precheck.Load()
 	decision := e.decideRequest(input)
 	e.addRequestEntry(certificate.EntryRequest, input, &decision)
 	e.addFollowingDecision(request, &decision)

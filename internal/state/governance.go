@@ -157,15 +157,8 @@ func parseProposal(encoded []byte) (certificate.ChangeSet, error) {
 	return changes, nil
 }
 
-func (e *executor) checkChanges(encoded []byte, parse func([]byte) (certificate.ChangeSet, error)) error {
-	changes, err := parse(encoded)
-	if err != nil {
-		return err
-	}
-	result, err := e.tryChanges(changes)
-	if err != nil {
-		return err
-	}
+// checkAgainstBlock checks that result, which encoded gave, fits the block's earlier changes, and records it.
+func (e *executor) checkAgainstBlock(result *changeResult, encoded []byte) error {
 	if result.membership != nil && e.layer.nextMembership != nil {
 		return errors.New("the block already changes the membership")
 	}
@@ -178,10 +171,10 @@ func (e *executor) checkChanges(encoded []byte, parse func([]byte) (certificate.
 
 // decideChanges accepts a change set, proposed at the index proposedAt, if it applies to the current state.
 func (e *executor) decideChanges(encoded []byte, proposedAt uint64) certificate.Decision {
-	err := e.checkChanges(encoded, func(encoded []byte) (certificate.ChangeSet, error) {
-		changes, err := parseProposal(encoded)
-		return changes, cmp.Or(err, e.checkPreconditions(changes, proposedAt), e.registry.checkChangeNames(changes))
-	})
+	result, err := e.tryProposalOnce(encoded, proposedAt)
+	if err == nil {
+		err = e.checkAgainstBlock(result, encoded)
+	}
 	// The policy must compile under the next rules when the block ends. Only a final
 	// decision checks that, so an unreviewed proposal stops no member that lacks them.
 	if err == nil && proposedAt < e.logSize && (e.checked.switchesRules || e.switchesRules) {
@@ -202,7 +195,15 @@ func (e *executor) decideChanges(encoded []byte, proposedAt uint64) certificate.
 
 func (e *executor) applyChanges(encoded []byte) error {
 	if e.checked == nil || e.checked.logSize != e.logSize || !bytes.Equal(e.checked.encoded, encoded) {
-		if err := e.checkChanges(encoded, certificate.ParseChangeSet); err != nil {
+		changes, err := certificate.ParseChangeSet(encoded)
+		if err != nil {
+			return err
+		}
+		result, err := e.tryChanges(changes)
+		if err != nil {
+			return err
+		}
+		if err := e.checkAgainstBlock(result, encoded); err != nil {
 			return err
 		}
 	}

@@ -43,7 +43,10 @@ type Input struct {
 	cost        atomic.Pointer[costRecord]
 	fleet       atomic.Pointer[fleetRecord]
 	// changes caches the summary of a proposal, whose parts are named by their hashes.
-	changes atomic.Pointer[changeSummary]
+	changes  atomic.Pointer[changeSummary]
+	precheck atomic.Pointer[precheck]
+	// isPrepared records that the work which PrepareInput started has ended.
+	isPrepared atomic.Bool
 }
 
 // approval is the parsed certificate of a redemption or revocation.

@@ -57,18 +57,13 @@ func estimateChanges(changes certificate.ChangeSet, size int) time.Duration {
 }
 
 // changeSummary is what metering needs of a change set.
-type changeSummary struct {
-	work time.Duration
-	// policyText is the text that checking the change set compiles, or "".
-	policyText string
-}
+type changeSummary struct{ work time.Duration }
 
 // summarizeChanges parses encoded, which is the change set of the proposal i, on the first call.
 func (i *Input) summarizeChanges(encoded []byte) *changeSummary {
 	if i.changes.Load() == nil {
 		changes, _ := parseProposal(encoded) // if it fails, the proposal is denied after that step
-		text, _ := findPolicyText(changes)
-		i.changes.Store(&changeSummary{estimateChanges(changes, len(encoded)), text})
+		i.changes.Store(&changeSummary{estimateChanges(changes, len(encoded))})
 	}
 	return i.changes.Load()
 }

@@ -1,0 +1,107 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+const (
+	// maxInlineCost is the cost up to which a leader checks a change set while it builds the block.
+	maxInlineCost = 64
+	// notProposedYet is the index of a proposal that is not in the log: no change is newer.
+	notProposedYet = math.MaxUint64
+)
+
+// precheck is the result of tryProposal, computed outside the consensus goroutine.
+// It holds for every state with the same registry and members: a row of
+// Directory.changed is written only together with the registry, and outlives
+// every pending proposal that is older than it.
+type precheck struct {
+	registry   *registry
+	members    *memberState
+	encoded    []byte
+	proposedAt uint64
+
+	result *changeResult
+	err    error
+}
+
+// tryProposal checks a change set, proposed at the index proposedAt, against d.
+func (d *Directory) tryProposal(encoded []byte, proposedAt uint64) (*changeResult, error) {
+	changes, err := parseProposal(encoded)
+	if err := cmp.Or(err, d.checkPreconditions(changes, proposedAt), d.registry.checkChangeNames(changes)); err != nil {
+		return nil, err
+	}
+	return d.tryChanges(changes)
+}
+
+// runPrecheck checks the change set that an authentic input proposes or reviews,
+// if it has one, against d. That includes compiling its policy.
+func (d *Directory) runPrecheck(input *Input) {
+	if !input.isAuthentic.Load() {
+		return
+	}
+	if summary := d.findChangeSummary(input); summary == nil || checkChangeWork(summary.work) != nil {
+		return
+	}
+	checked := &precheck{registry: d.registry, members: d.members, proposedAt: notProposedYet}
+	if request := &input.request; request.Kind == certificate.RequestReview {
+		pending, _ := d.FindPending(request.Target.Principal, request.Target.ID) // it has a summary
+		checked.encoded, checked.proposedAt = pending.Changes, pending.Index
+	} else {
+		checked.encoded, _ = d.assembleChanges(request) // it has a summary
+	}
+	checked.result, checked.err = d.tryProposal(checked.encoded, checked.proposedAt)
+	input.precheck.Store(checked)
+}
+
+// tryProposalOnce is tryProposal, and uses the precheck of the current input if that still holds.
+func (e *executor) tryProposalOnce(encoded []byte, proposedAt uint64) (*changeResult, error) {
+	if proposedAt >= e.logSize {
+		proposedAt = notProposedYet
+	}
+	checked := e.precheck
+	if checked == nil || checked.registry != e.registry || checked.members != e.members || checked.proposedAt != proposedAt || !bytes.Equal(checked.encoded, encoded) {
+		return e.tryProposal(encoded, proposedAt)
+	}
+	if checked.err != nil {
+		return nil, checked.err
+	}
+	result := *checked.result
+	result.logSize = e.logSize
+	return &result, nil
+}
+
+// PrepareInput reports whether a leader should pass input, which costs cost and
+// has passed Check, to Build now. For a large change set it first starts a check
+// in the background, one at a time, so that the leader's heartbeats go on.
+func (m *Machine) PrepareInput(input *Input, cost int) (isReady bool) {
+	if m.isSynchronous || cost <= maxInlineCost || input.request.Kind == certificate.RequestAction || input.isPrepared.Load() {
+		return true
+	}
+	if m.isPreparing.CompareAndSwap(false, true) {
+		go func() {
+			defer m.isPreparing.Store(false)
+			m.Directory().runPrecheck(input)
+			input.isPrepared.Store(true)
+		}()
+	}
+	return false
+}
+
+// MayHoldChangeSet reports whether Preverify can take long for entries, however few they are.
+func MayHoldChangeSet(entries [][]byte) bool {
+	return slices.ContainsFunc(entries, func(entry []byte) bool {
+		summary, err := certificate.PeekEntry(entry)
+		return err == nil && (summary.RequestKind == certificate.RequestGovernance || summary.RequestKind == certificate.RequestReview)
+	})
+}
+
+// HasCheckedChangeSet reports whether Preverify checked a change set, whose time MinCost does not cover.
+func (b *Body) HasCheckedChangeSet() bool {
+	return slices.ContainsFunc(b.inputs, func(input *Input) bool { return input.precheck.Load() != nil })
+}

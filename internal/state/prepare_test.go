@@ -1,0 +1,49 @@
+package state
+
+import (
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/require"
+)
+
+func TestLargeChangeSetIsCheckedBeforeBuildAndExecute(t *testing.T) {
+	const maxAllocationCount = 500 // compiling the policy or applying the resources allocates thousands of times
+	for name, changes := range map[string]certificate.ChangeSet{
+		"policy":    {setPolicy(strings.Repeat(`permit (principal, action, resource) when { context.a == 1 };`, 700))},
+		"resources": listLargeRegistry(6000, 0),
+	} {
+		h := newHarness(t)
+		input := h.uploadProposal(changes)
+		blockContext := h.getNextContext(blockInterval)
+		require.Value(h.leader.Check(input, h.now()))
+		if h.leader.PrepareInput(input, h.leader.GetCost(input)) {
+			t.Fatalf("%s: PrepareInput returned true at once", name)
+		}
+		for !h.leader.PrepareInput(input, h.leader.GetCost(input)) {
+			runtime.Gosched()
+		}
+		_, entries := h.leader.Build(nil, blockContext, []*Input{input})
+		body := h.voter.Preverify(entries)
+		count := testing.AllocsPerRun(1, func() {
+			compiledPolicies.Purge()
+			h.leader.Build(nil, blockContext, []*Input{input})
+			require.Value(h.voter.Execute(nil, blockContext, body))
+		})
+		if count > maxAllocationCount || !MayHoldChangeSet(entries) || !body.HasCheckedChangeSet() {
+			t.Errorf("%s: Build and Execute allocate %.0f times, expected at most %d", name, count, maxAllocationCount)
+		}
+		h.review("admin-1", h.submitInput(input, reviewRequired), true, reviewed)
+	}
+}
+
+// The voter prechecks against the committed state, which the block's first review then changes.
+func TestPrecheckIsIgnoredOnceTheRegistryHasChanged(t *testing.T) {
+	h := newHarness(t)
+	first := h.submit("admin-0", newProposal(putResource("dam", map[string]any{"a": 1})), reviewRequired)
+	second := h.submit("admin-2", newProposal(putResource("dam", map[string]any{"a": 2})), reviewRequired)
+	results := h.commit(blockInterval, h.sign("admin-1", newReview(first, true)), h.sign("admin-1", newReview(second, true)))
+	h.requireReason(results[len(results)-1], certificate.ReasonStaleProposal)
+}
