@@ -71,7 +71,7 @@ estimate counts that. Integers beyond 2^53 were not compared, because the refere
 
 ## What misses the bound
 
-**Scattered imports.** 32,768 changes at random names in 500,000 resources take 170 to 235 ms for a charge of 50. The profile
+**Scattered imports.** 32,768 changes at random names in 500,000 resources take 170 to 260 ms for a charge of 50. The profile
 shows two searches of the tree for each change, at 2 µs each, nearly all cache misses. The same number of names in sorted
 order, spread as widely, took 86 to 101 ms before the cost of sorting, so sorting does not reach the bound either. A true
 charge would allow 8,000 rows a proposal, and imports of 31,250 must keep working. The real fix is to
@@ -81,7 +81,10 @@ apply a large change set over several blocks, which changes the protocol that cl
 needs its result. That overlooked heartbeats: 2 of 3 runs of 16 imports replaced a correct leader as unreachable. Now the
 leader checks in the background before it takes the input, and a voter in `Preverify`. That at first stalled every upload
 after an import, because the pacemaker divided the check's time by the block's two units and concluded that the members had
-no capacity; such a block is no longer a sample. An administrator who times a suspension just before a large proposal can
+no capacity; such a block is no longer a sample. Then the proposal itself was late, with 1, 2 and 5 view changes in three
+runs, so a large change set now adds 1 ms a unit to its own deadline. Three more runs had 0, 1 and 2, at a load average of up to
+87 on 32 cores: no fewer than at first, although the time on the consensus goroutine fell from about 200 ms to at most 55.
+Whether the load or that remainder causes them was not measured. An administrator who times a suspension just before a large proposal can
 still force the check onto the consensus goroutine.
 
 **Compiling delays one vote.** The vote for the proposal's own block needs the result: up to 50 ms, which is charged. Deciding

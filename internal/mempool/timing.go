@@ -142,7 +142,7 @@ func (p *Pool) JudgeLeader(watchingSince, caughtUpAt time.Duration) (verdict pac
 	now, timeouts := p.getNow(), p.host.Timeouts()
 	isSaturated := p.isSaturated(now)
 	for tracked := range iterateItems(&p.timed) {
-		start := max(tracked.timedSince, watchingSince)
+		start := max(tracked.timedSince, watchingSince) + tracked.input.GetCheckTime(tracked.cost)
 		if now-start <= timeouts.Late/2+tracked.credit {
 			continue
 		}

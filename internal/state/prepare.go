@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 )
@@ -91,6 +92,16 @@ func (m *Machine) PrepareInput(input *Input, cost int) (isReady bool) {
 		}()
 	}
 	return false
+}
+
+// GetCheckTime bounds the time for which a correct leader and then the voters check
+// the change set of i, which costs cost. It is 0 unless the change set is large.
+func (i *Input) GetCheckTime(cost int) time.Duration {
+	const unitTime = time.Millisecond // twice the time of scattered changes
+	if kind := i.request.Kind; cost <= MaxActionCost || kind != certificate.RequestGovernance && kind != certificate.RequestReview {
+		return 0
+	}
+	return time.Duration(cost) * unitTime
 }
 
 // MayHoldChangeSet reports whether Preverify can take long for entries, however few they are.

@@ -19,8 +19,8 @@ func TestLargeChangeSetIsCheckedBeforeBuildAndExecute(t *testing.T) {
 		input := h.uploadProposal(changes)
 		blockContext := h.getNextContext(blockInterval)
 		require.Value(h.leader.Check(input, h.now()))
-		if h.leader.PrepareInput(input, h.leader.GetCost(input)) {
-			t.Fatalf("%s: PrepareInput returned true at once", name)
+		if cost := h.leader.GetCost(input); h.leader.PrepareInput(input, cost) || input.GetCheckTime(cost) == 0 {
+			t.Fatalf("%s: PrepareInput returned true at once, or the check has no time", name)
 		}
 		for !h.leader.PrepareInput(input, h.leader.GetCost(input)) {
 			runtime.Gosched()

@@ -15,7 +15,7 @@ const (
 	maxChangeSetCost = MaxInputCost - 6
 
 	// These bound checking and applying a change set, with one exception: a change
-	// takes up to six times changeWork if its name is far from the others in a
+	// takes up to seven times changeWork if its name is far from the others in a
 	// registry of 500,000 resources. journal/metering.md says why that remains.
 	changeByteWork    = 2 * time.Nanosecond
 	attributeByteWork = 12 * time.Nanosecond
