@@ -2,6 +2,7 @@ package client
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -25,7 +26,7 @@ const (
 type budget struct {
 	tokens    float64
 	updatedAt time.Time
-	// isSlow is set by a call that was shed or reached roundStalled, and cleared by a timely one.
+	// isSlow is set when the pool sheds or a call reaches roundStalled, and cleared by a timely call.
 	isSlow bool
 	// waiting holds the calls that have hedges due.
 	waiting fairQueue
@@ -114,4 +115,11 @@ func (c *Client) requestHedges(call *call, count int) {
 	if call.dueHedgeCount = max(call.dueHedgeCount, count); count > 0 {
 		c.budget.waiting.push(call, call.wasShed) // as in the window
 	}
+}
+
+// isPoolShedding reports whether every working member of the pool, and so an honest one, has just shed a call.
+func (c *Client) isPoolShedding(now time.Time) bool {
+	return !slices.ContainsFunc(c.endpoints, func(e *endpoint) bool {
+		return e.isPooled && e.failureCount == 0 && now.Sub(e.shedAt) > maxRetryDelay
+	})
 }

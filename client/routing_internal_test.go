@@ -93,3 +93,40 @@ func TestQueueAlternatesPrincipals(t *testing.T) {
 		}
 	}
 }
+
+func TestCallOfHealthyCouncilEarnsOneToken(t *testing.T) {
+	b := budget{updatedAt: testTime}
+	if b.recordCall("a", testTime); b.tokens != 1 {
+		t.Errorf("the call earned %v tokens, expected 1", b.tokens)
+	}
+}
+
+func TestBacklogLeavesReserveForOtherPrincipals(t *testing.T) {
+	c := newPooledClient("a")
+	c.lifetime, c.budget = t.Context(), budget{tokens: baseBurst, updatedAt: testTime, sharedAt: testTime}
+	for range 3 * baseBurst {
+		c.requestHedges(&call{principal: "flood", startRead: func(*attempt) {}}, 1)
+	}
+	if c.sendHedges(testTime); c.budget.tokens != baseBurst/2 {
+		t.Errorf("the backlog left %v tokens, expected %d", c.budget.tokens, baseBurst/2)
+	}
+}
+
+func TestHedgeAtEndOfStallEarnsNothing(t *testing.T) {
+	c, now := newPooledClient("a"), time.Now()
+	c.budget.updatedAt = now
+	stalled := &call{round: roundStalled, lastSentAt: now}
+	stalled.attempts = []*attempt{{call: stalled, endpoint: c.endpoints[0], sentAt: now.Add(-time.Minute)}}
+	if _, err := c.recordAnswer(stalled, answer{attempt: stalled.attempts[0]}); err != nil || c.budget.tokens != 0 {
+		t.Errorf("got %v and %v tokens, expected none", err, c.budget.tokens)
+	}
+}
+
+func TestEndOfStallGrantsNoExemptionAtOnce(t *testing.T) {
+	var b budget
+	waiting := &call{startedAt: testTime.Add(-time.Minute)}
+	b.recordSuccess(waiting.startedAt, testTime, minHedgeDelay)
+	if b.grantExemption(waiting, testTime) || !b.grantExemption(waiting, testTime.Add(minHedgeDelay)) {
+		t.Error("expected an exemption only a hedge delay after the first success")
+	}
+}
