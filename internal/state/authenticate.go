@@ -55,7 +55,6 @@ func (d *Directory) prepareInputs(inputs []*Input) {
 		}
 	}
 	for _, input := range inputs {
-		_ = d.checkFleet(input) // it groups the resources, and Execute reports the error
 		d.runPrecheck(input)
 	}
 }

@@ -62,6 +62,23 @@ func checkRedemptionWithoutRefresh(t *testing.T, council *counciltest.Council, p
 	}
 }
 
+// checkReleaseRefusesFleets requires that the first release accepts no fleet approval, and still lists other requests.
+func checkReleaseRefusesFleets(released, current commandLine) {
+	released.t.Helper()
+	const resource = "pump/north/0001"
+	listPath, path := current.getPath("fleet.txt"), current.getPath("fleet.cert")
+	require.NoError(released.t, os.WriteFile(listPath, []byte("rtu/north/0001"), 0o600))
+	current.runAs("eng-0000", exitPending, "request", "--action", "firmware.push", "--resources-file", listPath)
+	released.runAs("eng-0001", exitSuccess, "pending")
+	require.NoError(released.t, os.WriteFile(listPath, []byte(resource), 0o600))
+	current.runAs("eng-0000", exitSuccess, "request", "--action", "pump.start", "--resources-file", listPath, "--out", path)
+	if refusal := released.runOffline(exitError, "verify", "--council", provision.GetCouncilPath(released.directory), path); !strings.Contains(refusal.output, "request version 2") {
+		released.t.Errorf("the refusal of a fleet approval does not name the cause:\n%s", refusal.output)
+	}
+	released.runAs("device-0", exitError, "redeem", path)
+	current.runAs("device-0", exitSuccess, "redeem", "--resource", resource, path)
+}
+
 // checkFullReplay requires the replay to cover an entry that is logged now.
 func checkFullReplay(current commandLine) {
 	current.t.Helper()
@@ -92,6 +109,7 @@ func TestReleasedCouncilSwitchesRulesAndKeepsItsState(t *testing.T) {
 	waitUntilSwitched(current)
 
 	checkReleasedCommands(released)
+	checkReleaseRefusesFleets(released, current)
 	released.requireReason(released.runAs("device-0", exitDenied, "redeem", released.getPath("used.cert")), certificate.ReasonAlreadyRedeemed)
 	released.runAs("device-0", exitSuccess, "redeem", released.getPath("unused.cert"))
 	checkRedemptionWithoutRefresh(t, council, released.getPath("retired.cert"))
