@@ -10,34 +10,29 @@ import (
 // ErrOverloaded means that admission control shed the request.
 var ErrOverloaded = errors.New("member is overloaded; retry later")
 
-const (
-	// maxLocalCount holds a few seconds of requests while the leader is replaced.
-	maxLocalCount = 4096
-	maxLocalBytes = 5 << 20
-	// maxPrincipalBytes keeps a few principals' large requests from filling the links to the leader.
-	maxPrincipalBytes = 512 << 10
-	// inputOverhead approximates the memory of an input beyond its bytes.
-	inputOverhead = 768
-	// Reserved inputs skip those limits, and have their own.
-	maxReservedCount          = 1024
-	maxPrincipalReservedCount = 64
-	// minCongestedBudget lets a member that has completed nothing start again.
-	minCongestedBudget = 128
-)
+// maxLocalCost is the budget of ordinary inputs, which holds a few seconds of requests while the
+// leader is replaced. Reserved inputs have another of the same size.
+const maxLocalCost = 4096
 
-func estimateMemory(input *state.Input) int { return len(input.Bytes()) + inputOverhead }
+// usage is the cost of local inputs.
+type usage struct{ ordinary, reserved int }
 
-// usage counts local inputs.
-type usage struct{ count, bytes, reservedCount, requestBytes int }
+func (u *usage) add(tracked *item, cost int) {
+	if tracked.isReserved {
+		u.reserved += cost
+	} else {
+		u.ordinary += cost
+	}
+}
 
 // admission is the state of admission control.
 type admission struct {
 	total usage
 	// congestedUntil is extended while a backlog waits or requests are shed.
 	congestedUntil time.Duration
-	// completedCounts counts local commits in this period of Timeouts.Late and the last.
-	completedCounts [2]int
-	periodEnd       time.Duration
+	// completedCosts has the local commits of this period of Timeouts.Late and the last.
+	completedCosts [2]int
+	periodEnd      time.Duration
 }
 
 // Submit admits an input whose signatures are verified, and forwards it. It is later
@@ -61,9 +56,11 @@ func (p *Pool) Submit(input *state.Input) error {
 	tracked.admittedAt, tracked.waitingSince, tracked.local = now, now, p.local.PushBack(tracked)
 	p.updateUsage(tracked, 1)
 	// Evidence goes to every member at once, since it may be against the leader.
-	if tracked.timed == nil && (input.Evidence() == nil || !p.passOn(tracked)) {
+	isProbe := p.isProbeDue && !p.isServed(now, tracked.principal)
+	if tracked.timed == nil && (input.Evidence() == nil && !isProbe || !p.passOn(tracked)) {
 		p.forward(tracked)
 	}
+	p.isProbeDue = p.isProbeDue && !isProbe
 	return nil
 }
 
@@ -71,35 +68,26 @@ func (p *Pool) Submit(input *state.Input) error {
 // half of the budget, and the busiest are shed first, in equal shares. Under congestion, a
 // principal that the leader owes no more shares only what the member completes in Timeouts.Late.
 func (p *Pool) hasCapacity(now time.Duration, author *principal, isReserved bool) bool {
-	if author.requestBytes >= maxPrincipalBytes {
-		return false
-	}
 	if isReserved {
-		return p.total.reservedCount < maxReservedCount && author.reservedCount < maxPrincipalReservedCount
+		return author.reserved < maxLocalCost-p.total.reserved
 	}
+	_, shareCost := p.getOwedCosts()
 	if now < p.congestedUntil && (p.isServed(now, author) || p.isSaturated(now)) &&
-		author.count >= max(minCongestedBudget, p.completedCounts[1])-p.total.count {
+		author.ordinary >= max(shareCost, p.completedCosts[1])-p.total.ordinary {
 		p.congestedUntil = now + p.host.Timeouts().Late // the budget hides the backlog that it prevents
 		return false
 	}
-	return author.count < maxLocalCount-p.total.count && author.bytes < maxLocalBytes-p.total.bytes
+	return author.ordinary < maxLocalCost-p.total.ordinary
 }
 
 func (p *Pool) updateUsage(tracked *item, sign int) {
-	for _, used := range [...]*usage{&p.total, &tracked.principal.usage} {
-		used.requestBytes += sign * tracked.input.RequestSize()
-		if tracked.isReserved {
-			used.reservedCount += sign
-		} else {
-			used.count += sign
-			used.bytes += sign * estimateMemory(tracked.input)
-		}
-	}
+	p.total.add(tracked, sign*tracked.cost)
+	tracked.principal.add(tracked, sign*tracked.cost)
 }
 
-func (p *Pool) countCompletion(now time.Duration) {
+func (p *Pool) countCompletion(now time.Duration, cost int) {
 	if now >= p.periodEnd {
-		p.completedCounts, p.periodEnd = [2]int{0, p.completedCounts[0]}, now+p.host.Timeouts().Late
+		p.completedCosts, p.periodEnd = [2]int{0, p.completedCosts[0]}, now+p.host.Timeouts().Late
 	}
-	p.completedCounts[0]++
+	p.completedCosts[0] += cost
 }

@@ -9,10 +9,6 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-// maxOriginBytes bounds what one peer has in one fairQueue, so that its flood displaces
-// nothing of another's. It exceeds what an honest member holds.
-const maxOriginBytes = 2 * maxLocalBytes
-
 // entry is one peer's copy of an input.
 type entry struct {
 	input  *state.Input
@@ -55,16 +51,18 @@ func (f *flow) Pop() any {
 type fairQueue struct {
 	flows       map[string]*flow
 	rotation    []*flow
-	originBytes [certificate.MaxMemberCount]int
+	originCosts [certificate.MaxMemberCount]int
 }
 
+// hasRoom bounds what one peer has in the queue, so that its flood displaces nothing of another's. An
+// honest member holds less: two budgets of local inputs, and the timed ones.
 func (q *fairQueue) hasRoom(origin certificate.MemberID) bool {
-	return q.originBytes[origin] < maxOriginBytes
+	return q.originCosts[origin] < 3*maxLocalCost
 }
 
 func (q *fairQueue) push(added entry) {
 	author := added.input.Author()
-	q.originBytes[added.origin] += estimateMemory(added.input)
+	q.originCosts[added.origin] += added.cost
 	found := q.flows[author]
 	if found == nil {
 		if q.flows == nil {
@@ -102,7 +100,7 @@ func (q *fairQueue) serve(decide func(author string, first *entry) action) (isSt
 			skippedCount++
 		default:
 			skippedCount = 0
-			q.originBytes[first.origin] -= estimateMemory(first.input)
+			q.originCosts[first.origin] -= first.cost
 			heap.Pop(current)
 		}
 		if chosen == dropEntry && current.Len() > 0 {

@@ -5,9 +5,6 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-// maxForwardBytes is the size at which a message takes no more inputs.
-const maxForwardBytes = 256 << 10
-
 // forward sends an item to the leader, unless a proposal already holds it.
 func (p *Pool) forward(tracked *item) {
 	tracked.sentAt = p.getNow()
@@ -20,7 +17,7 @@ func (p *Pool) forward(tracked *item) {
 	case p.host.IsLeader():
 		p.enqueue(entry{input: tracked.input, cost: tracked.cost, origin: p.self, mode: mode}, tracked.isReserved)
 	default:
-		p.unsent[mode] = append(p.unsent[mode], tracked.input)
+		p.unsent[mode] = append(p.unsent[mode], tracked)
 	}
 }
 
@@ -51,7 +48,7 @@ func (p *Pool) ResendStale() {
 		}
 		p.forward(tracked)
 		if tracked.isOwn {
-			p.unsent[wire.ForwardTimedBroadcast] = append(p.unsent[wire.ForwardTimedBroadcast], tracked.input)
+			p.unsent[wire.ForwardTimedBroadcast] = append(p.unsent[wire.ForwardTimedBroadcast], tracked)
 		}
 	}
 }
@@ -60,14 +57,15 @@ func (p *Pool) ResendStale() {
 // wire.ForwardTimedBroadcast are for every peer, and the others for the leader.
 func (p *Pool) TakeForwards() (messages []*wire.Forward) {
 	for _, mode := range [...]wire.ForwardMode{wire.ForwardTimedBroadcast, wire.ForwardTimed, wire.ForwardToLeader} {
-		var inputs []*state.Input
-		for inputs, p.unsent[mode] = p.unsent[mode], nil; len(inputs) > 0; {
-			count, size := 0, 0
-			for ; count < min(len(inputs), wire.MaxInputCount) && size < maxForwardBytes; count++ {
-				size += len(inputs[count].Bytes())
+		cost := state.MaxBlockCost // a message holds no more than a block
+		for _, tracked := range p.unsent[mode] {
+			if cost += tracked.cost; cost > state.MaxBlockCost {
+				messages, cost = append(messages, &wire.Forward{Mode: mode}), tracked.cost
 			}
-			messages, inputs = append(messages, &wire.Forward{Mode: mode, Inputs: inputs[:count]}), inputs[count:]
+			last := messages[len(messages)-1]
+			last.Inputs = append(last.Inputs, tracked.input)
 		}
+		p.unsent[mode] = nil
 	}
 	return messages
 }

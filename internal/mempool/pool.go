@@ -76,13 +76,15 @@ type Pool struct {
 	service
 	// probedAt is when the member last passed on its newest input.
 	probedAt time.Duration
+	// isProbeDue reports that the next submitted input is to be passed on at once.
+	isProbeDue bool
 	// pacedUntil is when the leader's blocks so far would have been proposed at the highest rate that it may use.
 	pacedUntil time.Duration
 
 	intake intake
 	queue  *queue
 	// unsent holds the inputs for TakeForwards, by mode.
-	unsent [wire.ForwardTimed + 1][]*state.Input
+	unsent [wire.ForwardTimed + 1][]*item
 }
 
 // New returns an empty pool.
@@ -196,7 +198,7 @@ func (p *Pool) MarkCommitted(ordered []state.Ordered) {
 		if tracked := p.items[ordered[i].Key]; tracked != nil {
 			p.removeItem(tracked)
 			if tracked.local != nil {
-				p.countCompletion(now)
+				p.countCompletion(now, tracked.cost)
 				p.host.ObserveWait(true, now-tracked.admittedAt)
 			}
 		}

@@ -10,17 +10,6 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-// journal/pacemaker.md has the measurements behind these values.
-const (
-	// shareBurst is how far a principal may run ahead of its share.
-	shareBurst = 100 * time.Millisecond
-	// A principal's share at the leader is larger by 1/shareMarginRatio than what members demand.
-	shareMarginRatio = 10
-	// Under a broad load, principals get more than their shares in a block that costs less than
-	// spareCostPerPrincipal for each waiting one. So the busiest can keep up, but cannot take over.
-	spareCostPerPrincipal = 4
-)
-
 // class orders the leader's queue.
 type class uint8
 
@@ -135,8 +124,9 @@ func (p *Pool) TakeBlock(limits BlockLimits) *Selection {
 		waitingCount += len(q.queues[i].rotation)
 	}
 	spareCost := p.getSpareCost(limits, waitingCount)
-	interval := getShareInterval(p.host.Timeouts().ServedRate) * shareMarginRatio / (shareMarginRatio + 1)
-	mayRejoin := p.host.LeaderTenure() >= pacemaker.RejoinProposalTenure*p.host.Timeouts().Late
+	// A principal may run as far ahead of its share as its inputs may wait before they are passed on.
+	interval, burstEnd := getShareInterval(addMargin(p.host.Timeouts().ServedRate)), now+p.host.Timeouts().PassOn
+	mayRejoin := p.host.LeaderTenure() >= pacemaker.RejoinProposalTenure*p.host.Timeouts().BaseLate
 	for _, isSpare := range [...]bool{false, true} {
 		for current := range classCount {
 			q.queues[current].serve(func(author string, first *entry) action {
@@ -145,7 +135,7 @@ func (p *Pool) TakeBlock(limits BlockLimits) *Selection {
 				}
 				paidUntil := max(q.paidUntil[author], now)
 				switch {
-				case !mayRejoin && first.input.IsRejoin(), isSpare && taken.cost+first.cost > spareCost, !isSpare && paidUntil >= now+shareBurst:
+				case !mayRejoin && first.input.IsRejoin(), isSpare && taken.cost+first.cost > spareCost, !isSpare && paidUntil >= burstEnd:
 					return skipAuthor
 				case !p.machine.PrepareInput(first.input, first.cost):
 					return skipAuthor

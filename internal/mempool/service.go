@@ -59,6 +59,13 @@ func (p *Pool) dropIdlePrincipals(now time.Duration) {
 // getShareInterval returns the time that a principal's share allows for one unit of cost.
 func getShareInterval(rate int) time.Duration { return time.Second * shareCount / time.Duration(rate) }
 
+// getOwedCosts returns what a leader with a backlog owes in Timeouts.Late, in all and to one principal.
+func (p *Pool) getOwedCosts() (total, share int) {
+	timeouts := p.host.Timeouts()
+	total = int(time.Duration(timeouts.OwedRate) * timeouts.Late / time.Second)
+	return total, total / shareCount
+}
+
 // isServed reports that recent commits gave the principal at least its share.
 func (p *Pool) isServed(now time.Duration, author *principal) bool {
 	return author.servedUntil > now+p.host.Timeouts().Late/2

@@ -32,19 +32,19 @@ func (p *Pool) isTimeable(input *state.Input) bool {
 		_, orderingTime := p.host.ReadOrderingClocks()
 		return request.ID.Time().Sub(orderingTime).Abs() < certificate.RequestWindow-validityMargin
 	}
-	return !input.IsRejoin() || p.host.LeaderTenure() >= pacemaker.RejoinTimingTenure*p.host.Timeouts().Late
+	return !input.IsRejoin() || p.host.LeaderTenure() >= pacemaker.RejoinTimingTenure*p.host.Timeouts().BaseLate
 }
 
 // canTime limits the timed inputs to what a leader owes in Timeouts.Late, in all and for
 // one principal. A leader that serves only timed inputs therefore still serves those rates.
 func (p *Pool) canTime(input *state.Input) bool {
-	timeouts := p.host.Timeouts()
-	owedCost, heldCost := int(time.Duration(timeouts.OwedRate)*timeouts.Late/time.Second), 0
+	owedCost, shareCost := p.getOwedCosts()
+	heldCost := 0
 	if author := p.principals[input.Author()]; author != nil {
 		heldCost = author.timedCost
 	}
 	if request := input.Request(); request != nil {
-		return heldCost <= owedCost/shareCount && (p.timed.Len() < owedCost || heldCost == 0 && request.Urgent) && p.isTimeable(input)
+		return heldCost <= shareCost && (p.timed.Len() < owedCost || heldCost == 0 && request.Urgent) && p.isTimeable(input)
 	}
 	return heldCost == 0 && p.isTimeable(input)
 }
@@ -75,7 +75,7 @@ func (p *Pool) passOn(tracked *item) bool {
 	}
 	p.startTiming(tracked)
 	tracked.isOwn, tracked.principal.passedOnAt = true, tracked.timedSince
-	p.unsent[wire.ForwardTimedBroadcast] = append(p.unsent[wire.ForwardTimedBroadcast], tracked.input)
+	p.unsent[wire.ForwardTimedBroadcast] = append(p.unsent[wire.ForwardTimedBroadcast], tracked)
 	return true
 }
 
@@ -113,6 +113,7 @@ func (p *Pool) PassOnSlowInputs(timeout time.Duration) {
 		}
 	}
 	if needsProbe {
+		p.isProbeDue = true
 		p.passOnNewest(now)
 	}
 }
@@ -124,13 +125,13 @@ func (p *Pool) isSampleDue(now time.Duration, tracked *item) bool {
 	return len(tracked.principal.timedItems) == 0 && now-max(tracked.waitingSince, tracked.principal.passedOnAt) >= gap
 }
 
-// passOnNewest passes on the newest local input that can be timed. Its commit is also that of
-// the blocks proposed before it, and the time until then shows the whole of a steady delay.
+// passOnNewest passes on the newest local input that can be timed, whose commit is also that of the blocks
+// proposed before it. Only a fresh input shows the whole of a steady delay, so the next one goes too if that is old.
 func (p *Pool) passOnNewest(now time.Duration) {
 	for element := p.local.Back(); element != nil; element = element.Prev() {
 		tracked, _ := element.Value.(*item)
 		if tracked.timed == nil && !p.isServed(now, tracked.principal) && p.passOn(tracked) {
-			p.probedAt = tracked.waitingSince
+			p.probedAt, p.isProbeDue = tracked.waitingSince, now-tracked.waitingSince > pacemaker.TickInterval
 			return
 		}
 	}
@@ -187,7 +188,7 @@ func (p *Pool) keepTiming(tracked *item) bool {
 // ChangeLeader sends a new leader every input, and gives it the time of a view change and a new deadline.
 func (p *Pool) ChangeLeader() {
 	now, timeouts := p.getNow(), p.host.Timeouts()
-	p.congestedUntil, p.pacedUntil = 0, 0
+	p.congestedUntil, p.pacedUntil, p.isProbeDue = 0, 0, false
 	for tracked := range p.allItems {
 		// Nothing is passed on before the leader's first deadline, by which its blocks show a backlog.
 		tracked.waitingSince, tracked.isProposed = now+timeouts.Delay+timeouts.Late-timeouts.PassOn, false

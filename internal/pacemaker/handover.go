@@ -11,21 +11,15 @@ import (
 // A handover is a view change away from a leader that has done nothing wrong: it is stopping, it
 // has become slow, or the governed order prefers another site. The order selects the target view.
 
-const (
-	// A site takes over once it has been available for baseHoldDown. That doubles with each
-	// leader that fails there, since the site may hold the Byzantine members.
-	baseHoldDown     = 5 * time.Second
-	maxHoldDownShift = 14
-	// A member is slow once its round trips or its two WAL writes have taken slowMargin more than usual for slowPeriod.
-	slowMargin = 20 * time.Millisecond
-	slowPeriod = 2 * time.Second
-)
+// A member is slow once its round trips or its two WAL writes have taken slowMargin more than usual for provenPeriod.
+const slowMargin = 20 * time.Millisecond
 
-// siteRecord is what a member has seen of one site's fitness to lead.
+// siteRecord is what a member has seen of one site's fitness to lead. A site takes over once it has been
+// available for provenPeriod and its hold-down, since it may hold the Byzantine members.
 type siteRecord struct {
 	// unavailableAt is when the site last had no member that could lead, or a leader there last failed.
-	unavailableAt, failedAt time.Duration
-	failureCount            int
+	unavailableAt time.Duration
+	holdDown      HoldDown
 }
 
 // Standing returns what this member's heartbeats say about its fitness to lead.
@@ -43,10 +37,10 @@ func (p *Pacemaker) updateStanding() {
 	if fasterDiskCount+1 < membership.QuorumSize() {
 		p.usualWriteAt = p.now
 	}
-	distantCount := p.CountLivePeers(func(peer *Peer) bool { return p.now-peer.usualRoundTripAt > slowPeriod })
+	distantCount := p.CountLivePeers(func(peer *Peer) bool { return p.now-peer.usualRoundTripAt > provenPeriod })
 	switch {
 	case p.standing == wire.StandingStopping:
-	case p.now-p.usualWriteAt > slowPeriod || distantCount+1 >= membership.QuorumSize():
+	case p.now-p.usualWriteAt > provenPeriod || distantCount+1 >= membership.QuorumSize():
 		p.standing = wire.StandingSlow
 	default:
 		p.standing = wire.StandingAvailable
@@ -58,7 +52,7 @@ func (p *Pacemaker) updateStanding() {
 func (p *Pacemaker) isResigning(leader *Peer) bool {
 	slowCount := p.CountLivePeers(func(peer *Peer) bool { return peer.Heartbeat.Standing == wire.StandingSlow })
 	return leader.Heartbeat.Standing == wire.StandingStopping ||
-		leader.Heartbeat.Standing == wire.StandingSlow && p.now-leader.availableAt > slowPeriod/4 && slowCount <= p.core.Membership().FaultLimit()
+		leader.Heartbeat.Standing == wire.StandingSlow && p.now-leader.availableAt > provenPeriod/4 && slowCount <= p.core.Membership().FaultLimit()
 }
 
 // offersToLead is canLead for a handover, which also avoids slow members.
@@ -90,10 +84,9 @@ func (p *Pacemaker) updateSites() {
 func (p *Pacemaker) recordFailure(leader certificate.MemberID) {
 	site := p.getSite(leader)
 	record := p.sites[site]
-	if p.now-record.failedAt > baseHoldDown<<maxHoldDownShift {
-		record.failureCount = 0
-	}
-	p.sites[site] = siteRecord{unavailableAt: p.now, failedAt: p.now, failureCount: min(record.failureCount+1, maxHoldDownShift)}
+	record.unavailableAt = p.now
+	record.holdDown.RecordFailure(p.now)
+	p.sites[site] = record
 }
 
 // findPreferredSite returns the first site of the governed order that has served its hold-down, or "".
@@ -102,7 +95,7 @@ func (p *Pacemaker) findPreferredSite(isResigning bool) string {
 	for _, site := range p.getLeaderOrder() {
 		record := p.sites[site]
 		isOwn := site == p.getSite(p.core.Leader()) && (!isResigning || record.unavailableAt < p.now)
-		if isOwn || p.now-record.unavailableAt >= baseHoldDown<<record.failureCount {
+		if isOwn || p.now-record.unavailableAt >= provenPeriod+record.holdDown.Duration() {
 			return site
 		}
 	}

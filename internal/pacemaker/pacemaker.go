@@ -9,14 +9,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-const (
-	// pauseThreshold is a gap between two ticks that shows that this process did
-	// not run, so that the silence it saw was its own.
-	pauseThreshold = 2 * HeartbeatInterval
-	// A leader that has led for provenTenure times Timeouts.Late ends a run of failed views.
-	provenTenure    = 8
-	maxBackoffShift = 4
-)
+const maxBackoffShift = 4
 
 // Core is the part of consensus.Core that a Pacemaker reads, and the view that it changes.
 type Core interface {
@@ -85,7 +78,7 @@ type tenure struct {
 	// provenAt is when the leader last lowered the backoff, or startedAt.
 	provenAt     time.Duration
 	hasCommitted bool
-	// isProven reports that the leader has lasted for provenTenure or is not isObserved, and isHandingOver that only a handover is asked for.
+	// isProven reports that the leader has lasted for provenPeriod or is not isObserved, and isHandingOver that only a handover is asked for.
 	isProven, isHandingOver bool
 	// overdueTotal adds up the time for which timed inputs were overdue.
 	overdueTotal time.Duration
@@ -186,7 +179,8 @@ func (p *Pacemaker) Tick() Watch {
 	if p.votingSince == 0 && p.core.IsVoting() {
 		p.votingSince = p.now
 	}
-	if watch.elapsed > pauseThreshold || !p.core.IsVoting() || !watch.IsQuorumHeard {
+	// A long gap between two ticks shows that this process did not run, so that the silence it saw was its own.
+	if watch.elapsed > 2*HeartbeatInterval || !p.core.IsVoting() || !watch.IsQuorumHeard {
 		p.watchingSince, watch.elapsed = p.now, 0
 	}
 	p.updateCatchUp()
@@ -224,7 +218,7 @@ func (p *Pacemaker) getBackoffShift() int {
 
 // lowerBackoff undoes one doubling under a leader that lasts. If it was needed, one failed view brings it back.
 func (p *Pacemaker) lowerBackoff() {
-	if p.tenure.hasCommitted && p.now-max(p.tenure.provenAt, p.watchingSince) >= provenTenure*p.timeouts.Late {
+	if p.tenure.hasCommitted && p.now-max(p.tenure.provenAt, p.watchingSince) >= max(provenPeriod, p.timeouts.Late+2*p.timeouts.MaxExcuse) {
 		p.tenure.provenAt, p.tenure.isProven = p.now, true
 		p.failedViewCount = max(p.getBackoffShift()*(p.core.Membership().FaultLimit()+1)-1, 0)
 	}
@@ -232,7 +226,7 @@ func (p *Pacemaker) lowerBackoff() {
 
 // isViewBlocked reports that a longer timeout would not help the view: this member cannot
 // vote for its next proposal, or the live members that neither complain nor have left are
-// fewer than a quorum. startupGrace and the backoff then do not apply, but the base timeouts do.
+// fewer than a quorum. The wait after start-up and the backoff then do not apply, but the base timeouts do.
 func (p *Pacemaker) isViewBlocked() bool {
 	// A late heartbeat is a sign of the slow network for which the backoff exists.
 	remainingCount, silence := 1, p.timeouts.silence<<p.getBackoffShift()

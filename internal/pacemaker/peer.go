@@ -7,14 +7,9 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-const (
-	// PenaltyDuration is how long a peer is ignored after it sends what no honest
-	// member sends. It bounds the CPU time that invalid signatures can cost.
-	PenaltyDuration = time.Second
-	// distrustDuration is how long a penalized or flooding peer is passed over as a
-	// relay and as the next leader. Its own messages wait behind its flood.
-	distrustDuration = 5 * PenaltyDuration
-)
+// PenaltyDuration is how long a peer is ignored after it sends what no honest
+// member sends. It bounds the CPU time that invalid signatures can cost.
+const PenaltyDuration = time.Second
 
 // Peer is what the heartbeats of another member have shown.
 type Peer struct {
@@ -133,9 +128,9 @@ func (p *Pacemaker) IsIgnoring(id certificate.MemberID) bool {
 	return p.now < p.GetPeer(id).ignoredUntil
 }
 
-// Distrust passes over a peer that sends more than this member reads.
+// Distrust passes over a peer as a relay and as the next leader, since its own messages wait behind its flood or its penalty.
 func (p *Pacemaker) Distrust(id certificate.MemberID) {
-	p.GetPeer(id).distrustedUntil = p.now + distrustDuration
+	p.GetPeer(id).distrustedUntil = p.now + PenaltyDuration + provenPeriod
 }
 
 // Penalize ignores and distrusts a peer that sent an invalid message.

@@ -1,13 +1,13 @@
 package pacemaker
 
-import "time"
+import (
+	"time"
 
-const (
-	// processingPeriod is how long one slow vote keeps raising the peak delay.
-	processingPeriod = 500 * time.Millisecond
-	// unitWindow is the cost over which the time to verify one unit is averaged.
-	unitWindow = 2048
+	"github.com/bulwark-council/bulwark/internal/consensus"
 )
+
+// processingPeriod is how long one slow vote keeps raising the peak delay.
+const processingPeriod = 500 * time.Millisecond
 
 // processing measures how long this member takes for its part of a vote. It excludes every
 // wait for a message, since a leader controls those.
@@ -47,7 +47,7 @@ func (p *processing) report(now time.Duration) (peakDelay, writeDelay, unitDelay
 func (p *Pacemaker) ObserveVerification(cost int, duration, delay time.Duration) {
 	p.processing.verifyDelay = max(p.processing.verifyDelay, delay)
 	measured := &p.processing
-	measured.unitCount = min(measured.unitCount+cost, unitWindow)
+	measured.unitCount = min(measured.unitCount+cost, consensus.MaxCostInFlight)
 	measured.unitDelay += (duration - measured.unitDelay*time.Duration(cost)) / time.Duration(max(measured.unitCount, cost, 1))
 }
 

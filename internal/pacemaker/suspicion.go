@@ -5,13 +5,9 @@ import (
 	"time"
 )
 
-const (
-	// startupGrace lets the leader and a quorum finish starting when all start together.
-	startupGrace = 2 * time.Second
-	// The time for which timed inputs are overdue adds up to a complaint at twice Timeouts.Late. The total
-	// drains by 1/overdueDrainRatio of the other time, so a leader cannot escape by being slow only most of the time.
-	overdueDrainRatio = 20
-)
+// The time for which timed inputs are overdue adds up to a complaint at twice Timeouts.Late. The total
+// drains by 1/overdueDrainRatio of the other time, so a leader cannot escape by being slow only most of the time.
+const overdueDrainRatio = 20
 
 // Verdict is how the leader is doing on the timed inputs.
 type Verdict struct {
@@ -73,8 +69,8 @@ func (p *Pacemaker) findComplaintCause(watch Watch, observed Observation) string
 	case observed.ExpiredArrivedAt != 0 && p.now-max(observed.ExpiredArrivedAt, p.committedAt, watch.Since) > HeartbeatInterval:
 		// As after an outage. The leader may not replace its proposal, so only a new view can go on.
 		return "proposal has expired"
-	case p.committedAt < p.votingSince && p.now < p.votingSince+startupGrace && !p.isViewBlocked():
-		return ""
+	case p.committedAt < p.votingSince && p.now < p.votingSince+provenPeriod && !p.isViewBlocked():
+		return "" // when all start together, the leader and a quorum need time to finish
 	case observed.HasRequests && p.isLeaderUnreachable(watch):
 		return "leader is unreachable"
 	case observed.IsLate:

@@ -30,7 +30,7 @@ const (
 )
 
 // A rejoin seals the epoch, which would give a leader that is about to be replaced, or its
-// successor, more time. So it waits for this many times Timeouts.Late under one leader.
+// successor, more time. So it waits for this many times Timeouts.BaseLate under one leader.
 // The steps allow for members that saw the view change at different times.
 const (
 	RejoinVoteTenure = 2 + iota
@@ -54,8 +54,9 @@ type Timeouts struct {
 	PassOn time.Duration
 	// Overdue is how long a timed input may wait before its lateness adds up.
 	Overdue time.Duration
-	// Late is T: how long a timed input may wait before a complaint.
-	Late time.Duration
+	// Late is T: how long a timed input may wait before a complaint. BaseLate is that without
+	// the backoff, on which members need not agree.
+	Late, BaseLate time.Duration
 	// Extension is what PeakDelay, or this member's own processing, adds to Overdue and Late.
 	Extension time.Duration
 	// MaxExcuse bounds the extensions of Late for one input, over all leaders.
@@ -114,9 +115,9 @@ func (p *Pacemaker) updateTimeouts() {
 	peakCapacity := computeCapacity(findRanked(unitDelays, membership.FaultLimit()+1, unit))
 	p.timeouts = Timeouts{
 		Delay: delay, PeakDelay: peakDelay, IsSingleSite: localCount >= quorumSize,
-		PassOn:    3*TickInterval + 2*delay,
-		Overdue:   5*TickInterval + 3*delay,
-		Late:      late,
+		PassOn:  3*TickInterval + 2*delay,
+		Overdue: 5*TickInterval + 3*delay,
+		Late:    late, BaseLate: late,
 		Extension: max(4*max(peakDelay, delay+peak)-late, 0),
 		Reply:     2*TickInterval + 3*peakDelay/2,
 		silence:   2*HeartbeatInterval + 2*peakDelay,

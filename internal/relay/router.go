@@ -71,7 +71,7 @@ func (r *Router) Tick(now time.Duration) {
 			}
 		}
 	}
-	r.selector.update(now, timeouts.Reply, candidates)
+	r.selector.update(now, timeouts, candidates)
 	r.bypassLateRelays(now - timeouts.Reply)
 }
 

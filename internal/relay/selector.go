@@ -5,26 +5,9 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/pacemaker"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
-
-const (
-	// A relay is banned for baseBan after a late QC, and for twice as long after
-	// each further one. A QC can be late through no fault of the relay, so
-	// serving for failureResetTime clears its record.
-	baseBan          = 2 * time.Second
-	maxBanShift      = 10
-	failureResetTime = 10 * time.Second
-	// directPeriod is how long a member uses no relay at all after a late QC.
-	directPeriod = 300 * time.Millisecond
-	// maxAwaitedCount exceeds the votes that a member can have in flight.
-	maxAwaitedCount = 128
-)
-
-type relayRecord struct {
-	bannedUntil time.Duration
-	banShift    int
-}
 
 type awaitedQC struct {
 	vote   certificate.Statement
@@ -35,15 +18,14 @@ type awaitedQC struct {
 type selector struct {
 	route           wire.Route
 	isDropRequested bool
-	chosenAt        time.Duration
 	directUntil     time.Duration
 	awaited         []awaitedQC
-	records         [certificate.MaxMemberCount]relayRecord
+	holdDowns       [certificate.MaxMemberCount]pacemaker.HoldDown
 }
 
 // awaitQC starts to time the relay on the QC for a vote that was just sent.
 func (s *selector) awaitQC(now time.Duration, vote *certificate.Statement) {
-	if s.route.HasRelay && len(s.awaited) < maxAwaitedCount {
+	if s.route.HasRelay {
 		s.awaited = append(s.awaited, awaitedQC{*vote, now})
 	}
 }
@@ -58,25 +40,20 @@ func (s *selector) observeQC(qc *certificate.Statement) {
 // reset stops every timer, when the votes can no longer get a QC.
 func (s *selector) reset() { s.awaited = s.awaited[:0] }
 
-// update bans a relay that is to be dropped or whose QC is more than timeout late, and chooses the first usable candidate.
-func (s *selector) update(now, timeout time.Duration, candidates []certificate.MemberID) {
-	record := &s.records[s.route.Relay]
-	if s.route.HasRelay && now-s.chosenAt > failureResetTime {
-		record.banShift = 0
-	}
-	if s.isDropRequested || len(s.awaited) > 0 && now-s.awaited[0].sentAt > timeout {
-		record.bannedUntil = now + baseBan<<record.banShift
-		record.banShift = min(record.banShift+1, maxBanShift)
-		// Trying another relay could cost another timeout for the same votes.
-		s.directUntil, s.isDropRequested = now+directPeriod, false
+// update bans a relay that is to be dropped or whose QC is late, and chooses the first usable candidate.
+func (s *selector) update(now time.Duration, timeouts *pacemaker.Timeouts, candidates []certificate.MemberID) {
+	if s.isDropRequested || len(s.awaited) > 0 && now-s.awaited[0].sentAt > timeouts.Reply {
+		s.holdDowns[s.route.Relay].RecordFailure(now)
+		// Trying another relay at once could cost another timeout for the same requests.
+		s.directUntil, s.isDropRequested = now+timeouts.Late, false
 	}
 	var route wire.Route
-	index := slices.IndexFunc(candidates, func(id certificate.MemberID) bool { return now >= s.records[id].bannedUntil })
+	index := slices.IndexFunc(candidates, func(id certificate.MemberID) bool { return s.holdDowns[id].IsOver(now) })
 	if index >= 0 && now >= s.directUntil {
 		route = wire.Route{HasRelay: true, Relay: candidates[index]}
 	}
 	if route != s.route {
-		s.route, s.chosenAt = route, now
+		s.route = route
 		s.reset()
 	}
 }

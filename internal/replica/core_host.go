@@ -37,7 +37,7 @@ func (h *coreHost) MayExtend(costInFlight int) bool {
 }
 
 func (h *coreHost) MayRejoinSeal() bool {
-	h.isVoteDelayed = h.pacemaker.LeaderTenure() < pacemaker.RejoinVoteTenure*h.pacemaker.Timeouts().Late
+	h.isVoteDelayed = h.pacemaker.LeaderTenure() < pacemaker.RejoinVoteTenure*h.pacemaker.Timeouts().BaseLate
 	return !h.isVoteDelayed
 }
 

@@ -11,13 +11,8 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-const (
-	// These let a QC or a proposal that is merely late arrive by itself.
-	qcRequestDelay = 2 * pacemaker.TickInterval
-	fetchDelay     = pacemaker.TickInterval
-	// maxReplyBytes is the size at which a reply takes no more blocks.
-	maxReplyBytes = 768 << 10
-)
+// maxReplyBytes is the size at which a reply takes no more blocks.
+const maxReplyBytes = 768 << 10
 
 // fetcherState tracks the one block that this member is fetching.
 type fetcherState struct {
@@ -74,8 +69,9 @@ func (r *Replica) fetchMissingBlocks() {
 		return
 	}
 	if missing != fetcher.missing {
-		// A member that is being served asks one peer after another, without delay, which uses all their budgets.
-		fetcher.missing, fetcher.nextRequestAt, fetcher.fanOut = missing, r.now+fetchDelay, 2
+		// A proposal that is merely late gets a tick to arrive. A member that is being served
+		// asks one peer after another, without delay, which uses all their budgets.
+		fetcher.missing, fetcher.nextRequestAt, fetcher.fanOut = missing, r.now+pacemaker.TickInterval, 2
 		if r.now < fetcher.servedUntil {
 			fetcher.nextRequestAt, fetcher.fanOut = r.now, 1
 		}

@@ -36,8 +36,8 @@ func TestLeaderReturnsToThePreferredSite(t *testing.T) {
 	s.requireLeaderAt(2, 5*time.Second)
 	s.runFor(20 * time.Second)
 	restorePower(s.listSite(1))
-	s.runFor(8 * time.Second)
-	s.require(s.findLeader().site == 2, "no handover before the hold-down, which the failure has doubled")
+	s.runFor(3 * time.Second)
+	s.require(s.findLeader().site == 2, "no handover before the hold-down of 4 s")
 	s.requireLongestWait(s.listSite(0), 10*time.Millisecond, 5*time.Second, 200*time.Millisecond)
 	s.require(s.findLeader().site == 1, "a handover after the hold-down")
 }
@@ -58,9 +58,9 @@ func TestByzantinePreferredSiteGetsFewerAndFewerTurns(t *testing.T) {
 	t.Parallel()
 	s := startOrderedScenario(t, 1, 5, 9, 13)
 	s.adversary.rewrites = []rewrite{(*adversary).withholdProposals}
-	s.runFor(100 * time.Second) // the hold-downs are 10, 20, 40 and 80 s
+	s.runFor(100 * time.Second) // the site waits for 4, 6, 10, 18, 34 and 66 s
 	count := getStatus(s.nodes[0]).ViewChangeCount
-	s.require(count == 4 && s.findLeader().site == 2, fmt.Sprintf("4 leaders at the second site in 100 s, not %d", count))
+	s.require(count == 6 && s.findLeader().site == 2, fmt.Sprintf("6 leaders at the second site in 100 s, not %d", count))
 }
 
 func TestRollingRestartDelaysNoRequestByMoreThan200ms(t *testing.T) {
