@@ -38,6 +38,8 @@ type Core struct {
 	quorumRounds []*round
 	// commitQCs are verified and above the committed height, lowest first.
 	commitQCs []*certificate.QC
+	// fetchedQC is the commit QC whose blocks are being fetched, or nil.
+	fetchedQC *certificate.QC
 
 	peers [certificate.MaxMemberCount]*peer
 	// hasDeferredMessages is set when deferred messages may have become current.

@@ -43,12 +43,15 @@ func (p *processing) report(now time.Duration) (peakDelay, writeDelay, unitDelay
 }
 
 // ObserveVerification reports that the verifier worked for duration on a block of the given
-// cost, and that the result came delay after it was requested.
+// cost, which is 0 if unknown, and that the result came delay after it was requested.
 func (p *Pacemaker) ObserveVerification(cost int, duration, delay time.Duration) {
 	p.processing.verifyDelay = max(p.processing.verifyDelay, delay)
+	if cost == 0 {
+		return
+	}
 	measured := &p.processing
 	measured.unitCount = min(measured.unitCount+cost, consensus.MaxCostInFlight)
-	measured.unitDelay += (duration - measured.unitDelay*time.Duration(cost)) / time.Duration(max(measured.unitCount, cost, 1))
+	measured.unitDelay += (duration - measured.unitDelay*time.Duration(cost)) / time.Duration(measured.unitCount)
 }
 
 // ObserveWriteStart reports that a WAL batch is in flight.

@@ -128,7 +128,7 @@ func (r *Replica) FinishPreverify(now clock.Reading, block *certificate.Block, b
 	r.setTime(now)
 	if startedAt, found := r.preverifiedSince[block]; found {
 		delete(r.preverifiedSince, block)
-		cost := body.MinCost()
+		cost := body.VerifiedCost()
 		if body.HasCheckedChangeSet() {
 			cost, duration = 0, 0 // it says nothing about the capacity for requests
 		}

@@ -40,23 +40,27 @@ func IsForged(err error) bool {
 
 // prepareInputs authenticates the inputs of a proposal against d, which must be
 // committed state. It stops at the first batch with an invalid signature, or
-// once their costs exceed MaxBlockCost. It then checks their change sets.
-func (d *Directory) prepareInputs(inputs []*Input) {
+// once their costs exceed MaxBlockCost. It then checks their change sets. It returns
+// their cost if its own duration is a measure of the member's speed, and otherwise 0.
+func (d *Directory) prepareInputs(inputs []*Input) (cost int) {
 	const batchSize = 128 // a batch that fails is verified again one signature at a time
-	cost := 0
 	for batch := range slices.Chunk(inputs, batchSize) {
 		for _, input := range batch {
 			if cost += d.computeCost(input); cost > MaxBlockCost {
-				return
+				return 0
 			}
 		}
 		if slices.ContainsFunc(d.authenticateBatch(batch), IsForged) {
-			return
+			return 0
 		}
 	}
 	for _, input := range inputs {
 		d.runPrecheck(input)
+		if kind := input.request.Kind; kind == certificate.RequestGovernance || kind == certificate.RequestReview {
+			cost = 0 // a change set can take several times its charge
+		}
 	}
+	return cost
 }
 
 // findBatchCheck succeeds if one Ed25519 signature is all that input needs verified.

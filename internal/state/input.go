@@ -244,12 +244,12 @@ type Body struct {
 	err       error
 	errOffset int
 	// isProposal applies the cost limits under every rules version.
-	isProposal bool
-	minCost    int
+	isProposal   bool
+	verifiedCost int
 }
 
-// MinCost returns the cost that the sizes and signatures of a proposal's inputs imply.
-func (b *Body) MinCost() int { return b.minCost }
+// VerifiedCost returns the cost of the inputs if the duration of Preverify is a measure of the member's speed, or 0.
+func (b *Body) VerifiedCost() int { return b.verifiedCost }
 
 // ParseBody parses the entries of a block that a QC vouches for, without verifying
 // signatures. Under rules 1 such a block may exceed the cost limits. Execute reports any error.
@@ -257,15 +257,15 @@ func ParseBody(entries [][]byte) *Body { return parseBody(entries, false) }
 
 // parseBody stops as soon as the sizes and signatures of a proposal's inputs exceed MaxBlockCost.
 func parseBody(entries [][]byte, isProposal bool) *Body {
-	body := &Body{entries: entries, inputs: make([]*Input, 0, len(entries)), isProposal: isProposal}
+	body, minCost := &Body{entries: entries, inputs: make([]*Input, 0, len(entries)), isProposal: isProposal}, 0
 	for offset, entry := range entries {
 		input, err := extractInput(entry)
 		if err == nil && input != nil && offset > 0 {
 			input, err = attachLoggedProof(input, entries[offset-1])
 		}
 		if isProposal && input != nil {
-			if body.minCost += input.getMinCost(); body.minCost > MaxBlockCost {
-				err = fmt.Errorf("%w: its inputs cost at least %d units, and the limit is %d", ErrBlockFull, body.minCost, MaxBlockCost)
+			if minCost += input.getMinCost(); minCost > MaxBlockCost {
+				err = fmt.Errorf("%w: its inputs cost at least %d units, and the limit is %d", ErrBlockFull, minCost, MaxBlockCost)
 			}
 		}
 		if err != nil {
