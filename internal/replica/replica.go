@@ -130,7 +130,7 @@ func (r *Replica) FinishPreverify(now clock.Reading, block *certificate.Block, b
 		delete(r.preverifiedSince, block)
 		cost := body.VerifiedCost()
 		if body.HasCheckedChangeSet() {
-			cost, duration = 0, 0 // it says nothing about the capacity for requests
+			cost = 0 // it says nothing about the capacity for requests
 		}
 		r.pacemaker.ObserveVerification(cost, duration, r.now-startedAt)
 		r.core.FinishPreverify(block, body)

@@ -41,7 +41,7 @@ func IsForged(err error) bool {
 // prepareInputs authenticates the inputs of a proposal against d, which must be
 // committed state. It stops at the first batch with an invalid signature, or
 // once their costs exceed MaxBlockCost. It then checks their change sets. It returns
-// their cost if its own duration is a measure of the member's speed, and otherwise 0.
+// their cost, or 0 if it stopped.
 func (d *Directory) prepareInputs(inputs []*Input) (cost int) {
 	const batchSize = 128 // a batch that fails is verified again one signature at a time
 	for batch := range slices.Chunk(inputs, batchSize) {
@@ -56,9 +56,6 @@ func (d *Directory) prepareInputs(inputs []*Input) (cost int) {
 	}
 	for _, input := range inputs {
 		d.runPrecheck(input)
-		if kind := input.request.Kind; kind == certificate.RequestGovernance || kind == certificate.RequestReview {
-			cost = 0 // a change set can take several times its charge
-		}
 	}
 	return cost
 }

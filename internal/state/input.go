@@ -248,7 +248,7 @@ type Body struct {
 	verifiedCost int
 }
 
-// VerifiedCost returns the cost of the inputs if the duration of Preverify is a measure of the member's speed, or 0.
+// VerifiedCost returns the cost of the inputs that Preverify verified, or 0 if it stopped early.
 func (b *Body) VerifiedCost() int { return b.verifiedCost }
 
 // ParseBody parses the entries of a block that a QC vouches for, without verifying
