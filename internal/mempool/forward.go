@@ -1,6 +1,8 @@
 package mempool
 
 import (
+	"slices"
+
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -54,11 +56,18 @@ func (p *Pool) ResendStale() {
 }
 
 // TakeForwards returns the messages that have accumulated. Those of mode
-// wire.ForwardTimedBroadcast are for every peer, and the others for the leader.
-func (p *Pool) TakeForwards() (messages []*wire.Forward) {
+// wire.ForwardTimedBroadcast are for every peer, and the others for the leader. What
+// peers have passed on waits for a tick, since the leader most likely has it from them.
+func (p *Pool) TakeForwards(isTickDue bool) (messages []*wire.Forward) {
 	for _, mode := range [...]wire.ForwardMode{wire.ForwardTimedBroadcast, wire.ForwardTimed, wire.ForwardToLeader} {
+		if !isTickDue && !slices.ContainsFunc(p.unsent[mode], func(tracked *item) bool { return tracked.local != nil }) {
+			continue
+		}
 		cost := state.MaxBlockCost // a message holds no more than a block
 		for _, tracked := range p.unsent[mode] {
+			if mode == wire.ForwardTimed && tracked.isProposed {
+				continue
+			}
 			if cost += tracked.cost; cost > state.MaxBlockCost {
 				messages, cost = append(messages, &wire.Forward{Mode: mode}), tracked.cost
 			}

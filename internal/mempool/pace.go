@@ -34,18 +34,16 @@ func (p *Pool) IsWithinPace() bool {
 }
 
 func (p *Pool) chargePace(ordered []state.Ordered) {
-	now, charge := p.getNow(), 0
-	for i := range ordered {
-		charge += computeCharge(ordered[i].Cost, ordered[i].Size)
-	}
+	now, charge := p.getNow(), SumCharges(ordered)
 	duration := time.Duration(charge) * time.Second / time.Duration(addMargin(addMargin(p.host.Timeouts().ServedRate)))
 	p.pacedUntil = min(max(p.pacedUntil, now), now+p.host.Timeouts().PassOn) + duration
 }
 
 // getSpareCost returns the cost of a block up to which principals get more than their shares.
 func (p *Pool) getSpareCost(limits BlockLimits, waitingCount int) int {
+	spareCost := max(limits.SpareCost, spareCostPerPrincipal*waitingCount)
 	if p.isSaturated(p.getNow()) {
-		return max(limits.SpareCost, spareCostPerPrincipal*waitingCount)
+		return spareCost
 	}
-	return min(limits.SpareCost, int(time.Duration(addMargin(p.host.Timeouts().OwedRate))*limits.Interval/time.Second))
+	return min(spareCost, int(time.Duration(addMargin(p.host.Timeouts().OwedRate))*limits.Interval/time.Second))
 }

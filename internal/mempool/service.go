@@ -18,6 +18,14 @@ const unitSize = 384
 
 func computeCharge(cost, size int) int { return max(cost, (size+unitSize-1)/unitSize) }
 
+// SumCharges returns what the inputs of a block are charged.
+func SumCharges(ordered []state.Ordered) (sum int) {
+	for i := range ordered {
+		sum += computeCharge(ordered[i].Cost, ordered[i].Size)
+	}
+	return sum
+}
+
 func (p *Pool) getCost(input *state.Input) int {
 	return computeCharge(p.machine.GetCost(input), input.RequestSize())
 }

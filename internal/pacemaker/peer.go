@@ -64,6 +64,7 @@ func (p *Pacemaker) ReceiveHeartbeat(sender *Peer, heartbeat *wire.Heartbeat) {
 func (p *Pacemaker) FillHeartbeat(recipient *Peer, heartbeat *wire.Heartbeat) {
 	heartbeat.Standing, heartbeat.TargetView, heartbeat.SentAt = p.standing, p.target, p.now
 	heartbeat.ProcessingDelay, heartbeat.WriteDelay, heartbeat.UnitDelay = p.processing.report(p.now)
+	heartbeat.BlockCost = uint32(p.processing.getBlockCost())
 	if p.IsLive(recipient) {
 		heartbeat.Echo = max(0, recipient.Heartbeat.SentAt+p.now-recipient.HeardAt)
 	}

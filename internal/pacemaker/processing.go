@@ -17,7 +17,9 @@ type processing struct {
 	// verifyDelay is the longest that a block has spent with the verifier since the last batch.
 	verifyDelay time.Duration
 	// maxDelays holds the longest delay of this processingPeriod and the last.
-	maxDelays   [2]time.Duration
+	maxDelays [2]time.Duration
+	// blockCosts holds the highest cost of a block in the same periods.
+	blockCosts  [2]int
 	periodStart time.Duration
 
 	writeDelay, unitDelay time.Duration
@@ -29,13 +31,20 @@ type processing struct {
 // keep the long timeouts of the backlog before it.
 func (p *processing) expireSamples(now time.Duration) {
 	if now > p.periodStart+processingPeriod {
-		p.maxDelays, p.periodStart = [2]time.Duration{0, p.maxDelays[0]}, now
+		p.maxDelays, p.blockCosts, p.periodStart = [2]time.Duration{0, p.maxDelays[0]}, [2]int{0, p.blockCosts[0]}, now
 	}
+}
+
+func (p *processing) getBlockCost() int { return max(p.blockCosts[0], p.blockCosts[1]) }
+
+// ObserveBlock reports the cost of a block that the member has verified or executed.
+func (p *Pacemaker) ObserveBlock(cost int) {
+	p.processing.blockCosts[0] = max(p.processing.blockCosts[0], cost)
 }
 
 // report returns the values of a heartbeat.
 func (p *processing) report(now time.Duration) (peakDelay, writeDelay, unitDelay time.Duration) {
-	peakDelay = max(p.maxDelays[0], p.maxDelays[1], p.verifyDelay)
+	peakDelay = max(p.maxDelays[0], p.maxDelays[1])
 	if p.writingSince != 0 {
 		peakDelay = max(peakDelay, now-p.writingSince)
 	}
@@ -46,6 +55,7 @@ func (p *processing) report(now time.Duration) (peakDelay, writeDelay, unitDelay
 // cost, which is 0 if unknown, and that the result came delay after it was requested.
 func (p *Pacemaker) ObserveVerification(cost int, duration, delay time.Duration) {
 	p.processing.verifyDelay = max(p.processing.verifyDelay, delay)
+	p.processing.maxDelays[0] = max(p.processing.maxDelays[0], delay)
 	if cost == 0 {
 		return
 	}

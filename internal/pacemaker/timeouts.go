@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 // docs/protocol.md has the table of these values, and derives the bounds from it.
@@ -42,7 +44,7 @@ const (
 // members are too few to push such a value above that of the slowest honest member.
 type Timeouts struct {
 	// Delay is d: the shortest recent round trip, plus the usual duration of two WAL writes, since
-	// a vote can wait for the batch before its own. A leader cannot raise it.
+	// a vote can wait for the batch before its own. On slow machines it follows discountPeak. A leader cannot raise it.
 	Delay time.Duration
 	// PeakDelay is the longest recent round trip, plus the longest recent time to verify
 	// a block and release a vote. A leader can raise it, with costly blocks.
@@ -83,6 +85,12 @@ func findRanked[T cmp.Ordered](values []T, rank int, fallback T) T {
 	return values[rank-1]
 }
 
+// discountPeak returns the part of a peak delay that shows slow machines, such as those of a busy host. A leader's
+// block can cause the rest on any machine: its metered time at a voter, and its execution at both ends of a round trip.
+func discountPeak(peak time.Duration, blockCost int) time.Duration {
+	return (peak - 2*state.UnitDuration*time.Duration(blockCost)) * 3 / 4
+}
+
 func computeCapacity(unitDelay time.Duration) int {
 	const maxCapacity = 4 * maxOwedRate
 	return int(time.Second / min(max(unitDelay, time.Second/maxCapacity), TickInterval))
@@ -93,22 +101,24 @@ func (p *Pacemaker) updateTimeouts() {
 	peak, write, unit := p.processing.report(p.now)
 	var buffers [3][64]time.Duration
 	delays, peakDelays, unitDelays := append(buffers[0][:0], min(2*write, maxDelay)), append(buffers[1][:0], peak), append(buffers[2][:0], unit)
-	localCount := 1
+	localCount, blockCost := 1, p.processing.getBlockCost()
 	for _, member := range membership.Members() {
 		peer := p.GetPeer(member.ID)
 		if member.ID == p.self || peer.roundTripCount == 0 || p.now-peer.HeardAt >= 2*maxDelay {
 			continue
 		}
 		roundTrips := peer.roundTrips[:min(peer.roundTripCount, len(peer.roundTrips))]
-		delays = append(delays, slices.Min(roundTrips)+2*min(max(peer.Heartbeat.WriteDelay, 0), maxDelay/2))
-		peakDelays = append(peakDelays, slices.Max(roundTrips)+min(peer.Heartbeat.ProcessingDelay, maxDelay))
+		peerPeak := slices.Max(roundTrips) + min(max(peer.Heartbeat.ProcessingDelay, 0), maxDelay)
+		usual := slices.Min(roundTrips) + 2*min(max(peer.Heartbeat.WriteDelay, 0), maxDelay/2)
+		delays = append(delays, max(usual, discountPeak(peerPeak, max(blockCost, int(peer.Heartbeat.BlockCost)))))
+		peakDelays = append(peakDelays, peerPeak)
 		unitDelays = append(unitDelays, peer.Heartbeat.UnitDelay)
 		if peer.minRoundTrip < localRoundTrip {
 			localCount++
 		}
 	}
 	quorumSize := membership.QuorumSize()
-	delay := max(findRanked(delays, quorumSize, previous.Delay), minDelay)
+	delay := max(findRanked(delays, quorumSize, previous.Delay), discountPeak(peak, blockCost), minDelay)
 	peakDelay := findRanked(peakDelays, quorumSize, previous.PeakDelay)
 	late := max(minLateTimeout, 5*delay)
 	capacity := computeCapacity(findRanked(unitDelays, quorumSize, unit))

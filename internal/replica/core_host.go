@@ -5,6 +5,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/pacemaker"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
@@ -74,6 +75,7 @@ func (h *coreHost) ObserveQC(qc *certificate.QC) {
 }
 
 func (h *coreHost) ObserveExecution(layer *state.Layer, proposer certificate.MemberID) {
+	h.pacemaker.ObserveBlock(mempool.SumCharges(layer.Ordered()))
 	if proposer == h.core.Leader() {
 		h.pool.MarkProposed(layer.Ordered())
 	}

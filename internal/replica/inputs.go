@@ -96,8 +96,8 @@ func (r *Replica) timeInputs(watch pacemaker.Watch) pacemaker.Verdict {
 }
 
 // flushInputs sends the inputs that accumulated since the last call, and has those of peers verified.
-func (r *Replica) flushInputs() {
-	for _, message := range r.pool.TakeForwards() {
+func (r *Replica) flushInputs(isTickDue bool) {
+	for _, message := range r.pool.TakeForwards(isTickDue) {
 		if message.Mode == wire.ForwardTimedBroadcast {
 			r.host.Broadcast(message)
 		} else {

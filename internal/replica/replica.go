@@ -129,6 +129,7 @@ func (r *Replica) FinishPreverify(now clock.Reading, block *certificate.Block, b
 	if startedAt, found := r.preverifiedSince[block]; found {
 		delete(r.preverifiedSince, block)
 		cost := body.VerifiedCost()
+		r.pacemaker.ObserveBlock(cost)
 		if body.HasCheckedChangeSet() {
 			cost = 0 // it says nothing about the capacity for requests
 		}
@@ -165,7 +166,8 @@ func (r *Replica) FinishBatch(now clock.Reading, batch *signer.Batch, duration t
 func (r *Replica) Advance(now clock.Reading) (*signer.Batch, error) {
 	r.setTime(now)
 	r.core.Settle()
-	if r.now >= r.nextTickAt {
+	isTickDue := r.now >= r.nextTickAt
+	if isTickDue {
 		r.tick() // after Settle, so that what has arrived counts as on time
 	}
 	if r.pacemaker.FollowComplaints() {
@@ -177,7 +179,7 @@ func (r *Replica) Advance(now clock.Reading) (*signer.Batch, error) {
 	r.core.Vote()
 	if !r.core.IsSuspended() {
 		r.propose()
-		r.flushInputs()
+		r.flushInputs(isTickDue)
 		r.flushGossip()
 		r.fetchMissingBlocks()
 	}

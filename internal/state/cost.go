@@ -22,6 +22,9 @@ const (
 	// to three times, and must stay within MaxInputCost.
 	MaxActionCost = 128
 
+	// UnitDuration is the most that one unit takes on one core.
+	UnitDuration = 100 * time.Microsecond
+
 	unitSize = 1 << 10
 	// unitWork is the part of a unit for execution. The rest is for parsing,
 	// hashing and storing the input, and for verifying one signature.

@@ -70,6 +70,8 @@ type Heartbeat struct {
 	SentAt, Echo time.Duration
 	// ProcessingDelay is the longest that the sender recently took to verify a block and release its vote.
 	ProcessingDelay time.Duration
+	// BlockCost is the cost of the costliest block that it handled in that time.
+	BlockCost uint32
 	// WriteDelay is how long its WAL writes usually take.
 	WriteDelay time.Duration
 	// UnitDelay is how long it takes to verify one unit of cost, or 0 if it has not measured that.
@@ -91,6 +93,7 @@ func (m *Heartbeat) write(builder *cryptobyte.Builder) {
 	} {
 		builder.AddUint64(value)
 	}
+	builder.AddUint32(m.BlockCost)
 	codec.AddOptional(builder, m.Watermark, (*certificate.SignedStatement).Write)
 }
 
@@ -101,7 +104,7 @@ func (m *Heartbeat) read(input *cryptobyte.String) bool {
 		input.ReadUint64(&m.Epoch) && input.ReadUint64(&m.View) && input.ReadUint64(&m.TargetView) &&
 		input.ReadUint64(&m.CommittedHeight) && input.ReadUint64(&m.PreparedHeight) &&
 		codec.ReadInt64(input, &m.SentAt) && codec.ReadInt64(input, &m.Echo) && codec.ReadInt64(input, &m.ProcessingDelay) &&
-		codec.ReadInt64(input, &m.WriteDelay) && codec.ReadInt64(input, &m.UnitDelay) &&
+		codec.ReadInt64(input, &m.WriteDelay) && codec.ReadInt64(input, &m.UnitDelay) && input.ReadUint32(&m.BlockCost) &&
 		codec.ReadOptional(input, &m.Watermark, (*certificate.SignedStatement).Read)
 }
 
