@@ -14,8 +14,8 @@ const (
 	burstMemory = time.Second
 
 	// A call earns one token. While the council is slow it earns only
-	// slowRefillPerCall, so hedges are a tenth of the calls plus one every two seconds.
-	slowRefillPerCall = 0.1
+	// slowRefillPerCall, so hedges are a twentieth of the calls plus one every two seconds.
+	slowRefillPerCall = 0.05
 	refillPerSecond   = 0.5
 	// refillPerTimelyCall is above 1 so that retries speed up once an overload has ended.
 	refillPerTimelyCall = 2

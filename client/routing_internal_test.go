@@ -72,13 +72,13 @@ func TestPenaltyDoublesUntilMemberBehaves(t *testing.T) {
 	}
 }
 
-func TestSlowCouncilLeavesTenthOfCallsForHedges(t *testing.T) {
+func TestSlowCouncilLeavesTwentiethOfCallsForHedges(t *testing.T) {
 	b := budget{isSlow: true, updatedAt: testTime}
 	for range 100 {
 		b.recordCall("a", testTime)
 	}
-	if math.Round(b.tokens) != 10 {
-		t.Errorf("100 calls earned %v tokens, expected 10", b.tokens)
+	if math.Round(b.tokens) != 5 {
+		t.Errorf("100 calls earned %v tokens, expected 5", b.tokens)
 	}
 }
 
@@ -128,5 +128,15 @@ func TestEndOfStallGrantsNoExemptionAtOnce(t *testing.T) {
 	b.recordSuccess(waiting.startedAt, testTime, minHedgeDelay)
 	if b.grantExemption(waiting, testTime) || !b.grantExemption(waiting, testTime.Add(minHedgeDelay)) {
 		t.Error("expected an exemption only a hedge delay after the first success")
+	}
+}
+
+func TestCallsOfSilentMemberFollowSwitch(t *testing.T) {
+	c, waiting := newPooledClient("a", "b"), new(call)
+	silent := c.endpoints[0]
+	c.router.preferred, silent.stream.unansweredSince = silent, testTime.Add(-70*time.Millisecond)
+	silent.stream.pending = map[uint64]*attempt{0: {call: waiting, endpoint: silent}}
+	if c.updatePreferred(testTime); waiting.dueHedgeCount != 1 {
+		t.Errorf("%d hedges are due, expected 1", waiting.dueHedgeCount)
 	}
 }

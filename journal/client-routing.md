@@ -71,5 +71,7 @@ In simulated time at the worst site that takes 104 ms, against 120 for the farth
 
 That is 16. Stream batching, the clock and the timeouts of particular reads are not counted.
 
-Each of 42 rules was disabled in turn, and `go test ./client` run. Three survived, and got tests in `routing_internal_test.go`, as did one
-that only a flaky test had caught.
+Each of 42 rules was disabled in turn, and `go test ./client` run. Five survived or were caught only by a flaky test. They now have
+tests in `routing_internal_test.go`, so each of the 42 fails one.
+
+After the table was measured, the rule on shedding changed as above, and `slowRefillPerCall` fell from 0.1 to 0.05.
