@@ -74,4 +74,4 @@ beside 2,000 other requests a second. The leader is killed in the middle.
 | Members | Machine | Redemptions | View changes |
 |---|---|---|---|
 | 7 | 32 cores, load average near 95 | Each once, in 2.03 s | 1 |
-| 31 | The same at 55 to 105, at the lowest priority | Each once, in 14.3 s | 12, and they began before the kill |
+| 31 | The same at 55 to 105, at the lowest priority | Each once, in 14.3 s | 12, with members late by up to 450 ms |

@@ -72,7 +72,11 @@ func (t *EntryText) setRequest(request *certificate.Request) {
 	switch {
 	case request.Kind == certificate.RequestAction:
 		t.Action, t.Resource = safetext.Escape(request.Action), safetext.Escape(request.DescribeResources())
-		t.Resources = safetext.EscapeLines(strings.Join(slices.Collect(request.Resources.All()), "\n"))
+		var names []string
+		for name := range request.Resources.All() {
+			names = append(names, safetext.Escape(name))
+		}
+		t.Resources = strings.Join(names, "\n")
 		if !request.Context.IsZero() {
 			t.Parameters = safetext.Escape(request.Context.String())
 		}

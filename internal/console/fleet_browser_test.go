@@ -30,7 +30,7 @@ func TestFleetInChromium(t *testing.T) {
 		b.waitForRows(fleet)
 		b.waitForText("#decisions", "2000 resources", "1 of 2000 used")
 		b.runActions(chromedp.Click(selectButton("decisions", fleet)))
-		b.waitForText("#details", "pump/east/<b>1", "pump/north/1234", "1 of 2000 used")
+		b.waitForText("#details", "pump/east/<b>1\npump/north/0000\n", "pump/north/1234", "1 of 2000 used")
 		b.checkLayout("fleet")
 	})
 }
