@@ -57,18 +57,11 @@ func findNameTest(node ast.IsNode) (test nameTest, ok bool) {
 
 // record is a visitor for ast.Inspect.
 func (u *resourceUsage) record(node ast.IsNode) (visitChildren bool) {
-	var access ast.StrOpNode
-	switch node := node.(type) {
-	case ast.NodeTypeAccess:
-		access = node.StrOpNode
-	case ast.NodeTypeHas:
-		access = node.StrOpNode
-	}
 	if test, ok := findNameTest(node); ok {
 		u.nameTests = append(u.nameTests, test)
 		return false
 	}
-	if isVariable(access.Arg, "resource") && access.Value != pathAttribute {
+	if access := findAttributeAccess(node); isVariable(access.Arg, "resource") && access.Value != pathAttribute {
 		u.attributes = append(u.attributes, string(access.Value))
 		return false
 	}

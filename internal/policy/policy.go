@@ -210,12 +210,8 @@ func inspectConditions(policy *ast.Policy, visit func(ast.IsNode) bool) {
 
 // recordUsage is a visitor for ast.Inspect.
 func (u *usage) recordUsage(node ast.IsNode) (visitChildren bool) {
-	var access ast.StrOpNode
-	switch node := node.(type) {
-	case ast.NodeTypeAccess:
-		access = node.StrOpNode
-	case ast.NodeTypeHas:
-		access = node.StrOpNode
+	access := findAttributeAccess(node)
+	switch node.(type) {
 	case ast.NodeTypeIn, ast.NodeTypeIsIn:
 		u.hierarchy = true
 	}
@@ -227,6 +223,17 @@ func (u *usage) recordUsage(node ast.IsNode) (visitChildren bool) {
 	}
 	u.contextFields = append(u.contextFields, string(access.Value))
 	return false
+}
+
+// findAttributeAccess returns the operands of `a.b` or `a has b`, and otherwise the zero value.
+func findAttributeAccess(node ast.IsNode) (access ast.StrOpNode) {
+	switch node := node.(type) {
+	case ast.NodeTypeAccess:
+		return node.StrOpNode
+	case ast.NodeTypeHas:
+		return node.StrOpNode
+	}
+	return access
 }
 
 func isContext(node ast.IsNode) bool {
