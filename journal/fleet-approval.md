@@ -75,3 +75,6 @@ beside 2,000 other requests a second. The leader is killed in the middle.
 |---|---|---|---|
 | 7 | 32 cores, load average near 95 | Each once, in 2.03 s | 1 |
 | 31 | The same at 55 to 105, at the lowest priority | Each once, in 14.3 s | 12, with members late by up to 450 ms |
+| 31 | The same with about 20 idle cores at the start | Each once, in 2.06 s | 1 |
+
+`audit replay --full` reproduced each log. The starved run shows a limit of the timeouts, not measured apart from the fleet.
