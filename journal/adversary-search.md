@@ -51,6 +51,24 @@ It also found these, which no review had reported:
 | Censorship behind padding, or behind a colluding principal's flood | 1.2 to 1.4 s under one leader |
 | Requests of 30 KB on links of 100 Mbit/s, with no Byzantine member | The council halts |
 
+## What it found in the new timing rules
+
+The rules that replaced those of the first release passed every scripted attack. In 3,921 runs and 1.25 core-hours the search then found the following, most
+of them in its first 1,000 runs. Each is now in `internal/sim/testdata/strategies`, and passes.
+
+| Strategy | Result before the fix | Cause |
+|---|---|---|
+| `starved-members-lag`, `starved-by-costly-blocks` | 2.0 to 2.4 s, and correct leaders replaced | A leader committed full blocks without f honest members, which fetched at a third of that rate. The next view needed them. |
+| `long-uncommitted-chain` | 1.4 s, and a correct leader replaced | The old leader had used up the extension that the new one needed for the base. |
+| `full-blocks`, `full-blocks-with-flood` | 1.26 and 1.31 s | Full blocks raised the measured delay, and with it the leader's own deadline. |
+| `first-block-of-backlog`, `backlog-with-gateways` | A correct leader replaced | It could not order the timed part of the backlog in time. The second is only ten mute leaders at 2,000/s. |
+| `rejoin-vote-delay`, `queued-rejoin-in-first-block` | A correct leader replaced | It proposed a rejoin for which some honest members would not yet vote. |
+
+After those fixes, 2,768 runs found three more ways to replace a correct leader, each through an honest member that trails by a few blocks at a view change.
+
+Two of its findings were faults of the model. A view change that began while a member was down was counted against the leader, and a gateway could hedge to
+the member that already had its request.
+
 ## Wrong guesses
 
 - **Random tactics would cover every action soon.** The first search never met the obsolete rejoins in 2,239 runs, although one tactic is enough. It needs one variant in

@@ -131,7 +131,8 @@ func (r *livenessRun) scheduleHedge(sent *call, wait time.Duration) {
 		}
 		switch {
 		case !r.strategy.LightClients || wait > 2*hedgeDelay:
-			sent.hedges = []*node{choose(r.simulation, r.honest...)}
+			untried := filter(shuffle(r.simulation, r.honest), func(member *node) bool { return sent.isWaitingAt[member.index] == nil })
+			sent.hedges = getLast(untried, 1)
 		case wait == hedgeDelay:
 			sent.hedges = filter(shuffle(r.simulation, r.nodes), func(member *node) bool { return member != sent.first })
 			sent.hedges = sent.hedges[:max(r.memberships[0].FaultLimit(), firstHedgeCount)]
