@@ -47,7 +47,7 @@ func TestPublicPackagesImportNoServerCode(t *testing.T) {
 func TestProductLinksNoTestOrFaultInjectionCode(t *testing.T) {
 	forbidden := []string{
 		"testing", "./test", "./internal/lab", "./internal/sim", "./internal/history", "./internal/disk/memdisk",
-		"./internal/api/apitest", "./internal/chaintest", "./internal/counciltest", "./internal/require",
+		"./internal/api/apitest", "./internal/chaintest", "./internal/counciltest", "./internal/state/statetest", "./internal/require",
 	}
 	for _, operatingSystem := range []string{"linux", "darwin", "windows"} {
 		for _, importPath := range listImports(t, operatingSystem, "Deps", "cmd/bulwark") {

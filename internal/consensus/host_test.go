@@ -1,0 +1,222 @@
+package consensus_test
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/chaintest"
+	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/disk/memdisk"
+	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/signer"
+	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/state/statetest"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+const (
+	memberCount = 4
+	dataPath    = "data"
+	// councilTime is constant. Each block is 1 µs later than its parent, unless its event says otherwise.
+	councilTime = chaintest.GenesisTime + 1000
+)
+
+// member is the Core under test with its Host, disk and log. The transcript plays the other members.
+type member struct {
+	t       *testing.T
+	output  strings.Builder
+	council *statetest.Council
+	blocks  map[string]*namedBlock
+	self    certificate.MemberID
+
+	disk, savedDisk *memdisk.Disk
+	logTip          *namedBlock
+	nonce           certificate.Hash
+	machine         *state.Machine
+	signer          *signer.Signer
+	core            *consensus.Core
+
+	// switches holds the conditions that the event "set" has turned on.
+	switches     map[string]bool
+	preverifying []*certificate.Block
+	executedCost int
+	lastStatus   string
+}
+
+func (m *member) printEffect(format string, arguments ...any) {
+	fmt.Fprintf(&m.output, effectPrefix+format+"\n", arguments...)
+}
+
+// startProcess opens the disk, and resumes a new Core from the log.
+func (m *member) startProcess() {
+	m.nonce[0]++
+	m.machine, m.preverifying, m.lastStatus = m.replayChain(m.logTip), nil, ""
+	self, _ := m.council.Council.Membership().Find(m.self)
+	keyring := signer.NewKeyring(m.council.Council.ID(), m.self, []ed25519.PrivateKey{m.council.PrivateKey(self.SigningKey)})
+	opened, stored, err := signer.Open(m.disk, dataPath, keyring, m.logTip.Height, walOptions)
+	require.NoError(m.t, err)
+	m.signer = opened
+	m.core = consensus.New(consensus.Config{
+		CouncilID: m.council.Council.ID(), Self: m.self, Nonce: m.nonce, Machine: m.machine, Signer: m.signer,
+		Stored: stored, Logger: slog.New(slog.DiscardHandler), Verify: certificate.VerifyBatch,
+	}, m)
+	m.resumeFromLog()
+}
+
+func (m *member) resumeFromLog() {
+	seal := m.logTip
+	for !seal.Sealed {
+		seal = seal.parent
+	}
+	tip := m.council.Certify(certificate.KindCommit, m.logTip.Header)
+	m.core.Resume(&tip, m.logTip.frontier, &seal.Header)
+}
+
+// advance runs the Core, the verifier and the disk until none has work, and prints a changed status.
+func (m *member) advance() {
+	for hasWork := true; hasWork; {
+		m.executedCost = 0
+		m.core.Settle()
+		m.core.Vote()
+		if m.executedCost >= 2*state.MaxBlockCost {
+			m.printEffect("BROKEN INVARIANT: executed a cost of %d in one turn", m.executedCost)
+		}
+		hasWork = m.core.HasWork()
+		hasWork = m.finishPreverify() || hasWork
+		hasWork = m.writeBatch() || hasWork
+	}
+	if status := m.describeStatus(); status != m.lastStatus {
+		m.lastStatus = status
+		m.printEffect("status: %s", status)
+	}
+}
+
+func (m *member) finishPreverify() (hasFinished bool) {
+	if m.switches["verifier-paused"] || len(m.preverifying) == 0 {
+		return false
+	}
+	block := m.preverifying[0]
+	m.preverifying = m.preverifying[1:]
+	m.core.FinishPreverify(block, m.machine.Preverify(block.Entries))
+	return true
+}
+
+func (m *member) writeBatch() (hasWritten bool) {
+	if m.switches["disk-paused"] {
+		return false
+	}
+	batch := m.signer.TakeBatch()
+	if batch == nil {
+		return false
+	}
+	require.NoError(m.t, batch.Write(0))
+	for _, message := range m.signer.Release(batch) {
+		switch message := message.(type) {
+		case *wire.Proposal:
+			m.printEffect("send proposal %s", m.describeSlot(&message.Vote.Statement))
+		case *wire.Votes:
+			for _, vote := range message.Votes {
+				m.printEffect("send %s %s", vote.Kind, m.describeSlot(&vote.Statement))
+			}
+		case *wire.ViewChange:
+			m.printEffect("send view-change view=%d lock=%s", message.Statement.View, m.describeLock(message.Lock))
+		case *wire.NewView:
+			m.printEffect("send new-view view=%d base=%s", message.Statement.View, m.findName(message.Statement.Hash))
+		}
+		m.core.Receive(m.self, message)
+	}
+	return true
+}
+
+func (m *member) describeSlot(statement *certificate.Statement) string {
+	return fmt.Sprintf("%s view=%d", m.findName(statement.Hash), statement.View)
+}
+
+func (m *member) describeLock(lock *certificate.QC) string {
+	if lock == nil {
+		return "none"
+	}
+	return fmt.Sprintf("%s@%d", m.findName(lock.Hash), lock.View)
+}
+
+func (m *member) describeStatus() string {
+	parts := []string{m.core.State().String()}
+	missing, qc := m.core.FindMissingBlock()
+	for part, isTrue := range map[string]bool{
+		"lacks " + m.findName(missing.Hash): qc != nil,
+		"awaits the stored seal":            !m.core.IsSealStored(),
+		"has an invalid proposal":           m.core.HasInvalidProposal(),
+		"has an untimely proposal":          m.core.HasUntimelyProposal(),
+		"asks to rejoin":                    !m.core.IsSuspended() && m.core.MakeRejoin() != nil,
+		"has failed":                        m.core.Err() != nil,
+	} {
+		if isTrue {
+			parts = append(parts, part)
+		}
+	}
+	slices.Sort(parts[1:])
+	return strings.Join(parts, ", ")
+}
+
+func (m *member) ReadClocks() (time.Duration, certificate.Timestamp) { return time.Second, councilTime }
+
+func (m *member) OrderLeaders(*certificate.Membership, *certificate.Header) []certificate.MemberID {
+	return []certificate.MemberID{0, 1, 2, 3}
+}
+
+func (m *member) IsBehindPeers() bool                  { return m.switches["behind-peers"] }
+func (m *member) MayExtend(int) bool                   { return !m.switches["pace-exceeded"] }
+func (m *member) MayRejoinSeal() bool                  { return !m.switches["leader-is-new"] }
+func (m *member) IsIgnoring(certificate.MemberID) bool { return m.switches["ignoring-peers"] }
+
+func (m *member) AcceptsEntries(peer certificate.MemberID) bool {
+	return m.switches[fmt.Sprintf("relay-%d", peer)]
+}
+
+func (m *member) Penalize(peer certificate.MemberID, cause string) {
+	m.printEffect("penalize %d: %s", peer, cause)
+}
+
+func (m *member) RejectEntries(peer certificate.MemberID) {
+	m.printEffect("reject entries from %d", peer)
+}
+
+func (m *member) StartPreverify(block *certificate.Block) {
+	m.printEffect("preverify %s", m.findName(block.Hash()))
+	m.preverifying = append(m.preverifying, block)
+}
+
+func (m *member) ObserveProposal(certificate.MemberID, *wire.Proposal, bool) {}
+func (m *member) ObserveCommit(*consensus.Commit)                            {}
+
+func (m *member) ObserveQC(qc *certificate.QC) {
+	if qc.Height > m.logTip.Height {
+		m.printEffect("%s QC %s", qc.Kind, m.describeSlot(&qc.Statement))
+	}
+}
+
+func (m *member) ObserveExecution(layer *state.Layer, _ certificate.MemberID) {
+	m.executedCost += layer.Cost()
+	if len(layer.Ordered()) > 0 {
+		m.printEffect("execute inputs=%d cost=%d", len(layer.Ordered()), layer.Cost())
+	}
+}
+
+func (m *member) ObserveView(bool) {
+	m.printEffect("enter epoch=%d view=%d", m.core.Epoch(), m.core.View())
+}
+
+func (m *member) Append(commit *consensus.Commit) error {
+	for _, block := range commit.Blocks {
+		name := m.findName(block.Hash())
+		m.printEffect("append %s", name)
+		m.logTip = m.blocks[name]
+	}
+	return nil
+}
