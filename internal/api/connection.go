@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/bulwark-council/bulwark/internal/nonblock"
 )
 
 // connection is a client's socket below TLS. It is not read while it is in debt,
@@ -40,7 +42,7 @@ type connection struct {
 const maxCredit = 1024 * unit
 
 func newConnection(listener *meteredListener, conn net.Conn) *connection {
-	c := &connection{Conn: conn, listener: listener, isRemote: isRemote(conn), drawing: make(semaphore, 1), credit: initialCredit, refilledAt: time.Now()}
+	c := &connection{Conn: nonblock.Wrap(conn), listener: listener, isRemote: isRemote(conn), drawing: make(semaphore, 1), credit: initialCredit, refilledAt: time.Now()}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	return c
 }

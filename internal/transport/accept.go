@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/bulwark-council/bulwark/internal/nonblock"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -78,7 +79,7 @@ func (t *Transport) acceptConnections(ctx context.Context, group *sync.WaitGroup
 			t.config.Logger.Warn("accepting a peer failed", "error", err)
 			_ = wait.Sleep(ctx, acceptRetryDelay)
 		default:
-			pending := &socket{Conn: conn}
+			pending := &socket{Conn: nonblock.Wrap(conn)}
 			t.handshakes.add(pending)
 			group.Go(func() { t.serveInbound(ctx, pending) })
 		}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/nonblock"
 	"github.com/bulwark-council/bulwark/internal/pinning"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
@@ -121,7 +122,7 @@ func (p *peer) dialSession(ctx context.Context, protocol string) (*session, erro
 	config.Certificates = []tls.Certificate{*tlsCertificate}
 	config.NextProtos = []string{protocol}
 	config.DynamicRecordSizingDisabled = true
-	s := &session{socket: &socket{Conn: conn}, peer: p, remoteKey: member.TransportKey, localKey: localKey}
+	s := &session{socket: &socket{Conn: nonblock.Wrap(conn)}, peer: p, remoteKey: member.TransportKey, localKey: localKey}
 	s.tls = tls.Client(s.socket, config)
 	if err := t.runHandshake(ctx, s); err != nil {
 		_ = conn.Close()

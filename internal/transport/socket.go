@@ -1,16 +1,17 @@
 package transport
 
 import (
-	"net"
 	"sync"
 	"sync/atomic"
+
+	"github.com/bulwark-council/bulwark/internal/nonblock"
 )
 
 // A socket is the connection under TLS. It joins the records of a batch, which
 // crypto/tls would write with a system call for every 16 KiB, and records
 // whether bytes arrive.
 type socket struct {
-	net.Conn
+	nonblock.Conn
 	// hasReceived is set by every read of at least one byte.
 	hasReceived atomic.Bool
 

@@ -1,67 +1,30 @@
 package monotonic
 
 import (
-	"errors"
-	"fmt"
-	"net"
-	"os"
-	"syscall"
+	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/bulwark-council/bulwark/internal/nonblock"
 )
 
-// Timer is a wait that Close and SetReadDeadline can interrupt. It uses a
-// timerfd, because an idle Go runtime rounds its own timers up to the whole
-// milliseconds of epoll_wait (journal/wan-emulation.md).
-type Timer struct {
-	*os.File
-	raw syscall.RawConn
-}
+// Timer is a precise wait that Close and SetReadDeadline can interrupt (journal/wan-emulation.md).
+type Timer struct{ *nonblock.Timer }
 
 // NewTimer returns a timer, which the caller must close.
 func NewTimer() (*Timer, error) {
-	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	timer, err := nonblock.NewTimer()
 	if err != nil {
-		return nil, fmt.Errorf("create timerfd: %w", err)
+		return nil, err
 	}
-	file := os.NewFile(uintptr(descriptor), "timerfd")
-	raw, err := file.SyscallConn()
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return &Timer{File: file, raw: raw}, nil
+	return &Timer{timer}, nil
 }
 
 // WaitUntil returns at due. When interrupted, it returns the error that a socket would.
 func (t *Timer) WaitUntil(due Instant) error {
-	if due <= 0 || due <= Now() {
-		return nil
-	}
-	var armError error
-	// The descriptor is never read: arming resets it, and each expiry is a new
-	// edge for the runtime's poller.
-	err := t.raw.Read(func(descriptor uintptr) bool {
-		remaining := due - Now()
-		if remaining <= 0 {
-			return true
+	for due > 0 && due > Now() {
+		t.Reset(time.Duration(due - Now()))
+		if err := t.Wait(); err != nil {
+			return err
 		}
-		armError = unix.TimerfdSettime(int(descriptor), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(remaining))}, nil)
-		return armError != nil
-	})
-	if armError != nil {
-		return fmt.Errorf("arm timerfd: %w", armError)
 	}
-	return convertTimerError(err)
-}
-
-// convertTimerError returns the error that a socket gives in the same situation.
-func convertTimerError(err error) error {
-	switch {
-	case err == nil:
-		return nil
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		return os.ErrDeadlineExceeded
-	default:
-		return net.ErrClosed
-	}
+	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/lab/monotonic"
+	"github.com/bulwark-council/bulwark/internal/nonblock"
 )
 
 // A dialed connection starts with a preamble: magic, endpoint ID (2 bytes) and
@@ -43,7 +44,7 @@ func (n *Network) newTimer() (timer, error) {
 }
 
 type conn struct {
-	net.Conn
+	nonblock.Conn
 	network *Network
 	local   Endpoint
 	// remote is nil until the preamble is known, and for a plain connection.
@@ -59,7 +60,8 @@ type conn struct {
 
 	writeMutex    sync.Mutex
 	writeTimer    timer
-	writeBuffer   []byte
+	writeBuffer   []byte // holds the unwritten part of the current chunk's header
+	unwrittenSize int    // of the current chunk
 	lastDeparture monotonic.Instant
 }
 
@@ -73,9 +75,10 @@ func newConn(network *Network, socket net.Conn, local Endpoint) (*conn, error) {
 	if err != nil {
 		return nil, errors.Join(err, socket.Close(), readTimer.Close())
 	}
+	wrapped := nonblock.Wrap(socket)
 	return &conn{
-		Conn: socket, network: network, local: local,
-		reader: bufio.NewReaderSize(socket, readBufferSize), readTimer: readTimer, writeTimer: writeTimer,
+		Conn: wrapped, network: network, local: local,
+		reader: bufio.NewReaderSize(wrapped, readBufferSize), readTimer: readTimer, writeTimer: writeTimer,
 	}, nil
 }
 
@@ -165,30 +168,51 @@ func (c *conn) waitForArrival(remote Endpoint) error {
 	return nil
 }
 
-func (c *conn) Write(data []byte) (int, error) {
+func (c *conn) Write(data []byte) (int, error) { return c.writeChunks(data, true) }
+
+// TryWrite implements nonblock.Conn.
+func (c *conn) TryWrite(data []byte) (int, error) { return c.writeChunks(data, false) }
+
+func (c *conn) writeChunks(data []byte, mayWait bool) (writtenSize int, err error) {
+	write := c.Conn.TryWrite
+	if mayWait {
+		write = c.Conn.Write
+	}
 	remote := c.remote.Load()
 	if remote == nil {
-		return c.Conn.Write(data)
+		return write(data)
 	}
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	writtenSize := 0
 	for writtenSize < len(data) {
-		if err := c.writeTimer.WaitUntil(c.lastDeparture.Add(-sendAhead)); err != nil {
+		if c.unwrittenSize == 0 {
+			due := c.lastDeparture.Add(-sendAhead)
+			if !mayWait && due > monotonic.Now() {
+				break
+			}
+			if err := c.writeTimer.WaitUntil(due); err != nil {
+				return writtenSize, err
+			}
+			c.startChunk(*remote, min(len(data)-writtenSize, maxChunkSize))
+		}
+		headerLength := len(c.writeBuffer)
+		buffer := append(c.writeBuffer, data[writtenSize:min(len(data), writtenSize+c.unwrittenSize)]...)
+		count, err := write(buffer)
+		payloadCount := max(count-headerLength, 0)
+		c.writeBuffer = append(buffer[:0], buffer[min(count, headerLength):headerLength]...)
+		c.unwrittenSize, writtenSize = c.unwrittenSize-payloadCount, writtenSize+payloadCount
+		if count < len(buffer) {
 			return writtenSize, err
 		}
-		chunk := data[writtenSize:min(len(data), writtenSize+maxChunkSize)]
-		var arrival monotonic.Instant
-		c.lastDeparture, arrival = c.network.schedule(c.local, *remote, len(chunk))
-		c.writeBuffer = binary.BigEndian.AppendUint64(c.writeBuffer[:0], uint64(arrival))
-		c.writeBuffer = binary.BigEndian.AppendUint32(c.writeBuffer, uint32(len(chunk)))
-		c.writeBuffer = append(c.writeBuffer, chunk...)
-		if _, err := c.Conn.Write(c.writeBuffer); err != nil {
-			return writtenSize, err
-		}
-		writtenSize += len(chunk)
 	}
 	return writtenSize, nil
+}
+
+func (c *conn) startChunk(remote Endpoint, size int) {
+	var arrival monotonic.Instant
+	c.lastDeparture, arrival = c.network.schedule(c.local, remote, size)
+	c.writeBuffer = binary.BigEndian.AppendUint64(c.writeBuffer, uint64(arrival))
+	c.writeBuffer, c.unwrittenSize = binary.BigEndian.AppendUint32(c.writeBuffer, uint32(size)), size
 }
 
 func (c *conn) Close() error {

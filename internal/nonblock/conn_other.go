@@ -1,0 +1,7 @@
+//go:build !linux
+
+package nonblock
+
+import "net"
+
+func wrapSocket(conn *net.TCPConn) Conn { return blockingConn{conn} }
