@@ -22,11 +22,6 @@ const (
 	// keyProofCost limits the signature verifications that a peer can cause to 64 a second.
 	keyProofCost = 1 << 20
 
-	// maxRecordSize is the most plaintext in one TLS record.
-	maxRecordSize = 16 << 10
-	// writeChunkSize bounds the buffers of one write.
-	writeChunkSize = 256 << 10
-
 	keyProofSize  = ed25519.PublicKeySize + ed25519.SignatureSize
 	keyProofLabel = "EXPORTER-bulwark-transport-key-proof-v1"
 )
@@ -38,11 +33,6 @@ var (
 	errReplaced      = errors.New("replaced by a newer connection")
 )
 
-// bufferPool shares write buffers between connections, since few write at a time.
-var bufferPool = sync.Pool{New: func() any { return new(writeBuffers) }}
-
-type writeBuffers struct{ plaintext, ciphertext []byte }
-
 // A connection is an authenticated frame connection to a peer.
 type connection struct {
 	peer    *peer
@@ -51,6 +41,8 @@ type connection struct {
 	hello   hello // the peer's
 	created time.Time
 	queue   sendQueue
+	// writeMutex orders the writes. The writer goroutine holds it while it waits for the peer, so a sender only tries it.
+	writeMutex sync.Mutex
 
 	// ctx is canceled, with the cause, when the connection must close.
 	ctx   context.Context
@@ -124,69 +116,6 @@ func (c *connection) readFrames() error {
 	}
 }
 
-// writeFrames writes batches from the queue until the connection fails.
-func (c *connection) writeFrames() error {
-	var batch [][]byte
-	for range c.queue.ready { // A plain receive is cheaper than a select; closing also sets the signal.
-		if c.ctx.Err() != nil {
-			break
-		}
-		batch = c.queue.popBatch(batch[:0])
-		if err := c.writeBatch(batch); err != nil {
-			return err
-		}
-		clear(batch)
-	}
-	return nil
-}
-
-func (c *connection) writeBatch(batch [][]byte) error {
-	buffers := bufferPool.Get().(*writeBuffers)
-	defer bufferPool.Put(buffers)
-	buffers.plaintext = buffers.plaintext[:0]
-	if c.isKeyCheckDue.Swap(false) {
-		if err := c.appendKeyProof(buffers); err != nil {
-			return err
-		}
-	}
-	if c.isKeepaliveDue.Swap(false) {
-		buffers.plaintext = appendFrameHeader(buffers.plaintext, kindKeepalive, 0)
-	}
-	for _, frame := range batch {
-		buffers.plaintext = appendFrameHeader(buffers.plaintext, kindData, len(frame))
-		for len(buffers.plaintext)+len(frame) > writeChunkSize {
-			count := max(0, writeChunkSize-len(buffers.plaintext))
-			buffers.plaintext, frame = append(buffers.plaintext, frame[:count]...), frame[count:]
-			if err := c.flushPlaintext(buffers); err != nil {
-				return err
-			}
-		}
-		buffers.plaintext = append(buffers.plaintext, frame...)
-	}
-	return c.flushPlaintext(buffers)
-}
-
-// flushPlaintext encrypts buffers.plaintext and writes it with one system call.
-func (c *connection) flushPlaintext(buffers *writeBuffers) error {
-	plaintext := buffers.plaintext
-	if len(plaintext) == 0 {
-		return nil
-	}
-	buffers.plaintext = plaintext[:0]
-	c.hasWritten.Store(true)
-	c.peer.transport.counters.writeCount.Add(1)
-	c.peer.transport.counters.sentByteCount.Add(uint64(len(plaintext)))
-	if len(plaintext) <= maxRecordSize {
-		_, err := c.tls.Write(plaintext)
-		return err
-	}
-	c.socket.beginBatch(buffers.ciphertext)
-	_, encryptError := c.tls.Write(plaintext)
-	var writeError error
-	buffers.ciphertext, writeError = c.socket.flushBatch()
-	return errors.Join(encryptError, writeError)
-}
-
 // requestKeyCheck makes the writer call appendKeyProof.
 func (c *connection) requestKeyCheck() {
 	c.isKeyCheckDue.Store(true)
@@ -195,21 +124,20 @@ func (c *connection) requestKeyCheck() {
 
 // appendKeyProof proves possession of this member's key if the membership has
 // rotated it, which spares the connection a new handshake.
-func (c *connection) appendKeyProof(buffers *writeBuffers) error {
+func (c *connection) appendKeyProof(plaintext []byte) ([]byte, error) {
 	t := c.peer.transport
 	key, tlsCertificate, ok := t.findLocalKey()
 	if !ok || key == c.localKey {
-		return nil
+		return plaintext, nil
 	}
 	message, err := c.buildKeyProofMessage(t.config.Self)
 	if err != nil {
-		return err
+		return plaintext, err
 	}
 	c.localKey = key
 	signature := ed25519.Sign(tlsCertificate.PrivateKey.(ed25519.PrivateKey), message)
-	buffers.plaintext = appendFrameHeader(buffers.plaintext, kindKeyProof, keyProofSize)
-	buffers.plaintext = append(append(buffers.plaintext, key[:]...), signature...)
-	return nil
+	plaintext = appendFrameHeader(plaintext, kindKeyProof, keyProofSize)
+	return append(append(plaintext, key[:]...), signature...), nil
 }
 
 func (c *connection) verifyKeyProof(proof []byte) error {

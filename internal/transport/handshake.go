@@ -194,6 +194,7 @@ func (s *session) startConnection(ctx context.Context) error {
 		c.abort(err)
 		return err
 	}
+	c.socket.isBuffered = true
 	c.peer.activateConnection(c)
 	return nil
 }

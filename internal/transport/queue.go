@@ -65,6 +65,12 @@ func (q *sendQueue) push(class Class, frame []byte) bool {
 	return true
 }
 
+func (q *sendQueue) isEmpty() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.sizes == [classCount]int{}
+}
+
 // popBatch appends the next frames to batch. Every class that has frames
 // contributes at least one, so none starves.
 func (q *sendQueue) popBatch(batch [][]byte) [][]byte {

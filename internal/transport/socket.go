@@ -1,24 +1,32 @@
 package transport
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 
 	"github.com/bulwark-council/bulwark/internal/nonblock"
 )
 
-// A socket is the connection under TLS. It joins the records of a batch, which
-// crypto/tls would write with a system call for every 16 KiB, and records
-// whether bytes arrive.
+// maxOutputSize holds one chunk with its TLS overhead. The rest is for what
+// crypto/tls writes by itself, which are its answers to key updates.
+const maxOutputSize = 2 * writeChunkSize
+
+var errOutputOverflow = errors.New("output buffer is full: the peer requests key updates and does not read")
+
+// A socket is the connection under TLS, and records whether bytes arrive. Under a frame connection it
+// buffers what crypto/tls writes. So one system call takes many records, and no
+// lock of crypto/tls is held while a write waits for the peer.
 type socket struct {
 	nonblock.Conn
 	// hasReceived is set by every read of at least one byte.
 	hasReceived atomic.Bool
+	// isBuffered is set after the hello, before the connection is shared.
+	isBuffered bool
 
-	// writeMutex is needed because crypto/tls also writes while it reads (alerts, key updates).
-	writeMutex sync.Mutex
-	isBatching bool
-	batch      []byte
+	// outputMutex is needed because crypto/tls also writes while it reads. No system call holds it.
+	outputMutex sync.Mutex
+	output      []byte
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
@@ -30,28 +38,35 @@ func (s *socket) Read(buffer []byte) (int, error) {
 }
 
 func (s *socket) Write(data []byte) (int, error) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	if !s.isBatching {
+	if !s.isBuffered {
 		return s.Conn.Write(data)
 	}
-	s.batch = append(s.batch, data...)
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	if len(s.output)+len(data) > maxOutputSize {
+		return 0, errOutputOverflow
+	}
+	s.output = append(s.output, data...)
 	return len(data), nil
 }
 
-// beginBatch makes Write buffer its data in buffer until flushBatch.
-func (s *socket) beginBatch(buffer []byte) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	s.isBatching, s.batch = true, buffer[:0]
+func (s *socket) getOutput() []byte {
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	return s.output
 }
 
-// flushBatch writes the buffered data and returns the buffer for reuse.
-func (s *socket) flushBatch() ([]byte, error) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	buffer := s.batch
-	s.isBatching, s.batch = false, nil
-	_, err := s.Conn.Write(buffer)
-	return buffer, err
+// flush writes the buffered output, or if not mayWait the part that the kernel takes
+// at once, and reports whether that was all. Calls must not be concurrent.
+func (s *socket) flush(mayWait bool) (isComplete bool, err error) {
+	output, count := s.getOutput(), 0
+	if mayWait {
+		count, err = s.Conn.Write(output)
+	} else {
+		count, err = s.TryWrite(output)
+	}
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	s.output = s.output[:copy(s.output, s.output[count:])]
+	return count == len(output), err
 }

@@ -231,7 +231,7 @@ func (t *Transport) findMember(id certificate.MemberID) (certificate.Member, boo
 	return *member, true
 }
 
-// Send queues frame for a peer and never blocks. The caller must not modify
+// Send writes or queues frame for a peer, and never blocks. The caller must not modify
 // frame afterwards, but may send it to several peers. It returns false if the
 // frame is dropped: the peer is disconnected, the queue of class is full, or
 // frame exceeds MaxFrameSize. A full Consensus queue also closes the
@@ -242,7 +242,7 @@ func (t *Transport) Send(to certificate.MemberID, class Class, frame []byte) boo
 		return false
 	}
 	if len(frame) <= MaxFrameSize {
-		if c.queue.push(class, frame) {
+		if c.tryWriteFrame(frame) || c.queue.push(class, frame) {
 			return true
 		}
 		if class == Consensus {
