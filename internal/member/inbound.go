@@ -44,11 +44,11 @@ func (m *member) Receive(from certificate.MemberID, frame []byte) {
 		}
 	}
 	if len(frame) <= replica.LargeFrameSize {
-		m.postEvent(receive)
+		m.runEvent(receive)
 		return
 	}
 	handled := make(chan struct{})
-	m.postEvent(func(r *replica.Replica, now clock.Reading) {
+	m.runEvent(func(r *replica.Replica, now clock.Reading) {
 		receive(r, now)
 		close(handled)
 	})

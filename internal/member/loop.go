@@ -1,9 +1,13 @@
 package member
 
 import (
+	"errors"
+	"fmt"
+	"runtime/debug"
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/clock"
+	"github.com/bulwark-council/bulwark/internal/nonblock"
 	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/signer"
 	"github.com/bulwark-council/bulwark/internal/state"
@@ -15,86 +19,159 @@ const (
 	statusInterval = 20 * time.Millisecond
 )
 
-// event is something to report to the replica, on the consensus goroutine.
+// event is something to report to the replica.
 type event func(r *replica.Replica, now clock.Reading)
 
-// postEvent queues an event. It blocks while the queue is full, which slows down the
-// peer or client that the event came from.
-func (m *member) postEvent(event event) {
+// loop is the replica with the state that drives it. It belongs to the goroutine that received
+// it from member.idleLoop or member.busyLoop, which is "the consensus goroutine" for one turn.
+//
+// A turn handles the queued events and advances the replica. While the loop is idle, the goroutine
+// that has an event runs the turn itself, so a message goes from socket to socket without waking
+// a thread. Any backlog goes to the goroutine of runLoop, so no peer's reader runs two turns for one frame.
+type loop struct {
+	replica *replica.Replica
+	batches chan *signer.Batch
+	timer   *nonblock.Timer
+	// deadline is the expiry of timer, or 0 if it has expired.
+	deadline, nextStatusAt time.Duration
+	// failure ends the loop.
+	failure error
+}
+
+// queueEvent blocks while the queue is full, which slows down the peer or client that the event came from.
+func (m *member) queueEvent(event event) {
 	select {
 	case m.events <- event:
 	case <-m.ctx.Done():
 	}
 }
 
+// postEvent has event handled on another goroutine.
+func (m *member) postEvent(event event) {
+	m.queueEvent(event)
+	m.wakeLoop()
+}
+
+// runEvent is postEvent for a caller that holds no lock and can spare the time of one turn.
+func (m *member) runEvent(event event) {
+	m.queueEvent(event)
+	select {
+	case l := <-m.idleLoop:
+		m.runTurn(l)
+	default: // its owner finds the event when it releases the loop
+	}
+}
+
+func (m *member) wakeLoop() {
+	select {
+	case l := <-m.idleLoop:
+		m.busyLoop <- l
+	default:
+	}
+}
+
 // runLoop feeds the replica until the member stops.
 func (m *member) runLoop(r *replica.Replica) error {
-	batches, written := make(chan *signer.Batch, 1), make(chan writeResult, 1)
+	timer, err := nonblock.NewTimer()
+	if err != nil {
+		return err
+	}
+	l := &loop{replica: r, batches: make(chan *signer.Batch, 1), timer: timer}
 	writerDone := make(chan struct{})
-	go func() {
-		defer close(writerDone)
-		for batch := range batches {
-			startedAt := time.Now()
-			err := batch.Write(m.storedHeight.Load())
-			written <- writeResult{batch, time.Since(startedAt), err}
+	m.group.Go(func() error { defer close(writerDone); return m.writeBatches(l.batches) })
+	defer func() { close(l.batches); <-writerDone }()
+	m.group.Go(func() error {
+		for timer.Wait() == nil {
+			m.runEvent(func(*replica.Replica, clock.Reading) { l.deadline = 0 })
 		}
-	}()
-	defer func() { close(batches); <-writerDone }()
+		return nil
+	})
 
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	var deadline, nextStatusAt time.Duration
-	for {
+	for m.runTurn(l); ; m.runTurn(l) {
 		select {
+		case <-m.busyLoop:
 		case <-m.ctx.Done():
-			return nil
-		case event := <-m.events:
-			now := m.readClock()
-			event(r, now)
-			// Handling what is already queued lets its votes share one verification and one fsync.
-			for range len(m.events) {
-				(<-m.events)(r, now)
+			select { // Keeping the loop prevents any further turn.
+			case <-m.idleLoop:
+			case <-m.busyLoop:
 			}
-		case result := <-written:
-			if result.err != nil {
-				return result.err
-			}
-			r.FinishBatch(m.readClock(), result.batch, result.duration)
-		case <-timer.C:
-			deadline = 0
+			return timer.Close()
 		}
-
-		now := m.readClock()
-		batch, err := r.Advance(now)
-		if err != nil {
-			return err
-		}
-		if batch != nil {
-			batches <- batch
-		}
-		m.isQueueOpen.Store(r.IsQueueOpen())
-		if r.Route() != *m.route.Load() {
-			m.route.Store(new(r.Route()))
-		}
-		if m.isBulkSyncRequested {
-			m.isBulkSyncRequested = false
-			m.group.Go(m.runBulkSync)
-		}
-		if now.Monotonic >= nextStatusAt || r.Leader() != m.status.Load().Leader {
-			nextStatusAt = now.Monotonic + statusInterval
-			m.publishStatus(r.Status())
-		}
-		if next := r.Deadline(); next != deadline || next <= now.Monotonic {
-			deadline = next
-			timer.Reset(next - time.Since(m.startedAt))
+		if l.failure != nil {
+			m.group.Go(func() error { return l.failure }) // ends m.ctx, for which the writer may be waiting
+			return errors.Join(l.failure, timer.Close())
 		}
 	}
 }
 
-type writeResult struct {
-	batch    *signer.Batch
-	duration time.Duration
-	err      error
+// writeBatches is the WAL writer.
+func (m *member) writeBatches(batches <-chan *signer.Batch) error {
+	for batch := range batches {
+		startedAt := time.Now()
+		if err := batch.Write(m.storedHeight.Load()); err != nil {
+			return err
+		}
+		duration := time.Since(startedAt)
+		m.runEvent(func(r *replica.Replica, now clock.Reading) { r.FinishBatch(now, batch, duration) })
+	}
+	return nil
+}
+
+// runTurn runs one turn, and releases l.
+func (m *member) runTurn(l *loop) {
+	defer crashOnPanic()
+	now := m.readClock()
+	// Handling all that is queued lets its votes share one verification and one fsync.
+	for range len(m.events) {
+		(<-m.events)(l.replica, now)
+	}
+	if hasWork := m.advanceReplica(l); hasWork || l.failure != nil || len(m.events) > 0 {
+		m.busyLoop <- l
+		return
+	}
+	m.idleLoop <- l
+	if len(m.events) > 0 {
+		m.wakeLoop()
+	}
+}
+
+// crashOnPanic ends the process even if the turn runs under net/http, which recovers from panics.
+func crashOnPanic() {
+	if cause := recover(); cause != nil {
+		message := fmt.Sprintf("%v\n\n%s", cause, debug.Stack())
+		go func() { panic(message) }()
+		select {}
+	}
+}
+
+// advanceReplica reports whether the next turn is due at once.
+func (m *member) advanceReplica(l *loop) (hasWork bool) {
+	r, now := l.replica, m.readClock()
+	batch, err := r.Advance(now)
+	if l.failure = err; err != nil {
+		return false
+	}
+	if batch != nil {
+		l.batches <- batch
+	}
+	m.isQueueOpen.Store(r.IsQueueOpen())
+	if r.Route() != *m.route.Load() {
+		m.route.Store(new(r.Route()))
+	}
+	if m.isBulkSyncRequested {
+		m.isBulkSyncRequested = false
+		m.group.Go(m.runBulkSync)
+	}
+	if now.Monotonic >= l.nextStatusAt || r.Leader() != m.status.Load().Leader {
+		l.nextStatusAt = now.Monotonic + statusInterval
+		m.publishStatus(r.Status())
+	}
+	next := r.Deadline()
+	if next > now.Monotonic && next != l.deadline {
+		l.deadline = next
+		l.timer.Reset(next - time.Since(m.startedAt))
+	}
+	return next <= now.Monotonic
 }
 
 func (m *member) publishStatus(status replica.Status) {
@@ -121,5 +198,5 @@ func (m *member) Submit(inputs []*state.Input) {
 		}
 		inputs = allowed
 	}
-	m.postEvent(func(r *replica.Replica, now clock.Reading) { r.Submit(now, inputs) })
+	m.runEvent(func(r *replica.Replica, now clock.Reading) { r.Submit(now, inputs) })
 }

@@ -1,7 +1,7 @@
 // Package member wires consensus, storage, transport and the client API into
 // one process.
 //
-// One goroutine owns the replica.Replica (loop.go). Everything slow runs
+// One goroutine at a time owns the replica.Replica (loop.go). Everything slow runs
 // beside it: each peer's goroutine decodes frames, others verify client
 // signatures (workers.go), one writes the WAL, and another syncs the log store.
 package member
@@ -54,6 +54,8 @@ type member struct {
 	metrics     *metrics
 
 	events chan event
+	// One of these holds the loop while no turn runs: busyLoop if a turn is due.
+	idleLoop, busyLoop chan *loop
 	// These channels feed the goroutines of workers.go. The replica never fills the first two.
 	proposedBlocks chan *certificate.Block
 	inputJobs      chan *mempool.Job
@@ -94,7 +96,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		options: options, directory: directory, self: directory.Config.ID, startedAt: time.Now(),
 		logger:  options.Logger.With("member", directory.Config.ID),
 		keyring: signer.NewKeyring(directory.Council.ID(), directory.Config.ID, directory.SigningKeys),
-		events:  make(chan event, eventQueueLength),
+		events:  make(chan event, eventQueueLength), idleLoop: make(chan *loop, 1), busyLoop: make(chan *loop, 1),
 	}
 	m.status.Store(&replica.Status{State: replica.StateSyncing, Reason: "starting"})
 	m.route.Store(new(wire.Route))

@@ -23,6 +23,7 @@ func (m *member) resignWhenDone(stopRequest context.Context) {
 	defer cancel()
 	select {
 	case m.events <- func(r *replica.Replica, now clock.Reading) { r.Resign(now) }:
+		m.wakeLoop()
 	case <-ctx.Done():
 	}
 	for status := m.Status(); status.State == replica.StateVoting && !status.CanStop; status = m.Status() {

@@ -48,12 +48,12 @@ func (m *member) preverifyBlock(block *certificate.Block) {
 	startedAt := time.Now()
 	body := m.ledger.Machine.Preverify(block.Entries)
 	duration := time.Since(startedAt)
-	m.postEvent(func(r *replica.Replica, now clock.Reading) { r.FinishPreverify(now, block, body, duration) })
+	m.runEvent(func(r *replica.Replica, now clock.Reading) { r.FinishPreverify(now, block, body, duration) })
 }
 
 func (m *member) authenticateInputs(job *mempool.Job) {
 	errs := m.ledger.Machine.Authenticate(job.Inputs)
-	m.postEvent(func(r *replica.Replica, now clock.Reading) { r.FinishAuthenticate(now, job, errs) })
+	m.runEvent(func(r *replica.Replica, now clock.Reading) { r.FinishAuthenticate(now, job, errs) })
 }
 
 func (m *member) sendSeal(request sealRequest) {
