@@ -26,7 +26,7 @@ func TestThirtyOneMembersFormAFullMesh(t *testing.T) {
 func TestFramesOfEverySizeArriveInOrder(t *testing.T) {
 	c := startCouncil(t, 4, slowTiming)
 	var expected [][]byte
-	for index, size := range []int{0, 1, 100, 16 << 10, maxDirectSize, maxDirectSize + 1 - frameHeaderSize, maxDirectSize, writeChunkSize - 1, 7, writeChunkSize, MaxFrameSize, 3} {
+	for index, size := range []int{0, 1, 100, 16<<10 - frameHeaderSize, 16 << 10, maxDirectSize, maxDirectSize + 1, writeChunkSize - 1, 7, writeChunkSize, MaxFrameSize, 3} {
 		expected = append(expected, bytes.Repeat([]byte{byte(index)}, size))
 	}
 	for index := range uint32(2000) {
