@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/nonblock"
 	"github.com/bulwark-council/bulwark/internal/require"
 )
 
@@ -73,7 +74,7 @@ func (n *testNode) getDisconnectCount(id certificate.MemberID) int {
 
 // blackholeConn discards data while its node is blackholed, and stays broken afterwards.
 type blackholeConn struct {
-	net.Conn
+	nonblock.Conn
 	node     *testNode
 	isBroken atomic.Bool
 }
@@ -90,6 +91,13 @@ func (c *blackholeConn) Write(data []byte) (int, error) {
 		return len(data), nil
 	}
 	return c.Conn.Write(data)
+}
+
+func (c *blackholeConn) TryWrite(data []byte) (int, error) {
+	if c.checkBroken() {
+		return len(data), nil
+	}
+	return c.Conn.TryWrite(data)
 }
 
 func (c *blackholeConn) Read(buffer []byte) (int, error) {
@@ -119,7 +127,7 @@ func (l blackholeListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &blackholeConn{Conn: conn, node: l.node}, nil
+	return &blackholeConn{Conn: nonblock.Wrap(conn), node: l.node}, nil
 }
 
 // A testCouncil runs Transports on loopback.
@@ -216,7 +224,7 @@ func (c *testCouncil) startNodeWith(id int, membership *certificate.Membership, 
 			if err != nil {
 				return nil, err
 			}
-			return &blackholeConn{Conn: conn, node: node}, nil
+			return &blackholeConn{Conn: nonblock.Wrap(conn), node: node}, nil
 		},
 	})
 	if err != nil {

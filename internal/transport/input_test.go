@@ -110,9 +110,11 @@ func TestMalformedFrameClosesOnlyItsConnection(t *testing.T) {
 		append(appendFrameHeader(nil, kindKeyProof, keyProofSize), bytes.Repeat([]byte{7}, keyProofSize)...),
 	} {
 		disconnectCount := c.nodes[0].getDisconnectCount(1)
-		if _, err := c.nodes[1].findConnection(0).tls.Write(frame); err != nil {
-			t.Fatal(err)
-		}
+		sender := c.nodes[1].findConnection(0)
+		sender.writeMutex.Lock()
+		err := sender.writePlaintext(&frame, true)
+		sender.writeMutex.Unlock()
+		require.NoError(t, err)
 		require.WaitUntil(t, testTimeout, "the connection closes", func() bool { return c.nodes[0].getDisconnectCount(1) > disconnectCount })
 		c.waitForFullMesh()
 	}

@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -76,6 +78,42 @@ func TestSlowReceiverFillsOnlyItsOwnQueues(t *testing.T) {
 	require.WaitUntil(t, testTimeout, "the Consensus queue is full", func() bool { return !c.nodes[0].Send(1, Consensus, frame) })
 	require.WaitUntil(t, testTimeout, "the gap closes the connection", func() bool { return c.nodes[0].getDisconnectCount(1) > disconnectCount })
 	c.checkDelivery(0, 2)
+}
+
+// The socket fills in the middle of a direct write, and later frames must queue behind its remainder.
+func TestSendNeitherBlocksNorReordersWhenTheSocketIsFull(t *testing.T) {
+	c := startCouncil(t, 4, slowTiming)
+	release := make(chan struct{})
+	var receivedCount atomic.Uint32
+	buildFrame := func(index uint32) []byte {
+		return bytes.Repeat(binary.BigEndian.AppendUint32(nil, index), 1+int(index)*977%(maxDirectSize/4))
+	}
+	c.nodes[1].onReceive.Store(new(func(_ certificate.MemberID, frame []byte) {
+		<-release
+		if index := receivedCount.Add(1) - 1; !bytes.Equal(frame, buildFrame(index)) {
+			t.Errorf("frame %d differs from the one sent", index)
+		}
+	}))
+	var sentCount uint32
+	for c.nodes[0].Send(1, Requests, buildFrame(sentCount)) {
+		sentCount++
+	}
+	close(release)
+	for limit := sentCount + 200; sentCount < limit; runtime.Gosched() { // while the queue drains
+		if c.nodes[0].Send(1, Requests, buildFrame(sentCount)) {
+			sentCount++
+		}
+	}
+	require.WaitUntil(t, testTimeout, "all frames arrive", func() bool { return receivedCount.Load() == sentCount })
+}
+
+func TestBufferedOutputIsBounded(t *testing.T) {
+	s := &socket{isBuffered: true}
+	_, err := s.Write(make([]byte, maxOutputSize))
+	require.NoError(t, err)
+	if _, err := s.Write([]byte{0}); !errors.Is(err, errOutputOverflow) {
+		t.Errorf("a write beyond maxOutputSize returned %v, expected %v", err, errOutputOverflow)
+	}
 }
 
 func TestInboundRateIsLimited(t *testing.T) {

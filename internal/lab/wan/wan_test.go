@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulwark-council/bulwark/internal/nonblock"
 	"github.com/bulwark-council/bulwark/internal/require"
 )
 
@@ -68,6 +69,25 @@ func TestBothDirectionsAreDelayedAndCounted(t *testing.T) {
 	}
 	if count := network.CountInterSiteBytes(); count != 200_001 {
 		t.Errorf("counted %d bytes, expected 200001", count)
+	}
+}
+
+func TestPartialTryWriteIsContinuedByTheNextWrite(t *testing.T) {
+	for _, extraFields := range []string{"", `, "site_pair_mbit_s": 2000`} {
+		network, listener := listen(t, 2, extraFields)
+		dialed, accepted := connect(t, network, listener)
+		sent, received := make([]byte, 32<<20), make([]byte, 32<<20)
+		rand.Read(sent)
+		count, err := nonblock.Wrap(dialed).TryWrite(sent)
+		if err != nil || count == len(sent) {
+			t.Fatalf("TryWrite to a peer that does not read returned %d and %v, expected a partial write", count, err)
+		}
+		go func() { _, _ = dialed.Write(sent[count:]) }()
+		_, err = io.ReadFull(accepted, received)
+		require.NoError(t, err)
+		if !bytes.Equal(sent, received) || network.CountInterSiteBytes() != uint64(len(sent)) {
+			t.Errorf("the data differs, or was counted as %d bytes instead of %d", network.CountInterSiteBytes(), len(sent))
+		}
 	}
 }
 
