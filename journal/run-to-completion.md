@@ -1,1 +1,3 @@
-# Run to completion
+# From socket to vote to socket
+
+**Problem.** A member slept about 56 times for each block, and a wake-up costs more than the message that causes it.
