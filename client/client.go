@@ -85,7 +85,10 @@ type Client struct {
 	// stream and call.
 	mutex      sync.Mutex
 	membership *certificate.Membership
-	endpoints  []*endpoint
+	// membershipLifetime ends when the endpoints change to another membership.
+	membershipLifetime context.Context
+	endMembership      context.CancelFunc
+	endpoints          []*endpoint
 	// streamChanged is closed and replaced when a stream connects, becomes ready or fails.
 	streamChanged chan struct{}
 	pool          pool

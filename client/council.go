@@ -55,28 +55,28 @@ func (c *Client) fetchCouncil(ctx context.Context, e *endpoint) (*certificate.Ce
 	request := &bulwarkv1.GetCouncilRequest{MembershipSequence: c.Council().Membership().Sequence()}
 	response, err := e.getService().GetCouncil(ctx, request)
 	if errors.Is(err, pinning.ErrKeyMismatch) {
-		c.fetchTransitionsUnpinned(ctx, e.member, request)
+		// If this fails, the key mismatch is reported.
+		if response, err := c.fetchCouncilUnpinned(ctx, e.member, request); err == nil {
+			_, _ = c.readCouncil(response.GetTransitions(), nil)
+		}
 	}
 	if err != nil {
 		return nil, err
 	}
 	header, err := c.readCouncil(response.GetTransitions(), response.GetCertifiedHeader())
 	if err == nil && !response.GetIsVoting() {
-		return nil, errors.New("the member is not voting")
+		return nil, errNotVoting
 	}
 	return header, err
 }
 
-// fetchTransitionsUnpinned asks a member whose TLS key has changed since the
+// fetchCouncilUnpinned asks a member whose TLS key has changed since the
 // client's membership. The request holds nothing private and transitions prove
-// themselves, so the server need not be authenticated. If this fails, the
-// caller reports the key mismatch.
-func (c *Client) fetchTransitionsUnpinned(ctx context.Context, member certificate.Member, request *bulwarkv1.GetCouncilRequest) {
+// themselves, so the server need not be authenticated. Use nothing else of the response.
+func (c *Client) fetchCouncilUnpinned(ctx context.Context, member certificate.Member, request *bulwarkv1.GetCouncilRequest) (*bulwarkv1.GetCouncilResponse, error) {
 	e := c.newEndpoint(member, &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true})
 	defer e.close()
-	if response, err := e.getService().GetCouncil(ctx, request); err == nil {
-		_, _ = c.readCouncil(response.GetTransitions(), nil)
-	}
+	return e.getService().GetCouncil(ctx, request)
 }
 
 // readCouncil verifies and follows transitions, and parses header if it is not empty.

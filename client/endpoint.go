@@ -102,7 +102,11 @@ func (c *Client) updateEndpoints() {
 	if membership == c.membership {
 		return
 	}
+	if c.membership != nil {
+		c.endMembership()
+	}
 	c.membership = membership
+	c.membershipLifetime, c.endMembership = context.WithCancel(c.lifetime)
 	c.endpoints = slices.DeleteFunc(c.endpoints, func(e *endpoint) bool {
 		member, found := membership.Find(e.member.ID)
 		if found && member.TransportKey == e.member.TransportKey && member.APIAddress == e.member.APIAddress {

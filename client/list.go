@@ -96,6 +96,12 @@ func (c *Client) mergeLists(ctx context.Context, signer Signer, isExpected func(
 			}
 		}
 	})
+	union, listedByAll = mergeResults(lists)
+	return union, listedByAll, err
+}
+
+// mergeResults returns the union of lists in log order, and the indexes that are in all of them.
+func mergeResults(lists [][]*Result) (union []*Result, listedByAll map[uint64]bool) {
 	byIndex, counts := map[uint64]*Result{}, map[uint64]int{}
 	listedByAll = map[uint64]bool{}
 	for _, result := range slices.Concat(lists...) {
@@ -104,5 +110,5 @@ func (c *Client) mergeLists(ctx context.Context, signer Signer, isExpected func(
 		counts[index]++
 		listedByAll[index] = counts[index] == len(lists)
 	}
-	return slices.SortedFunc(maps.Values(byIndex), func(a, b *Result) int { return cmp.Compare(a.Certificate.Index, b.Certificate.Index) }), listedByAll, err
+	return slices.SortedFunc(maps.Values(byIndex), func(a, b *Result) int { return cmp.Compare(a.Certificate.Index, b.Certificate.Index) }), listedByAll
 }

@@ -1,5 +1,5 @@
 // Package enforce is the check that a device makes before it acts on an
-// approval. `bulwark exec` and the HTTP middleware share it.
+// approval. `bulwark exec`, `bulwark proxy` and the HTTP middleware share it.
 //
 // A valid certificate is not enough to act on, because it can be shown twice
 // and may have been revoked. A Guard redeems it under an ID of its own, so that
@@ -10,7 +10,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
+	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -24,9 +25,9 @@ const DefaultMaxPinAge = 30 * 24 * time.Hour
 // approval may be used up although nothing ran.
 var (
 	// ErrInvalid means that the certificate is not an approval of this action on
-	// this resource. Nothing was redeemed.
+	// this resource, or fails a Check. Nothing was redeemed.
 	ErrInvalid = errors.New("invalid approval")
-	// ErrStalePin means that the council file is out of date. Nothing was redeemed.
+	// ErrStalePin means that the council file is older than MaxPinAge. Nothing was redeemed.
 	ErrStalePin = errors.New("stale pin; run `bulwark council update`")
 	// ErrDenied matches every *DeniedError.
 	ErrDenied = errors.New("redemption denied")
@@ -55,10 +56,14 @@ type Approval struct {
 
 // Guard redeems approvals for one device. It is safe for concurrent use.
 type Guard struct {
-	// MaxPinAge bounds the time since the council file was last written. Whoever
+	// MaxPinAge bounds the time since the council file was last confirmed. Whoever
 	// has collected retired keys can hide later memberships, so only a recent
 	// update shows that the pinned one is not retired. Set it before first use.
 	MaxPinAge time.Duration
+	// RequestTimeout bounds the redemption for an HTTP request.
+	RequestTimeout time.Duration
+	// Logger gets the failures to store the pin, and the calls that a proxy passes on.
+	Logger *slog.Logger
 
 	client      *client.Client
 	signer      client.Signer
@@ -66,36 +71,32 @@ type Guard struct {
 }
 
 // New returns a guard that redeems as signer. It reads the pin from the council
-// file at councilPath for each redemption, so an update needs no restart.
+// file at councilPath for each redemption, and stores membership changes there.
 func New(councilClient *client.Client, signer client.Signer, councilPath string) *Guard {
-	return &Guard{DefaultMaxPinAge, councilClient, signer, councilPath}
+	return &Guard{DefaultMaxPinAge, defaultRequestTimeout, slog.Default(), councilClient, signer, councilPath}
 }
 
 // Redeem uses the approval in the contents of a certificate file. It succeeds
-// only if that approves exactly action on resource, is unexpired, and has just
-// been redeemed by this call under a current pin.
-func (g *Guard) Redeem(ctx context.Context, encoded []byte, action, resource string) (*Approval, error) {
-	approval, entry, err := parseApproval(encoded, action, resource)
+// only if that approves exactly action on resource, passes checks, is unexpired,
+// and has just been redeemed by this call under the latest membership.
+func (g *Guard) Redeem(ctx context.Context, encoded []byte, action, resource string, checks ...Check) (*Approval, error) {
+	approval, entry, err := g.verifyApproval(encoded, action, resource)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
-	}
-	// A forged certificate is refused here, without a call to the council.
-	if err := certificate.NewVerifier(g.client.Council()).Verify(approval); err != nil &&
-		!errors.Is(err, certificate.ErrSupersededMembership) && !errors.Is(err, certificate.ErrUnknownMembership) {
-		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
-	}
-	if err := g.checkPin(ctx); err != nil {
 		return nil, err
 	}
-	if approval, err = g.client.Refresh(ctx, g.signer, approval); errors.Is(err, client.ErrUnknownOutcome) {
+	for _, check := range checks {
+		if err := check(entry.Request.Context); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
+	}
+	pinned, err := g.loadPin()
+	if err != nil {
 		return nil, err
-	} else if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	startedAt := time.Now()
-	redemption, err := g.client.RedeemResource(ctx, g.signer, approval, resource, certificate.RequestID{})
+	redemption, err := g.redeemUnderLatestMembership(ctx, pinned, approval, resource)
 	if err != nil {
-		return nil, fmt.Errorf("redeem the approval at index %d: %w", approval.Index, err)
+		return nil, err
 	}
 	if decision := redemption.Entry.Decision; decision.Outcome != certificate.OutcomeAccepted {
 		return nil, &DeniedError{decision.Reason}
@@ -107,6 +108,60 @@ func (g *Guard) Redeem(ctx context.Context, encoded []byte, action, resource str
 	}
 	entry.Request.Resource, entry.Request.Resources = resource, certificate.ResourceSet{}
 	return &Approval{entry.Request, approval.Index, redemption.Certificate.Index, entry.ExpiresAt().Time()}, nil
+}
+
+// verifyApproval refuses a forged certificate without a call to the council,
+// unless it names another membership. The result has no transitions, because
+// retired keys could have signed them.
+func (g *Guard) verifyApproval(encoded []byte, action, resource string) (*certificate.Certificate, *certificate.Entry, error) {
+	approval, entry, err := parseApproval(encoded, action, resource)
+	if err == nil {
+		approval.Transitions = nil
+		err = certificate.NewVerifier(g.client.Council()).Verify(approval)
+	}
+	if err != nil && !errors.Is(err, certificate.ErrSupersededMembership) && !errors.Is(err, certificate.ErrUnknownMembership) {
+		return nil, nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return approval, entry, nil
+}
+
+// redeemUnderLatestMembership confirms the pin while the council decides. It
+// returns the redemption once the confirmed membership has certified both entries.
+func (g *Guard) redeemUnderLatestMembership(ctx context.Context, pinned *certificate.Council, approval *certificate.Certificate, resource string) (*client.Result, error) {
+	var confirmErr error
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { pinned, confirmErr = g.confirmPin(ctx, pinned) })
+	approval, err := g.refresh(ctx, approval)
+	if err != nil {
+		return nil, err
+	}
+	redemption, redeemErr := g.client.RedeemResource(ctx, g.signer, approval, resource, certificate.RequestID{})
+	for group.Wait(); confirmErr == nil; pinned, confirmErr = g.confirmPin(ctx, pinned) {
+		if approval, err = g.refresh(ctx, approval); err != nil {
+			return nil, err
+		}
+		if redeemErr == nil {
+			redemption.Certificate, redeemErr = g.client.Refresh(ctx, g.signer, redemption.Certificate)
+		}
+		if redeemErr != nil {
+			return nil, fmt.Errorf("redeem the approval at index %d: %w", approval.Index, redeemErr)
+		}
+		// The client's membership only advances, so it has verified both under this one.
+		if g.client.Council().Membership().Hash() == pinned.Membership().Hash() {
+			return redemption, nil
+		}
+	}
+	return nil, confirmErr
+}
+
+// refresh returns approval under the client's latest membership.
+func (g *Guard) refresh(ctx context.Context, approval *certificate.Certificate) (*certificate.Certificate, error) {
+	fresh, err := g.client.Refresh(ctx, g.signer, approval)
+	if err != nil && !errors.Is(err, client.ErrUnknownOutcome) {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return fresh, err
 }
 
 func parseApproval(encoded []byte, action, resource string) (*certificate.Certificate, *certificate.Entry, error) {
@@ -124,30 +179,4 @@ func parseApproval(encoded []byte, action, resource string) (*certificate.Certif
 		return nil, nil, fmt.Errorf("it is for %q on %q, expected %q on %q", entry.Request.Action, entry.Request.DescribeResources(), action, resource)
 	}
 	return approval, entry, nil
-}
-
-// checkPin requires a recent council file with the latest membership.
-func (g *Guard) checkPin(ctx context.Context) error {
-	info, err := os.Stat(g.councilPath)
-	if err != nil {
-		return fmt.Errorf("read the pin: %w", err)
-	}
-	if age := time.Since(info.ModTime()); age > g.MaxPinAge {
-		return fmt.Errorf("%w: %s was last written %s ago, and the limit is %s", ErrStalePin, g.councilPath, age.Round(time.Second), g.MaxPinAge)
-	}
-	pinned, err := certificate.LoadCouncil(g.councilPath)
-	if err != nil {
-		return fmt.Errorf("read the pin: %w", err)
-	}
-	if err := g.client.Follow(pinned); err != nil {
-		return fmt.Errorf("follow %s: %w", g.councilPath, err)
-	}
-	latest, err := g.client.UpdateCouncil(ctx)
-	if err != nil {
-		return fmt.Errorf("check the pin: %w", err)
-	}
-	if latest.Membership().Hash() != pinned.Membership().Hash() {
-		return fmt.Errorf("%w: %s has membership %d, and the council has %d", ErrStalePin, g.councilPath, pinned.Membership().Sequence(), latest.Membership().Sequence())
-	}
-	return nil
 }

@@ -150,32 +150,12 @@ func TestRedemptionThatArrivesAfterExpiryIsDenied(t *testing.T) {
 		request := apitest.NewOpening(20)
 		request.ValiditySeconds = 3
 		approval := apitest.Submit(t, f.client, "eng-0000", request, certificate.OutcomeApproved).Certificate
-		// The pin check takes 2 s, so the council redeems in time but the answer is late.
-		f.Members[0].SetFault(apitest.Fault{ResponseDelay: 2 * time.Second})
+		// The council redeems in time, but the answer is late.
+		f.Members[0].SetFault(apitest.Fault{ResponseDelay: 3 * time.Second})
 		checkDenial(t, f.redeem(approval), certificate.ReasonApprovalExpired)
 		logged, err := f.client.Prove(apitest.NewContext(t), apitest.NewSigner("auditor-0"), approval.Index+1)
 		if err != nil || logged.Entry.Decision.Outcome != certificate.OutcomeAccepted {
 			t.Errorf("the council did not accept the redemption: %v, %v", logged, err)
-		}
-	})
-}
-
-func TestStalePinIsRefusedUntilUpdated(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		approval := f.approve()
-		f.RotateKeys()
-		if err := f.redeem(approval); !errors.Is(err, enforce.ErrStalePin) {
-			t.Errorf("after a rotation: got %v, expected a stale pin", err)
-		}
-		f.updatePin()
-		f.guard.MaxPinAge = time.Minute
-		time.Sleep(6 * time.Minute)
-		if err := f.redeem(approval); !errors.Is(err, enforce.ErrStalePin) {
-			t.Errorf("old file: got %v, expected a stale pin", err)
-		}
-		f.updatePin()
-		if err := f.redeem(approval); err != nil {
-			t.Errorf("an approval from before the rotation was not redeemed: %v", err)
 		}
 	})
 }

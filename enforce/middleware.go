@@ -13,7 +13,7 @@ import (
 // CertificateHeader is the HTTP header that carries a certificate file, in base64.
 const CertificateHeader = "Bulwark-Certificate"
 
-const redeemTimeout = 10 * time.Second
+const defaultRequestTimeout = 10 * time.Second
 
 type approvalKey struct{}
 
@@ -29,22 +29,41 @@ func FromContext(ctx context.Context) (*Approval, bool) {
 // permits nothing, and 503 if the council cannot be asked or the pin is stale.
 func (g *Guard) Middleware(getTarget func(*http.Request) (action, resource string), next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		encoded, err := base64.StdEncoding.DecodeString(request.Header.Get(CertificateHeader))
-		if err != nil || len(encoded) == 0 {
-			writer.Header().Set("WWW-Authenticate", CertificateHeader)
-			http.Error(writer, "expected a base64 certificate in the header "+CertificateHeader, http.StatusUnauthorized)
+		encoded, ok := readCertificateHeader(writer, request)
+		if !ok {
 			return
 		}
-		ctx, cancel := context.WithTimeout(request.Context(), redeemTimeout)
-		defer cancel()
 		action, resource := getTarget(request)
-		approval, err := g.Redeem(ctx, encoded, action, resource)
-		if err != nil {
-			http.Error(writer, err.Error(), chooseStatus(err))
-			return
+		if approval, ok := g.redeemForRequest(writer, request, encoded, action, resource); ok {
+			next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), approvalKey{}, approval)))
 		}
-		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), approvalKey{}, approval)))
 	})
+}
+
+// readCertificateHeader returns the request's certificate file, or answers the request.
+func readCertificateHeader(writer http.ResponseWriter, request *http.Request) ([]byte, bool) {
+	encoded, err := base64.StdEncoding.DecodeString(request.Header.Get(CertificateHeader))
+	if err != nil || len(encoded) == 0 {
+		writer.Header().Set("WWW-Authenticate", CertificateHeader)
+		http.Error(writer, "expected a base64 certificate in the header "+CertificateHeader, http.StatusUnauthorized)
+		return nil, false
+	}
+	return encoded, true
+}
+
+// redeemForRequest is Redeem, and answers the request if that fails.
+func (g *Guard) redeemForRequest(writer http.ResponseWriter, request *http.Request, encoded []byte, action, resource string, checks ...Check) (*Approval, bool) {
+	ctx, cancel := context.WithTimeout(request.Context(), g.RequestTimeout)
+	defer cancel()
+	approval, err := g.Redeem(ctx, encoded, action, resource, checks...)
+	if err != nil {
+		writeRefusal(writer, err)
+	}
+	return approval, err == nil
+}
+
+func writeRefusal(writer http.ResponseWriter, err error) {
+	http.Error(writer, err.Error(), chooseStatus(err))
 }
 
 func chooseStatus(err error) int {

@@ -146,7 +146,7 @@ func (s *Server) checkAccess(ctx context.Context, caller reader, proved *certifi
 }
 
 func (s *Server) mayAccess(ctx context.Context, caller reader, proved *certificate.Certificate, entry *certificate.Entry) (bool, error) {
-	if caller.mayRead(entry) || s.mayReadPendingEntry(caller, entry) {
+	if isReadable, _ := s.mayReadEntry(caller, entry); isReadable { // after an error, the caller can ask another member
 		return true, nil
 	}
 	if !entry.IsApproval() || !entry.Request.IsFleet() {
@@ -169,16 +169,17 @@ func (s *Server) mayAccess(ctx context.Context, caller reader, proved *certifica
 	return false, nil
 }
 
-func (s *Server) mayReadPendingEntry(caller reader, decision *certificate.Entry) bool {
-	if decision.Kind != certificate.EntryDecision {
-		return false
+// mayReadEntry is mayRead for entry or, if that is a decision, for its pending entry.
+func (s *Server) mayReadEntry(caller reader, entry *certificate.Entry) (bool, error) {
+	if isReadable := caller.mayRead(entry); isReadable || entry.Kind != certificate.EntryDecision {
+		return isReadable, nil
 	}
-	entries, err := s.config.Store.ReadEntries(decision.Decision.RelatedIndex, decision.Decision.RelatedIndex+1)
+	entries, err := s.config.Store.ReadEntries(entry.Decision.RelatedIndex, entry.Decision.RelatedIndex+1)
 	if err != nil {
-		return false
+		return false, err
 	}
 	pending, err := certificate.ParseEntry(entries[0])
-	return err == nil && pending.Request != nil && pending.Request.Key() == decision.Request.Key() && caller.mayRead(pending)
+	return err == nil && pending.Request != nil && pending.Request.Key() == entry.Request.Key() && caller.mayRead(pending), err
 }
 
 func (r reader) mayRevoke(proved *certificate.Certificate, approval *certificate.Entry) bool {

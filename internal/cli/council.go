@@ -77,11 +77,15 @@ func newCouncilShowCommand() *cobra.Command {
 func newCouncilUpdateCommand() *cobra.Command {
 	var flags councilFlags
 	var timeout time.Duration
+	var trustsOneMember bool
 	command := &cobra.Command{
 		Use:   "update",
 		Short: "Pin the latest membership in council.json",
 		Long: `Fetch and verify the membership changes since the pinned membership, and rewrite
-council.json. Verifiers then refuse certificates that only retired keys signed.`,
+council.json. Verifiers then refuse certificates that only retired keys signed.
+
+f + 1 members of each outgoing membership must report its change, so that one member
+with leaked retired keys cannot name other members.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			pinned, err := flags.loadCouncil()
@@ -92,9 +96,14 @@ council.json. Verifiers then refuse certificates that only retired keys signed.`
 			defer councilClient.Close()
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
-			latest, err := councilClient.UpdateCouncil(ctx)
+			var latest *certificate.Council
+			if trustsOneMember {
+				latest, err = councilClient.UpdateCouncil(ctx)
+			} else {
+				latest, err = councilClient.ConfirmCouncil(ctx, pinned)
+			}
 			if err != nil {
-				return &exitError{exitUnknown, err}
+				return &exitError{exitUnknown, fmt.Errorf("%w\nif most of the pinned members have been replaced, copy a current council.json or use --trust-one-member", err)}
 			}
 			// An unchanged file is written too: exec takes its age for the time of the last check.
 			path, err := filepath.EvalSymlinks(flags.councilPath)
@@ -108,6 +117,7 @@ council.json. Verifiers then refuse certificates that only retired keys signed.`
 		},
 	}
 	flags.addTo(command)
+	command.Flags().BoolVar(&trustsOneMember, "trust-one-member", false, "accept a change that any member reports; unsafe if a quorum of retired keys has leaked")
 	command.Flags().DurationVar(&timeout, "timeout", defaultTimeout, "how long to wait for the council")
 	return command
 }

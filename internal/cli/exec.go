@@ -23,19 +23,44 @@ const approvedPrefix = "BULWARK_APPROVED_"
 // policy ignored, cannot take the variable of the field "percent", which it checked.
 var exportedFieldPattern = regexp.MustCompile(`^[a-z][a-z0-9_]*$`)
 
+// guardFlags are the flags of a command that redeems through package enforce.
+type guardFlags struct {
+	sessionFlags
+	maxPinAge time.Duration
+}
+
+func (f *guardFlags) addTo(command *cobra.Command) {
+	f.sessionFlags.addTo(command)
+	command.Flags().DurationVar(&f.maxPinAge, "max-pin-age", enforce.DefaultMaxPinAge, "refuse a council.json that the members have not confirmed for this long")
+}
+
+func (f *guardFlags) newGuard(s *session) *enforce.Guard {
+	guard := enforce.New(s.client, s.signer, f.councilPath)
+	guard.MaxPinAge, guard.RequestTimeout, guard.Logger = f.maxPinAge, f.timeout, s.newLogger()
+	return guard
+}
+
+type execFlags struct {
+	guardFlags
+	action, resource string
+	expected         recordFlags
+	filePairs        []string
+}
+
 func newExecCommand() *cobra.Command {
-	var flags sessionFlags
-	var action, resource string
-	var maxPinAge time.Duration
+	var flags execFlags
 	command := &cobra.Command{
 		Use:   "exec --action ACTION --resource RESOURCE CERTIFICATE -- COMMAND [ARGUMENT...]",
 		Short: "Redeem an approval and run a command once",
 		Long: `Run a command only for an unexpired approval of exactly this action and resource,
-which this call has just redeemed. council.json must pin the latest membership.
+which this call has just redeemed. CERTIFICATE may be - for standard input.
+A membership change is verified and stored in council.json.
 
 The command gets the approved parameters in its environment, with the prefix
 ` + approvedPrefix + `: ID, PRINCIPAL, ACTION, RESOURCE, INDEX, EXPIRES_AT, CONTEXT (as JSON),
 and CONTEXT_NAME for each integer, boolean or string field with a lower-case name.
+FILE_NAME is a private copy of the file of --expect-file name=PATH. Use the copy if
+another user can write PATH, which is checked last just before the command starts.
 
 The exit code is the command's. If it did not run: 1 invalid approval, stale pin or
 error, 2 usage, 3 redemption denied, 4 unknown (the approval may be used up).`,
@@ -47,41 +72,63 @@ error, 2 usage, 3 redemption denied, 4 unknown (the approval may be used up).`,
 			}
 			return nil
 		},
-		RunE: flags.wrapRun(func(s *session, arguments []string) error {
-			// A mistyped command must not use up the approval.
-			if _, err := exec.LookPath(arguments[1]); err != nil {
-				return err
-			}
-			encoded, err := parseInputFile(arguments[0], func(data []byte) ([]byte, error) { return data, nil })
-			if err != nil {
-				return err
-			}
-			guard := enforce.New(s.client, s.signer, flags.councilPath)
-			guard.MaxPinAge = maxPinAge
-			ctx, cancel := s.newContext()
-			defer cancel()
-			approval, err := guard.Redeem(ctx, encoded, action, resource)
-			if errors.Is(err, enforce.ErrDenied) {
-				return &exitError{exitDenied, err}
-			} else if err != nil {
-				return s.explainError(err)
-			}
-			s.client.Close()
-			return runApproved(s.command, approval, arguments[1:])
-		}),
+		RunE: flags.wrapRun(flags.runCommand),
 	}
 	flags.addTo(command)
-	command.Flags().StringVar(&action, "action", "", "the `action` that the command performs")
-	command.Flags().StringVar(&resource, "resource", "", "the `resource` that it acts on")
-	command.Flags().DurationVar(&maxPinAge, "max-pin-age", enforce.DefaultMaxPinAge, "refuse a council.json that \"council update\" has not written for this long")
+	command.Flags().StringVar(&flags.action, "action", "", "the `action` that the command performs")
+	command.Flags().StringVar(&flags.resource, "resource", "", "the `resource` that it acts on")
+	flags.expected.addTo(command, "expect", "a parameter that the approval must have")
+	command.Flags().StringArrayVar(&flags.filePairs, "expect-file", nil, "a parameter that must be the SHA-256 digest of a file, as `key=path` (repeatable)")
 	requireFlags(command, "action", "resource")
 	return command
 }
 
-func runApproved(command *cobra.Command, approval *enforce.Approval, commandLine []string) error {
+func (f *execFlags) runCommand(s *session, arguments []string) error {
+	expected, err := f.expected.parse()
+	if err != nil {
+		return err
+	}
+	files, err := parseExpectedFiles(f.filePairs)
+	if err != nil {
+		return err
+	}
+	// A mistyped command must not use up the approval.
+	if _, err := exec.LookPath(arguments[1]); err != nil {
+		return err
+	}
+	presented, err := readCertificateArgument(s.command.Context(), arguments[0])
+	if err != nil {
+		return err
+	}
+	checks := []enforce.Check{enforce.ExpectParameters(expected)}
+	for _, file := range files {
+		defer file.removeCopy()
+		if err := file.createCopy(); err != nil {
+			return fmt.Errorf("--expect-file %s: %w", file.name, err)
+		}
+		checks = append(checks, enforce.ExpectDigest(file.name, file.digest))
+	}
+	ctx, cancel := s.newContext()
+	defer cancel()
+	approval, err := f.newGuard(s).Redeem(ctx, presented.Encode(), f.action, f.resource, checks...)
+	if errors.Is(err, enforce.ErrDenied) {
+		return &exitError{exitDenied, err}
+	} else if err != nil {
+		return s.explainError(err)
+	}
+	s.client.Close()
+	return runApproved(s.command, approval, files, arguments[1:])
+}
+
+func runApproved(command *cobra.Command, approval *enforce.Approval, files []*expectedFile, commandLine []string) error {
+	for _, file := range files {
+		if err := file.checkUnchanged(); err != nil {
+			return fmt.Errorf("the approval was redeemed at index %d, but %s did not run: %w", approval.RedemptionIndex, commandLine[0], err)
+		}
+	}
 	child := exec.CommandContext(command.Context(), commandLine[0], commandLine[1:]...)
 	child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr
-	child.Env = buildApprovedEnvironment(os.Environ(), approval)
+	child.Env = buildApprovedEnvironment(os.Environ(), approval, files)
 	// The command decides how to stop safely in the middle of an action.
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
 	err := child.Run()
@@ -93,7 +140,7 @@ func runApproved(command *cobra.Command, approval *enforce.Approval, commandLine
 
 // buildApprovedEnvironment drops inherited variables with approvedPrefix, which
 // would otherwise pass for fields that the approval lacks.
-func buildApprovedEnvironment(inherited []string, approval *enforce.Approval) []string {
+func buildApprovedEnvironment(inherited []string, approval *enforce.Approval, files []*expectedFile) []string {
 	environment := slices.DeleteFunc(inherited, func(variable string) bool { return strings.HasPrefix(strings.ToUpper(variable), approvedPrefix) })
 	set := func(name string, value any) {
 		if variable := fmt.Sprintf("%s%s=%v", approvedPrefix, name, value); !strings.ContainsRune(variable, 0) {
@@ -114,6 +161,11 @@ func buildApprovedEnvironment(inherited []string, approval *enforce.Approval) []
 			if exportedFieldPattern.MatchString(name) {
 				set("CONTEXT_"+strings.ToUpper(name), value)
 			}
+		}
+	}
+	for _, file := range files {
+		if exportedFieldPattern.MatchString(file.name) {
+			set("FILE_"+strings.ToUpper(file.name), file.copyPath)
 		}
 	}
 	return environment

@@ -17,6 +17,16 @@ func readCertificate(path string) (*certificate.Certificate, error) {
 	return parseInputFile(path, certificate.ParseCertificate)
 }
 
+// readCertificateArgument is readCertificate, and reads standard input for "-".
+func readCertificateArgument(ctx context.Context, argument string) (*certificate.Certificate, error) {
+	if argument != "-" {
+		return readCertificate(argument)
+	}
+	return readInterruptibly(ctx, func() (*certificate.Certificate, error) {
+		return parseInput("standard input", os.Stdin, certificate.ParseCertificate)
+	})
+}
+
 // parseInputFile reads a file of bounded size and parses it.
 func parseInputFile[T any](path string, parse func([]byte) (T, error)) (value T, err error) {
 	file, err := os.Open(path)
@@ -24,6 +34,11 @@ func parseInputFile[T any](path string, parse func([]byte) (T, error)) (value T,
 		return value, err
 	}
 	defer func() { _ = file.Close() }() // only read
+	return parseInput(path, file, parse)
+}
+
+// parseInput is parseInputFile for an open file, which errors call path.
+func parseInput[T any](path string, file io.Reader, parse func([]byte) (T, error)) (value T, err error) {
 	data, err := io.ReadAll(io.LimitReader(file, maxInputFileSize+1))
 	if err != nil {
 		return value, err

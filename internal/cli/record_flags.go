@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -46,19 +45,7 @@ func (f *recordFlags) parse() (certificate.Context, error) {
 		if _, exists := values[key]; exists {
 			return certificate.Context{}, newUsageError("--%s key %.80q is given twice", f.name, key)
 		}
-		values[key] = parseTypedValue(text)
+		values[key] = certificate.ParseContextValue(text)
 	}
 	return certificate.NewContext(values)
-}
-
-// parseTypedValue keeps text a string unless converting it loses nothing, so
-// that an identifier such as 0042 is signed as it was typed.
-func parseTypedValue(text string) any {
-	if integer, err := strconv.ParseInt(text, 10, 64); err == nil && strconv.FormatInt(integer, 10) == text {
-		return integer
-	}
-	if text == "true" || text == "false" {
-		return text == "true"
-	}
-	return text
 }

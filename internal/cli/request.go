@@ -9,48 +9,68 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 )
 
+// actionFlags describe an action, for `request` and `sign request`.
+type actionFlags struct {
+	request       certificate.Request
+	context       recordFlags
+	validity      time.Duration
+	resourcesPath string
+}
+
+func (f *actionFlags) addTo(command *cobra.Command) {
+	f.context.addTo(command, "context", "a parameter of the action")
+	flags := command.Flags()
+	flags.StringVar(&f.request.Action, "action", "", "the `action`, such as floodgate.open")
+	flags.StringVar(&f.request.Resource, "resource", "", "the `resource`, such as floodgate/north/0001")
+	flags.DurationVar(&f.validity, "validity", 0, "shorten the approval's use window to this (default: what the policy gives)")
+	flags.BoolVar(&f.request.Urgent, "urgent", false, "use the capacity reserved for the role "+certificate.RoleResponder)
+	flags.BoolVar(&f.request.BreakGlass, "break-glass", false, "waive reviewers where the policy grants that; needs --reason")
+	flags.StringVar(&f.resourcesPath, "resources-file", "", "request the action for every resource in this `file`, one a line, at most 2,000")
+	command.MarkFlagsMutuallyExclusive("resource", "resources-file")
+	command.MarkFlagsOneRequired("resource", "resources-file")
+	requireFlags(command, "action")
+}
+
+func (f *actionFlags) buildRequest(command *cobra.Command, labels labelFlags) (request certificate.Request, err error) {
+	request = f.request
+	request.Kind, request.ID, request.Justification = certificate.RequestAction, labels.id, labels.justification
+	if request.Context, err = f.context.parse(); err != nil {
+		return request, err
+	}
+	if command.Flags().Changed("resources-file") {
+		if request.Resources, err = parseTextFile(f.resourcesPath, parseResourceList); err != nil {
+			return request, err
+		}
+	}
+	if command.Flags().Changed("validity") && (f.validity < time.Second || f.validity > certificate.MaxValidity) {
+		return request, newUsageError("--validity must be between 1s and %v, not %v", certificate.MaxValidity, f.validity)
+	}
+	request.ValiditySeconds = uint32(f.validity / time.Second)
+	if request.BreakGlass && strings.TrimSpace(request.Justification) == "" {
+		return request, newUsageError("--break-glass needs --reason")
+	}
+	return request, nil
+}
+
 func newRequestCommand() *cobra.Command {
 	var flags submitFlags
-	var contextFlags recordFlags
-	var validity time.Duration
-	var resourcesPath string
-	request := &certificate.Request{Kind: certificate.RequestAction}
+	var action actionFlags
 	command := &cobra.Command{
 		Use:     "request --action ACTION (--resource RESOURCE | --resources-file FILE)",
 		Short:   "Request a decision and verify its certificate",
 		Long:    "Sign a request for an action, wait for the council's decision and verify its certificate." + decisionExitCodes,
 		Example: "  bulwark request --action floodgate.open --resource floodgate/north/0001 --context percent=20 --out approval.cert",
 		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			if request.Context, err = contextFlags.parse(); err != nil {
+		RunE: func(command *cobra.Command, arguments []string) error {
+			request, err := action.buildRequest(command, flags.labelFlags)
+			if err != nil {
 				return err
 			}
-			if command.Flags().Changed("resources-file") {
-				if request.Resources, err = parseTextFile(resourcesPath, parseResourceList); err != nil {
-					return err
-				}
-			}
-			if command.Flags().Changed("validity") && (validity < time.Second || validity > certificate.MaxValidity) {
-				return newUsageError("--validity must be between 1s and %v, not %v", certificate.MaxValidity, validity)
-			}
-			request.ValiditySeconds = uint32(validity / time.Second)
-			if request.BreakGlass && strings.TrimSpace(flags.justification) == "" {
-				return newUsageError("--break-glass needs --reason")
-			}
-			return flags.wrapRun(func(s *session, _ []string) error { return flags.submitRequest(s, request) })(command, arguments)
+			return flags.wrapRun(func(s *session, _ []string) error { return flags.submitRequest(s, &request) })(command, arguments)
 		},
 	}
 	flags.addTo(command)
 	flags.addReviewFlags(command)
-	contextFlags.addTo(command, "context", "a parameter of the action")
-	command.Flags().StringVar(&request.Action, "action", "", "the `action`, such as floodgate.open")
-	command.Flags().StringVar(&request.Resource, "resource", "", "the `resource`, such as floodgate/north/0001")
-	command.Flags().DurationVar(&validity, "validity", 0, "shorten the approval's use window to this (default: what the policy gives)")
-	command.Flags().BoolVar(&request.Urgent, "urgent", false, "use the capacity reserved for the role "+certificate.RoleResponder)
-	command.Flags().BoolVar(&request.BreakGlass, "break-glass", false, "waive reviewers where the policy grants that; needs --reason")
-	command.Flags().StringVar(&resourcesPath, "resources-file", "", "request the action for every resource in this `file`, one a line, at most 2,000")
-	command.MarkFlagsMutuallyExclusive("resource", "resources-file")
-	command.MarkFlagsOneRequired("resource", "resources-file")
-	requireFlags(command, "action")
+	action.addTo(command)
 	return command
 }

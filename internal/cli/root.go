@@ -55,7 +55,7 @@ func newRootCommand() *cobra.Command {
 	root.Example = "  bulwark demo"
 	root.SilenceErrors, root.SilenceUsage = true, true
 	addGroup(root, "Approvals:", newCancelCommand(), newExecCommand(), newGetCommand(), newKeygenCommand(), newIDCommand(), newPendingCommand(),
-		newRedeemCommand(), newRequestCommand(), newReviewCommand(), newRevokeCommand(), newSignCommand(), newVerifyCommand())
+		newNotifyCommand(), newProxyCommand(), newRedeemCommand(), newRequestCommand(), newReviewCommand(), newRevokeCommand(), newSignCommand(), newVerifyCommand())
 	addGroup(root, "Governance:", newGovernanceCommand(), newPolicyCommand(), newPrincipalsCommand(), newResourcesCommand())
 	addGroup(root, "Audit:", newAuditCommand(), newEvidenceCommand())
 	addGroup(root, "Operations:", newConsoleCommand(), newCouncilCommand(), newDoctorCommand(), newMemberCommand(), newStatusCommand(), newVersionCommand())

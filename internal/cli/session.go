@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -145,6 +146,11 @@ func (f *sessionFlags) wrapRun(run func(s *session, arguments []string) error) f
 func (s *session) close() {
 	s.client.Close()
 	_ = s.key.Close() // every signature has been received
+}
+
+// newLogger returns a logger that writes to standard error.
+func (s *session) newLogger() *slog.Logger {
+	return slog.New(slog.NewTextHandler(s.command.ErrOrStderr(), nil))
 }
 
 // newContext returns the context of one call, which ends after --timeout.

@@ -15,14 +15,15 @@ func newSignCommand() *cobra.Command {
 
 func newSignRequestCommand() *cobra.Command {
 	var flags sessionFlags
-	var contextFlags recordFlags
-	var request certificate.Request
+	var labels labelFlags
+	var action actionFlags
 	command := &cobra.Command{
-		Use:   "request --action ACTION --resource RESOURCE",
+		Use:   "request --action ACTION (--resource RESOURCE | --resources-file FILE)",
 		Short: "Print the JSON body of a Submit call, without submitting it",
 		Args:  cobra.NoArgs,
-		RunE: flags.wrapRun(func(s *session, _ []string) (err error) {
-			if request.Context, err = contextFlags.parse(); err != nil {
+		RunE: flags.wrapRun(func(s *session, _ []string) error {
+			request, err := action.buildRequest(s.command, labels)
+			if err != nil {
 				return err
 			}
 			signed, err := s.client.Sign(s.signer, request)
@@ -33,11 +34,9 @@ func newSignRequestCommand() *cobra.Command {
 		}),
 	}
 	flags.addTo(command)
-	contextFlags.addTo(command, "context", "a parameter of the action")
-	command.Flags().StringVar(&request.Action, "action", "", "the `action`, such as floodgate.open")
-	command.Flags().StringVar(&request.Resource, "resource", "", "the `resource`, such as floodgate/north/0001")
-	command.Flags().Var((*requestIDValue)(&request.ID), "id", "UUIDv7 of the request (default: a new one)")
-	requireFlags(command, "action", "resource")
+	labels.addIDFlag(command)
+	labels.addReasonFlag(command)
+	action.addTo(command)
 	return command
 }
 

@@ -57,14 +57,19 @@ func (f *targetFlags) fetchDecision(s *session) (*client.Result, error) {
 	return result, nil
 }
 
+// labelFlags are the signed flags that a request of any kind may have.
+type labelFlags struct {
+	id            certificate.RequestID
+	justification string
+}
+
 // submitFlags are the flags of a command that logs a request.
 type submitFlags struct {
 	sessionFlags
 	outputFlag
-	id            certificate.RequestID
-	justification string
-	shouldWait    bool
-	isDryRun      bool
+	labelFlags
+	shouldWait bool
+	isDryRun   bool
 	// changes are those of a proposal, and save fetching its parts to show them.
 	changes certificate.ChangeSet
 }
@@ -74,11 +79,11 @@ func (f *submitFlags) addTo(command *cobra.Command) {
 	f.outputFlag.addTo(command)
 }
 
-func (f *submitFlags) addIDFlag(command *cobra.Command) {
+func (f *labelFlags) addIDFlag(command *cobra.Command) {
 	command.Flags().Var((*requestIDValue)(&f.id), "id", "UUIDv7 of this request; a retry with the same ID gets the same answer (default: a new one)")
 }
 
-func (f *submitFlags) addReasonFlag(command *cobra.Command) {
+func (f *labelFlags) addReasonFlag(command *cobra.Command) {
 	command.Flags().StringVar(&f.justification, "reason", "", "`text` for reviewers and auditors")
 }
 
@@ -139,7 +144,7 @@ func (f *submitFlags) wrapApprovalCall(submit func(context.Context, *session, *c
 		if err := rejectEmptyFlags(s.command, "resource"); err != nil {
 			return err
 		}
-		approval, err := readCertificate(arguments[0])
+		approval, err := readCertificateArgument(s.command.Context(), arguments[0])
 		if err != nil {
 			return err
 		}

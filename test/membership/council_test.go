@@ -21,6 +21,7 @@ import (
 const (
 	exitSuccess = 0
 	exitError   = 1
+	exitUnknown = 4
 	exitPending = 5
 )
 

@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -137,10 +138,10 @@ func NewSigner(principal string) client.Signer {
 
 func (c *Council) buildGenesisEntries() [][]byte {
 	changes := certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: examplepolicy.Text}}
-	for name, roles := range rolesByPrincipal {
+	for _, name := range slices.Sorted(maps.Keys(rolesByPrincipal)) { // so that every council has the same ID
 		key, err := certificate.NewPrincipalKey(NewSigner(name).Public())
 		c.checkError(err)
-		changes = append(changes, certificate.Change{Kind: certificate.ChangePutPrincipal, Name: name, Roles: roles, Keys: []certificate.PrincipalKey{key}})
+		changes = append(changes, certificate.Change{Kind: certificate.ChangePutPrincipal, Name: name, Roles: rolesByPrincipal[name], Keys: []certificate.PrincipalKey{key}})
 	}
 	entries, err := state.BuildGenesisEntries(state.GenesisSpec{Time: chaintest.GenesisTime, Changes: changes, SnapshotPeriod: time.Hour})
 	c.checkError(err)

@@ -46,8 +46,9 @@ type Fault struct {
 	WrongIndex uint64
 	// CorruptsResponses alters a byte of every entry that names an engineer.
 	CorruptsResponses bool
-	// Handler answers every call in place of the server.
-	Handler http.Handler
+	// Handler answers in place of the server: every call, or only those to HandlerPath.
+	Handler     http.Handler
+	HandlerPath string
 }
 
 // Member is one API server.
@@ -117,8 +118,8 @@ func (m *Member) Status() replica.Status {
 
 func (m *Member) wrapHandler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if handler := m.getFault().Handler; handler != nil {
-			handler.ServeHTTP(writer, request)
+		if fault := m.getFault(); fault.Handler != nil && (fault.HandlerPath == "" || fault.HandlerPath == request.URL.Path) {
+			fault.Handler.ServeHTTP(writer, request)
 			return
 		}
 		if m.getFault().ReplaysOldHeader {

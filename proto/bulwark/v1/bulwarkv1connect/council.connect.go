@@ -63,6 +63,9 @@ const (
 	// CouncilServiceListEvidenceProcedure is the fully-qualified name of the CouncilService's
 	// ListEvidence RPC.
 	CouncilServiceListEvidenceProcedure = "/bulwark.v1.CouncilService/ListEvidence"
+	// CouncilServiceListEventsProcedure is the fully-qualified name of the CouncilService's ListEvents
+	// RPC.
+	CouncilServiceListEventsProcedure = "/bulwark.v1.CouncilService/ListEvents"
 	// CouncilServiceDryRunProcedure is the fully-qualified name of the CouncilService's DryRun RPC.
 	CouncilServiceDryRunProcedure = "/bulwark.v1.CouncilService/DryRun"
 	// CouncilServiceGetPolicyProcedure is the fully-qualified name of the CouncilService's GetPolicy
@@ -102,6 +105,8 @@ type CouncilServiceClient interface {
 	ListPending(context.Context, *v1.ListPendingRequest) (*v1.ListPendingResponse, error)
 	// Reader. ListEvidence lists the entries that convict members.
 	ListEvidence(context.Context, *v1.ListEvidenceRequest) (*v1.ListEvidenceResponse, error)
+	// Reader. ListEvents scans the log forwards for the events that the reader may read.
+	ListEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
 	// Reader. DryRun evaluates the reader's own request without logging it.
 	DryRun(context.Context, *v1.DryRunRequest) (*v1.DryRunResponse, error)
 	// Reader, an administrator or auditor. GetPolicy returns the policy and the settings in force.
@@ -185,6 +190,12 @@ func NewCouncilServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(councilServiceMethods.ByName("ListEvidence")),
 			connect.WithClientOptions(opts...),
 		),
+		listEvents: connect.NewClient[v1.ListEventsRequest, v1.ListEventsResponse](
+			httpClient,
+			baseURL+CouncilServiceListEventsProcedure,
+			connect.WithSchema(councilServiceMethods.ByName("ListEvents")),
+			connect.WithClientOptions(opts...),
+		),
 		dryRun: connect.NewClient[v1.DryRunRequest, v1.DryRunResponse](
 			httpClient,
 			baseURL+CouncilServiceDryRunProcedure,
@@ -230,6 +241,7 @@ type councilServiceClient struct {
 	getIdentity    *connect.Client[v1.GetIdentityRequest, v1.GetIdentityResponse]
 	listPending    *connect.Client[v1.ListPendingRequest, v1.ListPendingResponse]
 	listEvidence   *connect.Client[v1.ListEvidenceRequest, v1.ListEvidenceResponse]
+	listEvents     *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
 	dryRun         *connect.Client[v1.DryRunRequest, v1.DryRunResponse]
 	getPolicy      *connect.Client[v1.GetPolicyRequest, v1.GetPolicyResponse]
 	listPrincipals *connect.Client[v1.ListPrincipalsRequest, v1.ListPrincipalsResponse]
@@ -323,6 +335,15 @@ func (c *councilServiceClient) ListEvidence(ctx context.Context, req *v1.ListEvi
 	return nil, err
 }
 
+// ListEvents calls bulwark.v1.CouncilService.ListEvents.
+func (c *councilServiceClient) ListEvents(ctx context.Context, req *v1.ListEventsRequest) (*v1.ListEventsResponse, error) {
+	response, err := c.listEvents.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // DryRun calls bulwark.v1.CouncilService.DryRun.
 func (c *councilServiceClient) DryRun(ctx context.Context, req *v1.DryRunRequest) (*v1.DryRunResponse, error) {
 	response, err := c.dryRun.CallUnary(ctx, connect.NewRequest(req))
@@ -392,6 +413,8 @@ type CouncilServiceHandler interface {
 	ListPending(context.Context, *v1.ListPendingRequest) (*v1.ListPendingResponse, error)
 	// Reader. ListEvidence lists the entries that convict members.
 	ListEvidence(context.Context, *v1.ListEvidenceRequest) (*v1.ListEvidenceResponse, error)
+	// Reader. ListEvents scans the log forwards for the events that the reader may read.
+	ListEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
 	// Reader. DryRun evaluates the reader's own request without logging it.
 	DryRun(context.Context, *v1.DryRunRequest) (*v1.DryRunResponse, error)
 	// Reader, an administrator or auditor. GetPolicy returns the policy and the settings in force.
@@ -471,6 +494,12 @@ func NewCouncilServiceHandler(svc CouncilServiceHandler, opts ...connect.Handler
 		connect.WithSchema(councilServiceMethods.ByName("ListEvidence")),
 		connect.WithHandlerOptions(opts...),
 	)
+	councilServiceListEventsHandler := connect.NewUnaryHandlerSimple(
+		CouncilServiceListEventsProcedure,
+		svc.ListEvents,
+		connect.WithSchema(councilServiceMethods.ByName("ListEvents")),
+		connect.WithHandlerOptions(opts...),
+	)
 	councilServiceDryRunHandler := connect.NewUnaryHandlerSimple(
 		CouncilServiceDryRunProcedure,
 		svc.DryRun,
@@ -523,6 +552,8 @@ func NewCouncilServiceHandler(svc CouncilServiceHandler, opts ...connect.Handler
 			councilServiceListPendingHandler.ServeHTTP(w, r)
 		case CouncilServiceListEvidenceProcedure:
 			councilServiceListEvidenceHandler.ServeHTTP(w, r)
+		case CouncilServiceListEventsProcedure:
+			councilServiceListEventsHandler.ServeHTTP(w, r)
 		case CouncilServiceDryRunProcedure:
 			councilServiceDryRunHandler.ServeHTTP(w, r)
 		case CouncilServiceGetPolicyProcedure:
@@ -580,6 +611,10 @@ func (UnimplementedCouncilServiceHandler) ListPending(context.Context, *v1.ListP
 
 func (UnimplementedCouncilServiceHandler) ListEvidence(context.Context, *v1.ListEvidenceRequest) (*v1.ListEvidenceResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulwark.v1.CouncilService.ListEvidence is not implemented"))
+}
+
+func (UnimplementedCouncilServiceHandler) ListEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulwark.v1.CouncilService.ListEvents is not implemented"))
 }
 
 func (UnimplementedCouncilServiceHandler) DryRun(context.Context, *v1.DryRunRequest) (*v1.DryRunResponse, error) {

@@ -1,0 +1,84 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/pinning"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
+)
+
+// ConfirmCouncil returns trusted with the later membership changes, each of
+// which f + 1 members of the outgoing membership report, and has the client
+// follow them. Unlike UpdateCouncil, it is safe against a member that holds a
+// quorum of retired keys and so can sign a transition of its own. If the client
+// has already followed such a transition, it returns the council and an error.
+func (c *Client) ConfirmCouncil(ctx context.Context, trusted *certificate.Council) (*certificate.Council, error) {
+	for {
+		followErr := c.Follow(trusted)
+		next, err := c.confirmNextMembership(ctx, trusted)
+		switch {
+		case err != nil:
+			return nil, fmt.Errorf("ask the members of membership %d for a successor: %w", trusted.Membership().Sequence(), err)
+		case next != trusted:
+			trusted = next
+		case followErr != nil:
+			return trusted, fmt.Errorf("a member gave a forged transition, which conflicts with membership %d: %w", trusted.Membership().Sequence(), followErr)
+		default:
+			return trusted, nil
+		}
+	}
+}
+
+// confirmNextMembership returns trusted with one more transition, or trusted itself.
+func (c *Client) confirmNextMembership(ctx context.Context, trusted *certificate.Council) (*certificate.Council, error) {
+	// The open connections serve only if they led to the trusted members throughout.
+	if isCurrent := func() bool { return c.Council().Membership().Hash() == trusted.Membership().Hash() }; isCurrent() {
+		queryCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		c.mutex.Lock()
+		stop := context.AfterFunc(c.membershipLifetime, cancel)
+		c.mutex.Unlock()
+		defer stop()
+		if isCurrent() {
+			if next, err := c.queryNextMembership(queryCtx, trusted); isCurrent() {
+				return next, err
+			}
+		}
+	}
+	trustedClient := New(trusted, c.options)
+	defer trustedClient.Close()
+	return trustedClient.queryNextMembership(ctx, trusted)
+}
+
+// queryNextMembership follows no transition, so the client keeps asking the same members.
+func (c *Client) queryNextMembership(ctx context.Context, trusted *certificate.Council) (*certificate.Council, error) {
+	request := &bulwarkv1.GetCouncilRequest{MembershipSequence: trusted.Membership().Sequence()}
+	return takeFirst(runQuery(ctx, c, queryPlan{needsAgreement: true}, func(ctx context.Context, e *endpoint) (*certificate.Council, claim, error) {
+		response, err := e.getService().GetCouncil(ctx, request)
+		if errors.Is(err, pinning.ErrKeyMismatch) {
+			if response, err = c.fetchCouncilUnpinned(ctx, e.member, request); len(response.GetTransitions()) == 0 {
+				return nil, claimNothing, errors.Join(errors.New("the member has another TLS key, and gave no transition"), err)
+			}
+		}
+		switch {
+		case err != nil:
+			return nil, claimNothing, err
+		case len(response.GetTransitions()) == 0 && !response.GetIsVoting():
+			return nil, claimNothing, errNotVoting
+		case len(response.GetTransitions()) == 0:
+			return trusted, claim(trusted.Membership().Hash().String()), nil
+		}
+		transition, err := certificate.ParseTransition(response.GetTransitions()[0])
+		if err != nil {
+			return nil, claimNothing, err
+		}
+		if err := transition.Verify(trusted.ID(), trusted.Membership()); err != nil {
+			return nil, claimNothing, err
+		}
+		next, err := trusted.Follow(transition)
+		return next, claim(transition.Next.Hash().String()), err
+	}))
+}

@@ -1,0 +1,121 @@
+package enforce_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/enforce"
+	"github.com/bulwark-council/bulwark/internal/api/apitest"
+	"github.com/bulwark-council/bulwark/internal/require"
+)
+
+func (f *fixture) checkPinIsLatest() {
+	f.t.Helper()
+	if stored := require.Value(certificate.LoadCouncil(f.pinPath)).Membership(); stored.Hash() != f.Latest().Membership().Hash() {
+		f.t.Errorf("the file has membership %d (%s), expected %s", stored.Sequence(), stored.Hash(), f.Latest().Membership().Hash())
+	}
+}
+
+func TestMembershipChangesAreFollowedAndStored(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		before := f.approve()
+		f.RotateKeys()
+		f.RotateKeys()
+		require.NoError(t, f.redeem(f.approve()))
+		f.checkPinIsLatest()
+		f.RotateKeys()
+		require.NoError(t, f.redeem(before))
+		f.checkPinIsLatest()
+	})
+}
+
+func TestPinExpiresUnlessConfirmed(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.guard.MaxPinAge = time.Minute
+		for range 3 {
+			time.Sleep(40 * time.Second)
+			require.NoError(t, f.guard.UpdatePin(apitest.NewContext(t)))
+		}
+		approval := f.approve()
+		time.Sleep(61 * time.Second)
+		if err := f.redeem(approval); !errors.Is(err, enforce.ErrStalePin) {
+			t.Errorf("got %v, expected a stale pin", err)
+		}
+		f.updatePin()
+		require.NoError(t, f.redeem(approval))
+	})
+}
+
+func TestPinThatCannotBeStoredDoesNotStopTheDevice(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, os.Symlink("missing/lock", f.pinPath+".lock"))
+		var log strings.Builder
+		f.guard.Logger = newLogger(&log)
+		f.RotateKeys()
+		require.NoError(t, f.redeem(f.approve()))
+		if !strings.Contains(log.String(), "cannot store the new membership") {
+			t.Errorf("got the log %q, expected a warning", log.String())
+		}
+	})
+}
+
+// The device missed a rotation. Member 0 answers first, from a second council that has the retired keys.
+func TestRetiredKeysCertifyNothing(t *testing.T) {
+	const forgedHost = "forged-"
+	for name, hasForgedTransition := range map[string]bool{"under the retired membership": false, "with a forged transition": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				forger := apitest.Start(t, 4)
+				if forger.Pinned.ID() != f.Pinned.ID() {
+					t.Fatal("the second council has another ID")
+				}
+				if hasForgedTransition {
+					members := slices.Clone(f.Pinned.Membership().Members())
+					for i := range members {
+						members[i].APIAddress = forgedHost + members[i].APIAddress
+					}
+					forger.Govern(certificate.Change{Kind: certificate.ChangeSetMembership, Membership: require.Value(certificate.NewMembership(1, members))})
+				}
+				forged := apitest.Submit(t, forger.Connect(client.Options{}), "eng-0000", apitest.NewOpening(99), certificate.OutcomeApproved).Certificate
+				f.RotateKeys()
+				for _, member := range f.Members {
+					member.SetFault(apitest.Fault{ResponseDelay: time.Second})
+				}
+				connectDevice := func() {
+					deviceClient := client.New(require.Value(certificate.LoadCouncil(f.pinPath)), client.Options{
+						Dial: func(ctx context.Context, member certificate.Member) (net.Conn, error) {
+							if member.ID == 0 || strings.HasPrefix(member.APIAddress, forgedHost) {
+								return forger.Dial(ctx, member)
+							}
+							return f.Dial(ctx, member)
+						},
+					})
+					t.Cleanup(deviceClient.Close)
+					f.guard = enforce.New(deviceClient, apitest.NewSigner("device-0"), f.pinPath)
+				}
+				connectDevice()
+				forgerLogSize := forger.LogSize()
+				if err := f.redeem(forged); err == nil {
+					t.Error("the forged approval was accepted")
+				}
+				if forger.LogSize() == forgerLogSize {
+					t.Error("the forger certified no redemption, so the test proves nothing")
+				}
+				f.checkPinIsLatest()
+				connectDevice()
+				if err := f.redeem(forged); !errors.Is(err, enforce.ErrInvalid) {
+					t.Errorf("got %v, expected an invalid approval", err)
+				}
+				require.NoError(t, f.redeem(f.approve()))
+			})
+		})
+	}
+}

@@ -1,0 +1,88 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
+)
+
+// maxEventWait is how long a member waits for entries that the caller has seen at another.
+const maxEventWait = time.Second
+
+func (s service) ListEvents(ctx context.Context, message *bulwarkv1.ListEventsRequest) (*bulwarkv1.ListEventsResponse, error) {
+	caller, err := s.startRead(ctx, s.checkVoting)
+	if err != nil {
+		return nil, err
+	}
+	start, end := message.GetStartIndex(), message.GetEndIndex()
+	if start >= end {
+		return nil, s.refuse(bulwarkv1.Reason_REASON_MALFORMED, "start_index %d is not below end_index %d", start, end)
+	}
+	end = start + min(end-start, maxScanLength)
+	if !s.waitForLogSize(ctx, end) {
+		return nil, s.refuse(bulwarkv1.Reason_REASON_NOT_READY, "member %d has no entry %d yet; try another member", s.config.Self, end-1)
+	}
+	indexes, nextIndex, refusal := s.scanEvents(ctx, caller, start, end)
+	if refusal != nil {
+		return nil, s.reportRefusal(refusal)
+	}
+	certificates, _, err := s.provePage(ctx, indexes)
+	return &bulwarkv1.ListEventsResponse{Certificates: certificates, NextIndex: nextIndex}, err
+}
+
+func (s *Server) waitForLogSize(ctx context.Context, logSize uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, maxEventWait)
+	defer cancel()
+	for {
+		nextCommit := s.waiters.watchNextCommit()
+		if s.config.Store.Tip().Header.LogSize >= logSize {
+			return true
+		}
+		select {
+		case <-nextCommit:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// scanEvents returns the indexes of at most a page of events in [start, end), and the index at which it stopped.
+func (s *Server) scanEvents(ctx context.Context, caller reader, start, end uint64) (indexes []uint64, nextIndex uint64, _ *bulwarkv1.Refusal) {
+	release, hasSlot := s.readSlots.acquire(ctx)
+	if !hasSlot {
+		return nil, 0, overloadedRefusal
+	}
+	defer release()
+	for startedAt := time.Now(); start < end; {
+		entries, err := s.config.Store.ReadEntries(start, min(end, (start/scanStep+1)*scanStep))
+		if err != nil {
+			return nil, 0, s.convertStoreError(err)
+		}
+		for _, encoded := range entries {
+			if certificate.FindEvent(encoded) != "" {
+				isReadable, err := s.mayReadEvent(caller, encoded)
+				if err != nil {
+					return nil, 0, s.convertStoreError(err)
+				}
+				if isReadable {
+					indexes = append(indexes, start)
+				}
+			}
+			if start++; len(indexes) == maxPageLength || time.Since(startedAt) > maxScanDuration {
+				return indexes, start, nil
+			}
+		}
+	}
+	return indexes, end, nil
+}
+
+// mayReadEvent fails if it cannot read the log, since the caller would never learn of an event that is left out.
+func (s *Server) mayReadEvent(caller reader, encoded []byte) (bool, error) {
+	entry, err := certificate.ParseEntry(encoded)
+	if err != nil {
+		return false, err
+	}
+	return s.mayReadEntry(caller, entry)
+}

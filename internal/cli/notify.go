@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/notify"
+)
+
+const webhookSecretSize = 32
+
+func newNotifyCommand() *cobra.Command {
+	var flags sessionFlags
+	var address, cursorPath, secretPath string
+	command := &cobra.Command{
+		Use:   "notify --webhook URL --cursor FILE",
+		Short: "Post reviews, decisions, break-glass uses and convictions to a webhook",
+		Long: `Until interrupted, post each review that starts waiting, each decision on one, each
+break-glass use and each conviction that the key may read, as a signed Standard Webhook
+with a text field for chat tools. An auditor's key reads all of them.
+
+Events are delivered in log order and at least once, also across outages. The cursor
+file records the progress; a new one starts at the oldest review that still waits.`,
+		Args: cobra.NoArgs,
+		RunE: flags.wrapRun(func(s *session, _ []string) error {
+			if address = cmp.Or(address, os.Getenv("BULWARK_WEBHOOK")); address == "" {
+				return newUsageError("--webhook is required, unless BULWARK_WEBHOOK is set")
+			}
+			if err := notify.ValidateURL(address); err != nil {
+				return newUsageError("%v", err)
+			}
+			if err := rejectEmptyFlags(s.command, "cursor", "secret-file"); err != nil {
+				return err
+			}
+			if secretPath == "" {
+				secretPath = cursorPath + ".secret"
+				if err := createWebhookSecret(secretPath); err != nil {
+					return err
+				}
+			}
+			webhook, err := parseTextFile(secretPath, func(text string) (*notify.Webhook, error) { return notify.NewWebhook(address, strings.TrimSpace(text)) })
+			if err != nil {
+				return err
+			}
+			notifier := notify.Notifier{Client: s.client, Signer: s.signer, Webhook: webhook, CursorPath: cursorPath, Timeout: flags.timeout, Logger: s.newLogger()}
+			err = notifier.Run(s.command.Context(), func(index uint64) error {
+				return printResult(s.command, map[string]any{"next_index": index, "secret_file": secretPath}, func(output io.Writer) {
+					fmt.Fprintf(output, "Posting events from index %d, signed with the secret in %s\n", index, secretPath)
+				})
+			})
+			if s.command.Context().Err() != nil {
+				return nil
+			}
+			return s.explainError(err)
+		}),
+	}
+	flags.addTo(command)
+	command.Flags().StringVar(&address, "webhook", "", "the `URL` of the receiver (default $BULWARK_WEBHOOK, which other users cannot see)")
+	command.Flags().StringVar(&cursorPath, "cursor", "", "the `file` that records the progress")
+	command.Flags().StringVar(&secretPath, "secret-file", "", "the `file` with the whsec_ signing secret (default: the cursor's path and .secret, created if missing)")
+	requireFlags(command, "cursor")
+	return command
+}
+
+// createWebhookSecret does nothing if path exists.
+func createWebhookSecret(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	secret := make([]byte, webhookSecretSize)
+	rand.Read(secret)
+	return disk.WriteFileAtomically(disk.OS{FileMode: 0o600}, path, []byte("whsec_"+base64.StdEncoding.EncodeToString(secret)+"\n"))
+}

@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bulwark-council/bulwark/enforce"
+	"github.com/bulwark-council/bulwark/internal/wait"
+)
+
+const (
+	pinUpdateInterval    = 10 * time.Minute
+	proxyHeaderTimeout   = 10 * time.Second
+	proxyReadTimeout     = 5 * time.Minute
+	proxyShutdownTimeout = 30 * time.Second
+)
+
+func newProxyCommand() *cobra.Command {
+	var flags guardFlags
+	var address, upstreamText, routesPath, certificatePath, tlsKeyPath string
+	command := &cobra.Command{
+		Use:   "proxy --listen ADDRESS --upstream URL --routes FILE",
+		Short: "Pass HTTP requests to a service only with an approval",
+		Long: `Pass on an HTTP request only after redeeming an approval of exactly its action,
+resource and parameters. The client sends the certificate in base64, in the header
+` + enforce.CertificateHeader + `. A request that matches no route is refused. A routes file:
+
+  {"version": 1, "routes": [{"method": "POST", "path": "/gates/{site}/{gate}/open",
+    "action": "floodgate.open", "resource": "floodgate/{site}/{gate}", "query": ["percent"]}]}
+
+In place of "query", "json" lists the fields of the body, and "body_sha256" names the
+parameter that holds its digest. "headers" lists further headers to pass on.`,
+		Args: cobra.NoArgs,
+		RunE: flags.wrapRun(func(s *session, _ []string) error {
+			routes, err := parseInputFile(routesPath, enforce.ParseRoutes)
+			if err != nil {
+				return err
+			}
+			upstream, err := url.Parse(upstreamText)
+			if err != nil {
+				return newUsageError("--upstream: %v", err)
+			}
+			guard := flags.newGuard(s)
+			handler, err := guard.NewProxy(upstream, routes)
+			if err != nil {
+				return newUsageError("%v", err)
+			}
+			listener, err := openListener(s.command.Context(), address, certificatePath, tlsKeyPath)
+			if err != nil {
+				return err
+			}
+			defer func() { _ = listener.Close() }() // the server may have closed it
+			if err := printResult(s.command, map[string]string{"address": listener.Addr().String()}, func(output io.Writer) {
+				fmt.Fprintf(output, "Listening on %s\n", listener.Addr())
+			}); err != nil {
+				return err
+			}
+			go s.updatePinPeriodically(guard)
+			return serveProxy(s.command.Context(), listener, handler, guard.Logger)
+		}),
+	}
+	flags.addTo(command)
+	command.Flags().StringVar(&address, "listen", "", "the `address` and port to serve")
+	command.Flags().StringVar(&upstreamText, "upstream", "", "the `URL` of the service, which only the proxy may reach")
+	command.Flags().StringVar(&routesPath, "routes", "", "the JSON `file` that maps requests to actions")
+	command.Flags().StringVar(&certificatePath, "tls-certificate", "", "serve HTTPS with the certificate chain in this PEM `file`")
+	command.Flags().StringVar(&tlsKeyPath, "tls-key", "", "the PEM `file` with its private key")
+	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
+	requireFlags(command, "listen", "upstream", "routes")
+	return command
+}
+
+func openListener(ctx context.Context, address, certificatePath, keyPath string) (net.Listener, error) {
+	if certificatePath == "" && keyPath == "" {
+		return new(net.ListenConfig).Listen(ctx, "tcp", address)
+	}
+	pair, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+	if err != nil {
+		return nil, fmt.Errorf("load --tls-certificate and --tls-key: %w", err)
+	}
+	return tls.Listen("tcp", address, &tls.Config{Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS12})
+}
+
+// updatePinPeriodically keeps the pin of an idle proxy current. Its first call opens the connections to the members.
+func (s *session) updatePinPeriodically(guard *enforce.Guard) {
+	for isRunning := true; isRunning; isRunning = wait.Sleep(s.command.Context(), pinUpdateInterval) == nil {
+		ctx, cancel := s.newContext()
+		if err := guard.UpdatePin(ctx); err != nil && s.command.Context().Err() == nil {
+			guard.Logger.Warn("cannot update the pin", "error", err)
+		}
+		cancel()
+	}
+}
+
+// serveProxy lets the requests in progress finish when ctx ends, since their approvals may be used.
+func serveProxy(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
+	server := &http.Server{
+		Handler: handler, ReadHeaderTimeout: proxyHeaderTimeout, ReadTimeout: proxyReadTimeout,
+		DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(listener) }()
+	select {
+	case err := <-served:
+		return err
+	case <-ctx.Done():
+	}
+	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), proxyShutdownTimeout)
+	defer cancel()
+	return server.Shutdown(shutdownCtx)
+}

@@ -1,0 +1,117 @@
+// Package notify posts the council's events as Standard Webhooks, in log order
+// and at least once. Its cursor passes an entry only when f + 1 members have
+// scanned it and the receiver has accepted its event.
+package notify
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/wait"
+)
+
+const (
+	pollInterval = 200 * time.Millisecond
+	// maxRangeLength is what a member scans in one call.
+	maxRangeLength = 16384
+	// idleSaveInterval spaces the writes of a cursor that has passed no event.
+	idleSaveInterval = 10 * time.Second
+)
+
+// Notifier follows the log for one receiver.
+type Notifier struct {
+	Client     *client.Client
+	Signer     client.Signer
+	Webhook    *Webhook
+	CursorPath string
+	// Timeout bounds one attempt to read from the council.
+	Timeout time.Duration
+	Logger  *slog.Logger
+}
+
+// Run delivers events until ctx ends, the members refuse the key, or the cursor
+// cannot be stored. It calls onStart with the first index, once that is stored.
+func (n *Notifier) Run(ctx context.Context, onStart func(index uint64) error) error {
+	position, err := n.openCursor(ctx)
+	if err != nil {
+		return err
+	}
+	if err := onStart(position.NextIndex); err != nil {
+		return err
+	}
+	for {
+		polledAt := time.Now()
+		logSize, err := retryRead(ctx, n, n.fetchLogSize)
+		for err == nil && position.NextIndex < logSize {
+			err = n.deliverRange(ctx, position, min(logSize, position.NextIndex+maxRangeLength))
+		}
+		if err == nil {
+			err = wait.Sleep(ctx, pollInterval-time.Since(polledAt))
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (n *Notifier) deliverRange(ctx context.Context, position *cursor, endIndex uint64) error {
+	// A range with many events takes many pages, so each attempt that times out halves it.
+	length := endIndex - position.NextIndex
+	events, err := retryRead(ctx, n, func(ctx context.Context) ([]*client.Result, error) {
+		endIndex, length = position.NextIndex+length, (length+1)/2
+		return n.Client.ListEvents(ctx, n.Signer, position.NextIndex, endIndex)
+	})
+	if err != nil {
+		return err
+	}
+	for _, event := range events {
+		if err := n.Webhook.deliver(ctx, newMessage(position.CouncilID, event), n.Logger); err != nil {
+			return err
+		}
+		position.NextIndex = event.Certificate.Index + 1
+		if err := position.save(); err != nil {
+			return err
+		}
+	}
+	if position.NextIndex = endIndex; time.Since(position.savedAt) < idleSaveInterval {
+		return nil
+	}
+	return position.save()
+}
+
+func (n *Notifier) fetchLogSize(ctx context.Context) (uint64, error) {
+	header, err := n.Client.GetLatestHeader(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return header.Header.LogSize, nil
+}
+
+// findStartIndex returns the index of the oldest review that waits, or else the log size.
+func (n *Notifier) findStartIndex(ctx context.Context) (uint64, error) {
+	logSize, err := n.fetchLogSize(ctx)
+	if err != nil {
+		return 0, err
+	}
+	pending, err := n.Client.ListPending(ctx, n.Signer)
+	if len(pending) == 0 {
+		return logSize, err
+	}
+	return min(logSize, pending[0].Certificate.Index), err
+}
+
+// retryRead repeats read through an outage of the council.
+func retryRead[T any](ctx context.Context, n *Notifier, read func(context.Context) (T, error)) (T, error) {
+	for {
+		attemptCtx, cancel := context.WithTimeout(ctx, n.Timeout)
+		value, err := read(attemptCtx)
+		cancel()
+		if ctx.Err() != nil || !errors.Is(err, client.ErrUnknownOutcome) {
+			return value, err
+		}
+		n.Logger.Warn("cannot read from the council; retrying", "error", err)
+	}
+}

@@ -1,0 +1,134 @@
+package enforcement
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
+	examplepolicy "github.com/bulwark-council/bulwark/examples/policy"
+	"github.com/bulwark-council/bulwark/internal/counciltest"
+	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/require"
+)
+
+const (
+	recipeDirectory = "../../deploy/pam"
+	sshdPath        = "/usr/sbin/sshd"
+	hostResource    = "host/north/web-1"
+	// otherResource is a host for which the same key may redeem, so that only the recipe can refuse it.
+	otherResource = "host/north/web-2"
+)
+
+// host runs programs in a private mount namespace that has the recipe installed.
+type host struct {
+	*council
+	directory string
+}
+
+func startHost(t *testing.T) *host {
+	if output, err := exec.Command("unshare", "--mount", "ls", sshdPath, "/usr/bin/ssh", "/usr/bin/sudo").CombinedOutput(); err != nil {
+		if os.Getenv("BULWARK_TEST_PAM") != "" {
+			t.Fatalf("BULWARK_TEST_PAM is set, but root, openssh-server or sudo is missing: %v: %s", err, output)
+		}
+		t.Skipf("the test needs root, openssh-server and sudo: %v: %s", err, output)
+	}
+	h := &host{directory: t.TempDir()}
+	hostKey := require.Value(provision.GeneratePrincipalKey(h.getPath("host.key"), "web-1", nil))
+	attributes := require.Value(certificate.NewContext(map[string]any{"resource_names": []any{hostResource, otherResource}}))
+	h.council = startCouncil(t, provision.Options{
+		Policy: examplepolicy.Text + string(require.Value(os.ReadFile(filepath.Join(recipeDirectory, "hosts.cedar")))),
+		Changes: certificate.ChangeSet{{
+			Kind: certificate.ChangePutPrincipal, Name: "web-1", Roles: []string{examplepolicy.RoleDevice}, Attributes: attributes, Keys: []certificate.PrincipalKey{hostKey},
+		}},
+	})
+	require.NoError(t, provision.WriteCouncil(h.getPath("council.json"), h.Pinned))
+	for _, name := range []string{"user", "stranger", "sshd"} {
+		counciltest.RunCommand(t, "ssh-keygen", 0, "-q", "-t", "ed25519", "-N", "", "-f", h.getPath(name))
+	}
+	return h
+}
+
+func (h *host) getPath(name string) string { return filepath.Join(h.directory, name) }
+
+func (h *host) newHostCommand(arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(h.t.Context(), "unshare", append([]string{"--mount", "--propagation", "private", "sh", "testdata/host.sh"}, arguments...)...)
+	command.Env = []string{"PATH=/usr/sbin:/usr/bin:/sbin:/bin", "RECIPE=" + recipeDirectory, "FILES=" + h.directory, "BINARY=" + counciltest.BuildBinary(h.t)}
+	return command
+}
+
+// approveAction returns an approval of eng-0000.
+func (h *host) approveAction(action, resource string) *client.Result {
+	request := certificate.Request{Action: action, Resource: resource}
+	if action == "sudo.run" {
+		return h.submitReview(h.submit("eng-0000", request, certificate.OutcomePending), true)
+	}
+	return h.submit("eng-0000", request, certificate.OutcomeApproved)
+}
+
+// checkGate tries each kind of approval. newAttempt returns a command that prints ADMITTED if the user is admitted.
+func (h *host) checkGate(action, otherAction string, approval *client.Result, newAttempt func(user, password string) *exec.Cmd) {
+	checkAttempt := func(name, user, password string, expected bool) {
+		output, err := newAttempt(user, password).CombinedOutput()
+		if isAdmitted := strings.Contains(string(output), "ADMITTED"); isAdmitted != expected || (err == nil) != expected {
+			h.t.Errorf("%s: got %v and %q, expected admission: %t", name, err, output, expected)
+		}
+	}
+	revoked := h.approveAction(action, hostResource)
+	require.Value(h.client.Revoke(counciltest.NewContext(h.t), h.signers["eng-0000"], revoked.Certificate, ""))
+	for name, password := range map[string]string{
+		"no ID":          "--help",
+		"unknown ID":     h.client.NewRequestID().String(),
+		"pending":        h.submit("eng-0000", certificate.Request{Action: "sudo.run", Resource: hostResource}, certificate.OutcomePending).ID.String(),
+		"revoked":        revoked.ID.String(),
+		"another host":   h.approveAction(action, otherResource).ID.String(),
+		"another action": h.approveAction(otherAction, hostResource).ID.String(),
+	} {
+		checkAttempt(name, "eng-0000", password, false)
+	}
+	checkAttempt("another user", "eng-0001", approval.ID.String(), false)
+	checkAttempt("unused", "eng-0000", approval.ID.String(), true)
+	checkAttempt("used", "eng-0000", approval.ID.String(), false)
+}
+
+func TestSSHAdmitsOnlyWithUnusedApprovalForTheHost(t *testing.T) {
+	h := startHost(t)
+	port := strconv.Itoa(require.Value(provision.FindFreeBasePort(certificate.MinMemberCount)))
+	server := h.newHostCommand(sshdPath, "-D", "-e", "-h", h.getPath("sshd"), "-o", "ListenAddress=127.0.0.1:"+port, "-o", "AuthorizedKeysFile=/home/keys/all")
+	server.Stderr = t.Output()
+	require.NoError(t, server.Start())
+	t.Cleanup(func() { _ = server.Wait() }) // the test's context kills it
+	require.WaitUntil(t, counciltest.Timeout, "sshd listens", func() bool {
+		conn, err := net.Dial("tcp", "127.0.0.1:"+port)
+		return err == nil && conn.Close() == nil
+	})
+	require.NoError(t, os.WriteFile(h.getPath("askpass"), []byte("#!/bin/sh\necho \"$APPROVAL_ID\"\n"), 0o700))
+	newLogin := func(keyName, user, password string) *exec.Cmd {
+		command := exec.CommandContext(t.Context(), "ssh", "-F", "none", "-p", port, "-i", h.getPath(keyName), "-o", "IdentitiesOnly=yes", "-o", "NumberOfPasswordPrompts=1",
+			"-o", "StrictHostKeyChecking=accept-new", "-o", "UserKnownHostsFile="+h.getPath("known_hosts"), user+"@127.0.0.1", fmt.Sprintf(`test "$(id -un)" = %s && echo ADMITTED`, user))
+		command.Env = []string{"SSH_ASKPASS=" + h.getPath("askpass"), "SSH_ASKPASS_REQUIRE=force", "APPROVAL_ID=" + password}
+		return command
+	}
+	approval := h.approveAction("ssh.login", hostResource)
+	if newLogin("stranger", "eng-0000", approval.ID.String()).Run() == nil {
+		t.Error("an approval admitted another key")
+	}
+	h.checkGate("ssh.login", "sudo.run", approval, func(user, password string) *exec.Cmd { return newLogin("user", user, password) })
+}
+
+func TestSudoAdmitsOnlyWithUnusedApprovalForTheHost(t *testing.T) {
+	h := startHost(t)
+	h.checkGate("sudo.run", "ssh.login", h.approveAction("sudo.run", hostResource), func(user, password string) *exec.Cmd {
+		// The second sudo fails the attempt if the first has left a timestamp.
+		command := h.newHostCommand("setpriv", "--reuid", user, "--regid", "sudo", "--clear-groups", "sh", "-c",
+			`sudo --stdin sh -c 'test "$(id -u)" = 0 && echo ADMITTED' && ! sudo --non-interactive true`)
+		command.Stdin = strings.NewReader(password + "\n")
+		return command
+	})
+}

@@ -1,0 +1,60 @@
+package enforcement
+
+import (
+	"encoding/base64"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/enforce"
+	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/require"
+)
+
+// proxy is `bulwark proxy` with the example routes.
+type proxy struct {
+	Address     string
+	passedCount atomic.Int64
+}
+
+func (c *council) startProxy() *proxy {
+	p := &proxy{}
+	upstream := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { p.passedCount.Add(1) }))
+	c.t.Cleanup(upstream.Close)
+	startProcess(c.t, c.newCommand("device-0", "proxy", "--listen", "127.0.0.1:0", "--upstream", upstream.URL, "--routes", "../../examples/routes.json", "--timeout", "1m"), p)
+	return p
+}
+
+func (p *proxy) checkStatus(t testing.TB, expected int, approval *certificate.Certificate, path string) {
+	t.Helper()
+	request := require.Value(http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+p.Address+path, nil))
+	request.Header.Set(enforce.CertificateHeader, base64.StdEncoding.EncodeToString(approval.Encode()))
+	response := require.Value(http.DefaultClient.Do(request))
+	defer response.Body.Close()
+	if response.StatusCode != expected {
+		t.Errorf("%s: got status %d, expected %d", path, response.StatusCode, expected)
+	}
+}
+
+const openingPath = "/gates/north/0001/open?percent=20"
+
+func (c *council) approveOpening() *certificate.Certificate {
+	parameters := require.Value(certificate.ParseContextJSON([]byte(`{"percent": 20}`)))
+	return c.submit("eng-0000", certificate.Request{Action: "floodgate.open", Resource: "floodgate/north/0001", Context: parameters}, certificate.OutcomeApproved).Certificate
+}
+
+func TestProxyCommandPassesOnlyTheApprovedRequest(t *testing.T) {
+	c := startCouncil(t, provision.Options{})
+	p, approval := c.startProxy(), c.approveOpening()
+	p.checkStatus(t, http.StatusForbidden, approval, openingPath+"0")
+	p.checkStatus(t, http.StatusForbidden, approval, strings.Replace(openingPath, "0001", "0002", 1))
+	p.checkStatus(t, http.StatusNotFound, approval, "/admin")
+	p.checkStatus(t, http.StatusOK, approval, openingPath)
+	p.checkStatus(t, http.StatusConflict, approval, openingPath)
+	if count := p.passedCount.Load(); count != 1 {
+		t.Errorf("the upstream server got %d requests, expected 1", count)
+	}
+}
