@@ -72,8 +72,10 @@ type Client struct {
 	verifier *certificate.Verifier
 	// pinnedSequence is the membership of the council that New was given.
 	pinnedSequence int
-	clock          councilClock
-	sessions       sessionCache
+	// hasFixedEndpoints keeps the client with the members of that council, whatever transitions they send.
+	hasFixedEndpoints bool
+	clock             councilClock
+	sessions          sessionCache
 
 	// lifetime ends with Close.
 	lifetime context.Context

@@ -49,11 +49,12 @@ func (c *Client) confirmNextMembership(ctx context.Context, trusted *certificate
 		}
 	}
 	trustedClient := New(trusted, c.options)
+	trustedClient.hasFixedEndpoints = true
 	defer trustedClient.Close()
 	return trustedClient.queryNextMembership(ctx, trusted)
 }
 
-// queryNextMembership follows no transition, so the client keeps asking the same members.
+// queryNextMembership returns the next membership on which f + 1 of the client's endpoints agree.
 func (c *Client) queryNextMembership(ctx context.Context, trusted *certificate.Council) (*certificate.Council, error) {
 	request := &bulwarkv1.GetCouncilRequest{MembershipSequence: trusted.Membership().Sequence()}
 	return takeFirst(runQuery(ctx, c, queryPlan{needsAgreement: true}, func(ctx context.Context, e *endpoint) (*certificate.Council, claim, error) {

@@ -99,7 +99,7 @@ func (c *Client) updateEndpoints() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	membership := c.Council().Membership()
-	if membership == c.membership {
+	if membership == c.membership || c.hasFixedEndpoints {
 		return
 	}
 	if c.membership != nil {
