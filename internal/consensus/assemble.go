@@ -31,9 +31,14 @@ func (c *Core) assembleQC(slots []*heldStatement, hash certificate.Hash) *certif
 	}
 	votes := verified[:quorumSize]
 	slices.SortFunc(votes, func(a, b *heldStatement) int { return cmp.Compare(a.Signer, b.Signer) })
-	qc := &certificate.QC{
+	return new(joinVotes(votes))
+}
+
+// joinVotes lists the signatures of matching votes, which are in the order of their signers.
+func joinVotes(votes []*heldStatement) certificate.QC {
+	qc := certificate.QC{
 		Statement: votes[0].Statement,
-		Signers:   make([]certificate.MemberID, quorumSize), Signatures: make([]certificate.Signature, quorumSize),
+		Signers:   make([]certificate.MemberID, len(votes)), Signatures: make([]certificate.Signature, len(votes)),
 	}
 	for i, vote := range votes {
 		qc.Signers[i], qc.Signatures[i] = vote.Signer, vote.Signature
@@ -43,6 +48,9 @@ func (c *Core) assembleQC(slots []*heldStatement, hash certificate.Hash) *certif
 
 // verifyVotes verifies matching votes in one batch, and returns the good ones.
 func (c *Core) verifyVotes(slots, votes []*heldStatement) (valid []*heldStatement) {
+	if len(votes) == 0 {
+		return nil
+	}
 	members, message := c.epoch.membership.Members(), votes[0].SigningBytes(c.councilID)
 	checks := make([]certificate.SignatureCheck, len(votes))
 	for i, vote := range votes {

@@ -116,6 +116,8 @@ func (c *Core) dispatch(sender *peer, message wire.Message) {
 		c.receiveProposal(sender, message)
 	case *wire.Votes:
 		c.receiveStatements(sender, message.Votes)
+	case *wire.Bundle:
+		c.receiveBundle(sender, message)
 	case *wire.QC:
 		c.receiveQC(sender, &message.QC)
 	case *wire.ViewChange:

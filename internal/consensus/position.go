@@ -1,10 +1,12 @@
 package consensus
 
 import (
+	"iter"
 	"slices"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 // This file has the methods that only report the Core's state.
@@ -90,4 +92,20 @@ func (c *Core) IsProposed(key certificate.RequestKey) bool {
 	}
 	chain, _, _ := c.tree.findChain(last)
 	return slices.ContainsFunc(chain, func(node *blockNode) bool { return node.layer != nil && node.layer.Holds(key) })
+}
+
+// HasPreparedChild reports whether this member has voted, in the current view, above the block of one of its votes.
+func (c *Core) HasPreparedChild(vote *certificate.SignedStatement) bool {
+	last := c.signer.Current().Prepare
+	return c.IsInView(vote) && c.IsInView(last) && last.Height > vote.Height
+}
+
+// IterateLayers yields the height and the result of the block of a vote and of its uncommitted ancestors, highest first.
+func (c *Core) IterateLayers(vote *certificate.SignedStatement) iter.Seq2[uint64, *state.Layer] {
+	return func(yield func(uint64, *state.Layer) bool) {
+		node := c.tree.nodes[vote.Hash]
+		for node != nil && node.layer != nil && yield(node.block.Height, node.layer) {
+			node = c.tree.nodes[node.block.Parent]
+		}
+	}
 }

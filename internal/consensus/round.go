@@ -21,6 +21,8 @@ type heldStatement struct {
 	certificate.SignedStatement
 	source     certificate.MemberID
 	isVerified bool
+	// isClaimed reports that the member passes the vote on as a relay.
+	isClaimed bool
 }
 
 // round holds the statements for one (epoch, view, height).

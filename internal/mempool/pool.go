@@ -98,6 +98,19 @@ func New(self certificate.MemberID, machine *state.Machine, host Host) *Pool {
 // Len returns the number of inputs that are local or timed.
 func (p *Pool) Len() int { return len(p.items) }
 
+// HasTimedInputs reports whether the leader is being timed on any input.
+func (p *Pool) HasTimedInputs() bool { return p.timed.Len() > 0 }
+
+// HoldsAny reports whether any of a block's inputs is local or timed.
+func (p *Pool) HoldsAny(ordered []state.Ordered) bool {
+	for i := 0; i < len(ordered) && len(p.items) > 0; i++ {
+		if p.items[ordered[i].Key] != nil {
+			return true
+		}
+	}
+	return false
+}
+
 func (p *Pool) getNow() time.Duration {
 	now, _ := p.host.ReadOrderingClocks()
 	return now

@@ -28,6 +28,9 @@ type relayedProposal struct {
 // has committed, its deadline leaves no time for a relay that withholds.
 func (r *Router) SendProposal(now time.Duration, released *wire.Proposal) {
 	proposal := &wire.Proposal{Vote: released.Vote, Block: released.Block}
+	if r.core.IsAwaitingQC(&proposal.Vote) {
+		r.selector.awaitQC(now, &proposal.Vote.Statement)
+	}
 	if r.peers.HasLeaderCommitted() && r.core.IsInView(&proposal.Vote) &&
 		!r.peers.Timeouts().IsSingleSite && proposal.Block.EncodedSize() >= minRelayedSize {
 		self, _ := r.core.Membership().Find(r.self)

@@ -16,6 +16,8 @@ type Core interface {
 	IsInView(statement *certificate.SignedStatement) bool
 	IsAwaitingQC(vote *certificate.SignedStatement) bool
 	HasPrepared(id certificate.MemberID, proposal *certificate.Statement) bool
+	ClaimVote(vote *certificate.SignedStatement) bool
+	MakeBundle(statement *certificate.Statement, signers []certificate.MemberID) *wire.Bundle
 }
 
 // Network sends messages, or loses them.
@@ -36,6 +38,9 @@ type Router struct {
 	relayed []relayedProposal
 	// relayedHeight is the highest proposal of this view that the member has passed on as a relay.
 	relayedHeight uint64
+	// users and bundles are the relay's records of this view's votes. The bundles are oldest first.
+	users   []*user
+	bundles []pendingBundle
 }
 
 // New returns a router that receives votes directly.
@@ -52,11 +57,11 @@ func (r *Router) IsWaiting() bool { return len(r.selector.awaited) > 0 || len(r.
 // ResetView forgets the proposals and votes of the view that has ended.
 func (r *Router) ResetView() {
 	r.selector.reset()
-	r.relayed, r.relayedHeight = nil, 0
+	r.relayed, r.relayedHeight, r.users, r.bundles = nil, 0, nil, nil
 }
 
-// DropRelay stops using the current relay, if there is one, from the next Tick.
-func (r *Router) DropRelay() { r.selector.isDropRequested = r.selector.route.HasRelay }
+// DropRelay stops relying on the current relay, or on others' bundles, from the next Tick.
+func (r *Router) DropRelay() { r.selector.isDropRequested = r.selector.isIndirect() }
 
 // Tick times the relays and chooses this member's. The leader and members that do not vote use none,
 // since the leader's pace depends on its QCs and the others have no vote to time one by.
@@ -71,7 +76,7 @@ func (r *Router) Tick(now time.Duration) {
 			}
 		}
 	}
-	r.selector.update(now, timeouts, candidates)
+	r.selector.update(now, timeouts, candidates, r.core.IsVoting() && !timeouts.IsSingleSite)
 	r.bypassLateRelays(now - timeouts.Reply)
 }
 
@@ -79,28 +84,42 @@ func (r *Router) canRelay(peer *pacemaker.Peer) bool {
 	return r.peers.IsDependable(peer) && !peer.Heartbeat.Route.HasRelay
 }
 
-// SendVotes sends this member's released votes to each peer that has no relay.
+// SendVotes sends this member's released votes, which the core has received, to its relay and to each peer that
+// takes votes directly. Until a leader has committed, its deadline leaves no time for a relay that withholds bundles.
 func (r *Router) SendVotes(now time.Duration, message *wire.Votes) {
 	for i := range message.Votes {
-		if vote := &message.Votes[i]; r.core.IsAwaitingQC(vote) {
+		if vote := &message.Votes[i]; r.core.IsAwaitingQC(vote) && (vote.Kind != certificate.KindCommit || !message.DefersCommit) {
 			r.selector.awaitQC(now, &vote.Statement)
 		}
 	}
-	r.sendToRoutes(message, func(peer *pacemaker.Peer) bool { return !peer.Heartbeat.Route.HasRelay })
+	route := r.Route()
+	isBundled := r.peers.HasLeaderCommitted() && (route.HasRelay || len(r.users) > 0 && r.collectVotes(now, r.self, message))
+	r.sendToRoutes(message, func(peer *pacemaker.Peer) bool {
+		return route.UsesRelay(peer.ID) || !peer.Heartbeat.Route.HasRelay && (!isBundled || !takesBundles(peer))
+	})
 }
 
 // RelayQC passes a QC that this member has just verified to those who rely on it.
 func (r *Router) RelayQC(qc *certificate.QC) {
 	r.selector.observeQC(&qc.Statement)
-	r.sendToRoutes(&wire.QC{QC: *qc}, func(peer *pacemaker.Peer) bool { return peer.Heartbeat.Route.UsesRelay(r.self) })
+	r.sendToRoutes(&wire.QC{QC: *qc}, func(peer *pacemaker.Peer) bool {
+		if !peer.Heartbeat.Route.UsesRelay(r.self) {
+			return false
+		}
+		recipient := r.findUser(peer.ID)
+		return qc.Kind != certificate.KindCommit || recipient == nil || recipient.takeCommitQC(qc.Height)
+	})
 }
 
 func (r *Router) sendToRoutes(message wire.Message, isRecipient func(*pacemaker.Peer) bool) {
-	var recipients []certificate.MemberID
+	r.network.Multicast(r.listRecipients(isRecipient), message)
+}
+
+func (r *Router) listRecipients(isRecipient func(*pacemaker.Peer) bool) (recipients []certificate.MemberID) {
 	for _, member := range r.core.Membership().Members() {
 		if member.ID != r.self && isRecipient(r.peers.GetPeer(member.ID)) {
 			recipients = append(recipients, member.ID)
 		}
 	}
-	r.network.Multicast(recipients, message)
+	return recipients
 }

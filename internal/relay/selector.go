@@ -21,11 +21,16 @@ type selector struct {
 	directUntil     time.Duration
 	awaited         []awaitedQC
 	holdDowns       [certificate.MaxMemberCount]pacemaker.HoldDown
+	// bundleHoldDown is for all relays together, since a member cannot tell which one withholds votes.
+	bundleHoldDown pacemaker.HoldDown
 }
+
+// isIndirect reports that the member's QCs depend on a relay.
+func (s *selector) isIndirect() bool { return s.route != wire.Route{} }
 
 // awaitQC starts to time the relay on the QC for a vote that was just sent.
 func (s *selector) awaitQC(now time.Duration, vote *certificate.Statement) {
-	if s.route.HasRelay {
+	if s.isIndirect() {
 		s.awaited = append(s.awaited, awaitedQC{*vote, now})
 	}
 }
@@ -41,13 +46,16 @@ func (s *selector) observeQC(qc *certificate.Statement) {
 func (s *selector) reset() { s.awaited = s.awaited[:0] }
 
 // update bans a relay that is to be dropped or whose QC is late, and chooses the first usable candidate.
-func (s *selector) update(now time.Duration, timeouts *pacemaker.Timeouts, candidates []certificate.MemberID) {
+// Without one, the member takes bundles if canTakeBundles and no QC was late recently.
+func (s *selector) update(now time.Duration, timeouts *pacemaker.Timeouts, candidates []certificate.MemberID, canTakeBundles bool) {
 	if s.isDropRequested || len(s.awaited) > 0 && now-s.awaited[0].sentAt > timeouts.Reply {
-		s.holdDowns[s.route.Relay].RecordFailure(now)
+		if s.bundleHoldDown.RecordFailure(now); s.route.HasRelay {
+			s.holdDowns[s.route.Relay].RecordFailure(now)
+		}
 		// Trying another relay at once could cost another timeout for the same requests.
 		s.directUntil, s.isDropRequested = now+timeouts.Late, false
 	}
-	var route wire.Route
+	route := wire.Route{TakesBundles: canTakeBundles && s.bundleHoldDown.IsOver(now)}
 	index := slices.IndexFunc(candidates, func(id certificate.MemberID) bool { return s.holdDowns[id].IsOver(now) })
 	if index >= 0 && now >= s.directUntil {
 		route = wire.Route{HasRelay: true, Relay: candidates[index]}

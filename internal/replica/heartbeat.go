@@ -92,7 +92,7 @@ func (r *Replica) receiveHeartbeat(from certificate.MemberID, heartbeat *wire.He
 		link.preparedProgressAt = r.now
 	}
 	if link.aheadHeight <= r.core.CertifiedHeight() && heartbeat.CommittedHeight > r.core.CertifiedHeight() {
-		link.aheadHeight, link.qcRequestAt = heartbeat.CommittedHeight, r.now+2*pacemaker.TickInterval // the QC may be on its way
+		link.aheadHeight, link.qcRequestAt = heartbeat.CommittedHeight, r.now+2*pacemaker.TickInterval+r.getCommitLag() // the QC may be on its way
 		r.fetcher.isPeerAhead = true
 	}
 	if from == r.core.Leader() && heartbeat.Standing != peer.Heartbeat.Standing {

@@ -30,7 +30,7 @@ const (
 	floodThreshold = readBurst / 4
 	// Blocks, proposals and forwards that this member needs cost this many times less.
 	bulkDiscount = 16
-	// A relay sends two QCs a block, and blocks can be 4 ms apart.
+	// A relay sends two QCs a block, which can be 4 ms apart, or a bundle for each late vote of its site.
 	qcDiscount = 4
 )
 
@@ -67,7 +67,7 @@ func (l *Limiter) Charge(now time.Duration, reader ReaderState, from certificate
 		if from == reader.Leader || reader.Route.UsesRelay(from) {
 			cost = size/bulkDiscount + frameCost
 		}
-	case *wire.QC:
+	case *wire.QC, *wire.Bundle:
 		cost /= qcDiscount
 	case *wire.Forward:
 		if reader.IsQueueOpen {

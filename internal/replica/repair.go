@@ -99,7 +99,7 @@ func (r *Replica) collectStalledMessages() (messages []wire.Message) {
 	if len(votes) == 0 || max(votes[0].Height, votes[len(votes)-1].Height) <= r.core.Tip().Height {
 		return nil
 	}
-	if _, arrivedAt := r.core.FindNextBlock(); r.now-max(arrivedAt, r.pacemaker.CommittedAt()) <= r.pacemaker.Timeouts().Reply*3/2 {
+	if _, arrivedAt := r.core.FindNextBlock(); r.now-max(arrivedAt, r.pacemaker.CommittedAt()) <= r.pacemaker.Timeouts().Reply*3/2+r.getCommitLag() {
 		return nil
 	}
 	if qc := r.core.HighestQC(); qc != nil {

@@ -41,6 +41,7 @@ type Replica struct {
 	links          [certificate.MaxMemberCount]link
 	proposer       proposerState
 	fetcher        fetcherState
+	deferral       deferralState
 	// preverifiedSince has the start of each preverification in flight.
 	preverifiedSince map[*certificate.Block]time.Duration
 	// isVoteDelayed reports that the last Advance withheld a vote that only time can allow.
@@ -114,6 +115,8 @@ func (r *Replica) Receive(now clock.Reading, from certificate.MemberID, message 
 		return
 	}
 	switch message := message.(type) {
+	case *wire.Votes:
+		r.router.ReceiveVotes(r.now, from, message)
 	case *wire.BlockRequest:
 		r.answerBlockRequest(from, message)
 	case *wire.Blocks:
@@ -147,16 +150,16 @@ func (r *Replica) FinishBatch(now clock.Reading, batch *signer.Batch, duration t
 	r.setTime(now)
 	delay := r.pacemaker.ObserveWrite(duration)
 	for _, message := range r.signer.Release(batch) {
+		r.core.Receive(r.self, message)
 		switch message := message.(type) {
 		case *wire.Votes:
 			r.host.ObserveLatency(StageVote, delay)
-			r.router.SendVotes(r.now, message)
+			r.sendVotes(message)
 		case *wire.Proposal:
 			r.router.SendProposal(r.now, message)
 		default:
 			r.host.Broadcast(message)
 		}
-		r.core.Receive(r.self, message)
 	}
 }
 
@@ -165,6 +168,7 @@ func (r *Replica) FinishBatch(now clock.Reading, batch *signer.Batch, duration t
 // calls FinishBatch. After an error the member must stop.
 func (r *Replica) Advance(now clock.Reading) (*signer.Batch, error) {
 	r.setTime(now)
+	r.router.SendBundles(r.now)
 	r.core.Settle()
 	isTickDue := r.now >= r.nextTickAt
 	if isTickDue {
@@ -204,7 +208,7 @@ func (r *Replica) tick() {
 		observed = pacemaker.Observation{Verdict: r.timeInputs(watch), HasRequests: r.pool.Len() > 0}
 		if header, arrivedAt := r.core.FindNextBlock(); header != nil {
 			// Relays that each stay inside their own timeout can together make a correct leader late.
-			observed.IsSlow = observed.IsSlow || r.now-arrivedAt > timeouts.Late/2+timeouts.Extension
+			observed.IsSlow = observed.IsSlow || r.now-arrivedAt > timeouts.Late/2+timeouts.Extension+r.getCommitLag()
 			if header.Time < r.getCouncilTime().Add(-clock.MaxSkew) && r.pacemaker.HasLeaderCommitted() {
 				observed.ExpiredArrivedAt = arrivedAt
 			}
@@ -221,7 +225,7 @@ func (r *Replica) tick() {
 
 // Deadline returns the monotonic time at which Advance must next be called.
 func (r *Replica) Deadline() time.Duration {
-	deadline := r.nextHeartbeatAt
+	deadline := min(r.nextHeartbeatAt, r.router.Deadline())
 	switch {
 	case r.core.IsSuspended():
 		return deadline

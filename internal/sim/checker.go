@@ -88,6 +88,12 @@ func listStatements(message wire.Message) []certificate.SignedStatement {
 		return []certificate.SignedStatement{message.Vote}
 	case *wire.Votes:
 		return message.Votes
+	case *wire.Bundle:
+		votes := make([]certificate.SignedStatement, len(message.Signers))
+		for i := range votes {
+			votes[i] = message.Vote(i)
+		}
+		return votes
 	case *wire.Gossip:
 		return message.Statements
 	case *wire.ViewChange:

@@ -41,7 +41,7 @@ func (s *simulation) injectSelectiveLoss() bool {
 	isTarget := makeNodeSet(drawSubset(s, s.nodes))
 	samples := shuffle(s, []wire.Message{
 		&wire.Heartbeat{}, &wire.Proposal{}, &wire.Votes{}, &wire.QC{}, &wire.ViewChange{},
-		&wire.NewView{}, &wire.Blocks{}, &wire.Forward{}, &wire.RecoveryReply{},
+		&wire.NewView{}, &wire.Blocks{}, &wire.Forward{}, &wire.RecoveryReply{}, &wire.Bundle{},
 	})[:1+s.random.IntN(3)]
 	s.undoLater(s.dropMessages(func(_, to *node, message wire.Message) bool {
 		return isTarget[to.index] && slices.ContainsFunc(samples, func(sample wire.Message) bool { return reflect.TypeOf(sample) == reflect.TypeOf(message) })
@@ -71,6 +71,8 @@ func carriesVote(message wire.Message, kind certificate.StatementKind) bool {
 	switch message := message.(type) {
 	case *wire.Votes:
 		return slices.ContainsFunc(message.Votes, func(vote certificate.SignedStatement) bool { return vote.Kind == kind })
+	case *wire.Bundle:
+		return message.Kind == kind
 	case *wire.QC:
 		return message.Kind == kind
 	}

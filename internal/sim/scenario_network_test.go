@@ -14,7 +14,10 @@ func TestDifferentLocksThenTenCrashes(t *testing.T) {
 	s := startScenario(t, 31)
 	// Members of site s can lock up to s%3 blocks above the log. No commit vote arrives.
 	committedHeight := s.checker.getTip().Height
-	restoreNetwork := s.dropMessages(func(_, to *node, message wire.Message) bool {
+	restoreNetwork := s.dropMessages(func(from, to *node, message wire.Message) bool {
+		if from.site == to.site && isMessageOfType[*wire.Votes](from, to, message) {
+			return false // the relay passes them on, and they are too few for a QC
+		}
 		statements := listStatements(message)
 		if qc, isQC := message.(*wire.QC); isQC {
 			statements = listVotes(&qc.QC)

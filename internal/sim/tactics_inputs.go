@@ -150,7 +150,7 @@ func (c *forgedChain) observeSent(from *node, message wire.Message) {
 // silenceLeader withholds what would conflict with the forged chain.
 func (r *livenessRun) silenceLeader(_ *Tactic, from *node, message wire.Message, _ []*node) bool {
 	switch message.(type) {
-	case *wire.Proposal, *wire.Votes:
+	case *wire.Proposal, *wire.Votes, *wire.Bundle:
 		return r.attacker.chain.isLeading(r, from)
 	case *wire.ViewChange: // Its lock may be below a forged commit vote.
 		return r.attacker.forgedEpochs[from.index] == r.status.Epoch

@@ -197,6 +197,7 @@ func (e *executor) finishBlock() *Layer {
 		e.epoch++
 	}
 	e.takeSnapshotIfDue()
+	e.layer.changesRegistry = e.registry != e.base.registry
 	return e.layer
 }
 

@@ -45,6 +45,8 @@ const (
 type Route struct {
 	HasRelay bool
 	Relay    certificate.MemberID
+	// TakesBundles reports that a member without a relay takes others' votes through their relays.
+	TakesBundles bool
 }
 
 // UsesRelay reports whether the route takes its QCs from relay.
@@ -87,6 +89,7 @@ func (m *Heartbeat) write(builder *cryptobyte.Builder) {
 	codec.AddBool(builder, m.HasBase)
 	codec.AddBool(builder, m.Route.HasRelay)
 	builder.AddUint8(uint8(m.Route.Relay))
+	codec.AddBool(builder, m.Route.TakesBundles)
 	for _, value := range [...]uint64{
 		m.Epoch, m.View, m.TargetView, m.CommittedHeight, m.PreparedHeight,
 		uint64(m.SentAt), uint64(m.Echo), uint64(m.ProcessingDelay), uint64(m.WriteDelay), uint64(m.UnitDelay),
@@ -100,7 +103,7 @@ func (m *Heartbeat) write(builder *cryptobyte.Builder) {
 func (m *Heartbeat) read(input *cryptobyte.String) bool {
 	return codec.ReadByte(input, &m.State) && m.State <= StateObserver &&
 		codec.ReadByte(input, &m.Standing) && m.Standing <= StandingStopping && codec.ReadBool(input, &m.HasBase) &&
-		codec.ReadBool(input, &m.Route.HasRelay) && codec.ReadByte(input, &m.Route.Relay) &&
+		codec.ReadBool(input, &m.Route.HasRelay) && codec.ReadByte(input, &m.Route.Relay) && codec.ReadBool(input, &m.Route.TakesBundles) &&
 		input.ReadUint64(&m.Epoch) && input.ReadUint64(&m.View) && input.ReadUint64(&m.TargetView) &&
 		input.ReadUint64(&m.CommittedHeight) && input.ReadUint64(&m.PreparedHeight) &&
 		codec.ReadInt64(input, &m.SentAt) && codec.ReadInt64(input, &m.Echo) && codec.ReadInt64(input, &m.ProcessingDelay) &&

@@ -34,13 +34,29 @@ func (m *Proposal) read(input *cryptobyte.String) bool {
 // Votes carries prepare and commit votes.
 type Votes struct {
 	Votes []certificate.SignedStatement
+	// DefersCommit tells the sender's relay that it does not need the QCs of these commit votes.
+	DefersCommit bool
 }
 
-func (*Votes) messageType() messageType            { return typeVotes }
-func (m *Votes) write(builder *cryptobyte.Builder) { writeStatements(builder, m.Votes) }
-func (m *Votes) read(input *cryptobyte.String) bool {
-	return readStatements(input, &m.Votes, MaxStatementCount)
+func (*Votes) messageType() messageType { return typeVotes }
+
+func (m *Votes) write(builder *cryptobyte.Builder) {
+	writeStatements(builder, m.Votes)
+	codec.AddBool(builder, m.DefersCommit)
 }
+
+func (m *Votes) read(input *cryptobyte.String) bool {
+	return readStatements(input, &m.Votes, MaxStatementCount) && codec.ReadBool(input, &m.DefersCommit)
+}
+
+// Bundle carries matching votes that a relay has verified, in the form of a QC with one or more signers.
+type Bundle struct {
+	certificate.QC
+}
+
+func (*Bundle) messageType() messageType             { return typeBundle }
+func (m *Bundle) write(builder *cryptobyte.Builder)  { m.Write(builder) }
+func (m *Bundle) read(input *cryptobyte.String) bool { return m.Read(input) }
 
 // Gossip carries other members' statements that may be half of an equivocation.
 type Gossip struct {

@@ -47,6 +47,7 @@ const (
 	typeRecoveryReply
 	typeCosignature
 	typeQCRequest
+	typeBundle
 )
 
 var constructors = map[messageType]func() Message{
@@ -63,6 +64,7 @@ var constructors = map[messageType]func() Message{
 	typeRecoveryRequest: func() Message { return new(RecoveryRequest) },
 	typeRecoveryReply:   func() Message { return new(RecoveryReply) },
 	typeCosignature:     func() Message { return new(Cosignature) },
+	typeBundle:          func() Message { return new(Bundle) },
 	typeQCRequest:       func() Message { return new(QCRequest) },
 }
 
@@ -94,6 +96,8 @@ func EstimateSize(message Message) int {
 	case *Votes:
 		size += statementSize * len(message.Votes)
 	case *QC:
+		size += len(certificate.Signature{}) * len(message.Signers)
+	case *Bundle:
 		size += len(certificate.Signature{}) * len(message.Signers)
 	}
 	return size

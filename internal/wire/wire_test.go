@@ -32,9 +32,10 @@ func makeSamples() []Message {
 		&Heartbeat{
 			State: StateObserver, Standing: StandingStopping, Epoch: 1, View: 2, TargetView: 3, HasBase: true, CommittedHeight: 4, PreparedHeight: 5,
 			SentAt: 6, Echo: 7, ProcessingDelay: 8, WriteDelay: 9, UnitDelay: 10, BlockCost: 11, Watermark: &watermark,
+			Route: Route{HasRelay: true, Relay: 12, TakesBundles: true},
 		},
 		&Proposal{Vote: vote, Block: block, Relayed: []certificate.MemberID{8, 9}},
-		&Votes{Votes: []certificate.SignedStatement{vote, sign(certificate.KindCommit)}},
+		&Votes{Votes: []certificate.SignedStatement{vote, sign(certificate.KindCommit)}, DefersCommit: true},
 		&QC{QC: *qc},
 		&ViewChange{Statement: viewChange, Lock: qc},
 		&NewView{Statement: sign(certificate.KindNewView), ViewChanges: []certificate.SignedStatement{viewChange}, HighestLock: qc},
@@ -46,6 +47,7 @@ func makeSamples() []Message {
 		&RecoveryReply{Nonce: certificate.Hash{1}, Statements: []certificate.SignedStatement{watermark}, CommitQC: qc},
 		&Cosignature{SignedStatement: cosignature},
 		&QCRequest{Epoch: 1},
+		&Bundle{QC: *qc},
 	}
 }
 

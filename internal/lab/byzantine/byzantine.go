@@ -126,7 +126,7 @@ func (b *Behavior) FilterOutgoing(to certificate.MemberID, message wire.Message)
 		return b.filterProposal(to, message)
 	case *wire.Votes:
 		return b.filterVotes(to, message)
-	case *wire.QC:
+	case *wire.QC, *wire.Bundle:
 		return b.filterRelayed(to, message)
 	case *wire.Blocks:
 		return b.filterBlocks(to, message)

@@ -8,7 +8,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-// filterRelayed applies the faults in force to a QC or to another member's proposal.
+// filterRelayed applies the faults in force to a QC, a bundle or another member's proposal.
 func (b *Behavior) filterRelayed(to certificate.MemberID, message wire.Message) bool {
 	switch fault := b.findFault(faults.DropRelayed, faults.CorruptRelayed, faults.SlowRelayed); {
 	case fault == nil:
@@ -21,7 +21,7 @@ func (b *Behavior) filterRelayed(to certificate.MemberID, message wire.Message) 
 	return false
 }
 
-// corruptRelayed returns a copy of a proposal with one wrong entry under the leader's valid vote, or of a QC with one invalid signature.
+// corruptRelayed returns a copy of a proposal with one wrong entry under the leader's valid vote, or of a QC or a bundle with one invalid signature.
 func corruptRelayed(message wire.Message) wire.Message {
 	switch message := message.(type) {
 	case *wire.Proposal:
@@ -31,10 +31,15 @@ func corruptRelayed(message wire.Message) wire.Message {
 		}
 		return &wire.Proposal{Vote: message.Vote, Block: &certificate.Block{Header: message.Block.Header, Entries: entries}}
 	case *wire.QC:
-		corrupted := &wire.QC{QC: message.QC}
-		corrupted.Signatures = slices.Clone(message.Signatures)
-		corrupted.Signatures[len(corrupted.Signatures)-1][0] ^= 1
-		return corrupted
+		return &wire.QC{QC: corruptSignature(message.QC)}
+	case *wire.Bundle:
+		return &wire.Bundle{QC: corruptSignature(message.QC)}
 	}
 	return message
+}
+
+func corruptSignature(qc certificate.QC) certificate.QC {
+	qc.Signatures = slices.Clone(qc.Signatures)
+	qc.Signatures[len(qc.Signatures)-1][0] ^= 1
+	return qc
 }
