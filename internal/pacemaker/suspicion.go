@@ -27,7 +27,7 @@ type Observation struct {
 
 // CheckLeader raises or withdraws this member's own complaint.
 func (p *Pacemaker) CheckLeader(watch Watch, observed Observation) {
-	if observed.IsOverdue {
+	if observed.IsOverdue && !p.isStarting() {
 		p.tenure.overdueTotal = min(p.tenure.overdueTotal+watch.elapsed, p.getOverdueLimit()+TickInterval)
 	} else {
 		p.tenure.overdueTotal = max(p.tenure.overdueTotal-watch.elapsed/overdueDrainRatio, 0)
@@ -46,6 +46,11 @@ func (p *Pacemaker) CheckLeader(watch Watch, observed Observation) {
 	}
 	p.hasNewComplaints = p.hasNewComplaints || target != 0 || p.ownTarget != 0 || p.target != 0
 	p.ownTarget = target
+}
+
+// isStarting reports that no time counts against the leader yet. When all start together, it and a quorum need time to finish.
+func (p *Pacemaker) isStarting() bool {
+	return p.committedAt < p.votingSince && p.now < p.votingSince+provenPeriod && !p.isViewBlocked()
 }
 
 func (p *Pacemaker) getOverdueLimit() time.Duration { return 2 * p.timeouts.Late }
@@ -69,8 +74,8 @@ func (p *Pacemaker) findComplaintCause(watch Watch, observed Observation) string
 	case observed.ExpiredArrivedAt != 0 && p.now-max(observed.ExpiredArrivedAt, p.committedAt, watch.Since) > HeartbeatInterval:
 		// As after an outage. The leader may not replace its proposal, so only a new view can go on.
 		return "proposal has expired"
-	case p.committedAt < p.votingSince && p.now < p.votingSince+provenPeriod && !p.isViewBlocked():
-		return "" // when all start together, the leader and a quorum need time to finish
+	case p.isStarting():
+		return ""
 	case observed.HasRequests && p.isLeaderUnreachable(watch):
 		return "leader is unreachable"
 	case observed.IsLate:

@@ -22,6 +22,8 @@ var rewrites = []rewrite{
 	(*adversary).misrouteProposals,
 	(*adversary).withholdProposals,
 	(*adversary).withholdQCs,
+	(*adversary).withholdBundles,
+	(*adversary).forgeBundles,
 	(*adversary).withholdFromHalf,
 	(*adversary).delayMessages,
 	(*adversary).censorRequests,
@@ -190,6 +192,23 @@ func (*adversary) withholdProposals(_ *node, message wire.Message, _ []*node) bo
 func (*adversary) withholdQCs(_ *node, message wire.Message, _ []*node) bool {
 	_, isQC := message.(*wire.QC)
 	return isQC
+}
+
+// withholdBundles makes the Byzantine member a relay that keeps its site's votes from the other sites.
+func (*adversary) withholdBundles(_ *node, message wire.Message, _ []*node) bool {
+	_, isBundle := message.(*wire.Bundle)
+	return isBundle
+}
+
+// forgeBundles passes on a site's votes with invalid signatures.
+func (a *adversary) forgeBundles(from *node, message wire.Message, targets []*node) bool {
+	original, isBundle := message.(*wire.Bundle)
+	if isBundle {
+		forged := &wire.Bundle{QC: original.QC}
+		forged.Signatures = make([]certificate.Signature, len(forged.Signers))
+		a.sim.send(from, forged, targets...)
+	}
+	return isBundle
 }
 
 // withholdFromHalf sends the second half nothing but heartbeats.
