@@ -88,11 +88,36 @@ func (c *Core) receiveQC(sender *peer, qc *certificate.QC) {
 
 // verifyQC checks a QC of the current epoch, and penalizes the sender of a bad one.
 func (c *Core) verifyQC(sender *peer, qc *certificate.QC) bool {
-	err := qc.VerifyWith(c.verify, c.councilID, c.epoch.membership)
+	err := qc.VerifyWith(func(checks []certificate.SignatureCheck) []bool { return c.verifyNewVotes(qc, checks) }, c.councilID, c.epoch.membership)
 	if err != nil {
 		c.penalize(sender, err.Error())
 	}
 	return err == nil
+}
+
+// verifyNewVotes gives the results of checks, which are those of the votes of qc. It verifies
+// only the ones that the member does not hold as verified, as it does its own and the leader's.
+func (c *Core) verifyNewVotes(qc *certificate.QC, checks []certificate.SignatureCheck) []bool {
+	round, results := c.rounds[qc.Rank()], make([]bool, len(checks))
+	unknown := make([]certificate.SignatureCheck, 0, len(checks))
+	for i, id := range qc.Signers {
+		if round != nil {
+			held := round.statements[phaseOf(qc.Kind)][c.epoch.positions[id]]
+			results[i] = held != nil && held.isVerified && held.SignedStatement == qc.Vote(i)
+		}
+		if !results[i] {
+			unknown = append(unknown, checks[i])
+		}
+	}
+	if len(unknown) > 0 {
+		verified := c.verify(unknown)
+		for i := range results {
+			if !results[i] {
+				results[i], verified = verified[0], verified[1:]
+			}
+		}
+	}
+	return results
 }
 
 // adoptQC records a verified QC of the current epoch.

@@ -36,6 +36,13 @@ type FS interface {
 	SyncDirectory(path string) error
 }
 
+// DropCache asks the operating system to forget the clean pages of file, where it can.
+func DropCache(file File) {
+	if cached, ok := file.(interface{ dropCache() }); ok {
+		cached.dropCache()
+	}
+}
+
 // ReadFile returns the contents of the file at path.
 func ReadFile(fileSystem FS, path string) (data []byte, err error) {
 	file, err := fileSystem.OpenFile(path, os.O_RDONLY)

@@ -45,12 +45,14 @@ type evaluation struct {
 	entities
 	candidates []*rule // the rules whose scope matches
 	context    types.RecordMap
+	// contextShapes is for EstimateWork.
+	contextShapes map[types.String]shape
 	// allConditions is bound once, because a method value allocates.
 	allConditions iter.Seq2[cedar.PolicyID, *cedar.Policy]
 }
 
 var evaluationPool = sync.Pool{New: func() any {
-	e := &evaluation{context: types.RecordMap{}}
+	e := &evaluation{context: types.RecordMap{}, contextShapes: map[types.String]shape{}}
 	e.allConditions = e.yieldConditions
 	return e
 }}
@@ -63,6 +65,7 @@ func startEvaluation(request Request) *evaluation {
 
 func (e *evaluation) release() {
 	clear(e.context)
+	clear(e.contextShapes)
 	e.entities, e.candidates = entities{}, e.candidates[:0]
 	evaluationPool.Put(e)
 }

@@ -64,6 +64,7 @@ type rule struct {
 	// conditions is the policy as an unscoped permit, or nil if it has none.
 	conditions *cedar.Policy
 	bodies     []ast.ConditionType
+	plan       plan
 	cedarID    cedar.PolicyID
 	usage
 	resourceUsage resourceUsage
@@ -167,6 +168,7 @@ func (s *Set) addRule(id string, policy *ast.Policy) error {
 		unscoped := ast.Permit()
 		unscoped.Conditions, compiled.bodies = policy.Conditions, policy.Conditions
 		compiled.conditions = cedar.NewPolicyFromAST((*cedarast.Policy)(unscoped))
+		compiled.plan = planConditions(policy.Conditions)
 		inspectConditions(policy, compiled.recordUsage)
 		inspectConditions(policy, compiled.resourceUsage.record)
 		slices.Sort(compiled.contextFields)

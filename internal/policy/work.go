@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/cedar-policy/cedar-go/types"
-	"github.com/cedar-policy/cedar-go/x/exp/ast"
 
 	"github.com/bulwark-council/bulwark/certificate"
 )
@@ -38,7 +37,7 @@ func (s *Set) EstimateWork(request Request, limit time.Duration) Work {
 	defer e.release()
 	scopeCount := s.findCandidates(e)
 	work := Work{Duration: time.Duration(scopeCount) * (scopeWork + time.Duration(len(request.Principal.Roles))*roleWork)}
-	estimator, hasConditions, quotaCount := estimator{request: &e.request}, false, 0
+	estimator, hasConditions, quotaCount := estimator{request: &e.request, contextFields: e.contextShapes}, false, 0
 	for _, r := range e.candidates {
 		if work.Duration += ruleWork; work.Duration+estimator.inputWork > limit {
 			break
@@ -62,10 +61,8 @@ func (s *Set) EstimateWork(request Request, limit time.Duration) Work {
 		if work.Duration > limit {
 			break
 		}
-		for _, condition := range r.bodies {
-			estimated := estimator.estimateNode(condition.Body)
-			work.Duration += estimated.work + estimated.collisionWork
-		}
+		estimated := estimator.estimatePlan(&r.plan)
+		work.Duration += estimated.work + estimated.collisionWork
 	}
 	work.Duration += estimator.inputWork
 	work.RowCount += quotaCount
@@ -84,8 +81,9 @@ type estimator struct {
 	principal, resource *attributeRecord
 	requester           *attributeRecord // nil except in a review
 	// entity bounds the name of each of the request's entities.
-	entity        shape
-	ancestorCount int
+	entity shape
+	// actionDepth is the action's part of ancestorCount.
+	ancestorCount, actionDepth int
 
 	contextFields map[types.String]shape
 	wholeContext  shape // zero until a condition reads it
@@ -97,7 +95,8 @@ func (e *estimator) loadEntities() {
 	request := e.request
 	e.principal, e.resource = request.Principal.getAttributes(), request.findResource().getAttributes()
 	e.entity = newScalarShape(len(principalType) + max(len(request.Principal.Name), len(request.Action), len(request.Resource)))
-	e.ancestorCount = len(request.Principal.Roles) + strings.Count(request.Action, string(actionSeparator)) + strings.Count(request.Resource, string(resourceSeparator))
+	e.actionDepth = strings.Count(request.Action, string(actionSeparator))
+	e.ancestorCount = len(request.Principal.Roles) + e.actionDepth + strings.Count(request.Resource, string(resourceSeparator))
 	e.inputWork = e.principal.work + e.resource.work + time.Duration(e.ancestorCount)*ancestorWork
 	if requester := request.Requester; requester != nil {
 		e.requester, e.ancestorCount = requester.getAttributes(), e.ancestorCount+len(requester.Roles)
@@ -117,9 +116,6 @@ func (e *estimator) measureContextField(name types.String) shape {
 		if value, found := e.request.Context.Get(string(name)); found {
 			measured = e.addInput(value)
 		}
-		if e.contextFields == nil {
-			e.contextFields = map[types.String]shape{}
-		}
 		e.contextFields[name] = measured
 	}
 	return measured
@@ -138,79 +134,47 @@ func (e *estimator) measureAttribute(name types.String) shape {
 	return measured
 }
 
-// estimateOperands bounds the operands of a node whose own result is a small scalar.
-func (e *estimator) estimateOperands(leftNode, rightNode ast.IsNode) (result estimate, left, right shape) {
-	first, second := e.estimateNode(leftNode), e.estimateNode(rightNode)
-	result = estimate{shape: newScalarShape(0), work: nodeWork}
-	result.addWork(first)
-	result.addWork(second)
-	return result, first.shape, second.shape
-}
-
-func (e *estimator) estimateNode(node ast.IsNode) (result estimate) {
-	var left, right shape
-	switch node := node.(type) {
-	case nil:
-	case ast.NodeValue:
-		result.shape, result.work = measureLiteral(node.Value), nodeWork
-	case ast.NodeTypeVariable:
-		if result.shape, result.work = e.entity, nodeWork; isContext(node) {
-			if e.wholeContext.itemCount == 0 {
-				e.wholeContext = e.addInput(e.request.Context.Map())
-			}
-			result.shape = e.wholeContext
-		}
-	case ast.NodeTypeAccess:
-		return e.estimateAccess(node.StrOpNode)
-	case ast.NodeTypeHas:
-		result = e.estimateAccess(node.StrOpNode)
-		result.shape = newScalarShape(0)
-	case ast.NodeTypeIfThenElse:
-		result, left, right = e.estimateOperands(node.Then, node.Else)
-		result.addWork(e.estimateNode(node.If))
-		result.shape = left.widen(right)
-	case ast.NodeTypeSet, ast.NodeTypeRecord:
+// estimatePlan follows a plan as Cedar's evaluator follows its expression.
+func (e *estimator) estimatePlan(node *plan) estimate {
+	result := estimate{shape: newScalarShape(node.byteCount), work: node.work}
+	if node.kind == planSet || node.kind == planRecord {
 		return e.estimateContainer(node)
-	case ast.NodeTypeExtensionCall:
-		result.shape = newScalarShape(0)
-		for _, argument := range node.Args {
-			estimated := e.estimateNode(argument)
-			result.addWork(estimated)
-			result.work += extensionWork + time.Duration(estimated.byteCount)*parseByteWork
+	}
+	var shapes [2]shape
+	for i := range node.operands {
+		operand := e.estimatePlan(&node.operands[i])
+		if result.addWork(operand); i < len(shapes) {
+			shapes[i] = operand.shape
 		}
-	case ast.NodeTypeLike:
-		result, left, _ = e.estimateOperands(node.Arg, nil)
-		result.work += estimateLike(left.byteCount, int64(len(node.Value.MarshalCedar())))
-	case ast.NodeTypeIn:
-		return e.estimateIn(node.Left, node.Right)
-	case ast.NodeTypeIsIn:
-		return e.estimateIn(node.Left, node.Entity)
-	case ast.NodeTypeEquals:
-		return e.estimateComparing(node.BinaryNode)
-	case ast.NodeTypeNotEquals:
-		return e.estimateComparing(node.BinaryNode)
-	case ast.NodeTypeContains:
-		return e.estimateComparing(node.BinaryNode)
-	case ast.NodeTypeContainsAll:
-		return e.estimateComparing(node.BinaryNode)
-	case ast.NodeTypeContainsAny:
-		return e.estimateComparing(node.BinaryNode)
-	case ast.NodeTypeAnd: // the default covers these two frequent operators, but allocates
-		result, _, _ = e.estimateOperands(node.Left, node.Right)
-	case ast.NodeTypeOr:
-		result, _, _ = e.estimateOperands(node.Left, node.Right)
-	default:
-		result = estimate{shape: newScalarShape(0), work: nodeWork}
-		for _, operand := range listOperands(node) {
-			result.addWork(e.estimateNode(operand))
+		if node.kind == planCall {
+			result.work += time.Duration(operand.byteCount) * parseByteWork
 		}
 	}
-	return result
-}
-
-func (e *estimator) estimateComparing(node ast.BinaryNode) estimate {
-	result, left, right := e.estimateOperands(node.Left, node.Right)
-	result.work += estimateComparison(left, right)
+	switch left, right := shapes[0], shapes[1]; node.kind {
+	case planEntity:
+		result.shape = e.entity
+	case planWholeContext:
+		if e.wholeContext.itemCount == 0 {
+			e.wholeContext = e.addInput(e.request.Context.Map())
+		}
+		result.shape = e.wholeContext
+	case planContextField:
+		result.shape = e.measureContextField(node.name)
+	case planAttribute:
+		// Reading an attribute of the action builds its ancestors.
+		result.work += time.Duration(e.actionDepth) * ancestorWork
+		result.shape = left.widen(e.measureAttribute(node.name))
+	case planChoice:
+		result.shape = left.widen(right)
+	case planLike:
+		result.work += estimateLike(left.byteCount, int64(node.byteCount))
+		result.shape = newScalarShape(0)
+	case planIn:
+		result.work += time.Duration(2*int64(e.ancestorCount)+right.itemCount)*ancestorWork + time.Duration(right.byteCount)*byteWork
+	case planComparison:
+		result.work += estimateComparison(left, right)
+	default:
+	}
 	return result
 }
 
@@ -220,68 +184,21 @@ func estimateLike(textSize, patternSize int64) time.Duration {
 	return min(time.Duration(textSize*(2+patternSize/bytesPerStep))*byteWork+time.Duration(patternSize)*parseByteWork, maxStepWork)
 }
 
-func (e *estimator) estimateAccess(node ast.StrOpNode) estimate {
-	if isContext(node.Arg) {
-		return estimate{shape: e.measureContextField(node.Value), work: 2 * nodeWork}
-	}
-	result := e.estimateNode(node.Arg)
-	// Reading an attribute of the action builds its ancestors.
-	result.work += 2*nodeWork + time.Duration(strings.Count(e.request.Action, string(actionSeparator)))*ancestorWork
-	result.shape = result.widen(e.measureAttribute(node.Value))
-	return result
-}
-
-func (e *estimator) estimateIn(entity, ancestors ast.IsNode) estimate {
-	result, _, right := e.estimateOperands(entity, ancestors)
-	result.work += time.Duration(2*int64(e.ancestorCount)+right.itemCount)*ancestorWork + time.Duration(right.byteCount)*byteWork
-	return result
-}
-
-// estimateContainer bounds a set or record expression. Compiling has already
-// built one whose parts are all literals.
-func (e *estimator) estimateContainer(node ast.IsNode) (result estimate) {
-	isLiteral, partCount := true, 0
-	estimatePart := func(part ast.IsNode) estimate {
-		_, isValue := part.(ast.NodeValue)
-		isLiteral, partCount = isLiteral && isValue, partCount+1
-		return e.estimateNode(part)
-	}
-	switch node := node.(type) {
-	case ast.NodeTypeSet:
-		result = emptySet
-		for _, item := range node.Elements {
-			result.addItem(estimatePart(item))
-		}
-	case ast.NodeTypeRecord:
+// estimateContainer bounds a set or record expression.
+func (e *estimator) estimateContainer(node *plan) estimate {
+	result := emptySet
+	if node.kind == planRecord {
 		result = emptyRecord
-		for _, field := range node.Elements {
-			result.addField(string(field.Key), estimatePart(field.Value))
+	}
+	for i := range node.operands {
+		if part := &node.operands[i]; node.kind == planRecord {
+			result.addField(part.key, e.estimatePlan(part))
+		} else {
+			result.addItem(e.estimatePlan(part))
 		}
 	}
-	if isLiteral {
-		result.work, result.collisionWork = time.Duration(1+partCount)*nodeWork, 0
+	if node.isLiteral {
+		result.work, result.collisionWork = time.Duration(1+len(node.operands))*nodeWork, 0
 	}
 	return result
-}
-
-func measureLiteral(value types.Value) shape {
-	switch value := value.(type) {
-	case types.String:
-		return newScalarShape(len(value))
-	case types.EntityUID:
-		return newScalarShape(len(value.Type) + len(value.ID))
-	}
-	return newScalarShape(0) // the parser gives no set or record as a value
-}
-
-// listOperands returns the children of node.
-func listOperands(node ast.IsNode) (operands []ast.IsNode) {
-	isRoot := true
-	ast.Inspect(ast.NewNode(node), func(child ast.IsNode) (visitChildren bool) {
-		if visitChildren, isRoot = isRoot, false; !visitChildren {
-			operands = append(operands, child)
-		}
-		return visitChildren
-	})
-	return operands
 }

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -96,4 +97,29 @@ func BenchmarkEstimateWork(b *testing.B) {
 	}
 	b.Log(worstText)
 	b.ReportMetric(worstFraction, "worst-measured/estimate")
+}
+
+// Estimates decide which blocks are valid, so within one rules version none may change.
+func TestEstimatesAreFrozen(t *testing.T) {
+	const expected = "222fbb5750c7daa77703559f00a063810c261deca28c1ba5420023e4b7a20cf9"
+	forms := []string{
+		"# == #", "#.containsAny(#)", "principal in #", "principal is Principal in #", "# has team", `# like "a*"`, "decimal(#) == #",
+		"!(# == #)", "# < # || # + 1 >= #", "# has a && #.a != #", "#.isEmpty()", "# is Resource", "principal.team == #", "[#].contains(resource.tags)",
+	}
+	attributes := require.Value(certificate.NewContext(map[string]any{"team": "storage", "a": []any{1, 2, "three"}}))
+	random, digest := rand.New(rand.NewPCG(5, 6)), sha256.New()
+	for i := range 2000 {
+		set, request := drawEvaluation(random)
+		if i%2 == 0 {
+			set = require.Value(Compile(wrapCondition(fillForm(forms[random.IntN(len(forms))], func() string { return drawOperand(random, 2) }))))
+			request.Principal = &Principal{Name: "ada", Roles: []string{"engineer"}, Attributes: attributes}
+		}
+		if i%3 == 0 {
+			request.Approved = &certificate.Request{Justification: strings.Repeat("a", i)}
+		}
+		fmt.Fprintln(digest, set.EstimateWork(request, time.Hour))
+	}
+	if found := fmt.Sprintf("%x", digest.Sum(nil)); found != expected {
+		t.Errorf("the digest of the estimates is %s, expected %s", found, expected)
+	}
 }

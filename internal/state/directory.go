@@ -89,7 +89,7 @@ func (d *Directory) LeaderOrder() []string { return d.registry.leaderOrder }
 
 // FindPrincipal returns a principal, whatever its status.
 func (d *Directory) FindPrincipal(name string) (*Principal, bool) {
-	return d.registry.principals.Get(name)
+	return d.registry.principalCache.find(&d.registry.principals, name, func(principal *Principal) string { return principal.Name })
 }
 
 // FindPrincipalByKey returns the principal that holds or held publicKey, and
@@ -115,7 +115,7 @@ func (d *Directory) IterateResources(startName string) iter.Seq[*policy.Resource
 
 // FindResource returns the resource that is registered under exactly this name.
 func (d *Directory) FindResource(name string) (*policy.Resource, bool) {
-	return d.registry.resources.Get(name)
+	return d.registry.resourceCache.find(&d.registry.resources, name, func(resource *policy.Resource) string { return resource.Name })
 }
 
 // FindPending returns a request that waits for reviewers.

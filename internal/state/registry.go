@@ -82,6 +82,9 @@ type registry struct {
 	// attributeSize is the encoded size of all registered attributes.
 	attributeSize int
 
+	principalCache nameCache[Principal]
+	resourceCache  nameCache[policy.Resource]
+
 	// encoded caches the registry's part of a snapshot, which is most of it.
 	encodeOnce sync.Once
 	encoded    []byte
@@ -113,6 +116,8 @@ func (r *registry) countAdministrators(excluded string) int {
 }
 
 func (r *registry) applyChange(change *certificate.Change) (err error) {
+	r.principalCache.forget(change.Name)
+	r.resourceCache.forget(change.Name)
 	switch change.Kind {
 	case certificate.ChangeSetPolicy:
 		r.policy, err = compilePolicy(change.Policy, r.rules)

@@ -64,6 +64,9 @@ func (l *Log) openFiles(fileSystem disk.FS, directory string, frames [2][]frame)
 		if err := l.files[index].Sync(); err != nil {
 			return err
 		}
+		// Reading the file cached it in folios of up to 2 MiB, and Linux visits
+		// every block of a folio to write or flush one (journal/cpu-per-block.md).
+		disk.DropCache(l.files[index])
 	}
 	return fileSystem.SyncDirectory(directory)
 }
