@@ -111,6 +111,9 @@ func (h *coreHost) ObserveCommit(commit *consensus.Commit) {
 		h.host.ObserveLatency(StageCommit, h.now-arrivedAt)
 		h.proposer.observeCommitLatency(h.now - arrivedAt)
 	}
+	if h.pacemaker.HasLeaderCommitted() && (*Replica)(h).isStalled(commit.ArrivalTimes[0]) {
+		h.host.Broadcast(&wire.QC{QC: *commit.QC}) // this member now stops resending a vote that its peers may lack
+	}
 	h.host.Commit(commit)
 	h.clock.Confirm(h.reading, h.core.Tip().Time)
 	h.pacemaker.ObserveCommit(commit.ArrivalTimes[len(commit.ArrivalTimes)-1])

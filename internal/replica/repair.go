@@ -93,13 +93,18 @@ func (r *Replica) listLatestVotes() (votes []certificate.SignedStatement) {
 	return votes
 }
 
+// isStalled reports that the block after the last committed one, which arrived at arrivedAt, has waited too long.
+func (r *Replica) isStalled(arrivedAt time.Duration) bool {
+	return r.now-max(arrivedAt, r.pacemaker.CommittedAt()) > r.pacemaker.Timeouts().Reply*3/2+r.getCommitLag()
+}
+
 // collectStalledMessages returns this member's latest votes and QC, if they have waited too long for a commit.
 func (r *Replica) collectStalledMessages() (messages []wire.Message) {
 	votes := r.listLatestVotes()
 	if len(votes) == 0 || max(votes[0].Height, votes[len(votes)-1].Height) <= r.core.Tip().Height {
 		return nil
 	}
-	if _, arrivedAt := r.core.FindNextBlock(); r.now-max(arrivedAt, r.pacemaker.CommittedAt()) <= r.pacemaker.Timeouts().Reply*3/2+r.getCommitLag() {
+	if _, arrivedAt := r.core.FindNextBlock(); !r.isStalled(arrivedAt) {
 		return nil
 	}
 	if qc := r.core.HighestQC(); qc != nil {
