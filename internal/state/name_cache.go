@@ -6,7 +6,7 @@ import (
 )
 
 // nameCacheSize is the number of slots, which take 8 bytes each.
-const nameCacheSize = 1 << 14
+const nameCacheSize = 1 << 13
 
 var nameCacheSeed = maphash.MakeSeed()
 
