@@ -33,7 +33,11 @@ func (p *Pacemaker) Resign() { p.standing = wire.StandingStopping }
 func (p *Pacemaker) updateStanding() {
 	membership := p.core.Membership()
 	_, writeDelay, _ := p.processing.report(p.now)
-	fasterDiskCount := p.CountLivePeers(func(peer *Peer) bool { return peer.Heartbeat.WriteDelay < writeDelay-slowMargin/2 })
+	margin := slowMargin / 2
+	if p.standing == wire.StandingSlow {
+		margin /= 2 // or a few lucky writes of a slow disk would bring the leader back
+	}
+	fasterDiskCount := p.CountLivePeers(func(peer *Peer) bool { return peer.Heartbeat.WriteDelay < writeDelay-margin })
 	if fasterDiskCount+1 < membership.QuorumSize() {
 		p.usualWriteAt = p.now
 	}
