@@ -1,0 +1,75 @@
+package mempool
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+func TestUnorderableInputsCostNoVerification(t *testing.T) {
+	h := startLeader(t)
+	for name, input := range map[string]*state.Input{
+		"expired request": h.makeRequests(1, requestSpec{Time: h.getTime().Add(-time.Hour)})[0],
+		"obsolete rejoin": h.council.NewRejoin(1, 0, certificate.Hash{}),
+	} {
+		for _, mode := range []wire.ForwardMode{wire.ForwardToLeader, wire.ForwardTimed, wire.ForwardTimedBroadcast} {
+			requireEqual(t, "the verified count of an "+name, h.receiveAll(1, mode, input), 0)
+		}
+	}
+}
+
+func TestOnlyTheLeaderVerifiesForwards(t *testing.T) {
+	h := startHarness(t)
+	requireEqual(t, "the verified count", h.receiveAll(1, wire.ForwardToLeader, h.makeRequests(1, requestSpec{})...), 0)
+	h.isLeader = true
+	requireEqual(t, "the verified count of the new leader", h.runJobs(), 1)
+}
+
+func TestCopiesAreVerifiedOnceAndForgeriesDisplaceNone(t *testing.T) {
+	h := startLeader(t)
+	inputs := h.makeRequests(2, requestSpec{})
+	h.Receive(1, &wire.Forward{Inputs: []*state.Input{forgeCopy(inputs[1])}})
+	h.Receive(2, &wire.Forward{Inputs: inputs})
+	h.Receive(3, &wire.Forward{Inputs: inputs[:1]})
+	requireEqual(t, "the verified count", h.runJobs(), 3)
+	requireEqual(t, "QueueLen", h.QueueLen(), 2)
+	requireEqual(t, "whether only the forger is penalized", slices.Equal(h.penalized, []certificate.MemberID{1}), true)
+	requireEqual(t, "the verified count of the forger", h.receiveAll(1, wire.ForwardToLeader, h.makeRequests(1, requestSpec{})...), 0)
+}
+
+func TestVerificationIsBoundedAndFair(t *testing.T) {
+	h := startLeader(t)
+	flood, lone := h.makeRequests(20, requestSpec{PaddingSize: largePadding}), h.makeRequests(1, requestSpec{PrincipalIndex: 1})
+	h.Receive(1, &wire.Forward{Inputs: append(flood, lone...)})
+	requireInputs(t, "the first job", h.TakeJob().Inputs, flood[0], lone[0], flood[1])
+	for range MaxJobCount - 1 {
+		requireEqual(t, "the size of a job", len(h.TakeJob().Inputs), maxJobCost/largeCost)
+	}
+	requireEqual(t, "a job beyond MaxJobCount", h.TakeJob(), nil)
+}
+
+func TestOnePeersFloodDisplacesNothingOfAnother(t *testing.T) {
+	h := startLeader(t)
+	const limit = 3 * maxLocalCost / largeCost
+	spec := requestSpec{PaddingSize: largePadding}
+	h.Receive(1, &wire.Forward{Inputs: h.makeRequests(limit+5, spec)})
+	requireEqual(t, "the unverified cost", h.intake.forwarded.originCosts[1], limit*largeCost)
+	h.runJobs()
+	h.receiveAll(1, wire.ForwardToLeader, h.makeRequests(5, spec)...)
+	h.receiveAll(2, wire.ForwardToLeader, h.makeRequests(5, spec)...)
+	requireEqual(t, "QueueLen", h.QueueLen(), limit+5)
+}
+
+func TestInputThatIsCommittedDuringItsVerificationIsNotTimed(t *testing.T) {
+	h := startHarness(t)
+	inputs := h.makeRequests(1, requestSpec{})
+	h.Receive(1, &wire.Forward{Mode: wire.ForwardTimedBroadcast, Inputs: inputs})
+	job := h.TakeJob()
+	h.machine.Commit(h.buildBlock(inputs...))
+	h.FinishJob(job, h.machine.Authenticate(job.Inputs))
+	requireEqual(t, "Len", h.Len(), 0)
+}

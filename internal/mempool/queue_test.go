@@ -1,0 +1,131 @@
+package mempool
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+func (h *harness) takeInputs(spareCost int) []*state.Input {
+	return h.TakeBlock(BlockLimits{Cost: state.MaxBlockCost, SpareCost: spareCost, Interval: 10 * time.Millisecond}).Inputs
+}
+
+func TestQueueServesClassesInOrderAndPrincipalsInTurn(t *testing.T) {
+	h := startLeader(t)
+	first, second := h.makeRequests(3, requestSpec{}), h.makeRequests(2, requestSpec{PrincipalIndex: 1})
+	urgent, timed := h.makeRequests(1, requestSpec{PrincipalIndex: 2, IsUrgent: true})[0], h.makeRequests(1, requestSpec{PrincipalIndex: 3})[0]
+	h.submitAll(first[2], first[0], first[1], second[0], second[1], timed, urgent)
+	h.receiveAll(1, wire.ForwardTimed, timed)
+	requireInputs(t, "the block", h.takeInputs(0), timed, urgent, first[0], second[0], first[1], second[1], first[2])
+}
+
+func TestProposedInputIsQueuedAgainOnlyAfterAViewChange(t *testing.T) {
+	h := startLeader(t)
+	inputs := h.makeRequests(1, requestSpec{})
+	h.submitAll(inputs...)
+	requireInputs(t, "the block", h.takeInputs(0), inputs...)
+	h.receiveAll(1, wire.ForwardToLeader, inputs...)
+	h.receiveAll(1, wire.ForwardTimed, inputs...)
+	requireInputs(t, "the next block", h.takeInputs(0))
+	h.ChangeLeader()
+	requireInputs(t, "the block of the next view", h.takeInputs(0), inputs...)
+}
+
+func TestPrincipalGetsALittleMoreThanItIsOwed(t *testing.T) {
+	h := startLeader(t)
+	h.submitAll(h.makeRequests(400, requestSpec{})...)
+	h.takeInputs(0)
+	servedCount := 0
+	for range 4 * lateTimeout / pacemaker.TickInterval {
+		h.now += pacemaker.TickInterval
+		servedCount += len(h.TakeBlock(BlockLimits{Cost: state.MaxBlockCost}).Inputs)
+	}
+	requireEqual(t, "the count served in four late timeouts", servedCount, 4*shareCost*11/10)
+}
+
+func TestSpareCostExceedsThePaceOnlyUnderABroadLoad(t *testing.T) {
+	h := startLeader(t)
+	h.submitAll(h.makeRequests(400, requestSpec{})...)
+	h.takeInputs(0)
+	requireEqual(t, "the cost within the spare cost", len(h.takeInputs(20)), 20)
+	requireEqual(t, "the cost within the pace", len(h.takeInputs(100)), 33)
+	h.saturateLeader()
+	requireEqual(t, "the cost under saturation", len(h.takeInputs(100)), 100)
+	for index := range 9 {
+		h.submitAll(h.makeRequests(1, requestSpec{PrincipalIndex: 1 + index})...)
+	}
+	requireEqual(t, "the cost for 10 principals", len(h.takeInputs(0)), 10*spareCostPerPrincipal)
+}
+
+func TestBlockStaysWithinItsLimits(t *testing.T) {
+	h := startLeader(t)
+	for index := range principalCount {
+		h.submitAll(h.makeRequests(1, requestSpec{PrincipalIndex: index, PaddingSize: largePadding})...)
+	}
+	for _, test := range [][2]int{{100, 2}, {2 * state.MaxBlockCost, state.MaxBlockCost / largeCost}} {
+		selection := h.TakeBlock(BlockLimits{Cost: test[0]})
+		requireEqual(t, "the input count", len(selection.Inputs), test[1])
+		requireEqual(t, "IsFull", selection.IsFull, true)
+	}
+}
+
+// A cost can grow between admission and Build, which then defers the end of a selection.
+func TestInputsThatMissTheirBlockCanBeProposedAgain(t *testing.T) {
+	h := startLeader(t)
+	inputs := h.makeRequests(1, requestSpec{})
+	h.submitAll(inputs...)
+	selection := h.TakeBlock(BlockLimits{Cost: 1})
+	h.FinishBlock(selection, h.buildBlock(append(h.makeRequests(state.MaxBlockCost, requestSpec{PrincipalIndex: 1}), inputs...)...))
+	selection = h.TakeBlock(BlockLimits{Cost: 1})
+	requireInputs(t, "the block after a deferral", selection.Inputs, inputs...)
+
+	h.FinishBlock(selection, h.buildBlock(forgeCopy(inputs[0])))
+	h.receiveAll(1, wire.ForwardTimed, inputs...)
+	requireInputs(t, "the block after a refusal", h.takeInputs(0), inputs...)
+}
+
+func TestNewLeaderProposesARejoinBeforeItIsTimedOnIt(t *testing.T) {
+	h := startLeader(t)
+	rejoin := h.council.NewRejoin(1, 1, certificate.Hash{})
+	h.submitAll(rejoin)
+	h.now += passOnTimeout
+	h.tenure = pacemaker.RejoinVoteTenure * lateTimeout
+	requireInputs(t, "the first block", h.takeInputs(0))
+	h.tenure = pacemaker.RejoinProposalTenure * lateTimeout
+	requireInputs(t, "the broadcast", h.takePassedOn())
+	requireInputs(t, "a later block", h.takeInputs(0), rejoin)
+	h.tenure = pacemaker.RejoinTimingTenure * lateTimeout
+	requireInputs(t, "a later broadcast", h.takePassedOn(), rejoin)
+}
+
+func TestMembersPaceOnlyALeaderThatServesFewPrincipals(t *testing.T) {
+	h := startHarness(t)
+	block := slices.Repeat(h.describeOrdered(h.makeRequests(1, requestSpec{})), owedRate*121/100) // one second's
+	requireAllowed := func(situation string, expected bool) {
+		t.Helper()
+		requireEqual(t, "IsWithinPace "+situation, h.IsWithinPace(), expected)
+	}
+	for range 3 { // blocks that others certified add no further debt
+		h.MarkProposed(block)
+	}
+	h.MarkCommitted(block)
+	requireEqual(t, "HasRoomInFlight", h.HasRoomInFlight(consensus.MaxCostInFlight/2), false)
+	h.now += time.Second - 1
+	requireAllowed("early", false)
+	h.now++
+	requireAllowed("after a second", true)
+
+	h.MarkProposed(block)
+	h.ChangeLeader()
+	requireAllowed("under a new leader", true)
+	h.MarkProposed(block)
+	h.saturateLeader()
+	requireAllowed("under saturation", true)
+	requireEqual(t, "HasRoomInFlight under saturation", h.HasRoomInFlight(consensus.MaxCostInFlight/2), true)
+}

@@ -1,0 +1,156 @@
+package pacemaker
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/chaintest"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// The member under test is the last of seven, so f is 2 and the quorum is 5.
+// Even IDs are at the site north, odd ones at south, and member v mod 7 leads view v.
+const self = 6
+
+type fakePeer struct {
+	wire.Heartbeat
+	roundTrip time.Duration
+	isSilent  bool
+}
+
+// harness is a Pacemaker with its Core and its peers.
+type harness struct {
+	*Pacemaker
+	t          *testing.T
+	membership *certificate.Membership
+	fakePeers  [self]fakePeer
+
+	view        uint64
+	tip         certificate.Header
+	leaders     []certificate.MemberID
+	leaderOrder []string
+	accused     []certificate.MemberID
+	observed    Observation
+	watch       Watch
+
+	isCommitting, isSyncing, lacksRollbackCheck, hasUntimelyProposal, hasInvalidProposal bool
+}
+
+func (h *harness) Membership() *certificate.Membership    { return h.membership }
+func (h *harness) Epoch() uint64                          { return h.tip.Epoch }
+func (h *harness) View() uint64                           { return h.view }
+func (h *harness) Leader() certificate.MemberID           { return h.leaders[h.view%uint64(len(h.leaders))] }
+func (h *harness) Leaders() []certificate.MemberID        { return h.leaders }
+func (h *harness) Tip() *certificate.Header               { return &h.tip }
+func (h *harness) IsVoting() bool                         { return !h.isSyncing }
+func (h *harness) CanChangeView() bool                    { return !h.lacksRollbackCheck }
+func (h *harness) HasViewCommitted() bool                 { return h.isCommitting }
+func (h *harness) HasUntimelyProposal() bool              { return h.hasUntimelyProposal }
+func (h *harness) HasInvalidProposal() bool               { return h.hasInvalidProposal }
+func (h *harness) IsAccused(id certificate.MemberID) bool { return slices.Contains(h.accused, id) }
+
+// EnterView moves the member and its peers.
+func (h *harness) EnterView(number uint64) {
+	h.setView(number)
+	h.ObserveView(ViewChanged)
+}
+
+func (h *harness) setView(number uint64) {
+	h.view = number
+	for id := range h.fakePeers {
+		peer := &h.fakePeers[id]
+		peer.Epoch, peer.View, peer.TargetView = h.tip.Epoch, number, 0
+	}
+}
+
+// commitSeal starts an epoch that member 0 leads, as the proposer of the seal.
+func (h *harness) commitSeal() {
+	h.tip.Epoch++
+	h.setView(0)
+	h.ObserveView(SealCommitted)
+}
+
+// startHarness returns a member that has just started, with peers 10 ms away.
+func startHarness(t *testing.T) *harness {
+	h := &harness{t: t, membership: chaintest.New(t, self+1).Council.Membership(), leaders: []certificate.MemberID{0, 1, 2, 3, 4, 5, 6}}
+	h.Pacemaker = New(self, h, func() []string { return h.leaderOrder }, slog.New(slog.DiscardHandler), time.Minute)
+	for id := range h.fakePeers {
+		h.fakePeers[id] = fakePeer{Heartbeat: wire.Heartbeat{State: wire.StateVoting}, roundTrip: 10 * time.Millisecond}
+		h.GetPeer(certificate.MemberID(id)).IsConnected = true
+	}
+	h.ObserveView(LogResumed)
+	return h
+}
+
+// startSettled returns a member whose leader has committed for 3 s, and goes on.
+func startSettled(t *testing.T) *harness {
+	h := startHarness(t)
+	h.isCommitting = true
+	h.requireNoComplaint(3 * time.Second)
+	return h
+}
+
+// editPeers changes the peers with the count highest IDs.
+func (h *harness) editPeers(count int, edit func(*fakePeer)) {
+	for id := self - count; id < self; id++ {
+		edit(&h.fakePeers[id])
+	}
+}
+
+func (h *harness) runTick() {
+	h.SetTime(h.now + TickInterval)
+	for id, peer := range h.fakePeers {
+		if !peer.isSilent {
+			peer.Echo = h.now - peer.roundTrip
+			h.ReceiveHeartbeat(h.GetPeer(certificate.MemberID(id)), &peer.Heartbeat)
+		}
+	}
+	if h.isCommitting {
+		h.ObserveCommit(h.now)
+	}
+	h.watch = h.Tick()
+	h.CheckLeader(h.watch, h.observed)
+	h.FollowComplaints()
+}
+
+func (h *harness) runFor(duration time.Duration) {
+	for end := h.now + duration; h.now < end; {
+		h.runTick()
+	}
+}
+
+func (h *harness) requireNoComplaint(duration time.Duration) {
+	h.t.Helper()
+	for start := h.now; h.now < start+duration; {
+		if h.runTick(); h.Target() != 0 {
+			h.t.Fatalf("the member asks for view %d after %s, expected no complaint for %s", h.Target(), h.now-start, duration)
+		}
+	}
+}
+
+// requireComplaint expects the first request for targetView after delay, give or take two ticks.
+func (h *harness) requireComplaint(delay time.Duration, targetView uint64) {
+	h.t.Helper()
+	h.requireNoComplaint(max(delay-2*TickInterval, 0))
+	if h.runFor(4 * TickInterval); h.Target() != targetView {
+		h.t.Fatalf("the member asks for view %d after %s, expected view %d", h.Target(), delay, targetView)
+	}
+}
+
+func (h *harness) failViews(count int) {
+	h.isCommitting = false
+	for range count {
+		h.EnterView(h.view + 1)
+		h.runTick()
+	}
+}
+
+func requireEqual[T comparable](t *testing.T, name string, actual, expected T) {
+	t.Helper()
+	if actual != expected {
+		t.Fatalf("%s is %v, expected %v", name, actual, expected)
+	}
+}
