@@ -86,7 +86,7 @@ the header hashes form a chain and cannot share lanes.
 **Decision: the scalar version ships.** The lanes were the default for half an hour, and matched `crypto/sha256` for every
 message length. But they are 168 lines of our own SHA-256 assembly in the one program whose job is to be trusted by a regulator,
 they help only on some processors, and replay already scales with cores. So the target of a million entries/s a core is met
-from about 20 entries a block, and missed at 3. The assembly is kept in `experiments/_overlays/avx512-sha256`.
+from about 20 entries a block, and missed at 3. The assembly is kept in `experiments/avx512-sha256.patch`.
 
 ## Padding for crypto/sha256
 

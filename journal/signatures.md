@@ -4,7 +4,7 @@
 
 ## Ed25519 lists against a BLS multisignature
 
-`experiments/_overlays/bls` runs the members and the client on BLS12-381 votes with blst. A relay adds up a quorum of 48-byte votes and verifies the sum once,
+`experiments/bls.patch` runs the members and the client on BLS12-381 votes with blst. A relay adds up a quorum of 48-byte votes and verifies the sum once,
 and a QC is a signer bitmap and that sum. Public keys, hashes to the curve and decompressed votes are cached.
 
 Both builds are of commit 3755c29, with 31 members on one 32-core AMD EPYC machine. Each cell has three alternating runs of `bulwark-lab run --duration 5s`,
@@ -19,7 +19,7 @@ with `--wan examples/national-wan.json` where it says WAN. Other jobs were runni
 | WAN, `--rate 20` (95 requests) | Ed25519 | 46.3, 46.2, 45.9 | 72, 74, 73 | 7.4, 7.2, 6.7 | 0.1, 0.1, 0.1 | 3.6, 3.8, 3.7 |
 | | BLS | 55.2, 56.6, 54.3 | 85, 82, 83 | 9.5, 9.3, 8.8 | 0.1, 0.1, 0.1 | 2.8, 2.8, 2.8 |
 
-One more run of each on the WAN at 2,000/s, with `--profile` and with the certificate sizes printed, and `go test -cpu 1 -bench . ./bls` in `experiments/` (median of three):
+One more run of each on the WAN at 2,000/s, with `--profile` and with the certificate sizes printed, and `go test -cpu 1 -bench . ./internal/bls` (median of three):
 
 | | Ed25519 | BLS |
 |---|---|---|
@@ -49,7 +49,7 @@ three consecutive runs had p50 76, 80, 74 ms and p99 105, 111, 105 ms, still beh
 ## One term per key in a batch
 
 A few principals send most requests. In the batch equation, the terms of one key can be added up before the multiplication, which the library does not do.
-`experiments/_overlays/merged-keys` does it for batches of 96 or more, on the library's group operations.
+`experiments/merged-keys.patch` does it for batches of 96 or more, on the library's group operations.
 
 | Load, 31 members | Library | Merged keys |
 |---|---|---|

@@ -50,7 +50,7 @@ direct, 75.5 and 75.9 relayed. The hop inside the site costs what the leader's 2
 since a lone request has nothing to save.
 
 On real machines at 100 Mbit/s, p99 was 149, 98 and 96 ms relayed against 104, 99 and 100 direct, alternating; the 149 was the first run on cold machines. So the cap was
-not what had missed that target, and the gain is bandwidth to spare, not latency. `experiments/_overlays/direct-proposals` is the other design.
+not what had missed that target, and the gain is bandwidth to spare, not latency. `experiments/direct-proposals.patch` is the other design.
 
 ## Verifying votes early
 

@@ -2,8 +2,11 @@ package signer
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"slices"
 	"sync/atomic"
+
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/bulwark-council/bulwark/certificate"
 )
@@ -57,4 +60,13 @@ func (k *Keyring) verifyOwn(statement *certificate.SignedStatement, verify certi
 		checks = append(checks, statement.SignatureCheck(k.councilID, certificate.PublicKeyOf(privateKey)))
 	}
 	return slices.Contains(verify(checks), true)
+}
+
+func (k *Keyring) sign(key certificate.PublicKey, statement certificate.Statement) (*certificate.SignedStatement, error) {
+	privateKey := k.find(key)
+	if privateKey == nil {
+		return nil, fmt.Errorf("member %d does not hold the signing key %s", k.self, key)
+	}
+	signature := voi.Sign(voi.PrivateKey(privateKey), statement.SigningBytes(k.councilID))
+	return &certificate.SignedStatement{Statement: statement, Signer: k.self, Signature: certificate.Signature(signature)}, nil
 }

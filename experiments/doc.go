@@ -1,2 +1,0 @@
-// Package experiments holds rejected designs; see README.md.
-package experiments
