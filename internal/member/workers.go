@@ -52,7 +52,7 @@ func (m *member) preverifyBlock(block *certificate.Block) {
 }
 
 func (m *member) authenticateInputs(job *mempool.Job) {
-	errs := m.ledger.Machine.Authenticate(job.Inputs)
+	errs := job.Run(m.ledger.Machine)
 	m.runEvent(func(r *replica.Replica, now clock.Reading) { r.FinishAuthenticate(now, job, errs) })
 }
 

@@ -30,9 +30,7 @@ type admission struct {
 	total usage
 	// congestedUntil is extended while a backlog waits or requests are shed.
 	congestedUntil time.Duration
-	// completedCosts has the local commits of this period of Timeouts.Late and the last.
-	completedCosts [2]int
-	periodEnd      time.Duration
+	completed      recentCost
 }
 
 // Submit admits an input whose signatures are verified, and forwards it. It is later
@@ -72,8 +70,8 @@ func (p *Pool) hasCapacity(now time.Duration, author *principal, isReserved bool
 		return author.reserved < maxLocalCost-p.total.reserved
 	}
 	_, shareCost := p.getOwedCosts()
-	if now < p.congestedUntil && (p.isServed(now, author) || p.isSaturated(now)) &&
-		author.ordinary >= max(shareCost, p.completedCosts[1])-p.total.ordinary {
+	if now < p.congestedUntil && (p.isServed(now, author) || p.IsSaturated()) &&
+		author.ordinary >= max(shareCost, p.completed.get())-p.total.ordinary {
 		p.congestedUntil = now + p.host.Timeouts().Late // the budget hides the backlog that it prevents
 		return false
 	}
@@ -85,9 +83,17 @@ func (p *Pool) updateUsage(tracked *item, sign int) {
 	tracked.principal.add(tracked, sign*tracked.cost)
 }
 
-func (p *Pool) countCompletion(now time.Duration, cost int) {
-	if now >= p.periodEnd {
-		p.completedCosts, p.periodEnd = [2]int{0, p.completedCosts[0]}, now+p.host.Timeouts().Late
-	}
-	p.completedCosts[0] += cost
+// recentCost sums costs over periods of Timeouts.Late.
+type recentCost struct {
+	current, previous int
+	periodEnd         time.Duration
 }
+
+func (r *recentCost) add(now, period time.Duration, cost int) {
+	if now >= r.periodEnd {
+		r.current, r.previous, r.periodEnd = 0, r.current, now+period
+	}
+	r.current += cost
+}
+
+func (r *recentCost) get() int { return max(r.current, r.previous) }

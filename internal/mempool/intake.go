@@ -26,11 +26,22 @@ type intake struct {
 
 func newIntake() intake { return intake{verifying: make(map[certificate.RequestKey]jobInput)} }
 
-// Job is inputs for state.Machine.Authenticate.
+// Job is inputs to verify.
 type Job struct {
 	Inputs []*state.Input
 	// copies has the entries that wait for each input.
 	copies [][]entry
+}
+
+// Run verifies the job's inputs, on any goroutine, and returns one result for each.
+func (j *Job) Run(machine *state.Machine) []error {
+	errs := machine.Authenticate(j.Inputs)
+	for i, input := range j.Inputs {
+		if errs[i] == nil {
+			machine.GetCost(input) // the input caches it
+		}
+	}
+	return errs
 }
 
 type jobInput struct {
@@ -47,7 +58,7 @@ func (p *Pool) Receive(from certificate.MemberID, message *wire.Forward) {
 	for _, input := range message.Inputs {
 		received := entry{input: input, origin: from, mode: message.Mode}
 		if unverified.hasRoom(from) && p.needsVerification(received) && p.screenInput(input) == nil {
-			received.cost = p.getCost(input)
+			received.cost = computeCharge(1, input.RequestSize()) // what its verification takes
 			unverified.push(received)
 		}
 	}
@@ -99,7 +110,7 @@ func (p *Pool) TakeJob() *Job {
 	return job
 }
 
-// FinishJob takes the results of state.Machine.Authenticate for a Job, or nil to abandon it.
+// FinishJob takes the results of Job.Run, or nil to abandon it.
 func (p *Pool) FinishJob(job *Job, errs []error) {
 	in := &p.intake
 	in.jobCount--
@@ -125,13 +136,18 @@ func (p *Pool) FinishJob(job *Job, errs []error) {
 
 func (p *Pool) acceptEntry(verified entry) {
 	input := verified.input
-	if p.screenInput(input) != nil {
+	_, orderingTime := p.host.ReadOrderingClocks()
+	isReserved, err := true, p.machine.Screen(input, orderingTime)
+	if err == nil && input.Request() != nil { // Check would verify a member's message again
+		isReserved, err = p.machine.Check(input, orderingTime)
+	}
+	if err != nil {
 		return
 	}
+	verified.cost = p.getCost(input)
 	if input.Evidence() != nil {
 		p.host.ObserveEvidence(input.Evidence())
 	}
-	isReserved := p.machine.IsReserved(input)
 	if verified.mode != wire.ForwardTimedBroadcast {
 		p.enqueue(verified, isReserved)
 		return

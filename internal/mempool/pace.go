@@ -24,13 +24,13 @@ func addMargin(rate int) int { return rate + rate/marginRatio }
 
 // HasRoomInFlight reports whether a block may follow uncommitted ones of the given cost.
 func (p *Pool) HasRoomInFlight(cost int) bool {
-	return cost < consensus.MaxCostInFlight/2 || p.isSaturated(p.getNow())
+	return cost < consensus.MaxCostInFlight/2 || p.IsSaturated()
 }
 
 // IsWithinPace reports whether the leader's blocks so far allow a vote for another.
 func (p *Pool) IsWithinPace() bool {
 	now := p.getNow()
-	return p.pacedUntil <= now+p.host.Timeouts().PassOn || p.isSaturated(now)
+	return p.pacedUntil <= now+p.host.Timeouts().PassOn || p.IsSaturated()
 }
 
 func (p *Pool) chargePace(ordered []state.Ordered) {
@@ -42,7 +42,7 @@ func (p *Pool) chargePace(ordered []state.Ordered) {
 // getSpareCost returns the cost of a block up to which principals get more than their shares.
 func (p *Pool) getSpareCost(limits BlockLimits, waitingCount int) int {
 	spareCost := max(limits.SpareCost, spareCostPerPrincipal*waitingCount)
-	if p.isSaturated(p.getNow()) {
+	if p.IsSaturated() {
 		return spareCost
 	}
 	return min(spareCost, int(time.Duration(addMargin(p.host.Timeouts().OwedRate))*limits.Interval/time.Second))

@@ -74,6 +74,7 @@ type Pool struct {
 	principals   map[string]*principal
 	admission
 	service
+	committed recentCost
 	// probedAt is when the member last passed on its newest input.
 	probedAt time.Duration
 	// isProbeDue reports that the next submitted input is to be passed on at once.
@@ -211,13 +212,17 @@ func (p *Pool) MarkCommitted(ordered []state.Ordered) {
 		if tracked := p.items[ordered[i].Key]; tracked != nil {
 			p.removeItem(tracked)
 			if tracked.local != nil {
-				p.countCompletion(now, tracked.cost)
+				p.completed.add(now, p.host.Timeouts().Late, tracked.cost)
 				p.host.ObserveWait(true, now-tracked.admittedAt)
 			}
 		}
 	}
+	p.committed.add(now, p.host.Timeouts().Late, SumCharges(ordered))
 	p.countService(now, ordered)
 }
+
+// GetRecentCost returns the cost that was lately committed in Timeouts.Late.
+func (p *Pool) GetRecentCost() int { return p.committed.get() }
 
 // RefuseAll sends the waiting clients to other members.
 func (p *Pool) RefuseAll(err error) {

@@ -2,15 +2,20 @@ package mempool
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
-// shareCount divides the rate that a leader owes the council into the share that it owes one
-// principal. Ten colluding principals then make up two thirds of that rate.
-const shareCount = 15
+const (
+	// colluderCount is the number of principals whose keys an attacker is assumed to hold.
+	colluderCount = 10
+	// shareCount divides the rate that a leader owes the council into the share that it owes one principal.
+	shareCount = colluderCount * 3 / 2
+)
 
 // unitSize is the bytes for which an input is charged one unit, if that is more than its cost in the
 // state machine. It holds an ordinary request. Ten principals' shares then take a fifth of a 100 Mbit/s link.
@@ -40,13 +45,20 @@ type principal struct {
 	servedUntil time.Duration
 	// debtUntil is the same for the cost beyond the first unit of each, without that limit.
 	debtUntil time.Duration
+	// commitTime is the part of its share that commit number commitNumber gave it.
+	commitNumber uint64
+	commitTime   time.Duration
 	// passedOnAt is when this member last passed on one of its inputs.
 	passedOnAt time.Duration
 }
 
-// service measures the commits of all principals, each up to its share.
+// service measures the commits that colluding principals cannot account for.
 type service struct {
+	// saturatedUntil is when the broad rate will have paid for them, up to Timeouts.MaxExcuse ahead.
 	saturatedUntil time.Duration
+	// commitCount numbers the commits, and served has the principals of the last.
+	commitCount uint64
+	served      []*principal
 }
 
 func (p *Pool) getPrincipal(name string) *principal {
@@ -79,25 +91,39 @@ func (p *Pool) isServed(now time.Duration, author *principal) bool {
 	return author.servedUntil > now+p.host.Timeouts().Late/2
 }
 
-// isSaturated reports that recent commits came to the rate that a leader owes, with
-// each principal counted up to its share.
-func (p *Pool) isSaturated(now time.Duration) bool {
-	return p.saturatedUntil > now+p.host.Timeouts().Late/2
+// IsSaturated reports that recent commits served a broad load: without each commit's
+// colluderCount busiest principals, they came to the rest of the rate that a leader owes.
+func (p *Pool) IsSaturated() bool { return p.saturatedUntil > p.getNow()+p.host.Timeouts().Late/2 }
+
+// countBroadService adds the last commit to saturatedUntil.
+func (p *Pool) countBroadService(now time.Duration) {
+	slices.SortFunc(p.served, func(a, b *principal) int { return cmp.Compare(b.commitTime, a.commitTime) })
+	var total time.Duration
+	for _, author := range p.served[min(colluderCount, len(p.served)):] {
+		total += author.commitTime
+	}
+	p.saturatedUntil = min(max(p.saturatedUntil, now)+total/(shareCount-colluderCount), now+p.host.Timeouts().MaxExcuse)
+	clear(p.served)
+	p.served = p.served[:0]
 }
 
 // countService credits the leader with committed inputs.
 func (p *Pool) countService(now time.Duration, ordered []state.Ordered) {
 	timeouts := p.host.Timeouts()
 	interval, limit := getShareInterval(timeouts.OwedRate), now+timeouts.Late
+	p.commitCount++
+	defer p.countBroadService(now)
 	for i := range ordered {
 		committed := &ordered[i]
 		if committed.Cost == 0 || committed.Principal == "" {
 			continue
 		}
 		author, duration := p.getPrincipal(committed.Principal), time.Duration(computeCharge(committed.Cost, committed.Size))*interval
-		start := max(author.servedUntil, now)
-		author.servedUntil = min(start+duration, limit)
-		p.saturatedUntil = min(max(p.saturatedUntil, now)+max(author.servedUntil-start, 0)/shareCount, limit)
+		if author.commitNumber != p.commitCount {
+			author.commitNumber, author.commitTime, p.served = p.commitCount, 0, append(p.served, author)
+		}
+		author.commitTime += duration
+		author.servedUntil = min(max(author.servedUntil, now)+duration, limit)
 		author.debtUntil = max(author.debtUntil, now) + duration - interval
 		for _, tracked := range author.timedItems {
 			// A leader serves a principal's timed inputs in the order of their IDs. It may have

@@ -83,15 +83,14 @@ func (p *Pool) passOn(tracked *item) bool {
 // or a proposal holds them, one input stands for many, so that an overload is not amplified.
 func (p *Pool) PassOnSlowInputs(timeout time.Duration) {
 	now, timeouts := p.getNow(), p.host.Timeouts()
-	hasOwn := false
-	for tracked := range iterateItems(&p.timed) {
-		if tracked.isOwn && tracked.credit == 0 {
-			if hasOwn = true; tracked.timedSince != tracked.firstTimedAt {
-				return // it has outlasted a leader, and the next one must serve it or go too
-			}
-		}
+	if p.local.Len() == 0 {
+		return
 	}
-	isSaturated, needsProbe := p.isSaturated(now), false
+	room, hasOwn, isWaiting := p.surveyTimed()
+	if isWaiting {
+		return
+	}
+	isSaturated, needsProbe := p.IsSaturated(), false
 	for tracked := range iterateItems(&p.local) {
 		wait := now - tracked.waitingSince
 		if wait < timeout {
@@ -104,11 +103,11 @@ func (p *Pool) PassOnSlowInputs(timeout time.Duration) {
 		switch {
 		case tracked.timed != nil:
 		case isServed && !p.isSampleDue(now, tracked):
-		case isSaturated && hasOwn && !tracked.isReserved:
+		case (isSaturated || room <= 0) && hasOwn && !tracked.isReserved:
 		default:
 			needsProbe = needsProbe || !isServed && !isSaturated && tracked.waitingSince > p.probedAt
 			if (!tracked.isProposed || isServed || isSaturated) && p.passOn(tracked) && !isServed {
-				hasOwn = true
+				room, hasOwn = room-1, true
 			}
 		}
 	}
@@ -116,6 +115,31 @@ func (p *Pool) PassOnSlowInputs(timeout time.Duration) {
 		p.isProbeDue = true
 		p.passOnNewest(now)
 	}
+}
+
+// surveyTimed returns how many more inputs the member may pass on now: the broad rate allows that
+// many in one tick, and in Timeouts.Late for all members. hasOwn reports that the leader must commit
+// one of its earlier ones by the deadline, and isWaiting that such a one has already outlasted a leader.
+func (p *Pool) surveyTimed() (room int, hasOwn, isWaiting bool) {
+	var counts []int
+	for tracked := range iterateItems(&p.timed) {
+		if tracked.isOwn && tracked.credit == 0 {
+			if hasOwn = true; tracked.timedSince != tracked.firstTimedAt {
+				return 0, true, true
+			}
+		}
+		if timedItems := tracked.principal.timedItems; timedItems[0] == tracked {
+			counts = append(counts, len(timedItems))
+		}
+	}
+	owedCost, shareCost := p.getOwedCosts()
+	room = owedCost - colluderCount*shareCost
+	perTick := 1 + int(time.Duration(room)*pacemaker.TickInterval/p.host.Timeouts().Late)
+	slices.Sort(counts)
+	for _, count := range counts[:max(len(counts)-colluderCount, 0)] {
+		room -= count
+	}
+	return min(room, perTick), hasOwn, false
 }
 
 // isSampleDue reports whether to pass on an item of a principal that gets its share, in case the leader
@@ -141,9 +165,18 @@ func (p *Pool) passOnNewest(now time.Duration) {
 // counts, and none after caughtUpAt, since which the member may have missed commits.
 func (p *Pool) JudgeLeader(watchingSince, caughtUpAt time.Duration) (verdict pacemaker.Verdict) {
 	now, timeouts := p.getNow(), p.host.Timeouts()
-	isSaturated := p.isSaturated(now)
+	isSaturated := p.IsSaturated()
+	// An item without credit has the earliest deadline of all those after it, except under saturation.
+	hasEarliest := false
 	for tracked := range iterateItems(&p.timed) {
-		start := max(tracked.timedSince, watchingSince) + tracked.input.GetCheckTime(tracked.cost)
+		if hasEarliest && !isSaturated {
+			break
+		} else if hasEarliest && !tracked.isReserved {
+			continue
+		}
+		checkTime := tracked.input.GetCheckTime(tracked.cost)
+		start := max(tracked.timedSince, watchingSince) + checkTime
+		hasEarliest = hasEarliest || tracked.credit == 0 && checkTime == 0
 		if now-start <= timeouts.Late/2+tracked.credit {
 			continue
 		}
@@ -162,10 +195,10 @@ func (p *Pool) JudgeLeader(watchingSince, caughtUpAt time.Duration) (verdict pac
 			IsOverdue: verdict.IsOverdue || !isExcused && wait > overdueAfter+timeouts.Extension,
 			IsLate:    wait > max(timeouts.Late, overdueAfter)+min(excuse, allowance),
 		}
-		if found != verdict && p.keepTiming(tracked) {
-			if verdict = found; verdict.IsLate {
-				break
-			}
+		if found != verdict && !p.keepTiming(tracked) {
+			hasEarliest = false
+		} else if verdict = found; verdict.IsLate {
+			break
 		}
 	}
 	return verdict
@@ -188,7 +221,7 @@ func (p *Pool) keepTiming(tracked *item) bool {
 // ChangeLeader sends a new leader every input, and gives it the time of a view change and a new deadline.
 func (p *Pool) ChangeLeader() {
 	now, timeouts := p.getNow(), p.host.Timeouts()
-	p.congestedUntil, p.pacedUntil, p.isProbeDue = 0, 0, false
+	p.congestedUntil, p.saturatedUntil, p.pacedUntil, p.isProbeDue = 0, 0, 0, false
 	for tracked := range p.allItems {
 		// Nothing is passed on before the leader's first deadline, by which its blocks show a backlog.
 		tracked.waitingSince, tracked.isProposed = now+timeouts.Delay+timeouts.Late-timeouts.PassOn, false

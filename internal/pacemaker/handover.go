@@ -53,10 +53,10 @@ func (p *Pacemaker) updateStanding() {
 
 // isResigning reports that the leader is stopping, or is slow while most others are not. The wait
 // lets a slowdown of the whole network show at the other members too.
-func (p *Pacemaker) isResigning(leader *Peer) bool {
+func (p *Pacemaker) isResigning(leader *Peer, isSaturated bool) bool {
 	slowCount := p.CountLivePeers(func(peer *Peer) bool { return peer.Heartbeat.Standing == wire.StandingSlow })
 	return leader.Heartbeat.Standing == wire.StandingStopping ||
-		leader.Heartbeat.Standing == wire.StandingSlow && p.now-leader.availableAt > provenPeriod/4 && slowCount <= p.core.Membership().FaultLimit()
+		leader.Heartbeat.Standing == wire.StandingSlow && !isSaturated && p.now-leader.availableAt > provenPeriod/4 && slowCount <= p.core.Membership().FaultLimit()
 }
 
 // offersToLead is canLead for a handover, which also avoids slow members.
@@ -108,8 +108,8 @@ func (p *Pacemaker) findPreferredSite(isResigning bool) string {
 
 // findHandoverView returns the view to hand over to, or 0. Only a leader that has proved itself hands over to the
 // preferred site. After any other the views go on in sequence, or one site's Byzantine members could take turns for ever.
-func (p *Pacemaker) findHandoverView() uint64 {
-	isResigning, site := p.isResigning(p.GetPeer(p.core.Leader())), ""
+func (p *Pacemaker) findHandoverView(isSaturated bool) uint64 {
+	isResigning, site := p.isResigning(p.GetPeer(p.core.Leader()), isSaturated), ""
 	if p.tenure.isProven {
 		site = p.findPreferredSite(isResigning)
 	}

@@ -20,7 +20,8 @@ type Verdict struct {
 // Observation is what the rest of a member knows about the leader.
 type Observation struct {
 	Verdict
-	HasRequests bool
+	// IsSaturated reports a load under which a leader is slow wherever it is.
+	HasRequests, IsSaturated bool
 	// ExpiredArrivedAt is the arrival of the next block, if that is too old to get more votes, or 0.
 	ExpiredArrivedAt time.Duration
 }
@@ -37,7 +38,7 @@ func (p *Pacemaker) CheckLeader(watch Watch, observed Observation) {
 	if cause != "" {
 		target = p.chooseTargetView()
 	} else {
-		target = p.findHandoverView()
+		target = p.findHandoverView(observed.IsSaturated)
 	}
 	p.tenure.isHandingOver = cause == "" && target != 0 && p.tenure.isProven
 	if target != 0 && p.ownTarget == 0 {

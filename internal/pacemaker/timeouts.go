@@ -99,8 +99,9 @@ func computeCapacity(unitDelay time.Duration) int {
 func (p *Pacemaker) updateTimeouts() {
 	membership, previous := p.core.Membership(), &p.timeouts
 	peak, write, unit := p.processing.report(p.now)
-	var buffers [3][64]time.Duration
+	var buffers [4][64]time.Duration
 	delays, peakDelays, unitDelays := append(buffers[0][:0], min(2*write, maxDelay)), append(buffers[1][:0], peak), append(buffers[2][:0], unit)
+	usualDelays := append(buffers[3][:0], delays...)
 	localCount, blockCost := 1, p.processing.getBlockCost()
 	for _, member := range membership.Members() {
 		peer := p.GetPeer(member.ID)
@@ -110,6 +111,7 @@ func (p *Pacemaker) updateTimeouts() {
 		roundTrips := peer.roundTrips[:min(peer.roundTripCount, len(peer.roundTrips))]
 		peerPeak := slices.Max(roundTrips) + min(max(peer.Heartbeat.ProcessingDelay, 0), maxDelay)
 		usual := slices.Min(roundTrips) + 2*min(max(peer.Heartbeat.WriteDelay, 0), maxDelay/2)
+		usualDelays = append(usualDelays, usual)
 		delays = append(delays, max(usual, discountPeak(peerPeak, max(blockCost, int(peer.Heartbeat.BlockCost)))))
 		peakDelays = append(peakDelays, peerPeak)
 		unitDelays = append(unitDelays, peer.Heartbeat.UnitDelay)
@@ -123,6 +125,11 @@ func (p *Pacemaker) updateTimeouts() {
 	late := max(minLateTimeout, 5*delay)
 	capacity := computeCapacity(findRanked(unitDelays, quorumSize, unit))
 	peakCapacity := computeCapacity(findRanked(unitDelays, membership.FaultLimit()+1, unit))
+	// Machines that stretch the timeouts also commit less than the speed of their verifiers suggests.
+	usualLate := max(minLateTimeout, 5*findRanked(usualDelays, quorumSize, delay))
+	getRate := func(capacity int) int {
+		return int(time.Duration(min(capacity*2/3, maxOwedRate)) * min(usualLate, late) / late)
+	}
 	p.timeouts = Timeouts{
 		Delay: delay, PeakDelay: peakDelay, IsSingleSite: localCount >= quorumSize,
 		PassOn:  3*TickInterval + 2*delay,
@@ -131,7 +138,7 @@ func (p *Pacemaker) updateTimeouts() {
 		Extension: max(4*max(peakDelay, delay+peak)-late, 0),
 		Reply:     2*TickInterval + 3*peakDelay/2,
 		silence:   2*HeartbeatInterval + 2*peakDelay,
-		Capacity:  capacity, OwedRate: min(capacity*2/3, maxOwedRate), ServedRate: min(peakCapacity*2/3, maxOwedRate),
+		Capacity:  capacity, OwedRate: getRate(capacity), ServedRate: min(peakCapacity*2/3, maxOwedRate),
 	}
 	if !p.isViewBlocked() {
 		p.timeouts.Late <<= p.getBackoffShift()

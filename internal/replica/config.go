@@ -30,7 +30,7 @@ type Host interface {
 	// StartPreverify asks the host to run state.Machine.Preverify on the block's entries, and then
 	// to call FinishPreverify. At most consensus.MaxPreverifyCount are in flight.
 	StartPreverify(block *certificate.Block)
-	// StartAuthenticate asks the host to run state.Machine.Authenticate on the job's inputs, and then
+	// StartAuthenticate asks the host to run the job, and then
 	// to call FinishAuthenticate. At most mempool.MaxJobCount are in flight.
 	StartAuthenticate(job *mempool.Job)
 	// StartLogSync asks the host to make the log store durable, and then to call FinishLogSync with epoch.

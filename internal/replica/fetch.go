@@ -66,6 +66,7 @@ func (r *Replica) fetchMissingBlocks() {
 	}
 	missing, qc := r.core.FindMissingBlock()
 	if fetcher.isMissing = qc != nil; !fetcher.isMissing {
+		fetcher.missing = signer.BlockID{} // a view change can hide the need for it, and then the reply is lost
 		return
 	}
 	if missing != fetcher.missing {
@@ -137,11 +138,13 @@ func (r *Replica) answerBlockRequest(from certificate.MemberID, request *wire.Bl
 
 func (r *Replica) receiveBlocks(from certificate.MemberID, message *wire.Blocks) {
 	link := &r.links[from]
-	if link.blockRequestAt == 0 || !r.core.AddFetched(from, message.Blocks) {
+	isExpected := link.blockRequestAt != 0
+	if link.blockRequestAt = 0; !isExpected || !r.core.AddFetched(from, message.Blocks) {
+		link.turnAt = r.now + pacemaker.PenaltyDuration
 		return
 	}
 	// A peer that sends less than it could is no faster than one that sends nothing.
-	link.blockRequestAt, link.turnAt, r.fetcher.servedUntil = 0, r.now, r.now+r.pacemaker.Timeouts().Late
+	link.turnAt, r.fetcher.servedUntil = r.now, r.now+r.pacemaker.Timeouts().Late
 	if missing, _ := r.core.FindMissingBlock(); missing.Hash == message.Blocks[len(message.Blocks)-1].Parent && wire.EstimateSize(message) < maxReplyBytes {
 		link.turnAt += pacemaker.PenaltyDuration
 	}

@@ -70,9 +70,10 @@ func (r *Replica) propose() {
 		return
 	}
 	// The backlog of an overload stays in the queue, where timed inputs can pass it, instead of in the members' sockets.
-	limit := r.convertToCost(r.pacemaker.Timeouts().Late / 2)
-	if !r.pacemaker.HasLeaderCommitted() {
-		limit = min(limit, state.MaxBlockCost) // the votes for a leader's first block must not queue behind its next ones
+	// So only as much is in flight as the members have shown that they commit in two thirds of a deadline.
+	limit := min(r.convertToCost(r.pacemaker.Timeouts().Late/2), state.MaxBlockCost)
+	if r.pacemaker.HasLeaderCommitted() {
+		limit = max(limit, r.pool.GetRecentCost()*2/3)
 	}
 	room := limit - pipeline.Cost
 	if pipeline.HasProposed && (room <= 0 || pipeline.BlockCount >= maxPipelineDepth || !r.pool.HasRoomInFlight(pipeline.Cost)) {

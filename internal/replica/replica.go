@@ -205,7 +205,7 @@ func (r *Replica) tick() {
 	r.core.VerifiesEarly = !timeouts.IsSingleSite
 	var observed pacemaker.Observation
 	if !r.core.IsSuspended() {
-		observed = pacemaker.Observation{Verdict: r.timeInputs(watch), HasRequests: r.pool.Len() > 0}
+		observed = pacemaker.Observation{Verdict: r.timeInputs(watch), HasRequests: r.pool.Len() > 0, IsSaturated: r.pool.IsSaturated()}
 		if header, arrivedAt := r.core.FindNextBlock(); header != nil {
 			// Relays that each stay inside their own timeout can together make a correct leader late.
 			observed.IsSlow = observed.IsSlow || r.now-arrivedAt > timeouts.Late/2+timeouts.Extension+r.getCommitLag()

@@ -240,7 +240,7 @@ func (p *process) StartAuthenticate(job *mempool.Job) {
 	p.sim.scheduleAfter(0, func() {
 		var errs []error
 		delay := p.sim.drawDuration(0, maxAdvanceDelay)
-		if cost := p.sim.measureCost(func() { errs = p.machine.Authenticate(job.Inputs) }); p.cpu != nil {
+		if cost := p.sim.measureCost(func() { errs = job.Run(p.machine) }); p.cpu != nil {
 			delay = p.reserveCore(cost)
 		}
 		p.post(delay, func() { p.replica.FinishAuthenticate(p.readClocks(), job, errs) })
