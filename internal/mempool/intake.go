@@ -17,7 +17,7 @@ const (
 
 // intake holds peers' inputs until their signatures are verified.
 type intake struct {
-	// passedOn is for every member to time, and forwarded for the leader to order.
+	// passedOn holds the inputs that members time, and forwarded the others, which only a leader verifies.
 	passedOn, forwarded fairQueue
 	// verifying has the first input of each key that a Job holds.
 	verifying map[certificate.RequestKey]jobInput
@@ -52,7 +52,7 @@ type jobInput struct {
 // Receive takes the inputs of a peer's message.
 func (p *Pool) Receive(from certificate.MemberID, message *wire.Forward) {
 	unverified := &p.intake.forwarded
-	if message.Mode == wire.ForwardTimedBroadcast {
+	if message.Mode == wire.ForwardTimedBroadcast || message.Mode == wire.ForwardTimed && p.host.IsLeader() {
 		unverified = &p.intake.passedOn
 	}
 	for _, input := range message.Inputs {
