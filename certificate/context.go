@@ -14,7 +14,6 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/bulwark-council/bulwark/internal/codec"
-	"github.com/bulwark-council/bulwark/internal/jsonfile"
 )
 
 // MaxContextDepth bounds the nesting of lists and records, counting the context itself.
@@ -54,7 +53,7 @@ func NewContext(values map[string]any) (Context, error) {
 // must be unique, and null is not a value.
 func ParseContextJSON(data []byte) (Context, error) {
 	var values map[string]any
-	if err := jsonfile.Decode(data, &values); err != nil {
+	if err := codec.DecodeJSON(data, &values); err != nil {
 		return Context{}, fmt.Errorf("context is not a JSON object: %w", err)
 	}
 	return NewContext(values)

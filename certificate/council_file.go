@@ -5,8 +5,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/bulwark-council/bulwark/internal/jsonfile"
-	"github.com/bulwark-council/bulwark/internal/textfile"
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 const councilFileVersion = 1
@@ -43,12 +42,12 @@ func LoadCouncil(path string) (*Council, error) {
 
 // ParseCouncil parses the contents of council.json and verifies its transitions.
 func ParseCouncil(data []byte) (*Council, error) {
-	data, err := textfile.Decode(data)
+	data, err := codec.DecodeText(data)
 	if err != nil {
 		return nil, err
 	}
 	var file councilFile
-	err = jsonfile.Decode(data, &file)
+	err = codec.DecodeJSON(data, &file)
 	if file.Version != councilFileVersion && (err == nil || file.Version != 0) {
 		return nil, fmt.Errorf("format version %d is not supported, expected %d", file.Version, councilFileVersion)
 	}

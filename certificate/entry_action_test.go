@@ -7,7 +7,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/codec"
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 func FuzzPeekAction(f *testing.F) {

@@ -18,9 +18,9 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/chaintest"
 	"github.com/bulwark-council/bulwark/internal/codec"
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 var updateVectors = flag.Bool("update-vectors", false, "rewrite the test vectors under docs/")

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/bulwark-council/bulwark/internal/codec"
-	"github.com/bulwark-council/bulwark/internal/jsonfile"
 )
 
 // Limits on the size of a membership.
@@ -179,7 +178,7 @@ func (m *Membership) MarshalJSON() ([]byte, error) {
 // UnmarshalJSON implements json.Unmarshaler and validates as NewMembership does.
 func (m *Membership) UnmarshalJSON(data []byte) error {
 	var fields membershipJSON
-	if err := jsonfile.Decode(data, &fields); err != nil {
+	if err := codec.DecodeJSON(data, &fields); err != nil {
 		return err
 	}
 	membership, err := NewMembership(fields.Sequence, fields.Members)

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/pinning"
+	"github.com/bulwark-council/bulwark/internal/auth"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
@@ -59,7 +59,7 @@ func (c *Client) queryNextMembership(ctx context.Context, trusted *certificate.C
 	request := &bulwarkv1.GetCouncilRequest{MembershipSequence: trusted.Membership().Sequence()}
 	return takeFirst(runQuery(ctx, c, queryPlan{needsAgreement: true}, func(ctx context.Context, e *endpoint) (*certificate.Council, claim, error) {
 		response, err := e.getService().GetCouncil(ctx, request)
-		if errors.Is(err, pinning.ErrKeyMismatch) {
+		if errors.Is(err, auth.ErrKeyMismatch) {
 			if response, err = c.fetchCouncilUnpinned(ctx, e.member, request); len(response.GetTransitions()) == 0 {
 				return nil, claimNothing, errors.Join(errors.New("the member has another TLS key, and gave no transition"), err)
 			}

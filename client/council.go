@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/pinning"
+	"github.com/bulwark-council/bulwark/internal/auth"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
@@ -54,7 +54,7 @@ func (c *Client) GetLatestHeader(ctx context.Context) (*certificate.CertifiedHea
 func (c *Client) fetchCouncil(ctx context.Context, e *endpoint) (*certificate.CertifiedHeader, error) {
 	request := &bulwarkv1.GetCouncilRequest{MembershipSequence: c.Council().Membership().Sequence()}
 	response, err := e.getService().GetCouncil(ctx, request)
-	if errors.Is(err, pinning.ErrKeyMismatch) {
+	if errors.Is(err, auth.ErrKeyMismatch) {
 		// If this fails, the key mismatch is reported.
 		if response, err := c.fetchCouncilUnpinned(ctx, e.member, request); err == nil {
 			_, _ = c.readCouncil(response.GetTransitions(), nil)

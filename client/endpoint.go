@@ -13,7 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/pinning"
+	"github.com/bulwark-council/bulwark/internal/auth"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
 )
@@ -122,7 +122,7 @@ func (c *Client) updateEndpoints() {
 	for _, member := range membership.Members() {
 		isAllowed := len(c.options.Members) == 0 || slices.Contains(c.options.Members, member.ID)
 		if isAllowed && c.findEndpoint(member.ID) == nil {
-			c.endpoints = append(c.endpoints, c.newEndpoint(member, pinning.NewClientConfig(member.TransportKey)))
+			c.endpoints = append(c.endpoints, c.newEndpoint(member, auth.NewClientConfig(member.TransportKey)))
 		}
 	}
 	// The order spreads the clients' pools over the members of each site.

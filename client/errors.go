@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/safetext"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
@@ -108,5 +108,5 @@ func wrapMemberError(id certificate.MemberID, err error) error {
 
 // sanitizeMemberText makes a member's text safe for a terminal.
 func sanitizeMemberText(text string) string {
-	return safetext.Escape(fmt.Sprintf("%.*s", maxMessageLength, text))
+	return codec.EscapeText(fmt.Sprintf("%.*s", maxMessageLength, text))
 }

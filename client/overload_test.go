@@ -11,8 +11,8 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/api/apitest"
 	"github.com/bulwark-council/bulwark/internal/mempool"
+	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 )
 
 func TestHealthyCouncilSeesFewCopies(t *testing.T) {

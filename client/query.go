@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/bulwark-council/bulwark/internal/pinning"
+	"github.com/bulwark-council/bulwark/internal/auth"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -36,7 +36,7 @@ func runQuery[T any](ctx context.Context, c *Client, plan queryPlan, ask func(co
 	call.startRead = func(a *attempt) {
 		go func() {
 			value, claim, err := ask(ctx, a.endpoint)
-			if errors.Is(err, pinning.ErrKeyMismatch) {
+			if errors.Is(err, auth.ErrKeyMismatch) {
 				_, _ = c.fetchCouncil(ctx, a.endpoint) // a failure leaves err to report
 			}
 			c.mutex.Lock()

@@ -10,13 +10,13 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/readtoken"
+	"github.com/bulwark-council/bulwark/internal/auth"
 )
 
 const (
 	maxSessionCount = 8192
 	// tokenReuseTime lets a member verify one token for many reads.
-	tokenReuseTime = readtoken.Window / 4
+	tokenReuseTime = auth.TokenWindow / 4
 )
 
 // sessionCache holds a read session for each key that has read.
@@ -28,7 +28,7 @@ type sessionCache struct {
 type session struct {
 	// mutex is held while the principal signs, so that it signs once.
 	mutex  sync.Mutex
-	grant  *readtoken.Session
+	grant  *auth.Session
 	tokens map[certificate.MemberID]issuedToken
 }
 
@@ -68,7 +68,7 @@ func (c *Client) IssueReadToken(signer Signer, member certificate.MemberID) (str
 		return cached.header, nil
 	}
 	if s.grant == nil || !s.grant.Covers(now) {
-		grant, err := readtoken.NewSession(c.Council().ID(), signer, now)
+		grant, err := auth.NewSession(c.Council().ID(), signer, now)
 		if err != nil {
 			return "", fmt.Errorf("sign read grant: %w", err)
 		}

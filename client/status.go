@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/pinning"
+	"github.com/bulwark-council/bulwark/internal/auth"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
@@ -124,7 +124,7 @@ func (c *Client) fetchStatus(ctx context.Context, signer Signer, e *endpoint) (M
 	authorized = httptrace.WithClientTrace(authorized, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connectedAt.Store(new(time.Now())) }})
 	response, err := e.getService().GetStatus(authorized, &bulwarkv1.GetStatusRequest{})
 	receivedAt, localTime := time.Now(), c.clock.readLocal()
-	if errors.Is(err, pinning.ErrKeyMismatch) || response.GetMembershipSequence() > c.Council().Membership().Sequence() {
+	if errors.Is(err, auth.ErrKeyMismatch) || response.GetMembershipSequence() > c.Council().Membership().Sequence() {
 		_, _ = c.fetchCouncil(ctx, e) // Status asks again if the council changed
 	}
 	if err != nil {

@@ -11,7 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/pinning"
+	"github.com/bulwark-council/bulwark/internal/auth"
 	"github.com/bulwark-council/bulwark/internal/wait"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
@@ -73,7 +73,7 @@ func (c *Client) openStream(e *endpoint, now time.Time) {
 	e.stream = s
 	c.streams.Go(func() {
 		err := convertError(c.runStream(ctx, s))
-		if errors.Is(err, pinning.ErrKeyMismatch) {
+		if errors.Is(err, auth.ErrKeyMismatch) {
 			_, _ = c.fetchCouncil(ctx, e) // a failure leaves err to report
 		}
 		c.failStream(s, err)

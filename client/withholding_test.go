@@ -8,7 +8,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/api/apitest"
+	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 )
 
 // startOtherClient keeps the council proposing blocks for duration.

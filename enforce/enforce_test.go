@@ -16,7 +16,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/enforce"
-	"github.com/bulwark-council/bulwark/internal/api/apitest"
+	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 )
 
 type fixture struct {

@@ -9,8 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/bulwark-council/bulwark/internal/jsonfile"
-	"github.com/bulwark-council/bulwark/internal/textfile"
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 const routesFileVersion = 1
@@ -45,7 +44,7 @@ var (
 
 // ParseRoutes parses a routes file: {"version": 1, "routes": [...]}.
 func ParseRoutes(data []byte) ([]Route, error) {
-	data, err := textfile.Decode(data)
+	data, err := codec.DecodeText(data)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +52,7 @@ func ParseRoutes(data []byte) ([]Route, error) {
 		Version int     `json:"version"`
 		Routes  []Route `json:"routes"`
 	}
-	if err := jsonfile.Parse(data, routesFileVersion, &file); err != nil {
+	if err := codec.ParseVersionedJSON(data, routesFileVersion, &file); err != nil {
 		return nil, err
 	}
 	return file.Routes, validateRoutes(file.Routes)

@@ -24,7 +24,7 @@ period whenever it takes a processor away from a thread in a system call, which 
 each member, and each costs a timer interrupt in a virtual machine.
 
 There is no runtime setting for it. `prctl(PR_SET_TIMERSLACK)` stretches those sleeps, but only for the calling thread, and
-`AllThreadsSyscall` is unavailable in a binary that links cgo. A child inherits the slack of the thread that forks it, so `internal/localcouncil`
+`AllThreadsSyscall` is unavailable in a binary that links cgo. A child inherits the slack of the thread that forks it, so `internal/provision/localcouncil`
 sets it there. The WAN emulation uses `timerfd`, which ignores slack. A production member has a machine to itself and does not need it.
 
 ## What did not help

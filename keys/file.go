@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/crypto/ssh"
 
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/disk"
-	"github.com/bulwark-council/bulwark/internal/textfile"
 )
 
 // ErrPassphraseRequired reports an encrypted key that is not in ssh-agent when
@@ -45,7 +45,7 @@ func Load(path string, options Options) (*Signer, error) {
 // LoadContext is Load, and the end of ctx interrupts every call to ssh-agent,
 // including those of the Signer.
 func LoadContext(ctx context.Context, path string, options Options) (*Signer, error) {
-	data, err := textfile.Read(path)
+	data, err := codec.ReadTextFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read key: %w", err)
 	}
@@ -112,7 +112,7 @@ func loadEncrypted(ctx context.Context, path string, data []byte, publicKey ssh.
 
 // readPublicComment returns the comment in path + ".pub", if that file holds publicKey.
 func readPublicComment(path string, publicKey ssh.PublicKey) string {
-	data, err := textfile.Read(path + ".pub")
+	data, err := codec.ReadTextFile(path + ".pub")
 	if err != nil {
 		return ""
 	}
@@ -159,7 +159,7 @@ func parsePrivateComment(data []byte) string {
 
 // ReadEd25519 returns the unencrypted OpenSSH Ed25519 private key at path.
 func ReadEd25519(path string) (ed25519.PrivateKey, error) {
-	data, err := textfile.Read(path)
+	data, err := codec.ReadTextFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read key: %w", err)
 	}

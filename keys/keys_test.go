@@ -18,7 +18,7 @@ import (
 
 	"golang.org/x/crypto/ssh/agent"
 
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	"github.com/bulwark-council/bulwark/keys"
 )
 

@@ -11,12 +11,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/lab"
 	"github.com/bulwark-council/bulwark/internal/lab/wan"
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
 	"github.com/bulwark-council/bulwark/internal/policy"
 	"github.com/bulwark-council/bulwark/internal/provision"
-	"github.com/bulwark-council/bulwark/internal/textfile"
 )
 
 // maxClientCount keeps the connections of one process within the ephemeral ports.
@@ -144,7 +144,7 @@ func readPolicy(path string) (string, error) {
 	if path == "" {
 		return "", nil
 	}
-	text, err := textfile.Read(path)
+	text, err := codec.ReadTextFile(path)
 	if err != nil {
 		return "", err
 	}

@@ -19,8 +19,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/sim"
-	"github.com/bulwark-council/bulwark/internal/textfile"
 )
 
 type searchOptions struct {
@@ -82,7 +82,7 @@ func (o *searchOptions) prepare() error {
 	if err := checkMemberCount(o.config.MemberCount); err != nil || o.replayPath == "" {
 		return err
 	}
-	data, err := textfile.Read(o.replayPath)
+	data, err := codec.ReadTextFile(o.replayPath)
 	if err != nil {
 		return err
 	}

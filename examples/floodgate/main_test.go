@@ -9,9 +9,9 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/enforce"
-	"github.com/bulwark-council/bulwark/internal/api/apitest"
-	"github.com/bulwark-council/bulwark/internal/counciltest"
 	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
+	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
 )
 
 func TestMain(m *testing.M) { counciltest.Main(m) }

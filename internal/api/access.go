@@ -9,7 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/readtoken"
+	"github.com/bulwark-council/bulwark/internal/auth"
 	"github.com/bulwark-council/bulwark/internal/state"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
@@ -65,11 +65,11 @@ func (s *Server) chargeReader(current *call, principal string) error {
 	return nil
 }
 
-func (s *Server) verifyToken(current *call, header string) (*readtoken.Token, error) {
+func (s *Server) verifyToken(current *call, header string) (*auth.Token, error) {
 	if token, found := s.tokens.Get(header); found {
 		return token, nil
 	}
-	token, err := readtoken.Parse(header)
+	token, err := auth.ParseToken(header)
 	if err != nil {
 		return nil, err
 	}

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/bulwark-council/bulwark/internal/nonblock"
+	"github.com/bulwark-council/bulwark/internal/transport/nonblock"
 )
 
 // connection is a client's socket below TLS. It is not read while it is in debt,

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/safetext"
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 // EntryText is an entry's fields as escaped text. Search matches this text and
@@ -48,13 +48,13 @@ func DescribeEntry(index uint64, entry *certificate.Entry) EntryText {
 	text.setRequest(entry.Request)
 	decision := &entry.Decision
 	text.Outcome, text.Reason = decision.Outcome.String(), entry.DescribeReason()
-	text.Policies, text.Reviewers = safetext.Escape(strings.Join(decision.PolicyIDs, ", ")), strings.Join(decision.Reviewers, ", ")
+	text.Policies, text.Reviewers = codec.EscapeText(strings.Join(decision.PolicyIDs, ", ")), strings.Join(decision.Reviewers, ", ")
 	text.Requirements = certificate.FormatRequirements(decision.Requirements)
 	var effects []string
 	for _, effect := range decision.Effects {
 		effects = append(effects, effect.String())
 	}
-	if text.Effects = safetext.Escape(strings.Join(effects, ", ")); decision.ValiditySeconds > 0 {
+	if text.Effects = codec.EscapeText(strings.Join(effects, ", ")); decision.ValiditySeconds > 0 {
 		text.ExpiresAt = formatTime(entry.ExpiresAt())
 	}
 	return text
@@ -62,7 +62,7 @@ func DescribeEntry(index uint64, entry *certificate.Entry) EntryText {
 
 func (t *EntryText) setRequest(request *certificate.Request) {
 	t.Principal, t.ID, t.Kind, t.Action = request.Principal, request.ID.String(), request.Kind.String(), request.Kind.String()
-	t.Justification = safetext.Escape(request.Justification)
+	t.Justification = codec.EscapeText(request.Justification)
 	if request.BreakGlass {
 		t.Flags = "break-glass"
 	}
@@ -71,20 +71,20 @@ func (t *EntryText) setRequest(request *certificate.Request) {
 	}
 	switch {
 	case request.Kind == certificate.RequestAction:
-		t.Action, t.Resource = safetext.Escape(request.Action), safetext.Escape(request.DescribeResources())
+		t.Action, t.Resource = codec.EscapeText(request.Action), codec.EscapeText(request.DescribeResources())
 		var names []string
 		for name := range request.Resources.All() {
-			names = append(names, safetext.Escape(name))
+			names = append(names, codec.EscapeText(name))
 		}
 		t.Resources = strings.Join(names, "\n")
 		if !request.Context.IsZero() {
-			t.Parameters = safetext.Escape(request.Context.String())
+			t.Parameters = codec.EscapeText(request.Context.String())
 		}
 	case request.Kind.HasTarget():
 		t.Resource = request.Target.Principal + " " + request.Target.ID.String()
 	}
 	if request.IsFleetUse() {
-		t.Parameters = safetext.Escape(strings.TrimSpace(request.Action + " " + request.Resource))
+		t.Parameters = codec.EscapeText(strings.TrimSpace(request.Action + " " + request.Resource))
 	}
 	if request.Kind == certificate.RequestReview {
 		t.Parameters = request.Verdict()
@@ -104,7 +104,7 @@ func (t *EntryText) MatchesAll(terms []string, extraText string) bool {
 func FoldTerms(terms []string) []string {
 	folded := make([]string, len(terms))
 	for i, term := range terms {
-		folded[i] = foldCase(safetext.Escape(term))
+		folded[i] = foldCase(codec.EscapeText(term))
 	}
 	return folded
 }

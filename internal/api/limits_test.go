@@ -17,9 +17,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/chaintest"
-	"github.com/bulwark-council/bulwark/internal/pinning"
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/auth"
+	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 type addressedConn struct {
@@ -44,7 +44,7 @@ func connectFrom(listener *meteredListener, address string) (serverSide *connect
 func TestHandshakesArePacedAndFairBetweenHosts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-		keyring, err := pinning.NewKeyring([]ed25519.PrivateKey{key})
+		keyring, err := auth.NewKeyring([]ed25519.PrivateKey{key})
 		require.NoError(t, err)
 		listener := newTestListener()
 		config := keyring.NewServerConfig(nil)
@@ -53,7 +53,7 @@ func TestHandshakesArePacedAndFairBetweenHosts(t *testing.T) {
 			serverSide, clientSide := connectFrom(listener, address)
 			defer clientSide.Close()
 			go func() { _ = tls.Server(serverSide, config).Handshake() }() // the client reports a failure
-			if err := tls.Client(clientSide, pinning.NewClientConfig(certificate.PublicKeyOf(key))).Handshake(); err != nil {
+			if err := tls.Client(clientSide, auth.NewClientConfig(certificate.PublicKeyOf(key))).Handshake(); err != nil {
 				t.Errorf("handshake from %s: %v", address, err)
 			}
 		}

@@ -4,7 +4,7 @@ import (
 	"net"
 	"testing"
 
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 func TestRoundTripIsKnownBeforeAnyData(t *testing.T) {

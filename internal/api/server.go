@@ -24,9 +24,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/logstore"
-	"github.com/bulwark-council/bulwark/internal/pinning"
-	"github.com/bulwark-council/bulwark/internal/readtoken"
+	"github.com/bulwark-council/bulwark/internal/auth"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/state"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
@@ -72,14 +71,14 @@ type Config struct {
 // Server is the API of one member.
 type Server struct {
 	config  Config
-	keyring *pinning.Keyring
+	keyring *auth.Keyring
 	mux     *http.ServeMux
 	metrics *metrics
 
 	authenticator *batchAuthenticator
 	waiters       *waiterTable
 	// tokens holds the verified read tokens of active keys, by header value.
-	tokens       *lru.Cache[string, *readtoken.Token]
+	tokens       *lru.Cache[string, *auth.Token]
 	accounts     accountTable
 	remoteBudget *fairBudget
 
@@ -94,7 +93,7 @@ func NewServer(config Config) (*Server, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	keyring, err := pinning.NewKeyring(config.Keys)
+	keyring, err := auth.NewKeyring(config.Keys)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +103,7 @@ func NewServer(config Config) (*Server, error) {
 		authenticator:    newBatchAuthenticator(config.Machine.Authenticate, workerCount),
 		waiters:          newWaiterTable(),
 		suspendedLimiter: rate.NewLimiter(suspendedPerSecond, suspendedBurst),
-		tokens:           newCache[*readtoken.Token](maxCachedTokenCount),
+		tokens:           newCache[*auth.Token](maxCachedTokenCount),
 		accounts:         newAccountTable(),
 		remoteBudget:     newFairBudget(remoteRate, 4*turnCost),
 		lookupSlots:      make(semaphore, maxLookupCount),

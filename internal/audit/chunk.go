@@ -11,8 +11,8 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/archive"
-	"github.com/bulwark-council/bulwark/internal/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/archive"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/merkle"
 )
 

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/disk"
-	"github.com/bulwark-council/bulwark/internal/jsonfile"
 )
 
 const stateFileVersion = 1
@@ -58,7 +58,7 @@ func (f stateFile[T]) load() (*T, error) {
 
 func (f stateFile[T]) parse(data []byte) (*T, error) {
 	var envelope stateEnvelope[T]
-	err := jsonfile.Parse(data, stateFileVersion, &envelope)
+	err := codec.ParseVersionedJSON(data, stateFileVersion, &envelope)
 	switch {
 	case envelope.Task != "" && envelope.Task != f.task:
 		return nil, fmt.Errorf("it belongs to %q, not %q; use another file", envelope.Task, f.task)
@@ -73,7 +73,7 @@ func (f stateFile[T]) parse(data []byte) (*T, error) {
 }
 
 func (f stateFile[T]) encode(state *T) []byte {
-	return jsonfile.Encode(stateEnvelope[T]{stateFileVersion, f.councilID, f.task, state})
+	return codec.EncodeJSON(stateEnvelope[T]{stateFileVersion, f.councilID, f.task, state})
 }
 
 func (f stateFile[T]) save(state *T) error {

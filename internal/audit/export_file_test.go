@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/chaintest"
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 // warningRecorder collects the text of what Config.OnWarning receives.

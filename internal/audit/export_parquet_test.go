@@ -14,7 +14,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 func exportParquet(ctx context.Context, reader *Reader, directory string, filter Filter, onProgress ProgressFunc) (*ExportResult, error) {

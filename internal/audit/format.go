@@ -14,7 +14,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/changeset"
-	"github.com/bulwark-council/bulwark/internal/safetext"
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 // Format is a text format of records.
@@ -56,7 +56,7 @@ func (f Format) encodeRecords(records []Record, columnCount int) ([]byte, error)
 				return nil, err
 			}
 		}
-		return safetext.EscapeJSON(output.Bytes()), nil
+		return codec.EscapeJSON(output.Bytes()), nil
 	}
 	writer := csv.NewWriter(&output)
 	writer.UseCRLF = true
@@ -97,7 +97,7 @@ func (r *Record) listResourceCells() (cells []string) {
 
 // escapeJSONCell escapes semicolons, because an apostrophe after one would change the value.
 func escapeJSONCell(text []byte) []byte {
-	return bytes.ReplaceAll(safetext.EscapeJSON(text), []byte(";"), []byte(`\u003b`))
+	return bytes.ReplaceAll(codec.EscapeJSON(text), []byte(";"), []byte(`\u003b`))
 }
 
 func (r *Record) formatRow(resources string) ([]string, error) {
@@ -120,7 +120,7 @@ func (r *Record) formatRow(resources string) ([]string, error) {
 	}
 	row = append(row[:len(csvColumns)-1], FormatChanges(r.Changes, maxChangesCellSize))
 	for i, cell := range row {
-		row[i] = safetext.Escape(cell)
+		row[i] = codec.EscapeText(cell)
 		if first, _ := utf8.DecodeRuneInString(cell); cell != "" && !unicode.IsLetter(first) && !unicode.IsDigit(first) || strings.Contains(cell, ";") {
 			row[i] = formulaPattern.ReplaceAllString(row[i], "$1'$2")
 		}

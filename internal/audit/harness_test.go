@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/chaintest"
-	"github.com/bulwark-council/bulwark/internal/disk/memdisk"
-	"github.com/bulwark-council/bulwark/internal/logstore"
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
+	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 const testMemberCount = 4

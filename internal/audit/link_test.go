@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 const reviewPolicy = lenientPolicy + `

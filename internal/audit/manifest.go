@@ -10,9 +10,9 @@ import (
 	"path/filepath"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/disk"
-	"github.com/bulwark-council/bulwark/internal/jsonfile"
-	"github.com/bulwark-council/bulwark/internal/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
@@ -57,8 +57,8 @@ func isMirror(directory string) bool {
 
 func (m manifest) encode() []byte {
 	m.Version, m.Checksum = manifestVersion, certificate.Hash{}
-	m.Checksum = sha256.Sum256(jsonfile.Encode(m))
-	return jsonfile.Encode(m)
+	m.Checksum = sha256.Sum256(codec.EncodeJSON(m))
+	return codec.EncodeJSON(m)
 }
 
 func loadManifest(directory string, pinned *certificate.Council) (*manifest, error) {

@@ -14,7 +14,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
-	"github.com/bulwark-council/bulwark/internal/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 )
 
 // Mirror keeps a verified copy of the log in a directory: sealed segments and an

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/jsonfile"
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 // The kinds of Violation.
@@ -40,7 +40,7 @@ type Violation struct {
 // ParseViolation parses the JSON form of a Violation. It verifies nothing.
 func ParseViolation(data []byte) (*Violation, error) {
 	violation := new(Violation)
-	if err := jsonfile.Parse(data, violationVersion, violation); err != nil {
+	if err := codec.ParseVersionedJSON(data, violationVersion, violation); err != nil {
 		return nil, err
 	}
 	return violation, nil

@@ -20,9 +20,9 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/archive"
-	"github.com/bulwark-council/bulwark/internal/logstore"
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/ledger/archive"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 // faultRecorder collects what Config.OnWarning receives.

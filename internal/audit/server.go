@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/bulwark-council/bulwark/internal/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 )
 
 // Prefix is the C2SP tlog-tiles prefix of the log on a member's API address.

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/bulwark-council/bulwark/internal/jsonfile"
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/codec"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 const goldenViolationPath = "testdata/fork.json"
@@ -19,7 +19,7 @@ func TestViolationMatchesGoldenFixture(t *testing.T) {
 	if !isViolation {
 		t.Fatalf("Monitor returned %v, expected a violation", err)
 	}
-	encoded := jsonfile.Encode(violation)
+	encoded := codec.EncodeJSON(violation)
 	require.MatchFixture(t, goldenViolationPath, encoded)
 	require.NoError(t, require.Value(ParseViolation(encoded)).Verify(log.Council))
 	for field, replacement := range map[string]string{`"version": 1`: `"version": 2`, `"proof"`: `"other"`} {

@@ -8,7 +8,7 @@ import (
 	"github.com/aymanbagabas/go-udiff"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/safetext"
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 // Diff is what a change set changes.
@@ -50,7 +50,7 @@ func NewDiff(changes certificate.ChangeSet, council *certificate.Council) *Diff 
 		lines = append(lines, fmt.Sprintf("%s: %q", gain.formatMark(), gain.Principal))
 	}
 	for i, line := range lines {
-		lines[i] = safetext.Escape(line) + "\n"
+		lines[i] = codec.EscapeText(line) + "\n"
 	}
 	diff.Text = strings.Join(lines, "")
 	return diff

@@ -9,8 +9,8 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/api/apitest"
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 func parseAttributes(text string) certificate.Context {

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/policy"
-	"github.com/bulwark-council/bulwark/internal/safetext"
 )
 
 // privilegedRoles change the council or read its whole log.
@@ -43,9 +43,9 @@ func Summarize(proposal *certificate.Request) string {
 // if it has one. It leaves out a policy's text and a membership's members.
 func FormatChange(change *certificate.Change) string {
 	if differences := listDifferences(change); len(differences) > 0 {
-		return safetext.Escape(formatHeading(change) + ": " + strings.Join(differences, "; "))
+		return codec.EscapeText(formatHeading(change) + ": " + strings.Join(differences, "; "))
 	}
-	return safetext.Escape(formatHeading(change))
+	return codec.EscapeText(formatHeading(change))
 }
 
 // hasPreviousRecord reports whether change updates or deletes a principal or a resource whose fields are known.

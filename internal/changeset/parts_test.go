@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 // Reviewers find the parts of a proposal by these IDs, whichever version uploaded them.

@@ -11,10 +11,10 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/archive"
 	"github.com/bulwark-council/bulwark/internal/audit"
+	"github.com/bulwark-council/bulwark/internal/codec"
+	"github.com/bulwark-council/bulwark/internal/ledger/archive"
 	"github.com/bulwark-council/bulwark/internal/policy"
-	"github.com/bulwark-council/bulwark/internal/safetext"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -207,7 +207,7 @@ func explainAuditError(err error) error {
 }
 
 func printAuditWarning(command *cobra.Command, err error) {
-	fmt.Fprintf(command.ErrOrStderr(), "warning: %s\n", safetext.Escape(err.Error()))
+	fmt.Fprintf(command.ErrOrStderr(), "warning: %s\n", codec.EscapeText(err.Error()))
 }
 
 // waitForNextPass reports outage, if not nil, and sleeps. It returns false if

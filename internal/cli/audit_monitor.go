@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/internal/audit"
-	"github.com/bulwark-council/bulwark/internal/jsonfile"
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 type monitorFlags struct {
@@ -73,7 +73,7 @@ func (f *monitorFlags) checkOnce(command *cobra.Command, reader *audit.Reader) e
 
 // reportViolation prints the proof as well as saving it, so that a full disk cannot lose it.
 func (f *monitorFlags) reportViolation(command *cobra.Command, violation *audit.Violation) error {
-	proof, path := jsonfile.Encode(violation), f.statePath+"."+violation.Kind+".json"
+	proof, path := codec.EncodeJSON(violation), f.statePath+"."+violation.Kind+".json"
 	printErr := printResult(command, violation, func(output io.Writer) { fmt.Fprintf(output, "%s", proof) })
 	if err := writeOutputFile(path, proof); err != nil {
 		return errors.Join(violation, err, printErr)

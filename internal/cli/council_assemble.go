@@ -9,7 +9,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/provision"
-	"github.com/bulwark-council/bulwark/internal/roster"
+	"github.com/bulwark-council/bulwark/internal/provision/roster"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 

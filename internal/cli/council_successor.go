@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bulwark-council/bulwark/internal/statesync"
+	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
 )
 
 func newCouncilSuccessorCommand() *cobra.Command {

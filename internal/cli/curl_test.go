@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/bulwark-council/bulwark/internal/counciltest"
 	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
 )
 
 func TestCurlRecipeOfTheManual(t *testing.T) {

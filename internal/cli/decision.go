@@ -10,7 +10,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/changeset"
-	"github.com/bulwark-council/bulwark/internal/safetext"
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 // decisionExitCodes is the help text of the commands that report a decision.
@@ -127,7 +127,7 @@ func (r *decisionReport) printDiffAndNotes(output io.Writer) {
 		fmt.Fprint(output, r.Text)
 	}
 	for _, note := range r.Notes {
-		fmt.Fprintln(output, safetext.Escape(note))
+		fmt.Fprintln(output, codec.EscapeText(note))
 	}
 }
 

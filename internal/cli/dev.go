@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/localcouncil"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/provision"
-	"github.com/bulwark-council/bulwark/internal/safetext"
+	"github.com/bulwark-council/bulwark/internal/provision/localcouncil"
 )
 
 func newDevCommand() *cobra.Command {
@@ -79,7 +79,7 @@ func runDev(command *cobra.Command, directory string, ids []certificate.MemberID
 	var isReady atomic.Bool
 	processes, err := startMembers(ctx, directory, ids, func(id certificate.MemberID, err error) {
 		if isReady.Load() {
-			fmt.Fprintf(command.ErrOrStderr(), "member %d stopped: %s\n", id, safetext.Escape(err.Error()))
+			fmt.Fprintf(command.ErrOrStderr(), "member %d stopped: %s\n", id, codec.EscapeText(err.Error()))
 		}
 	})
 	if ctx.Err() != nil && err != nil {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bulwark-council/bulwark/internal/safetext"
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 // Exit codes.
@@ -61,7 +61,7 @@ func reportError(command *cobra.Command, err error) int {
 			return code
 		}
 	}
-	fmt.Fprintf(command.ErrOrStderr(), "bulwark: %s\n", safetext.EscapeLines(err.Error()))
+	fmt.Fprintf(command.ErrOrStderr(), "bulwark: %s\n", codec.EscapeLines(err.Error()))
 	if code == exitUsage {
 		fmt.Fprintf(command.ErrOrStderr(), "Run '%s --help' for usage.\n", command.CommandPath())
 	}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/policy"
-	"github.com/bulwark-council/bulwark/internal/roster"
+	"github.com/bulwark-council/bulwark/internal/provision/roster"
 )
 
 func newGovernanceCommand() *cobra.Command {

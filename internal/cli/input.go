@@ -7,7 +7,7 @@ import (
 	"os"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/textfile"
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 // maxInputFileSize bounds a certificate with its transitions, or a policy.
@@ -55,7 +55,7 @@ func parseInput[T any](path string, file io.Reader, parse func([]byte) (T, error
 // parseTextFile is parseInputFile for text that may have a byte order mark.
 func parseTextFile[T any](path string, parse func(string) (T, error)) (T, error) {
 	return parseInputFile(path, func(data []byte) (value T, err error) {
-		if data, err = textfile.Decode(data); err != nil {
+		if data, err = codec.DecodeText(data); err != nil {
 			return value, err
 		}
 		return parse(string(data))

@@ -10,9 +10,9 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
-	"github.com/bulwark-council/bulwark/internal/memberdir"
+	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
+	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/signer"
-	"github.com/bulwark-council/bulwark/internal/statesync"
 )
 
 // tipReport describes the last header of a stopped member for which a client may hold a certificate.

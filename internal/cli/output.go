@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bulwark-council/bulwark/internal/safetext"
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 // printedJSONAnnotation marks a command whose standard output holds a JSON value.
@@ -36,7 +36,7 @@ func printJSON(command *cobra.Command, value any) error {
 	if err := encoder.Encode(value); err != nil {
 		return err
 	}
-	_, err := command.OutOrStdout().Write(safetext.EscapeJSON(line.Bytes()))
+	_, err := command.OutOrStdout().Write(codec.EscapeJSON(line.Bytes()))
 	return err
 }
 
@@ -81,7 +81,7 @@ func newTable(output io.Writer) table { return table{tabwriter.NewWriter(output,
 func (t table) addRow(cells ...any) {
 	texts := make([]string, len(cells))
 	for i, cell := range cells {
-		texts[i] = safetext.Escape(fmt.Sprint(cell))
+		texts[i] = codec.EscapeText(fmt.Sprint(cell))
 	}
 	fmt.Fprintln(t.writer, strings.Join(texts, "\t"))
 }

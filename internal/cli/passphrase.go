@@ -10,14 +10,14 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/bulwark-council/bulwark/internal/textfile"
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 // readPassphrase reads the file that BULWARK_PASSPHRASE_FILE names, or else
 // prompts on the terminal. Without a terminal, the error suggests alternative.
 func readPassphrase(command *cobra.Command, prompt, alternative string) ([]byte, error) {
 	if path := os.Getenv("BULWARK_PASSPHRASE_FILE"); path != "" {
-		data, err := textfile.Read(path)
+		data, err := codec.ReadTextFile(path)
 		return []byte(strings.TrimRight(string(data), "\r\n")), err
 	}
 	descriptor := int(os.Stdin.Fd())

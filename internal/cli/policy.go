@@ -12,9 +12,9 @@ import (
 	"golang.org/x/term"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/policy"
-	"github.com/bulwark-council/bulwark/internal/roster"
-	"github.com/bulwark-council/bulwark/internal/safetext"
+	"github.com/bulwark-council/bulwark/internal/provision/roster"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
@@ -128,7 +128,7 @@ func (f *policyCheckFlags) checkPolicy(command *cobra.Command, path string) (*po
 func (r *policyReport) print(output io.Writer) {
 	fmt.Fprintf(output, "%d policies are valid. SHA-256: %s\n", r.PolicyCount, r.Digest)
 	for _, warning := range r.Warnings {
-		fmt.Fprintf(output, "warning: %s\n", safetext.Escape(warning))
+		fmt.Fprintf(output, "warning: %s\n", codec.EscapeText(warning))
 	}
 	printProblems(output, r.Problems)
 	if !r.HasRegistry {
@@ -138,9 +138,9 @@ func (r *policyReport) print(output io.Writer) {
 		if result.Failure == "" {
 			continue
 		}
-		fmt.Fprintf(output, "FAIL %q: %s; policies %q\n", result.Name, safetext.Escape(result.Failure), result.PolicyIDs)
+		fmt.Fprintf(output, "FAIL %q: %s; policies %q\n", result.Name, codec.EscapeText(result.Failure), result.PolicyIDs)
 		for _, message := range result.Errors {
-			fmt.Fprintf(output, "  %s\n", safetext.Escape(message))
+			fmt.Fprintf(output, "  %s\n", codec.EscapeText(message))
 		}
 	}
 	if len(r.Cases) > 0 {
@@ -176,7 +176,7 @@ func printPolicy(command *cobra.Command, text string) error {
 			return
 		}
 		for line := range strings.Lines(text) {
-			fmt.Fprintln(output, safetext.EscapeLines(line))
+			fmt.Fprintln(output, codec.EscapeLines(line))
 		}
 	})
 }

@@ -8,8 +8,8 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/policy"
-	"github.com/bulwark-council/bulwark/internal/safetext"
 )
 
 func newEmptyRegistry() *policy.Registry {
@@ -92,6 +92,6 @@ func (s *session) findNewProblems(changes certificate.ChangeSet) ([]string, erro
 
 func printProblems(output io.Writer, problems []string) {
 	for _, problem := range problems {
-		fmt.Fprintf(output, "PROBLEM: %s\n", safetext.Escape(problem))
+		fmt.Fprintf(output, "PROBLEM: %s\n", codec.EscapeText(problem))
 	}
 }

@@ -12,7 +12,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/safetext"
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 func newReviewCommand() *cobra.Command {
@@ -41,7 +41,7 @@ certificate in time.`,
 					return err
 				}
 				// What cannot be shown must not be approved, but may be denied.
-				fmt.Fprintln(s.command.ErrOrStderr(), safetext.EscapeLines(err.Error()))
+				fmt.Fprintln(s.command.ErrOrStderr(), codec.EscapeLines(err.Error()))
 			}
 			if !isConfirmed {
 				if err := confirmReview(s.command, isApproval); err != nil {

@@ -15,7 +15,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/safetext"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/keys"
 )
 
@@ -88,7 +88,7 @@ func (f *sessionFlags) openSession(command *cobra.Command) (*session, error) {
 	key, err := keys.LoadContext(command.Context(), f.keyPath, keys.Options{
 		AgentSocket: os.Getenv("SSH_AUTH_SOCK"),
 		Passphrase: func(path string) ([]byte, error) {
-			return readPassphrase(command, "Passphrase for "+safetext.Escape(path), "use ssh-agent")
+			return readPassphrase(command, "Passphrase for "+codec.EscapeText(path), "use ssh-agent")
 		},
 		NotifyWaiting: func() {
 			fmt.Fprintln(command.ErrOrStderr(), "Waiting for ssh-agent to sign: confirm the use of the key.")

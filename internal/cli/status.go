@@ -12,7 +12,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/doctor"
+	"github.com/bulwark-council/bulwark/internal/cli/doctor"
 )
 
 // statusTimeout is short because a paused member uses all of it.

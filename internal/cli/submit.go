@@ -9,7 +9,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/safetext"
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 // requestIDValue is a flag that holds a request ID.
@@ -180,7 +180,7 @@ func (s *session) waitForDecision(pending *client.Result) (*client.Result, error
 		return pending, nil
 	}
 	fmt.Fprintf(s.command.ErrOrStderr(), "Waiting for reviewers (%s) to run: bulwark review %s\n",
-		safetext.Escape(certificate.FormatRequirements(entry.Decision.Requirements)), formatTargetFlags(entry.Request.Principal, pending.ID))
+		codec.EscapeText(certificate.FormatRequirements(entry.Decision.Requirements)), formatTargetFlags(entry.Request.Principal, pending.ID))
 	timeout := s.flags.timeout
 	if !s.command.Flags().Changed("timeout") {
 		timeout += entry.ExpiresAt().Sub(entry.Time)

@@ -7,9 +7,9 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/merkle"
-	"github.com/bulwark-council/bulwark/internal/require"
 	"github.com/bulwark-council/bulwark/internal/state"
-	"github.com/bulwark-council/bulwark/internal/state/statetest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/statetest"
 )
 
 // namedBlock is a block of a transcript. Only "genesis" has no parent.

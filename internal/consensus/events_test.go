@@ -4,10 +4,10 @@ import (
 	"strings"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/disk/memdisk"
-	"github.com/bulwark-council/bulwark/internal/require"
 	"github.com/bulwark-council/bulwark/internal/signer"
-	"github.com/bulwark-council/bulwark/internal/state/statetest"
+	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/statetest"
 	"github.com/bulwark-council/bulwark/internal/wal"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )

@@ -2,7 +2,7 @@ package consensus
 
 import (
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/evidence"
+	"github.com/bulwark-council/bulwark/internal/consensus/evidence"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 

@@ -8,7 +8,7 @@ import (
 	"strconv"
 
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/safetext"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/keys"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
@@ -59,9 +59,9 @@ func explainError(err error) string {
 	case errors.Is(err, client.ErrNotFound):
 		return "The log has no such entry."
 	case isRefusal && refusal.Reason == bulwarkv1.Reason_REASON_PERMISSION_DENIED:
-		return "You may not read this: " + safetext.Escape(refusal.Message) + "."
+		return "You may not read this: " + codec.EscapeText(refusal.Message) + "."
 	}
-	return "Error: " + safetext.Escape(err.Error()) + "."
+	return "Error: " + codec.EscapeText(err.Error()) + "."
 }
 
 func parseIndex(text string) (uint64, error) {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/safetext"
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 const (
@@ -121,6 +121,6 @@ func (m *monitor) getOverview() *overview {
 	view := newOverview(m.client.Council(), m.latest)
 	// The monotonic clock may stand still while the machine sleeps, and the wall clock may step back.
 	view.AgeMilliseconds = max(time.Since(m.latest.startedAt), time.Since(m.latest.startedAt.Round(0))).Milliseconds()
-	view.Principal, view.Samples = safetext.Escape(m.signer.Principal()), append([]sample{}, m.samples...)
+	view.Principal, view.Samples = codec.EscapeText(m.signer.Principal()), append([]sample{}, m.samples...)
 	return view
 }

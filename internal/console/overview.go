@@ -7,7 +7,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/safetext"
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 // maxLag is the lag beyond which a member no longer counts as healthy.
@@ -84,7 +84,7 @@ func newOverview(council *certificate.Council, observed observation) *overview {
 			member.LagEntries = reference.LogSize - min(status.LogSize, reference.LogSize)
 			member.IsLagging = reference.BlockTime.Sub(status.BlockTime) > maxLag
 		}
-		site := view.findSite(safetext.Escape(status.Member.Site))
+		site := view.findSite(codec.EscapeText(status.Member.Site))
 		site.Members = append(site.Members, member)
 		if member.State == client.StateVoting && !member.IsConvicted && !member.IsLagging {
 			site.HealthyCount++

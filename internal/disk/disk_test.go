@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bulwark-council/bulwark/internal/disk"
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 func TestPublicFileIsAlwaysCompleteAndReadable(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/internal/lab"
 	"github.com/bulwark-council/bulwark/internal/provision"
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 func TestRunningCouncilReportsViewChangesAndConvictions(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/lab/record"
 	"github.com/bulwark-council/bulwark/internal/lab/wan"
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
-	"github.com/bulwark-council/bulwark/internal/memberdir"
+	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 )
 
 // Machine is one machine's part in a run on several. The machines share only

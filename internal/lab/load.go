@@ -21,7 +21,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/lab/load"
 	"github.com/bulwark-council/bulwark/internal/lab/record"
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
-	"github.com/bulwark-council/bulwark/internal/memberdir"
+	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/lab/wan"
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 var isTargetRun = flag.Bool("targets", false, "run TestTargets, which needs 32 idle cores and about 35 minutes")

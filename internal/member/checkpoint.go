@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/api/checkpoint"
 	"github.com/bulwark-council/bulwark/internal/audit"
-	"github.com/bulwark-council/bulwark/internal/checkpoint"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 

@@ -3,7 +3,7 @@ package member
 import (
 	"time"
 
-	"github.com/bulwark-council/bulwark/internal/clock"
+	"github.com/bulwark-council/bulwark/internal/consensus/clock"
 	"github.com/bulwark-council/bulwark/internal/replica"
 )
 

@@ -13,9 +13,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
-	"github.com/bulwark-council/bulwark/internal/archive"
 	"github.com/bulwark-council/bulwark/internal/disk"
-	"github.com/bulwark-council/bulwark/internal/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/archive"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 )
 
 const (

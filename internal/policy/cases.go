@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/jsonfile"
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 const caseFileVersion = 1
@@ -63,7 +63,7 @@ type CaseResult struct {
 // ParseCases parses and validates a JSON case file.
 func ParseCases(data []byte) (*CaseFile, error) {
 	var file CaseFile
-	if err := jsonfile.Parse(data, caseFileVersion, &file); err != nil {
+	if err := codec.ParseVersionedJSON(data, caseFileVersion, &file); err != nil {
 		return nil, err
 	}
 	if len(file.Cases) == 0 {

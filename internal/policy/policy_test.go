@@ -14,7 +14,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	examplepolicy "github.com/bulwark-council/bulwark/examples/policy"
 	"github.com/bulwark-council/bulwark/internal/policy"
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 const permitAll = " permit (principal, action, resource);"

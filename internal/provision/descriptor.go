@@ -8,8 +8,6 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/codec"
-	"github.com/bulwark-council/bulwark/internal/jsonfile"
-	"github.com/bulwark-council/bulwark/internal/textfile"
 )
 
 // DescriptorFile is the file in a member directory that holds its public part.
@@ -36,13 +34,13 @@ func getDescriptorMessage(member certificate.Member) []byte {
 }
 
 func encodeDescriptor(member certificate.Member, signingKey ed25519.PrivateKey) []byte {
-	return jsonfile.Encode(descriptorFile{descriptorVersion, member, ed25519.Sign(signingKey, getDescriptorMessage(member))})
+	return codec.EncodeJSON(descriptorFile{descriptorVersion, member, ed25519.Sign(signingKey, getDescriptorMessage(member))})
 }
 
 // ParseDescriptor parses and verifies the contents of a DescriptorFile.
 func ParseDescriptor(data []byte) (certificate.Member, error) {
 	var file descriptorFile
-	if err := jsonfile.Parse(data, descriptorVersion, &file); err != nil {
+	if err := codec.ParseVersionedJSON(data, descriptorVersion, &file); err != nil {
 		return certificate.Member{}, err
 	}
 	if err := file.Member.Validate(); err != nil {
@@ -56,7 +54,7 @@ func ParseDescriptor(data []byte) (certificate.Member, error) {
 
 // loadDescriptor reads a DescriptorFile.
 func loadDescriptor(path string) (certificate.Member, error) {
-	data, err := textfile.Read(path)
+	data, err := codec.ReadTextFile(path)
 	if err != nil {
 		return certificate.Member{}, err
 	}

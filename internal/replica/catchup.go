@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/bulwark-council/bulwark/internal/clock"
 	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/consensus/clock"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 

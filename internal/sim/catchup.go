@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/bulwark-council/bulwark/internal/statesync"
+	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
 )
 
 // StartBulkSync implements replica.Host. statesync.Client needs goroutines and

@@ -8,8 +8,8 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
-	"github.com/bulwark-council/bulwark/internal/disk/memdisk"
 	"github.com/bulwark-council/bulwark/internal/signer"
+	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 )
 
 // fault is one kind of fault. inject reports whether it could be applied.

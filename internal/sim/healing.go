@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/clock"
+	"github.com/bulwark-council/bulwark/internal/consensus/clock"
 )
 
 const (

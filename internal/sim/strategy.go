@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/jsonfile"
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 const strategyVersion = 1
@@ -124,14 +124,14 @@ func (t *Tactic) getInterval() time.Duration { return toDuration(cmp.Or(t.Interv
 // ParseStrategy is the inverse of Strategy.Encode.
 func ParseStrategy(data []byte) (*Strategy, error) {
 	strategy := new(Strategy)
-	if err := jsonfile.Parse(data, strategyVersion, strategy); err != nil {
+	if err := codec.ParseVersionedJSON(data, strategyVersion, strategy); err != nil {
 		return nil, err
 	}
 	return strategy, strategy.validate()
 }
 
 // Encode returns the strategy as indented JSON.
-func (s *Strategy) Encode() []byte { return jsonfile.Encode(s) }
+func (s *Strategy) Encode() []byte { return codec.EncodeJSON(s) }
 
 func listKeys[V any](table map[string]V) []string { return slices.Sorted(maps.Keys(table)) }
 

@@ -12,9 +12,9 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	examplepolicy "github.com/bulwark-council/bulwark/examples/policy"
-	"github.com/bulwark-council/bulwark/internal/chaintest"
 	"github.com/bulwark-council/bulwark/internal/codec"
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	"github.com/bulwark-council/bulwark/keys"
 )
 

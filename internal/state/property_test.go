@@ -12,7 +12,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	examplepolicy "github.com/bulwark-council/bulwark/examples/policy"
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 // generator draws inputs that often cite earlier entries.

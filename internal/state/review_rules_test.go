@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 const reviewedPermit = `@reviewers("2 engineer") permit (principal, action == Action::"firmware.push", resource);`

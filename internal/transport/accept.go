@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/bulwark-council/bulwark/internal/nonblock"
+	"github.com/bulwark-council/bulwark/internal/transport/nonblock"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/nonblock"
-	"github.com/bulwark-council/bulwark/internal/pinning"
+	"github.com/bulwark-council/bulwark/internal/auth"
+	"github.com/bulwark-council/bulwark/internal/transport/nonblock"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -67,7 +67,7 @@ func (t *Transport) findLocalKey() (certificate.PublicKey, *tls.Certificate, boo
 
 // identifyPeer returns the peer whose transport key the other side presented.
 func (t *Transport) identifyPeer(state tls.ConnectionState) (*peer, certificate.PublicKey, error) {
-	key, err := pinning.GetPeerKey(state)
+	key, err := auth.GetPeerKey(state)
 	if err != nil {
 		return nil, key, err
 	}
@@ -78,7 +78,7 @@ func (t *Transport) identifyPeer(state tls.ConnectionState) (*peer, certificate.
 			}
 		}
 	}
-	return nil, key, fmt.Errorf("%w: %x belongs to no peer", pinning.ErrKeyMismatch, key)
+	return nil, key, fmt.Errorf("%w: %x belongs to no peer", auth.ErrKeyMismatch, key)
 }
 
 func (t *Transport) newServerConfig() *tls.Config {
@@ -118,7 +118,7 @@ func (p *peer) dialSession(ctx context.Context, protocol string) (*session, erro
 	if current, ok := t.findMember(p.id); ok {
 		member = current
 	}
-	config := pinning.NewClientConfig(member.TransportKey)
+	config := auth.NewClientConfig(member.TransportKey)
 	config.Certificates = []tls.Certificate{*tlsCertificate}
 	config.NextProtos = []string{protocol}
 	config.DynamicRecordSizingDisabled = true
@@ -142,7 +142,7 @@ func (t *Transport) acceptSession(ctx context.Context, conn *socket) (*session, 
 		return nil, err
 	}
 	state := s.tls.ConnectionState()
-	if key, _, ok := t.findLocalKey(); ok && state.ServerName == pinning.ServerName(key) {
+	if key, _, ok := t.findLocalKey(); ok && state.ServerName == auth.ServerName(key) {
 		s.localKey = key
 	}
 	var err error
@@ -227,5 +227,5 @@ func (c *connection) exchangeHello() error {
 // which an operator must see, as opposed to a peer that is down.
 func isAuthenticationError(err error) bool {
 	var operationError *net.OpError
-	return errors.Is(err, pinning.ErrKeyMismatch) || errors.As(err, &operationError) && operationError.Op == "remote error"
+	return errors.Is(err, auth.ErrKeyMismatch) || errors.As(err, &operationError) && operationError.Op == "remote error"
 }

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/pinning"
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/auth"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 func dialListener(t *testing.T, node *testNode) net.Conn {
@@ -36,9 +36,9 @@ func checkClosedByPeer(t *testing.T, conn net.Conn) {
 func TestUnauthenticatedConnectionsAreClosed(t *testing.T) {
 	c := startCouncil(t, 4, fastTiming)
 	_, unknownKey := generateKey()
-	unknown, _ := pinning.NewCertificate(unknownKey)
-	own, _ := pinning.NewCertificate(c.keys[0])
-	valid, _ := pinning.NewCertificate(c.keys[1])
+	unknown, _ := auth.NewCertificate(unknownKey)
+	own, _ := auth.NewCertificate(c.keys[0])
+	valid, _ := auth.NewCertificate(c.keys[1])
 	for name, test := range map[string]struct {
 		certificates []tls.Certificate
 		protocols    []string
@@ -50,7 +50,7 @@ func TestUnauthenticatedConnectionsAreClosed(t *testing.T) {
 		"no protocol":          {[]tls.Certificate{valid}, nil},
 		"unknown version":      {[]tls.Certificate{valid}, []string{"bulwark-peer/1"}},
 	} {
-		config := pinning.NewClientConfig(c.members[0].TransportKey)
+		config := auth.NewClientConfig(c.members[0].TransportKey)
 		config.Certificates, config.NextProtos = test.certificates, test.protocols
 		conn := tls.Client(dialListener(t, c.nodes[0]), config)
 		_ = hello{incarnation: 1}.write(conn)

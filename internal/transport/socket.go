@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/bulwark-council/bulwark/internal/nonblock"
+	"github.com/bulwark-council/bulwark/internal/transport/nonblock"
 )
 
 // maxOutputSize holds one chunk with its TLS overhead. The rest is for what

@@ -32,7 +32,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/pinning"
+	"github.com/bulwark-council/bulwark/internal/auth"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -84,7 +84,7 @@ var defaultTiming = timing{
 type Transport struct {
 	config       Config
 	timing       timing
-	keyring      *pinning.Keyring
+	keyring      *auth.Keyring
 	serverConfig *tls.Config
 	// incarnation distinguishes this process from earlier ones of the same member.
 	incarnation uint64
@@ -111,7 +111,7 @@ func New(config Config) (*Transport, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	keyring, err := pinning.NewKeyring(config.Keys)
+	keyring, err := auth.NewKeyring(config.Keys)
 	if err != nil {
 		return nil, err
 	}

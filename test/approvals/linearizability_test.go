@@ -16,7 +16,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/counciltest"
+	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
 )
 
 const (

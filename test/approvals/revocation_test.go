@@ -11,7 +11,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/counciltest"
+	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
 )
 
 // TestLogHasNoApprovalAfterARevocation revokes a principal who has requests queued

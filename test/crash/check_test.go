@@ -4,9 +4,9 @@ import (
 	"bytes"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
 	"github.com/bulwark-council/bulwark/internal/signer"
-	"github.com/bulwark-council/bulwark/internal/statesync"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 // openLedger opens a copy of a stopped member's disk.

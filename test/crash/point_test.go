@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/disk/memdisk"
+	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 )
 
 // numberedName matches the names of segments and seals, which depend on timing.

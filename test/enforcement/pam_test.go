@@ -13,9 +13,9 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	examplepolicy "github.com/bulwark-council/bulwark/examples/policy"
-	"github.com/bulwark-council/bulwark/internal/counciltest"
 	"github.com/bulwark-council/bulwark/internal/provision"
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 const (

@@ -11,11 +11,11 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	examplepolicy "github.com/bulwark-council/bulwark/examples/policy"
-	"github.com/bulwark-council/bulwark/internal/counciltest"
 	"github.com/bulwark-council/bulwark/internal/policy"
 	"github.com/bulwark-council/bulwark/internal/provision"
-	"github.com/bulwark-council/bulwark/internal/require"
 	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 // fillChangeSet adds changes until the next one would exceed a limit of a proposal.

@@ -8,7 +8,7 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 func TestUnitWaitsForSynchronizedClock(t *testing.T) {

@@ -32,9 +32,9 @@ func isUnderAny(importPath string, roots []string) bool {
 }
 
 func TestPublicPackagesImportNoServerCode(t *testing.T) {
-	formats := []string{"./certificate", "./internal/codec", "./internal/jsonfile", "./internal/merkle", "./internal/textfile"}
-	keys := []string{"./keys", "./internal/disk", "./internal/textfile"}
-	client := slices.Concat(formats, keys, []string{"./client", "./proto", "./internal/pinning", "./internal/readtoken", "./internal/safetext", "./internal/wait"})
+	formats := []string{"./certificate", "./internal/codec", "./internal/codec", "./internal/merkle", "./internal/codec"}
+	keys := []string{"./keys", "./internal/disk", "./internal/codec"}
+	client := slices.Concat(formats, keys, []string{"./client", "./proto", "./internal/auth", "./internal/auth", "./internal/codec", "./internal/wait"})
 	for directory, allowed := range map[string][]string{"certificate": formats, "client": client, "enforce": client, "keys": keys} {
 		for _, importPath := range listImports(t, "linux", "Deps", directory) {
 			if strings.HasPrefix(importPath, "./") && !isUnderAny(importPath, allowed) {
@@ -46,8 +46,8 @@ func TestPublicPackagesImportNoServerCode(t *testing.T) {
 
 func TestProductLinksNoTestOrFaultInjectionCode(t *testing.T) {
 	forbidden := []string{
-		"testing", "./test", "./internal/lab", "./internal/sim", "./internal/history", "./internal/disk/memdisk",
-		"./internal/api/apitest", "./internal/chaintest", "./internal/counciltest", "./internal/state/statetest", "./internal/require",
+		"testing", "./test", "./internal/lab", "./internal/sim", "./internal/lab/history", "./internal/testutil/memdisk",
+		"./internal/testutil/apitest", "./internal/testutil/chaintest", "./internal/testutil/counciltest", "./internal/testutil/statetest", "./internal/testutil/require",
 	}
 	for _, operatingSystem := range []string{"linux", "darwin", "windows"} {
 		for _, importPath := range listImports(t, operatingSystem, "Deps", "cmd/bulwark") {
@@ -62,7 +62,7 @@ func TestProductLinksNoTestOrFaultInjectionCode(t *testing.T) {
 // supplies all input, output, concurrency and randomness.
 func TestConsensusImportsNoSourceOfNondeterminism(t *testing.T) {
 	forbidden := []string{"context", "crypto/rand", "math/rand", "net", "os", "runtime", "sync", "syscall"}
-	for _, directory := range []string{"internal/consensus", "internal/clock", "internal/evidence", "internal/mempool", "internal/pacemaker", "internal/relay", "internal/replica", "internal/wire"} {
+	for _, directory := range []string{"internal/consensus", "internal/consensus/clock", "internal/consensus/evidence", "internal/mempool", "internal/pacemaker", "internal/relay", "internal/replica", "internal/wire"} {
 		for _, importPath := range listImports(t, "linux", "Imports", directory) {
 			if isUnderAny(importPath, forbidden) {
 				t.Errorf("%s imports %s", directory, importPath)

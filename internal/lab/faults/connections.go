@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/pinning"
+	"github.com/bulwark-council/bulwark/internal/auth"
 	"github.com/bulwark-council/bulwark/internal/wait"
 	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
 )
@@ -38,7 +38,7 @@ const reconnectDelay = 10 * time.Millisecond
 // FloodConnections keeps count connections without credentials open to member
 // until ctx ends. The key of member is pinned, so no other server gets the traffic.
 func FloodConnections(ctx context.Context, dial func(context.Context, certificate.Member) (net.Conn, error), member certificate.Member, pattern Pattern, count int) {
-	config := pinning.NewClientConfig(member.TransportKey)
+	config := auth.NewClientConfig(member.TransportKey)
 	if config.NextProtos = []string{"h2"}; pattern == PipelinedReads {
 		config.NextProtos = []string{"http/1.1"}
 	}

@@ -8,8 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bulwark-council/bulwark/internal/jsonfile"
-	"github.com/bulwark-council/bulwark/internal/textfile"
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 // Kind is a kind of fault. docs/lab.md describes each.
@@ -121,7 +120,7 @@ func convertSeconds(seconds float64) time.Duration {
 
 // Load reads the schedule at path.
 func Load(path string) ([]Fault, error) {
-	data, err := textfile.Read(path)
+	data, err := codec.ReadTextFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +134,7 @@ func Load(path string) ([]Fault, error) {
 // Parse parses a JSON list of faults, and fills in the defaults.
 func Parse(data []byte) ([]Fault, error) {
 	var schedule []Fault
-	if err := jsonfile.Decode(data, &schedule); err != nil {
+	if err := codec.DecodeJSON(data, &schedule); err != nil {
 		return nil, err
 	}
 	for i := range schedule {

@@ -25,7 +25,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/lab/wan"
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
 	"github.com/bulwark-council/bulwark/internal/member"
-	"github.com/bulwark-council/bulwark/internal/memberdir"
+	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 

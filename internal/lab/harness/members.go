@@ -20,8 +20,8 @@ import (
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/lab/wan"
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
-	"github.com/bulwark-council/bulwark/internal/localcouncil"
 	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/provision/localcouncil"
 	"github.com/bulwark-council/bulwark/internal/replica"
 )
 

@@ -3,7 +3,7 @@ package monotonic
 import (
 	"time"
 
-	"github.com/bulwark-council/bulwark/internal/nonblock"
+	"github.com/bulwark-council/bulwark/internal/transport/nonblock"
 )
 
 // Timer is a precise wait that Close and SetReadDeadline can interrupt (journal/wan-emulation.md).

@@ -9,7 +9,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/lab/record"
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 func newRecord(number byte, scheduledMilliseconds, completedMilliseconds int, outcome record.Outcome) *record.Record {

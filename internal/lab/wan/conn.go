@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/lab/monotonic"
-	"github.com/bulwark-council/bulwark/internal/nonblock"
+	"github.com/bulwark-council/bulwark/internal/transport/nonblock"
 )
 
 // A dialed connection starts with a preamble: magic, endpoint ID (2 bytes) and

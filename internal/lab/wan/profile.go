@@ -17,8 +17,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bulwark-council/bulwark/internal/jsonfile"
-	"github.com/bulwark-council/bulwark/internal/textfile"
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 // MaxSiteCount is the largest number of sites in a profile.
@@ -55,7 +54,7 @@ type profileFile struct {
 
 // LoadProfile reads the profile at path.
 func LoadProfile(path string) (*Profile, error) {
-	data, err := textfile.Read(path)
+	data, err := codec.ReadTextFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +68,7 @@ func LoadProfile(path string) (*Profile, error) {
 // ParseProfile parses a JSON profile. Every pair of sites needs a round-trip time.
 func ParseProfile(data []byte) (*Profile, error) {
 	var file profileFile
-	if err := jsonfile.Decode(data, &file); err != nil {
+	if err := codec.DecodeJSON(data, &file); err != nil {
 		return nil, err
 	}
 	sites, err := parseSites(file.Sites)

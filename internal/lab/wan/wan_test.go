@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bulwark-council/bulwark/internal/nonblock"
-	"github.com/bulwark-council/bulwark/internal/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/transport/nonblock"
 )
 
 var eastClient, westMember = NewClientEndpoint(0), NewMemberEndpoint(3, 1)

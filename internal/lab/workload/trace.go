@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/textfile"
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 const (
@@ -60,7 +60,7 @@ func LoadTrace(path string) (_ *Trace, err error) {
 // ReadTrace parses JSON lines. It ignores blank lines and unknown keys.
 func ReadTrace(input io.Reader) (*Trace, error) {
 	trace := new(Trace)
-	scanner := bufio.NewScanner(textfile.NewReader(input))
+	scanner := bufio.NewScanner(codec.NewTextReader(input))
 	scanner.Buffer(nil, maxTraceLineSize)
 	lineNumber := 1
 	for ; scanner.Scan(); lineNumber++ {

@@ -1,0 +1,103 @@
+package doctor
+
+import (
+	"context"
+	"crypto/ed25519"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/member/memberdir"
+)
+
+// Free disk space below which the check warns and fails. At 200 bytes an entry
+// and 2,000 entries a second, these last about 7 hours and 45 minutes.
+const (
+	lowDiskBytes      = 10 << 30
+	criticalDiskBytes = 1 << 30
+)
+
+// CheckMember diagnoses the member directory at path, which may be in use, and
+// this machine's route to the member's peers.
+func CheckMember(ctx context.Context, path string, membership *certificate.Membership, dialTimeout time.Duration) []Finding {
+	directory, err := memberdir.Load(path)
+	if err != nil {
+		return []Finding{{"directory", LevelFailure, err.Error()}}
+	}
+	return slices.Concat(checkKeys(directory, membership), checkDiskSpace(directory), checkPeerPorts(ctx, directory.Config.ID, membership, dialTimeout))
+}
+
+func checkKeys(directory *memberdir.Directory, membership *certificate.Membership) []Finding {
+	keys := check{name: "keys"}
+	hasKey := func(keyring []ed25519.PrivateKey, expected certificate.PublicKey) bool {
+		return slices.ContainsFunc(keyring, func(key ed25519.PrivateKey) bool { return certificate.PublicKeyOf(key) == expected })
+	}
+	id := directory.Config.ID
+	if member, ok := membership.Find(id); !ok || !hasKey(directory.SigningKeys, member.SigningKey) || !hasKey(directory.TransportKeys, member.TransportKey) {
+		keys.add(LevelFailure, "membership %d does not have member %d with the keys in %s", membership.Sequence(), id, directory.Path)
+	}
+	keysPath := filepath.Join(directory.Path, memberdir.KeysDirectory)
+	files, err := os.ReadDir(keysPath)
+	if err != nil {
+		keys.add(LevelFailure, "%v", err)
+	}
+	for _, file := range files {
+		// Windows has no permission bits.
+		if info, err := file.Info(); err == nil && info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
+			keys.add(LevelFailure, "%s has mode %#o; run chmod 600 on it", filepath.Join(keysPath, file.Name()), info.Mode().Perm())
+		}
+	}
+	return keys.finish("member %d has the keys that membership %d names", id, membership.Sequence())
+}
+
+func checkDiskSpace(directory *memberdir.Directory) []Finding {
+	path := directory.DataPath
+	if _, err := os.Stat(path); err != nil {
+		path = directory.Path
+	}
+	space := check{name: "disk"}
+	freeBytes, err := disk.GetFreeBytes(path)
+	level := LevelOK
+	switch {
+	case err != nil:
+		space.add(LevelWarning, "cannot measure the free space of %s: %v", path, err)
+		return space.findings
+	case freeBytes < criticalDiskBytes:
+		level = LevelFailure
+	case freeBytes < lowDiskBytes:
+		level = LevelWarning
+	}
+	space.add(level, "%s has %.1f GiB free", path, float64(freeBytes)/(1<<30))
+	return space.findings
+}
+
+func checkPeerPorts(ctx context.Context, self certificate.MemberID, membership *certificate.Membership, timeout time.Duration) []Finding {
+	peers := slices.DeleteFunc(slices.Clone(membership.Members()), func(member certificate.Member) bool { return member.ID == self })
+	errs := make([]error, len(peers))
+	var dials sync.WaitGroup
+	for i, peer := range peers {
+		dials.Go(func() {
+			connection, err := (&net.Dialer{Timeout: timeout}).DialContext(ctx, "tcp", peer.PeerAddress)
+			if errs[i] = err; err == nil {
+				connection.Close()
+			}
+		})
+	}
+	dials.Wait()
+	ports := check{name: "peers"}
+	for i, err := range errs {
+		if err != nil {
+			ports.add(LevelWarning, "cannot connect to member %d: %v", peers[i].ID, err)
+		}
+	}
+	if openCount := len(peers) - len(ports.findings); openCount+1 < membership.QuorumSize() {
+		ports.add(LevelFailure, "%d peers accept connections from this machine, and a quorum needs %d", openCount, membership.QuorumSize()-1)
+	}
+	return ports.finish("all %d peers accept connections from this machine", len(peers))
+}

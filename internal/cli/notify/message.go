@@ -1,0 +1,132 @@
+package notify
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/codec"
+)
+
+const (
+	messageVersion = 1
+	// maxQuotedLength bounds each value in the text, in characters.
+	maxQuotedLength = 300
+)
+
+// message is the body of a webhook. It has no certificate, since that of an approval lets its holder act.
+type message struct {
+	// id is the same in every delivery of the event, by any notifier.
+	id string
+
+	Version   int               `json:"version"`
+	Type      certificate.Event `json:"type"`
+	Timestamp time.Time         `json:"timestamp"`
+	Text      string            `json:"text"`
+	Data      messageData       `json:"data"`
+}
+
+type messageData struct {
+	CouncilID certificate.Hash `json:"council_id"`
+	Index     uint64           `json:"index"`
+
+	Kind          certificate.RequestKind   `json:"kind,omitzero"`
+	Principal     string                    `json:"principal,omitzero"`
+	ID            certificate.RequestID     `json:"id,omitzero"`
+	Action        string                    `json:"action,omitzero"`
+	Resource      string                    `json:"resource,omitzero"`
+	Resources     []string                  `json:"resources,omitzero"`
+	Context       certificate.Context       `json:"context,omitzero"`
+	Justification string                    `json:"justification,omitzero"`
+	BreakGlass    bool                      `json:"break_glass,omitzero"`
+	Outcome       string                    `json:"outcome,omitzero"`
+	Reason        string                    `json:"reason,omitzero"`
+	Requirements  []certificate.Requirement `json:"requirements,omitzero"`
+	Reviewers     []string                  `json:"reviewers,omitzero"`
+	ExpiresAt     time.Time                 `json:"expires_at,omitzero"`
+
+	Member *certificate.MemberID `json:"member,omitzero"`
+}
+
+func newMessage(councilID certificate.Hash, event *client.Result) *message {
+	entry, index := event.Entry, event.Certificate.Index
+	m := &message{
+		id: fmt.Sprintf("msg_%.16s_%d", councilID, index), Version: messageVersion, Type: certificate.FindEvent(event.Certificate.Entry),
+		Timestamp: entry.Time.Time().UTC(), Data: messageData{CouncilID: councilID, Index: index},
+	}
+	if m.Type == certificate.EventMemberConvicted {
+		m.Text = fmt.Sprintf("Member convicted: entry %d proves that a member signed conflicting statements.", index)
+		if evidence := event.Evidence(); evidence != nil {
+			m.Data.Member = new(evidence.Member())
+			m.Text += fmt.Sprintf(" It is member %d.", evidence.Member())
+		}
+		return m
+	}
+	request, decision, data := entry.Request, entry.Decision, &m.Data
+	data.Kind, data.Principal, data.ID, data.Action, data.Resource = request.Kind, request.Principal, request.ID, request.Action, request.Resource
+	data.Context, data.Justification, data.BreakGlass = request.Context, request.Justification, request.BreakGlass
+	data.Outcome, data.Reason, data.Requirements, data.Reviewers = decision.Outcome.String(), decision.Reason.String(), decision.Requirements, decision.Reviewers
+	if request.IsFleet() {
+		data.Resources = slices.Collect(request.AllResources())
+	}
+	if decision.ValiditySeconds > 0 {
+		data.ExpiresAt = entry.ExpiresAt().Time().UTC()
+	}
+	m.Text = describeRequestEvent(m.Type, entry)
+	return m
+}
+
+func describeRequestEvent(event certificate.Event, entry *certificate.Entry) string {
+	request, decision := entry.Request, entry.Decision
+	title := "Review " + decision.Outcome.String()
+	if event == certificate.EventReviewWaiting {
+		title = "Review waiting"
+	} else if event == certificate.EventBreakGlassUsed {
+		title = "Break-glass used"
+	}
+	subject := "a governance change"
+	if request.Kind == certificate.RequestAction {
+		subject = quoteText(request.Action) + " on " + quoteText(request.DescribeResources())
+	}
+	lines := []string{fmt.Sprintf("%s: %s by %s", title, subject, quoteText(request.Principal))}
+	addLine := func(label, text string) {
+		if text != "" {
+			lines = append(lines, label+": "+quoteText(text))
+		}
+	}
+	if !request.Context.IsZero() {
+		addLine("Parameters", request.Context.String())
+	}
+	addLine("Justification", request.Justification)
+	addLine("Reviewers", strings.Join(decision.Reviewers, ", "))
+	if decision.Outcome == certificate.OutcomeDenied {
+		addLine("Reason", entry.DescribeReason())
+	}
+	subcommand := "get"
+	if event == certificate.EventReviewWaiting {
+		subcommand = "review"
+		addLine("Needs, by "+entry.ExpiresAt().Time().UTC().Format(time.RFC3339), certificate.FormatRequirements(decision.Requirements))
+	}
+	addLine("Run", fmt.Sprintf("bulwark %s --principal %s --id %s", subcommand, request.Principal, request.ID))
+	return strings.Join(lines, "\n")
+}
+
+// markupPattern matches what chat tools interpret even in a code span: its end,
+// Slack's <...> and entities, and the start of a mention.
+var markupPattern = regexp.MustCompile("[`<>&]|\\B@")
+
+// quoteText returns text as a code span on one line, in which it cannot format, link under another name or mention.
+func quoteText(text string) string {
+	if shortened := fmt.Sprintf("%.*s", maxQuotedLength, text); len(shortened) < len(text) {
+		text = shortened + "... (truncated)"
+	}
+	escaped := markupPattern.ReplaceAllStringFunc(codec.EscapeText(text), func(character string) string { return fmt.Sprintf(`\x%x`, character) })
+	if strings.HasSuffix(escaped, `\`) {
+		escaped += " " // some tools let a backslash escape the closing backtick
+	}
+	return "`" + escaped + "`"
+}

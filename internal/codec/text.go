@@ -1,0 +1,34 @@
+package codec
+
+import (
+	"fmt"
+	"io"
+	"os"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// DecodeText removes a byte order mark from data, and converts UTF-16 that has one
+// to UTF-8. It returns other data unchanged.
+func DecodeText(data []byte) ([]byte, error) {
+	text, _, err := transform.Bytes(newDecoder(), data)
+	return text, err
+}
+
+// NewTextReader is DecodeText for a stream.
+func NewTextReader(input io.Reader) io.Reader { return transform.NewReader(input, newDecoder()) }
+
+// ReadTextFile returns the contents of the file at path, after DecodeText.
+func ReadTextFile(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if data, err = DecodeText(data); err != nil {
+		return nil, fmt.Errorf("decode %s: %w", path, err)
+	}
+	return data, nil
+}
+
+func newDecoder() transform.Transformer { return unicode.BOMOverride(transform.Nop) }

@@ -1,0 +1,60 @@
+package clock_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/consensus/clock"
+)
+
+func TestWallClockStepIsFollowedOnlyWhenConfirmed(t *testing.T) {
+	start := clock.Reading{Monotonic: time.Second, Wall: certificate.TimestampOf(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))}
+	for _, step := range []time.Duration{time.Hour, -time.Hour, 100 * 365 * 24 * time.Hour} {
+		councilClock := clock.New(start)
+		trueTime := start.Wall.Add(time.Minute)
+		now := clock.Reading{Monotonic: start.Monotonic + time.Minute, Wall: trueTime.Add(step)}
+
+		councilClock.Confirm(now, trueTime)
+		if actual := councilClock.CouncilTime(now); actual != trueTime || councilClock.UnconfirmedStep(now) != step {
+			t.Errorf("step %s: council time is %s before a block confirms the step, expected %s", step, actual.Time(), trueTime.Time())
+		}
+		councilClock.Confirm(now, now.Wall.Add(-time.Second))
+		if actual := councilClock.CouncilTime(now); actual != now.Wall || councilClock.UnconfirmedStep(now) != 0 {
+			t.Errorf("step %s: council time is %s after a block confirms the step, expected %s", step, actual.Time(), now.Wall.Time())
+		}
+	}
+}
+
+func TestTimePassesInALogThatIsAhead(t *testing.T) {
+	now := certificate.TimestampOf(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))
+	for _, lead := range []time.Duration{-time.Hour, 0, clock.MaxLogLead} {
+		if actual := clock.FollowLog(now, now.Add(lead)); actual != now {
+			t.Errorf("a lead of %s moves council time by %s", lead, actual.Sub(now))
+		}
+	}
+	tipTime := clock.FollowLog(now, now.Add(400*24*time.Hour+17*time.Second))
+	expected := tipTime
+	// A leader that dates every block as late as it can must not speed time up.
+	for range 100 {
+		now, expected = now.Add(time.Second), expected.Add(990*time.Millisecond)
+		for _, skew := range []time.Duration{-time.Second, 0, time.Second} {
+			if difference := clock.FollowLog(now.Add(skew), tipTime).Sub(expected); difference != skew*99/100 {
+				t.Fatalf("a clock with the skew %s is %s from the expected council time", skew, difference)
+			}
+		}
+		tipTime = clock.FollowLog(now, tipTime).Add(clock.MaxSkew)
+	}
+}
+
+func TestShortLeadOfTheLogEnds(t *testing.T) {
+	now := certificate.TimestampOf(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))
+	tipTime := now.Add(10 * time.Second)
+	for range time.Hour / time.Second {
+		now = now.Add(time.Second)
+		tipTime = max(tipTime+1, clock.FollowLog(now, tipTime))
+	}
+	if tipTime != now {
+		t.Errorf("after an hour the log is %s ahead", tipTime.Sub(now))
+	}
+}

@@ -1,0 +1,121 @@
+package history
+
+import (
+	"crypto/ed25519"
+	"fmt"
+
+	fastsign "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
+	"github.com/bulwark-council/bulwark/internal/member/memberdir"
+	"github.com/bulwark-council/bulwark/internal/merkle"
+	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/state"
+)
+
+// syncCommitCount bounds the commits that the store holds in memory.
+const syncCommitCount = 128
+
+// chainWriter commits blocks to a ledger, as a quorum in view 0 would.
+type chainWriter struct {
+	council *certificate.Council
+	ledger  *statesync.Ledger
+	path    string
+
+	signers     []certificate.MemberID
+	keys        []ed25519.PrivateKey
+	commitCount int
+}
+
+func newChainWriter(councilDirectory, path string, layout logstore.Layout) (*chainWriter, error) {
+	council, genesisEntries, err := memberdir.LoadGenesis(provision.GetMemberPath(councilDirectory, 0))
+	if err != nil {
+		return nil, err
+	}
+	writer := &chainWriter{council: council, path: path}
+	for _, member := range council.Membership().Members()[:council.Membership().QuorumSize()] {
+		signingKeys, _, err := memberdir.LoadKeys(provision.GetMemberPath(councilDirectory, member.ID))
+		if err != nil {
+			return nil, err
+		}
+		writer.signers, writer.keys = append(writer.signers, member.ID), append(writer.keys, signingKeys[0])
+	}
+	writer.ledger, err = statesync.OpenLedger(disk.OS{}, path, council, genesisEntries, statesync.LedgerOptions{Store: logstore.Options{Layout: layout}})
+	return writer, err
+}
+
+// commitBlocks completes blocks that have only a time and request entries, and stores them.
+func (w *chainWriter) commitBlocks(blocks []*certificate.Block) error {
+	store, machine := w.ledger.Store, w.ledger.Machine
+	parent, frontier := store.Tip().Header, store.Frontier()
+	var entries [][]byte
+	logSizes := make([]uint64, len(blocks))
+	for i, block := range blocks {
+		firstIndex := parent.LogSize + uint64(len(entries))
+		block.Epoch = parent.ChildEpoch()
+		if _, systemEntries := machine.Build(nil, state.BlockContext{Epoch: block.Epoch, Time: block.Time, FirstIndex: firstIndex}, nil); len(systemEntries) > 0 {
+			block.Entries = append(systemEntries, block.Entries...)
+		}
+		block.LogSize = firstIndex + uint64(len(block.Entries))
+		if err := machine.ApplyBlock(block); err != nil {
+			return fmt.Errorf("apply the generated block at index %d: %w", firstIndex, err)
+		}
+		entries, logSizes[i] = append(entries, block.Entries...), block.LogSize
+	}
+	tree := merkle.NewExtension(&frontier)
+	tree.Append(entries)
+	for i, root := range tree.ComputeRoots(logSizes) {
+		linkHeader(&blocks[i].Header, &parent, root)
+		parent = blocks[i].Header
+	}
+	if err := store.Append(blocks, w.certifyHeader(&parent)); err != nil {
+		return err
+	}
+	if w.commitCount++; w.commitCount%syncCommitCount != 0 {
+		return nil
+	}
+	_, err := store.Sync()
+	return err
+}
+
+// sealEpoch commits a block with a rejoin, which seals the epoch.
+func (w *chainWriter) sealEpoch() (certificate.Header, error) {
+	parent, frontier := w.ledger.Store.Tip().Header, w.ledger.Store.Frontier()
+	rejoin := certificate.SignedStatement{Statement: certificate.Statement{Kind: certificate.KindRejoin, Epoch: parent.ChildEpoch()}, Signer: w.signers[0]}
+	rejoin.Signature = certificate.Signature(ed25519.Sign(w.keys[0], rejoin.SigningBytes(parent.CouncilID)))
+	blockContext := state.BlockContext{Epoch: rejoin.Epoch, Time: parent.Time.Add(minBlockInterval), FirstIndex: parent.LogSize}
+	layer, entries := w.ledger.Machine.Build(nil, blockContext, []*state.Input{state.NewRejoinInput(rejoin)})
+	frontier.AppendEntries(entries)
+	block := &certificate.Block{Header: certificate.Header{Epoch: rejoin.Epoch, Time: blockContext.Time, LogSize: frontier.Size(), Sealed: layer.Seals()}, Entries: entries}
+	linkHeader(&block.Header, &parent, frontier.Root())
+	return block.Header, w.ledger.Apply(statesync.Run{Blocks: []*certificate.Block{block}, QC: w.certifyHeader(&block.Header)})
+}
+
+// linkHeader sets the fields of header that the state machine does not need.
+func linkHeader(header, parent *certificate.Header, root certificate.Hash) {
+	header.CouncilID, header.MembershipHash, header.NextMembershipHash = parent.CouncilID, parent.MembershipHash, parent.MembershipHash
+	header.Height, header.Parent, header.Proposer, header.Root = parent.Height+1, parent.Hash(), parent.Proposer, root
+}
+
+func (w *chainWriter) certifyHeader(header *certificate.Header) *certificate.QC {
+	statement := certificate.Statement{Kind: certificate.KindCommit, Epoch: header.Epoch, Height: header.Height, Hash: header.Hash()}
+	qc, message := &certificate.QC{Statement: statement, Signers: w.signers}, statement.SigningBytes(header.CouncilID)
+	for _, key := range w.keys {
+		qc.Signatures = append(qc.Signatures, certificate.Signature(fastsign.Sign(fastsign.PrivateKey(key), message)))
+	}
+	return qc
+}
+
+// saveTemplate copies the ledger's directory, as it is at the tip, to path.
+func (w *chainWriter) saveTemplate(path string) error {
+	if _, err := w.ledger.Store.Sync(); err != nil {
+		return err
+	}
+	if err := w.ledger.SaveSnapshot(); err != nil {
+		return err
+	}
+	return cloneDirectory(w.path, path)
+}

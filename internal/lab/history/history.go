@@ -1,0 +1,139 @@
+// Package history writes a long, valid log offline, for measuring catch-up,
+// start-up and replay. Requests come from the lab's default load and are really
+// signed and decided, so `bulwark audit replay --full` accepts the result.
+//
+// It keeps data directories as templates under COUNCIL/history/, one for each
+// lag, and installs them in members. Sealed segments are shared by hard link.
+package history
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bulwark-council/bulwark/internal/lab/workload"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+)
+
+const (
+	progressInterval = 10 * time.Second
+	maxDuration      = 20 * 365 * 24 * time.Hour
+)
+
+// Options describes a history.
+type Options struct {
+	RequestCount uint64
+	// Rate is the mean of the Poisson arrivals, in requests a second.
+	Rate float64
+	// Lags lists extra templates, each that many requests behind the end.
+	Lags []uint64
+	Seed uint64
+	// WorkerCount goroutines sign and decide requests. The default is GOMAXPROCS.
+	WorkerCount int
+	Logger      *slog.Logger
+
+	// layout lets tests fill segments with few requests.
+	layout logstore.Layout
+}
+
+// Validate reports options that Generate would refuse.
+func (o *Options) Validate() error {
+	switch {
+	case o.RequestCount == 0 || o.WorkerCount < 0:
+		return fmt.Errorf("the request count (%d) must be positive and the worker count (%d) not negative", o.RequestCount, o.WorkerCount)
+	case !(o.Rate > 0 && o.Rate <= maxRate):
+		return fmt.Errorf("the rate is %v, expected above 0 and at most %d", o.Rate, maxRate)
+	case float64(o.RequestCount)/o.Rate > maxDuration.Seconds():
+		return fmt.Errorf("%d requests at %v a second take more than 20 years", o.RequestCount, o.Rate)
+	case slices.ContainsFunc(o.Lags, func(lag uint64) bool { return lag >= o.RequestCount }):
+		return fmt.Errorf("every lag in %v must be below the request count %d", o.Lags, o.RequestCount)
+	}
+	return nil
+}
+
+// GetDuration returns how long before now the genesis must be, for the history
+// to end in the past. It allows for 8 standard deviations of the arrivals.
+func (o *Options) GetDuration() time.Duration {
+	count := float64(o.RequestCount)
+	return time.Duration((count+8*math.Sqrt(count)+16)/o.Rate*float64(time.Second)) + time.Second
+}
+
+// Generate writes the templates of a new test council. The council must have
+// the principals, resources and policy of package workload.
+func Generate(ctx context.Context, councilDirectory string, options Options) (err error) {
+	if err := options.Validate(); err != nil {
+		return err
+	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	workPath := getTemplatePath(councilDirectory, 0) + ".tmp"
+	if err := os.MkdirAll(workPath, 0o700); err != nil {
+		return err
+	}
+	writer, err := newChainWriter(councilDirectory, workPath, options.layout)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, writer.ledger.Close(), os.RemoveAll(workPath)) }()
+
+	workerCount := cmp.Or(options.WorkerCount, runtime.GOMAXPROCS(0))
+	group, ctx := errgroup.WithContext(ctx)
+	// Each batch goes to both channels: to any worker, and in order to the writer.
+	unsigned, ordered := make(chan *batch, 4*workerCount), make(chan *batch, 4*workerCount)
+	group.Go(func() error {
+		defer close(unsigned)
+		defer close(ordered)
+		for next := range scheduleBatches(writer.council.Genesis().Time, &options) {
+			select {
+			case ordered <- next:
+				unsigned <- next
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+		}
+		return nil
+	})
+	genesisState := writer.ledger.Machine.Directory()
+	for range workerCount {
+		group.Go(func() error {
+			for next := range unsigned {
+				next.done <- next.buildEntries(workload.NewGenerator(next.seed), writer.council.ID(), genesisState)
+			}
+			return nil
+		})
+	}
+	group.Go(func() error { return writeBatches(writer, ordered, councilDirectory, &options) })
+	return group.Wait()
+}
+
+func writeBatches(writer *chainWriter, batches <-chan *batch, councilDirectory string, options *Options) error {
+	lastReport := time.Now()
+	for next := range batches {
+		if err := <-next.done; err != nil {
+			return err
+		}
+		if err := writer.commitBlocks(next.blocks); err != nil {
+			return err
+		}
+		if options.hasTemplate(next.lag) {
+			if err := writer.saveTemplate(getTemplatePath(councilDirectory, next.lag)); err != nil {
+				return err
+			}
+		}
+		if time.Since(lastReport) >= progressInterval {
+			lastReport = time.Now()
+			options.Logger.Info("generating history", "remaining_count", next.lag)
+		}
+	}
+	return nil
+}
+
+func (o *Options) hasTemplate(lag uint64) bool { return lag == 0 || slices.Contains(o.Lags, lag) }

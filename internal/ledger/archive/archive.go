@@ -1,0 +1,232 @@
+// Package archive keeps sealed log segments in S3-compatible object storage.
+//
+// An object is a copy of a segment file, at PREFIX/COUNCIL-ID/FILE-NAME. There
+// is no manifest: the names give the ranges. Readers do not trust an archive,
+// and verify its frames as they would a peer's.
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/url"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+)
+
+const (
+	defaultRegion   = "us-east-1"
+	maxAttemptCount = 3
+	// maxListedCount is the largest page that S3 returns.
+	maxListedCount = 1000
+)
+
+// Archive is one council's segments in a bucket. It implements logstore.Source
+// and is safe for concurrent use.
+type Archive struct {
+	client minio.Core
+	bucket string
+	// prefix ends with a slash.
+	prefix string
+}
+
+// Open returns the archive at rawURL, which is https://HOST/BUCKET[/PREFIX] or
+// the same with http. It makes no request. An empty region means us-east-1.
+// Credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or else
+// from the AWS shared credentials file; without them requests are anonymous.
+func Open(rawURL, region string, councilID certificate.Hash) (*Archive, error) {
+	return openArchive(rawURL, region, councilID, defaultStallTimeout)
+}
+
+func openArchive(rawURL, region string, councilID certificate.Hash, stallTimeout time.Duration) (*Archive, error) {
+	location, err := url.Parse(rawURL)
+	// The message leaves out rawURL, which may hold a password.
+	if err != nil || location.Scheme != "https" && location.Scheme != "http" || location.Host == "" || location.User != nil || location.RawQuery != "" {
+		return nil, errors.New("archive URL must be https://HOST/BUCKET[/PREFIX] or http://..., with no credentials or query")
+	}
+	bucket, prefix, _ := strings.Cut(strings.TrimPrefix(location.Path, "/"), "/")
+	if err := s3utils.CheckValidBucketName(bucket); err != nil {
+		return nil, fmt.Errorf("archive URL %s: %w", location, err)
+	}
+	transport, err := newTransport(location.Scheme == "https", stallTimeout)
+	if err != nil {
+		return nil, err
+	}
+	client, err := minio.New(location.Host, &minio.Options{
+		Creds:      credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
+		Secure:     location.Scheme == "https",
+		Region:     cmp.Or(region, defaultRegion),
+		Transport:  transport,
+		MaxRetries: maxAttemptCount,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("archive URL %s: %w", location, err)
+	}
+	return &Archive{client: minio.Core{Client: client}, bucket: bucket, prefix: path.Join(prefix, councilID.String()) + "/"}, nil
+}
+
+// Object is an archived segment.
+type Object struct {
+	logstore.SegmentRange
+	Size int64
+}
+
+// List yields, in order, the archived segments that hold height or later blocks.
+func (a *Archive) List(ctx context.Context, height uint64) iter.Seq2[Object, error] {
+	return a.listObjects(ctx, height, maxListedCount)
+}
+
+func (a *Archive) listObjects(ctx context.Context, height uint64, pageSize int) iter.Seq2[Object, error] {
+	return func(yield func(Object, error) bool) {
+		options := minio.ListObjectsOptions{Prefix: a.prefix, StartAfter: a.prefix + logstore.FormatNameBound(height), MaxKeys: pageSize}
+		for info := range a.client.ListObjectsIter(ctx, a.bucket, options) {
+			if info.Err != nil {
+				yield(Object{}, fmt.Errorf("list archive %s/%s: %w", a.bucket, a.prefix, info.Err))
+				return
+			}
+			segment, isSegment := logstore.ParseSegmentName(strings.TrimPrefix(info.Key, a.prefix))
+			if isSegment && segment.End.BlockCount > height && !yield(Object{segment, info.Size}, nil) {
+				return
+			}
+		}
+		// The client's iterator ends without an error when ctx is done.
+		if err := ctx.Err(); err != nil {
+			yield(Object{}, err)
+		}
+	}
+}
+
+// findObject returns the segment that holds height.
+func (a *Archive) findObject(ctx context.Context, height uint64) (Object, error) {
+	for object, err := range a.listObjects(ctx, height, 1) {
+		if err == nil && object.Start.BlockCount > height {
+			err = fmt.Errorf("the archive lacks height %d: %w", height, logstore.ErrUnavailable)
+		}
+		return object, err
+	}
+	return Object{}, fmt.Errorf("height %d is not archived yet: %w", height, logstore.ErrOutOfRange)
+}
+
+// FindSegment implements logstore.Source.
+func (a *Archive) FindSegment(ctx context.Context, height uint64) (firstHeight uint64, err error) {
+	object, err := a.findObject(ctx, height)
+	return object.Start.BlockCount, err
+}
+
+// ReadFrames implements logstore.Source.
+func (a *Archive) ReadFrames(ctx context.Context, firstHeight, lastHeight uint64) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for height := firstHeight; height <= lastHeight; {
+			object, err := a.findObject(ctx, height)
+			if errors.Is(err, logstore.ErrOutOfRange) {
+				return
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for data, err := range a.streamFrames(ctx, object, height, min(lastHeight, object.End.BlockCount-1)) {
+				if err != nil {
+					yield(nil, fmt.Errorf("read archived segment %s: %w", object.FileName(), err))
+					return
+				}
+				if !yield(data, nil) {
+					return
+				}
+			}
+			height = object.End.BlockCount
+		}
+	}
+}
+
+// streamFrames downloads consecutive frames of one object with one request.
+func (a *Archive) streamFrames(ctx context.Context, object Object, firstHeight, lastHeight uint64) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		reader := &objectReader{archive: a, ctx: ctx, object: object}
+		offset, endOffset, err := reader.findBytes(firstHeight, lastHeight)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		body, err := reader.openRange(offset, endOffset)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		defer body.Close()
+		for offset < endOffset {
+			data, err := logstore.ReadFrame(body)
+			if errors.Is(err, io.EOF) {
+				err = io.ErrUnexpectedEOF
+			}
+			if !yield(data, err) || err != nil {
+				return
+			}
+			offset += int64(len(data))
+		}
+	}
+}
+
+// verifyIndex checks the index of an archived segment, which point reads need.
+func (a *Archive) verifyIndex(ctx context.Context, height uint64) error {
+	object, err := a.findObject(ctx, height)
+	if err != nil {
+		return err
+	}
+	reader := &objectReader{archive: a, ctx: ctx, object: object}
+	segment, err := logstore.OpenSegment(reader, object.Size, object.SegmentRange)
+	if err == nil {
+		err = segment.VerifyIndex()
+	}
+	return cmp.Or(reader.failure, err)
+}
+
+// objectReader is an io.ReaderAt that makes one range request a call.
+type objectReader struct {
+	archive *Archive
+	ctx     context.Context
+	object  Object
+	// failure is the last failed request. Package logstore reports a failed read
+	// as damage, which is true of a disk but not of a network.
+	failure error
+}
+
+func (r *objectReader) findBytes(firstHeight, lastHeight uint64) (offset, endOffset int64, err error) {
+	segment, err := logstore.OpenSegment(r, r.object.Size, r.object.SegmentRange)
+	if err == nil {
+		offset, endOffset, err = segment.FindBytes(firstHeight, lastHeight)
+	}
+	return offset, endOffset, cmp.Or(r.failure, err)
+}
+
+func (r *objectReader) openRange(offset, endOffset int64) (io.ReadCloser, error) {
+	var options minio.GetObjectOptions
+	if endOffset > r.object.Size || options.SetRange(offset, endOffset-1) != nil {
+		return nil, fmt.Errorf("%w: bytes [%d, %d) are outside an object of %d bytes", logstore.ErrDamaged, offset, endOffset, r.object.Size)
+	}
+	body, _, _, err := r.archive.client.GetObject(r.ctx, r.archive.bucket, r.archive.prefix+r.object.FileName(), options)
+	return body, err
+}
+
+func (r *objectReader) ReadAt(buffer []byte, offset int64) (count int, err error) {
+	body, err := r.openRange(offset, offset+int64(len(buffer)))
+	if err == nil {
+		defer body.Close()
+		count, err = io.ReadFull(body, buffer)
+	}
+	if err != nil {
+		r.failure = err
+	}
+	return count, err
+}

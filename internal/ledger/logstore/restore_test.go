@@ -1,0 +1,235 @@
+package logstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+// skipTo starts store at the segment of peer that holds height.
+func (f *fixture) skipTo(store, peer *Store, height uint64) error {
+	firstHeight, err := peer.FindSegment(f.t.Context(), height)
+	require.NoError(f.t, err)
+	c := f.listCommitsAfter(firstHeight - 1)[0]
+	return store.AppendAfterGap(readFrame(f.t, peer, firstHeight), f.blocks[firstHeight:c.qc.Height+1], &c.qc)
+}
+
+func TestSnapshotStartServesRecentEntriesAndThenBackfills(t *testing.T) {
+	f := newFixture(t, smallLayout, 1).grow(1200, 3)
+	peerDisk, fileSystem := f.newFilledDisk(), memdisk.New(1)
+	peer, store := f.open(peerDisk), f.open(fileSystem)
+	for _, c := range f.commits[:40] {
+		require.NoError(t, store.Append(c.blocks, &c.qc))
+	}
+	_, err := store.Sync()
+	sealedEnd := store.view.Load().getSealedEnd()
+	require.NoError(t, errors.Join(err, f.skipTo(store, peer, f.Tip.Height/2)))
+	tip := store.Tip().Header
+	fileSystem.Crash(memdisk.LoseUnsynced)
+	if store = f.open(fileSystem); store.Tip().Header != tip {
+		t.Fatalf("tip is at height %d after a crash, expected %d", store.Tip().Header.Height, tip.Height)
+	}
+	gaps := f.fill(store).Gaps()
+	if len(gaps) != 1 || gaps[0].FirstHeight != sealedEnd.BlockCount {
+		t.Fatalf("gaps are %v, expected one after the old sealed segments", gaps)
+	}
+	firstIndex := f.blocks[gaps[0].LastHeight].LogSize
+	for index := firstIndex; index < f.Tip.LogSize; index++ {
+		proved, err := store.Prove(index)
+		require.NoError(t, err)
+		require.NoError(t, proved.VerifyInclusion())
+	}
+	if _, err := store.Prove(firstIndex - 1); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("Prove in the gap gives %v, expected ErrUnavailable", err)
+	}
+	f.requireNoWrongAnswer(store)
+
+	epoch := f.blocks[gaps[0].LastHeight].Epoch - 1
+	if _, err := store.ReadSeal(epoch); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("ReadSeal in the gap gives %v, expected ErrUnavailable", err)
+	}
+	seal, err := peer.ReadSeal(epoch)
+	require.NoError(t, errors.Join(err, store.PutSeal(seal)))
+	if stored, err := store.ReadSeal(epoch); err != nil || stored.Header != seal.Header {
+		t.Errorf("ReadSeal after PutSeal gives height %d, %v", stored.Header.Height, err)
+	}
+
+	require.NoError(t, f.restoreAll(store, peer))
+	fileSystem.Crash(memdisk.LoseUnsynced)
+	f.requirePrefix(f.open(fileSystem))
+	if !slices.Equal(fileSystem.ListFiles(), peerDisk.ListFiles()) {
+		t.Errorf("files are %v, expected %v", fileSystem.ListFiles(), peerDisk.ListFiles())
+	}
+}
+
+func TestAppendAfterGapNeedsSegmentBoundary(t *testing.T) {
+	f := newFixture(t, smallLayout, 1).grow(300, 3)
+	peer, store := f.open(f.newFilledDisk()), f.open(memdisk.New(1))
+	second := readFrame(t, peer, readFrame(t, peer, peer.ListSealed()[2].Start.BlockCount).End().BlockCount)
+	c := f.listCommitsAfter(second.Parent.Height)[0]
+	if err := store.AppendAfterGap(second, f.blocks[second.FirstHeight():c.qc.Height+1], &c.qc); err == nil {
+		t.Error("AppendAfterGap accepted the second frame of a segment")
+	}
+	if err := f.skipTo(peer, peer, f.Tip.Height/2); err == nil {
+		t.Error("AppendAfterGap moved the tip back")
+	}
+}
+
+func TestCrashDuringSnapshotStartAndBackfill(t *testing.T) {
+	f := newFixture(t, smallLayout, 1).grow(220, 3)
+	peer := f.open(f.newFilledDisk())
+	for _, mode := range crashModes {
+		for operationCount, isComplete := 0, false; !isComplete; operationCount++ {
+			fileSystem := memdisk.New(uint64(operationCount))
+			store := f.open(fileSystem)
+			fileSystem.FailAfter(operationCount)
+			err := f.skipTo(store, peer, f.Tip.Height*3/4)
+			if err == nil {
+				err = f.restoreAll(store, peer)
+			}
+			if isComplete = err == nil; !isComplete && !errors.Is(err, memdisk.ErrInjected) {
+				t.Fatal(err)
+			}
+			fileSystem.Crash(mode)
+			store = f.open(fileSystem)
+			require.NoError(t, f.restoreAll(store, peer))
+			f.requirePrefix(f.fill(store))
+		}
+	}
+}
+
+// shiftedSource claims that a segment starts at the frame of the height asked for.
+type shiftedSource struct {
+	Source
+	t *testing.T
+}
+
+func (s shiftedSource) FindSegment(_ context.Context, height uint64) (uint64, error) {
+	return readFrame(s.t, s.Source, height).FirstHeight(), nil
+}
+
+// newForkedStore returns a validly signed log of the same shape as f, with other entries.
+func newForkedStore(f *fixture) *Store {
+	fork := newFixture(f.t, f.layout, 0)
+	for _, c := range f.commits {
+		for _, block := range c.blocks {
+			fork.addBlock(block.Time.Sub(fork.Tip.Time), slices.Repeat([][]byte{[]byte("forged")}, len(block.Entries))...)
+		}
+		fork.certify(c.blocks[len(c.blocks)-1].Sealed)
+	}
+	return fork.open(fork.newFilledDisk())
+}
+
+// listLyingSources returns sources that alter the segment that ends at lastHeight.
+func listLyingSources(f *fixture, peer *Store, lastHeight uint64) map[string]Source {
+	alterAll := func(alter func(*Frame)) Source {
+		return alteredSource{peer, func(frame *Frame) bool { alter(frame); return true }}
+	}
+	innerHeight := readFrame(f.t, peer, lastHeight).Parent.Height
+	return map[string]Source{
+		"changed entry":     alterAll(func(frame *Frame) { frame.Entries[0] = []byte("forged") }),
+		"reordered entries": alterAll(func(frame *Frame) { slices.Reverse(frame.Entries) }),
+		"changed proposer":  alterAll(func(frame *Frame) { frame.blocks[0].proposer++ }),
+		"dropped frame":     alteredSource{peer, func(frame *Frame) bool { return frame.Last.Height != innerHeight }},
+		"truncated":         alteredSource{peer, func(frame *Frame) bool { return frame.Last.Height < innerHeight }},
+		"consistent fork":   newForkedStore(f),
+	}
+}
+
+func TestRestoreRejectsByzantineSources(t *testing.T) {
+	f := newFixture(t, smallLayout, 1).grow(300, 3)
+	peer, fileSystem := f.open(f.newFilledDisk()), memdisk.New(1)
+	store := f.open(fileSystem)
+	require.NoError(t, f.skipTo(store, peer, f.Tip.Height))
+	gap, files := store.Gaps()[0], fileSystem.ListFiles()
+	sources := listLyingSources(f, peer, gap.LastHeight)
+	sources["wrong boundary"] = shiftedSource{peer, t}
+	sources["invalid QC"] = alteredSource{peer, func(frame *Frame) bool {
+		if frame.Certified != nil {
+			frame.Certified.QC.Signatures[0][0] ^= 1
+		}
+		return true
+	}}
+	for name, source := range sources {
+		if err := store.Restore(t.Context(), gap, source, f.verifyQC); err == nil || store.Gaps()[0] != gap {
+			t.Errorf("%s: Restore = %v and the gaps are %v", name, err, store.Gaps())
+		}
+		if actual := fileSystem.ListFiles(); !slices.Equal(actual, files) {
+			t.Fatalf("%s: files are %v, expected %v", name, actual, files)
+		}
+	}
+	require.NoError(t, f.restoreAll(store, peer))
+	f.requirePrefix(store)
+}
+
+func TestEvictionNeedsVerifiedCopyAndKeepsEntriesReadable(t *testing.T) {
+	f := newFixture(t, smallLayout, 1).grow(600, 3)
+	archive, fileSystem := f.open(f.newFilledDisk()), f.newFilledDisk()
+	store := f.open(fileSystem)
+	sealed := store.ListSealed()
+	for name, source := range listLyingSources(f, archive, sealed[1].End.BlockCount-1) {
+		store.SetArchive(source)
+		if err := store.Evict(t.Context(), sealed[1].SegmentRange, noThrottle); err == nil || store.ListSealed()[1].IsEvicted {
+			t.Fatalf("%s: Evict = %v", name, err)
+		}
+	}
+	store.SetArchive(archive)
+	for i, segment := range sealed {
+		if err := store.Evict(t.Context(), segment.SegmentRange, noThrottle); (err != nil) != (i == len(sealed)-1) {
+			t.Fatalf("Evict of segment %d of %d = %v", i, len(sealed), err)
+		}
+	}
+	if paths := listFiles(fileSystem, segmentExtension); len(paths) != 1 {
+		t.Fatalf("local segments are %v, expected only the last", paths)
+	}
+	// A wrong copy is listed for repair. A missing configuration is not.
+	for expectedGapCount, source := range []Source{nil, newForkedStore(f)} {
+		store = f.open(fileSystem)
+		store.SetArchive(source)
+		if _, err := store.Prove(100); !errors.Is(err, ErrUnavailable) || len(store.Gaps()) != expectedGapCount {
+			t.Errorf("Prove without a valid archive = %v with gaps %v, expected ErrUnavailable and %d", err, store.Gaps(), expectedGapCount)
+		}
+	}
+	store = f.open(fileSystem)
+	store.SetArchive(archive)
+	f.scrubAll(store)
+	f.requirePrefix(store)
+
+	indexPath := listFiles(fileSystem, indexExtension)[0]
+	require.NoError(t, fileSystem.FlipBit(indexPath, 10, 0))
+	f.scrubAll(store)
+	require.NoError(t, f.restoreAll(store, archive))
+	if slices.Contains(fileSystem.ListFiles(), indexPath) {
+		t.Error("the damaged index was not replaced")
+	}
+	f.requirePrefix(store)
+}
+
+func TestCrashDuringEvictionLosesNothing(t *testing.T) {
+	f := newFixture(t, smallLayout, 1).grow(200, 3)
+	intact := f.newFilledDisk()
+	archive := f.open(intact.Clone(1))
+	path := listFiles(intact, segmentExtension)[0]
+	for _, mode := range crashModes {
+		for operationCount, isComplete := 0, false; !isComplete; operationCount++ {
+			fileSystem := intact.Clone(uint64(operationCount))
+			store := f.open(fileSystem)
+			store.SetArchive(archive)
+			fileSystem.FailAfter(operationCount)
+			isComplete = store.Evict(t.Context(), store.ListSealed()[0].SegmentRange, noThrottle) == nil
+			fileSystem.Crash(mode)
+			store = f.open(fileSystem)
+			store.SetArchive(archive)
+			f.scrubAll(store)
+			f.requirePrefix(store)
+			if !store.ListSealed()[0].IsEvicted && !bytes.Equal(readFile(t, fileSystem, path), readFile(t, intact, path)) {
+				t.Fatalf("%s changed after a crash at operation %d", path, operationCount)
+			}
+		}
+	}
+}

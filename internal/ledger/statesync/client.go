@@ -1,0 +1,185 @@
+package statesync
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/wait"
+)
+
+const (
+	// nearBlockCount is the lag at which a round of catch-up is the last: the
+	// blocks that are committed during it are few enough for consensus to fetch.
+	nearBlockCount = 128
+	// roundRetryDelay follows a round in which the peers failed.
+	roundRetryDelay = 200 * time.Millisecond
+)
+
+// Config configures a Client.
+type Config struct {
+	Self   certificate.MemberID
+	Ledger *Ledger
+	// OpenStream connects to a peer's Server.
+	OpenStream func(ctx context.Context, to certificate.MemberID) (net.Conn, error)
+	// GetLeader returns the member to spare. It is called on any goroutine.
+	GetLeader func() certificate.MemberID
+	// Throttle, if set, paces all downloads from peers together.
+	Throttle logstore.Throttle
+	// Logger defaults to one that discards.
+	Logger *slog.Logger
+	// ResponseTimeout is the wait for a peer that has not failed before. Only tests change the default.
+	ResponseTimeout time.Duration
+}
+
+// A Client downloads from peers into a Ledger.
+type Client struct {
+	config Config
+	ledger *Ledger
+	// retired belongs to CatchUp.
+	retired RetiredChain
+}
+
+// NewClient returns a client. It does no I/O.
+func NewClient(config Config) *Client {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.ResponseTimeout = cmp.Or(config.ResponseTimeout, defaultResponseTimeout)
+	return &Client{config: config, ledger: config.Ledger}
+}
+
+// CatchUp extends the ledger until it is near the highest tip that a peer
+// proves, and leaves it durable and with its state. It has exclusive use of
+// the state machine and of Store.Append. Faulty peers only delay it: an error
+// means that ctx ended, that the disk failed or that the log has forked.
+func (c *Client) CatchUp(ctx context.Context) error {
+	peers := newPeerSet(&c.config)
+	defer peers.closeStreams()
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	for {
+		target := c.findTarget(ctx, peers, &probes)
+		isNear := target.Height <= c.ledger.Store.Tip().Header.Height+nearBlockCount
+		council := c.ledger.Council()
+		err := c.runRound(ctx, peers, &target)
+		switch {
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case err != nil && !errors.Is(err, errNoSource):
+			return fmt.Errorf("catch up to height %d: %w", target.Height, err)
+		case err != nil && council != c.ledger.Council():
+			// A late probe has retired the membership under which the round began.
+		case isNear && c.ledger.HasState():
+			return nil
+		case err != nil:
+			c.config.Logger.Warn("catch-up is waiting for peers", "target_height", target.Height, "error", err)
+			_ = wait.Sleep(ctx, roundRetryDelay) // the next round reports a context that has ended
+		}
+	}
+}
+
+// runRound brings the ledger to target, or to a later snapshot.
+func (c *Client) runRound(ctx context.Context, peers *peerSet, target *certificate.Header) error {
+	if !c.ledger.HasState() || target.LogSize > c.ledger.Store.Tip().Header.LogSize+c.ledger.options.SnapshotLag {
+		if err := c.restoreFromPeers(ctx, peers, target); err != nil {
+			return err
+		}
+	}
+	return c.downloadBlocks(ctx, peers, target, c.ledger.Apply)
+}
+
+// findTarget asks every peer for its tip, and returns the highest that is
+// certified, or the local one. It returns once enough have answered to form a
+// quorum with this member. Slower probes continue in probes.
+func (c *Client) findTarget(ctx context.Context, peers *peerSet, probes *sync.WaitGroup) certificate.Header {
+	peers.updateMembers()
+	defer peers.updateMembers()
+	records := peers.leaseAll()
+	tips := make(chan *certificate.Header, len(records))
+	for _, record := range records {
+		probes.Go(func() {
+			tip, err := c.probePeer(ctx, peers, record)
+			peers.releaseLease(ctx, record, err)
+			tips <- tip
+		})
+	}
+	target, missingCount := c.ledger.Store.Tip().Header, c.ledger.Council().Membership().QuorumSize()-1
+	for range records {
+		if tip := <-tips; tip != nil {
+			if tip.Height > target.Height {
+				target = *tip
+			}
+			if missingCount--; missingCount == 0 {
+				break
+			}
+		}
+	}
+	return target
+}
+
+// probePeer follows the membership changes that a peer proves, and returns its
+// verified tip, or a zero header if only retired keys vouch for that.
+func (c *Client) probePeer(ctx context.Context, peers *peerSet, record *peerRecord) (*certificate.Header, error) {
+	if err := record.openStream(ctx); err != nil {
+		return nil, err
+	}
+	start, sequence := time.Now(), c.ledger.Council().Membership().Sequence()
+	var (
+		transitions []certificate.Transition
+		council     = c.ledger.Council()
+		tip         *certificate.Header
+		isTipNext   bool
+	)
+	for chunk, err := range record.fetchChunks(ctx, request{kind: requestStatus, first: sequence}, maxValueSize) {
+		peers.recordRoundTrip(record, time.Since(start))
+		switch {
+		case err != nil:
+		case tip != nil:
+			err = errors.New("status continues after the tip")
+		case isTipNext:
+			if tip, err = parseVerifiedHeader(council, chunk); errors.Is(err, ErrRetired) {
+				tip, err = new(certificate.Header), nil // an honest peer may be behind, too
+			}
+		case len(chunk) == 0:
+			isTipNext = true
+		default:
+			var transition certificate.Transition
+			if transition, err = certificate.ParseTransition(chunk); err == nil {
+				council, err = followNext(council, sequence+uint64(len(transitions))+1, transition)
+				transitions = append(transitions, transition)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if err := c.ledger.Follow(transitions...); err != nil {
+		return nil, err
+	}
+	return cmp.Or(tip, new(certificate.Header)), nil
+}
+
+// followNext is Council.Follow that refuses repetitions, with which a peer could extend a response for ever.
+func followNext(council *certificate.Council, expectedSequence uint64, transition certificate.Transition) (*certificate.Council, error) {
+	if sequence := transition.Next.Sequence(); sequence != expectedSequence {
+		return nil, fmt.Errorf("transition installs membership %d, expected %d", sequence, expectedSequence)
+	}
+	return council.Follow(transition)
+}
+
+func parseVerifiedHeader(council *certificate.Council, data []byte) (*certificate.Header, error) {
+	certified, err := certificate.ParseCertifiedHeader(data)
+	if err != nil {
+		return nil, err
+	}
+	return &certified.Header, VerifyHeader(council, &certified)
+}

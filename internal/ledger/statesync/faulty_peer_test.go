@@ -1,0 +1,187 @@
+package statesync
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+// onRequest returns a behavior that is honest for all other kinds of request.
+func onRequest(kind requestKind, answer behavior) behavior {
+	return func(stream net.Conn, r request, honest [][]byte) {
+		if r.kind == kind && len(honest) > 0 {
+			answer(stream, r, honest)
+		} else {
+			writeResponse(stream, honest)
+		}
+	}
+}
+
+// alterLastChunk returns a behavior that changes the last chunk of one kind of response.
+func alterLastChunk(kind requestKind, alter func([]byte) []byte) behavior {
+	return onRequest(kind, func(stream net.Conn, _ request, chunks [][]byte) {
+		chunks[len(chunks)-1] = alter(chunks[len(chunks)-1])
+		writeResponse(stream, chunks)
+	})
+}
+
+// alterFrames returns a behavior that changes frames, and gives them a valid checksum.
+func alterFrames(alter func(*logstore.Frame)) behavior {
+	return onRequest(requestFrames, func(stream net.Conn, _ request, chunks [][]byte) {
+		for index := len(chunks) / 2; index < len(chunks); index++ {
+			frame, _ := logstore.ParseFrame(chunks[index])
+			alter(frame)
+			chunks[index] = frame.Encode()
+		}
+		writeResponse(stream, chunks)
+	})
+}
+
+func flipLastBit(data []byte) []byte {
+	data = bytes.Clone(data)
+	data[len(data)-1] ^= 1
+	return data
+}
+
+func stall(stream net.Conn, _ request, _ [][]byte) { _, _ = io.Copy(io.Discard, stream) }
+
+// serveFrom returns a behavior that answers from another ledger.
+func serveFrom(ledger *Ledger) behavior {
+	server := NewServer(ledger, DefaultServeRate)
+	return func(stream net.Conn, r request, _ [][]byte) { writeResponse(stream, listChunks(server, r)) }
+}
+
+// buildForgedLedger returns a ledger that shares runCount runs with h, and then
+// has consistent blocks whose QCs have the signatures of another statement.
+func buildForgedLedger(t *testing.T, h *history, runCount int) *Ledger {
+	ledger := h.openPrefix(memdisk.New(2), runCount, noSnapshotLag)
+	frontier, header, qc := ledger.Store.Frontier(), ledger.Store.Tip().Header, ledger.Store.Tip().QC
+	for range 2 * h.chain.Tip.Height {
+		entries := [][]byte{[]byte("forged")}
+		frontier.AppendEntries(entries)
+		header.Parent, header.Height, header.Time = header.Hash(), header.Height+1, header.Time+1
+		header.LogSize, header.Root = frontier.Size(), frontier.Root()
+		qc.Height, qc.Hash = header.Height, header.Hash()
+		require.NoError(t, ledger.Store.Append([]*certificate.Block{{Header: header, Entries: entries}}, &qc))
+	}
+	return ledger
+}
+
+func listFaultyBehaviors(t *testing.T, h *history) map[string]behavior {
+	forged := serveFrom(buildForgedLedger(t, h, 30))
+	return map[string]behavior{
+		"stalls":             stall,
+		"stalls on frames":   onRequest(requestFrames, stall),
+		"stalls on snapshot": onRequest(requestSnapshot, stall),
+		"trickles": onRequest(requestFrames, func(stream net.Conn, _ request, _ [][]byte) {
+			_, err := stream.Write(binary.BigEndian.AppendUint32([]byte{byte(chunkData)}, 1<<20))
+			for ; err == nil; time.Sleep(5 * time.Millisecond) {
+				_, err = stream.Write([]byte{0})
+			}
+		}),
+		"dies midway": onRequest(requestFrames, func(stream net.Conn, _ request, chunks [][]byte) {
+			_ = writeChunk(stream, chunkData, chunks[0])
+			_, _ = stream.Write([]byte{byte(chunkData), 0, 0, 1, 0, 7})
+			_ = stream.Close()
+		}),
+		"repeats a frame for ever": onRequest(requestFrames, func(stream net.Conn, _ request, chunks [][]byte) {
+			for err := error(nil); err == nil; {
+				err = writeChunk(stream, chunkData, chunks[0])
+			}
+		}),
+		"repeats a transition for ever": func(stream net.Conn, _ request, _ [][]byte) {
+			for err := error(nil); err == nil; {
+				err = writeChunk(stream, chunkData, h.chain.Council.Transitions()[0].Encode())
+			}
+		},
+		"drops a frame": onRequest(requestFrames, func(stream net.Conn, _ request, chunks [][]byte) {
+			writeResponse(stream, slices.Delete(chunks, len(chunks)/2, len(chunks)/2+1))
+		}),
+		"sends empty responses": func(stream net.Conn, _ request, _ [][]byte) { writeResponse(stream, nil) },
+		"claims a huge chunk": func(stream net.Conn, _ request, _ [][]byte) {
+			_, _ = stream.Write([]byte{byte(chunkData), 0xff, 0xff, 0xff, 0xff})
+		},
+		"claims a huge height": alterLastChunk(requestStatus, func(data []byte) []byte {
+			tip, _ := certificate.ParseCertifiedHeader(data)
+			tip.Header.Height, tip.Header.LogSize = 1<<60, 1<<60
+			tip.QC.Height, tip.QC.Hash = tip.Header.Height, tip.Header.Hash()
+			return tip.Encode()
+		}),
+		"flips a bit of a frame": alterLastChunk(requestFrames, flipLastBit),
+		"alters an entry": alterFrames(func(frame *logstore.Frame) {
+			if len(frame.Entries) > 0 {
+				frame.Entries[0] = flipLastBit(frame.Entries[0])
+			}
+		}),
+		"alters a QC": alterFrames(func(frame *logstore.Frame) {
+			if frame.Certified != nil {
+				frame.Certified.QC.Signatures[0][0] ^= 1
+			}
+		}),
+		"serves a consistent forged log":    forged,
+		"serves only forged frames":         onRequest(requestFrames, forged),
+		"alters the snapshot":               alterLastChunk(requestSnapshot, flipLastBit),
+		"alters the seal":                   alterLastChunk(requestSeal, flipLastBit),
+		"misplaces the segment":             alterLastChunk(requestSegment, func([]byte) []byte { return binary.BigEndian.AppendUint64(nil, 40) }),
+		"serves an old snapshot":            onRequest(requestSnapshot, serveFrom(h.openPrefix(memdisk.New(4), 90, noSnapshotLag))),
+		"serves another header as the seal": alterLastChunk(requestSeal, func([]byte) []byte { return new(h.source.Store.Tip()).Encode() }),
+		"shifts the segment": alterLastChunk(requestSegment, func(data []byte) []byte {
+			return binary.BigEndian.AppendUint64(nil, binary.BigEndian.Uint64(data)-1)
+		}),
+		"is far behind": serveFrom(h.openPrefix(memdisk.New(3), 40, noSnapshotLag)),
+	}
+}
+
+// The ten faulty peers are the nearest, so they are asked first.
+func TestCatchUpFinishesWithTenFaultyPeers(t *testing.T) {
+	h := newHistory(t, 21).grow(80).rotateKeys(21).grow(260)
+	for name, answer := range listFaultyBehaviors(t, h) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, snapshotLag := range []uint64{noSnapshotLag, testSnapshotLag} {
+				network := newNetwork(t, h.source)
+				network.responseTimeout = 100 * time.Millisecond
+				for id := range certificate.MemberID(10) {
+					network.behaviors[2+2*id] = answer
+				}
+				ledger := h.openPrefix(memdisk.New(1), 10, snapshotLag)
+				client, ctx := network.newClient(ledger), newTestContext(t)
+				// Like consensus, the test starts another catch-up if every probe timed out on a busy machine.
+				for ledger.Store.Tip().Header != h.chain.Tip {
+					require.NoError(t, client.CatchUp(ctx))
+				}
+				require.NoError(t, client.Repair(ctx))
+				h.checkState(ledger)
+				h.checkEntries(ledger)
+			}
+		})
+	}
+}
+
+func TestCatchUpWaitsWhileEveryPeerFails(t *testing.T) {
+	h := newHistory(t, 4).grow(400)
+	network := newNetwork(t, h.source)
+	var refusalCount atomic.Int64
+	for id := range certificate.MemberID(4) {
+		network.behaviors[id] = onRequest(requestFrames, func(stream net.Conn, r request, honest [][]byte) {
+			// More refusals than one round allows for one range.
+			if r.first <= 100 && 100 <= r.last && refusalCount.Add(1) <= 4*attemptsPerPeer+1 {
+				honest = nil
+			}
+			writeResponse(stream, honest)
+		})
+	}
+	ledger := h.openLedger(memdisk.New(1), noSnapshotLag)
+	require.NoError(t, network.newClient(ledger).CatchUp(newTestContext(t)))
+	h.checkState(ledger)
+}

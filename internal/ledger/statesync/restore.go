@@ -1,0 +1,186 @@
+package statesync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+)
+
+// maxSnapshotSize bounds what a peer can make this member buffer before the digest is checked.
+const maxSnapshotSize = 256 << 20
+
+// restoreFromPeers rebuilds the state from a peer's snapshot, and skips the
+// history that the snapshot makes unnecessary. Repair fetches that later. If
+// no peer has a snapshot, it leaves the ledger to be extended block by block.
+func (c *Client) restoreFromPeers(ctx context.Context, peers *peerSet, target *certificate.Header) error {
+	var (
+		snapshot    *snapshotFile
+		anchor      *certificate.Header
+		hasRefusals bool
+	)
+	err := peers.tryPeers(ctx, func(source *peer) (err error) {
+		snapshot, anchor, err = c.fetchSnapshot(ctx, source, target)
+		hasRefusals = hasRefusals || errors.Is(err, errUnavailable)
+		return err
+	})
+	switch {
+	case errors.Is(err, errNoSource) && c.ledger.HasState():
+		return nil
+	case errors.Is(err, errNoSource) && hasRefusals:
+		// Replay from genesis can take hours, so it is not started merely because peers are down.
+		return c.repairUntilRestored(ctx, peers, func() error { return c.ledger.restoreLocalState(ctx, math.MaxUint64) })
+	case err != nil:
+		return fmt.Errorf("fetch a snapshot: %w", err)
+	}
+
+	c.config.Logger.Info("restoring the state from a peer's snapshot", "digest_index", snapshot.digestIndex)
+	c.ledger.hasState.Store(false)
+	if err := c.skipToSegment(ctx, peers, anchor); err != nil {
+		return err
+	}
+	if err := c.downloadBlocks(ctx, peers, anchor, func(run Run) error {
+		_, err := c.ledger.appendRun(run)
+		return err
+	}); err != nil {
+		return err
+	}
+	if err := c.repairUntilRestored(ctx, peers, func() error { return c.ledger.restoreState(ctx, snapshot) }); err != nil {
+		return err
+	}
+	return c.ledger.SaveSnapshot()
+}
+
+// fetchSnapshot returns a recent snapshot, and the header under which the latest membership certifies it.
+func (c *Client) fetchSnapshot(ctx context.Context, source *peer, target *certificate.Header) (*snapshotFile, *certificate.Header, error) {
+	var (
+		snapshot snapshotFile
+		proof    *certificate.Certificate
+	)
+	for chunk, err := range source.fetchChunks(ctx, request{kind: requestSnapshot}, maxValueSize) {
+		switch {
+		case err != nil:
+		case proof == nil:
+			proof, err = c.parseDigestProof(chunk)
+		case len(chunk) == 0 || len(snapshot.data)+len(chunk) > maxSnapshotSize:
+			err = fmt.Errorf("snapshot has an empty part or exceeds %d bytes", maxSnapshotSize)
+		default:
+			snapshot.data = append(snapshot.data, chunk...)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	if proof == nil {
+		return nil, nil, errUnavailable
+	}
+	snapshot.digestIndex = proof.Index
+	logSize, err := snapshot.verify(proof.Entry)
+	if err != nil {
+		return nil, nil, err
+	}
+	if newest := max(target.LogSize, proof.Header.LogSize); newest-logSize > c.ledger.options.SnapshotLag {
+		return nil, nil, fmt.Errorf("%w: its snapshot is of log size %d, far below %d", errUnavailable, logSize, newest)
+	}
+	return &snapshot, &proof.Header, nil
+}
+
+func (c *Client) parseDigestProof(data []byte) (*certificate.Certificate, error) {
+	proof, err := certificate.ParseCertificate(data)
+	if err != nil {
+		return nil, err
+	}
+	council := c.ledger.Council()
+	if proof.Header.NextMembershipHash != council.Membership().Hash() {
+		return nil, fmt.Errorf("snapshot is not certified under membership %d", council.Membership().Sequence())
+	}
+	return proof, errors.Join(proof.VerifyInclusion(), VerifyHeader(council, &proof.CertifiedHeader))
+}
+
+// skipToSegment moves the tip into the segment that holds anchor, if that is far ahead.
+func (c *Client) skipToSegment(ctx context.Context, peers *peerSet, anchor *certificate.Header) error {
+	tip, layout, end := c.ledger.Store.Tip().Header, c.ledger.options.Store.Layout, logstore.PositionAfter(anchor)
+	if anchor.LogSize <= tip.LogSize+c.ledger.options.SnapshotLag/2 || !layout.StartsSegment(logstore.PositionAfter(&tip), end) {
+		return nil
+	}
+	if err := c.authenticateRetired(ctx, peers, anchor, func(header *certificate.Header) bool {
+		return !layout.StartsSegment(logstore.PositionAfter(header), end)
+	}); err != nil {
+		return err
+	}
+	var (
+		firstFrame *logstore.Frame
+		firstRun   Run
+	)
+	if err := peers.tryPeers(ctx, func(source *peer) error {
+		height, err := source.FindSegment(ctx, anchor.Height)
+		if err != nil {
+			return err
+		}
+		if height <= tip.Height || height > anchor.Height {
+			return fmt.Errorf("segment starts at height %d, expected (%d, %d]", height, tip.Height, anchor.Height)
+		}
+		verifier, err := c.fetchRuns(ctx, source, height, height, func(run Run) { firstRun = run })
+		if err != nil {
+			return err
+		}
+		firstFrame = verifier.first
+		if afterFirst := logstore.PositionAfter(&firstRun.Blocks[0].Header); firstFrame.FirstHeight() != height ||
+			!layout.StartsSegment(firstFrame.Start(), afterFirst) || layout.StartsSegment(afterFirst, end) {
+			return fmt.Errorf("height %d does not start the segment of height %d", height, anchor.Height)
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	return c.ledger.Store.AppendAfterGap(firstFrame, firstRun.Blocks, firstRun.QC)
+}
+
+// repairUntilRestored calls restore, and between the calls fetches the history that it lacks.
+func (c *Client) repairUntilRestored(ctx context.Context, peers *peerSet, restore func() error) error {
+	if err := c.restoreLatestSeal(ctx, peers); err != nil {
+		return err
+	}
+	for {
+		err := restore()
+		if !logstore.IsMissing(err) || len(c.ledger.Store.Gaps()) == 0 {
+			return err
+		}
+		if err := c.repairNewestGap(ctx, peers); err != nil {
+			return err
+		}
+	}
+}
+
+// restoreLatestSeal fetches the seal that opened the tip's epoch, if that lies in a gap.
+// Under a retired membership no QC authenticates it, so it comes with the repair of the gap.
+func (c *Client) restoreLatestSeal(ctx context.Context, peers *peerSet) error {
+	tip := c.ledger.Store.Tip().Header
+	if tip.NextMembershipHash != c.ledger.Council().Membership().Hash() {
+		return nil
+	}
+	epoch := tip.ChildEpoch() - 1
+	if _, err := c.ledger.Store.ReadSeal(epoch); !logstore.IsMissing(err) {
+		return err
+	}
+	var seal certificate.CertifiedHeader
+	if err := peers.tryPeers(ctx, func(source *peer) error {
+		data, err := source.fetchValue(ctx, request{kind: requestSeal, first: epoch})
+		if err != nil {
+			return err
+		}
+		if seal, err = certificate.ParseCertifiedHeader(data); err != nil {
+			return err
+		}
+		if !seal.Header.Sealed || seal.Header.Epoch != epoch || seal.Header.NextMembershipHash != tip.NextMembershipHash {
+			return fmt.Errorf("header at height %d does not seal epoch %d", seal.Header.Height, epoch)
+		}
+		return VerifyHeader(c.ledger.Council(), &seal)
+	}); err != nil {
+		return err
+	}
+	return c.ledger.Store.PutSeal(seal)
+}

@@ -1,0 +1,109 @@
+// Package memberdir defines the directory from which one member runs:
+//
+//	config.json           member ID and listen addresses
+//	council.json          the pinned genesis
+//	genesis-entries.json  the log entries to which the genesis commits
+//	keys/signing-N        OpenSSH Ed25519 key that signs votes and checkpoints
+//	keys/transport-N      OpenSSH Ed25519 key for TLS
+//	pid                   process ID, while the member runs
+//	data/                 all mutable state
+//
+// N counts key generations. A member loads every generation and uses the one
+// that the current membership names.
+package memberdir
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
+	"github.com/bulwark-council/bulwark/internal/merkle"
+)
+
+// Names of the files in a member directory.
+const (
+	ConfigFile         = "config.json"
+	CouncilFile        = "council.json"
+	GenesisEntriesFile = "genesis-entries.json"
+	KeysDirectory      = "keys"
+	PIDFile            = "pid"
+	DataDirectory      = "data"
+)
+
+// Directory is a loaded member directory.
+type Directory struct {
+	Path           string
+	DataPath       string
+	Config         Config
+	Council        *certificate.Council
+	GenesisEntries [][]byte
+	// SigningKeys and TransportKeys hold every generation, oldest first.
+	SigningKeys   []ed25519.PrivateKey
+	TransportKeys []ed25519.PrivateKey
+}
+
+// Load reads the member directory at path. It neither locks nor writes it.
+func Load(path string) (*Directory, error) {
+	directory := &Directory{Path: path, DataPath: filepath.Join(path, DataDirectory)}
+	var err error
+	if directory.Config, err = LoadConfig(path); err != nil {
+		return nil, err
+	}
+	if directory.Council, directory.GenesisEntries, err = LoadGenesis(path); err != nil {
+		return nil, err
+	}
+	if directory.SigningKeys, directory.TransportKeys, err = LoadKeys(path); err != nil {
+		return nil, err
+	}
+	return directory, nil
+}
+
+// LoadConfig reads config.json in the directory at path.
+func LoadConfig(path string) (Config, error) {
+	config, err := loadFile(filepath.Join(path, ConfigFile), ParseConfig)
+	if os.IsNotExist(err) {
+		return Config{}, fmt.Errorf("%s is not a member directory: %w", path, err)
+	}
+	return config, err
+}
+
+// LoadGenesis reads council.json and genesis-entries.json in the directory at
+// path, and checks that the genesis commits to those entries.
+func LoadGenesis(path string) (*certificate.Council, [][]byte, error) {
+	council, err := certificate.LoadCouncil(filepath.Join(path, CouncilFile))
+	if err != nil {
+		return nil, nil, err
+	}
+	entriesPath := filepath.Join(path, GenesisEntriesFile)
+	entries, err := loadFile(entriesPath, ParseGenesisEntries)
+	if err != nil {
+		return nil, nil, err
+	}
+	genesis := council.Genesis()
+	if root := ComputeRoot(entries); root != genesis.Root || uint64(len(entries)) != genesis.LogSize {
+		return nil, nil, fmt.Errorf("%s has %d entries with root %s, but the genesis in %s commits to %d with root %s",
+			entriesPath, len(entries), root, CouncilFile, genesis.LogSize, genesis.Root)
+	}
+	return council, entries, nil
+}
+
+// ComputeRoot returns the Merkle root of a log that holds only entries.
+func ComputeRoot(entries [][]byte) certificate.Hash {
+	var frontier merkle.Frontier
+	frontier.AppendEntries(entries)
+	return frontier.Root()
+}
+
+func loadFile[T any](path string, parse func([]byte) (T, error)) (value T, err error) {
+	data, err := codec.ReadTextFile(path)
+	if err != nil {
+		return value, err
+	}
+	if value, err = parse(data); err != nil {
+		return value, fmt.Errorf("parse %s: %w", path, err)
+	}
+	return value, nil
+}

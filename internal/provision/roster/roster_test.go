@@ -1,0 +1,177 @@
+package roster_test
+
+import (
+	"bytes"
+	"encoding/csv"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/provision/roster"
+)
+
+const policyText = `@reviewers("1 manager, 1 SCADA") permit (principal in Role::"engineer", action, resource);`
+
+func readFixture(t testing.TB, name string) string {
+	t.Helper()
+	data, err := os.ReadFile("testdata/" + name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(data)
+}
+
+func TestLoadCleanFiles(t *testing.T) {
+	changes, err := roster.Load("", "testdata/principals.csv", "testdata/resources.csv")
+	if err != nil || len(changes) != 5 {
+		t.Fatalf("Load returned %d changes, %v; expected 5", len(changes), err)
+	}
+	ada, grace, gate := changes[0], changes[2], changes[3]
+	if ada.Kind != certificate.ChangePutPrincipal || ada.Name != "ada" || !slices.Equal(ada.Roles, []string{"engineer", "manager"}) {
+		t.Errorf("first change is %+v", ada)
+	}
+	if len(grace.Keys) != 1 || grace.Keys[0].Algorithm() != certificate.AlgorithmP256 || gate.Kind != certificate.ChangePutResource {
+		t.Errorf("third and fourth changes are %+v and %+v", grace, gate)
+	}
+	for expected, change := range map[string]certificate.Change{
+		`{"full_name":"Lovelace, Ada","grade":1200,"on_call":true,"site":"north"}`:                       ada,
+		`{"full_name":"Grace Hopper","on_call":true,"site":"central"}`:                                   grace,
+		`{"elevation":1250,"max_percent":80,"serial":"007","site":"north","tags":["spillway","radial"]}`: gate,
+	} {
+		if change.Attributes.String() != expected {
+			t.Errorf("attributes of %s are %s, expected %s", change.Name, change.Attributes, expected)
+		}
+	}
+}
+
+func changeDelimiter(t *testing.T, text string, delimiter rune) string {
+	t.Helper()
+	records, err := csv.NewReader(strings.NewReader(text)).ReadAll()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var output bytes.Buffer
+	writer := csv.NewWriter(&output)
+	writer.Comma = delimiter
+	if err := writer.WriteAll(records); err != nil {
+		t.Fatal(err)
+	}
+	return output.String()
+}
+
+func TestSpreadsheetFormsEqualTheCleanFile(t *testing.T) {
+	clean := readFixture(t, "principals.csv")
+	expected, err := roster.Parse(policyText, "clean", []byte(clean))
+	if err != nil {
+		t.Fatal(err)
+	}
+	header, _, _ := strings.Cut(clean, "\n")
+	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(changeDelimiter(t, clean, '\t'))
+	for name, text := range map[string]string{
+		"BOM and CRLF":          "\ufeff" + strings.ReplaceAll(clean, "\n", "\r\n"),
+		"CR":                    strings.ReplaceAll(clean, "\n", "\r"),
+		"UTF-16 with tabs":      utf16,
+		"decomposed accents":    norm.NFD.String(clean),
+		"semicolons with a sep": "sep=;\n" + changeDelimiter(t, clean, ';'),
+		"title and empty rows":  "Engineers, \"January\",,\n\n" + clean + ",,,,,,\n\n",
+		"trailing columns":      strings.ReplaceAll(clean, "\n", ",,\n"),
+		"repeated header":       strings.Replace(clean, "jose,", header+"\njose,", 1),
+		"typed header":          strings.Replace(clean, header, " Principal ,ROLES,Public Key,Full name,Site,Grade : INT,On-call:bool", 1),
+		"formatted values":      strings.NewReplacer("1200,true", "1200.00,TRUE", ",north,", ", north\u00a0,").Replace(clean),
+	} {
+		if changes, err := roster.Parse(policyText, name, []byte(text)); err != nil || !reflect.DeepEqual(changes, expected) {
+			t.Errorf("%s: got %+v, %v", name, changes, err)
+		}
+	}
+}
+
+func TestErrorsNameTheRowAndCause(t *testing.T) {
+	clean := readFixture(t, "principals.csv")
+	adaKey := strings.Split(strings.Split(clean, "\n")[1], ",")[2]
+	joseKey := strings.Split(strings.Split(clean, "\n")[2], ",")[2]
+	for _, test := range []struct{ old, replacement, expected string }{
+		{"jose,", "ada,", `line 3: principal "ada" is already in f.csv line 2`},
+		{joseKey, adaKey, "line 3: key SHA256:"},
+		{joseKey, joseKey[:40], "line 3: column public_key"},
+		{joseKey, "", "line 3: column public_key: expected 1 to 16 public keys"},
+		{joseKey, joseKey + " " + adaKey, "line 3: column public_key: two public keys are on one line"},
+		{"jose,", "josé,", "line 3: column principal"},
+		{"1200", `"1,200"`, `line 2: column grade: "1,200" is not an integer`},
+		{"1200", "1.000", `line 2: column grade: "1.000" is not an integer`},
+		{"1200", "1.2E+3", "line 2: column grade"},
+		{"grade:int", "grade", "line 2: column grade: \"1200\" could be a string or not"},
+		{"false", "FALSCH", `line 3: column on_call: "FALSCH" is not true or false`},
+		{"south", "#REF!", "line 3: column site: \"#REF!\" is a formula"},
+		{"south", "so\u200buth", "line 3: column site: \"so\\u200buth\" holds an invisible character"},
+		{"José", "Jos\xe9", `line 3: column full_name: "Jos` + "\ufffd" + ` Müller" is not valid UTF-8`},
+		{",,true\n", "", "line 4: row has 5 cells, but the header has 7"},
+		{",false", ",false,extra", "line 3: cell 8 holds \"extra\", but has no header"},
+		{`Ada"`, "Ada", "line 2"},
+		{"public_key", "key", "header on line 1: column public_key is missing"},
+		{"site", "full name", "header on line 1: column full_name appears twice"},
+		{"engineer;manager", "former admin", `line 2: column roles: role "former admin" contains a space`},
+		{"engineer;manager", "engineer;not\u00a0admin", "line 2: column roles: role \"not\\u00a0admin\" contains a space"},
+		{"engineer;manager", "Engineer", `line 2: column roles: role "Engineer" differs from the role "engineer" only in case`},
+		{"engineer;manager", "scada", `line 2: column roles: role "scada" differs from the role "SCADA"`},
+		{"engineer;manager", "Crew;crew", `line 2: column roles: role "crew" differs from the role "Crew"`},
+		{"auditor", "AUDITOR", `line 4: column roles: role "AUDITOR" differs`},
+		{joseKey, `"expiry-time=""20200101"" ` + joseKey + `"`, "expiry-time"},
+		{joseKey, "restrict " + joseKey, "line 3: column public_key"},
+		{"jose,", "principal,site,public_key,full_name,roles,grade:int,on_call:bool\njose,", "line 3: row looks like a header"},
+		{"full_name", "Name", "header on line 1: the council sets the attribute name itself"},
+		{"principal", "user", "no header with a column"},
+	} {
+		changes, err := roster.Parse(policyText, "f.csv", []byte(strings.Replace(clean, test.old, test.replacement, 1)))
+		if changes != nil || err == nil || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("%q as %q: got %d changes and %v, expected an error with %q", test.old, test.replacement, len(changes), err, test.expected)
+		}
+	}
+}
+
+func TestAnnotationRowIsNotAResource(t *testing.T) {
+	const header = "resource,owner\nb/1,ada\n"
+	for text, expected := range map[string]string{
+		readFixture(t, "resources.csv") + "Total,,180,1238,,\n": `line 4: column resource: "Total" looks like a total row`,
+		header + "Exported 8 Jan 2027,\n":                       `line 3: column resource: "Exported 8 Jan 2027" could be a heading or a footer`,
+		header + "Exported,ada\n":                               `line 3: column resource: "Exported" could be`,
+		header + "source:,sap\n":                                `line 3: column resource: "source:" could be`,
+		header + "1/8/2027,\n":                                  `line 3: column resource: "1/8/2027" could be`,
+		header + "confidential,\n":                              `line 3: column resource: "confidential" could be`,
+		header + "\nowner,resource\nbob,b/2\n":                  "line 4: row looks like a header, and differs from the header on line 1",
+		header + "b/2 /left,ada\n":                              `line 3: resource "b/2 /left"`,
+		"Resource,North region\n" + header:                      "line 2: row looks like a header",
+		"resource,frozen:bool\nb/1,true\n":                      "header on line 1: the council sets the attribute frozen itself",
+		"resource,Path\nb/1,left\n":                             "header on line 1: the council sets the attribute path itself",
+	} {
+		if changes, err := roster.Parse(policyText, "f.csv", []byte(text)); changes != nil || err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%q: got %d changes and %v, expected an error with %q", text, len(changes), err, expected)
+		}
+	}
+}
+
+func TestUnusualResourceRowsAreAccepted(t *testing.T) {
+	changes, err := roster.Parse(policyText, "f.csv", []byte("resource,role\nfloodgate,principal\npump/east/Pump 1,spare\npump/east/2,\n"))
+	if err != nil || len(changes) != 3 {
+		t.Errorf("got %d changes and %v, expected 3", len(changes), err)
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add([]byte(readFixture(f, "principals.csv")))
+	f.Add([]byte(readFixture(f, "resources.csv")))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		changes, err := roster.Parse(policyText, "fuzz", data)
+		if err != nil {
+			return
+		}
+		if _, err := changes.Encode(); err != nil || len(changes) == 0 {
+			t.Errorf("accepted %d changes whose encoding fails: %v", len(changes), err)
+		}
+	})
+}
