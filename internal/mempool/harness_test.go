@@ -174,7 +174,7 @@ func (h *harness) saturateLeader() { h.commitShares(firstOtherIndex, principalCo
 func (h *harness) measureDeadline(isMatch func(pacemaker.Verdict) bool, step func()) time.Duration {
 	start := h.now
 	for ; h.now < start+3*time.Second; h.now += pacemaker.TickInterval {
-		if step(); isMatch(h.JudgeLeader(0, h.now+1)) {
+		if step(); isMatch(h.JudgeLeader(pacemaker.Watch{Since: 0, Until: h.now + 1})) {
 			break
 		}
 	}

@@ -129,7 +129,9 @@ func (p *Pool) countService(now time.Duration, ordered []state.Ordered) {
 			// A leader serves a principal's timed inputs in the order of their IDs. It may have
 			// overdrawn the share for a costly later one before this one reached it.
 			if id := getID(tracked.input); bytes.Compare(committed.ID[:], id[:]) < 0 {
-				tracked.credit += duration
+				// The next one follows only when the share has paid for this one, so that is credited in advance.
+				tracked.credit += duration + max(duration-interval-tracked.advance, 0)
+				tracked.advance = max(tracked.advance, duration-interval)
 			} else if now < tracked.firstTimedAt+timeouts.Overdue {
 				tracked.credit += duration - interval
 			}

@@ -21,7 +21,8 @@ type timer struct {
 	// timedSince is firstTimedAt, or the start of the current leader if later.
 	firstTimedAt, timedSince time.Duration
 	// credit is the time that the current leader has earned by serving the principal's earlier inputs.
-	credit time.Duration
+	// It includes advance, for the gap after a costly one.
+	credit, advance time.Duration
 	// excused is how long earlier leaders kept the item beyond their deadlines.
 	excused time.Duration
 }
@@ -161,9 +162,8 @@ func (p *Pool) passOnNewest(now time.Duration) {
 	}
 }
 
-// JudgeLeader compares the timed inputs with their deadlines. No time before watchingSince
-// counts, and none after caughtUpAt, since which the member may have missed commits.
-func (p *Pool) JudgeLeader(watchingSince, caughtUpAt time.Duration) (verdict pacemaker.Verdict) {
+// JudgeLeader compares the timed inputs with their deadlines. Only the time in watch counts.
+func (p *Pool) JudgeLeader(watch pacemaker.Watch) (verdict pacemaker.Verdict) {
 	now, timeouts := p.getNow(), p.host.Timeouts()
 	isSaturated := p.IsSaturated()
 	// An item without credit has the earliest deadline of all those after it, except under saturation.
@@ -175,18 +175,18 @@ func (p *Pool) JudgeLeader(watchingSince, caughtUpAt time.Duration) (verdict pac
 			continue
 		}
 		checkTime := tracked.input.GetCheckTime(tracked.cost)
-		start := max(tracked.timedSince, watchingSince) + checkTime
+		start := max(tracked.timedSince, watch.Since) + checkTime
 		hasEarliest = hasEarliest || tracked.credit == 0 && checkTime == 0
 		if now-start <= timeouts.Late/2+tracked.credit {
 			continue
 		}
-		// Overload, a slow quorum and this member's own lag share one allowance, of which one leader gets half.
+		// Overload, a slow quorum and members that lag share one allowance, of which one leader gets half.
 		allowance, excuse := min(max(timeouts.MaxExcuse-tracked.excused, 0), timeouts.MaxExcuse/2), timeouts.Extension
 		isExcused := isSaturated && !tracked.isReserved
-		if isExcused {
+		if isExcused || watch.HasLaggingVoter {
 			excuse = allowance
 		}
-		wait, overdueAfter := caughtUpAt-start, timeouts.Overdue+tracked.credit
+		wait, overdueAfter := watch.Until-start, timeouts.Overdue+tracked.credit
 		if allowance == 0 {
 			wait = now - start
 		}
@@ -227,7 +227,7 @@ func (p *Pool) ChangeLeader() {
 		tracked.waitingSince, tracked.isProposed = now+timeouts.Delay+timeouts.Late-timeouts.PassOn, false
 		if tracked.timed != nil {
 			tracked.excused += max(now-tracked.timedSince-timeouts.Late-timeouts.Delay, 0)
-			tracked.timedSince, tracked.credit = now+timeouts.Delay, 0
+			tracked.timedSince, tracked.credit, tracked.advance = now+timeouts.Delay, 0, 0
 		}
 	}
 	p.queue.forgetProposed()

@@ -93,11 +93,11 @@ func TestAllLeadersShareOneExcuse(t *testing.T) {
 	h.timeouts.Extension = time.Minute
 	h.timeRequests(1, requestSpec{})
 	h.now += lateTimeout + h.timeouts.Delay + h.timeouts.MaxExcuse
-	requireEqual(t, "IsLate at a member that lags", h.JudgeLeader(0, 0).IsLate, false)
-	requireEqual(t, "IsLate at a member that was paused", h.JudgeLeader(h.now, h.now).IsLate, false)
+	requireEqual(t, "IsLate at a member that lags", h.JudgeLeader(pacemaker.Watch{Since: 0, Until: 0}).IsLate, false)
+	requireEqual(t, "IsLate at a member that was paused", h.JudgeLeader(pacemaker.Watch{Since: h.now, Until: h.now}).IsLate, false)
 	h.ChangeLeader()
 	requireEqual(t, "the deadline of the next leader", h.measureDeadline(isLate, doNothing), h.timeouts.Delay+lateTimeout+pacemaker.TickInterval)
-	requireEqual(t, "IsLate at a member that still lags", h.JudgeLeader(0, 0).IsLate, true)
+	requireEqual(t, "IsLate at a member that still lags", h.JudgeLeader(pacemaker.Watch{Since: 0, Until: 0}).IsLate, true)
 }
 
 func TestTimedInputsAreLimitedToWhatALeaderOwes(t *testing.T) {
@@ -121,7 +121,7 @@ func TestLeaderIsNotTimedOnWhatItMayRefuse(t *testing.T) {
 	requireEqual(t, "the timed count", len(h.timeRequests(1, requestSpec{Time: h.getTime().Add(100*time.Millisecond - margin)})), 1)
 	h.machine.Commit(h.buildBlock(h.timeRequests(1, requestSpec{})...)) // as if bulk catch-up had applied it
 	h.now += time.Second
-	requireEqual(t, "the verdict", h.JudgeLeader(0, h.now), pacemaker.Verdict{})
+	requireEqual(t, "the verdict", h.JudgeLeader(pacemaker.Watch{Until: h.now}), pacemaker.Verdict{})
 	requireEqual(t, "Len", h.Len(), 0)
 }
 

@@ -80,6 +80,9 @@ type tenure struct {
 	hasCommitted bool
 	// isProven reports that the leader has lasted for provenPeriod or is not isObserved, and isHandingOver that only a handover is asked for.
 	isProven, isHandingOver bool
+	// inheritedHeight was committed when the leader took over. laggedUntil is Timeouts.Overdue after a peer last lacked it.
+	inheritedHeight uint64
+	laggedUntil     time.Duration
 	// overdueTotal adds up the time for which timed inputs were overdue.
 	overdueTotal time.Duration
 	// If isReplaced, this member had gone on to successor before the leader's seal was committed.
@@ -137,7 +140,10 @@ func (p *Pacemaker) ObserveView(cause ViewCause) (isNewTenure bool) {
 		p.recordFailure(previous.leader)
 	}
 	if isNewTenure = cause != SealCommitted || leader != previous.leader; isNewTenure {
-		p.tenure = tenure{leader: leader, startedAt: p.now, provenAt: p.now, isObserved: p.votingSince != 0, isProven: p.votingSince == 0}
+		p.tenure = tenure{
+			leader: leader, startedAt: p.now, provenAt: p.now, inheritedHeight: p.core.Tip().Height,
+			isObserved: p.votingSince != 0, isProven: p.votingSince == 0,
+		}
 		// The proposer of the seal leads the new epoch, unless it has left the membership.
 		if cause == SealCommitted && leader == p.core.Tip().Proposer {
 			if leader == p.previousTenure.leader {
@@ -165,6 +171,8 @@ type Watch struct {
 	Until time.Duration
 	// IsQuorumHeard is false in a partition or a congested network, in which no leader could commit.
 	IsQuorumHeard bool
+	// HasLaggingVoter reports that a new leader may need the vote of a peer that still lacks its predecessor's blocks.
+	HasLaggingVoter bool
 
 	elapsed time.Duration
 }
@@ -187,8 +195,18 @@ func (p *Pacemaker) Tick() Watch {
 	p.lowerBackoff()
 	p.updateStanding()
 	p.updateSites()
+	watch.HasLaggingVoter = p.hasLaggingVoter()
 	watch.Since, watch.Until = p.watchingSince, p.caughtUpAt
 	return watch
+}
+
+// hasLaggingVoter holds until the leader has had the time for a block since such a peer caught up.
+func (p *Pacemaker) hasLaggingVoter() bool {
+	isLagging := func(peer *Peer) bool { return peer.Heartbeat.CommittedHeight < p.tenure.inheritedHeight }
+	if !p.tenure.isProven && p.now > p.tenure.startedAt+p.timeouts.PassOn && p.CountLivePeers(isLagging) > 0 {
+		p.tenure.laggedUntil = p.now + p.timeouts.Overdue
+	}
+	return p.now < p.tenure.laggedUntil
 }
 
 // updateCatchUp samples the peers' height again only once the member has reached the last

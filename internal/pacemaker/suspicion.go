@@ -60,6 +60,9 @@ func (p *Pacemaker) getOverdueLimit() time.Duration { return 2 * p.timeouts.Late
 func (p *Pacemaker) findComplaintCause(watch Watch, observed Observation) string {
 	timeouts := &p.timeouts
 	commitTimeout, waitedFrom := timeouts.Delay+timeouts.Late+min(timeouts.Extension, timeouts.MaxExcuse), p.tenure.startedAt
+	if watch.HasLaggingVoter {
+		commitTimeout += timeouts.Late
+	}
 	if p.tenure.hasCommitted {
 		commitTimeout, waitedFrom = commitTimeout+IdleBlockInterval, p.committedAt
 	}

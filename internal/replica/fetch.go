@@ -104,7 +104,7 @@ func (r *Replica) requestBlock(missing signer.BlockID, qc *certificate.QC) {
 	// The signers have stored the block, but any member may have it by now. Members start at different peers.
 	getRank := func(peer *pacemaker.Peer) int {
 		rank := int(peer.ID - r.self)
-		if !slices.Contains(qc.Signers, peer.ID) {
+		if !slices.Contains(qc.Signers, peer.ID) || !r.pacemaker.IsDependable(peer) {
 			rank += certificate.MaxMemberCount
 		}
 		return rank

@@ -92,7 +92,7 @@ func (r *Replica) timeInputs(watch pacemaker.Watch) pacemaker.Verdict {
 		}
 		r.pool.PassOnSlowInputs(timeout)
 	}
-	return r.pool.JudgeLeader(watch.Since, watch.Until)
+	return r.pool.JudgeLeader(watch)
 }
 
 // flushInputs sends the inputs that accumulated since the last call, and has those of peers verified.
