@@ -80,7 +80,11 @@ func New(councilClient *client.Client, signer client.Signer, councilPath string)
 // only if that approves exactly action on resource, passes checks, is unexpired,
 // and has just been redeemed by this call under the latest membership.
 func (g *Guard) Redeem(ctx context.Context, encoded []byte, action, resource string, checks ...Check) (*Approval, error) {
-	approval, entry, err := g.verifyApproval(encoded, action, resource)
+	pinned, err := g.loadPin()
+	if err != nil {
+		return nil, err
+	}
+	approval, entry, err := g.verifyApproval(ctx, encoded, action, resource)
 	if err != nil {
 		return nil, err
 	}
@@ -88,10 +92,6 @@ func (g *Guard) Redeem(ctx context.Context, encoded []byte, action, resource str
 		if err := check(entry.Request.Context); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
-	}
-	pinned, err := g.loadPin()
-	if err != nil {
-		return nil, err
 	}
 	startedAt := time.Now()
 	redemption, err := g.redeemUnderLatestMembership(ctx, pinned, approval, resource)
@@ -110,19 +110,16 @@ func (g *Guard) Redeem(ctx context.Context, encoded []byte, action, resource str
 	return &Approval{entry.Request, approval.Index, redemption.Certificate.Index, entry.ExpiresAt().Time()}, nil
 }
 
-// verifyApproval refuses a forged certificate without a call to the council,
-// unless it names another membership. The result has no transitions, because
-// retired keys could have signed them.
-func (g *Guard) verifyApproval(encoded []byte, action, resource string) (*certificate.Certificate, *certificate.Entry, error) {
+// verifyApproval returns the approval under the client's latest membership. It
+// calls the council only for a certificate of another membership.
+func (g *Guard) verifyApproval(ctx context.Context, encoded []byte, action, resource string) (*certificate.Certificate, *certificate.Entry, error) {
 	approval, entry, err := parseApproval(encoded, action, resource)
-	if err == nil {
-		approval.Transitions = nil
-		err = certificate.NewVerifier(g.client.Council()).Verify(approval)
-	}
-	if err != nil && !errors.Is(err, certificate.ErrSupersededMembership) && !errors.Is(err, certificate.ErrUnknownMembership) {
+	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	return approval, entry, nil
+	approval.Transitions = nil // retired keys could have signed them
+	approval, err = g.refreshApproval(ctx, approval)
+	return approval, entry, err
 }
 
 // redeemUnderLatestMembership confirms the pin while the council decides. It
@@ -130,15 +127,10 @@ func (g *Guard) verifyApproval(encoded []byte, action, resource string) (*certif
 func (g *Guard) redeemUnderLatestMembership(ctx context.Context, pinned *certificate.Council, approval *certificate.Certificate, resource string) (*client.Result, error) {
 	var confirmErr error
 	var group sync.WaitGroup
-	defer group.Wait()
 	group.Go(func() { pinned, confirmErr = g.confirmPin(ctx, pinned) })
-	approval, err := g.refresh(ctx, approval)
-	if err != nil {
-		return nil, err
-	}
 	redemption, redeemErr := g.client.RedeemResource(ctx, g.signer, approval, resource, certificate.RequestID{})
 	for group.Wait(); confirmErr == nil; pinned, confirmErr = g.confirmPin(ctx, pinned) {
-		if approval, err = g.refresh(ctx, approval); err != nil {
+		if _, err := g.refreshApproval(ctx, approval); err != nil {
 			return nil, err
 		}
 		if redeemErr == nil {
@@ -155,8 +147,8 @@ func (g *Guard) redeemUnderLatestMembership(ctx context.Context, pinned *certifi
 	return nil, confirmErr
 }
 
-// refresh returns approval under the client's latest membership.
-func (g *Guard) refresh(ctx context.Context, approval *certificate.Certificate) (*certificate.Certificate, error) {
+// refreshApproval returns approval under the client's latest membership.
+func (g *Guard) refreshApproval(ctx context.Context, approval *certificate.Certificate) (*certificate.Certificate, error) {
 	fresh, err := g.client.Refresh(ctx, g.signer, approval)
 	if err != nil && !errors.Is(err, client.ErrUnknownOutcome) {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)

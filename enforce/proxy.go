@@ -2,6 +2,7 @@ package enforce
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -70,7 +71,10 @@ func (p *proxy) serveCall(writer http.ResponseWriter, call *proxyCall, resource 
 		return
 	}
 	// Only the holder of an approval for this route makes the proxy read a body.
-	if _, _, err := p.guard.verifyApproval(encoded, call.route.Action, resource); err != nil {
+	ctx, cancel := context.WithTimeout(call.request.Context(), p.guard.RequestTimeout)
+	defer cancel()
+	verified, _, err := p.guard.verifyApproval(ctx, encoded, call.route.Action, resource)
+	if err != nil {
 		writeRefusal(writer, err)
 		return
 	}
@@ -82,7 +86,7 @@ func (p *proxy) serveCall(writer http.ResponseWriter, call *proxyCall, resource 
 		http.Error(writer, err.Error(), status)
 		return
 	}
-	approval, ok := p.guard.redeemForRequest(writer, call.request, encoded, call.route.Action, resource, call.checkParameters)
+	approval, ok := p.guard.redeemForRequest(writer, call.request, verified.Encode(), call.route.Action, resource, call.checkParameters)
 	if !ok {
 		return
 	}

@@ -79,7 +79,8 @@ func (f *proxyFixture) checkStatus(expected int, approval *client.Result, line, 
 	conn := require.Value(net.Dial("tcp", f.address))
 	defer conn.Close()
 	require.Value(fmt.Fprintf(conn, "%s HTTP/1.1\r\n%s\r\n\r\n%s", line, strings.Join(append(headers, "Host: gate"), "\r\n"), body))
-	response := require.Value(http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: strings.Fields(line)[0]}))
+	response, err := http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: strings.Fields(line)[0]})
+	require.NoError(f.t, err)
 	defer response.Body.Close()
 	if response.StatusCode != expected {
 		f.t.Errorf("%s: got %d %s, expected %d", line, response.StatusCode, require.Value(io.ReadAll(response.Body)), expected)

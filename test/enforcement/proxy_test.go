@@ -32,7 +32,8 @@ func (p *proxy) checkStatus(t testing.TB, expected int, approval *certificate.Ce
 	t.Helper()
 	request := require.Value(http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+p.Address+path, nil))
 	request.Header.Set(enforce.CertificateHeader, base64.StdEncoding.EncodeToString(approval.Encode()))
-	response := require.Value(http.DefaultClient.Do(request))
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	if response.StatusCode != expected {
 		t.Errorf("%s: got status %d, expected %d", path, response.StatusCode, expected)

@@ -85,8 +85,11 @@ func describeRequestEvent(event certificate.Event, entry *certificate.Entry) str
 	title := "Review " + decision.Outcome.String()
 	if event == certificate.EventReviewWaiting {
 		title = "Review waiting"
-	} else if event == certificate.EventBreakGlassUsed {
+	}
+	if event == certificate.EventBreakGlassUsed {
 		title = "Break-glass used"
+	} else if request.BreakGlass {
+		title += " (break-glass)"
 	}
 	subject := "a governance change"
 	if request.Kind == certificate.RequestAction {

@@ -78,7 +78,12 @@ func startNotifier(t *testing.T, notifier *Notifier) (stop func()) {
 	case err := <-stopped:
 		t.Fatal(err)
 	}
-	stop = sync.OnceFunc(func() { cancel(); <-stopped })
+	stop = sync.OnceFunc(func() {
+		cancel()
+		if err := <-stopped; !errors.Is(err, context.Canceled) {
+			t.Errorf("the notifier stopped with %v, expected a cancellation", err)
+		}
+	})
 	t.Cleanup(stop)
 	return stop
 }
