@@ -119,17 +119,16 @@ func TestMembershipChangesUnderLoad(t *testing.T) {
 		t.Errorf("the certificate of the retired keys is at index %d, expected %d", archived.Index, approval.Index)
 	}
 
-	// A stale pin blocks exec, and a current one refuses the retired keys.
+	// exec updates the genesis pin, which then refuses the retired keys.
 	execArguments := []string{"exec", "--action", "pump.start", "--resource", "pump/east/0001", approvalPath, "--", "true"}
-	if output, err := newBulwarkCommand(t, council, "device-0", execArguments...).CombinedOutput(); err == nil || !strings.Contains(string(output), "stale pin") {
+	if output, err := newBulwarkCommand(t, council, "device-0", execArguments...).CombinedOutput(); err != nil {
 		t.Errorf("exec with the genesis pin returned %v: %s", err, output)
 	}
-	runBulwark(t, council, "", 0, "council", "update")
 	if refusal := runBulwark(t, council, "", 1, "verify", approvalPath); !strings.Contains(refusal.stderr, "superseded membership") {
 		t.Errorf("verify of the old certificate printed %q", refusal.stderr)
 	}
-	if output, err := newBulwarkCommand(t, council, "device-0", execArguments...).CombinedOutput(); err != nil {
-		t.Errorf("exec with the current pin returned %v: %s", err, output)
+	if output, err := newBulwarkCommand(t, council, "device-0", execArguments...).CombinedOutput(); err == nil || !strings.Contains(string(output), "already_redeemed") {
+		t.Errorf("a second exec with the current pin returned %v: %s", err, output)
 	}
 	runBulwark(t, council, "eng-0000", 0, "get", "--id", approval.ID, "--out", approvalPath)
 	if fresh := runBulwark(t, council, "", 0, "verify", approvalPath); fresh.Index != approval.Index {
