@@ -162,10 +162,12 @@ func (h *harness) commitInputs(inputs ...*state.Input) { h.MarkCommitted(h.descr
 
 // commitShares commits a late timeout's share for each of count principals, with IDs above all others.
 func (h *harness) commitShares(firstIndex, count int) {
+	var ordered []state.Ordered
 	for index := range count {
 		template := h.describeOrdered(h.makeRequests(1, requestSpec{PrincipalIndex: firstIndex + index, Time: h.getTime().Add(time.Second)}))
-		h.MarkCommitted(slices.Repeat(template, shareCost))
+		ordered = append(ordered, slices.Repeat(template, shareCost)...)
 	}
+	h.MarkCommitted(ordered)
 }
 
 func (h *harness) saturateLeader() { h.commitShares(firstOtherIndex, principalCount-firstOtherIndex) }

@@ -54,7 +54,7 @@ func TestPastServiceIsNoExcuse(t *testing.T) {
 		h.commitShares(0, principalCount)
 	}
 	h.submitAll(h.makeRequests(2, requestSpec{})...)
-	h.now += lateTimeout / 2
+	h.now += h.timeouts.MaxExcuse - lateTimeout/2
 	requireEqual(t, "the count passed on", len(h.takePassedOn()), 2)
 }
 
