@@ -67,6 +67,11 @@ type Pacemaker struct {
 	// target the one that it announces, including echoes. 0 means no complaint.
 	ownTarget, target uint64
 	hasNewComplaints  bool
+
+	// busyAt is when the member last had work, and busyLogSize the size of its log then.
+	busyAt      time.Duration
+	busyLogSize uint64
+	isIdle      bool
 }
 
 // tenure is the record of one leader. It outlasts the seals that the leader proposes.
@@ -181,7 +186,7 @@ type Watch struct {
 func (p *Pacemaker) Tick() Watch {
 	p.processing.expireSamples(p.now)
 	p.updateTimeouts()
-	heardCount := p.CountLivePeers(func(peer *Peer) bool { return p.now-peer.HeardAt <= p.timeouts.silence*3/4 })
+	heardCount := p.CountLivePeers(func(peer *Peer) bool { return p.getSilence(peer) <= p.timeouts.silence*3/4 })
 	watch := Watch{IsQuorumHeard: heardCount+1 >= p.core.Membership().QuorumSize(), elapsed: p.now - p.tickedAt}
 	p.tickedAt = p.now
 	if p.votingSince == 0 && p.core.IsVoting() {
@@ -250,7 +255,7 @@ func (p *Pacemaker) isViewBlocked() bool {
 	remainingCount, silence := 1, p.timeouts.silence<<p.getBackoffShift()
 	for _, member := range p.core.Membership().Members() {
 		peer := p.GetPeer(member.ID)
-		isSilent := peer.HeardAt == 0 || p.now-peer.HeardAt > silence
+		isSilent := peer.HeardAt == 0 || p.getSilence(peer) > silence
 		isLeaving := peer.Heartbeat.Epoch == p.core.Epoch() && getRequestedView(&peer.Heartbeat) > p.core.View()
 		if member.ID != p.self && !isSilent && !isLeaving {
 			remainingCount++

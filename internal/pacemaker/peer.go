@@ -18,6 +18,8 @@ type Peer struct {
 	Heartbeat   wire.Heartbeat
 	// HeardAt is the arrival of Heartbeat, or 0.
 	HeardAt time.Duration
+	// excusedAt is the last time at which the peer owed no heartbeat, because both members were idle.
+	excusedAt time.Duration
 
 	// votingAt is the arrival of the last heartbeat in the voting state.
 	// availableAt is that of the last one that offered to lead.
@@ -54,7 +56,7 @@ func (p *Pacemaker) ReceiveHeartbeat(sender *Peer, heartbeat *wire.Heartbeat) {
 	if heartbeat.Standing == wire.StandingAvailable {
 		sender.availableAt = p.now
 	}
-	if sender.HeardAt+p.timeouts.silence < p.now { // an outage is no slowness
+	if p.getSilence(sender) > p.timeouts.silence { // an outage is no slowness
 		sender.usualRoundTripAt = p.now
 	}
 	sender.Heartbeat, sender.HeardAt = *heartbeat, p.now
@@ -87,7 +89,7 @@ func (p *Peer) observeRoundTrip(now, sample time.Duration) {
 
 // IsLive reports whether a peer is connected and not silent.
 func (p *Pacemaker) IsLive(peer *Peer) bool {
-	return peer.IsConnected && peer.HeardAt != 0 && p.now-peer.HeardAt <= p.timeouts.silence
+	return peer.IsConnected && peer.HeardAt != 0 && p.getSilence(peer) <= p.timeouts.silence
 }
 
 // IsLiveVoter reports whether a peer is live and says that it votes.

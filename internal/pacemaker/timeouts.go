@@ -12,7 +12,7 @@ import (
 const (
 	// TickInterval is the resolution of every timer.
 	TickInterval = 10 * time.Millisecond
-	// HeartbeatInterval is the longest time between two heartbeats.
+	// HeartbeatInterval is the longest time between two heartbeats, unless both members are idle.
 	HeartbeatInterval = 100 * time.Millisecond
 	// IdleBlockInterval keeps certified time fresh when there are no requests.
 	IdleBlockInterval = 850 * time.Millisecond

@@ -27,17 +27,21 @@ func (r *Replica) SetConnected(now clock.Reading, id certificate.MemberID, isCon
 }
 
 // sendHeartbeats sends them once per pacemaker.HeartbeatInterval, and early when this
-// member's state, standing, route, view or complaint changes.
+// member's state, standing, route, view, complaint or idleness changes.
 func (r *Replica) sendHeartbeats() {
 	memberState, route := r.core.State(), r.router.Route()
-	if r.now < r.nextHeartbeatAt && memberState == r.announced.state && route == r.announced.route && r.pacemaker.Standing() == r.announced.standing {
+	isIdle := r.pacemaker.UpdateIdleness(r.pool.Len() > 0 || r.fetcher.isMissing)
+	if r.now < r.nextHeartbeatAt && memberState == r.announced.State && route == r.announced.Route &&
+		r.pacemaker.Standing() == r.announced.Standing && isIdle == r.announced.IsIdle {
 		return
 	}
-	if memberState != wire.StateVoting && r.announced.state == wire.StateVoting {
+	if memberState != wire.StateVoting && r.announced.State == wire.StateVoting {
 		r.pool.RefuseAll(ErrNotReady)
 	}
-	r.nextHeartbeatAt, r.announced.state, r.announced.route = r.now+pacemaker.HeartbeatInterval, memberState, route
-	r.announced.standing = r.pacemaker.Standing()
+	position := r.describePosition()
+	// A block in flight needs every heartbeat, from which its peers learn what to resend.
+	mayOmit := isIdle && position == r.announced && position.PreparedHeight <= position.CommittedHeight
+	r.nextHeartbeatAt, r.announced = r.now+pacemaker.HeartbeatInterval, position
 	isMaintenanceDue := r.now >= r.nextMaintenanceAt
 	for _, peer := range r.connectedPeers {
 		if peer == nil || !peer.IsConnected {
@@ -46,7 +50,9 @@ func (r *Replica) sendHeartbeats() {
 		if isMaintenanceDue {
 			r.sendRecoveryRequest(peer.ID)
 		}
-		r.sendHeartbeat(peer)
+		if !mayOmit || !peer.Heartbeat.IsIdle || r.now-r.links[peer.ID].heartbeatSentAt > pacemaker.IdleHeartbeatInterval-pacemaker.HeartbeatInterval/2 {
+			r.sendHeartbeat(peer)
+		}
 	}
 	if isMaintenanceDue {
 		r.nextMaintenanceAt = r.nextHeartbeatAt
@@ -74,16 +80,23 @@ func (r *Replica) runMaintenance() {
 	}
 }
 
-func (r *Replica) sendHeartbeat(peer *pacemaker.Peer) {
-	heartbeat := &wire.Heartbeat{
-		State: r.core.State(), Epoch: r.core.Epoch(), View: r.core.View(), HasBase: r.core.HasBase(),
-		Route: r.router.Route(), CommittedHeight: r.core.Tip().Height, Watermark: r.core.SignWatermark(),
+// describePosition returns a heartbeat without its measurements of time.
+func (r *Replica) describePosition() wire.Heartbeat {
+	heartbeat := wire.Heartbeat{
+		State: r.core.State(), Standing: r.pacemaker.Standing(), Epoch: r.core.Epoch(), View: r.core.View(), HasBase: r.core.HasBase(),
+		IsIdle: r.pacemaker.IsIdle(), Route: r.router.Route(), CommittedHeight: r.core.Tip().Height, Watermark: r.core.SignWatermark(),
 	}
 	if vote := r.signer.Released().Prepare; r.core.IsInView(vote) {
 		heartbeat.PreparedHeight = vote.Height
 	}
-	r.pacemaker.FillHeartbeat(peer, heartbeat)
-	r.host.Send(peer.ID, heartbeat)
+	return heartbeat
+}
+
+func (r *Replica) sendHeartbeat(peer *pacemaker.Peer) {
+	heartbeat := r.describePosition()
+	r.pacemaker.FillHeartbeat(peer, &heartbeat)
+	r.links[peer.ID].heartbeatSentAt = r.now
+	r.host.Send(peer.ID, &heartbeat)
 }
 
 func (r *Replica) receiveHeartbeat(from certificate.MemberID, heartbeat *wire.Heartbeat) {
@@ -100,6 +113,9 @@ func (r *Replica) receiveHeartbeat(from certificate.MemberID, heartbeat *wire.He
 	}
 	hasNewRoute := heartbeat.Route != peer.Heartbeat.Route
 	r.pacemaker.ReceiveHeartbeat(peer, heartbeat)
+	if !heartbeat.IsIdle && r.announced.IsIdle && r.now-link.heartbeatSentAt > pacemaker.HeartbeatInterval {
+		r.sendHeartbeat(peer) // it has begun to count this member's silence
+	}
 	if hasNewRoute {
 		r.serveNewRoute(peer)
 	}

@@ -20,6 +20,7 @@ const (
 
 // link is the state of repairing one peer, and of being repaired by it.
 type link struct {
+	heartbeatSentAt time.Duration
 	// preparedProgressAt is when the prepared height in the peer's heartbeats last changed.
 	preparedProgressAt time.Duration
 	// aheadHeight is a committed height that the peer claimed. If this member has no QC for it at qcRequestAt, it asks.

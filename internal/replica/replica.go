@@ -48,12 +48,8 @@ type Replica struct {
 	isVoteDelayed bool
 	// isResuming is set while the core continues from the log store.
 	isResuming bool
-	// announced is what the last heartbeats said about the member.
-	announced struct {
-		state    wire.MemberState
-		standing wire.Standing
-		route    wire.Route
-	}
+	// announced is the position in the last round of heartbeats.
+	announced wire.Heartbeat
 
 	nextTickAt, nextHeartbeatAt, nextMaintenanceAt, nextWatermarkStoreAt time.Duration
 	// installedViewCount is Status.ViewChangeCount, and isViewCounted reports that it includes the current view.

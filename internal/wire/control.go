@@ -62,7 +62,9 @@ type Heartbeat struct {
 	// TargetView above View is a complaint that accuses View.
 	TargetView uint64
 	// HasBase reports that the sender knows the base of View.
-	HasBase         bool
+	HasBase bool
+	// IsIdle reports that the sender has no work. Two idle members omit heartbeats that repeat the last.
+	IsIdle          bool
 	Route           Route
 	CommittedHeight uint64
 	// PreparedHeight is the height of the sender's last prepare vote in View.
@@ -90,6 +92,7 @@ func (m *Heartbeat) write(builder *cryptobyte.Builder) {
 	codec.AddBool(builder, m.Route.HasRelay)
 	builder.AddUint8(uint8(m.Route.Relay))
 	codec.AddBool(builder, m.Route.TakesBundles)
+	codec.AddBool(builder, m.IsIdle)
 	for _, value := range [...]uint64{
 		m.Epoch, m.View, m.TargetView, m.CommittedHeight, m.PreparedHeight,
 		uint64(m.SentAt), uint64(m.Echo), uint64(m.ProcessingDelay), uint64(m.WriteDelay), uint64(m.UnitDelay),
@@ -104,7 +107,7 @@ func (m *Heartbeat) read(input *cryptobyte.String) bool {
 	return codec.ReadByte(input, &m.State) && m.State <= StateObserver &&
 		codec.ReadByte(input, &m.Standing) && m.Standing <= StandingStopping && codec.ReadBool(input, &m.HasBase) &&
 		codec.ReadBool(input, &m.Route.HasRelay) && codec.ReadByte(input, &m.Route.Relay) && codec.ReadBool(input, &m.Route.TakesBundles) &&
-		input.ReadUint64(&m.Epoch) && input.ReadUint64(&m.View) && input.ReadUint64(&m.TargetView) &&
+		codec.ReadBool(input, &m.IsIdle) && input.ReadUint64(&m.Epoch) && input.ReadUint64(&m.View) && input.ReadUint64(&m.TargetView) &&
 		input.ReadUint64(&m.CommittedHeight) && input.ReadUint64(&m.PreparedHeight) &&
 		codec.ReadInt64(input, &m.SentAt) && codec.ReadInt64(input, &m.Echo) && codec.ReadInt64(input, &m.ProcessingDelay) &&
 		codec.ReadInt64(input, &m.WriteDelay) && codec.ReadInt64(input, &m.UnitDelay) && input.ReadUint32(&m.BlockCost) &&

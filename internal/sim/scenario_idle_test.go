@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+func startIdleScenario(t *testing.T) scenario {
+	s := startScenario(t, 13)
+	s.runFor(3 * time.Second)
+	return s
+}
+
+func TestIdleMembersOmitHeartbeatsAndStayLive(t *testing.T) {
+	t.Parallel()
+	s := startIdleScenario(t)
+	leader, followerCount, leaderCount := s.findLeader(), 0, 0
+	follower := excludeNodes(s.nodes, leader)[0]
+	s.dropMessages(func(from, to *node, message wire.Message) bool {
+		switch {
+		case to != follower || !isMessageOfType[*wire.Heartbeat](from, to, message):
+		case from == leader:
+			leaderCount++
+		default:
+			followerCount++
+		}
+		return false
+	})
+	requireAllLive := func(duration time.Duration) {
+		for range duration / (10 * time.Millisecond) {
+			s.runFor(10 * time.Millisecond)
+			for _, member := range s.nodes {
+				s.require(getStatus(member).LivePeerCount == len(s.nodes)-1, "every peer to count as live")
+			}
+		}
+	}
+	requireAllLive(10 * time.Second)
+	s.require(leaderCount >= 99, fmt.Sprintf("10 heartbeats a second from the leader, not %d in 10 s", leaderCount))
+	s.require(followerCount < 45*(len(s.nodes)-2), fmt.Sprintf("under 4.5 heartbeats a second from each other peer, not %d from all in 10 s", followerCount))
+	defer s.offerLoad(10*time.Millisecond, []*node{follower})()
+	requireAllLive(time.Second)
+}
+
+func TestIdleMemberNoticesASilentPeer(t *testing.T) {
+	t.Parallel()
+	for hasWork, timeout := range map[bool]time.Duration{false: time.Second, true: 400 * time.Millisecond} {
+		s := startIdleScenario(t)
+		followers := excludeNodes(s.nodes, s.findLeader())
+		s.dropMessages(func(from, _ *node, _ wire.Message) bool { return from == followers[0] })
+		if hasWork {
+			s.offerLoad(time.Millisecond, followers[1:2])
+		}
+		s.runFor(timeout)
+		s.require(getStatus(followers[1]).LivePeerCount == len(s.nodes)-2, fmt.Sprintf("the silent peer not to count as live after %v", timeout))
+	}
+}
