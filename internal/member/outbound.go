@@ -20,7 +20,12 @@ func classifyMessage(message wire.Message) transport.Class {
 }
 
 func (m *member) sendEncoded(to certificate.MemberID, message wire.Message, frame []byte) {
-	if m.options.Interceptor == nil || m.options.Interceptor.FilterOutgoing(to, message) {
+	if m.options.Interceptor != nil && !m.options.Interceptor.FilterOutgoing(to, message) {
+		return
+	}
+	if _, isCosignature := message.(*wire.Cosignature); isCosignature {
+		m.transport.SendDeferred(to, frame) // with the next heartbeat
+	} else {
 		m.transport.Send(to, classifyMessage(message), frame)
 	}
 }

@@ -43,6 +43,8 @@ type connection struct {
 	queue   sendQueue
 	// writeMutex orders the writes. The writer goroutine holds it while it waits for the peer, so a sender only tries it.
 	writeMutex sync.Mutex
+	// deferredFrame waits for the next write, or is nil.
+	deferredFrame atomic.Pointer[[]byte]
 
 	// ctx is canceled, with the cause, when the connection must close.
 	ctx   context.Context

@@ -253,6 +253,15 @@ func (t *Transport) Send(to certificate.MemberID, class Class, frame []byte) boo
 	return false
 }
 
+// SendDeferred is Send for a small frame that is neither urgent nor ordered. It joins the next write
+// to the peer, at the latest a keepalive, and so costs neither side a system call or a wake-up.
+func (t *Transport) SendDeferred(to certificate.MemberID, frame []byte) {
+	c := t.findConnection(to)
+	if c != nil && (len(frame) > maxDirectSize || !c.deferredFrame.CompareAndSwap(nil, &frame)) {
+		t.Send(to, Consensus, frame)
+	}
+}
+
 func (t *Transport) findConnection(id certificate.MemberID) *connection {
 	if p := t.peers[id].Load(); p != nil {
 		return p.current.Load()

@@ -107,6 +107,23 @@ func TestSendNeitherBlocksNorReordersWhenTheSocketIsFull(t *testing.T) {
 	require.WaitUntil(t, testTimeout, "all frames arrive", func() bool { return receivedCount.Load() == sentCount })
 }
 
+func TestDeferredFrameJoinsTheNextWrite(t *testing.T) {
+	for _, intervals := range []timing{slowTiming, fastTiming} {
+		c := startCouncil(t, 4, intervals)
+		c.checkDelivery(0, 1)
+		frameCount, writeCount := len(c.nodes[1].getFrames(0)), c.nodes[0].Statistics().WriteCount
+		c.nodes[0].SendDeferred(1, []byte("deferred"))
+		if intervals == slowTiming { // no keepalive carries it
+			c.nodes[0].Send(1, Consensus, []byte("vote"))
+			frameCount++
+		}
+		require.WaitUntil(t, testTimeout, "the frames arrive", func() bool { return len(c.nodes[1].getFrames(0)) == frameCount+1 })
+		if count := c.nodes[0].Statistics().WriteCount - writeCount; intervals == slowTiming && count != 1 {
+			t.Errorf("two frames took %d writes, expected 1", count)
+		}
+	}
+}
+
 func TestBufferedOutputIsBounded(t *testing.T) {
 	s := &socket{isBuffered: true}
 	_, err := s.Write(make([]byte, maxOutputSize))

@@ -25,11 +25,22 @@ func (c *connection) tryWriteFrame(frame []byte) bool {
 	}
 	plaintext := plaintextPool.Get().(*[]byte)
 	defer plaintextPool.Put(plaintext)
-	*plaintext = append(appendFrameHeader((*plaintext)[:0], kindData, len(frame)), frame...)
+	*plaintext = appendDataFrame(c.appendDeferredFrame((*plaintext)[:0]), frame)
 	if err := c.writePlaintext(plaintext, false); err != nil {
 		c.abort(err)
 	}
 	return true
+}
+
+func appendDataFrame(plaintext, frame []byte) []byte {
+	return append(appendFrameHeader(plaintext, kindData, len(frame)), frame...)
+}
+
+func (c *connection) appendDeferredFrame(plaintext []byte) []byte {
+	if frame := c.deferredFrame.Swap(nil); frame != nil {
+		return appendDataFrame(plaintext, *frame)
+	}
+	return plaintext
 }
 
 // writeFrames writes batches from the queue until the connection fails.
@@ -54,7 +65,7 @@ func (c *connection) writeFrames() error {
 func (c *connection) writeBatch(batch [][]byte) (err error) {
 	plaintext := plaintextPool.Get().(*[]byte)
 	defer plaintextPool.Put(plaintext)
-	*plaintext = (*plaintext)[:0]
+	*plaintext = c.appendDeferredFrame((*plaintext)[:0])
 	if c.isKeyCheckDue.Swap(false) {
 		if *plaintext, err = c.appendKeyProof(*plaintext); err != nil {
 			return err

@@ -4,6 +4,7 @@
 // Every member cosigns the same blocks: the first of each second of block time,
 // and each one that seals an epoch. Nothing is stored: a cosignature is a pure
 // function of a committed header, and a new checkpoint forms within a second.
+// Cosignatures are verified when a checkpoint is read, since most never are.
 package checkpoint
 
 import (
@@ -42,6 +43,8 @@ type round struct {
 	membership *certificate.Membership
 	// lines holds the verified cosignatures of exactly statement.
 	lines map[certificate.MemberID]certificate.SignedStatement
+	// unverified holds the latest cosignature of statement that each signer has sent.
+	unverified map[certificate.MemberID]certificate.SignedStatement
 }
 
 // Collector is safe for concurrent use, except where noted.
@@ -50,6 +53,9 @@ type Collector struct {
 	newRounds chan *round
 	// previous is the last header given to Commit.
 	previous certificate.Header
+
+	// verifyMutex makes a reader wait for the verifications that another has begun.
+	verifyMutex sync.Mutex
 
 	mutex  sync.Mutex
 	rounds []*round // oldest first
@@ -85,6 +91,7 @@ func (c *Collector) Commit(header *certificate.Header, membership *certificate.M
 		statement:  statement,
 		membership: membership,
 		lines:      make(map[certificate.MemberID]certificate.SignedStatement),
+		unverified: make(map[certificate.MemberID]certificate.SignedStatement),
 	}:
 	default: // Catch-up outruns signing, and peers have no use for old checkpoints.
 	}
@@ -105,6 +112,13 @@ func (c *Collector) Run(ctx context.Context) {
 func (c *Collector) startRound(next *round) {
 	own, signed := c.config.Sign(&next.header, next.membership)
 	c.mutex.Lock()
+	mayLoseLatest := len(c.rounds) == maxRoundCount && c.isAhead(c.rounds[0])
+	c.mutex.Unlock()
+	if mayLoseLatest {
+		c.verifyRounds()
+	}
+
+	c.mutex.Lock()
 	c.rounds = appendBounded(c.rounds, next, maxRoundCount)
 	early := c.early
 	c.early = make(map[certificate.MemberID][]certificate.SignedStatement)
@@ -124,30 +138,20 @@ func (c *Collector) startRound(next *round) {
 	}
 }
 
-// Receive takes a cosignature that the peer from sent. Package evidence finds conflicting ones.
+// Receive takes the cosignature of the peer from, and holds back one that is ahead
+// of this member. Package evidence finds conflicting ones.
 func (c *Collector) Receive(from certificate.MemberID, cosignature certificate.SignedStatement) {
-	if target, key := c.selectRound(from, &cosignature); target != nil && certificate.VerifyCosignature(c.config.CouncilID, key, &cosignature) {
-		c.recordCosignature(target, &cosignature)
-	}
-}
-
-// selectRound returns the round to which cosignature would add something, and
-// the key to verify it with. It holds back a cosignature that is ahead of this
-// member.
-func (c *Collector) selectRound(from certificate.MemberID, cosignature *certificate.SignedStatement) (*round, certificate.PublicKey) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isEarly(&cosignature.Statement) {
-		c.early[from] = appendBounded(c.early[from], *cosignature, maxEarlyCount)
-		return nil, certificate.PublicKey{}
+		c.early[from] = appendBounded(c.early[from], cosignature, maxEarlyCount)
+		return
 	}
-	for _, target := range slices.Backward(c.rounds) { // a seal and its child can share a statement
-		member, isMember := target.membership.Find(cosignature.Signer)
-		if _, hasLine := target.lines[cosignature.Signer]; isMember && !hasLine && target.statement == cosignature.Statement {
-			return target, member.SigningKey
+	for _, target := range c.rounds { // a seal and its child can share a statement
+		if _, hasLine := target.lines[from]; !hasLine && cosignature.Signer == from && target.statement == cosignature.Statement {
+			target.unverified[from] = cosignature
 		}
 	}
-	return nil, certificate.PublicKey{}
 }
 
 func (c *Collector) isEarly(statement *certificate.Statement) bool {
@@ -158,13 +162,36 @@ func (c *Collector) isEarly(statement *certificate.Statement) bool {
 	return statement.Height > newest.Height || statement.Hash == newest.Hash && statement.View > newest.View
 }
 
-// recordCosignature adds a verified cosignature to target.
-func (c *Collector) recordCosignature(target *round, cosignature *certificate.SignedStatement) {
+// isAhead reports whether target is newer than the checkpoint that is served. It needs the mutex.
+func (c *Collector) isAhead(target *round) bool {
+	return c.latest == nil || target.header.Height > c.latest.header.Height
+}
+
+// verifyRounds updates latest. It verifies the newest rounds that may have a quorum, until one has.
+func (c *Collector) verifyRounds() {
+	c.verifyMutex.Lock()
+	defer c.verifyMutex.Unlock()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	target.lines[cosignature.Signer] = *cosignature
-	if len(target.lines) >= target.membership.QuorumSize() && (c.latest == nil || target.header.Height >= c.latest.header.Height) {
-		c.latest, c.note = target, nil
+	for _, target := range slices.Backward(slices.Clone(c.rounds)) {
+		if target != c.latest && !c.isAhead(target) {
+			return
+		}
+		if len(target.unverified) == 0 || len(target.lines)+len(target.unverified) < target.membership.QuorumSize() {
+			continue
+		}
+		batch := maps.Clone(target.unverified)
+		clear(target.unverified)
+		c.mutex.Unlock() // the readers of peers do not wait for this
+		maps.DeleteFunc(batch, func(signer certificate.MemberID, cosignature certificate.SignedStatement) bool {
+			member, isMember := target.membership.Find(signer)
+			return !isMember || !certificate.VerifyCosignature(c.config.CouncilID, member.SigningKey, &cosignature)
+		})
+		c.mutex.Lock()
+		maps.Copy(target.lines, batch)
+		if len(batch) > 0 && len(target.lines) >= target.membership.QuorumSize() {
+			c.latest, c.note = target, nil
+		}
 	}
 }
 
@@ -182,6 +209,7 @@ func (c *Collector) OwnCosignature() (certificate.SignedStatement, bool) {
 // LatestNote returns the newest checkpoint that has a quorum of verified
 // cosignatures, or nil if there is none yet. The caller must not modify it.
 func (c *Collector) LatestNote() []byte {
+	c.verifyRounds()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.note == nil && c.latest != nil {
