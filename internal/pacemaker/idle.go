@@ -4,7 +4,8 @@ import "time"
 
 const (
 	// IdleHeartbeatInterval is the longest time between two heartbeats of two idle members.
-	IdleHeartbeatInterval = 5 * HeartbeatInterval
+	// Each empty block changes their positions, and so causes heartbeats, before it ends.
+	IdleHeartbeatInterval = IdleBlockInterval + 3*HeartbeatInterval/2
 	// idleDelay is the time without work after which a member is idle.
 	idleDelay = 2 * time.Second
 )

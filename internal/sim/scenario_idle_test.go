@@ -39,14 +39,14 @@ func TestIdleMembersOmitHeartbeatsAndStayLive(t *testing.T) {
 	}
 	requireAllLive(10 * time.Second)
 	s.require(leaderCount >= 99, fmt.Sprintf("10 heartbeats a second from the leader, not %d in 10 s", leaderCount))
-	s.require(followerCount < 45*(len(s.nodes)-2), fmt.Sprintf("under 4.5 heartbeats a second from each other peer, not %d from all in 10 s", followerCount))
+	s.require(followerCount < 40*(len(s.nodes)-2), fmt.Sprintf("under 4 heartbeats a second from each other peer, not %d from all in 10 s", followerCount))
 	defer s.offerLoad(10*time.Millisecond, []*node{follower})()
 	requireAllLive(time.Second)
 }
 
 func TestIdleMemberNoticesASilentPeer(t *testing.T) {
 	t.Parallel()
-	for hasWork, timeout := range map[bool]time.Duration{false: time.Second, true: 400 * time.Millisecond} {
+	for hasWork, timeout := range map[bool]time.Duration{false: 1400 * time.Millisecond, true: 400 * time.Millisecond} {
 		s := startIdleScenario(t)
 		followers := excludeNodes(s.nodes, s.findLeader())
 		s.dropMessages(func(from, _ *node, _ wire.Message) bool { return from == followers[0] })
