@@ -22,6 +22,9 @@ const (
 	// keyProofCost limits the signature verifications that a peer can cause to 64 a second.
 	keyProofCost = 1 << 20
 
+	// keepaliveTickCount ticks without a write cause a keepalive. The heartbeats of idle members come sooner.
+	keepaliveTickCount = 2
+
 	keyProofSize  = ed25519.PublicKeySize + ed25519.SignatureSize
 	keyProofLabel = "EXPORTER-bulwark-transport-key-proof-v1"
 )
@@ -60,8 +63,8 @@ type connection struct {
 	hasWritten, isKeepaliveDue, isKeyCheckDue atomic.Bool
 
 	// Only check uses these.
-	acceptedKey                     certificate.PublicKey
-	idleTickCount, retiredTickCount int
+	acceptedKey                                     certificate.PublicKey
+	idleTickCount, quietTickCount, retiredTickCount int
 }
 
 // checkLiveness runs once a tick. Counting ticks, unlike a deadline, costs nothing for
@@ -72,6 +75,10 @@ func (c *connection) checkLiveness() {
 	if c.socket.hasReceived.Swap(false) || !c.isReading.Load() {
 		c.idleTickCount = 0
 	}
+	c.quietTickCount++
+	if c.hasWritten.Swap(false) {
+		c.quietTickCount = 0
+	}
 	c.retiredTickCount++
 	if member, ok := t.findMember(c.peer.id); ok && (member.TransportKey == c.acceptedKey || member.TransportKey == *c.provenKey.Load()) {
 		c.acceptedKey, c.retiredTickCount = member.TransportKey, 0
@@ -81,7 +88,7 @@ func (c *connection) checkLiveness() {
 		c.abort(errIdle)
 	case c.retiredTickCount >= t.timing.retiredTickLimit:
 		c.abort(errKeyRetired)
-	case !c.hasWritten.Swap(false):
+	case c.quietTickCount >= keepaliveTickCount:
 		c.isKeepaliveDue.Store(true)
 		c.queue.ready.Notify()
 	}
