@@ -13,6 +13,9 @@ import (
 
 // The goroutines in this file do what would block the consensus goroutine.
 
+// longTaskDuration is the time to verify about 60 signatures.
+const longTaskDuration = 2 * time.Millisecond
+
 // sealRequest asks for the QC that sealed epoch to be sent to a lagging peer.
 type sealRequest struct {
 	to    certificate.MemberID
@@ -44,16 +47,27 @@ func startWorker[T any](m *member, tasks <-chan T, handle func(T)) {
 	})
 }
 
+// reportResult runs the turn for a short task itself. After a long one the turn
+// is long too, and must overlap with the worker's next task.
+func (m *member) reportResult(taskDuration time.Duration, result event) {
+	if taskDuration < longTaskDuration {
+		m.runEvent(result)
+	} else {
+		m.postEvent(result)
+	}
+}
+
 func (m *member) preverifyBlock(block *certificate.Block) {
 	startedAt := time.Now()
 	body := m.ledger.Machine.Preverify(block.Entries)
 	duration := time.Since(startedAt)
-	m.runEvent(func(r *replica.Replica, now clock.Reading) { r.FinishPreverify(now, block, body, duration) })
+	m.reportResult(duration, func(r *replica.Replica, now clock.Reading) { r.FinishPreverify(now, block, body, duration) })
 }
 
 func (m *member) authenticateInputs(job *mempool.Job) {
+	startedAt := time.Now()
 	errs := job.Run(m.ledger.Machine)
-	m.runEvent(func(r *replica.Replica, now clock.Reading) { r.FinishAuthenticate(now, job, errs) })
+	m.reportResult(time.Since(startedAt), func(r *replica.Replica, now clock.Reading) { r.FinishAuthenticate(now, job, errs) })
 }
 
 func (m *member) sendSeal(request sealRequest) {
