@@ -24,7 +24,7 @@ const (
 	// chunkTimeout bounds a source that sends frames just fast enough not to stall.
 	chunkTimeout = 2 * time.Minute
 	// locateBatchSize is the number of leaf hashes that locateFault reads at once.
-	locateBatchSize = 16 * tileWidth
+	locateBatchSize = 16 * logstore.TileWidth
 )
 
 // Fault reports that a source served data that is not the council's log.

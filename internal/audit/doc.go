@@ -1,5 +1,5 @@
-// Package audit serves a member's log over HTTP and reads it back for an
-// auditor who trusts only council.json. docs/audit.md lists the endpoints.
+// Package audit reads the log for an auditor who trusts only council.json.
+// docs/audit.md describes the tools.
 //
 // A Reader trusts no source. Proofs come from hash tiles, checked against a
 // cosigned checkpoint. Bulk reads come in chunks of blocks, each checked

@@ -20,6 +20,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 )
 
 // parquetCursorName starts with an underscore, so that Spark passes over it.
@@ -216,7 +217,7 @@ func (e *ParquetExport) writePart(ctx context.Context, tip *certificate.Header, 
 		return parquetPart{}, err
 	}
 	writer := &partWriter{directory: e.directory, filter: e.filter, number: selection.FromIndex >> e.reader.layout.SegmentBits}
-	writer.filter.FromIndex, writer.filter.ToIndex = max(e.filter.FromIndex, selection.FromIndex), min(cmp.Or(e.filter.ToIndex, maxLogSize), selection.ToIndex)
+	writer.filter.FromIndex, writer.filter.ToIndex = max(e.filter.FromIndex, selection.FromIndex), min(cmp.Or(e.filter.ToIndex, logstore.MaxLogSize), selection.ToIndex)
 	writer.part = parquetPart{ToIndex: selection.ToIndex, Files: make(map[string]certificate.Hash)}
 	err = e.reader.newLinker().scanRecords(ctx, tip, start, end, mode, func(records []Record, next *chunk) func() error {
 		return func() error { return writer.addChunk(records, next.entries) }

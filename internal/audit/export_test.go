@@ -17,6 +17,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -163,10 +164,10 @@ func TestExportTilesResumesAndMatchesTheMembers(t *testing.T) {
 		handler := log.grow(logSize).newHandler()
 		require.Value(exportTiles(t.Context(), reader, directory, nil))
 		paths := []string{"checkpoint"}
-		for _, tile := range tlog.NewTiles(tileHeight, 0, int64(logSize)) {
-			if paths = append(paths, formatTilePath(tile)); tile.L == 0 {
-				tile.L = bundleLevel
-				paths = append(paths, formatTilePath(tile))
+		for _, tile := range tlog.NewTiles(logstore.TileHeight, 0, int64(logSize)) {
+			if paths = append(paths, logstore.FormatTilePath(tile)); tile.L == 0 {
+				tile.L = logstore.BundleLevel
+				paths = append(paths, logstore.FormatTilePath(tile))
 			}
 		}
 		for _, path := range paths {

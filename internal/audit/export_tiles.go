@@ -81,7 +81,7 @@ func (e *TileExport) Update(ctx context.Context, onProgress ProgressFunc) (*cert
 			return nil, cmp.Or(err, fmt.Errorf("the checkpoint in %s is not of this log; keep it as evidence, and export to an empty directory", directory))
 		}
 	}
-	missing, intactSize := []Range{{FromIndex: old.LogSize &^ (tileWidth - 1), ToIndex: checkpoint.LogSize}}, old.LogSize
+	missing, intactSize := []Range{{FromIndex: old.LogSize &^ (logstore.TileWidth - 1), ToIndex: checkpoint.LogSize}}, old.LogSize
 	if err := e.schedule.runIfDue(func() (err error) {
 		missing, err = directory.listMissingLeaves(ctx, checkpoint.LogSize, r.config.WorkerCount)
 		intactSize = 0
@@ -89,7 +89,7 @@ func (e *TileExport) Update(ctx context.Context, onProgress ProgressFunc) (*cert
 	}); err != nil {
 		return nil, err
 	}
-	if len(missing) > 0 && min(missing[0].FromIndex+tileWidth, checkpoint.LogSize) <= old.LogSize && intactSize == 0 {
+	if len(missing) > 0 && min(missing[0].FromIndex+logstore.TileWidth, checkpoint.LogSize) <= old.LogSize && intactSize == 0 {
 		r.config.OnWarning(fmt.Errorf("%s has missing or changed files, first at index %d; writing them again", directory, missing[0].FromIndex))
 	}
 	for _, selection := range missing {
@@ -98,7 +98,7 @@ func (e *TileExport) Update(ctx context.Context, onProgress ProgressFunc) (*cert
 			return nil, err
 		}
 	}
-	for _, tile := range tlog.NewTiles(tileHeight, int64(intactSize), tree.N) { // lowest level first
+	for _, tile := range tlog.NewTiles(logstore.TileHeight, int64(intactSize), tree.N) { // lowest level first
 		if tile.L > 0 {
 			if err := directory.writeParentTile(tile); err != nil {
 				return nil, err
@@ -154,8 +154,8 @@ func (r *Reader) writeLeafTiles(ctx context.Context, tip *certificate.Header, di
 	return r.scanBlocks(ctx, tip, start, end, keepBlocks, func(_ context.Context, next *chunk) func() error {
 		return func() error {
 			for index, entry := range selection.selectEntries(next.blocks) {
-				if bundle = append(bundle, entry); len(bundle) == tileWidth || index+1 == selection.ToIndex {
-					if err := directory.writeLeafTile(int64(index/tileWidth), bundle); err != nil {
+				if bundle = append(bundle, entry); len(bundle) == logstore.TileWidth || index+1 == selection.ToIndex {
+					if err := directory.writeLeafTile(int64(index/logstore.TileWidth), bundle); err != nil {
 						return err
 					}
 					bundle = nil

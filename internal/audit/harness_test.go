@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/api/logserver"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
@@ -129,7 +130,7 @@ func (l *testLog) commitSeal(block *certificate.Block, next *certificate.Members
 }
 
 func (l *testLog) newHandler() http.Handler {
-	return NewHandler(ServerConfig{
+	return logserver.NewHandler(logserver.Config{
 		Store: l.store,
 		LatestNote: func() []byte {
 			l.mutex.Lock()
@@ -180,7 +181,13 @@ func newSmallReader(config Config) *Reader {
 // routeByPath serves pattern with special, and other paths with fallback.
 func routeByPath(pattern string, special, fallback http.Handler) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle(Prefix+pattern, special)
+	mux.Handle(logstore.RoutePrefix+pattern, special)
 	mux.Handle("/", fallback)
 	return mux
+}
+
+// writeBody reports whether the reader is still there.
+func writeBody(w http.ResponseWriter, data []byte) bool {
+	_, err := w.Write(data)
+	return err == nil
 }

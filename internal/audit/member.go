@@ -35,13 +35,13 @@ type memberSource struct {
 
 func (m memberSource) String() string { return fmt.Sprintf("member %d", m.id) }
 
-// open returns the body of a successful GET of a path under Prefix.
+// open returns the body of a successful GET of a path under logstore.RoutePrefix.
 func (m memberSource) open(ctx context.Context, path string) (io.ReadCloser, error) {
 	client, baseURL, err := m.connect(m.id)
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+Prefix+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+logstore.RoutePrefix+path, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +95,7 @@ func (m memberSource) fetchNote(ctx context.Context) ([]byte, error) {
 }
 
 func (m memberSource) fetchTile(ctx context.Context, tile tlog.Tile) ([]byte, error) {
-	return m.fetch(ctx, formatTilePath(tile), tile.W*tlog.HashSize)
+	return m.fetch(ctx, logstore.FormatTilePath(tile), tile.W*tlog.HashSize)
 }
 
 // ReadFrames implements FrameSource.

@@ -90,7 +90,7 @@ func (r *Reader) ReadEntry(ctx context.Context, index uint64) ([]byte, error) {
 // Prove returns a proof that entry is at index under a current checkpoint. It
 // reads only public data. If it is not, the error matches ErrNotInLog.
 func (r *Reader) Prove(ctx context.Context, entry []byte, index uint64) (*Inclusion, error) {
-	if index >= maxLogSize {
+	if index >= logstore.MaxLogSize {
 		return nil, fmt.Errorf("%w: index %d is out of range", ErrNotInLog, index)
 	}
 	checkpoint, err := r.FetchCheckpoint(ctx, index+1)
@@ -178,7 +178,7 @@ type tileReader struct {
 	cache  *lru.Cache[tlog.Tile, []byte]
 }
 
-func (*tileReader) Height() int { return tileHeight }
+func (*tileReader) Height() int { return logstore.TileHeight }
 
 // SaveTiles receives tiles once they are authenticated.
 func (t *tileReader) SaveTiles(tiles []tlog.Tile, data [][]byte) {
@@ -201,4 +201,12 @@ func (t *tileReader) ReadTiles(tiles []tlog.Tile) ([][]byte, error) {
 		})
 	}
 	return data, group.Wait()
+}
+
+func convertHashes[To, From ~[tlog.HashSize]byte](hashes []From) []To {
+	converted := make([]To, len(hashes))
+	for i, hash := range hashes {
+		converted[i] = To(hash)
+	}
+	return converted
 }

@@ -102,7 +102,7 @@ func serveAlteredFrames(log *testLog, alter func(*logstore.Frame)) http.Handler 
 			}
 			frame := require.Value(logstore.ParseFrame(data))
 			alter(frame)
-			writeWithTimeout(w, frame.Encode())
+			writeBody(w, frame.Encode())
 		}
 	}), log.newHandler())
 }
@@ -151,13 +151,13 @@ func TestReplayRefusesHistoryForgedWithRetiredKeys(t *testing.T) {
 func TestReplaySurvivesUselessMembers(t *testing.T) {
 	log := newTestLog(t).grow(2000)
 	var recorder faultRecorder
-	malformed := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { writeWithTimeout(w, []byte("text that is not a frame")) })
+	malformed := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { writeBody(w, []byte("text that is not a frame")) })
 	lagging := newTestLog(t).grow(500).newHandler()
 	repeating := routeByPath("frames", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		first, _ := parseHeights(r)
 		for frame, err := range log.store.ReadFrames(r.Context(), first, first) {
 			for isOpen := err == nil; isOpen; {
-				isOpen = writeWithTimeout(w, frame)
+				isOpen = writeBody(w, frame)
 			}
 		}
 	}), log.newHandler())

@@ -170,9 +170,9 @@ func (s *Source) fetchNote(context.Context) ([]byte, error) {
 }
 
 func (s *Source) fetchTile(_ context.Context, tile tlog.Tile) ([]byte, error) {
-	start := uint64(tile.N) * tileWidth
-	hashes, err := s.current.Load().ReadHashes(tile.L*tileHeight, start, start+uint64(tile.W))
-	return encodeHashes(hashes), s.convertError(err)
+	start := uint64(tile.N) * logstore.TileWidth
+	hashes, err := s.current.Load().ReadHashes(tile.L*logstore.TileHeight, start, start+uint64(tile.W))
+	return logstore.EncodeHashTile(hashes), s.convertError(err)
 }
 
 // verifyFiles checks the bytes that a scan of the blocks between two positions does not read.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/merkle"
 )
 
@@ -47,10 +48,10 @@ func (d tileDirectory) readCheckpoint(council *certificate.Council) (*certificat
 func (d tileDirectory) listMissingLeaves(ctx context.Context, logSize uint64, workerCount int) (missing []Range, err error) {
 	const batchSize = 1 << 20
 	for start := uint64(0); start < logSize && ctx.Err() == nil; start += batchSize {
-		isIntact := make([]bool, (min(batchSize, logSize-start)+tileWidth-1)/tileWidth)
+		isIntact := make([]bool, (min(batchSize, logSize-start)+logstore.TileWidth-1)/logstore.TileWidth)
 		getRange := func(i int) Range {
-			first := start + uint64(i)*tileWidth
-			return Range{FromIndex: first, ToIndex: min(first+tileWidth, logSize)}
+			first := start + uint64(i)*logstore.TileWidth
+			return Range{FromIndex: first, ToIndex: min(first+logstore.TileWidth, logSize)}
 		}
 		var group errgroup.Group
 		group.SetLimit(workerCount)
@@ -72,10 +73,10 @@ func (d tileDirectory) listMissingLeaves(ctx context.Context, logSize uint64, wo
 }
 
 func (d tileDirectory) hasLeafTile(leaves Range) bool {
-	tile := tlog.Tile{H: tileHeight, N: int64(leaves.FromIndex / tileWidth), W: int(leaves.ToIndex - leaves.FromIndex)}
-	hashes, hashErr := os.ReadFile(d.getPath(formatTilePath(tile)))
-	tile.L = bundleLevel
-	data, bundleErr := os.ReadFile(d.getPath(formatTilePath(tile)))
+	tile := tlog.Tile{H: logstore.TileHeight, N: int64(leaves.FromIndex / logstore.TileWidth), W: int(leaves.ToIndex - leaves.FromIndex)}
+	hashes, hashErr := os.ReadFile(d.getPath(logstore.FormatTilePath(tile)))
+	tile.L = logstore.BundleLevel
+	data, bundleErr := os.ReadFile(d.getPath(logstore.FormatTilePath(tile)))
 	if hashErr != nil || bundleErr != nil || len(hashes) != tile.W*tlog.HashSize {
 		return false
 	}
@@ -141,8 +142,8 @@ func createDirectories(fileSystem disk.FS, path string) error {
 // writeTile writes a tile. A full one makes its partial versions unnecessary:
 // the specification tells readers to fall back to it.
 func (d tileDirectory) writeTile(tile tlog.Tile, data []byte) error {
-	name := formatTilePath(tile)
-	if err := d.writeFile(name, data); err != nil || tile.W < tileWidth {
+	name := logstore.FormatTilePath(tile)
+	if err := d.writeFile(name, data); err != nil || tile.W < logstore.TileWidth {
 		return err
 	}
 	return os.RemoveAll(d.getPath(name + ".p"))
@@ -153,17 +154,17 @@ func (d tileDirectory) writeLeafTile(number int64, entries [][]byte) error {
 	for i, entry := range entries {
 		hashes[i] = merkle.HashLeaf(entry)
 	}
-	if err := d.writeTile(tlog.Tile{H: tileHeight, L: bundleLevel, N: number, W: len(entries)}, encodeBundle(entries)); err != nil {
+	if err := d.writeTile(tlog.Tile{H: logstore.TileHeight, L: logstore.BundleLevel, N: number, W: len(entries)}, logstore.EncodeBundle(entries)); err != nil {
 		return err
 	}
-	return d.writeTile(tlog.Tile{H: tileHeight, N: number, W: len(entries)}, encodeHashes(hashes))
+	return d.writeTile(tlog.Tile{H: logstore.TileHeight, N: number, W: len(entries)}, logstore.EncodeHashTile(hashes))
 }
 
 // writeParentTile computes a tile from the full tiles below it, and writes it if its file differs.
 func (d tileDirectory) writeParentTile(tile tlog.Tile) error {
 	hashes := make([]certificate.Hash, tile.W)
 	for i := range hashes {
-		child := tlog.Tile{H: tileHeight, L: tile.L - 1, N: tile.N*tileWidth + int64(i), W: tileWidth}
+		child := tlog.Tile{H: logstore.TileHeight, L: tile.L - 1, N: tile.N*logstore.TileWidth + int64(i), W: logstore.TileWidth}
 		data, err := d.readTile(child)
 		if err != nil {
 			return err
@@ -174,8 +175,8 @@ func (d tileDirectory) writeParentTile(tile tlog.Tile) error {
 		}
 		hashes[i] = frontier.Root()
 	}
-	data := encodeHashes(hashes)
-	if stored, err := os.ReadFile(d.getPath(formatTilePath(tile))); err == nil && bytes.Equal(stored, data) {
+	data := logstore.EncodeHashTile(hashes)
+	if stored, err := os.ReadFile(d.getPath(logstore.FormatTilePath(tile))); err == nil && bytes.Equal(stored, data) {
 		return nil
 	}
 	return d.writeTile(tile, data)
@@ -184,21 +185,21 @@ func (d tileDirectory) writeParentTile(tile tlog.Tile) error {
 // readTile falls back from a partial tile to the full one.
 func (d tileDirectory) readTile(tile tlog.Tile) ([]byte, error) {
 	size := tile.W * tlog.HashSize
-	data, err := os.ReadFile(d.getPath(formatTilePath(tile)))
+	data, err := os.ReadFile(d.getPath(logstore.FormatTilePath(tile)))
 	if errors.Is(err, fs.ErrNotExist) {
-		tile.W = tileWidth
-		data, err = os.ReadFile(d.getPath(formatTilePath(tile)))
+		tile.W = logstore.TileWidth
+		data, err = os.ReadFile(d.getPath(logstore.FormatTilePath(tile)))
 	}
 	if err != nil {
 		return nil, err
 	}
 	if len(data) != tile.W*tlog.HashSize {
-		return nil, fmt.Errorf("%s has %d bytes, expected %d", d.getPath(formatTilePath(tile)), len(data), tile.W*tlog.HashSize)
+		return nil, fmt.Errorf("%s has %d bytes, expected %d", d.getPath(logstore.FormatTilePath(tile)), len(data), tile.W*tlog.HashSize)
 	}
 	return data[:size], nil
 }
 
-func (tileDirectory) Height() int { return tileHeight }
+func (tileDirectory) Height() int { return logstore.TileHeight }
 
 func (tileDirectory) SaveTiles([]tlog.Tile, [][]byte) {}
 

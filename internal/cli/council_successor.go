@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 )
 
 func newCouncilSuccessorCommand() *cobra.Command {
@@ -20,15 +20,15 @@ leases, quotas and freezes are not carried over. The successor has a new council
 ID: every client must be given the new council.json, and none follows by itself.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, descriptorPaths []string) error {
-			err := readStoppedMember(sourceDirectory, func(ledger *statesync.Ledger, report *tipReport) error {
-				if !ledger.HasState() {
+			err := readStoppedMember(sourceDirectory, func(local *ledger.Ledger, report *tipReport) error {
+				if !local.HasState() {
 					return fmt.Errorf("the state cannot be rebuilt from %s; use another member", sourceDirectory)
 				}
-				if transitions := ledger.Council().Transitions(); len(transitions) > 0 && transitions[len(transitions)-1].Header.Height > report.Height {
+				if transitions := local.Council().Transitions(); len(transitions) > 0 && transitions[len(transitions)-1].Header.Height > report.Height {
 					return fmt.Errorf("the log in %s ends at height %d, before the certified membership change at height %d; use another member",
 						sourceDirectory, report.Height, transitions[len(transitions)-1].Header.Height)
 				}
-				flags.options.Predecessor, flags.options.Changes = report.Hash, ledger.Machine.Directory().ExportGenesis()
+				flags.options.Predecessor, flags.options.Changes = report.Hash, local.Machine.Directory().ExportGenesis()
 				return nil
 			})
 			if err != nil {

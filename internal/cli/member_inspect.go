@@ -10,7 +10,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
-	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/signer"
 )
@@ -50,7 +50,7 @@ func newMemberInspectCommand() *cobra.Command {
 		Short: "Verify and show the last certified or locked header of a stopped member",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return readStoppedMember(directory, func(_ *statesync.Ledger, report *tipReport) error {
+			return readStoppedMember(directory, func(_ *ledger.Ledger, report *tipReport) error {
 				return printResult(command, report, report.print)
 			})
 		},
@@ -62,7 +62,7 @@ func newMemberInspectCommand() *cobra.Command {
 
 // readStoppedMember locks the member directory at path, verifies its last
 // header, and calls read. If the ledger has its state, Machine is at that header.
-func readStoppedMember(path string, read func(ledger *statesync.Ledger, report *tipReport) error) (err error) {
+func readStoppedMember(path string, read func(local *ledger.Ledger, report *tipReport) error) (err error) {
 	directory, err := memberdir.Load(path)
 	if err != nil {
 		return err
@@ -72,27 +72,27 @@ func readStoppedMember(path string, read func(ledger *statesync.Ledger, report *
 		return fmt.Errorf("%w; stop the member first", err)
 	}
 	defer func() { err = errors.Join(err, release()) }()
-	ledger, err := statesync.OpenLedger(disk.OS{}, directory.DataPath, directory.Council, directory.GenesisEntries, statesync.LedgerOptions{})
+	local, err := ledger.Open(disk.OS{}, directory.DataPath, directory.Council, directory.GenesisEntries, ledger.Options{})
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, ledger.Close()) }()
+	defer func() { err = errors.Join(err, local.Close()) }()
 
-	signerState, stored, err := signer.ReadStored(disk.OS{}, directory.DataPath, ledger.Store.Tip().Header.Height)
+	signerState, stored, err := signer.ReadStored(disk.OS{}, directory.DataPath, local.Store.Tip().Header.Height)
 	if err != nil {
 		return err
 	}
-	if err := ledger.RecoverCertified(stored.Blocks, stored.CommitQC); err != nil {
+	if err := local.RecoverCertified(stored.Blocks, stored.CommitQC); err != nil {
 		return err
 	}
-	header, view, err := ledger.ApplyLocked(stored.Blocks, signerState.Lock)
+	header, view, err := local.ApplyLocked(stored.Blocks, signerState.Lock)
 	if err != nil {
 		return fmt.Errorf("last header of %s: %w", directory.DataPath, err)
 	}
 	if header.Height == 0 {
 		return fmt.Errorf("%s holds no certified block", directory.DataPath)
 	}
-	tip := ledger.Store.Tip().Header
+	tip := local.Store.Tip().Header
 	report := &tipReport{
 		CouncilID: header.CouncilID, Hash: header.Hash(), Epoch: header.Epoch, View: view, Height: header.Height,
 		LogSize: header.LogSize, Time: header.Time.Time(), CertifiedHeight: tip.Height, CertifiedLogSize: tip.LogSize,
@@ -102,5 +102,5 @@ func readStoppedMember(path string, read func(ledger *statesync.Ledger, report *
 			report.MissingHeight = max(report.MissingHeight, qc.Height)
 		}
 	}
-	return read(ledger, report)
+	return read(local, report)
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/lab/check"
 	"github.com/bulwark-council/bulwark/internal/lab/record"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
-	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/provision"
 )
@@ -36,7 +36,7 @@ func checkLogs(ctx context.Context, directory string, ids []certificate.MemberID
 			return nil, fmt.Errorf("stop member %d before checking its log: %w", id, lockError)
 		}
 		defer func() { err = errors.Join(err, unlock()) }()
-		store, openError := logstore.Open(disk.OS{}, filepath.Join(memberDirectory.DataPath, statesync.LogDirectory), council, genesisEntries, logstore.Options{})
+		store, openError := logstore.Open(disk.OS{}, filepath.Join(memberDirectory.DataPath, ledger.LogDirectory), council, genesisEntries, logstore.Options{})
 		if openError != nil {
 			report.Addf(check.P6, "member %d: %v", id, openError)
 			continue

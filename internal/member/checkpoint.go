@@ -3,7 +3,8 @@ package member
 import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/api/checkpoint"
-	"github.com/bulwark-council/bulwark/internal/audit"
+	"github.com/bulwark-council/bulwark/internal/api/logserver"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -27,7 +28,7 @@ func (m *member) signCheckpoint(header *certificate.Header, membership *certific
 }
 
 func (m *member) registerAuditRoutes() {
-	m.server.Handle(audit.Prefix, audit.NewHandler(audit.ServerConfig{
+	m.server.Handle(logstore.RoutePrefix, logserver.NewHandler(logserver.Config{
 		Store: m.ledger.Store, LatestNote: m.checkpoints.LatestNote, RequireAuditor: m.server.RequireAuditor,
 	}))
 }

@@ -24,7 +24,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/api/checkpoint"
 	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/consensus/clock"
-	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/replica"
@@ -45,7 +45,7 @@ type member struct {
 	ctx   context.Context //nolint:containedctx // callbacks of transport and consensus take no context
 	group *errgroup.Group
 
-	ledger      *statesync.Ledger
+	ledger      *ledger.Ledger
 	keyring     *signer.Keyring
 	keys        keyState
 	transport   *transport.Transport

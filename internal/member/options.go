@@ -9,7 +9,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
-	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/transport"
@@ -34,7 +34,7 @@ type Options struct {
 	// WrapStream wraps each catch-up stream that this member serves.
 	WrapStream func(net.Conn) net.Conn
 	// Ledger lets a test fill segments with few entries.
-	Ledger statesync.LedgerOptions
+	Ledger ledger.Options
 }
 
 // Interceptor filters a member's traffic. Each filter returns false to drop its

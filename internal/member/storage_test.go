@@ -13,7 +13,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/disk"
-	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/member"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
@@ -35,7 +35,7 @@ type fillingFile struct {
 
 func (d *fillingDisk) OpenFile(path string, flag int) (disk.File, error) {
 	file, err := d.OS.OpenFile(path, flag)
-	if err != nil || !strings.Contains(filepath.ToSlash(path), "/data/"+statesync.LogDirectory+"/") {
+	if err != nil || !strings.Contains(filepath.ToSlash(path), "/data/"+ledger.LogDirectory+"/") {
 		return file, err
 	}
 	return fillingFile{file, &d.isFull}, nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus/clock"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
 	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/signer"
@@ -23,7 +24,7 @@ const (
 func (m *member) openLedger() (err error) {
 	options := m.options.Ledger
 	options.Logger = m.logger
-	m.ledger, err = statesync.OpenLedger(m.options.FS, m.directory.DataPath, m.directory.Council, m.directory.GenesisEntries, options)
+	m.ledger, err = ledger.Open(m.options.FS, m.directory.DataPath, m.directory.Council, m.directory.GenesisEntries, options)
 	return err
 }
 

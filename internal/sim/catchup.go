@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
 )
 
@@ -40,7 +41,7 @@ func (p *process) copyFrames(source *process) error {
 		return err
 	}
 	firstHeight, tip := p.store.Tip().Header.Height+1, source.store.Tip()
-	if errors.Is(statesync.VerifyHeader(p.ledger.Council(), &tip), statesync.ErrRetired) {
+	if errors.Is(ledger.VerifyHeader(p.ledger.Council(), &tip), ledger.ErrRetired) {
 		return nil
 	}
 	var retired statesync.RetiredChain
@@ -50,7 +51,7 @@ func (p *process) copyFrames(source *process) error {
 	}
 	verifier := statesync.NewFrameVerifier(p.ledger.Council(), &retired, firstHeight)
 	for frame, err := range source.store.ReadFrames(context.Background(), firstHeight, tip.Header.Height) {
-		var run statesync.Run
+		var run ledger.Run
 		if err == nil {
 			run, err = verifier.Verify(frame)
 		}

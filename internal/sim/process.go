@@ -11,8 +11,8 @@ import (
 	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/consensus/clock"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
-	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
 	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/signer"
@@ -34,7 +34,7 @@ type process struct {
 	startedAt time.Duration
 	nonce     certificate.Hash
 
-	ledger       *statesync.Ledger
+	ledger       *ledger.Ledger
 	store        *logstore.Store
 	machine      *state.Machine
 	keyring      *signer.Keyring
@@ -66,7 +66,7 @@ func (p *process) open() (err error) {
 	if err := disk.CreateDirectory(node.disk, dataPath); err != nil {
 		return err
 	}
-	if p.ledger, err = statesync.OpenLedger(node.disk, dataPath, s.council, s.genesisEntries, statesync.LedgerOptions{
+	if p.ledger, err = ledger.Open(node.disk, dataPath, s.council, s.genesisEntries, ledger.Options{
 		Store: logstore.Options{Layout: s.layout}, State: state.Options{Verify: s.verifyAndCharge, ObserveExecution: p.chargeExecution, IsSynchronous: true}, Logger: logger,
 	}); err != nil {
 		return err

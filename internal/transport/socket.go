@@ -59,7 +59,8 @@ func (s *socket) getOutput() []byte {
 // flush writes the buffered output, or if not mayWait the part that the kernel takes
 // at once, and reports whether that was all. Calls must not be concurrent.
 func (s *socket) flush(mayWait bool) (isComplete bool, err error) {
-	output, count := s.getOutput(), 0
+	output := s.getOutput()
+	var count int
 	if mayWait {
 		count, err = s.Conn.Write(output)
 	} else {

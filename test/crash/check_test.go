@@ -4,17 +4,17 @@ import (
 	"bytes"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/signer"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 // openLedger opens a copy of a stopped member's disk.
-func (c *council) openLedger(id certificate.MemberID) *statesync.Ledger {
+func (c *council) openLedger(id certificate.MemberID) *ledger.Ledger {
 	n := c.nodes[id]
-	ledger, err := statesync.OpenLedger(n.disk.Clone(0), n.directory.DataPath, c.council, n.directory.GenesisEntries, ledgerOptions)
+	local, err := ledger.Open(n.disk.Clone(0), n.directory.DataPath, c.council, n.directory.GenesisEntries, ledgerOptions)
 	require.NoError(c.t, err)
-	return ledger
+	return local
 }
 
 // checkWriteOrder checks that no stopped member has stored a membership change of its own before the block.
@@ -30,11 +30,11 @@ func (c *council) checkWriteOrder(ids ...certificate.MemberID) {
 func (c *council) checkInspection(logSize uint64) {
 	largestSize := uint64(0)
 	for _, id := range allIDs {
-		ledger := c.openLedger(id)
-		state, stored, err := signer.ReadStored(c.nodes[id].disk, c.nodes[id].directory.DataPath, ledger.Store.Tip().Header.Height)
+		local := c.openLedger(id)
+		state, stored, err := signer.ReadStored(c.nodes[id].disk, c.nodes[id].directory.DataPath, local.Store.Tip().Header.Height)
 		require.NoError(c.t, err)
-		require.NoError(c.t, ledger.RecoverCertified(stored.Blocks, stored.CommitQC))
-		header, _, err := ledger.ApplyLocked(stored.Blocks, state.Lock)
+		require.NoError(c.t, local.RecoverCertified(stored.Blocks, stored.CommitQC))
+		header, _, err := local.ApplyLocked(stored.Blocks, state.Lock)
 		require.NoError(c.t, err)
 		largestSize = max(largestSize, header.LogSize)
 	}
@@ -50,11 +50,11 @@ func (c *council) checkRecovery(expectedSequence uint64, ids ...certificate.Memb
 	require.NoError(c.t, c.waitUntilVoting(ids...))
 	c.stopMembers(ids...)
 	for _, id := range ids {
-		ledger := c.openLedger(id)
-		if sequence := ledger.Machine.Membership().Sequence(); !ledger.HasState() || sequence != expectedSequence {
-			c.t.Errorf("member %d has membership %d and HasState %t, expected %d and true", id, sequence, ledger.HasState(), expectedSequence)
+		local := c.openLedger(id)
+		if sequence := local.Machine.Membership().Sequence(); !local.HasState() || sequence != expectedSequence {
+			c.t.Errorf("member %d has membership %d and HasState %t, expected %d and true", id, sequence, local.HasState(), expectedSequence)
 		}
-		entries, err := ledger.Store.ReadEntries(0, ledger.Store.Tip().Header.LogSize)
+		entries, err := local.Store.ReadEntries(0, local.Store.Tip().Header.LogSize)
 		require.NoError(c.t, err)
 		for index, expected := range c.certified {
 			if index >= uint64(len(entries)) || !bytes.Equal(entries[index], expected) {

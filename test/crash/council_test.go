@@ -18,8 +18,8 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
-	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
 	"github.com/bulwark-council/bulwark/internal/member"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/provision"
@@ -39,7 +39,7 @@ const (
 var (
 	allIDs = []certificate.MemberID{0, 1, 2, 3}
 	// With these sizes a few requests close frames, seal segments and switch the WAL's files.
-	ledgerOptions = statesync.LedgerOptions{Store: logstore.Options{Layout: logstore.Layout{FrameBits: 2, SegmentBits: 4}}}
+	ledgerOptions = ledger.Options{Store: logstore.Options{Layout: logstore.Layout{FrameBits: 2, SegmentBits: 4}}}
 	walOptions    = wal.Options{FileSize: 16 << 10}
 )
 

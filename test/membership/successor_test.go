@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/state"
@@ -30,7 +30,7 @@ func TestSuccessorKeepsADecisionThatIsOnlyInWALs(t *testing.T) {
 	c := startCouncil(t, 4)
 	ids, oldLogs := c.ListRunning(), t.TempDir()
 	getLogPath := func(directory string, id certificate.MemberID) string {
-		return filepath.Join(provision.GetMemberPath(directory, id), memberdir.DataDirectory, statesync.LogDirectory)
+		return filepath.Join(provision.GetMemberPath(directory, id), memberdir.DataDirectory, ledger.LogDirectory)
 	}
 	c.Stop(ids...)
 	for _, id := range ids {

@@ -14,9 +14,9 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/archive"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
-	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
 	"github.com/bulwark-council/bulwark/internal/member"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
@@ -55,7 +55,7 @@ func runWithArchive(t *testing.T, directory string, id certificate.MemberID, con
 	for current := range certificate.MemberID(4) {
 		options := member.Options{
 			Directory: provision.GetMemberPath(directory, current), Logger: slog.New(slog.DiscardHandler),
-			Ledger: statesync.LedgerOptions{Store: logstore.Options{Layout: smallLayout}, SnapshotLag: 3 << smallLayout.SegmentBits},
+			Ledger: ledger.Options{Store: logstore.Options{Layout: smallLayout}, SnapshotLag: 3 << smallLayout.SegmentBits},
 		}
 		if current == id {
 			options.Logger = slog.New(slog.NewTextHandler(messages, nil))

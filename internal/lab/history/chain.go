@@ -8,8 +8,8 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
-	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/merkle"
 	"github.com/bulwark-council/bulwark/internal/provision"
@@ -22,7 +22,7 @@ const syncCommitCount = 128
 // chainWriter commits blocks to a ledger, as a quorum in view 0 would.
 type chainWriter struct {
 	council *certificate.Council
-	ledger  *statesync.Ledger
+	ledger  *ledger.Ledger
 	path    string
 
 	signers     []certificate.MemberID
@@ -43,7 +43,7 @@ func newChainWriter(councilDirectory, path string, layout logstore.Layout) (*cha
 		}
 		writer.signers, writer.keys = append(writer.signers, member.ID), append(writer.keys, signingKeys[0])
 	}
-	writer.ledger, err = statesync.OpenLedger(disk.OS{}, path, council, genesisEntries, statesync.LedgerOptions{Store: logstore.Options{Layout: layout}})
+	writer.ledger, err = ledger.Open(disk.OS{}, path, council, genesisEntries, ledger.Options{Store: logstore.Options{Layout: layout}})
 	return writer, err
 }
 
@@ -91,7 +91,7 @@ func (w *chainWriter) sealEpoch() (certificate.Header, error) {
 	frontier.AppendEntries(entries)
 	block := &certificate.Block{Header: certificate.Header{Epoch: rejoin.Epoch, Time: blockContext.Time, LogSize: frontier.Size(), Sealed: layer.Seals()}, Entries: entries}
 	linkHeader(&block.Header, &parent, frontier.Root())
-	return block.Header, w.ledger.Apply(statesync.Run{Blocks: []*certificate.Block{block}, QC: w.certifyHeader(&block.Header)})
+	return block.Header, w.ledger.Apply(ledger.Run{Blocks: []*certificate.Block{block}, QC: w.certifyHeader(&block.Header)})
 }
 
 // linkHeader sets the fields of header that the state machine does not need.

@@ -9,8 +9,8 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
-	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/state"
@@ -29,22 +29,22 @@ func generateCouncil(t *testing.T, memberCount int, options Options) string {
 	return directory
 }
 
-func openLedger(t *testing.T, directory string, id certificate.MemberID, layout logstore.Layout) (*statesync.Ledger, *memberdir.Directory) {
+func openLedger(t *testing.T, directory string, id certificate.MemberID, layout logstore.Layout) (*ledger.Ledger, *memberdir.Directory) {
 	member, err := memberdir.Load(provision.GetMemberPath(directory, id))
 	require.NoError(t, err)
 	// A SnapshotLag of 1 forbids a replay from genesis.
-	options := statesync.LedgerOptions{Store: logstore.Options{Layout: layout}, SnapshotLag: 1}
-	ledger, err := statesync.OpenLedger(disk.OS{}, member.DataPath, member.Council, member.GenesisEntries, options)
+	options := ledger.Options{Store: logstore.Options{Layout: layout}, SnapshotLag: 1}
+	local, err := ledger.Open(disk.OS{}, member.DataPath, member.Council, member.GenesisEntries, options)
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, ledger.Close()) })
-	return ledger, member
+	t.Cleanup(func() { require.NoError(t, local.Close()) })
+	return local, member
 }
 
 // reexecuteLog checks the log as voters would, and returns its number of requests and rejoins.
-func reexecuteLog(t *testing.T, ledger *statesync.Ledger, member *memberdir.Directory) (requestCount uint64) {
+func reexecuteLog(t *testing.T, local *ledger.Ledger, member *memberdir.Directory) (requestCount uint64) {
 	machine, err := state.New(member.Council, member.GenesisEntries, state.Options{})
 	require.NoError(t, err)
-	require.NoError(t, ledger.Store.ScanBlocks(1, func(block *certificate.Block) error {
+	require.NoError(t, local.Store.ScanBlocks(1, func(block *certificate.Block) error {
 		blockContext := state.BlockContext{Epoch: block.Epoch, Time: block.Time, FirstIndex: block.FirstIndex()}
 		layer, err := machine.Execute(nil, blockContext, machine.Preverify(block.Entries))
 		if err == nil {
@@ -63,14 +63,14 @@ func TestInstalledHistoryIsValid(t *testing.T) {
 	require.NoError(t, installTemplates(directory, map[certificate.MemberID]uint64{3: 1000}, options.layout))
 	var firstSegments []os.FileInfo
 	for id, expectedCount := range map[certificate.MemberID]uint64{0: 3001, 3: 2000} {
-		ledger, member := openLedger(t, directory, id, options.layout)
-		tip := ledger.Store.Tip()
+		local, member := openLedger(t, directory, id, options.layout)
+		tip := local.Store.Tip()
 		require.NoError(t, certificate.NewVerifier(member.Council).VerifyHeader(&tip))
-		if count := reexecuteLog(t, ledger, member); count != expectedCount || !ledger.HasState() || tip.Header.Time.Time().After(time.Now()) {
+		if count := reexecuteLog(t, local, member); count != expectedCount || !local.HasState() || tip.Header.Time.Time().After(time.Now()) {
 			t.Errorf("member %d has %d requests up to %s and HasState %t, expected %d in the past and true",
-				id, count, tip.Header.Time.Time(), ledger.HasState(), expectedCount)
+				id, count, tip.Header.Time.Time(), local.HasState(), expectedCount)
 		}
-		info, err := os.Stat(filepath.Join(member.DataPath, statesync.LogDirectory, "segments", ledger.Store.ListSealed()[0].FileName()))
+		info, err := os.Stat(filepath.Join(member.DataPath, ledger.LogDirectory, "segments", local.Store.ListSealed()[0].FileName()))
 		require.NoError(t, err)
 		firstSegments = append(firstSegments, info)
 	}
@@ -95,9 +95,9 @@ func TestLogTakesAtMost200BytesAnEntry(t *testing.T) {
 	options := Options{RequestCount: 17_000, Rate: 300, layout: logstore.Layout{FrameBits: 10, SegmentBits: 13}}
 	directory := generateCouncil(t, 31, options)
 	require.NoError(t, installTemplates(directory, nil, options.layout))
-	ledger, member := openLedger(t, directory, 0, options.layout)
-	segment := ledger.Store.ListSealed()[1]
-	info, err := os.Stat(filepath.Join(member.DataPath, statesync.LogDirectory, "segments", segment.FileName()))
+	local, member := openLedger(t, directory, 0, options.layout)
+	segment := local.Store.ListSealed()[1]
+	info, err := os.Stat(filepath.Join(member.DataPath, ledger.LogDirectory, "segments", segment.FileName()))
 	require.NoError(t, err)
 	entryCount := float64(segment.End.LogSize - segment.Start.LogSize)
 	bytesPerEntry, entriesPerBlock := float64(info.Size())/entryCount, entryCount/float64(segment.End.BlockCount-segment.Start.BlockCount)

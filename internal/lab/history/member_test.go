@@ -8,7 +8,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/provision/localcouncil"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
@@ -32,7 +32,7 @@ func startCouncil(t testing.TB, directory string, id certificate.MemberID) (*loc
 }
 
 func getLogPath(directory string, id certificate.MemberID) string {
-	return filepath.Join(provision.GetMemberPath(directory, id), "data", statesync.LogDirectory)
+	return filepath.Join(provision.GetMemberPath(directory, id), "data", ledger.LogDirectory)
 }
 
 func TestRunningMemberScrubsAndRepairsItsLog(t *testing.T) {

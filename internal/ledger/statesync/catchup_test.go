@@ -9,29 +9,31 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 func TestCatchUpFollowsMembershipChangesAndIsDurable(t *testing.T) {
-	h := newHistory(t, 4).grow(200).rotateKeys(7).rotateKeys(7).grow(200).rotateKeys(5).grow(100)
-	for _, runCount := range []int{0, 50, len(h.runs) - 1, len(h.runs)} {
+	h := ledgertest.NewHistory(t, 4).Grow(200).RotateKeys(7).RotateKeys(7).Grow(200).RotateKeys(5).Grow(100)
+	for _, runCount := range []int{0, 50, len(h.Runs) - 1, len(h.Runs)} {
 		fileSystem := memdisk.New(1)
-		ledger := h.openPrefix(fileSystem, runCount, noSnapshotLag)
-		require.NoError(t, newNetwork(t, h.source).newClient(ledger).CatchUp(newTestContext(t)))
-		h.checkState(ledger)
-		h.checkEntries(ledger)
+		local := h.OpenPrefix(fileSystem, runCount, ledgertest.NoSnapshotLag)
+		require.NoError(t, newNetwork(t, h.Source).newClient(local).CatchUp(newTestContext(t)))
+		h.CheckState(local)
+		h.CheckEntries(local)
 		fileSystem.Crash(memdisk.LoseUnsynced)
-		h.checkState(h.openLedger(fileSystem, noSnapshotLag))
+		h.CheckState(h.OpenLedger(fileSystem, ledgertest.NoSnapshotLag))
 	}
 }
 
 func TestCatchUpPrefersSeveralNearbyNonLeaders(t *testing.T) {
-	h := newHistory(t, 13).grow(600)
-	network := newNetwork(t, h.source)
+	h := ledgertest.NewHistory(t, 13).Grow(600)
+	network := newNetwork(t, h.Source)
 	network.leader = 2 // Even IDs share the site of member 0.
-	peers := newPeerSet(&network.newClient(h.openLedger(memdisk.New(1), noSnapshotLag)).config)
+	peers := newPeerSet(&network.newClient(h.OpenLedger(memdisk.New(1), ledgertest.NoSnapshotLag)).config)
 	var leased []certificate.MemberID
 	for record, _, _ := peers.leaseBest(); record != nil; record, _, _ = peers.leaseBest() {
 		leased = append(leased, record.id)
@@ -42,83 +44,83 @@ func TestCatchUpPrefersSeveralNearbyNonLeaders(t *testing.T) {
 		}
 	}
 
-	ledger := h.openLedger(memdisk.New(1), noSnapshotLag)
-	require.NoError(t, network.newClient(ledger).CatchUp(newTestContext(t)))
-	h.checkState(ledger)
+	local := h.OpenLedger(memdisk.New(1), ledgertest.NoSnapshotLag)
+	require.NoError(t, network.newClient(local).CatchUp(newTestContext(t)))
+	h.CheckState(local)
 	if count := network.frameRequestCounts[network.leader].Load(); count > 0 {
 		t.Errorf("the leader received %d requests for frames", count)
 	}
 }
 
 func TestCatchUpWithoutPeersReturnsTheLedger(t *testing.T) {
-	h := newHistory(t, 4).grow(30)
-	network := newNetwork(t, h.source)
+	h := ledgertest.NewHistory(t, 4).Grow(30)
+	network := newNetwork(t, h.Source)
 	network.isDown.Store(true)
-	require.NoError(t, network.newClient(h.source).CatchUp(newTestContext(t)))
-	h.checkState(h.source)
+	require.NoError(t, network.newClient(h.Source).CatchUp(newTestContext(t)))
+	h.CheckState(h.Source)
 }
 
 func TestSnapshotStartThenBackfill(t *testing.T) {
-	h := newHistory(t, 4).grow(150).rotateKeys(4).grow(450)
+	h := ledgertest.NewHistory(t, 4).Grow(150).RotateKeys(4).Grow(450)
 	for _, runCount := range []int{0, 60} {
 		fileSystem := memdisk.New(1)
-		ledger := h.openPrefix(fileSystem, runCount, testSnapshotLag)
-		client := newNetwork(t, h.source).newClient(ledger)
+		local := h.OpenPrefix(fileSystem, runCount, ledgertest.TestSnapshotLag)
+		client := newNetwork(t, h.Source).newClient(local)
 		require.NoError(t, client.CatchUp(newTestContext(t)))
-		h.checkState(ledger)
-		if len(ledger.Store.Gaps()) == 0 {
+		h.CheckState(local)
+		if len(local.Store.Gaps()) == 0 {
 			t.Fatal("the snapshot start skipped no history")
 		}
-		if seal, err := ledger.Store.ReadSeal(1); err != nil || seal.Header != h.chain.Council.Transitions()[0].Header {
+		if seal, err := local.Store.ReadSeal(1); err != nil || seal.Header != h.Chain.Council.Transitions()[0].Header {
 			t.Errorf("the seal that opened the current epoch is missing: %v", err)
 		}
 
 		fileSystem.Crash(memdisk.LoseUnsynced)
-		ledger = h.openLedger(fileSystem, testSnapshotLag)
-		h.checkState(ledger)
-		require.NoError(t, newNetwork(t, h.source).newClient(ledger).Repair(newTestContext(t)))
-		h.checkEntries(ledger)
+		local = h.OpenLedger(fileSystem, ledgertest.TestSnapshotLag)
+		h.CheckState(local)
+		require.NoError(t, newNetwork(t, h.Source).newClient(local).Repair(newTestContext(t)))
+		h.CheckEntries(local)
 	}
 }
 
 func TestCatchUpAppliesBlocksWhenNoPeerHasASnapshot(t *testing.T) {
-	h := newHistory(t, 4).grow(300)
-	require.NoError(t, h.sourceDisk.Remove(dataDirectory+"/"+snapshotName))
-	ledger := h.openLedger(memdisk.New(1), testSnapshotLag)
-	require.NoError(t, newNetwork(t, h.source).newClient(ledger).CatchUp(newTestContext(t)))
-	h.checkState(ledger)
-	h.checkEntries(ledger)
+	h := ledgertest.NewHistory(t, 4).Grow(300)
+	require.NoError(t, h.SourceDisk.Remove(ledgertest.DataDirectory+"/"+ledger.SnapshotName))
+	local := h.OpenLedger(memdisk.New(1), ledgertest.TestSnapshotLag)
+	require.NoError(t, newNetwork(t, h.Source).newClient(local).CatchUp(newTestContext(t)))
+	h.CheckState(local)
+	h.CheckEntries(local)
 }
 
 // The disk fails at every few operations of a catch-up and its backfill, and then loses unsynced writes.
 func TestCatchUpResumesAfterACrashAtAnyPoint(t *testing.T) {
-	h := newHistory(t, 4).grow(60).rotateKeys(4).grow(200)
+	h := ledgertest.NewHistory(t, 4).Grow(60).RotateKeys(4).Grow(200)
 	modes := []memdisk.CrashMode{memdisk.LoseUnsynced, memdisk.TearUnsynced, memdisk.KeepUnsynced}
-	for _, snapshotLag := range []uint64{noSnapshotLag, testSnapshotLag} {
+	for _, snapshotLag := range []uint64{ledgertest.NoSnapshotLag, ledgertest.TestSnapshotLag} {
 		statelessCount := 0
 		for operationCount, isComplete := 0, false; !isComplete; operationCount += 3 {
 			fileSystem := memdisk.New(uint64(operationCount))
-			ledger := h.openPrefix(fileSystem, 10, snapshotLag)
-			isComplete = runUntilDiskFailure(t, h, ledger, fileSystem, operationCount)
+			local := h.OpenPrefix(fileSystem, 10, snapshotLag)
+			isComplete = runUntilDiskFailure(t, h, local, fileSystem, operationCount)
 			fileSystem.Crash(modes[operationCount/3%len(modes)])
 
-			if ledger = h.openLedger(fileSystem, snapshotLag); !ledger.HasState() {
+			if local = h.OpenLedger(fileSystem, snapshotLag); !local.HasState() {
 				statelessCount++
 			}
-			client := newNetwork(t, h.source).newClient(ledger)
+			client := newNetwork(t, h.Source).newClient(local)
 			require.NoError(t, client.CatchUp(newTestContext(t)))
 			require.NoError(t, client.Repair(newTestContext(t)))
-			h.checkState(ledger)
-			h.checkEntries(ledger)
+			h.CheckState(local)
+			h.CheckEntries(local)
 		}
-		if (statelessCount > 0) != (snapshotLag == testSnapshotLag) {
+		if (statelessCount > 0) != (snapshotLag == ledgertest.TestSnapshotLag) {
 			t.Errorf("with snapshot lag %d, %d crashes left a ledger without state", snapshotLag, statelessCount)
 		}
 	}
 }
 
 // runUntilDiskFailure reports whether catch-up and backfill both finished.
-func runUntilDiskFailure(t *testing.T, h *history, ledger *Ledger, fileSystem *memdisk.Disk, operationCount int) bool {
+func runUntilDiskFailure(t *testing.T, h *ledgertest.History, local *ledger.Ledger, fileSystem *memdisk.Disk, operationCount int) bool {
 	ctx, cancel := context.WithCancel(newTestContext(t))
 	defer cancel()
 	fileSystem.SetHook(func(memdisk.Operation, string) error {
@@ -128,26 +130,26 @@ func runUntilDiskFailure(t *testing.T, h *history, ledger *Ledger, fileSystem *m
 		cancel()
 		return memdisk.ErrInjected
 	})
-	client := newNetwork(t, h.source).newClient(ledger)
+	client := newNetwork(t, h.Source).newClient(local)
 	return client.CatchUp(ctx) == nil && client.Repair(ctx) == nil
 }
 
 func TestCatchUpReportsAFullDisk(t *testing.T) {
-	h := newHistory(t, 4).grow(300)
+	h := ledgertest.NewHistory(t, 4).Grow(300)
 	fileSystem := memdisk.New(1)
-	ledger := h.openLedger(fileSystem, noSnapshotLag)
+	local := h.OpenLedger(fileSystem, ledgertest.NoSnapshotLag)
 	fileSystem.SetCapacity(20_000)
-	if err := newNetwork(t, h.source).newClient(ledger).CatchUp(newTestContext(t)); err == nil || errors.Is(err, context.DeadlineExceeded) {
+	if err := newNetwork(t, h.Source).newClient(local).CatchUp(newTestContext(t)); err == nil || errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("got %v, expected the disk's error", err)
 	}
 }
 
 func TestServerLimitsItsRate(t *testing.T) {
-	h := newHistory(t, 4).grow(100)
-	network := newNetwork(t, h.source)
+	h := ledgertest.NewHistory(t, 4).Grow(100)
+	network := newNetwork(t, h.Source)
 	const byteRate, requestCount = 1 << 20, 20
-	network.server = NewServer(h.source, byteRate)
-	source := &peer{id: 1, config: &network.newClient(h.source).config}
+	network.server = NewServer(h.Source, byteRate)
+	source := &peer{id: 1, config: &network.newClient(h.Source).config}
 	defer source.closeStream()
 	start, cost := time.Now(), 0
 	for range requestCount {
@@ -163,16 +165,16 @@ func TestServerLimitsItsRate(t *testing.T) {
 }
 
 func TestFrameTransferReusesItsBuffers(t *testing.T) {
-	h := newHistory(t, 4)
+	h := ledgertest.NewHistory(t, 4)
 	for range 200 {
 		entry := make([]byte, 32<<10)
 		rand.Read(entry)
-		block := h.chain.Append(blockInterval, entry)
-		certified := h.chain.Certify(certificate.KindCommit, block.Header)
-		require.NoError(t, h.source.Store.Append([]*certificate.Block{block}, &certified.QC))
+		block := h.Chain.Append(ledgertest.BlockInterval, entry)
+		certified := h.Chain.Certify(certificate.KindCommit, block.Header)
+		require.NoError(t, h.Source.Store.Append([]*certificate.Block{block}, &certified.QC))
 	}
-	tipHeight := require.Value(h.source.Store.Sync())
-	source := &peer{id: 1, config: &newNetwork(t, h.source).newClient(h.source).config}
+	tipHeight := require.Value(h.Source.Store.Sync())
+	source := &peer{id: 1, config: &newNetwork(t, h.Source).newClient(h.Source).config}
 	defer source.closeStream()
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
@@ -188,13 +190,13 @@ func TestFrameTransferReusesItsBuffers(t *testing.T) {
 }
 
 func TestBackfillIsCountedAndThrottled(t *testing.T) {
-	h := newHistory(t, 4).grow(600)
-	ledger := h.openLedger(memdisk.New(1), testSnapshotLag)
-	client := newNetwork(t, h.source).newClient(ledger)
+	h := ledgertest.NewHistory(t, 4).Grow(600)
+	local := h.OpenLedger(memdisk.New(1), ledgertest.TestSnapshotLag)
+	client := newNetwork(t, h.Source).newClient(local)
 	require.NoError(t, client.CatchUp(newTestContext(t)))
-	gap, missingCount := ledger.Store.Gaps()[0], ledger.Store.CountMissingEntries()
+	gap, missingCount := local.Store.Gaps()[0], local.Store.CountMissingEntries()
 	var expectedBytes, chargedBytes int
-	for data, err := range h.source.Store.ReadFrames(t.Context(), gap.FirstHeight, gap.LastHeight) {
+	for data, err := range h.Source.Store.ReadFrames(t.Context(), gap.FirstHeight, gap.LastHeight) {
 		require.NoError(t, err)
 		expectedBytes += len(data)
 		missingCount -= uint64(len(require.Value(logstore.ParseFrame(data)).Entries))
@@ -205,8 +207,8 @@ func TestBackfillIsCountedAndThrottled(t *testing.T) {
 	client.config.Throttle = func(_ context.Context, byteCount int) error { chargedBytes += byteCount; return nil }
 	require.NoError(t, client.Repair(newTestContext(t)))
 	// The last frame of each segment ends its response early, and is not charged.
-	if chargedBytes < expectedBytes/2 || chargedBytes > expectedBytes || ledger.Store.CountMissingEntries() > 0 {
-		t.Errorf("%d of %d bytes were charged, and %d entries are missing", chargedBytes, expectedBytes, ledger.Store.CountMissingEntries())
+	if chargedBytes < expectedBytes/2 || chargedBytes > expectedBytes || local.Store.CountMissingEntries() > 0 {
+		t.Errorf("%d of %d bytes were charged, and %d entries are missing", chargedBytes, expectedBytes, local.Store.CountMissingEntries())
 	}
 }
 

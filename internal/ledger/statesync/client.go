@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
@@ -26,7 +27,7 @@ const (
 // Config configures a Client.
 type Config struct {
 	Self   certificate.MemberID
-	Ledger *Ledger
+	Ledger *ledger.Ledger
 	// OpenStream connects to a peer's Server.
 	OpenStream func(ctx context.Context, to certificate.MemberID) (net.Conn, error)
 	// GetLeader returns the member to spare. It is called on any goroutine.
@@ -42,7 +43,7 @@ type Config struct {
 // A Client downloads from peers into a Ledger.
 type Client struct {
 	config Config
-	ledger *Ledger
+	ledger *ledger.Ledger
 	// retired belongs to CatchUp.
 	retired RetiredChain
 }
@@ -89,7 +90,7 @@ func (c *Client) CatchUp(ctx context.Context) error {
 
 // runRound brings the ledger to target, or to a later snapshot.
 func (c *Client) runRound(ctx context.Context, peers *peerSet, target *certificate.Header) error {
-	if !c.ledger.HasState() || target.LogSize > c.ledger.Store.Tip().Header.LogSize+c.ledger.options.SnapshotLag {
+	if !c.ledger.HasState() || target.LogSize > c.ledger.Store.Tip().Header.LogSize+c.ledger.Options().SnapshotLag {
 		if err := c.restoreFromPeers(ctx, peers, target); err != nil {
 			return err
 		}
@@ -146,7 +147,7 @@ func (c *Client) probePeer(ctx context.Context, peers *peerSet, record *peerReco
 		case tip != nil:
 			err = errors.New("status continues after the tip")
 		case isTipNext:
-			if tip, err = parseVerifiedHeader(council, chunk); errors.Is(err, ErrRetired) {
+			if tip, err = parseVerifiedHeader(council, chunk); errors.Is(err, ledger.ErrRetired) {
 				tip, err = new(certificate.Header), nil // an honest peer may be behind, too
 			}
 		case len(chunk) == 0:
@@ -181,5 +182,5 @@ func parseVerifiedHeader(council *certificate.Council, data []byte) (*certificat
 	if err != nil {
 		return nil, err
 	}
-	return &certified.Header, VerifyHeader(council, &certified)
+	return &certified.Header, ledger.VerifyHeader(council, &certified)
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 // downloadBlocks passes the blocks after the tip, at least up to target, to apply in
 // order, and makes them durable. Its three stages overlap: fetching with
 // verification, applying, and compressing to disk.
-func (c *Client) downloadBlocks(ctx context.Context, peers *peerSet, target *certificate.Header, apply func(Run) error) error {
+func (c *Client) downloadBlocks(ctx context.Context, peers *peerSet, target *certificate.Header, apply func(ledger.Run) error) error {
 	tip := c.ledger.Store.Tip().Header
 	if target.Height <= tip.Height {
 		return nil
@@ -34,12 +35,12 @@ func (c *Client) downloadBlocks(ctx context.Context, peers *peerSet, target *cer
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	// Each range delivers its batches on a channel of its own, and ranges holds those in order.
-	ranges := make(chan chan []Run, sourceCount-1)
+	ranges := make(chan chan []ledger.Run, sourceCount-1)
 	group.Go(func() error {
 		defer close(ranges)
 		step := c.computeRangeLength(&tip, target)
 		for first := tip.Height + 1; first <= target.Height; first += step {
-			batches := make(chan []Run)
+			batches := make(chan []ledger.Run)
 			if err := send(ctx, ranges, batches); err != nil {
 				return err
 			}
@@ -67,15 +68,15 @@ func (c *Client) downloadBlocks(ctx context.Context, peers *peerSet, target *cer
 // computeRangeLength returns the number of blocks in rangeFrameCount frames, on average between tip and target.
 func (c *Client) computeRangeLength(tip, target *certificate.Header) uint64 {
 	blockCount := float64(target.Height - tip.Height)
-	rangeWeight := float64(uint64(rangeFrameCount) << c.ledger.options.Store.Layout.FrameBits)
+	rangeWeight := float64(uint64(rangeFrameCount) << c.ledger.Options().Store.Layout.FrameBits)
 	return max(1, uint64(rangeWeight*blockCount/(blockCount+float64(target.LogSize-tip.LogSize))))
 }
 
-func (c *Client) applyRanges(ctx context.Context, ranges <-chan chan []Run, target *certificate.Header, apply func(Run) error, syncRequests chan<- struct{}) error {
+func (c *Client) applyRanges(ctx context.Context, ranges <-chan chan []ledger.Run, target *certificate.Header, apply func(ledger.Run) error, syncRequests chan<- struct{}) error {
 	lastReport := time.Now()
 	for batches := range ranges {
 		for {
-			var batch []Run
+			var batch []ledger.Run
 			select {
 			case batch = <-batches:
 			case <-ctx.Done():
@@ -103,12 +104,12 @@ func (c *Client) applyRanges(ctx context.Context, ranges <-chan chan []Run, targ
 
 // fetchRange delivers runs that cover heights first to last, and then closes batches. It holds no lease
 // while it waits for the receiver, or an earlier range could be left without a peer.
-func (c *Client) fetchRange(ctx context.Context, peers *peerSet, first, last uint64, batches chan<- []Run) error {
+func (c *Client) fetchRange(ctx context.Context, peers *peerSet, first, last uint64, batches chan<- []ledger.Run) error {
 	for first <= last {
-		var batch []Run
+		var batch []ledger.Run
 		err := peers.tryPeers(ctx, func(source *peer) error {
 			// What a peer delivered before it failed is kept, and the next one continues.
-			_, err := c.fetchRuns(ctx, source, first, last, func(run Run) {
+			_, err := c.fetchRuns(ctx, source, first, last, func(run ledger.Run) {
 				batch, first = append(batch, run), run.QC.Height+1
 			})
 			return err
@@ -126,7 +127,7 @@ func (c *Client) fetchRange(ctx context.Context, peers *peerSet, first, last uin
 
 // fetchRuns passes collect the runs from height first on, until one reaches
 // last or they fill a batch. It returns the verifier that produced them.
-func (c *Client) fetchRuns(ctx context.Context, source *peer, first, last uint64, collect func(Run)) (*FrameVerifier, error) {
+func (c *Client) fetchRuns(ctx context.Context, source *peer, first, last uint64, collect func(ledger.Run)) (*FrameVerifier, error) {
 	verifier, certifiedHeight := NewFrameVerifier(c.ledger.Council(), &c.retired, first), first-1
 	for certifiedHeight < last {
 		// The QC that covers last may be in a later frame than last itself.

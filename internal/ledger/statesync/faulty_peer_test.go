@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -56,28 +58,28 @@ func flipLastBit(data []byte) []byte {
 func stall(stream net.Conn, _ request, _ [][]byte) { _, _ = io.Copy(io.Discard, stream) }
 
 // serveFrom returns a behavior that answers from another ledger.
-func serveFrom(ledger *Ledger) behavior {
-	server := NewServer(ledger, DefaultServeRate)
+func serveFrom(local *ledger.Ledger) behavior {
+	server := NewServer(local, DefaultServeRate)
 	return func(stream net.Conn, r request, _ [][]byte) { writeResponse(stream, listChunks(server, r)) }
 }
 
 // buildForgedLedger returns a ledger that shares runCount runs with h, and then
 // has consistent blocks whose QCs have the signatures of another statement.
-func buildForgedLedger(t *testing.T, h *history, runCount int) *Ledger {
-	ledger := h.openPrefix(memdisk.New(2), runCount, noSnapshotLag)
-	frontier, header, qc := ledger.Store.Frontier(), ledger.Store.Tip().Header, ledger.Store.Tip().QC
-	for range 2 * h.chain.Tip.Height {
+func buildForgedLedger(t *testing.T, h *ledgertest.History, runCount int) *ledger.Ledger {
+	local := h.OpenPrefix(memdisk.New(2), runCount, ledgertest.NoSnapshotLag)
+	frontier, header, qc := local.Store.Frontier(), local.Store.Tip().Header, local.Store.Tip().QC
+	for range 2 * h.Chain.Tip.Height {
 		entries := [][]byte{[]byte("forged")}
 		frontier.AppendEntries(entries)
 		header.Parent, header.Height, header.Time = header.Hash(), header.Height+1, header.Time+1
 		header.LogSize, header.Root = frontier.Size(), frontier.Root()
 		qc.Height, qc.Hash = header.Height, header.Hash()
-		require.NoError(t, ledger.Store.Append([]*certificate.Block{{Header: header, Entries: entries}}, &qc))
+		require.NoError(t, local.Store.Append([]*certificate.Block{{Header: header, Entries: entries}}, &qc))
 	}
-	return ledger
+	return local
 }
 
-func listFaultyBehaviors(t *testing.T, h *history) map[string]behavior {
+func listFaultyBehaviors(t *testing.T, h *ledgertest.History) map[string]behavior {
 	forged := serveFrom(buildForgedLedger(t, h, 30))
 	return map[string]behavior{
 		"stalls":             stall,
@@ -101,7 +103,7 @@ func listFaultyBehaviors(t *testing.T, h *history) map[string]behavior {
 		}),
 		"repeats a transition for ever": func(stream net.Conn, _ request, _ [][]byte) {
 			for err := error(nil); err == nil; {
-				err = writeChunk(stream, chunkData, h.chain.Council.Transitions()[0].Encode())
+				err = writeChunk(stream, chunkData, h.Chain.Council.Transitions()[0].Encode())
 			}
 		},
 		"drops a frame": onRequest(requestFrames, func(stream net.Conn, _ request, chunks [][]byte) {
@@ -133,44 +135,44 @@ func listFaultyBehaviors(t *testing.T, h *history) map[string]behavior {
 		"alters the snapshot":               alterLastChunk(requestSnapshot, flipLastBit),
 		"alters the seal":                   alterLastChunk(requestSeal, flipLastBit),
 		"misplaces the segment":             alterLastChunk(requestSegment, func([]byte) []byte { return binary.BigEndian.AppendUint64(nil, 40) }),
-		"serves an old snapshot":            onRequest(requestSnapshot, serveFrom(h.openPrefix(memdisk.New(4), 90, noSnapshotLag))),
-		"serves another header as the seal": alterLastChunk(requestSeal, func([]byte) []byte { return new(h.source.Store.Tip()).Encode() }),
+		"serves an old snapshot":            onRequest(requestSnapshot, serveFrom(h.OpenPrefix(memdisk.New(4), 90, ledgertest.NoSnapshotLag))),
+		"serves another header as the seal": alterLastChunk(requestSeal, func([]byte) []byte { return new(h.Source.Store.Tip()).Encode() }),
 		"shifts the segment": alterLastChunk(requestSegment, func(data []byte) []byte {
 			return binary.BigEndian.AppendUint64(nil, binary.BigEndian.Uint64(data)-1)
 		}),
-		"is far behind": serveFrom(h.openPrefix(memdisk.New(3), 40, noSnapshotLag)),
+		"is far behind": serveFrom(h.OpenPrefix(memdisk.New(3), 40, ledgertest.NoSnapshotLag)),
 	}
 }
 
 // The ten faulty peers are the nearest, so they are asked first.
 func TestCatchUpFinishesWithTenFaultyPeers(t *testing.T) {
-	h := newHistory(t, 21).grow(80).rotateKeys(21).grow(260)
+	h := ledgertest.NewHistory(t, 21).Grow(80).RotateKeys(21).Grow(260)
 	for name, answer := range listFaultyBehaviors(t, h) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for _, snapshotLag := range []uint64{noSnapshotLag, testSnapshotLag} {
-				network := newNetwork(t, h.source)
+			for _, snapshotLag := range []uint64{ledgertest.NoSnapshotLag, ledgertest.TestSnapshotLag} {
+				network := newNetwork(t, h.Source)
 				network.responseTimeout = 100 * time.Millisecond
 				for id := range certificate.MemberID(10) {
 					network.behaviors[2+2*id] = answer
 				}
-				ledger := h.openPrefix(memdisk.New(1), 10, snapshotLag)
-				client, ctx := network.newClient(ledger), newTestContext(t)
+				local := h.OpenPrefix(memdisk.New(1), 10, snapshotLag)
+				client, ctx := network.newClient(local), newTestContext(t)
 				// Like consensus, the test starts another catch-up if every probe timed out on a busy machine.
-				for ledger.Store.Tip().Header != h.chain.Tip {
+				for local.Store.Tip().Header != h.Chain.Tip {
 					require.NoError(t, client.CatchUp(ctx))
 				}
 				require.NoError(t, client.Repair(ctx))
-				h.checkState(ledger)
-				h.checkEntries(ledger)
+				h.CheckState(local)
+				h.CheckEntries(local)
 			}
 		})
 	}
 }
 
 func TestCatchUpWaitsWhileEveryPeerFails(t *testing.T) {
-	h := newHistory(t, 4).grow(400)
-	network := newNetwork(t, h.source)
+	h := ledgertest.NewHistory(t, 4).Grow(400)
+	network := newNetwork(t, h.Source)
 	var refusalCount atomic.Int64
 	for id := range certificate.MemberID(4) {
 		network.behaviors[id] = onRequest(requestFrames, func(stream net.Conn, r request, honest [][]byte) {
@@ -181,7 +183,7 @@ func TestCatchUpWaitsWhileEveryPeerFails(t *testing.T) {
 			writeResponse(stream, honest)
 		})
 	}
-	ledger := h.openLedger(memdisk.New(1), noSnapshotLag)
-	require.NoError(t, network.newClient(ledger).CatchUp(newTestContext(t)))
-	h.checkState(ledger)
+	local := h.OpenLedger(memdisk.New(1), ledgertest.NoSnapshotLag)
+	require.NoError(t, network.newClient(local).CatchUp(newTestContext(t)))
+	h.CheckState(local)
 }

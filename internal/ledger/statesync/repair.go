@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 )
 
@@ -52,7 +51,7 @@ func (c *Client) repairNewestGap(ctx context.Context, peers *peerSet) error {
 		if c.restoreFromArchive(ctx, gap) {
 			return nil
 		}
-		err := peers.tryPeers(ctx, func(source *peer) error { return c.ledger.restoreSegment(ctx, gap, source) })
+		err := peers.tryPeers(ctx, func(source *peer) error { return c.ledger.RestoreSegment(ctx, gap, source) })
 		if err == nil {
 			c.config.Logger.Info("restored a log segment from a peer", "last_height", gap.LastHeight, "was_damaged", gap.IsDamaged)
 			return nil
@@ -70,17 +69,10 @@ func (c *Client) restoreFromArchive(ctx context.Context, gap logstore.Gap) bool 
 	}
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
-	if err := c.ledger.restoreSegment(ctx, gap, archive); err != nil {
+	if err := c.ledger.RestoreSegment(ctx, gap, archive); err != nil {
 		c.config.Logger.Debug("the archive did not serve a log segment", "last_height", gap.LastHeight, "error", err)
 		return false
 	}
 	c.config.Logger.Info("restored a log segment from the archive", "last_height", gap.LastHeight, "was_damaged", gap.IsDamaged)
 	return true
-}
-
-// restoreSegment restores one segment of gap from an untrusted source. It is safe for concurrent use.
-func (l *Ledger) restoreSegment(ctx context.Context, gap logstore.Gap, source logstore.Source) error {
-	return l.Store.Restore(ctx, gap, source, func(certified *certificate.CertifiedHeader) error {
-		return verifySignatures(l.Council(), certified) // Restore links the frames to the stored block after them
-	})
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 )
 
@@ -18,7 +19,7 @@ const maxSnapshotSize = 256 << 20
 // no peer has a snapshot, it leaves the ledger to be extended block by block.
 func (c *Client) restoreFromPeers(ctx context.Context, peers *peerSet, target *certificate.Header) error {
 	var (
-		snapshot    *snapshotFile
+		snapshot    *ledger.SnapshotFile
 		anchor      *certificate.Header
 		hasRefusals bool
 	)
@@ -32,32 +33,32 @@ func (c *Client) restoreFromPeers(ctx context.Context, peers *peerSet, target *c
 		return nil
 	case errors.Is(err, errNoSource) && hasRefusals:
 		// Replay from genesis can take hours, so it is not started merely because peers are down.
-		return c.repairUntilRestored(ctx, peers, func() error { return c.ledger.restoreLocalState(ctx, math.MaxUint64) })
+		return c.repairUntilRestored(ctx, peers, func() error { return c.ledger.RestoreLocalState(ctx, math.MaxUint64) })
 	case err != nil:
 		return fmt.Errorf("fetch a snapshot: %w", err)
 	}
 
-	c.config.Logger.Info("restoring the state from a peer's snapshot", "digest_index", snapshot.digestIndex)
-	c.ledger.hasState.Store(false)
+	c.config.Logger.Info("restoring the state from a peer's snapshot", "digest_index", snapshot.DigestIndex)
+	c.ledger.DiscardState()
 	if err := c.skipToSegment(ctx, peers, anchor); err != nil {
 		return err
 	}
-	if err := c.downloadBlocks(ctx, peers, anchor, func(run Run) error {
-		_, err := c.ledger.appendRun(run)
+	if err := c.downloadBlocks(ctx, peers, anchor, func(run ledger.Run) error {
+		_, err := c.ledger.AppendRun(run)
 		return err
 	}); err != nil {
 		return err
 	}
-	if err := c.repairUntilRestored(ctx, peers, func() error { return c.ledger.restoreState(ctx, snapshot) }); err != nil {
+	if err := c.repairUntilRestored(ctx, peers, func() error { return c.ledger.RestoreState(ctx, snapshot) }); err != nil {
 		return err
 	}
 	return c.ledger.SaveSnapshot()
 }
 
 // fetchSnapshot returns a recent snapshot, and the header under which the latest membership certifies it.
-func (c *Client) fetchSnapshot(ctx context.Context, source *peer, target *certificate.Header) (*snapshotFile, *certificate.Header, error) {
+func (c *Client) fetchSnapshot(ctx context.Context, source *peer, target *certificate.Header) (*ledger.SnapshotFile, *certificate.Header, error) {
 	var (
-		snapshot snapshotFile
+		snapshot ledger.SnapshotFile
 		proof    *certificate.Certificate
 	)
 	for chunk, err := range source.fetchChunks(ctx, request{kind: requestSnapshot}, maxValueSize) {
@@ -65,10 +66,10 @@ func (c *Client) fetchSnapshot(ctx context.Context, source *peer, target *certif
 		case err != nil:
 		case proof == nil:
 			proof, err = c.parseDigestProof(chunk)
-		case len(chunk) == 0 || len(snapshot.data)+len(chunk) > maxSnapshotSize:
+		case len(chunk) == 0 || len(snapshot.Data)+len(chunk) > maxSnapshotSize:
 			err = fmt.Errorf("snapshot has an empty part or exceeds %d bytes", maxSnapshotSize)
 		default:
-			snapshot.data = append(snapshot.data, chunk...)
+			snapshot.Data = append(snapshot.Data, chunk...)
 		}
 		if err != nil {
 			return nil, nil, err
@@ -77,12 +78,12 @@ func (c *Client) fetchSnapshot(ctx context.Context, source *peer, target *certif
 	if proof == nil {
 		return nil, nil, errUnavailable
 	}
-	snapshot.digestIndex = proof.Index
-	logSize, err := snapshot.verify(proof.Entry)
+	snapshot.DigestIndex = proof.Index
+	logSize, err := snapshot.Verify(proof.Entry)
 	if err != nil {
 		return nil, nil, err
 	}
-	if newest := max(target.LogSize, proof.Header.LogSize); newest-logSize > c.ledger.options.SnapshotLag {
+	if newest := max(target.LogSize, proof.Header.LogSize); newest-logSize > c.ledger.Options().SnapshotLag {
 		return nil, nil, fmt.Errorf("%w: its snapshot is of log size %d, far below %d", errUnavailable, logSize, newest)
 	}
 	return &snapshot, &proof.Header, nil
@@ -97,13 +98,13 @@ func (c *Client) parseDigestProof(data []byte) (*certificate.Certificate, error)
 	if proof.Header.NextMembershipHash != council.Membership().Hash() {
 		return nil, fmt.Errorf("snapshot is not certified under membership %d", council.Membership().Sequence())
 	}
-	return proof, errors.Join(proof.VerifyInclusion(), VerifyHeader(council, &proof.CertifiedHeader))
+	return proof, errors.Join(proof.VerifyInclusion(), ledger.VerifyHeader(council, &proof.CertifiedHeader))
 }
 
 // skipToSegment moves the tip into the segment that holds anchor, if that is far ahead.
 func (c *Client) skipToSegment(ctx context.Context, peers *peerSet, anchor *certificate.Header) error {
-	tip, layout, end := c.ledger.Store.Tip().Header, c.ledger.options.Store.Layout, logstore.PositionAfter(anchor)
-	if anchor.LogSize <= tip.LogSize+c.ledger.options.SnapshotLag/2 || !layout.StartsSegment(logstore.PositionAfter(&tip), end) {
+	tip, layout, end := c.ledger.Store.Tip().Header, c.ledger.Options().Store.Layout, logstore.PositionAfter(anchor)
+	if anchor.LogSize <= tip.LogSize+c.ledger.Options().SnapshotLag/2 || !layout.StartsSegment(logstore.PositionAfter(&tip), end) {
 		return nil
 	}
 	if err := c.authenticateRetired(ctx, peers, anchor, func(header *certificate.Header) bool {
@@ -113,7 +114,7 @@ func (c *Client) skipToSegment(ctx context.Context, peers *peerSet, anchor *cert
 	}
 	var (
 		firstFrame *logstore.Frame
-		firstRun   Run
+		firstRun   ledger.Run
 	)
 	if err := peers.tryPeers(ctx, func(source *peer) error {
 		height, err := source.FindSegment(ctx, anchor.Height)
@@ -123,7 +124,7 @@ func (c *Client) skipToSegment(ctx context.Context, peers *peerSet, anchor *cert
 		if height <= tip.Height || height > anchor.Height {
 			return fmt.Errorf("segment starts at height %d, expected (%d, %d]", height, tip.Height, anchor.Height)
 		}
-		verifier, err := c.fetchRuns(ctx, source, height, height, func(run Run) { firstRun = run })
+		verifier, err := c.fetchRuns(ctx, source, height, height, func(run ledger.Run) { firstRun = run })
 		if err != nil {
 			return err
 		}
@@ -178,7 +179,7 @@ func (c *Client) restoreLatestSeal(ctx context.Context, peers *peerSet) error {
 		if !seal.Header.Sealed || seal.Header.Epoch != epoch || seal.Header.NextMembershipHash != tip.NextMembershipHash {
 			return fmt.Errorf("header at height %d does not seal epoch %d", seal.Header.Height, epoch)
 		}
-		return VerifyHeader(c.ledger.Council(), &seal)
+		return ledger.VerifyHeader(c.ledger.Council(), &seal)
 	}); err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 )
 
 const (
@@ -32,15 +33,15 @@ const (
 
 // A Server serves a Ledger to peers. It is safe for concurrent use.
 type Server struct {
-	ledger  *Ledger
+	ledger  *ledger.Ledger
 	limiter *rate.Limiter
 	// turns lets only one stream of each peer wait for the limiter, so that peers share the rate equally.
 	turns [certificate.MaxMemberCount]sync.Mutex
 }
 
 // NewServer returns a server that sends at most byteRate bytes a second in total.
-func NewServer(ledger *Ledger, byteRate int) *Server {
-	return &Server{ledger: ledger, limiter: rate.NewLimiter(rate.Limit(byteRate), serveBurst)}
+func NewServer(source *ledger.Ledger, byteRate int) *Server {
+	return &Server{ledger: source, limiter: rate.NewLimiter(rate.Limit(byteRate), serveBurst)}
 }
 
 // ServeStream answers the requests of an authenticated peer until the stream
@@ -110,18 +111,18 @@ func (s *Server) writeStatus(knownSequence uint64, output io.Writer) error {
 }
 
 func (s *Server) writeSnapshot(output io.Writer) error {
-	stored, err := s.ledger.readSnapshot()
+	stored, err := s.ledger.ReadSnapshot()
 	if err != nil {
 		return err
 	}
-	proof, err := s.ledger.Store.Prove(stored.digestIndex)
+	proof, err := s.ledger.Store.Prove(stored.DigestIndex)
 	if err != nil {
 		return err
 	}
 	if err := writeChunk(output, chunkData, proof.Encode()); err != nil {
 		return err
 	}
-	for part := range slices.Chunk(stored.data, maxValueSize) {
+	for part := range slices.Chunk(stored.Data, maxValueSize) {
 		if err := writeChunk(output, chunkData, part); err != nil {
 			return err
 		}

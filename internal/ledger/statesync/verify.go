@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 )
 
@@ -14,47 +15,6 @@ const (
 	// maxUncertifiedSize bounds the decoded blocks that wait for a later frame's QC.
 	maxUncertifiedSize = 4 * logstore.MaxFrameSize
 )
-
-// ErrRetired means that only the keys of a retired membership vouch for a header.
-var ErrRetired = errors.New("a QC of a retired membership proves nothing by itself")
-
-// VerifyHeader checks that a header is in the log of council: the latest
-// membership committed it, or it is the seal of a known membership change. Any
-// other header with a valid QC gives ErrRetired.
-func VerifyHeader(council *certificate.Council, certified *certificate.CertifiedHeader) error {
-	if err := verifySignatures(council, certified); err != nil {
-		return err
-	}
-	header := &certified.Header
-	if header.MembershipHash == council.Membership().Hash() {
-		return nil
-	}
-	for _, transition := range council.Transitions() {
-		if transition.Header == *header {
-			return nil
-		}
-	}
-	return fmt.Errorf("header at height %d: %w", header.Height, ErrRetired)
-}
-
-// verifySignatures checks the QC against the membership that the header names,
-// which may be retired. The caller must authenticate the header by other means.
-func verifySignatures(council *certificate.Council, certified *certificate.CertifiedHeader) error {
-	err := certificate.ErrUnknownMembership
-	if membership, found := council.FindMembership(certified.Header.MembershipHash); found {
-		err = certified.Verify(council.ID(), membership)
-	}
-	if err != nil {
-		return fmt.Errorf("header at height %d: %w", certified.Header.Height, err)
-	}
-	return nil
-}
-
-// A Run is consecutive blocks of one epoch and the verified commit QC of the last.
-type Run struct {
-	Blocks []*certificate.Block
-	QC     *certificate.QC
-}
 
 // A FrameVerifier turns the consecutive frames of one untrusted source into runs.
 type FrameVerifier struct {
@@ -79,29 +39,29 @@ func NewFrameVerifier(council *certificate.Council, retired *RetiredChain, first
 // Verify checks the next encoded frame and returns the blocks that it
 // certifies: none if it has no QC. They may start below the first height.
 // After an error the verifier must not be used again.
-func (v *FrameVerifier) Verify(data []byte) (Run, error) {
+func (v *FrameVerifier) Verify(data []byte) (ledger.Run, error) {
 	frame, err := logstore.ParseFrame(data)
 	if err != nil {
-		return Run{}, err
+		return ledger.Run{}, err
 	}
 	if frame.FirstHeight() > v.nextHeight || frame.Last.Height < v.nextHeight || v.first != nil && frame.Parent != v.last {
-		return Run{}, fmt.Errorf("frame of heights [%d, %d] does not continue the chain at height %d", frame.FirstHeight(), frame.Last.Height, v.nextHeight)
+		return ledger.Run{}, fmt.Errorf("frame of heights [%d, %d] does not continue the chain at height %d", frame.FirstHeight(), frame.Last.Height, v.nextHeight)
 	}
 	if frame.Certified != nil {
-		if err := VerifyHeader(v.council, frame.Certified); err != nil && (!errors.Is(err, ErrRetired) || !v.retired.hasFrame(frame)) {
-			return Run{}, err
+		if err := ledger.VerifyHeader(v.council, frame.Certified); err != nil && (!errors.Is(err, ledger.ErrRetired) || !v.retired.hasFrame(frame)) {
+			return ledger.Run{}, err
 		}
 		v.certifiedSize = v.decodedSize
 	}
 	blocks, err := frame.Blocks()
 	if err != nil {
-		return Run{}, err
+		return ledger.Run{}, err
 	}
 	for _, block := range blocks {
 		v.decodedSize += blockMemorySize + block.EncodedSize() - certificate.HeaderSize
 	}
 	if size := v.decodedSize - v.certifiedSize; size > maxUncertifiedSize {
-		return Run{}, fmt.Errorf("no QC in the %d bytes up to height %d", size, frame.Last.Height)
+		return ledger.Run{}, fmt.Errorf("no QC in the %d bytes up to height %d", size, frame.Last.Height)
 	}
 	if v.first == nil {
 		v.first = frame
@@ -109,10 +69,10 @@ func (v *FrameVerifier) Verify(data []byte) (Run, error) {
 	v.last, v.nextHeight = frame.Last, frame.Last.Height+1
 	v.uncertified = append(v.uncertified, blocks...)
 	if frame.Certified == nil {
-		return Run{}, nil
+		return ledger.Run{}, nil
 	}
 	count := len(v.uncertified) - int(frame.Last.Height-frame.Certified.Header.Height)
-	run := Run{Blocks: v.uncertified[:count:count], QC: &frame.Certified.QC}
+	run := ledger.Run{Blocks: v.uncertified[:count:count], QC: &frame.Certified.QC}
 	v.uncertified = append([]*certificate.Block(nil), v.uncertified[count:]...)
 	return run, nil
 }

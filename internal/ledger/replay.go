@@ -1,4 +1,4 @@
-package statesync
+package ledger
 
 import (
 	"context"
@@ -15,26 +15,26 @@ const decodeAheadCount = 16
 // isRepairable reports whether data from peers can remove the cause of err.
 func isRepairable(err error) bool { return errors.Is(err, errNoSnapshot) || logstore.IsMissing(err) }
 
-// restoreLocalState rebuilds the state from the stored snapshot, or else from
+// RestoreLocalState rebuilds the state from the stored snapshot, or else from
 // genesis if the log has at most maxReplayCount entries.
-func (l *Ledger) restoreLocalState(ctx context.Context, maxReplayCount uint64) error {
-	snapshot, err := l.readSnapshot()
+func (l *Ledger) RestoreLocalState(ctx context.Context, maxReplayCount uint64) error {
+	snapshot, err := l.ReadSnapshot()
 	if err == nil {
-		if err = l.restoreState(ctx, snapshot); err == nil {
+		if err = l.RestoreState(ctx, snapshot); err == nil {
 			l.snapshotMutex.Lock()
 			defer l.snapshotMutex.Unlock()
-			l.savedDigestIndex = snapshot.digestIndex
+			l.savedDigestIndex = snapshot.DigestIndex
 		}
 	}
 	if errors.Is(err, errNoSnapshot) && l.Store.Tip().Header.LogSize <= maxReplayCount {
-		return l.restoreState(ctx, nil)
+		return l.RestoreState(ctx, nil)
 	}
 	return err
 }
 
-// restoreState rebuilds the state at the tip from a verified snapshot, or from
+// RestoreState rebuilds the state at the tip from a verified snapshot, or from
 // genesis if that is nil. On error Machine is unchanged.
-func (l *Ledger) restoreState(ctx context.Context, snapshot *snapshotFile) error {
+func (l *Ledger) RestoreState(ctx context.Context, snapshot *SnapshotFile) error {
 	tip := l.Store.Tip().Header
 	// Consensus needs the seal that opened the tip's epoch.
 	if _, err := l.Store.ReadSeal(tip.ChildEpoch() - 1); err != nil {
@@ -53,12 +53,12 @@ func (l *Ledger) restoreState(ctx context.Context, snapshot *snapshotFile) error
 }
 
 // newMachine returns a machine and the height from which it needs the log.
-func (l *Ledger) newMachine(snapshot *snapshotFile) (machine *state.Machine, firstHeight uint64, err error) {
+func (l *Ledger) newMachine(snapshot *SnapshotFile) (machine *state.Machine, firstHeight uint64, err error) {
 	if snapshot == nil {
 		machine, err = state.New(l.Council(), l.genesisEntries, l.options.State)
 		return machine, 1, err
 	}
-	if machine, err = state.Restore(l.Council(), snapshot.data, l.options.State); err != nil {
+	if machine, err = state.Restore(l.Council(), snapshot.Data, l.options.State); err != nil {
 		return nil, 0, err
 	}
 	if _, isKnown := l.Council().FindMembership(machine.Membership().Hash()); !isKnown {

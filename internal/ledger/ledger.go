@@ -1,4 +1,4 @@
-package statesync
+package ledger
 
 import (
 	"cmp"
@@ -21,15 +21,15 @@ import (
 // The names that a Ledger uses in a data directory.
 const (
 	LogDirectory = "log"
-	snapshotName = "snapshot"
-	councilName  = "council.json"
+	SnapshotName = "snapshot"
+	CouncilName  = "council.json"
 )
 
 // DefaultSnapshotLag is three segments. A snapshot start at peak load downloads up to two.
 const DefaultSnapshotLag = 3 << 20
 
-// LedgerOptions configures a Ledger. The zero value is the default.
-type LedgerOptions struct {
+// Options configures a Ledger. The zero value is the default.
+type Options struct {
 	Store logstore.Options
 	State state.Options
 	// SnapshotLag is the number of entries beyond which a peer's snapshot is
@@ -49,14 +49,14 @@ type Ledger struct {
 	fileSystem     disk.FS
 	directory      string
 	genesisEntries [][]byte
-	options        LedgerOptions
+	options        Options
 	hasState       atomic.Bool
 
 	council        atomic.Pointer[certificate.Council]
 	councilChanged wait.Signal
 
 	syncMutex sync.Mutex
-	// storedCouncil is the value of council that the next OpenLedger would load.
+	// storedCouncil is the value of council that the next Open would load.
 	storedCouncil *certificate.Council
 
 	snapshotMutex sync.Mutex
@@ -64,9 +64,9 @@ type Ledger struct {
 	savedDigestIndex uint64
 }
 
-// OpenLedger opens or creates the ledger in directory, and rebuilds the state
+// Open opens or creates the ledger in directory, and rebuilds the state
 // from the stored snapshot and the log after it. council is the trust root.
-func OpenLedger(fileSystem disk.FS, directory string, council *certificate.Council, genesisEntries [][]byte, options LedgerOptions) (*Ledger, error) {
+func Open(fileSystem disk.FS, directory string, council *certificate.Council, genesisEntries [][]byte, options Options) (*Ledger, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.Store.Logger = cmp.Or(options.Store.Logger, options.Logger)
 	options.Store.Layout = cmp.Or(options.Store.Layout, logstore.DefaultLayout)
@@ -83,7 +83,7 @@ func OpenLedger(fileSystem disk.FS, directory string, council *certificate.Counc
 		return nil, err
 	}
 	if err = l.loadCouncil(council); err == nil {
-		err = l.restoreLocalState(context.Background(), options.SnapshotLag)
+		err = l.RestoreLocalState(context.Background(), options.SnapshotLag)
 	}
 	if isRepairable(err) {
 		options.Logger.Warn("the state cannot be rebuilt from this disk; it will be fetched from peers", "cause", err)
@@ -94,21 +94,33 @@ func OpenLedger(fileSystem disk.FS, directory string, council *certificate.Counc
 }
 
 // HasState reports whether Machine is at the tip of Store. If not, only
-// Client.CatchUp may use either for anything but reads. It is safe for concurrent use.
+// catch-up may use either for anything but reads. It is safe for concurrent use.
 func (l *Ledger) HasState() bool { return l.hasState.Load() }
+
+// DiscardState makes HasState false, before blocks are appended that Machine will not see.
+func (l *Ledger) DiscardState() { l.hasState.Store(false) }
+
+// Options returns the options of Open, with the defaults filled in.
+func (l *Ledger) Options() Options { return l.options }
+
+// A Run is consecutive blocks of one epoch and the verified commit QC of the last.
+type Run struct {
+	Blocks []*certificate.Block
+	QC     *certificate.QC
+}
 
 // Apply appends the blocks of a verified run that lie above the tip to Store,
 // and applies them to Machine. After an error the member must stop.
 func (l *Ledger) Apply(run Run) error {
-	run, err := l.appendRun(run)
+	run, err := l.AppendRun(run)
 	if err != nil {
 		return err
 	}
 	return l.applyBlocks(l.Machine, run)
 }
 
-// appendRun returns the part of run that was new.
-func (l *Ledger) appendRun(run Run) (Run, error) {
+// AppendRun is Apply without Machine. It returns the part of run that was new.
+func (l *Ledger) AppendRun(run Run) (Run, error) {
 	tipHeight := l.Store.Tip().Header.Height
 	first := slices.IndexFunc(run.Blocks, func(block *certificate.Block) bool { return block.Height > tipHeight })
 	if first < 0 {
@@ -139,6 +151,13 @@ func (l *Ledger) applyBlocks(machine *state.Machine, run Run) error {
 		}
 	}
 	return nil
+}
+
+// RestoreSegment restores one segment of gap from an untrusted source. It is safe for concurrent use.
+func (l *Ledger) RestoreSegment(ctx context.Context, gap logstore.Gap, source logstore.Source) error {
+	return l.Store.Restore(ctx, gap, source, func(certified *certificate.CertifiedHeader) error {
+		return verifySignatures(l.Council(), certified) // Restore links the frames to the stored block after them
+	})
 }
 
 // Close calls Sync and releases its files.

@@ -1,4 +1,4 @@
-package statesync
+package ledger
 
 import (
 	"errors"
@@ -14,7 +14,7 @@ import (
 func (l *Ledger) loadCouncil(trusted *certificate.Council) error {
 	l.council.Store(trusted)
 	l.storedCouncil = trusted
-	data, err := disk.ReadFile(l.fileSystem, filepath.Join(l.directory, councilName))
+	data, err := disk.ReadFile(l.fileSystem, filepath.Join(l.directory, CouncilName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -94,7 +94,7 @@ func (l *Ledger) Sync() (durableHeight uint64, err error) {
 	}
 	data, err := council.MarshalJSON()
 	if err == nil {
-		err = disk.WriteFileAtomically(l.fileSystem, filepath.Join(l.directory, councilName), data)
+		err = disk.WriteFileAtomically(l.fileSystem, filepath.Join(l.directory, CouncilName), data)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("store membership %d: %w", council.Membership().Sequence(), err)

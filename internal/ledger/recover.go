@@ -1,4 +1,4 @@
-package statesync
+package ledger
 
 import (
 	"fmt"
@@ -27,7 +27,7 @@ func (l *Ledger) RecoverCertified(blocks []*certificate.Block, commitQC *certifi
 		return fmt.Errorf("recover blocks from the WAL: %w", err)
 	}
 	l.options.Logger.Info("recovering certified blocks from the WAL", "first_height", run.Blocks[0].Height, "last_height", run.QC.Height)
-	if _, err := l.appendRun(run); err != nil {
+	if _, err := l.AppendRun(run); err != nil {
 		return err
 	}
 	if l.HasState() {

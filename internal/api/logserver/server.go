@@ -1,4 +1,6 @@
-package audit
+// Package logserver serves a member's log to auditors: the checkpoint, hash tiles,
+// entry bundles and stored frames. docs/audit.md lists the routes.
+package logserver
 
 import (
 	"errors"
@@ -9,9 +11,6 @@ import (
 
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 )
-
-// Prefix is the C2SP tlog-tiles prefix of the log on a member's API address.
-const Prefix = "/log/"
 
 const (
 	// maxStreamCount bounds the frame streams of one member, and so their buffers.
@@ -24,8 +23,8 @@ const (
 	privateCaching    = "private, max-age=31536000, immutable"
 )
 
-// ServerConfig connects the endpoints to a member.
-type ServerConfig struct {
+// Config connects the endpoints to a member.
+type Config struct {
 	Store *logstore.Store
 	// LatestNote returns the checkpoint to serve, or nil if there is none yet.
 	LatestNote func() []byte
@@ -34,22 +33,22 @@ type ServerConfig struct {
 }
 
 type server struct {
-	ServerConfig
+	Config
 	// Anonymous readers of hashes cannot use up the auditors' bandwidth.
 	publicThrottle, auditorThrottle *throttle
 	streams                         chan struct{}
 }
 
-// NewHandler returns the handler of every path under Prefix.
-func NewHandler(config ServerConfig) http.Handler {
+// NewHandler returns the handler of every path under logstore.RoutePrefix.
+func NewHandler(config Config) http.Handler {
 	getLogSize := func() uint64 { return config.Store.Tip().Header.LogSize }
 	s := &server{config, newThrottle(getLogSize), newThrottle(getLogSize), make(chan struct{}, maxStreamCount)}
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+Prefix+"checkpoint", s.serveCheckpoint)
-	mux.HandleFunc("GET "+Prefix+"tip", s.serveTip)
-	mux.HandleFunc("GET "+Prefix+"tile/", s.serveHashTile)
-	mux.Handle("GET "+Prefix+"tile/entries/", config.RequireAuditor(http.HandlerFunc(s.serveBundle)))
-	mux.Handle("GET "+Prefix+"frames", config.RequireAuditor(http.HandlerFunc(s.serveFrames)))
+	mux.HandleFunc("GET "+logstore.RoutePrefix+"checkpoint", s.serveCheckpoint)
+	mux.HandleFunc("GET "+logstore.RoutePrefix+"tip", s.serveTip)
+	mux.HandleFunc("GET "+logstore.RoutePrefix+"tile/", s.serveHashTile)
+	mux.Handle("GET "+logstore.RoutePrefix+"tile/entries/", config.RequireAuditor(http.HandlerFunc(s.serveBundle)))
+	mux.Handle("GET "+logstore.RoutePrefix+"frames", config.RequireAuditor(http.HandlerFunc(s.serveFrames)))
 	return mux
 }
 
@@ -72,8 +71,8 @@ func (s *server) serveTip(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (s *server) serveHashTile(w http.ResponseWriter, r *http.Request) {
-	tile, err := parseTilePath(r.URL.Path[len(Prefix):])
-	if err != nil || tile.L == bundleLevel {
+	tile, err := logstore.ParseTilePath(r.URL.Path[len(logstore.RoutePrefix):])
+	if err != nil || tile.L == logstore.BundleLevel {
 		http.NotFound(w, r)
 		return
 	}
@@ -84,17 +83,17 @@ func (s *server) serveHashTile(w http.ResponseWriter, r *http.Request) {
 	if !admitRequest(w, r, s.publicThrottle, cost) {
 		return
 	}
-	start := uint64(tile.N) * tileWidth
-	hashes, err := s.Store.ReadHashes(tile.L*tileHeight, start, start+uint64(tile.W))
+	start := uint64(tile.N) * logstore.TileWidth
+	hashes, err := s.Store.ReadHashes(tile.L*logstore.TileHeight, start, start+uint64(tile.W))
 	if err != nil {
 		writeStoreError(w, err)
 		return
 	}
-	writeBody(w, binaryContentType, publicCaching, encodeHashes(hashes))
+	writeBody(w, binaryContentType, publicCaching, logstore.EncodeHashTile(hashes))
 }
 
 func (s *server) serveBundle(w http.ResponseWriter, r *http.Request) {
-	tile, err := parseTilePath(r.URL.Path[len(Prefix):])
+	tile, err := logstore.ParseTilePath(r.URL.Path[len(logstore.RoutePrefix):])
 	if err != nil {
 		http.NotFound(w, r)
 		return
@@ -102,13 +101,13 @@ func (s *server) serveBundle(w http.ResponseWriter, r *http.Request) {
 	if !admitRequest(w, r, s.auditorThrottle, decodedTileCost) {
 		return
 	}
-	start := uint64(tile.N) * tileWidth
+	start := uint64(tile.N) * logstore.TileWidth
 	entries, err := s.Store.ReadEntries(start, start+uint64(tile.W))
 	if err != nil {
 		writeStoreError(w, err)
 		return
 	}
-	bundle := encodeBundle(entries)
+	bundle := logstore.EncodeBundle(entries)
 	s.auditorThrottle.charge(len(bundle) - decodedTileCost)
 	writeBody(w, binaryContentType, privateCaching, bundle)
 }

@@ -1,4 +1,4 @@
-package statesync
+package ledger
 
 import (
 	"bytes"
@@ -23,36 +23,36 @@ const snapshotPrefix = "BWSN\x01"
 // errNoSnapshot means that the snapshot is missing, damaged or ahead of the log.
 var errNoSnapshot = errors.New("no usable snapshot")
 
-// A snapshotFile is an encoded state and the index of the entry that certifies it.
-type snapshotFile struct {
-	digestIndex uint64
-	data        []byte
+// A SnapshotFile is an encoded state and the index of the entry that certifies it.
+type SnapshotFile struct {
+	DigestIndex uint64
+	Data        []byte
 }
 
-func (s *snapshotFile) encode() []byte {
-	return slices.Concat([]byte(snapshotPrefix), binary.BigEndian.AppendUint64(nil, s.digestIndex), s.data)
+func (s *SnapshotFile) encode() []byte {
+	return slices.Concat([]byte(snapshotPrefix), binary.BigEndian.AppendUint64(nil, s.DigestIndex), s.Data)
 }
 
-func parseSnapshotFile(data []byte) (*snapshotFile, error) {
+func parseSnapshotFile(data []byte) (*SnapshotFile, error) {
 	body, hasPrefix := bytes.CutPrefix(data, []byte(snapshotPrefix))
 	if !hasPrefix || len(body) < 8 {
 		return nil, fmt.Errorf("%w: the file does not start with %q and an index", errNoSnapshot, snapshotPrefix)
 	}
-	return &snapshotFile{digestIndex: binary.BigEndian.Uint64(body), data: body[8:]}, nil
+	return &SnapshotFile{DigestIndex: binary.BigEndian.Uint64(body), Data: body[8:]}, nil
 }
 
-// verify checks s against its digest entry, and returns the log size at which it was taken.
-func (s *snapshotFile) verify(digestEntry []byte) (logSize uint64, err error) {
+// Verify checks s against its digest entry, and returns the log size at which it was taken.
+func (s *SnapshotFile) Verify(digestEntry []byte) (logSize uint64, err error) {
 	entry, err := certificate.ParseEntry(digestEntry)
-	if err != nil || entry.Kind != certificate.EntrySnapshot || entry.Snapshot.Digest != state.HashSnapshot(s.data) {
-		return 0, fmt.Errorf("%w: entry %d does not hold its digest", errNoSnapshot, s.digestIndex)
+	if err != nil || entry.Kind != certificate.EntrySnapshot || entry.Snapshot.Digest != state.HashSnapshot(s.Data) {
+		return 0, fmt.Errorf("%w: entry %d does not hold its digest", errNoSnapshot, s.DigestIndex)
 	}
 	return entry.Snapshot.LogSize, nil
 }
 
-// readSnapshot returns the stored snapshot, verified against the log.
-func (l *Ledger) readSnapshot() (*snapshotFile, error) {
-	data, err := disk.ReadFile(l.fileSystem, filepath.Join(l.directory, snapshotName))
+// ReadSnapshot returns the stored snapshot, verified against the log.
+func (l *Ledger) ReadSnapshot() (*SnapshotFile, error) {
+	data, err := disk.ReadFile(l.fileSystem, filepath.Join(l.directory, SnapshotName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, errNoSnapshot
 	} else if err != nil {
@@ -62,13 +62,13 @@ func (l *Ledger) readSnapshot() (*snapshotFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	entries, err := l.Store.ReadEntries(snapshot.digestIndex, snapshot.digestIndex+1)
+	entries, err := l.Store.ReadEntries(snapshot.DigestIndex, snapshot.DigestIndex+1)
 	if errors.Is(err, logstore.ErrOutOfRange) {
-		return nil, fmt.Errorf("%w: its digest entry %d is beyond the log", errNoSnapshot, snapshot.digestIndex)
+		return nil, fmt.Errorf("%w: its digest entry %d is beyond the log", errNoSnapshot, snapshot.DigestIndex)
 	} else if err != nil {
 		return nil, err
 	}
-	if _, err := snapshot.verify(entries[0]); err != nil {
+	if _, err := snapshot.Verify(entries[0]); err != nil {
 		return nil, err
 	}
 	return snapshot, nil
@@ -87,8 +87,8 @@ func (l *Ledger) SaveSnapshot() error {
 	if _, err := l.Sync(); err != nil {
 		return err
 	}
-	file := snapshotFile{digestIndex: digestIndex, data: snapshot.Encode()}
-	if err := disk.WriteFileAtomically(l.fileSystem, filepath.Join(l.directory, snapshotName), file.encode()); err != nil {
+	file := SnapshotFile{DigestIndex: digestIndex, Data: snapshot.Encode()}
+	if err := disk.WriteFileAtomically(l.fileSystem, filepath.Join(l.directory, SnapshotName), file.encode()); err != nil {
 		return fmt.Errorf("store the snapshot at log size %d: %w", snapshot.LogSize, err)
 	}
 	l.savedDigestIndex = digestIndex
