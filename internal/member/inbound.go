@@ -6,6 +6,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus/clock"
+	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/wait"
 	"github.com/bulwark-council/bulwark/internal/wire"
@@ -20,7 +21,7 @@ type inboundState struct {
 
 // Receive implements transport.Handler.
 func (m *member) Receive(from certificate.MemberID, frame []byte) {
-	message, err := wire.Decode(frame)
+	message, err := mempool.DecodeMessage(frame)
 	if err != nil {
 		m.metrics.malformedFrames.Inc()
 		m.logger.Warn("refused a malformed frame", "peer", from, "error", err)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -26,8 +27,8 @@ func TestOnlyFloodingPeersAreReadSlowly(t *testing.T) {
 		"proposals at capacity":       {from: leader, message: new(wire.Proposal), size: 300 << 10, frameRate: 100},
 		"proposals from the relay":    {from: relay, message: new(wire.Proposal), size: 100 << 10, frameRate: 100},
 		"a flood from the relay":      {from: relay, message: new(wire.Proposal), size: 300, frameRate: 5000, isDelayExpected: true},
-		"forwards to the leader":      {from: follower, message: new(wire.Forward), size: 1500, frameRate: 5000, isQueueOpen: true},
-		"forwards to a follower":      {from: follower, message: new(wire.Forward), size: 1500, frameRate: 5000, isDelayExpected: true},
+		"forwards to the leader":      {from: follower, message: new(mempool.Forward), size: 1500, frameRate: 5000, isQueueOpen: true},
+		"forwards to a follower":      {from: follower, message: new(mempool.Forward), size: 1500, frameRate: 5000, isDelayExpected: true},
 		"proposals from a follower":   {from: follower, message: new(wire.Proposal), size: 300 << 10, frameRate: 100, isDelayExpected: true},
 		"a slight excess":             {from: follower, message: new(wire.Votes), size: 130, frameRate: 1060, isOnlyReported: true},
 		"many heartbeats from a peer": {from: follower, message: new(wire.Heartbeat), size: 100, frameRate: 5000, isDelayExpected: true},

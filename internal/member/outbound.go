@@ -2,6 +2,7 @@ package member
 
 import (
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/transport"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -10,7 +11,7 @@ func classifyMessage(message wire.Message) transport.Class {
 	switch message := message.(type) {
 	case *wire.Blocks:
 		return transport.Blocks
-	case *wire.Forward:
+	case *mempool.Forward:
 		if message.Mode == wire.ForwardTimed || message.Mode == wire.ForwardTimedBroadcast {
 			return transport.Blocks // ahead of a backlog of requests, since the leader is being timed
 		}

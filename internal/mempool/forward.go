@@ -58,7 +58,7 @@ func (p *Pool) ResendStale() {
 // TakeForwards returns the messages that have accumulated. Those of mode
 // wire.ForwardTimedBroadcast are for every peer, and the others for the leader. What
 // peers have passed on waits for a tick, since the leader most likely has it from them.
-func (p *Pool) TakeForwards(isTickDue bool) (messages []*wire.Forward) {
+func (p *Pool) TakeForwards(isTickDue bool) (messages []*Forward) {
 	for _, mode := range [...]wire.ForwardMode{wire.ForwardTimedBroadcast, wire.ForwardTimed, wire.ForwardToLeader} {
 		if !isTickDue && !slices.ContainsFunc(p.unsent[mode], func(tracked *item) bool { return tracked.local != nil }) {
 			continue
@@ -69,7 +69,7 @@ func (p *Pool) TakeForwards(isTickDue bool) (messages []*wire.Forward) {
 				continue
 			}
 			if cost += tracked.cost; cost > state.MaxBlockCost {
-				messages, cost = append(messages, &wire.Forward{Mode: mode}), tracked.cost
+				messages, cost = append(messages, &Forward{Mode: mode}), tracked.cost
 			}
 			last := messages[len(messages)-1]
 			last.Inputs = append(last.Inputs, tracked.input)

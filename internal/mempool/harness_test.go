@@ -117,7 +117,7 @@ func (h *harness) submitAll(inputs ...*state.Input) (admittedCount int) {
 
 // receiveAll delivers a peer's inputs, and returns how many were verified.
 func (h *harness) receiveAll(from certificate.MemberID, mode wire.ForwardMode, inputs ...*state.Input) int {
-	h.Receive(from, &wire.Forward{Mode: mode, Inputs: inputs})
+	h.Receive(from, &Forward{Mode: mode, Inputs: inputs})
 	return h.runJobs()
 }
 

@@ -50,7 +50,7 @@ type jobInput struct {
 }
 
 // Receive takes the inputs of a peer's message.
-func (p *Pool) Receive(from certificate.MemberID, message *wire.Forward) {
+func (p *Pool) Receive(from certificate.MemberID, message *Forward) {
 	unverified := &p.intake.forwarded
 	if message.Mode == wire.ForwardTimedBroadcast || message.Mode == wire.ForwardTimed && p.host.IsLeader() {
 		unverified = &p.intake.passedOn

@@ -32,9 +32,9 @@ func TestOnlyTheLeaderVerifiesForwards(t *testing.T) {
 func TestCopiesAreVerifiedOnceAndForgeriesDisplaceNone(t *testing.T) {
 	h := startLeader(t)
 	inputs := h.makeRequests(2, requestSpec{})
-	h.Receive(1, &wire.Forward{Inputs: []*state.Input{forgeCopy(inputs[1])}})
-	h.Receive(2, &wire.Forward{Inputs: inputs})
-	h.Receive(3, &wire.Forward{Inputs: inputs[:1]})
+	h.Receive(1, &Forward{Inputs: []*state.Input{forgeCopy(inputs[1])}})
+	h.Receive(2, &Forward{Inputs: inputs})
+	h.Receive(3, &Forward{Inputs: inputs[:1]})
 	requireEqual(t, "the verified count", h.runJobs(), 3)
 	requireEqual(t, "QueueLen", h.QueueLen(), 2)
 	requireEqual(t, "whether only the forger is penalized", slices.Equal(h.penalized, []certificate.MemberID{1}), true)
@@ -44,7 +44,7 @@ func TestCopiesAreVerifiedOnceAndForgeriesDisplaceNone(t *testing.T) {
 func TestVerificationIsBoundedAndFair(t *testing.T) {
 	h := startLeader(t)
 	flood, lone := h.makeRequests(20, requestSpec{PaddingSize: largePadding}), h.makeRequests(1, requestSpec{PrincipalIndex: 1})
-	h.Receive(1, &wire.Forward{Inputs: append(flood, lone...)})
+	h.Receive(1, &Forward{Inputs: append(flood, lone...)})
 	requireInputs(t, "the first job", h.TakeJob().Inputs, flood[0], lone[0], flood[1])
 	for range MaxJobCount - 1 {
 		requireEqual(t, "the size of a job", len(h.TakeJob().Inputs), maxJobCost/largeCost)
@@ -56,7 +56,7 @@ func TestOnePeersFloodDisplacesNothingOfAnother(t *testing.T) {
 	h := startLeader(t)
 	const limit = 3 * maxLocalCost / largeCost
 	spec := requestSpec{PaddingSize: largePadding}
-	h.Receive(1, &wire.Forward{Inputs: h.makeRequests(limit+5, spec)})
+	h.Receive(1, &Forward{Inputs: h.makeRequests(limit+5, spec)})
 	requireEqual(t, "the unverified cost", h.intake.forwarded.originCosts[1], limit*largeCost)
 	h.runJobs()
 	h.receiveAll(1, wire.ForwardToLeader, h.makeRequests(5, spec)...)
@@ -67,7 +67,7 @@ func TestOnePeersFloodDisplacesNothingOfAnother(t *testing.T) {
 func TestInputThatIsCommittedDuringItsVerificationIsNotTimed(t *testing.T) {
 	h := startHarness(t)
 	inputs := h.makeRequests(1, requestSpec{})
-	h.Receive(1, &wire.Forward{Mode: wire.ForwardTimedBroadcast, Inputs: inputs})
+	h.Receive(1, &Forward{Mode: wire.ForwardTimedBroadcast, Inputs: inputs})
 	job := h.TakeJob()
 	h.machine.Commit(h.buildBlock(inputs...))
 	h.FinishJob(job, h.machine.Authenticate(job.Inputs))

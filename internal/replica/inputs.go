@@ -64,7 +64,7 @@ func (r *Replica) IsQueueOpen() bool {
 	return r.isLeader() || !r.pacemaker.HasLeaderCommitted() || r.pacemaker.Target() != 0
 }
 
-func (r *Replica) receiveForward(from certificate.MemberID, message *wire.Forward) {
+func (r *Replica) receiveForward(from certificate.MemberID, message *mempool.Forward) {
 	isNeeded := r.IsQueueOpen()
 	if message.Mode == wire.ForwardTimedBroadcast {
 		isNeeded = r.core.IsVoting()

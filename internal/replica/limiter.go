@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/pacemaker"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -43,7 +44,7 @@ type ReaderState struct {
 
 // Needs reports whether message is worth passing to the replica.
 func (r ReaderState) Needs(message wire.Message) bool {
-	forward, isForward := message.(*wire.Forward)
+	forward, isForward := message.(*mempool.Forward)
 	return !isForward || r.IsQueueOpen || forward.Mode == wire.ForwardTimedBroadcast
 }
 
@@ -69,7 +70,7 @@ func (l *Limiter) Charge(now time.Duration, reader ReaderState, from certificate
 		}
 	case *wire.QC, *wire.Bundle:
 		cost /= qcDiscount
-	case *wire.Forward:
+	case *mempool.Forward:
 		if reader.IsQueueOpen {
 			cost = (2*size + frameCost) / bulkDiscount
 		}

@@ -117,7 +117,7 @@ func (r *Replica) Receive(now clock.Reading, from certificate.MemberID, message 
 		r.answerBlockRequest(from, message)
 	case *wire.Blocks:
 		r.receiveBlocks(from, message)
-	case *wire.Forward:
+	case *mempool.Forward:
 		r.receiveForward(from, message)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -181,7 +182,7 @@ func (a *adversary) sendRejoin(byzantine *node) {
 
 func (a *adversary) sendInput(byzantine *node, input *state.Input) {
 	mode := choose(a.sim, wire.ForwardToLeader, wire.ForwardTimedBroadcast, wire.ForwardTimed)
-	a.sendToSome(byzantine, &wire.Forward{Mode: mode, Inputs: []*state.Input{input}})
+	a.sendToSome(byzantine, &mempool.Forward{Mode: mode, Inputs: []*state.Input{input}})
 }
 
 func (a *adversary) replayMessage(byzantine *node) {

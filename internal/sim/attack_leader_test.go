@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -97,7 +98,7 @@ func TestTenCensoringLeadersAreReplacedInTime(t *testing.T) {
 	s := startScenario(t, 31, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
 	s.useNationalWAN()
 	s.dropMessages(func(from, to *node, message wire.Message) bool {
-		return to.isByzantine && isMessageOfType[*wire.Forward](from, to, message)
+		return to.isByzantine && isMessageOfType[*mempool.Forward](from, to, message)
 	})
 	startedAt := s.now
 	s.requireCertificate(s.nodes[10:], 2*time.Minute)

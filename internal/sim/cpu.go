@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -106,7 +107,7 @@ func (p *process) chargeExecution(inputs []*state.Input) {
 }
 
 func countItems(message wire.Message) int {
-	if forward, isForward := message.(*wire.Forward); isForward {
+	if forward, isForward := message.(*mempool.Forward); isForward {
 		return len(forward.Inputs)
 	}
 	return len(listStatements(message))

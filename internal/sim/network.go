@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -151,7 +152,7 @@ func (s *simulation) send(from *node, message wire.Message, targets ...*node) {
 	var sendTime [8]byte
 	binary.BigEndian.PutUint64(sendTime[:], uint64(s.now))
 	s.result.Digest = crc32.Update(crc32.Update(s.result.Digest, crc32.IEEETable, sendTime[:]), crc32.IEEETable, frame)
-	decoded, err := wire.Decode(frame)
+	decoded, err := mempool.DecodeMessage(frame)
 	if err != nil {
 		if from.isHonest() {
 			s.reportViolation(ViolationMemberFailure, "%s sent a message that does not decode: %v", from, err)
@@ -215,14 +216,14 @@ func (p *process) receiveMessage(received delivery) {
 }
 
 func describeMessage(message wire.Message) string {
-	description := fmt.Sprintf("%T", message)
+	description := wire.GetName(message)
 	switch message := message.(type) {
 	case *wire.Heartbeat:
 		return fmt.Sprintf("%s %s epoch=%d view=%d target=%d base=%t committed=%d prepared=%d", description,
 			message.State, message.Epoch, message.View, message.TargetView, message.HasBase, message.CommittedHeight, message.PreparedHeight)
 	case *wire.QC:
 		return description + " " + describeStatement(&message.Statement)
-	case *wire.Forward:
+	case *mempool.Forward:
 		return fmt.Sprintf("%s mode=%d count=%d", description, message.Mode, len(message.Inputs))
 	}
 	for _, statement := range listStatements(message) {

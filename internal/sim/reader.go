@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -72,8 +73,8 @@ func (r *reader) readNextFrame() {
 		r.readNextFrame()
 		return
 	}
-	if _, isForward := next.message.(*wire.Forward); isForward {
-		next.message = must(wire.Decode(next.frame)) // An input remembers that it was verified.
+	if _, isForward := next.message.(*mempool.Forward); isForward {
+		next.message = must(mempool.DecodeMessage(next.frame)) // An input remembers that it was verified.
 	}
 	switch {
 	case !p.getReaderState().Needs(next.message):

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -105,7 +106,7 @@ func TestLeaderThatPadsItsBlocksDelaysNobodyForLong(t *testing.T) {
 			leader, colluder, forwarder := s.nodes[0], s.clients.engineers[0], s.nodes[3]
 			s.clients.engineers = s.clients.engineers[1:]
 			s.repeat(20*time.Millisecond, func() bool {
-				padding := &wire.Forward{Mode: wire.ForwardToLeader}
+				padding := &mempool.Forward{Mode: wire.ForwardToLeader}
 				for range 100 {
 					padding.Inputs = append(padding.Inputs, makeInput(s.createAction(colluder)))
 				}
@@ -114,7 +115,7 @@ func TestLeaderThatPadsItsBlocksDelaysNobodyForLong(t *testing.T) {
 			})
 			s.runFor(time.Second)
 			s.dropMessages(func(_, to *node, message wire.Message) bool {
-				forward, isForward := message.(*wire.Forward)
+				forward, isForward := message.(*mempool.Forward)
 				return isForward && to == leader && forward.Mode == wire.ForwardToLeader
 			})
 			defer s.offerLoad(test.loadInterval, s.nodes[1:])()
@@ -147,7 +148,7 @@ func TestLateCommitOfALostLeaderShedsNothing(t *testing.T) {
 	})
 	s.dropMessages(func(from, to *node, message wire.Message) bool { // no view change ends the wait
 		heartbeat, isHeartbeat := message.(*wire.Heartbeat)
-		return isHeartbeat && heartbeat.TargetView > 0 || isVoted && to.id == 0 && isMessageOfType[*wire.Forward](from, to, message)
+		return isHeartbeat && heartbeat.TargetView > 0 || isVoted && to.id == 0 && isMessageOfType[*mempool.Forward](from, to, message)
 	})
 	defer s.offerLoad(time.Millisecond, s.nodes[1:2])()
 	s.runFor(300 * time.Millisecond)

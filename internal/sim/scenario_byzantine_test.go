@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -53,7 +54,7 @@ func TestForgedTimedForwardsUseUpSendersBudget(t *testing.T) {
 		forged, valid := s.createAction(s.clients.engineers[0]), s.createAction(s.clients.engineers[0])
 		forged.Signature[0] ^= 1
 		inputs := append(slices.Repeat([]*state.Input{makeInput(forged)}, forgedCount), makeInput(valid))
-		s.send(s.nodes[3], &wire.Forward{Mode: wire.ForwardTimed, Inputs: inputs}, s.nodes[0])
+		s.send(s.nodes[3], &mempool.Forward{Mode: wire.ForwardTimed, Inputs: inputs}, s.nodes[0])
 		s.runFor(500 * time.Millisecond)
 		s.require(s.isOrdered(valid) == (forgedCount == 0), "the leader to read on only without forged inputs")
 	}
@@ -119,7 +120,7 @@ func TestFarFutureMessagesLeaveMemoryFlat(t *testing.T) {
 				// The small message aliases the large frame, as a decoded one does.
 				block := &certificate.Block{Entries: slices.Repeat([][]byte{make([]byte, 60_000)}, 4)}
 				for _, message := range []wire.Message{&wire.Proposal{Vote: vote, Block: block}, &wire.Votes{Votes: slices.Repeat([]certificate.SignedStatement{vote}, 8)}} {
-					target.replica.Receive(target.readClocks(), byzantine.id, must(wire.Decode(wire.Encode(message))))
+					target.replica.Receive(target.readClocks(), byzantine.id, must(mempool.DecodeMessage(wire.Encode(message))))
 				}
 			}
 			s.runFor(time.Millisecond)

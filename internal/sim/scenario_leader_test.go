@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -69,7 +70,7 @@ func TestLeaderThatOrdersOnlyTimedRequests(t *testing.T) {
 			s := startScenario(t, 7, 0)
 			censored := s.nodes[1 : 1+censoredCount]
 			s.dropMessages(func(from, to *node, message wire.Message) bool {
-				forward, isForward := message.(*wire.Forward)
+				forward, isForward := message.(*mempool.Forward)
 				return isForward && to.isByzantine && slices.Contains(censored, from) && forward.Mode == wire.ForwardToLeader
 			})
 			s.requireLongestWait(censored, 5*time.Millisecond, 3*time.Second, 1500*time.Millisecond)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -88,7 +89,7 @@ func TestPrincipalRevokedWhileRequestsAreQueued(t *testing.T) {
 	s := startScenario(t, 7)
 	engineer, entryMember := s.clients.engineers[1], s.nodes[3]
 	restoreNetwork := s.dropMessages(func(from, to *node, message wire.Message) bool {
-		return from == entryMember && isMessageOfType[*wire.Forward](from, to, message)
+		return from == entryMember && isMessageOfType[*mempool.Forward](from, to, message)
 	})
 	queued := []*certificate.Request{s.createAction(engineer), s.createAction(engineer), s.createAction(engineer)}
 	for _, request := range queued {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -119,7 +120,7 @@ func TestLeadersCopyOfARelayedBlockIsNotVerifiedAgain(t *testing.T) {
 	proposal, _ := s.adversary.forgeProposal(leader, 0, s.checker.getTip(), s.getTrueTime(), slices.Repeat([][]byte{{1}}, 20)...)
 	before := s.result.Coverage[CounterPreverifiedBlock]
 	for _, sender := range []*node{relay, leader} {
-		member.process.replica.Receive(member.process.readClocks(), sender.id, must(wire.Decode(wire.Encode(proposal))))
+		member.process.replica.Receive(member.process.readClocks(), sender.id, must(mempool.DecodeMessage(wire.Encode(proposal))))
 		member.process.advance()
 		s.require(s.result.Coverage[CounterPreverifiedBlock] == before+1, "one verification")
 	}

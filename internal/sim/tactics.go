@@ -1,11 +1,11 @@
 package sim
 
 import (
-	"reflect"
 	"slices"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -88,7 +88,7 @@ func getMessageKind(message wire.Message) string {
 		}
 		return "CommitQC"
 	}
-	return reflect.TypeOf(message).Elem().Name()
+	return wire.GetName(message)
 }
 
 // matchesMessage treats an empty list as every kind but heartbeats. "Votes" includes bundles, in which a relay sends its own.
@@ -249,7 +249,7 @@ func (r *livenessRun) sendRewritten(from *node, original wire.Message, targets [
 // number of honest principals affected, and its Mode the first mode that is not; 0 means all.
 func (r *livenessRun) receiveAsByzantine(receiver *process, from *node, message wire.Message) {
 	r.attacker.lastMessages[getMessageKind(message)] = message
-	forward, isForward := message.(*wire.Forward)
+	forward, isForward := message.(*mempool.Forward)
 	if !isForward {
 		receiver.replica.Receive(receiver.readClocks(), from.id, r.hideComplaint(receiver.node, message))
 		return
@@ -277,6 +277,6 @@ func (r *livenessRun) injectInputs(receiver *process, from *node, mode wire.Forw
 	if chain := &r.attacker.chain; chain.isLeading(r, receiver.node) {
 		chain.queue = append(chain.queue, inputs...)
 	} else if len(inputs) > 0 {
-		receiver.replica.Receive(receiver.readClocks(), from.id, &wire.Forward{Mode: mode, Inputs: inputs})
+		receiver.replica.Receive(receiver.readClocks(), from.id, &mempool.Forward{Mode: mode, Inputs: inputs})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -97,7 +98,7 @@ func (r *livenessRun) submitRequests(t *Tactic, _ []*node) {
 
 func (r *livenessRun) floodInputs(t *Tactic, senders []*node) {
 	if slices.ContainsFunc(senders, func(sender *node) bool { return len(r.listReadyTargets(t, sender)) > 0 }) {
-		r.floodMessage(t, senders, &wire.Forward{Mode: wire.ForwardMode(t.Mode), Inputs: r.makeInputs(t, wire.MaxInputCount)}, 1)
+		r.floodMessage(t, senders, &mempool.Forward{Mode: wire.ForwardMode(t.Mode), Inputs: r.makeInputs(t, wire.MaxInputCount)}, 1)
 	}
 }
 
@@ -105,7 +106,7 @@ func (r *livenessRun) floodInputs(t *Tactic, senders []*node) {
 func (r *livenessRun) forwardToLeader(sender *node, inputs ...*state.Input) {
 	leader := r.getLeader()
 	if leader.isHonest() {
-		r.send(sender, &wire.Forward{Mode: wire.ForwardToLeader, Inputs: inputs}, leader)
+		r.send(sender, &mempool.Forward{Mode: wire.ForwardToLeader, Inputs: inputs}, leader)
 	} else if p := leader.process; p != nil {
 		p.post(0, func() { r.injectInputs(p, r.honest[r.attacker.turn%len(r.honest)], wire.ForwardToLeader, inputs) })
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -154,7 +155,7 @@ func (r *livenessRun) forgeMessages(t *Tactic, senders []*node) {
 // floodMessage sends copyCount copies of message from each of senders.
 func (r *livenessRun) floodMessage(t *Tactic, senders []*node, message wire.Message, copyCount int) {
 	frame := wire.Encode(message)
-	decoded, _ := wire.Decode(frame) // nil stands for a malformed frame
+	decoded, _ := mempool.DecodeMessage(frame) // nil stands for a malformed frame
 	for _, sender := range senders {
 		for _, target := range r.listReadyTargets(t, sender) {
 			for range min(copyCount, 1+floodWindow/len(frame)) {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/codec"
-	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 // MemberState says whether a member takes part in consensus.
@@ -171,33 +170,42 @@ const (
 	ForwardTimed
 )
 
+// Input is something to order. This package knows only its encoding.
+type Input interface{ Bytes() []byte }
+
 // Forward carries inputs that await ordering.
-type Forward struct {
+type Forward[I Input] struct {
 	Mode   ForwardMode
-	Inputs []*state.Input
+	Inputs []I
 }
 
-func (*Forward) messageType() messageType { return typeForward }
+func (*Forward[I]) messageType() messageType { return typeForward }
 
-func (m *Forward) write(builder *cryptobyte.Builder) {
+func (m *Forward[I]) estimateInputSize() (size int) {
+	for _, input := range m.Inputs {
+		size += 2 + len(input.Bytes())
+	}
+	return size
+}
+
+func (m *Forward[I]) write(builder *cryptobyte.Builder) {
 	builder.AddUint8(uint8(m.Mode))
-	codec.AddList(builder, m.Inputs, func(input **state.Input, builder *cryptobyte.Builder) {
+	codec.AddList(builder, m.Inputs, func(input *I, builder *cryptobyte.Builder) {
 		codec.AddBytes16(builder, (*input).Bytes())
 	})
 }
 
-func (m *Forward) read(input *cryptobyte.String) bool {
-	return codec.ReadByte(input, &m.Mode) && m.Mode <= ForwardTimed && codec.ReadList(input, &m.Inputs, MaxInputCount, readInput)
-}
-
-func readInput(out **state.Input, input *cryptobyte.String) bool {
-	var encoded []byte
-	if !codec.ReadBytes16(input, &encoded) {
-		return false
-	}
-	var err error
-	*out, err = state.ParseInput(bytes.Clone(encoded)) // a queued input must not pin its whole frame
-	return err == nil
+func (m *Forward[I]) read(input *cryptobyte.String, parseInput func([]byte) (I, error)) bool {
+	return codec.ReadByte(input, &m.Mode) && m.Mode <= ForwardTimed &&
+		codec.ReadList(input, &m.Inputs, MaxInputCount, func(out *I, input *cryptobyte.String) bool {
+			var encoded []byte
+			if !codec.ReadBytes16(input, &encoded) {
+				return false
+			}
+			var err error
+			*out, err = parseInput(bytes.Clone(encoded)) // a queued input must not pin its whole frame
+			return err == nil
+		})
 }
 
 // RecoveryRequest asks a peer what it has seen the sender sign.

@@ -7,6 +7,8 @@ package wire
 
 import (
 	"fmt"
+	"reflect"
+	"strings"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -27,6 +29,11 @@ const (
 type Message interface {
 	messageType() messageType
 	write(*cryptobyte.Builder)
+}
+
+// readableMessage is every message but Forward, which needs a parser for its inputs.
+type readableMessage interface {
+	Message
 	read(*cryptobyte.String) bool
 }
 
@@ -50,22 +57,21 @@ const (
 	typeBundle
 )
 
-var constructors = map[messageType]func() Message{
-	typeHeartbeat:       func() Message { return new(Heartbeat) },
-	typeProposal:        func() Message { return new(Proposal) },
-	typeVotes:           func() Message { return new(Votes) },
-	typeQC:              func() Message { return new(QC) },
-	typeViewChange:      func() Message { return new(ViewChange) },
-	typeNewView:         func() Message { return new(NewView) },
-	typeGossip:          func() Message { return new(Gossip) },
-	typeBlockRequest:    func() Message { return new(BlockRequest) },
-	typeBlocks:          func() Message { return new(Blocks) },
-	typeForward:         func() Message { return new(Forward) },
-	typeRecoveryRequest: func() Message { return new(RecoveryRequest) },
-	typeRecoveryReply:   func() Message { return new(RecoveryReply) },
-	typeCosignature:     func() Message { return new(Cosignature) },
-	typeBundle:          func() Message { return new(Bundle) },
-	typeQCRequest:       func() Message { return new(QCRequest) },
+var constructors = map[messageType]func() readableMessage{
+	typeHeartbeat:       func() readableMessage { return new(Heartbeat) },
+	typeProposal:        func() readableMessage { return new(Proposal) },
+	typeVotes:           func() readableMessage { return new(Votes) },
+	typeQC:              func() readableMessage { return new(QC) },
+	typeViewChange:      func() readableMessage { return new(ViewChange) },
+	typeNewView:         func() readableMessage { return new(NewView) },
+	typeGossip:          func() readableMessage { return new(Gossip) },
+	typeBlockRequest:    func() readableMessage { return new(BlockRequest) },
+	typeBlocks:          func() readableMessage { return new(Blocks) },
+	typeRecoveryRequest: func() readableMessage { return new(RecoveryRequest) },
+	typeRecoveryReply:   func() readableMessage { return new(RecoveryReply) },
+	typeCosignature:     func() readableMessage { return new(Cosignature) },
+	typeBundle:          func() readableMessage { return new(Bundle) },
+	typeQCRequest:       func() readableMessage { return new(QCRequest) },
 }
 
 // Encode returns the frame for message.
@@ -89,10 +95,8 @@ func EstimateSize(message Message) int {
 		for _, block := range message.Blocks {
 			size += block.EncodedSize()
 		}
-	case *Forward:
-		for _, input := range message.Inputs {
-			size += 2 + len(input.Bytes())
-		}
+	case interface{ estimateInputSize() int }:
+		size += message.estimateInputSize()
 	case *Votes:
 		size += statementSize * len(message.Votes)
 	case *QC:
@@ -103,21 +107,29 @@ func EstimateSize(message Message) int {
 	return size
 }
 
-// Decode is the inverse of Encode.
-func Decode(frame []byte) (Message, error) {
+// Decode is the inverse of Encode. It calls parseInput for each input of a Forward.
+func Decode[I Input](frame []byte, parseInput func([]byte) (I, error)) (Message, error) {
 	if len(frame) < 2 {
 		return nil, fmt.Errorf("malformed member message: %d bytes", len(frame))
 	}
 	if frame[0] != version {
 		return nil, fmt.Errorf("member message version %d is not supported, expected %d", frame[0], version)
 	}
-	construct, known := constructors[messageType(frame[1])]
-	if !known {
+	var (
+		message Message
+		read    func(*cryptobyte.String) bool
+	)
+	if construct, isKnown := constructors[messageType(frame[1])]; isKnown {
+		readable := construct()
+		message, read = readable, readable.read
+	} else if messageType(frame[1]) == typeForward {
+		forward := new(Forward[I])
+		message, read = forward, func(input *cryptobyte.String) bool { return forward.read(input, parseInput) }
+	} else {
 		return nil, fmt.Errorf("unknown member message type %d", frame[1])
 	}
-	message := construct()
-	if err := codec.Parse("member message", frame[2:], message.read); err != nil {
-		return nil, fmt.Errorf("%T: %w", message, err)
+	if err := codec.Parse("member message", frame[2:], read); err != nil {
+		return nil, fmt.Errorf("%s: %w", GetName(message), err)
 	}
 	return message, nil
 }
@@ -128,4 +140,10 @@ func writeStatements(builder *cryptobyte.Builder, statements []certificate.Signe
 
 func readStatements(input *cryptobyte.String, out *[]certificate.SignedStatement, maxCount int) bool {
 	return codec.ReadList(input, out, maxCount, (*certificate.SignedStatement).Read)
+}
+
+// GetName returns the name of message's type, such as "Heartbeat".
+func GetName(message Message) string {
+	name, _, _ := strings.Cut(reflect.TypeOf(message).Elem().Name(), "[") // without a type argument
+	return name
 }

@@ -42,7 +42,7 @@ func makeSamples() []Message {
 		&Gossip{Statements: []certificate.SignedStatement{vote}},
 		&BlockRequest{Hash: certificate.Hash{1}, AboveHeight: 2},
 		&Blocks{Blocks: []*certificate.Block{block}},
-		&Forward{Mode: ForwardTimed, Inputs: []*state.Input{state.NewRejoinInput(rejoin)}},
+		&Forward[*state.Input]{Mode: ForwardTimed, Inputs: []*state.Input{state.NewRejoinInput(rejoin)}},
 		&RecoveryRequest{Nonce: certificate.Hash{1}, Epoch: 2},
 		&RecoveryReply{Nonce: certificate.Hash{1}, Statements: []certificate.SignedStatement{watermark}, CommitQC: qc},
 		&Cosignature{SignedStatement: cosignature},
@@ -55,13 +55,13 @@ func TestEveryTypeRoundTripsAndMatchesFixture(t *testing.T) {
 	const path = "testdata/messages-v2.txt"
 	var listing strings.Builder
 	for _, message := range makeSamples() {
-		if decoded, err := Decode(Encode(message)); err != nil || !reflect.DeepEqual(decoded, message) {
+		if decoded, err := Decode(Encode(message), state.ParseInput); err != nil || !reflect.DeepEqual(decoded, message) {
 			t.Errorf("%+v decodes to %+v, %v", message, decoded, err)
 		}
-		fmt.Fprintf(&listing, "%T %x\n", message, Encode(message))
+		fmt.Fprintf(&listing, "*wire.%s %x\n", GetName(message), Encode(message))
 	}
-	if len(makeSamples()) != len(constructors) {
-		t.Errorf("%d samples cover %d message types", len(makeSamples()), len(constructors))
+	if len(makeSamples()) != len(constructors)+1 { // Forward has no constructor
+		t.Errorf("%d samples cover %d message types", len(makeSamples()), len(constructors)+1)
 	}
 	if *updateFixtures {
 		if err := os.WriteFile(path, []byte(listing.String()), 0o600); err != nil {
@@ -78,7 +78,7 @@ func TestDecodeRejectsMalformedFrames(t *testing.T) {
 		{version, 0}, {version, 255},
 		Encode(&Heartbeat{State: StateObserver + 1}),
 		Encode(&Heartbeat{Echo: -1}),
-		Encode(&Forward{Mode: ForwardTimed + 1}),
+		Encode(&Forward[*state.Input]{Mode: ForwardTimed + 1}),
 		Encode(&Votes{Votes: make([]certificate.SignedStatement, 1)}),
 		Encode(&Votes{Votes: slices.Repeat([]certificate.SignedStatement{{Statement: certificate.Statement{Kind: certificate.KindCommit}}}, MaxStatementCount+1)}),
 		Encode(&Blocks{Blocks: slices.Repeat([]*certificate.Block{{}}, MaxBlockCount+1)}),
@@ -91,7 +91,7 @@ func TestDecodeRejectsMalformedFrames(t *testing.T) {
 		}
 	}
 	for _, frame := range malformed {
-		if message, err := Decode(frame); err == nil {
+		if message, err := Decode(frame, state.ParseInput); err == nil {
 			t.Errorf("%.100x decodes to a %T", frame, message)
 		}
 	}
@@ -107,9 +107,9 @@ func TestForwardedInputDoesNotAliasFrame(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	frame := Encode(&Forward{Inputs: []*state.Input{input, requestInput}})
+	frame := Encode(&Forward[*state.Input]{Inputs: []*state.Input{input, requestInput}})
 	original := bytes.Clone(frame)
-	decoded, err := Decode(frame)
+	decoded, err := Decode(frame, state.ParseInput)
 	if clear(frame); err != nil || !bytes.Equal(Encode(decoded), original) {
 		t.Fatalf("the inputs changed with their frame (decode error: %v)", err)
 	}
@@ -120,7 +120,7 @@ func FuzzDecode(f *testing.F) {
 		f.Add(Encode(message))
 	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		if message, err := Decode(frame); err == nil && !bytes.Equal(Encode(message), frame) {
+		if message, err := Decode(frame, state.ParseInput); err == nil && !bytes.Equal(Encode(message), frame) {
 			t.Fatalf("a %T has two encodings: %x and %x", message, frame, Encode(message))
 		}
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/member"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
+	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
@@ -55,7 +56,7 @@ func TestForwardedObsoleteInputsDoNotDelayRequests(t *testing.T) {
 					request.ID = certificate.NewRequestID(time.Now().Add(-time.Hour))
 					input = require.Value(state.NewRequestInput(require.Value(councilClient.Sign(signer, request)).Encode()))
 				}
-				frame := wire.Encode(&wire.Forward{Mode: wire.ForwardToLeader, Inputs: slices.Repeat([]*state.Input{input}, 32_000/(2+len(input.Bytes())))})
+				frame := wire.Encode(&mempool.Forward{Mode: wire.ForwardToLeader, Inputs: slices.Repeat([]*state.Input{input}, 32_000/(2+len(input.Bytes())))})
 				senders = append(senders, func() {
 					for target := range certificate.MemberID(5) {
 						network.SendFrame(target, transport.Requests, frame)

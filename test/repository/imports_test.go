@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 const (
@@ -13,17 +15,21 @@ const (
 	rootDirectory = "../.."
 )
 
-// listImports returns the Imports (direct) or the Deps (transitive) of the
-// package in directory. Packages of this module lack the modulePath prefix.
-func listImports(t *testing.T, operatingSystem, field, directory string) []string {
+// listImports returns the Imports (direct) or the Deps (transitive) of each package of this module, by its directory.
+func listImports(t *testing.T, operatingSystem, field string) map[string][]string {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), "go", "list", "-f", `{{join .`+field+` "\n"}}`, "./"+directory)
+	command := exec.CommandContext(t.Context(), "go", "list", "-e", "-f", `{{.ImportPath}} {{join .`+field+` " "}}`, "./...")
 	command.Dir, command.Env, command.Stderr = rootDirectory, append(os.Environ(), "GOOS="+operatingSystem), t.Output()
 	output, err := command.Output()
-	if err != nil || len(strings.Fields(string(output))) == 0 {
-		t.Fatalf("go list ./%s printed %q: %v", directory, output, err)
+	imports := map[string][]string{}
+	for line := range strings.Lines(string(output)) {
+		fields := strings.Fields(line)
+		imports[strings.TrimPrefix(fields[0], modulePath)] = fields[1:]
 	}
-	return strings.Fields(strings.ReplaceAll(string(output), modulePath, "./"))
+	if err != nil || len(imports["cmd/bulwark"]) == 0 {
+		t.Fatalf("go list printed %q: %v", output, err)
+	}
+	return imports
 }
 
 // isUnderAny reports whether importPath is one of roots, or below one.
@@ -31,40 +37,96 @@ func isUnderAny(importPath string, roots []string) bool {
 	return slices.ContainsFunc(roots, func(root string) bool { return strings.HasPrefix(importPath+"/", root+"/") })
 }
 
-func TestPublicPackagesImportNoServerCode(t *testing.T) {
-	formats := []string{"./certificate", "./internal/codec", "./internal/codec", "./internal/merkle", "./internal/codec"}
-	keys := []string{"./keys", "./internal/disk", "./internal/codec"}
-	client := slices.Concat(formats, keys, []string{"./client", "./proto", "./internal/auth", "./internal/auth", "./internal/codec", "./internal/wait"})
-	for directory, allowed := range map[string][]string{"certificate": formats, "client": client, "enforce": client, "keys": keys} {
-		for _, importPath := range listImports(t, "linux", "Deps", directory) {
-			if strings.HasPrefix(importPath, "./") && !isUnderAny(importPath, allowed) {
-				t.Errorf("%s depends on %s, expected only %v", directory, importPath, allowed)
+// A layer is a set of packages, and all the others of this module that they may depend on, also indirectly.
+type layer struct{ packages, allowed string }
+
+const (
+	formatPackages    = "certificate internal/codec internal/merkle "
+	keyPackages       = formatPackages + "keys internal/disk "
+	clientPackages    = keyPackages + "client proto/... internal/auth internal/wait "
+	statePackages     = formatPackages + "internal/state internal/policy "
+	signerPackages    = formatPackages + "internal/signer internal/wire internal/wal internal/disk "
+	consensusPackages = statePackages + signerPackages + "internal/consensus/... "
+	storagePackages   = formatPackages + "internal/ledger/logstore internal/disk "
+	ledgerPackages    = statePackages + storagePackages + "internal/ledger/... internal/wait "
+	replicaPackages   = consensusPackages + storagePackages + "internal/pacemaker internal/mempool internal/relay internal/replica "
+	serverPackages    = replicaPackages + ledgerPackages + "internal/api/... internal/auth internal/transport/nonblock proto/... "
+	memberPackages    = serverPackages + keyPackages + "internal/transport internal/member/... "
+	auditPackages     = clientPackages + ledgerPackages + "internal/changeset "
+	provisionPackages = clientPackages + statePackages + signerPackages + "internal/provision/... internal/member/memberdir examples/policy "
+	toolPackages      = memberPackages + auditPackages + provisionPackages + "enforce internal/audit internal/console internal/cli/... "
+)
+
+// layers lists every package of the product, lowest first. docs/architecture.md shows the same order.
+var layers = []layer{
+	{"internal/codec internal/merkle internal/disk internal/wait internal/transport/nonblock", ""},
+	{"proto/...", "proto/..."},
+	{"certificate internal/auth internal/wire internal/policy internal/consensus/clock internal/consensus/evidence", formatPackages},
+	{"keys internal/member/memberdir", keyPackages},
+	{"client enforce", clientPackages},
+	{"internal/state", statePackages},
+	{"internal/wal internal/signer", signerPackages},
+	{"internal/transport", formatPackages + "internal/auth internal/wait internal/transport/nonblock"},
+	{"internal/consensus internal/pacemaker", consensusPackages},
+	{"internal/mempool internal/relay", consensusPackages + "internal/pacemaker"},
+	{"internal/ledger/logstore internal/ledger/archive", storagePackages},
+	{"internal/ledger internal/ledger/statesync", ledgerPackages},
+	{"internal/replica", replicaPackages},
+	{"internal/api/...", serverPackages},
+	{"internal/member", memberPackages},
+	{"internal/changeset internal/audit", auditPackages},
+	{"examples/policy internal/provision/...", provisionPackages},
+	{"internal/console internal/cli/... cmd/bulwark", toolPackages},
+}
+
+// testPackages are in no layer, so the product cannot link them.
+const testPackages = "internal/sim internal/lab/... internal/testutil/... cmd/bulwark-lab examples/... test/... verifiers"
+
+// matchesAny reports whether directory matches one of the space-separated patterns, as the go command reads them.
+func matchesAny(directory, patterns string) bool {
+	return slices.ContainsFunc(strings.Fields(patterns), func(pattern string) bool {
+		root, isTree := strings.CutSuffix(pattern, "/...")
+		return directory == root || isTree && isUnderAny(directory, []string{root})
+	})
+}
+
+func TestPackagesDependOnlyOnTheirLayer(t *testing.T) {
+	for _, operatingSystem := range []string{"linux", "darwin", "windows"} {
+		for directory, dependencies := range listImports(t, operatingSystem, "Deps") {
+			index := slices.IndexFunc(layers, func(candidate layer) bool { return matchesAny(directory, candidate.packages) })
+			if index < 0 {
+				if !matchesAny(directory, testPackages) {
+					t.Errorf("%s is in no layer; add it here and to docs/architecture.md", directory)
+				}
+				continue
+			}
+			for _, importPath := range dependencies {
+				dependency, isLocal := strings.CutPrefix(importPath, modulePath)
+				if importPath == "testing" || isLocal && !matchesAny(dependency, layers[index].allowed) {
+					t.Errorf("%s for %s depends on %s, which its layer does not allow", directory, operatingSystem, dependency)
+				}
 			}
 		}
 	}
 }
 
-func TestProductLinksNoTestOrFaultInjectionCode(t *testing.T) {
-	forbidden := []string{
-		"testing", "./test", "./internal/lab", "./internal/sim", "./internal/lab/history", "./internal/testutil/memdisk",
-		"./internal/testutil/apitest", "./internal/testutil/chaintest", "./internal/testutil/counciltest", "./internal/testutil/statetest", "./internal/testutil/require",
-	}
-	for _, operatingSystem := range []string{"linux", "darwin", "windows"} {
-		for _, importPath := range listImports(t, operatingSystem, "Deps", "cmd/bulwark") {
-			if isUnderAny(importPath, forbidden) {
-				t.Errorf("cmd/bulwark for %s links %s", operatingSystem, importPath)
-			}
+func TestArchitecturePageNamesEveryProductPackage(t *testing.T) {
+	page := string(require.Value(os.ReadFile(rootDirectory + "/docs/architecture.md")))
+	for directory := range listImports(t, "linux", "Imports") {
+		if !matchesAny(directory, testPackages+" proto/bulwark/...") && !strings.Contains(page, "`"+strings.TrimPrefix(directory, "internal/")+"`") {
+			t.Errorf("docs/architecture.md does not name %s", directory)
 		}
 	}
 }
 
 // A simulation is reproducible from its seed only if the replica's caller
-// supplies all input, output, concurrency and randomness.
+// supplies all input, output, concurrency and randomness. Only the signer writes to a disk for it.
 func TestConsensusImportsNoSourceOfNondeterminism(t *testing.T) {
-	forbidden := []string{"context", "crypto/rand", "math/rand", "net", "os", "runtime", "sync", "syscall"}
-	for _, directory := range []string{"internal/consensus", "internal/consensus/clock", "internal/consensus/evidence", "internal/mempool", "internal/pacemaker", "internal/relay", "internal/replica", "internal/wire"} {
-		for _, importPath := range listImports(t, "linux", "Imports", directory) {
-			if isUnderAny(importPath, forbidden) {
+	const deterministicPackages = "internal/consensus/... internal/mempool internal/pacemaker internal/relay internal/replica internal/wire"
+	forbidden := []string{"context", "crypto/rand", "math/rand", "net", "os", "runtime", "sync", "syscall", modulePath + "internal/disk", modulePath + "internal/wal"}
+	for directory, imports := range listImports(t, "linux", "Imports") {
+		for _, importPath := range imports {
+			if matchesAny(directory, deterministicPackages) && isUnderAny(importPath, forbidden) {
 				t.Errorf("%s imports %s", directory, importPath)
 			}
 		}

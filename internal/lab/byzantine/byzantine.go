@@ -15,6 +15,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
 	"github.com/bulwark-council/bulwark/internal/member"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
+	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wait"
 	"github.com/bulwark-council/bulwark/internal/wire"
@@ -194,7 +195,7 @@ func (b *Behavior) FilterIncoming(_ certificate.MemberID, message wire.Message) 
 		if message.Vote.View < farFuture {
 			b.lastProposal.Store(&wire.Proposal{Vote: message.Vote, Block: message.Block})
 		}
-	case *wire.Forward:
+	case *mempool.Forward:
 		if message.Mode == wire.ForwardTimedBroadcast && b.findFault(faults.DropRelayed) != nil {
 			return false
 		}

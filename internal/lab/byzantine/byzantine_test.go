@@ -14,6 +14,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/lab/byzantine"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
+	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/transport"
@@ -41,7 +42,7 @@ func newBehavior(t *testing.T, fault faults.Fault, receive func(certificate.Memb
 	}
 	behavior.SetFaults([]faults.Fault{fault})
 	behavior.Attach(fakeNetwork(func(to certificate.MemberID, frame []byte) {
-		message, err := wire.Decode(frame)
+		message, err := mempool.DecodeMessage(frame)
 		if err != nil {
 			t.Errorf("member %d got a malformed frame: %v", to, err)
 		}

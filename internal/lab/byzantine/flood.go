@@ -8,6 +8,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
+	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/transport"
 	"github.com/bulwark-council/bulwark/internal/wait"
@@ -119,7 +120,7 @@ func (b *Behavior) buildForgedQC(latest *wire.Proposal) wire.Message {
 
 // buildReplay forwards validly signed requests that are already ordered.
 func buildReplay(latest *wire.Proposal, mode wire.ForwardMode) wire.Message {
-	forward := &wire.Forward{Mode: mode}
+	forward := &mempool.Forward{Mode: mode}
 	for _, entry := range latest.Block.Entries[:min(len(latest.Block.Entries), replayedInputCount)] {
 		if summary, err := certificate.PeekEntry(entry); err == nil && summary.Kind.HasRequest() {
 			if input, err := state.NewRequestInput(summary.Request); err == nil {
