@@ -46,6 +46,10 @@ type harness struct {
 
 func startHarness(t *testing.T) *harness {
 	t.Parallel()
+	return newHarness(t)
+}
+
+func newHarness(t *testing.T) *harness {
 	h := &harness{t: t, council: statetest.New(t, 4, principalCount, certificate.LatestRules), now: time.Hour, tenure: time.Hour}
 	h.timeouts = pacemaker.Timeouts{
 		Delay: 40 * time.Millisecond, PassOn: passOnTimeout, Overdue: 170 * time.Millisecond,
@@ -124,7 +128,7 @@ func (h *harness) receiveAll(from certificate.MemberID, mode wire.ForwardMode, i
 func (h *harness) runJobs() (verifiedCount int) {
 	for job := h.TakeJob(); job != nil; job = h.TakeJob() {
 		verifiedCount += len(job.Inputs)
-		h.FinishJob(job, h.machine.Authenticate(job.Inputs))
+		h.FinishJob(job, job.Run(h.machine))
 	}
 	return verifiedCount
 }

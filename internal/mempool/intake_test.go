@@ -70,6 +70,14 @@ func TestInputThatIsCommittedDuringItsVerificationIsNotTimed(t *testing.T) {
 	h.Receive(1, &Forward{Mode: wire.ForwardTimedBroadcast, Inputs: inputs})
 	job := h.TakeJob()
 	h.machine.Commit(h.buildBlock(inputs...))
-	h.FinishJob(job, h.machine.Authenticate(job.Inputs))
+	h.FinishJob(job, job.Run(h.machine))
 	requireEqual(t, "Len", h.Len(), 0)
+}
+
+func TestLeaderVerifiesTimedInputsBeforeItsBacklog(t *testing.T) {
+	h := startLeader(t)
+	inputs := h.makeRequests(2, requestSpec{})
+	h.Receive(1, &Forward{Inputs: inputs[:1]})
+	h.Receive(1, &Forward{Mode: wire.ForwardTimed, Inputs: inputs[1:]})
+	requireInputs(t, "the job", h.TakeJob().Inputs, inputs[1], inputs[0])
 }

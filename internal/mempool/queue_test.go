@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/pacemaker"
 	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -128,4 +130,19 @@ func TestMembersPaceOnlyALeaderThatServesFewPrincipals(t *testing.T) {
 	h.saturateLeader()
 	requireAllowed("under saturation", true)
 	requireEqual(t, "HasRoomInFlight under saturation", h.HasRoomInFlight(consensus.MaxCostInFlight/2), true)
+}
+
+// Its check would hold up the leader's consensus goroutine, so it runs in the background and the deadline allows for it.
+func TestLargeChangeSetWaitsForItsCheck(t *testing.T) {
+	h := startLeader(t)
+	h.machine = require.Value(state.New(h.council.Council, h.council.Entries, state.Options{}))
+	policy := strings.Repeat("permit (principal, action, resource) when { 0 == 1"+strings.Repeat("+1", 1000)+"};", 8)
+	requests := require.Value(certificate.NewGovernanceRequests(certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: policy}}, ""))
+	proposal, other := h.council.SignRequest(0, h.getTime(), requests[0]), h.makeRequests(1, requestSpec{PrincipalIndex: 1})
+	checkTime := proposal.GetCheckTime(h.getCost(proposal))
+	requireEqual(t, "whether the proposal is large", len(requests) == 1 && checkTime > 0, true)
+	h.receiveAll(1, wire.ForwardTimedBroadcast, proposal)
+	h.submitAll(other...)
+	requireInputs(t, "the first block", h.takeInputs(0)[:1], other...)
+	requireEqual(t, "the deadline", h.measureDeadline(isLate, doNothing), (lateTimeout + checkTime + pacemaker.TickInterval - 1).Truncate(pacemaker.TickInterval))
 }

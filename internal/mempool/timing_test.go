@@ -56,6 +56,9 @@ func TestPastServiceIsNoExcuse(t *testing.T) {
 	h.submitAll(h.makeRequests(2, requestSpec{})...)
 	h.now += h.timeouts.MaxExcuse - lateTimeout/2
 	requireEqual(t, "the count passed on", len(h.takePassedOn()), 2)
+	h.saturateLeader()
+	h.ChangeLeader()
+	requireEqual(t, "IsSaturated under a new leader", h.IsSaturated(), false)
 }
 
 func TestServingAPrincipalEarnsTimeForItsOtherInputs(t *testing.T) {
@@ -66,6 +69,11 @@ func TestServingAPrincipalEarnsTimeForItsOtherInputs(t *testing.T) {
 		expected time.Duration
 	}{
 		"earlier inputs": {func(h *harness) { h.commitInputs(h.timeRequests(41, requestSpec{})[:40]...) }, 370 * time.Millisecond},
+		"a large earlier input": {func(h *harness) {
+			earlier := h.makeRequests(1, large)
+			h.timeRequests(1, requestSpec{})
+			h.commitInputs(earlier...)
+		}, 810 * time.Millisecond},
 		"a large input before": {func(h *harness) {
 			h.commitInputs(h.makeRequests(1, large)...)
 			h.timeRequests(1, requestSpec{})
@@ -179,4 +187,39 @@ func TestBacklogIsNotPassedOnDuringViewChanges(t *testing.T) {
 	h.submitAll(inputs[1])
 	h.now += time.Second
 	requireInputs(t, "the broadcast while a timed input outlasts a leader", h.takePassedOn())
+}
+
+func TestLaggingVoterExcusesANewLeader(t *testing.T) {
+	h := startHarness(t)
+	h.timeRequests(1, requestSpec{})
+	h.now += 2 * lateTimeout
+	requireEqual(t, "IsLate", h.JudgeLeader(pacemaker.Watch{Until: h.now, HasLaggingVoter: true}).IsLate, false)
+}
+
+// A broadcast costs thirty times a forward, so a backlog must not be passed on faster than a leader owes it.
+func TestBacklogIsPassedOnAtTheBroadRate(t *testing.T) {
+	h := startHarness(t)
+	for index := range principalCount {
+		h.submitAll(h.makeRequests(shareCost, requestSpec{PrincipalIndex: index})...)
+	}
+	h.now += passOnTimeout
+	const broadCost = owedCost - colluderCount*shareCost
+	requireEqual(t, "the count of one tick, with the probe", len(h.takePassedOn()), 2+broadCost/25)
+
+	h = newHarness(t)
+	for index := range colluderCount + broadCost/25 {
+		h.timeRequests(25, requestSpec{PrincipalIndex: firstOtherIndex + index})
+	}
+	h.submitAll(h.makeRequests(5, requestSpec{})...)
+	h.now += passOnTimeout
+	requireEqual(t, "the count beside the broad cost of peers, with the probe", len(h.takePassedOn()), 2)
+}
+
+func TestPeersInputsAreForwardedOnlyOnATickAndIfNotProposed(t *testing.T) {
+	h := startHarness(t)
+	inputs := h.makeRequests(2, requestSpec{})
+	h.receiveAll(1, wire.ForwardTimedBroadcast, inputs...)
+	requireEqual(t, "the message count before the tick", len(h.TakeForwards(false)), 0)
+	h.MarkProposed(h.describeOrdered(inputs[:1]))
+	requireInputs(t, "the forward", h.takeSent(wire.ForwardTimed), inputs[1])
 }

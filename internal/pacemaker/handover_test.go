@@ -117,3 +117,24 @@ func TestLeaderThatResignsAtOnceHasFailed(t *testing.T) {
 	}
 	requireEqual(t, "Late", h.Timeouts().Late, 2*minLateTimeout)
 }
+
+func TestSaturatedLeaderIsSlowAnywhere(t *testing.T) {
+	h := startSettled(t)
+	h.fakePeers[0].Standing, h.observed.IsSaturated = wire.StandingSlow, true
+	h.requireNoComplaint(10 * time.Second)
+}
+
+func TestSlowDiskMustRecoverClearly(t *testing.T) {
+	h := startSettled(t)
+	for _, test := range []struct {
+		duration time.Duration
+		expected wire.Standing
+	}{{8 * time.Millisecond, wire.StandingAvailable}, {slowMargin, wire.StandingSlow}, {8 * time.Millisecond, wire.StandingSlow}, {0, wire.StandingAvailable}} {
+		for range 100 {
+			h.ObserveWriteStart()
+			h.runFor(2 * slowMargin)
+			h.ObserveWrite(test.duration)
+		}
+		requireEqual(t, "Standing after writes of "+test.duration.String(), h.Standing(), test.expected)
+	}
+}

@@ -162,3 +162,26 @@ func TestLeaderKeepsItsTenureAtAMemberThatLeftAlone(t *testing.T) {
 		t.Errorf("LeaderTenure is %s, expected at least 3s", tenure)
 	}
 }
+
+// Its predecessor may have withheld blocks from a member whose vote it needs.
+func TestNewLeaderGetsMoreTimeOnlyWhileAVoterLacksEarlierBlocks(t *testing.T) {
+	h := startSettled(t)
+	h.tip.Height = 10
+	h.editPeers(self, func(peer *fakePeer) { peer.CommittedHeight = 10 })
+	h.fakePeers[5].CommittedHeight = 9
+	h.failViews(1)
+	h.runFor(h.Timeouts().PassOn / 2)
+	requireEqual(t, "HasLaggingVoter before the heartbeats could show a catch-up", h.watch.HasLaggingVoter, false)
+	h.requireComplaint(firstCommitTimeout+minLateTimeout-h.Timeouts().PassOn/2, 2)
+	h.isCommitting = true
+	h.runFor(2 * provenPeriod)
+	requireEqual(t, "HasLaggingVoter under a proven leader", h.watch.HasLaggingVoter, false)
+}
+
+func TestOverdueTimeDoesNotAddUpDuringStartUp(t *testing.T) {
+	h := startHarness(t)
+	h.observed.IsOverdue = true
+	h.requireNoComplaint(time.Second)
+	h.isCommitting = true
+	h.requireComplaint(2*minLateTimeout, 1)
+}

@@ -185,3 +185,10 @@ func TestHoldDownDoublesAndIsForgotten(t *testing.T) {
 	}
 	requireEqual(t, "Duration after 100 failures", holdDown.Duration(), provenPeriod<<(maxHoldDownShift-1))
 }
+
+func TestBusyHostsAreOwedLess(t *testing.T) {
+	h := startSettled(t)
+	h.editPeers(self, func(peer *fakePeer) { peer.ProcessingDelay = 190 * time.Millisecond })
+	h.runTick()
+	requireEqual(t, "OwedRate at three times the usual T", h.Timeouts().OwedRate, maxOwedRate/3)
+}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -11,6 +12,8 @@ import (
 	"strings"
 	"testing"
 )
+
+const rootDirectory = "../.."
 
 var runPlantedBugs = flag.Bool("planted", false, "compile each planted bug and require that the simulator catches it")
 
@@ -70,10 +73,10 @@ func writeOverlay(t *testing.T, edits []edit) string {
 	t.Helper()
 	directory, replacements := t.TempDir(), make(map[string]string)
 	for i, change := range edits {
-		path := must(filepath.Abs(filepath.Join("..", "..", change.path)))
-		source := string(must(os.ReadFile(path)))
+		path := must(filepath.Abs(filepath.Join(rootDirectory, change.path)))
+		source := string(must(os.ReadFile(cmp.Or(replacements[path], path))))
 		if count := strings.Count(source, change.original); count != 1 {
-			t.Fatalf("%s has %d occurrences of %q, expected 1; update plantedBugs", change.path, count, change.original)
+			t.Fatalf("%s has %d occurrences of %q, expected 1; update the edit", change.path, count, change.original)
 		}
 		replacements[path] = filepath.Join(directory, fmt.Sprintf("%d.go", i))
 		mustSucceed(os.WriteFile(replacements[path], []byte(strings.Replace(source, change.original, change.replacement, 1)), 0o600))
@@ -81,6 +84,14 @@ func writeOverlay(t *testing.T, edits []edit) string {
 	overlayPath := filepath.Join(directory, "overlay.json")
 	mustSucceed(os.WriteFile(overlayPath, must(json.Marshal(map[string]any{"Replace": replacements})), 0o600))
 	return overlayPath
+}
+
+// runWithOverlay returns the output of the tests in directory that match pattern.
+func runWithOverlay(t *testing.T, overlayPath, directory, pattern string) string {
+	command := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "-count=1", "-run", pattern, "./"+directory)
+	command.Dir = rootDirectory
+	output, _ := command.CombinedOutput() // It is expected to fail.
+	return string(output)
 }
 
 // Without -planted this checks only that each edit still applies.
@@ -92,9 +103,8 @@ func TestPlantedBugs(t *testing.T) {
 			if !*runPlantedBugs {
 				return
 			}
-			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "-count=1", "-run=^TestSeeds$", ".")
-			output, _ := command.CombinedOutput() // It is expected to fail.
-			for _, match := range violationPattern.FindAllStringSubmatch(string(output), -1) {
+			output := runWithOverlay(t, overlayPath, "internal/sim", "^TestSeeds$")
+			for _, match := range violationPattern.FindAllStringSubmatch(output, -1) {
 				for _, kind := range bug.expected {
 					if match[1] == string(kind) {
 						t.Log(match[0])

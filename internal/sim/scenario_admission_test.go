@@ -91,8 +91,44 @@ func TestBacklogOfAStallDrainsUnderOneLeader(t *testing.T) {
 	s.require(s.clients.shedCount == 0 && getStatus(s.nodes[0]).View <= 1, "no refusal, and at most one view change")
 }
 
-// The leader drops what honest members forward, except timed requests, and fills
-// its blocks with the requests of a colluding principal.
+// startPaddedScenario returns a council whose leader drops what honest members forward, except
+// timed requests, and fills its blocks with the requests of a colluding principal.
+func startPaddedScenario(t *testing.T, capacity time.Duration) scenario {
+	s := startSettledScenario(t, 0)
+	s.setCapacity(capacity)
+	leader, colluder, forwarder := s.nodes[0], s.clients.engineers[0], s.nodes[3]
+	s.clients.engineers = s.clients.engineers[1:]
+	s.repeat(20*time.Millisecond, func() bool {
+		padding := &mempool.Forward{Mode: wire.ForwardToLeader}
+		for range 100 {
+			padding.Inputs = append(padding.Inputs, makeInput(s.createAction(colluder)))
+		}
+		leader.process.replica.Receive(leader.process.readClocks(), forwarder.id, padding)
+		return getStatus(leader).View == 0
+	})
+	s.runFor(time.Second)
+	s.dropMessages(func(_, to *node, message wire.Message) bool {
+		forward, isForward := message.(*mempool.Forward)
+		return isForward && to == leader && forward.Mode == wire.ForwardToLeader
+	})
+	return s
+}
+
+// Each of the two honest principals sends 250 requests a second, and its share is 133.
+func TestLeaderThatPadsItsBlocksServesEachShareOrIsReplaced(t *testing.T) {
+	t.Parallel()
+	s := startPaddedScenario(t, 3000)
+	firstIndex := len(s.clients.requests)
+	defer s.offerLoad(2*time.Millisecond, s.nodes[1:])()
+	s.runFor(6 * time.Second)
+	for _, engineer := range s.clients.engineers {
+		count := len(filter(s.clients.requests[firstIndex:], func(request *certificate.Request) bool {
+			return request.Principal == engineer.name && s.isOrdered(request)
+		}))
+		s.require(count >= 6*133*9/10, fmt.Sprintf("the share of %s for 6s, not %d requests", engineer.name, count))
+	}
+}
+
 func TestLeaderThatPadsItsBlocksDelaysNobodyForLong(t *testing.T) {
 	t.Parallel()
 	// Each of the two honest principals stays within its share, which is smaller on slow members.
@@ -101,23 +137,7 @@ func TestLeaderThatPadsItsBlocksDelaysNobodyForLong(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := startSettledScenario(t, 0)
-			s.setCapacity(test.capacity)
-			leader, colluder, forwarder := s.nodes[0], s.clients.engineers[0], s.nodes[3]
-			s.clients.engineers = s.clients.engineers[1:]
-			s.repeat(20*time.Millisecond, func() bool {
-				padding := &mempool.Forward{Mode: wire.ForwardToLeader}
-				for range 100 {
-					padding.Inputs = append(padding.Inputs, makeInput(s.createAction(colluder)))
-				}
-				leader.process.replica.Receive(leader.process.readClocks(), forwarder.id, padding)
-				return getStatus(leader).View == 0
-			})
-			s.runFor(time.Second)
-			s.dropMessages(func(_, to *node, message wire.Message) bool {
-				forward, isForward := message.(*mempool.Forward)
-				return isForward && to == leader && forward.Mode == wire.ForwardToLeader
-			})
+			s := startPaddedScenario(t, test.capacity)
 			defer s.offerLoad(test.loadInterval, s.nodes[1:])()
 			s.requireLongestWait(s.nodes[1:], 20*time.Millisecond, 6*time.Second, time.Second)
 		})

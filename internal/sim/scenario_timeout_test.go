@@ -104,10 +104,15 @@ func TestSlowWriteBeforeOutageLeavesBaseTimeouts(t *testing.T) {
 	s := startScenario(t, 4)
 	s.runFor(100 * time.Millisecond)
 	heal := s.partition(s.nodes[2:])
-	s.nodes[1].entryDelay = time.Second
+	proposals, restore := recordMessages[*wire.Proposal](s, s.nodes[0]), s.dropMessages(isMessageOfType[*wire.Proposal])
 	s.submit(s.createAction(s.clients.engineers[0]), s.nodes[0])
 	s.runFor(100 * time.Millisecond)
-	s.nodes[1].entryDelay = 0
+	restore()
+	slow := s.nodes[1].process
+	slow.replica.Receive(slow.readClocks(), 0, (*proposals)[0].message)
+	batch := must(slow.replica.Advance(slow.readClocks()))
+	s.require(batch != nil && len(batch.Votes()) == 1, "a vote to write")
+	slow.post(time.Second, func() { slow.writeBatch(batch, time.Second) })
 	cutPower(s.nodes[:1])
 	s.runFor(5 * time.Second)
 	heal()

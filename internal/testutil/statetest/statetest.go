@@ -17,7 +17,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
-// Council is a chain at genesis whose policy permits every action. Its principals are responders.
+// Council is a chain at genesis whose policy permits every action. Its principals are responders and administrators.
 type Council struct {
 	*chaintest.Chain
 	principals   []principal
@@ -41,13 +41,13 @@ func New(t testing.TB, memberCount, principalCount int, rules certificate.RulesV
 	t.Helper()
 	council := new(Council)
 	changes := certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: `@id("all") permit (principal, action, resource);`}}
-	for index := range principalCount {
+	for index := range max(principalCount, 2) { // governance needs two administrators
 		name := fmt.Sprintf("eng-%d", index)
 		seed := sha256.Sum256([]byte(name))
 		added := principal{name, ed25519.NewKeyFromSeed(seed[:])}
 		council.principals = append(council.principals, added)
 		changes = append(changes, certificate.Change{
-			Kind: certificate.ChangePutPrincipal, Name: name, Roles: []string{certificate.RoleResponder},
+			Kind: certificate.ChangePutPrincipal, Name: name, Roles: []string{certificate.RoleAdministrator, certificate.RoleResponder},
 			Keys: []certificate.PrincipalKey{require.Value(certificate.NewPrincipalKey(added.Public()))},
 		})
 	}
@@ -70,17 +70,21 @@ type RequestSpec struct {
 	IsUrgent       bool
 }
 
-// NewRequest returns a signed request. Among those of equal Time, later ones have higher IDs.
+// NewRequest returns a signed action request.
 func (c *Council) NewRequest(spec RequestSpec) *state.Input {
+	return c.SignRequest(spec.PrincipalIndex, spec.Time, &certificate.Request{
+		Kind: certificate.RequestAction, Action: "floodgate.open", Resource: "floodgate/north/0001", Urgent: spec.IsUrgent,
+		Context: require.Value(certificate.NewContext(map[string]any{"padding": strings.Repeat("x", spec.PaddingSize)})),
+	})
+}
+
+// SignRequest gives request an ID and a signature. Among requests of equal idTime, later ones have higher IDs.
+func (c *Council) SignRequest(principalIndex int, idTime certificate.Timestamp, request *certificate.Request) *state.Input {
 	c.requestCount++
 	var random [10]byte
 	binary.BigEndian.PutUint64(random[2:], c.requestCount)
-	author := c.principals[spec.PrincipalIndex]
-	request := &certificate.Request{
-		Kind: certificate.RequestAction, ID: certificate.MakeRequestID(spec.Time.Time(), random), Principal: author.name,
-		Action: "floodgate.open", Resource: "floodgate/north/0001", Urgent: spec.IsUrgent,
-		Context: require.Value(certificate.NewContext(map[string]any{"padding": strings.Repeat("x", spec.PaddingSize)})),
-	}
+	author := c.principals[principalIndex]
+	request.ID, request.Principal = certificate.MakeRequestID(idTime.Time(), random), author.name
 	if err := request.Sign(c.Council.ID(), author); err != nil {
 		panic(err)
 	}

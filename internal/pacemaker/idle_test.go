@@ -1,0 +1,43 @@
+package pacemaker
+
+import (
+	"testing"
+	"time"
+)
+
+func (h *harness) runIdle(duration time.Duration) {
+	for end := h.now + duration; h.now < end; h.runTick() {
+		h.UpdateIdleness(false)
+	}
+}
+
+func TestMemberIsIdleOnlyUnderAWorkingLeader(t *testing.T) {
+	for name, disturb := range map[string]func(*harness){
+		"work":        func(h *harness) { h.UpdateIdleness(true) },
+		"new entries": func(h *harness) { h.tip.LogSize++ },
+		"complaint":   func(h *harness) { h.hasInvalidProposal = true },
+		"lost leader": func(h *harness) { h.GetPeer(0).IsConnected = false },
+		"catch-up":    func(h *harness) { h.isSyncing = true },
+		"new view":    func(h *harness) { h.failViews(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startSettled(t)
+			h.runIdle(idleDelay)
+			requireEqual(t, "IsIdle", h.IsIdle(), true)
+			disturb(h)
+			h.runIdle(2*TickInterval)
+			requireEqual(t, "IsIdle afterwards", h.IsIdle(), false)
+		})
+	}
+}
+
+func TestIdlePeerIsLiveForOneIdleInterval(t *testing.T) {
+	h := startSettled(t)
+	h.fakePeers[1].IsIdle = true
+	h.runIdle(idleDelay)
+	h.fakePeers[1].isSilent = true
+	h.runIdle(IdleHeartbeatInterval)
+	requireEqual(t, "IsLive", h.IsLive(h.GetPeer(1)), true)
+	h.runIdle(h.Timeouts().silence+TickInterval)
+	requireEqual(t, "IsLive after a missed heartbeat", h.IsLive(h.GetPeer(1)), false)
+}

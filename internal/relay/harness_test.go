@@ -1,0 +1,127 @@
+package relay
+
+import (
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
+	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// Even IDs are at one site, with the leader 0, and odd ones at the other, whose relay is 1.
+const memberCount = 7
+
+// harness is a Router with its Core, its network and a real pacemaker.
+type harness struct {
+	pacemaker.Core // for the methods that a Router does not reach
+	t              *testing.T
+	router         *Router
+	membership     *certificate.Membership
+
+	now        time.Duration
+	roundTrip  time.Duration
+	heartbeats [memberCount]wire.Heartbeat
+	hasVoted   [memberCount]bool
+	leader     certificate.MemberID
+	isSyncing  bool
+	sent       []string
+}
+
+func (h *harness) Membership() *certificate.Membership            { return h.membership }
+func (h *harness) Epoch() uint64                                  { return 0 }
+func (h *harness) View() uint64                                   { return 0 }
+func (h *harness) Tip() *certificate.Header                       { return new(certificate.Header) }
+func (h *harness) Leader() certificate.MemberID                   { return h.leader }
+func (h *harness) IsVoting() bool                                 { return !h.isSyncing }
+func (h *harness) HasViewCommitted() bool                         { return true }
+func (h *harness) HasUntimelyProposal() bool                      { return false }
+func (h *harness) IsAccused(certificate.MemberID) bool            { return false }
+func (h *harness) IsInView(*certificate.SignedStatement) bool     { return true }
+func (h *harness) IsAwaitingQC(*certificate.SignedStatement) bool { return true }
+func (h *harness) ClaimVote(*certificate.SignedStatement) bool    { return true }
+
+func (h *harness) HasPrepared(id certificate.MemberID, _ *certificate.Statement) bool {
+	return h.hasVoted[id]
+}
+
+func (h *harness) MakeBundle(*certificate.Statement, []certificate.MemberID) *wire.Bundle {
+	return new(wire.Bundle)
+}
+
+func (h *harness) Multicast(to []certificate.MemberID, message wire.Message) {
+	if len(to) > 0 {
+		h.sent = append(h.sent, strings.TrimPrefix(fmt.Sprintf("%T %v", message, to), "*wire."))
+	}
+}
+
+func useRelay(id certificate.MemberID) wire.Route { return wire.Route{HasRelay: true, Relay: id} }
+
+var takeBundles = wire.Route{TakesBundles: true}
+
+// startHarness returns a member of a council on a WAN, whose leader has committed.
+func startHarness(t *testing.T, self certificate.MemberID) *harness {
+	h := &harness{t: t, membership: chaintest.New(t, memberCount).Council.Membership(), now: time.Minute, roundTrip: 20 * time.Millisecond}
+	peers := pacemaker.New(self, h, func() []string { return nil }, slog.New(slog.DiscardHandler), h.now)
+	h.router = New(self, h, peers, h)
+	for id := range certificate.MemberID(memberCount) {
+		peers.GetPeer(id).IsConnected = true
+		if h.heartbeats[id] = (wire.Heartbeat{State: wire.StateVoting, Route: takeBundles}); id >= 2 {
+			h.heartbeats[id].Route = useRelay(id % 2)
+		}
+	}
+	peers.ObserveCommit(h.now)
+	h.runFor(pacemaker.TickInterval)
+	return h
+}
+
+func (h *harness) runFor(duration time.Duration) {
+	peers := h.router.peers
+	for end := h.now + duration; h.now < end; {
+		h.now += pacemaker.TickInterval
+		peers.SetTime(h.now)
+		for id, heartbeat := range h.heartbeats {
+			heartbeat.Echo = h.now - h.roundTrip
+			peers.ReceiveHeartbeat(peers.GetPeer(certificate.MemberID(id)), &heartbeat)
+		}
+		peers.Tick()
+		h.router.Tick(h.now)
+	}
+}
+
+func (h *harness) getTimeouts() *pacemaker.Timeouts { return h.router.peers.Timeouts() }
+
+// requireSent compares the messages since the last call, each as "TYPE [RECIPIENTS]".
+func (h *harness) requireSent(expected ...string) {
+	h.t.Helper()
+	if fmt.Sprint(h.sent) != fmt.Sprint(expected) {
+		h.t.Fatalf("the router sent %q, expected %q", h.sent, expected)
+	}
+	h.sent = nil
+}
+
+func (h *harness) requireRoute(expected wire.Route) {
+	h.t.Helper()
+	if route := h.router.Route(); route != expected {
+		h.t.Fatalf("the route is %+v, expected %+v", route, expected)
+	}
+}
+
+func makeVotes(signer certificate.MemberID, kind certificate.StatementKind, height uint64) *wire.Votes {
+	return &wire.Votes{Votes: []certificate.SignedStatement{{Statement: certificate.Statement{Kind: kind, Height: height}, Signer: signer}}}
+}
+
+func makeQC(kind certificate.StatementKind, height uint64) *certificate.QC {
+	return &certificate.QC{Statement: certificate.Statement{Kind: kind, Height: height}}
+}
+
+func makeProposal(height uint64, size int, relayed ...certificate.MemberID) *wire.Proposal {
+	return &wire.Proposal{
+		Vote: makeVotes(0, certificate.KindPrepare, height).Votes[0], Relayed: relayed,
+		Block: &certificate.Block{Entries: [][]byte{make([]byte, size)}},
+	}
+}

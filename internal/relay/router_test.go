@@ -1,0 +1,135 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+func TestChoiceOfRelay(t *testing.T) {
+	for name, test := range map[string]struct {
+		self     certificate.MemberID
+		change   func(*harness)
+		expected wire.Route
+	}{
+		"lowest ID of the site": {5, func(*harness) {}, useRelay(1)},
+		"no higher ID":          {1, func(h *harness) { h.heartbeats[3].Route = takeBundles }, takeBundles},
+		"no chain of relays":    {5, func(h *harness) { h.heartbeats[1].Standing = wire.StandingStopping }, takeBundles},
+		"no WAN":                {5, func(h *harness) { h.roundTrip = time.Millisecond }, useRelay(0)},
+		"no bundles without it": {0, func(h *harness) { h.roundTrip = time.Millisecond }, wire.Route{}},
+		"the leader":            {5, func(h *harness) { h.leader = 5 }, takeBundles},
+		"catching up":           {5, func(h *harness) { h.isSyncing = true }, wire.Route{}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startHarness(t, test.self)
+			test.change(h)
+			h.runFor(pacemaker.TickInterval)
+			h.requireRoute(test.expected)
+		})
+	}
+}
+
+func TestRelayIsDroppedOnlyIfAQCIsLate(t *testing.T) {
+	for name, test := range map[string]struct {
+		answer   func(*Router)
+		expected wire.Route
+	}{
+		"no QC":          {func(*Router) {}, wire.Route{}},
+		"a prepare QC":   {func(r *Router) { r.RelayQC(makeQC(certificate.KindPrepare, 6)) }, wire.Route{}},
+		"an earlier QC":  {func(r *Router) { r.RelayQC(makeQC(certificate.KindCommit, 4)) }, wire.Route{}},
+		"a later QC":     {func(r *Router) { r.RelayQC(makeQC(certificate.KindCommit, 6)) }, useRelay(1)},
+		"the view's end": {(*Router).ResetView, useRelay(1)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startHarness(t, 5)
+			h.router.SendVotes(h.now, makeVotes(5, certificate.KindCommit, 5))
+			h.runFor(h.getTimeouts().Reply)
+			h.requireRoute(useRelay(1))
+			test.answer(h.router)
+			h.runFor(pacemaker.TickInterval)
+			h.requireRoute(test.expected)
+		})
+	}
+}
+
+func TestMemberWaitsBeforeItTriesAnotherRelayOrTheSame(t *testing.T) {
+	h := startHarness(t, 5)
+	h.heartbeats[3].Route = takeBundles
+	h.router.DropRelay()
+	h.runFor(h.getTimeouts().Late)
+	h.requireRoute(wire.Route{})
+	h.runFor(pacemaker.TickInterval)
+	h.requireRoute(useRelay(3))
+	h.runFor(2 * time.Second)
+	h.requireRoute(useRelay(1))
+}
+
+func TestRelayTakesVotesDirectlyWhileBundlesAreLate(t *testing.T) {
+	h := startHarness(t, 1)
+	h.router.SendVotes(h.now, makeVotes(1, certificate.KindPrepare, 1))
+	h.runFor(time.Second)
+	h.requireRoute(wire.Route{})
+	h.runFor(2 * time.Second)
+	h.requireRoute(takeBundles)
+}
+
+func TestVotesGoDirectlyOnlyWhereABundleWillNotDo(t *testing.T) {
+	h := startHarness(t, 5)
+	h.heartbeats[4].Route = wire.Route{}
+	h.runFor(pacemaker.TickInterval)
+	h.router.SendVotes(h.now, makeVotes(5, certificate.KindPrepare, 1))
+	h.requireSent("Votes [1 4]")
+	h.router.peers.ObserveView(pacemaker.ViewChanged)
+	h.router.SendVotes(h.now, makeVotes(5, certificate.KindPrepare, 2))
+	h.requireSent("Votes [0 1 4]")
+}
+
+func TestBundleWaitsBrieflyForTheRestOfTheSite(t *testing.T) {
+	h := startHarness(t, 1)
+	receive := func(from certificate.MemberID, height uint64) {
+		h.router.ReceiveVotes(h.now, from, makeVotes(from, certificate.KindPrepare, height))
+		h.router.SendBundles(h.now)
+	}
+	receive(2, 1) // not a user
+	h.router.ReceiveVotes(h.now, 3, makeVotes(5, certificate.KindPrepare, 1))
+	h.router.SendBundles(h.now)
+	h.requireSent()
+	receive(3, 1)
+	receive(5, 1)
+	h.requireSent("Bundle [0]", "Bundle [0]")
+	receive(3, 2)
+	h.requireSent()
+	receive(5, 2)
+	h.requireSent("Bundle [0]")
+	receive(3, 3)
+	h.router.SendBundles(h.now + maxBundleDelay)
+	h.requireSent("Bundle [0]")
+	receive(3, 4) // member 5 has fallen behind
+	h.requireSent("Bundle [0]")
+}
+
+func TestRelayLeavesOutOnlyDeferredCommitQCs(t *testing.T) {
+	h := startHarness(t, 1)
+	deferHeight := func(height uint64) {
+		votes := makeVotes(3, certificate.KindCommit, height)
+		votes.DefersCommit = true
+		h.router.ReceiveVotes(h.now, 3, votes)
+		h.router.RelayQC(makeQC(certificate.KindCommit, height))
+	}
+	deferHeight(1)
+	h.requireSent("QC [5]")
+	deferHeight(3) // the relay formed no QC for height 2
+	h.requireSent("QC [3 5]")
+}
+
+func TestDeferredCommitQCIsNotTimed(t *testing.T) {
+	h := startHarness(t, 5)
+	votes := makeVotes(5, certificate.KindCommit, 1)
+	votes.DefersCommit = true
+	h.router.SendVotes(h.now, votes)
+	h.runFor(time.Second)
+	h.requireRoute(useRelay(1))
+}
