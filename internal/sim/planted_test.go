@@ -25,8 +25,14 @@ type edit struct{ path, original, replacement string }
 type plantedBug struct {
 	name  string
 	edits []edit
-	// expected lists the checks that may be the first to catch the bug.
+	// expected lists the checks that may be the first to catch the bug. If it is empty, an assertion of its scenario does.
 	expected []ViolationKind
+}
+
+// scenariosByBug names the scenario test that must fail for each bug which random seeds rarely or never expose.
+var scenariosByBug = map[string]string{
+	"two new views in one view": "TestSecondNewViewOfAViewIsIgnored",
+	"no retransmission":         "TestLostVotesAndProposalsAreResent",
 }
 
 var plantedBugs = []plantedBug{
@@ -65,7 +71,7 @@ var plantedBugs = []plantedBug{
 	}, []ViolationKind{ViolationVoteAfterLoss}},
 	{"no retransmission", []edit{
 		{"internal/replica/heartbeat.go", "r.repairPeers()", ""},
-	}, []ViolationKind{ViolationNoProgress, ViolationNoRecovery}},
+	}, nil},
 }
 
 // writeOverlay returns the path of an overlay file that applies edits.
@@ -96,23 +102,27 @@ func runWithOverlay(t *testing.T, overlayPath, directory, pattern string) string
 
 // Without -planted this checks only that each edit still applies.
 func TestPlantedBugs(t *testing.T) {
-	violationPattern := regexp.MustCompile(`seed \d+: ([a-z ]+) at .*`)
+	violationPattern := regexp.MustCompile(`: ([a-z ]+) at [0-9.]+ s: .*`)
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			overlayPath := writeOverlay(t, bug.edits)
 			if !*runPlantedBugs {
 				return
 			}
-			output := runWithOverlay(t, overlayPath, "internal/sim", "^TestSeeds$")
+			testName := cmp.Or(scenariosByBug[bug.name], "TestSeeds")
+			output := runWithOverlay(t, overlayPath, "internal/sim", "^"+testName+"$")
+			if len(bug.expected) == 0 && strings.Contains(output, "--- FAIL: "+testName) {
+				return
+			}
 			for _, match := range violationPattern.FindAllStringSubmatch(output, -1) {
 				for _, kind := range bug.expected {
 					if match[1] == string(kind) {
-						t.Log(match[0])
+						t.Log(testName + match[0])
 						return
 					}
 				}
 			}
-			t.Errorf("TestSeeds reported none of %q:\n%s", bug.expected, output)
+			t.Errorf("%s reported none of %q:\n%s", testName, bug.expected, output)
 		})
 	}
 }

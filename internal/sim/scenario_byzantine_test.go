@@ -243,3 +243,32 @@ func TestLeaderThatSplitsProposalsIsConvictedAndReplaced(t *testing.T) {
 	s.requireCertificate(s.nodes[1:], 3*time.Second)
 	s.require(s.runUntil(2*time.Second, func() bool { return slices.Equal(s.checker.convicted, []certificate.MemberID{0}) }), "the leader's conviction")
 }
+
+// The checker reports a member that accepts both new views.
+func TestSecondNewViewOfAViewIsIgnored(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 4, 1)
+	s.runFor(200 * time.Millisecond)
+	// Every member prepares a block, but none learns of its QC, so no view change reports it.
+	var prepared *certificate.Statement
+	s.dropMessages(func(_, _ *node, message wire.Message) bool {
+		if proposal, isProposal := message.(*wire.Proposal); isProposal && prepared == nil {
+			prepared = &proposal.Vote.Statement
+		}
+		return isMessageOfType[*wire.Votes](nil, nil, message) || isMessageOfType[*wire.Bundle](nil, nil, message) || isMessageOfType[*wire.QC](nil, nil, message)
+	})
+	isSecondSent := false
+	s.adversary.rewrites = []rewrite{func(a *adversary, from *node, message wire.Message, targets []*node) bool {
+		if first, isNewView := message.(*wire.NewView); isNewView && first.Statement.Hash != prepared.Hash {
+			statement := first.Statement.Statement
+			statement.Height, statement.Hash = prepared.Height, prepared.Hash
+			second := &wire.NewView{Statement: a.sign(from, statement), ViewChanges: first.ViewChanges, HighestLock: a.collectVotes(*prepared)}
+			a.sendLater(20*time.Millisecond, from, second, targets)
+			isSecondSent = true
+		}
+		return false
+	}}
+	s.submit(s.createAction(s.clients.engineers[0]), s.nodes...)
+	s.runFor(2 * time.Second)
+	s.require(isSecondSent, "a second new view with another base")
+}
