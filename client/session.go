@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"connectrpc.com/connect"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/auth"
@@ -22,7 +23,7 @@ const (
 // sessionCache holds a read session for each key that has read.
 type sessionCache struct {
 	mutex    sync.Mutex
-	sessions map[string]*session
+	sessions *simplelru.LRU[string, *session]
 }
 
 type session struct {
@@ -45,13 +46,15 @@ func (c *sessionCache) find(signer Signer) (*session, error) {
 	name := string(der)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.sessions[name] == nil {
-		if c.sessions == nil || len(c.sessions) == maxSessionCount {
-			c.sessions = map[string]*session{}
-		}
-		c.sessions[name] = &session{tokens: map[certificate.MemberID]issuedToken{}}
+	if c.sessions == nil {
+		c.sessions, _ = simplelru.NewLRU[string, *session](maxSessionCount, nil) // the size is positive
 	}
-	return c.sessions[name], nil
+	found, isCached := c.sessions.Get(name)
+	if !isCached {
+		found = &session{tokens: map[certificate.MemberID]issuedToken{}}
+		c.sessions.Add(name, found)
+	}
+	return found, nil
 }
 
 // IssueReadToken returns a value of the Authorization header with which the

@@ -80,6 +80,7 @@ type parquetFile struct {
 	// contexts holds the Context of the actions in rows.
 	contexts []byte
 	// decisions holds recent decisions by their encoding. Most actions share a few.
+	// An LRU cache would allocate a string for the key of every row.
 	decisions map[string]*certificate.Decision
 	// policyText is policyDigest in hexadecimal. Consecutive rows share it.
 	policyDigest certificate.Hash

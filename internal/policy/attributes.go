@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cedar-policy/cedar-go/types"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/bulwark-council/bulwark/certificate"
 )
@@ -30,10 +31,7 @@ type attributeRecord struct {
 
 // sharedRecords gives equal attributes one record. Most entities share theirs with
 // many others, so a condition finds it in the processor's cache.
-var sharedRecords = struct {
-	sync.Mutex
-	byKey map[recordKey]*attributeRecord
-}{byKey: map[recordKey]*attributeRecord{}}
+var sharedRecords, _ = lru.New[recordKey, *attributeRecord](maxSharedRecordCount) // the size is positive
 
 // sharedAttributes holds one entity's record from its first use.
 type sharedAttributes struct {
@@ -56,19 +54,11 @@ func (r *Resource) getAttributes() *attributeRecord {
 }
 
 func internRecord(key recordKey) *attributeRecord {
-	sharedRecords.Lock()
-	record, found := sharedRecords.byKey[key]
-	sharedRecords.Unlock()
-	if found {
-		return record
+	record, found := sharedRecords.Get(key)
+	if !found {
+		record = buildRecord(key)
+		sharedRecords.Add(key, record)
 	}
-	record = buildRecord(key)
-	sharedRecords.Lock()
-	defer sharedRecords.Unlock()
-	if len(sharedRecords.byKey) >= maxSharedRecordCount {
-		clear(sharedRecords.byKey)
-	}
-	sharedRecords.byKey[key] = record
 	return record
 }
 

@@ -51,8 +51,7 @@ func (r ReaderState) Needs(message wire.Message) bool {
 // Limiter decides how fast one peer's connection is read, so that a flood waits in its
 // sender's socket. It belongs to that connection's reader, and its zero value is ready to use.
 type Limiter struct {
-	// busyUntil is when the peer's frames so far would have arrived at readByteRate.
-	busyUntil time.Duration
+	budget byteBudget
 	// nextReportAt is when a flood may next be reported.
 	nextReportAt time.Duration
 }
@@ -75,8 +74,7 @@ func (l *Limiter) Charge(now time.Duration, reader ReaderState, from certificate
 			cost = (2*size + frameCost) / bulkDiscount
 		}
 	}
-	l.busyUntil = max(l.busyUntil, now) + time.Duration(cost)*time.Second/readByteRate
-	lead := l.busyUntil - now
+	lead := l.budget.spend(now, cost, byteRate{readByteRate, readBurst})
 	if isFlood = lead > floodThreshold && now >= l.nextReportAt; isFlood {
 		l.nextReportAt = now + floodThreshold
 	}

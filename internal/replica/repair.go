@@ -32,20 +32,8 @@ type link struct {
 	replies, resends byteBudget
 }
 
-// byteBudget limits a rate of bytes, with a burst of one second. A message may
-// overdraw it, so that none is too large to send.
-type byteBudget struct{ spentUntil time.Duration }
-
-func (b *byteBudget) trySpend(now time.Duration, byteCount, bytesPerSecond int) bool {
-	if b.spentUntil >= now+time.Second {
-		return false
-	}
-	b.spentUntil = max(b.spentUntil, now) + time.Second*time.Duration(byteCount)/time.Duration(bytesPerSecond)
-	return true
-}
-
 func (l *link) mayReply(now time.Duration, size int) bool {
-	return l.replies.trySpend(now, max(size, minReplySize), replyByteRate)
+	return l.replies.trySpend(now, max(size, minReplySize), byteRate{replyByteRate, time.Second})
 }
 
 // repairPeers resends what the heartbeats show to be lost. Any message may be
@@ -121,7 +109,7 @@ func (r *Replica) resendProposals(peer *pacemaker.Peer) {
 		return
 	}
 	for _, proposal := range r.core.ListProposals(peer.Heartbeat.PreparedHeight) {
-		if link.resends.trySpend(r.now, proposal.Block.EncodedSize(), resendByteRate) {
+		if link.resends.trySpend(r.now, proposal.Block.EncodedSize(), byteRate{resendByteRate, time.Second}) {
 			r.host.Send(peer.ID, proposal)
 		}
 	}
