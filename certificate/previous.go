@@ -23,7 +23,7 @@ func (k ChangeKind) ReplacesValue() bool {
 }
 
 // Previous is the value that a change replaces, as it is before the change set.
-// The council denies a proposal whose Previous differs from its state, so the
+// The council denies a governance request whose Previous differs from its state, so the
 // difference between a pending or accepted change and its Previous is certified.
 // Fields that the change's kind does not use are zero.
 type Previous struct {

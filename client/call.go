@@ -284,7 +284,7 @@ func (c *Client) finishCall(call *call) {
 	defer c.mutex.Unlock()
 	for _, a := range call.attempts {
 		if s := a.endpoint.stream; s != nil && call.isSubmission() {
-			delete(s.pending, call.tag)
+			delete(s.unanswered, call.tag)
 		}
 	}
 	if call.isStalled {

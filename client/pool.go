@@ -86,7 +86,7 @@ func (c *Client) maintainPool(now time.Time) {
 			if isWarm || i == 0 || !knowsSite && e.indexInSite == 0 {
 				c.openStream(e, now)
 			}
-		case e.stream != nil && isPoolReady && len(e.stream.pending) == 0:
+		case e.stream != nil && isPoolReady && len(e.stream.unanswered) == 0:
 			c.closeStream(e.stream, errIdle)
 		default:
 			hasSpare = hasSpare || e.stream != nil
@@ -118,9 +118,9 @@ func (c *Client) recordConnection(ctx context.Context, site string, roundTrip ti
 	}
 }
 
-// isDistancePending reports whether a new client still waits for a TCP handshake
+// isAwaitingDistance reports whether a new client still waits for a TCP handshake
 // with the member's site. It asks nearer members, which it is about to find.
-func (c *Client) isDistancePending(e *endpoint, now time.Time) bool {
+func (c *Client) isAwaitingDistance(e *endpoint, now time.Time) bool {
 	return now.Sub(c.pool.startedAt) < minHedgeDelay && e.member.Site != c.options.Site && c.pool.roundTrips[e.member.Site] == 0
 }
 

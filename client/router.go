@@ -137,16 +137,16 @@ func (c *Client) updatePreferred(now time.Time) {
 	if best == former || former == nil || !former.isReady() || !c.isSuspect(former, now) {
 		return
 	}
-	for _, pending := range former.stream.pending {
-		if pending.call.findAttempt(best) == nil {
-			c.requestHedges(pending.call, 1)
+	for _, open := range former.stream.unanswered {
+		if open.call.findAttempt(best) == nil {
+			c.requestHedges(open.call, 1)
 		}
 	}
 }
 
 // chooseEndpoint returns the member for the call's next attempt, or nil.
 func (c *Client) chooseEndpoint(call *call, now time.Time) (best *endpoint) {
-	if e := c.router.preferred; e != nil && e.stream != nil && call.findAttempt(e) == nil && !c.isDistancePending(e, now) {
+	if e := c.router.preferred; e != nil && e.stream != nil && call.findAttempt(e) == nil && !c.isAwaitingDistance(e, now) {
 		return e
 	}
 	var bestRank int
@@ -154,7 +154,7 @@ func (c *Client) chooseEndpoint(call *call, now time.Time) (best *endpoint) {
 	for _, e := range c.endpoints {
 		rank, score := 0, c.computeScore(e, now)
 		switch earlier := call.findAttempt(e); {
-		case c.isDistancePending(e, now), call.isSubmission() && e.stream == nil && now.Before(e.retryAt):
+		case c.isAwaitingDistance(e, now), call.isSubmission() && e.stream == nil && now.Before(e.retryAt):
 			continue
 		case earlier != nil:
 			// If the council answers much later calls, the member has lost this one.

@@ -135,7 +135,7 @@ func TestCallsOfSilentMemberFollowSwitch(t *testing.T) {
 	c, waiting := newPooledClient("a", "b"), new(call)
 	silent := c.endpoints[0]
 	c.router.preferred, silent.stream.unansweredSince = silent, testTime.Add(-70*time.Millisecond)
-	silent.stream.pending = map[uint64]*attempt{0: {call: waiting, endpoint: silent}}
+	silent.stream.unanswered = map[uint64]*attempt{0: {call: waiting, endpoint: silent}}
 	if c.updatePreferred(testTime); waiting.dueHedgeCount != 1 {
 		t.Errorf("%d hedges are due, expected 1", waiting.dueHedgeCount)
 	}

@@ -45,8 +45,8 @@ type stream struct {
 	// hasSubmitted is set by the first submission. That goes alone, because a member
 	// reads little from a connection until it has shown a valid signature.
 	hasSubmitted bool
-	// pending holds the attempts that this stream has not answered, by tag.
-	pending map[uint64]*attempt
+	// unanswered holds the attempts that this stream has not answered, by tag.
+	unanswered map[uint64]*attempt
 	// queue holds the tags that wait for the sender. Those of calls that have ended are skipped.
 	queue []uint64
 	// unansweredSince is the time of the first submission after the last answer, or zero.
@@ -55,11 +55,11 @@ type stream struct {
 
 func (s *stream) enqueue(a *attempt) {
 	// The queue of a member that does not read stays in proportion to the calls in progress.
-	if len(s.queue) > 2*len(s.pending) {
-		s.queue = slices.DeleteFunc(s.queue, func(tag uint64) bool { return s.pending[tag] == nil })
+	if len(s.queue) > 2*len(s.unanswered) {
+		s.queue = slices.DeleteFunc(s.queue, func(tag uint64) bool { return s.unanswered[tag] == nil })
 	}
 	s.queue = append(s.queue, a.call.tag)
-	s.pending[a.call.tag] = a
+	s.unanswered[a.call.tag] = a
 	s.queued.Notify()
 }
 
@@ -69,7 +69,7 @@ func (c *Client) openStream(e *endpoint, now time.Time) {
 		return
 	}
 	ctx, cancel := context.WithCancel(c.lifetime)
-	s := &stream{endpoint: e, cancel: cancel, queued: wait.NewSignal(), pending: map[uint64]*attempt{}}
+	s := &stream{endpoint: e, cancel: cancel, queued: wait.NewSignal(), unanswered: map[uint64]*attempt{}}
 	e.stream = s
 	c.streams.Go(func() {
 		err := convertError(c.runStream(ctx, s))
@@ -94,10 +94,10 @@ func (c *Client) closeStream(s *stream, err error) {
 	}
 	s.cancel()
 	e.stream, s.isReady, s.queue = nil, false, nil
-	for _, a := range s.pending {
+	for _, a := range s.unanswered {
 		a.deliver(answer{err: err})
 	}
-	clear(s.pending)
+	clear(s.unanswered)
 	if c.router.preferred == e {
 		c.router.preferred = nil
 	}
@@ -192,7 +192,7 @@ func (c *Client) takeBatch(s *stream) (batch []*bulwarkv1.Submission, pause time
 			s.queued.Notify()
 			return batch, 0
 		}
-		if a := s.pending[s.queue[0]]; a != nil {
+		if a := s.unanswered[s.queue[0]]; a != nil {
 			batch = append(batch, &bulwarkv1.Submission{Tag: a.call.tag, Request: a.call.encoded})
 			size, s.hasSubmitted = size+len(a.call.encoded), true
 			if s.unansweredSince.IsZero() {
@@ -200,7 +200,7 @@ func (c *Client) takeBatch(s *stream) (batch []*bulwarkv1.Submission, pause time
 			}
 		}
 	}
-	if len(s.pending) >= busyCallCount {
+	if len(s.unanswered) >= busyCallCount {
 		pause = batchInterval
 	}
 	return batch, pause
@@ -215,8 +215,8 @@ func (c *Client) deliverAnswers(s *stream, header *certificate.CertifiedHeader, 
 	defer c.mutex.Unlock()
 	deliver := func(tag uint64, answer answer) {
 		s.unansweredSince = time.Time{}
-		if a := s.pending[tag]; a != nil {
-			delete(s.pending, tag)
+		if a := s.unanswered[tag]; a != nil {
+			delete(s.unanswered, tag)
 			a.deliver(answer)
 		}
 	}

@@ -67,8 +67,8 @@ func (s *Server) admitSubmissions(ctx context.Context, box *outbox, submissions 
 // the rest with the cost that the connection has yet to pay.
 func (s *Server) selectCandidates(conn *connection, t ticket, submissions []*bulwarkv1.Submission) (candidates []candidate, cost int) {
 	now, notReady := time.Now(), s.checkVoting()
-	// pendingCosts holds what the earlier candidates will cost each principal.
-	pendingCosts := map[string]int{}
+	// earlierCosts holds what the earlier candidates will cost each principal.
+	earlierCosts := map[string]int{}
 	for _, submission := range submissions {
 		t.tag = submission.GetTag()
 		input, err := state.NewRequestInput(submission.GetRequest())
@@ -82,7 +82,7 @@ func (s *Server) selectCandidates(conn *connection, t ticket, submissions []*bul
 		next := candidate{ticket: t, input: input, intakeCost: size + getSignatureCost(request)}
 		refusal := notReady
 		if refusal == nil {
-			refusal = s.checkBudgets(conn, &next, pendingCosts[request.Principal], now)
+			refusal = s.checkBudgets(conn, &next, earlierCosts[request.Principal], now)
 		}
 		switch {
 		case refusal != nil:
@@ -91,7 +91,7 @@ func (s *Server) selectCandidates(conn *connection, t ticket, submissions []*bul
 			continue
 		case next.isNew:
 			cost += getSignatureCost(request)
-			pendingCosts[request.Principal] += next.totalCost
+			earlierCosts[request.Principal] += next.totalCost
 		case !conn.isSigned.Load():
 			cost += getRetryCost(request)
 		}
@@ -104,7 +104,7 @@ func getRetryCost(request *certificate.Request) int { return getSignatureCost(re
 
 // checkBudgets sets the cost of next, and refuses it if that cannot be paid. It charges
 // the principal nothing, since the signature may be forged.
-func (s *Server) checkBudgets(conn *connection, next *candidate, pendingCost int, now time.Time) *bulwarkv1.Refusal {
+func (s *Server) checkBudgets(conn *connection, next *candidate, earlierCost int, now time.Time) *bulwarkv1.Refusal {
 	request := next.input.Request()
 	if isSheddable(request) && s.waiters.isShed(request.Principal, now) {
 		return overloadedRefusal
@@ -118,7 +118,7 @@ func (s *Server) checkBudgets(conn *connection, next *candidate, pendingCost int
 		return nil
 	}
 	next.totalCost = s.config.Machine.GetCost(next.input) * unit
-	if !s.canAfford(request, pendingCost+next.totalCost, now) {
+	if !s.canAfford(request, earlierCost+next.totalCost, now) {
 		return overBudgetRefusal
 	}
 	return nil

@@ -16,11 +16,11 @@ import (
 type Filter struct {
 	Range
 	// Principal matches the requester, the reviewers, the author of a cited
-	// request, and a principal that a proposal changes.
+	// request, and a principal that a governance request changes.
 	Principal string `json:"principal,omitzero"`
 	// Action and Resource are patterns of path.Match, for a request or the one that
 	// it cites. As in a policy, a resource also matches through its ancestors. It
-	// also matches a fleet that includes it, and a proposal that changes it.
+	// also matches a fleet that includes it, and a governance request that changes it.
 	Action     string              `json:"action,omitzero"`
 	Resource   string              `json:"resource,omitzero"`
 	Outcome    certificate.Outcome `json:"outcome,omitzero"`

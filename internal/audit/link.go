@@ -16,12 +16,12 @@ import (
 const (
 	cachedSubjectCount = 1 << 17
 	cachedUploadCount  = 4 * certificate.MaxPartCount
-	// uploadLifetime is the longest time from an upload to the proposal that uses it.
+	// uploadLifetime is the longest time from an upload to the governance request that uses it.
 	uploadLifetime = time.Hour
 )
 
 // linker completes records from earlier entries: a review with its subject, and
-// a proposal with the changes in its uploads. It remembers what it has passed, and
+// a governance request with the changes in its uploads. It remembers what it has passed, and
 // reads from the log what precedes its first record.
 type linker struct {
 	reader *Reader
@@ -170,20 +170,20 @@ func (l *linker) findFleet(ctx context.Context, tip *certificate.Header, revocat
 	return newSubject(approval.Request, nil), nil
 }
 
-// assembleChanges returns the changes in the uploads of a proposal. It searches
-// the log for them only if the council found them, so that a proposal with
+// assembleChanges returns the changes in the uploads of a governance request. It searches
+// the log for them only if the council found them, so that a governance request with
 // invented parts costs nothing.
-func (l *linker) assembleChanges(ctx context.Context, tip *certificate.Header, proposal *Record) (certificate.ChangeSet, error) {
+func (l *linker) assembleChanges(ctx context.Context, tip *certificate.Header, governance *Record) (certificate.ChangeSet, error) {
 	parts := make(map[certificate.Hash][]byte)
-	for _, hash := range proposal.Request.Parts {
+	for _, hash := range governance.Request.Parts {
 		parts[hash], _ = l.uploads.Get(hash)
 	}
 	isPartMissing := func() bool {
-		return slices.ContainsFunc(proposal.Request.Parts, func(hash certificate.Hash) bool { return parts[hash] == nil })
+		return slices.ContainsFunc(governance.Request.Parts, func(hash certificate.Hash) bool { return parts[hash] == nil })
 	}
 	for _, age := range []time.Duration{10 * time.Second, uploadLifetime} {
-		if isPartMissing() && proposal.Decision.Outcome != certificate.OutcomeDenied {
-			if err := l.collectUploads(ctx, tip, Range{Since: proposal.BlockTime.Add(-age), ToIndex: proposal.Index}, parts); err != nil {
+		if isPartMissing() && governance.Decision.Outcome != certificate.OutcomeDenied {
+			if err := l.collectUploads(ctx, tip, Range{Since: governance.BlockTime.Add(-age), ToIndex: governance.Index}, parts); err != nil {
 				return nil, err
 			}
 		}
@@ -192,7 +192,7 @@ func (l *linker) assembleChanges(ctx context.Context, tip *certificate.Header, p
 		return nil, nil
 	}
 	var encoded []byte
-	for _, hash := range proposal.Request.Parts {
+	for _, hash := range governance.Request.Parts {
 		encoded = append(encoded, parts[hash]...)
 	}
 	changes, _ := certificate.ParseChangeSet(encoded) // the council has denied a malformed one

@@ -46,7 +46,7 @@ func (l *decidedLog) useApproval(kind certificate.RequestKind, index uint64) {
 }
 
 // newReviewedLog has a redeemed, a revoked and a denied request for rtu/0 to
-// rtu/2, and then a proposal in uploads. Other requests separate all the steps.
+// rtu/2, and then a governance request in uploads. Other requests separate all the steps.
 func newReviewedLog(t *testing.T) *decidedLog {
 	log := newDecidedLog(t)
 	log.applyChanges(certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: reviewPolicy})

@@ -74,7 +74,7 @@ func ParseRecord(index uint64, data []byte) (Record, error) {
 	return record, nil
 }
 
-// DescribeChanges sets the diff of a proposal whose Changes are known.
+// DescribeChanges sets the diff of a governance request whose Changes are known.
 func (r *Record) DescribeChanges(council *certificate.Council) {
 	if r.Request != nil && r.Changes != nil {
 		r.Diff = changeset.DescribeLogged(r.Entry, r.Changes, council)

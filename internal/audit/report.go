@@ -13,7 +13,7 @@ import (
 // defaultReportBacklog is the number of rows that wait behind an open request.
 const defaultReportBacklog = 1 << 18
 
-// ReportRow joins an action or a proposal with its reviews, decision and use.
+// ReportRow joins an action or a governance request with its reviews, decision and use.
 type ReportRow struct {
 	// Index and Time are those of the request's first entry.
 	Index         uint64                  `json:"index"`

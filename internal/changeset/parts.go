@@ -16,25 +16,25 @@ import (
 // PartConcurrency bounds the uploads or downloads of a change set in flight.
 const PartConcurrency = 8
 
-// DeriveUploadID returns the ID under which a part of a proposal is uploaded.
+// DeriveUploadID returns the ID under which a part of a governance request is uploaded.
 // Deriving it lets reviewers find the parts, and makes a retry idempotent.
-func DeriveUploadID(proposalID certificate.RequestID, partIndex int) certificate.RequestID {
-	hash := sha256.Sum256(binary.BigEndian.AppendUint16(append([]byte("bulwark/upload-id/v1\x00"), proposalID[:]...), uint16(partIndex)))
-	return certificate.MakeRequestID(proposalID.Time().Time(), [10]byte(hash[:10]))
+func DeriveUploadID(requestID certificate.RequestID, partIndex int) certificate.RequestID {
+	hash := sha256.Sum256(binary.BigEndian.AppendUint16(append([]byte("bulwark/upload-id/v1\x00"), requestID[:]...), uint16(partIndex)))
+	return certificate.MakeRequestID(requestID.Time().Time(), [10]byte(hash[:10]))
 }
 
 // Fetch returns the changes that a governance request commits to. getUpload
 // returns the proposer's request with the given ID, and is called concurrently.
-func Fetch(proposal *certificate.Request, getUpload func(certificate.RequestID) (*client.Result, error)) (certificate.ChangeSet, error) {
-	if len(proposal.Parts) == 0 {
-		return certificate.ParseChangeSet(proposal.Payload)
+func Fetch(governance *certificate.Request, getUpload func(certificate.RequestID) (*client.Result, error)) (certificate.ChangeSet, error) {
+	if len(governance.Parts) == 0 {
+		return certificate.ParseChangeSet(governance.Payload)
 	}
-	parts := make([][]byte, len(proposal.Parts))
+	parts := make([][]byte, len(governance.Parts))
 	var group errgroup.Group
 	group.SetLimit(PartConcurrency)
-	for i, hash := range proposal.Parts {
+	for i, hash := range governance.Parts {
 		group.Go(func() error {
-			result, err := getUpload(DeriveUploadID(proposal.ID, i))
+			result, err := getUpload(DeriveUploadID(governance.ID, i))
 			if err != nil {
 				return fmt.Errorf("fetch part %d of %d: %w", i+1, len(parts), err)
 			}

@@ -8,7 +8,7 @@ import (
 	"github.com/bulwark-council/bulwark/client"
 )
 
-// Reader reads proposals, and the values that they replace, from a council.
+// Reader reads governance requests, and the values that they replace, from a council.
 type Reader struct {
 	Client *client.Client
 	Signer client.Signer
@@ -17,16 +17,16 @@ type Reader struct {
 }
 
 // FetchChanges returns the changes that a governance request commits to.
-func (r Reader) FetchChanges(proposal *certificate.Request) (certificate.ChangeSet, error) {
-	return Fetch(proposal, func(id certificate.RequestID) (*client.Result, error) {
+func (r Reader) FetchChanges(governance *certificate.Request) (certificate.ChangeSet, error) {
+	return Fetch(governance, func(id certificate.RequestID) (*client.Result, error) {
 		ctx, cancel := r.NewContext()
 		defer cancel()
-		return r.Client.Get(ctx, r.Signer, proposal.Principal, id)
+		return r.Client.Get(ctx, r.Signer, governance.Principal, id)
 	})
 }
 
 // Describe returns the diff of changes, which entry proposes and which are not
-// decided if isOpen. A proposal of the first release records no replaced value,
+// decided if isOpen. A governance request of the first release records no replaced value,
 // so while it is open it is compared with the current state.
 func (r Reader) Describe(entry *certificate.Entry, changes certificate.ChangeSet, isOpen bool) *Diff {
 	lacksValue := func(change certificate.Change) bool { return change.Previous == nil && change.Kind.ReplacesValue() }

@@ -36,7 +36,7 @@ type decisionReport struct {
 	Changes certificate.ChangeSet `json:"changes,omitzero"`
 	*changeset.Diff
 	*historyReport
-	// Problems are the mismatches between policy and registry that the dry run of a proposal finds.
+	// Problems are the mismatches between policy and registry that the dry run of a governance request finds.
 	Problems []string `json:"problems,omitzero"`
 	// Notes are what a reader must know besides the outcome.
 	Notes []string `json:"notes,omitzero"`

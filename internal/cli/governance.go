@@ -30,12 +30,12 @@ enough other administrators have approved it with "bulwark review".`
 
 func newSetPolicyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "set-policy FILE", Short: "Replace the Cedar policy", Args: cobra.ExactArgs(1)}
-	return newProposalCommand(command, func(_ *session, arguments []string) (certificate.ChangeSet, error) {
+	return newChangeCommand(command, func(_ *session, arguments []string) (certificate.ChangeSet, error) {
 		text, err := readPolicy(arguments[0])
 		if err != nil {
 			return nil, err
 		}
-		return certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: text}}, policy.CheckProposalSize(text)
+		return certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: text}}, policy.CheckNewPolicySize(text)
 	})
 }
 
@@ -48,7 +48,7 @@ has the column resource. Every other column is an attribute, whose header may en
 in :int, :bool, :list or :string. Names that are in no file stay as they are.`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	return newProposalCommand(command, func(s *session, paths []string) (certificate.ChangeSet, error) {
+	return newChangeCommand(command, func(s *session, paths []string) (certificate.ChangeSet, error) {
 		policyText, err := s.fetchPolicy()
 		if err != nil {
 			return nil, err
@@ -69,7 +69,7 @@ func newPutPrincipalCommand() *cobra.Command {
 	command.Flags().StringSliceVar(&roles, "role", nil, "a `role` (repeatable)")
 	attributes.addTo(command, "attribute", "an attribute")
 	addPublicKeyFlag(command, &keyPaths, "public-key")
-	return newProposalCommand(command, func(_ *session, arguments []string) (_ certificate.ChangeSet, err error) {
+	return newChangeCommand(command, func(_ *session, arguments []string) (_ certificate.ChangeSet, err error) {
 		slices.Sort(roles)
 		change := certificate.Change{Kind: certificate.ChangePutPrincipal, Name: arguments[0], Roles: slices.Compact(roles)}
 		if change.Attributes, err = attributes.parse(); err != nil {
@@ -91,7 +91,7 @@ func newKeyChangeCommand(kind certificate.ChangeKind, summary string) *cobra.Com
 	} else {
 		addRegisteredKeyFlag(command, &keyPaths, "public-key")
 	}
-	return newProposalCommand(command, func(s *session, arguments []string) (certificate.ChangeSet, error) {
+	return newChangeCommand(command, func(s *session, arguments []string) (certificate.ChangeSet, error) {
 		principalKeys, err := s.resolveKeys(arguments[0], keyPaths)
 		return certificate.ChangeSet{{Kind: kind, Name: arguments[0], Keys: principalKeys}}, err
 	})
@@ -108,7 +108,7 @@ func newRotateKeyCommand() *cobra.Command {
 	addRegisteredKeyFlag(command, &oldReferences, "old")
 	addPublicKeyFlag(command, &newPaths, "new")
 	requireFlags(command, "new")
-	return newProposalCommand(command, func(s *session, arguments []string) (certificate.ChangeSet, error) {
+	return newChangeCommand(command, func(s *session, arguments []string) (certificate.ChangeSet, error) {
 		newKeys, err := readPublicKeys(newPaths)
 		if err != nil {
 			return nil, err
@@ -156,7 +156,7 @@ func newPutResourceCommand() *cobra.Command {
 	var attributes recordFlags
 	command := &cobra.Command{Use: "put-resource NAME", Short: "Register a resource, or replace its attributes", Args: cobra.ExactArgs(1)}
 	attributes.addTo(command, "attribute", "an attribute")
-	return newProposalCommand(command, func(_ *session, arguments []string) (certificate.ChangeSet, error) {
+	return newChangeCommand(command, func(_ *session, arguments []string) (certificate.ChangeSet, error) {
 		record, err := attributes.parse()
 		return certificate.ChangeSet{{Kind: certificate.ChangePutResource, Name: arguments[0], Attributes: record}}, err
 	})
@@ -164,14 +164,14 @@ func newPutResourceCommand() *cobra.Command {
 
 func newDeleteResourceCommand() *cobra.Command {
 	command := &cobra.Command{Use: "delete-resource NAME", Short: "Remove a resource's registration and attributes", Args: cobra.ExactArgs(1)}
-	return newProposalCommand(command, func(_ *session, arguments []string) (certificate.ChangeSet, error) {
+	return newChangeCommand(command, func(_ *session, arguments []string) (certificate.ChangeSet, error) {
 		return certificate.ChangeSet{{Kind: certificate.ChangeDeleteResource, Name: arguments[0]}}, nil
 	})
 }
 
 func newSetThresholdCommand() *cobra.Command {
 	command := &cobra.Command{Use: "set-threshold COUNT", Short: "Set how many administrators, counting the proposer, must agree to a change", Args: cobra.ExactArgs(1)}
-	return newProposalCommand(command, func(_ *session, arguments []string) (certificate.ChangeSet, error) {
+	return newChangeCommand(command, func(_ *session, arguments []string) (certificate.ChangeSet, error) {
 		count, err := strconv.ParseUint(arguments[0], 10, 32)
 		if err != nil {
 			return nil, newUsageError("threshold %q is not a positive integer", arguments[0])
@@ -182,7 +182,7 @@ func newSetThresholdCommand() *cobra.Command {
 
 func newSetSnapshotPeriodCommand() *cobra.Command {
 	command := &cobra.Command{Use: "set-snapshot-period DURATION", Short: "Set the time between certified snapshots", Args: cobra.ExactArgs(1)}
-	return newProposalCommand(command, func(_ *session, arguments []string) (certificate.ChangeSet, error) {
+	return newChangeCommand(command, func(_ *session, arguments []string) (certificate.ChangeSet, error) {
 		period, err := time.ParseDuration(arguments[0])
 		if err != nil || period < time.Millisecond || period.Milliseconds() > math.MaxUint32 {
 			return nil, newUsageError("snapshot period %q is not a duration such as 10m", arguments[0])
@@ -198,7 +198,7 @@ func newSetLeaderOrderCommand() *cobra.Command {
 		Long: `Set the preferred sites of the leader, best first. Without a site, it clears the
 preference. "bulwark doctor" suggests an order from the members' round trips.`,
 	}
-	return newProposalCommand(command, func(_ *session, arguments []string) (certificate.ChangeSet, error) {
+	return newChangeCommand(command, func(_ *session, arguments []string) (certificate.ChangeSet, error) {
 		return certificate.ChangeSet{{Kind: certificate.ChangeSetLeaderOrder, Sites: arguments}}, nil
 	})
 }
@@ -211,7 +211,7 @@ func newSetRulesCommand() *cobra.Command {
 quorum is. A member whose program lacks the version stops until it is upgraded.`,
 		Args: cobra.ExactArgs(1),
 	}
-	return newProposalCommand(command, func(_ *session, arguments []string) (certificate.ChangeSet, error) {
+	return newChangeCommand(command, func(_ *session, arguments []string) (certificate.ChangeSet, error) {
 		version, err := strconv.ParseUint(arguments[0], 10, 32)
 		if err != nil {
 			return nil, newUsageError("rules version %q is not a positive integer", arguments[0])

@@ -48,7 +48,7 @@ func newRemoveMembersCommand() *cobra.Command {
 // applying edit to a copy of the latest members.
 func newMembershipCommand(command *cobra.Command, edit func(members []certificate.Member, arguments []string) ([]certificate.Member, error)) *cobra.Command {
 	isForced := command.Flags().Bool("force", false, "propose it even if the members that vote now are not a quorum of the new membership")
-	return newProposalCommand(command, func(s *session, arguments []string) (certificate.ChangeSet, error) {
+	return newChangeCommand(command, func(s *session, arguments []string) (certificate.ChangeSet, error) {
 		council, err := s.updateCouncil()
 		if err != nil {
 			return nil, err

@@ -17,9 +17,9 @@ func (s *session) completeChanges(id certificate.RequestID, changes certificate.
 	if !slices.ContainsFunc(changes, func(change certificate.Change) bool { return change.Kind.ReplacesValue() }) {
 		return changes, nil
 	}
-	current, err := s.newProposalReader().FetchCurrent(changes)
+	current, err := s.newChangeSetReader().FetchCurrent(changes)
 	if isReadDenied(err) {
-		return changes, nil // the council logs the denial of the proposal
+		return changes, nil // the council logs the denial of the governance request
 	} else if err != nil {
 		return nil, s.explainError(err)
 	}
@@ -67,7 +67,7 @@ func (s *session) findLoggedChanges(id certificate.RequestID) certificate.Change
 	if err != nil || result.Entry.Request.Kind != certificate.RequestGovernance {
 		return nil
 	}
-	logged, _ := s.newProposalReader().FetchChanges(result.Entry.Request) // without them, the council reports a conflict
+	logged, _ := s.newChangeSetReader().FetchChanges(result.Entry.Request) // without them, the council reports a conflict
 	return logged
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/changeset"
 )
 
-// maxSummaryLength bounds the text of a proposal in the table, below which its diff follows.
+// maxSummaryLength bounds the text of a governance request in the table, below which its diff follows.
 const maxSummaryLength = 48
 
 func newPendingCommand() *cobra.Command {

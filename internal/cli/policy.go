@@ -105,8 +105,8 @@ func (f *policyCheckFlags) checkPolicy(command *cobra.Command, path string) (*po
 	} else {
 		report.Problems = policy.SummarizeProblems(set.FindMisspelledRoles())
 	}
-	proposal := certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: set.Text()}}
-	if err := cmp.Or(policy.CheckProposalSize(set.Text()), state.CheckChangeSetCost(proposal)); err != nil {
+	changes := certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: set.Text()}}
+	if err := cmp.Or(policy.CheckNewPolicySize(set.Text()), state.CheckChangeSetCost(changes)); err != nil {
 		report.Warnings = append(report.Warnings, "only a genesis can install this policy: "+err.Error())
 	}
 	if f.casesPath == "" {

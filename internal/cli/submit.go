@@ -70,7 +70,7 @@ type submitFlags struct {
 	labelFlags
 	shouldWait bool
 	isDryRun   bool
-	// changes are those of a proposal, and save fetching its parts to show them.
+	// changes are those of a governance request, and save fetching its parts to show them.
 	changes certificate.ChangeSet
 }
 

@@ -99,7 +99,7 @@ func (c *Console) fetchHistory(ctx context.Context, result *client.Result) (*cli
 	return c.client.GetHistory(ctx, c.signer, result)
 }
 
-// cachedDiff spares a refresh the download of a proposal's parts.
+// cachedDiff spares a refresh the download of a governance request's parts.
 type cachedDiff struct {
 	text   string
 	isOpen bool
@@ -109,7 +109,7 @@ type cachedDiff struct {
 // openDiffLifetime bounds the age of a diff that may be against the current state.
 const openDiffLifetime = 10 * time.Second
 
-// fetchDiff returns the text that `bulwark review` shows for the proposal in result.
+// fetchDiff returns the text that `bulwark review` shows for input in result.
 func (c *Console) fetchDiff(ctx context.Context, result *client.Result, isOpen bool) (string, error) {
 	index := result.Certificate.Index
 	if cached, found := c.diffs.Get(index); found && cached.isOpen == isOpen && (!isOpen || time.Since(cached.madeAt) < openDiffLifetime) {

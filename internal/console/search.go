@@ -116,7 +116,7 @@ func (c *Console) scanEntries(ctx context.Context, filter client.SearchFilter, f
 }
 
 // matchesTerms decides on a member's candidate by the text that the page shows for it.
-// It keeps a proposal whose changes it cannot fetch, because they may match.
+// It keeps a governance request whose changes it cannot fetch, because they may match.
 func (c *Console) matchesTerms(ctx context.Context, result *client.Result, view entryView, foldedTerms []string) bool {
 	if view.MatchesAll(foldedTerms, string(view.Use)) {
 		return true

@@ -81,26 +81,26 @@ type decodedFrame struct {
 // replayBlocks applies the stored blocks from firstHeight to the tip. Only
 // decoding leaves the calling goroutine, so the order of disk reads is deterministic.
 func (l *Ledger) replayBlocks(ctx context.Context, machine *state.Machine, firstHeight, tipHeight uint64) error {
-	var pending []chan decodedFrame
+	var decoding []chan decodedFrame
 	applyOldest := func() error {
-		decoded := <-pending[0]
-		if pending = pending[1:]; decoded.err != nil {
+		decoded := <-decoding[0]
+		if decoding = decoding[1:]; decoded.err != nil {
 			return decoded.err
 		}
 		return l.applyBlocks(machine, decoded.run)
 	}
 	for data, err := range l.Store.ReadFrames(ctx, firstHeight, tipHeight) {
-		if err == nil && len(pending) == decodeAheadCount {
+		if err == nil && len(decoding) == decodeAheadCount {
 			err = applyOldest()
 		}
 		if err != nil {
 			return err
 		}
 		result := make(chan decodedFrame, 1)
-		pending = append(pending, result)
+		decoding = append(decoding, result)
 		go func() { result <- decodeStoredFrame(data, firstHeight) }()
 	}
-	for len(pending) > 0 {
+	for len(decoding) > 0 {
 		if err := applyOldest(); err != nil {
 			return err
 		}

@@ -74,7 +74,7 @@ func registerStatusMetrics(factory promauto.Factory, m *member) {
 	addGauge("bulwark_live_peers", "Other members that are connected and send heartbeats.",
 		func(s *replica.Status) float64 { return float64(s.LivePeerCount) })
 	addGauge("bulwark_mempool_requests", "Requests that this member has admitted or is timing.",
-		func(s *replica.Status) float64 { return float64(s.PendingCount) })
+		func(s *replica.Status) float64 { return float64(s.UnorderedCount) })
 	addGauge("bulwark_convicted_members", "Current members whose key has evidence in the log.",
 		func(s *replica.Status) float64 { return float64(len(s.Convicted)) })
 	addGauge("bulwark_quorum_delay_seconds", "Round trip plus processing delay of the nearest quorum.",

@@ -25,7 +25,7 @@ func TestMemberIsIdleOnlyUnderAWorkingLeader(t *testing.T) {
 			h.runIdle(idleDelay)
 			requireEqual(t, "IsIdle", h.IsIdle(), true)
 			disturb(h)
-			h.runIdle(2*TickInterval)
+			h.runIdle(2 * TickInterval)
 			requireEqual(t, "IsIdle afterwards", h.IsIdle(), false)
 		})
 	}
@@ -38,6 +38,6 @@ func TestIdlePeerIsLiveForOneIdleInterval(t *testing.T) {
 	h.fakePeers[1].isSilent = true
 	h.runIdle(IdleHeartbeatInterval)
 	requireEqual(t, "IsLive", h.IsLive(h.GetPeer(1)), true)
-	h.runIdle(h.Timeouts().silence+TickInterval)
+	h.runIdle(h.Timeouts().silence + TickInterval)
 	requireEqual(t, "IsLive after a missed heartbeat", h.IsLive(h.GetPeer(1)), false)
 }

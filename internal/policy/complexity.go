@@ -18,8 +18,8 @@ const (
 	maxAttributeCount = 16       // in one path
 
 	// A typical policy has 11 of operatorCharacters.
-	maxProposalOperatorCount = 1 << 15
-	operatorCharacters       = "!&(*+,-.<=>[{|"
+	maxNewPolicyOperatorCount = 1 << 15
+	operatorCharacters        = "!&(*+,-.<=>[{|"
 
 	spaceCharacters = " \t\n\f\r"
 	// literalMark stands for a string literal in code. It is one of spaceCharacters.
@@ -157,9 +157,9 @@ func checkComplexity(text string) error {
 	return nil
 }
 
-// CheckProposalSize refuses a text with too many operators for a proposal. The
+// CheckNewPolicySize refuses a text with too many operators for a governance request. The
 // limit does not apply to a genesis.
-func CheckProposalSize(text string) error {
+func CheckNewPolicySize(text string) error {
 	if len(text) > MaxTextSize {
 		return checkComplexity(text)
 	}
@@ -167,9 +167,9 @@ func CheckProposalSize(text string) error {
 	for i := range len(operatorCharacters) {
 		count += strings.Count(extracted, operatorCharacters[i:i+1])
 	}
-	if count > maxProposalOperatorCount {
+	if count > maxNewPolicyOperatorCount {
 		return fmt.Errorf("the policy has %d of the characters %s outside strings and comments, and the limit for a proposal is %d",
-			count, operatorCharacters, maxProposalOperatorCount)
+			count, operatorCharacters, maxNewPolicyOperatorCount)
 	}
 	return nil
 }

@@ -15,8 +15,8 @@ import (
 // maxBundleDelay is how long a vote waits for the rest of its site (journal/vote-routing.md).
 const maxBundleDelay = time.Millisecond
 
-// pendingBundle names the votes for one statement that a relay has yet to pass on.
-type pendingBundle struct {
+// unsentBundle names the votes for one statement that a relay has yet to pass on.
+type unsentBundle struct {
 	statement certificate.Statement
 	signers   []certificate.MemberID
 	dueAt     time.Duration
@@ -51,7 +51,7 @@ func (r *Router) ReceiveVotes(now time.Duration, from certificate.MemberID, mess
 	}
 }
 
-// collectVotes adds the sender's own new votes to the pending bundles, and reports whether it took all.
+// collectVotes adds the sender's own new votes to the unsent bundles, and reports whether it took all.
 func (r *Router) collectVotes(now time.Duration, from certificate.MemberID, message *wire.Votes) (isCollected bool) {
 	isCollected = true
 	for i := range message.Votes {
@@ -69,9 +69,9 @@ func (r *Router) collectVotes(now time.Duration, from certificate.MemberID, mess
 		if vote.Kind == certificate.KindCommit && message.DefersCommit {
 			sender.deferHeight(vote.Height)
 		}
-		index := slices.IndexFunc(r.bundles, func(pending pendingBundle) bool { return pending.statement == vote.Statement })
+		index := slices.IndexFunc(r.bundles, func(unsent unsentBundle) bool { return unsent.statement == vote.Statement })
 		if index < 0 {
-			index, r.bundles = len(r.bundles), append(r.bundles, pendingBundle{statement: vote.Statement, dueAt: now + maxBundleDelay})
+			index, r.bundles = len(r.bundles), append(r.bundles, unsentBundle{statement: vote.Statement, dueAt: now + maxBundleDelay})
 		}
 		r.bundles[index].signers = append(r.bundles[index].signers, from)
 	}
@@ -88,12 +88,12 @@ func takesBundles(peer *pacemaker.Peer) bool { return peer.Heartbeat.Route.Takes
 
 // SendBundles passes on each bundle that is complete or has waited for maxBundleDelay.
 func (r *Router) SendBundles(now time.Duration) {
-	r.bundles = slices.DeleteFunc(r.bundles, func(pending pendingBundle) bool {
-		if now < pending.dueAt && r.isVoteExpected(&pending.statement) {
+	r.bundles = slices.DeleteFunc(r.bundles, func(unsent unsentBundle) bool {
+		if now < unsent.dueAt && r.isVoteExpected(&unsent.statement) {
 			return false
 		}
 		if recipients := r.listRecipients(takesBundles); len(recipients) > 0 {
-			if bundle := r.core.MakeBundle(&pending.statement, pending.signers); bundle != nil {
+			if bundle := r.core.MakeBundle(&unsent.statement, unsent.signers); bundle != nil {
 				r.network.Multicast(recipients, bundle)
 			}
 		}

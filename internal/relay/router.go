@@ -40,7 +40,7 @@ type Router struct {
 	relayedHeight uint64
 	// users and bundles are the relay's records of this view's votes. The bundles are oldest first.
 	users   []*user
-	bundles []pendingBundle
+	bundles []unsentBundle
 }
 
 // New returns a router that receives votes directly.

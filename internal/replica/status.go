@@ -37,7 +37,7 @@ type Status struct {
 	Convicted     []certificate.MemberID
 	EvidenceCount uint64
 
-	LivePeerCount, PendingCount int
+	LivePeerCount, UnorderedCount int
 	// QuorumDelay is the measured delay from which the timeouts are derived.
 	QuorumDelay time.Duration
 	// RoundTrips has the propagation delay to each live peer and back.
@@ -67,7 +67,7 @@ func (r *Replica) Status() Status {
 		Successors: pacemaker.OrderLeaders(r.core.Membership(), r.core.Leader())[1:],
 		Height:     tip.Height, LogSize: tip.LogSize, BlockTime: tip.Time,
 		ViewChangeCount: r.installedViewCount, CanStop: r.canStop(),
-		LivePeerCount: r.countLivePeers(), PendingCount: r.pool.Len(),
+		LivePeerCount: r.countLivePeers(), UnorderedCount: r.pool.Len(),
 		QuorumDelay: r.pacemaker.Timeouts().PeakDelay, ClockStep: r.clock.UnconfirmedStep(r.reading),
 	}
 	for _, member := range r.core.Membership().Members() {

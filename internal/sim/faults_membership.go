@@ -18,7 +18,7 @@ func (s *simulation) proposeMembership(members []certificate.Member) bool {
 	return true
 }
 
-func (s *simulation) isMembershipPending() bool {
+func (s *simulation) isMembershipChanging() bool {
 	return s.getMembership() != s.memberships[len(s.memberships)-1]
 }
 
@@ -41,14 +41,14 @@ func (s *simulation) rotateKeys(targets []*node) bool {
 }
 
 func (s *simulation) injectKeyRotation() bool {
-	return !s.isMembershipPending() && s.rotateKeys(s.chooseTargets())
+	return !s.isMembershipChanging() && s.rotateKeys(s.chooseTargets())
 }
 
 // injectMemberChange adds, removes or replaces one member, once in a run. A new
 // member starts with an empty disk, so it is impaired until it has rejoined.
 func (s *simulation) injectMemberChange() bool {
 	members, newID := slices.Clone(s.getMembership().Members()), certificate.MemberID(s.config.MemberCount)
-	if s.isMembershipPending() || len(members) != s.config.MemberCount || members[len(members)-1].ID == newID {
+	if s.isMembershipChanging() || len(members) != s.config.MemberCount || members[len(members)-1].ID == newID {
 		return false
 	}
 	if s.drawChance(0.7) {

@@ -150,8 +150,8 @@ func describeNodes(nodes []*node) string {
 			continue
 		}
 		status := member.process.replica.Status()
-		fmt.Fprintf(&description, "\n  %s: %s epoch=%d view=%d leader=%d height=%d pending=%d %s",
-			member, status.State, status.Epoch, status.View, status.Leader, status.Height, status.PendingCount, status.Reason)
+		fmt.Fprintf(&description, "\n  %s: %s epoch=%d view=%d leader=%d height=%d unordered=%d %s",
+			member, status.State, status.Epoch, status.View, status.Leader, status.Height, status.UnorderedCount, status.Reason)
 	}
 	return description.String()
 }

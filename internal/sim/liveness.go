@@ -216,7 +216,7 @@ func (r *livenessRun) traceProgress() {
 	for _, member := range r.nodes {
 		if member.process != nil {
 			status := member.process.replica.Status()
-			line += fmt.Sprintf(" %s=%d/%d", member, status.Height, status.PendingCount)
+			line += fmt.Sprintf(" %s=%d/%d", member, status.Height, status.UnorderedCount)
 		}
 	}
 	r.tracef("%s", line)

@@ -74,7 +74,7 @@ func TestOverloadCausesNoViewChange(t *testing.T) {
 	stop()
 	s.require(s.clients.shedCount > 0 && rate > 2000, fmt.Sprintf("refusals and over half of the capacity, not %.0f entries/s", rate))
 	s.runFor(2 * time.Second)
-	s.require(getStatus(s.nodes[0]).View == 0 && getStatus(s.nodes[1]).PendingCount == 0, "no view change and no backlog")
+	s.require(getStatus(s.nodes[0]).View == 0 && getStatus(s.nodes[1]).UnorderedCount == 0, "no view change and no backlog")
 	s.require(s.clients.longestWait < 3*time.Second, "admitted requests to wait less than 3s, not "+s.clients.longestWait.String())
 }
 
@@ -86,7 +86,7 @@ func TestBacklogOfAStallDrainsUnderOneLeader(t *testing.T) {
 	heal := s.partition(s.nodes[4:])
 	s.runFor(10 * time.Second)
 	heal()
-	s.require(s.runUntil(time.Second, func() bool { return getStatus(s.nodes[3]).PendingCount < 50 }), "the backlog to drain within 1s")
+	s.require(s.runUntil(time.Second, func() bool { return getStatus(s.nodes[3]).UnorderedCount < 50 }), "the backlog to drain within 1s")
 	s.requireLongestWait(s.nodes, 10*time.Millisecond, 2*time.Second, 200*time.Millisecond)
 	s.require(s.clients.shedCount == 0 && getStatus(s.nodes[0]).View <= 1, "no refusal, and at most one view change")
 }

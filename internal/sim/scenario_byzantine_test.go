@@ -224,7 +224,7 @@ func TestDoubleVoteReportedByManyIsLoggedOnce(t *testing.T) {
 	s.runFor(3 * time.Second)
 	s.requireCertificate(s.nodes, time.Second)
 	s.require(slices.Equal(s.checker.convicted, []certificate.MemberID{byzantine.id}), "one evidence entry")
-	s.require(getStatus(s.nodes[5]).View == 0 && getStatus(s.nodes[5]).PendingCount == 0, "no view change and no report left pending")
+	s.require(getStatus(s.nodes[5]).View == 0 && getStatus(s.nodes[5]).UnorderedCount == 0, "no view change and no report left unordered")
 }
 
 func TestTenMembersThatSplitVotesAreConvicted(t *testing.T) {

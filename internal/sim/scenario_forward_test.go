@@ -79,9 +79,9 @@ func TestSealRefusesTheInputsThatItMakesUnorderable(t *testing.T) {
 			member.process.replica.Submit(member.process.readClocks(), []*state.Input{state.NewRejoinInput(rejoin)})
 		})
 	}
-	s.require(getStatus(s.nodes[1]).PendingCount == 1, "a waiting rejoin")
+	s.require(getStatus(s.nodes[1]).UnorderedCount == 1, "a waiting rejoin")
 	s.require(s.runUntil(time.Second, func() bool { return getStatus(s.nodes[1]).Epoch == 2 }), "a seal")
-	s.require(getStatus(s.nodes[1]).PendingCount == 0, "the obsolete rejoin to be refused")
+	s.require(getStatus(s.nodes[1]).UnorderedCount == 0, "the obsolete rejoin to be refused")
 }
 
 func TestStoppingLeaderTakesNoRequestAndWaitsForItsSuccessor(t *testing.T) {
@@ -91,7 +91,7 @@ func TestStoppingLeaderTakesNoRequestAndWaitsForItsSuccessor(t *testing.T) {
 		leader.replica.Resign(leader.readClocks())
 		leader.replica.Submit(leader.readClocks(), s.createInputs(1, 0))
 	})
-	s.require(getStatus(s.nodes[0]).PendingCount == 0 && !getStatus(s.nodes[0]).CanStop, "a refusal, and no permission to stop")
+	s.require(getStatus(s.nodes[0]).UnorderedCount == 0 && !getStatus(s.nodes[0]).CanStop, "a refusal, and no permission to stop")
 	s.require(s.runUntil(200*time.Millisecond, func() bool { return getStatus(s.nodes[0]).CanStop }), "the permission within 200ms")
 }
 

@@ -149,7 +149,7 @@ func TestByzantineMemberCannotHideRollbackOfItsReplacement(t *testing.T) {
 	// An honest operator takes over the member ID, with a new key and an empty disk.
 	member.holdDown()
 	s.rotateKeys([]*node{member})
-	s.require(s.runUntil(5*time.Second, func() bool { return !s.isMembershipPending() }), "the replacement to commit")
+	s.require(s.runUntil(5*time.Second, func() bool { return !s.isMembershipChanging() }), "the replacement to commit")
 	member.isByzantine, member.isHeldDown, member.keys = false, false, member.keys[1:]
 	replaceDisk(member, memdisk.New(0))
 	s.requireVoting(s.nodes, 5*time.Second)
@@ -224,7 +224,7 @@ func TestKeysRotateWhileTenMembersAreBehind(t *testing.T) {
 	cutPower(s.nodes[21:])
 	for _, group := range [][]*node{s.nodes[:16], s.nodes[16:]} {
 		s.rotateKeys(group)
-		s.require(s.runUntil(10*time.Second, func() bool { return !s.isMembershipPending() }), "the rotation to commit")
+		s.require(s.runUntil(10*time.Second, func() bool { return !s.isMembershipChanging() }), "the rotation to commit")
 	}
 	restorePower(s.nodes[21:])
 	s.requireVoting(s.nodes, 5*time.Second)

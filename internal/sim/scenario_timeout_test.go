@@ -126,7 +126,7 @@ func TestMemberManyEpochsBehindUsesBulkCatchUp(t *testing.T) {
 	heal := s.partition(s.nodes[3:])
 	for range 30 {
 		s.rotateKeys(s.nodes[:1])
-		s.require(s.runUntil(5*time.Second, func() bool { return !s.isMembershipPending() }), "a key rotation")
+		s.require(s.runUntil(5*time.Second, func() bool { return !s.isMembershipChanging() }), "a key rotation")
 	}
 	cutPower(s.nodes[2:3])
 	heal()

@@ -27,7 +27,7 @@ func TestRequesterIsNeverAReviewer(t *testing.T) {
 	pending := h.submit("ann", pushFirmware, reviewRequired)
 	h.submit("ann", newReview(pending, true), certificate.ReasonSelfReview)
 	h.submitInput(h.signWith(deriveSigner("ann-2"), "ann", newReview(pending, true)), certificate.ReasonSelfReview)
-	h.submit("admin-0", newProposal(certificate.Change{Kind: certificate.ChangePutPrincipal, Name: "alias", Roles: []string{"engineer"}, Keys: deriveKeys("ann-2")}), certificate.ReasonInvalidChange)
+	h.submit("admin-0", newGovernanceRequest(certificate.Change{Kind: certificate.ChangePutPrincipal, Name: "alias", Roles: []string{"engineer"}, Keys: deriveKeys("ann-2")}), certificate.ReasonInvalidChange)
 	h.submit("boss", newReview(pending, true), certificate.ReasonNotReviewer)
 	h.review("bob", pending, true, 0)
 	final := h.review("cy", pending, true, reviewed)
@@ -210,7 +210,7 @@ func TestRevocationWithdrawsOnlyAnUnusedApproval(t *testing.T) {
 func TestRedemptionNeedsAnActiveRequester(t *testing.T) {
 	h := newHarness(t)
 	redeem := h.newUse(certificate.RequestRedeem, h.submit("ann", openGate, permitted))
-	h.submit("admin-0", newProposal(changeKeys(certificate.ChangeSuspend, "ann", "ann")), permitted)
+	h.submit("admin-0", newGovernanceRequest(changeKeys(certificate.ChangeSuspend, "ann", "ann")), permitted)
 	h.submit("device", redeem, certificate.ReasonRequesterInactive)
 	h.applyChanges(changeKeys(certificate.ChangeResume, "ann", "ann"))
 	h.submit("device", redeem, permitted)

@@ -38,7 +38,7 @@ func IsForged(err error) bool {
 	return errors.Is(err, ErrBadSignature) || errors.Is(err, ErrBadCertificate) || errors.Is(err, ErrBadEvidence)
 }
 
-// prepareInputs authenticates the inputs of a proposal against d, which must be
+// prepareInputs authenticates the inputs of a proposed block against d, which must be
 // committed state. It stops at the first batch with an invalid signature, or
 // once their costs exceed MaxBlockCost. It then checks their change sets. It returns
 // their cost, or 0 if it stopped.

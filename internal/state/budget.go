@@ -23,23 +23,23 @@ func (b *budget) admits(own usage, totalSize int, isResponderRequest bool) bool 
 type pendingPool int
 
 const (
-	proposalPool pendingPool = iota
+	governancePool pendingPool = iota
 	actionPool
 	fleetPool
 	urgentPool
 )
 
 var pendingBudgets = [...]budget{
-	proposalPool: {256, 2 * certificate.MaxChangeSetSize, math.MaxInt},
-	actionPool:   {256, 256 << 10, 64 << 20},
-	fleetPool:    {256, 2 << 20, 64 << 20},
-	urgentPool:   {256, 1 << 20, 64 << 20},
+	governancePool: {256, 2 * certificate.MaxChangeSetSize, math.MaxInt},
+	actionPool:     {256, 256 << 10, 64 << 20},
+	fleetPool:      {256, 2 << 20, 64 << 20},
+	urgentPool:     {256, 1 << 20, 64 << 20},
 }
 
 func getPendingPool(request *certificate.Request) pendingPool {
 	switch {
 	case request.Kind != certificate.RequestAction:
-		return proposalPool
+		return governancePool
 	case request.Urgent:
 		return urgentPool
 	case request.IsFleet():

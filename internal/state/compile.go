@@ -15,7 +15,7 @@ type compileKey struct {
 	rules  certificate.RulesVersion
 }
 
-// compiledPolicies keeps a proposal's policy for its final review. A miss costs
+// compiledPolicies keeps a governance request's policy for its final review. A miss costs
 // time, which the input is charged for in any case.
 var compiledPolicies, _ = lru.New[compileKey, func() (*policy.Set, error)](8) // fails only for a size below 1
 

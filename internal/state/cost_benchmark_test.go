@@ -115,8 +115,8 @@ func listCostlyActions(random *rand.Rand) map[string]func() certificate.Request 
 	}
 }
 
-// fillProposal returns as many changes as one proposal can hold.
-func fillProposal(build func(i int) certificate.Change) certificate.ChangeSet {
+// fillChangeSet returns as many changes as one governance request can hold.
+func fillChangeSet(build func(i int) certificate.Change) certificate.ChangeSet {
 	changes := certificate.ChangeSet(listNumbered(certificate.MaxProposalItemCount, build))
 	for CheckChangeSetCost(changes) != nil || func() bool { _, err := certificate.NewGovernanceRequests(changes, ""); return err != nil }() {
 		changes = changes[:len(changes)*19/20]
@@ -124,10 +124,10 @@ func fillProposal(build func(i int) certificate.Change) certificate.ChangeSet {
 	return changes
 }
 
-func listCostlyProposals(random *rand.Rand) map[string]func() certificate.ChangeSet {
+func listCostlyChangeSets(random *rand.Rand) map[string]func() certificate.ChangeSet {
 	resources := func(attributes map[string]any) func() certificate.ChangeSet {
 		return func() certificate.ChangeSet {
-			return fillProposal(func(int) certificate.Change {
+			return fillChangeSet(func(int) certificate.Change {
 				return putResource(makeResourceName(random.IntN(largeResourceCount)), attributes)
 			})
 		}
@@ -136,13 +136,13 @@ func listCostlyProposals(random *rand.Rand) map[string]func() certificate.Change
 		"one_resource": func() certificate.ChangeSet { return certificate.ChangeSet{putResource("new", nil)} },
 		"resources":    resources(map[string]any{"critical": true}),
 		"sorted_resources": func() certificate.ChangeSet {
-			return fillProposal(func(i int) certificate.Change {
+			return fillChangeSet(func(i int) certificate.Change {
 				return putResource(fmt.Sprintf("pump/%05d", i), map[string]any{"critical": true})
 			})
 		},
 		"attributes": resources(map[string]any{"flags": slices.Repeat([]any{false}, 2000)}),
 		"principals": func() certificate.ChangeSet {
-			return fillProposal(func(i int) certificate.Change {
+			return fillChangeSet(func(i int) certificate.Change {
 				change := certificate.Change{Kind: certificate.ChangePutPrincipal, Name: fmt.Sprintf("eng-%05d-%d", random.IntN(largePrincipalCount), i), Roles: []string{"engineer"}}
 				if i < certificate.MaxProposalKeyCount {
 					publicKey, _, err := ed25519.GenerateKey(nil)
@@ -152,7 +152,7 @@ func listCostlyProposals(random *rand.Rand) map[string]func() certificate.Change
 			})
 		},
 		"resumptions": func() certificate.ChangeSet {
-			return fillProposal(func(int) certificate.Change {
+			return fillChangeSet(func(int) certificate.Change {
 				return certificate.Change{Kind: certificate.ChangeResume, Name: fmt.Sprintf("eng-%05d", random.IntN(largePrincipalCount))}
 			})
 		},
@@ -236,7 +236,7 @@ func BenchmarkCost(b *testing.B) {
 			return h.sign("admin-2", certificate.Request{Kind: certificate.RequestUpload, Payload: fmt.Append(nil, i)})
 		}))
 	})
-	for name, build := range listCostlyProposals(random) {
+	for name, build := range listCostlyChangeSets(random) {
 		b.Run("governance/"+name, func(b *testing.B) {
 			h.chain.Append(time.Minute) // ends the proposer's rate limit
 			requests := require.Value(certificate.NewGovernanceRequests(build(), ""))

@@ -14,8 +14,8 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
-// uploadProposal uploads the parts of changes as admin-0, and returns the proposal.
-func (h *harness) uploadProposal(changes certificate.ChangeSet) *Input {
+// uploadChangeSet uploads the parts of changes as admin-0, and returns the governance request.
+func (h *harness) uploadChangeSet(changes certificate.ChangeSet) *Input {
 	proposal := certificate.Request{Kind: certificate.RequestGovernance}
 	for part := range slices.Chunk(require.Value(changes.Encode()), certificate.PartSize) {
 		h.submit("admin-0", certificate.Request{Kind: certificate.RequestUpload, Payload: part}, permitted)
@@ -195,9 +195,9 @@ func TestPolicyThatIsSlowToCompileIsRefused(t *testing.T) {
 		wrap(strings.Repeat("{a:", 4000) + "1" + strings.Repeat("}", 4000) + "==1"),
 		wrap(strings.Repeat("(", 60) + "context" + strings.Repeat(" has a.b)", 60)), // compiling it would never end
 	} {
-		inline := h.sign("admin-0", newProposal(changes...))
+		inline := h.sign("admin-0", newGovernanceRequest(changes...))
 		h.requireRefusal(inline, ErrTooCostly)
-		h.requireRefusal(h.uploadProposal(changes), ErrTooCostly)
+		h.requireRefusal(h.uploadChangeSet(changes), ErrTooCostly)
 		if _, err := h.leader.Directory().Explain(inline.Request(), h.now()); !errors.Is(err, ErrTooCostly) || !errors.Is(CheckChangeSetCost(changes), ErrTooCostly) {
 			t.Errorf("the dry run returned %v and CheckChangeSetCost %v, expected ErrTooCostly", err, CheckChangeSetCost(changes))
 		}

@@ -56,7 +56,7 @@ func (e *executor) decideRequest(input *Input) certificate.Decision {
 	if request.Kind == certificate.RequestUpload {
 		return e.decideUpload(request)
 	}
-	return e.decideProposal(input)
+	return e.decideGovernance(input)
 }
 
 // verdict is the policy's result for an action, with the effects on each resource if it is a fleet.

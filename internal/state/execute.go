@@ -43,8 +43,8 @@ type executor struct {
 	concludedFleet *fleetEffects
 	// precheck is that of the request being ordered, or nil.
 	precheck *precheck
-	// proposedSizes holds, by administrator, the bytes of the change sets that the block has checked.
-	proposedSizes map[string]int
+	// governanceSizes holds, by administrator, the bytes of the change sets that the block has checked.
+	governanceSizes map[string]int
 	// switchesRules records that administrators have switched the rules version in this block.
 	switchesRules bool
 	// unknownRulesErr is set if a switch is due to a version that this program lacks.

@@ -13,23 +13,23 @@ import (
 )
 
 const (
-	// proposalReviewPeriod is the time that administrators have to review a change set.
-	proposalReviewPeriod = certificate.MaxReviewPeriod
+	// governanceReviewPeriod is the time that administrators have to review a change set.
+	governanceReviewPeriod = certificate.MaxReviewPeriod
 
 	uploadLifetime          = time.Hour
 	maxPrincipalUploadCount = 2 * certificate.MaxPartCount
 )
 
-// Checking a proposal runs on every member's consensus goroutine. Each one is
+// Checking a governance request runs on every member's consensus goroutine. Each one is
 // charged a time well above that cost, so that one administrator's key cannot
 // keep the council too busy to suspend it.
 const (
-	proposalCharge        = 20 * time.Millisecond
-	proposalChargePerByte = 10 * time.Microsecond
-	maxProposalCharge     = 20 * time.Second
-	// maxBlockProposalSize keeps a burst within that charge from stalling one
-	// block. It applies to each administrator, and the last proposal may exceed it.
-	maxBlockProposalSize = 8 << 10
+	governanceCharge        = 20 * time.Millisecond
+	governanceChargePerByte = 10 * time.Microsecond
+	maxGovernanceCharge     = 20 * time.Second
+	// maxGovernanceSizePerBlock keeps a burst within that charge from stalling one
+	// block. It applies to each administrator, and the last governance request may exceed it.
+	maxGovernanceSizePerBlock = 8 << 10
 )
 
 // ErrLockout means that a change set would leave fewer active administrators than the threshold.
@@ -86,7 +86,7 @@ func (e *executor) applyUpload(request *certificate.Request) {
 
 // assembleChanges returns a copy of the encoded change set of a governance request.
 func (d *Directory) assembleChanges(request *certificate.Request) ([]byte, error) {
-	changes := append(make([]byte, 0, getProposedSize(request)), request.Payload...)
+	changes := append(make([]byte, 0, getChangeSetSize(request)), request.Payload...)
 	for i, part := range request.Parts {
 		upload, ok := d.uploads.get(makeUploadKey(request.Principal, part), d.time)
 		if !ok {
@@ -143,14 +143,14 @@ func (d *Directory) tryChanges(changes certificate.ChangeSet) (*changeResult, er
 	return result, nil
 }
 
-// parseProposal parses a change set within the limits that keep its check short.
-func parseProposal(encoded []byte) (certificate.ChangeSet, error) {
+// parseNewChangeSet parses a change set within the limits that keep its check short.
+func parseNewChangeSet(encoded []byte) (certificate.ChangeSet, error) {
 	changes, err := certificate.ParseProposal(encoded)
 	if err != nil {
 		return nil, err
 	}
 	if text, ok := findPolicyText(changes); ok {
-		if err := policy.CheckProposalSize(text); err != nil {
+		if err := policy.CheckNewPolicySize(text); err != nil {
 			return nil, err
 		}
 	}
@@ -171,12 +171,12 @@ func (e *executor) checkAgainstBlock(result *changeResult, encoded []byte) error
 
 // decideChanges accepts a change set, proposed at the index proposedAt, if it applies to the current state.
 func (e *executor) decideChanges(encoded []byte, proposedAt uint64) certificate.Decision {
-	result, err := e.tryProposalOnce(encoded, proposedAt)
+	result, err := e.tryChangeSetOnce(encoded, proposedAt)
 	if err == nil {
 		err = e.checkAgainstBlock(result, encoded)
 	}
 	// The policy must compile under the next rules when the block ends. Only a final
-	// decision checks that, so an unreviewed proposal stops no member that lacks them.
+	// decision checks that, so an unreviewed governance request stops no member that lacks them.
 	if err == nil && proposedAt < e.logSize && (e.checked.switchesRules || e.switchesRules) {
 		_, err = e.checked.registry.withRules(e.Rules() + 1)
 	}
@@ -187,7 +187,7 @@ func (e *executor) decideChanges(encoded []byte, proposedAt uint64) certificate.
 	if errors.Is(err, ErrLockout) {
 		return deny(certificate.ReasonGovernanceLockout)
 	}
-	if errors.Is(err, ErrStaleProposal) {
+	if errors.Is(err, ErrStaleChange) {
 		return deny(certificate.ReasonStaleProposal)
 	}
 	return deny(certificate.ReasonInvalidChange)
@@ -222,25 +222,25 @@ func (e *executor) applyChanges(encoded []byte) error {
 	return nil
 }
 
-// findProposalCharge returns the time until which proposer is charged, and
-// whether they may make another proposal now.
-func (d *Directory) findProposalCharge(proposer string) (until certificate.Timestamp, mayPropose bool) {
+// findGovernanceCharge returns the time until which proposer is charged, and
+// whether they may make another governance request now.
+func (d *Directory) findGovernanceCharge(proposer string) (until certificate.Timestamp, mayRequest bool) {
 	charge, _ := d.proposers.get(proposer, d.time)
-	return max(charge.expiry, d.time), charge.expiry < d.time.Add(maxProposalCharge)
+	return max(charge.expiry, d.time), charge.expiry < d.time.Add(maxGovernanceCharge)
 }
 
-// chargeProposal runs for every governance request, whatever its outcome.
-func (e *executor) chargeProposal(request *certificate.Request) {
+// chargeGovernance runs for every governance request, whatever its outcome.
+func (e *executor) chargeGovernance(request *certificate.Request) {
 	_, denial := e.checkSigner(request.Principal, request.KeyID)
-	if until, mayPropose := e.findProposalCharge(request.Principal); mayPropose && denial == 0 {
-		size := getProposedSize(request)
-		e.proposers.put(request.Principal, struct{}{}, until.Add(proposalCharge+time.Duration(size)*proposalChargePerByte))
+	if until, mayRequest := e.findGovernanceCharge(request.Principal); mayRequest && denial == 0 {
+		size := getChangeSetSize(request)
+		e.proposers.put(request.Principal, struct{}{}, until.Add(governanceCharge+time.Duration(size)*governanceChargePerByte))
 	}
 }
 
-func (e *executor) decideProposal(input *Input) certificate.Decision {
+func (e *executor) decideGovernance(input *Input) certificate.Decision {
 	proposer := input.request.Principal
-	if _, mayPropose := e.findProposalCharge(proposer); !mayPropose || e.proposedSizes[proposer] >= maxBlockProposalSize {
+	if _, mayRequest := e.findGovernanceCharge(proposer); !mayRequest || e.governanceSizes[proposer] >= maxGovernanceSizePerBlock {
 		return deny(certificate.ReasonCapacityExceeded)
 	}
 	changes, err := e.assembleChanges(&input.request)
@@ -248,16 +248,16 @@ func (e *executor) decideProposal(input *Input) certificate.Decision {
 		e.details = append(e.details, err.Error())
 		return deny(certificate.ReasonMissingPart)
 	}
-	if e.proposedSizes == nil {
-		e.proposedSizes = map[string]int{}
+	if e.governanceSizes == nil {
+		e.governanceSizes = map[string]int{}
 	}
-	e.proposedSizes[proposer] += len(changes)
+	e.governanceSizes[proposer] += len(changes)
 	decision := e.decideChanges(changes, e.logSize)
 	if decision.Outcome == certificate.OutcomeDenied || e.isImmediate(e.checked, proposer) {
 		return decision
 	}
 	return e.decidePending(input, len(changes), certificate.Decision{
-		ValiditySeconds: uint32(proposalReviewPeriod / time.Second), Requirements: e.listProposalRequirements(),
+		ValiditySeconds: uint32(governanceReviewPeriod / time.Second), Requirements: e.listGovernanceRequirements(),
 	})
 }
 
@@ -269,18 +269,18 @@ func (d *Directory) isImmediate(result *changeResult, proposer string) bool {
 		result.registry.countAdministrators(proposer) >= min(d.registry.threshold, d.registry.countAdministrators(proposer))
 }
 
-func (d *Directory) listProposalRequirements() []certificate.Requirement {
+func (d *Directory) listGovernanceRequirements() []certificate.Requirement {
 	return []certificate.Requirement{{Role: certificate.RoleAdministrator, Count: uint8(d.registry.threshold - 1)}}
 }
 
-// decideReviewedProposal gives no single administrator a veto, with which a
+// decideReviewedGovernance gives no single administrator a veto, with which a
 // stolen key could block its own revocation. Reviewers deny a change set only
 // once the others cannot reach the threshold.
-func (e *executor) decideReviewedProposal(proposer *Principal, pending *Pending) (decision certificate.Decision, isFinal bool) {
+func (e *executor) decideReviewedGovernance(proposer *Principal, pending *Pending) (decision certificate.Decision, isFinal bool) {
 	if !proposer.HasRole(certificate.RoleAdministrator) {
 		return deny(certificate.ReasonNotAdministrator), true
 	}
-	if reviewers, ok := assignReviewers(e.listProposalRequirements(), e.listReviewers(pending, true)); ok {
+	if reviewers, ok := assignReviewers(e.listGovernanceRequirements(), e.listReviewers(pending, true)); ok {
 		decision = e.decideChanges(pending.Changes, pending.Index)
 		if decision.Reviewers = listNames(reviewers); decision.Outcome == certificate.OutcomeAccepted {
 			decision.Reason = certificate.ReasonReviewed

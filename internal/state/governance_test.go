@@ -25,7 +25,7 @@ func setThreshold(count uint32) certificate.Change {
 
 func TestGovernanceNeedsTheThreshold(t *testing.T) {
 	h := newHarness(t, setThreshold(3))
-	proposal := newProposal(putPrincipal("eve", "engineer"))
+	proposal := newGovernanceRequest(putPrincipal("eve", "engineer"))
 	h.submit("ann", proposal, certificate.ReasonNotAdministrator)
 	pending := h.submit("admin-0", proposal, reviewRequired)
 	h.submit("admin-0", newReview(pending, true), certificate.ReasonSelfReview)
@@ -38,11 +38,11 @@ func TestGovernanceNeedsTheThreshold(t *testing.T) {
 
 func TestOneAdministratorHasNoVeto(t *testing.T) {
 	h := newHarness(t)
-	revocation := h.submit("admin-0", newProposal(changeKeys(certificate.ChangeRevoke, "admin-2")), reviewRequired)
-	rejected := h.submit("admin-2", newProposal(setPolicy("")), reviewRequired)
+	revocation := h.submit("admin-0", newGovernanceRequest(changeKeys(certificate.ChangeRevoke, "admin-2")), reviewRequired)
+	rejected := h.submit("admin-2", newGovernanceRequest(setPolicy("")), reviewRequired)
 	h.review("admin-0", rejected, false, 0)
 	h.review("admin-1", rejected, false, certificate.ReasonReviewerDenied)
-	orphan := h.submit("admin-2", newProposal(setPolicy("")), reviewRequired)
+	orphan := h.submit("admin-2", newGovernanceRequest(setPolicy("")), reviewRequired)
 	h.review("admin-2", revocation, false, 0)
 	h.review("admin-1", revocation, true, reviewed)
 	h.review("admin-0", orphan, true, certificate.ReasonPrincipalInactive)
@@ -51,25 +51,25 @@ func TestOneAdministratorHasNoVeto(t *testing.T) {
 func TestSuspensionIsImmediateUnlessItWeakensGovernance(t *testing.T) {
 	h := newHarness(t)
 	queued := h.sign("ann", openGate)
-	results := h.commit(blockInterval, h.sign("admin-0", newProposal(changeKeys(certificate.ChangeSuspend, "ann", "ann"))), queued)
+	results := h.commit(blockInterval, h.sign("admin-0", newGovernanceRequest(changeKeys(certificate.ChangeSuspend, "ann", "ann"))), queued)
 	h.requireReason(results[0], permitted)
 	h.requireReason(results[1], certificate.ReasonKeyInactive)
 	h.submitInput(h.signWith(deriveSigner("ann-2"), "ann", openGate), permitted)
-	h.submit("admin-0", newProposal(changeKeys(certificate.ChangeResume, "ann", "ann")), reviewRequired)
-	h.submit("admin-0", newProposal(changeKeys(certificate.ChangeSuspend, "bob"), putPrincipal("eve", "admin")), reviewRequired)
+	h.submit("admin-0", newGovernanceRequest(changeKeys(certificate.ChangeResume, "ann", "ann")), reviewRequired)
+	h.submit("admin-0", newGovernanceRequest(changeKeys(certificate.ChangeSuspend, "bob"), putPrincipal("eve", "admin")), reviewRequired)
 
-	h.submit("admin-0", newProposal(changeKeys(certificate.ChangeSuspend, "admin-1"), changeKeys(certificate.ChangeSuspend, "admin-2", "admin-2")), certificate.ReasonGovernanceLockout)
+	h.submit("admin-0", newGovernanceRequest(changeKeys(certificate.ChangeSuspend, "admin-1"), changeKeys(certificate.ChangeSuspend, "admin-2", "admin-2")), certificate.ReasonGovernanceLockout)
 	// Without admin-1, admin-2 could never revoke admin-0.
-	h.submit("admin-0", newProposal(changeKeys(certificate.ChangeSuspend, "admin-1")), reviewRequired)
+	h.submit("admin-0", newGovernanceRequest(changeKeys(certificate.ChangeSuspend, "admin-1")), reviewRequired)
 	h.applyChanges(putPrincipal("admin-3", "admin"))
-	h.submit("admin-0", newProposal(changeKeys(certificate.ChangeSuspend, "admin-1")), permitted)
+	h.submit("admin-0", newGovernanceRequest(changeKeys(certificate.ChangeSuspend, "admin-1")), permitted)
 }
 
 func TestLockoutIsRefusedAtProposalAndAtDecision(t *testing.T) {
 	h := newHarness(t)
-	h.submit("admin-0", newProposal(setThreshold(4)), certificate.ReasonGovernanceLockout)
-	h.submit("admin-0", newProposal(putPrincipal("admin-1"), changeKeys(certificate.ChangeRevoke, "admin-2", "admin-2")), certificate.ReasonGovernanceLockout)
-	pending := h.submit("admin-0", newProposal(setThreshold(3)), reviewRequired)
+	h.submit("admin-0", newGovernanceRequest(setThreshold(4)), certificate.ReasonGovernanceLockout)
+	h.submit("admin-0", newGovernanceRequest(putPrincipal("admin-1"), changeKeys(certificate.ChangeRevoke, "admin-2", "admin-2")), certificate.ReasonGovernanceLockout)
+	pending := h.submit("admin-0", newGovernanceRequest(setThreshold(3)), reviewRequired)
 	h.applyChanges(changeKeys(certificate.ChangeRevoke, "admin-2"))
 	h.review("admin-1", pending, true, certificate.ReasonGovernanceLockout)
 	h.applyChanges(setPolicy("forbid (principal, action, resource);"))
@@ -98,7 +98,7 @@ func TestInvalidChangeSetAppliesNothing(t *testing.T) {
 		if _, err := h.leader.Directory().tryChanges(changes); !errors.As(err, &changeError) || changeError.Index != 1 {
 			t.Errorf("%s: tryChanges returned %v, expected an error for the second change", name, err)
 		}
-		h.submit("admin-0", newProposal(changes...), certificate.ReasonInvalidChange)
+		h.submit("admin-0", newGovernanceRequest(changes...), certificate.ReasonInvalidChange)
 	}
 	h.submit("admin-0", certificate.Request{Kind: certificate.RequestGovernance, Payload: []byte("malformed")}, certificate.ReasonInvalidChange)
 	h.requireRefusal(h.sign("eve", openGate), ErrUnknownPrincipal)
@@ -149,7 +149,7 @@ func TestProposalWorkIsBounded(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarnessWithRules(t, certificate.Rules1)
-			atLimit := h.uploadProposal(build(0))
+			atLimit := h.uploadChangeSet(build(0))
 			if name == "changes" {
 				h.submitInput(atLimit, reviewRequired)
 			} else {
@@ -157,14 +157,14 @@ func TestProposalWorkIsBounded(t *testing.T) {
 				h.requireRefusal(atLimit, ErrTooCostly)
 				h.requireReason(h.commitUnmetered(atLimit)[0], reviewRequired)
 			}
-			h.submitInput(h.uploadProposal(build(1)), certificate.ReasonInvalidChange)
+			h.submitInput(h.uploadChangeSet(build(1)), certificate.ReasonInvalidChange)
 		})
 	}
 }
 
 func TestBlockChecksOneLargeProposalOfEachAdministrator(t *testing.T) {
 	h := newHarness(t)
-	large := newProposal(setPolicy(strings.Repeat(" ", maxBlockProposalSize)))
+	large := newGovernanceRequest(setPolicy(strings.Repeat(" ", maxGovernanceSizePerBlock)))
 	results := h.commit(blockInterval, h.sign("admin-0", large), h.sign("admin-0", large), h.sign("admin-1", large))
 	for i, expected := range []certificate.Reason{reviewRequired, capacityExceeded, reviewRequired} {
 		h.requireReason(results[i], expected)
@@ -197,7 +197,7 @@ func TestMembershipChangeSealsOncePerBlock(t *testing.T) {
 	h := newHarnessWithRules(t, certificate.Rules1)
 	genesis, oldEvidence := h.chain.Council.Membership(), h.newEvidence(1, 1)
 	change := h.newMembershipChange()
-	first, second := h.submit("admin-0", newProposal(change), reviewRequired), h.submit("admin-0", newProposal(change), reviewRequired)
+	first, second := h.submit("admin-0", newGovernanceRequest(change), reviewRequired), h.submit("admin-0", newGovernanceRequest(change), reviewRequired)
 	results := h.commit(blockInterval, h.sign("admin-1", newReview(first, true)), h.sign("admin-1", newReview(second, true)), h.newRejoin(2, 1), h.sign("ann", openGate))
 	h.requireReason(results[1], reviewed)
 	h.requireReason(results[3], certificate.ReasonInvalidChange)
@@ -208,7 +208,7 @@ func TestMembershipChangeSealsOncePerBlock(t *testing.T) {
 		t.Error("evidence against a retired key was not logged")
 	}
 	retiredKeys := require.Value(certificate.NewMembership(2, genesis.Members()))
-	h.submit("admin-0", newProposal(certificate.Change{Kind: certificate.ChangeSetMembership, Membership: retiredKeys}), certificate.ReasonInvalidChange)
+	h.submit("admin-0", newGovernanceRequest(certificate.Change{Kind: certificate.ChangeSetMembership, Membership: retiredKeys}), certificate.ReasonInvalidChange)
 }
 
 func TestSuccessorKeepsStatuses(t *testing.T) {

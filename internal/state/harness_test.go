@@ -130,7 +130,7 @@ func newReview(target *result, approve bool) certificate.Request {
 	return certificate.Request{Kind: certificate.RequestReview, Target: target.Request.AsTarget(), Approve: approve}
 }
 
-func newProposal(changes ...certificate.Change) certificate.Request {
+func newGovernanceRequest(changes ...certificate.Change) certificate.Request {
 	return *require.Value(certificate.NewGovernanceRequests(changes, ""))[0]
 }
 
@@ -244,7 +244,7 @@ func (h *harness) review(principal string, target *result, approve bool, expecte
 // applyChanges has two administrators apply changes.
 func (h *harness) applyChanges(changes ...certificate.Change) {
 	h.t.Helper()
-	h.review("admin-1", h.submit("admin-0", newProposal(changes...), certificate.ReasonReviewRequired), true, certificate.ReasonReviewed)
+	h.review("admin-1", h.submit("admin-0", newGovernanceRequest(changes...), certificate.ReasonReviewRequired), true, certificate.ReasonReviewed)
 }
 
 // requireRefusal requires Check to fail with expected, and Build to log nothing.

@@ -42,7 +42,7 @@ type Input struct {
 	isAuthentic atomic.Bool
 	cost        atomic.Pointer[costRecord]
 	fleet       atomic.Pointer[fleetRecord]
-	// changes caches the summary of a proposal, whose parts are named by their hashes.
+	// changes caches the summary of a governance request, whose parts are named by their hashes.
 	changes  atomic.Pointer[changeSummary]
 	precheck atomic.Pointer[precheck]
 	// isPrepared records that the work which PrepareInput started has ended.
@@ -255,7 +255,7 @@ func (b *Body) VerifiedCost() int { return b.verifiedCost }
 // signatures. Under rules 1 such a block may exceed the cost limits. Execute reports any error.
 func ParseBody(entries [][]byte) *Body { return parseBody(entries, false) }
 
-// parseBody stops as soon as the sizes and signatures of a proposal's inputs exceed MaxBlockCost.
+// parseBody stops as soon as the sizes and signatures of a proposed block's inputs exceed MaxBlockCost.
 func parseBody(entries [][]byte, isProposal bool) *Body {
 	body, minCost := &Body{entries: entries, inputs: make([]*Input, 0, len(entries)), isProposal: isProposal}, 0
 	for offset, entry := range entries {

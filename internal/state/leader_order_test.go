@@ -13,14 +13,14 @@ func TestLeaderOrderIsAReviewedSetting(t *testing.T) {
 	}
 	h := newHarness(t)
 	site := h.leader.Directory().Membership().ListSites()[0]
-	newHarnessWithRules(t, certificate.Rules1).submit("admin-0", newProposal(setOrder(site)), certificate.ReasonInvalidChange)
-	h.submit("admin-0", newProposal(setOrder(site, "atlantis")), certificate.ReasonInvalidChange)
-	h.submit("admin-0", newProposal(setOrder(site, site)), certificate.ReasonInvalidChange)
-	older := h.submit("admin-2", newProposal(setOrder()), reviewRequired)
+	newHarnessWithRules(t, certificate.Rules1).submit("admin-0", newGovernanceRequest(setOrder(site)), certificate.ReasonInvalidChange)
+	h.submit("admin-0", newGovernanceRequest(setOrder(site, "atlantis")), certificate.ReasonInvalidChange)
+	h.submit("admin-0", newGovernanceRequest(setOrder(site, site)), certificate.ReasonInvalidChange)
+	older := h.submit("admin-2", newGovernanceRequest(setOrder()), reviewRequired)
 	h.applyChanges(withPrevious(setOrder(site), certificate.Previous{Exists: true}))
 	h.restoreCurrent()
-	h.review("admin-1", older, true, staleProposal)
-	h.submit("admin-0", newProposal(withPrevious(setOrder(), certificate.Previous{Exists: true})), staleProposal)
+	h.review("admin-1", older, true, staleChange)
+	h.submit("admin-0", newGovernanceRequest(withPrevious(setOrder(), certificate.Previous{Exists: true})), staleChange)
 	if order := h.leader.Directory().LeaderOrder(); !slices.Equal(order, []string{site}) {
 		t.Fatalf("leader order is %q, expected %q", order, site)
 	}

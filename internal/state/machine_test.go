@@ -216,7 +216,7 @@ func TestRejoinSealsAndIsRateLimited(t *testing.T) {
 
 func TestCheckReservesCapacityByRole(t *testing.T) {
 	h := newHarness(t, changeKeys(certificate.ChangeSuspend, "admin-2"))
-	urgent, proposal := openGate, newProposal(setPolicy(""))
+	urgent, proposal := openGate, newGovernanceRequest(setPolicy(""))
 	urgent.Urgent = true
 	for expected, inputs := range map[bool][]*Input{
 		true:  {h.sign("dee", urgent), h.sign("admin-0", proposal), h.newRejoin(0, 1), NewEvidenceInput(h.newEvidence(0, 1))},
@@ -255,7 +255,7 @@ func TestDirectoryIsImmutable(t *testing.T) {
 func FuzzParseInput(f *testing.F) {
 	h := newHarness(f)
 	redeem := h.newUse(certificate.RequestRedeem, h.submit("ann", openGate, permitted))
-	for _, input := range []*Input{h.sign("ann", openGate), h.sign("device", redeem), h.sign("admin-0", newProposal(putPrincipal("eve"), setPolicy("permit (principal, action, resource);"))), h.newRejoin(0, 1), NewEvidenceInput(h.newEvidence(0, 1))} {
+	for _, input := range []*Input{h.sign("ann", openGate), h.sign("device", redeem), h.sign("admin-0", newGovernanceRequest(putPrincipal("eve"), setPolicy("permit (principal, action, resource);"))), h.newRejoin(0, 1), NewEvidenceInput(h.newEvidence(0, 1))} {
 		f.Add(input.Bytes())
 	}
 	// Accepting every signature lets mutated requests reach the decision code.

@@ -7,13 +7,13 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 )
 
-// Under Rules2, two checks keep a proposal from undoing a change that its
+// Under Rules2, two checks keep a governance request from undoing a change that its
 // proposer did not see. Change.Previous covers the time from the proposer's read
-// to the proposal. The table Directory.changed covers the review period, also
-// for a proposal without Previous and for a value that changed and changed back.
+// to the governance request. The table Directory.changed covers the review period, also
+// for a governance request without Previous and for a value that changed and changed back.
 
-// ErrStaleProposal means that the state which a change replaces has changed.
-var ErrStaleProposal = errors.New("the value that it replaces has changed")
+// ErrStaleChange means that the state which a change replaces has changed.
+var ErrStaleChange = errors.New("the value that it replaces has changed")
 
 // untrackedSubject is marked at the switch from Rules1, which recorded no subjects.
 const untrackedSubject = ""
@@ -83,7 +83,7 @@ func (d *Directory) checkPrecondition(change *certificate.Change, proposedAt uin
 	}
 	current := d.findPrevious(change)
 	if change.Previous != nil && !change.Previous.Equal(&current) {
-		return ErrStaleProposal
+		return ErrStaleChange
 	}
 	if change.Kind == certificate.ChangeSuspend {
 		return nil // it only withdraws rights, and must not be delayed
@@ -94,16 +94,16 @@ func (d *Directory) checkPrecondition(change *certificate.Change, proposedAt uin
 	}
 	for _, subject := range subjects {
 		if last, ok := d.changed.get(subject, d.time); ok && last.value > proposedAt {
-			return fmt.Errorf("%w: entry %d is newer than the proposal", ErrStaleProposal, last.value)
+			return fmt.Errorf("%w: entry %d is newer than the proposal", ErrStaleChange, last.value)
 		}
 	}
 	return nil
 }
 
 // markChanged records that the next entry writes subjects. A row outlives every
-// proposal that is pending now.
+// governance request that is pending now.
 func (e *executor) markChanged(subjects ...string) {
 	for _, subject := range subjects {
-		e.changed.put(subject, e.logSize, e.time.Add(proposalReviewPeriod))
+		e.changed.put(subject, e.logSize, e.time.Add(governanceReviewPeriod))
 	}
 }

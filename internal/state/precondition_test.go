@@ -8,7 +8,7 @@ import (
 	examplepolicy "github.com/bulwark-council/bulwark/examples/policy"
 )
 
-const staleProposal = certificate.ReasonStaleProposal
+const staleChange = certificate.ReasonStaleProposal
 
 func withPrevious(change certificate.Change, previous certificate.Previous) certificate.Change {
 	change.Previous = &previous
@@ -31,15 +31,15 @@ func TestOlderProposalCannotUndoANewerChange(t *testing.T) {
 		newer    certificate.ChangeSet
 		expected certificate.Reason
 	}{
-		"policy":                 {setPolicy("// older"), certificate.ChangeSet{setPolicy("// newer")}, staleProposal},
-		"roles":                  {putPrincipal("lead", "manager"), certificate.ChangeSet{putPrincipal("lead")}, staleProposal},
-		"deleted resource":       {registerResource(gate), certificate.ChangeSet{deleteGate}, staleProposal},
-		"rewritten resource":     {deleteGate, certificate.ChangeSet{registerResource(gate)}, staleProposal},
-		"created and deleted":    {registerResource("dam"), certificate.ChangeSet{registerResource("dam"), {Kind: certificate.ChangeDeleteResource, Name: "dam"}}, staleProposal},
-		"threshold":              {setThreshold(3), certificate.ChangeSet{setThreshold(2)}, staleProposal},
-		"snapshot period":        {setPeriod(5000), certificate.ChangeSet{setPeriod(6000)}, staleProposal},
-		"suspended again":        {resume, certificate.ChangeSet{resume, suspend}, staleProposal},
-		"key suspended again":    {resumeKey, certificate.ChangeSet{resumeKey, suspendKey}, staleProposal},
+		"policy":                 {setPolicy("// older"), certificate.ChangeSet{setPolicy("// newer")}, staleChange},
+		"roles":                  {putPrincipal("lead", "manager"), certificate.ChangeSet{putPrincipal("lead")}, staleChange},
+		"deleted resource":       {registerResource(gate), certificate.ChangeSet{deleteGate}, staleChange},
+		"rewritten resource":     {deleteGate, certificate.ChangeSet{registerResource(gate)}, staleChange},
+		"created and deleted":    {registerResource("dam"), certificate.ChangeSet{registerResource("dam"), {Kind: certificate.ChangeDeleteResource, Name: "dam"}}, staleChange},
+		"threshold":              {setThreshold(3), certificate.ChangeSet{setThreshold(2)}, staleChange},
+		"snapshot period":        {setPeriod(5000), certificate.ChangeSet{setPeriod(6000)}, staleChange},
+		"suspended again":        {resume, certificate.ChangeSet{resume, suspend}, staleChange},
+		"key suspended again":    {resumeKey, certificate.ChangeSet{resumeKey, suspendKey}, staleChange},
 		"another resource":       {registerResource(gate), certificate.ChangeSet{registerResource(gate + "0")}, reviewed},
 		"roles and a suspension": {putPrincipal("ann", "manager"), certificate.ChangeSet{resume, suspend}, reviewed},
 		"revocation":             {changeKeys(certificate.ChangeRevoke, "ann"), certificate.ChangeSet{putPrincipal("ann"), suspend}, reviewed},
@@ -47,11 +47,11 @@ func TestOlderProposalCannotUndoANewerChange(t *testing.T) {
 		for rules, expected := range map[certificate.RulesVersion]certificate.Reason{certificate.Rules1: reviewed, certificate.Rules2: test.expected} {
 			t.Run(fmt.Sprintf("%s under rules %d", name, rules), func(t *testing.T) {
 				h := newHarnessWithRules(t, rules, registerResource(gate))
-				older := h.submit("admin-2", newProposal(test.older), reviewRequired)
+				older := h.submit("admin-2", newGovernanceRequest(test.older), reviewRequired)
 				h.applyChanges(test.newer...)
 				h.restoreCurrent()
 				h.review("admin-1", older, true, expected)
-				h.submit("admin-2", newProposal(setPolicy("// proposed after the change")), reviewRequired)
+				h.submit("admin-2", newGovernanceRequest(setPolicy("// proposed after the change")), reviewRequired)
 			})
 		}
 	}
@@ -69,8 +69,8 @@ func TestProposalMustNameTheCurrentValue(t *testing.T) {
 		{registerResource(gate), certificate.Previous{Exists: true, Attributes: openGate.Context}, certificate.Previous{Exists: true}},
 		{setThreshold(3), certificate.Previous{Exists: true, Value: 2}, certificate.Previous{Exists: true, Value: 3}},
 	} {
-		old.submit("admin-0", newProposal(withPrevious(test.change, test.current)), certificate.ReasonInvalidChange)
-		h.submit("admin-0", newProposal(withPrevious(test.change, test.other)), staleProposal)
+		old.submit("admin-0", newGovernanceRequest(withPrevious(test.change, test.current)), certificate.ReasonInvalidChange)
+		h.submit("admin-0", newGovernanceRequest(withPrevious(test.change, test.other)), staleChange)
 		h.applyChanges(withPrevious(test.change, test.current))
 	}
 }
@@ -79,7 +79,7 @@ func TestUnrelatedProposalsDoNotDenyEachOther(t *testing.T) {
 	h := newHarness(t)
 	var proposals []*result
 	for i := range 50 {
-		proposals = append(proposals, h.submit("admin-0", newProposal(withPrevious(registerResource(fmt.Sprint("dam/", i)), certificate.Previous{})), reviewRequired))
+		proposals = append(proposals, h.submit("admin-0", newGovernanceRequest(withPrevious(registerResource(fmt.Sprint("dam/", i)), certificate.Previous{})), reviewRequired))
 	}
 	for _, proposal := range proposals {
 		h.review("admin-1", proposal, true, reviewed)
@@ -88,10 +88,10 @@ func TestUnrelatedProposalsDoNotDenyEachOther(t *testing.T) {
 
 func TestProposalsFromBeforeTheSwitchReplaceNothing(t *testing.T) {
 	h := newHarnessWithRules(t, certificate.Rules1)
-	overwrite, creation := h.submit("admin-0", newProposal(setPolicy("")), reviewRequired), h.submit("admin-0", newProposal(registerResource(gate)), reviewRequired)
-	revocation := h.submit("admin-0", newProposal(changeKeys(certificate.ChangeRevoke, "ann")), reviewRequired)
+	overwrite, creation := h.submit("admin-0", newGovernanceRequest(setPolicy("")), reviewRequired), h.submit("admin-0", newGovernanceRequest(registerResource(gate)), reviewRequired)
+	revocation := h.submit("admin-0", newGovernanceRequest(changeKeys(certificate.ChangeRevoke, "ann")), reviewRequired)
 	h.switchRules()
-	h.review("admin-1", overwrite, true, staleProposal)
+	h.review("admin-1", overwrite, true, staleChange)
 	h.review("admin-1", creation, true, reviewed)
 	h.review("admin-1", revocation, true, reviewed)
 	h.applyChanges(setPolicy(""))

@@ -13,14 +13,14 @@ import (
 const (
 	// maxInlineCost is the cost up to which a leader checks a change set while it builds the block.
 	maxInlineCost = 64
-	// notProposedYet is the index of a proposal that is not in the log: no change is newer.
-	notProposedYet = math.MaxUint64
+	// notOrderedYet is the index of a governance request that is not in the log: no change is newer.
+	notOrderedYet = math.MaxUint64
 )
 
-// precheck is the result of tryProposal, computed outside the consensus goroutine.
+// precheck is the result of tryChangeSet, computed outside the consensus goroutine.
 // It holds for every state with the same registry and members: a row of
 // Directory.changed is written only together with the registry, and outlives
-// every pending proposal that is older than it.
+// every pending governance request that is older than it.
 type precheck struct {
 	registry   *registry
 	members    *memberState
@@ -31,9 +31,9 @@ type precheck struct {
 	err    error
 }
 
-// tryProposal checks a change set, proposed at the index proposedAt, against d.
-func (d *Directory) tryProposal(encoded []byte, proposedAt uint64) (*changeResult, error) {
-	changes, err := parseProposal(encoded)
+// tryChangeSet checks a change set, proposed at the index proposedAt, against d.
+func (d *Directory) tryChangeSet(encoded []byte, proposedAt uint64) (*changeResult, error) {
+	changes, err := parseNewChangeSet(encoded)
 	if err := cmp.Or(err, d.checkPreconditions(changes, proposedAt), d.registry.checkChangeNames(changes)); err != nil {
 		return nil, err
 	}
@@ -49,25 +49,25 @@ func (d *Directory) runPrecheck(input *Input) {
 	if summary := d.findChangeSummary(input); summary == nil || checkChangeWork(summary.work) != nil {
 		return
 	}
-	checked := &precheck{registry: d.registry, members: d.members, proposedAt: notProposedYet}
+	checked := &precheck{registry: d.registry, members: d.members, proposedAt: notOrderedYet}
 	if request := &input.request; request.Kind == certificate.RequestReview {
 		pending, _ := d.FindPending(request.Target.Principal, request.Target.ID) // it has a summary
 		checked.encoded, checked.proposedAt = pending.Changes, pending.Index
 	} else {
 		checked.encoded, _ = d.assembleChanges(request) // it has a summary
 	}
-	checked.result, checked.err = d.tryProposal(checked.encoded, checked.proposedAt)
+	checked.result, checked.err = d.tryChangeSet(checked.encoded, checked.proposedAt)
 	input.precheck.Store(checked)
 }
 
-// tryProposalOnce is tryProposal, and uses the precheck of the current input if that still holds.
-func (e *executor) tryProposalOnce(encoded []byte, proposedAt uint64) (*changeResult, error) {
+// tryChangeSetOnce is tryChangeSet, and uses the precheck of the current input if that still holds.
+func (e *executor) tryChangeSetOnce(encoded []byte, proposedAt uint64) (*changeResult, error) {
 	if proposedAt >= e.logSize {
-		proposedAt = notProposedYet
+		proposedAt = notOrderedYet
 	}
 	checked := e.precheck
 	if checked == nil || checked.registry != e.registry || checked.members != e.members || checked.proposedAt != proposedAt || !bytes.Equal(checked.encoded, encoded) {
-		return e.tryProposal(encoded, proposedAt)
+		return e.tryChangeSet(encoded, proposedAt)
 	}
 	if checked.err != nil {
 		return nil, checked.err

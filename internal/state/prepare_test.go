@@ -16,7 +16,7 @@ func TestLargeChangeSetIsCheckedBeforeBuildAndExecute(t *testing.T) {
 		"resources": listLargeRegistry(6000, 0),
 	} {
 		h := newHarness(t)
-		input := h.uploadProposal(changes)
+		input := h.uploadChangeSet(changes)
 		blockContext := h.getNextContext(blockInterval)
 		require.Value(h.leader.Check(input, h.now()))
 		if cost := h.leader.GetCost(input); h.leader.PrepareInput(input, cost) || input.GetCheckTime(cost) == 0 {
@@ -42,8 +42,8 @@ func TestLargeChangeSetIsCheckedBeforeBuildAndExecute(t *testing.T) {
 // The voter prechecks against the committed state, which the block's first review then changes.
 func TestPrecheckIsIgnoredOnceTheRegistryHasChanged(t *testing.T) {
 	h := newHarness(t)
-	first := h.submit("admin-0", newProposal(putResource("dam", map[string]any{"a": 1})), reviewRequired)
-	second := h.submit("admin-2", newProposal(putResource("dam", map[string]any{"a": 2})), reviewRequired)
+	first := h.submit("admin-0", newGovernanceRequest(putResource("dam", map[string]any{"a": 1})), reviewRequired)
+	second := h.submit("admin-2", newGovernanceRequest(putResource("dam", map[string]any{"a": 2})), reviewRequired)
 	results := h.commit(blockInterval, h.sign("admin-1", newReview(first, true)), h.sign("admin-1", newReview(second, true)))
 	h.requireReason(results[len(results)-1], certificate.ReasonStaleProposal)
 }

@@ -10,7 +10,7 @@ import (
 // the policy and the keys in force. Where a reviewer could fill either of two
 // roles, it gives one of the smallest answers.
 func (d *Directory) ListRemainingRequirements(pending *Pending) (remaining []certificate.Requirement) {
-	required := d.listProposalRequirements()
+	required := d.listGovernanceRequirements()
 	if pending.Request.IsFleet() {
 		required = pending.Requirements // as in CanReview
 	} else if pending.isAction() {

@@ -41,9 +41,9 @@ func (g *generator) drawAction() *Input {
 	return g.sign(drawItem(g, "ann", "bob", "lead"), request)
 }
 
-func (g *generator) drawProposal() *Input {
+func (g *generator) drawChangeSet() *Input {
 	name := drawItem(g, "ann", "bob", "cy", "admin-2")
-	return g.sign("admin-0", newProposal(drawItem(g,
+	return g.sign("admin-0", newGovernanceRequest(drawItem(g,
 		changeKeys(certificate.ChangeSuspend, name), changeKeys(certificate.ChangeResume, name), changeKeys(certificate.ChangeRevoke, name),
 		setPolicy(examplepolicy.Text), setPolicy(strings.ReplaceAll(examplepolicy.Text, "2 engineer", "1 engineer")), g.newMembershipChange())))
 }
@@ -72,7 +72,7 @@ func (g *generator) drawInput() *Input {
 			return drawItem(g, g.inputs...)
 		}
 	case "proposal":
-		return g.drawProposal()
+		return g.drawChangeSet()
 	case "rejoin":
 		return g.newRejoin(drawItem[certificate.MemberID](g, 0, 1), 1)
 	case "evidence":

@@ -26,7 +26,7 @@ const (
 	memberWork        = 25 * time.Microsecond
 )
 
-func getProposedSize(request *certificate.Request) int {
+func getChangeSetSize(request *certificate.Request) int {
 	return len(request.Payload) + len(request.Parts)*certificate.PartSize
 }
 
@@ -59,17 +59,17 @@ func estimateChanges(changes certificate.ChangeSet, size int) time.Duration {
 // changeSummary is what metering needs of a change set.
 type changeSummary struct{ work time.Duration }
 
-// summarizeChanges parses encoded, which is the change set of the proposal i, on the first call.
+// summarizeChanges parses encoded, which is the change set of input i, on the first call.
 func (i *Input) summarizeChanges(encoded []byte) *changeSummary {
 	if i.changes.Load() == nil {
-		changes, _ := parseProposal(encoded) // if it fails, the proposal is denied after that step
+		changes, _ := parseNewChangeSet(encoded) // if it fails, the request is denied after that step
 		i.changes.Store(&changeSummary{estimateChanges(changes, len(encoded))})
 	}
 	return i.changes.Load()
 }
 
-// getChangeSetCost returns the charge for the change set of the proposal i. A
-// proposal in parts, for which encoded is nil, has the highest charge, because
+// getChangeSetCost returns the charge for the change set of input i. A
+// governance request in parts, for which encoded is nil, has the highest charge, because
 // reading them is work that its sender must be charged for first.
 func (i *Input) getChangeSetCost(encoded []byte) int {
 	if len(encoded) == 0 {
@@ -86,7 +86,7 @@ func checkChangeWork(work time.Duration) error {
 	return nil
 }
 
-// CheckChangeSetCost returns ErrTooCostly if a council would refuse a proposal of changes for its cost.
+// CheckChangeSetCost returns ErrTooCostly if a council would refuse a governance request of changes for its cost.
 func CheckChangeSetCost(changes certificate.ChangeSet) error {
 	encoded, err := changes.Encode()
 	if err != nil {
@@ -110,7 +110,7 @@ func (d *Directory) findChangeSummary(input *Input) *changeSummary {
 		}
 		return nil
 	}
-	// The result must not depend on the cache: a proposal with a missing part is denied unread.
+	// The result must not depend on the cache: a governance request with a missing part is denied unread.
 	for _, part := range request.Parts {
 		if _, ok := d.uploads.get(makeUploadKey(request.Principal, part), d.time); !ok {
 			return nil
@@ -123,7 +123,7 @@ func (d *Directory) findChangeSummary(input *Input) *changeSummary {
 	return input.summarizeChanges(encoded)
 }
 
-// checkContentCost refuses an authentic proposal, or input on a fleet, whose contents cost more than its charge.
+// checkContentCost refuses an authentic governance request, or input on a fleet, whose contents cost more than its charge.
 func (d *Directory) checkContentCost(input *Input) error {
 	if input.request.Kind == certificate.RequestGovernance {
 		if summary := d.findChangeSummary(input); summary != nil {

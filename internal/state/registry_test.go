@@ -22,7 +22,7 @@ func measureAllocatedBytes(run func()) uint64 {
 func TestSmallChangeAndPageDoNotCopyTheRegistry(t *testing.T) {
 	const resourceCount = 50_000 // a copy of their names alone would take 800 KB
 	h := newHarness(t, listLargeRegistry(resourceCount, 4000)...)
-	proposal := h.sign("admin-0", newProposal(putResource("new", nil), putPrincipal("eve")))
+	proposal := h.sign("admin-0", newGovernanceRequest(putResource("new", nil), putPrincipal("eve")))
 	review := h.sign("admin-1", certificate.Request{Kind: certificate.RequestReview, Target: proposal.request.AsTarget(), Approve: true})
 	before, names := h.leader.Directory(), []string(nil)
 	size := measureAllocatedBytes(func() {

@@ -182,7 +182,7 @@ func (e *executor) applyDecision(kind certificate.EntryKind, input *Input, decis
 			return errors.New("the decided request is not pending")
 		}
 	} else if request.Kind == certificate.RequestGovernance {
-		e.chargeProposal(request)
+		e.chargeGovernance(request)
 	}
 	switch decision.Outcome {
 	case certificate.OutcomeApproved:

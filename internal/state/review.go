@@ -141,7 +141,7 @@ func (e *executor) decideReviewOrCancel(principal *Principal, request *certifica
 }
 
 // hasReviewRules reports whether the policy limits the reviewers of pending. It
-// cannot limit those of a proposal, or a policy could block its own replacement.
+// cannot limit those of a governance request, or a policy could block its own replacement.
 func (d *Directory) hasReviewRules(pending *Pending) bool {
 	return d.Rules() >= certificate.Rules2 && pending.isAction() && d.Policy().HasReviewRules()
 }
@@ -223,7 +223,7 @@ func (e *executor) decideReviewed(pending *Pending) (decision certificate.Decisi
 		return deny(denial), true
 	}
 	if !pending.isAction() {
-		return e.decideReviewedProposal(requester, pending)
+		return e.decideReviewedGovernance(requester, pending)
 	}
 	if deniers := e.listReviewers(pending, false); len(deniers) > 0 {
 		return denyByReviewers(deniers), true

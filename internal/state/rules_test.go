@@ -106,12 +106,12 @@ func TestAdministratorsSwitchRulesOnceAQuorumIsReady(t *testing.T) {
 	h := newHarnessWithRules(t, certificate.Rules1)
 	change := newRulesChange(certificate.Rules2)
 	h.commit(blockInterval, h.newReadiness(0, 1)...)
-	h.submit("admin-0", newProposal(change), certificate.ReasonInvalidChange)
+	h.submit("admin-0", newGovernanceRequest(change), certificate.ReasonInvalidChange)
 	h.commit(blockInterval, h.newReadiness(2)...)
 	for _, invalid := range []certificate.ChangeSet{{newRulesChange(certificate.Rules1)}, {newRulesChange(3)}, {change, h.newMembershipChange()}} {
-		h.submit("admin-0", newProposal(invalid...), certificate.ReasonInvalidChange)
+		h.submit("admin-0", newGovernanceRequest(invalid...), certificate.ReasonInvalidChange)
 	}
-	proposal := h.submit("admin-0", newProposal(change), reviewRequired)
+	proposal := h.submit("admin-0", newGovernanceRequest(change), reviewRequired)
 	h.requireRules(certificate.Rules1, false)
 	h.review("admin-1", proposal, true, reviewed)
 	h.requireRules(certificate.Rules2, true)
@@ -123,7 +123,7 @@ func TestRulesSwitchOnlyIfThePolicyCompilesUnderThem(t *testing.T) {
 	compiledPolicies.Add(compileKey{sha256.Sum256([]byte(text)), certificate.Rules2}, func() (*policy.Set, error) { return nil, errors.New("invalid") })
 	h.switchRules()
 	h.requireRules(certificate.Rules1, false)
-	h.review("admin-1", h.submit("admin-0", newProposal(newRulesChange(certificate.Rules2)), reviewRequired), true, certificate.ReasonInvalidChange)
+	h.review("admin-1", h.submit("admin-0", newGovernanceRequest(newRulesChange(certificate.Rules2)), reviewRequired), true, certificate.ReasonInvalidChange)
 	h.requireRules(certificate.Rules1, false)
 	h.applyChanges(setPolicy(""))
 	h.requireRules(certificate.Rules2, true)
@@ -142,12 +142,12 @@ func TestUnknownRulesStopTheMachineWithTheirVersion(t *testing.T) {
 			return &certificate.Entry{Kind: certificate.EntryReadiness, Readiness: h.newReadiness(3)[0].readiness}
 		},
 		"an accepted set-rules": func(h *harness) *certificate.Entry {
-			return &certificate.Entry{Kind: certificate.EntryRequest, Request: h.sign("admin-0", newProposal(next)).Request(), Decision: accept(0)}
+			return &certificate.Entry{Kind: certificate.EntryRequest, Request: h.sign("admin-0", newGovernanceRequest(next)).Request(), Decision: accept(0)}
 		},
 	} {
 		h := newHarness(t)
 		h.commit(blockInterval, h.newReadiness(0, 1, 2)...)
-		h.submit("admin-2", newProposal(next), reviewRequired) // a proposal alone stops nobody
+		h.submit("admin-2", newGovernanceRequest(next), reviewRequired) // a governance request alone stops nobody
 		entry := buildEntry(h)
 		entry.Time = h.now().Add(blockInterval)
 		block := h.chain.Append(blockInterval, entry.Encode())
@@ -178,7 +178,7 @@ func TestAmbiguousNamesAreRefusedAndStayDeletable(t *testing.T) {
 		}
 	}
 	for _, change := range []certificate.Change{registration, putPrincipal(".."), putPrincipal("eve", ".")} {
-		h.submit("admin-0", newProposal(change), certificate.ReasonInvalidChange)
+		h.submit("admin-0", newGovernanceRequest(change), certificate.ReasonInvalidChange)
 		if _, err := BuildGenesisEntries(GenesisSpec{Time: chaintest.GenesisTime, Changes: certificate.ChangeSet{change}}); err == nil || !strings.Contains(err.Error(), "segment") {
 			t.Errorf("a genesis with %q returned %v", change.Name, err)
 		}

@@ -31,7 +31,7 @@ func newFullHarness(t testing.TB) *harness {
 		h.submit("ann", newAction(action, gate), permitted)
 	}
 	h.submit("admin-0", certificate.Request{Kind: certificate.RequestUpload, Payload: []byte("part")}, permitted)
-	h.commit(snapshotPeriod, h.sign("admin-0", newProposal(setThreshold(3))))
+	h.commit(snapshotPeriod, h.sign("admin-0", newGovernanceRequest(setThreshold(3))))
 	h.commit(snapshotPeriod)
 	return h
 }

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// maxPendingHandshakes bounds the memory of unauthenticated connections.
-	maxPendingHandshakes = 256
+	// maxOpenHandshakes bounds the memory of unauthenticated connections.
+	maxOpenHandshakes = 256
 	// handshakeRate bounds their CPU time to about a tenth of a core.
 	handshakeRate = 200
 	// acceptRetryDelay follows a transient failure, such as the limit on open files.
@@ -26,11 +26,11 @@ const (
 
 // A handshakeSet holds the inbound connections that have not finished their handshake.
 type handshakeSet struct {
-	mutex   sync.Mutex
-	pending []pendingHandshake // oldest first
+	mutex sync.Mutex
+	open  []openHandshake // oldest first
 }
 
-type pendingHandshake struct {
+type openHandshake struct {
 	conn net.Conn
 	host string
 }
@@ -41,30 +41,30 @@ func (s *handshakeSet) add(conn net.Conn) {
 	host, _, _ := net.SplitHostPort(conn.RemoteAddr().String()) // Other address forms share the empty host.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.pending = append(s.pending, pendingHandshake{conn, host})
-	if len(s.pending) <= maxPendingHandshakes {
+	s.open = append(s.open, openHandshake{conn, host})
+	if len(s.open) <= maxOpenHandshakes {
 		return
 	}
 	counts := make(map[string]int)
 	highestCount := 0
-	for _, handshake := range s.pending {
+	for _, handshake := range s.open {
 		counts[handshake.host]++
 		highestCount = max(highestCount, counts[handshake.host])
 	}
-	index := slices.IndexFunc(s.pending, func(handshake pendingHandshake) bool { return counts[handshake.host] == highestCount })
-	_ = s.pending[index].conn.Close()
-	s.pending = slices.Delete(s.pending, index, index+1)
+	index := slices.IndexFunc(s.open, func(handshake openHandshake) bool { return counts[handshake.host] == highestCount })
+	_ = s.open[index].conn.Close()
+	s.open = slices.Delete(s.open, index, index+1)
 }
 
 func (s *handshakeSet) remove(conn net.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.pending = slices.DeleteFunc(s.pending, func(handshake pendingHandshake) bool { return handshake.conn == conn })
+	s.open = slices.DeleteFunc(s.open, func(handshake openHandshake) bool { return handshake.conn == conn })
 }
 
 // acceptConnections serves the listener until ctx is canceled, with goroutines in group.
 func (t *Transport) acceptConnections(ctx context.Context, group *sync.WaitGroup) error {
-	limiter := rate.NewLimiter(handshakeRate, maxPendingHandshakes)
+	limiter := rate.NewLimiter(handshakeRate, maxOpenHandshakes)
 	for limiter.Wait(context.WithoutCancel(ctx)) == nil {
 		conn, err := t.config.Listener.Accept()
 		switch {
@@ -79,9 +79,9 @@ func (t *Transport) acceptConnections(ctx context.Context, group *sync.WaitGroup
 			t.config.Logger.Warn("accepting a peer failed", "error", err)
 			_ = wait.Sleep(ctx, acceptRetryDelay)
 		default:
-			pending := &socket{Conn: nonblock.Wrap(conn)}
-			t.handshakes.add(pending)
-			group.Go(func() { t.serveInbound(ctx, pending) })
+			accepted := &socket{Conn: nonblock.Wrap(conn)}
+			t.handshakes.add(accepted)
+			group.Go(func() { t.serveInbound(ctx, accepted) })
 		}
 	}
 	return nil

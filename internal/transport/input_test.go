@@ -68,7 +68,7 @@ func TestUnauthenticatedConnectionsAreClosed(t *testing.T) {
 func TestHandshakeFloodIsBoundedAndDoesNotExcludePeers(t *testing.T) {
 	c := startCouncil(t, 4, slowTiming)
 	oldest := dialListener(t, c.nodes[0])
-	for range maxPendingHandshakes + 20 {
+	for range maxOpenHandshakes + 20 {
 		dialListener(t, c.nodes[0])
 	}
 	checkClosedByPeer(t, oldest)
@@ -90,11 +90,11 @@ func TestFullHandshakeSetEvictsTheBusiestHost(t *testing.T) {
 	var set handshakeSet
 	quiet := &addressedConn{address: &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)}}
 	set.add(quiet)
-	for port := range 2 * maxPendingHandshakes {
+	for port := range 2 * maxOpenHandshakes {
 		set.add(&addressedConn{address: &net.TCPAddr{IP: net.IPv4(192, 0, 2, 2), Port: port}})
 	}
-	if quiet.isClosed || len(set.pending) != maxPendingHandshakes {
-		t.Errorf("quiet host closed: %v, pending handshakes: %d", quiet.isClosed, len(set.pending))
+	if quiet.isClosed || len(set.open) != maxOpenHandshakes {
+		t.Errorf("quiet host closed: %v, open handshakes: %d", quiet.isClosed, len(set.open))
 	}
 }
 

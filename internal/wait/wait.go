@@ -21,7 +21,7 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 // not been received yet are merged into one.
 type Signal chan struct{}
 
-// NewSignal returns a Signal with no pending notification.
+// NewSignal returns a Signal with no unreceived notification.
 func NewSignal() Signal { return make(Signal, 1) }
 
 // Notify wakes the receiver. It never blocks.

@@ -29,6 +29,6 @@ func TestSignalMergesNotifications(t *testing.T) {
 	signal.Notify()
 	signal.Notify()
 	if len(signal) != 1 {
-		t.Errorf("%d notifications are pending, expected 1", len(signal))
+		t.Errorf("%d notifications are unreceived, expected 1", len(signal))
 	}
 }

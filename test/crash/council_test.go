@@ -248,6 +248,6 @@ func (c *council) proposeRotation(ids ...certificate.MemberID) (*certificate.Req
 	return result.Entry.Request, next
 }
 
-func (c *council) approveProposal(pending *certificate.Request) (*client.Result, error) {
+func (c *council) approveGovernance(pending *certificate.Request) (*client.Result, error) {
 	return c.recordResult(c.client.Review(c.ctx, c.signers["admin-1"], pending, true, ""))
 }

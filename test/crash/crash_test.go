@@ -67,12 +67,12 @@ var scenarios = []scenario{
 	}},
 	{name: "rotation", lastPath: "council.json.tmp", membershipSequence: 1, prepare: func(c *council) ([]certificate.MemberID, func() error) {
 		pending, _ := c.proposeRotation(victimID)
-		return nil, func() error { _, err := c.approveProposal(pending); return err }
+		return nil, func() error { _, err := c.approveGovernance(pending); return err }
 	}},
 	{name: "discovery", firstPath: "council.json.tmp", lastPath: "log/seals/N.tmp", membershipSequence: 1, prepare: func(c *council) ([]certificate.MemberID, func() error) {
 		c.stopMembers(victimID)
 		pending, _ := c.proposeRotation(allIDs...)
-		_, err := c.approveProposal(pending)
+		_, err := c.approveGovernance(pending)
 		require.NoError(c.t, errors.Join(err, c.submitActions(1)))
 		return victimIDs, func() error { return nil }
 	}},

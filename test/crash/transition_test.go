@@ -49,7 +49,7 @@ func TestCouncilRecoversWhenAStoredMembershipChangeIsInNoLog(t *testing.T) {
 			c.startMembers(voterIDs...)
 			pending, _ := c.proposeRotation(victimID)
 			reviewed := make(chan error, 1)
-			go func() { _, err := c.approveProposal(pending); reviewed <- err }()
+			go func() { _, err := c.approveGovernance(pending); reviewed <- err }()
 			for len(c.client.Council().Transitions()) == 0 && wait.Sleep(c.ctx, pollInterval) == nil {
 				ctx, cancel := context.WithTimeout(c.ctx, time.Second)
 				_, _ = c.client.UpdateCouncil(ctx) // one member's answer is enough

@@ -116,7 +116,7 @@ func (m *model) applyEntry(entry *certificate.Entry) (result prediction) {
 	case request.Kind == certificate.RequestRedeem, request.Kind == certificate.RequestRevoke:
 		result = m.decideUse(request)
 	case request.Kind == certificate.RequestGovernance:
-		result = m.decideProposal(request)
+		result = m.decideGovernance(request)
 	}
 	if result.Outcome == certificate.OutcomeApproved {
 		m.approvals[getKey(request)] = unusedApproval{slices.Collect(request.AllResources()), m.now.Add(result.Validity)}
@@ -251,7 +251,7 @@ func getChanges(proposal *certificate.Request) certificate.ChangeSet {
 
 func isInvalidChange(change certificate.Change) bool { return change.Name == unregisteredPrincipal }
 
-func (m *model) decideProposal(request *certificate.Request) prediction {
+func (m *model) decideGovernance(request *certificate.Request) prediction {
 	switch {
 	case !hasRole(request.Principal, "admin"), slices.ContainsFunc(getChanges(request), isInvalidChange):
 		return denied

@@ -118,7 +118,7 @@ func (c commandLine) proposeChange(arguments ...string) (id string) {
 	return c.runAs("admin-0", exitPending, append([]string{"governance"}, arguments...)...).ID
 }
 
-func (c commandLine) approveProposal(id string, expectedExitCode int) report {
+func (c commandLine) approveGovernance(id string, expectedExitCode int) report {
 	c.t.Helper()
 	c.approveRequest("admin-1", "admin-0", id)
 	return c.runAs("admin-0", expectedExitCode, "get", "--id", id)
@@ -137,24 +137,24 @@ func writeCouncil(released commandLine, basePort int) (pending pendingIDs) {
 	t := released.t
 	released.runOffline(exitSuccess, "init", "--dir", released.directory, "--members", strconv.Itoa(memberCount), "--base-port", strconv.Itoa(basePort))
 	council := counciltest.Open(t, released.directory, released.executable)
-	released.approveProposal(released.proposeChange("set-snapshot-period", "200ms"), exitSuccess)
+	released.approveGovernance(released.proposeChange("set-snapshot-period", "200ms"), exitSuccess)
 	released.openGate("eng-0000", exitSuccess, "floodgate/north/0001", "used.cert")
 	released.runAs("device-0", exitSuccess, "redeem", released.getPath("used.cert"))
 	released.openGate("eng-0000", exitSuccess, "floodgate/north/0001", "unused.cert")
 	released.openGate("eng-0000", exitSuccess, "floodgate/north/0001", "retired.cert")
 	released.runAs("eng-0001", exitSuccess, "request", "--action", "lease.acquire", "--resource", leasedResource)
 	released.openGate("eng-0000", exitSuccess, "floodgate/north//0001 ", "ambiguous.cert")
-	released.approveProposal(released.proposeChange("put-resource", ambiguousResource), exitSuccess)
+	released.approveGovernance(released.proposeChange("put-resource", ambiguousResource), exitSuccess)
 
 	memberDirectory := provision.GetMemberPath(released.directory, 1)
 	counciltest.RunCommand(t, released.executable, exitSuccess, "member", "rotate", "--dir", memberDirectory)
-	released.approveProposal(released.proposeChange("put-members", filepath.Join(memberDirectory, provision.DescriptorFile)), exitSuccess)
+	released.approveGovernance(released.proposeChange("put-members", filepath.Join(memberDirectory, provision.DescriptorFile)), exitSuccess)
 
 	pending.Firmware = released.runAs("eng-0000", exitPending, "request", "--action", "firmware.push", "--resource", "rtu/north/0001").ID
 	released.approveRequest("eng-0001", "eng-0000", pending.Firmware)
 	pending.Creation = released.proposeChange("put-resource", "pump/north/0002")
 	pending.Overwrite = released.proposeChange("put-resource", "pump/north/0003", "--attribute", "critical=false")
-	released.approveProposal(released.proposeChange("put-resource", "pump/north/0003", "--attribute", "critical=true"), exitSuccess)
+	released.approveGovernance(released.proposeChange("put-resource", "pump/north/0003", "--attribute", "critical=true"), exitSuccess)
 
 	// The first release can halt if all members stop just after a membership change.
 	waitUntil(t, "every member has stored a snapshot and the membership change", func() bool {

@@ -116,9 +116,9 @@ func TestReleasedCouncilSwitchesRulesAndKeepsItsState(t *testing.T) {
 	released.requireReason(released.openGate("eng-0000", exitDenied, leasedResource, "leased.cert"), certificate.ReasonLeaseHeld)
 	released.approveRequest("eng-0002", "eng-0000", pending.Firmware)
 	released.requireReason(released.runAs("eng-0000", exitSuccess, "get", "--id", pending.Firmware), certificate.ReasonReviewed)
-	current.approveProposal(pending.Creation, exitSuccess)
-	current.requireReason(current.approveProposal(pending.Overwrite, exitDenied), certificate.ReasonStaleProposal)
-	released.approveProposal(released.proposeChange("delete-resource", ambiguousResource), exitSuccess)
+	current.approveGovernance(pending.Creation, exitSuccess)
+	current.requireReason(current.approveGovernance(pending.Overwrite, exitDenied), certificate.ReasonStaleProposal)
+	released.approveGovernance(released.proposeChange("delete-resource", ambiguousResource), exitSuccess)
 
 	council.Kill(3)
 	require.NoError(t, os.RemoveAll(filepath.Join(provision.GetMemberPath(directory, 3), "data")))
@@ -152,7 +152,7 @@ func TestStoredCouncilOfAnyAgeIsSwitchedByAdministrators(t *testing.T) {
 	waitUntil(t, "a quorum is ready", func() bool {
 		return strings.Contains(current.runAs("auditor-0", exitSuccess, "status").RulesNote, "members [3]")
 	})
-	current.approveProposal(current.proposeChange("set-rules", "2"), exitSuccess)
+	current.approveGovernance(current.proposeChange("set-rules", "2"), exitSuccess)
 	waitUntilSwitched(current)
 	council.Restart(3)
 	council.Kill(0)

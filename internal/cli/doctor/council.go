@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxClockOffset is well below the skew at which members refuse a proposal.
+	// maxClockOffset is well below the skew at which members refuse a governance request.
 	maxClockOffset = 250 * time.Millisecond
 	// maxBlockAge is several times the interval between the blocks of an idle council.
 	maxBlockAge = 5 * time.Second

@@ -21,7 +21,7 @@ type LeaderSite struct {
 
 // RankLeaderSites orders sites by WorstWait, and then by name. memberSites has
 // each member's site, and getDelay returns the one-way delay between two sites.
-// A request goes to a local member and to the leader, then through the proposal
+// A request goes to a local member and to the leader, then through the governance request
 // and two rounds of quorumSize votes, and back.
 func RankLeaderSites(memberSites []string, quorumSize int, getDelay func(from, to string) time.Duration) (ranking []LeaderSite) {
 	sites := slices.Compact(slices.Sorted(slices.Values(memberSites)))

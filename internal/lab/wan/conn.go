@@ -50,13 +50,13 @@ type conn struct {
 	// remote is nil until the preamble is known, and for a plain connection.
 	remote atomic.Pointer[Endpoint]
 
-	readMutex      sync.Mutex
-	reader         *bufio.Reader
-	readTimer      timer
-	isPlain        bool
-	unreadSize     int               // of the current chunk
-	pendingArrival monotonic.Instant // of the current chunk
-	readError      error             // delivered at pendingArrival
+	readMutex   sync.Mutex
+	reader      *bufio.Reader
+	readTimer   timer
+	isPlain     bool
+	unreadSize  int               // of the current chunk
+	nextArrival monotonic.Instant // of the current chunk
+	readError   error             // delivered at nextArrival
 
 	writeMutex    sync.Mutex
 	writeTimer    timer
@@ -146,20 +146,20 @@ func (c *conn) readHeader(remote Endpoint) error {
 	}
 	if err != nil {
 		c.readError = err
-		_, c.pendingArrival = c.network.schedule(remote, c.local, 0)
+		_, c.nextArrival = c.network.schedule(remote, c.local, 0)
 		return nil
 	}
-	c.pendingArrival = monotonic.Instant(binary.BigEndian.Uint64(header))
+	c.nextArrival = monotonic.Instant(binary.BigEndian.Uint64(header))
 	c.unreadSize = int(binary.BigEndian.Uint32(header[8:]))
 	_, err = c.reader.Discard(headerSize)
 	return err
 }
 
 func (c *conn) waitForArrival(remote Endpoint) error {
-	if err := c.readTimer.WaitUntil(c.pendingArrival); err != nil {
+	if err := c.readTimer.WaitUntil(c.nextArrival); err != nil {
 		return err
 	}
-	c.pendingArrival = 0
+	c.nextArrival = 0
 	for c.network.isBlocked(remote, c.local) {
 		if err := c.readTimer.WaitUntil(monotonic.Now().Add(partitionPollInterval)); err != nil {
 			return err

@@ -120,15 +120,15 @@ func (d *Disk) Crash(mode CrashMode) {
 	if mode == KeepUnsynced {
 		return
 	}
-	for _, links := range d.pendingLinks {
+	for _, links := range d.unsyncedLinks {
 		if mode != LoseUnsynced && d.random.IntN(2) == 0 {
 			persistLinks(links)
 		}
 	}
-	d.pendingLinks = nil
+	d.unsyncedLinks = nil
 	d.root.walk("/", func(_ string, visited *node) {
 		visited.entries = maps.Clone(visited.durableEntries)
-		for _, write := range visited.undoPendingWrites() {
+		for _, write := range visited.undoUnsyncedWrites() {
 			if mode != LoseUnsynced {
 				d.tearWrite(visited, write, mode)
 			}
@@ -137,7 +137,7 @@ func (d *Disk) Crash(mode CrashMode) {
 }
 
 // tearWrite applies a random part of write to target.
-func (d *Disk) tearWrite(target *node, write pendingWrite, mode CrashMode) {
+func (d *Disk) tearWrite(target *node, write unsyncedWrite, mode CrashMode) {
 	if write.isTruncation {
 		if d.random.IntN(2) == 0 {
 			target.resize(write.offset)

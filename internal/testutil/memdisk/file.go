@@ -7,9 +7,9 @@ import (
 	"syscall"
 )
 
-// pendingWrite is a write or a truncation that is not durable, with what is
+// unsyncedWrite is a write or a truncation that is not durable, with what is
 // needed to undo it.
-type pendingWrite struct {
+type unsyncedWrite struct {
 	offset       int64 // for a truncation, the new size
 	data         []byte
 	isTruncation bool
@@ -32,20 +32,20 @@ func (n *node) store(data []byte, offset int64) {
 func (n *node) write(data []byte, offset int64) {
 	size := int64(len(n.data))
 	oldData := n.data[min(offset, size):min(offset+int64(len(data)), size)]
-	n.pendingWrites = append(n.pendingWrites, pendingWrite{offset: offset, data: slices.Clone(data), oldData: slices.Clone(oldData), oldSize: size})
+	n.unsyncedWrites = append(n.unsyncedWrites, unsyncedWrite{offset: offset, data: slices.Clone(data), oldData: slices.Clone(oldData), oldSize: size})
 	n.store(data, offset)
 }
 
 func (n *node) truncate(newSize int64) {
 	size := int64(len(n.data))
-	n.pendingWrites = append(n.pendingWrites, pendingWrite{offset: newSize, isTruncation: true, oldData: slices.Clone(n.data[min(newSize, size):]), oldSize: size})
+	n.unsyncedWrites = append(n.unsyncedWrites, unsyncedWrite{offset: newSize, isTruncation: true, oldData: slices.Clone(n.data[min(newSize, size):]), oldSize: size})
 	n.resize(newSize)
 }
 
-// undoPendingWrites restores the durable contents and returns what it undid.
-func (n *node) undoPendingWrites() []pendingWrite {
-	writes := n.pendingWrites
-	n.pendingWrites = nil
+// undoUnsyncedWrites restores the durable contents and returns what it undid.
+func (n *node) undoUnsyncedWrites() []unsyncedWrite {
+	writes := n.unsyncedWrites
+	n.unsyncedWrites = nil
 	for _, write := range slices.Backward(writes) {
 		n.resize(write.oldSize)
 		copy(n.data[min(write.offset, write.oldSize):], write.oldData)
@@ -133,7 +133,7 @@ func (f *file) Sync() error {
 	if err := f.disk.runHook(OpSync, f.path); err != nil {
 		return err
 	}
-	f.node.pendingWrites = nil
+	f.node.unsyncedWrites = nil
 	return nil
 }
 

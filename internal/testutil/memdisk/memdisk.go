@@ -29,12 +29,12 @@ type Disk struct {
 	mutex  sync.Mutex
 	random *rand.Rand
 	root   *node
-	// pendingLinks holds the creates, renames and removes that are not durable.
+	// unsyncedLinks holds the creates, renames and removes that are not durable.
 	// The links of one element become durable atomically.
-	pendingLinks [][]link
-	bootCount    int // files opened before the last crash are closed
-	hook         Hook
-	capacity     int64
+	unsyncedLinks [][]link
+	bootCount     int // files opened before the last crash are closed
+	hook          Hook
+	capacity      int64
 }
 
 // node is a directory if entries is not nil, and otherwise a file.
@@ -42,7 +42,7 @@ type node struct {
 	entries        map[string]*node
 	durableEntries map[string]*node
 	data           []byte
-	pendingWrites  []pendingWrite
+	unsyncedWrites []unsyncedWrite
 }
 
 // link sets a directory entry, or removes it if target is nil.
@@ -109,7 +109,7 @@ func (d *Disk) changeLinks(links ...link) {
 	for _, change := range links {
 		change.applyTo(change.directory.entries)
 	}
-	d.pendingLinks = append(d.pendingLinks, links)
+	d.unsyncedLinks = append(d.unsyncedLinks, links)
 }
 
 // OpenFile implements disk.FS.
@@ -234,7 +234,7 @@ func (d *Disk) SyncDirectory(path string) error {
 	affected := map[*node]bool{directory: true}
 	isAffected := func(change link) bool { return affected[change.directory] }
 	var durable, remaining [][]link
-	for _, links := range slices.Backward(d.pendingLinks) {
+	for _, links := range slices.Backward(d.unsyncedLinks) {
 		if !slices.ContainsFunc(links, isAffected) {
 			remaining = append(remaining, links)
 			continue
@@ -248,7 +248,7 @@ func (d *Disk) SyncDirectory(path string) error {
 		persistLinks(links)
 	}
 	slices.Reverse(remaining)
-	d.pendingLinks = remaining
+	d.unsyncedLinks = remaining
 	return nil
 }
 

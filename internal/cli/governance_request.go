@@ -18,9 +18,9 @@ import (
 // changeBuilder turns a command's arguments into changes.
 type changeBuilder func(s *session, arguments []string) (certificate.ChangeSet, error)
 
-// newProposalCommand completes command, so that it proposes the changes that
+// newChangeCommand completes command, so that it proposes the changes that
 // build returns.
-func newProposalCommand(command *cobra.Command, build changeBuilder) *cobra.Command {
+func newChangeCommand(command *cobra.Command, build changeBuilder) *cobra.Command {
 	var flags submitFlags
 	command.Long = strings.TrimSpace(command.Short+".\n\n"+command.Long) + decisionExitCodes
 	command.RunE = flags.wrapRun(func(s *session, arguments []string) error {
@@ -44,9 +44,9 @@ func newProposalCommand(command *cobra.Command, build changeBuilder) *cobra.Comm
 		if err != nil {
 			return err
 		}
-		uploads, proposal := requests[:len(requests)-1], requests[len(requests)-1]
+		uploads, governance := requests[:len(requests)-1], requests[len(requests)-1]
 		if flags.isDryRun {
-			return previewChanges(s, changes, proposal)
+			return previewChanges(s, changes, governance)
 		}
 		if flags.id == (certificate.RequestID{}) && len(uploads) > 0 {
 			if flags.id, err = s.newRequestID(); err != nil {
@@ -57,7 +57,7 @@ func newProposalCommand(command *cobra.Command, build changeBuilder) *cobra.Comm
 			return err
 		}
 		flags.changes = changes
-		return flags.submitRequest(s, proposal)
+		return flags.submitRequest(s, governance)
 	})
 	flags.addTo(command)
 	flags.addReviewFlags(command)
@@ -77,11 +77,11 @@ func checkAttributeNames(changes certificate.ChangeSet) error {
 
 // previewChanges prints changes, evaluates them if they fit one request, and
 // exits 1 if they would make the policy and the registry disagree.
-func previewChanges(s *session, changes certificate.ChangeSet, proposal *certificate.Request) (err error) {
-	diff := s.newProposalReader().Describe(&certificate.Entry{}, changes, true)
+func previewChanges(s *session, changes certificate.ChangeSet, governance *certificate.Request) (err error) {
+	diff := s.newChangeSetReader().Describe(&certificate.Entry{}, changes, true)
 	var report *decisionReport
-	if len(proposal.Parts) == 0 {
-		if report, err = s.runDryRun(proposal); err != nil {
+	if len(governance.Parts) == 0 {
+		if report, err = s.runDryRun(governance); err != nil {
 			return err
 		}
 		if report.Changes, report.Diff = changes, diff; report.Outcome == certificate.OutcomeDenied {
@@ -124,14 +124,14 @@ func (s *session) newRequestID() (certificate.RequestID, error) {
 	return s.client.NewRequestID(), s.explainError(err)
 }
 
-func (s *session) uploadParts(proposalID certificate.RequestID, uploads []*certificate.Request) error {
+func (s *session) uploadParts(requestID certificate.RequestID, uploads []*certificate.Request) error {
 	var group errgroup.Group
 	group.SetLimit(changeset.PartConcurrency)
 	for i, upload := range uploads {
 		group.Go(func() error {
 			ctx, cancel := s.newContext()
 			defer cancel()
-			upload.ID = changeset.DeriveUploadID(proposalID, i)
+			upload.ID = changeset.DeriveUploadID(requestID, i)
 			result, err := s.client.Submit(ctx, s.signer, *upload)
 			if err != nil {
 				return s.explainError(fmt.Errorf("upload part %d of %d: %w", i+1, len(uploads), err))
@@ -145,16 +145,16 @@ func (s *session) uploadParts(proposalID certificate.RequestID, uploads []*certi
 	return group.Wait()
 }
 
-func (s *session) newProposalReader() changeset.Reader {
+func (s *session) newChangeSetReader() changeset.Reader {
 	return changeset.Reader{Client: s.client, Signer: s.signer, NewContext: s.newContext}
 }
 
-// addChanges adds to report the changes of its request, if that is a proposal.
+// addChanges adds to report the changes of its request, if that is a governance request.
 func (s *session) addChanges(report *decisionReport) (err error) {
 	if report.Kind != certificate.RequestGovernance {
 		return nil
 	}
-	reader := s.newProposalReader()
+	reader := s.newChangeSetReader()
 	if report.Changes == nil {
 		if report.Changes, err = reader.FetchChanges(report.Request); err != nil {
 			return fmt.Errorf("cannot show the proposed changes: %w", s.explainError(err))

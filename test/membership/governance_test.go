@@ -39,7 +39,7 @@ func fillPolicy(statement string) certificate.ChangeSet {
 	for count := (policy.MaxTextSize - len(examplepolicy.Text)) / len(statement); ; count -= 1 + count/50 {
 		text := examplepolicy.Text + strings.Repeat(statement, count)
 		changes := certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: text}}
-		if policy.CheckProposalSize(text) == nil && state.CheckChangeSetCost(changes) == nil {
+		if policy.CheckNewPolicySize(text) == nil && state.CheckChangeSetCost(changes) == nil {
 			return changes
 		}
 	}
@@ -81,14 +81,14 @@ func BenchmarkLargestProposal(b *testing.B) {
 		b.Run(shape.name, func(b *testing.B) {
 			changes := shape.build()
 			for b.Loop() {
-				measureDelay(b, func(council *counciltest.Council) { applyProposal(b, council, changes) })
+				measureDelay(b, func(council *counciltest.Council) { applyGovernance(b, council, changes) })
 			}
 			b.ReportMetric(float64(len(changes)), "changes")
 		})
 	}
 }
 
-func applyProposal(b *testing.B, council *counciltest.Council, changes certificate.ChangeSet) {
+func applyGovernance(b *testing.B, council *counciltest.Council, changes certificate.ChangeSet) {
 	ctx := counciltest.NewContext(b)
 	adminClient, proposer := council.Connect("admin-0")
 	_, reviewer := council.Connect("admin-1")
