@@ -2,7 +2,7 @@
 
 ## Problem
 
-Reviews stopped the first release in several ways, and 100,000 simulator seeds had found none of them. The simulator's Byzantine members acted at
+Reviews by models stopped the first release in several ways, and 100,000 simulator seeds had found none of them. The simulator's Byzantine members acted at
 random, it asked only for one certificate within 30 s, and a message cost no time. Each timing rule had been added for one scripted fault, so the tests
 showed only that the scripts were handled. The search, and this entry, are the work of a model that had read the reviews' attacks but did not write the timing rules.
 
@@ -29,7 +29,7 @@ With 31 members at 2,000/s the simulated p99 is 72 ms, against 80 ms measured on
 ## What it found in the first release
 
 Three searches on the released protocol, with the limiter moved but unchanged: 7,004 runs and 1.8 core-hours in all. They differ in seed and in the
-generator's version (see below). No strategy was given to them. To confirm a cause, the finding was replayed with the reviewers' trial fix for that attack.
+generator's version (see below). No strategy was given to them. To confirm a cause, the finding was replayed with the reviewing models' trial fix for that attack.
 
 | Reviewed attack | Found unaided? | Shrunk strategy | Result |
 |---|---|---|---|

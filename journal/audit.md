@@ -153,7 +153,7 @@ A restart of the members did not bring the high p99 back, so I suspect the host'
 
 ### The links between sites were
 
-A member machine sent 19 MB/s with replays and 2.6 without, and the design allows for links of 100 Mbit/s. With that limit, one run of 14 s each:
+A member machine sent 19 MB/s with replays and 2.6 without, and a link between sites may have only 100 Mbit/s. With that limit, one run of 14 s each:
 
 | Setting | p99 | Replayed entries/s |
 |---|---|---|

@@ -1,7 +1,7 @@
 # The baseline
 
-The tag `baseline` is commit `625bcec909e6`, the first with everything that the main job needs. The last missing piece was the
-second verifier running in CI. Parts were built in parallel, so that commit already has site relays and the first CPU work. Gains
+The baseline of the measurements is commit `625bcec`, the first with everything that the main job needs. The last missing piece was the
+second verifier running in CI. That commit already has site relays and the first CPU work. Gains
 measured against it are therefore small; the earlier steps are in [cpu-per-block.md](cpu-per-block.md) and [vote-routing.md](vote-routing.md).
 
 31 members, 2,000/s for 60 s, one otherwise idle 32-vCPU AMD EPYC machine

@@ -6,7 +6,7 @@ Each change in turn, at 16,000/s for 6 s on an otherwise idle machine, three alt
 
 | Change, cumulative | p50, ms | p99, ms | Member cores |
 |---|---|---|---|
-| `baseline` | 86, 97, 97 | 171, 214, 191 | 24.9, 24.8, 24.6 |
+| [Baseline](baseline.md), `625bcec` | 86, 97, 97 | 171, 214, 191 | 24.9, 24.8, 24.6 |
 | Admission that does not depend on the interval, and earlier work | 91, 88, 91 | 173, 171, 186 | 24.8, 24.5, 24.5 |
 | Requests verified off the connection's goroutine; block limits doubled | 67, 65, 67 | 156, 145, 135 | 24.7, 24.3, 24.5 |
 | A key cache without an LRU list | 67, 63, 65 | 153, 132, 127 | 24.6, 24.1, 24.4 |
@@ -49,7 +49,7 @@ I had suspected small blocks and dropped relays. But blocks held 650 to 1,100 en
 
 - Every shed call polled the retry budget about once a second, under the client's mutex. That work grows with the backlog, so throughput fell the longer the overload lasted.
   Now 2,048 of them poll, and the rest wait without a timer.
-- A shed call that succeeds elsewhere looks like a primary that claims overload falsely. The five clients evicted primaries over 50 times in a run, each time submitting up to 2,500 calls again.
+- A shed call that succeeds elsewhere looks like a preferred member that claims overload falsely. The five clients evicted preferred members over 50 times in a run, each time submitting up to 2,500 calls again.
   The interval between evictions now doubles while members shed.
 
 20,000/s for 24 s on 26 vCPUs, which carry 12,000/s with p99 0.5 s. Clients wait 15 s.
@@ -64,7 +64,7 @@ Three pauses of 11 members for 10 s, 2 s apart, gave a longest wait of 32 s. Tha
 
 ## The host sets the figure
 
-| Day | Commit | p99 at 16,000/s, ms | `baseline` in turn with it | Higher rates |
+| Day | Commit | p99 at 16,000/s, ms | `625bcec` in turn with it | Higher rates |
 |---|---|---|---|---|
 | Fast host | `1db08f7` | 114, 122, 124 | 171, 214, 191 | 18,000/s: 144, 217, 165. 20,000/s: 19,677, 6,648, 223 |
 | Slow host | `7d566f6` | 432, 4,535, 247 | 6,026, 8,186, 5,466 | 20,000/s: 8 s or more |

@@ -15,7 +15,7 @@ load when the council is slow.
 |---|---|
 | Send each request to f + 1 members | Not built: 11 signature checks, proofs and QCs a request. |
 | A random member for each request | Not built: every request needs its own QC verification (0.5 ms), and a bad member is paid for again and again. |
-| One primary, with hedges and races | Chosen. One QC serves a block, and only a member that has won a race takes over. |
+| One preferred member, with hedges and races | Chosen. One QC serves a block, and only a member that has won a race takes over. |
 
 Read authentication has two levels, because `status` asks 31 members and a smart card should sign once, while a token that
 is valid at every member could be replayed by a Byzantine member. A first draft let the RFC 6962 leaf hash prove that a reader already holds
@@ -24,7 +24,7 @@ an entry. Hash tiles are public, so that would have opened the log to every prin
 The tests run real servers, TLS and HTTP/2 over an in-memory WAN under `testing/synctest`, so they assert delays without
 depending on the machine. Longest wait in simulated time, where a request takes 30 ms at home and 50 to 70 ms elsewhere:
 
-| Primary's fault | Longest wait |
+| Preferred member's fault | Longest wait |
 |---|---|
 | Stopped, syncing, false refusals, corrupt or wrong entries | 53 to 56 ms |
 | Frozen, 1 s slow, or its whole site frozen | 153 ms |
@@ -78,7 +78,7 @@ largest member took 156 MiB. The start of 5,000 TLS connections competes with co
 
 On real machines the median of the client at `central` was 51 ms in one run and 71 in the next, and a lone request there once took 92 ms. The histories name the
 answering member: it was at `north`, `east` or `west`. Two things put it there. A first handshake that took over 40 ms let another site win. And the first 300 ms of
-load on a cold council are slower than the hedge delay, which looks like a primary that does not forward.
+load on a cold council are slower than the hedge delay, which looks like a preferred member that does not forward.
 
 Probes should have corrected that, and did in the tests, where the sites are 40 ms apart. But a probe's copy lands in the same block as the original, so a nearer member
 wins only by the way back, 4 ms from `north`, and the margin was an eighth of the latency. It is now a sixteenth; with none, a Byzantine member could win its way back at will.

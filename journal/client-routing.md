@@ -2,7 +2,7 @@
 
 **Problem.** The routing had 42 constants, and its rules against a withholding member needed 100 calls a second. With 1,000 clients at
 2 calls a second and ten withholding members, the p99 stayed at 265 ms for as long as the fault lasted. It replaces the rules in
-[client-api.md](client-api.md) and [faulty-primary.md](faulty-primary.md).
+[client-api.md](client-api.md) and [faulty-preferred-member.md](faulty-preferred-member.md).
 
 ## Designs
 

@@ -1,7 +1,7 @@
 # The shape of the consensus core
 
 **Problem.** The core has to run unchanged under a simulator, resume after any crash, and survive any message order.
-The starting design fixed the voting rules but not how the code is organised, and several details turned out to need a choice.
+The voting rules ([protocol.md](../docs/protocol.md#voting)) were chosen before any code was written. They did not say how the code is organised, and several details turned out to need a choice.
 
 ## Handlers record, one function votes
 
@@ -11,9 +11,9 @@ view arrived after the proposal" and "we restarted between the two" is its own p
 restart only has to put the WAL's contents back into the same structures. I took (b). Its price is a scan of at most 32 heights
 per call. It also batches for free: everything that is queued is recorded first, so one fsync and one signature batch cover it.
 
-## Departures from the starting design
+## Departures from the first plan
 
-| Design | Built | Why |
+| Planned | Built | Why |
 |---|---|---|
 | A proposal is a signed message of its own | The leader's prepare vote is the proposal's signature | One signature and one WAL record fewer per block, and a double proposal is an ordinary double vote, so evidence has one case fewer. |
 | A complaint is a retransmitted message | It is a field of the heartbeat | Retransmission comes free. Complaints are echoed, never forwarded, so the TLS channel is all the authentication that they need. |

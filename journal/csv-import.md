@@ -30,7 +30,7 @@ cell is not valid UTF-8.
 
 ## Rows that were misread
 
-A trial found six files that imported without a word and meant something else. The first variant run had missed them,
+A trial by a model found six files that imported without a word and meant something else. The first run of the 126 forms had missed them,
 because each is a valid table with another meaning, not a damaged copy of the sample.
 
 | File | Misread as | Now |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Trials of the first release found results that were wrong in silence. Two exporters of one file gave three approvals twice
+Trials of the first release by models found results that were wrong in silence. Two exporters of one file gave three approvals twice
 and three not at all. A tile export that lacked a file was called whole. An export that reached only a partitioned member
 printed nothing for 90 s. A search by resource missed the reviews, uses and proposals that concern it.
 

@@ -1,6 +1,6 @@
 # The independent check
 
-A model that had written none of the product listed the promises of the starting design and the manual
+A model that had written none of the product listed the promises that the project makes
 ([docs/threat-model.md](../docs/threat-model.md)), and wrote `test/promises` without reading `internal/lab/check`.
 
 ## Design
@@ -131,7 +131,7 @@ The scrub repeats every 20 s and logged no second failure; the rewritten file wa
 
 ## The review before `7d566f6`
 
-A helper who wrote none of the changes read them first, and confirmed three defects with scratch tests. All had passed the whole suite. Each now has a test.
+A model that wrote none of the changes read them first, and confirmed three defects with scratch tests. All had passed the whole suite. Each now has a test.
 
 | Defect | Effect | Fix |
 |---|---|---|

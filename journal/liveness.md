@@ -52,7 +52,7 @@ The client sends its newest calls first, so the oldest wait for the end of the d
 8. **A client's failover delayed a quarter of a second of requests.** Each call waited for its own hedge timer. At 400/s that is 0.4% of a 10 s window for each failover, so the p99 of
    the member flood depended on how many clients had picked a flooder: on one busy machine 161 ms in a run with no such episode, and 275 ms in one with three. The first late call now hedges the others.
    In the client's test, calls over 125 ms fell from 71 to 12. The machine was too busy to measure the gain in the flood.
-9. **A client kept a primary that censored one principal.** Each answer for another principal cleared the suspicion, so the victim paid a hedge delay for ever.
+9. **A client kept a preferred member that censored one principal.** Each answer for another principal cleared the suspicion, so the victim paid a hedge delay for ever.
    The client now counts calls that needed a hedge while later ones did not. On one machine with ten censoring followers, p99 stayed at 173 to 328 ms before,
    and is 170 ms for one second and then 74 ms (one run each).
 
@@ -83,7 +83,7 @@ The client sends its newest calls first, so the oldest wait for the end of the d
 - In the overload the council ordered about 10,500 entries a second at step D, against 12,300 before. The flood's generator did not finish in that run, so the offered load may differ.
 - On one idle machine the member flood still misses its target in some runs: 192 ms against a limit of 150, and 102 to 136 ms in four shorter runs. A flooder's forwards pass between
   the leader's 100 ms pauses, so its clients see no clean stall, and each loses 110 to 140 requests to hedges. Pauses of 400 ms were meant to make that stall clean. They gave 114 to 244 ms in seven runs, and were not kept.
-  Hedging all of a primary's calls at the first late one, stall or not, was worse: p99 184, 255, 145, 125 and 243 ms against 128, 154, 185, 121 and 128, alternating, over 8 s with 6 s of flood.
+  Hedging all of a preferred member's calls at the first late one, stall or not, was worse: p99 184, 255, 145, 125 and 243 ms against 128, 154, 185, 121 and 128, alternating, over 8 s with 6 s of flood.
   Without the client's return to its own site it was 134, 197, 237, 142 and 111, so that is not the cause. A flooder passes enough forwards for its client to stay for seconds.
 - On one machine the overload's longest wait was 4.0 s in one run and 7.9 s in another.
 - Ten flooding members cause no view change on real machines, but p99 is 450 to 500 ms. On the two machines examined, the tunnel process, shared with two flooders, used 80% of a core.

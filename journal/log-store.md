@@ -45,7 +45,7 @@ would start far more slowly. A sidecar index is the fix if that load ever matter
 
 ## Compression: Snappy, not zstd
 
-The starting design named zstd. The first version used its default level, and the benchmark showed 5 µs an entry: a sixth of a
+The first version used zstd at its default level, and the benchmark showed 5 µs an entry: a sixth of a
 member's whole cost for a request, and 32 s of a 30 s budget for a catch-up of 6.5 million entries.
 
 | Codec, on one frame's payload | Bytes an entry | Compress, µs an entry | Decompress |

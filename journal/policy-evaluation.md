@@ -3,7 +3,7 @@
 ## Problem
 
 Every member evaluates every request on its consensus goroutine. A request costs a member about 30 µs in all, 21 of
-them for the signature. The starting design measured plain Cedar at 32 µs for 100 policies, which would double that.
+them for the signature. An early benchmark of plain Cedar gave 32 µs for 100 policies, which would double that.
 Cedar also has no notion of reviewers, quotas or validity, and it allows when a `forbid` fails to evaluate.
 
 ## Speed

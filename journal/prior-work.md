@@ -1,6 +1,6 @@
 # Prior work: view changes, checkpoints and certificates
 
-What was read before building, what the design takes from each system and where it departs. Each section names what
+What was read before building, what the protocol takes from each system and where it departs. Each section names what
 was opened. For PBFT, Jolteon, Simplex and Prime that was an excerpt of a summary or project page, not the paper, so
 nothing below depends on a detail of their proofs.
 

@@ -113,7 +113,7 @@ I replaced the two worst machines before those runs, and others became as bad.
 
 I also suspected TCP's congestion window, with 30 small packets in flight from `west`. In 100 samples of every socket on every machine, none had unsent bytes.
 
-After the loss of a site the p99 was worse than `baseline`'s in all three pairs (116 to 135 against 112 to 114). A QC then needs 21 of 24 members, so the relay's extra hop for proposals
+After the loss of a site the p99 was worse than that of the [baseline](baseline.md), `625bcec`, in all three pairs (116 to 135 against 112 to 114). A QC then needs 21 of 24 members, so the relay's extra hop for proposals
 is the likely cause. That was not isolated.
 
 One principal's flood raises the others' p99 by a quarter here, and 2.1 to 2.3 times on five machines. So that cost comes from sharing a machine: the flood's share of 4,000 entries/s triples its members' load.

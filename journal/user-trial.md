@@ -46,7 +46,7 @@ a member's `data/` or replacing it with another member's.
 
 ## Second trial
 
-The same roles, on 7 members, after the fixes above. All finished.
+A model took the same roles, on 7 members, after the fixes above. All finished.
 
 | Role | What got in the way | Fix |
 |---|---|---|

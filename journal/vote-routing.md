@@ -15,9 +15,9 @@ The leader as collector is cheapest, but adds two WAN delays. Without a WAN it c
 relay: 11.3 and 11.6 cores against 11.8 and 13.0 with five (two runs on a busy machine). The test is the quorum-th smallest round trip
 and not each peer's own, because a peer can fake a short one to attract distant members.
 
-## How the relays differ from the design's
+## How the relays differ from the first plan
 
-The design has members send votes to their own relay, which bundles them for the other relays. I dropped the bundling: each member sends its vote to
+The first plan had members send votes to their own relay, which bundles them for the other relays. I dropped the bundling: each member sends its vote to
 all five relays. That is 248 WAN messages a block instead of 44. But a bundle needs a timer for stragglers and adds a hop, and a lying relay can then
 silence its whole site's votes. Now it can only withhold QCs from its own site.
 
@@ -42,7 +42,7 @@ The direct copy still names its receiver as relayed. That tells the member to dr
 one timeout and not two.
 
 The first draft let a Byzantine leader silence honest relays. A relay forwards before it can check the entries against the header, and the receivers
-penalized it for the mismatch, which stops them reading its complaints. A mismatch now only ends the use of that relay. Review found a second problem:
+penalized it for the mismatch, which stops them reading its complaints. A mismatch now only ends the use of that relay. A review by a model found a second problem:
 five relays that each stayed just inside the timeout added up to a complaint against a correct leader ([admission.md](admission.md)).
 
 On the emulated WAN, two runs each beside other jobs, traffic between sites fell from 22.0 to 8.8 MB/s, and p99 stayed the same: 75.6 and 76.4 ms
