@@ -41,6 +41,8 @@ type Router struct {
 	// users and bundles are the relay's records of this view's votes. The bundles are oldest first.
 	users   []*user
 	bundles []unsentBundle
+	// The arrivals describe the network, so they outlast a view.
+	prepareArrivals, commitArrivals arrivals
 }
 
 // New returns a router that receives votes directly.
@@ -95,12 +97,13 @@ func (r *Router) SendVotes(now time.Duration, message *wire.Votes) {
 	route := r.Route()
 	isBundled := r.peers.HasLeaderCommitted() && (route.HasRelay || len(r.users) > 0 && r.collectVotes(now, r.self, message))
 	r.sendToRoutes(message, func(peer *pacemaker.Peer) bool {
-		return route.UsesRelay(peer.ID) || !peer.Heartbeat.Route.HasRelay && (!isBundled || !takesBundles(peer))
+		return route.UsesRelay(peer.ID) || !peer.Heartbeat.Route.HasRelay && (!isBundled || !takesBundles(peer) || needsDirectCopy(&peer.Heartbeat, message.Votes))
 	})
 }
 
 // RelayQC passes a QC that this member has just verified to those who rely on it.
-func (r *Router) RelayQC(qc *certificate.QC) {
+func (r *Router) RelayQC(now time.Duration, qc *certificate.QC) {
+	r.getArrivals(qc.Kind).observeQC(now, qc.Height)
 	r.selector.observeQC(&qc.Statement)
 	r.sendToRoutes(&wire.QC{QC: *qc}, func(peer *pacemaker.Peer) bool {
 		if !peer.Heartbeat.Route.UsesRelay(r.self) {

@@ -68,7 +68,7 @@ func (h *coreHost) ObserveProposal(from certificate.MemberID, proposal *wire.Pro
 }
 
 func (h *coreHost) ObserveQC(qc *certificate.QC) {
-	h.router.RelayQC(qc)
+	h.router.RelayQC(h.now, qc)
 	if arrivedAt, found := h.core.FindArrival(qc.Hash); found && qc.Kind == certificate.KindPrepare {
 		h.host.ObserveLatency(StagePrepare, h.now-arrivedAt)
 	}

@@ -94,6 +94,7 @@ func (r *Replica) describePosition() wire.Heartbeat {
 
 func (r *Replica) sendHeartbeat(peer *pacemaker.Peer) {
 	heartbeat := r.describePosition()
+	r.router.FillHeartbeat(peer.ID, &heartbeat)
 	r.pacemaker.FillHeartbeat(peer, &heartbeat)
 	r.links[peer.ID].heartbeatSentAt = r.now
 	r.host.Send(peer.ID, &heartbeat)

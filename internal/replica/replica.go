@@ -113,6 +113,8 @@ func (r *Replica) Receive(now clock.Reading, from certificate.MemberID, message 
 	switch message := message.(type) {
 	case *wire.Votes:
 		r.router.ReceiveVotes(r.now, from, message)
+	case *wire.Bundle:
+		r.router.ObserveBundle(r.now, from, message)
 	case *wire.BlockRequest:
 		r.answerBlockRequest(from, message)
 	case *wire.Blocks:

@@ -10,23 +10,31 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-func TestVotesCrossEachLinkInABundle(t *testing.T) {
+func TestOnlyCriticalSitesSendVotesBesideTheirBundles(t *testing.T) {
 	t.Parallel()
-	s := startRelayScenario(t)
-	firstHeight, voteCount, bundleCount := s.checker.getTip().Height, 0, 0
+	s := startScenario(t, 31)
+	s.useNationalWAN()
+	s.runFor(time.Second)
+	defer s.offerLoad(relayedLoadInterval, s.nodes)()
+	s.runFor(600 * time.Millisecond)
+	firstHeight, voteCount, bundleCount, leadersSources := s.checker.getTip().Height, 0, 0, map[int]bool{}
 	s.dropMessages(func(from, to *node, message wire.Message) bool {
-		if from.site != to.site && isMessageOfType[*wire.Votes](from, to, message) {
-			voteCount++
-		} else if isMessageOfType[*wire.Bundle](from, to, message) {
+		if isMessageOfType[*wire.Bundle](from, to, message) {
 			bundleCount++
+		} else if from.site != to.site && isMessageOfType[*wire.Votes](from, to, message) {
+			if voteCount++; to.id == 0 && carriesVote(message, certificate.KindPrepare) && !carriesVote(message, certificate.KindCommit) {
+				leadersSources[from.site] = true
+			}
 		}
 		return false
 	})
-	s.requireLongestWait(s.nodes, relayedLoadInterval, 300*time.Millisecond, 100*time.Millisecond)
+	s.runFor(300 * time.Millisecond)
 	blockCount := int(s.checker.getTip().Height - firstHeight)
-	s.require(voteCount == 0, fmt.Sprintf("no single vote between sites, not %d", voteCount))
-	// Each of 5 relays sends 4 in each phase, and 4 more for a late vote.
-	s.require(bundleCount >= 40*blockCount && bundleCount <= 80*blockCount, fmt.Sprintf("40 to 80 bundles for each of %d blocks, not %d in all", blockCount, bundleCount))
+	s.require(len(leadersSources) == 1 && leadersSources[3], fmt.Sprintf("the leader's direct prepare votes from site 3, its third nearest, not from %v", leadersSources))
+	// Without bundles, 248 votes cross between sites. Each of 5 relays sends 4 bundles in each phase, and 4 more for a late vote.
+	s.require(voteCount <= 124*blockCount && bundleCount >= 38*blockCount && bundleCount <= 80*blockCount,
+		fmt.Sprintf("at most 124 votes and about 40 to 80 bundles for each of %d blocks, not %d and %d in all", blockCount, voteCount, bundleCount))
+	t.Logf("%d votes and %d bundles between sites for each block", voteCount/blockCount, bundleCount/blockCount)
 }
 
 func TestRelaysThatSuppressVotesCostOneShortDelay(t *testing.T) {

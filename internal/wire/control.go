@@ -63,9 +63,11 @@ type Heartbeat struct {
 	// HasBase reports that the sender knows the base of View.
 	HasBase bool
 	// IsIdle reports that the sender has no work. Two idle members omit heartbeats that repeat the last.
-	IsIdle          bool
-	Route           Route
-	CommittedHeight uint64
+	IsIdle bool
+	Route  Route
+	// These ask the addressee for direct copies of the votes that its relay bundles.
+	NeedsPrepareVotes, NeedsCommitVotes bool
+	CommittedHeight                     uint64
 	// PreparedHeight is the height of the sender's last prepare vote in View.
 	PreparedHeight uint64
 	// SentAt is the sender's monotonic time. Echo is the SentAt last received
@@ -91,6 +93,8 @@ func (m *Heartbeat) write(builder *cryptobyte.Builder) {
 	codec.AddBool(builder, m.Route.HasRelay)
 	builder.AddUint8(uint8(m.Route.Relay))
 	codec.AddBool(builder, m.Route.TakesBundles)
+	codec.AddBool(builder, m.NeedsPrepareVotes)
+	codec.AddBool(builder, m.NeedsCommitVotes)
 	codec.AddBool(builder, m.IsIdle)
 	for _, value := range [...]uint64{
 		m.Epoch, m.View, m.TargetView, m.CommittedHeight, m.PreparedHeight,
@@ -106,6 +110,7 @@ func (m *Heartbeat) read(input *cryptobyte.String) bool {
 	return codec.ReadByte(input, &m.State) && m.State <= StateObserver &&
 		codec.ReadByte(input, &m.Standing) && m.Standing <= StandingStopping && codec.ReadBool(input, &m.HasBase) &&
 		codec.ReadBool(input, &m.Route.HasRelay) && codec.ReadByte(input, &m.Route.Relay) && codec.ReadBool(input, &m.Route.TakesBundles) &&
+		codec.ReadBool(input, &m.NeedsPrepareVotes) && codec.ReadBool(input, &m.NeedsCommitVotes) &&
 		codec.ReadBool(input, &m.IsIdle) && input.ReadUint64(&m.Epoch) && input.ReadUint64(&m.View) && input.ReadUint64(&m.TargetView) &&
 		input.ReadUint64(&m.CommittedHeight) && input.ReadUint64(&m.PreparedHeight) &&
 		codec.ReadInt64(input, &m.SentAt) && codec.ReadInt64(input, &m.Echo) && codec.ReadInt64(input, &m.ProcessingDelay) &&
