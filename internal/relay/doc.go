@@ -2,7 +2,8 @@
 //
 // One member of each site, its relay, collects the site's votes and sends them to the
 // other relays in one bundle. It passes the QCs that it forms to the others in the site.
-// That keeps three WAN delays per block, with about 70 messages a phase instead of 930.
+// The sites whose votes complete a relay's quorum also send them to it directly.
+// That keeps three WAN delays per block, with about 120 messages a phase instead of 930.
 // It also passes on the leader's proposals, so that one copy crosses each WAN link instead of six.
 //
 // Each member chooses its own relay and announces the choice in its heartbeats.

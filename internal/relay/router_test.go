@@ -38,9 +38,9 @@ func TestRelayIsDroppedOnlyIfAQCIsLate(t *testing.T) {
 		expected wire.Route
 	}{
 		"no QC":          {func(*Router) {}, wire.Route{}},
-		"a prepare QC":   {func(r *Router) { r.RelayQC(makeQC(certificate.KindPrepare, 6)) }, wire.Route{}},
-		"an earlier QC":  {func(r *Router) { r.RelayQC(makeQC(certificate.KindCommit, 4)) }, wire.Route{}},
-		"a later QC":     {func(r *Router) { r.RelayQC(makeQC(certificate.KindCommit, 6)) }, useRelay(1)},
+		"a prepare QC":   {func(r *Router) { r.RelayQC(0, makeQC(certificate.KindPrepare, 6)) }, wire.Route{}},
+		"an earlier QC":  {func(r *Router) { r.RelayQC(0, makeQC(certificate.KindCommit, 4)) }, wire.Route{}},
+		"a later QC":     {func(r *Router) { r.RelayQC(0, makeQC(certificate.KindCommit, 6)) }, useRelay(1)},
 		"the view's end": {(*Router).ResetView, useRelay(1)},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -117,7 +117,7 @@ func TestRelayLeavesOutOnlyDeferredCommitQCs(t *testing.T) {
 		votes := makeVotes(3, certificate.KindCommit, height)
 		votes.DefersCommit = true
 		h.router.ReceiveVotes(h.now, 3, votes)
-		h.router.RelayQC(makeQC(certificate.KindCommit, height))
+		h.router.RelayQC(0, makeQC(certificate.KindCommit, height))
 	}
 	deferHeight(1)
 	h.requireSent("QC [5]")

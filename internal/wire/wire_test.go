@@ -32,7 +32,7 @@ func makeSamples() []Message {
 		&Heartbeat{
 			State: StateObserver, Standing: StandingStopping, Epoch: 1, View: 2, TargetView: 3, HasBase: true, CommittedHeight: 4, PreparedHeight: 5,
 			SentAt: 6, Echo: 7, ProcessingDelay: 8, WriteDelay: 9, UnitDelay: 10, BlockCost: 11, Watermark: &watermark,
-			Route: Route{HasRelay: true, Relay: 12, TakesBundles: true}, NeedsPrepareVotes: true, NeedsCommitVotes: true, NeedsPrepareVotes: true, NeedsCommitVotes: true,
+			Route: Route{HasRelay: true, Relay: 12, TakesBundles: true}, NeedsPrepareVotes: true, NeedsCommitVotes: true,
 		},
 		&Proposal{Vote: vote, Block: block, Relayed: []certificate.MemberID{8, 9}},
 		&Votes{Votes: []certificate.SignedStatement{vote, sign(certificate.KindCommit)}, DefersCommit: true},
