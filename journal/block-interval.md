@@ -20,6 +20,22 @@ and 4 ms raised the median at 300/s from 52 to 55 ms. The extra blocks saturate 
 **Without a WAN the interval is now 23 ms.** In five alternating pairs on a busy host it took 14.1 to 14.7 cores against 13.9 to 15.5, less in four of them.
 I expected it to meet both 40 ms and 10 cores. On a slower day it gave 38 to 39 ms at 11.0 to 11.6 cores, so there is no latency left to trade.
 
+## After bundles
+
+With cheaper blocks I expected a shorter interval to pay. It still does not. Single runs of 6 s on the emulated WAN, beside those in
+[vote-routing.md](vote-routing.md#bundles-after-all); latencies are of the worst site:
+
+| Load | Interval | Blocks/s | p50, ms | p99, ms | Cores |
+|---|---|---|---|---|---|
+| 2,000/s | 8 ms, 5 in flight | 122 | 71.0 | 83.5 | 17.8 |
+| | 10 ms (kept; three runs) | 98 | 71.1 to 71.6 | 80.4 to 82.1 | 15.5 to 16.3 |
+| | 14 ms | 71 | 74.6 | 84.3 | 13.5 |
+| 300/s | 10 ms (kept) | 98 | 68.8 | 75.1 | 11.4 |
+| | 15 ms | 67 | 70.5 | 79.4 | 8.8 |
+
+A further block costs 0.085 core-seconds at either load. About 17 ms would bring 300/s to its target of 8 cores, for 6 ms more of every request's p99. A member on its own machine
+would save a tenth of a core by that, so I kept the shorter wait.
+
 ## Two failures at capacity
 
 1. **Stretching capped throughput.** The interval was half the commit latency and a block holds 1,024 requests, so a latency of 126 ms allowed 16,000/s, and the

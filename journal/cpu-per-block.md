@@ -76,3 +76,57 @@ A lone request is about 9 ms above the floor, so the wait for the next block may
 I suspected the shared disk, with its 6,000 fsyncs a second. With the data on tmpfs the vote stage fell from 1.7 to 0.7 ms and the median at 2,000/s by 4 ms, but
 5 ms blocks were still no better than 10 ms (52.7 and 54.1 against 52.0 and 50.8). So each added block costs the others as much in contention for cores
 as it saves in waiting. On real machines with six members each, 14 ms blocks were as good as 10 ms, and 7 ms were 4 ms worse.
+
+## The second pass
+
+**Problem.** A block cost 0.18 core-seconds at 2,000/s, and the target was 11 cores with a worst p99 of 66 ms. The figures here are from the machine and the runs described in
+[vote-routing.md](vote-routing.md#bundles-after-all), where the bundles' own gain is 1.3 cores. Shares are from profiles of all members.
+
+| Change | Gain by itself | Cost |
+|---|---|---|
+| Deferred commit QCs | 17.2, 17.1, 16.5 cores to 16.3, 15.5, 15.9 | No change in the wait. A member with nothing waiting commits 8 ms later on average, and at most 50 ms. |
+| A plan for each policy's cost estimate, a cache of principals and resources, and no second check of the known votes in a QC | Together 19.8 and 18.5 cores to 17.7 twice. The estimate fell from 4.9% to 2.7%, and lookups from 2.6% to 1.4%. | 128 KiB for each registry |
+| Dropping the WAL's pages from the cache after opening it | 17.7 cores with and without, in one pair. Walking folios had been 1.9 of the WAL's 4.6 points in a kernel profile. | None |
+
+**Deferral is decided by the member and carried out by its relay.** The plan was to hold unverified commit QCs and verify one when needed. That keeps the message and its wake-up, and
+lets a liar fill the slot. A flag on the commit vote needs no unverified state and no timer: a member defers only when it has already voted for a later block, so the last QC of a burst always
+comes. The price is that sites near the end of the prepare phase never have such a block, and a follower still verifies about 1.4 QCs a block, not 1.2.
+With many light clients about half of the blocks hold a request of each member, so the gain should be smaller; that was not measured. `experiments/eager-commit.patch` is the other design.
+
+**The estimate cost more than the evaluation** that it bounds, because it walked Cedar's syntax tree through interfaces, with cold caches. I rejected a cache of results: its key would
+hold the lengths of names and of context fields, so it would rarely hit. `TestEstimatesAreFrozen` pins a digest of 2,000 estimates from the old walk.
+
+**The WAL's page cache.** Recent kernels cache a file that is read in one pass in folios of up to 2 MiB, and ext4 then visits all 512 blocks of one to write or flush 4 KiB.
+
+### Measured or costed, and not taken
+
+| Idea | Result |
+|---|---|
+| Verifying blocks of under 64 entries on the consensus goroutine (`experiments/inline-verification.patch`) | 14.9 cores against 15.2 to 15.9, one run. It blocks a relay's QCs, and takes the samples from which capacity is estimated. |
+| Not verifying a request again at the member that admitted it | It is 1 of 31 verifications, or 0.5% of the time, and needs a shared cache keyed by the request's bytes. The leader already verifies once. |
+| Hashing entries once | The whole append to the log store is 0.5% at 2,000/s and 1.1% at 9,000/s. The second hash is also the store's own check. |
+| Larger batches of client signatures | 14.2 µs each in a batch of 128, 12.9 in 512 and 12.0 in 1,024, and a bad batch costs that many single checks. |
+| Writing a block to the WAL while it is verified | The vote needs a flush after the verification anyway, so this adds a third. Signing first would store votes for unchecked blocks. Not built. |
+| Sending a block before the leader's fsync, and its signature after | At most one flush, about 0.5 ms, for 30 more messages a block. Not built. |
+| The evidence detector and the mempool | 1.5% and under 1%. Left alone. |
+
+### The roofline
+
+For 31 members, 100 blocks a second and 20 requests a block, with each step at its speed in a warm benchmark:
+
+| Work for one block | Count | Each | Core-ms |
+|---|---|---|---|
+| Client signatures | 620 | 18.4 µs | 11.4 |
+| Prepare QCs, of 19 unknown votes | 31 | 350 µs | 10.9 |
+| Commit QCs: 5 relays, 5 waiting members, and a fifth of the rest | 14 | 370 µs | 5.2 |
+| The leader's signature; signing two votes | 30; 62 | 33 µs; 25 µs | 2.5 |
+| WAL flushes | 62 | 220 µs | 13.6 |
+| Messages with bundles only, at both ends | 160 | about 40 µs (an estimate) | 6.4 |
+| Estimating and executing | 620 | about 5 µs (an estimate) | 3.1 |
+| **Total** | | | **53, or 5.3 cores** |
+
+The council uses 16 cores, three times that. The same signatures take 4.9 cores in the members against 3.0 here, and execution 1.3 against 0.3: 31 processes take turns on
+shared cores, so each step starts with cold caches. Most of the rest is waking threads. `GOMAXPROCS=1` gave 12.5 cores against 14.9, but a p99 of 103 ms against 87.
+
+The worst site's floor is 54.5 ms. Its median is 16.5 ms above that: 5 for the next block, 3.3 in each voting phase, and about 5 for admission, the leader and the certificate.
+Its p99 is 9 ms later again, of which 5 is the rest of the interval. So 66 ms is out of reach on this machine, by about 8 ms even with the leader at `east`.
