@@ -80,7 +80,7 @@ as it saves in waiting. On real machines with six members each, 14 ms blocks wer
 ## The second pass
 
 **Problem.** A block cost 0.18 core-seconds at 2,000/s, and the target was 11 cores with a worst p99 of 66 ms. The figures here are from the machine and the runs described in
-[vote-routing.md](vote-routing.md#bundles-after-all), where the bundles' own gain is 1.3 cores. Shares are from profiles of all members.
+[vote-routing.md](vote-routing.md#bundles-after-all), where the bundles' own gain is 1.3 cores. Shares are from profiles of all members, some on a busy machine.
 
 | Change | Gain by itself | Cost |
 |---|---|---|
