@@ -3,31 +3,48 @@ package lab_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"log/slog"
 	"strings"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/bulwark-council/bulwark/internal/lab"
+	"github.com/bulwark-council/bulwark/internal/lab/harness"
+	"github.com/bulwark-council/bulwark/internal/lab/wan"
 	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 func TestRunningCouncilReportsViewChangesAndConvictions(t *testing.T) {
 	t.Parallel()
 	options := newOptions(t, `{"start_s": 8, "kind": "equivocation", "target": "leader"}`)
-	_, err := lab.InitCouncil(provision.Options{Directory: options.Directory, MemberCount: 4})
+	council, err := lab.InitCouncil(provision.Options{Directory: options.Directory, MemberCount: 4})
 	require.NoError(t, err)
-	machine := lab.Machine{Directory: options.Directory, Logger: options.Logger}
-	ctx, stopMembers := context.WithCancel(t.Context())
-	stopped := make(chan error, 1)
-	go func() {
-		_, err := machine.RunMembers(ctx, options.Faults, 1)
-		stopped <- err
-	}()
+	members := require.Value(harness.Start(harness.Options{
+		Directory: options.Directory, Council: council, IDs: require.Value(provision.ListMembers(options.Directory)), Profile: new(wan.Profile),
+	}))
+	ctx, stopInjection := context.WithCancel(t.Context())
+	var injection errgroup.Group
 	defer func() {
-		stopMembers()
-		require.NoError(t, <-stopped)
+		stopInjection()
+		require.NoError(t, errors.Join(injection.Wait(), members.Close()))
 	}()
+	require.NoError(t, members.WaitUntilHealthy(counciltest.NewContext(t), 0))
+	// The fault is timed from the start of the load, so that it follows the first counts however slowly the members start.
+	injectAtStart := func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == "start" {
+			injection.Go(func() error {
+				_, err := members.InjectFaults(ctx, options.Faults, attribute.Value.Time(), 1)
+				return err
+			})
+		}
+		return attribute
+	}
+	machine := lab.Machine{Directory: options.Directory, Logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{ReplaceAttr: injectAtStart}))}
 	options.Duration = 12 * time.Second
 	summary, err := machine.OfferLoad(t.Context(), options.Load)
 	require.NoError(t, err)

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"strconv"
 	"sync"
+	"syscall"
 )
 
 // PortsPerMember is the number of consecutive ports that a member of a test
@@ -68,16 +70,29 @@ func reservePorts(basePort, portCount int) (err error) {
 			}
 			sockets = append(sockets, socket)
 		}
-		listener, err := net.Listen("tcp", address)
-		if err != nil {
+		if err := probePort(address); err != nil {
 			return err
 		}
-		listener.Close()
 	}
 	reservations.Lock()
 	defer reservations.Unlock()
 	reservations.sockets = append(reservations.sockets, sockets...)
 	return nil
+}
+
+// probePort checks that address can be bound, and leaves it free.
+func probePort(address string) error {
+	// A child that forked while the listener was open would hold the port until its
+	// exec. On other systems package net takes this lock itself, and must not find it held.
+	if runtime.GOOS == "linux" {
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	return listener.Close()
 }
 
 func joinHostPort(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }

@@ -1,10 +1,15 @@
 package provision_test
 
 import (
+	"context"
+	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -91,5 +96,27 @@ func TestOnlyAFounderGetsAVotingDataDirectory(t *testing.T) {
 	require.NoError(t, os.RemoveAll(founder.DataPath))
 	if _, err := provision.InstallGenesis(founder.Path, founder.Council, founder.GenesisEntries); err == nil {
 		t.Error("a founder that lost its data directory got a new signer state")
+	}
+}
+
+// A child process holds copies of its parent's sockets until it has called exec.
+func TestFreePortsCanBeBoundWhileProcessesStart(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var starters sync.WaitGroup
+	defer starters.Wait()
+	defer cancel()
+	for range 4 {
+		starters.Go(func() {
+			for ctx.Err() == nil {
+				_ = exec.Command(os.Args[0] + ".missing").Run() // the fork precedes the failure
+			}
+		})
+	}
+	for range 50 {
+		basePort, err := provision.FindFreeBasePort(4)
+		require.NoError(t, err)
+		listener, err := net.Listen("tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(basePort+4*provision.PortsPerMember-1)))
+		require.NoError(t, err)
+		listener.Close()
 	}
 }
