@@ -19,7 +19,7 @@ with `--wan examples/national-wan.json` where it says WAN. Other jobs were runni
 | WAN, `--rate 20` (95 requests) | Ed25519 | 46.3, 46.2, 45.9 | 72, 74, 73 | 7.4, 7.2, 6.7 | 0.1, 0.1, 0.1 | 3.6, 3.8, 3.7 |
 | | BLS | 55.2, 56.6, 54.3 | 85, 82, 83 | 9.5, 9.3, 8.8 | 0.1, 0.1, 0.1 | 2.8, 2.8, 2.8 |
 
-One more run of each on the WAN at 2,000/s, with `--profile` and with the certificate sizes printed, and `go test -cpu 1 -bench . ./internal/bls` (median of three):
+One more run of each on the WAN at 2,000/s, with `--profile` and with the certificate sizes printed, and `go -C experiments test -cpu 1 -bench . ./bls` at `0ca65fc` (median of three):
 
 | | Ed25519 | BLS |
 |---|---|---|
