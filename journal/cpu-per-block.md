@@ -48,7 +48,7 @@ execution 8%. At 12,000/s it is client signatures 39% and execution 13%, and one
 An idle council uses 3.3 cores, nearly all for 9,300 heartbeats a second, so I expected to save 2.5 cores at any load. A build with a 400 ms
 interval saved 1.2 cores at 300/s over the WAN, 0.2 at 2,000/s without one, and 0.1 to 0.3 of a real site's 4.7, with no change in latency (one run each).
 A heartbeat is expensive when it wakes an idle process, and cheap when the process is awake. Heartbeats also carry the watermark, so fewer of them
-lengthen the rollback that can go unnoticed. Not taken.
+lengthen the rollback that can go unnoticed. Not taken, but [idle members now omit repeated ones](run-to-completion.md#idle-heartbeats).
 
 I also considered verifying only every few commit QCs on a member with no waiting client, about 1 core. It would let most members lag a certificate
 by 25 ms, and answer "not found" for it. Not built.

@@ -28,7 +28,7 @@ membership can still connect.
 ## Cost of a frame
 
 - Sending is a mutex, an append and a channel signal. One writer for each peer takes everything queued. Writing on the
-  caller's goroutine would save that wake-up, but would put 30 system calls on the consensus goroutine.
+  caller's goroutine would save that wake-up, but would put 30 system calls on the consensus goroutine. [Later](run-to-completion.md) that proved cheaper.
 - `crypto/tls` writes each 16 KiB record with its own system call, so a layer under it joins the records of a batch.
 - Half-open connections are found by counting ticks and an atomic flag. A read deadline would reset a timer for each
   frame, and would expire on every connection when a paused process resumes.
