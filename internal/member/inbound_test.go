@@ -31,6 +31,7 @@ func TestOnlyFloodingPeersAreReadSlowly(t *testing.T) {
 		"forwards to a follower":      {from: follower, message: new(mempool.Forward), size: 1500, frameRate: 5000, isDelayExpected: true},
 		"proposals from a follower":   {from: follower, message: new(wire.Proposal), size: 300 << 10, frameRate: 100, isDelayExpected: true},
 		"fetched blocks":              {from: follower, message: new(wire.Blocks), size: 768 << 10, frameRate: 10},
+		"bundles for each late vote":  {from: follower, message: new(wire.Bundle), size: 200, frameRate: 1400},
 		"a slight excess":             {from: follower, message: new(wire.Votes), size: 130, frameRate: 1060, isOnlyReported: true},
 		"many heartbeats from a peer": {from: follower, message: new(wire.Heartbeat), size: 100, frameRate: 5000, isDelayExpected: true},
 	} {

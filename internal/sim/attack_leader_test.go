@@ -45,13 +45,13 @@ func TestReplacedLeaderDoesNotRegainLeadershipThroughSealedBase(t *testing.T) {
 		s.runFor(60 * time.Millisecond)
 		s.sendViewChange(byzantine[1], s.nodes[1], 1, s.adversary.collectVotes(proposal.Vote.Statement))
 		s.runUntil(5*time.Second, func() bool { return getStatus(reference).Epoch > epoch })
-		s.runFor(20 * time.Millisecond)
+		s.runFor(150 * time.Millisecond) // for a view change without a timeout
 	}
 	orderedCount, offeredCount = len(s.checker.requestIndexes)-orderedCount, len(s.clients.requests)-offeredCount
 	t.Logf("%d of %d requests ordered after %d cycles in %s", orderedCount, offeredCount, cycleCount, s.now-startedAt)
-	if orderedCount == 0 {
-		t.Errorf("0 of %d requests were ordered in %s; member 0 was replaced %d times, the leader is %d, the convicted members are %v",
-			offeredCount, (s.now - startedAt).Round(time.Second), cycleCount, getStatus(reference).Leader, s.checker.convicted)
+	if orderedCount == 0 || cycleCount > 1 {
+		t.Errorf("%d of %d requests were ordered in %s; member 0 was replaced %d times, the leader is %d, the convicted members are %v",
+			orderedCount, offeredCount, (s.now - startedAt).Round(time.Second), cycleCount, getStatus(reference).Leader, s.checker.convicted)
 	}
 }
 
@@ -157,4 +157,20 @@ func TestFetchedBaseChainSurvivesViewChanges(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The restarted member gets no block under this leader, and the other two honest members are no quorum.
+func TestMemberThatCannotCatchUpHelpsToReplaceTheLeader(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 4, 0)
+	restarted := s.nodes[3]
+	cutPower([]*node{restarted})
+	s.requireCertificate(s.nodes[:3], time.Second)
+	s.runFor(100 * time.Millisecond)
+	s.adversary.rewrites = []rewrite{sendOnlyHeartbeats}
+	s.dropMessages(func(from, to *node, message wire.Message) bool {
+		return isMessageOfType[*wire.Blocks](from, to, message) && getStatus(s.nodes[1]).View == 0
+	})
+	restarted.start()
+	s.requireCertificate(s.nodes[1:3], 1200*time.Millisecond)
 }

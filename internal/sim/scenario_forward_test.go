@@ -255,3 +255,36 @@ func TestQCOfAStalledBlockIsBroadcast(t *testing.T) {
 	s.runFor(5 * time.Millisecond)
 	s.require(getStatus(s.nodes[2]).Height > height, "a commit at member 2")
 }
+
+// A base needs no timely vote, so its age is no cause to leave the view, even if its proposer leads again.
+func TestExpiredBaseDoesNotEndItsProposersNextView(t *testing.T) {
+	s := startWithDelay(t, 60*time.Millisecond)
+	restore := s.dropMessages(func(_, _ *node, message wire.Message) bool { return carriesVote(message, certificate.KindCommit) })
+	start := s.now
+	s.submit(s.createAction(s.clients.engineers[0]), s.nodes[0])
+	s.require(s.runUntil(time.Minute, func() bool { return s.now > start+4*time.Second && getStatus(s.nodes[1]).Leader != 0 }), "an expired block")
+	s.require(s.runUntil(time.Minute, func() bool { return getStatus(s.nodes[1]).Leader == 0 }), "member 0 to lead again")
+	view := getStatus(s.nodes[1]).View
+	restore()
+	s.requireCertificate(s.nodes, 2*time.Second)
+	s.require(getStatus(s.nodes[1]).View == view, "no further view change")
+}
+
+// The busy member counts its peers' silence, although they have no work.
+func TestIdleMemberSendsEveryHeartbeatToABusyOne(t *testing.T) {
+	s := startWithDelay(t, localDelay)
+	busy, idle := s.nodes[1], s.nodes[2]
+	heartbeats := recordMessages[*wire.Heartbeat](s, idle)
+	countSince := func(start time.Duration) int {
+		return len(filter(*heartbeats, func(sent sentMessage[*wire.Heartbeat]) bool { return sent.to == busy && sent.at >= start }))
+	}
+	s.require(s.runUntil(2*time.Second, func() bool { return countSince(0) > 0 && countSince(s.now-250*time.Millisecond) == 0 }), "a gap in the heartbeats")
+	s.dropMessages(isMessageOfType[*mempool.Forward])
+	start := s.now
+	s.submit(s.createAction(s.clients.engineers[0]), busy)
+	s.runFor(3 * time.Millisecond)
+	s.require(countSince(start) == 1, "a heartbeat at once")
+	s.dropMessages(func(from, to *node, _ wire.Message) bool { return from == busy && to == idle })
+	s.runFor(210 * time.Millisecond)
+	s.require(countSince(start) >= 3, "one every 100ms")
+}

@@ -105,9 +105,18 @@ func (s scenario) measureBlockInterval() time.Duration {
 
 // With a shorter interval the pipeline would fill, and a request would wait for a whole commit.
 func TestBlockIntervalStretchesOnASlowNetwork(t *testing.T) {
-	s := startWithDelay(t, 100*time.Millisecond)
-	interval := s.measureBlockInterval()
-	s.require(interval > 60*time.Millisecond, fmt.Sprintf("a quarter of the commit latency of 300ms, not %s", interval))
+	for name, isRestarted := range map[string]bool{"measured as one site": false, "measured as a WAN": true} {
+		t.Run(name, func(t *testing.T) {
+			s := startWithDelay(t, 100*time.Millisecond)
+			if isRestarted { // which forgets the shortest round trips
+				cutPower(s.nodes)
+				restorePower(s.nodes)
+				s.requireVoting(s.nodes, 2*time.Second)
+			}
+			interval := s.measureBlockInterval()
+			s.require(interval > 60*time.Millisecond, fmt.Sprintf("at least a fifth of the commit latency of 300ms, not %s", interval))
+		})
+	}
 }
 
 func TestBlockIntervalStaysFarBelowTheLeadersDeadline(t *testing.T) {

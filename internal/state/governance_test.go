@@ -194,7 +194,13 @@ func TestP256KeySignsRequests(t *testing.T) {
 }
 
 func TestMembershipChangeSealsOncePerBlock(t *testing.T) {
-	h := newHarnessWithRules(t, certificate.Rules1)
+	for _, rules := range []certificate.RulesVersion{certificate.Rules1, certificate.Rules2} {
+		checkMembershipChange(t, rules)
+	}
+}
+
+func checkMembershipChange(t *testing.T, rules certificate.RulesVersion) {
+	h := newHarnessWithRules(t, rules)
 	genesis, oldEvidence := h.chain.Council.Membership(), h.newEvidence(1, 1)
 	change := h.newMembershipChange()
 	first, second := h.submit("admin-0", newGovernanceRequest(change), reviewRequired), h.submit("admin-0", newGovernanceRequest(change), reviewRequired)
@@ -204,8 +210,8 @@ func TestMembershipChangeSealsOncePerBlock(t *testing.T) {
 	if len(results) != 6 || !h.chain.Tip.Sealed || h.replayer.Membership().Hash() != change.Membership.Hash() {
 		t.Fatalf("the block has %d entries and sealed=%t, expected 6 entries and the new membership", len(results), h.chain.Tip.Sealed)
 	}
-	if h.commit(blockInterval, NewEvidenceInput(oldEvidence)); !h.leader.IsConvicted(oldEvidence.Key) {
-		t.Error("evidence against a retired key was not logged")
+	if h.commit(blockInterval, NewEvidenceInput(oldEvidence)); h.leader.IsConvicted(oldEvidence.Key) != (rules == certificate.Rules1) {
+		t.Errorf("under rules %d, expected evidence against a retired key to be logged only under rules 1", rules)
 	}
 	retiredKeys := require.Value(certificate.NewMembership(2, genesis.Members()))
 	h.submit("admin-0", newGovernanceRequest(certificate.Change{Kind: certificate.ChangeSetMembership, Membership: retiredKeys}), certificate.ReasonInvalidChange)

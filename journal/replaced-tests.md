@@ -1,0 +1,56 @@
+# Replaced tests
+
+A review by a model that wrote none of the changes under review, apart from the rows that say "added here". It covers each
+test of the first release (`0ca65fc`) that was changed or deleted by the time of this file. The method was to read
+`git diff 0ca65fc -- '*_test.go' '*.txtar'`, to compare the lists of test names, and to run old workloads on the new code where
+reading left a doubt. Changes of imports, names and signatures are left out.
+
+## Weaker than before
+
+| Test | What was lost | Now |
+|---|---|---|
+| sim `TestSlowWriteBeforeOutageLeavesBaseTimeouts` | Its text did not change, but `entryDelay` moved from the WAL write to the verifier, which a block of one entry does not use. No write was slow any more. | Restored: it delays one vote's write by exactly 1 s. |
+| sim `TestLeaderThatPadsItsBlocksIsReplaced` | It required a view change within 6 s. Its successor requires a longest wait of 1 s instead, which is the new promise and is stricter for the client. But on slow members it also cut the honest load from 500 to 125 requests a second. With the old load the leader now stays, serves about 165 a second to each principal, and the rest wait for over 10 s. | The promise is gone by design: a leader owes a principal only its share, there 133 a second. Added here: `TestLeaderThatPadsItsBlocksServesEachShareOrIsReplaced` runs the old load and requires that share. |
+| `internal/mempool`, 12 tests | Deleted with the package's rewrite. | Added here: nine promises have tests in `admission_test.go`, `intake_test.go`, `queue_test.go` and `timing_test.go`. Three were of rules that no longer exist: longer turns for a backlog, half a block for the normal class, and a limit on timed inputs by origin, which is now by principal. In place of the second, each class gives a principal only its share. |
+| experiments `TestOverlaysBuild` and three tests of BLS | Deleted. The rejected designs are now patches against a fixed commit. | Accepted: they tested no promise of the product. Nothing checks that the patches apply. |
+| console `TestPageInChromium` | It no longer checks the message for an index that is not a number. | Accepted: that text is now a search term. |
+
+## As strict or stricter
+
+| Test | Change | Why it holds |
+|---|---|---|
+| sim `TestLeadersCopyOfARelayedBlockIsNotVerifiedAgain` | No retry loop, and `Advance` runs after each copy. | Verification now starts in `Advance`, so without that call it could not fail. It still requires exactly one verification. |
+| sim `setCapacity` | The delay per entry is in the verifier, not in the WAL write. | Rates and limits of the admission tests are unchanged. Blocks under 8 entries are now free, which only affected the slow-write test above. The leader no longer pays for its own blocks, but a quorum still does. |
+| sim `TestLeaderThatOrdersOnlyTimedRequests` | Drops one forward mode instead of two. | The second mode no longer exists. |
+| sim `TestDifferentLocksThenTenCrashes` | Votes within a site arrive. | Bundles need them, and they are too few for a QC. Its assertions are unchanged. |
+| sim `TestPlantedBugs`, `TestSeeds` | Anchors follow the code; one more coverage counter is required. | The same 11 bugs and expected violations. |
+| state `TestProposalWorkIsBounded` | Runs under rules 1. A proposal at the old limit is now refused for its cost, and still replays. | Both old outcomes are asserted. `cost_test.go` has the limit of rules 2. |
+| state `TestOnePrincipalCannotFillATable`, `TestRemovedRowFreesItsReservation`, `TestOnePrincipalCannotBlockRevocations` | Run under rules 1. | Old logs need those limits. Under rules 2 they fail only because the limits are higher, which `budget_test.go` covers. It has no case for a revocation, and none for a freed reservation. |
+| state `TestMembershipChangeSealsOncePerBlock` | Runs under rules 1. | Under rules 2 its only difference is that evidence against a retired key is refused, on purpose. Added here: it runs under both. |
+| state `TestRetiredMembershipCannotCertifyARedemption`, `TestSnapshotMatchesGoldenFixture` | Run under rules 1, with the same assertions. | `TestRetiredKeysProveNothing` is stricter for rules 2. |
+| state `TestBuildStopsAtTheSizeLimit` | Exact entry counts for three blocks, and a lower size limit. | Stricter. |
+| statesync `TestRetiredMembershipCannotCertifyBeyondItsSeal` | Replaced by `TestRetiredQCProvesOnlyThePinnedSeal`. | It also refuses heights below the seal. |
+| statesync `TestGoldenFormats` | Split between two packages. | The same two fixtures. |
+| checkpoint `TestSplitCosignatureConvictsThroughGossip` | Replaced by sim `TestSplitCosignaturesAreLogged`. | That requires a conviction in the log, not only a report. It does not force both orders of arrival. The detector has moved out of the collector, and the simulator's checker refuses a false conviction. |
+| audit `TestMonitorProvesViolations` | A violation no longer verifies under a council whose keys have rotated. | The old expectation was the fault. Both outcomes are asserted. |
+| api `TestHandshakesArePacedAndFairBetweenHosts` | Another host may wait 3 slots instead of 18. The storm's least duration is 1 µs shorter, for rounding. | Stricter. |
+| client `failover_test.go`, `overload_test.go`, `withholding_test.go` | "Primary" is renamed. | No limit, load or assertion changed. |
+| enforce `TestStalePinIsRefusedUntilUpdated` | Replaced by `pin_test.go`, since a guard now follows confirmed changes. | An old file is still refused, and retired keys certify nothing. |
+| enforce `TestRedemptionThatArrivesAfterExpiryIsDenied` | The delay is 3 s instead of 2. | The pin check that took the other part is gone. The assertion is the same. |
+| cli `ceremony.txtar`, `governance.txtar`, `principals.txtar`, `review.txtar` | A separator, a diff prefix, a stream and two columns. | Each pattern is as specific, for the new output. |
+| console `TestCertificateDownloadVerifiesAndNeedsAccess`; roster `TestTotalRowIsNotAResource` | Renamed and extended. | The old assertions remain. |
+| certificate vectors; transport's unknown version; wire's fixture | The first unknown kind and version are one higher. | Those values are in use now. The peer protocol has changed on purpose. |
+| promises `TestModelBoundsTheLeasesOfOnePrincipal` | 49,152 leases instead of 32,896. | The limit of rules 2, still exact. |
+| repository's two import tests | Replaced by `TestPackagesDependOnlyOnTheirLayer`. | It gives every product package a list, and forbids `testing`. |
+| membership benchmarks | Policies are cut to the cost limit. | The old ones are refused. They assert nothing, but their figures are not comparable. |
+
+## Attack tests
+
+These were not in the release, but reproduce attacks on it. `internal/sim/testdata/rules/attacks.txt` reverts each fix.
+
+| Test | Finding |
+|---|---|
+| `TestFetchedBaseChainSurvivesViewChanges` | Members now vote for only 2 of the 32 blocks, and the test requires that. So it no longer exercises the cache across views. The transcript `cached_blocks` does. |
+| `TestReplacedLeaderDoesNotRegainLeadershipThroughSealedBase` | It passed with its fix reverted: its schedule assumed timeouts that double, and one ordered request was enough. Added here: the leader may not return even once. |
+| `TestLeaderCannotKeepRestartedMemberFromVoting` | It passes with its fix reverted, because the member now fetches fast enough to vote. Added here: `TestMemberThatCannotCatchUpHelpsToReplaceTheLeader`. |
+| `TestForwardedObsoleteInputsDoNotDelayRequests` | It bounded wall time on real processes at 2 s. Replaced here, so not independently reviewed: the same flood in the simulator, in all three forward modes, may add no more than a quarter to the verified signatures, and the longest wait is 200 ms. It no longer covers parsing in the connection's reader, whose rate `TestOnlyFloodingPeersAreReadSlowly` bounds. |
