@@ -21,7 +21,7 @@ func (c *Core) sendCommitVotes() {
 	for len(c.view.prepareQCs) > 0 {
 		qc := c.view.prepareQCs[0]
 		if qc.Height > c.tree.root.block.Height && c.signer.CanCommit(qc) {
-			chain, err := c.executeChain(blockIDOf(&qc.Statement))
+			chain, err := c.executeCertified(blockIDOf(&qc.Statement))
 			if err != nil {
 				return
 			}
@@ -36,7 +36,7 @@ func (c *Core) sendCommitVotes() {
 func (c *Core) commitCertifiedBlocks() {
 	for len(c.commitQCs) > 0 && c.failure == nil {
 		qc := c.commitQCs[0]
-		chain, err := c.executeChain(blockIDOf(&qc.Statement))
+		chain, err := c.executeCertified(blockIDOf(&qc.Statement))
 		if errors.Is(err, errUnavailable) {
 			return
 		}

@@ -49,6 +49,21 @@ func (c *Core) executeChain(target signer.BlockID) ([]*blockNode, error) {
 	return chain, nil
 }
 
+// executeCertified is executeChain for a block that a QC vouches for.
+func (c *Core) executeCertified(target signer.BlockID) ([]*blockNode, error) {
+	c.vouchForChain(target.Hash)
+	return c.executeChain(target)
+}
+
+// vouchForChain marks a block and its ancestors. One that was refused as a proposal is then judged again.
+func (c *Core) vouchForChain(hash certificate.Hash) {
+	for node := c.tree.nodes[hash]; node != nil; node = c.tree.nodes[node.block.Parent] {
+		if !node.isVouched {
+			node.isVouched, node.invalid = true, nil
+		}
+	}
+}
+
 // findLast returns the last block of chain, or the committed one if chain is empty.
 func (c *Core) findLast(chain []*blockNode) *blockNode {
 	if len(chain) == 0 {

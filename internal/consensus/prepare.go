@@ -67,7 +67,7 @@ func (c *Core) sendPrepareVotes() {
 	current, committed := c.signer.Current(), c.tree.root.block.Height
 	base, hasBase := current.Base()
 	if _, hasHead := current.Head(); hasBase && !hasHead {
-		if chain, err := c.executeChain(base); err == nil {
+		if chain, err := c.executeCertified(base); err == nil {
 			c.prepare(chain, nil)
 		}
 	}

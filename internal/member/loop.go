@@ -198,5 +198,8 @@ func (m *member) Submit(inputs []*state.Input) {
 		}
 		inputs = allowed
 	}
+	for _, input := range inputs {
+		m.ledger.Machine.PrepareCheck(input)
+	}
 	m.runEvent(func(r *replica.Replica, now clock.Reading) { r.Submit(now, inputs) })
 }

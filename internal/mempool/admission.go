@@ -45,7 +45,7 @@ func (p *Pool) Submit(input *state.Input) error {
 	if err != nil {
 		return err
 	}
-	if input.Request() != nil && !p.hasCapacity(now, p.getPrincipal(input.Author()), isReserved) {
+	if input.Request() != nil && !p.hasCapacity(now, p.getPrincipal(input.Author()), p.getCost(input), isReserved) {
 		return ErrOverloaded
 	}
 	if tracked == nil {
@@ -62,12 +62,11 @@ func (p *Pool) Submit(input *state.Input) error {
 	return nil
 }
 
-// hasCapacity lets a principal hold as much as remains free. One principal can then take
-// half of the budget, and the busiest are shed first, in equal shares. Under congestion, a
-// principal that the leader owes no more shares only what the member completes in Timeouts.Late.
-func (p *Pool) hasCapacity(now time.Duration, author *principal, isReserved bool) bool {
+// hasCapacity reports whether a principal may add an input of the given cost. Under congestion, one that
+// the leader owes no more shares only what the member completes in Timeouts.Late.
+func (p *Pool) hasCapacity(now time.Duration, author *principal, cost int, isReserved bool) bool {
 	if isReserved {
-		return author.reserved < maxLocalCost-p.total.reserved
+		return p.fitsBudget(author.reserved, p.total.reserved, cost)
 	}
 	_, shareCost := p.getOwedCosts()
 	if now < p.congestedUntil && (p.isServed(now, author) || p.IsSaturated()) &&
@@ -75,7 +74,14 @@ func (p *Pool) hasCapacity(now time.Duration, author *principal, isReserved bool
 		p.congestedUntil = now + p.host.Timeouts().Late // the budget hides the backlog that it prevents
 		return false
 	}
-	return author.ordinary < maxLocalCost-p.total.ordinary
+	return p.fitsBudget(author.ordinary, p.total.ordinary, cost)
+}
+
+// fitsBudget lets a principal hold as much as remains free. One principal can then take half of the budget, and the
+// busiest are shed first. Colluding principals could take it all, so one input or a share may use a second budget, which they cannot fill.
+func (p *Pool) fitsBudget(heldCost, totalCost, cost int) bool {
+	_, shareCost := p.getOwedCosts()
+	return heldCost+cost <= maxLocalCost-totalCost || (heldCost == 0 || heldCost+cost <= shareCost) && totalCost < 2*maxLocalCost
 }
 
 func (p *Pool) updateUsage(tracked *item, sign int) {

@@ -8,10 +8,10 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-func TestEachFloodGetsHalfOfWhatRemainsFree(t *testing.T) {
+func TestEachFloodGetsHalfOfWhatRemainsFreeOrOneInput(t *testing.T) {
 	h := startHarness(t)
 	for _, isUrgent := range []bool{false, true} { // a full budget of ordinary requests takes nothing from reserved ones
-		for index, expectedCost := range []int{maxLocalCost / 2, maxLocalCost / 4, maxLocalCost / 8, 256, 128, 64, 64, 0} {
+		for index, expectedCost := range []int{maxLocalCost / 2, maxLocalCost / 4, maxLocalCost / 8, 256, 128, 64, 64, 64} {
 			flood := h.makeRequests(expectedCost/largeCost+2, requestSpec{PrincipalIndex: index, PaddingSize: largePadding, IsUrgent: isUrgent})
 			requireEqual(t, "the admitted cost", h.submitAll(flood...)*largeCost, expectedCost)
 		}

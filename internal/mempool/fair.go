@@ -55,9 +55,9 @@ type fairQueue struct {
 }
 
 // hasRoom bounds what one peer has in the queue, so that its flood displaces nothing of another's. An
-// honest member holds less: two budgets of local inputs, and the timed ones.
+// honest member holds less: four budgets of local inputs, and the timed ones.
 func (q *fairQueue) hasRoom(origin certificate.MemberID) bool {
-	return q.originCosts[origin] < 3*maxLocalCost
+	return q.originCosts[origin] < 5*maxLocalCost
 }
 
 func (q *fairQueue) push(added entry) {

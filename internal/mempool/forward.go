@@ -48,9 +48,8 @@ func (p *Pool) ResendStale() {
 		if p.refuseIfUnorderable(tracked) {
 			continue
 		}
-		p.forward(tracked)
-		if tracked.isOwn {
-			p.unsent[wire.ForwardTimedBroadcast] = append(p.unsent[wire.ForwardTimedBroadcast], tracked)
+		if !tracked.isOwn || p.broadcastItem(tracked) {
+			p.forward(tracked)
 		}
 	}
 }

@@ -22,6 +22,8 @@ type intake struct {
 	// verifying has the first input of each key that a Job holds.
 	verifying map[certificate.RequestKey]jobInput
 	jobCount  int
+	// costlyJob is the Job in flight that holds an input above maxJobCost, or nil. The others do not wait for it.
+	costlyJob *Job
 }
 
 func newIntake() intake { return intake{verifying: make(map[certificate.RequestKey]jobInput)} }
@@ -38,7 +40,7 @@ func (j *Job) Run(machine *state.Machine) []error {
 	errs := machine.Authenticate(j.Inputs)
 	for i, input := range j.Inputs {
 		if errs[i] == nil {
-			machine.GetCost(input) // the input caches it
+			machine.PrepareCheck(input)
 		}
 	}
 	return errs
@@ -58,7 +60,12 @@ func (p *Pool) Receive(from certificate.MemberID, message *Forward) {
 	for _, input := range message.Inputs {
 		received := entry{input: input, origin: from, mode: message.Mode}
 		if unverified.hasRoom(from) && p.needsVerification(received) && p.screenInput(input) == nil {
-			received.cost = computeCharge(1, input.RequestSize()) // what its verification takes
+			// The estimate for an ordinary action is as slow as its verification, so a Job makes it.
+			if request := input.Request(); request != nil && request.Kind == certificate.RequestAction && !request.IsFleet() {
+				received.cost = computeCharge(1, input.RequestSize())
+			} else {
+				received.cost = p.getCost(input)
+			}
 			unverified.push(received)
 		}
 	}
@@ -92,6 +99,12 @@ func (p *Pool) TakeJob() *Job {
 			held.job.copies[held.index] = append(held.job.copies[held.index], *first)
 			return dropEntry
 		}
+		if first.cost > maxJobCost {
+			if in.costlyJob != nil || len(job.Inputs) > 0 {
+				return skipAuthor
+			}
+			in.costlyJob = job
+		}
 		if !found {
 			in.verifying[first.input.Key()] = jobInput{job, len(job.Inputs)}
 		}
@@ -99,7 +112,7 @@ func (p *Pool) TakeJob() *Job {
 		return takeEntry
 	}
 	in.passedOn.serve(decide)
-	if isLeader {
+	if isLeader && in.costlyJob != job {
 		cost = 0
 		in.forwarded.serve(decide)
 	}
@@ -113,7 +126,9 @@ func (p *Pool) TakeJob() *Job {
 // FinishJob takes the results of Job.Run, or nil to abandon it.
 func (p *Pool) FinishJob(job *Job, errs []error) {
 	in := &p.intake
-	in.jobCount--
+	if in.jobCount--; in.costlyJob == job {
+		in.costlyJob = nil
+	}
 	for i, input := range job.Inputs {
 		if in.verifying[input.Key()].job == job {
 			delete(in.verifying, input.Key())

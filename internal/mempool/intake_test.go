@@ -54,7 +54,7 @@ func TestVerificationIsBoundedAndFair(t *testing.T) {
 
 func TestOnePeersFloodDisplacesNothingOfAnother(t *testing.T) {
 	h := startLeader(t)
-	const limit = 3 * maxLocalCost / largeCost
+	const limit = 5 * maxLocalCost / largeCost
 	spec := requestSpec{PaddingSize: largePadding}
 	h.Receive(1, &Forward{Inputs: h.makeRequests(limit+5, spec)})
 	requireEqual(t, "the unverified cost", h.intake.forwarded.originCosts[1], limit*largeCost)

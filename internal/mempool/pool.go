@@ -75,6 +75,9 @@ type Pool struct {
 	admission
 	service
 	committed recentCost
+	// timedLimit is the most items that are timed. broadcastUntil is when the broad rate will have paid for this member's broadcasts.
+	timedLimit     int
+	broadcastUntil time.Duration
 	// probedAt is when the member last passed on its newest input.
 	probedAt time.Duration
 	// isProbeDue reports that the next submitted input is to be passed on at once.

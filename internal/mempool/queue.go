@@ -83,6 +83,9 @@ func (p *Pool) enqueue(added entry, isReserved bool) {
 // QueueLen returns the number of inputs that await a proposal of this member.
 func (p *Pool) QueueLen() int { return p.queue.queuedCount }
 
+// HasTimedQueue reports whether the queue may hold an input on which members time this leader.
+func (p *Pool) HasTimedQueue() bool { return len(p.queue.queues[classTimed].rotation) > 0 }
+
 // CloseQueue drops what peers have sent this member as the leader.
 func (p *Pool) CloseQueue() {
 	if len(p.queue.classes) > 0 {
@@ -95,7 +98,7 @@ func (p *Pool) CloseQueue() {
 
 // BlockLimits bounds the cost of one block.
 type BlockLimits struct {
-	// Cost may be exceeded by the last input, up to state.MaxBlockCost.
+	// Cost may be exceeded by the last input and by timed ones, up to state.MaxBlockCost.
 	Cost int
 	// SpareCost is the cost up to which a few principals get more than their shares.
 	SpareCost int
@@ -112,6 +115,8 @@ type Selection struct {
 	entries []entry
 	classes []class
 	cost    int
+	// shareCount is the number of inputs at the start that were charged to their principals' shares.
+	shareCount int
 }
 
 // TakeBlock removes the inputs of the next block from the queue. Each principal first gets
@@ -125,8 +130,10 @@ func (p *Pool) TakeBlock(limits BlockLimits) *Selection {
 	}
 	spareCost := p.getSpareCost(limits, waitingCount)
 	// A principal may run as far ahead of its share as its inputs may wait before they are passed on.
-	interval, burstEnd := getShareInterval(addMargin(p.host.Timeouts().ServedRate)), now+p.host.Timeouts().PassOn
+	interval, burstEnd := p.getServedInterval(), now+p.host.Timeouts().PassOn
 	mayRejoin := p.host.LeaderTenure() >= pacemaker.RejoinProposalTenure*p.host.Timeouts().BaseLate
+	// Costly inputs go in small portions, at twice the rate owed, so that no block keeps the members busy for long.
+	costlyRoom := 2 * int(time.Duration(p.host.Timeouts().ServedRate)*limits.Interval/time.Second)
 	for _, isSpare := range [...]bool{false, true} {
 		for current := range classCount {
 			q.queues[current].serve(func(author string, first *entry) action {
@@ -137,13 +144,20 @@ func (p *Pool) TakeBlock(limits BlockLimits) *Selection {
 				switch {
 				case !mayRejoin && first.input.IsRejoin(), isSpare && taken.cost+first.cost > spareCost, !isSpare && paidUntil >= burstEnd:
 					return skipAuthor
-				case !p.machine.PrepareInput(first.input, first.cost):
+				case p.screenInput(first.input) != nil: // it has expired in the queue
+					q.forget(first.input.Key())
+					return dropEntry
+				case first.cost > spareCostPerPrincipal && costlyRoom < 0, !p.machine.PrepareInput(first.input, first.cost):
 					return skipAuthor
-				case taken.IsFull || taken.cost >= limits.Cost || taken.cost+first.cost > state.MaxBlockCost:
+				case taken.IsFull || taken.cost >= limits.Cost && (isSpare || current != classTimed) || taken.cost+first.cost > state.MaxBlockCost:
 					taken.IsFull = true
 					return stopServing
 				case !isSpare:
 					q.paidUntil[author] = paidUntil + time.Duration(first.cost)*interval
+					taken.shareCount++
+				}
+				if first.cost > spareCostPerPrincipal {
+					costlyRoom -= first.cost
 				}
 				q.setClass(first.input.Key(), classProposed)
 				taken.Inputs, taken.cost = append(taken.Inputs, first.input), taken.cost+first.cost
@@ -155,13 +169,30 @@ func (p *Pool) TakeBlock(limits BlockLimits) *Selection {
 	return taken
 }
 
-// FinishBlock queues again the inputs of a selection that did not fit in the block that was built from it.
+// FinishBlock takes the block that was built from a selection. It queues again the inputs that did not fit, and
+// charges each principal's share only for what the block holds, since that is what members will credit.
 func (p *Pool) FinishBlock(taken *Selection, layer *state.Layer) {
-	for _, refusal := range layer.Refused() {
-		p.queue.forget(refusal.Input.Key())
+	q, interval := p.queue, p.getServedInterval()
+	charges := make(map[certificate.RequestKey]int, len(taken.entries))
+	for _, ordered := range layer.Ordered() {
+		charges[ordered.Key] += computeCharge(ordered.Cost, ordered.Size) * min(ordered.Cost, 1)
 	}
-	for i := len(taken.entries) - len(layer.Deferred()); i < len(taken.entries); i++ {
-		p.queue.forget(taken.Inputs[i].Key())
-		p.enqueue(taken.entries[i], taken.classes[i] == classReserved)
+	deferredFrom := len(taken.entries) - len(layer.Deferred())
+	for i, selected := range taken.entries {
+		key := selected.input.Key()
+		if refund := selected.cost - charges[key]; refund > 0 && i < taken.shareCount {
+			q.paidUntil[selected.input.Author()] -= time.Duration(refund) * interval
+		}
+		if charges[key] == 0 {
+			q.forget(key)
+		}
+		if i >= deferredFrom {
+			p.enqueue(selected, taken.classes[i] == classReserved)
+		}
 	}
+}
+
+// getServedInterval returns the time for which one unit of cost uses a principal's share at this leader.
+func (p *Pool) getServedInterval() time.Duration {
+	return getShareInterval(addMargin(p.host.Timeouts().ServedRate))
 }

@@ -71,7 +71,7 @@ func TestBlockStaysWithinItsLimits(t *testing.T) {
 		h.submitAll(h.makeRequests(1, requestSpec{PrincipalIndex: index, PaddingSize: largePadding})...)
 	}
 	for _, test := range [][2]int{{100, 2}, {2 * state.MaxBlockCost, state.MaxBlockCost / largeCost}} {
-		selection := h.TakeBlock(BlockLimits{Cost: test[0]})
+		selection := h.TakeBlock(BlockLimits{Cost: test[0], Interval: time.Second})
 		requireEqual(t, "the input count", len(selection.Inputs), test[1])
 		requireEqual(t, "IsFull", selection.IsFull, true)
 	}
@@ -92,18 +92,17 @@ func TestInputsThatMissTheirBlockCanBeProposedAgain(t *testing.T) {
 	requireInputs(t, "the block after a refusal", h.takeInputs(0), inputs...)
 }
 
-func TestNewLeaderProposesARejoinBeforeItIsTimedOnIt(t *testing.T) {
+func TestNewLeaderProposesARejoinBeforeItsDeadline(t *testing.T) {
 	h := startLeader(t)
 	rejoin := h.council.NewRejoin(1, 1, certificate.Hash{})
 	h.submitAll(rejoin)
 	h.now += passOnTimeout
+	requireInputs(t, "the broadcast", h.takePassedOn(), rejoin)
 	h.tenure = pacemaker.RejoinVoteTenure * lateTimeout
 	requireInputs(t, "the first block", h.takeInputs(0))
 	h.tenure = pacemaker.RejoinProposalTenure * lateTimeout
-	requireInputs(t, "the broadcast", h.takePassedOn())
 	requireInputs(t, "a later block", h.takeInputs(0), rejoin)
-	h.tenure = pacemaker.RejoinTimingTenure * lateTimeout
-	requireInputs(t, "a later broadcast", h.takePassedOn(), rejoin)
+	requireEqual(t, "the deadline", h.measureDeadline(isLate, doNothing), h.timeouts.Overdue+h.tenure+lateTimeout)
 }
 
 func TestMembersPaceOnlyALeaderThatServesFewPrincipals(t *testing.T) {
@@ -144,5 +143,5 @@ func TestLargeChangeSetWaitsForItsCheck(t *testing.T) {
 	h.receiveAll(1, wire.ForwardTimedBroadcast, proposal)
 	h.submitAll(other...)
 	requireInputs(t, "the first block", h.takeInputs(0)[:1], other...)
-	requireEqual(t, "the deadline", h.measureDeadline(isLate, doNothing), (lateTimeout + checkTime + pacemaker.TickInterval - 1).Truncate(pacemaker.TickInterval))
+	requireEqual(t, "the deadline", h.measureDeadline(isLate, doNothing), (2*h.timeouts.Overdue + checkTime + pacemaker.TickInterval - 1).Truncate(pacemaker.TickInterval))
 }

@@ -43,7 +43,7 @@ type principal struct {
 	timedCost  int
 	// servedUntil is when the principal's share will have paid for its commits so far, up to Timeouts.Late ahead.
 	servedUntil time.Duration
-	// debtUntil is the same for the cost beyond the first unit of each, without that limit.
+	// debtUntil is when it will have paid for a costly one, for which a correct leader may have overdrawn it.
 	debtUntil time.Duration
 	// commitTime is the part of its share that commit number commitNumber gave it.
 	commitNumber uint64
@@ -124,7 +124,7 @@ func (p *Pool) countService(now time.Duration, ordered []state.Ordered) {
 		}
 		author.commitTime += duration
 		author.servedUntil = min(max(author.servedUntil, now)+duration, limit)
-		author.debtUntil = max(author.debtUntil, now) + duration - interval
+		author.debtUntil = max(author.debtUntil, now+duration-interval)
 		for _, tracked := range author.timedItems {
 			// A leader serves a principal's timed inputs in the order of their IDs. It may have
 			// overdrawn the share for a costly later one before this one reached it.
@@ -133,7 +133,8 @@ func (p *Pool) countService(now time.Duration, ordered []state.Ordered) {
 				tracked.credit += duration + max(duration-interval-tracked.advance, 0)
 				tracked.advance = max(tracked.advance, duration-interval)
 			} else if now < tracked.firstTimedAt+timeouts.Overdue {
-				tracked.credit += duration - interval
+				tracked.credit += max(duration-interval-tracked.advance, 0)
+				tracked.advance = max(tracked.advance, duration-interval)
 			}
 		}
 	}

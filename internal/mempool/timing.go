@@ -10,8 +10,8 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-// validityMargin keeps the leader from being timed on a request whose ID is so close to
-// its validity limits that a correct leader's clock could refuse it.
+// validityMargin keeps the leader from being timed on an input that is so close to
+// its limits in time that a correct leader's clock could refuse it.
 const validityMargin = 10 * time.Second
 
 // timer is the state of timing the leader on one item.
@@ -29,30 +29,46 @@ type timer struct {
 
 // isTimeable reports whether any correct leader can order input, which passes state.Machine.Screen.
 func (p *Pool) isTimeable(input *state.Input) bool {
+	_, orderingTime := p.host.ReadOrderingClocks()
 	if request := input.Request(); request != nil {
-		_, orderingTime := p.host.ReadOrderingClocks()
 		return request.ID.Time().Sub(orderingTime).Abs() < certificate.RequestWindow-validityMargin
 	}
-	return !input.IsRejoin() || p.host.LeaderTenure() >= pacemaker.RejoinTimingTenure*p.host.Timeouts().BaseLate
+	return !input.IsRejoin() || p.machine.AllowsRejoin(input, orderingTime.Add(-validityMargin))
 }
 
 // canTime limits the timed inputs to what a leader owes in Timeouts.Late, in all and for
 // one principal. A leader that serves only timed inputs therefore still serves those rates.
 func (p *Pool) canTime(input *state.Input) bool {
 	owedCost, shareCost := p.getOwedCosts()
+	if p.timed.Len() < owedCost/3 {
+		p.timedLimit = 0
+	}
+	p.timedLimit = max(p.timedLimit, owedCost) // colluding principals may still hold shares of a higher limit
 	heldCost := 0
 	if author := p.principals[input.Author()]; author != nil {
 		heldCost = author.timedCost
 	}
 	if request := input.Request(); request != nil {
-		return heldCost <= shareCost && (p.timed.Len() < owedCost || heldCost == 0 && request.Urgent) && p.isTimeable(input)
+		return heldCost <= shareCost && (p.timed.Len() < p.timedLimit || heldCost == 0 && request.Urgent) && p.isTimeable(input)
 	}
 	return heldCost == 0 && p.isTimeable(input)
 }
 
+// getOwnCredit returns the time for which a costly item may wait for the turns of other costly ones,
+// and a rejoin for a new leader's tenure, or for a copy that reaches the leader in the right epoch.
+func (p *Pool) getOwnCredit(tracked *item) time.Duration {
+	if tracked.input.IsRejoin() {
+		return (pacemaker.RejoinProposalTenure + 1) * p.host.Timeouts().BaseLate
+	}
+	if tracked.cost <= spareCostPerPrincipal {
+		return 0
+	}
+	return min(time.Duration(tracked.cost)*getShareInterval(p.host.Timeouts().OwedRate), p.host.Timeouts().Overdue)
+}
+
 func (p *Pool) startTiming(tracked *item) {
 	now, author := p.getNow(), tracked.principal
-	tracked.timer = timer{firstTimedAt: now, timedSince: now, credit: max(author.debtUntil-now, 0)}
+	tracked.timer = timer{firstTimedAt: now, timedSince: now, credit: max(author.debtUntil-now, 0) + p.getOwnCredit(tracked)}
 	tracked.timed = p.timed.PushBack(tracked)
 	author.timedItems, author.timedCost = append(author.timedItems, tracked), author.timedCost+tracked.cost
 	p.forward(tracked)
@@ -71,11 +87,22 @@ func (p *Pool) stopTiming(tracked *item) {
 
 // passOn has every member time the leader on a local item, if the limits allow it.
 func (p *Pool) passOn(tracked *item) bool {
-	if !p.canTime(tracked.input) {
+	if !p.canTime(tracked.input) || !p.broadcastItem(tracked) {
 		return false
 	}
 	p.startTiming(tracked)
 	tracked.isOwn, tracked.principal.passedOnAt = true, tracked.timedSince
+	return true
+}
+
+// broadcastItem sends an item to every peer, unless that would exceed the broad rate, which is less than the peers read.
+// The oldest items ask first, so one that the leader leaves out gets its turn.
+func (p *Pool) broadcastItem(tracked *item) bool {
+	now, timeouts := p.getNow(), p.host.Timeouts()
+	if p.broadcastUntil > now+timeouts.PassOn && tracked.input.Request() != nil {
+		return false
+	}
+	p.broadcastUntil = max(p.broadcastUntil, now) + time.Duration(tracked.cost)*getShareInterval(timeouts.OwedRate)/(shareCount-colluderCount)
 	p.unsent[wire.ForwardTimedBroadcast] = append(p.unsent[wire.ForwardTimedBroadcast], tracked)
 	return true
 }
@@ -118,8 +145,8 @@ func (p *Pool) PassOnSlowInputs(timeout time.Duration) {
 	}
 }
 
-// surveyTimed returns how many more inputs the member may pass on now: the broad rate allows that
-// many in one tick, and in Timeouts.Late for all members. hasOwn reports that the leader must commit
+// surveyTimed returns how many more inputs the member may pass on now: all members together
+// time no more than the broad rate gives in Timeouts.Late. hasOwn reports that the leader must commit
 // one of its earlier ones by the deadline, and isWaiting that such a one has already outlasted a leader.
 func (p *Pool) surveyTimed() (room int, hasOwn, isWaiting bool) {
 	var counts []int
@@ -135,12 +162,11 @@ func (p *Pool) surveyTimed() (room int, hasOwn, isWaiting bool) {
 	}
 	owedCost, shareCost := p.getOwedCosts()
 	room = owedCost - colluderCount*shareCost
-	perTick := 1 + int(time.Duration(room)*pacemaker.TickInterval/p.host.Timeouts().Late)
 	slices.Sort(counts)
 	for _, count := range counts[:max(len(counts)-colluderCount, 0)] {
 		room -= count
 	}
-	return min(room, perTick), hasOwn, false
+	return room, hasOwn, false
 }
 
 // isSampleDue reports whether to pass on an item of a principal that gets its share, in case the leader
@@ -227,7 +253,7 @@ func (p *Pool) ChangeLeader() {
 		tracked.waitingSince, tracked.isProposed = now+timeouts.Delay+timeouts.Late-timeouts.PassOn, false
 		if tracked.timed != nil {
 			tracked.excused += max(now-tracked.timedSince-timeouts.Late-timeouts.Delay, 0)
-			tracked.timedSince, tracked.credit, tracked.advance = now+timeouts.Delay, 0, 0
+			tracked.timedSince, tracked.credit, tracked.advance = now+timeouts.Delay, p.getOwnCredit(tracked), 0
 		}
 	}
 	p.queue.forgetProposed()

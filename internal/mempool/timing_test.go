@@ -204,7 +204,7 @@ func TestBacklogIsPassedOnAtTheBroadRate(t *testing.T) {
 	}
 	h.now += passOnTimeout
 	const broadCost = owedCost - colluderCount*shareCost
-	requireEqual(t, "the count of one tick, with the probe", len(h.takePassedOn()), 2+broadCost/25)
+	requireEqual(t, "the count of one burst", len(h.takePassedOn()), 1+broadCost*int(passOnTimeout)/int(lateTimeout))
 
 	h = newHarness(t)
 	for index := range colluderCount + broadCost/25 {

@@ -33,11 +33,10 @@ const (
 
 // A rejoin seals the epoch, which would give a leader that is about to be replaced, or its
 // successor, more time. So it waits for this many times Timeouts.BaseLate under one leader.
-// The steps allow for members that saw the view change at different times.
+// The step allows for members that saw the view change at different times.
 const (
 	RejoinVoteTenure = 2 + iota
 	RejoinProposalTenure
-	RejoinTimingTenure
 )
 
 // Timeouts follow the delays of the slowest member of the fastest quorum. Byzantine

@@ -138,13 +138,11 @@ func (r *Replica) answerBlockRequest(from certificate.MemberID, request *wire.Bl
 
 func (r *Replica) receiveBlocks(from certificate.MemberID, message *wire.Blocks) {
 	link := &r.links[from]
-	isExpected := link.blockRequestAt != 0
-	if link.blockRequestAt = 0; !isExpected || !r.core.AddFetched(from, message.Blocks) {
-		link.turnAt = r.now + pacemaker.PenaltyDuration
+	if link.blockRequestAt == 0 || !r.core.AddFetched(from, message.Blocks) {
 		return
 	}
 	// A peer that sends less than it could is no faster than one that sends nothing.
-	link.turnAt, r.fetcher.servedUntil = r.now, r.now+r.pacemaker.Timeouts().Late
+	link.blockRequestAt, link.turnAt, r.fetcher.servedUntil = 0, r.now, r.now+r.pacemaker.Timeouts().Late
 	if missing, _ := r.core.FindMissingBlock(); missing.Hash == message.Blocks[len(message.Blocks)-1].Parent && wire.EstimateSize(message) < maxReplyBytes {
 		link.turnAt += pacemaker.PenaltyDuration
 	}

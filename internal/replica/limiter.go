@@ -60,7 +60,7 @@ type Limiter struct {
 // the next read. If isFlood, the reader passes that on to Replica.ReportFlood.
 func (l *Limiter) Charge(now time.Duration, reader ReaderState, from certificate.MemberID, message wire.Message, size int) (pause time.Duration, isFlood bool) {
 	cost := size + frameCost
-	switch message.(type) {
+	switch message := message.(type) {
 	case *wire.Blocks:
 		cost /= bulkDiscount
 	case *wire.Proposal:
@@ -70,7 +70,9 @@ func (l *Limiter) Charge(now time.Duration, reader ReaderState, from certificate
 	case *wire.QC, *wire.Bundle:
 		cost /= qcDiscount
 	case *mempool.Forward:
-		if reader.IsQueueOpen {
+		if message.Mode == wire.ForwardTimedBroadcast {
+			cost /= 2 // an honest member then uses at most a third of its rate for these
+		} else if reader.IsQueueOpen {
 			cost = (2*size + frameCost) / bulkDiscount
 		}
 	}

@@ -76,7 +76,7 @@ func (r *Replica) propose() {
 		limit = max(limit, r.pool.GetRecentCost()*2/3)
 	}
 	room := limit - pipeline.Cost
-	if pipeline.HasProposed && (room <= 0 || pipeline.BlockCount >= maxPipelineDepth || !r.pool.HasRoomInFlight(pipeline.Cost)) {
+	if pipeline.HasProposed && (room <= 0 && !r.pool.HasTimedQueue() || pipeline.BlockCount >= maxPipelineDepth || !r.pool.HasRoomInFlight(pipeline.Cost)) {
 		return
 	}
 	interval, spareCost := r.choosePace(false)

@@ -9,11 +9,17 @@ import (
 	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
 )
 
+// maxBulkSyncDuration is the sum of the delays in scheduleCatchUp.
+const maxBulkSyncDuration = 400 * time.Millisecond
+
 // StartBulkSync implements replica.Host. statesync.Client needs goroutines and
 // streams, so the simulator itself passes frames from a reachable peer's log
 // store through the production verifier into the ledger.
 func (p *process) StartBulkSync() {
 	p.sim.count(CounterBulkSync)
+	if observe := p.sim.observeBulkSync; observe != nil {
+		observe(p.node)
+	}
 	p.scheduleCatchUp()
 }
 

@@ -156,7 +156,20 @@ func (r *livenessRun) restartMember(restart *Restart) {
 	r.restarted = members[0]
 	members[0].crash(memdisk.LoseUnsynced)
 	r.scheduleAfter(toDuration(restart.DowntimeMs), members[0].start)
-	r.outageFrom, r.outageUntil = r.now, r.now+toDuration(restart.DowntimeMs)+restartAllowance
+	r.outageFrom = r.now
+	r.extendOutage(toDuration(restart.DowntimeMs))
+	// A member that needs bulk catch-up is back only after that.
+	r.observeBulkSync = func(member *node) {
+		if member == r.restarted {
+			r.observeBulkSync = nil
+			r.extendOutage(maxBulkSyncDuration)
+		}
+	}
+}
+
+// extendOutage ends the outage restartAllowance after duration.
+func (r *livenessRun) extendOutage(duration time.Duration) {
+	r.outageUntil = max(r.outageUntil, r.now+duration+restartAllowance)
 	r.scheduleAt(r.outageUntil, func() {
 		for _, member := range r.honest {
 			if view := getView(member.process.replica.Status()); view.Compare(r.viewAfterOutage) > 0 {
@@ -180,10 +193,10 @@ func (r *livenessRun) isLeaderCorrect(view certificate.Rank) bool {
 		view.Compare(r.viewAfterOutage) >= 0
 }
 
-// isHandover reports that the status names a new leader at a preferred site, after a tenure too long for a failed view.
+// isHandover reports that the last leader, which was not at the best site, has left after a tenure too long for a failed view.
 func (r *livenessRun) isHandover() bool {
 	last := r.tenures[len(r.tenures)-1]
-	return r.strategy.HasLeaderOrder && r.findNode(r.status.Leader).site < last.leader.site && r.now-last.startedAt > oneLeaderBound
+	return r.strategy.HasLeaderOrder && last.leader.site > 0 && r.now-last.startedAt > oneLeaderBound
 }
 
 // pollLeader follows the reference member's view for the rest of the run.

@@ -82,6 +82,8 @@ type simulation struct {
 	isLivenessRun bool
 	// trustsSignatures takes every signature but zeros for valid, in a run in which nobody alters one.
 	trustsSignatures bool
+	// observeBulkSync, if not nil, is called when a member starts bulk catch-up.
+	observeBulkSync func(*node)
 }
 
 // Run simulates one seed.

@@ -42,6 +42,7 @@ type Input struct {
 	isAuthentic atomic.Bool
 	cost        atomic.Pointer[costRecord]
 	fleet       atomic.Pointer[fleetRecord]
+	content     atomic.Pointer[contentRecord]
 	// changes caches the summary of a governance request, whose parts are named by their hashes.
 	changes  atomic.Pointer[changeSummary]
 	precheck atomic.Pointer[precheck]

@@ -132,3 +132,28 @@ func (d *Directory) checkContentCost(input *Input) error {
 	}
 	return d.checkFleet(input)
 }
+
+// contentRecord is the result of checkContentCost under one registry.
+type contentRecord struct {
+	registry *registry
+	err      error
+}
+
+func (d *Directory) checkContentOnce(input *Input) error {
+	if kind := input.request.Kind; kind == certificate.RequestAction && !input.request.IsFleet() {
+		return nil
+	}
+	record := input.content.Load()
+	if record == nil || record.registry != d.registry {
+		record = &contentRecord{d.registry, d.checkContentCost(input)}
+		input.content.Store(record)
+	}
+	return record.err
+}
+
+// PrepareCheck does the slow part of Check for an authentic input, which keeps the results. It is safe for concurrent use.
+func (m *Machine) PrepareCheck(input *Input) {
+	if _, err := m.Directory().checkCost(input); err == nil && input.Request() != nil {
+		_ = m.Directory().checkContentOnce(input) // Check reports it
+	}
+}
