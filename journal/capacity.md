@@ -72,3 +72,11 @@ Three pauses of 11 members for 10 s, 2 s apart, gave a longest wait of 32 s. Tha
 The slow host reported almost no steal time in two of those runs, so its other tenants probably shared cores and caches. To rule out a regression I alternated the two commits, just above
 that hour's capacity. At 14,000/s the later had p50 311, 351 and 266 ms against 321, 334 and 408; at 16,000/s, 477, 380 and 314 against 489, 407 and 297.
 In the 350 s overload above, the largest member peaked at 399 MiB.
+
+## After the cost limits
+
+Capacity fell. On a slow host, 16,000/s for 4 s without a WAN took the first release 98 CPU seconds, with a worst p99 of 1.7 s. The code with bundles, which do not apply there,
+took 125 and 120, and 4% and 2% of its requests outlasted a timeout of 4 s (single runs; the second had an interval of the whole commit latency, which did not help).
+
+Its profile has client signatures at 45%, execution at 13% and the cost estimate at 8%. Three things are new and would explain the difference, but I did not separate them: the estimate;
+batches of 128 signatures instead of whole blocks, at 14.2 µs against 12 to 13; and the forwarding and verification of requests that are passed on, once the backlog makes them slow.

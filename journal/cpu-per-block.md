@@ -129,4 +129,7 @@ The council uses 16 cores, three times that. The same signatures take 4.9 cores 
 shared cores, so each step starts with cold caches. Most of the rest is waking threads. `GOMAXPROCS=1` gave 12.5 cores against 14.9, but a p99 of 103 ms against 87.
 
 The worst site's floor is 54.5 ms. Its median is 16.5 ms above that: 5 for the next block, 3.3 in each voting phase, and about 5 for admission, the leader and the certificate.
-Its p99 is 9 ms later again, of which 5 is the rest of the interval. So 66 ms is out of reach on this machine, by about 8 ms even with the leader at `east`.
+Its p99 is 9 ms later again, of which 5 is the rest of the interval. So I expect 66 ms to be missed on this machine by about 8 ms even with the leader at `east`.
+One run with it there had a worst median of 69.3 ms and a p99 of 99, on a host that stole time.
+
+With the changes to the sockets too, one pair of runs gave a worst p99 of 82.0 ms at 15.8 cores, against 91.4 ms at 20.2 for the first release. 300/s took 11.7 cores, and one request a second 1.7.
