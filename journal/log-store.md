@@ -70,7 +70,7 @@ every block. `crypto/sha256` is bound by the latency of the SHA instructions, an
 The roots of different blocks are independent, so a version of `merkle.Extension` computes them level by level in AVX-512 lanes.
 
 Parse and verify, million entries/s; the last two columns are three alternating runs at a load average of 65
-(`go test -bench Frame -cpu 1 ./internal/logstore`):
+(`go test -bench Frame -cpu 1 ./internal/ledger/logstore`):
 
 | Entries a block | Check | zstd, scalar | Snappy, scalar | Snappy, AVX-512 |
 |---|---|---|---|---|

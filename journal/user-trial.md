@@ -15,7 +15,7 @@ It then read the code against the specifications and libraries that it relies on
 | Regulator | Every file of a tile export had mode 0600, so no web server could read an update. | Files take the directory's permissions. |
 | Regulator | A CSV export passed a requester's escape sequences through. JSON passed C1 controls and U+202E. | Both are escaped. |
 | Engineer | `--id` takes only a UUIDv7, and no command made one, so a script could not save it first. | `bulwark new-id`, which the error names. |
-| All | A byte order mark broke private keys, member configuration and the lab's input files. | One package, `textfile`, decodes them. |
+| All | A byte order mark broke private keys, member configuration and the lab's input files. | One function, now `codec.DecodeText`, decodes them. |
 | All | Unclear errors: Cedar's `exact got  want ;`, a refusal as raw JSON, and `keygen` suggesting ssh-agent. | Reworded. |
 
 The list of principals is the answer of f + 1 members and not a certificate. Rebuilding it from the log would be

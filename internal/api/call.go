@@ -20,7 +20,7 @@ type call struct {
 
 	// reader pays for a read once its token is verified. It is nil for other calls.
 	reader *account
-	// isBulk reports that package audit limits the response, in place of the reader's budget.
+	// isBulk reports that package logserver limits the response, in place of the reader's budget.
 	isBulk bool
 	// isAnswering reports that the further responses answer submissions, whose cost includes them.
 	isAnswering atomic.Bool

@@ -173,17 +173,17 @@ func (l *linker) findFleet(ctx context.Context, tip *certificate.Header, revocat
 // assembleChanges returns the changes in the uploads of a governance request. It searches
 // the log for them only if the council found them, so that a governance request with
 // invented parts costs nothing.
-func (l *linker) assembleChanges(ctx context.Context, tip *certificate.Header, governance *Record) (certificate.ChangeSet, error) {
+func (l *linker) assembleChanges(ctx context.Context, tip *certificate.Header, record *Record) (certificate.ChangeSet, error) {
 	parts := make(map[certificate.Hash][]byte)
-	for _, hash := range governance.Request.Parts {
+	for _, hash := range record.Request.Parts {
 		parts[hash], _ = l.uploads.Get(hash)
 	}
 	isPartMissing := func() bool {
-		return slices.ContainsFunc(governance.Request.Parts, func(hash certificate.Hash) bool { return parts[hash] == nil })
+		return slices.ContainsFunc(record.Request.Parts, func(hash certificate.Hash) bool { return parts[hash] == nil })
 	}
 	for _, age := range []time.Duration{10 * time.Second, uploadLifetime} {
-		if isPartMissing() && governance.Decision.Outcome != certificate.OutcomeDenied {
-			if err := l.collectUploads(ctx, tip, Range{Since: governance.BlockTime.Add(-age), ToIndex: governance.Index}, parts); err != nil {
+		if isPartMissing() && record.Decision.Outcome != certificate.OutcomeDenied {
+			if err := l.collectUploads(ctx, tip, Range{Since: record.BlockTime.Add(-age), ToIndex: record.Index}, parts); err != nil {
 				return nil, err
 			}
 		}
@@ -192,7 +192,7 @@ func (l *linker) assembleChanges(ctx context.Context, tip *certificate.Header, g
 		return nil, nil
 	}
 	var encoded []byte
-	for _, hash := range governance.Request.Parts {
+	for _, hash := range record.Request.Parts {
 		encoded = append(encoded, parts[hash]...)
 	}
 	changes, _ := certificate.ParseChangeSet(encoded) // the council has denied a malformed one

@@ -18,11 +18,11 @@ import (
 var privilegedRoles = []string{certificate.RoleAdministrator, certificate.RoleAuditor}
 
 // Summarize describes a governance request on one line, without fetching its parts.
-func Summarize(governance *certificate.Request) string {
-	if len(governance.Parts) > 0 {
-		return fmt.Sprintf("changes in %d uploaded parts", len(governance.Parts))
+func Summarize(request *certificate.Request) string {
+	if len(request.Parts) > 0 {
+		return fmt.Sprintf("changes in %d uploaded parts", len(request.Parts))
 	}
-	changes, err := certificate.ParseChangeSet(governance.Payload)
+	changes, err := certificate.ParseChangeSet(request.Payload)
 	switch {
 	case err != nil || len(changes) == 0:
 		return "malformed change set"

@@ -25,16 +25,16 @@ func DeriveUploadID(requestID certificate.RequestID, partIndex int) certificate.
 
 // Fetch returns the changes that a governance request commits to. getUpload
 // returns the proposer's request with the given ID, and is called concurrently.
-func Fetch(governance *certificate.Request, getUpload func(certificate.RequestID) (*client.Result, error)) (certificate.ChangeSet, error) {
-	if len(governance.Parts) == 0 {
-		return certificate.ParseChangeSet(governance.Payload)
+func Fetch(request *certificate.Request, getUpload func(certificate.RequestID) (*client.Result, error)) (certificate.ChangeSet, error) {
+	if len(request.Parts) == 0 {
+		return certificate.ParseChangeSet(request.Payload)
 	}
-	parts := make([][]byte, len(governance.Parts))
+	parts := make([][]byte, len(request.Parts))
 	var group errgroup.Group
 	group.SetLimit(PartConcurrency)
-	for i, hash := range governance.Parts {
+	for i, hash := range request.Parts {
 		group.Go(func() error {
-			result, err := getUpload(DeriveUploadID(governance.ID, i))
+			result, err := getUpload(DeriveUploadID(request.ID, i))
 			if err != nil {
 				return fmt.Errorf("fetch part %d of %d: %w", i+1, len(parts), err)
 			}

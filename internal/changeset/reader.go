@@ -17,11 +17,11 @@ type Reader struct {
 }
 
 // FetchChanges returns the changes that a governance request commits to.
-func (r Reader) FetchChanges(governance *certificate.Request) (certificate.ChangeSet, error) {
-	return Fetch(governance, func(id certificate.RequestID) (*client.Result, error) {
+func (r Reader) FetchChanges(request *certificate.Request) (certificate.ChangeSet, error) {
+	return Fetch(request, func(id certificate.RequestID) (*client.Result, error) {
 		ctx, cancel := r.NewContext()
 		defer cancel()
-		return r.Client.Get(ctx, r.Signer, governance.Principal, id)
+		return r.Client.Get(ctx, r.Signer, request.Principal, id)
 	})
 }
 

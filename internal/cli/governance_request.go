@@ -44,9 +44,9 @@ func newChangeCommand(command *cobra.Command, build changeBuilder) *cobra.Comman
 		if err != nil {
 			return err
 		}
-		uploads, governance := requests[:len(requests)-1], requests[len(requests)-1]
+		uploads, request := requests[:len(requests)-1], requests[len(requests)-1]
 		if flags.isDryRun {
-			return previewChanges(s, changes, governance)
+			return previewChanges(s, changes, request)
 		}
 		if flags.id == (certificate.RequestID{}) && len(uploads) > 0 {
 			if flags.id, err = s.newRequestID(); err != nil {
@@ -57,7 +57,7 @@ func newChangeCommand(command *cobra.Command, build changeBuilder) *cobra.Comman
 			return err
 		}
 		flags.changes = changes
-		return flags.submitRequest(s, governance)
+		return flags.submitRequest(s, request)
 	})
 	flags.addTo(command)
 	flags.addReviewFlags(command)
@@ -77,11 +77,11 @@ func checkAttributeNames(changes certificate.ChangeSet) error {
 
 // previewChanges prints changes, evaluates them if they fit one request, and
 // exits 1 if they would make the policy and the registry disagree.
-func previewChanges(s *session, changes certificate.ChangeSet, governance *certificate.Request) (err error) {
+func previewChanges(s *session, changes certificate.ChangeSet, request *certificate.Request) (err error) {
 	diff := s.newChangeSetReader().Describe(&certificate.Entry{}, changes, true)
 	var report *decisionReport
-	if len(governance.Parts) == 0 {
-		if report, err = s.runDryRun(governance); err != nil {
+	if len(request.Parts) == 0 {
+		if report, err = s.runDryRun(request); err != nil {
 			return err
 		}
 		if report.Changes, report.Diff = changes, diff; report.Outcome == certificate.OutcomeDenied {
