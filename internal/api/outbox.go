@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -53,6 +54,10 @@ func (t ticket) enqueue(o outcome) bool {
 // outbox collects the outcomes for one call or stream.
 type outbox struct {
 	posted, drained wait.Signal
+	// isClosed means that the call has ended.
+	isClosed atomic.Bool
+	// copyCount counts its waiters with isCopy, under the mutex of the waiterTable.
+	copyCount int
 
 	mutex    sync.Mutex
 	outcomes []outcome
@@ -60,6 +65,12 @@ type outbox struct {
 
 func newOutbox() *outbox {
 	return &outbox{posted: wait.NewSignal(), drained: wait.NewSignal()}
+}
+
+// close lets the waiterTable drop the call's waiters, at the next add of their key or the next sweep.
+func (o *outbox) close() {
+	o.isClosed.Store(true)
+	o.take()
 }
 
 // take removes and returns the queued outcomes.

@@ -56,10 +56,8 @@ func (s service) Get(ctx context.Context, message *bulwarkv1.GetRequest) (*bulwa
 // waitForDecision returns when request is decided, or after waitTimeout.
 func (s *Server) waitForDecision(ctx context.Context, request *certificate.Request) error {
 	watcher := waiter{ticket: ticket{outbox: newOutbox(), key: request.Key(), receivedAt: time.Now()}, isWatcher: true}
-	if !s.waiters.add(watcher) {
-		return s.reportRefusal(overloadedRefusal)
-	}
-	defer s.waiters.remove(watcher.key, watcher.outbox)
+	defer watcher.outbox.close()
+	s.waiters.add(watcher) // the first waiter of an outbox is never refused
 	// The decision may have come before the watcher was added.
 	indexes, err := s.config.Store.Lookup(watcher.key, request.ID.Time())
 	if err != nil || len(indexes) > 1 {

@@ -19,6 +19,7 @@ const targetResponseSize = 256 << 10
 
 func (s service) Submit(ctx context.Context, message *bulwarkv1.SubmitRequest) (*bulwarkv1.SubmitResponse, error) {
 	box := newOutbox()
+	defer box.close()
 	getCall(ctx).isAnswering.Store(true)
 	if err := s.admitSubmissions(ctx, box, []*bulwarkv1.Submission{{Request: message.GetRequest()}}); err != nil {
 		return nil, err
@@ -82,6 +83,7 @@ func (s service) SubmitStream(ctx context.Context, stream *submitStream) error {
 		return s.reportRefusal(refusal)
 	}
 	session := &streamSession{Server: s.Server, stream: stream, box: newOutbox(), sequence: first.GetMembershipSequence()}
+	defer session.box.close()
 	session.response = &bulwarkv1.SubmitStreamResponse{CertifiedHeader: s.encodeRecentHeader()}
 	if err := session.flushResponse(); err != nil {
 		return err

@@ -14,9 +14,12 @@ import (
 const (
 	// waitTimeout bounds the wait for a commit, and for the decision of a pending request.
 	waitTimeout = 25 * time.Second
-	// The mempool bounds the keys, and these bound the copies of each.
-	maxWaiterCount    = 1 << 16
+	// The mempool bounds the keys, so only copies (see waiter.isCopy) are limited. Anyone can
+	// exhaust maxCopyCount and maxKeyWaiterCount, so every call may hold reservedCopyCount
+	// copies of distinct keys regardless. maxOpenCount bounds the calls.
+	maxCopyCount      = 1 << 16
 	maxKeyWaiterCount = 32
+	reservedCopyCount = 16
 	// shedTime is the time for which a principal that the mempool has shed is
 	// refused before its signatures are verified.
 	shedTime = 20 * time.Millisecond
@@ -35,10 +38,21 @@ type waiter struct {
 	ticket
 	// isWatcher marks a read that waits for a decision, and has submitted nothing.
 	isWatcher bool
+	// isCopy marks a watcher, or a submission whose key already waited for an open call.
+	isCopy bool
+	// isOriginal marks the first submission of a key. It outlives its call, so that
+	// a retry is recognized and a refusal is refunded.
+	isOriginal bool
 	// payer has paid executionCost, which is refunded if the request is refused. It is nil for a retry.
 	payer         *account
 	executionCost int
 }
+
+func (w waiter) isSubmission() bool { return !w.isWatcher }
+
+func (w waiter) isOpenSubmission() bool { return !w.isWatcher && !w.outbox.isClosed.Load() }
+
+func (w waiter) isAbandoned() bool { return !w.isOriginal && w.outbox.isClosed.Load() }
 
 // latencySummary describes the commits of one sweepInterval.
 type latencySummary struct {
@@ -50,7 +64,8 @@ type latencySummary struct {
 type waiterTable struct {
 	mutex sync.Mutex
 	byKey map[certificate.RequestKey][]waiter
-	count int
+	// copyCount counts the waiters with isCopy.
+	copyCount int
 	// shedUntil is indexed by principal.
 	shedUntil map[string]time.Time
 
@@ -65,16 +80,23 @@ func newWaiterTable() *waiterTable {
 	return &waiterTable{byKey: map[certificate.RequestKey][]waiter{}, shedUntil: map[string]time.Time{}}
 }
 
-// add registers w, unless a limit is reached.
+// add registers w, unless it is a copy over the limits.
 func (t *waiterTable) add(w waiter) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.removeLocked(w.key, waiter.isAbandoned)
 	waiters := t.byKey[w.key]
-	if t.count >= maxWaiterCount || len(waiters) >= maxKeyWaiterCount {
-		return false
+	w.isOriginal = !w.isWatcher && !slices.ContainsFunc(waiters, waiter.isSubmission)
+	if w.isCopy = w.isWatcher || slices.ContainsFunc(waiters, waiter.isOpenSubmission); w.isCopy {
+		isFull := t.copyCount >= maxCopyCount || len(waiters) >= maxKeyWaiterCount
+		if isFull && (w.outbox.copyCount >= reservedCopyCount ||
+			slices.ContainsFunc(waiters, func(other waiter) bool { return other.outbox == w.outbox })) {
+			return false
+		}
+		t.copyCount++
+		w.outbox.copyCount++
 	}
 	t.byKey[w.key] = append(waiters, w)
-	t.count++
 	return true
 }
 
@@ -82,7 +104,7 @@ func (t *waiterTable) add(w waiter) bool {
 func (t *waiterTable) hasSubmission(key certificate.RequestKey) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return slices.ContainsFunc(t.byKey[key], func(w waiter) bool { return !w.isWatcher })
+	return slices.ContainsFunc(t.byKey[key], waiter.isSubmission)
 }
 
 // removeLocked removes the waiters for key for which finish returns true.
@@ -91,18 +113,17 @@ func (t *waiterTable) removeLocked(key certificate.RequestKey, finish func(waite
 	if !found {
 		return
 	}
-	remaining := slices.DeleteFunc(waiters, finish)
-	t.count -= len(waiters) - len(remaining)
+	remaining := slices.DeleteFunc(waiters, func(w waiter) bool {
+		isFinished := finish(w)
+		if isFinished && w.isCopy {
+			t.copyCount--
+			w.outbox.copyCount--
+		}
+		return isFinished
+	})
 	if t.byKey[key] = remaining; len(remaining) == 0 {
 		delete(t.byKey, key)
 	}
-}
-
-// remove withdraws a ticket whose caller no longer waits.
-func (t *waiterTable) remove(key certificate.RequestKey, caller *outbox) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.removeLocked(key, func(w waiter) bool { return w.outbox == caller })
 }
 
 // resolve records a commit, and ends the waits for its entries.
@@ -115,7 +136,7 @@ func (t *waiterTable) resolve(ordered []state.Ordered) {
 		t.nextCommit = nil
 	}
 	var filled []*outbox
-	for i := 0; i < len(ordered) && t.count > 0; i++ {
+	for i := 0; i < len(ordered) && len(t.byKey) > 0; i++ {
 		t.removeLocked(ordered[i].Key, func(w waiter) bool {
 			if !w.isWatcher && len(t.samples) < maxLatencySampleCount {
 				t.samples = append(t.samples, t.committedAt.Sub(w.receivedAt))
@@ -195,7 +216,7 @@ func (t *waiterTable) runSweeper(ctx context.Context) {
 	}
 }
 
-// expireWaiters ends the waits that have timed out, and returns the latency samples.
+// expireWaiters ends the waits that have timed out or are abandoned, and returns the latency samples.
 func (t *waiterTable) expireWaiters(now time.Time) (samples []time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -205,7 +226,7 @@ func (t *waiterTable) expireWaiters(now time.Time) (samples []time.Duration) {
 			if isLate {
 				w.post(outcome{refusal: timeoutRefusal})
 			}
-			return isLate
+			return isLate || w.isAbandoned()
 		})
 	}
 	clear(t.shedUntil)
