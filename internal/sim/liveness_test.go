@@ -49,6 +49,27 @@ func TestEveryActionChangesARunAndReplaysExactly(t *testing.T) {
 	}
 }
 
+func TestSkewedLoadHasABusyPrincipalAndCostlyRequests(t *testing.T) {
+	t.Parallel()
+	r := startLivenessRun(t, &Strategy{MemberCount: 4, RequestRate: 2000, IsLoadSkewed: true, LinkMegabits: 1000})
+	r.runFor(2 * time.Second)
+	var busiestFraction, costlyFraction float64
+	for _, sent := range r.load.calls {
+		if sent.input.Principal() == r.clients.engineers[0].name {
+			busiestFraction += 1 / float64(len(r.load.calls))
+		}
+		if r.nodes[0].process.machine.GetCost(sent.input) > 1 {
+			costlyFraction += 1 / float64(len(r.load.calls))
+		}
+	}
+	if busiestFraction < 0.12 || busiestFraction > 0.15 || costlyFraction < 0.02 || costlyFraction > 0.04 {
+		t.Errorf("the busiest principal sent %.3f of the requests and %.3f cost more than 1, expected about 0.135 and 0.03", busiestFraction, costlyFraction)
+	}
+	if ratio := r.outcome.GetWorstRatio(); ratio == 0 || ratio > 0.2 {
+		t.Errorf("the scores are %+v, expected waits of at most 200 ms", r.outcome.Scores)
+	}
+}
+
 func TestPlacementsChooseDistinctMembers(t *testing.T) {
 	t.Parallel()
 	for name, place := range placements {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -21,6 +22,18 @@ const (
 	// retryDelay follows a refusal.
 	retryDelay = 20 * time.Millisecond
 )
+
+// A skewed load has the distribution of bulwark-lab's, in which the busiest principal sends 13.5%.
+const (
+	zipfExponent  = 1.05
+	zipfRankCount = 4000
+	// Ranks from tailStart on share the remaining principals, since thousands of keys would slow every run.
+	tailStart     = honestPrincipalCount / 2
+	largeFraction = 0.03
+)
+
+// largeShapes are drawn with equal probability.
+var largeShapes = []requestShape{{paddingSize: 1000}, {paddingSize: 1000}, {paddingSize: 2000}, {paddingSize: 4000}, {gateCount: 60}}
 
 // placeholderSignature is valid for any request in a liveness run, which saves signing and verifying it.
 var placeholderSignature = certificate.Signature{1}
@@ -47,6 +60,7 @@ type honestLoad struct {
 	// answeredCount is the length of a prefix of calls that is answered.
 	answeredCount int
 	contexts      map[requestShape]certificate.Context
+	ranks         *rand.Zipf
 }
 
 func (l *honestLoad) findOldestWaiting() *call {
@@ -95,10 +109,26 @@ func (r *livenessRun) makeRequest(sender principal, idTime certificate.Timestamp
 	}
 }
 
+// drawHonestRequest returns the next request of the load.
+func (r *livenessRun) drawHonestRequest() *certificate.Request {
+	if !r.strategy.IsLoadSkewed {
+		return r.makeRequest(choose(r.simulation, r.clients.engineers...), r.getTrueTime(), requestShape{})
+	}
+	index, shape := int(r.load.ranks.Uint64()), requestShape{}
+	if index >= tailStart {
+		index = tailStart + index%(honestPrincipalCount-tailStart)
+	}
+	if r.drawChance(largeFraction) {
+		shape = choose(r.simulation, largeShapes...)
+	}
+	return r.makeRequest(r.clients.engineers[index], r.getTrueTime(), shape)
+}
+
 // startLoad sends requests from every site. A gateway keeps its member until a hedge wins.
 // A light client tries any member of its site, and a Byzantine one never answers.
 func (r *livenessRun) startLoad() {
 	r.load.waiting, r.load.contexts = make(map[certificate.RequestKey]*call), make(map[requestShape]certificate.Context)
+	r.load.ranks = rand.NewZipf(r.random, zipfExponent, 1, zipfRankCount-1)
 	r.clients.observeCommit, r.clients.observeRefusal = r.answerCalls, r.handleRefusal
 	nearby := make([][]*node, r.network.siteCount)
 	for site := range nearby {
@@ -110,8 +140,7 @@ func (r *livenessRun) startLoad() {
 		r.load.preferred[site] = choose(r.simulation, candidates...)
 	}
 	r.repeat(time.Second/time.Duration(r.strategy.RequestRate), func() bool {
-		request := r.makeRequest(choose(r.simulation, r.clients.engineers...), r.getTrueTime(), requestShape{})
-		sent := &call{input: makeInput(request), site: r.random.IntN(len(nearby)), sentAt: r.now}
+		sent := &call{input: makeInput(r.drawHonestRequest()), site: r.random.IntN(len(nearby)), sentAt: r.now}
 		r.load.calls, r.load.waiting[sent.input.Key()] = append(r.load.calls, sent), sent
 		if sent.first = r.load.preferred[sent.site]; r.strategy.LightClients {
 			sent.first = choose(r.simulation, nearby[sent.site]...)

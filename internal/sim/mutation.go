@@ -38,7 +38,7 @@ func (g generator) drawStrategy() *Strategy {
 	strategy := &Strategy{
 		Version: strategyVersion, Seed: g.Uint64N(1 << 32), MemberCount: cmp.Or(g.memberCount, pick(g, memberCounts...)),
 		Byzantine: pick(g, placementNames...), RequestRate: pick(g, requestRates...), LightClients: g.IntN(2) == 0,
-		LinkMegabits: g.linkMegabits, DurationMs: pick(g, 1500, 3000, 3000, 6000),
+		IsLoadSkewed: g.IntN(4) > 0, LinkMegabits: g.linkMegabits, DurationMs: pick(g, 1500, 3000, 3000, 6000),
 	}
 	if g.IntN(12) == 0 {
 		strategy.Byzantine = ""
@@ -201,7 +201,7 @@ func (g generator) mutateSetting(strategy *Strategy) {
 	case 2:
 		strategy.Byzantine = other.Byzantine
 	case 3:
-		strategy.RequestRate, strategy.LightClients = other.RequestRate, other.LightClients
+		strategy.RequestRate, strategy.LightClients, strategy.IsLoadSkewed = other.RequestRate, other.LightClients, other.IsLoadSkewed
 	case 4:
 		strategy.DurationMs, strategy.HasLeaderOrder = other.DurationMs, other.HasLeaderOrder
 	case 5:
@@ -251,7 +251,7 @@ func listSimplifications(strategy *Strategy, isSizeFixed bool) (changes []func(*
 		})
 	}
 	reduce(func(s *Strategy) *int { return &s.DurationMs }, 1500)
-	for _, name := range []string{"LightClients", "HasLeaderOrder"} {
+	for _, name := range []string{"LightClients", "IsLoadSkewed", "HasLeaderOrder"} {
 		changes = append(changes, func(s *Strategy) bool { return clearField(reflect.ValueOf(s), name) })
 	}
 	for index := range strategy.Tactics {

@@ -26,8 +26,10 @@ type Strategy struct {
 	Byzantine    string `json:"byzantine,omitempty"`
 	RequestRate  int    `json:"request_rate"`
 	LightClients bool   `json:"light_clients,omitempty"`
-	LinkMegabits int    `json:"link_megabits"`
-	DurationMs   int    `json:"duration_ms"`
+	// IsLoadSkewed gives the honest load a few busy principals and some larger requests.
+	IsLoadSkewed bool `json:"skewed_load,omitempty"`
+	LinkMegabits int  `json:"link_megabits"`
+	DurationMs   int  `json:"duration_ms"`
 	// HasLeaderOrder prefers the sites in the order of their indexes, so that leaders hand over.
 	HasLeaderOrder bool     `json:"leader_order,omitempty"`
 	Restart        *Restart `json:"restart,omitempty"`
