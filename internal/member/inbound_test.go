@@ -32,6 +32,7 @@ func TestOnlyFloodingPeersAreReadSlowly(t *testing.T) {
 		"proposals from a follower":   {from: follower, message: new(wire.Proposal), size: 300 << 10, frameRate: 100, isDelayExpected: true},
 		"fetched blocks":              {from: follower, message: new(wire.Blocks), size: 768 << 10, frameRate: 10},
 		"bundles for each late vote":  {from: follower, message: new(wire.Bundle), size: 200, frameRate: 1400},
+		"broadcasts under a backlog":  {from: follower, message: &mempool.Forward{Mode: wire.ForwardTimedBroadcast}, size: 25 << 10, frameRate: 110},
 		"a slight excess":             {from: follower, message: new(wire.Votes), size: 130, frameRate: 1060, isOnlyReported: true},
 		"many heartbeats from a peer": {from: follower, message: new(wire.Heartbeat), size: 100, frameRate: 5000, isDelayExpected: true},
 	} {

@@ -114,3 +114,14 @@ func TestProposedInputIsResentOnlyToANewLeader(t *testing.T) {
 	h.ChangeLeader()
 	requireInputs(t, "the forward to the new leader", h.takeSent(wire.ForwardToLeader), inputs...)
 }
+
+func TestSharesFillASecondBudgetAndNoMore(t *testing.T) {
+	h := startHarness(t)
+	h.timeouts.OwedRate *= 10 // for a share of 7 large requests
+	admittedCount := 0
+	for index := range principalCount {
+		admittedCount += h.submitAll(h.makeRequests(7, requestSpec{PrincipalIndex: index, PaddingSize: largePadding, IsUrgent: true})...)
+	}
+	requireEqual(t, "the admitted cost", admittedCount*largeCost, 2*maxLocalCost)
+	requireEqual(t, "the admitted evidence", h.submitAll(h.makeEvidence()), 1)
+}

@@ -81,3 +81,14 @@ func TestLeaderVerifiesTimedInputsBeforeItsBacklog(t *testing.T) {
 	h.Receive(1, &Forward{Mode: wire.ForwardTimed, Inputs: inputs[1:]})
 	requireInputs(t, "the job", h.TakeJob().Inputs, inputs[1], inputs[0])
 }
+
+func TestCostlyInputsTakeOneJobAtATime(t *testing.T) {
+	h := startLeader(t)
+	inputs := append([]*state.Input{h.makeLargeProposal(0), h.makeLargeProposal(1)}, h.makeRequests(1, requestSpec{PrincipalIndex: 2})...)
+	h.Receive(1, &Forward{Inputs: inputs})
+	costly := h.TakeJob()
+	requireInputs(t, "the first job", costly.Inputs, inputs[0])
+	requireInputs(t, "the second job", h.TakeJob().Inputs, inputs[2])
+	h.FinishJob(costly, nil)
+	requireInputs(t, "the job after the first", h.TakeJob().Inputs, inputs[1])
+}

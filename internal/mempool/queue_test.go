@@ -135,13 +135,55 @@ func TestMembersPaceOnlyALeaderThatServesFewPrincipals(t *testing.T) {
 func TestLargeChangeSetWaitsForItsCheck(t *testing.T) {
 	h := startLeader(t)
 	h.machine = require.Value(state.New(h.council.Council, h.council.Entries, state.Options{}))
-	policy := strings.Repeat("permit (principal, action, resource) when { 0 == 1"+strings.Repeat("+1", 1000)+"};", 8)
-	requests := require.Value(certificate.NewGovernanceRequests(certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: policy}}, ""))
-	proposal, other := h.council.SignRequest(0, h.getTime(), requests[0]), h.makeRequests(1, requestSpec{PrincipalIndex: 1})
+	proposal, other := h.makeLargeProposal(0), h.makeRequests(1, requestSpec{PrincipalIndex: 1})
 	checkTime := proposal.GetCheckTime(h.getCost(proposal))
-	requireEqual(t, "whether the proposal is large", len(requests) == 1 && checkTime > 0, true)
+	requireEqual(t, "whether the proposal is large", checkTime > 0, true)
 	h.receiveAll(1, wire.ForwardTimedBroadcast, proposal)
 	h.submitAll(other...)
 	requireInputs(t, "the first block", h.takeInputs(0)[:1], other...)
 	requireEqual(t, "the deadline", h.measureDeadline(isLate, doNothing), (2*h.timeouts.Overdue + checkTime + pacemaker.TickInterval - 1).Truncate(pacemaker.TickInterval))
+}
+
+func TestInputThatExpiresInTheQueueIsDropped(t *testing.T) {
+	h := startLeader(t)
+	h.receiveAll(1, wire.ForwardToLeader, h.makeRequests(1, requestSpec{})...)
+	h.now += 2 * certificate.RequestWindow
+	requireInputs(t, "the block", h.takeInputs(0))
+	requireEqual(t, "QueueLen", h.QueueLen(), 0)
+}
+
+func TestCostlyInputsGoInSmallPortions(t *testing.T) {
+	h := startLeader(t)
+	var inputs []*state.Input
+	for index, paddingSize := range []int{largePadding, largePadding, 0} {
+		inputs = append(inputs, h.makeRequests(1, requestSpec{PrincipalIndex: index, PaddingSize: paddingSize})...)
+	}
+	h.submitAll(inputs...)
+	requireInputs(t, "the first block", h.takeInputs(0), inputs[0], inputs[2])
+	requireInputs(t, "the second block", h.takeInputs(0), inputs[1])
+}
+
+func TestTimedInputsNeedNoRoomInFlight(t *testing.T) {
+	h := startLeader(t)
+	inputs := h.makeRequests(2, requestSpec{})
+	h.submitAll(inputs[0])
+	h.receiveAll(1, wire.ForwardTimed, inputs[1])
+	requireInputs(t, "the block", h.TakeBlock(BlockLimits{}).Inputs, inputs[1])
+}
+
+// Members credit the leader only with what it commits.
+func TestShareDoesNotPayForARefusedInput(t *testing.T) {
+	h := startLeader(t)
+	refused, next := h.makeRequests(1, requestSpec{PaddingSize: largePadding}), h.makeRequests(1, requestSpec{})
+	h.submitAll(refused...)
+	h.FinishBlock(h.TakeBlock(BlockLimits{Cost: 1}), h.buildBlock(forgeCopy(refused[0])))
+	h.submitAll(next...)
+	requireInputs(t, "the next block", h.TakeBlock(BlockLimits{Cost: 1}).Inputs, next...)
+}
+
+// makeLargeProposal returns a change set that costs more than maxJobCost.
+func (h *harness) makeLargeProposal(principalIndex int) *state.Input {
+	policy := strings.Repeat("permit (principal, action, resource) when { 0 == 1"+strings.Repeat("+1", 1000)+"};", 8)
+	requests := require.Value(certificate.NewGovernanceRequests(certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: policy}}, ""))
+	return h.council.SignRequest(principalIndex, h.getTime(), requests[0])
 }

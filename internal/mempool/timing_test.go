@@ -74,6 +74,10 @@ func TestServingAPrincipalEarnsTimeForItsOtherInputs(t *testing.T) {
 			h.timeRequests(1, requestSpec{})
 			h.commitInputs(earlier...)
 		}, 810 * time.Millisecond},
+		"large inputs before": {func(h *harness) {
+			h.commitInputs(h.makeRequests(10, large)...)
+			h.timeRequests(1, requestSpec{})
+		}, 490 * time.Millisecond},
 		"a large input before": {func(h *harness) {
 			h.commitInputs(h.makeRequests(1, large)...)
 			h.timeRequests(1, requestSpec{})
@@ -222,4 +226,38 @@ func TestPeersInputsAreForwardedOnlyOnATickAndIfNotProposed(t *testing.T) {
 	requireEqual(t, "the message count before the tick", len(h.TakeForwards(false)), 0)
 	h.MarkProposed(h.describeOrdered(inputs[:1]))
 	requireInputs(t, "the forward", h.takeSent(wire.ForwardTimed), inputs[1])
+}
+
+func TestCostlyInputMayWaitForItsTurn(t *testing.T) {
+	h := startHarness(t)
+	h.timeRequests(1, requestSpec{PaddingSize: largePadding})
+	requireEqual(t, "the deadline", h.measureDeadline(isLate, doNothing), 2*h.timeouts.Overdue)
+}
+
+func TestLimitOfTimedInputsFallsWithTheOwedRate(t *testing.T) {
+	h := startHarness(t)
+	h.commitInputs(h.timeRequests(1, requestSpec{})...)
+	h.timeouts.OwedRate /= 10
+	for index := range principalCount {
+		h.timeRequests(5, requestSpec{PrincipalIndex: index})
+	}
+	requireEqual(t, "Len", h.Len(), owedCost/10)
+}
+
+// A leader whose clock is behind this member's would still refuse it.
+func TestRejoinIsNotTimedJustAfterItsRateLimit(t *testing.T) {
+	h := startHarness(t)
+	block := state.BlockContext{Epoch: 1, Time: h.getTime(), FirstIndex: h.council.Tip.LogSize}
+	makeRejoin := func() *state.Input { return h.council.NewRejoin(1, block.Epoch, certificate.Hash{}) }
+	for h.screenInput(makeRejoin()) == nil {
+		layer, entries := h.machine.Build(nil, block, []*state.Input{makeRejoin()})
+		h.machine.Commit(layer)
+		block = state.BlockContext{Epoch: block.Epoch + 1, Time: block.Time + 1, FirstIndex: block.FirstIndex + uint64(len(entries))}
+	}
+	for h.screenInput(makeRejoin()) != nil {
+		h.now += time.Second
+	}
+	requireEqual(t, "the verified count at the limit", h.receiveAll(1, wire.ForwardTimedBroadcast, makeRejoin()), 0)
+	h.now += validityMargin
+	requireEqual(t, "the verified count after validityMargin", h.receiveAll(1, wire.ForwardTimedBroadcast, makeRejoin()), 1)
 }

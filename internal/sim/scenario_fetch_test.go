@@ -118,7 +118,6 @@ func TestFetchAsksMoreAndMorePeersAndThenCatchesUpInBulk(t *testing.T) {
 }
 
 func TestFetchPassesOverPeersThatServeBadly(t *testing.T) {
-	t.Skip("receiveBlocks takes a second copy of the previous reply for the answer to the present request")
 	for name, spoil := range map[string]func(scenario){
 		"no reply": func(s scenario) { s.withholdBlocks(s.nodes[1]) },
 		"short replies": func(s scenario) {

@@ -182,9 +182,9 @@ func TestNewLeaderGetsNoVoteForARejoin(t *testing.T) {
 // Each of these blocks would lag behind a deferred commit QC, for the leader's deadline or for the cost in flight.
 func TestCommitQCIsNotDeferredWhereItIsNeededSoon(t *testing.T) {
 	for name, test := range map[string]struct {
-		paddingSize         int
+		extraCount          int
 		isTimed, isDeferred bool
-	}{"small blocks": {isDeferred: true}, "a large block": {paddingSize: 30_000}, "a timed input": {isTimed: true}} {
+	}{"small blocks": {isDeferred: true}, "a large block": {extraCount: 520}, "a timed input": {isTimed: true}} {
 		t.Run(name, func(t *testing.T) {
 			s := startWithDelay(t, localDelay, 0)
 			s.adversary.rewrites = []rewrite{sendOnlyHeartbeats}
@@ -198,7 +198,7 @@ func TestCommitQCIsNotDeferredWhereItIsNeededSoon(t *testing.T) {
 				deliver(s.nodes[0], member, &mempool.Forward{Mode: wire.ForwardTimedBroadcast, Inputs: s.createInputs(1, 0)})
 			}
 			var statements []certificate.Statement
-			for _, inputs := range [][]*state.Input{nil, s.createInputs(20, test.paddingSize), nil} {
+			for _, inputs := range [][]*state.Input{nil, s.createInputs(20+test.extraCount, 0), nil} {
 				var proposal *wire.Proposal
 				proposal, parent, layer = s.buildProposal(s.nodes[0], s.nodes[1], 0, parent, layer, inputs...)
 				s.send(s.nodes[0], proposal, s.nodes[1:]...)
