@@ -65,13 +65,12 @@ func TestUnsignedInputsDelayNoOtherPeersInput(t *testing.T) {
 	h := startLeader(t)
 	template := *h.makeRequests(1, requestSpec{Time: h.getTime().Add(-time.Second)})[0].Request()
 	template.Resource, template.Signature = "a//b", certificate.Signature{}
-	unsigned := require.Value(state.NewRequestInput(template.Encode()))
 	for range 3 * maxLocalCost {
 		template.ID[15]++
 		if template.ID[15] == 0 {
 			template.ID[14]++
 		}
-		unsigned = require.Value(state.NewRequestInput(template.Encode()))
+		unsigned := require.Value(state.NewRequestInput(template.Encode()))
 		h.Receive(1, &Forward{Mode: wire.ForwardTimed, Inputs: []*state.Input{unsigned}})
 	}
 	h.Receive(2, &Forward{Mode: wire.ForwardTimed, Inputs: h.makeRequests(1, requestSpec{})})
