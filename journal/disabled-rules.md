@@ -24,6 +24,7 @@ Wrong guesses:
 
 - Several early catches were chance: a test that was near its limit failed for any change of timing. One failed on the unchanged
   code too. A record therefore names a scenario only if that is about the rule.
+- Three records named a saved search strategy, which stopped failing when other rules changed. They now name direct tests.
 - Two attack tests still passed with their fixes reverted ([replaced-tests.md](replaced-tests.md)).
 
 The new tests found two defects. A block over the cost limit that arrived as a proposal stayed invalid under a QC, which could stop a

@@ -207,3 +207,11 @@ func TestFetchAsksFloodingPeersLast(t *testing.T) {
 	s.runFor(25 * time.Millisecond)
 	s.require(len(*requests) == 2 && min((*requests)[0].to.id, (*requests)[1].to.id) >= 2, "requests to two other peers")
 }
+
+func TestMemberAsksForTheCommitQCThatHeartbeatsClaim(t *testing.T) {
+	s, starved := startStarvedScenario(t, 4)
+	requests := recordMessages[*wire.QCRequest](s, starved)
+	s.requireCertificate(s.nodes[:1], time.Second)
+	s.runFor(2 * pacemaker.HeartbeatInterval)
+	s.require(len(*requests) > 0, "a request for the QC")
+}
