@@ -29,6 +29,7 @@ const (
 	checkLostVotes     = "P6 no vote after disk loss"
 	checkRead          = "P6 reads"
 	checkAnswered      = "P6 clients answered"
+	checkWaitBound     = "P7 bounded wait"
 	checkRefusal       = "refusals"
 	checkRealTimeOrder = "real-time order"
 	checkEntryTime     = "entry time"

@@ -62,6 +62,7 @@ func (c *checker) checkOperations() {
 	}
 	c.checkTimeline(times)
 	c.checkOutages(times)
+	c.checkWaits(observations)
 	c.checkQueries(times)
 }
 

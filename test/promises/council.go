@@ -29,7 +29,9 @@ const (
 	// responderPrefix names the engineers that may send urgent and break-glass requests.
 	responderPrefix = "responder"
 	// flooderPrefix names the engineer that sends bursts and fills the lease table.
-	flooderPrefix       = "flooder"
+	flooderPrefix = "flooder"
+	// colluderPrefix names the attacker's other principals. They may send urgent requests.
+	colluderPrefix      = "colluder"
 	devicePrefix        = "device"
 	administratorPrefix = "admin"
 	auditorPrefix       = "auditor"
@@ -43,6 +45,7 @@ var principalGroups = map[string]struct {
 	contractorPrefix:    {[]string{"engineer"}, 2},
 	responderPrefix:     {[]string{"engineer", "responder"}, 20},
 	flooderPrefix:       {[]string{"engineer"}, 1},
+	colluderPrefix:      {[]string{"engineer", "responder"}, 9},
 	devicePrefix:        {[]string{"device"}, 8},
 	administratorPrefix: {[]string{"admin"}, 2},
 	auditorPrefix:       {[]string{"auditor"}, 1},

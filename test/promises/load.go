@@ -49,7 +49,7 @@ const (
 func (r *recorder) offerLoad(ctx context.Context, endAt time.Time, rate float64) {
 	loadContext, cancel := context.WithDeadline(ctx, endAt)
 	defer cancel()
-	var group sync.WaitGroup
+	group := &r.calls
 	for id := range r.members {
 		group.Go(func() { r.sampleMember(loadContext, id) })
 	}
@@ -63,6 +63,7 @@ func (r *recorder) offerLoad(ctx context.Context, endAt time.Time, rate float64)
 		})
 	}
 	runRepeatedly(time.Millisecond, r.suspendContractor)
+	runRepeatedly(tacticDuration/3, func(ctx context.Context) { r.runTactic(ctx, rate) })
 	runRepeatedly(2*time.Second, r.queryCouncil)
 	runRepeatedly(2*meanBurstPeriod, func(ctx context.Context) { r.sendBurst(ctx, int(rate*burstLength.Seconds())) })
 	for due := time.Now(); loadContext.Err() == nil; due = due.Add(time.Duration(rand.ExpFloat64() / rate * float64(time.Second))) {
@@ -114,7 +115,7 @@ func (r *recorder) signRequest(signer client.Signer, request certificate.Request
 }
 
 func (r *recorder) submitOperation(ctx context.Context, o operation, request *certificate.Request) *client.Result {
-	o.Request = request.Encode()
+	o.Request, o.IsHostile = request.Encode(), isHostile(request.Principal)
 	return r.callClient(ctx, o, func(ctx context.Context, c *client.Client) (*client.Result, error) {
 		return c.SubmitSigned(ctx, request)
 	})
@@ -133,7 +134,7 @@ func (r *recorder) submitConcurrently(ctx context.Context, requests ...*certific
 }
 
 func (r *recorder) submitToMember(ctx context.Context, o operation, request *certificate.Request) {
-	o.Request = request.Encode()
+	o.Request, o.IsHostile = request.Encode(), isHostile(request.Principal)
 	r.callMember(ctx, o, func(ctx context.Context, m *memberConnection) ([]byte, error) {
 		response, err := m.Submit(ctx, &bulwarkv1.SubmitRequest{Request: o.Request})
 		return response.GetCertificate(), err

@@ -85,23 +85,31 @@ func retryUntilDone(ctx context.Context, attempt func() error) (lastError error)
 }
 
 func (m *memberConnection) waitUntilVoting(ctx context.Context) error {
-	return retryUntilDone(ctx, func() error {
-		status, err := m.GetStatus(ctx, &bulwarkv1.GetStatusRequest{})
-		if err == nil && status.GetState() != "voting" {
-			return fmt.Errorf("state is %s: %s", status.GetState(), status.GetReason())
-		}
-		return err
-	})
+	return retryUntilDone(ctx, func() error { return m.checkVoting(ctx) })
 }
 
-// sampleMember records the member's checkpoint and tip until ctx ends.
+func (m *memberConnection) checkVoting(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
+	defer cancel()
+	status, err := m.GetStatus(ctx, &bulwarkv1.GetStatusRequest{})
+	if err == nil && status.GetState() != "voting" {
+		return fmt.Errorf("state is %s: %s", status.GetState(), status.GetReason())
+	}
+	return err
+}
+
+// sampleMember records the member's checkpoint, tip and state until ctx ends.
 func (r *recorder) sampleMember(ctx context.Context, id int) {
 	for ; ctx.Err() == nil; sleepFor(ctx, samplePeriod) {
 		// A member that is down serves nothing, which breaks no promise.
 		checkpoint, _ := r.members[id].fetchPath(ctx, "checkpoint")
 		tip, _ := r.members[id].fetchPath(ctx, "tip")
+		votingAt := r.readClock()
+		if r.members[id].checkVoting(ctx) != nil {
+			votingAt = 0
+		}
 		r.mutex.Lock()
-		r.record.Samples = append(r.record.Samples, sample{id, checkpoint, tip})
+		r.record.Samples = append(r.record.Samples, sample{id, checkpoint, tip, votingAt})
 		r.mutex.Unlock()
 	}
 }

@@ -173,7 +173,7 @@ func (m *model) isPermitted(request *certificate.Request, resource string) bool 
 	case "valve.open":
 		return request.BreakGlass || max(m.freezeExpiries[resource], m.freezeExpiries[path.Dir(resource)]) <= m.now
 	}
-	return slices.Contains([]string{"firmware.push", "freeze.start", "freeze.end"}, request.Action)
+	return slices.Contains([]string{"firmware.push", "freeze.start", "freeze.end", "list.scan"}, request.Action)
 }
 
 // decideLongLease gives the flooder at least the shared rows, and at most its reserved rows too. Between these bounds

@@ -48,3 +48,7 @@ permit (
   action in [Action::"gate.open", Action::"firmware.push", Action::"spillway.open", Action::"valve.open"],
   resource
 );
+
+@validity("1m")
+permit (principal in Role::"engineer", action == Action::"list.scan", resource)
+when { context.items.contains(0) };

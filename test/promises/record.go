@@ -36,6 +36,8 @@ type operation struct {
 	IsRead  bool
 	// MustFail marks an invalid request, or a read by a principal with no right to the entry.
 	MustFail bool
+	// IsHostile marks a submission of the attacker, which has its own connections.
+	IsHostile bool
 	// Member is the only member that was asked, or viaClient.
 	Member          int
 	SentAt, EndedAt certificate.Timestamp
@@ -72,6 +74,8 @@ type query struct {
 type sample struct {
 	Member          int
 	Checkpoint, Tip []byte
+	// VotingAt is when the member was asked for its status, if it answered that it votes.
+	VotingAt certificate.Timestamp
 }
 
 // memberLog describes the log that a member served after the last fault.

@@ -28,13 +28,21 @@ const (
 	memberTimeout = 5 * time.Second
 )
 
+// endpoints has one client for each site, and their connections to each member.
+type endpoints struct {
+	clients []*client.Client
+	members []*memberConnection
+}
+
 // recorder sends operations and records their responses. It checks nothing.
 type recorder struct {
 	council *certificate.Council
 	changes []membershipChange
-	// clients has one client for each site.
-	clients   []*client.Client
-	members   []*memberConnection
+	// The attacker shares no connection with the honest principals.
+	endpoints
+	hostile endpoints
+	// calls holds the goroutines of the load.
+	calls     sync.WaitGroup
 	createdAt time.Time
 
 	mutex         sync.Mutex
@@ -64,7 +72,7 @@ func recordRun(ctx context.Context, directory string, startAt time.Time, rate fl
 		return nil, err
 	}
 	defer r.closeClients()
-	if err := r.connectClients(); err != nil {
+	if err := errors.Join(r.connectClients(r.council), r.hostile.connectClients(r.council)); err != nil {
 		return nil, err
 	}
 	r.record.StartAt = certificate.TimestampOf(startAt)
@@ -80,24 +88,31 @@ func recordRun(ctx context.Context, directory string, startAt time.Time, rate fl
 	return &r.record, ctx.Err()
 }
 
-func (r *recorder) connectClients() error {
+func (e *endpoints) connectClients(council *certificate.Council) error {
 	var sites []string
-	for _, member := range r.council.Membership().Members() {
+	for _, member := range council.Membership().Members() {
 		if !slices.Contains(sites, member.Site) {
 			sites = append(sites, member.Site)
-			r.clients = append(r.clients, client.New(r.council, client.Options{Site: member.Site}))
+			e.clients = append(e.clients, client.New(council, client.Options{Site: member.Site}))
 		}
-		connection, err := connectMember(r.clients[len(r.clients)-1], member.ID)
+		connection, err := connectMember(e.clients[len(e.clients)-1], member.ID)
 		if err != nil {
 			return err
 		}
-		r.members = append(r.members, connection)
+		e.members = append(e.members, connection)
 	}
 	return nil
 }
 
+func (r *recorder) getEndpoints(o *operation) *endpoints {
+	if o.IsHostile {
+		return &r.hostile
+	}
+	return &r.endpoints
+}
+
 func (r *recorder) closeClients() {
-	for _, c := range r.clients {
+	for _, c := range slices.Concat(r.clients, r.hostile.clients) {
 		c.Close()
 	}
 }
@@ -121,7 +136,7 @@ func (r *recorder) callClient(ctx context.Context, o operation, call func(contex
 	ctx, cancel := context.WithTimeout(ctx, clientTimeout)
 	defer cancel()
 	o.Member, o.SentAt = viaClient, r.readClock()
-	result, err := call(ctx, drawItem(r.clients))
+	result, err := call(ctx, drawItem(r.getEndpoints(&o).clients))
 	if err == nil {
 		r.addOperation(&o, result.Certificate)
 		return result
@@ -142,7 +157,7 @@ func (r *recorder) callMember(ctx context.Context, o operation, call func(contex
 	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
 	defer cancel()
 	o.Member, o.SentAt = rand.IntN(len(r.members)), r.readClock()
-	encoded, err := call(ctx, r.members[o.Member])
+	encoded, err := call(ctx, r.getEndpoints(&o).members[o.Member])
 	var received *certificate.Certificate
 	if err == nil {
 		if received, err = certificate.ParseCertificate(encoded); err != nil {

@@ -25,12 +25,16 @@ type report struct {
 	Counts map[string]int `json:"counts"`
 	// WaitMilliseconds has percentiles of the public client's submissions.
 	WaitMilliseconds map[string]int64 `json:"wait_ms"`
+	// BoundedWaitMilliseconds has those of the honest submissions to which P7 applies.
+	BoundedWaitMilliseconds map[string]int64 `json:"bounded_wait_ms"`
+	// SlowSeconds has, by the second of its submission, the longest wait in milliseconds that violated P7.
+	SlowSeconds map[int]int64 `json:"slow_seconds,omitempty"`
 
 	mutex sync.Mutex
 }
 
 func newReport() *report {
-	return &report{Checks: map[string]*checkResult{}, Counts: map[string]int{}, WaitMilliseconds: map[string]int64{}}
+	return &report{Checks: map[string]*checkResult{}, Counts: map[string]int{}, SlowSeconds: map[int]int64{}}
 }
 
 // expect counts one case of a check, and a violation unless it holds. It returns holds.
@@ -63,11 +67,18 @@ func (r *report) addTotals(recorded *record) {
 			waits = append(waits, o.EndedAt.Sub(o.SentAt))
 		}
 	}
+	r.WaitMilliseconds = summarizeWaits(waits)
+}
+
+// summarizeWaits sorts waits, and returns its percentiles in milliseconds.
+func summarizeWaits(waits []time.Duration) map[string]int64 {
+	percentiles := map[string]int64{}
 	if len(waits) == 0 {
-		return
+		return percentiles
 	}
 	slices.Sort(waits)
 	for name, percent := range map[string]int{"p50": 50, "p90": 90, "p99": 99, "max": 100} {
-		r.WaitMilliseconds[name] = waits[(len(waits)-1)*percent/100].Milliseconds()
+		percentiles[name] = waits[(len(waits)-1)*percent/100].Milliseconds()
 	}
+	return percentiles
 }
