@@ -220,5 +220,7 @@ func TestCommitQCIsNotDeferredWhereItIsNeededSoon(t *testing.T) {
 func TestIdleLeaderStartsWithOneFullBlockInFlight(t *testing.T) {
 	s := startWithDelay(t, localDelay)
 	_, entryCount := s.measureInFlight(3000, 0)
-	s.require(entryCount == state.MaxBlockCost, fmt.Sprintf("one full block in flight after an idle period, not %d entries", entryCount))
+	const maxTimedCount = engineerCount * 151 // timed inputs need no room, and each principal has a share of them
+	s.require(entryCount >= state.MaxBlockCost && entryCount <= state.MaxBlockCost+maxTimedCount,
+		fmt.Sprintf("one full block and the timed inputs in flight after an idle period, not %d entries", entryCount))
 }
