@@ -77,3 +77,25 @@ func TestDiagnosticsNeedOneRoundTrip(t *testing.T) {
 		}
 	})
 }
+
+// Four of the eleven members are 26 ms away. Their TCP handshakes must overlap the search
+// for the nearest sites, and a pending entry must need no round beside that of its history.
+func TestColdHistoryTakesThreeRoundTripsAndAWarmOneTakesOne(t *testing.T) {
+	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
+		pending := apitest.Submit(t, council.Connect(client.Options{}), engineer.Principal(), apitest.NewFirmwarePush(), certificate.OutcomePending)
+		time.Sleep(time.Second)
+		c := council.Connect(client.Options{})
+		for _, roundTripCount := range []time.Duration{3, 1} {
+			startedAt := time.Now()
+			result, history, err := c.GetWithHistory(t.Context(), engineer, engineer.Principal(), pending.ID)
+			t.Log(time.Since(startedAt))
+			if elapsed, limit := time.Since(startedAt), roundTripCount*26*time.Millisecond+5*time.Millisecond; err != nil || elapsed > limit {
+				t.Fatalf("got %v after %s, expected a history within %s", err, elapsed, limit)
+			}
+			if !result.IsPending() || len(history.Remaining) != 1 {
+				t.Errorf("got %+v, expected a pending request with one requirement", history)
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}

@@ -29,6 +29,7 @@ const (
 // address or TLS key replaces it.
 type endpoint struct {
 	member     certificate.Member
+	dialer     *dialer
 	transport  *http.Transport
 	getService func() bulwarkv1connect.CouncilServiceClient
 	// close ends the connections.
@@ -46,19 +47,16 @@ type endpoint struct {
 
 func (c *Client) newEndpoint(member certificate.Member, tlsConfig *tls.Config) *endpoint {
 	lifetime, cancel := context.WithCancel(c.lifetime)
+	dialer := &dialer{lifetime: lifetime, dial: func(ctx context.Context) (net.Conn, error) { return c.options.Dial(ctx, member) }}
 	protocols := new(http.Protocols)
 	protocols.SetHTTP2(true)
 	transport := &http.Transport{
 		DialContext: func(_ context.Context, _, _ string) (net.Conn, error) {
-			ctx, cancel := context.WithTimeout(lifetime, connectTimeout)
-			defer cancel()
-			dialedAt := time.Now()
-			conn, err := c.options.Dial(ctx, member)
-			if err != nil {
-				return nil, err
+			result := dialer.takeConnection()
+			if result.err == nil {
+				c.recordConnection(lifetime, member.Site, result.roundTrip)
 			}
-			c.recordConnection(ctx, member.Site, time.Since(dialedAt))
-			return &ownedConn{conn, context.AfterFunc(lifetime, func() { conn.Close() })}, nil
+			return result.conn, result.err
 		},
 		TLSClientConfig:     tlsConfig,
 		TLSHandshakeTimeout: connectTimeout,
@@ -68,7 +66,7 @@ func (c *Client) newEndpoint(member certificate.Member, tlsConfig *tls.Config) *
 		Protocols:           protocols,
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: idleTimeout, PingTimeout: connectTimeout},
 	}
-	e := &endpoint{member: member, transport: transport, close: cancel}
+	e := &endpoint{member: member, dialer: dialer, transport: transport, close: cancel}
 	e.getService = sync.OnceValue(func() bulwarkv1connect.CouncilServiceClient {
 		// Signatures and hashes do not compress.
 		return bulwarkv1connect.NewCouncilServiceClient(&http.Client{Transport: transport, CheckRedirect: refuseRedirect}, e.getURL(),
@@ -82,17 +80,6 @@ func refuseRedirect(*http.Request, []*http.Request) error { return http.ErrUseLa
 func (e *endpoint) getURL() string { return "https://" + e.member.APIAddress }
 
 func (e *endpoint) isReady() bool { return e.stream != nil && e.stream.isReady }
-
-// ownedConn is a connection that closes with its endpoint.
-type ownedConn struct {
-	net.Conn
-	unregister func() bool
-}
-
-func (c *ownedConn) Close() error {
-	c.unregister()
-	return c.Conn.Close()
-}
 
 // updateEndpoints matches the endpoints to the latest membership.
 func (c *Client) updateEndpoints() {

@@ -78,6 +78,26 @@ func (c *Client) GetHistory(ctx context.Context, signer Signer, known *Result) (
 	return history, err
 }
 
+// GetWithHistory is Get and GetHistory, but asks f + 1 members only once. If only
+// the history fails, it returns the result of Get together with that error.
+func (c *Client) GetWithHistory(ctx context.Context, signer Signer, principal string, id certificate.RequestID) (*Result, *History, error) {
+	c.prepareAgreement()
+	known, err := c.getDecision(ctx, signer, principal, id, false, claimNothing)
+	if err != nil {
+		return nil, nil, err
+	}
+	history, historyErr := c.GetHistory(ctx, signer, known)
+	if historyErr == nil {
+		return history.Current, history, nil
+	}
+	if known.IsPending() { // on the word of one member
+		if known, err = c.Get(ctx, signer, principal, id); err != nil {
+			return nil, nil, err
+		}
+	}
+	return known, nil, historyErr
+}
+
 // GetHistories is GetHistory for each of known. A history is nil if the signer may not read it.
 // The error matches errors.ErrUnsupported if f + 1 members lack the method.
 func (c *Client) GetHistories(ctx context.Context, signer Signer, known []*Result) (histories []*History, err error) {

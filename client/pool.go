@@ -21,8 +21,9 @@ type pool struct {
 	// warmed is closed when the client becomes warm.
 	warmed chan struct{}
 	// roundTrips holds the shortest TCP handshake with each site.
-	roundTrips map[string]time.Duration
-	lastError  error
+	roundTrips     map[string]time.Duration
+	lastError      error
+	hasDialedEarly bool
 }
 
 func isClosed(signal <-chan struct{}) bool {
@@ -95,6 +96,22 @@ func (c *Client) maintainPool(now time.Time) {
 	// This client's network may reach no member of the pool.
 	if others := c.endpoints[min(p.size, len(c.endpoints)):]; !isPoolReady && !hasSpare && p.lastError != nil && len(others) > 0 {
 		c.openStream(others[rand.IntN(len(others))], now)
+	}
+}
+
+// prepareAgreement starts a TCP handshake with every member, if the client has just started.
+// The nearest f + 1 are then connected as soon as they are known, one round trip sooner.
+func (c *Client) prepareAgreement() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.pool.hasDialedEarly || !c.pool.startedAt.IsZero() && time.Since(c.pool.startedAt) >= minHedgeDelay {
+		return
+	}
+	c.pool.hasDialedEarly = true
+	for _, e := range c.endpoints {
+		if e.stream == nil {
+			e.dialer.dialEarly()
+		}
 	}
 }
 

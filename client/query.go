@@ -32,6 +32,9 @@ type queryPlan struct {
 func runQuery[T any](ctx context.Context, c *Client, plan queryPlan, ask func(context.Context, *endpoint) (T, claim, error)) ([]T, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if plan.needsAgreement {
+		c.prepareAgreement()
+	}
 	call := &call{plan: plan, startedAt: time.Now(), wakeup: wait.NewSignal()}
 	call.startRead = func(a *attempt) {
 		go func() {
@@ -41,6 +44,9 @@ func runQuery[T any](ctx context.Context, c *Client, plan queryPlan, ask func(co
 			}
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
+			if err == nil {
+				a.endpoint.readAt = time.Now()
+			}
 			if ctx.Err() == nil {
 				a.deliver(answer{value: value, claim: claim, err: convertError(err)})
 			}

@@ -19,20 +19,21 @@ const longPollTimeout = 30 * time.Second
 // know of no decision. The signer must take part in the request, be able to
 // review it, or be an auditor.
 func (c *Client) Get(ctx context.Context, signer Signer, principal string, id certificate.RequestID) (*Result, error) {
-	return c.getDecision(ctx, signer, principal, id, false)
+	return c.getDecision(ctx, signer, principal, id, false, claimAnswered)
 }
 
 // Wait is Get, but does not return while the request is pending.
 func (c *Client) Wait(ctx context.Context, signer Signer, principal string, id certificate.RequestID) (*Result, error) {
 	for {
-		result, err := c.getDecision(ctx, signer, principal, id, true)
+		result, err := c.getDecision(ctx, signer, principal, id, true, claimAnswered)
 		if err != nil || !result.IsPending() {
 			return result, err
 		}
 	}
 }
 
-func (c *Client) getDecision(ctx context.Context, signer Signer, principal string, id certificate.RequestID, wait bool) (*Result, error) {
+// getDecision makes pendingClaim for a pending entry. With claimNothing, that entry may have been decided.
+func (c *Client) getDecision(ctx context.Context, signer Signer, principal string, id certificate.RequestID, wait bool, pendingClaim claim) (*Result, error) {
 	if err := errors.Join(certificate.ValidateName("principal", principal), id.Validate()); err != nil {
 		return nil, err
 	}
@@ -50,7 +51,7 @@ func (c *Client) getDecision(ctx context.Context, signer Signer, principal strin
 			return nil, claimNothing, err
 		}
 		if result.IsPending() {
-			return result, claimAnswered, result.checkRequestID(principal, id)
+			return result, pendingClaim, result.checkRequestID(principal, id)
 		}
 		return result, claimNothing, result.checkRequestID(principal, id)
 	})

@@ -44,6 +44,8 @@ type history struct {
 	penalty     time.Duration
 	penalizedAt time.Time
 	shedAt      time.Time
+	// readAt is the time of the last answer to a read, whose connection stays open for idleTimeout.
+	readAt time.Time
 }
 
 func scaleDuration(duration time.Duration, factor float64) time.Duration {
@@ -163,6 +165,9 @@ func (c *Client) chooseEndpoint(call *call, now time.Time) (best *endpoint) {
 			}
 			rank, score = 2, earlier.sentAt.Sub(now)
 		case call.needsAgreement(): // the nearest members, in or out of the pool
+			if !call.isSubmission() && !e.isReady() && now.Sub(e.readAt) < idleTimeout {
+				score -= minHedgeDelay // it needs no handshake
+			}
 		case !e.isPooled && !e.isReady():
 			if call.isSubmission() {
 				continue

@@ -15,7 +15,7 @@ func newCancelCommand() *cobra.Command {
 		Long:  "Withdraw your own pending request, which is then denied. To withdraw an approval, use \"revoke\"." + decisionExitCodes,
 		Args:  cobra.NoArgs,
 		RunE: flags.wrapRun(func(s *session, _ []string) error {
-			pending, err := target.fetchDecision(s)
+			pending, _, err := target.fetchDecision(s)
 			if err != nil {
 				return err
 			}

@@ -20,15 +20,16 @@ approval is unused, redeemed, revoked or expired, and what a proposal changes.
 The exit code gives the decision, so it is 0 for an approval that has been used.` + decisionExitCodes,
 		Args: cobra.NoArgs,
 		RunE: flags.wrapRun(func(s *session, _ []string) error {
-			result, err := target.fetchDecision(s)
-			if err == nil && shouldWait {
-				result, err = s.waitForDecision(result)
-			}
+			result, report, err := target.fetchDecision(s)
 			if err != nil {
 				return err
 			}
-			report := newDecisionReport(result.Entry, result.Certificate)
-			result = s.addHistory(report, result)
+			if shouldWait && result.IsPending() {
+				if result, err = s.waitForDecision(result); err != nil {
+					return err
+				}
+				result, report = s.fetchHistory(result)
+			}
 			report.addErrorNote(s.addChanges(report))
 			return output.finishReport(s.command, result, report)
 		}),

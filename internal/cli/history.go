@@ -73,20 +73,23 @@ func newHistoryReport(history *client.History) *decisionReport {
 	return report
 }
 
-// addHistory updates the report of result with the request's history, and
-// returns the result that it then describes: a pending request may have been decided.
-func (s *session) addHistory(report *decisionReport, result *client.Result) *client.Result {
+// describeResult returns the report of history or, if historyErr is not nil, of result alone.
+// It also returns the result that it describes: a pending request may have been decided.
+func describeResult(result *client.Result, history *client.History, historyErr error) (*client.Result, *decisionReport) {
+	if historyErr == nil {
+		return history.Current, newHistoryReport(history)
+	}
+	report := newDecisionReport(result.Entry, result.Certificate)
+	report.addErrorNote(fmt.Errorf("the reviews and the use are UNKNOWN: %w", historyErr))
+	return result, report
+}
+
+// fetchHistory is describeResult with the history of result.
+func (s *session) fetchHistory(result *client.Result) (*client.Result, *decisionReport) {
 	ctx, cancel := s.newContext()
 	defer cancel()
 	history, err := s.client.GetHistory(ctx, s.signer, result)
-	if err != nil {
-		report.addErrorNote(fmt.Errorf("the reviews and the use are UNKNOWN: %w", err))
-		return result
-	}
-	updated := newHistoryReport(history)
-	updated.Changes, updated.Notes = report.Changes, report.Notes
-	*report = *updated
-	return history.Current
+	return describeResult(result, history, err)
 }
 
 func (r *decisionReport) addHistoryFields(fields table) {

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/term"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
@@ -32,11 +31,11 @@ certificate in time.`,
 			if isApproval == isDenial {
 				return newUsageError("exactly one of --approve and --deny is required")
 			}
-			pending, err := target.fetchDecision(s)
+			pending, report, err := target.fetchDecision(s)
 			if err != nil {
 				return err
 			}
-			if err := s.showForReview(pending); err != nil {
+			if err := s.showForReview(report); err != nil {
 				if isApproval {
 					return err
 				}
@@ -61,11 +60,9 @@ certificate in time.`,
 	return command
 }
 
-// showForReview prints all that a review of pending signs.
-func (s *session) showForReview(pending *client.Result) error {
+// showForReview prints all that a review of the reported request signs.
+func (s *session) showForReview(report *decisionReport) error {
 	output := &checkedWriter{writer: s.command.ErrOrStderr()}
-	report := newDecisionReport(pending.Entry, pending.Certificate)
-	s.addHistory(report, pending)
 	err := s.addChanges(report)
 	report.print(output)
 	fmt.Fprintln(output)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"crypto/ed25519"
 	"os"
 	"runtime/debug"
 	"time"
@@ -17,4 +18,11 @@ func deferFirstCollection() {
 		previous := debug.SetGCPercent(800)
 		time.AfterFunc(startupTime, func() { debug.SetGCPercent(previous) })
 	}
+}
+
+// precomputeCurveTables has other cores build what crypto/ed25519 builds on first
+// use, for the signature and for the TLS handshake, while the files are read.
+func precomputeCurveTables() {
+	go ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	go ed25519.Verify(make([]byte, ed25519.PublicKeySize), nil, make([]byte, ed25519.SignatureSize))
 }

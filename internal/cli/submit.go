@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,18 +44,17 @@ func (f *targetFlags) addTo(command *cobra.Command) {
 	requireFlags(command, "id")
 }
 
-// fetchDecision returns the current decision for the request.
-func (f *targetFlags) fetchDecision(s *session) (*client.Result, error) {
-	if f.principal == "" {
-		f.principal = s.signer.Principal()
-	}
+// fetchDecision returns the current decision for the request, and its report.
+func (f *targetFlags) fetchDecision(s *session) (*client.Result, *decisionReport, error) {
+	f.principal = cmp.Or(f.principal, s.signer.Principal())
 	ctx, cancel := s.newContext()
 	defer cancel()
-	result, err := s.client.Get(ctx, s.signer, f.principal, f.id)
-	if err != nil {
-		return nil, s.explainRequestError(err, f.principal, f.id)
+	result, history, err := s.client.GetWithHistory(ctx, s.signer, f.principal, f.id)
+	if result == nil {
+		return nil, nil, s.explainRequestError(err, f.principal, f.id)
 	}
-	return result, nil
+	result, report := describeResult(result, history, err)
+	return result, report, nil
 }
 
 // labelFlags are the signed flags that a request of any kind may have.
@@ -129,10 +129,10 @@ func (f *submitFlags) runCall(s *session, submit func(context.Context) (*client.
 		}
 	}
 	report := newDecisionReport(result.Entry, result.Certificate)
-	report.Changes, report.Notes = f.changes, s.fetchDiagnostics(result.Entry)
 	if result.Entry.Kind == certificate.EntryDecision {
-		result = s.addHistory(report, result) // for the reviewers' reasons
+		result, report = s.fetchHistory(result) // for the reviewers' reasons
 	}
+	report.Changes, report.Notes = f.changes, append(s.fetchDiagnostics(result.Entry), report.Notes...)
 	report.addErrorNote(s.addChanges(report))
 	return f.finishReport(s.command, result, report)
 }

@@ -56,7 +56,8 @@ func DecodeJSON(data []byte, value any) error {
 }
 
 // escapePattern matches a surrogate pair, a lone surrogate as group 1, or the start of any other escape.
-var escapePattern = regexp.MustCompile(`(?i)\\ud[89ab][0-9a-f]{2}\\ud[c-f][0-9a-f]{2}|(\\ud[89a-f][0-9a-f]{2})|\\.`)
+// Its literal prefix lets the search skip to the next backslash.
+var escapePattern = regexp.MustCompile(`\\(?i:ud[89ab][0-9a-f]{2}\\ud[c-f][0-9a-f]{2}|(ud[89a-f][0-9a-f]{2})|.)`)
 
 // checkUnicode refuses the text that package json would silently replace by U+FFFD.
 func checkUnicode(data []byte) error {
@@ -65,7 +66,7 @@ func checkUnicode(data []byte) error {
 	}
 	for _, match := range escapePattern.FindAllSubmatch(data, -1) {
 		if match[1] != nil {
-			return fmt.Errorf("invalid JSON: %s is an unpaired surrogate", match[1])
+			return fmt.Errorf("invalid JSON: %s is an unpaired surrogate", match[0])
 		}
 	}
 	return nil
