@@ -117,8 +117,9 @@ func TestMirrorResumesAndIsReadWhileItGrows(t *testing.T) {
 	log, directory := newTestLog(t).grow(2000), t.TempDir()
 	reader := newTestReader(t, log, Config{WorkerCount: 1})
 	ctx, cancel := context.WithCancel(t.Context())
+	var reportedCount, keptCount uint64
 	if _, err := updateMirror(ctx, reader, directory, func(doneCount, _ uint64) {
-		if doneCount > 1000 {
+		if reportedCount = doneCount; doneCount > 1000 {
 			cancel()
 		}
 	}); !errors.Is(err, context.Canceled) {
@@ -127,10 +128,16 @@ func TestMirrorResumesAndIsReadWhileItGrows(t *testing.T) {
 	if _, err := replaySource(t, directory, log.Council); err == nil || !strings.Contains(err.Error(), "has not finished") {
 		t.Errorf("an unfinished mirror gives %v", err)
 	}
+	// Chunks end where the scheduler puts them. Of the frames that were whole, only the last, which the writer held back, may be lost.
+	for data, err := range log.store.ReadFrames(t.Context(), 0, log.Tip.Height) {
+		if frame := require.Value(logstore.ParseFrame(require.Value(data, err))); frame.Last.LogSize < reportedCount {
+			keptCount = frame.FirstIndex()
+		}
+	}
 	mirror := require.Value(reader.OpenMirror(directory))
 	defer mirror.Close()
-	if result := require.Value(mirror.Update(t.Context(), nil)); result.CopiedCount > 1100 || result.Root != log.Tip.Root {
-		t.Errorf("the resumed update gives %+v", result)
+	if result := require.Value(mirror.Update(t.Context(), nil)); result.CopiedCount > log.Tip.LogSize-keptCount || result.Root != log.Tip.Root {
+		t.Errorf("the resumed update gives %+v, expected it to keep %d of %d reported entries", result, keptCount, reportedCount)
 	}
 	if _, err := reader.OpenMirror(directory); err == nil {
 		t.Error("a second process opened the mirror")
