@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -49,6 +50,9 @@ func TestOneRequestMakesOneHandshakeAtNearestSite(t *testing.T) {
 					t.Errorf("%s with site %q: %d handshakes in %s, expected 1 in %s", name, site, count.Load(), elapsed, homeLatency)
 				}
 				c.Close()
+				if synctest.Wait(); count.Load() != 1 {
+					t.Errorf("%s with site %q: %d handshakes after Close, expected 1", name, site, count.Load())
+				}
 			}
 		}
 	})
@@ -88,7 +92,6 @@ func TestColdHistoryTakesThreeRoundTripsAndAWarmOneTakesOne(t *testing.T) {
 		for _, roundTripCount := range []time.Duration{3, 1} {
 			startedAt := time.Now()
 			result, history, err := c.GetWithHistory(t.Context(), engineer, engineer.Principal(), pending.ID)
-			t.Log(time.Since(startedAt))
 			if elapsed, limit := time.Since(startedAt), roundTripCount*26*time.Millisecond+5*time.Millisecond; err != nil || elapsed > limit {
 				t.Fatalf("got %v after %s, expected a history within %s", err, elapsed, limit)
 			}

@@ -53,10 +53,14 @@ func (c *Client) newEndpoint(member certificate.Member, tlsConfig *tls.Config) *
 	transport := &http.Transport{
 		DialContext: func(_ context.Context, _, _ string) (net.Conn, error) {
 			result := dialer.takeConnection()
-			if result.err == nil {
-				c.recordConnection(lifetime, member.Site, result.roundTrip)
+			if result.err != nil {
+				return nil, result.err
 			}
-			return result.conn, result.err
+			// A connection that has waited until Close must not start TLS. It closes with lifetime.
+			if c.recordConnection(lifetime, member.Site, result.roundTrip); lifetime.Err() != nil {
+				return nil, errClosed
+			}
+			return result.conn, nil
 		},
 		TLSClientConfig:     tlsConfig,
 		TLSHandshakeTimeout: connectTimeout,

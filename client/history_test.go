@@ -187,3 +187,33 @@ func TestHistoryIsUnsupportedOnlyIfEnoughMembersLackIt(t *testing.T) {
 		}
 	})
 }
+
+// staleMember answers every Get with one certificate.
+type staleMember struct {
+	bulwarkv1connect.UnimplementedCouncilServiceHandler
+	encoded []byte
+}
+
+func (m staleMember) Get(context.Context, *bulwarkv1.GetRequest) (*bulwarkv1.GetResponse, error) {
+	return &bulwarkv1.GetResponse{Certificate: m.encoded}, nil
+}
+
+func TestOneMemberCannotKeepADecidedRequestPending(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		c, ctx := council.Connect(client.Options{}), apitest.NewContext(t)
+		pending := apitest.Submit(t, c, "eng-0000", apitest.NewFirmwarePush(), certificate.OutcomePending)
+		requireResult(t, certificate.OutcomeAccepted)(c.Cancel(ctx, engineer, pending.Entry.Request, ""))
+		mux := http.NewServeMux()
+		mux.Handle(bulwarkv1connect.NewCouncilServiceHandler(staleMember{encoded: pending.Certificate.Encode()}))
+		council.Members[0].SetFault(apitest.Fault{Handler: mux})
+		for _, expectedErr := range []error{nil, errors.ErrUnsupported} {
+			result, _, err := council.Connect(client.Options{Site: apitest.HomeSite}).GetWithHistory(ctx, engineer, "eng-0000", pending.ID)
+			if !errors.Is(err, expectedErr) || result == nil || result.IsPending() {
+				t.Errorf("got %+v and %v, expected the denial and %v", result, err, expectedErr)
+			}
+			for _, member := range council.Members[1:] {
+				member.SetFault(apitest.Fault{Handler: http.NotFoundHandler(), HandlerPath: bulwarkv1connect.CouncilServiceGetHistoryProcedure})
+			}
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"fmt"
@@ -45,9 +46,9 @@ func printResult(command *cobra.Command, value any, printText func(io.Writer)) e
 	if isJSON(command) {
 		return printJSON(command, value)
 	}
-	output := &checkedWriter{writer: command.OutOrStdout()}
+	output := bufio.NewWriter(command.OutOrStdout()) // a table writes each cell separately
 	printText(output)
-	return output.getError()
+	return output.Flush()
 }
 
 // checkedWriter keeps the first error of writer, for callers that ignore errors.

@@ -75,7 +75,7 @@ type session struct {
 // openSession loads the trust root and the key. The caller must close the session.
 func (f *sessionFlags) openSession(command *cobra.Command) (*session, error) {
 	deferFirstCollection()
-	precomputeCurveTables()
+	precomputeTables()
 	if f.timeout <= 0 {
 		return nil, newUsageError("--timeout must be positive, not %v", f.timeout)
 	}

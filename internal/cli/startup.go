@@ -5,6 +5,8 @@ import (
 	"os"
 	"runtime/debug"
 	"time"
+
+	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
 )
 
 // startupTime is longer than a command that makes one call runs.
@@ -20,9 +22,10 @@ func deferFirstCollection() {
 	}
 }
 
-// precomputeCurveTables has other cores build what crypto/ed25519 builds on first
-// use, for the signature and for the TLS handshake, while the files are read.
-func precomputeCurveTables() {
+// precomputeTables has other cores build, while the files are read, what the signature,
+// the TLS handshake and the service's descriptors would otherwise build on first use.
+func precomputeTables() {
+	go bulwarkv1connect.NewCouncilServiceClient(nil, "https://unused")
 	go ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	go ed25519.Verify(make([]byte, ed25519.PublicKeySize), nil, make([]byte, ed25519.SignatureSize))
 }
