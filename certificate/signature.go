@@ -74,11 +74,25 @@ func VerifyBatch(checks []SignatureCheck) []bool {
 	if len(checks) == 1 {
 		return []bool{VerifySignature(checks[0].Key, checks[0].Message, checks[0].Signature)}
 	}
+	batch := newBatch(checks)
+	_, results := batch.Verify(nil)
+	batchPool.Put(batch.Reset())
+	return results
+}
+
+// VerifyAll reports whether checks is not empty and every signature is valid. Unlike VerifyBatch,
+// it does not search for the invalid ones, so a failure takes no longer than a success.
+func VerifyAll(checks []SignatureCheck) bool {
+	batch := newBatch(checks)
+	isValid := batch.VerifyBatchOnly(nil)
+	batchPool.Put(batch.Reset())
+	return isValid
+}
+
+func newBatch(checks []SignatureCheck) *voi.BatchVerifier {
 	batch, _ := batchPool.Get().(*voi.BatchVerifier)
 	for i := range checks {
 		expandedKeys.AddWithOptions(batch, checks[i].Key[:], checks[i].Message, checks[i].Signature[:], zip215)
 	}
-	_, results := batch.Verify(nil)
-	batchPool.Put(batch.Reset())
-	return results
+	return batch
 }

@@ -64,6 +64,9 @@ func checkUnicode(data []byte) error {
 	if !utf8.Valid(data) {
 		return errors.New("invalid JSON: the text is not valid UTF-8")
 	}
+	if !bytes.Contains(data, []byte(`\u`)) { // escapePattern takes 0.2 s for a large genesis file
+		return nil
+	}
 	for _, match := range escapePattern.FindAllSubmatch(data, -1) {
 		if match[1] != nil {
 			return fmt.Errorf("invalid JSON: %s is an unpaired surrogate", match[0])

@@ -44,12 +44,16 @@ func IsForged(err error) bool {
 // their cost, or 0 if it stopped.
 func (d *Directory) prepareInputs(inputs []*Input) (cost int) {
 	const batchSize = 128 // a batch that fails is verified again one signature at a time
-	for batch := range slices.Chunk(inputs, batchSize) {
-		for _, input := range batch {
-			if cost += d.computeCost(input); cost > MaxBlockCost {
-				return 0
-			}
+	for _, input := range inputs {
+		if cost += d.computeCost(input); cost > MaxBlockCost {
+			return 0
 		}
+	}
+	unverified := inputs
+	if len(inputs) > batchSize && d.verifyAll != nil {
+		unverified = d.authenticateAll(inputs)
+	}
+	for batch := range slices.Chunk(unverified, batchSize) {
 		if slices.ContainsFunc(d.authenticateBatch(batch), IsForged) {
 			return 0
 		}
@@ -58,6 +62,26 @@ func (d *Directory) prepareInputs(inputs []*Input) (cost int) {
 		d.runPrecheck(input)
 	}
 	return cost
+}
+
+// authenticateAll verifies the plain signatures of inputs in one batch, which is faster than several
+// small ones. It returns the inputs that still need verification: all of them if the batch fails.
+func (d *Directory) authenticateAll(inputs []*Input) (unverified []*Input) {
+	checks, batched := make([]certificate.SignatureCheck, 0, len(inputs)), make([]*Input, 0, len(inputs))
+	for _, input := range inputs {
+		if check, ok := d.findBatchCheck(input); ok {
+			checks, batched = append(checks, check), append(batched, input)
+		} else {
+			unverified = append(unverified, input)
+		}
+	}
+	if !d.verifyAll(checks) {
+		return inputs
+	}
+	for _, input := range batched {
+		input.isAuthentic.Store(true)
+	}
+	return unverified
 }
 
 // findBatchCheck succeeds if one Ed25519 signature is all that input needs verified.

@@ -186,6 +186,28 @@ func TestVerificationStopsAtTheFirstInvalidSignature(t *testing.T) {
 	}
 }
 
+func TestLargeBlockIsVerifiedInOneBatchUnlessASignatureIsInvalid(t *testing.T) {
+	h := newHarness(t)
+	layer, entries := h.buildUnmetered(h.signMany(MaxBlockCost, openGate)...)
+	for _, isForged := range []bool{false, true} {
+		if isForged {
+			entry := require.Value(certificate.ParseEntry(entries[0]))
+			entry.Request.Signature[40]++
+			entries[0] = entry.Encode()
+		}
+		voter, signatureCount := h.newCountingMachine()
+		batchCount := 0
+		voter.Directory().verifyAll = func(checks []certificate.SignatureCheck) bool {
+			batchCount++
+			return certificate.VerifyAll(checks)
+		}
+		_, err := voter.Execute(nil, layer.block, voter.Preverify(entries))
+		if batchCount != 1 || !isForged && (err != nil || *signatureCount > 0) || isForged && (!errors.Is(err, ErrBadSignature) || *signatureCount > MaxBlockCost/4) {
+			t.Errorf("isForged %t: Execute returned %v after %d whole batches and %d further signatures", isForged, err, batchCount, *signatureCount)
+		}
+	}
+}
+
 func TestPolicyThatIsSlowToCompileIsRefused(t *testing.T) {
 	wrap := func(condition string) certificate.ChangeSet {
 		return certificate.ChangeSet{setPolicy("permit (principal, action, resource) when {" + condition + "};")}

@@ -14,6 +14,8 @@ import (
 type Directory struct {
 	councilID certificate.Hash
 	verify    certificate.VerifyFunc
+	// verifyAll is nil if Options.Verify replaces the verification.
+	verifyAll func([]certificate.SignatureCheck) bool
 
 	time    certificate.Timestamp
 	logSize uint64
