@@ -77,7 +77,7 @@ func (c *Client) recordAnswer(call *call, answer answer) (values []any, err erro
 	if call.round >= roundStalled {
 		sentAt = a.sentAt // a hedge just before the end of a stall shows nothing
 	}
-	c.budget.recordSuccess(sentAt, now, c.getRoundInterval(call))
+	c.budget.recordSuccess(sentAt, now, c.getRoundInterval(call), call.round > 0 && !call.wasShed && len(call.attempts) > 1)
 	c.updateScores(call, now)
 	return values, nil
 }

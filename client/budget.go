@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -19,6 +21,9 @@ const (
 	refillPerSecond   = 0.5
 	// refillPerTimelyCall is above 1 so that retries speed up once an overload has ended.
 	refillPerTimelyCall = 2
+	// Faulty members delay few calls before they are avoided, so more hedged calls than these show a slow council.
+	maxHedgedCallRate  = 100
+	maxHedgedCallBurst = 400
 )
 
 // budget is a token bucket that keeps hedges and retries from multiplying the
@@ -28,6 +33,8 @@ type budget struct {
 	updatedAt time.Time
 	// isSlow is set when the pool sheds or a call reaches roundStalled, and cleared by a timely call.
 	isSlow bool
+	// hedgedCalls counts the calls that succeeded soon after a hedge. It is nil before the first.
+	hedgedCalls *rate.Limiter
 	// waiting holds the calls that have hedges due.
 	waiting fairQueue
 	// succeededAt is the time of the last success, and shedAt that of the last refusal for overload.
@@ -64,15 +71,28 @@ func (b *budget) recordCall(principal string, now time.Time) {
 
 // recordSuccess takes a call that an attempt from sentAt completed. It is timely
 // if that took less than hedgeDelay, and no member shed a call meanwhile.
-func (b *budget) recordSuccess(sentAt, now time.Time, hedgeDelay time.Duration) {
+func (b *budget) recordSuccess(sentAt, now time.Time, hedgeDelay time.Duration, wasHedged bool) {
 	if now.Sub(b.succeededAt) > maxRetryDelay {
 		// The other calls of a stall are about to succeed without an exemption.
 		b.exemptedAt = now.Add(hedgeDelay - maxRetryDelay)
 	}
 	if b.succeededAt = now; now.Sub(sentAt) < hedgeDelay && b.shedAt.Before(sentAt) {
+		if wasHedged && !b.allowHedgedCall(now) {
+			b.isSlow = true
+			return
+		}
 		b.isSlow = b.isSlow && now.Sub(b.shedAt) < maxRetryDelay
 		b.refill(now, refillPerTimelyCall)
 	}
+}
+
+// allowHedgedCall limits the hedged calls that count as timely. On a slow council the first attempt
+// commits soon after the hedge, which would otherwise earn back its tokens and triple the load.
+func (b *budget) allowHedgedCall(now time.Time) bool {
+	if b.hedgedCalls == nil {
+		b.hedgedCalls = rate.NewLimiter(maxHedgedCallRate, maxHedgedCallBurst)
+	}
+	return b.hedgedCalls.AllowN(now, 1)
 }
 
 // grantExemption lets one long-waiting call a second hedge for free, if the

@@ -125,7 +125,7 @@ func TestHedgeAtEndOfStallEarnsNothing(t *testing.T) {
 func TestEndOfStallGrantsNoExemptionAtOnce(t *testing.T) {
 	var b budget
 	waiting := &call{startedAt: testTime.Add(-time.Minute)}
-	b.recordSuccess(waiting.startedAt, testTime, minHedgeDelay)
+	b.recordSuccess(waiting.startedAt, testTime, minHedgeDelay, false)
 	if b.grantExemption(waiting, testTime) || !b.grantExemption(waiting, testTime.Add(minHedgeDelay)) {
 		t.Error("expected an exemption only a hedge delay after the first success")
 	}
@@ -138,5 +138,23 @@ func TestCallsOfSilentMemberFollowSwitch(t *testing.T) {
 	silent.stream.unanswered = map[uint64]*attempt{0: {call: waiting, endpoint: silent}}
 	if c.updatePreferred(testTime); waiting.dueHedgeCount != 1 {
 		t.Errorf("%d hedges are due, expected 1", waiting.dueHedgeCount)
+	}
+}
+
+func TestHedgesDoNotEarnBackTheirTokensOnASlowCouncil(t *testing.T) {
+	const callsPerSecond, seconds = 2000, 10
+	var b budget
+	hedgeCount := 0
+	for i := range callsPerSecond * seconds {
+		now := testTime.Add(time.Duration(i) * time.Second / callsPerSecond)
+		b.recordCall("ada", now)
+		sentAt, wasHedged := now.Add(-3*minHedgeDelay/2), b.tokens >= firstHedgeCount
+		if wasHedged {
+			b.tokens, hedgeCount, sentAt = b.tokens-firstHedgeCount, hedgeCount+firstHedgeCount, sentAt.Add(minHedgeDelay)
+		}
+		b.recordSuccess(sentAt, now, minHedgeDelay, wasHedged)
+	}
+	if limit := callsPerSecond * seconds / 3; hedgeCount > limit {
+		t.Errorf("%d slow calls sent %d hedges, expected at most %d", callsPerSecond*seconds, hedgeCount, limit)
 	}
 }
