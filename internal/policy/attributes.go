@@ -24,6 +24,8 @@ type recordKey struct {
 type attributeRecord struct {
 	record types.Record
 	shapes map[types.String]shape
+	// widest bounds all of shapes.
+	widest shape
 	// work bounds building the record, and copying it to add a name or a path.
 	// It assumes no colliding hashes, because administrators approved the values.
 	work time.Duration
@@ -64,15 +66,25 @@ func internRecord(key recordKey) *attributeRecord {
 
 func buildRecord(key recordKey) *attributeRecord {
 	attributes, shapes, total := types.RecordMap{}, map[types.String]shape{}, emptyRecord
+	var widest shape
 	for name, value := range key.attributes.All() {
 		measured := measureValue(value)
 		attributes[types.String(name)], shapes[types.String(name)] = convertValue(value), measured.shape
 		total.addField(name, measured)
+		widest = widest.widen(measured.shape)
 	}
 	if key.isResource {
 		attributes[frozenAttribute] = types.False
 	}
-	return &attributeRecord{record: types.NewRecord(attributes), shapes: shapes, work: total.work}
+	return &attributeRecord{record: types.NewRecord(attributes), shapes: shapes, widest: widest, work: total.work}
+}
+
+// widenByAttribute returns bound, widened by the shape of the attribute name. Most records need no lookup.
+func (a *attributeRecord) widenByAttribute(bound shape, name types.String) shape {
+	if bound.widen(a.widest) == bound {
+		return bound
+	}
+	return bound.widen(a.shapes[name])
 }
 
 // copyFields returns the record's fields in a map that the caller may modify.

@@ -124,9 +124,9 @@ func (e *estimator) measureContextField(name types.String) shape {
 // measureAttribute bounds the attribute name of any entity.
 func (e *estimator) measureAttribute(name types.String) shape {
 	// The longest attribute that the council sets on Request::"current" is a justification.
-	measured := e.principal.shapes[name].widen(e.resource.shapes[name]).widen(e.entity)
+	measured := e.principal.widenByAttribute(e.resource.widenByAttribute(e.entity, name), name)
 	if e.requester != nil {
-		measured = measured.widen(e.requester.shapes[name])
+		measured = e.requester.widenByAttribute(measured, name)
 	}
 	if e.request.Approved != nil {
 		measured = measured.widen(newScalarShape(max(certificate.MaxActionSize, len(e.request.Approved.Justification))))
