@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"strings"
@@ -72,6 +73,7 @@ func (r *recorder) runTactic(ctx context.Context, rate float64) {
 	}
 	drawn, isUrgent, copyCount := drawItem(tactics), rand.IntN(3) == 0, drawItem([]int{1, 3})
 	age := drawItem([]time.Duration{0, time.Minute})
+	slog.Info("starting a tactic", "cost", drawn.cost, "is_urgent", isUrgent, "copy_count", copyCount, "id_age", age, "pattern", pattern)
 	period := time.Duration(max(drawn.cost, minPacedCost) / (colluderCostRatio * rate) * float64(time.Second))
 	sendRequest := func(signer client.Signer) {
 		request := drawn.drawRequest()
