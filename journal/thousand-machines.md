@@ -1,6 +1,7 @@
 # 1,000 machines
 
-The figures are in [performance-machines.md](../docs/performance-machines.md).
+All of this describes the first release and the commits before it. Its figures are [below](#figures-of-the-first-release), and today's are in
+[performance-machines.md](../docs/performance-machines.md).
 
 ## What the large run showed
 
@@ -117,3 +118,145 @@ After the loss of a site the p99 was worse than that of the [baseline](baseline.
 is the likely cause. That was not isolated.
 
 One principal's flood raises the others' p99 by a quarter here, and 2.1 to 2.3 times on five machines. So that cost comes from sharing a machine: the flood's share of 4,000 entries/s triples its members' load.
+
+## Figures of the first release
+
+Latencies are in milliseconds, on AMD EPYC virtual machines with the national round trips added to user-space tunnels. Where each member
+had its own machine, the first of each site had 8 cores and the others 2. Otherwise each site had one machine with 8 cores.
+
+### One client at each site
+
+Each member has its own machine, unless stated. A cell lists three runs, which alternated between commit `761c9d1` and commit `625bcec`.
+No request failed. Other tenants took 2 to 8 cores of the 31 machines together. Bold figures miss their target.
+
+| Setting | Seconds | Measure | Target | Measured | `625bcec` |
+|---|---|---|---|---|---|
+| 2,000/s | 20 | p50 | | 68, 63, 65 | 65, 66, 64 |
+| | | p99 | 80 | **94, 90, 90** | 97, 90, 100 |
+| | | p99.9 | 100 | **112, 104, 111** | 105, 98, 123 |
+| The same on five machines | 15 | p99 | 80 | **154, 113, 95** | 116, 97, 95 |
+| From 2 s after the loss of the leader's site | 9 | p99 | 110 | **135, 116, 129** | 114, 112, 114 |
+| | | slowest request of the failover | | 325, 337, 389 | 454, 445, 401 |
+| 100 Mbit/s between each pair of sites | 10 | p99 | 100 | 90, 88, **101** | 91, 94, 107 |
+| 300/s | 7 | median above the floor, worst site | 10 | **27, 29, 25** | 24, 30, 26 |
+| A lone request, at 8/s | 10 | the same | 10 | **19, 23, 19** | 19, 30, 20 |
+
+By the client's site, as p50 and p99, each the worst of the three runs:
+
+| Setting | central | north | east | south | west |
+|---|---|---|---|---|---|
+| Propagation floor, leader at `central` | 26.8 | 30.5 | 36.5 | 44.5 | 54.5 |
+| A lone request (p50 only) | 50 | 50 | 54 | 62 | 74 |
+| 300/s | 56, 71 | 58, 70 | 62, 76 | 69, 83 | 82, 96 |
+| 2,000/s | 63, 98 | 64, 85 | 69, 94 | 72, 93 | 80, 103 |
+| Propagation floor without `central`, leader at `north` | | 47.8 | 52.5 | 58.5 | 76.5 |
+| After the failover | 93, 115 | 82, 98 | 92, 108 | 106, 129 | 120, 149 |
+
+#### Where the time goes
+
+Means at the member that served each site's client, in the second run at 2,000/s:
+
+| Stage | central | north | east | south | west |
+|---|---|---|---|---|---|
+| `order`: admission to the proposal's arrival | 10.7 | 19.4 | 25.9 | 34.2 | 43.5 |
+| of which the round trip to the leader | 0.5 | 8 | 14 | 22 | 32 |
+| `commit`: the proposal's arrival to its commit | 40.5 | 35.7 | 32.7 | 32.5 | 32.4 |
+| of which propagation | 26 | 22 | 22 | 22 | 22 |
+| of which `vote`: verification, execution and fsync | 2.0 | 2.8 | 1.5 | 2.7 | 2.6 |
+| Busy cores of its machine, and of its relay's | 1.0, 2.1 | 1.1, 2.0 | 0.9, 2.2 | 1.1, 2.2 | 1.1, 2.1 |
+
+- Ordering takes 10 to 12 ms more than propagation. About 5 ms of that is the wait for the next block.
+- The two voting rounds take 10 to 15 ms more than propagation. Each has an fsync, a hop through a relay, and the tunnels.
+- The client's signature, its round trip inside the site and its verification add about 4 ms.
+- CPU time follows blocks, not requests: a member's machine is 0.8 cores busy at 300/s.
+
+### 900 clients on 300 machines
+
+Three runs of 55 s at commit `2cc8b40`. Besides the five member machines, 270 one-core machines ran 900 operator processes, and 25 ran 100
+auditor loops. The members at `central`, the leader's site, were killed at 27 s and restarted at 41 s. The shortest round trip was about
+3 ms, and other tenants took up to 1.1 cores of the machine at `west`.
+
+All 279,287 requests were certified, and each client verified its certificates. In each run the merged histories had no conflict, and matched
+the logs of all 31 members. The sites' columns are p50 and p99, each the worst of the three runs.
+
+| Seconds | Phase | p50 | p99 | p99.9 | central | north | east | south | west |
+|---|---|---|---|---|---|---|---|---|---|
+| 2 to 10 | 300/s | 67, 64, 66 | 110, 97, 97 | 123, 106, 110 | 55, 77 | 60, 85 | 64, 88 | 74, 101 | 90, 119 |
+| 12 to 26.5 | 2,000/s | 74, 73, 70 | 126, 117, 112 | 155, 137, 130 | 64, 88 | 68, 100 | 70, 95 | 82, 117 | 99, 145 |
+| 26.5 to 32 | `central` is lost | 108, 104, 102 | 498, 462, 488 | 551, 512, 536 | 105, 504 | 99, 499 | 101, 484 | 110, 503 | 131, 510 |
+| 32 to 41 | Without `central` | 108, 104, 103 | 156, 150, 148 | 175, 168, 165 | 105, 145 | 99, 133 | 101, 133 | 114, 152 | 129, 167 |
+| 41 to 46 | `central` returns | 94, 97, 84 | 160, 149, 140 | 185, 165, 151 | 90, 145 | 88, 140 | 88, 151 | 101, 165 | 118, 170 |
+| 46 to 54 | All sites, leader at `north` | 83, 74, 73 | 131, 127, 118 | 150, 153, 136 | 76, 111 | 74, 116 | 78, 112 | 92, 132 | 105, 141 |
+
+The targets of p99 80 ms, and 110 ms after the failover, are not met here. The leader does not move back to a site that returns.
+
+| Measure | Result |
+|---|---|
+| Return | All 31 members voted within 3 s of the restart. The seven at `central` accepted 4,000 to 4,300 connections in that time. |
+| Auditors, each about every 5 s | 3,242 passes of `audit monitor` (p50 399 to 439, p99 1,018 to 1,664) and as many of `audit prove` (p50 252 to 255, p99 490 to 616), from process start to exit. None failed, and every proof passed `audit verify`. |
+| Members | At most 171 MiB each. |
+
+The number of operators has little effect in steady state. The auditors, which open about 800 connections a second, add 10 to 20 ms at p99.
+On the same member machines at 2,000/s, with one run for each of the first two rows:
+
+| Clients | p50 | p99 | p99.9 | Busy cores of a member machine | of which the members | of which the tunnel |
+|---|---|---|---|---|---|---|
+| 5 operators | 68 | 105 | 126 | 4.5 to 4.8 | 3.6 to 3.7 | 0.5 to 0.7 |
+| 900 operators | 69 | 104 | 116 | 4.6 to 5.2 | 3.5 to 3.9 | 0.6 to 0.7 |
+| 900 operators and 100 auditors | 70 to 74 | 112 to 126 | 130 to 155 | 4.8 to 5.5 | 3.6 to 4.1 | 0.6 to 0.8 |
+
+#### The fault window and the reconnect storm
+
+The three runs alternated with three of commit `56cfe3f`, whose client opens more connections as soon as its streams are slow. Those too
+certified every request and passed the check. At 2,000/s they had p99 124, 121 and 111.
+
+| After the loss of `central` | `2cc8b40` | `56cfe3f` |
+|---|---|---|
+| View changes | 1, 1, 1 | 1, 3, 3 |
+| Longest time without a certificate | 338, 297, 326 | 276, 1,339, 811 |
+| Slowest request | 572, 541, 563 | 534, 2,027, 3,753 |
+| Requests over 1 s | 0, 0, 0 | 0, 3,523, 5,274 |
+| Connections that the other sites accepted in 3 s (about 1,900 without a fault) | 2,828, 2,592, 2,850 | 3,405, 10,928, 11,619 |
+| TCP resets from `central` in the first second | 13,286, 12,952, 13,048 | 12,615, 15,190, 15,600 |
+| Cores of a remaining machine in 3 s: the members | 3.4 to 3.9 | 3.1 to 4.6 |
+| The same: the tunnel | 0.6 to 0.8 | 0.6 to 0.9 |
+| The busiest tunnel's cores over 0.5 s | 0.86, 0.85, 0.82 | 0.90, 0.96, 0.98 |
+| Slowest UDP echo between the remaining machines (about 60 without a fault) | 75, 83, 91 | 75, 468, 1,241 |
+| Requests answered by the client's own site, from 5 s after the return | 99%, 99%, 99% | 74%, 54%, 50% |
+
+A machine's tunnel has one thread, which carries the traffic of six members and all their clients. The storm saturates it while the
+machine still has an idle core. The members' own messages are then late, and they replace a correct leader.
+
+A longer stall still causes a storm. When `north`, the next leader's site, was also paused for 1 s, `2cc8b40` reached view 2, the other sites
+accepted 8,136 connections in 3 s, and the slowest request took 3.1 s (one run). With `56cfe3f` it was view 3, about 11,300 connections, and 7.2 and
+5.3 s. In a further run of `2cc8b40`, a step from 300/s to 2,000/s after 1 s of load caused a view change without any fault, and a slowest request of 0.7 s.
+
+#### 1,000 machines, at commit `56cfe3f`
+
+One run of 85 s with members of that commit, 895 operator machines and 100 auditor machines. It has not been repeated with later code.
+`central` was killed at 40 s and restarted at 60 s. All 135,997 requests were certified, and the merged histories matched the logs of all 31 members.
+
+| Seconds | Phase | All: p50, p99, p99.9 | central: p50, p99 | north | east | south | west |
+|---|---|---|---|---|---|---|---|
+| 5 to 20 | 300/s | 70, 104, 118 | 59, 77 | 63, 83 | 73, 101 | 72, 94 | 88, 112 |
+| 20 to 39.5 | 2,000/s | 87, 151, 183 | 73, 126 | 77, 126 | 91, 164 | 88, 131 | 105, 164 |
+| 39 to 47 | `central` is lost | 1,135, 4,838, 5,359 | 1,175, 4,837 | 1,100, 4,918 | 1,119, 4,761 | 1,091, 4,782 | 1,165, 4,887 |
+| 47 to 60 | Without `central` | 114, 184, 228 | 117, 182 | 111, 183 | 110, 176 | 99, 172 | 134, 199 |
+| 60 to 65 | `central` returns | 110, 171, 192 | 114, 171 | 107, 163 | 107, 160 | 97, 151 | 131, 187 |
+| 65 to 85 | All sites, leader at `south` | 97, 157, 246 | 101, 156 | 94, 146 | 94, 148 | 82, 134 | 115, 174 |
+
+The loss cost three view changes. The longest time without a certificate was 2.4 s, the slowest request took 5.6 s, and the other sites accepted
+11,700 connections in 3 s, against 2,000 before. None of the 3,270 audit passes failed.
+
+### Memory over 30 minutes
+
+At 2,000/s with no fault, at commit `1db08f7`, the largest resident set of any member was 198 MiB, against a target of 256 MiB.
+It is flat after the first five minutes. Each of the 31 members was sampled every 10 s.
+
+| Minutes | 0 to 5 | 5 to 10 | 10 to 15 | 15 to 20 | 20 to 25 | 25 to 30 |
+|---|---|---|---|---|---|---|
+| Medians of the five sites (MiB) | 125 to 136 | 136 to 151 | 130 to 147 | 134 to 148 | 131 to 148 | 134 to 148 |
+| Largest (MiB) | 162 | 195 | 182 | 184 | 181 | 198 |
+
+All 3,599,307 requests were certified, with no view change, and the slowest took 323 ms. The load was six consecutive runs of
+`bulwark-lab run --council council/council.json --rate 2000 --duration 300s` on one machine at `central`.
