@@ -80,3 +80,40 @@ took 125 and 120, and 4% and 2% of its requests outlasted a timeout of 4 s (sing
 
 Its profile has client signatures at 45%, execution at 13% and the cost estimate at 8%. Three things are new and would explain the difference, but I did not separate them: the estimate;
 batches of 128 signatures instead of whole blocks, at 14.2 µs against 12 to 13; and the forwarding and verification of requests that are passed on, once the backlog makes them slow.
+
+I then separated them, at 14,000/s for 3 s. Each figure is one run, and the two series ran on different hosts. The first turned off one suspect at a time:
+
+| Variant | p50, ms | Member CPU seconds |
+|---|---|---|
+| Unchanged | 277, 1,523 | 76, 106 |
+| No estimate | 217 | 71 |
+| One batch of signatures for a block | 140 | 67 |
+| Neither estimate nor small batches | 169, 148 | 68, 66 |
+| Nothing passed on | 276 | 75 |
+| No limit on spare cost or on the pace of votes | 302 | 78 |
+
+Passing on was a wrong guess: members sent each other 14.2 MB each, against 13.9 in the first release. The extra traffic was the clients', which sent 110,000 submissions
+for 41,713 requests. A call that committed just after its hedge counted as timely and earned two tokens, so hedges paid for themselves. Now only 100 such calls a second count.
+
+A block's signatures are now one batch. Its failure is not searched signature by signature but in batches of 128, so a forged block costs one more pass than before.
+The second series removed each fix in turn. Its host was noisy: the first release had a p50 of 67, 445 and 589 ms there.
+
+| Variant | p50, ms | Member CPU seconds | Submissions, thousands |
+|---|---|---|---|
+| Both fixes | 141, 246, 527 | 68, 69, 90 | 65, 68, 63 |
+| Batches of 128 | 169, 226, 345 | 72, 74, 82 | 70, 73, 68 |
+| Hedges that pay for themselves | 195, 235, 431 | 70, 71, 79 | 122, 87, 78 |
+
+So the batch saves about 6% of the CPU, and the hedge limit a quarter or more of the submissions. The latencies overlap. The estimate also skips the lookup of small attributes, which I did not measure alone.
+
+Capacity is still below the first release's. Three alternating runs of 3 s, with a timeout of 2 s:
+
+| Rate | First release: p99, ms | CPU seconds | Now: p99, ms | CPU seconds |
+|---|---|---|---|---|
+| 12,000/s | 556, 83, 76 | 66, 61, 61 | 154, 145, 87 | 63, 63, 63 |
+| 16,000/s | 216, 187, 139 | 69, 68, 69 | 365, 467, 327 | 71, 73, 72 |
+| 20,000/s | 1,325, 563, 620 | 85, 75, 80 | 9% to 11% timed out | 86, 91, 88 |
+
+Up to 16,000/s the difference in CPU is about 5%, which is what the estimate costs. It runs before verification, on the path of every block, and an interval that follows the commit latency probably amplifies it.
+The cause of the timeouts at 20,000/s is unknown. The limit on spare cost may starve the busiest principals: without it, two of three runs at 14,000/s had the lowest p99 of their series, 220 and 281 ms, and the third collapsed.
+A test of that at 20,000/s was void, because the host withheld a third or more of the CPU.
