@@ -61,3 +61,10 @@ before this change, and 101 and 996 ms after. The second pair was short of CPU. 
 - Invalid signatures slow their whole connection, a gateway's too. Refusing by the name in them would let a forger lock out a victim.
 - Responses to unsigned connections are limited by their 2,000 units a second at each member, not by the budget for other sites, so that failover does not wait behind an auditor.
 - The pacing of remote reads is tested in simulated time. The detection of a remote client has not been tried on a link with real delay.
+
+## Waiters
+
+A review by a model found that one principal could fill the table of waiters, which had one limit for all: 2,600 waiting requests, retried 32 times each on
+connections that then closed, made a member refuse every request. Dropping the waiters of closed calls was not enough, since open streams can do the same, and
+32 copies of another's request excluded its own client. So the first open submission of a request is never refused, and each call has a reserve of 16 copies
+beyond the shared limits.
