@@ -260,3 +260,19 @@ It is flat after the first five minutes. Each of the 31 members was sampled ever
 
 All 3,599,307 requests were certified, with no view change, and the slowest took 323 ms. The load was six consecutive runs of
 `bulwark-lab run --council council/council.json --rate 2000 --duration 300s` on one machine at `central`.
+
+## Five machines at `1bceff1`
+
+The tables of [performance-machines.md](../docs/performance-machines.md) compare `1bceff1` with the first release, `0ca65fc`. Single runs before them:
+
+| Commit | Worst site's p99 at 2,000/s; with the leader order | Longest wait, site frozen | p99 at 10,000/s; 14,000/s |
+|---|---|---|---|
+| `0ca65fc` | 106 | 511 | 118; 152, at `central` |
+| `cec1a85` | 114; 84 | 657 | 246; timeouts |
+| `a7985ae`, with one signature batch a block and fewer hedges | | | 211; 318 |
+
+The order's gain in that run did not repeat. In the three later ones its p99 was no better than without it, while other tenants took 0.2 to 1.1 cores at `east`.
+
+Detection is not why the frozen site costs more. Both `0ca65fc` and `cec1a85` entered view 1 after 295 ms. The first release then stamped its first block
+at 320 ms, and a client had it at 468 ms; `cec1a85` stamped it at 395 ms, and the client had it at 593 ms. The guess, not tested, is that every member first
+verifies and forwards the requests that were passed on.
