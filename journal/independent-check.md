@@ -140,3 +140,41 @@ A model that wrote none of the changes read them first, and confirmed three defe
 | A successor that slowed down gradually kept the client for the whole hold-down | p50 160 ms instead of 55 | The hold-down ends when latency has risen by 75 ms |
 
 The waits of that commit's run were not broken down by round. One member logged the failed scrub of a seal again, once.
+
+## The check of the second release
+
+A model that wrote none of the product extended the checker and ran it. No person or outside party took part.
+
+| New promise | Check |
+|---|---|
+| P7's bounds, against 10 members, 10 principals and unauthenticated connections | `P7 bounded wait`, and nine colluders beside the flooder. The attacker has its own connections. |
+| Fleets, and membership changes under faults | The model and `membership changes`, which their authors had added |
+| Durability across a real power loss | The machines' unsynced writes were dropped, instead of the lab's emulation. Single members were then only killed. |
+| An overload replaces no leader; a rolling restart; the upgrade | Not by the checker: see [performance-machines.md](../docs/performance-machines.md) |
+| The leader order, cost limits, rules versions, mirrors and enforcement | Not checked independently |
+
+A client cannot see who leads, so the checker takes the number of view changes from the certificates. It therefore checks neither the p99 of 450 ms
+without colluders, nor that only faulty leaders are replaced. The rule for exempt waits was fixed before the first run. It is generous: a collapse
+that starts in an outage extends the exempt period, and only the timeout of a minute finds it.
+
+### One-minute runs
+
+All ran on five 8-core machines with the national round trips, once each, with `--rate 2000`. The tactics are random, so no two runs are equal.
+
+| Commit | Member faults | Colluders | Honest load | Unanswered after 60 s | Over a bound of P7 | Wait: p50, p99 |
+|---|---|---|---|---|---|---|
+| `0ca65fc`, with its own checker | Seed 2 | No | Scenarios, without fleets | 0 | Not checked | 0.09, 8.2 s |
+| `25abbe3` | Seed 2 | No | Scenarios | 0 | 0 of 24,166 | 0.17, 12.7 s |
+| `bf9f7f6` | Seed 2 | Yes | Scenarios | 2,329 | 661 of 13,611 | 5.6, 60 s |
+| `dc71091` | Seed 2 | Yes, without unauthenticated connections | Scenarios | 467 | 0 of 14,036 | 5.0, 50.5 s |
+| `dc71091` | One slow responder | Yes | Scenarios | 2,119 | 84,045 of 131,490 | 6.2, 60 s |
+| `dc71091` | One slow responder | Yes | Plain requests only | 0 | 142 of 119,657 | 0.10, 3.1 s |
+
+**Finding, open: nine principals make members replace correct leaders, again and again.** In the fifth run there were 47 view changes in a minute, each for "a timed
+request is late", with d near 40 ms and peak delays of 70 to 300 ms. The scenarios cost an estimated 5,000 units a second, which is more than the bounds assume. The
+last run is within their load. It withstood lists, fleets and cheap floods for 53 s, and then lost 12 leaders in 5 s, with waits up to 6.1 s.
+
+Both collapses began under requests of 4 KB, 82 a second from each colluder, each submitted to three members. The same tactic had passed once. If all three members pass
+them on, that is 270 MB/s, far more than the tunnels carry. That cause is computed, not measured, and the tunnels may fall short of the 1 Gbit/s that the bounds assume.
+
+**Finding, open: a client can miss a certificate for a minute.** Some requests of the fifth run were committed within seconds, and their client timed out. `d861ee1` has changed the client's hedges since.

@@ -271,7 +271,7 @@ The tables of [performance-machines.md](../docs/performance-machines.md) compare
 | `cec1a85` | 114; 84 | 657 | 246; timeouts |
 | `a7985ae`, with one signature batch a block and fewer hedges | | | 211; 318 |
 
-The order's gain in that run did not repeat. In the three later ones its p99 was no better than without it, while other tenants took 0.2 to 1.1 cores at `east`.
+The order's gain in that run did not repeat. In the three later ones its p99 was no better than without it, while other tenants took 0.5 to 1.1 cores at `east`.
 
 Detection is not why the frozen site costs more. Both `0ca65fc` and `cec1a85` entered view 1 after 295 ms. The first release then stamped its first block
 at 320 ms, and a client had it at 468 ms; `cec1a85` stamped it at 395 ms, and the client had it at 593 ms. The guess, not tested, is that every member first
