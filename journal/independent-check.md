@@ -178,3 +178,13 @@ Both collapses began under requests of 4 KB, 82 a second from each colluder, eac
 them on, that is 270 MB/s, far more than the tunnels carry. That cause is computed, not measured, and the tunnels may fall short of the 1 Gbit/s that the bounds assume.
 
 **Finding, open: a client can miss a certificate for a minute.** Some requests of the fifth run were committed within seconds, and their client timed out. `d861ee1` has changed the client's hedges since.
+
+### Twenty minutes at `1bceff1`
+
+Seed 914 ran once, and failed; the [threat model](../docs/threat-model.md#result) has the figures. The first unanswered request was sent after 7 s, before any fault beyond the ten
+Byzantine members. One member entered at least 460 views. The safety checks held through 54 membership changes and five real power losses.
+
+- The exempt periods joined, and covered 99.5% of the waits. A count of 0 for P7 must be read with its number of cases.
+- The last two power losses were injected 2 to 3 s and 5 to 6 s late, and the checker allows 2 s. All 636 reports of P4 name the last one. The record was not saved, so their times were not
+  compared with the real outage.
+- A power loss also killed `bulwark-lab members`, so its exit code, which reports a member that stopped by itself, exists only for the last part of the run.
