@@ -63,6 +63,8 @@ func (p *Pool) Receive(from certificate.MemberID, message *Forward) {
 			// The estimate for an ordinary action is as slow as its verification, so a Job makes it.
 			if request := input.Request(); request != nil && request.Kind == certificate.RequestAction && !request.IsFleet() {
 				received.cost = computeCharge(1, input.RequestSize())
+			} else if request != nil && request.Kind == certificate.RequestGovernance {
+				received.cost = computeCharge(maxJobCost+1, input.RequestSize()) // an estimate would parse the change set
 			} else {
 				received.cost = p.getCost(input)
 			}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
@@ -130,10 +131,11 @@ func (r *Replica) FinishPreverify(now clock.Reading, block *certificate.Block, b
 	if startedAt, found := r.preverifiedSince[block]; found {
 		delete(r.preverifiedSince, block)
 		cost := body.VerifiedCost()
-		r.pacemaker.ObserveBlock(cost)
 		if body.HasCheckedChangeSet() {
 			cost = 0 // it says nothing about the capacity for requests
 		}
+		// Work of unknown cost, as on a block with a forged signature, counts as the most that a leader can cause.
+		r.pacemaker.ObserveBlock(cmp.Or(cost, consensus.MaxCostInFlight))
 		r.pacemaker.ObserveVerification(cost, duration, r.now-startedAt)
 		r.core.FinishPreverify(block, body)
 	}
