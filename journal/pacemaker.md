@@ -38,11 +38,16 @@ machines then delays a request by 195 to 200 ms, against 323 to 333. A rule that
 ## What the checks found
 
 Three rounds of the [search](adversary-search.md) gave 16, 49 and 13 findings; the last ran for about 17 core-hours. A first review by a model found ten defects. All ten were fixed and
-have tests. A second review by a model found six more, and five machines showed the worst ones.
+have tests. A second review by a model found six more, and five machines showed the worst ones. Three of those six are fixed:
+
+- Proposals without a parent were preverified, and a forged last signature made their cost 0, so nothing was discounted from d. Ten leaders took 6.1 s, and now take 4.2.
+  Work of unknown cost counts as the most that can be in flight.
+- The check of a scattered import raised d to 118 ms. The same rule covers it, but no test does.
+- `Pool.Receive` parsed unverified change sets, 80 ms for a frame. They now count as costly without an estimate. Reviews and redemptions are still estimated there.
 
 ## Open defects
 
-In the order in which to fix them. `experiments/bound-violations.patch` has a failing test for each of 4 to 9.
+In the order in which to fix them. `experiments/bound-violations.patch` has a failing test for each of 4 to 6.
 
 1. **Passing on exceeds the network.** Nine principals sent 82 requests of 4 KB a second, each to three members, beside 2,000 plain requests a second. Twelve correct leaders
    fell in 5 s. Three copies of 3 MB/s to 30 peers are about 270 MB/s. The broadcast budget is the broad rate at each member, not for all together, and each view resends.
@@ -52,17 +57,13 @@ In the order in which to fix them. `experiments/bound-violations.patch` has a fa
    Many of those were committed early, so the client seems to starve its oldest calls.
 3. **Failover is slower.** With the leader's site frozen, both releases enter the next view at 295 ms. The first block then takes 100 ms instead of 25, probably because everyone verifies
    what was passed on. Two waits over 1 s came 2 to 3 s later; the client's limit on hedges is a suspect.
-4. **A leader raises d.** Proposals without a parent are preverified, and a forged last signature makes their cost 0, so nothing is discounted. Ten leaders take 6.1 s.
-   Preverify only blocks that connect, and take no delay sample from one that fails.
-5. **Credit below the share.** A steady delay earns credit, so a leader holds a principal of 500/s at a p99 of 740 ms and stays. Credit only service above the share.
-6. **An honest relay is punished** for passing on a leader's 3 MiB proposals, and a correct successor falls. A relay needs a byte budget as a sender.
-7. **A cheap request waits behind its principal's costly one** without credit until that commits. Credit earlier IDs when they are proposed.
-8. **`Pool.Receive` parses unverified change sets,** 80 ms for a frame. Estimate costs only in the job, after the signature.
-9. **A scattered import raises d** to 118 ms, since its check takes 570 µs a unit and the discount allows 200.
-10. **Findings of the search.** Full blocks with a flood of ordered requests raise d: 1.73 s under one leader, or 1.36 s with `experiments/shorter-turns.patch`, which has not
-    been through the tests. One correct successor fell behind a heavy base chain, for an unknown reason. Three handovers were reported as replacements, and the rest need more than f faults.
+4. **Credit below the share.** A steady delay earns credit, so a leader holds a principal of 500/s at a p99 of 740 ms and stays. Credit only service above the share.
+5. **An honest relay is punished** for passing on a leader's 3 MiB proposals, and a correct successor falls. A relay needs a byte budget as a sender.
+6. **A cheap request waits behind its principal's costly one** without credit until that commits. Credit earlier IDs when they are proposed.
+7. **Findings of the search.** Full blocks with a flood of ordered requests raise d: 1.73 s under one leader, or 1.36 s with `experiments/shorter-turns.patch`, which has not
+   been through the tests. One correct successor fell behind a heavy base chain, for an unknown reason. Three handovers were reported as replacements, and the rest need more than f faults.
 
-Defects 4, 9 and 10 have one root: d depends on work that a leader chooses. A delay measured on a fixed task would remove all three.
+Defect 7 has the same root as the first two fixes of the second review: d depends on work that a leader chooses. A delay measured on a fixed task would remove it.
 
 Three rules have no test that fails without them: the leader's own `HasRoomInFlight` check and `selection.IsFull` in `propose.go`, and the reset of `fetcher.missing`.
 `isShortOfHandover` and `HasTimedQueue` have no record among the [disabled rules](disabled-rules.md).

@@ -12,7 +12,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-// Pool.Receive computes the cost of an unverified governance request, which parses its change set. The simulator
+// The cost estimate of a governance request parses its change set, so Pool.Receive must not make it. The simulator
 // does not charge for that, so this test counts allocations, and must not run in parallel with others.
 func TestUnsignedChangeSetsAreNotParsedOnTheConsensusGoroutine(t *testing.T) {
 	const changeCount = 2400

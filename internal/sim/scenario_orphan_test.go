@@ -9,7 +9,7 @@ import (
 )
 
 // Members preverify a proposal whose parent they lack, but never execute it, so it is never found invalid. With an
-// invalid last signature its verified cost is 0, so discountPeak takes the whole delay for that of a slow machine.
+// invalid last signature its verified cost is 0, and its delay must not count as that of a slow machine.
 func TestUnexecutableProposalsDoNotRaiseTheTimeouts(t *testing.T) {
 	t.Parallel()
 	const blockCount, interval = 3, 150 * time.Millisecond
