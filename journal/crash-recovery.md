@@ -56,3 +56,8 @@ entry, so the empty blocks before it were skipped. A block prunes at most 65,536
 My first test used 70,000 quota rows and passed without the fix: that table is capped at exactly 65,536 rows. Only the table of
 redemptions is larger, so a divergence needs more than 65,536 used approvals that expire at once. With the bound set to 1 and
 two rows, the restarted member failed at the next digest. The test keeps that history, and asserts the first replayed height.
+
+## Log syncs that finish out of order
+
+Three of 93,750 seeds (1013364, 1026959 and 1047198) ended in a stall. A member that caught up over two seals started a log sync for each, on separate goroutines. The
+earlier one finished last and lowered the stored epoch, so the member signed nothing until the next seal or a restart. The stored epoch now only rises. The seeds in CI are too few to meet this.
