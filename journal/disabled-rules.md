@@ -11,7 +11,7 @@ a needed rule from a leftover one.
 |---|---|
 | A switch for each rule in production code | It adds states that no council should run in. |
 | A general mutation tool | Not tried: each mutant needs a build, and the simulator's tests take 8 core-minutes, so only a named test per mutant is affordable. |
-| One text edit for each rule, with `go test -overlay` and the name of one test | Chosen. `internal/sim/testdata/rules` has about 350, listed by a model that read the packages. |
+| One text edit for each rule, with `go test -overlay` and the name of one test | Chosen for about 350 rules, listed by a model that read the packages. Most were [deleted later](#why-most-records-were-deleted). |
 
 ## What the first run showed
 
@@ -37,3 +37,12 @@ member after an upgrade. And a late duplicate of a fetched block made a member d
 | `propose.go`: the leader's own check of `HasRoomInFlight` | At T = 250 ms the limit from the recent commits and the pace already keep it within a block of that. It could matter at a longer T. |
 | `propose.go`: a full block shortens the interval | It needs over 44,000 entries a second from many principals without a WAN, or a full pipeline that then decides instead. Only a benchmark of capacity could show it. |
 | `fetch.go`: the missing block is forgotten when no QC needs it | The strategy `reply-during-view-change`, for which it was added, passes without it. |
+
+## Why most records were deleted
+
+The records quote source text, so they tested the spelling as well as the behaviour: renaming five words failed 43 of 362, and a
+rewrite of the liveness rules would have failed nearly all. They also did not show that the rules were right. Each had its test,
+and together they let a flood replace correct leaders.
+
+The files for `mempool`, `pacemaker`, `relay` and `replica` are gone; `27bbcc9` has them. The tests that they named stay, with
+their limits. The planted bugs, `attacks.txt` and `consensus.txt` stay too: they guard safety and known attacks, in code that rarely changes.

@@ -66,4 +66,4 @@ In the order in which to fix them. `experiments/bound-violations.patch` has a fa
 Defect 7 has the same root as the first two fixes of the second review: d depends on work that a leader chooses. A delay measured on a fixed task would remove it.
 
 Three rules have no test that fails without them: the leader's own `HasRoomInFlight` check and `selection.IsFull` in `propose.go`, and the reset of `fetcher.missing`.
-`isShortOfHandover` and `HasTimedQueue` have no record among the [disabled rules](disabled-rules.md).
+`isShortOfHandover` and `HasTimedQueue` had no record among the [disabled rules](disabled-rules.md).
