@@ -88,6 +88,16 @@ func ReadBytes16(input *cryptobyte.String, out *[]byte) bool {
 	return input.ReadUint16LengthPrefixed((*cryptobyte.String)(out))
 }
 
+// AddBytes24 writes at most 2^24 - 1 bytes behind their length.
+func AddBytes24(builder *cryptobyte.Builder, value []byte) {
+	builder.AddUint24LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes(value) })
+}
+
+// ReadBytes24 reads what AddBytes24 wrote. out aliases the input.
+func ReadBytes24(input *cryptobyte.String, out *[]byte) bool {
+	return input.ReadUint24LengthPrefixed((*cryptobyte.String)(out))
+}
+
 // AddList writes a 16-bit count and then each item.
 func AddList[T any](builder *cryptobyte.Builder, items []T, add func(*T, *cryptobyte.Builder)) {
 	if len(items) > 0xffff {

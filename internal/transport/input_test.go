@@ -48,7 +48,7 @@ func TestUnauthenticatedConnectionsAreClosed(t *testing.T) {
 		"the server's own key": {[]tls.Certificate{own}, []string{peerProtocol}},
 		"no private key":       {[]tls.Certificate{{Certificate: valid.Certificate, PrivateKey: unknownKey}}, []string{peerProtocol}},
 		"no protocol":          {[]tls.Certificate{valid}, nil},
-		"unknown version":      {[]tls.Certificate{valid}, []string{"bulwark-peer/1"}},
+		"unknown version":      {[]tls.Certificate{valid}, []string{"bulwark-peer/2"}},
 	} {
 		config := auth.NewClientConfig(c.members[0].TransportKey)
 		config.Certificates, config.NextProtos = test.certificates, test.protocols

@@ -10,7 +10,7 @@
 // Delivery is at most once. Between Connected and Disconnected, frames of one
 // class arrive in order, and frames of class Consensus arrive without gaps.
 //
-// After the TLS handshake (ALPN "bulwark-peer/2") each side sends a hello, see
+// After the TLS handshake (ALPN "bulwark-peer/3") each side sends a hello, see
 // exchangeHello, and then frames:
 //
 //	kind (1 byte) | payload length (3 bytes, big endian) | payload

@@ -188,7 +188,7 @@ func (*Forward[I]) messageType() messageType { return typeForward }
 
 func (m *Forward[I]) estimateInputSize() (size int) {
 	for _, input := range m.Inputs {
-		size += 2 + len(input.Bytes())
+		size += 3 + len(input.Bytes())
 	}
 	return size
 }
@@ -196,7 +196,7 @@ func (m *Forward[I]) estimateInputSize() (size int) {
 func (m *Forward[I]) write(builder *cryptobyte.Builder) {
 	builder.AddUint8(uint8(m.Mode))
 	codec.AddList(builder, m.Inputs, func(input *I, builder *cryptobyte.Builder) {
-		codec.AddBytes16(builder, (*input).Bytes())
+		codec.AddBytes24(builder, (*input).Bytes()) // a request with a proof can exceed 64 KiB
 	})
 }
 
@@ -204,7 +204,7 @@ func (m *Forward[I]) read(input *cryptobyte.String, parseInput func([]byte) (I, 
 	return codec.ReadByte(input, &m.Mode) && m.Mode <= ForwardTimed &&
 		codec.ReadList(input, &m.Inputs, MaxInputCount, func(out *I, input *cryptobyte.String) bool {
 			var encoded []byte
-			if !codec.ReadBytes16(input, &encoded) {
+			if !codec.ReadBytes24(input, &encoded) {
 				return false
 			}
 			var err error

@@ -52,7 +52,7 @@ func makeSamples() []Message {
 }
 
 func TestEveryTypeRoundTripsAndMatchesFixture(t *testing.T) {
-	const path = "testdata/messages-v2.txt"
+	const path = "testdata/messages-v3.txt"
 	var listing strings.Builder
 	for _, message := range makeSamples() {
 		if decoded, err := Decode(Encode(message), state.ParseInput); err != nil || !reflect.DeepEqual(decoded, message) {
