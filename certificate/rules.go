@@ -10,9 +10,10 @@ type RulesVersion uint32
 const (
 	Rules1 RulesVersion = iota + 1
 	Rules2
+	Rules3
 
 	// LatestRules is the highest version that this program implements.
-	LatestRules = Rules2
+	LatestRules = Rules3
 )
 
 // UnknownRulesError means that a council uses, or is switching to, a version above LatestRules.

@@ -56,6 +56,14 @@ func TestRulesSwitchAtASealOnceEveryMemberIsReady(t *testing.T) {
 	if _, err := h.leader.Check(h.sign("ann", ambiguous), h.now()); err == nil {
 		t.Error("Check accepted an ambiguous name after the switch")
 	}
+	for rules := certificate.Rules3; rules <= certificate.LatestRules; rules++ {
+		if statement, isDue := h.leader.Directory().FindDueReadiness(0); !isDue || statement.Height != uint64(rules) {
+			t.Fatalf("readiness for version %d: due=%t, expected it for version %d", statement.Height, isDue, rules)
+		}
+		h.restoreCurrent()
+		h.switchRules()
+		h.requireRules(rules, true)
+	}
 	if _, isDue := h.leader.Directory().FindDueReadiness(0); isDue {
 		t.Error("readiness is due for a version that this program lacks")
 	}

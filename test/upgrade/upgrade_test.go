@@ -32,7 +32,9 @@ func TestMain(m *testing.M) { counciltest.Main(m) }
 
 func waitUntilSwitched(current commandLine) {
 	current.t.Helper()
-	waitUntil(current.t, "rules version 2 is in force", func() bool { return current.runAs("auditor-0", exitSuccess, "status").Rules == 2 })
+	waitUntil(current.t, "the latest rules version is in force", func() bool {
+		return current.runAs("auditor-0", exitSuccess, "status").Rules == int(certificate.LatestRules)
+	})
 }
 
 // checkReleasedCommands requests, verifies and redeems with the first release.
@@ -149,10 +151,12 @@ func TestStoredCouncilOfAnyAgeIsSwitchedByAdministrators(t *testing.T) {
 	}
 	current := commandLine{t, counciltest.BuildBinary(t), extractArchive(t, storedCouncilPath)}
 	council := counciltest.Open(t, current.directory, current.executable, 0, 1, 2)
-	waitUntil(t, "a quorum is ready", func() bool {
-		return strings.Contains(current.runAs("auditor-0", exitSuccess, "status").RulesNote, "members [3]")
-	})
-	current.approveGovernance(current.proposeChange("set-rules", "2"), exitSuccess)
+	for rules := certificate.Rules2; rules <= certificate.LatestRules; rules++ {
+		waitUntil(t, "a quorum is ready", func() bool {
+			return strings.Contains(current.runAs("auditor-0", exitSuccess, "status").RulesNote, fmt.Sprintf("version %d waits for the members [3]", rules))
+		})
+		current.approveGovernance(current.proposeChange("set-rules", fmt.Sprint(rules)), exitSuccess)
+	}
 	waitUntilSwitched(current)
 	council.Restart(3)
 	council.Kill(0)
