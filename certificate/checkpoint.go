@@ -108,7 +108,7 @@ func (c *Council) VerifyCheckpoint(note []byte) (*Checkpoint, error) {
 	if len(cosignatures) < membership.QuorumSize() {
 		for sequence := range c.transitions {
 			if earlier := c.getMembership(sequence); parsed.countSigners(c.id, earlier) >= earlier.QuorumSize() {
-				return nil, fmt.Errorf("checkpoint of size %d: %w", parsed.logSize, ErrSupersededMembership)
+				return nil, fmt.Errorf("checkpoint of size %d: %w; fetch a fresh checkpoint", parsed.logSize, ErrSupersededMembership)
 			}
 		}
 		return nil, fmt.Errorf("checkpoint has %d cosignatures of current members, below the quorum of %d", len(cosignatures), membership.QuorumSize())

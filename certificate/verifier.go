@@ -1,20 +1,10 @@
 package certificate
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
-)
-
-var (
-	// ErrSupersededMembership means that retired keys signed the certificate.
-	// They may have leaked since, so a fresh certificate is needed.
-	ErrSupersededMembership = errors.New("signed by a superseded membership; fetch a fresh certificate")
-	// ErrUnknownMembership means that the verifier lacks the transitions to the
-	// membership that signed the certificate.
-	ErrUnknownMembership = errors.New("signed by an unknown membership; run `bulwark council update`")
 )
 
 // verifiedHeaderCount is the size of the direct-mapped cache of verified QCs.
@@ -67,11 +57,10 @@ func (v *Verifier) Verify(certificate *Certificate) error {
 func (v *Verifier) VerifyHeader(certified *CertifiedHeader) error {
 	council, header := v.Council(), &certified.Header
 	if header.CouncilID == council.ID() && header.MembershipHash != council.Membership().Hash() {
-		cause := ErrUnknownMembership
-		if _, known := council.FindMembership(header.MembershipHash); known {
-			cause = ErrSupersededMembership
+		if council.FindRetiringSeal(header) == nil {
+			return newHeaderError(header, ErrUnknownMembership)
 		}
-		return fmt.Errorf("header at height %d: %w", header.Height, cause)
+		return fmt.Errorf("%w; fetch a fresh certificate", newHeaderError(header, ErrSupersededMembership))
 	}
 	// Holding the lock makes concurrent callers with one QC share one verification.
 	slot := &v.verified[header.Height%verifiedHeaderCount]

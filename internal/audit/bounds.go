@@ -110,7 +110,7 @@ func (r *Reader) readEntry(ctx context.Context, tip *certificate.Header, index u
 // authenticateChain checks that header, if retired keys certified it, is an
 // ancestor of the seal that retired them.
 func (r *Reader) authenticateChain(ctx context.Context, tip, header *certificate.Header) error {
-	seal := findRetiringSeal(r.config.Council(), header)
+	seal := r.config.Council().FindRetiringSeal(header)
 	if seal == nil {
 		return nil
 	}

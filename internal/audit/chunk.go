@@ -274,11 +274,10 @@ func (r *Reader) authenticateHeader(ctx context.Context, tip *certificate.Header
 	if err := verifyQC(council, certified); err != nil {
 		return err
 	}
-	seal := findRetiringSeal(council, header)
-	if seal == nil || *seal == *header || *header == *tip {
+	if !council.NeedsLinkToSeal(header) || *header == *tip {
 		return nil
 	}
-	if header.Height < seal.Height && header.LogSize <= min(seal.LogSize, tip.LogSize) {
+	if seal := council.FindRetiringSeal(header); header.Height < seal.Height && header.LogSize <= min(seal.LogSize, tip.LogSize) {
 		if root, err := r.readPrefixRoot(ctx, newTree(tip.LogSize, tip.Root), header.LogSize); err != nil || root == header.Root {
 			return err
 		}
@@ -286,27 +285,14 @@ func (r *Reader) authenticateHeader(ctx context.Context, tip *certificate.Header
 	return fmt.Errorf("%w: retired keys certified a header at height %d that is not in the log", logstore.ErrDamaged, header.Height)
 }
 
-// verifyQC checks that the membership which a header names, retired or not, committed it.
+// verifyQC is Council.VerifyQC, and reports an invalid QC as damage. An unknown
+// membership is no damage, because the trust root may be out of date.
 func verifyQC(council *certificate.Council, certified *certificate.CertifiedHeader) error {
-	membership, isKnown := council.FindMembership(certified.Header.MembershipHash)
-	if !isKnown {
-		return fmt.Errorf("header at height %d: %w", certified.Header.Height, certificate.ErrUnknownMembership)
+	err := council.VerifyQC(certified)
+	if err == nil || errors.Is(err, certificate.ErrUnknownMembership) {
+		return err
 	}
-	if err := certified.Verify(council.ID(), membership); err != nil {
-		return fmt.Errorf("%w: height %d: %w", logstore.ErrDamaged, certified.Header.Height, err)
-	}
-	return nil
-}
-
-// findRetiringSeal returns the last header of the membership that voted on
-// header, or nil if that is the latest one.
-func findRetiringSeal(council *certificate.Council, header *certificate.Header) *certificate.Header {
-	for _, transition := range council.Transitions() {
-		if transition.Header.MembershipHash == header.MembershipHash {
-			return &transition.Header
-		}
-	}
-	return nil
+	return fmt.Errorf("%w: %w", logstore.ErrDamaged, err)
 }
 
 // locateFault compares the entries of frames, which are consecutive, with the

@@ -119,16 +119,14 @@ func (v *sourceVersion) selectTip() error {
 	if last.CouncilID != v.council.ID() {
 		return fmt.Errorf("it holds the log of council %s, expected %s", last.CouncilID, v.council.ID())
 	}
-	if seal := findRetiringSeal(v.council, &last); seal == nil || *seal == last {
+	if !v.council.NeedsLinkToSeal(&last) {
 		return verifyQC(v.council, &v.tip)
 	}
 	v.caveat = fmt.Errorf("only retired keys, which may have leaked, certify its last entries, up to index %d; "+
 		"extend it past their retirement, or use the council.json of its time if you trust it", last.LogSize-1)
-	for _, transition := range slices.Backward(v.council.Transitions()) {
-		if transition.Header.Height < last.Height {
-			v.tip = transition.CertifiedHeader
-			return nil
-		}
+	if transition := v.council.FindLastTransition(max(last.Height, 1) - 1); transition != nil {
+		v.tip = transition.CertifiedHeader
+		return nil
 	}
 	return v.caveat
 }

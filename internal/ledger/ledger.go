@@ -156,7 +156,7 @@ func (l *Ledger) applyBlocks(machine *state.Machine, run Run) error {
 // RestoreSegment restores one segment of gap from an untrusted source. It is safe for concurrent use.
 func (l *Ledger) RestoreSegment(ctx context.Context, gap logstore.Gap, source logstore.Source) error {
 	return l.Store.Restore(ctx, gap, source, func(certified *certificate.CertifiedHeader) error {
-		return verifySignatures(l.Council(), certified) // Restore links the frames to the stored block after them
+		return l.Council().VerifyQC(certified) // Restore links the frames to the stored block after them
 	})
 }
 

@@ -23,7 +23,7 @@ func (l *Ledger) RecoverCertified(blocks []*certificate.Block, commitQC *certifi
 		return nil
 	}
 	certified := certificate.CertifiedHeader{Header: run.Blocks[len(run.Blocks)-1].Header, QC: *run.QC}
-	if err := verifySignatures(l.Council(), &certified); err != nil {
+	if err := l.Council().VerifyQC(&certified); err != nil {
 		return fmt.Errorf("recover blocks from the WAL: %w", err)
 	}
 	l.options.Logger.Info("recovering certified blocks from the WAL", "first_height", run.Blocks[0].Height, "last_height", run.QC.Height)
@@ -47,7 +47,7 @@ func (l *Ledger) RecoverCertified(blocks []*certificate.Block, commitQC *certifi
 func (l *Ledger) ApplyLocked(blocks []*certificate.Block, lock *certificate.QC) (header certificate.Header, view uint64, err error) {
 	tip, chain := l.Store.Tip(), l.findChain(blocks, lock)
 	if tip.Header.Height > 0 {
-		if err := verifySignatures(l.Council(), &tip); err != nil {
+		if err := l.Council().VerifyQC(&tip); err != nil {
 			return header, 0, err
 		}
 	}

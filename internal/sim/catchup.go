@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
 )
@@ -47,7 +48,7 @@ func (p *process) copyFrames(source *process) error {
 		return err
 	}
 	firstHeight, tip := p.store.Tip().Header.Height+1, source.store.Tip()
-	if errors.Is(ledger.VerifyHeader(p.ledger.Council(), &tip), ledger.ErrRetired) {
+	if errors.Is(p.ledger.Council().AuthenticateHeader(&tip), certificate.ErrSupersededMembership) {
 		return nil
 	}
 	var retired statesync.RetiredChain

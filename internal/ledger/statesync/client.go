@@ -147,7 +147,7 @@ func (c *Client) probePeer(ctx context.Context, peers *peerSet, record *peerReco
 		case tip != nil:
 			err = errors.New("status continues after the tip")
 		case isTipNext:
-			if tip, err = parseVerifiedHeader(council, chunk); errors.Is(err, ledger.ErrRetired) {
+			if tip, err = parseVerifiedHeader(council, chunk); errors.Is(err, certificate.ErrSupersededMembership) {
 				tip, err = new(certificate.Header), nil // an honest peer may be behind, too
 			}
 		case len(chunk) == 0:
@@ -182,5 +182,5 @@ func parseVerifiedHeader(council *certificate.Council, data []byte) (*certificat
 	if err != nil {
 		return nil, err
 	}
-	return &certified.Header, ledger.VerifyHeader(council, &certified)
+	return &certified.Header, council.AuthenticateHeader(&certified)
 }

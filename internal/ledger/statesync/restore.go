@@ -98,7 +98,7 @@ func (c *Client) parseDigestProof(data []byte) (*certificate.Certificate, error)
 	if proof.Header.NextMembershipHash != council.Membership().Hash() {
 		return nil, fmt.Errorf("snapshot is not certified under membership %d", council.Membership().Sequence())
 	}
-	return proof, errors.Join(proof.VerifyInclusion(), ledger.VerifyHeader(council, &proof.CertifiedHeader))
+	return proof, errors.Join(proof.VerifyInclusion(), council.AuthenticateHeader(&proof.CertifiedHeader))
 }
 
 // skipToSegment moves the tip into the segment that holds anchor, if that is far ahead.
@@ -179,7 +179,7 @@ func (c *Client) restoreLatestSeal(ctx context.Context, peers *peerSet) error {
 		if !seal.Header.Sealed || seal.Header.Epoch != epoch || seal.Header.NextMembershipHash != tip.NextMembershipHash {
 			return fmt.Errorf("header at height %d does not seal epoch %d", seal.Header.Height, epoch)
 		}
-		return ledger.VerifyHeader(c.ledger.Council(), &seal)
+		return c.ledger.Council().AuthenticateHeader(&seal)
 	}); err != nil {
 		return err
 	}

@@ -24,10 +24,8 @@ type RetiredChain struct {
 // keeps the frames that it has authenticated from the same one.
 func (c *RetiredChain) StartAt(council *certificate.Council, maxHeight uint64) {
 	var seal certificate.Header
-	for _, transition := range council.Transitions() {
-		if transition.Header.Height <= maxHeight {
-			seal = transition.Header
-		}
+	if transition := council.FindLastTransition(maxHeight); transition != nil {
+		seal = transition.Header
 	}
 	if seal != c.seal {
 		*c = RetiredChain{seal: seal, next: seal, frameHashes: make(map[uint64]certificate.Hash)}

@@ -63,11 +63,11 @@ func TestRetiredQCProvesOnlyThePinnedSeal(t *testing.T) {
 	h := ledgertest.NewHistory(t, 4).Grow(20)
 	retired := h.Chain.Fork()
 	council := h.RotateKeys(4).Chain.Council
-	require.NoError(t, ledger.VerifyHeader(council, &council.Transitions()[0].CertifiedHeader))
+	require.NoError(t, council.AuthenticateHeader(&council.Transitions()[0].CertifiedHeader))
 	for range 4 { // heights below, at and above the seal
 		certified := retired.Certify(certificate.KindCommit, retired.Tip)
-		if err := ledger.VerifyHeader(council, &certified); !errors.Is(err, ledger.ErrRetired) {
-			t.Errorf("height %d: got %v, expected %v", certified.Header.Height, err, ledger.ErrRetired)
+		if err := council.AuthenticateHeader(&certified); !errors.Is(err, certificate.ErrSupersededMembership) {
+			t.Errorf("height %d: got %v, expected %v", certified.Header.Height, err, certificate.ErrSupersededMembership)
 		}
 		retired.Append(time.Second)
 	}

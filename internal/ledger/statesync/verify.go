@@ -48,7 +48,7 @@ func (v *FrameVerifier) Verify(data []byte) (ledger.Run, error) {
 		return ledger.Run{}, fmt.Errorf("frame of heights [%d, %d] does not continue the chain at height %d", frame.FirstHeight(), frame.Last.Height, v.nextHeight)
 	}
 	if frame.Certified != nil {
-		if err := ledger.VerifyHeader(v.council, frame.Certified); err != nil && (!errors.Is(err, ledger.ErrRetired) || !v.retired.hasFrame(frame)) {
+		if err := v.council.AuthenticateHeader(frame.Certified); err != nil && (!errors.Is(err, certificate.ErrSupersededMembership) || !v.retired.hasFrame(frame)) {
 			return ledger.Run{}, err
 		}
 		v.certifiedSize = v.decodedSize
