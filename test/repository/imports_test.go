@@ -43,13 +43,13 @@ type layer struct{ packages, allowed string }
 const (
 	formatPackages    = "certificate internal/codec internal/merkle "
 	keyPackages       = formatPackages + "keys internal/disk "
-	clientPackages    = keyPackages + "client proto/... internal/auth internal/wait "
+	clientPackages    = keyPackages + "client proto/... internal/auth internal/wait internal/roundrobin "
 	statePackages     = formatPackages + "internal/state internal/policy "
 	signerPackages    = formatPackages + "internal/signer internal/wire internal/wal internal/disk "
 	consensusPackages = statePackages + signerPackages + "internal/consensus/... "
 	storagePackages   = formatPackages + "internal/ledger/logstore internal/disk "
 	ledgerPackages    = statePackages + storagePackages + "internal/ledger/... internal/wait "
-	replicaPackages   = consensusPackages + storagePackages + "internal/pacemaker internal/mempool internal/relay internal/replica "
+	replicaPackages   = consensusPackages + storagePackages + "internal/roundrobin internal/pacemaker internal/mempool internal/relay internal/replica "
 	serverPackages    = replicaPackages + ledgerPackages + "internal/api/... internal/auth internal/transport/nonblock proto/... "
 	memberPackages    = serverPackages + keyPackages + "internal/transport internal/member/... "
 	auditPackages     = clientPackages + ledgerPackages + "internal/changeset "
@@ -59,7 +59,7 @@ const (
 
 // layers lists every package of the product, lowest first. docs/architecture.md shows the same order.
 var layers = []layer{
-	{"internal/codec internal/merkle internal/disk internal/wait internal/transport/nonblock", ""},
+	{"internal/codec internal/merkle internal/disk internal/wait internal/roundrobin internal/transport/nonblock", ""},
 	{"proto/...", "proto/..."},
 	{"certificate internal/auth internal/wire internal/policy internal/consensus/clock internal/consensus/evidence", formatPackages},
 	{"keys internal/member/memberdir", keyPackages},
@@ -68,7 +68,7 @@ var layers = []layer{
 	{"internal/wal internal/signer", signerPackages},
 	{"internal/transport", formatPackages + "internal/auth internal/wait internal/transport/nonblock"},
 	{"internal/consensus internal/pacemaker", consensusPackages},
-	{"internal/mempool internal/relay", consensusPackages + "internal/pacemaker"},
+	{"internal/mempool internal/relay", consensusPackages + "internal/pacemaker internal/roundrobin"},
 	{"internal/ledger/logstore internal/ledger/archive", storagePackages},
 	{"internal/ledger internal/ledger/statesync", ledgerPackages},
 	{"internal/replica", replicaPackages},
