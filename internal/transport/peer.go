@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -115,7 +114,8 @@ func (p *peer) serveConnection(c *connection) {
 
 // dialForever dials whenever the peer is a member and has no connection.
 func (p *peer) dialForever(ctx context.Context) {
-	delay, lastError := minRedialDelay, ""
+	backoff := wait.Backoff{Initial: minRedialDelay, Max: maxRedialDelay}
+	retryCount, lastError := 0, ""
 	for ctx.Err() == nil {
 		if _, isMember := p.transport.findMember(p.id); !isMember || p.hasConnection() {
 			select {
@@ -127,14 +127,14 @@ func (p *peer) dialForever(ctx context.Context) {
 		err := p.dialConnection(ctx)
 		switch {
 		case err == nil:
-			delay, lastError = minRedialDelay, ""
+			retryCount, lastError = 0, ""
 		case isAuthenticationError(err) && err.Error() != lastError:
 			lastError = err.Error()
 			p.transport.config.Logger.Warn("peer handshake failed", "peer", p.id, "error", err)
 		}
 		// The delay also follows a success, or a peer that closes at once would cause a busy loop.
-		_ = wait.Sleep(ctx, delay/2+rand.N(delay/2))
-		delay = min(2*delay, maxRedialDelay)
+		_ = wait.Sleep(ctx, backoff.DrawDelay(retryCount))
+		retryCount++
 	}
 }
 

@@ -1,5 +1,5 @@
-// Package wait has the context-aware sleep and the wake-up signal that the
-// standard library lacks.
+// Package wait has the context-aware sleep, the backoff and the wake-up signal
+// that the standard library lacks.
 package wait
 
 import (

@@ -59,7 +59,8 @@ func (w *Webhook) deliver(ctx context.Context, event *message, logger *slog.Logg
 	if err != nil {
 		return err
 	}
-	for delay := firstRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	backoff := wait.Backoff{Initial: firstRetryDelay, Max: maxRetryDelay}
+	for retryCount := 0; ; retryCount++ {
 		retryAfter, err := w.post(ctx, event.id, body)
 		if err == nil {
 			logger.Info("delivered an event", "type", event.Type, "index", event.Data.Index)
@@ -68,7 +69,7 @@ func (w *Webhook) deliver(ctx context.Context, event *message, logger *slog.Logg
 		if ctx.Err() == nil {
 			logger.Warn("cannot deliver an event; retrying", "index", event.Data.Index, "error", err)
 		}
-		if err := wait.Sleep(ctx, max(delay, retryAfter)); err != nil {
+		if err := wait.Sleep(ctx, max(backoff.ComputeDelay(retryCount), retryAfter)); err != nil {
 			return err
 		}
 	}

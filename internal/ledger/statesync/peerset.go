@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
 const (
@@ -184,7 +185,7 @@ func (s *peerSet) releaseLease(ctx context.Context, record *peerRecord, err erro
 	record.isLeased = false
 	if err != nil && ctx.Err() == nil {
 		record.failureCount++
-		record.retryTime = time.Now().Add(min(retryDelay<<record.backoffExponent, maxRetryDelay))
+		record.retryTime = time.Now().Add(wait.Backoff{Initial: retryDelay, Max: maxRetryDelay}.ComputeDelay(record.backoffExponent))
 		s.config.Logger.Debug("sync source failed", "peer", record.id, "failure_count", record.failureCount, "error", err)
 	}
 	close(s.released)
