@@ -26,7 +26,18 @@ func (e *Entry) DescribeReason() string {
 	if e.Decision.Outcome == OutcomeAccepted {
 		return cmp.Or(acceptanceDescriptions[e.Request.Kind], e.Decision.Reason.Description())
 	}
-	return e.Decision.Reason.Description()
+	return e.Decision.Describe()
+}
+
+// Describe returns the description of the reason, made more specific where d allows that.
+func (d *Decision) Describe() string {
+	switch {
+	case d.Reason != ReasonRequesterInactive:
+		return d.Reason.Description()
+	case len(d.Reviewers) == 0:
+		return "the approval's requester or their key is suspended or revoked"
+	}
+	return fmt.Sprintf("the approval's reviewer %s, or a key of theirs, is suspended or revoked", strings.Join(d.Reviewers, " and "))
 }
 
 // Verdict returns "approve" or "deny" for a review, and "" for any other request.

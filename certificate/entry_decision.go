@@ -115,7 +115,7 @@ var reasonTexts = [...]struct{ name, description string }{
 	ReasonApprovalExpired:      {"approval_expired", "the approval's use window has ended"},
 	ReasonAlreadyRedeemed:      {"already_redeemed", "the approval has already been used"},
 	ReasonApprovalRevoked:      {"approval_revoked", "the approval has been revoked"},
-	ReasonRequesterInactive:    {"requester_inactive", "the approval's requester or their key is suspended or revoked"},
+	ReasonRequesterInactive:    {"requester_inactive", "the approval's requester or a reviewer of it, or their key, is suspended or revoked"},
 	ReasonNotAdministrator:     {"not_administrator", "governance needs the role " + RoleAdministrator},
 	ReasonMissingPart:          {"missing_part", "a part of the change set was not uploaded or has expired"},
 	ReasonInvalidChange:        {"invalid_change", "the change set is malformed or does not apply to the current state"},
@@ -201,7 +201,8 @@ type Decision struct {
 	PolicyIDs []string `json:"policy_ids,omitempty"`
 	// Requirements are the reviewers that a pending request needs, sorted by role.
 	Requirements []Requirement `json:"requirements,omitempty"`
-	// Reviewers are the sorted principals whose reviews decided the request.
+	// Reviewers are the sorted principals whose reviews decided the request or, with
+	// ReasonRequesterInactive, the approval's reviewers who are inactive.
 	Reviewers []string `json:"reviewers,omitempty"`
 	// RelatedIndex is the index of the entry that this one depends on, or 0: the
 	// pending entry, the approval, or the conflicting use or lease.

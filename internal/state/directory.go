@@ -42,6 +42,11 @@ type Directory struct {
 	proposers table[struct{}]
 	// changed holds, by the keys of listSubjects, the index of the last governance change.
 	changed table[uint64]
+	// keyDeactivations holds, by makeKeyRowKey, the index at which a key that is inactive
+	// now was suspended or revoked. A row outlives every earlier approval.
+	keyDeactivations table[uint64]
+	// revocationProposals holds, by makeKeyRowKey, the index of the last proposal to revoke a key, until its deadline.
+	revocationProposals table[uint64]
 
 	marks    []windowMark
 	schedule snapshotSchedule
@@ -62,6 +67,8 @@ func (d *Directory) fork(now certificate.Timestamp) *Directory {
 	shareAndPrune(&next.freezes, &next)
 	shareAndPrune(&next.proposers, &next)
 	shareAndPrune(&next.changed, &next)
+	shareAndPrune(&next.keyDeactivations, &next)
+	shareAndPrune(&next.revocationProposals, &next)
 	return &next
 }
 

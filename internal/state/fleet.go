@@ -21,6 +21,8 @@ type fleetApproval struct {
 	input     *Input
 	digest    certificate.Hash
 	resources []string // sorted
+	// reviewers is empty for an approval from before Rules3, whose snapshots lack them.
+	reviewers []string
 }
 
 // fleetEffects is what the policy asks for each resource of a fleet. An entry has
@@ -124,10 +126,14 @@ func (e *executor) applyFleetApproval(input *Input, decision *certificate.Decisi
 		}
 	}
 	approval, err := e.newFleetApproval(e.logSize, input.encoded)
-	if err == nil {
-		e.fleets.put(makePendingKey(request.Principal, request.ID), approval, addSeconds(e.time, decision.ValiditySeconds))
+	if err != nil {
+		return err
 	}
-	return err
+	if e.Rules() >= certificate.Rules3 {
+		approval.reviewers = decision.Reviewers
+	}
+	e.fleets.put(makePendingKey(request.Principal, request.ID), approval, addSeconds(e.time, decision.ValiditySeconds))
+	return nil
 }
 
 // newFleetApproval adds to fleetSize. It copies request, which would otherwise keep its whole block in memory.
@@ -137,7 +143,7 @@ func (d *Directory) newFleetApproval(index uint64, request []byte) (*fleetApprov
 		return nil, err
 	}
 	d.fleetSize += input.getStoredSize()
-	return &fleetApproval{index, input, input.request.Digest(), slices.Collect(input.request.Resources.All())}, nil
+	return &fleetApproval{index: index, input: input, digest: input.request.Digest(), resources: slices.Collect(input.request.Resources.All())}, nil
 }
 
 func (d *Directory) pruneFleets() {

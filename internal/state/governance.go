@@ -194,7 +194,7 @@ func (e *executor) decideChanges(encoded []byte, proposedAt uint64) certificate.
 }
 
 func (e *executor) applyChanges(encoded []byte) error {
-	if e.checked == nil || e.checked.logSize != e.logSize || !bytes.Equal(e.checked.encoded, encoded) {
+	if !e.isChecked(encoded) {
 		changes, err := certificate.ParseChangeSet(encoded)
 		if err != nil {
 			return err
@@ -209,17 +209,33 @@ func (e *executor) applyChanges(encoded []byte) error {
 	}
 	// The first epoch's leaders follow from the order, which must therefore be the same throughout an epoch.
 	e.layer.seals = e.layer.seals || !slices.Equal(e.registry.leaderOrder, e.checked.registry.leaderOrder)
-	e.registry, e.switchesRules = e.checked.registry, e.switchesRules || e.checked.switchesRules
-	if e.Rules() >= certificate.Rules2 {
-		for i := range e.checked.changes {
-			e.markChanged(listSubjects(&e.checked.changes[i])...)
-		}
-	}
+	e.switchesRules = e.switchesRules || e.checked.switchesRules
+	e.installRegistry(e.checked.registry, e.checked.changes)
 	if next := e.checked.membership; next != nil {
 		e.members = e.members.withMembership(next, e.time)
 		e.layer.nextMembership, e.layer.seals = next, true
 	}
-	return nil
+	return e.suspendKeysPendingRevocation(e.checked.changes)
+}
+
+// isChecked reports whether e.checked is the result of encoded for the next entry.
+func (e *executor) isChecked(encoded []byte) bool {
+	return e.checked != nil && e.checked.logSize == e.logSize && bytes.Equal(e.checked.encoded, encoded)
+}
+
+// applyProposal applies the effects that a governance request has while it is pending.
+func (e *executor) applyProposal(pending *Pending) (err error) {
+	if e.Rules() < certificate.Rules3 {
+		return nil
+	}
+	var changes certificate.ChangeSet
+	if e.isChecked(pending.Changes) {
+		changes = e.checked.changes
+	} else if changes, err = certificate.ParseChangeSet(pending.Changes); err != nil {
+		return err
+	}
+	e.recordRevocationProposals(pending, changes)
+	return e.suspendKeysPendingRevocation(changes)
 }
 
 // findGovernanceCharge returns the time until which proposer is charged, and

@@ -26,41 +26,50 @@ type use struct {
 
 // citedApproval is the approval that a redemption or a revocation cites.
 type citedApproval struct {
-	request *certificate.Request
-	index   uint64
-	expiry  certificate.Timestamp
+	request   *certificate.Request
+	index     uint64
+	expiry    certificate.Timestamp
+	reviewers []string
 	// resource is "" for the whole of a fleet.
 	resource string
 	// useKey is wholeKey, followed by the index of the resource if it is one of a fleet.
 	useKey, wholeKey string
 }
 
-// findCitedApproval returns the reason to deny input, or 0. With
+// citeApproval cites the approval of a single resource in entry, which is at index.
+func citeApproval(entry *certificate.Entry, index uint64) citedApproval {
+	key := entry.Request.Key()
+	return citedApproval{entry.Request, index, entry.ExpiresAt(), entry.Decision.Reviewers, entry.Request.Resource, string(key[:]), string(key[:])}
+}
+
+// citeFleet cites one resource of the fleet approval target, or all if resource is "". With
 // certificate.ReasonResourceNotApproved, the result lacks only its useKey.
-func (d *Directory) findCitedApproval(input *Input) (cited citedApproval, denial certificate.Reason) {
-	request, key := &input.request, input.request.Target.Key()
-	wholeKey := string(key[:])
-	if !request.IsFleetUse() {
-		entry := input.approval.entry
-		return citedApproval{entry.Request, input.approval.certificate.Index, entry.ExpiresAt(), entry.Request.Resource, wholeKey, wholeKey}, 0
-	}
-	found, ok := d.findFleet(&request.Target)
+func (d *Directory) citeFleet(target *certificate.Target, action, resource string) (cited citedApproval, denial certificate.Reason) {
+	found, ok := d.findFleet(target)
 	if !ok {
 		return cited, certificate.ReasonApprovalExpired
 	}
-	fleet := found.value
-	if fleet.digest != request.Target.Digest || fleet.input.request.Action != request.Action {
+	fleet, key := found.value, target.Key()
+	if fleet.digest != target.Digest || fleet.input.request.Action != action {
 		return cited, certificate.ReasonDigestMismatch
 	}
-	cited = citedApproval{&fleet.input.request, fleet.index, found.expiry, request.Resource, wholeKey, wholeKey}
-	if request.Resource != "" {
-		offset, isApproved := slices.BinarySearch(fleet.resources, request.Resource)
+	cited = citedApproval{&fleet.input.request, fleet.index, found.expiry, fleet.reviewers, resource, string(key[:]), string(key[:])}
+	if resource != "" {
+		offset, isApproved := slices.BinarySearch(fleet.resources, resource)
 		if !isApproved {
 			return cited, certificate.ReasonResourceNotApproved
 		}
 		cited.useKey = string(binary.BigEndian.AppendUint16(key[:], uint16(offset)))
 	}
 	return cited, 0
+}
+
+// findCitedApproval returns the reason to deny input, or 0.
+func (d *Directory) findCitedApproval(input *Input) (citedApproval, certificate.Reason) {
+	if request := &input.request; request.IsFleetUse() {
+		return d.citeFleet(&request.Target, request.Action, request.Resource)
+	}
+	return citeApproval(input.approval.entry, input.approval.certificate.Index), 0
 }
 
 func isOwnRevocation(request *certificate.Request) bool {
@@ -132,28 +141,72 @@ func (e *executor) decideUse(principal *Principal, input *Input) certificate.Dec
 	if denial != 0 {
 		return denyBecauseOf(denial, cited.index)
 	}
-	if e.time >= cited.expiry {
-		return denyBecauseOf(certificate.ReasonApprovalExpired, cited.index)
-	}
-	if earlier, ok := e.findEarlierUse(&cited); ok {
-		if earlier.isRevoked {
-			return denyBecauseOf(certificate.ReasonApprovalRevoked, earlier.index)
-		}
-		return denyBecauseOf(certificate.ReasonAlreadyRedeemed, earlier.index)
+	if denial, isDenied := e.checkUnused(&cited); isDenied {
+		return denial
 	}
 	if !e.hasCapacityForUse(request, cited.useKey) {
 		return deny(certificate.ReasonCapacityExceeded)
 	}
-	if request.Kind != certificate.RequestRedeem {
-		return decision
-	}
-	if _, denial := e.checkSigner(cited.request.Principal, cited.request.KeyID); denial != 0 {
-		return denyBecauseOf(certificate.ReasonRequesterInactive, cited.index)
-	}
-	if index, ok := e.findLeaseConflict(cited.request.Principal, cited.resource, 0); ok {
-		return denyBecauseOf(certificate.ReasonLeaseHeld, index)
+	if request.Kind == certificate.RequestRedeem {
+		if denial, isDenied := e.checkUnblocked(&cited); isDenied {
+			return denial
+		}
 	}
 	return decision
+}
+
+// checkUnused returns the denial for an approval that has ended, which is permanent.
+func (d *Directory) checkUnused(cited *citedApproval) (denial certificate.Decision, isDenied bool) {
+	if d.time >= cited.expiry {
+		return denyBecauseOf(certificate.ReasonApprovalExpired, cited.index), true
+	}
+	earlier, isUsed := d.findEarlierUse(cited)
+	if earlier.isRevoked {
+		return denyBecauseOf(certificate.ReasonApprovalRevoked, earlier.index), isUsed
+	}
+	return denyBecauseOf(certificate.ReasonAlreadyRedeemed, earlier.index), isUsed
+}
+
+// checkUnblocked returns the denial for an unused approval that cannot be redeemed in this state.
+func (d *Directory) checkUnblocked(cited *citedApproval) (denial certificate.Decision, isDenied bool) {
+	denial = denyBecauseOf(certificate.ReasonRequesterInactive, cited.index)
+	if _, reason := d.checkSigner(cited.request.Principal, cited.request.KeyID); reason != 0 {
+		return denial, true
+	}
+	// An inactive reviewer has the same reason, because released programs refuse an entry with an unknown one.
+	for _, name := range cited.reviewers {
+		if d.Rules() >= certificate.Rules3 && d.isReviewerInactive(name, cited.index) {
+			denial.Reviewers = append(denial.Reviewers, name)
+		}
+	}
+	if len(denial.Reviewers) > 0 {
+		return denial, true
+	}
+	index, isLeased := d.findLeaseConflict(cited.request.Principal, cited.resource, 0)
+	return denyBecauseOf(certificate.ReasonLeaseHeld, index), isLeased && cited.resource != ""
+}
+
+// CheckRedeemable returns the denial that every redemption of approval, which is the
+// entry at index, would get in this state. resource selects one resource of a fleet;
+// "" asks about all that are unused, and then ignores leases. The reasons are
+// approval_expired, already_redeemed and approval_revoked, which are permanent;
+// requester_inactive, whose Reviewers name the inactive reviewers if the requester is
+// active; lease_held; and resource_not_approved. The policy can still deny a redemption.
+func (d *Directory) CheckRedeemable(approval *certificate.Entry, index uint64, resource string) (denial certificate.Decision, isDenied bool) {
+	cited := citeApproval(approval, index)
+	if request := approval.Request; request.IsFleet() {
+		var reason certificate.Reason
+		if cited, reason = d.citeFleet(new(request.AsTarget()), request.Action, resource); reason != 0 {
+			return denyBecauseOf(reason, index), true
+		}
+	}
+	if denial, isDenied = d.checkUnused(&cited); !isDenied {
+		denial, isDenied = d.checkUnblocked(&cited)
+	}
+	if !isDenied {
+		return certificate.Decision{}, false
+	}
+	return denial, true
 }
 
 func (e *executor) applyUse(input *Input) error {

@@ -61,9 +61,12 @@ func (p *Principal) findKey(id certificate.KeyID) *Key {
 	return nil
 }
 
+func (p *Principal) canSign() bool {
+	return p.Status == StatusActive && slices.ContainsFunc(p.Keys, func(key Key) bool { return key.Status == StatusActive })
+}
+
 func (p *Principal) isActiveAdministrator() bool {
-	return p.Status == StatusActive && p.HasRole(certificate.RoleAdministrator) &&
-		slices.ContainsFunc(p.Keys, func(key Key) bool { return key.Status == StatusActive })
+	return p.HasRole(certificate.RoleAdministrator) && p.canSign()
 }
 
 // registry is the part of the state that only governance changes. A change set

@@ -51,12 +51,16 @@ func (e *executor) decidePending(input *Input, changeSize int, decision certific
 
 func (e *executor) applyPending(input *Input, decision *certificate.Decision) (err error) {
 	pending := &Pending{Index: e.logSize, Time: e.time, Deadline: addSeconds(e.time, decision.ValiditySeconds), Requirements: decision.Requirements}
-	if input.request.Kind == certificate.RequestGovernance {
-		if pending.Changes, err = e.takeChanges(&input.request); err != nil {
-			return err
-		}
+	if input.request.Kind != certificate.RequestGovernance {
+		return e.addPending(pending, input.encoded)
 	}
-	return e.addPending(pending, input.encoded)
+	if pending.Changes, err = e.takeChanges(&input.request); err != nil {
+		return err
+	}
+	if err := e.addPending(pending, input.encoded); err != nil {
+		return err
+	}
+	return e.applyProposal(pending)
 }
 
 // addPending copies request, which would otherwise keep its whole block in memory.

@@ -17,15 +17,19 @@ import (
 const (
 	snapshotMagicV1 = "bulwark/snapshot/v1\x00"
 	snapshotMagicV2 = "bulwark/snapshot/v2\x00"
+	snapshotMagicV3 = "bulwark/snapshot/v3\x00"
 )
 
-// getSnapshotMagic keeps version 1 for every state that the first release can
-// reach, because the log holds the digests of those snapshots.
+// getSnapshotMagic keeps an earlier version for every state that a release with
+// that version can reach, because the log holds the digests of those snapshots.
 func (d *Directory) getSnapshotMagic() string {
-	if d.Rules() == certificate.Rules1 && len(d.members.ready) == 0 {
+	switch {
+	case d.Rules() == certificate.Rules1 && len(d.members.ready) == 0:
 		return snapshotMagicV1
+	case d.Rules() < certificate.Rules3:
+		return snapshotMagicV2
 	}
-	return snapshotMagicV2
+	return snapshotMagicV3
 }
 
 func (d *Directory) write(builder *cryptobyte.Builder) {
@@ -58,13 +62,20 @@ func (d *Directory) write(builder *cryptobyte.Builder) {
 	})
 	d.freezes.write(builder, func(struct{}) {})
 	d.proposers.write(builder, func(struct{}) {})
-	if d.getSnapshotMagic() == snapshotMagicV2 {
+	if d.getSnapshotMagic() != snapshotMagicV1 {
 		codec.AddList(builder, d.members.ready, func(id *certificate.MemberID, builder *cryptobyte.Builder) { builder.AddUint8(uint8(*id)) })
 		d.changed.write(builder, builder.AddUint64)
 		d.fleets.write(builder, func(fleet *fleetApproval) {
 			builder.AddUint64(fleet.index)
 			codec.AddBytes16(builder, fleet.input.encoded)
+			if d.getSnapshotMagic() == snapshotMagicV3 {
+				codec.AddList(builder, fleet.reviewers, func(name *string, builder *cryptobyte.Builder) { codec.AddString8(builder, *name) })
+			}
 		})
+	}
+	if d.getSnapshotMagic() == snapshotMagicV3 {
+		d.keyDeactivations.write(builder, builder.AddUint64)
+		d.revocationProposals.write(builder, builder.AddUint64)
 	}
 	d.writeReservations(builder)
 }
@@ -93,7 +104,8 @@ func (d *Directory) read(input *cryptobyte.String, registryErr *error) bool {
 		d.leases.read(input, func(l *lease) bool { return codec.ReadString8(input, &l.holder) && input.ReadUint64(&l.index) }) &&
 		d.freezes.read(input, func(*struct{}) bool { return true }) &&
 		d.proposers.read(input, func(*struct{}) bool { return true }) &&
-		(string(magic) == snapshotMagicV1 || d.readVersion2(input)) && d.readReservations(input) && string(magic) == d.getSnapshotMagic()
+		(string(magic) == snapshotMagicV1 || d.readVersion2(input)) && (string(magic) != snapshotMagicV3 || d.readVersion3(input)) &&
+		d.readReservations(input) && string(magic) == d.getSnapshotMagic()
 }
 
 func (d *Directory) readVersion2(input *cryptobyte.String) bool {
@@ -107,8 +119,15 @@ func (d *Directory) readVersion2(input *cryptobyte.String) bool {
 				return false
 			}
 			*fleet, err = d.newFleetApproval(index, request)
-			return err == nil
+			return err == nil && (d.getSnapshotMagic() != snapshotMagicV3 ||
+				codec.ReadList(input, &(*fleet).reviewers, certificate.MaxReviewerCount, func(name *string, input *cryptobyte.String) bool {
+					return codec.ReadString8(input, name)
+				}))
 		})
+}
+
+func (d *Directory) readVersion3(input *cryptobyte.String) bool {
+	return d.keyDeactivations.read(input, input.ReadUint64) && d.revocationProposals.read(input, input.ReadUint64)
 }
 
 func (r *registry) getEncoded() []byte {

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -11,7 +12,10 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
-const goldenSnapshotPath = "testdata/snapshot-v1.bin"
+// getGoldenSnapshotPath names the fixture of a state under rules, whose format has the same version.
+func getGoldenSnapshotPath(rules certificate.RulesVersion) string {
+	return fmt.Sprintf("testdata/snapshot-v%d.bin", rules)
+}
 
 // goldenPolicy keeps the golden snapshot independent of the example policy.
 const goldenPolicy = `permit (principal, action, resource);
@@ -21,14 +25,19 @@ const goldenPolicy = `permit (principal, action, resource);
 @freeze("start") permit (principal, action == Action::"freeze.start", resource);`
 
 // newFullHarness returns a harness whose latest snapshot has a row in every table.
-func newFullHarness(t testing.TB) *harness {
-	h := newHarnessWithRules(t, certificate.Rules1, setPolicy(goldenPolicy), certificate.Change{Kind: certificate.ChangePutResource, Name: gate, Attributes: openGate.Context})
+func newFullHarness(t testing.TB, rules certificate.RulesVersion) *harness {
+	h := newHarnessWithRules(t, rules, setPolicy(goldenPolicy), certificate.Change{Kind: certificate.ChangePutResource, Name: gate, Attributes: openGate.Context})
 	h.commit(blockInterval, h.newRejoin(1, 1), NewEvidenceInput(h.newEvidence(2, 1)))
 	h.applyChanges(h.newMembershipChange(), changeKeys(certificate.ChangeRevoke, "ann", "ann-2"))
 	h.review("bob", h.submit("ann", pushFirmware, reviewRequired), true, 0)
 	h.submit("device", h.newUse(certificate.RequestRedeem, h.submit("ann", openGate, permitted)), permitted)
 	for _, action := range []string{"spillway.open", "lease.acquire", "freeze.start"} {
 		h.submit("ann", newAction(action, gate), permitted)
+	}
+	if rules >= certificate.Rules2 {
+		h.commit(blockInterval, h.newReadiness(2)...)
+		h.redeemResource(h.approveFirmware(newFleet("firmware.push", listUnits(2)...)), listUnits(1)[0], permitted)
+		h.propose(newRotation("dee", "dee", "dee-2")...)
 	}
 	h.submit("admin-0", certificate.Request{Kind: certificate.RequestUpload, Payload: []byte("part")}, permitted)
 	h.commit(snapshotPeriod, h.sign("admin-0", newGovernanceRequest(setThreshold(3))))
@@ -37,11 +46,17 @@ func newFullHarness(t testing.TB) *harness {
 }
 
 func TestSnapshotMatchesGoldenFixture(t *testing.T) {
-	h := newFullHarness(t)
+	for rules := certificate.Rules1; rules <= certificate.LatestRules; rules++ {
+		checkGoldenSnapshot(t, rules)
+	}
+}
+
+func checkGoldenSnapshot(t *testing.T, rules certificate.RulesVersion) {
+	h := newFullHarness(t, rules)
 	snapshot, _ := h.leader.LatestSnapshot()
 	// Members of two versions must agree on the digest of a state.
 	golden := snapshot.Encode()
-	require.MatchFixture(t, goldenSnapshotPath, golden)
+	require.MatchFixture(t, getGoldenSnapshotPath(rules), golden)
 	h.restore()
 	for size := 0; size < len(golden); size += 7 {
 		if _, err := Restore(h.chain.Council, golden[:size], Options{}); err == nil {
@@ -104,8 +119,8 @@ func TestWrongDigestIsRefused(t *testing.T) {
 }
 
 func FuzzRestore(f *testing.F) {
-	council := newFullHarness(f).chain.Council
-	f.Add(require.Value(os.ReadFile(goldenSnapshotPath)))
+	council := newFullHarness(f, certificate.LatestRules).chain.Council
+	f.Add(require.Value(os.ReadFile(getGoldenSnapshotPath(certificate.LatestRules))))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		machine, err := Restore(council, data, Options{})
 		if err != nil {

@@ -1,0 +1,126 @@
+package state
+
+import (
+	"encoding/binary"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+// Under Rules3, two tables keep a stolen key from taking effect after its principal
+// is resumed. Directory.keyDeactivations ends the approvals that the key may have
+// reviewed. Directory.revocationProposals makes the result of a resumption
+// independent of whether the key's revocation is decided before or after it.
+
+// makeKeyRowKey puts a principal's keys next to each other; no name has a space.
+func makeKeyRowKey(principal string, id certificate.KeyID) string {
+	return string(binary.BigEndian.AppendUint32([]byte(principal+" "), uint32(id)))
+}
+
+func (r *registry) isKeyActive(name string, id certificate.KeyID) bool {
+	principal, ok := r.principals.Get(name)
+	if !ok {
+		return false
+	}
+	key := principal.findKey(id)
+	return key != nil && key.Status == StatusActive
+}
+
+// installRegistry replaces the registry by next, which is the result of changes.
+func (e *executor) installRegistry(next *registry, changes certificate.ChangeSet) {
+	previous := e.registry
+	e.registry = next
+	for i := range changes {
+		if e.Rules() >= certificate.Rules2 {
+			e.markChanged(listSubjects(&changes[i])...)
+		}
+		if e.Rules() >= certificate.Rules3 {
+			e.recordDeactivations(previous, &changes[i])
+		}
+	}
+}
+
+func (e *executor) recordDeactivations(previous *registry, change *certificate.Change) {
+	switch change.Kind {
+	case certificate.ChangeRevoke, certificate.ChangeSuspend, certificate.ChangeResume:
+	default:
+		return
+	}
+	for _, key := range change.Keys {
+		if id := key.ID(); e.registry.isKeyActive(change.Name, id) {
+			e.keyDeactivations.remove(makeKeyRowKey(change.Name, id))
+		} else if previous.isKeyActive(change.Name, id) {
+			e.keyDeactivations.put(makeKeyRowKey(change.Name, id), e.logSize, e.time.Add(certificate.MaxValidity))
+		}
+	}
+}
+
+// isReviewerInactive reports whether the principal name is inactive, or a key with which
+// they could have reviewed the approval at approvalIndex. A decision names no keys.
+func (d *Directory) isReviewerInactive(name string, approvalIndex uint64) bool {
+	for _, deactivation := range d.keyDeactivations.scan(name + " ") {
+		if deactivation.value > approvalIndex {
+			return true
+		}
+	}
+	principal, ok := d.FindPrincipal(name)
+	return !ok || !principal.canSign()
+}
+
+// recordRevocationProposals records the keys that the changes of pending would revoke.
+func (e *executor) recordRevocationProposals(pending *Pending, changes certificate.ChangeSet) {
+	for i := range changes {
+		if change := &changes[i]; change.Kind == certificate.ChangeRevoke {
+			for _, key := range change.Keys {
+				if e.registry.isKeyActive(change.Name, key.ID()) {
+					e.revocationProposals.put(makeKeyRowKey(change.Name, key.ID()), pending.Index, pending.Deadline)
+				}
+			}
+		}
+	}
+}
+
+// suspendKeysPendingRevocation suspends each key whose revocation is pending, if its
+// principal is suspended and changes revoke or suspend anything of that principal.
+// It needs no reviewer, because it takes no right that the principal has now.
+func (e *executor) suspendKeysPendingRevocation(changes certificate.ChangeSet) error {
+	var suspensions certificate.ChangeSet
+	isVisited := map[string]bool{}
+	for i := range changes {
+		change := &changes[i]
+		if change.Kind != certificate.ChangeRevoke && change.Kind != certificate.ChangeSuspend || isVisited[change.Name] {
+			continue
+		}
+		isVisited[change.Name] = true
+		if keys := e.listKeysPendingRevocation(change.Name); len(keys) > 0 {
+			suspensions = append(suspensions, certificate.Change{Kind: certificate.ChangeSuspend, Name: change.Name, Keys: keys})
+		}
+	}
+	if len(suspensions) == 0 {
+		return nil
+	}
+	next := e.registry.clone()
+	for i := range suspensions {
+		if err := next.applyChange(&suspensions[i]); err != nil {
+			return err
+		}
+	}
+	e.installRegistry(next, suspensions)
+	return nil
+}
+
+// listKeysPendingRevocation returns the active keys of the principal name whose
+// revocation waits for reviewers, or nothing unless the principal is suspended.
+func (d *Directory) listKeysPendingRevocation(name string) (keys []certificate.PrincipalKey) {
+	principal, ok := d.FindPrincipal(name)
+	if !ok || principal.Status != StatusSuspended {
+		return nil
+	}
+	for _, key := range principal.Keys {
+		if proposal, ok := d.revocationProposals.get(makeKeyRowKey(name, key.ID), d.time); ok && key.Status == StatusActive {
+			if _, isPending := d.pendingByIndex.Get(proposal.value); isPending {
+				keys = append(keys, key.PublicKey)
+			}
+		}
+	}
+	return keys
+}
