@@ -119,6 +119,9 @@ func (c *Council) Follow(transitions ...Transition) (*Council, error) {
 		if _, known := next.FindMembership(transition.Next.Hash()); known {
 			continue
 		}
+		if sequence, latest := transition.Next.Sequence(), next.Membership().Sequence(); sequence > latest+1 {
+			return nil, fmt.Errorf("the council file ends at membership %d, and the transition to membership %d is %w", latest, sequence, ErrUnknownMembership)
+		}
 		if err := transition.Verify(c.id, next.Membership()); err != nil {
 			return nil, err
 		}

@@ -2,12 +2,10 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/auth"
-	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
+	"github.com/bulwark-council/bulwark/internal/trustroot"
 )
 
 // ConfirmCouncil returns trusted with the later membership changes, each of
@@ -16,20 +14,18 @@ import (
 // quorum of retired keys and so can sign a transition of its own. If the client
 // has already followed such a transition, it returns the council and an error.
 func (c *Client) ConfirmCouncil(ctx context.Context, trusted *certificate.Council) (*certificate.Council, error) {
-	for {
-		followErr := c.Follow(trusted)
-		next, err := c.confirmNextMembership(ctx, trusted)
-		switch {
-		case err != nil:
-			return nil, fmt.Errorf("ask the members of membership %d for a successor: %w", trusted.Membership().Sequence(), err)
-		case next != trusted:
-			trusted = next
-		case followErr != nil:
-			return trusted, fmt.Errorf("a member gave a forged transition, which conflicts with membership %d: %w", trusted.Membership().Sequence(), followErr)
-		default:
-			return trusted, nil
-		}
+	var followErr error
+	trusted, err := trustroot.Follow(trusted, func(trusted *certificate.Council) (*certificate.Council, error) {
+		followErr = c.Follow(trusted)
+		return c.confirmNextMembership(ctx, trusted)
+	})
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("ask the members of membership %d for a successor: %w", trusted.Membership().Sequence(), err)
+	case followErr != nil:
+		return trusted, fmt.Errorf("a member gave a forged transition, which conflicts with membership %d: %w", trusted.Membership().Sequence(), followErr)
 	}
+	return trusted, nil
 }
 
 // confirmNextMembership returns trusted with one more transition, or trusted itself.
@@ -56,30 +52,16 @@ func (c *Client) confirmNextMembership(ctx context.Context, trusted *certificate
 
 // queryNextMembership returns the next membership on which f + 1 of the client's endpoints agree.
 func (c *Client) queryNextMembership(ctx context.Context, trusted *certificate.Council) (*certificate.Council, error) {
-	request := &bulwarkv1.GetCouncilRequest{MembershipSequence: trusted.Membership().Sequence()}
 	return takeFirst(runQuery(ctx, c, queryPlan{needsAgreement: true}, func(ctx context.Context, e *endpoint) (*certificate.Council, claim, error) {
-		response, err := e.getService().GetCouncil(ctx, request)
-		if errors.Is(err, auth.ErrKeyMismatch) {
-			if response, err = c.fetchCouncilUnpinned(ctx, e.member, request); len(response.GetTransitions()) == 0 {
-				return nil, claimNothing, errors.Join(errors.New("the member has another TLS key, and gave no transition"), err)
-			}
-		}
-		switch {
-		case err != nil:
-			return nil, claimNothing, err
-		case len(response.GetTransitions()) == 0 && !response.GetIsVoting():
-			return nil, claimNothing, errNotVoting
-		case len(response.GetTransitions()) == 0:
-			return trusted, claim(trusted.Membership().Hash().String()), nil
-		}
-		transition, err := certificate.ParseTransition(response.GetTransitions()[0])
+		response, err := c.callGetCouncil(ctx, e, trusted)
 		if err != nil {
 			return nil, claimNothing, err
 		}
-		if err := transition.Verify(trusted.ID(), trusted.Membership()); err != nil {
+		response.Transitions = response.GetTransitions()[:min(len(response.GetTransitions()), 1)]
+		next, err := trustroot.ReadResponse(trusted, response)
+		if err != nil {
 			return nil, claimNothing, err
 		}
-		next, err := trusted.Follow(transition)
-		return next, claim(transition.Next.Hash().String()), err
+		return next, claim(next.Membership().Hash().String()), nil
 	}))
 }

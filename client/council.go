@@ -3,30 +3,26 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/auth"
+	"github.com/bulwark-council/bulwark/internal/trustroot"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
 // UpdateCouncil follows the membership changes that f + 1 members know, and
 // returns the trust root with them.
 func (c *Client) UpdateCouncil(ctx context.Context) (*certificate.Council, error) {
-	for {
-		before := c.Council()
+	return trustroot.Follow(c.Council(), func(*certificate.Council) (*certificate.Council, error) {
 		_, err := runQuery(ctx, c, queryPlan{needsAgreement: true}, func(ctx context.Context, e *endpoint) (struct{}, claim, error) {
 			_, err := c.fetchCouncil(ctx, e)
 			return struct{}{}, claimAnswered, err
 		})
-		// Only members of the latest membership can confirm that it is the latest.
-		if err != nil || c.Council() == before {
-			return before, err
-		}
-	}
+		return c.Council(), err
+	})
 }
 
 // GetLatestHeader returns the highest verified header of f + 1 members that have
@@ -50,44 +46,42 @@ func (c *Client) GetLatestHeader(ctx context.Context) (*certificate.CertifiedHea
 }
 
 // fetchCouncil follows a member's transitions. It returns the member's latest
-// header unverified, or nil if the member has seen no recent block.
+// header unverified, or nil if the member is not voting or has seen no recent block.
 func (c *Client) fetchCouncil(ctx context.Context, e *endpoint) (*certificate.CertifiedHeader, error) {
-	request := &bulwarkv1.GetCouncilRequest{MembershipSequence: c.Council().Membership().Sequence()}
-	response, err := e.getService().GetCouncil(ctx, request)
-	if errors.Is(err, auth.ErrKeyMismatch) {
-		// If this fails, the key mismatch is reported.
-		if response, err := c.fetchCouncilUnpinned(ctx, e.member, request); err == nil {
-			_, _ = c.readCouncil(response.GetTransitions(), nil)
-		}
-	}
+	council := c.Council()
+	response, err := c.callGetCouncil(ctx, e, council)
 	if err != nil {
 		return nil, err
 	}
-	header, err := c.readCouncil(response.GetTransitions(), response.GetCertifiedHeader())
-	if err == nil && !response.GetIsVoting() {
-		return nil, errNotVoting
+	next, err := trustroot.ReadResponse(council, response)
+	if err == nil && next != council {
+		err = c.Follow(next)
 	}
-	return header, err
+	if err != nil || !response.GetIsVoting() {
+		return nil, err
+	}
+	return c.readCouncil(nil, response.GetCertifiedHeader())
 }
 
-// fetchCouncilUnpinned asks a member whose TLS key has changed since the
-// client's membership. The request holds nothing private and transitions prove
-// themselves, so the server need not be authenticated. Use nothing else of the response.
-func (c *Client) fetchCouncilUnpinned(ctx context.Context, member certificate.Member, request *bulwarkv1.GetCouncilRequest) (*bulwarkv1.GetCouncilResponse, error) {
-	e := c.newEndpoint(member, &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true})
-	defer e.close()
-	return e.getService().GetCouncil(ctx, request)
+// callGetCouncil asks for the transitions after council. Of a member whose TLS
+// key has changed it returns only those, because they prove themselves.
+func (c *Client) callGetCouncil(ctx context.Context, e *endpoint, council *certificate.Council) (*bulwarkv1.GetCouncilResponse, error) {
+	response, err := e.getService().GetCouncil(ctx, trustroot.NewRequest(council))
+	if errors.Is(err, auth.ErrKeyMismatch) {
+		// If this fails, the key mismatch is reported.
+		if unpinned, _ := trustroot.FetchUnpinned(ctx, council, e.member, c.options.Dial); len(unpinned.GetTransitions()) > 0 {
+			return &bulwarkv1.GetCouncilResponse{Transitions: unpinned.GetTransitions()}, nil
+		}
+	}
+	return response, err
 }
 
 // readCouncil verifies and follows transitions, and parses header if it is not empty.
 func (c *Client) readCouncil(transitions [][]byte, header []byte) (*certificate.CertifiedHeader, error) {
 	if len(transitions) > 0 {
-		defer c.updateEndpoints()
-	}
-	for _, encoded := range transitions {
-		transition, err := certificate.ParseTransition(encoded)
+		next, err := trustroot.Extend(c.Council(), transitions)
 		if err == nil {
-			err = c.verifier.Follow(transition)
+			err = c.Follow(next)
 		}
 		if err != nil {
 			return nil, err

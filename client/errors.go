@@ -21,9 +21,8 @@ var (
 	// ErrNotFound means that f + 1 members have no such entry.
 	ErrNotFound = errors.New("not found")
 
-	errBacklog   = errors.New("the request was not sent, because the client has a backlog")
-	errNotVoting = errors.New("the member is not voting")
-	errClosed    = errors.New("client is closed")
+	errBacklog = errors.New("the request was not sent, because the client has a backlog")
+	errClosed  = errors.New("client is closed")
 )
 
 // maxMessageLength bounds the text that is taken from a member, in characters.

@@ -93,6 +93,17 @@ func loadManifest(directory string, pinned *certificate.Council) (*manifest, err
 	return m, err
 }
 
+// LoadMirrorCouncil returns pinned with the membership changes that the mirror in
+// directory has recorded. It returns pinned itself for a missing or unusable
+// mirror, which Mirror.Update creates, repairs or reports.
+func LoadMirrorCouncil(directory string, pinned *certificate.Council) *certificate.Council {
+	loaded, err := loadManifest(directory, pinned)
+	if err != nil {
+		return pinned
+	}
+	return loaded.council
+}
+
 func (m *manifest) save(directory string, council *certificate.Council) (err error) {
 	if m.Council, err = council.MarshalJSON(); err != nil {
 		return err

@@ -27,6 +27,8 @@ const (
 	// slowMemberTimeout is how long a poll of all members waits for the rest
 	// after the first good answer.
 	slowMemberTimeout = 2 * time.Second
+	// councilUpdateInterval is the longest time for which a reader that polls goes without Config.UpdateCouncil.
+	councilUpdateInterval = 10 * time.Second
 	// maxTipSize exceeds a certified header with 256 signatures.
 	maxTipSize = 32 << 10
 )
@@ -57,7 +59,8 @@ type Config struct {
 	Source *Source
 	// Council returns the trust root, with the transitions known so far.
 	Council func() *certificate.Council
-	// UpdateCouncil, if set, is called when a member names an unknown membership.
+	// UpdateCouncil, if set, follows membership changes. It is called when any member
+	// names an unknown membership, and every councilUpdateInterval.
 	UpdateCouncil func(context.Context)
 	Connect       ConnectFunc
 	// Member, if set, is the only member whose tip and blocks are read.
@@ -96,13 +99,14 @@ type Reader struct {
 	caveatWarning sync.Once
 	readClock     func() time.Time
 
-	mutex         sync.Mutex
-	failureCounts map[string]int // by the name of a source
-	turn          int
-	site          string
-	tipFetchedAt  time.Time
-	cachedTree    tlog.Tree
-	tileCache     *lru.Cache[tlog.Tile, []byte]
+	mutex            sync.Mutex
+	failureCounts    map[string]int // by the name of a source
+	turn             int
+	site             string
+	tipFetchedAt     time.Time
+	councilUpdatedAt time.Time
+	cachedTree       tlog.Tree
+	tileCache        *lru.Cache[tlog.Tile, []byte]
 }
 
 // NewReader returns a reader. It does no I/O.
@@ -118,6 +122,7 @@ func NewReader(config Config) *Reader {
 		config: config, chunkEntryCount: defaultChunkEntryCount, archiveLagLimit: 2 << logstore.DefaultLayout.SegmentBits,
 		staleWarning: rate.Sometimes{Interval: time.Minute}, readClock: time.Now, reportBacklog: defaultReportBacklog,
 		failureCounts: make(map[string]int), layout: logstore.DefaultLayout, turn: rand.IntN(certificate.MaxMemberCount), site: config.Site,
+		councilUpdatedAt: time.Now(),
 	}
 }
 
@@ -221,44 +226,70 @@ func retryUntilTimeout[T any](ctx context.Context, r *Reader, attempt func() (T,
 		if time.Now().After(deadline) {
 			return result, fmt.Errorf("%w: %d tried, for example %w", ErrNoSource, len(failures), failures[0])
 		}
-		if r.config.UpdateCouncil != nil && slices.ContainsFunc(failures, isMembershipError) {
-			r.config.UpdateCouncil(ctx)
-		}
+		r.updateCouncilIfDue(ctx, failures)
 		if err := wait.Sleep(ctx, retryDelay); err != nil {
 			return result, err
 		}
 	}
 }
 
+// updateCouncilIfDue reports whether the membership has changed. One failure is
+// enough, because stale members keep answering under the retired membership. The
+// interval covers current members that have other addresses or TLS keys, and so name nothing.
+func (r *Reader) updateCouncilIfDue(ctx context.Context, failures []error) (hasChanged bool) {
+	r.mutex.Lock()
+	isDue := r.readClock().Sub(r.councilUpdatedAt) >= councilUpdateInterval || slices.ContainsFunc(failures, isMembershipError)
+	r.mutex.Unlock()
+	if r.config.UpdateCouncil == nil || !isDue {
+		return false
+	}
+	previous := r.config.Council()
+	r.config.UpdateCouncil(ctx)
+	r.mutex.Lock()
+	r.councilUpdatedAt = r.readClock()
+	r.mutex.Unlock()
+	return r.config.Council() != previous
+}
+
 func isMembershipError(err error) bool {
 	return errors.Is(err, certificate.ErrUnknownMembership) || errors.Is(err, errInvalidCheckpoint)
 }
 
-// pollMembers calls read for all members at once, and returns at least one result.
+// pollMembers calls read for all members of the latest membership at once, and returns at least one result.
 func pollMembers[T any](ctx context.Context, r *Reader, list func() []logSource, read func(context.Context, logSource) (T, error)) ([]T, error) {
-	return retryUntilTimeout(ctx, r, func() (results []T, failures []error) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		var mutex sync.Mutex
-		var group sync.WaitGroup
-		for _, member := range list() {
-			group.Go(func() {
-				result, err := read(ctx, member)
-				mutex.Lock()
-				defer mutex.Unlock()
-				if err != nil {
-					failures = append(failures, labelError(member.String(), err))
-				} else if results = append(results, result); len(results) == 1 {
-					time.AfterFunc(slowMemberTimeout, cancel)
-				}
-			})
+	return retryUntilTimeout(ctx, r, func() ([]T, []error) {
+		for {
+			results, failures := readAll(ctx, list(), read)
+			if len(results) == 0 {
+				return nil, failures
+			}
+			if !r.updateCouncilIfDue(ctx, failures) {
+				return results, nil
+			}
 		}
-		group.Wait()
-		if len(results) > 0 {
-			return results, nil
-		}
-		return nil, failures
 	})
+}
+
+// readAll calls read for all sources at once, and waits slowMemberTimeout after the first result.
+func readAll[T any](ctx context.Context, sources []logSource, read func(context.Context, logSource) (T, error)) (results []T, failures []error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	for _, source := range sources {
+		group.Go(func() {
+			result, err := read(ctx, source)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				failures = append(failures, labelError(source.String(), err))
+			} else if results = append(results, result); len(results) == 1 {
+				time.AfterFunc(slowMemberTimeout, cancel)
+			}
+		})
+	}
+	group.Wait()
+	return results, failures
 }
 
 // FetchTip returns the highest header that the latest membership certified and

@@ -53,6 +53,7 @@ type publicAuditFlags struct {
 	councilFlags
 	sourceFlag
 	timeout time.Duration
+	resume  resumeFunc
 }
 
 func (f *publicAuditFlags) addTo(command *cobra.Command) {
@@ -74,6 +75,7 @@ func (f *publicAuditFlags) wrapRun(run func(command *cobra.Command, reader *audi
 		}
 		councilClient := client.New(council, client.Options{})
 		defer councilClient.Close()
+		defer f.resume.run(command, councilClient)()
 		return explainAuditError(run(command, newAuditReader(command, councilClient, nil, audit.Config{Timeout: f.timeout}), arguments))
 	}
 }
@@ -85,6 +87,7 @@ type readerFlags struct {
 	memberID                  uint8
 	workerCount               int
 	archiveURL, archiveRegion string
+	resume                    resumeFunc
 }
 
 func (f *readerFlags) addTo(command *cobra.Command) {
@@ -188,6 +191,7 @@ func (f *readerFlags) wrapSessionRun(run func(command *cobra.Command, reader *au
 			}
 			config.Archive = source
 		}
+		defer f.resume.run(s.command, s.client)()
 		reader := newAuditReader(s.command, s.client, s.signer, config)
 		if _, isMember := s.client.Council().Membership().Find(certificate.MemberID(f.memberID)); config.Member != nil && !isMember {
 			return newUsageError("--member %d is not a member of the council", f.memberID)

@@ -3,11 +3,13 @@ package cli
 import (
 	"fmt"
 	"io"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/audit"
 )
 
@@ -53,12 +55,31 @@ day. --format tiles writes the whole log as a C2SP tlog-tiles directory.`,
 			return err
 		}),
 	}
+	flags.resume = func(command *cobra.Command, councilClient *client.Client) func() {
+		return cacheMemberships(command, councilClient, flags.findStatePath())
+	}
 	flags.addTo(command)
 	command.Flags().StringVar((*string)(&flags.options.Format), "format", string(audit.FormatJSONLines), "jsonl, csv, parquet or tiles")
 	command.Flags().StringVar(&flags.options.OutputPath, "out", "", "write to this file, or for parquet and tiles this directory (default standard output)")
 	command.Flags().StringVar(&flags.options.CursorPath, "cursor", "", "save progress in this `file` (default: --out with .cursor added)")
 	command.Flags().BoolVar(&flags.options.Follow, "follow", false, "keep exporting new entries until interrupted")
 	return command
+}
+
+// findCursorPath returns the cursor of an export of records, or "" if it cannot resume.
+func (f *exportFlags) findCursorPath() string {
+	if implicitPath := f.options.OutputPath + ".cursor"; f.options.OutputPath != "" && f.options.CursorPath == "" && f.checkResumable(implicitPath) == nil {
+		return implicitPath
+	}
+	return f.options.CursorPath
+}
+
+// findStatePath returns the argument of cacheMemberships. Readers of a directory skip a name that starts with a dot.
+func (f *exportFlags) findStatePath() string {
+	if (f.options.Format == "parquet" || f.options.Format == "tiles") && f.options.OutputPath != "" {
+		return filepath.Join(f.options.OutputPath, ".export")
+	}
+	return f.findCursorPath()
 }
 
 // startProgress shows a bar unless the export is endless or shares the terminal.
@@ -74,9 +95,7 @@ func (f *exportFlags) exportRecords(command *cobra.Command, reader *audit.Reader
 	if err := f.checkResumable(options.CursorPath); err != nil {
 		return err
 	}
-	if implicitPath := options.OutputPath + ".cursor"; options.OutputPath != "" && options.CursorPath == "" && f.checkResumable(implicitPath) == nil {
-		options.CursorPath = implicitPath
-	}
+	options.CursorPath = f.findCursorPath()
 	progress := f.startProgress(command)
 	options.Output, options.OnProgress = command.OutOrStdout(), progress.update
 	result, err := reader.Export(command.Context(), options)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/audit"
 )
 
@@ -38,6 +39,10 @@ directory with --source, also while it is being updated.`,
 				})
 			})
 		}),
+	}
+	flags.resume = func(command *cobra.Command, councilClient *client.Client) func() {
+		_ = councilClient.Follow(audit.LoadMirrorCouncil(outputPath, councilClient.Council())) // the update reports a conflict
+		return func() {}
 	}
 	flags.addTo(command)
 	command.Flags().StringVar(&outputPath, "out", "", "the `directory` of the mirror")

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/audit"
 	"github.com/bulwark-council/bulwark/internal/codec"
 )
@@ -44,6 +45,9 @@ none newer than --max-age. With --interval, the last case is only a warning.`,
 				}
 			}
 		}),
+	}
+	flags.resume = func(command *cobra.Command, councilClient *client.Client) func() {
+		return cacheMemberships(command, councilClient, flags.statePath)
 	}
 	flags.addTo(command)
 	command.Flags().StringVar(&flags.statePath, "state", "", "remember the newest checkpoint in this `file`")

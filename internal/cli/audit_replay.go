@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/audit"
 )
 
@@ -50,6 +51,9 @@ Exit codes: 0 verified, 1 not verified, 2 usage, 4 no source answered.`,
 	run := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return reportReplayError(command, run(command, arguments))
+	}
+	flags.resume = func(command *cobra.Command, councilClient *client.Client) func() {
+		return cacheMemberships(command, councilClient, options.CursorPath)
 	}
 	flags.addTo(command)
 	command.Flags().BoolVar(&options.Full, "full", false, "also verify client signatures and decisions")

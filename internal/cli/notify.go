@@ -51,6 +51,7 @@ file records the progress; a new one starts at the oldest review that still wait
 			if err != nil {
 				return err
 			}
+			defer cacheMemberships(s.command, s.client, cursorPath)()
 			notifier := notify.Notifier{Client: s.client, Signer: s.signer, Webhook: webhook, CursorPath: cursorPath, Timeout: flags.timeout, Logger: s.newLogger()}
 			err = notifier.Run(s.command.Context(), func(index uint64) error {
 				return printResult(s.command, map[string]any{"next_index": index, "secret_file": secretPath}, func(output io.Writer) {

@@ -43,7 +43,7 @@ type layer struct{ packages, allowed string }
 const (
 	formatPackages    = "certificate internal/codec internal/merkle "
 	keyPackages       = formatPackages + "keys internal/disk "
-	clientPackages    = keyPackages + "client proto/... internal/auth internal/wait internal/roundrobin "
+	clientPackages    = keyPackages + "client proto/... internal/auth internal/trustroot internal/wait internal/roundrobin "
 	statePackages     = formatPackages + "internal/state internal/policy "
 	signerPackages    = formatPackages + "internal/signer internal/wire internal/wal internal/disk "
 	consensusPackages = statePackages + signerPackages + "internal/consensus/... "
@@ -51,7 +51,7 @@ const (
 	ledgerPackages    = statePackages + storagePackages + "internal/ledger/... internal/wait "
 	replicaPackages   = consensusPackages + storagePackages + "internal/roundrobin internal/pacemaker internal/mempool internal/relay internal/replica "
 	serverPackages    = replicaPackages + ledgerPackages + "internal/api/... internal/auth internal/transport/nonblock proto/... "
-	memberPackages    = serverPackages + keyPackages + "internal/transport internal/member/... "
+	memberPackages    = serverPackages + keyPackages + "internal/transport internal/trustroot internal/member/... "
 	auditPackages     = clientPackages + ledgerPackages + "internal/changeset "
 	provisionPackages = clientPackages + statePackages + signerPackages + "internal/provision/... internal/member/memberdir examples/policy "
 	toolPackages      = memberPackages + auditPackages + provisionPackages + "enforce internal/audit internal/console internal/cli/... "
@@ -62,6 +62,7 @@ var layers = []layer{
 	{"internal/codec internal/merkle internal/disk internal/wait internal/roundrobin internal/transport/nonblock", ""},
 	{"proto/...", "proto/..."},
 	{"certificate internal/auth internal/wire internal/policy internal/consensus/clock internal/consensus/evidence", formatPackages},
+	{"internal/trustroot", formatPackages + "proto/..."},
 	{"keys internal/member/memberdir", keyPackages},
 	{"client enforce", clientPackages},
 	{"internal/state", statePackages},

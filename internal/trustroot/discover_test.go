@@ -1,4 +1,4 @@
-package member
+package trustroot
 
 import (
 	"context"
@@ -62,7 +62,7 @@ func TestDiscoveryFollowsTransitionsDespiteFaultyMembers(t *testing.T) {
 			faultyAddress := startCouncilServer(t, test.response)
 			var dialCount atomic.Int64
 			// The faulty members are the first to be asked.
-			discovered := discoverCouncil(t.Context(), genesis, func(ctx context.Context, _ certificate.Member) (net.Conn, error) {
+			discovered := Discover(t.Context(), genesis, func(ctx context.Context, _ certificate.Member) (net.Conn, error) {
 				address := honestAddress
 				if dialCount.Add(1) <= test.faultyCount {
 					address = faultyAddress

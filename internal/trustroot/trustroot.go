@@ -1,0 +1,83 @@
+// Package trustroot follows membership changes through the members' GetCouncil
+// method. Members, clients and auditors share its rules.
+package trustroot
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
+	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
+)
+
+const handshakeTimeout = 3 * time.Second
+
+// ErrNotVoting means that a member reports no change, but may be behind.
+var ErrNotVoting = errors.New("the member is not voting")
+
+// DialFunc opens a connection to a member's API port.
+type DialFunc func(context.Context, certificate.Member) (net.Conn, error)
+
+// Follow calls queryNext until it returns its argument, because only the members
+// of the latest membership can confirm that it is the latest. With an error it
+// returns the last council that it reached.
+func Follow(council *certificate.Council, queryNext func(*certificate.Council) (*certificate.Council, error)) (*certificate.Council, error) {
+	for {
+		next, err := queryNext(council)
+		if err != nil || next == council {
+			return council, err
+		}
+		council = next
+	}
+}
+
+// Extend verifies encoded transitions and returns the council after them, or
+// council itself if none is new.
+func Extend(council *certificate.Council, encoded [][]byte) (_ *certificate.Council, err error) {
+	transitions := make([]certificate.Transition, len(encoded))
+	for i := range encoded {
+		if transitions[i], err = certificate.ParseTransition(encoded[i]); err != nil {
+			return nil, err
+		}
+	}
+	return council.Follow(transitions...)
+}
+
+// NewRequest asks for the transitions that council lacks.
+func NewRequest(council *certificate.Council) *bulwarkv1.GetCouncilRequest {
+	return &bulwarkv1.GetCouncilRequest{MembershipSequence: council.Membership().Sequence()}
+}
+
+// ReadResponse is Extend for a response. A transition proves itself, but its
+// absence counts only at a voting member, and is otherwise ErrNotVoting.
+func ReadResponse(council *certificate.Council, response *bulwarkv1.GetCouncilResponse) (*certificate.Council, error) {
+	next, err := Extend(council, response.GetTransitions())
+	if next == council && !response.GetIsVoting() {
+		return nil, ErrNotVoting
+	}
+	return next, err
+}
+
+// FetchUnpinned calls GetCouncil without authenticating member, whose TLS key may
+// have changed since council. The request holds nothing private.
+func FetchUnpinned(ctx context.Context, council *certificate.Council, member certificate.Member, dial DialFunc) (*bulwarkv1.GetCouncilResponse, error) {
+	transport := &http.Transport{
+		DialContext:         func(context.Context, string, string) (net.Conn, error) { return dial(ctx, member) },
+		TLSClientConfig:     &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true},
+		TLSHandshakeTimeout: handshakeTimeout,
+		DisableKeepAlives:   true,
+		DisableCompression:  true,
+	}
+	defer transport.CloseIdleConnections()
+	httpClient := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	service := bulwarkv1connect.NewCouncilServiceClient(httpClient, "https://"+member.APIAddress,
+		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(bulwarkv1.MaxResponseMessageSize))
+	return service.GetCouncil(ctx, NewRequest(council))
+}
