@@ -21,6 +21,9 @@ import (
 // DefaultMaxPinAge is the default of Guard.MaxPinAge.
 const DefaultMaxPinAge = 30 * 24 * time.Hour
 
+// maxHeaderAge is the age above which an honest member no longer reports a header as its latest.
+const maxHeaderAge = 3 * time.Second
+
 // The reasons not to act, for errors.Is. After client.ErrUnknownOutcome the
 // approval may be used up although nothing ran.
 var (
@@ -35,9 +38,16 @@ var (
 
 // DeniedError reports that the approval cannot be used, for example because it
 // is expired, revoked or used.
-type DeniedError struct{ Reason certificate.Reason }
+type DeniedError struct {
+	Reason certificate.Reason
+	// IsLate means that this call used the approval up, but learned so too late to act.
+	IsLate bool
+}
 
 func (e *DeniedError) Error() string {
+	if e.IsLate {
+		return fmt.Sprintf("%v (%s): the approval is used, but it may have expired before the council's answer arrived; request a new one", ErrDenied, e.Reason)
+	}
 	return fmt.Sprintf("%v (%s): %s", ErrDenied, e.Reason, e.Reason.Description())
 }
 
@@ -99,15 +109,62 @@ func (g *Guard) Redeem(ctx context.Context, encoded []byte, action, resource str
 		return nil, err
 	}
 	if decision := redemption.Entry.Decision; decision.Outcome != certificate.OutcomeAccepted {
-		return nil, &DeniedError{decision.Reason}
+		return nil, &DeniedError{Reason: decision.Reason}
 	}
 	// A member could have held the certificate back. The council's time now is at
-	// most the redemption's plus the duration of the call.
+	// most the redemption's plus the duration of the call. That bound counts a stall
+	// before the redemption twice, so a refusal needs a current header too.
 	if redemption.Entry.Time.Add(time.Since(startedAt)) >= entry.ExpiresAt() {
-		return nil, &DeniedError{certificate.ReasonApprovalExpired}
+		if err := g.checkUnexpired(ctx, entry); err != nil {
+			return nil, err
+		}
 	}
 	entry.Request.Resource, entry.Request.Resources = resource, certificate.ResourceSet{}
 	return &Approval{entry.Request, approval.Index, redemption.Certificate.Index, entry.ExpiresAt().Time()}, nil
+}
+
+// checkUnexpired compares the expiry of a redeemed approval with an upper bound on the council's time.
+func (g *Guard) checkUnexpired(ctx context.Context, approval *certificate.Entry) error {
+	startedAt := time.Now()
+	latest, err := g.client.GetLatestHeader(ctx)
+	if err != nil {
+		return fmt.Errorf("the approval is used, but its expiry could not be checked: %w", err)
+	}
+	if latest.Header.Time.Add(maxHeaderAge+time.Since(startedAt)) >= approval.ExpiresAt() {
+		return &DeniedError{Reason: certificate.ReasonApprovalExpired, IsLate: true}
+	}
+	return nil
+}
+
+// checkRedeemable fails if a redemption of the verified approval would now be denied. It never uses the approval.
+func (g *Guard) checkRedeemable(ctx context.Context, approval *certificate.Certificate, resource string) error {
+	request, err := certificate.NewUseRequest(certificate.RequestRedeem, approval, resource)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	explanation, err := g.client.DryRun(ctx, g.signer, *request)
+	if err == nil && explanation.Decision.Outcome == certificate.OutcomeAccepted {
+		return nil
+	}
+	// The cause may be a membership change that this guard has not seen.
+	if g.UpdatePin(ctx) == nil && g.client.Council().Membership().Hash() != approval.Header.MembershipHash {
+		if approval, err = g.refreshApproval(ctx, approval); err != nil {
+			return err
+		}
+		return g.checkRedeemable(ctx, approval, resource)
+	}
+	if err != nil {
+		return fmt.Errorf("check the approval at index %d: %w", approval.Index, err)
+	}
+	// These denials are permanent, so the attempt can be logged for auditors at no risk of using the approval.
+	switch explanation.Decision.Reason {
+	case certificate.ReasonApprovalExpired, certificate.ReasonApprovalRevoked, certificate.ReasonAlreadyRedeemed:
+		if _, err := g.client.RedeemResource(ctx, g.signer, approval, resource, certificate.RequestID{}); err != nil {
+			g.Logger.Warn("cannot log a refused redemption", "index", approval.Index, "error", err)
+		}
+	default:
+	}
+	return &DeniedError{Reason: explanation.Decision.Reason}
 }
 
 // verifyApproval returns the approval under the client's latest membership. It
@@ -130,8 +187,9 @@ func (g *Guard) redeemUnderLatestMembership(ctx context.Context, pinned *certifi
 	group.Go(func() { pinned, confirmErr = g.confirmPin(ctx, pinned) })
 	redemption, redeemErr := g.client.RedeemResource(ctx, g.signer, approval, resource, certificate.RequestID{})
 	for group.Wait(); confirmErr == nil; pinned, confirmErr = g.confirmPin(ctx, pinned) {
-		if _, err := g.refreshApproval(ctx, approval); err != nil {
-			return nil, err
+		// ErrInvalid would claim that nothing was redeemed.
+		if _, err := g.client.Refresh(ctx, g.signer, approval); err != nil {
+			return nil, fmt.Errorf("verify the approval under the new membership: %w", err)
 		}
 		if redeemErr == nil {
 			redemption.Certificate, redeemErr = g.client.Refresh(ctx, g.signer, redemption.Certificate)

@@ -152,7 +152,11 @@ func TestRedemptionThatArrivesAfterExpiryIsDenied(t *testing.T) {
 		approval := apitest.Submit(t, f.client, "eng-0000", request, certificate.OutcomeApproved).Certificate
 		// The council redeems in time, but the answer is late.
 		f.Members[0].SetFault(apitest.Fault{ResponseDelay: 3 * time.Second})
-		checkDenial(t, f.redeem(approval), certificate.ReasonApprovalExpired)
+		err := f.redeem(approval)
+		checkDenial(t, err, certificate.ReasonApprovalExpired)
+		if denied, ok := errors.AsType[*enforce.DeniedError](err); !ok || !denied.IsLate {
+			t.Errorf("got %v, expected a denial that says that the approval is used", err)
+		}
 		logged, err := f.client.Prove(apitest.NewContext(t), apitest.NewSigner("auditor-0"), approval.Index+1)
 		if err != nil || logged.Entry.Decision.Outcome != certificate.OutcomeAccepted {
 			t.Errorf("the council did not accept the redemption: %v, %v", logged, err)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -20,6 +21,19 @@ func ExpectParameters(expected certificate.Context) Check {
 		for name, expectedValue := range expected.All() {
 			if value, _ := approved.Get(name); !reflect.DeepEqual(value, expectedValue) {
 				return newParameterError(approved, name, formatValue(expectedValue))
+			}
+		}
+		return nil
+	}
+}
+
+// ExpectNoOtherParameters refuses an approval with a parameter that is not among
+// names. Its reviewers were shown a restriction that the caller would not enforce.
+func ExpectNoOtherParameters(names ...string) Check {
+	return func(approved certificate.Context) error {
+		for name := range approved.All() {
+			if !slices.Contains(names, name) {
+				return fmt.Errorf("its parameter %.80q would not be enforced; expected only the parameters %q", name, names)
 			}
 		}
 		return nil

@@ -25,8 +25,9 @@ func FromContext(ctx context.Context) (*Approval, bool) {
 
 // Middleware calls next only after it has redeemed the request's certificate
 // for the action and resource that getTarget names. Otherwise it answers 401
-// without a certificate, 409 for one that has been used, 403 for any other that
-// permits nothing, and 503 if the council cannot be asked or the pin is stale.
+// without a certificate, 409 for one that has been used, 410 if its redemption
+// was confirmed too late to act, 403 for any other that permits nothing, and 503
+// if the council cannot be asked or the pin is stale.
 func (g *Guard) Middleware(getTarget func(*http.Request) (action, resource string), next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		encoded, ok := readCertificateHeader(writer, request)
@@ -34,7 +35,7 @@ func (g *Guard) Middleware(getTarget func(*http.Request) (action, resource strin
 			return
 		}
 		action, resource := getTarget(request)
-		if approval, ok := g.redeemForRequest(writer, request, encoded, action, resource); ok {
+		if approval, ok := g.redeemForRequest(request.Context(), writer, encoded, action, resource); ok {
 			next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), approvalKey{}, approval)))
 		}
 	})
@@ -52,8 +53,8 @@ func readCertificateHeader(writer http.ResponseWriter, request *http.Request) ([
 }
 
 // redeemForRequest is Redeem, and answers the request if that fails.
-func (g *Guard) redeemForRequest(writer http.ResponseWriter, request *http.Request, encoded []byte, action, resource string, checks ...Check) (*Approval, bool) {
-	ctx, cancel := context.WithTimeout(request.Context(), g.RequestTimeout)
+func (g *Guard) redeemForRequest(ctx context.Context, writer http.ResponseWriter, encoded []byte, action, resource string, checks ...Check) (*Approval, bool) {
+	ctx, cancel := context.WithTimeout(ctx, g.RequestTimeout)
 	defer cancel()
 	approval, err := g.Redeem(ctx, encoded, action, resource, checks...)
 	if err != nil {
@@ -62,13 +63,28 @@ func (g *Guard) redeemForRequest(writer http.ResponseWriter, request *http.Reque
 	return approval, err == nil
 }
 
+// requestError is a fault in the query or the body of an HTTP request.
+type requestError struct{ error }
+
+func (e *requestError) Unwrap() error { return e.error }
+
 func writeRefusal(writer http.ResponseWriter, err error) {
 	http.Error(writer, err.Error(), chooseStatus(err))
 }
 
 func chooseStatus(err error) int {
 	denied, isDenied := errors.AsType[*DeniedError](err)
+	_, isMalformed := errors.AsType[*requestError](err)
+	_, isTooLarge := errors.AsType[*http.MaxBytesError](err)
 	switch {
+	case isMalformed && isTooLarge:
+		return http.StatusRequestEntityTooLarge
+	case isMalformed:
+		return http.StatusBadRequest
+	case errors.Is(err, errBodyMemoryFull):
+		return http.StatusTooManyRequests
+	case isDenied && denied.IsLate:
+		return http.StatusGone
 	case isDenied && denied.Reason == certificate.ReasonAlreadyRedeemed:
 		return http.StatusConflict
 	case isDenied, errors.Is(err, ErrInvalid):

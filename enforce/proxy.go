@@ -2,33 +2,35 @@ package enforce
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
-// The largest bodies that a proxy holds in memory.
-const (
-	maxJSONBodySize   = 256 << 10
-	maxOpaqueBodySize = 32 << 20
-)
+// disconnectTimeout is how long a call may continue after its client has disconnected.
+const disconnectTimeout = 5 * time.Minute
 
 // passedHeaders go to the upstream server on every route.
 var passedHeaders = []string{"Accept", "Accept-Encoding", "Accept-Language", "User-Agent"}
 
 // NewProxy returns a handler that passes a request to upstream only after it
 // has redeemed an approval of exactly its action, resource and parameters. It
-// answers as Middleware does, and with 404 for a request that matches no route.
+// answers as Middleware does, with 404 for a request that matches no route, and
+// with 429 if other requests hold its memory for bodies throughout RequestTimeout.
 //
 // The upstream server gets a new request that is built from what was approved,
 // so it cannot read the client's bytes in another way than the proxy did.
@@ -41,7 +43,7 @@ func (g *Guard) NewProxy(upstream *url.URL, routes []Route) (http.Handler, error
 	}
 	// Package http repeats a GET that fails on a reused connection, which could act twice.
 	transport := &http.Transport{DisableKeepAlives: true, DisableCompression: true, TLSHandshakeTimeout: defaultRequestTimeout}
-	return &proxy{g, upstream, slices.Clone(routes), transport}, nil
+	return &proxy{g, upstream, slices.Clone(routes), transport, newBodyBudgets()}, nil
 }
 
 type proxy struct {
@@ -49,12 +51,13 @@ type proxy struct {
 	upstream  *url.URL
 	routes    []Route
 	transport http.RoundTripper
+	budgets   bodyBudgets
 }
 
 func (p *proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	for i := range p.routes {
 		if resource, variables, ok := p.routes[i].match(request); ok {
-			call := &proxyCall{route: &p.routes[i], request: request, values: map[string]any{}}
+			call := &proxyCall{route: &p.routes[i], request: request, budget: p.budgets.selectBudget(&p.routes[i]), values: map[string]any{}}
 			for name, text := range variables {
 				call.values[name] = certificate.ParseContextValue(text)
 			}
@@ -70,23 +73,23 @@ func (p *proxy) serveCall(writer http.ResponseWriter, call *proxyCall, resource 
 	if !ok {
 		return
 	}
-	// Only the holder of an approval for this route makes the proxy read a body.
-	ctx, cancel := context.WithTimeout(call.request.Context(), p.guard.RequestTimeout)
-	defer cancel()
-	verified, _, err := p.guard.verifyApproval(ctx, encoded, call.route.Action, resource)
+	verified, err := p.admitCall(call, encoded, resource)
 	if err != nil {
 		writeRefusal(writer, err)
 		return
 	}
-	if err := errors.Join(call.readQuery(), call.readBody(writer)); err != nil {
-		status := http.StatusBadRequest
-		if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-			status = http.StatusRequestEntityTooLarge
-		}
-		http.Error(writer, err.Error(), status)
+	defer call.releaseBody()
+	if err := call.readBody(writer); err != nil {
+		writeRefusal(writer, &requestError{err})
 		return
 	}
-	approval, ok := p.guard.redeemForRequest(writer, call.request, verified.Encode(), call.route.Action, resource, call.checkParameters)
+	if call.request.Context().Err() != nil {
+		writeRefusal(writer, call.request.Context().Err()) // the client has left, and its approval stays unused
+		return
+	}
+	ctx, cancel := detachContext(call.request.Context())
+	defer cancel()
+	approval, ok := p.guard.redeemForRequest(ctx, writer, verified.Encode(), call.route.Action, resource, call.checkParameters)
 	if !ok {
 		return
 	}
@@ -100,13 +103,60 @@ func (p *proxy) serveCall(writer http.ResponseWriter, call *proxyCall, resource 
 			logger.Error("the upstream server did not answer", "error", err)
 			http.Error(writer, "the approval is used, but the upstream server did not answer", http.StatusBadGateway)
 		},
-	}).ServeHTTP(writer, call.request)
+	}).ServeHTTP(detachedWriter{writer}, call.request.WithContext(ctx))
 }
+
+// admitCall makes every check that needs no body, and returns the verified approval. Only
+// the holder of one that is still redeemable gets memory for a body, which the caller must release.
+func (p *proxy) admitCall(call *proxyCall, encoded []byte, resource string) (*certificate.Certificate, error) {
+	if _, err := p.guard.loadPin(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(call.request.Context(), p.guard.RequestTimeout)
+	defer cancel()
+	verified, _, err := p.guard.verifyApproval(ctx, encoded, call.route.Action, resource)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(call.readQuery(), call.checkContentLength()); err != nil {
+		return nil, &requestError{err}
+	}
+	if call.getBufferSize() > 0 {
+		if err := p.guard.checkRedeemable(ctx, verified, resource); err != nil {
+			return nil, err
+		}
+	}
+	return verified, call.reserveBody(ctx)
+}
+
+// detachContext returns a context that ends disconnectTimeout after clientCtx. From
+// the redemption on, a disconnect must not waste the approval or truncate the action.
+func detachContext(clientCtx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(clientCtx))
+	stop := context.AfterFunc(clientCtx, func() {
+		_ = wait.Sleep(ctx, disconnectTimeout) // it fails if the call ends first
+		cancel()
+	})
+	return ctx, func() { stop(); cancel() }
+}
+
+// detachedWriter hides a disconnect from httputil.ReverseProxy, which would close
+// the connection to an upstream server that answers while it still reads or acts.
+type detachedWriter struct{ http.ResponseWriter }
+
+func (w detachedWriter) Write(data []byte) (int, error) {
+	_, _ = w.ResponseWriter.Write(data)
+	return len(data), nil
+}
+
+// Unwrap lets http.ResponseController flush.
+func (w detachedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // proxyCall is a request that matches a route.
 type proxyCall struct {
 	route   *Route
 	request *http.Request
+	budget  bodyBudget
 	// values are the parameters, apart from the digest of the body.
 	values map[string]any
 	query  url.Values
@@ -126,50 +176,11 @@ func (c *proxyCall) readQuery() (err error) {
 	return nil
 }
 
-func (c *proxyCall) readBody(writer http.ResponseWriter) (err error) {
-	var limit int64
-	switch {
-	case c.route.BodySHA256 != "":
-		limit = maxOpaqueBodySize
-	case len(c.route.JSON) > 0:
-		limit = maxJSONBodySize
-	}
-	if c.request.ContentLength > limit {
-		err = &http.MaxBytesError{Limit: limit}
-	} else {
-		c.body, err = io.ReadAll(http.MaxBytesReader(writer, c.request.Body, limit))
-	}
-	if err != nil {
-		return fmt.Errorf("read a body of at most %d bytes: %w", limit, err)
-	}
-	if len(c.route.JSON) == 0 {
-		return nil
-	}
-	fields, err := certificate.ParseContextJSON(c.body)
-	if err != nil {
-		return fmt.Errorf("invalid body: %w", err)
-	}
-	for name, value := range fields.All() {
-		if !slices.Contains(c.route.JSON, name) {
-			return fmt.Errorf("the body's field %.80q is unknown; expected %q", name, c.route.JSON)
-		}
-		if hasAmbiguousKeys(value) {
-			return fmt.Errorf("the body's field %q has keys that differ only in case", name)
-		}
-		c.values[name] = value
-	}
-	c.body = fields.AppendJSON(nil)
-	return nil
-}
-
 // checkParameters requires that the request has every approved parameter, and no other.
 func (c *proxyCall) checkParameters(approved certificate.Context) error {
-	for name := range approved.All() {
-		if _, found := c.values[name]; !found && (name != c.route.BodySHA256 || name == "") {
-			return fmt.Errorf("the request lacks its parameter %.80q", name)
-		}
-	}
+	names := slices.Sorted(maps.Keys(c.values))
 	if c.route.BodySHA256 != "" {
+		names = append(names, c.route.BodySHA256)
 		digest := sha256.Sum256(c.body)
 		if err := ExpectDigest(c.route.BodySHA256, digest[:])(approved); err != nil {
 			return err
@@ -179,7 +190,7 @@ func (c *proxyCall) checkParameters(approved certificate.Context) error {
 	if err != nil {
 		return err
 	}
-	return ExpectParameters(expected)(approved)
+	return cmp.Or(ExpectNoOtherParameters(names...)(approved), ExpectParameters(expected)(approved))
 }
 
 // rewrite replaces everything in proxied.Out, which already lacks the hop-by-hop headers, but for its method and path.

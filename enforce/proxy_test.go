@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
-	"net/url"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -51,9 +50,8 @@ func startProxy(t *testing.T) *proxyFixture {
 		}
 	}))
 	t.Cleanup(upstream.Close)
-	guard := f.newGuard(client.Options{})
-	guard.Logger = newLogger(t.Output())
-	server := httptest.NewServer(require.Value(guard.NewProxy(require.Value(url.Parse(upstream.URL+"/api")), require.Value(enforce.ParseRoutes([]byte(routesText))))))
+	f.guard = f.newGuard(client.Options{})
+	server := httptest.NewServer(f.newProxy(upstream.URL + "/api"))
 	t.Cleanup(server.Close)
 	f.address = server.Listener.Addr().String()
 	return f
