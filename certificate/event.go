@@ -9,6 +9,9 @@ const (
 	EventReviewDecided   Event = "review.decided"
 	EventBreakGlassUsed  Event = "break_glass.used"
 	EventMemberConvicted Event = "member.convicted"
+	// EventPrincipalSuspended is a suspension of principals or keys by one
+	// administrator. One that needs reviewers ends in EventReviewDecided.
+	EventPrincipalSuspended Event = "principal.suspended"
 )
 
 // FindEvent returns the event that an encoded entry records, or "".
@@ -23,6 +26,8 @@ func FindEvent(encodedEntry []byte) Event {
 		return EventReviewDecided
 	case summary.Outcome == OutcomePending:
 		return EventReviewWaiting
+	case summary.RequestKind == RequestGovernance && summary.Outcome == OutcomeAccepted: // no other change is immediate
+		return EventPrincipalSuspended
 	case summary.BreakGlass && summary.Outcome == OutcomeApproved:
 		return EventBreakGlassUsed
 	}

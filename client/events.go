@@ -16,7 +16,7 @@ func (c *Client) ListEvents(ctx context.Context, signer Signer, startIndex, endI
 	plan := queryPlan{needsAgreement: true, hedgeDelay: scanHedgeDelay}
 	lists, err := runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (list []*Result, _ claim, _ error) {
 		for start := startIndex; start < endIndex; {
-			response, err := e.getService().ListEvents(ctx, &bulwarkv1.ListEventsRequest{StartIndex: start, EndIndex: endIndex})
+			response, err := e.getService().ListEvents(ctx, &bulwarkv1.ListEventsRequest{StartIndex: start, EndIndex: endIndex, IncludesSuspensions: true})
 			if err != nil {
 				return nil, claimNothing, err
 			}

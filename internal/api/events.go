@@ -24,7 +24,7 @@ func (s service) ListEvents(ctx context.Context, message *bulwarkv1.ListEventsRe
 	if !s.waitForLogSize(ctx, end) {
 		return nil, s.refuse(bulwarkv1.Reason_REASON_NOT_READY, "member %d has no entry %d yet; try another member", s.config.Self, end-1)
 	}
-	indexes, nextIndex, refusal := s.scanEvents(ctx, caller, start, end)
+	indexes, nextIndex, refusal := s.scanEvents(ctx, caller, start, end, message.GetIncludesSuspensions())
 	if refusal != nil {
 		return nil, s.reportRefusal(refusal)
 	}
@@ -49,7 +49,7 @@ func (s *Server) waitForLogSize(ctx context.Context, logSize uint64) bool {
 }
 
 // scanEvents returns the indexes of at most a page of events in [start, end), and the index at which it stopped.
-func (s *Server) scanEvents(ctx context.Context, caller reader, start, end uint64) (indexes []uint64, nextIndex uint64, _ *bulwarkv1.Refusal) {
+func (s *Server) scanEvents(ctx context.Context, caller reader, start, end uint64, includesSuspensions bool) (indexes []uint64, nextIndex uint64, _ *bulwarkv1.Refusal) {
 	release, hasSlot := s.readSlots.acquire(ctx)
 	if !hasSlot {
 		return nil, 0, overloadedRefusal
@@ -61,7 +61,7 @@ func (s *Server) scanEvents(ctx context.Context, caller reader, start, end uint6
 			return nil, 0, s.convertStoreError(err)
 		}
 		for _, encoded := range entries {
-			if certificate.FindEvent(encoded) != "" {
+			if event := certificate.FindEvent(encoded); event != "" && (includesSuspensions || event != certificate.EventPrincipalSuspended) {
 				isReadable, err := s.mayReadEvent(caller, encoded)
 				if err != nil {
 					return nil, 0, s.convertStoreError(err)

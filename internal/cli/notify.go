@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -23,10 +22,11 @@ func newNotifyCommand() *cobra.Command {
 	var address, cursorPath, secretPath string
 	command := &cobra.Command{
 		Use:   "notify --webhook URL --cursor FILE",
-		Short: "Post reviews, decisions, break-glass uses and convictions to a webhook",
+		Short: "Post reviews, decisions, break-glass uses, suspensions and convictions to a webhook",
 		Long: `Until interrupted, post each review that starts waiting, each decision on one, each
-break-glass use and each conviction that the key may read, as a signed Standard Webhook
-with a text field for chat tools. An auditor's key reads all of them.
+break-glass use, each suspension and each conviction that the key may read, as a signed
+Standard Webhook with a text field for chat tools. An auditor's key reads all of them.
+If it cannot continue, as when its key is suspended, it posts that and exits 1.
 
 Events are delivered in log order and at least once, also across outages. The cursor
 file records the progress; a new one starts at the oldest review that still waits.`,
@@ -47,7 +47,7 @@ file records the progress; a new one starts at the oldest review that still wait
 					return err
 				}
 			}
-			webhook, err := parseTextFile(secretPath, func(text string) (*notify.Webhook, error) { return notify.NewWebhook(address, strings.TrimSpace(text)) })
+			webhook, err := parseTextFile(secretPath, func(text string) (*notify.Webhook, error) { return notify.NewWebhook(address, text) })
 			if err != nil {
 				return err
 			}
@@ -67,7 +67,7 @@ file records the progress; a new one starts at the oldest review that still wait
 	flags.addTo(command)
 	command.Flags().StringVar(&address, "webhook", "", "the `URL` of the receiver (default $BULWARK_WEBHOOK, which other users cannot see)")
 	command.Flags().StringVar(&cursorPath, "cursor", "", "the `file` that records the progress")
-	command.Flags().StringVar(&secretPath, "secret-file", "", "the `file` with the whsec_ signing secret (default: the cursor's path and .secret, created if missing)")
+	command.Flags().StringVar(&secretPath, "secret-file", "", "the `file` with the whsec_ signing secret of 24 to 64 bytes (default: the cursor's path and .secret, created if missing)")
 	requireFlags(command, "cursor")
 	return command
 }

@@ -4,15 +4,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"time"
+
+	"github.com/gofrs/flock"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
-const cursorVersion = 1
+const (
+	cursorVersion = 1
+	// maxMemberLag exceeds the 3 s by which an honest member's latest header may be out of date.
+	maxMemberLag = 4 * time.Second
+)
 
 // cursor is the cursor file. Every event below NextIndex has been delivered.
 type cursor struct {
@@ -27,7 +35,7 @@ type cursor struct {
 // openCursor reads or creates the cursor file. A damaged one is an error, since a new one would skip events.
 func (n *Notifier) openCursor(ctx context.Context) (*cursor, error) {
 	councilID := n.Client.Council().ID()
-	position := &cursor{path: n.CursorPath}
+	position := &cursor{NextIndex: math.MaxUint64, path: n.CursorPath}
 	data, err := os.ReadFile(n.CursorPath)
 	if errors.Is(err, os.ErrNotExist) {
 		position.Version, position.CouncilID = cursorVersion, councilID
@@ -48,7 +56,38 @@ func (n *Notifier) openCursor(ctx context.Context) (*cursor, error) {
 	if position.CouncilID != councilID {
 		return nil, fmt.Errorf("cursor %s is for the council %s, expected %s", n.CursorPath, position.CouncilID, councilID)
 	}
+	if position.NextIndex == math.MaxUint64 {
+		return nil, fmt.Errorf("cursor %s has no valid next_index", n.CursorPath)
+	}
 	return position, position.save()
+}
+
+// lockCursor keeps out a second notifier, which would move the cursor past events that this one's receiver lacks.
+func lockCursor(path string) (*flock.Flock, error) {
+	lock := flock.New(path + ".lock")
+	if isLocked, err := lock.TryLock(); err != nil {
+		return nil, fmt.Errorf("lock the cursor %s: %w", path, err)
+	} else if !isLocked {
+		return nil, fmt.Errorf("cursor %s is in use by another notifier; give each its own", path)
+	}
+	return lock, nil
+}
+
+// checkCursorInLog refuses a cursor beyond the log, which would skip the events up to it.
+func (n *Notifier) checkCursorInLog(ctx context.Context, position *cursor) error {
+	logSize, err := retryRead(ctx, n, n.fetchLogSize)
+	if err != nil || position.NextIndex <= logSize {
+		return err
+	}
+	n.Logger.Warn("the cursor is beyond the log; unless the members lag, it skips events", "next_index", position.NextIndex, "log_size", logSize)
+	if err := wait.Sleep(ctx, maxMemberLag); err != nil {
+		return err
+	}
+	laterSize, err := retryRead(ctx, n, n.fetchLogSize)
+	if err != nil || position.NextIndex <= laterSize {
+		return err
+	}
+	return fmt.Errorf("cursor %s has next_index %d, beyond the log's %d entries, and would skip events; lower it", position.path, position.NextIndex, logSize)
 }
 
 func (c *cursor) save() error {

@@ -1,6 +1,7 @@
 package notify
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"regexp"
 	"slices"
@@ -16,6 +17,8 @@ const (
 	messageVersion = 1
 	// maxQuotedLength bounds each value in the text, in characters.
 	maxQuotedLength = 300
+	// eventNotifierStopped is the one type of message that no entry records.
+	eventNotifierStopped certificate.Event = "notifier.stopped"
 )
 
 // message is the body of a webhook. It has no certificate, since that of an approval lets its holder act.
@@ -48,8 +51,67 @@ type messageData struct {
 	Requirements  []certificate.Requirement `json:"requirements,omitzero"`
 	Reviewers     []string                  `json:"reviewers,omitzero"`
 	ExpiresAt     time.Time                 `json:"expires_at,omitzero"`
+	Suspensions   []suspension              `json:"suspensions,omitzero"`
 
 	Member *certificate.MemberID `json:"member,omitzero"`
+	// IsSummary marks the result of summarize.
+	IsSummary bool `json:"summary,omitzero"`
+}
+
+// suspension is of a principal or, if it has fingerprints, of those keys alone.
+type suspension struct {
+	Principal    string   `json:"principal"`
+	Fingerprints []string `json:"keys,omitzero"`
+}
+
+// listSuspensions returns those of a governance request that holds its change set, which is one of at most certificate.PartSize.
+func listSuspensions(request *certificate.Request) (suspensions []suspension) {
+	if request.Kind != certificate.RequestGovernance || len(request.Parts) > 0 {
+		return nil
+	}
+	changes, _ := certificate.ParseChangeSet(request.Payload) // the council has parsed it
+	for _, change := range changes {
+		if change.Kind == certificate.ChangeSuspend {
+			item := suspension{Principal: change.Name}
+			for _, key := range change.Keys {
+				item.Fingerprints = append(item.Fingerprints, key.Fingerprint())
+			}
+			suspensions = append(suspensions, item)
+		}
+	}
+	return suspensions
+}
+
+func formatSuspensions(suspensions []suspension) string {
+	var texts []string
+	for _, item := range suspensions {
+		if len(item.Fingerprints) > 0 {
+			item.Principal += " (keys " + strings.Join(item.Fingerprints, " ") + ")"
+		}
+		texts = append(texts, item.Principal)
+	}
+	return strings.Join(texts, ", ")
+}
+
+// newStopMessage says that the notifier with the key of principal posts no event from position on.
+func newStopMessage(position *cursor, principal string, cause error) *message {
+	return &message{
+		id: fmt.Sprintf("msg_%.16s_%d_stopped_%.8x", position.CouncilID, position.NextIndex, sha256.Sum256([]byte(principal))), Version: messageVersion,
+		Type: eventNotifierStopped, Timestamp: time.Now().UTC(),
+		Text: fmt.Sprintf("Notifier stopped: %s posts no event from index %d until it is restarted\nReason: %s", quoteText(principal), position.NextIndex, quoteText(cause.Error())),
+		Data: messageData{CouncilID: position.CouncilID, Index: position.NextIndex, Principal: principal, Reason: cause.Error()},
+	}
+}
+
+// summarize returns m without its free text and its lists. Its text keeps the title and the last line.
+func (m message) summarize() *message {
+	if lines := strings.Split(m.Text, "\n"); len(lines) > 2 {
+		m.Text = lines[0] + "\nThe receiver refused the details.\n" + lines[len(lines)-1]
+	}
+	data := &m.Data
+	data.Resources, data.Context, data.Justification, data.Reviewers, data.Suspensions = nil, certificate.Context{}, "", nil, nil
+	data.IsSummary = true
+	return &m
 }
 
 func newMessage(councilID certificate.Hash, event *client.Result) *message {
@@ -76,15 +138,20 @@ func newMessage(councilID certificate.Hash, event *client.Result) *message {
 	if decision.ValiditySeconds > 0 {
 		data.ExpiresAt = entry.ExpiresAt().Time().UTC()
 	}
-	m.Text = describeRequestEvent(m.Type, entry)
+	data.Suspensions = listSuspensions(request)
+	m.Text = describeRequestEvent(m.Type, entry, data.Suspensions)
 	return m
 }
 
-func describeRequestEvent(event certificate.Event, entry *certificate.Entry) string {
+func describeRequestEvent(event certificate.Event, entry *certificate.Entry, suspensions []suspension) string {
 	request, decision := entry.Request, entry.Decision
 	title := "Review " + decision.Outcome.String()
-	if event == certificate.EventReviewWaiting {
+	switch event {
+	case certificate.EventReviewWaiting:
 		title = "Review waiting"
+	case certificate.EventPrincipalSuspended:
+		title = "Suspension without review"
+	default:
 	}
 	if event == certificate.EventBreakGlassUsed {
 		title = "Break-glass used"
@@ -104,6 +171,7 @@ func describeRequestEvent(event certificate.Event, entry *certificate.Entry) str
 	if !request.Context.IsZero() {
 		addLine("Parameters", request.Context.String())
 	}
+	addLine("Suspends", formatSuspensions(suspensions))
 	addLine("Justification", request.Justification)
 	addLine("Reviewers", strings.Join(decision.Reviewers, ", "))
 	if decision.Outcome == certificate.OutcomeDenied {

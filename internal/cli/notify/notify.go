@@ -33,13 +33,32 @@ type Notifier struct {
 }
 
 // Run delivers events until ctx ends, the members refuse the key, or the cursor
-// cannot be stored. It calls onStart with the first index, once that is stored.
+// is unusable. It calls onStart with the first index, once that is stored. A later
+// failure is posted too, since one administrator can suspend the key.
 func (n *Notifier) Run(ctx context.Context, onStart func(index uint64) error) error {
+	lock, err := lockCursor(n.CursorPath)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }() // the lock also ends with the process
 	position, err := n.openCursor(ctx)
 	if err != nil {
 		return err
 	}
 	if err := onStart(position.NextIndex); err != nil {
+		return err
+	}
+	err = n.followLog(ctx, position)
+	if ctx.Err() == nil {
+		n.Logger.Error("cannot continue; posting that", "error", err)
+		_ = n.Webhook.deliver(ctx, newStopMessage(position, n.Signer.Principal(), err), n.Logger) // it fails only when ctx ends
+	}
+	return err
+}
+
+// followLog returns only with an error.
+func (n *Notifier) followLog(ctx context.Context, position *cursor) error {
+	if err := n.checkCursorInLog(ctx, position); err != nil {
 		return err
 	}
 	for {

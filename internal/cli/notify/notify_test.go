@@ -27,10 +27,24 @@ import (
 	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
 )
 
+type receivedMessage struct {
+	Type certificate.Event
+	Text string
+	Data struct {
+		Resources   []string
+		Suspensions []suspension
+		Summary     bool
+	}
+}
+
 // receiver is an in-memory transport, so that it runs under the simulated clock.
 type receiver struct {
 	mutex  sync.Mutex
 	events []certificate.Event
+	// messages are the bodies of events.
+	messages []receivedMessage
+	// checkBody, unless nil, returns the status with which to refuse a body, or 0.
+	checkBody func(body []byte) int
 	// answers are used first, in order.
 	answers []http.HandlerFunc
 }
@@ -44,9 +58,12 @@ func (r *receiver) RoundTrip(request *http.Request) (*http.Response, error) {
 		r.answers = r.answers[1:]
 		return response.Result(), nil
 	}
-	var event struct{ Type certificate.Event }
-	if request.Body != nil && json.NewDecoder(request.Body).Decode(&event) == nil {
-		r.events = append(r.events, event.Type)
+	var event receivedMessage
+	body := require.Value(io.ReadAll(request.Body))
+	if r.checkBody != nil && r.checkBody(body) != 0 {
+		response.WriteHeader(r.checkBody(body))
+	} else if json.Unmarshal(body, &event) == nil {
+		r.events, r.messages = append(r.events, event.Type), append(r.messages, event)
 	}
 	return response.Result(), nil
 }
@@ -61,7 +78,7 @@ func (r *receiver) checkEvents(t *testing.T, expected ...certificate.Event) {
 }
 
 func newNotifier(t *testing.T, council *apitest.Council, principal string, transport *receiver) *Notifier {
-	webhook := require.Value(NewWebhook("https://chat.example/hook", "whsec_c2VjcmV0"))
+	webhook := require.Value(NewWebhook("https://chat.example/hook", "whsec_"+strings.Repeat("c2VjcmV0", 4)))
 	webhook.httpClient.Transport = transport
 	return &Notifier{
 		Client: council.Connect(client.Options{}), Signer: apitest.NewSigner(principal), Webhook: webhook,
@@ -170,7 +187,8 @@ func TestUnusableCursorOrKeyIsAnError(t *testing.T) {
 		for text, expected := range map[string]string{
 			"":               "invalid JSON",
 			`{"version": 2}`: "unsupported version",
-			string(require.Value(os.ReadFile("testdata/cursor-v1.json"))): "is for the council 0100",
+			`{"version": 1, "council_id": "` + council.Pinned.ID().String() + `"}`: "no valid next_index",
+			string(require.Value(os.ReadFile("testdata/cursor-v1.json"))):          "is for the council 0100",
 		} {
 			notifier := newNotifier(t, council, "auditor-0", &receiver{})
 			require.NoError(t, os.WriteFile(notifier.CursorPath, []byte(text), 0o600))

@@ -1810,15 +1810,17 @@ func (x *ListEvidenceResponse) GetNextIndex() uint64 {
 	return 0
 }
 
-// An event is a pending entry, its decision, a break-glass approval or a conviction.
+// An event is a pending entry, its decision, a break-glass approval, a suspension or a conviction.
 type ListEventsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The entries [start_index, end_index) are scanned. A member that lacks some
 	// waits a second for them, and then refuses with REASON_NOT_READY.
-	StartIndex    uint64 `protobuf:"varint,1,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
-	EndIndex      uint64 `protobuf:"varint,2,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StartIndex uint64 `protobuf:"varint,1,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	EndIndex   uint64 `protobuf:"varint,2,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
+	// Also returns the suspensions that needed no review, which a client of the second release refuses.
+	IncludesSuspensions bool `protobuf:"varint,3,opt,name=includes_suspensions,json=includesSuspensions,proto3" json:"includes_suspensions,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ListEventsRequest) Reset() {
@@ -1863,6 +1865,13 @@ func (x *ListEventsRequest) GetEndIndex() uint64 {
 		return x.EndIndex
 	}
 	return 0
+}
+
+func (x *ListEventsRequest) GetIncludesSuspensions() bool {
+	if x != nil {
+		return x.IncludesSuspensions
+	}
+	return false
 }
 
 // One call scans at most 16,384 entries. A member can leave events out, so take
@@ -2811,11 +2820,12 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x14ListEvidenceResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +
-	"next_index\x18\x02 \x01(\x04R\tnextIndex\"Q\n" +
+	"next_index\x18\x02 \x01(\x04R\tnextIndex\"\x84\x01\n" +
 	"\x11ListEventsRequest\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\x04R\n" +
 	"startIndex\x12\x1b\n" +
-	"\tend_index\x18\x02 \x01(\x04R\bendIndex\"W\n" +
+	"\tend_index\x18\x02 \x01(\x04R\bendIndex\x121\n" +
+	"\x14includes_suspensions\x18\x03 \x01(\bR\x13includesSuspensions\"W\n" +
 	"\x12ListEventsResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +
