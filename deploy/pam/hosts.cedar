@@ -6,6 +6,7 @@
 permit (principal in Role::"engineer", action == Action::"ssh.login", resource in Resource::"host");
 
 @id("host-sudo")
+@description("One call of sudo with any command that sudoers allows, which may be a root shell.")
 @reviewers("1 engineer")
 @validity("5m")
 permit (principal in Role::"engineer", action == Action::"sudo.run", resource in Resource::"host");

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"regexp"
@@ -45,6 +46,7 @@ type execFlags struct {
 	action, resource string
 	expected         recordFlags
 	filePairs        []string
+	refusesOthers    bool
 }
 
 func newExecCommand() *cobra.Command {
@@ -79,6 +81,7 @@ error, 2 usage, 3 redemption denied, 4 unknown (the approval may be used up).`,
 	command.Flags().StringVar(&flags.resource, "resource", "", "the `resource` that it acts on")
 	flags.expected.addTo(command, "expect", "a parameter that the approval must have")
 	command.Flags().StringArrayVar(&flags.filePairs, "expect-file", nil, "a parameter that must be the SHA-256 digest of a file, as `key=path` (repeatable)")
+	command.Flags().BoolVar(&flags.refusesOthers, "no-other-parameters", false, "refuse an approval with a parameter that no --expect flag names, for a command that reads none")
 	requireFlags(command, "action", "resource")
 	return command
 }
@@ -101,12 +104,16 @@ func (f *execFlags) runCommand(s *session, arguments []string) error {
 		return err
 	}
 	checks := []enforce.Check{enforce.ExpectParameters(expected)}
+	checkedNames := slices.Sorted(maps.Keys(maps.Collect(expected.All())))
 	for _, file := range files {
 		defer file.removeCopy()
 		if err := file.createCopy(); err != nil {
 			return fmt.Errorf("--expect-file %s: %w", file.name, err)
 		}
-		checks = append(checks, enforce.ExpectDigest(file.name, file.digest))
+		checks, checkedNames = append(checks, enforce.ExpectDigest(file.name, file.digest)), append(checkedNames, file.name)
+	}
+	if f.refusesOthers {
+		checks = append(checks, enforce.ExpectNoOtherParameters(checkedNames...))
 	}
 	ctx, cancel := s.newContext()
 	defer cancel()

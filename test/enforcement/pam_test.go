@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
@@ -65,8 +66,11 @@ func (h *host) newHostCommand(arguments ...string) *exec.Cmd {
 
 // approveAction returns an approval of eng-0000.
 func (h *host) approveAction(action, resource string) *client.Result {
-	request := certificate.Request{Action: action, Resource: resource}
-	if action == "sudo.run" {
+	return h.approveRequest(certificate.Request{Action: action, Resource: resource})
+}
+
+func (h *host) approveRequest(request certificate.Request) *client.Result {
+	if request.Action == "sudo.run" {
 		return h.submitReview(h.submit("eng-0000", request, certificate.OutcomePending), true)
 	}
 	return h.submit("eng-0000", request, certificate.OutcomeApproved)
@@ -82,7 +86,9 @@ func (h *host) checkGate(action, otherAction string, approval *client.Result, ne
 	}
 	revoked := h.approveAction(action, hostResource)
 	require.Value(h.client.Revoke(counciltest.NewContext(h.t), h.signers["eng-0000"], revoked.Certificate, ""))
+	parameters := require.Value(certificate.NewContext(map[string]any{"command": "systemctl status nginx"}))
 	for name, password := range map[string]string{
+		"a parameter":    h.approveRequest(certificate.Request{Action: action, Resource: hostResource, Context: parameters}).ID.String(),
 		"no ID":          "--help",
 		"unknown ID":     h.client.NewRequestID().String(),
 		"pending":        h.submit("eng-0000", certificate.Request{Action: "sudo.run", Resource: hostResource}, certificate.OutcomePending).ID.String(),
@@ -131,4 +137,25 @@ func TestSudoAdmitsOnlyWithUnusedApprovalForTheHost(t *testing.T) {
 		command.Stdin = strings.NewReader(password + "\n")
 		return command
 	})
+}
+
+func TestPasswordReachesNoArgumentOrOutput(t *testing.T) {
+	directory, id := t.TempDir(), certificate.NewRequestID(time.Now()).String()
+	script := strings.NewReplacer("/usr/local/bin", directory, "/etc/bulwark", directory, "/run/", directory+"/").
+		Replace(string(require.Value(os.ReadFile(filepath.Join(recipeDirectory, "bulwark-pam")))))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "resource"), []byte(hostResource), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "bulwark"), []byte("#!/bin/sh\necho \"$@\" >&2\nexit 1\n"), 0o700))
+	for password, isID := range map[string]bool{
+		id: true, strings.ToUpper(id) + " \r": true,
+		"Example-Passw0rd": false, "Example-Passw0rd\n" + id: false, id + "Example-Passw0rd": false, "6ba7b810-9dad-41d1-80b4-00c04fd430c8": false, "": false,
+	} {
+		// With -x the shell prints the arguments of every command.
+		command := exec.CommandContext(t.Context(), "sh", "-xc", script, "bulwark-pam", "ssh.login")
+		command.Env, command.Stdin = []string{"PAM_USER=eng-0000"}, strings.NewReader(password+"\x00")
+		output, _ := command.CombinedOutput() // it always fails
+		hasPassword := strings.Contains(string(output), "Passw0rd") || strings.Contains(string(output), "6ba7b810")
+		if hasPassword || strings.Contains(string(output), "get --principal") != isID {
+			t.Errorf("password %q: got the output %q, expected a call of bulwark: %t", password, output, isID)
+		}
+	}
 }
