@@ -156,7 +156,9 @@ func (o *Oracle) buildRequest(actual *record.Record, isFrozen bool) (cedar.Reque
 		entities[uid] = cedar.Entity{UID: uid, Parents: cedar.NewEntityUIDSet(parents...), Attributes: cedar.NewRecord(attributes)}
 		return uid
 	}
-	addEntity("Request", "current", nil, certificate.Context{}, cedar.RecordMap{"time": cedar.NewDatetime(actual.Time.Time()), "break_glass": cedar.False})
+	addEntity("Request", "current", nil, certificate.Context{}, cedar.RecordMap{
+		"time": cedar.NewDatetime(actual.Time.Time()), "break_glass": cedar.False, "resource_count": cedar.Long(1),
+	})
 	return cedar.Request{
 		Principal: addEntity("Principal", actual.Principal, listUIDs("Role", principal.Roles), principal.Attributes,
 			cedar.RecordMap{"name": cedar.String(actual.Principal)}),
