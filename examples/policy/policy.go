@@ -2,7 +2,12 @@
 // operator, which `bulwark init` installs by default.
 package examplepolicy
 
-import _ "embed"
+import (
+	_ "embed" // for Text
+	"slices"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
 
 // Text is the Cedar text of the policy.
 //
@@ -15,3 +20,12 @@ const (
 	RoleManager  = "manager"
 	RoleDevice   = "device"
 )
+
+// GetTestAttributes returns the attributes of a test council's principal with
+// roles: its device may redeem an approval of any resource.
+func GetTestAttributes(roles []string) (attributes certificate.Context) {
+	if slices.Contains(roles, RoleDevice) {
+		attributes, _ = certificate.NewContext(map[string]any{"all_resources": true}) // the value is valid
+	}
+	return attributes
+}

@@ -80,11 +80,13 @@ permit (principal in Role::"engineer", action == Action::"firmware.push", resour
 permit (principal in Role::"engineer", action == Action::"key.rotate", resource in Resource::"hsm");
 
 @id("emergency")
-@description("On-call responders may skip the reviewers, with a justification.")
+@description("On-call responders may skip the reviewers, with a justification, for a few resources.")
 @break_glass("true")
+@quota("100 per 1d by principal")
 @validity("10m")
 permit (principal in Role::"responder", action in [Action::"firmware.push", Action::"breaker.open"], resource)
-when { resource in Resource::"rtu" || resource in Resource::"breaker" };
+when { resource in Resource::"rtu" || resource in Resource::"breaker" }
+when { Request::"current".resource_count <= 10 };
 
 // Change freezes
 
@@ -106,9 +108,13 @@ unless { Request::"current".break_glass };
 // Using and withdrawing approvals. A requester can always revoke their own.
 
 @id("device-redeem")
-@description("A device with the attribute resource_names redeems only for those resources.")
+@description("A device redeems for its resource_names, and for any resource only if all_resources is true.")
 permit (principal in Role::"device", action == Action::"approval.redeem", resource)
-unless { principal has resource_names && !principal.resource_names.contains(resource.path) };
+when {
+  if principal has resource_names
+  then principal.resource_names.contains(resource.path)
+  else principal has all_resources && principal.all_resources
+};
 
 @id("manager-revoke")
 permit (principal in Role::"manager", action == Action::"approval.revoke", resource);

@@ -28,6 +28,9 @@ func (s *session) completeChanges(id certificate.RequestID, changes certificate.
 	// A name that an earlier change writes no longer has its previous value.
 	isWritten := map[string]bool{}
 	for i := range attached {
+		if err := checkPolicyUnder(current.Settings.Rules, &attached[i]); err != nil {
+			return nil, err
+		}
 		change, isUnchanged := current.Complete(attached[i])
 		if current.Settings.Rules < certificate.Rules2 {
 			change.Previous = nil

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -26,7 +27,7 @@ type policyReport struct {
 	PolicyCount int              `json:"policy_count"`
 	Digest      certificate.Hash `json:"policy_digest"`
 	Warnings    []string         `json:"warnings,omitzero"`
-	// Problems are the mismatches with the registry, or the misspelled roles if HasRegistry is false.
+	// Problems are the mistakes in the policy and, if HasRegistry is true, its mismatches with the registry.
 	Problems     []string            `json:"problems,omitzero"`
 	HasRegistry  bool                `json:"registry_checked"`
 	Cases        []policy.CaseResult `json:"cases,omitzero"`
@@ -100,11 +101,7 @@ func (f *policyCheckFlags) checkPolicy(command *cobra.Command, path string) (*po
 		return nil, err
 	}
 	report := &policyReport{PolicyCount: set.Count(), Digest: set.Digest(), Warnings: set.Warnings(), HasRegistry: registry != nil}
-	if report.HasRegistry {
-		report.Problems = policy.SummarizeProblems(set.FindProblems(registry))
-	} else {
-		report.Problems = policy.SummarizeProblems(set.FindMisspelledRoles())
-	}
+	report.Problems = policy.SummarizeProblems(set.FindProblems(registry))
 	changes := certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: set.Text()}}
 	if err := cmp.Or(policy.CheckNewPolicySize(set.Text()), state.CheckChangeSetCost(changes)); err != nil {
 		report.Warnings = append(report.Warnings, "only a genesis can install this policy: "+err.Error())
@@ -194,11 +191,34 @@ func compilePolicyFile(path string) (*policy.Set, error) {
 	return parseTextFile(path, func(text string) (*policy.Set, error) { return policy.Compile(strings.ReplaceAll(text, "\r\n", "\n")) })
 }
 
-// readPolicy returns the text of a policy file that compiles.
+// readPolicy returns the text of a policy file that compiles, and passes checkRequestAttributes.
 func readPolicy(path string) (string, error) {
 	set, err := compilePolicyFile(path)
 	if err != nil {
 		return "", err
 	}
+	if err := checkRequestAttributes(set); err != nil {
+		return "", fmt.Errorf("%s: %w", path, err)
+	}
 	return set.Text(), nil
+}
+
+// checkRequestAttributes refuses to install a policy that misuses Request::"current", which no registry could repair.
+func checkRequestAttributes(set *policy.Set) error {
+	if problems := policy.SummarizeProblems(set.FindRequestProblems()); len(problems) > 0 {
+		return errors.New(strings.Join(problems, "; "))
+	}
+	return nil
+}
+
+// checkPolicyUnder repeats the checks of readPolicy for a council on an earlier rules version.
+func checkPolicyUnder(rules certificate.RulesVersion, change *certificate.Change) error {
+	if change.Kind != certificate.ChangeSetPolicy || rules >= certificate.LatestRules {
+		return nil
+	}
+	set, err := policy.CompileUnder(rules, change.Policy)
+	if err != nil {
+		return err
+	}
+	return checkRequestAttributes(set)
 }

@@ -66,14 +66,16 @@ func (s *session) findNewProblems(changes certificate.ChangeSet) ([]string, erro
 	if !slices.ContainsFunc(changes, func(change certificate.Change) bool { return slices.Contains(checkedKinds, change.Kind) }) {
 		return nil, nil
 	}
-	text, err := s.fetchPolicy()
+	ctx, cancel := s.newContext()
+	defer cancel()
+	settings, err := s.client.GetSettings(ctx, s.signer)
 	if err != nil {
-		return nil, err
+		return nil, s.explainError(err)
 	}
-	current, err := policy.Compile(text)
+	current, err := policy.CompileUnder(settings.Rules, settings.Policy)
 	next := current
 	if i := slices.IndexFunc(changes, func(change certificate.Change) bool { return change.Kind == certificate.ChangeSetPolicy }); i >= 0 && err == nil {
-		next, err = policy.Compile(changes[i].Policy)
+		next, err = policy.CompileUnder(settings.Rules, changes[i].Policy)
 	}
 	if err != nil {
 		return nil, err

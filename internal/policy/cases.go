@@ -36,6 +36,8 @@ type Case struct {
 	Context    certificate.Context `json:"context"`
 	BreakGlass bool                `json:"break_glass"`
 	Frozen     bool                `json:"frozen"`
+	// ResourceCount makes Resource one of a fleet of that size.
+	ResourceCount int `json:"resource_count"`
 	// Time defaults to the current time.
 	Time time.Time `json:"time"`
 	// ApprovedAction and Requester describe the approval, for ActionRedeem and ActionRevoke.
@@ -87,6 +89,9 @@ func (f *CaseFile) validateCase(example *Case) error {
 	if example.Action == "" || example.Resource == "" {
 		return errors.New(`"action" and "resource" are required`)
 	}
+	if example.ResourceCount < 0 || example.ResourceCount > certificate.MaxFleetSize {
+		return fmt.Errorf(`"resource_count" is %d, expected 1 to %d`, example.ResourceCount, certificate.MaxFleetSize)
+	}
 	if outcomes := []string{"approved", "denied", "pending"}; !slices.Contains(outcomes, example.Outcome) {
 		return fmt.Errorf("outcome %q is not one of %q", example.Outcome, outcomes)
 	}
@@ -106,7 +111,7 @@ func (s *Set) runCase(file *CaseFile, example *Case) CaseResult {
 	principal := file.Principals[example.Principal]
 	request := Request{
 		Principal: &Principal{Name: example.Principal, Roles: principal.Roles, Attributes: principal.Attributes},
-		Action:    example.Action, Resource: example.Resource, Context: example.Context, BreakGlass: example.BreakGlass,
+		Action:    example.Action, Resource: example.Resource, Context: example.Context, BreakGlass: example.BreakGlass, FleetSize: example.ResourceCount,
 		Time: certificate.TimestampOf(example.Time), Environment: caseEnvironment{file.Resources, example.Frozen},
 	}
 	if example.Time.IsZero() {

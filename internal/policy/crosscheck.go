@@ -27,9 +27,13 @@ type Problem struct {
 }
 
 // FindProblems checks s and registry against each other: for roles that have too
-// few holders or are misspelled, and for attributes that make a policy fail.
+// few holders or are misspelled, and for attributes that make a policy fail. If
+// registry is nil, it makes the checks that need none.
 func (s *Set) FindProblems(registry *Registry) []Problem {
-	return slices.Concat(s.findRoleProblems(registry), s.findAttributeProblems(registry))
+	if registry == nil {
+		return slices.Concat(s.FindRequestProblems(), s.findMisspelledRoles())
+	}
+	return slices.Concat(s.FindRequestProblems(), s.findRoleProblems(registry), s.findAttributeProblems(registry))
 }
 
 // ReadsResourceAttributes reports whether FindProblems depends on Registry.Resources.
@@ -96,9 +100,8 @@ func (s *Set) listRoles(isSelected func(*rule) bool) []string {
 	return slices.Compact(roles)
 }
 
-// FindMisspelledRoles is the part of FindProblems that needs no registry. It
-// reports a role in a forbid that only resembles one of the permits' roles.
-func (s *Set) FindMisspelledRoles() (problems []Problem) {
+// findMisspelledRoles reports a role in a forbid that only resembles one of the permits' roles.
+func (s *Set) findMisspelledRoles() (problems []Problem) {
 	permitRoles := s.listRoles(func(r *rule) bool { return !r.isForbid })
 	for _, r := range s.rules {
 		for _, role := range r.listTestedRoles() {

@@ -63,11 +63,11 @@ func TestMisspelledRoleOfAPrincipalOrAForbidIsFound(t *testing.T) {
 	registry := newTestRegistry()
 	registry.Principals["eve"] = &Principal{Name: "eve", Roles: []string{"contratcor"}}
 	set := require.Value(Compile(`permit (principal in Role::"engineer", action, resource); forbid (principal in Role::"contractor", action, resource);`))
-	if problems := set.FindProblems(registry); len(problems) != 1 || problems[0].Subject != "eve" || len(set.FindMisspelledRoles()) > 0 {
-		t.Errorf("the problems are %q and %q, expected only the role of eve", problems, set.FindMisspelledRoles())
+	if problems := set.FindProblems(registry); len(problems) != 1 || problems[0].Subject != "eve" || len(set.FindProblems(nil)) > 0 {
+		t.Errorf("the problems are %q and %q, expected only the role of eve", problems, set.FindProblems(nil))
 	}
 	set = require.Value(Compile(`permit (principal in Role::"engineer", action, resource); forbid (principal in Role::"engneer", action, resource);`))
-	if problems := set.FindMisspelledRoles(); len(problems) != 1 {
+	if problems := set.FindProblems(nil); len(problems) != 1 {
 		t.Errorf("the problems are %q, expected the role in the forbid", problems)
 	}
 }

@@ -22,12 +22,20 @@ const (
 	nameAttribute   = "name"
 	pathAttribute   = "path"
 	frozenAttribute = "frozen"
+
+	resourceCountAttribute = "resource_count"
 )
+
+// currentUID is the entity that describes the request.
+var currentUID = newUID(requestType, "current")
 
 // The actions under which the policy decides redemptions and revocations.
 const (
 	ActionRedeem = "approval.redeem"
 	ActionRevoke = "approval.revoke"
+
+	// approvalGroup contains those and ActionReview.
+	approvalGroup = "approval"
 )
 
 // Principal is a principal as policies see it. It must not change once used.
@@ -67,6 +75,9 @@ type Request struct {
 	Context          certificate.Context
 	Time             certificate.Timestamp
 	BreakGlass       bool
+	// FleetSize is the number of resources of a fleet request, or of the one
+	// that is reviewed, redeemed or revoked. It is 0 for any other request.
+	FleetSize int
 	// Approved is the approved request, for ActionRedeem and ActionRevoke, or the pending one.
 	Approved *certificate.Request
 	// Requester is the principal of Approved. It is set only for EvaluateReview.
@@ -91,6 +102,7 @@ func (r *Request) findResource() *Resource {
 type entities struct {
 	request Request
 	usage
+	hasResourceCount                        bool
 	principal, requester, resource, current types.Entity
 }
 
@@ -110,7 +122,7 @@ func (e *entities) Get(uid types.EntityUID) (types.Entity, bool) {
 		return e.resource, true
 	case newUID(actionType, request.Action):
 		return types.Entity{UID: uid, Parents: listAncestors(uid, actionSeparator)}, true
-	case newUID(requestType, "current"):
+	case currentUID:
 		if e.current.UID.IsZero() {
 			e.current = e.buildCurrent(uid)
 		}
@@ -165,6 +177,9 @@ func (e *entities) buildCurrent(uid types.EntityUID) types.Entity {
 	attributes := types.RecordMap{
 		"time":        types.NewDatetime(e.request.Time.Time()),
 		"break_glass": types.Boolean(e.request.BreakGlass),
+	}
+	if e.hasResourceCount {
+		attributes[resourceCountAttribute] = types.Long(max(1, e.request.FleetSize))
 	}
 	if approved := e.request.Approved; approved != nil {
 		attributes["approved_action"] = types.String(approved.Action)

@@ -74,6 +74,7 @@ func (e *evaluation) release() {
 func (s *Set) Evaluate(request Request) Result {
 	e := startEvaluation(request)
 	defer e.release()
+	e.hasResourceCount = s.hasResourceCount
 	s.findCandidates(e)
 	result := e.computeResult()
 	slices.Sort(result.PolicyIDs)

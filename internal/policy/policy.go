@@ -31,7 +31,7 @@ const EntityHelp = `Policies see these entities:
   action     Action::"floodgate.open", which is in Action::"floodgate"
   resource   Resource::"floodgate/north/0001", which is in Resource::"floodgate/north" and Resource::"floodgate"
   context    the request's parameters, such as context.percent
-  Request::"current" has the attributes time and break_glass`
+  Request::"current" has the attributes time, break_glass and resource_count`
 
 var (
 	syntaxErrorPattern = regexp.MustCompile(`^parser error: parse error at <input>:(\d+):(\d+) "(?:[^"\\]|\\.)*": (.*)$`)
@@ -43,6 +43,8 @@ type Set struct {
 	text     string
 	digest   certificate.Hash
 	warnings []string
+	// hasResourceCount is true from Rules3, which gives the request that attribute.
+	hasResourceCount bool
 
 	rules     []*rule
 	anyAction []*rule
@@ -98,6 +100,7 @@ func CompileUnder(rules certificate.RulesVersion, text string) (*Set, error) {
 		return nil, explainSyntaxError(text, err)
 	}
 	set := &Set{text: text, digest: sha256.Sum256([]byte(text)), byAction: map[string][]*rule{}, byGroup: map[string][]*rule{}}
+	set.hasResourceCount = rules >= certificate.Rules3
 	lines := map[string]int{}
 	for number, policy := range policies {
 		id, line := getPolicyID(number, policy), policy.Position().Line

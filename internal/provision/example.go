@@ -58,7 +58,10 @@ func createExampleChanges(directory, policy string) (certificate.ChangeSet, erro
 		if err != nil {
 			return nil, err
 		}
-		changes = append(changes, certificate.Change{Kind: certificate.ChangePutPrincipal, Name: principal.name, Roles: principal.roles, Keys: []certificate.PrincipalKey{key}})
+		changes = append(changes, certificate.Change{
+			Kind: certificate.ChangePutPrincipal, Name: principal.name, Roles: principal.roles,
+			Attributes: examplepolicy.GetTestAttributes(principal.roles), Keys: []certificate.PrincipalKey{key},
+		})
 	}
 	return changes, nil
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	examplepolicy "github.com/bulwark-council/bulwark/examples/policy"
 )
 
 func markUrgent(request certificate.Request) certificate.Request {
@@ -73,7 +74,9 @@ func TestRedemptionsBeyondTheSharedPoolAreChargedToTheirPrincipal(t *testing.T) 
 	if testing.Short() {
 		t.Skip("fills a table with 3 million rows")
 	}
-	h := newHarness(t, putPrincipal("other-device", "device"))
+	otherDevice := putPrincipal("other-device", "device")
+	otherDevice.Attributes = examplepolicy.GetTestAttributes(otherDevice.Roles)
+	h := newHarness(t, otherDevice)
 	approval := h.submit("ann", openGate, permitted)
 	uses := &h.leader.Directory().uses
 	for i := range sharedUseCount * 3 / 2 {

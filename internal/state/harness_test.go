@@ -79,11 +79,16 @@ func newHarness(t testing.TB, extra ...certificate.Change) *harness {
 
 func newHarnessWithRules(t testing.TB, rules certificate.RulesVersion, extra ...certificate.Change) *harness {
 	changes := certificate.ChangeSet{setPolicy(examplepolicy.Text)}
-	if len(extra) > 0 && extra[0].Kind == certificate.ChangeSetPolicy {
+	hasOwnPolicy := len(extra) > 0 && extra[0].Kind == certificate.ChangeSetPolicy
+	if hasOwnPolicy {
 		changes = nil
 	}
 	for name, roles := range testRoles {
-		changes = append(changes, putPrincipal(name, roles...))
+		change := putPrincipal(name, roles...)
+		if !hasOwnPolicy {
+			change.Attributes = examplepolicy.GetTestAttributes(roles)
+		}
+		changes = append(changes, change)
 	}
 	slices.SortFunc(changes, func(a, b certificate.Change) int { return bytes.Compare([]byte(a.Name), []byte(b.Name)) })
 	changes = append(append(changes, changeKeys(certificate.ChangeAddKeys, "ann", "ann-2")), extra...)

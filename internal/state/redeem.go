@@ -95,7 +95,7 @@ func (d *Directory) newUseRequest(principal *Principal, kind certificate.Request
 	}
 	return policy.Request{
 		Principal: principal.Principal, Action: action, Resource: resource, Context: approved.Context,
-		Time: d.time, Approved: approved, Environment: d,
+		Time: d.time, FleetSize: approved.Resources.Len(), Approved: approved, Environment: d,
 	}
 }
 

@@ -141,7 +141,10 @@ func (c *Council) buildGenesisEntries() [][]byte {
 	for _, name := range slices.Sorted(maps.Keys(rolesByPrincipal)) { // so that every council has the same ID
 		key, err := certificate.NewPrincipalKey(NewSigner(name).Public())
 		c.checkError(err)
-		changes = append(changes, certificate.Change{Kind: certificate.ChangePutPrincipal, Name: name, Roles: rolesByPrincipal[name], Keys: []certificate.PrincipalKey{key}})
+		changes = append(changes, certificate.Change{
+			Kind: certificate.ChangePutPrincipal, Name: name, Roles: rolesByPrincipal[name],
+			Attributes: examplepolicy.GetTestAttributes(rolesByPrincipal[name]), Keys: []certificate.PrincipalKey{key},
+		})
 	}
 	entries, err := state.BuildGenesisEntries(state.GenesisSpec{Time: chaintest.GenesisTime, Changes: changes, SnapshotPeriod: time.Hour})
 	c.checkError(err)

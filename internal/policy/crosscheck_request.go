@@ -1,0 +1,134 @@
+package policy
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cedar-policy/cedar-go/types"
+	"github.com/cedar-policy/cedar-go/x/exp/ast"
+	"github.com/cedar-policy/cedar-go/x/exp/eval"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+// FindRequestProblems is the part of FindProblems about Request::"current". Each makes a
+// policy fail or never match whatever the registry holds: an attribute that the
+// policy's actions lack, a comparison with another type, or another name of the entity.
+func (s *Set) FindRequestProblems() (problems []Problem) {
+	for _, r := range s.rules {
+		for _, text := range s.listRequestProblems(r) {
+			if problem := (Problem{Text: fmt.Sprintf("policy %q %s", r.id, text)}); !slices.Contains(problems, problem) {
+				problems = append(problems, problem)
+			}
+		}
+	}
+	return problems
+}
+
+func (s *Set) listRequestProblems(r *rule) (texts []string) {
+	for _, name := range r.listLiteralNames(requestType) {
+		if name != string(currentUID.ID) {
+			texts = append(texts, fmt.Sprintf("names Request::%q, but the only request is %s", name, currentUID))
+		}
+	}
+	// A test of the action or of an attribute's presence may restrict a read to the actions that have it.
+	var accesses []ast.StrOpNode
+	isGuarded := false
+	inspectConditions(&ast.Policy{Conditions: r.bodies}, func(node ast.IsNode) bool {
+		access, isAccess := findRequestAccess(node)
+		if _, isTest := node.(ast.NodeTypeHas); isAccess && isTest || isVariable(node, "action") {
+			isGuarded = true
+		}
+		if isAccess {
+			accesses = append(accesses, access)
+		}
+		if text := s.findComparisonProblem(node); text != "" {
+			texts = append(texts, text)
+		}
+		return true
+	})
+	for _, access := range accesses {
+		if text := s.findAccessProblem(r, access.Value, isGuarded); text != "" {
+			texts = append(texts, text)
+		}
+	}
+	return texts
+}
+
+// findRequestAccess recognizes `Request::"current".name` and `Request::"current" has name`.
+func findRequestAccess(node ast.IsNode) (access ast.StrOpNode, ok bool) {
+	access = findAttributeAccess(node)
+	literal, _ := access.Arg.(ast.NodeValue)
+	return access, currentUID.Equal(literal.Value)
+}
+
+// buildExampleAttributes returns the attributes of Request::"current" for action.
+func (s *Set) buildExampleAttributes(action string) types.Record {
+	example := entities{hasResourceCount: s.hasResourceCount}
+	switch action {
+	case ActionReview:
+		example.request = Request{Approved: &certificate.Request{}, Requester: &Principal{}}
+	case ActionRedeem, ActionRevoke:
+		example.request = Request{Approved: &certificate.Request{}}
+	}
+	return example.buildCurrent(currentUID).Attributes
+}
+
+// listActionKinds returns those of the approval actions that r applies to, and "" if it applies to any other.
+func (s *Set) listActionKinds(r *rule) (kinds []string) {
+	approvalActions := []string{ActionRedeem, ActionRevoke, ActionReview}
+	for _, action := range approvalActions {
+		isInScope := r.actions == nil || slices.ContainsFunc(r.actions, func(group string) bool { return strings.HasPrefix(action+".", group+".") })
+		if isInScope && (action != ActionReview || slices.Contains(s.reviewForbids, r)) {
+			kinds = append(kinds, action)
+		}
+	}
+	if r.actions == nil || slices.ContainsFunc(r.actions, func(name string) bool { return name != approvalGroup && !slices.Contains(approvalActions, name) }) {
+		kinds = append(kinds, "")
+	}
+	return kinds
+}
+
+func (s *Set) findAccessProblem(r *rule, name types.String, isGuarded bool) string {
+	hasAttribute := func(action string) bool {
+		_, ok := s.buildExampleAttributes(action).Get(name)
+		return ok
+	}
+	// A review has every attribute.
+	if !hasAttribute(ActionReview) {
+		if name == resourceCountAttribute {
+			return fmt.Sprintf("reads %s.%s, which needs rules version %d", currentUID, string(name), certificate.Rules3)
+		}
+		return fmt.Sprintf("reads the attribute %s, but %s has only %s", name.MarshalCedar(), currentUID, slices.Sorted(s.buildExampleAttributes(ActionReview).Keys()))
+	}
+	kinds := s.listActionKinds(r)
+	lackingKinds := slices.DeleteFunc(slices.Clone(kinds), hasAttribute)
+	if len(lackingKinds) == 0 || isGuarded && len(lackingKinds) < len(kinds) {
+		return ""
+	}
+	owners := slices.DeleteFunc([]string{ActionRedeem, ActionRevoke, ActionReview}, func(action string) bool { return !hasAttribute(action) })
+	return fmt.Sprintf("reads %s.%s for actions that lack it; only %s have it", currentUID, string(name), owners)
+}
+
+// findComparisonProblem describes a comparison of a request's attribute with a literal of another type.
+func (s *Set) findComparisonProblem(node ast.IsNode) string {
+	switch node.(type) {
+	case ast.NodeTypeEquals, ast.NodeTypeNotEquals, ast.NodeTypeLessThan, ast.NodeTypeLessThanOrEqual, ast.NodeTypeGreaterThan, ast.NodeTypeGreaterThanOrEqual:
+	default:
+		return ""
+	}
+	operands := listOperands(node)
+	for i, operand := range operands {
+		read, _ := operand.(ast.NodeTypeAccess)
+		_, isRequestRead := findRequestAccess(read)
+		literal, isLiteral := operands[1-i].(ast.NodeValue)
+		if !isRequestRead || !isLiteral {
+			continue
+		}
+		if example, ok := s.buildExampleAttributes(ActionReview).Get(read.Value); ok && eval.TypeName(example) != eval.TypeName(literal.Value) {
+			return fmt.Sprintf("compares %s.%s, of type %s, with a value of type %s", currentUID, string(read.Value), eval.TypeName(example), eval.TypeName(literal.Value))
+		}
+	}
+	return ""
+}

@@ -1,0 +1,51 @@
+package policy
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+func TestFindRequestProblems(t *testing.T) {
+	const (
+		anyAction = "action"
+		breaker   = `action == Action::"breaker.open"`
+		redeem    = `action == Action::"approval.redeem"`
+		review    = `action == Action::"approval.review"`
+		approvals = `action in Action::"approval"`
+	)
+	for _, test := range []struct{ scope, condition, expected string }{
+		{breaker, `R.break_glass && R.resource_count > 1 && R.time > datetime("2027-01-01")`, ""},
+		{breaker, `R.breakglass`, `the attribute "breakglass", but Request::"current" has only [approved_action break_glass justification requester resource_count time]`},
+		{breaker, `R has breakglass && R["breakglass"]`, `the attribute "breakglass"`},
+		{breaker, `Request::"curent".break_glass`, `names Request::"curent"`},
+		{breaker, `R.justification like "CHG-*"`, "only [approval.review] have it"},
+		{breaker, `R has requester`, "only [approval.redeem approval.revoke approval.review] have it"},
+		{review, `R.justification like "CHG-*" && R.requester in Role::"engineer" && R.requester != Principal::"ada"`, ""},
+		{redeem, `R.approved_action == "pump.start" && R.resource_count == 1`, ""},
+		{approvals, `R.approved_action == "pump.start"`, ""},
+		{approvals, `R.justification == ""`, "for actions that lack it"},
+		{anyAction, `R.approved_action == "pump.start"`, "for actions that lack it"},
+		{anyAction, `R has approved_action && R.requester == principal`, ""},
+		{anyAction, `action == Action::"approval.review" && R.justification == ""`, ""},
+		{breaker, `R.break_glass == "true"`, "of type bool, with a value of type string"},
+		{breaker, `"5" < R.resource_count`, "of type long, with a value of type string"},
+		{breaker, `R.time > 20270101`, "with a value of type long"},
+		{redeem, `R.requester == "ada"`, "with a value of type string"},
+	} {
+		condition := strings.NewReplacer("R.", `Request::"current".`, "R ", `Request::"current" `, "R[", `Request::"current"[`).Replace(test.condition)
+		text := "forbid (principal, " + test.scope + ", resource) when { " + condition + " };"
+		set := require.Value(Compile(text))
+		for _, problems := range [][]Problem{set.FindRequestProblems(), set.FindProblems(nil)} {
+			if len(problems) != min(len(test.expected), 1) || len(problems) > 0 && !strings.Contains(problems[0].Text, test.expected) {
+				t.Errorf("%s\nhas the problems %q, expected %q", text, problems, test.expected)
+			}
+		}
+	}
+	const limit = `forbid (principal, action, resource) when { Request::"current".resource_count > 1 };`
+	if problems := require.Value(CompileUnder(certificate.Rules2, limit)).FindRequestProblems(); len(problems) != 1 || !strings.Contains(problems[0].Text, "needs rules version 3") {
+		t.Errorf("under rules version 2 the problems are %q, expected the missing attribute", problems)
+	}
+}
