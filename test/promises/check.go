@@ -6,36 +6,25 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/mod/sumdb/tlog"
-
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/lab/check"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 )
 
-// The names of the checks, each after the promise that it tests.
+// The checks that need more than the lab records, each named after the promise that it tests. Package check has the others.
 const (
-	checkCertificate   = "P1 certificate"
-	checkOneHeader     = "P1 one header per height"
-	checkOneDecision   = "P1 one decision per ID"
-	checkProvenance    = "P1 only signed requests"
-	checkDurability    = "P2 entry keeps its index"
-	checkRetry         = "P2 retry"
-	checkMemberLog     = "P3 equal logs"
-	checkSignedRoot    = "P3 signed roots"
-	checkNoQuorum      = "P4 no quorum"
-	checkConviction    = "P5 equivocators convicted"
-	checkEvidence      = "P5 evidence"
-	checkRecovery      = "P6 recovery"
-	checkLostVotes     = "P6 no vote after disk loss"
-	checkRead          = "P6 reads"
-	checkAnswered      = "P6 clients answered"
-	checkWaitBound     = "P7 bounded wait"
-	checkRefusal       = "refusals"
-	checkRealTimeOrder = "real-time order"
-	checkEntryTime     = "entry time"
-	checkDecision      = "decisions"
-	checkMembership    = "membership changes"
-	checkQuery         = "lists and policy"
+	checkOneHeader     check.Name = "P1 one header per height"
+	checkRetry         check.Name = "P2 retry"
+	checkRecovery      check.Name = "P6 recovery"
+	checkLostVotes     check.Name = "P6 no vote after disk loss"
+	checkRead          check.Name = "P6 reads"
+	checkAnswered      check.Name = "P6 clients answered"
+	checkWaitBound     check.Name = "P7 bounded wait"
+	checkRefusal       check.Name = "refusals"
+	checkRealTimeOrder check.Name = "real-time order"
+	checkDecision      check.Name = "decisions"
+	checkMembership    check.Name = "membership changes"
+	checkQuery         check.Name = "lists and policy"
 )
 
 // requestKey identifies a request.
@@ -54,11 +43,13 @@ func (k requestKey) String() string { return k.principal + " " + k.id.String() }
 type checker struct {
 	*record
 	*report
-	*verifier
 
-	// entries is Log, parsed; treeHashes is its Merkle tree in the layout of package tlog.
-	entries    []*certificate.Entry
-	treeHashes []tlog.Hash
+	// genesis is the first membership. Later ones have the same IDs, which count from 0.
+	genesis     *certificate.Membership
+	memberCount int
+	ledger      *check.Ledger
+	// entries is Log, parsed.
+	entries []*certificate.Entry
 	// indexes lists the entries of each request.
 	indexes map[requestKey][]uint64
 	// headers is Headers, parsed, with nil for an invalid one. validHeaders also has the valid tips.
@@ -75,7 +66,11 @@ func checkRecord(recorded *record) (*report, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &checker{record: recorded, report: newReport(), verifier: newVerifier(council), indexes: map[requestKey][]uint64{}}
+	genesis := council.Genesis().Membership
+	c := &checker{
+		record: recorded, report: newReport(), genesis: genesis, memberCount: len(genesis.Members()),
+		ledger: check.NewLedger(council), indexes: map[requestKey][]uint64{},
+	}
 	c.addTotals(recorded)
 	if err := c.indexLog(); err != nil {
 		return nil, err
@@ -84,10 +79,9 @@ func checkRecord(recorded *record) (*report, error) {
 	if len(c.Log) == 0 {
 		return c.report, nil // checkMemberLogs has reported why
 	}
-	c.followMemberships(changes)
+	c.checkMemberships(changes)
 	c.checkSignedRoots()
-	c.checkLogEntries()
-	c.checkConvictions()
+	c.ledger.CheckConvictions(c.listEquivocators(), true, &c.Report)
 	c.checkVotesAfterDiskLoss()
 	c.checkOperations()
 	c.checkDecisions()
@@ -96,12 +90,11 @@ func checkRecord(recorded *record) (*report, error) {
 
 func (c *checker) indexLog() error {
 	for index, encoded := range c.Log {
-		entry, err := certificate.ParseEntry(encoded)
+		entry, err := c.ledger.Append(encoded, &c.Report)
 		if err != nil {
 			return fmt.Errorf("a member served a malformed entry at index %d: %w", index, err)
 		}
 		c.entries = append(c.entries, entry)
-		c.treeHashes = append(c.treeHashes, mustSucceed(tlog.StoredHashes(int64(index), encoded, c))...)
 		if entry.Request == nil {
 			c.Counts["entry "+entry.Kind.String()]++
 			continue
@@ -110,19 +103,6 @@ func (c *checker) indexLog() error {
 		c.Counts["entry "+entry.Request.Kind.String()+" "+entry.Decision.Reason.String()]++
 	}
 	return nil
-}
-
-// ReadHashes implements tlog.HashReader.
-func (c *checker) ReadHashes(indexes []int64) (hashes []tlog.Hash, _ error) {
-	for _, index := range indexes {
-		hashes = append(hashes, c.treeHashes[index])
-	}
-	return hashes, nil
-}
-
-// isRootOfLog reports whether root is that of the log's first logSize entries.
-func (c *checker) isRootOfLog(logSize uint64, root certificate.Hash) bool {
-	return logSize <= uint64(len(c.Log)) && mustSucceed(tlog.TreeHash(int64(logSize), c)) == tlog.Hash(root)
 }
 
 // hasFault reports whether the schedule ever gives member a fault of this kind.

@@ -12,7 +12,9 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/lab/check"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
+	labrecord "github.com/bulwark-council/bulwark/internal/lab/record"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
@@ -61,7 +63,9 @@ func (c *checker) checkOperations() {
 		}
 	}
 	c.checkTimeline(times)
-	c.checkOutages(times)
+	submissions := c.listLoggedSubmissions(times)
+	c.ledger.CheckProvenance(submissions, &c.Report)
+	check.Outages(submissions, c.genesis, c.listInjections(), &c.Report)
 	c.checkWaits(observations)
 	c.checkQueries(times)
 }
@@ -77,9 +81,9 @@ func (c *checker) checkCertificate(recorded *operation) observation {
 	if err != nil && !c.hasHonestResponses(o.Member) {
 		return o
 	}
-	o.isProven = c.expect(checkCertificate, err == nil, "%v: %v", &o, err) &&
-		c.expect(checkDurability, o.Index < uint64(len(c.Log)) && bytes.Equal(c.Log[o.Index], o.Entry), "%v: the log lost its entry %d", &o, o.Index) &&
-		c.expect(checkCertificate, o.isLogged && slices.Contains(o.indexes, o.Index), "%v got the entry %d of another request", &o, o.Index)
+	o.isProven = c.Expect(check.ValidCertificate, err == nil, "%v: %v", &o, err) &&
+		c.Expect(check.Durability, c.ledger.HasEntry(o.Index, certificate.Hash(tlog.RecordHash(o.Entry))), "%v: the log lost its entry %d", &o, o.Index) &&
+		c.Expect(check.ValidCertificate, o.isLogged && slices.Contains(o.indexes, o.Index), "%v got the entry %d of another request", &o, o.Index)
 	return o
 }
 
@@ -87,40 +91,35 @@ func (c *checker) verifyCertificate(o *operation) error {
 	if o.Answer == answerMalformed || c.headers[o.HeaderIndex] == nil {
 		return errors.New("the certificate is malformed or has no valid commit QC")
 	}
-	header := &c.headers[o.HeaderIndex].Header
-	proof := make(tlog.RecordProof, len(o.Proof))
-	for i, hash := range o.Proof {
-		proof[i] = tlog.Hash(hash)
-	}
-	return tlog.CheckRecord(proof, int64(header.LogSize), tlog.Hash(header.Root), int64(o.Index), tlog.RecordHash(o.Entry))
+	return check.VerifyInclusion(&c.headers[o.HeaderIndex].Header, o.Index, o.Entry, o.Proof)
 }
 
 func (c *checker) checkAnswer(o *observation, times timeline) {
 	if o.Member == viaClient {
-		c.expect(checkAnswered, o.Answer != answerUnknown, "%v got no answer", o)
+		c.Expect(checkAnswered, o.Answer != answerUnknown, "%v got no answer", o)
 	}
 	// wasCertified reports whether a client held the entry more than margin before o began.
 	wasCertified := func(index uint64, margin time.Duration) bool { return times.certifiedAt[index] < o.SentAt.Add(-margin) }
 	switch {
 	case o.Answer == answerUnknown || o.Answer == answerMalformed:
 	case o.MustFail:
-		c.expect(checkRefusal, o.Answer == answerRefusal, "%v was not refused", o)
+		c.Expect(checkRefusal, o.Answer == answerRefusal, "%v was not refused", o)
 	case o.Answer == answerConflict:
-		c.expect(checkRefusal, len(o.indexes) > 0 && !o.isLogged, "%v got a false conflict", o)
+		c.Expect(checkRefusal, len(o.indexes) > 0 && !o.isLogged, "%v got a false conflict", o)
 	case o.IsRead && o.Answer == answerRefusal:
 		isRecent := o.Refusal == bulwarkv1.Reason_REASON_NOT_FOUND && (len(o.indexes) == 0 || !wasCertified(o.indexes[0], maxStaleness))
-		c.expect(checkRead, isRecent, "%v was refused with %v", o, o.Refusal)
+		c.Expect(checkRead, isRecent, "%v was refused with %v", o, o.Refusal)
 		c.Counts["reads that missed a recent entry"]++
 	case o.IsRead && o.isProven:
 		latest := o.indexes[len(o.indexes)-1]
-		c.expect(checkRead, o.Index == latest || !wasCertified(latest, maxStaleness), "%v is still pending after its decision", o)
+		c.Expect(checkRead, o.Index == latest || !wasCertified(latest, maxStaleness), "%v is still pending after its decision", o)
 	case o.IsRead:
 	case o.isLogged && wasCertified(o.indexes[0], 0):
-		c.expect(checkRetry, o.isProven, "the retry of %v got no entry: %v", o, o.Refusal)
+		c.Expect(checkRetry, o.isProven, "the retry of %v got no entry: %v", o, o.Refusal)
 	case o.Answer == answerRefusal:
 		// Only the requests of a suspended principal are valid and yet refused.
 		isSuspended := o.Refusal == bulwarkv1.Reason_REASON_REVOKED && strings.HasPrefix(o.key.principal, contractorPrefix)
-		c.expect(checkRefusal, isSuspended && !o.isLogged, "%v was refused with %v; logged: %t", o, o.Refusal, o.isLogged)
+		c.Expect(checkRefusal, isSuspended && !o.isLogged, "%v was refused with %v; logged: %t", o, o.Refusal, o.isLogged)
 	}
 }
 
@@ -130,29 +129,41 @@ func (c *checker) checkTimeline(times timeline) {
 	earliestLater := never
 	for index, entry := range slices.Backward(c.entries) {
 		sentAt, certifiedAt := times.sentAt[index], times.certifiedAt[index]
-		if entry.Kind == certificate.EntryRequest && c.expect(checkProvenance, sentAt != never, "entry %d holds a request that no client validly sent", index) {
-			c.expect(checkRealTimeOrder, sentAt <= earliestLater, "entry %d was sent after a later entry was certified", index)
-			c.expect(checkEntryTime, entry.Time >= sentAt.Add(-maxBlockSkew) && entry.Time.Add(-maxBlockSkew) <= certifiedAt,
+		if entry.Kind == certificate.EntryRequest && sentAt != never {
+			c.Expect(checkRealTimeOrder, sentAt <= earliestLater, "entry %d was sent after a later entry was certified", index)
+			c.Expect(check.EntryTime, entry.Time >= sentAt.Add(-maxBlockSkew) && entry.Time.Add(-maxBlockSkew) <= certifiedAt,
 				"entry %d has a time %v after its submission", index, entry.Time.Sub(sentAt))
 		}
 		earliestLater = min(earliestLater, certifiedAt)
 	}
 }
 
-// checkOutages requires that no request is both sent and certified while a fault leaves no quorum.
-func (c *checker) checkOutages(times timeline) {
-	quorumSize := getQuorumSize(c.memberCount)
-	for _, fault := range c.Faults {
-		targetCount := len(fault.Target.IDs)
-		isStopped := fault.Kind.IsCrash() || fault.Kind == faults.Pause || fault.Kind == faults.Partition && targetCount < quorumSize
-		if !isStopped || c.memberCount-targetCount >= quorumSize {
+// listLoggedSubmissions returns, in the lab's format, each request that a client validly sent and that the log holds unaltered.
+func (c *checker) listLoggedSubmissions(times timeline) (submissions []*labrecord.Record) {
+	for index, sentAt := range times.sentAt {
+		if sentAt == never {
 			continue
 		}
-		start, end := c.getFaultTime(fault.Start()+injectionDelay), c.getFaultTime(fault.End()-clockTolerance)
-		for index, sentAt := range times.sentAt {
-			if sentAt > start && sentAt < end {
-				c.expect(checkNoQuorum, times.certifiedAt[index] >= end, "entry %d was certified during the %s at %v", index, fault.Kind, fault.Start())
-			}
+		request := c.entries[index].Request
+		submission := &labrecord.Record{Principal: request.Principal, ID: request.ID, Scheduled: sentAt}
+		if times.certifiedAt[index] != never {
+			submission.Completed, submission.Decision = times.certifiedAt[index], &labrecord.Decision{Index: uint64(index)}
 		}
+		submissions = append(submissions, submission)
 	}
+	return submissions
+}
+
+// listInjections returns each scheduled fault with the period in which it was certainly in force.
+func (c *checker) listInjections() (injections []*faults.Injection) {
+	for _, fault := range c.Faults {
+		injection := &faults.Injection{
+			Fault: fault, Began: c.getFaultTime(fault.Start() + injectionDelay).Time(), Ended: c.getFaultTime(fault.End() - clockTolerance).Time(),
+		}
+		for _, id := range fault.Target.IDs {
+			injection.Members = append(injection.Members, certificate.MemberID(id))
+		}
+		injections = append(injections, injection)
+	}
+	return injections
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/lab/check"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 )
 
@@ -52,7 +53,7 @@ func (c *checker) checkWaits(observations []observation) {
 			}
 			continue
 		}
-		if !c.expect(checkWaitBound, wait <= bound, "%v waited %v, expected at most %v", o, wait, bound) {
+		if !c.Expect(checkWaitBound, wait <= bound, "%v waited %v, expected at most %v", o, wait, bound) {
 			second := int(o.SentAt.Sub(c.StartAt).Seconds())
 			c.SlowSeconds[second] = max(c.SlowSeconds[second], wait.Milliseconds())
 		}
@@ -63,7 +64,7 @@ func (c *checker) checkWaits(observations []observation) {
 	c.BoundedWaitMilliseconds = summarizeWaits(waits)
 	if len(sameLeaderWaits) > 0 {
 		p99 := summarizeWaits(sameLeaderWaits)["p99"]
-		c.expect(checkWaitBound, p99 <= sameLeaderBound.Milliseconds(), "p99 without a view change is %d ms, expected at most %v", p99, sameLeaderBound)
+		c.Expect(checkWaitBound, p99 <= sameLeaderBound.Milliseconds(), "p99 without a view change is %d ms, expected at most %v", p99, sameLeaderBound)
 	}
 }
 
@@ -89,7 +90,7 @@ func (c *checker) listExcusedPeriods(submissions []*observation) (excused []peri
 				}
 			}
 		}
-		if len(faultyIDs)+leaderCount <= getFaultLimit(c.memberCount) {
+		if len(faultyIDs)+leaderCount <= check.GetFaultLimit(c.memberCount) {
 			continue
 		}
 		if last := len(excused) - 1; last >= 0 && excused[last].end == times[i-1] {

@@ -37,7 +37,7 @@ func TestWaitOverItsBoundNeedsMoreThanFFaults(t *testing.T) {
 		"after the backlog":           {sentSeconds: 36, endedSeconds: 39, isViolation: true},
 		"crash of a Byzantine member": {sentSeconds: 52, endedSeconds: 55, isViolation: true},
 	} {
-		c := &checker{record: recorded, report: newReport(), verifier: &verifier{memberCount: 7}}
+		c := &checker{record: recorded, report: newReport(), memberCount: 7}
 		c.headers = []*certificate.CertifiedHeader{{QC: certificate.QC{Statement: certificate.Statement{View: test.view}}}}
 		c.checkWaits([]observation{
 			{operation: &operation{Member: viaClient, SentAt: getTime(31), EndedAt: getTime(35)}},

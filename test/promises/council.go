@@ -113,8 +113,3 @@ func writeJSON(path string, value any) error {
 	}
 	return os.WriteFile(path, text, 0o600)
 }
-
-// getFaultLimit and getQuorumSize restate docs/formats.md, so that a wrong quorum in the product is found.
-func getFaultLimit(memberCount int) int { return (memberCount - 1) / 3 }
-
-func getQuorumSize(memberCount int) int { return (memberCount+getFaultLimit(memberCount))/2 + 1 }

@@ -12,6 +12,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
+	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
 const (
@@ -86,7 +87,7 @@ func (r *recorder) runTactic(ctx context.Context, rate float64) {
 	for _, signer := range getSigners()[colluderPrefix] {
 		group.Go(func() {
 			for due := time.Now().Add(rand.N(period)); ; due = due.Add(period) {
-				if sleepFor(tacticContext, time.Until(due)); tacticContext.Err() != nil {
+				if _ = wait.Sleep(tacticContext, time.Until(due)); tacticContext.Err() != nil {
 					return
 				}
 				sendRequest(signer)

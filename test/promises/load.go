@@ -11,6 +11,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/wait"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
@@ -57,7 +58,7 @@ func (r *recorder) offerLoad(ctx context.Context, endAt time.Time, rate float64)
 	// runRepeatedly sleeps for up to maxDelay before each call of run.
 	runRepeatedly := func(maxDelay time.Duration, run func(context.Context)) {
 		group.Go(func() {
-			for sleepFor(loadContext, rand.N(maxDelay)); loadContext.Err() == nil; sleepFor(loadContext, rand.N(maxDelay)) {
+			for wait.Sleep(loadContext, rand.N(maxDelay)) == nil {
 				run(ctx)
 			}
 		})
@@ -67,7 +68,7 @@ func (r *recorder) offerLoad(ctx context.Context, endAt time.Time, rate float64)
 	runRepeatedly(2*time.Second, r.queryCouncil)
 	runRepeatedly(2*meanBurstPeriod, func(ctx context.Context) { r.sendBurst(ctx, int(rate*burstLength.Seconds())) })
 	for due := time.Now(); loadContext.Err() == nil; due = due.Add(time.Duration(rand.ExpFloat64() / rate * float64(time.Second))) {
-		sleepFor(loadContext, time.Until(due))
+		_ = wait.Sleep(loadContext, time.Until(due))
 		group.Go(func() { r.runScenario(ctx) })
 	}
 	group.Wait()
@@ -180,7 +181,7 @@ func (r *recorder) readFromMember(ctx context.Context, request *certificate.Requ
 // readAfterStalenessLimit reads an entry as soon as no member may deny it, which finds members that answer while they catch up.
 func (r *recorder) readAfterStalenessLimit(ctx context.Context) {
 	if result := r.submitNew(ctx, drawBusyEngineer(), drawGateRequest()); result != nil {
-		sleepFor(ctx, maxStaleness)
+		_ = wait.Sleep(ctx, maxStaleness)
 		r.readFromMember(ctx, result.Entry.Request)
 	}
 }
@@ -240,7 +241,7 @@ func (r *recorder) raceRedemptions(ctx context.Context) {
 	request := drawGateRequest()
 	request.ValiditySeconds = drawItem([]uint32{0, 1, 3600})
 	approval := r.submitNew(ctx, drawSigner(drawItem([]string{engineerPrefix, contractorPrefix})), request)
-	sleepFor(ctx, rand.N(1500*time.Millisecond))
+	_ = wait.Sleep(ctx, rand.N(1500*time.Millisecond))
 	r.raceUses(ctx, approval)
 }
 
@@ -333,11 +334,11 @@ func (r *recorder) suspendContractor(ctx context.Context) {
 	}
 	proposeChange(administrators[0], certificate.ChangeSuspend)
 	proposeChange(drawSigner(engineerPrefix), certificate.ChangeResume)
-	sleepFor(ctx, time.Second)
+	_ = wait.Sleep(ctx, time.Second)
 	if pending := proposeChange(administrators[0], certificate.ChangeResume); pending != nil {
 		r.submitNew(ctx, administrators[1], certificate.Request{Kind: certificate.RequestReview, Target: pending.Entry.Request.AsTarget(), Approve: true})
 	}
 	// The second change is invalid, so the first must not apply.
 	proposeChange(administrators[0], certificate.ChangeSuspend, certificate.Change{Kind: certificate.ChangeSuspend, Name: unregisteredPrincipal})
-	sleepFor(ctx, time.Second)
+	_ = wait.Sleep(ctx, time.Second)
 }

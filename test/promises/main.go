@@ -1,6 +1,6 @@
 // Command promises records what clients send and receive while members crash or are Byzantine, and
 // checks the record against the promises in docs/threat-model.md. It uses bulwark-lab to run
-// members and inject faults, and none of the lab's load or checks.
+// members and inject faults, and adds its own checks to those of internal/lab/check.
 package main
 
 import (

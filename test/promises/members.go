@@ -19,6 +19,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/wait"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
 )
@@ -74,7 +75,7 @@ func (m *memberConnection) fetchPath(ctx context.Context, path string) ([]byte, 
 
 // retryUntilDone returns nil once attempt does, or attempt's last error before ctx ended.
 func retryUntilDone(ctx context.Context, attempt func() error) (lastError error) {
-	for ; ctx.Err() == nil; sleepFor(ctx, retryDelay) {
+	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, retryDelay) {
 		if err := attempt(); err == nil {
 			return nil
 		} else if ctx.Err() == nil {
@@ -100,7 +101,7 @@ func (m *memberConnection) checkVoting(ctx context.Context) error {
 
 // sampleMember records the member's checkpoint, tip and state until ctx ends.
 func (r *recorder) sampleMember(ctx context.Context, id int) {
-	for ; ctx.Err() == nil; sleepFor(ctx, samplePeriod) {
+	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, samplePeriod) {
 		// A member that is down serves nothing, which breaks no promise.
 		checkpoint, _ := r.members[id].fetchPath(ctx, "checkpoint")
 		tip, _ := r.members[id].fetchPath(ctx, "tip")

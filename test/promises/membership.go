@@ -12,6 +12,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
 const (
@@ -97,30 +98,16 @@ func (r *recorder) changeMemberships(ctx context.Context) {
 		if pending == nil {
 			return // checkAnswer reports it
 		}
-		sleepFor(ctx, r.record.getFaultTime(change.At).Sub(r.readClock()))
+		_ = wait.Sleep(ctx, r.record.getFaultTime(change.At).Sub(r.readClock()))
 		r.submitNew(ctx, administrators[1], certificate.Request{Kind: certificate.RequestReview, Target: pending.Entry.Request.AsTarget(), Approve: true})
 	}
 }
 
-// followMemberships gives the verifier the membership changes that the log accepted. They must be those of the schedule.
-func (c *checker) followMemberships(changes []membershipChange) {
-	for index, entry := range c.entries {
-		if entry.Request == nil || entry.Request.Kind != certificate.RequestGovernance || entry.Decision.Outcome != certificate.OutcomeAccepted {
-			continue
-		}
-		for _, change := range getChanges(entry.Request) {
-			if change.Kind != certificate.ChangeSetMembership {
-				continue
-			}
-			endIndex := index
-			for endIndex < len(c.entries) && c.entries[endIndex].Time == entry.Time {
-				endIndex++
-			}
-			c.tenures = append(c.tenures, tenure{change.Membership, entry.Time, uint64(endIndex)})
-		}
-	}
-	c.expect(checkMembership, len(c.tenures) == 1+len(changes), "the log has %d membership changes, expected %d", len(c.tenures)-1, len(changes))
-	for i, change := range changes[:min(len(changes), len(c.tenures)-1)] {
-		c.expect(checkMembership, c.tenures[i+1].membership.Hash() == change.Next.Hash(), "membership %d is not the one that was approved", i+1)
+// checkMemberships requires that the membership changes which the log accepted are those of the schedule.
+func (c *checker) checkMemberships(changes []membershipChange) {
+	accepted := c.ledger.ListMemberships()[1:]
+	c.Expect(checkMembership, len(accepted) == len(changes), "the log has %d membership changes, expected %d", len(accepted), len(changes))
+	for i, change := range changes[:min(len(changes), len(accepted))] {
+		c.Expect(checkMembership, accepted[i].Hash() == change.Next.Hash(), "membership %d is not the one that was approved", i+1)
 	}
 }

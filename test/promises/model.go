@@ -90,11 +90,11 @@ func (c *checker) checkDecisions() {
 		}
 		expected := m.applyEntry(entry)
 		actual := prediction{entry.Decision.Outcome, time.Duration(entry.Decision.ValiditySeconds) * time.Second}
-		c.expect(checkDecision, actual == expected, "entry %d (%v) is %v for the reason %v, expected %v", index, entry.Request.Kind, actual, entry.Decision.Reason, expected)
+		c.Expect(checkDecision, actual == expected, "entry %d (%v) is %v for the reason %v, expected %v", index, entry.Request.Kind, actual, entry.Decision.Reason, expected)
 	}
 	for key, pending := range m.pending {
 		// Expiries are logged a bounded number per block, so they may trail their deadline.
-		c.expect(checkDecision, pending.final == prediction{} && pending.deadline.Add(maxBlockSkew) > m.now, "request %v was never decided", key)
+		c.Expect(checkDecision, pending.final == prediction{} && pending.deadline.Add(maxBlockSkew) > m.now, "request %v was never decided", key)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/lab/check"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/provision"
@@ -17,25 +18,26 @@ import (
 )
 
 var plantedViolations = []struct {
-	name, check string
-	plant       func(*mutator)
+	name  string
+	check check.Name
+	plant func(*mutator)
 }{
-	{"one signer too few", checkCertificate, func(m *mutator) {
+	{"one signer too few", check.ValidCertificate, func(m *mutator) {
 		m.editHeader(func(certified *certificate.CertifiedHeader) {
 			certified.QC.Signers, certified.QC.Signatures = certified.QC.Signers[:4], certified.QC.Signatures[:4]
 		})
 	}},
-	{"invalid signature", checkCertificate, func(m *mutator) {
+	{"invalid signature", check.ValidCertificate, func(m *mutator) {
 		m.editHeader(func(certified *certificate.CertifiedHeader) { certified.QC.Signatures[0][0] ^= 1 })
 	}},
-	{"prepare QC", checkCertificate, func(m *mutator) {
+	{"prepare QC", check.ValidCertificate, func(m *mutator) {
 		m.editHeader(func(certified *certificate.CertifiedHeader) {
 			certified.QC.Kind = certificate.KindPrepare
 			m.signHeader(certified)
 		})
 	}},
-	{"votes of retired keys", checkCertificate, func(m *mutator) { m.signLastHeaderAsGenesis(false) }},
-	{"header of a retired membership", checkCertificate, func(m *mutator) { m.signLastHeaderAsGenesis(true) }},
+	{"votes of retired keys", check.ValidCertificate, func(m *mutator) { m.signLastHeaderAsGenesis(false) }},
+	{"header of a retired membership", check.ValidCertificate, func(m *mutator) { m.signLastHeaderAsGenesis(true) }},
 	{"lost membership change", checkMembership, func(m *mutator) {
 		m.Log = m.Log[:m.findEntry(func(entry *certificate.Entry) bool {
 			return entry.Kind == certificate.EntryDecision && entry.Request.Kind == certificate.RequestGovernance && getChanges(entry.Request)[0].Membership != nil
@@ -46,25 +48,25 @@ var plantedViolations = []struct {
 		slices.Reverse(changes)
 		m.ChangesFile = mustSucceed(json.Marshal(changes))
 	}},
-	{"invalid proof", checkCertificate, func(m *mutator) { m.findSubmission().Proof[0][0] ^= 1 }},
-	{"certificate of another request", checkCertificate, func(m *mutator) { m.addRetry().Request = m.alterRequest() }},
+	{"invalid proof", check.ValidCertificate, func(m *mutator) { m.findSubmission().Proof[0][0] ^= 1 }},
+	{"certificate of another request", check.ValidCertificate, func(m *mutator) { m.addRetry().Request = m.alterRequest() }},
 	{"two headers at one height", checkOneHeader, func(m *mutator) { m.addFork(func(header *certificate.Header) { header.Time++ }) }},
-	{"certified fork", checkSignedRoot, func(m *mutator) { m.addFork(func(header *certificate.Header) { header.Root[0] ^= 1 }) }},
-	{"checkpoint with too few lines", checkSignedRoot, func(m *mutator) {
+	{"certified fork", check.SignedRoot, func(m *mutator) { m.addFork(func(header *certificate.Header) { header.Root[0] ^= 1 }) }},
+	{"checkpoint with too few lines", check.SignedRoot, func(m *mutator) {
 		lines := bytes.SplitAfter(m.FinalCheckpoint, []byte("\n"))
 		m.Samples = append(m.Samples, sample{Member: m.findHonestMember(), Checkpoint: bytes.Join(lines[:4+4], nil)})
 	}},
-	{"request decided twice", checkOneDecision, func(m *mutator) { m.Log = append(m.Log, m.findSubmission().Entry) }},
-	{"request that nobody sent", checkProvenance, func(m *mutator) {
+	{"request decided twice", check.OneDecision, func(m *mutator) { m.Log = append(m.Log, m.findSubmission().Entry) }},
+	{"request that nobody sent", check.Provenance, func(m *mutator) {
 		m.editEntry(certificate.RequestAction, certificate.ReasonPermitted, func(entry *certificate.Entry) { entry.Request.Resource += "0" })
 	}},
-	{"lost entry", checkDurability, func(m *mutator) { m.Log = m.Log[:m.findSubmission().Index] }},
+	{"lost entry", check.Durability, func(m *mutator) { m.Log = m.Log[:m.findSubmission().Index] }},
 	{"retry refused as expired", checkRetry, func(m *mutator) { refuseOperation(m.addRetry(), bulwarkv1.Reason_REASON_EXPIRED) }},
-	{"member with another log", checkMemberLog, func(m *mutator) { m.MemberLogs[3].Root[0] ^= 1 }},
-	{"certificate without a quorum", checkNoQuorum, func(m *mutator) { m.addFault(faults.Partition, 0, 0, 1, 2) }},
-	{"equivocator not convicted", checkConviction, func(m *mutator) { m.addFault(faults.Equivocation, 0, m.findHonestMember()) }},
-	{"honest member convicted", checkEvidence, func(m *mutator) { m.Faults = nil }},
-	{"evidence without a conflict", checkEvidence, func(m *mutator) {
+	{"member with another log", check.EqualLogs, func(m *mutator) { m.MemberLogs[3].Root[0] ^= 1 }},
+	{"certificate without a quorum", check.NoQuorum, func(m *mutator) { m.addFault(faults.Partition, 0, 0, 1, 2) }},
+	{"equivocator not convicted", check.DueConviction, func(m *mutator) { m.addFault(faults.Equivocation, 0, m.findHonestMember()) }},
+	{"honest member convicted", check.ValidEvidence, func(m *mutator) { m.Faults = nil }},
+	{"evidence without a conflict", check.ValidEvidence, func(m *mutator) {
 		index := m.findEntry(func(entry *certificate.Entry) bool { return entry.Evidence != nil })
 		entry := mustSucceed(certificate.ParseEntry(m.Log[index]))
 		entry.Evidence.Second = entry.Evidence.First
@@ -92,7 +94,7 @@ var plantedViolations = []struct {
 	{"later entry certified first", checkRealTimeOrder, func(m *mutator) {
 		m.findOperation(func(o *operation) bool { return o.Member == viaClient && o.Index > uint64(len(m.Log)/2) }).EndedAt = m.StartAt
 	}},
-	{"entry from the future", checkEntryTime, func(m *mutator) {
+	{"entry from the future", check.EntryTime, func(m *mutator) {
 		m.editEntry(certificate.RequestAction, certificate.ReasonPermitted, func(entry *certificate.Entry) { entry.Time = entry.Time.Add(time.Minute) })
 	}},
 	{"use window too long", checkDecision, func(m *mutator) {

@@ -5,12 +5,12 @@ import (
 	"encoding/json"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/lab/check"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/provision"
 )
@@ -31,7 +31,7 @@ func TestPromises(t *testing.T) {
 	}
 	// The bounds of P7 assume machines with spare CPU time, which a test run does not have.
 	result := mustSucceed(checkRecord(recorded))
-	if waits := cmp.Or(result.Checks[checkWaitBound], new(checkResult)); result.ViolationCount > waits.ViolationCount {
+	if waits := cmp.Or(result.Checks[checkWaitBound], new(check.Result)); result.ViolationCount > waits.ViolationCount {
 		t.Fatalf("the run broke a promise:\n%s", mustSucceed(json.MarshalIndent(result, "", "  ")))
 	}
 	if err := saveRecord(recordPath, recorded); err != nil {
@@ -89,11 +89,5 @@ func TestModelBoundsTheLeasesOfOnePrincipal(t *testing.T) {
 		if approvalCount != expectedCount {
 			t.Errorf("the model requires %d approvals of entries with the reason %v, expected %d", approvalCount, reason, expectedCount)
 		}
-	}
-}
-
-func TestQuorumSize(t *testing.T) {
-	if sizes := []int{getQuorumSize(4), getQuorumSize(6), getQuorumSize(31)}; !slices.Equal(sizes, []int{3, 4, 21}) {
-		t.Errorf("the quorums of 4, 6 and 31 members are %v, expected 3, 4 and 21", sizes)
 	}
 }

@@ -74,19 +74,19 @@ func (c *checker) checkQueries(times timeline) {
 	items := c.findListItems(times)
 	for _, q := range c.Queries {
 		offset := q.SentAt.Sub(c.StartAt)
-		if !c.expect(checkAnswered, q.Error == "", "%s at %v failed: %s", q.Kind, offset, q.Error) {
+		if !c.Expect(checkAnswered, q.Error == "", "%s at %v failed: %s", q.Kind, offset, q.Error) {
 			continue
 		}
 		if q.Kind == queryPolicy {
-			c.expect(checkQuery, q.Policy == policyText, "%s at %v returned another text", q.Kind, offset)
+			c.Expect(checkQuery, q.Policy == policyText, "%s at %v returned another text", q.Kind, offset)
 			continue
 		}
 		for index, entry := range q.Entries {
-			c.expect(checkQuery, items[index].kind == q.Kind && bytes.Equal(entry, c.Log[index]), "%s at %v returned a wrong entry %d", q.Kind, offset, index)
+			c.Expect(checkQuery, items[index].kind == q.Kind && bytes.Equal(entry, c.Log[index]), "%s at %v returned a wrong entry %d", q.Kind, offset, index)
 		}
 		for index, item := range items {
 			if item.kind == q.Kind && item.from < q.SentAt && q.EndedAt < item.until {
-				c.expect(checkQuery, q.Entries[index] != nil, "%s at %v omitted entry %d", q.Kind, offset, index)
+				c.Expect(checkQuery, q.Entries[index] != nil, "%s at %v omitted entry %d", q.Kind, offset, index)
 			}
 		}
 	}

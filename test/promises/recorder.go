@@ -18,6 +18,7 @@ import (
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/wait"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
@@ -80,7 +81,7 @@ func recordRun(ctx context.Context, directory string, startAt time.Time, rate fl
 	for _, fault := range r.record.Faults {
 		duration = max(duration, fault.End())
 	}
-	sleepFor(ctx, time.Until(startAt))
+	_ = wait.Sleep(ctx, time.Until(startAt))
 	slog.Info("offering load", "duration", duration, "rate", rate)
 	r.offerLoad(ctx, startAt.Add(duration), rate)
 	slog.Info("reading the logs", "operation_count", len(r.record.Operations))
@@ -114,13 +115,6 @@ func (r *recorder) getEndpoints(o *operation) *endpoints {
 func (r *recorder) closeClients() {
 	for _, c := range slices.Concat(r.clients, r.hostile.clients) {
 		c.Close()
-	}
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
 	}
 }
 

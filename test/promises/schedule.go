@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/lab/check"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 )
 
@@ -42,7 +43,7 @@ type scheduler struct {
 
 func drawSchedule(plan faultPlan, members []certificate.Member) (schedule []faults.Fault) {
 	s := &scheduler{
-		random: rand.New(rand.NewPCG(plan.Seed, 0)), members: members, faultLimit: getFaultLimit(len(members)),
+		random: rand.New(rand.NewPCG(plan.Seed, 0)), members: members, faultLimit: check.GetFaultLimit(len(members)),
 		byzantineFaults: newCycle(faults.CorruptResponses, faults.SlowResponses, faults.DropRelayed, faults.CorruptRelayed, faults.SlowRelayed,
 			faults.Flood, faults.MuteLeader, faults.SlowLeader, faults.Censorship),
 		diskFaults:    newCycle(faults.DiskWipe, faults.StaleDisk, faults.BitFlip),
@@ -156,7 +157,7 @@ func (s *scheduler) drawLeaderFault() []faults.Fault {
 func (s *scheduler) drawOutage() []faults.Fault {
 	kind, ids := s.outages.drawNext(s.random), s.shuffleMembers()
 	if kind != faults.PowerLoss {
-		ids = ids[getQuorumSize(len(ids))-1:]
+		ids = ids[check.GetQuorumSize(len(ids))-1:]
 	}
 	return []faults.Fault{{Kind: kind, Target: faults.Target{IDs: ids}}}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
 	"github.com/bulwark-council/bulwark/internal/merkle"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 var origin = chaintest.GenesisTime.Time()
@@ -72,7 +73,13 @@ func TestCertificateCheckFindsEachForgery(t *testing.T) {
 		},
 		"is not a commit QC for the header": func(_ *fixture, c *certificate.Certificate) { c.Header.Time++ },
 		"another council":                   func(_ *fixture, c *certificate.Certificate) { c.Header.CouncilID[0]++ },
-		"does not hold the request":         func(f *fixture, _ *certificate.Certificate) { f.requests[0].Resource += "x" },
+		"does not lead from membership": func(f *fixture, c *certificate.Certificate) {
+			c.Header.MembershipHash[0]++
+			c.CertifiedHeader = f.chain.Certify(certificate.KindCommit, c.Header)
+		},
+		"is not a member":           func(_ *fixture, c *certificate.Certificate) { c.QC.Signers[2] = 9 },
+		"signatures of":             func(_ *fixture, c *certificate.Certificate) { c.QC.Signatures = c.QC.Signatures[:2] },
+		"does not hold the request": func(f *fixture, _ *certificate.Certificate) { f.requests[0].Resource += "x" },
 	} {
 		f := newFixture(t)
 		candidate := f.chain.Prove(1)
@@ -106,6 +113,10 @@ func TestOutageCheckFindsCertificatesWithoutAQuorum(t *testing.T) {
 	inject := func(fault faults.Fault, members ...certificate.MemberID) *faults.Injection {
 		return &faults.Injection{Fault: fault, Members: members, Began: origin.Add(50 * time.Millisecond), Ended: origin.Add(2050 * time.Millisecond)}
 	}
+	endEarly := func(injection *faults.Injection) *faults.Injection {
+		injection.Ended = origin.Add(500 * time.Millisecond)
+		return injection
+	}
 	kill, partition := faults.Fault{Kind: faults.Kill}, faults.Fault{Kind: faults.Partition}
 	withClients := faults.Fault{Kind: faults.Partition, WithClients: true}
 	for name, testCase := range map[string]struct {
@@ -120,6 +131,8 @@ func TestOutageCheckFindsCertificatesWithoutAQuorum(t *testing.T) {
 		"even split":               {[]*faults.Injection{inject(partition, 0, 1)}, true},
 		"all isolated":             {[]*faults.Injection{inject(partition, 0, 1, 2, 3)}, true},
 		"one killed, one cut off":  {[]*faults.Injection{inject(kill, 0), inject(partition, 1)}, true},
+		"a shorter fault as well":  {[]*faults.Injection{inject(kill, 0, 1), endEarly(inject(kill, 2))}, true},
+		"one of two returns early": {[]*faults.Injection{inject(kill, 0), endEarly(inject(kill, 1))}, false},
 		"cut off with the clients": {[]*faults.Injection{inject(withClients, 0)}, true},
 	} {
 		f := newFixture(t)
@@ -146,7 +159,15 @@ func (f *fixture) encodeEvidence(member certificate.MemberID) []byte {
 	evidence := &certificate.Evidence{
 		Key: f.chain.Council.Membership().Members()[member].SigningKey, First: f.chain.Sign(member, first), Second: f.chain.Sign(member, second),
 	}
-	return (&certificate.Entry{Kind: certificate.EntryEvidence, Evidence: evidence}).Encode()
+	return (&certificate.Entry{Kind: certificate.EntryEvidence, Time: chaintest.GenesisTime.Add(time.Minute), Evidence: evidence}).Encode()
+}
+
+// editEntry returns one member's log, with the entry at index edited.
+func editEntry(entries [][]byte, index int, edit func(*certificate.Entry)) []check.MemberLog {
+	entry := require.Value(certificate.ParseEntry(entries[index]))
+	edit(entry)
+	entries[index] = entry.Encode()
+	return []check.MemberLog{newLog(0, 0, entries)}
 }
 
 func TestLogCheckFindsEachDefect(t *testing.T) {
@@ -167,7 +188,28 @@ func TestLogCheckFindsEachDefect(t *testing.T) {
 		"honest member 2 is convicted":  func(f *fixture, e [][]byte) logs { return logs{newLog(0, 0, append(e, f.encodeEvidence(2)))} },
 		"member 3 a second time":        func(_ *fixture, e [][]byte) logs { return logs{newLog(0, 0, append(e, e[4]))} },
 		"and is not convicted":          func(_ *fixture, e [][]byte) logs { return logs{newLog(0, 0, e[:4])} },
-		"invalid signature":             func(_ *fixture, e [][]byte) logs { e[4][len(e[4])-40]++; return logs{newLog(0, 0, e)} },
+		"the votes do not conflict": func(_ *fixture, e [][]byte) logs {
+			return editEntry(e, 4, func(entry *certificate.Entry) { entry.Evidence.Second = entry.Evidence.First })
+		},
+		"is not the signing key of member 3": func(f *fixture, e [][]byte) logs {
+			return editEntry(e, 4, func(entry *certificate.Entry) {
+				entry.Evidence.Key = f.chain.Council.Membership().Members()[0].SigningKey
+			})
+		},
+		"is older than its predecessor": func(_ *fixture, e [][]byte) logs {
+			return editEntry(e, 4, func(entry *certificate.Entry) { entry.Time = chaintest.GenesisTime })
+		},
+		"after the time in its ID": func(_ *fixture, e [][]byte) logs {
+			return editEntry(e, 3, func(entry *certificate.Entry) { entry.Time = entry.Time.Add(6 * time.Minute) })
+		},
+		"which was never pending": func(_ *fixture, e [][]byte) logs {
+			return editEntry(e, 3, func(entry *certificate.Entry) { entry.Kind = certificate.EntryDecision })
+		},
+		"at indexes 3 and 5": func(_ *fixture, e [][]byte) logs {
+			return editEntry(append(e, e[3]), 5, func(entry *certificate.Entry) { entry.Kind = certificate.EntryDecision })
+		},
+		"P3: entry 5:":      func(_ *fixture, e [][]byte) logs { return logs{newLog(0, 0, append(e, []byte("malformed")))} },
+		"invalid signature": func(_ *fixture, e [][]byte) logs { e[4][len(e[4])-40]++; return logs{newLog(0, 0, e)} },
 	} {
 		f := newFixture(t)
 		ledger := check.Logs(f.chain.Council, falsify(f, append(f.chain.Entries, f.encodeEvidence(3))), &f.report)
@@ -185,5 +227,11 @@ func TestReportIsBounded(t *testing.T) {
 	}
 	if violations := report.ListViolations(); len(violations) != 11 || violations[10] != "P1: 990 more violations" {
 		t.Errorf("violations are %q, expected 10 and a count", violations)
+	}
+}
+
+func TestQuorumSize(t *testing.T) {
+	if sizes := []int{check.GetQuorumSize(4), check.GetQuorumSize(6), check.GetQuorumSize(31)}; !slices.Equal(sizes, []int{3, 4, 21}) {
+		t.Errorf("the quorums of 4, 6 and 31 members are %v, expected 3, 4 and 21", sizes)
 	}
 }
