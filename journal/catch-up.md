@@ -194,3 +194,59 @@ it did in that run, and repair, backfill and catch-up each rewrite the file byte
 At 10,000 requests/s the lab's clients, which ran at idle priority, overloaded their cores and a third of the requests
 failed before the member woke. It had missed 2.4 million entries and applied them in 11 s. At 5,000/s none failed, and it missed
 3.3 million, which exercised a snapshot start inside a running process. Both runs were on a loaded machine, so their latencies mean nothing.
+
+## All measurements of the first release
+
+Unless stated, runs have 31 members at 2,000 requests/s on AMD EPYC virtual machines, and a history with the block sizes
+of 300/s. No request failed. Each run alternates load without catch-up ("before" and "after") and
+with it ("during", which lasts until the backfill has ended and the log is whole). Figures are medians and ranges.
+
+### One machine
+
+32 Zen 3 cores and one disk. The newest segment of the history is nearly full, which is the slowest snapshot start at this rate.
+
+    bulwark-lab history --dir big --entries 100750000 --keep-lags 6500000,43000000
+    bulwark-lab catch-up --dir big --behind 25,26,27,28,29,30 --lag 6500000 --window 8s [--faults FILE]
+
+| Returning | Lag | Runs | Voting after, s | Log whole after, s | p99 before, ms | p99 during, ms | p99 after, ms |
+|---|---|---|---|---|---|---|---|
+| A site of six | 6.5 million | 5 | 6.1 (6.0 to 6.8) | 82 (82 to 83) | 36.9 (35.7 to 40.2) | 39.7 (38.7 to 51.7) | 36.3 (35.8 to 37.6) |
+| A site of six, a history of 6.6 million | 6.5 million | 5 | 3.0 (2.9 to 3.3) | 79 (78 to 79) | 38.3 (37.4 to 39.0) | 40.6 (39.7 to 41.7) | 38.7 (38.1 to 40.0) |
+| A site of six, a history of 44.2 million | 43 million | 5 | 6.0 (5.9 to 6.1) | 207 (206 to 208) | 35.2 (34.4 to 36.4) | 38.2 (38.0 to 39.1) | 35.4 (33.6 to 35.9) |
+| One member | 6.5 million | 1 | 5.8 | 82 | 36.6 | 38.4 | 36.6 |
+| One member, backfill at 30 MiB/s, a history of 6.6 million | 6.5 million | 5 | 2.8 | 34 | 36.9 (36.0 to 37.7) | 36.9 (36.5 to 38.2) | 37.2 (36.1 to 37.9) |
+| One member, with faults | 6.5 million | 1 | 7.1 | 97 | 37.3 | 40.7 | 36.6 |
+
+A site raises the median p99 by 8% at a lag of 6.5 million. Two of its five runs gave 51.7 ms; in those, other tenants
+of the host withheld 23 and 63 core-seconds, against 3 to 7 in the rest.
+
+At 43 million the backfill runs at its full rate, and the median p99 rises by 8.5%. Single runs gave 5.5% to 11.1%, two of them above 10%,
+and the host withheld 6 to 10 core-seconds in each. The six members take three cores to verify and write 180 MiB/s, on the machine and the disk
+of those that vote, so a busy host raises the cost. Such a run needs 55 GB of disk.
+
+In the run with faults, five peers corrupt their responses and five delay each write by 2 s, including all at the
+member's site. The member is killed during the snapshot start, and loses power during the backfill. In another run, on a history of
+6.6 million entries, the five other members of its site were killed 2 s into the catch-up. It voted after 2.9 s and had the whole log after 82 s.
+
+### Five machines
+
+One 8-core machine a site, with the round trips of `examples/national-wan.json` through tunnels, and the clients on a
+sixth machine at `central`. The history has 6.6 million entries, and the six members at `west` lack 6.5 million. Members
+run with `bulwark member run`, and the load with `bulwark-lab run --council`.
+
+| Runs | Voting after, s | Log whole after, s | p50 before, during, ms | p99 before, ms | p99 during, ms |
+|---|---|---|---|---|---|
+| 5 | 5.9 (5.0 to 7.3) | 85 (84 to 85) | 60, 65 | 104 (74 to 111) | 97 (75 to 114) |
+
+The median p99 does not rise, but these machines are noisy: within single runs it changed by -12% to +17%.
+
+### A paused member
+
+One of four members was stopped with `SIGSTOP` for 11 minutes at 5,000 requests/s, and missed 3.3 million entries. Without a
+restart it took a snapshot, finished catching up 12 s after `SIGCONT`, and had the whole log after 26 s. No request failed.
+The deduplication window at that rate spans two segments, which a member needs before it votes. The machine was loaded, so latencies are omitted.
+
+    echo '[{"start_s": 5, "end_s": 665, "kind": "pause", "target": [3]}]' > pause.json
+    bulwark-lab run --members 4 --rate 5000 --duration 750s --faults pause.json
+
+Below the threshold of a snapshot start, another such member applied 2.4 million entries in 11 s.

@@ -3,7 +3,7 @@
 **Problem.** With ten members flooding, the p99 must stay under twice the normal 75 ms. It failed in about 4 of 10 runs. The budget is 200 late requests in 10 s.
 A flooder is also a client's member, and its forwards wait behind its own flood, on and off. So it is a good model of a member that withholds requests at times of its choice.
 
-Runs here had 31 members on 26 of 32 vCPUs, beside other jobs, where the normal p99 was 77 to 98 ms. [fault-tolerance.md](../docs/fault-tolerance.md) has those of an idle machine.
+Runs here had 31 members on 26 of 32 vCPUs, beside other jobs, where the normal p99 was 77 to 98 ms. [fault-measurements.md](fault-measurements.md) has those of an idle machine.
 
 ## What the histories showed
 

@@ -188,3 +188,19 @@ Byzantine members. One member entered at least 460 views. The safety checks held
 - The last two power losses were injected 2 to 3 s and 5 to 6 s late, and the checker allows 2 s. All 636 reports of P4 name the last one. The record was not saved, so their times were not
   compared with the real outage.
 - A power loss also killed `bulwark-lab members`, so its exit code, which reports a member that stopped by itself, exists only for the last part of the run.
+
+## One checker for the lab and the independent check
+
+The two had grown the same rules twice, and each copy had a gap that the other lacked. `internal/lab/check` now has the stricter one of each pair.
+
+| Rule | The lab's copy | That of `test/promises` | Now |
+|---|---|---|---|
+| Signatures | It called the product's header hash, signed bytes, quorum size and `Evidence.Verify`. | It restated the formats, but let a signer repeat above the quorum. | Restated, and no signer repeats |
+| Membership of a header | Any that the client knew | The one in force at that point of the log | The one in force |
+| One decision for an ID | It ignored decision entries. | A second entry must decide the same pending request. | The latter, while the log is read |
+| Entry times | Not checked | Monotonic, and near the ID's | Checked in both |
+| No certificate without a quorum | It combined overlapping faults, but ended the outage with the first of them, even an irrelevant one. | One fault at a time, for its whole length | The longest period that one set of faults covers |
+
+Moving every check into one package was rejected. Reads, refusals, real-time order, the model and the waits need each request's bytes and one clock.
+The lab keeps only a leaf hash, merges several machines' records, and defers signatures so that 20,000 requests a second stay measurable.
+The cost is independence: one mistake in the shared code now blinds both. The violations planted in each one's tests still run.

@@ -133,3 +133,70 @@ docs/storage.md has the table. A first series, at load averages of up to 87 on 3
 request fingerprints that a read never uses, which are now skipped. A proof also loads the next frame when its tile ends
 there. Five pairs on a quiet machine then had every p99 between 4.4 and 6.0 ms. The old code was not run there, so
 the gains of the quiet machine, the batches and the fingerprints are not separated. Before the parallel parse, one run started in 1.49 s.
+
+## All measurements of the first release
+
+The machines are 32-core AMD EPYC virtual machines with SHA-NI, a virtual disk and Go 1.26.
+
+### Disk use
+
+| Log | Bytes an entry, with headers, QCs and indexes |
+|---|---|
+| 31 members, `bulwark-lab run --rate 300 --duration 60s`; 4.9 entries a block | 151.8 |
+| Generated, 100,755,623 entries at 300/s; 3.2 entries a block | 152.3 |
+
+An entry of the default load has about 320 bytes before compression. 64 of the stored bytes are the requester's
+signature, and 6 are its index record.
+
+### One member, at 10 and 100 million entries
+
+One member of a running, idle council of 31 is killed and restarted, and a client then reads 2,000 random entries from it
+by index and by ID. The page cache of the log is dropped before each step, and the active segment is nearly full, which
+is the worst case for start-up. Latencies include TLS and the client's verification. The table has the medians and ranges of five alternating runs, on an otherwise idle Zen 3 machine.
+
+| | 10.25 million entries | 100.76 million entries |
+|---|---|---|
+| From process start to voting, s | 0.60 (0.54 to 0.70) | 0.61 (0.57 to 0.68) |
+| Peak resident memory, MiB | 113 (113 to 114) | 113 (112 to 118) |
+| Proof, p50, ms | 2.0 (1.9 to 2.0) | 2.3 (2.1 to 2.5) |
+| Proof, p99, ms | 4.5 (4.4 to 4.7) | 5.5 (5.0 to 5.6) |
+| Lookup by ID, p50, ms | 2.2 (2.1 to 2.4) | 2.5 (2.2 to 2.7) |
+| Lookup by ID, p99, ms | 4.6 (4.4 to 4.8) | 5.7 (5.0 to 6.0) |
+
+Start-up and memory do not grow. The p99 is 1 ms higher in the longer log, where a proof reads from more segments, one
+more at most for each doubling, and fewer of the 2,000 reads find their pages cached.
+
+```sh
+bulwark-lab history --dir big --entries 100750000
+BULWARK_HISTORY=$PWD/big go test -run '^$' -bench Member -benchtime 1x ./internal/lab/history
+```
+
+Start-up reads the active segment, so it takes longer when requests are much larger than those of the default load.
+
+### The store alone
+
+From `go test -run '^$' -bench . ./internal/ledger/logstore`, with `-cpu 1` for the frames, on a busy Zen 5 machine:
+
+| Operation | Result |
+|---|---|
+| Open a store of 63,000 segment files, with 4 entries in each | 136 ms |
+| A proof and a lookup in that store, warm page cache | 0.24 ms |
+| A proof of a recent entry, in a log of 20,000 | 1.3 µs |
+| Decompress a frame and verify its entries and header chain, at 3 entries a block | 0.88 million entries/s |
+
+`TestProofsAndLookupsAt66BillionEntries` checks the arithmetic of proofs, tiles and lookups on a log of that size, whose
+segments are computed on demand.
+
+## Is the padding worth keeping
+
+It is hand-written code beside a standard library, so it had to save at least 5% of a replay. At `f173b72`, a build with `batch.go` replaced by
+calls of `HashLeaf` and `HashChildren` alternated seven times with the product, on a busy machine. Each run was
+`GOMAXPROCS=1 bulwark audit replay --source` of a mirror of 600,000 generated entries. The figures are user plus system seconds.
+
+| Log written at | Batches: least, median | Plain: least, median | Saved: least, median |
+|---|---|---|---|
+| 300 requests/s | 1.21, 1.33 | 1.50, 1.66 | 19%, 20% |
+| 2,000 requests/s | 1.02, 1.49 | 1.27, 1.56 | 20%, 4% |
+
+The batches won 13 of the 14 pairs, and stay. The virtual machine has no instruction counter, and its CPU times vary by half with the
+other load, so the least times are the better estimate.
