@@ -20,7 +20,7 @@ func TestFindRequestProblems(t *testing.T) {
 		{breaker, `R.break_glass && R.resource_count > 1 && R.time > datetime("2027-01-01")`, ""},
 		{breaker, `R.breakglass`, `the attribute "breakglass", but Request::"current" has only [approved_action break_glass justification requester resource_count time]`},
 		{breaker, `R has breakglass && R["breakglass"]`, `the attribute "breakglass"`},
-		{breaker, `Request::"curent".break_glass`, `names Request::"curent"`},
+		{breaker, `Request::"this".break_glass`, `names Request::"this"`},
 		{breaker, `R.justification like "CHG-*"`, "only [approval.review] have it"},
 		{breaker, `R has requester`, "only [approval.redeem approval.revoke approval.review] have it"},
 		{review, `R.justification like "CHG-*" && R.requester in Role::"engineer" && R.requester != Principal::"ada"`, ""},
