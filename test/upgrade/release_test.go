@@ -6,17 +6,17 @@ import (
 	"archive/zip"
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/provision"
-	"github.com/bulwark-council/bulwark/internal/provision/localcouncil"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -25,10 +25,12 @@ const (
 	exitSuccess = 0
 	exitError   = 1
 	exitDenied  = 3
+	exitUnknown = 4
 	exitPending = 5
 
-	memberCount    = 4
-	leasedResource = "floodgate/north/0002"
+	memberCount           = 4
+	firstUnit, secondUnit = "rtu/east/0001", "rtu/east/0002"
+	leasedResource        = "floodgate/north/0002"
 	// ambiguousResource can be registered only under rules version 1.
 	ambiguousResource = "pump/north/0001 "
 )
@@ -49,13 +51,29 @@ func extractArchive(t *testing.T, path string) (directory string) {
 	return directory
 }
 
-func buildRelease(t *testing.T) (executable string) {
-	source := extractArchive(t, "testdata/release-1-source.zip")
+// A release is numbered as the rules version at which its councils start.
+type release certificate.RulesVersion
+
+func (r release) String() string { return fmt.Sprintf("release-%d", r) }
+
+// runForEachRelease runs test in parallel subtests.
+func runForEachRelease(t *testing.T, test func(*testing.T, release)) {
+	t.Parallel()
+	for _, source := range []release{1, 2} {
+		t.Run(source.String(), func(t *testing.T) {
+			t.Parallel()
+			test(t, source)
+		})
+	}
+}
+
+func buildRelease(t *testing.T, built release) (executable string) {
+	source := extractArchive(t, fmt.Sprintf("testdata/%s-source.zip", built))
 	executable = filepath.Join(source, "bulwark")
 	build := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", executable, "./cmd/bulwark")
 	build.Dir = source
 	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("build the first release: %v\n%s", err, output)
+		t.Fatalf("build %s: %v\n%s", built, err, output)
 	}
 	return executable
 }
@@ -69,14 +87,17 @@ type commandLine struct {
 // report holds the keys of the commands' JSON output that the tests read.
 type report struct {
 	ID, Outcome, Reason string
+	Index               uint64
 	EntryCount          uint64 `json:"entry_count"`
 	Rules               int    `json:"rules_version"`
 	RulesNote           string `json:"rules_note"`
-	Members             []struct {
-		ProgramVersion string `json:"program_version"`
-	}
+	Members             []memberReport
 	// output holds all that the command printed.
 	output string
+}
+
+type memberReport struct {
+	ProgramVersion string `json:"program_version"`
 }
 
 func (c commandLine) getPath(name string) string { return filepath.Join(c.directory, name) }
@@ -92,8 +113,19 @@ func (c commandLine) runOffline(expectedExitCode int, arguments ...string) (resu
 
 func (c commandLine) runAs(principal string, expectedExitCode int, arguments ...string) report {
 	c.t.Helper()
-	return c.runOffline(expectedExitCode, append(arguments,
-		"--council", provision.GetCouncilPath(c.directory), "--key", provision.GetKeyPath(c.directory, principal), "--timeout", "1m")...)
+	return c.runOffline(expectedExitCode, c.addSessionFlags(principal, arguments...)...)
+}
+
+func (c commandLine) addSessionFlags(principal string, arguments ...string) []string {
+	return append(arguments, "--council", provision.GetCouncilPath(c.directory), "--key", provision.GetKeyPath(c.directory, principal), "--timeout", "1m")
+}
+
+// requestFleet requests action on resources as eng-0000.
+func (c commandLine) requestFleet(expectedExitCode int, action, certificateName string, resources ...string) report {
+	c.t.Helper()
+	listPath := c.getPath("fleet.txt")
+	require.NoError(c.t, os.WriteFile(listPath, []byte(strings.Join(resources, "\n")), 0o600))
+	return c.runAs("eng-0000", expectedExitCode, "request", "--action", action, "--resources-file", listPath, "--out", c.getPath(certificateName))
 }
 
 func (c commandLine) requireReason(actual report, expected certificate.Reason) {
@@ -122,57 +154,6 @@ func (c commandLine) approveGovernance(id string, expectedExitCode int) report {
 	c.t.Helper()
 	c.approveRequest("admin-1", "admin-0", id)
 	return c.runAs("admin-0", expectedExitCode, "get", "--id", id)
-}
-
-// pendingIDs are the requests that writeCouncil leaves pending.
-type pendingIDs struct {
-	// Firmware has one of its two reviews.
-	Firmware string
-	// Creation registers a new resource. Overwrite would undo a newer change.
-	Creation, Overwrite string
-}
-
-// writeCouncil has the first release create a council, use it and stop it.
-func writeCouncil(released commandLine, basePort int) (pending pendingIDs) {
-	t := released.t
-	released.runOffline(exitSuccess, "init", "--dir", released.directory, "--members", strconv.Itoa(memberCount), "--base-port", strconv.Itoa(basePort))
-	council := counciltest.Open(t, released.directory, released.executable)
-	released.approveGovernance(released.proposeChange("set-snapshot-period", "200ms"), exitSuccess)
-	released.openGate("eng-0000", exitSuccess, "floodgate/north/0001", "used.cert")
-	released.runAs("device-0", exitSuccess, "redeem", released.getPath("used.cert"))
-	released.openGate("eng-0000", exitSuccess, "floodgate/north/0001", "unused.cert")
-	released.openGate("eng-0000", exitSuccess, "floodgate/north/0001", "retired.cert")
-	released.runAs("eng-0001", exitSuccess, "request", "--action", "lease.acquire", "--resource", leasedResource)
-	released.openGate("eng-0000", exitSuccess, "floodgate/north//0001 ", "ambiguous.cert")
-	released.approveGovernance(released.proposeChange("put-resource", ambiguousResource), exitSuccess)
-
-	memberDirectory := provision.GetMemberPath(released.directory, 1)
-	counciltest.RunCommand(t, released.executable, exitSuccess, "member", "rotate", "--dir", memberDirectory)
-	released.approveGovernance(released.proposeChange("put-members", filepath.Join(memberDirectory, provision.DescriptorFile)), exitSuccess)
-
-	pending.Firmware = released.runAs("eng-0000", exitPending, "request", "--action", "firmware.push", "--resource", "rtu/north/0001").ID
-	released.approveRequest("eng-0001", "eng-0000", pending.Firmware)
-	pending.Creation = released.proposeChange("put-resource", "pump/north/0002")
-	pending.Overwrite = released.proposeChange("put-resource", "pump/north/0003", "--attribute", "critical=false")
-	released.approveGovernance(released.proposeChange("put-resource", "pump/north/0003", "--attribute", "critical=true"), exitSuccess)
-
-	// The first release can halt if all members stop just after a membership change.
-	waitUntil(t, "every member has stored a snapshot and the membership change", func() bool {
-		for id := range certificate.MemberID(memberCount) {
-			data := filepath.Join(provision.GetMemberPath(released.directory, id), "data")
-			stored, err := certificate.LoadCouncil(filepath.Join(data, "council.json"))
-			if _, statErr := os.Stat(filepath.Join(data, "snapshot")); err != nil || statErr != nil || len(stored.Transitions()) == 0 {
-				return false
-			}
-		}
-		return true
-	})
-	council.WaitUntilReady()
-	council.Close()
-	for id := range certificate.MemberID(memberCount) {
-		require.NoError(t, os.Remove(filepath.Join(provision.GetMemberPath(released.directory, id), localcouncil.LogFile)))
-	}
-	return pending
 }
 
 func waitUntil(t *testing.T, description string, condition func() bool) {

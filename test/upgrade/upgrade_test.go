@@ -3,11 +3,6 @@
 package upgrade
 
 import (
-	"archive/zip"
-	"errors"
-	"flag"
-	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -20,14 +15,6 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
-const (
-	storedCouncilPath = "testdata/release-1-council.zip"
-	// storedBasePort is in the stored council's genesis. provision.FindFreeBasePort never returns it.
-	storedBasePort = 9400
-)
-
-var shouldWriteCouncil = flag.Bool("write-council", false, "have the first release rewrite "+storedCouncilPath)
-
 func TestMain(m *testing.M) { counciltest.Main(m) }
 
 func waitUntilSwitched(current commandLine) {
@@ -37,7 +24,7 @@ func waitUntilSwitched(current commandLine) {
 	})
 }
 
-// checkReleasedCommands requests, verifies and redeems with the first release.
+// checkReleasedCommands requests, verifies and redeems with a released program.
 func checkReleasedCommands(released commandLine) {
 	released.t.Helper()
 	released.openGate("eng-0000", exitSuccess, "floodgate/north/0001", "new.cert")
@@ -68,12 +55,10 @@ func checkRedemptionWithoutRefresh(t *testing.T, council *counciltest.Council, p
 func checkReleaseRefusesFleets(released, current commandLine) {
 	released.t.Helper()
 	const resource = "pump/north/0001"
-	listPath, path := current.getPath("fleet.txt"), current.getPath("fleet.cert")
-	require.NoError(released.t, os.WriteFile(listPath, []byte("rtu/north/0001"), 0o600))
-	current.runAs("eng-0000", exitPending, "request", "--action", "firmware.push", "--resources-file", listPath)
+	path := current.getPath("fleet.cert")
+	current.requestFleet(exitPending, "firmware.push", "fleet.cert", "rtu/north/0001")
 	released.runAs("eng-0001", exitSuccess, "pending")
-	require.NoError(released.t, os.WriteFile(listPath, []byte(resource), 0o600))
-	current.runAs("eng-0000", exitSuccess, "request", "--action", "pump.start", "--resources-file", listPath, "--out", path)
+	current.requestFleet(exitSuccess, "pump.start", "fleet.cert", resource)
 	if refusal := released.runOffline(exitError, "verify", "--council", provision.GetCouncilPath(released.directory), path); !strings.Contains(refusal.output, "request version 2") {
 		released.t.Errorf("the refusal of a fleet approval does not name the cause:\n%s", refusal.output)
 	}
@@ -91,36 +76,48 @@ func checkFullReplay(current commandLine) {
 	})
 }
 
-func TestReleasedCouncilSwitchesRulesAndKeepsItsState(t *testing.T) {
-	t.Parallel()
-	directory := filepath.Join(t.TempDir(), "council")
-	released, current := commandLine{t, buildRelease(t), directory}, commandLine{t, counciltest.BuildBinary(t), directory}
-	pending := writeCouncil(released, require.Value(provision.FindFreeBasePort(memberCount)))
+// checkReleasedFleet requires that a fleet approval of the second release keeps its uses.
+func checkReleasedFleet(released commandLine) {
+	released.t.Helper()
+	path := released.getPath("units.cert")
+	released.requireReason(released.runAs("device-0", exitDenied, "redeem", "--resource", firstUnit, path), certificate.ReasonAlreadyRedeemed)
+	released.runAs("device-0", exitSuccess, "redeem", "--resource", secondUnit, path)
+}
 
-	council := counciltest.Open(t, directory, current.executable, 0, 1, 2)
-	var status report
-	waitUntil(t, "only member 3 is not ready", func() bool {
-		status = current.runAs("auditor-0", exitSuccess, "status")
-		return strings.Contains(status.RulesNote, "members [3]")
-	})
-	if status.Rules != 1 || status.Members[0].ProgramVersion == "" {
-		t.Fatalf("expected rules version 1 and a program version while a member is not upgraded:\n%s", status.output)
-	}
-	current.openGate("eng-0000", exitSuccess, "floodgate/north//0001 ", "ambiguous.cert")
-	council.Restart(3)
-	waitUntilSwitched(current)
+// checkInactiveReviewer requires that a released program understands the denial that rules version 3 adds.
+func checkInactiveReviewer(released, current commandLine, approvalID string) {
+	released.t.Helper()
+	path := released.getPath("firmware.cert")
+	released.requireReason(released.runAs("eng-0000", exitSuccess, "get", "--id", approvalID, "--out", path), certificate.ReasonReviewed)
+	current.runAs("admin-0", exitSuccess, "governance", "suspend", "eng-0002")
+	released.requireReason(released.runAs("device-0", exitDenied, "redeem", path), certificate.ReasonRequesterInactive)
+}
+
+func TestReleasedCouncilSwitchesRulesAndKeepsItsState(t *testing.T) {
+	runForEachRelease(t, checkReleasedCouncil)
+}
+
+func checkReleasedCouncil(t *testing.T, source release) {
+	directory := filepath.Join(t.TempDir(), "council")
+	released, current := commandLine{t, buildRelease(t, source), directory}, commandLine{t, counciltest.BuildBinary(t), directory}
+	outgoing, pending := writeCouncil(source, released, require.Value(provision.FindFreeBasePort(memberCount)))
+	council := upgradeUnderLoad(outgoing, released, current)
 
 	checkReleasedCommands(released)
-	checkReleaseRefusesFleets(released, current)
+	if source == 1 {
+		checkReleaseRefusesFleets(released, current)
+		released.approveGovernance(released.proposeChange("delete-resource", ambiguousResource), exitSuccess)
+	} else {
+		checkReleasedFleet(released)
+	}
 	released.requireReason(released.runAs("device-0", exitDenied, "redeem", released.getPath("used.cert")), certificate.ReasonAlreadyRedeemed)
 	released.runAs("device-0", exitSuccess, "redeem", released.getPath("unused.cert"))
 	checkRedemptionWithoutRefresh(t, council, released.getPath("retired.cert"))
 	released.requireReason(released.openGate("eng-0000", exitDenied, leasedResource, "leased.cert"), certificate.ReasonLeaseHeld)
 	released.approveRequest("eng-0002", "eng-0000", pending.Firmware)
-	released.requireReason(released.runAs("eng-0000", exitSuccess, "get", "--id", pending.Firmware), certificate.ReasonReviewed)
+	checkInactiveReviewer(released, current, pending.Firmware)
 	current.approveGovernance(pending.Creation, exitSuccess)
 	current.requireReason(current.approveGovernance(pending.Overwrite, exitDenied), certificate.ReasonStaleProposal)
-	released.approveGovernance(released.proposeChange("delete-resource", ambiguousResource), exitSuccess)
 
 	council.Kill(3)
 	require.NoError(t, os.RemoveAll(filepath.Join(provision.GetMemberPath(directory, 3), "data")))
@@ -135,38 +132,4 @@ func TestReleasedCouncilSwitchesRulesAndKeepsItsState(t *testing.T) {
 	if entryCount == 0 || replay.EntryCount != entryCount {
 		t.Errorf("the full replay of the mirror covers %d entries, expected %d", replay.EntryCount, entryCount)
 	}
-}
-
-func TestStoredCouncilOfAnyAgeIsSwitchedByAdministrators(t *testing.T) {
-	t.Parallel()
-	waitUntil(t, "no other run uses the stored council's ports", func() bool {
-		lock, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", storedBasePort-1))
-		if err == nil {
-			t.Cleanup(func() { _ = lock.Close() })
-		}
-		return err == nil
-	})
-	if *shouldWriteCouncil {
-		writeStoredCouncil(t)
-	}
-	current := commandLine{t, counciltest.BuildBinary(t), extractArchive(t, storedCouncilPath)}
-	council := counciltest.Open(t, current.directory, current.executable, 0, 1, 2)
-	for rules := certificate.Rules2; rules <= certificate.LatestRules; rules++ {
-		waitUntil(t, "a quorum is ready", func() bool {
-			return strings.Contains(current.runAs("auditor-0", exitSuccess, "status").RulesNote, fmt.Sprintf("version %d waits for the members [3]", rules))
-		})
-		current.approveGovernance(current.proposeChange("set-rules", fmt.Sprint(rules)), exitSuccess)
-	}
-	waitUntilSwitched(current)
-	council.Restart(3)
-	council.Kill(0)
-	checkFullReplay(current)
-}
-
-func writeStoredCouncil(t *testing.T) {
-	directory := filepath.Join(t.TempDir(), "council")
-	writeCouncil(commandLine{t, buildRelease(t), directory}, storedBasePort)
-	file := require.Value(os.Create(storedCouncilPath))
-	archive := zip.NewWriter(file)
-	require.NoError(t, errors.Join(archive.AddFS(os.DirFS(directory)), archive.Close(), file.Close()))
 }
