@@ -27,7 +27,8 @@ type marshalingDigest interface {
 // batch computes independent hashes with crypto/sha256, about twice as fast as
 // Sum256 does for a node. It pads each message itself, writes it in one call,
 // and reads the hash from the marshaled state, whose layout package hash keeps
-// compatible. Consecutive writes then overlap in the processor.
+// compatible. Consecutive writes then overlap in the processor. That saves about
+// a fifth of a replay's CPU time; see journal/log-store.md.
 //
 // It copies its inputs when they are added, and has written every output when flush returns.
 type batch struct {

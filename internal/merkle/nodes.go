@@ -47,10 +47,7 @@ type Extension struct {
 	nodes []Hash // in order of completion
 }
 
-// NewExtension returns an extension of base with no entries.
-func NewExtension(base *Frontier) Extension { return Extension{base: *base, size: base.size} }
-
-// Reset is NewExtension that reuses the memory of e, which invalidates its copies.
+// Reset makes e an extension of base with no entries. It reuses the memory of e, which invalidates its copies.
 func (e *Extension) Reset(base *Frontier) { e.base, e.size, e.nodes = *base, base.size, e.nodes[:0] }
 
 // Size returns the number of leaves, including those of the base.

@@ -17,7 +17,8 @@ func checkExtension(t *testing.T, baseSize uint64, entries [][]byte, chunkSize i
 	if err != nil {
 		t.Fatal(err)
 	}
-	extension := NewExtension(&expected)
+	var extension Extension
+	extension.Reset(&expected)
 	for chunk := range slices.Chunk(entries, chunkSize) {
 		extension.Append(chunk)
 	}

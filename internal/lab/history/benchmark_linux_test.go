@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -92,7 +93,8 @@ func BenchmarkMember(b *testing.B) {
 		}
 	})
 	measure("lookup", func(ordinal int) { lookups[ordinal%len(lookups)]() })
-	pid, _ := processes.GetPID(id)
+	pidText := require.Value(os.ReadFile(filepath.Join(provision.GetMemberPath(directory, id), memberdir.PIDFile)))
+	pid := require.Value(strconv.Atoi(strings.TrimSpace(string(pidText))))
 	b.ReportMetric(readPeakMemoryMiB(b, pid), "peak-MiB")
 	b.ReportMetric(float64(tip.Header.LogSize), "entries")
 	b.ReportMetric(0, "ns/op")

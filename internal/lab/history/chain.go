@@ -65,7 +65,8 @@ func (w *chainWriter) commitBlocks(blocks []*certificate.Block) error {
 		}
 		entries, logSizes[i] = append(entries, block.Entries...), block.LogSize
 	}
-	tree := merkle.NewExtension(&frontier)
+	var tree merkle.Extension
+	tree.Reset(&frontier)
 	tree.Append(entries)
 	for i, root := range tree.ComputeRoots(logSizes) {
 		linkHeader(&blocks[i].Header, &parent, root)

@@ -19,10 +19,7 @@ func TestMain(m *testing.M) { counciltest.Main(m) }
 
 // startCouncil starts the members, and returns an auditor's client of member id alone.
 func startCouncil(t testing.TB, directory string, id certificate.MemberID) (*localcouncil.Council, *client.Client, client.Signer) {
-	processes, err := localcouncil.Start(localcouncil.Options{Directory: directory, Command: localcouncil.NewMemberCommand(counciltest.BuildBinary(t))})
-	require.NoError(t, err)
-	t.Cleanup(processes.Close)
-	require.NoError(t, processes.WaitReady(counciltest.NewContext(t)))
+	processes := counciltest.Open(t, directory, counciltest.BuildBinary(t)).Council
 	unrestricted, auditor, err := provision.Connect(directory, "auditor-0")
 	require.NoError(t, err)
 	defer unrestricted.Close()

@@ -55,21 +55,6 @@ func New(options Options) *Council {
 	return &Council{options: options, processes: map[certificate.MemberID]*process{}}
 }
 
-// Start starts every member under options.Directory, without waiting for them
-// to be ready. The caller must close the result.
-func Start(options Options) (*Council, error) {
-	ids, err := provision.ListMembers(options.Directory)
-	if err != nil {
-		return nil, err
-	}
-	council := New(options)
-	if err := council.StartMembers(ids...); err != nil {
-		council.Close()
-		return nil, err
-	}
-	return council, nil
-}
-
 // StartMembers starts members that are not running.
 func (c *Council) StartMembers(ids ...certificate.MemberID) error {
 	c.mutex.Lock()
@@ -98,15 +83,6 @@ func (c *Council) StartMembers(ids ...certificate.MemberID) error {
 // ListRunning returns the sorted IDs of the members whose process is alive.
 func (c *Council) ListRunning() []certificate.MemberID {
 	return slices.Sorted(maps.Keys(c.findRunning(nil)))
-}
-
-// GetPID returns the process ID of a member, and false if it is not running.
-func (c *Council) GetPID(id certificate.MemberID) (int, bool) {
-	running := c.findRunning([]certificate.MemberID{id})[id]
-	if running == nil {
-		return 0, false
-	}
-	return running.command.Process.Pid, true
 }
 
 // Signal sends signal, such as SIGSTOP or SIGCONT, to a running member.

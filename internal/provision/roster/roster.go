@@ -34,13 +34,6 @@ func Load(policyText string, paths ...string) (certificate.ChangeSet, error) {
 	return parser.finish()
 }
 
-// Parse is Load for the contents of one file, which errors call name.
-func Parse(policyText, name string, data []byte) (certificate.ChangeSet, error) {
-	parser := parser{roles: newRoleSpellings(policyText)}
-	parser.parseFile(name, data)
-	return parser.finish()
-}
-
 type parser struct {
 	changes   certificate.ChangeSet
 	errs      []error
