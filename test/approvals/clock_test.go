@@ -37,12 +37,12 @@ func TestApprovalsExpireAfterAStartWithAllClocksAhead(t *testing.T) {
 		})
 	}
 	observer, _ := c.Connect("eng-0000")
-	c.waitUntil("a block is in the future", func() bool {
+	c.WaitUntil("a block is in the future", func() bool {
 		tip, err := observer.GetLatestHeader(counciltest.NewContext(t))
 		return err == nil && time.Until(tip.Header.Time.Time()) > lead/2
 	})
 	stopMembers()
-	c.requireNoError(members.Wait())
+	require.NoError(c.t, members.Wait())
 	c.Restart(ids...)
 
 	engineer, engineerSigner := c.Connect("eng-0000")
@@ -50,7 +50,7 @@ func TestApprovalsExpireAfterAStartWithAllClocksAhead(t *testing.T) {
 	request.ValiditySeconds = 2
 	approval := require.Value(engineer.Submit(counciltest.NewContext(t), engineerSigner, request))
 	path := filepath.Join(t.TempDir(), "approval.cert")
-	c.requireNoError(os.WriteFile(path, approval.Certificate.Encode(), 0o600))
+	require.NoError(c.t, os.WriteFile(path, approval.Certificate.Encode(), 0o600))
 	councilFlag := "--council=" + provision.GetCouncilPath(c.Directory)
 	for expected, arguments := range map[string][]string{
 		"in the future":                {"verify", councilFlag, path},
@@ -61,7 +61,7 @@ func TestApprovalsExpireAfterAStartWithAllClocksAhead(t *testing.T) {
 		}
 	}
 	// Council time can stand still for clock.MaxLogLead after the restart.
-	c.waitUntil("the log passes the approval's expiry", func() bool {
+	c.WaitUntil("the log passes the approval's expiry", func() bool {
 		return require.Value(engineer.GetLatestHeader(counciltest.NewContext(t))).Header.Time >= approval.Entry.ExpiresAt()
 	})
 	device, deviceSigner := c.Connect("device-0")

@@ -85,7 +85,7 @@ func (c *council) approveFleet(ctx context.Context, sender *client.Client, engin
 		names[i] = makeDeviceResource(i)
 	}
 	pending, err := sender.Submit(ctx, engineers[0], certificate.Request{Action: "firmware.push", Resources: require.Value(certificate.NewResourceSet(names))})
-	c.requireNoError(err)
+	require.NoError(c.t, err)
 	for _, reviewer := range engineers[1:3] {
 		review, err := sender.Review(ctx, reviewer, pending.Entry.Request, true, "")
 		if err != nil || review.Entry.Decision.Outcome != certificate.OutcomeAccepted {
@@ -141,7 +141,7 @@ func TestFleetIsRedeemedOnceByEachDevice(t *testing.T) {
 
 	// A device may read only the decision, so it waits until a member has that.
 	approval, err := clients[0].Wait(ctx, engineers[0], fleet.Principal, fleet.ID)
-	c.requireNoError(err)
+	require.NoError(c.t, err)
 	fetched := make([]*client.Result, len(devices))
 	var group sync.WaitGroup
 	for worker := range fleetClientCount {
@@ -176,9 +176,9 @@ func TestFleetIsRedeemedOnceByEachDevice(t *testing.T) {
 	if t.Logf("%d view changes", viewChangeCount); viewChangeCount == 0 || *countsViews && viewChangeCount != 1 {
 		t.Errorf("the council changed its view %d times, expected once", viewChangeCount)
 	}
-	c.waitUntil("the history has every use", func() bool {
+	c.WaitUntil("the history has every use", func() bool {
 		history, err := clients[0].GetHistory(ctx, auditor, approval)
-		c.requireNoError(err)
+		require.NoError(c.t, err)
 		return history.Use == client.UseRedeemed && history.UsedResourceCount == len(devices)
 	})
 	t.Logf("%s", counciltest.RunCommand(t, counciltest.BuildBinary(t), 0, "audit", "replay", "--full", "--json",

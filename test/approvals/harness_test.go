@@ -9,12 +9,12 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 var (
@@ -33,28 +33,12 @@ func startCouncil(t *testing.T) *council {
 	return &council{counciltest.Start(t, provision.Options{MemberCount: *memberCount}), t}
 }
 
-func (c *council) requireNoError(err error) {
-	c.t.Helper()
-	if err != nil {
-		c.t.Fatal(err)
-	}
-}
-
-func (c *council) waitUntil(description string, condition func() bool) {
-	c.t.Helper()
-	for deadline := time.Now().Add(counciltest.Timeout); !condition(); time.Sleep(5 * time.Millisecond) {
-		if c.t.Failed() || time.Now().After(deadline) {
-			c.t.Fatalf("stopped waiting until %s", description)
-		}
-	}
-}
-
 // connectToEachMember returns one client for each member, which uses no other.
 func (c *council) connectToEachMember() (clients []*client.Client) {
 	for _, id := range c.ListRunning() {
 		memberClient := client.New(c.Pinned, client.Options{Members: []certificate.MemberID{id}})
 		c.t.Cleanup(memberClient.Close)
-		c.requireNoError(memberClient.CheckClock(counciltest.NewContext(c.t)))
+		require.NoError(c.t, memberClient.CheckClock(counciltest.NewContext(c.t)))
 		clients = append(clients, memberClient)
 	}
 	return clients
@@ -75,9 +59,9 @@ var (
 	}, true}
 
 	pauseLeader = fault{"pause the leader", func(c *council, leader certificate.MemberID) func() {
-		c.requireNoError(c.Signal(leader, syscall.SIGSTOP))
+		require.NoError(c.t, c.Signal(leader, syscall.SIGSTOP))
 		return func() {
-			c.requireNoError(c.Signal(leader, syscall.SIGCONT))
+			require.NoError(c.t, c.Signal(leader, syscall.SIGCONT))
 			c.WaitUntilReady()
 		}
 	}, true}
@@ -87,7 +71,7 @@ var (
 		wiped := append(others[:c.Pinned.Membership().FaultLimit()-1], leader)
 		c.Kill(wiped...)
 		for _, id := range wiped {
-			c.requireNoError(os.RemoveAll(filepath.Join(provision.GetMemberPath(c.Directory, id), "data")))
+			require.NoError(c.t, os.RemoveAll(filepath.Join(provision.GetMemberPath(c.Directory, id), "data")))
 		}
 		return func() { c.Restart(wiped...) }
 	}, true}

@@ -118,7 +118,7 @@ func TestQuotasAndLeasesAreLinearizableUnderFaults(t *testing.T) {
 	}
 	waitForProgress := func(phase string) {
 		target := r.countOperations() + 10*workerCount
-		c.waitUntil("requests are decided "+phase, func() bool { return r.countOperations() >= target })
+		c.WaitUntil("requests are decided "+phase, func() bool { return r.countOperations() >= target })
 	}
 	for _, next := range slices.Repeat([]fault{killLeader, pauseLeader, killAll, wipeDisks}, *faultRoundCount) {
 		waitForProgress("before the fault: " + next.name)

@@ -19,6 +19,7 @@ import (
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 const (
@@ -39,11 +40,11 @@ func TestOneRedemptionSucceedsAcrossALeaderChange(t *testing.T) {
 			for _, leaderFault := range []fault{killLeader, pauseLeader} {
 				ctx := counciltest.NewContext(t)
 				approval, err := councilClient.Submit(ctx, engineer, newAction(pumpAction, pumpResource))
-				c.requireNoError(err)
+				require.NoError(c.t, err)
 				accepted := c.redeemDuringFault(clients, device, approval, leaderFault, delay)
 				for _, memberClient := range clients {
 					retry, err := memberClient.Redeem(ctx, device, approval.Certificate, accepted.ID)
-					if c.requireNoError(err); retry.Certificate.Index != accepted.Certificate.Index || !bytes.Equal(retry.Certificate.Entry, accepted.Certificate.Entry) {
+					if require.NoError(c.t, err); retry.Certificate.Index != accepted.Certificate.Index || !bytes.Equal(retry.Certificate.Entry, accepted.Certificate.Entry) {
 						t.Errorf("a retry at member %d got entry %d, expected entry %d", retry.Member, retry.Certificate.Index, accepted.Certificate.Index)
 					}
 				}
@@ -54,7 +55,7 @@ func TestOneRedemptionSucceedsAcrossALeaderChange(t *testing.T) {
 		}
 	}
 	unused, err := councilClient.Submit(counciltest.NewContext(t), engineer, newAction(pumpAction, pumpResource))
-	c.requireNoError(err)
+	require.NoError(c.t, err)
 	if runCount := c.execConcurrently(slices.Repeat([]*certificate.Certificate{unused.Certificate}, 8)...); runCount != 1 {
 		t.Errorf("8 concurrent exec commands with an unused approval ran the command %d times, expected 1", runCount)
 	}
@@ -86,10 +87,10 @@ func (c *council) redeemDuringFault(clients []*client.Client, device client.Sign
 	time.Sleep(delay)
 	repair := leaderFault.inject(c, leader)
 	close(isInjected)
-	c.waitUntil("the next leader decides the redemptions", func() bool { return otherCount.Load() == 0 })
+	c.WaitUntil("the next leader decides the redemptions", func() bool { return otherCount.Load() == 0 })
 	repair()
 	redemptions.Wait()
-	c.requireNoError(errors.Join(errs...))
+	require.NoError(c.t, errors.Join(errs...))
 
 	slices.SortFunc(results, func(a, b *client.Result) int { return int(a.Certificate.Index) - int(b.Certificate.Index) })
 	accepted := results[0]
@@ -111,7 +112,7 @@ func (c *council) execConcurrently(certificates ...*certificate.Certificate) (ru
 	outputs := make([][]byte, len(certificates))
 	for i, proof := range certificates {
 		path := filepath.Join(directory, fmt.Sprintf("%d.cert", i))
-		c.requireNoError(os.WriteFile(path, proof.Encode(), 0o600))
+		require.NoError(c.t, os.WriteFile(path, proof.Encode(), 0o600))
 		commands.Go(func() {
 			// A refusal exits non-zero; the output shows whether the command ran.
 			outputs[i], _ = exec.Command(binary, "exec", "--council", provision.GetCouncilPath(c.Directory), "--key", provision.GetKeyPath(c.Directory, "device-0"),

@@ -12,6 +12,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 // TestLogHasNoApprovalAfterARevocation revokes a principal who has requests queued
@@ -25,7 +26,7 @@ func TestLogHasNoApprovalAfterARevocation(t *testing.T) {
 		t.Helper()
 		_, signer := c.Connect(principal)
 		result, err := councilClient.Submit(ctx, signer, request)
-		if c.requireNoError(err); result.Entry.Decision.Reason != expected {
+		if require.NoError(c.t, err); result.Entry.Decision.Reason != expected {
 			t.Fatalf("the %s request of %s has the reason %s, expected %s", request.Kind, principal, result.Entry.Decision.Reason, expected)
 		}
 		return result
@@ -37,7 +38,7 @@ func TestLogHasNoApprovalAfterARevocation(t *testing.T) {
 	firmware := submit(revoked, newAction("firmware.push", "rtu/north/0001"), certificate.ReasonReviewRequired)
 	submit("eng-0001", newReview(firmware), certificate.ReasonPermitted)
 	proposals, err := certificate.NewGovernanceRequests(certificate.ChangeSet{{Kind: certificate.ChangeRevoke, Name: revoked}}, "left the company")
-	c.requireNoError(err)
+	require.NoError(c.t, err)
 	proposal := submit("admin-0", *proposals[0], certificate.ReasonReviewRequired)
 
 	var workers sync.WaitGroup
@@ -58,7 +59,7 @@ func TestLogHasNoApprovalAfterARevocation(t *testing.T) {
 			}
 		})
 	}
-	c.waitUntil("requests are approved", func() bool { return approvalCount.Load() > 100 })
+	c.WaitUntil("requests are approved", func() bool { return approvalCount.Load() > 100 })
 	repair := pauseLeader.inject(c, c.FindLeader())
 	// The decision is the entry after the deciding review.
 	revocationIndex := submit("admin-1", newReview(proposal), certificate.ReasonPermitted).Certificate.Index + 1
@@ -66,14 +67,14 @@ func TestLogHasNoApprovalAfterARevocation(t *testing.T) {
 	workers.Wait()
 	submit("eng-0002", newReview(firmware), certificate.ReasonPermitted)
 	redemption, err := certificate.NewApprovalRequest(certificate.RequestRedeem, unused.Certificate)
-	c.requireNoError(err)
+	require.NoError(c.t, err)
 	lastIndex := submit("device-0", *redemption, certificate.ReasonRequesterInactive).Certificate.Index
 
 	_, auditor := c.Connect("auditor-0")
 	denialCount := 0
 	for index := revocationIndex; index <= lastIndex; index++ {
 		result, err := councilClient.Prove(ctx, auditor, index)
-		c.requireNoError(err)
+		require.NoError(c.t, err)
 		switch entry := result.Entry; {
 		case index == revocationIndex && (entry.Kind != certificate.EntryDecision || entry.Decision.Outcome != certificate.OutcomeAccepted):
 			t.Fatalf("entry %d is not the revocation: %+v", index, entry)

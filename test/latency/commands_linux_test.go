@@ -15,6 +15,7 @@ import (
 	"github.com/bulwark-council/bulwark/enforce"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 var executableFlag = flag.String("executable", "", "the `path` of the bulwark binary to time (default: a new build)")
@@ -79,11 +80,11 @@ func (u *user) timeOperation(b *testing.B, name string) {
 			}
 			time.Sleep(pause)
 			startedAt := time.Now()
-			requireSuccess(b, o.call())
+			require.NoError(b, o.call())
 			latencies[kind] = append(latencies[kind], time.Since(startedAt))
 			if o.pending != nil {
 				_, err := u.client.Cancel(b.Context(), u.requester, o.pending.Entry.Request, "")
-				requireSuccess(b, err)
+				require.NoError(b, err)
 			}
 		}
 	}
@@ -115,7 +116,7 @@ func ignoreUnsupported[T any](_ T, err error) error {
 func (u *user) prepareOperation(b *testing.B, name string) operation {
 	ctx, c := b.Context(), u.client
 	parameters, err := certificate.NewContext(map[string]any{"percent": int64(20)})
-	requireSuccess(b, err)
+	require.NoError(b, err)
 	request := certificate.Request{Action: action, Resource: resource, Context: parameters}
 	switch name {
 	case "version":
@@ -132,13 +133,13 @@ func (u *user) prepareOperation(b *testing.B, name string) operation {
 		request = certificate.Request{Action: "firmware.push", Resource: "rtu/north/0001"}
 	}
 	target, err := c.Submit(ctx, u.requester, request)
-	requireSuccess(b, err)
+	require.NoError(b, err)
 	fetchHistory := func(signer client.Signer) error {
 		_, history, err := c.GetWithHistory(ctx, signer, requester, target.ID)
 		return ignoreUnsupported(history, err)
 	}
 	path := filepath.Join(u.council.directory, "approval.cert")
-	requireSuccess(b, os.WriteFile(path, target.Certificate.Encode(), 0o600))
+	require.NoError(b, os.WriteFile(path, target.Certificate.Encode(), 0o600))
 	return map[string]operation{
 		"get":     {requester, 0, []string{name, "--id", target.ID.String()}, func() error { return fetchHistory(u.requester) }, nil},
 		"pending": {reviewer, 0, []string{name}, func() error { return ignoreUnsupported(c.ListPendingHistories(ctx, u.reviewer)) }, target},

@@ -18,6 +18,8 @@ import (
 	"github.com/bulwark-council/bulwark/internal/lab/wan"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/provision/localcouncil"
+	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	"github.com/bulwark-council/bulwark/keys"
 )
 
@@ -41,25 +43,22 @@ type council struct {
 
 func startCouncil(b *testing.B, executable string) *council {
 	profile, err := wan.LoadProfile("../../examples/national-wan.json")
-	requireSuccess(b, err)
+	require.NoError(b, err)
 	c := &council{executable, filepath.Join(b.TempDir(), "council"), startNetwork(b, profile)}
 	var hosts []string
 	for _, s := range c.sites {
 		hosts = append(hosts, s.address)
 	}
-	requireSuccess(b, c.runCommand(c.sites[0], "", 0, "init", "--dir", c.directory, "--hosts", strings.Join(hosts, ",")))
+	require.NoError(b, c.runCommand(c.sites[0], "", 0, "init", "--dir", c.directory, "--hosts", strings.Join(hosts, ",")))
 	pinned, err := certificate.LoadCouncil(provision.GetCouncilPath(c.directory))
-	requireSuccess(b, err)
-	members := localcouncil.New(localcouncil.Options{Directory: c.directory, Command: func(id certificate.MemberID, directory string) *exec.Cmd {
+	require.NoError(b, err)
+	counciltest.Launch(b, localcouncil.Options{Directory: c.directory, Command: func(id certificate.MemberID, directory string) *exec.Cmd {
 		member, _ := pinned.Membership().Find(id)
 		host, _, _ := strings.Cut(member.APIAddress, ":")
 		namespace := fmt.Sprintf("--net=/proc/%d/fd/%d", os.Getpid(), c.sites[slices.Index(hosts, host)].namespace.Fd())
 		return exec.Command("nsenter", append([]string{namespace}, localcouncil.NewMemberCommand(executable)(id, directory).Args...)...)
 	}})
-	b.Cleanup(members.Close)
-	ids, err := provision.ListMembers(c.directory)
-	requireSuccess(b, errors.Join(err, members.StartMembers(ids...)))
-	requireSuccess(b, c.runCommand(c.sites[0], requester, 0, slices.Concat(openingArguments, []string{"--context", "percent=20", "--timeout", "1m"})...))
+	require.NoError(b, c.runCommand(c.sites[0], requester, 0, slices.Concat(openingArguments, []string{"--context", "percent=20", "--timeout", "1m"})...))
 	time.Sleep(3 * time.Second) // for the members beyond the quorum
 	return c
 }
@@ -77,7 +76,7 @@ func (c *council) runCommand(at *site, principal string, expectedExitCode int, a
 
 func (c *council) connectClient(b *testing.B, at *site) *client.Client {
 	pinned, err := certificate.LoadCouncil(provision.GetCouncilPath(c.directory))
-	requireSuccess(b, err)
+	require.NoError(b, err)
 	connected := client.New(pinned, client.Options{Dial: at.dialMember})
 	b.Cleanup(connected.Close)
 	return connected
@@ -85,7 +84,7 @@ func (c *council) connectClient(b *testing.B, at *site) *client.Client {
 
 func (c *council) loadSigner(b *testing.B, principal string) client.Signer {
 	key, err := keys.ReadEd25519(provision.GetKeyPath(c.directory, principal))
-	requireSuccess(b, err)
+	require.NoError(b, err)
 	return client.NewKeySigner(principal, key)
 }
 
@@ -94,9 +93,9 @@ func (c *council) loadSigner(b *testing.B, principal string) client.Signer {
 func (c *council) growRegistry(b *testing.B) {
 	formatPrincipal := func(name, role string) (string, ed25519.PrivateKey) {
 		publicKey, privateKey, err := ed25519.GenerateKey(nil)
-		requireSuccess(b, err)
+		require.NoError(b, err)
 		text, err := keys.FormatPublicKey(publicKey)
-		requireSuccess(b, err)
+		require.NoError(b, err)
 		return fmt.Sprintf("%s,%s,%s", name, role, strings.TrimSpace(text)), privateKey
 	}
 	const principalHeader = "principal,roles,public_key"
@@ -104,7 +103,7 @@ func (c *council) growRegistry(b *testing.B) {
 	rows := []string{principalHeader}
 	for file := range resourceFileCount + principalFileCount {
 		row, key := formatPrincipal(getLoader(file), certificate.RoleAdministrator)
-		requireSuccess(b, keys.WriteKeyPair(provision.GetKeyPath(c.directory, getLoader(file)), key, getLoader(file), nil))
+		require.NoError(b, keys.WriteKeyPair(provision.GetKeyPath(c.directory, getLoader(file)), key, getLoader(file), nil))
 		rows = append(rows, row)
 	}
 	c.importRows(b, "admin-0", rows)
@@ -127,7 +126,7 @@ func (c *council) growRegistry(b *testing.B) {
 
 func (c *council) importRows(b *testing.B, proposer string, rows []string) {
 	path, id := filepath.Join(c.directory, "import.csv"), certificate.NewRequestID(time.Now()).String()
-	requireSuccess(b, os.WriteFile(path, []byte(strings.Join(rows, "\n")), 0o600))
-	requireSuccess(b, c.runCommand(c.sites[0], proposer, exitPending, "governance", "import", path, "--id", id, "--timeout", "2m"))
-	requireSuccess(b, c.runCommand(c.sites[0], "admin-1", 0, "review", "--principal", proposer, "--id", id, "--approve", "--yes", "--timeout", "2m"))
+	require.NoError(b, os.WriteFile(path, []byte(strings.Join(rows, "\n")), 0o600))
+	require.NoError(b, c.runCommand(c.sites[0], proposer, exitPending, "governance", "import", path, "--id", id, "--timeout", "2m"))
+	require.NoError(b, c.runCommand(c.sites[0], "admin-1", 0, "review", "--principal", proposer, "--id", id, "--approve", "--yes", "--timeout", "2m"))
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/lab/monotonic"
 	"github.com/bulwark-council/bulwark/internal/lab/wan"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 // The lab's emulation is linked into its processes. This one delays IP packets
@@ -35,13 +36,6 @@ type site struct {
 type packet struct {
 	data  []byte
 	dueAt monotonic.Instant
-}
-
-func requireSuccess(b *testing.B, err error) {
-	b.Helper()
-	if err != nil {
-		b.Fatal(err)
-	}
 }
 
 // runOnThread calls run on a thread that then ends, so that no other goroutine inherits its namespace.
@@ -107,7 +101,7 @@ func startNetwork(b *testing.B, profile *wan.Profile) (sites []*site) {
 		queues := make([]chan packet, len(sites))
 		for to, destination := range sites {
 			timer, err := monotonic.NewTimer()
-			requireSuccess(b, err)
+			require.NoError(b, err)
 			queues[to] = make(chan packet, maxQueueLength)
 			go destination.deliverPackets(queues[to], timer)
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/provision/localcouncil"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 // Timeout bounds any wait for something that must happen. It is generous, so
@@ -100,21 +101,26 @@ func Start(t testing.TB, options provision.Options) *Council {
 // members ids, or all if none is given.
 func Open(t testing.TB, directory, executable string, ids ...certificate.MemberID) *Council {
 	t.Helper()
-	pinned, err := certificate.LoadCouncil(provision.GetCouncilPath(directory))
+	council := Launch(t, localcouncil.Options{Directory: directory, Command: localcouncil.NewMemberCommand(executable)}, ids...)
+	council.WaitUntilReady()
+	return council
+}
+
+// Launch is Open with the caller's own command for a member. It does not wait until the members are ready.
+func Launch(t testing.TB, options localcouncil.Options, ids ...certificate.MemberID) *Council {
+	t.Helper()
+	pinned, err := certificate.LoadCouncil(provision.GetCouncilPath(options.Directory))
 	if err == nil && len(ids) == 0 {
-		ids, err = provision.ListMembers(directory)
+		ids, err = provision.ListMembers(options.Directory)
 	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	processes := localcouncil.New(localcouncil.Options{Directory: directory, Command: localcouncil.NewMemberCommand(executable)})
-	council := &Council{processes, directory, pinned, t}
+	require.NoError(t, err)
+	council := &Council{localcouncil.New(options), options.Directory, pinned, t}
 	t.Cleanup(func() {
-		if processes.Close(); t.Failed() {
+		if council.Close(); t.Failed() {
 			council.logOutput()
 		}
 	})
-	council.Restart(ids...)
+	require.NoError(t, council.StartMembers(ids...))
 	return council
 }
 
@@ -143,6 +149,17 @@ func (c *Council) WaitUntilReady() {
 	if err := c.WaitReady(NewContext(c.t)); err != nil {
 		c.t.Fatal(err)
 	}
+}
+
+// WaitUntil fails the test unless condition becomes true within Timeout.
+func (c *Council) WaitUntil(description string, condition func() bool) {
+	c.t.Helper()
+	require.WaitUntil(c.t, Timeout, description, func() bool {
+		if c.t.Failed() {
+			c.t.Fatalf("stopped waiting until %s, because the test has failed", description)
+		}
+		return condition()
+	})
 }
 
 // Restart starts stopped members and waits until all running members vote.
