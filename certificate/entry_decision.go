@@ -2,7 +2,6 @@ package certificate
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -244,11 +243,11 @@ func appendNames(out []byte, names []string) []byte {
 func (d *Decision) Read(input *cryptobyte.String) bool {
 	return codec.ReadByte(input, &d.Outcome) && isEnumKnown(outcomeNames, d.Outcome) &&
 		codec.ReadByte(input, &d.Reason) && d.Reason.isKnown() &&
-		readList8(input, &d.Effects, MaxEffectCount, (*Effect).read) &&
+		codec.ReadList8(input, &d.Effects, MaxEffectCount, (*Effect).read) &&
 		input.ReadUint32(&d.ValiditySeconds) && input.CopyBytes(d.PolicyDigest[:]) &&
-		readList8(input, &d.PolicyIDs, MaxPolicyIDCount, readName) &&
-		readList8(input, &d.Requirements, MaxReviewerCount, (*Requirement).read) &&
-		readList8(input, &d.Reviewers, MaxReviewerCount, readName) && input.ReadUint64(&d.RelatedIndex)
+		codec.ReadList8(input, &d.PolicyIDs, MaxPolicyIDCount, readName) &&
+		codec.ReadList8(input, &d.Requirements, MaxReviewerCount, (*Requirement).read) &&
+		codec.ReadList8(input, &d.Reviewers, MaxReviewerCount, readName) && input.ReadUint64(&d.RelatedIndex)
 }
 
 func (e *Effect) read(input *cryptobyte.String) bool {
@@ -262,19 +261,4 @@ func (r *Requirement) read(input *cryptobyte.String) bool {
 
 func readName(name *string, input *cryptobyte.String) bool {
 	return codec.ReadString8(input, name) && len(*name) <= MaxNameSize
-}
-
-// readList8 reads an 8-bit count and then at most maxCount items.
-func readList8[T any](input *cryptobyte.String, out *[]T, maxCount int, read func(*T, *cryptobyte.String) bool) bool {
-	var count uint8
-	if !input.ReadUint8(&count) || int(count) > maxCount {
-		return false
-	}
-	*out = slices.Grow([]T(nil), int(count))[:count]
-	for i := range *out {
-		if !read(&(*out)[i], input) {
-			return false
-		}
-	}
-	return true
 }

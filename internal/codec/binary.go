@@ -113,7 +113,17 @@ func AddList[T any](builder *cryptobyte.Builder, items []T, add func(*T, *crypto
 // ReadList reads what AddList wrote, and refuses more than maxCount items.
 func ReadList[T any](input *cryptobyte.String, out *[]T, maxCount int, read func(*T, *cryptobyte.String) bool) bool {
 	var count uint16
-	if !input.ReadUint16(&count) || int(count) > min(maxCount, len(*input)) {
+	return input.ReadUint16(&count) && readItems(input, out, int(count), maxCount, read)
+}
+
+// ReadList8 is ReadList for an 8-bit count.
+func ReadList8[T any](input *cryptobyte.String, out *[]T, maxCount int, read func(*T, *cryptobyte.String) bool) bool {
+	var count uint8
+	return input.ReadUint8(&count) && readItems(input, out, int(count), maxCount, read)
+}
+
+func readItems[T any](input *cryptobyte.String, out *[]T, count, maxCount int, read func(*T, *cryptobyte.String) bool) bool {
+	if count > min(maxCount, len(*input)) {
 		return false
 	}
 	*out = nil

@@ -31,4 +31,17 @@ func ReadTextFile(path string) ([]byte, error) {
 	return data, nil
 }
 
+// ParseTextFile calls parse with the result of ReadTextFile. An error of parse is prefixed with label and path.
+func ParseTextFile[T any](label, path string, parse func([]byte) (T, error)) (zero T, _ error) {
+	data, err := ReadTextFile(path)
+	if err != nil {
+		return zero, err
+	}
+	value, err := parse(data)
+	if err != nil {
+		return zero, fmt.Errorf("%s %s: %w", label, path, err)
+	}
+	return value, nil
+}
+
 func newDecoder() transform.Transformer { return unicode.BOMOverride(transform.Nop) }

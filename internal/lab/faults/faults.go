@@ -120,15 +120,7 @@ func convertSeconds(seconds float64) time.Duration {
 
 // Load reads the schedule at path.
 func Load(path string) ([]Fault, error) {
-	data, err := codec.ReadTextFile(path)
-	if err != nil {
-		return nil, err
-	}
-	schedule, err := Parse(data)
-	if err != nil {
-		return nil, fmt.Errorf("fault schedule %s: %w", path, err)
-	}
-	return schedule, nil
+	return codec.ParseTextFile("fault schedule", path, Parse)
 }
 
 // Parse parses a JSON list of faults, and fills in the defaults.

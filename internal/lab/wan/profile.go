@@ -54,15 +54,7 @@ type profileFile struct {
 
 // LoadProfile reads the profile at path.
 func LoadProfile(path string) (*Profile, error) {
-	data, err := codec.ReadTextFile(path)
-	if err != nil {
-		return nil, err
-	}
-	profile, err := ParseProfile(data)
-	if err != nil {
-		return nil, fmt.Errorf("WAN profile %s: %w", path, err)
-	}
-	return profile, nil
+	return codec.ParseTextFile("WAN profile", path, ParseProfile)
 }
 
 // ParseProfile parses a JSON profile. Every pair of sites needs a round-trip time.

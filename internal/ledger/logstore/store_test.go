@@ -59,24 +59,13 @@ func convertHashes(hashes []Hash) (converted []tlog.Hash) {
 
 func TestHashesAndProofsMatchPackageTlog(t *testing.T) {
 	f := newFixture(t, Layout{FrameBits: 6, SegmentBits: 9}, 1).grow(5000, 20)
-	var stored []tlog.Hash
-	oracle := tlog.HashReaderFunc(func(indexes []int64) (hashes []tlog.Hash, err error) {
-		for _, index := range indexes {
-			hashes = append(hashes, stored[index])
-		}
-		return hashes, nil
-	})
-	for i, entry := range f.Entries {
-		hashes, err := tlog.StoredHashes(int64(i), entry, oracle)
-		require.NoError(t, err)
-		stored = append(stored, hashes...)
-	}
+	oracle := f.BuildHashReader()
 	forEachState(t, f, func(t *testing.T, store *Store) {
 		for level := range 14 {
 			hashes, err := store.ReadHashes(level, 0, f.Tip.LogSize>>level)
 			require.NoError(t, err)
 			for i, hash := range hashes {
-				if tlog.Hash(hash) != stored[tlog.StoredHashIndex(level, int64(i))] {
+				if tlog.Hash(hash) != require.Value(oracle.ReadHashes([]int64{tlog.StoredHashIndex(level, int64(i))}))[0] {
 					t.Fatalf("node %d of level %d differs", i, level)
 				}
 			}

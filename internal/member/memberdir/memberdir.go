@@ -63,7 +63,7 @@ func Load(path string) (*Directory, error) {
 
 // LoadConfig reads config.json in the directory at path.
 func LoadConfig(path string) (Config, error) {
-	config, err := loadFile(filepath.Join(path, ConfigFile), ParseConfig)
+	config, err := codec.ParseTextFile("parse", filepath.Join(path, ConfigFile), ParseConfig)
 	if os.IsNotExist(err) {
 		return Config{}, fmt.Errorf("%s is not a member directory: %w", path, err)
 	}
@@ -78,7 +78,7 @@ func LoadGenesis(path string) (*certificate.Council, [][]byte, error) {
 		return nil, nil, err
 	}
 	entriesPath := filepath.Join(path, GenesisEntriesFile)
-	entries, err := loadFile(entriesPath, ParseGenesisEntries)
+	entries, err := codec.ParseTextFile("parse", entriesPath, ParseGenesisEntries)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -95,15 +95,4 @@ func ComputeRoot(entries [][]byte) certificate.Hash {
 	var frontier merkle.Frontier
 	frontier.AppendEntries(entries)
 	return frontier.Root()
-}
-
-func loadFile[T any](path string, parse func([]byte) (T, error)) (value T, err error) {
-	data, err := codec.ReadTextFile(path)
-	if err != nil {
-		return value, err
-	}
-	if value, err = parse(data); err != nil {
-		return value, fmt.Errorf("parse %s: %w", path, err)
-	}
-	return value, nil
 }

@@ -151,6 +151,17 @@ func (c *Chain) Cosign() []byte {
 // Prove returns a certificate for the entry at index under the tip. The proof
 // comes from package tlog, which makes it a check on package merkle.
 func (c *Chain) Prove(index uint64) *certificate.Certificate {
+	proof, err := tlog.ProveRecord(int64(len(c.Entries)), int64(index), c.BuildHashReader())
+	c.checkError(err)
+	result := &certificate.Certificate{Entry: c.Entries[index], Index: index, CertifiedHeader: c.Certify(certificate.KindCommit, c.Tip)}
+	for _, hash := range proof {
+		result.Proof = append(result.Proof, certificate.Hash(hash))
+	}
+	return result
+}
+
+// BuildHashReader returns the tree of the entries so far, as package tlog computes it.
+func (c *Chain) BuildHashReader() tlog.HashReader {
 	var stored []tlog.Hash
 	reader := tlog.HashReaderFunc(func(indexes []int64) (hashes []tlog.Hash, err error) {
 		for _, storedIndex := range indexes {
@@ -163,11 +174,5 @@ func (c *Chain) Prove(index uint64) *certificate.Certificate {
 		c.checkError(err)
 		stored = append(stored, hashes...)
 	}
-	proof, err := tlog.ProveRecord(int64(len(c.Entries)), int64(index), reader)
-	c.checkError(err)
-	result := &certificate.Certificate{Entry: c.Entries[index], Index: index, CertifiedHeader: c.Certify(certificate.KindCommit, c.Tip)}
-	for _, hash := range proof {
-		result.Proof = append(result.Proof, certificate.Hash(hash))
-	}
-	return result
+	return reader
 }
