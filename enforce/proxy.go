@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"time"
@@ -27,6 +28,9 @@ const disconnectTimeout = 5 * time.Minute
 // passedHeaders go to the upstream server on every route.
 var passedHeaders = []string{"Accept", "Accept-Encoding", "Accept-Language", "User-Agent"}
 
+// forwardingHeaderPattern matches the headers that httputil.ReverseProxy removes even if a route lists them.
+var forwardingHeaderPattern = regexp.MustCompile(`(?i)^(forwarded|x-forwarded-(for|host|proto))$`)
+
 // NewProxy returns a handler that passes a request to upstream only after it
 // has redeemed an approval of exactly its action, resource and parameters. It
 // answers as Middleware does, with 404 for a request that matches no route, and
@@ -35,8 +39,8 @@ var passedHeaders = []string{"Accept", "Accept-Encoding", "Accept-Language", "Us
 // The upstream server gets a new request that is built from what was approved,
 // so it cannot read the client's bytes in another way than the proxy did.
 func (g *Guard) NewProxy(upstream *url.URL, routes []Route) (http.Handler, error) {
-	if upstream.Scheme != "http" && upstream.Scheme != "https" || upstream.Host == "" || upstream.RawQuery != "" || upstream.User != nil {
-		return nil, fmt.Errorf("upstream %q must be an http or https URL without a user or a query", upstream.Redacted())
+	if upstream.Scheme != "http" && upstream.Scheme != "https" || upstream.Host == "" || upstream.RawQuery+upstream.Fragment != "" || upstream.User != nil {
+		return nil, fmt.Errorf("upstream %q must be an http or https URL without a user, a query or a fragment", upstream.Redacted())
 	}
 	if err := validateRoutes(routes); err != nil {
 		return nil, err
@@ -197,7 +201,11 @@ func (c *proxyCall) checkParameters(approved certificate.Context) error {
 func (c *proxyCall) rewrite(proxied *httputil.ProxyRequest, upstream *url.URL, approval *Approval) {
 	out, header := proxied.Out, http.Header{}
 	for _, name := range slices.Concat(passedHeaders, c.route.Headers) {
-		if values := out.Header.Values(name); len(values) > 0 {
+		values := out.Header.Values(name)
+		if forwardingHeaderPattern.MatchString(name) {
+			values = proxied.In.Header.Values(name)
+		}
+		if len(values) > 0 {
 			header[http.CanonicalHeaderKey(name)] = values
 		}
 	}

@@ -23,7 +23,7 @@ import (
 )
 
 const routesText = "\ufeff" + `{"version": 1, "routes": [
-	{"method": "POST", "path": "/gates/{site}/{gate}/open", "action": "floodgate.open", "resource": "floodgate/{site}/{gate}", "query": ["percent", "note"], "headers": ["Authorization", "X-Trace"]},
+	{"method": "POST", "path": "/gates/{site}/{gate}/open", "action": "floodgate.open", "resource": "floodgate/{site}/{gate}", "query": ["percent", "note"], "headers": ["Authorization", "X-Trace", "x-forwarded-proto"]},
 	{"method": "PUT", "path": "/gates/{site}/{gate}", "action": "floodgate.open", "resource": "floodgate/{site}/{gate}", "json": ["percent", "steps"]},
 	{"method": "PUT", "path": "/pumps/{pump}/program/{slot}", "action": "pump.start", "resource": "pump/east/{pump}", "body_sha256": "sha256"},
 	{"method": "GET", "path": "/pumps/{pump}/stop", "action": "pump.stop", "resource": "pump/east/{pump}"}]}`
@@ -124,8 +124,8 @@ func TestProxyPassesOnlyTheApprovedQuery(t *testing.T) {
 	f.checkStatus(403, f.approveAction(apitest.OpenAction, `{"percent": 20}`, apitest.GateResource), "POST "+path+query, "")
 
 	received := f.checkStatus(200, approval, "POST http://other"+path+query, "", "X-HTTP-Method-Override: DELETE", "X-Original-URL: /admin", "X-Forwarded-For: 127.0.0.9",
-		"Bulwark-Principal: admin-0", "Connection: Upgrade, Bulwark-Principal, Authorization", "Upgrade: websocket", "Authorization: hop", "X-Trace: 7")
-	checkReceived(t, received, approval, "POST /api"+path+"?note=a+b&percent=20", "Content-Length: 0\nX-Trace: 7\n\n")
+		"Bulwark-Principal: admin-0", "Connection: Upgrade, Bulwark-Principal, Authorization", "Upgrade: websocket", "Authorization: hop", "X-Trace: 7", "X-Forwarded-Proto: https")
+	checkReceived(t, received, approval, "POST /api"+path+"?note=a+b&percent=20", "Content-Length: 0\nX-Forwarded-Proto: https\nX-Trace: 7\n\n")
 	f.checkStatus(409, approval, "POST "+path+query, "")
 }
 
@@ -173,6 +173,9 @@ func TestInvalidRoutesAreRefused(t *testing.T) {
 		{`"note"`, `"Percent"`, "distinct"},
 		{`"note"`, `"gate"`, "distinct"},
 		{`"X-Trace"`, `"bulwark-principal"`, "cannot be passed on"},
+		{`"json"`, `"headers": ["content-type"], "json"`, "cannot be passed on"},
+		{`pump/east/{pump}`, `pump/east /{pump}`, "space at the start or end"},
+		{`"query"`, `"Query": ["force"], "query"`, "given twice"},
 		{`"json"`, `"body_sha256": "sum", "json"`, "exclude each other"},
 		{`"/pumps/{pump}/program/{slot}"`, `"/gates/north/{pump}"`, "routes 2 and 3 match the same request"},
 	} {

@@ -1,6 +1,8 @@
 package enforce
 
 import (
+	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -9,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
@@ -55,6 +58,11 @@ func ParseRoutes(data []byte) ([]Route, error) {
 	if err := codec.ParseVersionedJSON(data, routesFileVersion, &file); err != nil {
 		return nil, err
 	}
+	// Package json matches a field in any case, and keeps the last.
+	var fields map[string]any
+	if json.Unmarshal(data, &fields) == nil && hasAmbiguousKeys(fields) {
+		return nil, errors.New("a field is given twice, in different case")
+	}
 	return file.Routes, validateRoutes(file.Routes)
 }
 
@@ -85,6 +93,9 @@ func (r *Route) validate() error {
 	case len(r.JSON) > 0 && r.BodySHA256 != "":
 		return errors.New(`"json" and "body_sha256" exclude each other`)
 	}
+	if err := cmp.Or(certificate.ValidateCanonicalAction(r.Action), certificate.ValidateCanonicalResource(r.Resource)); err != nil {
+		return err
+	}
 	names, variables := slices.Concat(r.Query, r.JSON), map[string]bool{}
 	if r.BodySHA256 != "" {
 		names = append(names, r.BodySHA256)
@@ -106,7 +117,7 @@ func (r *Route) validate() error {
 		return fmt.Errorf("the parameter names %q must be distinct in any case, and not empty", names)
 	}
 	for _, name := range r.Headers {
-		if !tokenPattern.MatchString(name) || reservedHeaderPattern.MatchString(name) {
+		if !tokenPattern.MatchString(name) || reservedHeaderPattern.MatchString(name) || len(r.JSON) > 0 && strings.EqualFold(name, "Content-Type") {
 			return fmt.Errorf("the header %q cannot be passed on", name)
 		}
 	}

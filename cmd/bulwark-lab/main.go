@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bulwark-council/bulwark/internal/cli/strictflags"
 	"github.com/bulwark-council/bulwark/internal/lab"
 	"github.com/bulwark-council/bulwark/internal/lab/harness"
 )
@@ -39,6 +40,7 @@ func runMain() int {
 	}
 	root.AddCommand(newRunCommand(), newInitCommand(), newMembersCommand(), newCheckCommand(), newSimulateCommand(), newSearchCommand(), newHistoryCommand(), newCatchUpCommand())
 	root.AddCommand(newChildCommand(harness.AgentCommand, harness.RunAgent), newChildCommand(lab.FloodCommand, lab.RunFlood))
+	strictflags.Apply(root)
 	// Commands check their flags in PreRunE, so an error before RunE is a usage error.
 	for _, command := range root.Commands() {
 		run := command.RunE

@@ -171,6 +171,8 @@ func (f *readerFlags) wrapRun(run func(command *cobra.Command, reader *audit.Rea
 		switch {
 		case f.workerCount < 0:
 			return newUsageError("--workers must not be negative")
+		case f.archiveRegion != "" && f.archiveURL == "":
+			return newUsageError("--archive-region needs --archive")
 		case f.sourcePath != "":
 			return f.runOnSource(command, &f.councilFlags, f.workerCount, func(reader *audit.Reader) error { return run(command, reader) })
 		}

@@ -30,6 +30,22 @@ func (f *filterFlags) addTo(command *cobra.Command) {
 	flags.BoolVar(&f.filter.BreakGlass, "break-glass", false, "only break-glass requests")
 }
 
+// wrapRun warns of a filter, such as one with a final slash or space, that only a name of rules version 1 can match.
+func (f *filterFlags) wrapRun(run func(command *cobra.Command, reader *audit.Reader) error) func(*cobra.Command, []string) error {
+	return f.bulkAuditFlags.wrapRun(func(command *cobra.Command, reader *audit.Reader) error {
+		for name, err := range map[string]error{
+			"principal": certificate.ValidateCanonicalName("principal", f.filter.Principal),
+			"action":    certificate.ValidateCanonicalAction(f.filter.Action),
+			"resource":  certificate.ValidateCanonicalResource(f.filter.Resource),
+		} {
+			if err != nil && command.Flags().Changed(name) {
+				printAuditWarning(command, fmt.Errorf("--%s matches nothing that was logged under rules version 2 or later: %w", name, err))
+			}
+		}
+		return run(command, reader)
+	})
+}
+
 func (f *filterFlags) buildFilter() (audit.Filter, error) {
 	filter := f.filter
 	filter.Range = f.selection

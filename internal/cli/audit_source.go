@@ -80,7 +80,7 @@ func (f *pastStateFlags) wrapRun(showCurrent func(s *session, arguments []string
 		if !command.Flags().Changed("at") && f.sourcePath == "" {
 			return f.sessionFlags.wrapRun(showCurrent)(command, arguments)
 		}
-		at, err := f.parseTime(command)
+		at, err := f.parseTime()
 		if err != nil {
 			return err
 		}
@@ -103,12 +103,13 @@ func (f *pastStateFlags) wrapRun(showCurrent func(s *session, arguments []string
 	}
 }
 
-func (f *pastStateFlags) parseTime(command *cobra.Command) (time.Time, error) {
-	if f.at == "" && command.Flags().Changed("at") {
-		return time.Time{}, newUsageError("--at is empty")
-	}
+func (f *pastStateFlags) parseTime() (time.Time, error) {
 	if f.at != "genesis" {
-		return parseTimeFlag("at", f.at)
+		at, err := parseTimeFlag("at", f.at)
+		if err == nil && at.IsZero() && f.at != "" { // the zero time selects the latest state
+			err = newUsageError("--at %s is before any council existed", f.at)
+		}
+		return at, err
 	}
 	council, err := f.loadCouncil()
 	if err != nil {

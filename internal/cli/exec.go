@@ -35,6 +35,15 @@ func (f *guardFlags) addTo(command *cobra.Command) {
 	command.Flags().DurationVar(&f.maxPinAge, "max-pin-age", enforce.DefaultMaxPinAge, "refuse a council.json that the members have not confirmed for this long")
 }
 
+func (f *guardFlags) wrapRun(run func(s *session, arguments []string) error) func(*cobra.Command, []string) error {
+	return f.sessionFlags.wrapRun(func(s *session, arguments []string) error {
+		if f.maxPinAge <= 0 {
+			return newUsageError("--max-pin-age must be positive, not %v", f.maxPinAge)
+		}
+		return run(s, arguments)
+	})
+}
+
 func (f *guardFlags) newGuard(s *session) *enforce.Guard {
 	guard := enforce.New(s.client, s.signer, f.councilPath)
 	guard.MaxPinAge, guard.RequestTimeout, guard.Logger = f.maxPinAge, f.timeout, s.newLogger()

@@ -38,9 +38,6 @@ file records the progress; a new one starts at the oldest review that still wait
 			if err := notify.ValidateURL(address); err != nil {
 				return newUsageError("%v", err)
 			}
-			if err := rejectEmptyFlags(s.command, "cursor", "secret-file"); err != nil {
-				return err
-			}
 			if secretPath == "" {
 				secretPath = cursorPath + ".secret"
 				if err := createWebhookSecret(secretPath); err != nil {

@@ -92,7 +92,8 @@ func openListener(ctx context.Context, address, certificatePath, keyPath string)
 
 // updatePinPeriodically keeps the pin of an idle proxy current. Its first call opens the connections to the members.
 func (s *session) updatePinPeriodically(guard *enforce.Guard) {
-	for isRunning := true; isRunning; isRunning = wait.Sleep(s.command.Context(), pinUpdateInterval) == nil {
+	interval := min(pinUpdateInterval, guard.MaxPinAge/4)
+	for isRunning := true; isRunning; isRunning = wait.Sleep(s.command.Context(), interval) == nil {
 		ctx, cancel := s.newContext()
 		if err := guard.UpdatePin(ctx); err != nil && s.command.Context().Err() == nil {
 			guard.Logger.Warn("cannot update the pin", "error", err)

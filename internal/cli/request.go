@@ -42,8 +42,8 @@ func (f *actionFlags) buildRequest(command *cobra.Command, labels labelFlags) (r
 			return request, err
 		}
 	}
-	if command.Flags().Changed("validity") && (f.validity < time.Second || f.validity > certificate.MaxValidity) {
-		return request, newUsageError("--validity must be between 1s and %v, not %v", certificate.MaxValidity, f.validity)
+	if command.Flags().Changed("validity") && (f.validity < time.Second || f.validity%time.Second != 0 || f.validity > certificate.MaxValidity) {
+		return request, newUsageError("--validity must be between 1s and %v in whole seconds, not %v", certificate.MaxValidity, f.validity)
 	}
 	request.ValiditySeconds = uint32(f.validity / time.Second)
 	if request.BreakGlass && strings.TrimSpace(request.Justification) == "" {

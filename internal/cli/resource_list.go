@@ -4,9 +4,19 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
+)
+
+var (
+	// plainNamePattern leaves out whatever may start a comment, a second column, a list item or a wildcard.
+	plainNamePattern = regexp.MustCompile(`^[\pL\pN_][\pL\pM\pN/._:@+~=%-]*$`)
+	// headerPattern matches the usual titles of a column of resources.
+	headerPattern = regexp.MustCompile(`(?i)^((resource|device|host|target|asset)s?)?[_-]?(name|id|path)?s?$`)
 )
 
 // parseResourceList reads one resource a line. It skips empty lines, repeated
@@ -14,18 +24,24 @@ import (
 // rather than guess, because each line is approved exactly as it is read.
 func parseResourceList(text string) (set certificate.ResourceSet, err error) {
 	var names []string
-	isListed, lineNumber := map[string]bool{}, 0
-	for line := range strings.SplitSeq(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n") {
-		lineNumber++
-		name := strings.TrimSpace(line)
-		if name == "" || isListed[name] {
+	lines, isListed := strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n"), map[string]bool{}
+	hasPaths := slices.ContainsFunc(lines, func(line string) bool { return strings.Contains(line, "/") })
+	for i, line := range lines {
+		if line = strings.TrimSpace(line); line == "" {
 			continue
 		}
-		if err := cmp.Or(checkListLine(name), certificate.ValidateResource(name), certificate.ValidateCanonicalResource(name)); err != nil {
-			return set, fmt.Errorf("line %d: %w", lineNumber, err)
+		name, err := parseResourceLine(line, hasPaths)
+		if err = cmp.Or(err, certificate.ValidateResource(name), certificate.ValidateCanonicalResource(name)); err != nil {
+			return set, fmt.Errorf("line %d: %w", i+1, err)
 		}
-		if isListed[name], names = true, append(names, name); len(names) > certificate.MaxFleetSize {
-			return set, fmt.Errorf("line %d: a request can name at most %d resources; split the file", lineNumber, certificate.MaxFleetSize)
+		if len(names) == 0 && (headerPattern.MatchString(name) || hasPaths && !strings.Contains(name, "/")) {
+			return set, fmt.Errorf("line %d: %.80q looks like a column header; remove it, or move it to a later line if it is a resource", i+1, name)
+		}
+		if !isListed[name] {
+			isListed[name], names = true, append(names, name)
+		}
+		if len(names) > certificate.MaxFleetSize {
+			return set, fmt.Errorf("line %d: a request can name at most %d resources; split the file", i+1, certificate.MaxFleetSize)
 		}
 	}
 	if len(names) == 0 {
@@ -34,12 +50,28 @@ func parseResourceList(text string) (set certificate.ResourceSet, err error) {
 	return certificate.NewResourceSet(names)
 }
 
-func checkListLine(name string) error {
+// parseResourceLine returns the name in a line that is not empty. hasPaths says that some name in the file has a slash.
+func parseResourceLine(line string, hasPaths bool) (name string, _ error) {
+	isQuoted := strings.HasPrefix(line, `"`)
 	switch {
-	case strings.ContainsAny(name, ",;\t\"`") || strings.HasPrefix(name, "#"):
-		return fmt.Errorf("%.80q has a comma, semicolon, tab, quote or comment; put only one resource name on each line", name)
-	case strings.EqualFold(name, "resource") || strings.EqualFold(name, "resources") || strings.EqualFold(name, "name"):
-		return fmt.Errorf("%q looks like a column header; remove it", name)
+	case strings.ContainsAny(line, ",;\t"): // also within quotes, which a spreadsheet adds to such a cell
+		return "", fmt.Errorf("%.80q has a comma, semicolon or tab; put only one resource name on each line", line)
+	case isQuoted && codec.DecodeJSON([]byte(line), &name) != nil:
+		return "", fmt.Errorf("%.80q is not one quoted name; put only one resource name on each line", line)
+	case !isQuoted && !plainNamePattern.MatchString(line):
+		return "", fmt.Errorf("%+.80q has a space, comment, wildcard or other symbol; put only one resource name on each line, in double quotes if that is part of the name", line)
+	case !isQuoted && hasPaths && !strings.Contains(line, "/"):
+		return "", fmt.Errorf("%.80q has no slash, unlike other lines; remove it if it is a title, or else put it in double quotes", line)
+	case !isQuoted:
+		name = line
 	}
-	return nil
+	return name, nil
+}
+
+// formatResourceLine is the inverse of parseResourceLine.
+func formatResourceLine(name string) string {
+	if plainNamePattern.MatchString(name) && strings.Contains(name, "/") {
+		return name
+	}
+	return strings.NewReplacer(",", `\u002c`, ";", `\u003b`).Replace(strings.TrimSpace(string(codec.EncodeJSON(name))))
 }

@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/bulwark-council/bulwark/internal/cli/strictflags"
 )
 
 // Run executes a command line, without the program name, and returns the exit
@@ -25,9 +27,9 @@ func Run(arguments []string) int {
 	root.SetArgs(arguments)
 	standardOutput := &checkedWriter{writer: os.Stdout}
 	root.SetOut(standardOutput)
+	strictflags.Apply(root)
 	hasStarted := false
 	visitCommands(root, func(command *cobra.Command) {
-		refuseRepeatedFlags(command)
 		if run := command.RunE; run != nil {
 			command.RunE = func(command *cobra.Command, arguments []string) error {
 				hasStarted = true

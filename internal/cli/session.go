@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -99,6 +100,9 @@ func (f *sessionFlags) openSession(command *cobra.Command) (*session, error) {
 		return nil, err
 	}
 	options := client.Options{Site: f.getSite()}
+	if sites := council.Membership().ListSites(); options.Site != "" && !slices.Contains(sites, options.Site) {
+		fmt.Fprintf(command.ErrOrStderr(), "warning: no member is at the site %.80q, so none is preferred; the sites are %q\n", options.Site, sites)
+	}
 	s := &session{command: command, flags: f, client: client.New(council, options), key: key, timedKey: &timedKey{RequestSigner: key}}
 	principal, err := s.findPrincipal()
 	if err != nil {

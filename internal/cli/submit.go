@@ -141,9 +141,6 @@ func (f *submitFlags) runCall(s *session, submit func(context.Context) (*client.
 // certificate file of an approval.
 func (f *submitFlags) wrapApprovalCall(submit func(context.Context, *session, *certificate.Certificate) (*client.Result, error)) func(*cobra.Command, []string) error {
 	return f.wrapRun(func(s *session, arguments []string) error {
-		if err := rejectEmptyFlags(s.command, "resource"); err != nil {
-			return err
-		}
 		approval, err := readCertificateArgument(s.command.Context(), arguments[0])
 		if err != nil {
 			return err

@@ -26,9 +26,6 @@ Exit codes: 0 approved, 1 invalid, expired or for another action or resource,
 2 usage, 3 denied, 5 pending review.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := rejectEmptyFlags(command, "action", "resource"); err != nil {
-				return err
-			}
 			council, err := flags.loadCouncil()
 			if err != nil {
 				return err
@@ -76,14 +73,4 @@ func verifyDecision(council *certificate.Council, path, action, resource string)
 	report := newDecisionReport(entry, proof)
 	report.Notes = []string{"Verified offline: revocation and use were not checked."}
 	return report, nil
-}
-
-// rejectEmptyFlags keeps an unset shell variable from turning a check off, or widening a request.
-func rejectEmptyFlags(command *cobra.Command, names ...string) error {
-	for _, name := range names {
-		if flag := command.Flag(name); flag != nil && flag.Changed && flag.Value.String() == "" {
-			return newUsageError("--%s is empty", name)
-		}
-	}
-	return nil
 }

@@ -4,13 +4,16 @@ import (
 	"encoding/base64"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/enforce"
 	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -20,11 +23,12 @@ type proxy struct {
 	passedCount atomic.Int64
 }
 
-func (c *council) startProxy() *proxy {
+func (c *council) startProxy(flags ...string) *proxy {
 	p := &proxy{}
 	upstream := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { p.passedCount.Add(1) }))
 	c.t.Cleanup(upstream.Close)
-	startProcess(c.t, c.newCommand("device-0", "proxy", "--listen", "127.0.0.1:0", "--upstream", upstream.URL, "--routes", "../../examples/routes.json", "--timeout", "1m"), p)
+	flags = append(flags, "--listen", "127.0.0.1:0", "--upstream", upstream.URL, "--routes", "../../examples/routes.json", "--timeout", "1m")
+	startProcess(c.t, c.newCommand("device-0", "proxy", flags...), p)
 	return p
 }
 
@@ -58,4 +62,15 @@ func TestProxyCommandPassesOnlyTheApprovedRequest(t *testing.T) {
 	if count := p.passedCount.Load(); count != 1 {
 		t.Errorf("the upstream server got %d requests, expected 1", count)
 	}
+}
+
+func TestIdleProxyKeepsItsPinWithinShortMaxAge(t *testing.T) {
+	const maxPinAge = 8 * time.Second
+	c := startCouncil(t, provision.Options{})
+	path, startedAt := provision.GetCouncilPath(c.Directory), time.Now()
+	require.NoError(t, os.Chtimes(path, startedAt, startedAt))
+	c.startProxy("--max-pin-age", maxPinAge.String())
+	require.WaitUntil(t, counciltest.Timeout, "the pin is renewed", func() bool {
+		return require.Value(os.Stat(path)).ModTime().After(startedAt.Add(maxPinAge / 2))
+	})
 }

@@ -46,8 +46,8 @@ type Webhook struct {
 
 // ValidateURL checks the address of a receiver.
 func ValidateURL(address string) error {
-	if parsed, err := url.Parse(address); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
-		return errors.New("the webhook must be an http or https URL")
+	if parsed, err := url.Parse(address); err != nil || parsed.Host == "" || strings.Contains(address, " ") || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return errors.New("the webhook must be an http or https URL without spaces")
 	}
 	return nil
 }
