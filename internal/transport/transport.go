@@ -10,10 +10,20 @@
 // Delivery is at most once. Between Connected and Disconnected, frames of one
 // class arrive in order, and frames of class Consensus arrive without gaps.
 //
-// After the TLS handshake (ALPN "bulwark-peer/3") each side sends a hello, see
-// exchangeHello, and then frames:
+// After the TLS handshake (ALPN "bulwark-peer/3") the member with the higher ID
+// sends a 16-byte hello: a random process identifier and 8 zero bytes. The other
+// answers with its own identifier and the sequence number of its choice, or
+// closes the connection. Frames follow:
 //
 //	kind (1 byte) | payload length (3 bytes, big endian) | payload
+//
+//	1, data       one message, at most 4 MiB
+//	2, keepalive  empty; sent after two 500 ms periods without a write
+//	3, key proof  a transport key (32 bytes) and its signature (64 bytes)
+//
+// A key proof signs the label "EXPORTER-bulwark-transport-key-proof-v1" followed
+// by 32 bytes of TLS keying material, exported with that label and with the
+// sender's member ID as context.
 package transport
 
 import (

@@ -9,7 +9,7 @@
 // Integers are big-endian, and checksums are CRC-32C. Each file starts with
 // one 4,096-byte sector:
 //
-//	"BWLKWAL" | version u8 | salt [16] | preallocated size u64 | checksum u32
+//	"BWLKWAL" | version u8 = 1 | salt [16] | preallocated size u64 | checksum u32
 //
 // Batches follow, each padded with zeros to a whole number of sectors:
 //

@@ -4,6 +4,20 @@
 // A Server answers peers from a ledger. A Client brings a ledger up to the peers'
 // tip (CatchUp) and fills the missing or damaged parts of its history (Repair).
 //
+// A stream carries one request at a time. Integers are big endian.
+//
+//	request:  version = 1 (1 byte) | kind (1) | first (8) | last (8)
+//	response: chunks of kind (1) | length (4) | payload
+//
+// A chunk's kind is 1 for data, 2 for the end of the response, or 3 for its end
+// because the data is unavailable. The data chunks for each kind of request are:
+//
+//	1, status    the transitions after membership first, an empty chunk, and the certified tip unless it is genesis
+//	2, frames    the stored frames that hold the heights first to last
+//	3, segment   the first height of the segment that holds the height first (8 bytes)
+//	4, seal      the certified header that sealed the epoch first
+//	5, snapshot  a certificate of the digest entry, then the encoded state in parts
+//
 // Invariants:
 //
 //  1. A block from a peer is stored only if it is, or parent hashes link it to, a
