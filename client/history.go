@@ -8,25 +8,30 @@ import (
 	"maps"
 	"slices"
 
-	"connectrpc.com/connect"
-
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/describe"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
 // maxHistoryBatchSize is the number of requests that a member takes in one call.
 const maxHistoryBatchSize = 64
 
-// Use says what became of an approval.
-type Use string
+// Use says what became of an approval. It is a string type.
+type Use = describe.Use
 
-// The uses. All but UseUnused are permanent.
+// The uses. A fleet's is UseRedeemed if every resource was redeemed, UsePartlyRedeemed
+// if some were, and UseRevoked if every resource was revoked.
 const (
-	UseUnused   Use = "unused"
-	UseRedeemed Use = "redeemed"
-	UseRevoked  Use = "revoked"
-	UseExpired  Use = "expired"
+	UseUnused         = describe.UseUnused
+	UseRedeemed       = describe.UseRedeemed
+	UsePartlyRedeemed = describe.UsePartlyRedeemed
+	UseRevoked        = describe.UseRevoked
+	UseExpired        = describe.UseExpired
 )
+
+// FleetUse has the sorted lists Redeemed, Revoked and Unused of a fleet's resources,
+// and their lengths RedeemedCount, RevokedCount and UnusedCount.
+type FleetUse = describe.FleetUse
 
 // History is what the log holds about one request. Each entry is verified, and
 // the entries are the union from f + 1 members, so no liar can hide one. An
@@ -39,19 +44,26 @@ type History struct {
 	Entries []*Result
 	// Current is the decision, or else the pending entry.
 	Current *Result
-	// Use is empty unless Current is an approval. A fleet's is UseRedeemed once no resource is left.
+	// Use is empty unless Current is an approval.
 	Use Use
-	// UsedResourceCount is the number of a fleet's resources that were redeemed or
-	// revoked singly. It is the least that f + 1 members report, so a liar can only lower it.
+	// Fleet is nil unless Current approves a fleet. UsedResourceCount is the number of
+	// its resources that were redeemed or revoked singly. f + 1 members agree on both.
+	Fleet             *FleetUse
 	UsedResourceCount int
+	// BlockingReason, if not 0, is the reason with which the council would now deny the redemption
+	// of an unused approval, or a pending request. f + 1 members agree on it. It ignores the policy.
+	BlockingReason certificate.Reason
 	// Remaining are the reviewers that a pending request still needs, and
 	// AwaitsSigner says that a review by the signer would count. f + 1 members agree on both.
 	Remaining    []certificate.Requirement
 	AwaitsSigner bool
+
+	// isUseOpen means that the approval has an unused resource, and has not expired.
+	isUseOpen bool
 }
 
 // IsFinal reports whether the history can no longer change.
-func (h *History) IsFinal() bool { return !h.Current.IsPending() && h.Use != UseUnused }
+func (h *History) IsFinal() bool { return !h.Current.IsPending() && !h.isUseOpen }
 
 // FormatRemaining names the reviewers that a pending request still needs, and is empty for any other.
 func (h *History) FormatRemaining() string {
@@ -99,31 +111,45 @@ func (c *Client) GetWithHistory(ctx context.Context, signer Signer, principal st
 }
 
 // GetHistories is GetHistory for each of known. A history is nil if the signer may not read it.
-// The error matches errors.ErrUnsupported if f + 1 members lack the method.
 func (c *Client) GetHistories(ctx context.Context, signer Signer, known []*Result) (histories []*History, err error) {
 	if slices.ContainsFunc(known, func(result *Result) bool { return result.Entry.Request == nil }) {
 		return nil, errors.New("an entry without a request has no history")
 	}
-	plan := queryPlan{needsAgreement: true, hedgeDelay: scanHedgeDelay}
 	for batch := range slices.Chunk(known, maxHistoryBatchSize) {
-		answers, err := runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (historyAnswer, claim, error) {
-			answer, err := c.fetchHistories(ctx, e, batch)
-			if connect.CodeOf(err) == connect.CodeUnimplemented {
-				return historyAnswer{}, "unimplemented", nil
-			}
-			return answer, answer.getClaim(), err
-		})
+		answers, err := c.queryHistories(ctx, signer, batch)
 		if err != nil {
 			return nil, err
-		}
-		if answers[0].progress == nil {
-			return nil, fmt.Errorf("%w: the members run the first release, which serves no history", errors.ErrUnsupported)
 		}
 		for i, result := range batch {
 			histories = append(histories, mergeHistory(result, i, answers))
 		}
 	}
 	return histories, nil
+}
+
+// queryHistories returns f + 1 answers with the same progress. While a fleet is being
+// redeemed, its resource states differ between honest members. If they differ, it
+// asks again for the states at one log size, on which honest members agree.
+func (c *Client) queryHistories(ctx context.Context, signer Signer, batch []*Result) ([]historyAnswer, error) {
+	query := func(fleetEndIndex uint64, needsEqualStates bool) ([]historyAnswer, error) {
+		plan := queryPlan{needsAgreement: true, hedgeDelay: scanHedgeDelay}
+		return runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (historyAnswer, claim, error) {
+			answer, err := c.fetchHistories(ctx, e, batch, fleetEndIndex)
+			return answer, answer.getClaim(needsEqualStates), err
+		})
+	}
+	answers, err := query(0, false)
+	if err != nil || !slices.ContainsFunc(answers, func(answer historyAnswer) bool { return answer.getClaim(true) != answers[0].getClaim(true) }) {
+		return answers, err
+	}
+	if !slices.ContainsFunc(answers[0].progress, func(progress *bulwarkv1.Progress) bool { return !progress.GetIsExpired() }) {
+		return query(0, true) // a halted council has no latest header, and still knows final states
+	}
+	latest, err := c.GetLatestHeader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return query(latest.Header.LogSize, true)
 }
 
 // ListPendingHistories is ListPending with the history of each request.
@@ -143,10 +169,13 @@ type historyAnswer struct {
 	progress []*bulwarkv1.Progress
 }
 
-func (a historyAnswer) getClaim() claim {
+func (a historyAnswer) getClaim(includesStates bool) claim {
 	text := []byte("progress")
 	for _, progress := range a.progress {
-		text = fmt.Appendln(text, progress.GetIsReadable(), progress.GetIsExpired(), progress.GetAwaitsReader())
+		text = fmt.Appendln(text, progress.GetIsReadable(), progress.GetIsExpired(), progress.GetAwaitsReader(), progress.GetBlockingReason())
+		if includesStates {
+			text = fmt.Appendf(text, "%x\n", progress.GetResourceStates())
+		}
 		for _, requirement := range progress.GetRemaining() {
 			text = fmt.Appendf(text, "%d %q", requirement.GetCount(), requirement.GetRole())
 		}
@@ -154,8 +183,8 @@ func (a historyAnswer) getClaim() claim {
 	return claim(text)
 }
 
-func (c *Client) fetchHistories(ctx context.Context, e *endpoint, batch []*Result) (historyAnswer, error) {
-	answer, message := historyAnswer{entries: map[certificate.RequestKey][]*Result{}}, &bulwarkv1.GetHistoryRequest{}
+func (c *Client) fetchHistories(ctx context.Context, e *endpoint, batch []*Result, fleetEndIndex uint64) (historyAnswer, error) {
+	answer, message := historyAnswer{entries: map[certificate.RequestKey][]*Result{}}, &bulwarkv1.GetHistoryRequest{FleetEndIndex: fleetEndIndex}
 	for _, result := range batch {
 		message.Indexes = append(message.Indexes, result.Certificate.Index)
 		answer.entries[result.Entry.Request.Key()] = nil
@@ -179,9 +208,25 @@ func (c *Client) fetchHistories(ctx context.Context, e *endpoint, batch []*Resul
 			message.StartIndex = result.Certificate.Index + 1
 		}
 		if response.GetNextIndex() == 0 || len(response.GetCertificates()) == 0 {
-			return answer, nil
+			return answer, answer.checkResourceStates(batch)
 		}
 	}
+}
+
+// checkResourceStates checks that each readable fleet approval has a state for each resource, and that nothing else has any.
+func (a historyAnswer) checkResourceStates(batch []*Result) error {
+	for i, known := range batch {
+		request := known.Entry.Request
+		isApproved := known.Entry.IsApproval() || slices.ContainsFunc(a.entries[request.Key()], func(result *Result) bool { return result.Entry.IsApproval() })
+		if isApproved && request.IsFleet() && a.progress[i].GetIsReadable() {
+			if err := describe.NewStatus(request, nil).SetStates(a.progress[i].GetResourceStates()); err != nil {
+				return fmt.Errorf("the fleet at index %d: %w", known.Certificate.Index, err)
+			}
+		} else if count := len(a.progress[i].GetResourceStates()); count > 0 {
+			return fmt.Errorf("got %d resource states for index %d, which is no fleet approval", count, known.Certificate.Index)
+		}
+	}
+	return nil
 }
 
 // addEntry reports whether result is an entry or an accepted citation of a requested history.
@@ -210,15 +255,13 @@ func mergeHistory(known *Result, offset int, answers []historyAnswer) *History {
 		return nil
 	}
 	key, byIndex := known.Entry.Request.Key(), map[uint64]*Result{}
-	usedCount := progress.GetUsedResourceCount()
 	for _, answer := range answers {
-		usedCount = min(usedCount, answer.progress[offset].GetUsedResourceCount())
 		for _, result := range answer.entries[key] {
 			byIndex[result.Certificate.Index] = result
 		}
 	}
 	byIndex[known.Certificate.Index] = known
-	history := &History{UsedResourceCount: int(usedCount)}
+	history := &History{}
 	for _, index := range slices.Sorted(maps.Keys(byIndex)) {
 		if history.Entries = append(history.Entries, byIndex[index]); byIndex[index].Entry.Request.Key() == key {
 			history.Current = byIndex[index]
@@ -230,15 +273,24 @@ func mergeHistory(known *Result, offset int, answers []historyAnswer) *History {
 		for _, requirement := range progress.GetRemaining() {
 			history.Remaining = append(history.Remaining, certificate.Requirement{Role: requirement.GetRole(), Count: uint8(requirement.GetCount())})
 		}
-	case !history.Current.Entry.IsApproval():
-	case len(history.ListCitations(certificate.RequestRevoke)) > 0:
-		history.Use = UseRevoked
-	case len(history.ListCitations(certificate.RequestRedeem)) > 0, usedCount > 0 && int(usedCount) == known.Entry.Request.Resources.Len():
-		history.Use = UseRedeemed
-	case progress.GetIsExpired():
-		history.Use = UseExpired
-	default:
-		history.Use = UseUnused
+	case history.Current.Entry.IsApproval():
+		history.setUse(progress)
+	}
+	if !history.IsFinal() {
+		history.BlockingReason = certificate.Reason(progress.GetBlockingReason())
 	}
 	return history
+}
+
+func (h *History) setUse(progress *bulwarkv1.Progress) {
+	request := h.Current.Entry.Request
+	status := describe.NewStatus(request, nil)
+	if status.IsExpired = progress.GetIsExpired(); request.IsFleet() {
+		_ = status.SetStates(progress.GetResourceStates()) // there are none if an honest member has not seen the approval yet
+	} else {
+		for _, use := range h.ListCitations(certificate.RequestRedeem, certificate.RequestRevoke) {
+			status.Apply(use.Entry.Request)
+		}
+	}
+	h.Use, h.Fleet, h.UsedResourceCount, h.isUseOpen = status.GetUse(), status.GetFleetUse(), status.CountSingleUses(), status.IsOpen()
 }

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -146,8 +148,8 @@ func TestSearchIgnoresCaseAndTakesTimeRange(t *testing.T) {
 			request.Justification = justification
 			results = append(results, apitest.Submit(t, c, "eng-0000", request, certificate.OutcomeApproved))
 		}
-		requireResult(t, certificate.OutcomeAccepted)(c.Redeem(apitest.NewContext(t), device, results[0].Certificate, certificate.RequestID{}))
-		requireResult(t, certificate.OutcomeAccepted)(c.Revoke(apitest.NewContext(t), engineer, results[1].Certificate, ""))
+		results = append(results, requireResult(t, certificate.OutcomeAccepted)(c.Redeem(apitest.NewContext(t), device, results[0].Certificate, certificate.RequestID{})))
+		results = append(results, requireResult(t, certificate.OutcomeAccepted)(c.Revoke(apitest.NewContext(t), engineer, results[1].Certificate, "")))
 		getTime := func(i int) time.Time { return results[i].Entry.Time.Time() }
 		for _, test := range []struct {
 			filter   client.SearchFilter
@@ -157,10 +159,10 @@ func TestSearchIgnoresCaseAndTakesTimeRange(t *testing.T) {
 			{client.SearchFilter{Terms: []string{"οδος"}}, []int{1}},
 			{client.SearchFilter{Terms: []string{"unused"}}, nil},
 			{client.SearchFilter{Terms: []string{"unused", "drill"}, IncludesCandidates: true}, []int{2}},
-			{client.SearchFilter{Terms: []string{"revoked", "floodgate"}, IncludesCandidates: true}, []int{1}},
-			{client.SearchFilter{Terms: []string{"redeemed", "floodgate"}, IncludesCandidates: true}, []int{0}},
+			{client.SearchFilter{Terms: []string{"revoked", "floodgate"}, IncludesCandidates: true}, []int{4, 1}},
+			{client.SearchFilter{Terms: []string{"redeemed", "floodgate"}, IncludesCandidates: true}, []int{3, 0}},
 			{client.SearchFilter{Terms: []string{"expired"}, IncludesCandidates: true}, nil},
-			{client.SearchFilter{Terms: []string{"floodgate"}, Since: getTime(1)}, []int{2, 1}},
+			{client.SearchFilter{Terms: []string{"floodgate"}, Since: getTime(1)}, []int{4, 3, 2, 1}},
 			{client.SearchFilter{Since: getTime(1), Until: getTime(2)}, []int{1}},
 			{client.SearchFilter{Since: getTime(2), Until: getTime(1)}, nil},
 			{client.SearchFilter{Until: time.Unix(0, 0)}, nil},
@@ -173,17 +175,113 @@ func TestSearchIgnoresCaseAndTakesTimeRange(t *testing.T) {
 	})
 }
 
-func TestHistoryIsUnsupportedOnlyIfEnoughMembersLackIt(t *testing.T) {
-	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+func requestFleet(t *testing.T, c *client.Client, names ...string) *client.Result {
+	t.Helper()
+	return apitest.Submit(t, c, "eng-0000", certificate.Request{Action: "pump.start", Resources: require.Value(certificate.NewResourceSet(names))}, certificate.OutcomeApproved)
+}
+
+func TestLiarsCannotChangeTheUseOfAFleet(t *testing.T) {
+	apitest.Run(t, 7, func(t *testing.T, council *apitest.Council) {
 		c := council.Connect(client.Options{})
-		approval := requestApproval(t, c)
-		council.Members[0].SetFault(apitest.Fault{Handler: http.NotFoundHandler()})
-		checkHistory(t, c, engineer, approval, "eng-0000 action: approved unused")
-		for _, member := range council.Members {
-			member.SetFault(apitest.Fault{Handler: http.NotFoundHandler()})
+		fleet := requestFleet(t, c, "pump/1", "pump/2", "pump/3")
+		requireResult(t, certificate.OutcomeAccepted)(c.RedeemResource(apitest.NewContext(t), device, fleet.Certificate, "pump/2", certificate.RequestID{}))
+		for _, states := range [][]byte{nil, {0, 0, 0}, {1, 1, 1}, {0, 2, 0}, {0, 1, 0, 0}} {
+			mux := http.NewServeMux()
+			mux.Handle(bulwarkv1connect.NewCouncilServiceHandler(historyLiar{response: &bulwarkv1.GetHistoryResponse{Progress: []*bulwarkv1.Progress{{IsReadable: true, ResourceStates: states}}}}))
+			for _, id := range []int{0, 5} {
+				council.Members[id].SetFault(apitest.Fault{Handler: mux, HandlerPath: bulwarkv1connect.CouncilServiceGetHistoryProcedure})
+			}
+			history := require.Value(council.Connect(client.Options{Site: apitest.HomeSite}).GetHistory(apitest.NewContext(t), engineer, fleet))
+			if history.Use != client.UsePartlyRedeemed || !slices.Equal(history.Fleet.Unused, []string{"pump/1", "pump/3"}) || history.Fleet.RedeemedCount != 1 || history.IsFinal() {
+				t.Errorf("with the false states %v the use is %s and %+v, expected only pump/2 as redeemed", states, history.Use, history.Fleet)
+			}
 		}
-		if _, err := c.GetHistory(apitest.NewContext(t), engineer, approval); !errors.Is(err, errors.ErrUnsupported) {
-			t.Errorf("got %v, expected errors.ErrUnsupported", err)
+	})
+}
+
+func TestFleetHistoryAnswersWhileResourcesAreRedeemed(t *testing.T) {
+	apitest.Run(t, 7, func(t *testing.T, council *apitest.Council) {
+		var names []string
+		for i := range 400 {
+			names = append(names, fmt.Sprintf("pump/%03d", i))
+		}
+		c, ctx := council.Connect(client.Options{}), apitest.NewContext(t)
+		fleet := requestFleet(t, c, names...)
+		// The handshakes of a new client end at different times, so each member answers at another log size.
+		for i, member := range council.Members[1:] {
+			member.SetFault(apitest.Fault{ResponseDelay: time.Duration(i+1) * 10 * time.Millisecond})
+		}
+		var redeemedCount atomic.Int64
+		var group sync.WaitGroup
+		defer group.Wait()
+		group.Go(func() {
+			deviceClient := council.Connect(client.Options{Members: []certificate.MemberID{0}})
+			for _, name := range names {
+				if _, err := deviceClient.RedeemResource(ctx, device, fleet.Certificate, name, certificate.RequestID{}); err != nil {
+					t.Error(err)
+					return
+				}
+				redeemedCount.Add(1)
+			}
+		})
+		require.WaitUntil(t, time.Minute, "a resource is redeemed", func() bool { return redeemedCount.Load() > 0 })
+		earlierCount := int(redeemedCount.Load())
+		history := require.Value(council.Connect(client.Options{}).GetHistory(ctx, engineer, fleet))
+		if count := history.Fleet.RedeemedCount; count < earlierCount || count == len(names) || !slices.Equal(history.Fleet.Redeemed, names[:count]) {
+			t.Errorf("%d resources are reported as redeemed, expected the first %d to %d", count, earlierCount, len(names)-1)
+		}
+	})
+}
+
+func TestHistoryNamesWhatBlocksARequest(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		c, ctx := council.Connect(client.Options{}), apitest.NewContext(t)
+		propose := func(expected certificate.Outcome, change certificate.Change) *client.Result {
+			return apitest.Submit(t, c, "admin-0", *require.Value(certificate.NewGovernanceRequests(certificate.ChangeSet{change}, ""))[0], expected)
+		}
+		checkReason := func(expected certificate.Reason, known ...*client.Result) {
+			t.Helper()
+			for i, history := range require.Value(c.GetHistories(ctx, auditor, known)) {
+				if history.BlockingReason != expected {
+					t.Errorf("request %d is blocked by %q, expected %q", i, history.BlockingReason, expected)
+				}
+			}
+		}
+		reviewed := apitest.Submit(t, c, "eng-0000", apitest.NewFirmwarePush(), certificate.OutcomePending)
+		for _, name := range []string{"eng-0001", "eng-0002"} {
+			require.Value(c.Review(ctx, apitest.NewSigner(name), reviewed.Entry.Request, true, ""))
+		}
+		approval, fleet, used := requestApproval(t, c), requestFleet(t, c, "pump/1", "pump/2"), requestApproval(t, c)
+		require.Value(c.Redeem(ctx, device, used.Certificate, certificate.RequestID{}))
+		pending := apitest.Submit(t, c, "eng-0000", apitest.NewFirmwarePush(), certificate.OutcomePending)
+		proposal := propose(certificate.OutcomePending, certificate.Change{Kind: certificate.ChangePutResource, Name: "valve/1"})
+		checkReason(0, reviewed, approval, fleet, used, pending, proposal)
+
+		council.Govern(certificate.Change{Kind: certificate.ChangePutResource, Name: "valve/1"})
+		checkReason(certificate.ReasonStaleProposal, proposal)
+		propose(certificate.OutcomeAccepted, certificate.Change{Kind: certificate.ChangeSuspend, Name: "eng-0001"})
+		checkReason(certificate.ReasonRequesterInactive, reviewed)
+		checkReason(0, approval, fleet, pending)
+		propose(certificate.OutcomeAccepted, certificate.Change{Kind: certificate.ChangeSuspend, Name: "eng-0000"})
+		checkReason(certificate.ReasonRequesterInactive, approval, fleet)
+		checkReason(certificate.ReasonPrincipalInactive, pending)
+		checkReason(0, used)
+	})
+}
+
+func TestSearchFindsCitationsByAResourceThatTheReaderMayRead(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		c, ctx := council.Connect(client.Options{}), apitest.NewContext(t)
+		pending := apitest.Submit(t, c, "eng-0000", apitest.NewFirmwarePush(), certificate.OutcomePending)
+		requireResult(t, certificate.OutcomeDenied)(c.Review(ctx, device, pending.Entry.Request, true, ""))
+		for _, test := range []struct {
+			signer        client.Signer
+			term          string
+			expectedCount int
+		}{{auditor, "rtu/north/0001", 2}, {device, "review", 1}, {device, "rtu/north/0001", 0}} {
+			if page := require.Value(c.Search(ctx, test.signer, []string{test.term}, 0)); len(page.Results) != test.expectedCount {
+				t.Errorf("%s finds %d entries for %q, expected %d", test.signer.Principal(), len(page.Results), test.term, test.expectedCount)
+			}
 		}
 	})
 }
@@ -206,13 +304,14 @@ func TestOneMemberCannotKeepADecidedRequestPending(t *testing.T) {
 		mux := http.NewServeMux()
 		mux.Handle(bulwarkv1connect.NewCouncilServiceHandler(staleMember{encoded: pending.Certificate.Encode()}))
 		council.Members[0].SetFault(apitest.Fault{Handler: mux})
-		for _, expectedErr := range []error{nil, errors.ErrUnsupported} {
+		for _, expectedErr := range []error{nil, client.ErrRefused} {
 			result, _, err := council.Connect(client.Options{Site: apitest.HomeSite}).GetWithHistory(ctx, engineer, "eng-0000", pending.ID)
 			if !errors.Is(err, expectedErr) || result == nil || result.IsPending() {
 				t.Errorf("got %+v and %v, expected the denial and %v", result, err, expectedErr)
 			}
+			_, refuser := bulwarkv1connect.NewCouncilServiceHandler(historyLiar{response: &bulwarkv1.GetHistoryResponse{Progress: []*bulwarkv1.Progress{{}}}})
 			for _, member := range council.Members[1:] {
-				member.SetFault(apitest.Fault{Handler: http.NotFoundHandler(), HandlerPath: bulwarkv1connect.CouncilServiceGetHistoryProcedure})
+				member.SetFault(apitest.Fault{Handler: refuser, HandlerPath: bulwarkv1connect.CouncilServiceGetHistoryProcedure})
 			}
 		}
 	})

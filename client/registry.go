@@ -33,7 +33,8 @@ type Principal struct {
 	Keys []RegisteredKey `json:"keys"`
 }
 
-// RegisteredKey is one of a principal's keys.
+// RegisteredKey is one of a principal's keys. It is revoked with its principal. It keeps
+// its Status while its principal is suspended, and cannot sign then.
 type RegisteredKey struct {
 	PublicKey   certificate.PrincipalKey `json:"public_key"`
 	Fingerprint string                   `json:"fingerprint"`

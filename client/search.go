@@ -28,11 +28,11 @@ func (c *Client) Search(ctx context.Context, signer Signer, terms []string, endI
 
 // SearchFilter selects entries. Its zero value selects all.
 type SearchFilter struct {
-	// Terms must all occur, in any case, in the request or its decision.
+	// Terms must all occur, in any case, in the request, its decision, or the action and resources of a request that it cites.
 	Terms []string
 	// Since and Until bound the entry's time, unless they are zero. Until is exclusive.
 	Since, Until time.Time
-	// IncludesCandidates adds every proposal and submitted evidence, and the requests that would match
+	// IncludesCandidates adds every proposal, its reviews and submitted evidence, and the requests that would match
 	// with a later outcome or with their Use.
 	IncludesCandidates bool
 }

@@ -30,15 +30,10 @@ func (c *Client) GetSettings(ctx context.Context, signer Signer) (*Settings, err
 		return nil, err
 	}
 	return &Settings{
-		Rules: convertRulesVersion(response.GetRulesVersion()), Policy: response.GetText(),
+		Rules: certificate.RulesVersion(response.GetRulesVersion()), Policy: response.GetText(),
 		Threshold: response.GetThreshold(), SnapshotPeriod: time.Duration(response.GetSnapshotPeriodMs()) * time.Millisecond,
 		LeaderOrder: response.GetLeaderOrder(),
 	}, nil
-}
-
-// convertRulesVersion allows for members of the first release, which report none.
-func convertRulesVersion(reported uint32) certificate.RulesVersion {
-	return max(certificate.Rules1, certificate.RulesVersion(reported))
 }
 
 // FindPrincipals is ListPrincipals for those of names that are registered.

@@ -147,7 +147,7 @@ func (c *Client) fetchStatus(ctx context.Context, signer Signer, e *endpoint) (M
 		ClockOffset:        time.UnixMicro(response.GetClockTimeUs()).Sub(localTime.Add(-roundTrip / 2)),
 		RoundTrip:          roundTrip,
 		ProgramVersion:     sanitizeMemberText(response.GetProgramVersion()),
-		Rules:              convertRulesVersion(response.GetRulesVersion()),
+		Rules:              certificate.RulesVersion(response.GetRulesVersion()),
 		ViewChangeCount:    response.GetViewChangeCount(),
 		EvidenceCount:      response.GetEvidenceCount(),
 		LivePeerCount:      int(response.GetLivePeerCount()),

@@ -54,3 +54,9 @@ These were not in the release, but reproduce attacks on it. `internal/sim/testda
 | `TestReplacedLeaderDoesNotRegainLeadershipThroughSealedBase` | It passed with its fix reverted: its schedule assumed timeouts that double, and one ordered request was enough. Added here: the leader may not return even once. |
 | `TestLeaderCannotKeepRestartedMemberFromVoting` | It passes with its fix reverted, because the member now fetches fast enough to vote. Added here: `TestMemberThatCannotCatchUpHelpsToReplaceTheLeader`. |
 | `TestForwardedObsoleteInputsDoNotDelayRequests` | It bounded wall time on real processes at 2 s. Replaced here, so not independently reviewed: the same flood in the simulator, in all three forward modes, may add no more than a quarter to the verified signatures, and the longest wait is 200 ms. It no longer covers parsing in the connection's reader, whose rate `TestOnlyFloodingPeersAreReadSlowly` bounds. |
+
+## Histories from members of the first release
+
+The client no longer supports members without `GetHistory`, so `TestHistoryIsUnsupportedOnlyIfEnoughMembersLackIt` is deleted.
+`TestOneMemberCannotKeepADecidedRequestPending` used such members to make the history fail. Its members now refuse the history instead, and it
+still requires the denial together with the error.

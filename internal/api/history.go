@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/describe"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
@@ -22,7 +23,7 @@ func (s service) GetHistory(ctx context.Context, message *bulwarkv1.GetHistoryRe
 	response := &bulwarkv1.GetHistoryResponse{}
 	var related []uint64
 	for _, index := range message.GetIndexes() {
-		indexes, progress, err := s.readHistory(ctx, caller, index)
+		indexes, progress, err := s.readHistory(ctx, caller, index, message.GetFleetEndIndex())
 		if err != nil {
 			return nil, err
 		}
@@ -35,12 +36,12 @@ func (s service) GetHistory(ctx context.Context, message *bulwarkv1.GetHistoryRe
 }
 
 // readHistory returns the indexes of the entries of the request at index and of its citations.
-func (s *Server) readHistory(ctx context.Context, caller reader, index uint64) ([]uint64, *bulwarkv1.Progress, error) {
+func (s *Server) readHistory(ctx context.Context, caller reader, index, fleetEndIndex uint64) ([]uint64, *bulwarkv1.Progress, error) {
 	// These come first, because the member may catch up during the search.
 	notCurrent, tip := s.checkCurrent(), s.config.Store.Tip().Header
 	now := max(tip.Time, certificate.TimestampOf(time.Now()))
-	if index >= tip.LogSize {
-		return nil, nil, s.refuse(bulwarkv1.Reason_REASON_NOT_READY, "member %d has no entry %d yet; try another member", s.config.Self, index)
+	if logSize := max(index+1, fleetEndIndex); index >= tip.LogSize || logSize > tip.LogSize {
+		return nil, nil, s.refuse(bulwarkv1.Reason_REASON_NOT_READY, "member %d has no entry %d yet; try another member", s.config.Self, logSize-1)
 	}
 	proved, err := s.proveOld(ctx, index)
 	if err != nil {
@@ -65,7 +66,9 @@ func (s *Server) readHistory(ctx context.Context, caller reader, index uint64) (
 		isFinal = func(end logstore.Position) bool { return end.Time >= latest.ExpiresAt() }
 	case latest.Decision.Outcome == certificate.OutcomePending:
 		isFinal = func(logstore.Position) bool { return false }
-		describePending(caller, latest.Request, progress)
+		if err := s.describePending(ctx, caller, latest.Request, progress); err != nil {
+			return nil, nil, err
+		}
 	case len(indexes) == 1:
 		return indexes, progress, nil
 	}
@@ -73,34 +76,68 @@ func (s *Server) readHistory(ctx context.Context, caller reader, index uint64) (
 		return nil, nil, s.reportRefusal(notCurrent)
 	}
 	citations, err := s.findCitations(ctx, latest.Request.Key(), indexes[0], isFinal)
-	if err == nil && latest.IsApproval() && latest.Request.IsFleet() {
-		citations, err = s.omitResourceUses(ctx, citations, slices.Max(indexes), progress)
+	if err != nil || !latest.IsApproval() {
+		return append(indexes, citations...), progress, err
 	}
-	return append(indexes, citations...), progress, err
+	if latest.Request.IsFleet() && fleetEndIndex != 0 && !progress.GetIsExpired() {
+		count, _ := slices.BinarySearch(citations, max(fleetEndIndex, slices.Max(indexes)))
+		citations = citations[:count]
+	}
+	status, citations, err := s.readStatus(ctx, latest, slices.Max(indexes), citations)
+	if err != nil {
+		return nil, nil, err
+	}
+	if latest.Request.IsFleet() {
+		progress.ResourceStates, progress.UsedResourceCount = status.EncodeStates(), uint32(status.CountSingleUses())
+	}
+	if status.IsExpired = progress.GetIsExpired(); status.IsOpen() {
+		progress.BlockingReason = uint32(findBlockingReason(caller, latest, slices.Max(indexes)))
+	}
+	return append(indexes, citations...), progress, nil
 }
 
-// omitResourceUses replaces a fleet's uses for single resources by their number,
-// because 2,000 certificates are 5 MB. Those are all the citations after the
-// approval, but for a revocation of the whole, which can only be the last.
-func (s *Server) omitResourceUses(ctx context.Context, citations []uint64, approvalIndex uint64, progress *bulwarkv1.Progress) ([]uint64, error) {
-	reviewCount, _ := slices.BinarySearch(citations, approvalIndex)
-	if reviewCount == len(citations) {
-		return citations, nil
+// readStatus applies citations to the approval at index. It also returns them without
+// the uses of single resources of a fleet, because 2,000 certificates are 5 MB.
+func (s *Server) readStatus(ctx context.Context, approval *certificate.Entry, index uint64, citations []uint64) (_ *describe.Status, kept []uint64, _ error) {
+	status := describe.NewStatus(approval.Request, nil)
+	for _, citationIndex := range citations {
+		if citationIndex > index {
+			citation, err := s.readEntry(ctx, citationIndex)
+			if err != nil {
+				return nil, nil, err
+			}
+			if status.Apply(citation.Request); citation.Request.IsFleetUse() && citation.Request.Resource != "" {
+				continue
+			}
+		}
+		kept = append(kept, citationIndex)
 	}
-	proved, err := s.proveOld(ctx, citations[len(citations)-1])
+	return status, kept, nil
+}
+
+// readEntry holds a read slot, because the entry at index is probably on disk.
+func (s *Server) readEntry(ctx context.Context, index uint64) (*certificate.Entry, error) {
+	release, hasSlot := s.readSlots.acquire(ctx)
+	if !hasSlot {
+		return nil, s.reportRefusal(overloadedRefusal)
+	}
+	defer release()
+	entries, err := s.config.Store.ReadEntries(index, index+1)
 	if err != nil {
-		return nil, err
+		return nil, s.reportRefusal(s.convertStoreError(err))
 	}
-	last, err := s.parseProved(proved)
-	if err != nil {
-		return nil, err
+	return s.parseProved(&certificate.Certificate{Entry: entries[0]})
+}
+
+// findBlockingReason returns why nobody could now redeem the approval at index, which
+// the log shows as open, or 0. A use or an expiry that only the state has yet is no such reason.
+func findBlockingReason(caller reader, approval *certificate.Entry, index uint64) certificate.Reason {
+	switch denial, _ := caller.directory.CheckRedeemable(approval, index, ""); denial.Reason {
+	case certificate.ReasonApprovalExpired, certificate.ReasonAlreadyRedeemed, certificate.ReasonApprovalRevoked:
+		return 0
+	default:
+		return denial.Reason
 	}
-	kept := citations[:reviewCount]
-	if last.Request.Resource == "" {
-		kept = append(kept, proved.Index)
-	}
-	progress.UsedResourceCount = uint32(len(citations) - len(kept))
-	return kept, nil
 }
 
 // findOwnEntries returns the indexes of the one or two entries that hold the
@@ -120,15 +157,23 @@ func (s *Server) findOwnEntries(ctx context.Context, index uint64, entry *certif
 	return slices.Compact([]uint64{index, proved.Index}), latest, err
 }
 
-func describePending(caller reader, request *certificate.Request, progress *bulwarkv1.Progress) {
+// describePending holds a read slot, because it may evaluate the policy or parse a change set.
+func (s *Server) describePending(ctx context.Context, caller reader, request *certificate.Request, progress *bulwarkv1.Progress) error {
 	pending, found := caller.directory.FindPending(request.Principal, request.ID)
 	if !found {
-		return
+		return nil
 	}
+	release, hasSlot := s.readSlots.acquire(ctx)
+	if !hasSlot {
+		return s.reportRefusal(overloadedRefusal)
+	}
+	defer release()
+	progress.BlockingReason = uint32(caller.directory.CheckPending(pending))
 	progress.AwaitsReader = caller.directory.AwaitsReview(caller.Principal, pending)
 	for _, requirement := range caller.directory.ListRemainingRequirements(pending) {
 		progress.Remaining = append(progress.Remaining, &bulwarkv1.Requirement{Role: requirement.Role, Count: uint32(requirement.Count)})
 	}
+	return nil
 }
 
 // findCitations searches from startIndex until isFinal or the end of the log.

@@ -78,7 +78,7 @@ func describePrincipal(principal *state.Principal) *bulwarkv1.Principal {
 		Name: principal.Name, Status: principal.Status.String(), Roles: principal.Roles, Attributes: principal.Attributes.String(),
 	}
 	for _, key := range principal.Keys {
-		described.Keys = append(described.Keys, &bulwarkv1.PrincipalKey{PublicKey: key.PublicKey.String(), Status: key.Status.String()})
+		described.Keys = append(described.Keys, &bulwarkv1.PrincipalKey{PublicKey: key.PublicKey.String(), Status: principal.GetKeyStatus(key).String()})
 	}
 	return described
 }

@@ -2,10 +2,12 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/describe"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
@@ -15,12 +17,12 @@ const (
 	scanStep        = 1024
 	maxScanLength   = 16 * scanStep
 	maxScanDuration = 250 * time.Millisecond
-	// MaxTermCount bounds the terms of one search.
-	MaxTermCount = 8
+)
 
-	// These are the words for what may become of an approval and of a pending request.
-	laterUses     = "unused redeemed revoked expired"
-	laterOutcomes = "approved accepted denied " + laterUses
+// These are the words for what may become of an approval and of a pending request.
+var (
+	laterUses     = fmt.Sprintln(describe.UseUnused, describe.UsePartlyRedeemed, describe.UseRedeemed, describe.UseRevoked, describe.UseExpired, describe.StatusBlocked)
+	laterOutcomes = fmt.Sprintln(certificate.OutcomeApproved, certificate.OutcomeAccepted, certificate.OutcomeDenied, describe.StatusStale, laterUses)
 )
 
 func (s service) Search(ctx context.Context, message *bulwarkv1.SearchRequest) (*bulwarkv1.SearchResponse, error) {
@@ -28,15 +30,15 @@ func (s service) Search(ctx context.Context, message *bulwarkv1.SearchRequest) (
 	if err != nil {
 		return nil, err
 	}
-	if count := len(message.GetTerms()); count > MaxTermCount {
-		return nil, s.refuse(bulwarkv1.Reason_REASON_MALFORMED, "search has %d terms, the limit is %d", count, MaxTermCount)
+	if count := len(message.GetTerms()); count > describe.MaxTermCount {
+		return nil, s.refuse(bulwarkv1.Reason_REASON_MALFORMED, "search has %d terms, the limit is %d", count, describe.MaxTermCount)
 	}
-	terms := FoldTerms(message.GetTerms())
+	terms := describe.FoldTerms(message.GetTerms())
 	indexes, nextIndex, refusal := s.scanLog(ctx, message, func(index uint64, entry *certificate.Entry) bool {
 		if entry.Request == nil || (entry.Request.IsFleet() || entry.Request.IsFleetUse()) && !message.GetIncludesFleets() {
 			return false
 		}
-		return caller.mayRead(entry) && s.matchesSearch(ctx, index, entry, terms, message.GetIncludesCandidates())
+		return caller.mayRead(entry) && s.matchesSearch(ctx, caller, index, entry, terms, message.GetIncludesCandidates())
 	})
 	if refusal != nil {
 		return nil, s.reportRefusal(refusal)
@@ -45,42 +47,67 @@ func (s service) Search(ctx context.Context, message *bulwarkv1.SearchRequest) (
 	return &bulwarkv1.SearchResponse{Certificates: certificates, NextIndex: nextIndex}, err
 }
 
-func (s *Server) matchesSearch(ctx context.Context, index uint64, entry *certificate.Entry, terms []string, includesCandidates bool) bool {
+func (s *Server) matchesSearch(ctx context.Context, caller reader, index uint64, entry *certificate.Entry, terms []string, includesCandidates bool) bool {
 	if kind := entry.Request.Kind; len(terms) == 0 || includesCandidates && (kind == certificate.RequestGovernance || kind == certificate.RequestEvidence) {
 		return true
 	}
-	text := DescribeEntry(index, entry)
+	cited, err := s.findCitedRequest(caller, entry.Request)
+	if includesCandidates && (err != nil || cited != nil && cited.Kind == certificate.RequestGovernance) {
+		return true
+	}
+	text := describe.NewText(index, entry, cited)
 	switch {
 	case !includesCandidates:
 	case entry.Decision.Outcome == certificate.OutcomePending:
 		return text.MatchesAll(terms, laterOutcomes)
 	case entry.IsApproval():
 		// Most entries are approvals, so as mere candidates they would fill every page.
-		return text.MatchesAll(terms, laterUses) && (text.MatchesAll(terms, "") || text.MatchesAll(terms, s.findUse(ctx, index, entry)))
+		return text.MatchesAll(terms, laterUses) && (text.MatchesAll(terms, "") || text.MatchesAll(terms, s.findUse(ctx, caller, index, entry)))
 	}
 	return text.MatchesAll(terms, "")
 }
 
-// findUse returns the word of laterUses for the approval at index, or all of them after an error.
-func (s *Server) findUse(ctx context.Context, index uint64, approval *certificate.Entry) string {
-	citations, err := s.findCitations(ctx, approval.Request.Key(), index, func(end logstore.Position) bool { return end.Time >= approval.ExpiresAt() })
-	switch {
-	case err != nil, approval.Request.IsFleet(): // fleets are few enough to be candidates
-		return laterUses
-	case len(citations) == 0 && time.Now().Before(approval.ExpiresAt().Time()):
-		return "unused"
-	case len(citations) == 0:
-		return "expired"
+// findCitedRequest returns the request that citation cites, if that needs a lookup
+// and the caller may read it. A match would otherwise reveal its resource.
+func (s *Server) findCitedRequest(caller reader, citation *certificate.Request) (*certificate.Request, error) {
+	if !describe.NeedsLookup(citation) {
+		return nil, nil
 	}
-	lastIndex := citations[len(citations)-1]
-	entries, err := s.config.Store.ReadEntries(lastIndex, lastIndex+1)
+	indexes, err := s.config.Store.Lookup(citation.Target.Key(), citation.Target.ID.Time())
+	if err != nil || len(indexes) == 0 {
+		return nil, err
+	}
+	entries, err := s.config.Store.ReadEntries(slices.Max(indexes), slices.Max(indexes)+1)
+	if err != nil {
+		return nil, err
+	}
+	cited, err := certificate.ParseEntry(entries[0])
+	if err != nil {
+		return nil, err
+	}
+	if isReadable, err := s.mayReadEntry(caller, cited); !isReadable {
+		return nil, err
+	}
+	return cited.Request, nil
+}
+
+// findUse returns the words of laterUses for the approval at index, or all of them after an error.
+func (s *Server) findUse(ctx context.Context, caller reader, index uint64, approval *certificate.Entry) string {
+	if approval.Request.IsFleet() { // fleets are few enough to be candidates
+		return laterUses
+	}
+	citations, err := s.findCitations(ctx, approval.Request.Key(), index, func(end logstore.Position) bool { return end.Time >= approval.ExpiresAt() })
 	if err != nil {
 		return laterUses
 	}
-	if summary, _ := certificate.PeekEntry(entries[0]); summary.RequestKind == certificate.RequestRevoke { // the store has parsed it
-		return "revoked"
+	status, _, err := s.readStatus(ctx, approval, index, citations)
+	if err != nil {
+		return laterUses
 	}
-	return "redeemed"
+	if status.IsExpired = !time.Now().Before(approval.ExpiresAt().Time()); status.IsOpen() && findBlockingReason(caller, approval, index) != 0 {
+		return fmt.Sprintln(status.GetUse(), describe.StatusBlocked)
+	}
+	return string(status.GetUse())
 }
 
 // findScanRange returns the entries [first, end) that message selects.

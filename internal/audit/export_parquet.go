@@ -54,8 +54,11 @@ type parquetCursor struct {
 
 type parquetPart struct {
 	// ToIndex is the index before which the part ends.
-	ToIndex  uint64 `json:"to"`
+	ToIndex uint64 `json:"to"`
+	// RowCount counts each entry once.
 	RowCount uint64 `json:"row_count"`
+	// Version is the parquetVersion of the files, or 0 for version 2.
+	Version int `json:"version,omitzero"`
 	// Files has the SHA-256 of each file, by its path in the export.
 	Files map[string]certificate.Hash `json:"files"`
 }
@@ -101,10 +104,19 @@ func (e *ParquetExport) Update(ctx context.Context, onProgress ProgressFunc) (*E
 	}
 	var parts []Range
 	var totalCount uint64
+	outdatedCount := 0
 	for index, bits := start.LogSize, r.layout.SegmentBits; index < end.LogSize; index = (index>>bits + 1) << bits {
-		if part := (Range{FromIndex: index, ToIndex: min((index>>bits+1)<<bits, end.LogSize)}); e.cursor.Parts[index>>bits].ToIndex < part.ToIndex {
+		part, written := Range{FromIndex: index, ToIndex: min((index>>bits+1)<<bits, end.LogSize)}, e.cursor.Parts[index>>bits]
+		isOutdated := written.ToIndex != 0 && written.Version < parquetVersion
+		if isOutdated {
+			outdatedCount++
+		}
+		if isOutdated || written.ToIndex < part.ToIndex {
 			parts, totalCount = append(parts, part), totalCount+part.ToIndex-part.FromIndex
 		}
+	}
+	if outdatedCount > 0 {
+		r.config.OnWarning(fmt.Errorf("writing %d parts of an earlier release again, with a row for each resource of a fleet", outdatedCount))
 	}
 	if err := errors.Join(e.writeParts(ctx, tip, parts, totalCount, onProgress), e.file.save(e.cursor)); err != nil {
 		return nil, err
@@ -218,7 +230,7 @@ func (e *ParquetExport) writePart(ctx context.Context, tip *certificate.Header, 
 	}
 	writer := &partWriter{directory: e.directory, filter: e.filter, number: selection.FromIndex >> e.reader.layout.SegmentBits}
 	writer.filter.FromIndex, writer.filter.ToIndex = max(e.filter.FromIndex, selection.FromIndex), min(cmp.Or(e.filter.ToIndex, logstore.MaxLogSize), selection.ToIndex)
-	writer.part = parquetPart{ToIndex: selection.ToIndex, Files: make(map[string]certificate.Hash)}
+	writer.part = parquetPart{ToIndex: selection.ToIndex, Version: parquetVersion, Files: make(map[string]certificate.Hash)}
 	err = e.reader.newLinker().scanRecords(ctx, tip, start, end, mode, func(records []Record, next *chunk) func() error {
 		return func() error { return writer.addChunk(records, next.entries) }
 	})

@@ -115,3 +115,43 @@ func TestParquetRowsDoNotDependOnTheFilter(t *testing.T) {
 		}
 	}
 }
+
+func TestParquetHasARowForEachResourceOfAFleet(t *testing.T) {
+	var warnings warningRecorder
+	log, directory := newDecidedLog(t), t.TempDir()
+	log.applyChanges(certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: reviewPolicy})
+	fleet := log.approveFleet()
+	for _, outcome := range []certificate.Outcome{certificate.OutcomeAccepted, certificate.OutcomeDenied} {
+		log.requireDecision(outcome, "bob", require.Value(certificate.NewApprovalRequest(certificate.RequestRevoke, fleet)))
+	}
+	reader := newTestReader(t, log.testLog, Config{OnWarning: warnings.record})
+	check := func(expectedWarning string) {
+		t.Helper()
+		result := require.Value(exportParquet(t.Context(), reader, directory, Filter{}, nil))
+		rows, indexes := readParquetRows(t, directory)
+		var matches, listed []string
+		for _, row := range rows {
+			if string(row.Resource) == "pump/2" || row.TargetResource == "pump/2" {
+				matches = append(matches, row.RequestKind+" "+row.Outcome)
+			}
+			if slices.Contains(row.Resources, "pump/2") {
+				listed = append(listed, row.RequestKind+" "+row.Outcome)
+			}
+		}
+		if expected := []string{"action approved", "revoke accepted", "revoke denied"}; !slices.Equal(matches, expected) || !slices.Equal(listed, expected) {
+			t.Errorf("the columns give %q and the list gives %q, expected %q", matches, listed, expected)
+		}
+		checkEachIndexOnce(t, slices.Compact(indexes), int(result.EntryCount))
+		if text := warnings.takeText(); !strings.Contains(text, expectedWarning) || expectedWarning == "" && text != "" {
+			t.Errorf("warnings %q, expected %q", text, expectedWarning)
+		}
+	}
+	check("")
+
+	// The parts of the first Parquet release have no version.
+	cursorPath := filepath.Join(directory, parquetCursorName)
+	cursor := bytes.ReplaceAll(require.Value(os.ReadFile(cursorPath)), []byte(`"version": 3,`), nil)
+	require.NoError(t, os.WriteFile(cursorPath, cursor, 0o600))
+	check("of an earlier release again")
+	check("")
+}

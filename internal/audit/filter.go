@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/describe"
 	"github.com/bulwark-council/bulwark/internal/policy"
 )
 
@@ -55,20 +56,20 @@ func (f *Filter) matches(record *Record) bool {
 	}
 	subject := record.Subject
 	if subject == nil {
-		subject = newSubject(record.Request, record.Changes)
+		subject = describe.NewSubject(record.Request, record.Changes)
 	}
-	return (f.Principal == "" || record.Involves(f.Principal) || f.isPrincipalChanged(subject.changes)) && f.matchesSubject(subject) &&
+	return (f.Principal == "" || record.Involves(f.Principal) || f.isPrincipalChanged(subject.Changes)) && f.matchesSubject(subject) &&
 		(f.Outcome == 0 || f.Outcome == record.Decision.Outcome) && (!f.BreakGlass || record.Request.BreakGlass)
 }
 
-func (f *Filter) matchesSubject(subject *Subject) bool {
+func (f *Filter) matchesSubject(subject *describe.Subject) bool {
 	isChanged := func(change certificate.Change) bool {
 		return isResourceChange(&change) && matchesResource(f.Resource, change.Name)
 	}
-	return matchesPattern(f.Action, subject.Action) && (f.matchesAnyResource(subject) || slices.ContainsFunc(subject.changes, isChanged))
+	return matchesPattern(f.Action, subject.Action) && (f.matchesAnyResource(subject) || slices.ContainsFunc(subject.Changes, isChanged))
 }
 
-func (f *Filter) matchesAnyResource(subject *Subject) bool {
+func (f *Filter) matchesAnyResource(subject *describe.Subject) bool {
 	for resource := range subject.Resources.All() {
 		if matchesResource(f.Resource, resource) {
 			return true

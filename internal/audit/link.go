@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -11,10 +12,12 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
 const (
 	cachedSubjectCount = 1 << 17
+	cachedFleetCount   = 1 << 10
 	cachedUploadCount  = 4 * certificate.MaxPartCount
 	// uploadLifetime is the longest time from an upload to the governance request that uses it.
 	uploadLifetime = time.Hour
@@ -25,15 +28,16 @@ const (
 // reads from the log what precedes its first record.
 type linker struct {
 	reader *Reader
-	// subjects holds the requests that were pending.
-	subjects *lru.Cache[certificate.RequestKey, *Subject]
-	uploads  *lru.Cache[certificate.Hash, []byte]
+	// subjects holds the requests that were pending, and fleets the recent fleet approvals, which are large.
+	subjects, fleets *lru.Cache[certificate.RequestKey, *describe.Subject]
+	uploads          *lru.Cache[certificate.Hash, []byte]
 }
 
 func (r *Reader) newLinker() *linker {
-	subjects, _ := lru.New[certificate.RequestKey, *Subject](cachedSubjectCount) // the sizes are positive
+	subjects, _ := lru.New[certificate.RequestKey, *describe.Subject](cachedSubjectCount) // the sizes are positive
+	fleets, _ := lru.New[certificate.RequestKey, *describe.Subject](cachedFleetCount)
 	uploads, _ := lru.New[certificate.Hash, []byte](cachedUploadCount)
-	return &linker{r, subjects, uploads}
+	return &linker{r, subjects, fleets, uploads}
 }
 
 // scanRecords is scanBlocks for the linked records of the selected entries. It
@@ -53,8 +57,8 @@ func (l *linker) scanRecords(ctx context.Context, tip *certificate.Header, start
 		if mode.leavesActions {
 			unparsed = make([]indexedEntry, 0, len(next.entries))
 			next.entries = slices.DeleteFunc(next.entries, func(entry indexedEntry) bool {
-				summary, _ := certificate.PeekEntry(entry.data) // parseRecords reports a malformed entry
-				if !isSettledAction(&summary) {
+				summary, _ := certificate.PeekEntry(entry.data)      // parseRecords reports a malformed entry
+				if !isSettledAction(&summary) || summary.IsFleet() { // a later entry may cite a fleet
 					return false
 				}
 				unparsed = append(unparsed, entry)
@@ -114,60 +118,52 @@ func (l *linker) linkRecord(ctx context.Context, tip *certificate.Header, record
 		return nil
 	case request.Kind == certificate.RequestUpload && decision.Outcome == certificate.OutcomeAccepted:
 		l.uploads.Add(certificate.HashPart(request.Payload), bytes.Clone(request.Payload))
-	case request.Kind == certificate.RequestReview || request.Kind == certificate.RequestCancel:
+	case describe.NeedsLookup(request):
 		record.Subject, err = l.findSubject(ctx, tip, request.Target.Key(), decision.RelatedIndex)
-	case request.IsFleetUse() && request.Resource == "":
-		record.Subject, err = l.findFleet(ctx, tip, record)
 	case len(request.Parts) > 0 && record.Kind == certificate.EntryDecision:
-		var subject *Subject
+		var subject *describe.Subject
 		if subject, err = l.findSubject(ctx, tip, request.Key(), decision.RelatedIndex); subject != nil {
-			record.Changes = subject.changes
+			record.Changes = subject.Changes
 		}
 	case len(request.Parts) > 0:
 		record.Changes, err = l.assembleChanges(ctx, tip, record)
 	}
 	record.DescribeChanges(l.reader.config.Council())
 	if decision.Outcome == certificate.OutcomePending {
-		l.subjects.Add(request.Key(), newSubject(request, record.Changes))
+		l.subjects.Add(request.Key(), describe.NewSubject(request, record.Changes))
+	} else if record.IsApproval() && request.IsFleet() {
+		l.fleets.Add(request.Key(), describe.NewSubject(request, nil))
 	}
 	return err
 }
 
-// findSubject returns the request with key. Its pending entry is at index, or
-// index is 0 if it was not pending when it was cited.
-func (l *linker) findSubject(ctx context.Context, tip *certificate.Header, key certificate.RequestKey, index uint64) (*Subject, error) {
-	if subject, isCached := l.subjects.Get(key); isCached || index == 0 {
+// findSubject returns the request with key, or nil if the linker has not passed it and
+// relatedIndex is 0. That is its pending entry, its approval or an earlier use of that.
+func (l *linker) findSubject(ctx context.Context, tip *certificate.Header, key certificate.RequestKey, relatedIndex uint64) (*describe.Subject, error) {
+	if subject := l.getCachedSubject(key); subject != nil || relatedIndex == 0 {
 		return subject, nil
 	}
-	data, err := l.reader.readEntry(ctx, tip, index)
+	data, err := l.reader.readEntry(ctx, tip, relatedIndex)
 	if err != nil {
 		return nil, err
 	}
-	pending, err := ParseRecord(index, data)
-	if err != nil || pending.Decision.Outcome != certificate.OutcomePending {
+	related, err := ParseRecord(relatedIndex, data)
+	if err != nil || related.Request == nil {
 		return nil, err
 	}
-	if err := l.linkRecord(ctx, tip, &pending); err != nil {
+	if related.Request.Key() != key {
+		return l.findSubject(ctx, tip, key, related.Decision.RelatedIndex)
+	}
+	if err := l.linkRecord(ctx, tip, &related); err != nil {
 		return nil, err
 	}
-	subject, _ := l.subjects.Get(key)
-	return subject, nil
+	return l.getCachedSubject(key), nil
 }
 
-// findFleet returns the request that a revocation of a whole fleet cites, if it is known.
-func (l *linker) findFleet(ctx context.Context, tip *certificate.Header, revocation *Record) (*Subject, error) {
-	if revocation.Decision.Outcome != certificate.OutcomeAccepted {
-		return l.findSubject(ctx, tip, revocation.Request.Target.Key(), 0)
-	}
-	data, err := l.reader.readEntry(ctx, tip, revocation.Decision.RelatedIndex)
-	if err != nil {
-		return nil, err
-	}
-	approval, err := ParseRecord(revocation.Decision.RelatedIndex, data)
-	if err != nil || approval.Request == nil {
-		return nil, err
-	}
-	return newSubject(approval.Request, nil), nil
+func (l *linker) getCachedSubject(key certificate.RequestKey) *describe.Subject {
+	pending, _ := l.subjects.Get(key)
+	fleet, _ := l.fleets.Get(key)
+	return cmp.Or(pending, fleet)
 }
 
 // assembleChanges returns the changes in the uploads of a governance request. It searches

@@ -22,6 +22,8 @@ import (
 )
 
 const (
+	// parquetVersion 3 has a row for each resource of a fleet. The first Parquet files had version 2.
+	parquetVersion = 3
 	// A row group ends at rowGroupRowCount rows or rowGroupSize bytes, which bounds the memory of a writer.
 	rowGroupRowCount = 1 << 17
 	rowGroupSize     = 32 << 20
@@ -58,6 +60,7 @@ type parquetRow struct {
 	TargetResource  string   `parquet:"target_resource,dict,optional"`
 	Changes         string   `parquet:"changes,plain,optional"`
 	// Resources are those of a fleet request, or of the one that the row cites as a whole.
+	// Such an entry has a row for each of them, and only the first has this list.
 	Resources []string `parquet:"resources,list" parquet-element:",dict"`
 }
 
@@ -99,7 +102,7 @@ func createParquetFile(path string) (*parquetFile, error) {
 	f := &parquetFile{path: path, file: file, digest: sha256.New(), policyText: certificate.Hash{}.String(), decisions: make(map[string]*certificate.Decision)}
 	options := []parquet.WriterOption{
 		parquet.Compression(new(fastSnappy)), parquet.MaxRowsPerRowGroup(rowGroupRowCount), parquet.DataPageVersion(1),
-		parquet.KeyValueMetadata("bulwark.record_version", strconv.Itoa(recordVersion)),
+		parquet.KeyValueMetadata("bulwark.record_version", strconv.Itoa(parquetVersion)),
 	}
 	// The bounds of these columns are the same in nearly every row group, so they would narrow no query.
 	for _, name := range []string{"kind", "request_kind", "principal", "action", "resource", "context", "justification", "outcome", "reason", "policy_digest", "changes"} {
@@ -176,8 +179,31 @@ func (f *parquetFile) addRecord(record *Record) error {
 		}
 		row.Changes = string(changes)
 	}
-	if len(f.rows) < rowBatchSize && row.Changes == "" && row.Resources == nil {
+	if row.Resources != nil {
+		return f.writeFleetRows(record.Subject != nil)
+	}
+	if len(f.rows) < rowBatchSize && row.Changes == "" {
 		return nil
+	}
+	return f.writeRows()
+}
+
+// writeFleetRows repeats the last row for each of its Resources, so that a query
+// on resource, or if isCited on target_resource, finds a fleet like any other request.
+func (f *parquetFile) writeFleetRows(isCited bool) error {
+	row := f.rows[len(f.rows)-1]
+	f.rows = f.rows[:len(f.rows)-1]
+	for _, resource := range row.Resources {
+		if isCited {
+			row.TargetResource = resource
+		} else {
+			row.Resource = []byte(resource)
+		}
+		if f.rows, row.Resources = append(f.rows, row), nil; len(f.rows) >= rowBatchSize {
+			if err := f.writeRows(); err != nil {
+				return err
+			}
+		}
 	}
 	return f.writeRows()
 }

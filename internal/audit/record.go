@@ -8,6 +8,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/changeset"
+	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
 // Record is a verified log entry with its index, and what it refers to.
@@ -19,31 +20,11 @@ type Record struct {
 	Verdict string `json:"verdict,omitzero"`
 	// Subject is the request that a review, cancellation, redemption or revocation
 	// cites. It is nil if the council found no such request.
-	Subject *Subject `json:"subject,omitzero"`
+	Subject *describe.Subject `json:"subject,omitzero"`
 	// Changes are those of a governance request, or in the first entry those of the genesis.
 	Changes certificate.ChangeSet `json:"changes,omitzero"`
 	// Diff is set by DescribeChanges.
 	*changeset.Diff
-}
-
-// Subject describes a request.
-type Subject struct {
-	Kind     certificate.RequestKind `json:"kind"`
-	Action   string                  `json:"action,omitzero"`
-	Resource string                  `json:"resource,omitzero"`
-	// Resources is set for a fleet, except where a use names one Resource of it.
-	Resources certificate.ResourceSet `json:"resources,omitzero"`
-
-	changes certificate.ChangeSet
-}
-
-func newSubject(request *certificate.Request, changes certificate.ChangeSet) *Subject {
-	return &Subject{request.Kind, request.Action, request.Resource, request.Resources, changes}
-}
-
-// DescribeResources is certificate.Request.DescribeResources.
-func (s *Subject) DescribeResources() string {
-	return (&certificate.Request{Resource: s.Resource, Resources: s.Resources}).DescribeResources()
 }
 
 // ParseRecord returns the record of the entry at index, with what the entry alone tells.
@@ -52,24 +33,13 @@ func ParseRecord(index uint64, data []byte) (Record, error) {
 	if err != nil {
 		return Record{}, fmt.Errorf("certified entry at index %d: %w", index, err)
 	}
-	record := Record{Index: index, BlockTime: entry.Time.Time(), Entry: entry}
+	record := Record{Index: index, BlockTime: entry.Time.Time(), Entry: entry, Subject: describe.ReadCitedSubject(entry)}
 	switch request := entry.Request; {
 	case request == nil:
 	case request.Kind == certificate.RequestReview:
 		record.Verdict = request.Verdict()
 	case request.Kind == certificate.RequestGovernance && len(request.Parts) == 0:
 		record.Changes, _ = certificate.ParseChangeSet(request.Payload) // the council has denied a malformed one
-	case request.IsFleetUse():
-		if request.Resource != "" && entry.Decision.Reason != certificate.ReasonDigestMismatch {
-			record.Subject = &Subject{Kind: certificate.RequestAction, Action: request.Action, Resource: request.Resource}
-		}
-	case request.Kind.HasCertificate():
-		// The council orders such a request only with a valid certificate of its target.
-		if approval, err := certificate.ParseCertificate(request.Certificate); err == nil {
-			if approved, err := certificate.ParseEntry(approval.Entry); err == nil && approved.Request != nil {
-				record.Subject = newSubject(approved.Request, nil)
-			}
-		}
 	}
 	return record, nil
 }
@@ -84,7 +54,7 @@ func (r *Record) DescribeChanges(council *certificate.Council) {
 // ListChanges returns the changes of the record or of its subject.
 func (r *Record) ListChanges() certificate.ChangeSet {
 	if r.Subject != nil {
-		return r.Subject.changes
+		return r.Subject.Changes
 	}
 	return r.Changes
 }

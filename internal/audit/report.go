@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
 // defaultReportBacklog is the number of rows that wait behind an open request.
@@ -40,14 +40,15 @@ type ReportRow struct {
 	PolicyIDs     []string            `json:"policy_ids,omitempty"`
 
 	// Use is empty unless the request was approved. Uses are its accepted redemptions and revocations.
-	// Both cover only those resources of a fleet that the filter matches, and it stays unused while any of them is.
-	Use       client.Use  `json:"use"`
-	Uses      []ReportUse `json:"uses,omitzero"`
-	ExpiresAt time.Time   `json:"expires_at,omitzero"`
+	// They and FleetUse cover only those resources of a fleet that the filter matches.
+	Use  describe.Use `json:"use"`
+	Uses []ReportUse  `json:"uses,omitzero"`
+	*describe.FleetUse
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
 
 	key certificate.RequestKey
-	// selectedCount is the number of a fleet's resources that Filter.Resource matches.
-	selectedCount int
+	// status is nil unless the request was approved.
+	status *describe.Status
 }
 
 // ReportReview is a counted review.
@@ -69,21 +70,23 @@ type ReportUse struct {
 	Resource string `json:"resource,omitzero"`
 }
 
-func (r *ReportRow) setDecision(record *Record) {
+func (r *ReportRow) setDecision(record *Record, resourcePattern string) {
 	decision := &record.Decision
 	r.Outcome, r.Reason, r.PolicyDigest, r.PolicyIDs = decision.Outcome, decision.Reason, decision.PolicyDigest, decision.PolicyIDs
 	r.DecisionIndex, r.DecisionTime = record.Index, record.BlockTime
 	if record.IsApproval() {
-		r.Use, r.ExpiresAt = client.UseUnused, record.ExpiresAt().Time()
+		r.status = describe.NewStatus(record.Request, func(resource string) bool { return matchesResource(resourcePattern, resource) })
+		r.ExpiresAt = record.ExpiresAt().Time()
 	}
 }
 
 // settle marks an approval that has expired at now, and reports whether no later entry can change the row.
 func (r *ReportRow) settle(now time.Time) (isFinal bool) {
-	if r.Use == client.UseUnused && !now.Before(r.ExpiresAt) {
-		r.Use = client.UseExpired
+	if r.status == nil {
+		return r.Outcome != certificate.OutcomePending
 	}
-	return r.Outcome != certificate.OutcomePending && r.Use != client.UseUnused
+	r.status.IsExpired = !now.Before(r.ExpiresAt)
+	return !r.status.IsOpen()
 }
 
 // reporter holds the rows that are open, and those behind them.
@@ -94,6 +97,15 @@ type reporter struct {
 	rows   map[certificate.RequestKey]*ReportRow
 	// backlogLimit is the length of queue at which final rows pass the open ones.
 	backlogLimit int
+	// isStopped means that yield has returned false.
+	isStopped bool
+
+	// earlierKeys, if not nil, collects the requests without a row on which an entry in
+	// the range acts. None of them was logged before earliestTime.
+	earlierKeys  map[certificate.RequestKey]bool
+	earliestTime time.Time
+	// selectedKeys, if not nil, limits the report to those requests.
+	selectedKeys map[certificate.RequestKey]bool
 }
 
 // Report calls yield for each matching request that was made in the filter's
@@ -101,16 +113,33 @@ type reporter struct {
 // still be reviewed or used. Rows come in log order, except that one which stays
 // open behind defaultReportBacklog others comes when it is final. Filter.Principal
 // does not match a principal who only used the approval.
+//
+// After those come the requests that were made before Filter.Since, and reviewed,
+// decided or used in the range. A second scan reads them, from the earliest on.
 func (r *Reader) Report(ctx context.Context, filter Filter, yield func(*ReportRow) bool) (Coverage, error) {
 	tip, err := r.FetchTip(ctx)
 	if err != nil {
 		return Coverage{}, err
 	}
+	report := &reporter{filter: filter, yield: yield, earlierKeys: make(map[certificate.RequestKey]bool), earliestTime: filter.Since}
+	coverage, err := r.scanReport(ctx, tip, report)
+	if err != nil || report.isStopped || len(report.earlierKeys) == 0 {
+		return coverage, err
+	}
+	filter.Since, filter.Until = report.earliestTime, filter.Since
+	earlierCoverage, err := r.scanReport(ctx, tip, &reporter{filter: filter, yield: yield, selectedKeys: report.earlierKeys})
+	coverage.IsStale = coverage.IsStale || earlierCoverage.IsStale
+	return coverage, err
+}
+
+// scanReport emits the rows of the requests that were made in the range of report.filter.
+func (r *Reader) scanReport(ctx context.Context, tip *certificate.Header, report *reporter) (Coverage, error) {
+	filter := report.filter
 	start, _, err := r.findBounds(ctx, tip, Range{FromIndex: filter.FromIndex, Since: filter.Since})
 	if err != nil {
 		return Coverage{}, err
 	}
-	report := &reporter{filter: filter, yield: yield, rows: make(map[certificate.RequestKey]*ReportRow), backlogLimit: r.reportBacklog}
+	report.rows, report.backlogLimit = make(map[certificate.RequestKey]*ReportRow), r.reportBacklog
 	mode := readMode{selectEntry: newReportSelector(filter)}
 	err = r.newLinker().scanRecords(ctx, tip, start, getPositionAfter(tip), mode, func(records []Record, next *chunk) func() error {
 		last := &next.last
@@ -156,13 +185,17 @@ func (r *reporter) addRecord(record *Record) {
 	case request == nil:
 	case record.Kind == certificate.EntryDecision:
 		if row := r.rows[request.Key()]; row != nil {
-			row.setDecision(record)
+			row.setDecision(record, r.filter.Resource)
+		} else {
+			r.noteEarlierRequest(record, request.Key(), request.ID)
 		}
 	case request.Kind == certificate.RequestAction || request.Kind == certificate.RequestGovernance:
 		r.addRequest(record)
 	case request.Kind.HasTarget() && record.Decision.Outcome == certificate.OutcomeAccepted:
 		if row := r.rows[request.Target.Key()]; row != nil {
-			row.addCitation(record, r.filter.Resource)
+			row.addCitation(record)
+		} else {
+			r.noteEarlierRequest(record, request.Target.Key(), request.Target.ID)
 		}
 	}
 }
@@ -173,7 +206,7 @@ func (r *reporter) addRequest(record *Record) {
 	if record.Decision.Outcome == certificate.OutcomePending {
 		known.Principal, known.Outcome = "", 0
 	}
-	if !known.selectsRecord(record) {
+	if r.selectedKeys != nil && !r.selectedKeys[request.Key()] || !known.selectsRecord(record) {
 		return
 	}
 	row := &ReportRow{
@@ -181,31 +214,27 @@ func (r *reporter) addRequest(record *Record) {
 		Action: request.Action, Resource: request.Resource, Resources: request.Resources, Context: request.Context, Justification: request.Justification,
 		BreakGlass: request.BreakGlass, Changes: record.Changes, Reviews: []ReportReview{}, key: request.Key(),
 	}
-	for resource := range request.Resources.All() {
-		if matchesResource(r.filter.Resource, resource) {
-			row.selectedCount++
-		}
-	}
-	row.setDecision(record)
+	row.setDecision(record, r.filter.Resource)
 	r.queue, r.rows[row.key] = append(r.queue, row), row
 }
 
-func (r *ReportRow) addCitation(record *Record, resourcePattern string) {
-	switch request := record.Request; request.Kind {
-	case certificate.RequestReview:
+// noteEarlierRequest records that record acts on a request which may precede Filter.Since.
+func (r *reporter) noteEarlierRequest(record *Record, key certificate.RequestKey, id certificate.RequestID) {
+	// Only the request itself shows whether the other fields of the filter match.
+	known := Filter{Range: r.filter.Range, Action: r.filter.Action, Resource: r.filter.Resource}
+	earliest := id.Time().Add(-certificate.RequestWindow).Time()
+	if r.earlierKeys != nil && earliest.Before(r.filter.Since) && known.selectsRecord(record) {
+		if r.earlierKeys[key] = true; earliest.Before(r.earliestTime) {
+			r.earliestTime = earliest
+		}
+	}
+}
+
+func (r *ReportRow) addCitation(record *Record) {
+	if request := record.Request; request.Kind == certificate.RequestReview {
 		r.Reviews = append(r.Reviews, ReportReview{request.Principal, record.Verdict, request.Justification, record.Index, record.BlockTime})
-	case certificate.RequestRedeem, certificate.RequestRevoke:
-		if r.Use != client.UseUnused || request.Resource != "" && !matchesResource(resourcePattern, request.Resource) {
-			return
-		}
+	} else if r.status != nil && r.status.Apply(request) {
 		r.Uses = append(r.Uses, ReportUse{request.Principal, request.Kind, record.Index, record.BlockTime, request.Resource})
-		isRedemption := func(use ReportUse) bool { return use.Kind == certificate.RequestRedeem }
-		switch isLast := len(r.Uses) >= r.selectedCount; {
-		case request.Kind == certificate.RequestRevoke && request.Resource == "", isLast && !slices.ContainsFunc(r.Uses, isRedemption):
-			r.Use = client.UseRevoked
-		case isLast:
-			r.Use = client.UseRedeemed
-		}
 	}
 }
 
@@ -237,5 +266,12 @@ func (r *reporter) emitRow(row *ReportRow) bool {
 	principal := r.filter.Principal
 	isInvolved := principal == "" || principal == row.Principal || r.filter.isPrincipalChanged(row.Changes) ||
 		slices.ContainsFunc(row.Reviews, func(review ReportReview) bool { return review.Principal == principal })
-	return !isInvolved || r.filter.Outcome != 0 && r.filter.Outcome != row.Outcome || r.yield(row)
+	if !isInvolved || r.filter.Outcome != 0 && r.filter.Outcome != row.Outcome {
+		return true
+	}
+	if row.status != nil {
+		row.Use, row.FleetUse = row.status.GetUse(), row.status.GetFleetUse()
+	}
+	r.isStopped = !r.yield(row)
+	return !r.isStopped
 }

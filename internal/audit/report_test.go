@@ -77,11 +77,7 @@ func TestOpenRequestDoesNotHoldBackTheWholeReport(t *testing.T) {
 func TestReportGivesTheUseOfTheSelectedResourcesOfAFleet(t *testing.T) {
 	log := newDecidedLog(t)
 	log.applyChanges(certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: reviewPolicy})
-	log.requireDecision(certificate.OutcomeApproved, "ada", &certificate.Request{
-		Kind: certificate.RequestAction, Action: "pump.start", Resources: require.Value(certificate.NewResourceSet([]string{"pump/1", "pump/2", "pump/3"})),
-		Context: require.Value(certificate.NewContext(map[string]any{"percent": int64(20)})),
-	})
-	approval := log.Prove(log.Tip.LogSize - 1)
+	approval := log.approveFleet()
 	check := func(kind certificate.RequestKind, resource string, expectedUses map[string]string) {
 		t.Helper()
 		log.requireDecision(certificate.OutcomeAccepted, "bob", require.Value(certificate.NewUseRequest(kind, approval, resource)))
@@ -91,7 +87,60 @@ func TestReportGivesTheUseOfTheSelectedResourcesOfAFleet(t *testing.T) {
 			}
 		}
 	}
-	check(certificate.RequestRedeem, "pump/1", map[string]string{"pump/1": "redeemed", "pump/2": "unused", "pump": "unused"})
-	check(certificate.RequestRevoke, "pump/2", map[string]string{"pump/2": "revoked", "pump/[12]": "redeemed", "pump": "unused"})
-	check(certificate.RequestRevoke, "", map[string]string{"pump/1": "redeemed", "pump/3": "revoked", "pump": "revoked"})
+	check(certificate.RequestRedeem, "pump/1", map[string]string{"pump/1": "redeemed", "pump/2": "unused", "pump": "partly_redeemed"})
+	check(certificate.RequestRevoke, "pump/2", map[string]string{"pump/2": "revoked", "pump/[12]": "partly_redeemed", "pump/[23]": "unused"})
+	check(certificate.RequestRevoke, "", map[string]string{"pump/1": "redeemed", "pump/[23]": "revoked", "pump": "partly_redeemed"})
+}
+
+// approveFleet commits an approval of ada for pump/1 to pump/3, and returns its certificate.
+func (l *decidedLog) approveFleet() *certificate.Certificate {
+	l.requireDecision(certificate.OutcomeApproved, "ada", &certificate.Request{
+		Kind: certificate.RequestAction, Action: "pump.start", Resources: require.Value(certificate.NewResourceSet([]string{"pump/1", "pump/2", "pump/3"})),
+		Context: require.Value(certificate.NewContext(map[string]any{"percent": int64(20)})),
+	})
+	return l.Prove(l.Tip.LogSize - 1)
+}
+
+func TestReportIncludesEarlierRequestsThatTheRangeActsOn(t *testing.T) {
+	log := newDecidedLog(t)
+	log.applyChanges(certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: reviewPolicy})
+	approve := func(request *certificate.Request) uint64 {
+		log.decideRequests("bob", newReview(request, true))
+		return log.Tip.LogSize - 1
+	}
+	waiting, longWaiting := log.pushFirmware("rtu/decided"), log.pushFirmware("rtu/used")
+	log.commit(log.Append(3 * certificate.RequestWindow))
+	log.useApproval(certificate.RequestRedeem, approve(log.pushFirmware("rtu/before")))
+	usedIndex, lateIndex, fleet := approve(longWaiting), approve(log.pushFirmware("rtu/late")), log.approveFleet()
+	log.requireDecision(certificate.OutcomeAccepted, "bob", require.Value(certificate.NewUseRequest(certificate.RequestRedeem, fleet, "pump/1")))
+	log.commit(log.Append(time.Second))
+	since := log.Tip.Time.Time()
+	log.useApproval(certificate.RequestRedeem, usedIndex)
+	log.requireDecision(certificate.OutcomeAccepted, "bob", require.Value(certificate.NewUseRequest(certificate.RequestRedeem, fleet, "pump/2")))
+	approve(waiting)
+	log.pushFirmware("rtu/new")
+	log.commit(log.Append(time.Second))
+	selection := Range{Since: since, Until: log.Tip.Time.Time()}
+	log.useApproval(certificate.RequestRedeem, lateIndex)
+
+	all := []string{"rtu/new pending", "rtu/decided approved bob:approve unused", "rtu/used approved bob:approve redeemed", "action approved partly_redeemed"}
+	reader := newTestReader(t, log.testLog, Config{})
+	for filter, expected := range map[Filter][]string{
+		{}:                                     all,
+		{Principal: "bob"}:                     all[1:3],
+		{Resource: "rtu/used"}:                 all[2:3],
+		{Resource: "pump/1"}:                   nil,
+		{Resource: "pump/[12]"}:                {"action approved redeemed"},
+		{BreakGlass: true}:                     nil,
+		{Outcome: certificate.OutcomeApproved}: all[1:],
+	} {
+		filter.Range = selection
+		if actual := listReport(t, reader, filter); !slices.Equal(actual, expected) {
+			t.Errorf("%+v gives %q, expected %q", filter, actual, expected)
+		}
+	}
+	rowCount := 0
+	if require.Value(reader.Report(t.Context(), Filter{Range: selection}, func(*ReportRow) bool { rowCount++; return false })); rowCount != 1 {
+		t.Errorf("yield was called %d times although it returned false, expected 1", rowCount)
+	}
 }

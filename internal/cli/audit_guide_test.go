@@ -19,6 +19,9 @@ run() { local key=$1 expected=$2 code=0; shift 2; bulwark "$@" --key "$KEYS/$key
 propose() { run admin-1 0 review --principal admin-0 --id "$(run admin-0 5 governance "$@" --json | jq -r .id)" --approve --yes; }
 run eng-0000 0 request --action floodgate.open --resource floodgate/north/0001 --context percent=20 --out approval.cert
 run device-0 0 redeem approval.cert
+printf 'pump/north/%04d\n' 1 2 3 > pumps.txt
+run eng-0000 0 request --action pump.start --resources-file pumps.txt --out fleet.cert
+run device-0 0 redeem --resource pump/north/0002 fleet.cert
 id=$(run eng-0000 5 request --action firmware.push --resource rtu/north/0001 --json | jq -r .id)
 for reviewer in eng-0001 eng-0002; do run $reviewer 0 review --principal eng-0000 --id $id --approve --yes; done
 run responder-0 0 request --action firmware.push --resource rtu/north/0002 --break-glass --reason flood
@@ -58,7 +61,7 @@ func TestAuditorsGuide(t *testing.T) {
 		"sha256sum":             `"reviews":\[\{"principal":"eng-0001","verdict":"approve".*"principal":"eng-0002".*"use":"unused"`,
 		"principals eng-0002":   `eng-0002 +active +engineer +SHA256(?s).*breaker/central/hospital.*put-principal`,
 		"--break-glass":         `responder-0 +firmware.push +rtu/north/0002 +approved \(break_glass\).*"flood"`,
-		"duckdb":                `entry_count\n` + entryCount + `\n(?s).*eng-0001,rtu/north/0001,approve,1\n.*\d+,eng-0000,20\n`,
+		"duckdb":                `entry_count\n` + entryCount + `\n(?s).*eng-0001,rtu/north/0001,approve,1\n.*\d+,eng-0000,20\n.*eng-0000,action,approved\n\d+,device-0,redeem,accepted\n`,
 		"audit verify":          `(?s)(is in the log that [34] members cosigned.*){2}`,
 		"audit check":           `is in the log(?s).*floodgate.open`,
 		"--out entries.jsonl\n": `entries.jsonl holds ` + entryCount + ` entries`,

@@ -44,7 +44,7 @@ func reportInclusion(command *cobra.Command, council *certificate.Council, proof
 		fields.addField("time", formatTime(report.BlockTime))
 		fields.addField("entry", entry.Kind)
 		if entry.Kind.HasRequest() {
-			addRequestFields(fields, entry.Request)
+			addRequestFields(fields, entry.Request, nil)
 			fields.addField("verdict", record.Verdict)
 			fields.addField("outcome", fmt.Sprintf("%s: %s", entry.Decision.Outcome, entry.Decision.Reason.Description()))
 			fields.addField("policies", strings.Join(entry.Decision.PolicyIDs, ", "))

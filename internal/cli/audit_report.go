@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/internal/audit"
+	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
 func newAuditReportCommand() *cobra.Command {
@@ -18,7 +19,8 @@ func newAuditReportCommand() *cobra.Command {
 		Short: "List requests, each with its reviews, decision, policy and use",
 		Long: `List the matching actions and proposals that were made in the range. Each is joined
 with its reviews, its final decision, the policy that decided it and its use, also
-where those come after the range. With --json, each request is one line.
+where those come after the range. After them come those that were made before
+--since, and reviewed, decided or used in the range. With --json, each is one line.
 
 "bulwark policy show --at TIME" prints the policy of a request's decision_time.`,
 		Args: cobra.NoArgs,
@@ -37,10 +39,11 @@ func formatReportRow(row *audit.ReportRow) []any {
 		reviews = append(reviews, review.Principal+":"+review.Verdict)
 	}
 	use := cmp.Or(string(row.Use), "-")
-	if !row.Resources.IsZero() && row.Use != "" {
-		use += fmt.Sprintf(" (%d uses)", len(row.Uses))
-	} else if len(row.Uses) > 0 {
-		use += " by " + row.Uses[len(row.Uses)-1].Principal
+	if len(row.Uses) == 1 && (row.Use == describe.UseRedeemed || row.Use == describe.UseRevoked) {
+		use += " by " + row.Uses[0].Principal
+	}
+	if row.FleetUse != nil {
+		use += " (" + row.FormatCounts() + ")"
 	}
 	if !row.Context.IsZero() {
 		details = append(details, row.Context.String())
@@ -51,7 +54,7 @@ func formatReportRow(row *audit.ReportRow) []any {
 	if row.Justification != "" {
 		details = append(details, strconv.Quote(row.Justification))
 	}
-	subject := audit.Subject{Resource: row.Resource, Resources: row.Resources}
+	subject := describe.Subject{Resource: row.Resource, Resources: row.Resources}
 	return []any{
 		row.Index, formatTime(row.Time), row.Principal, cmp.Or(row.Action, "("+row.Kind.String()+")"), cmp.Or(subject.DescribeResources(), "-"),
 		fmt.Sprintf("%s (%s)", row.Outcome, row.Reason), cmp.Or(strings.Join(reviews, ","), "-"), use, fmt.Sprintf("%.12s", row.PolicyDigest), strings.Join(details, " "),

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/changeset"
 	"github.com/bulwark-council/bulwark/internal/codec"
 )
@@ -85,19 +86,10 @@ func (r *decisionReport) printWithExitCode(command *cobra.Command) error {
 }
 
 func (r *decisionReport) print(output io.Writer) {
-	headline, description := strings.ToUpper(r.Outcome.String()), r.entry.DescribeReason()
-	if r.IsDryRun {
-		headline = "DRY RUN, would be " + r.Outcome.String()
-	}
-	if r.historyReport != nil && useDescriptions[r.Use] != "" {
-		headline, description = strings.ToUpper(string(r.Use)), useDescriptions[r.Use]
-		if r.IsFleet() {
-			description = "the request was approved, and none of its resources can be redeemed any more"
-		}
-	}
+	headline, description := r.formatStatus()
 	fmt.Fprintf(output, "%s: %s\n", headline, description)
 	fields := newTable(output)
-	addRequestFields(fields, r.Request)
+	addRequestFields(fields, r.Request, r.listResourceUses())
 	fields.addField("policies", strings.Join(r.PolicyIDs, ", "))
 	fields.addField("needs", certificate.FormatRequirements(r.Requirements))
 	fields.addField("reviewers", strings.Join(r.Reviewers, ", "))
@@ -131,8 +123,8 @@ func (r *decisionReport) printDiffAndNotes(output io.Writer) {
 	}
 }
 
-// addRequestFields shows every signed parameter of request but a payload.
-func addRequestFields(fields table, request *certificate.Request) {
+// addRequestFields shows every signed parameter of request but a payload, and each resource of a fleet with its entry in uses.
+func addRequestFields(fields table, request *certificate.Request, uses map[string]client.Use) {
 	fields.addField("principal", request.Principal)
 	fields.addField("id", (*requestIDValue)(&request.ID))
 	if request.Kind != certificate.RequestAction {
@@ -149,6 +141,9 @@ func addRequestFields(fields table, request *certificate.Request) {
 	if request.IsFleet() {
 		fields.addField("resources", request.Resources.Len())
 		for resource := range request.Resources.All() {
+			if use, isKnown := uses[resource]; isKnown {
+				resource = fmt.Sprintf("%-8s  %s", use, resource)
+			}
 			fields.addField("resource", resource)
 		}
 	}

@@ -1,6 +1,11 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
 	"github.com/spf13/cobra"
 )
 
@@ -8,7 +13,7 @@ func newGetCommand() *cobra.Command {
 	var flags sessionFlags
 	var target targetFlags
 	var output outputFlag
-	var shouldWait bool
+	var shouldWait, listsUnused bool
 	command := &cobra.Command{
 		Use:   "get --id ID",
 		Short: "Fetch and verify the current decision for a request",
@@ -16,6 +21,7 @@ func newGetCommand() *cobra.Command {
 for any request if you are an auditor. The certificate is signed by the current
 membership, however old the decision is. It also shows the reviews, whether an
 approval is unused, redeemed, revoked or expired, and what a proposal changes.
+For a fleet it shows the use of each resource.
 
 The exit code gives the decision, so it is 0 for an approval that has been used.` + decisionExitCodes,
 		Args: cobra.NoArgs,
@@ -30,6 +36,9 @@ The exit code gives the decision, so it is 0 for an approval that has been used.
 				}
 				result, report = s.fetchHistory(result)
 			}
+			if listsUnused {
+				return printUnusedResources(s.command, report)
+			}
 			report.addErrorNote(s.addChanges(report))
 			return output.finishReport(s.command, result, report)
 		}),
@@ -38,5 +47,27 @@ The exit code gives the decision, so it is 0 for an approval that has been used.
 	target.addTo(command)
 	output.addTo(command)
 	command.Flags().BoolVar(&shouldWait, "wait", false, waitFlagUsage)
+	command.Flags().BoolVar(&listsUnused, "unused", false, "print only a fleet's resources that were neither redeemed nor revoked, as --resources-file reads them")
+	command.MarkFlagsMutuallyExclusive("unused", "out")
 	return command
+}
+
+// printUnusedResources prints nothing unless the whole list is known, since it becomes the input of another request.
+func printUnusedResources(command *cobra.Command, report *decisionReport) error {
+	switch {
+	case !report.IsFleet():
+		return fmt.Errorf("--unused needs a fleet request, and request %s of %s is not one", report.ID, report.Principal)
+	case !report.entry.IsApproval():
+		return &exitError{report.getExitCode(), fmt.Errorf("--unused needs an approval, and the outcome is %s", report.Outcome)}
+	case report.historyReport == nil:
+		return &exitError{exitUnknown, errors.New("the use of the resources is unknown, because too few members answered")}
+	}
+	if report.UnusedCount > 0 && time.Now().Before(report.ExpiresAt) {
+		fmt.Fprintf(command.ErrOrStderr(), "The approval lasts until %s, so this list can still shrink.\n", formatTime(report.ExpiresAt))
+	}
+	return printResult(command, report, func(output io.Writer) {
+		for _, resource := range report.Unused {
+			fmt.Fprintln(output, resource) // the council approves only names without control or invisible characters
+		}
+	})
 }

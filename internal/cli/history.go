@@ -2,10 +2,12 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
 // useDescriptions replace the description of an approval that permits nothing any more.
@@ -19,12 +21,14 @@ var useDescriptions = map[client.Use]string{
 type historyReport struct {
 	Reviews []reviewReport `json:"reviews"`
 	Use     client.Use     `json:"use,omitzero"`
-	// Uses holds the redemption or the revocation.
+	// Uses holds the redemption or the revocation. For a fleet it holds only a revocation of the whole.
 	Uses []citationReport `json:"uses,omitzero"`
-	// UsedResourceCount is set for a fleet approval.
-	UsedResourceCount *int                      `json:"used_resource_count,omitzero"`
-	Remaining         []certificate.Requirement `json:"remaining_requirements,omitzero"`
-	AwaitsSigner      bool                      `json:"awaits_you,omitzero"`
+	// UsedResourceCount and FleetUse are set for a fleet approval.
+	UsedResourceCount *int `json:"used_resource_count,omitzero"`
+	*client.FleetUse
+	BlockingReason certificate.Reason        `json:"blocking_reason,omitzero"`
+	Remaining      []certificate.Requirement `json:"remaining_requirements,omitzero"`
+	AwaitsSigner   bool                      `json:"awaits_you,omitzero"`
 
 	remainingText string
 }
@@ -60,8 +64,9 @@ func newHistoryReport(history *client.History) *decisionReport {
 	report := newDecisionReport(history.Current.Entry, history.Current.Certificate)
 	report.historyReport = &historyReport{
 		Reviews: []reviewReport{}, Use: history.Use, Remaining: history.Remaining, AwaitsSigner: history.AwaitsSigner, remainingText: history.FormatRemaining(),
+		FleetUse: history.Fleet, BlockingReason: history.BlockingReason,
 	}
-	if entry := history.Current.Entry; entry.IsApproval() && entry.Request.IsFleet() {
+	if history.Fleet != nil {
 		report.UsedResourceCount = &history.UsedResourceCount
 	}
 	for _, review := range history.ListCitations(certificate.RequestReview) {
@@ -99,12 +104,46 @@ func (r *decisionReport) addHistoryFields(fields table) {
 	if r.Outcome == certificate.OutcomePending && len(r.Reviews) > 0 {
 		fields.addField("still needs", r.remainingText)
 	}
-	for _, use := range r.Uses {
-		fields.addField("use", use.format(string(r.Use)))
-	}
-	if r.UsedResourceCount != nil {
-		fields.addField("use", fmt.Sprintf("%d of %d resources redeemed or revoked singly", *r.UsedResourceCount, r.Resources.Len()))
-	} else if len(r.Uses) == 0 {
+	switch {
+	case r.FleetUse != nil:
+		fields.addField("use", r.FormatCounts())
+		for _, revocation := range r.Uses {
+			fields.addField("use", revocation.format("the rest revoked"))
+		}
+	case len(r.Uses) > 0:
+		fields.addField("use", r.Uses[0].format(string(r.Use)))
+	default:
 		fields.addField("use", r.Use)
 	}
+}
+
+// formatStatus returns the headline and its description, which the history can replace.
+func (r *decisionReport) formatStatus() (headline, description string) {
+	headline, description = r.Outcome.String(), r.entry.DescribeReason()
+	switch {
+	case r.IsDryRun:
+		return "DRY RUN, would be " + headline, description
+	case r.historyReport == nil:
+	case r.BlockingReason != 0:
+		headline, description = describe.FormatBlockingReason(r.entry, r.BlockingReason)
+	case r.FleetUse != nil && r.Use != client.UseUnused:
+		headline, description = strings.ReplaceAll(string(r.Use), "_", " "), "the request was approved; of its resources, "+r.FormatCounts()
+	case useDescriptions[r.Use] != "":
+		headline, description = string(r.Use), useDescriptions[r.Use]
+	}
+	return strings.ToUpper(headline), description
+}
+
+// listResourceUses returns the use of each resource, or nil unless r has the history of a fleet approval.
+func (r *decisionReport) listResourceUses() map[string]client.Use {
+	if r.historyReport == nil || r.FleetUse == nil {
+		return nil
+	}
+	uses := map[string]client.Use{}
+	for use, resources := range map[client.Use][]string{client.UseRedeemed: r.Redeemed, client.UseRevoked: r.Revoked, client.UseUnused: r.Unused} {
+		for _, resource := range resources {
+			uses[resource] = use
+		}
+	}
+	return uses
 }

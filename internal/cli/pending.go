@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
 
@@ -9,6 +8,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/changeset"
+	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
 // maxSummaryLength bounds the text of a governance request in the table, below which its diff follows.
@@ -37,7 +37,6 @@ an auditor. Each is verified against its certificate.`,
 	return command
 }
 
-// listPending leaves out the histories if the members are too old to serve them.
 func (s *session) listPending() ([]*decisionReport, error) {
 	ctx, cancel := s.newContext()
 	defer cancel()
@@ -45,13 +44,6 @@ func (s *session) listPending() ([]*decisionReport, error) {
 	histories, err := s.client.ListPendingHistories(ctx, s.signer)
 	for _, history := range histories {
 		reports = append(reports, newHistoryReport(history))
-	}
-	if !errors.Is(err, errors.ErrUnsupported) {
-		return reports, err
-	}
-	results, err := s.client.ListPending(ctx, s.signer)
-	for _, result := range results {
-		reports = append(reports, newDecisionReport(result.Entry, result.Certificate))
 	}
 	return reports, err
 }
@@ -64,9 +56,10 @@ func printPending(output io.Writer, reports []*decisionReport) {
 	rows := newTable(output)
 	rows.addRow("PRINCIPAL", "ID", "ACTION", "RESOURCE", "STILL NEEDS", "REVIEW BY", "WAITS FOR YOU")
 	for _, report := range reports {
-		remaining, waitsForSigner := "unknown", "unknown"
-		if report.historyReport != nil {
-			remaining, waitsForSigner = report.remainingText, map[bool]string{true: "yes", false: "no"}[report.AwaitsSigner]
+		remaining, waitsForSigner := report.remainingText, map[bool]string{true: "yes", false: "no"}[report.AwaitsSigner]
+		if report.BlockingReason != 0 {
+			word, _ := describe.FormatBlockingReason(report.entry, report.BlockingReason)
+			remaining += " (" + word + ")"
 		}
 		action, subject := report.Action, report.DescribeResources()
 		if report.Kind == certificate.RequestGovernance {

@@ -60,7 +60,7 @@ func describePrincipals(directory *state.Directory, names []string) []client.Pri
 		}
 		keys := make([]client.RegisteredKey, len(principal.Keys))
 		for i, key := range principal.Keys {
-			keys[i] = client.RegisteredKey{PublicKey: key.PublicKey, Fingerprint: key.PublicKey.Fingerprint(), Status: client.PrincipalStatus(key.Status.String())}
+			keys[i] = client.RegisteredKey{PublicKey: key.PublicKey, Fingerprint: key.PublicKey.Fingerprint(), Status: client.PrincipalStatus(principal.GetKeyStatus(key).String())}
 		}
 		principals = append(principals, client.Principal{
 			Name: principal.Name, Status: client.PrincipalStatus(principal.Status.String()),
@@ -102,6 +102,9 @@ func printPrincipals(output io.Writer, principals []client.Principal) {
 			registered = []client.RegisteredKey{{Fingerprint: "-", Status: "-"}}
 		}
 		for _, key := range registered {
+			if principal.Status == client.PrincipalSuspended && key.Status == client.PrincipalActive {
+				key.Status = "blocked until resume"
+			}
 			rows.addRow(principal.Name, principal.Status, cmp.Or(strings.Join(principal.Roles, ","), "-"), key.Fingerprint, key.Status, principal.Attributes)
 		}
 	}

@@ -19,6 +19,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 )
 
@@ -26,9 +27,10 @@ import (
 var staticFiles embed.FS
 
 const (
-	readTimeout     = 10 * time.Second
-	cachedViewCount = 4096
-	cachedDiffCount = 64
+	readTimeout         = 10 * time.Second
+	cachedViewCount     = 4096
+	cachedDiffCount     = 64
+	cachedDecisionCount = 1024
 	// contentSecurityPolicy lets the page load nothing from elsewhere, and run no inline script.
 	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
@@ -48,6 +50,8 @@ type Console struct {
 	// The caches are by log index.
 	finalViews *lru.Cache[uint64, entryView]
 	diffs      *lru.Cache[uint64, cachedDiff]
+	// decisions holds the decided requests that other entries cite.
+	decisions *lru.Cache[certificate.RequestKey, *client.Result]
 }
 
 // Listen binds address, which must be a loopback IP address and a port.
@@ -62,7 +66,8 @@ func Listen(address string, councilClient *client.Client, signer client.Signer, 
 	}
 	finalViews, _ := lru.New[uint64, entryView](cachedViewCount) // the sizes are positive
 	diffs, _ := lru.New[uint64, cachedDiff](cachedDiffCount)
-	return &Console{councilClient, signer, listener, rand.Text(), &monitor{client: councilClient, signer: signer}, commandFlags, finalViews, diffs}, nil
+	decisions, _ := lru.New[certificate.RequestKey, *client.Result](cachedDecisionCount)
+	return &Console{councilClient, signer, listener, rand.Text(), &monitor{client: councilClient, signer: signer}, commandFlags, finalViews, diffs, decisions}, nil
 }
 
 // URL returns the address of the page. Whoever has it can read as the user.

@@ -1,30 +1,38 @@
 package console
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/api"
 	"github.com/bulwark-council/bulwark/internal/changeset"
+	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
 // entryView is a verified entry as the page shows it. Every value is text,
 // because JavaScript would round a 64-bit integer. Outcome and Reason are the
 // request's current ones, once its history is known.
 type entryView struct {
-	api.EntryText
+	describe.Text
 	Use client.Use `json:"use"`
-	// FleetUse says how many resources of a fleet approval are used.
+	// FleetUse counts the resources of a fleet approval by their use.
 	FleetUse string `json:"fleet_use"`
+	// Blocked is a word for an approval or a pending request that the council would now deny. Reason then says why.
+	Blocked string `json:"blocked"`
 	// IsHistoryUnknown means that the request may have been decided or used since this entry.
 	IsHistoryUnknown bool `json:"is_history_unknown"`
 	// Remaining names the reviewers that a pending request still needs.
 	Remaining string `json:"remaining"`
 	// ReviewCommand lacks its verdict. It is empty unless the request waits for the reader.
 	ReviewCommand string `json:"review_command"`
+
+	// cited is the request that the entry cites, if that needs a lookup. citedErr is a failure that a retry may not have.
+	cited    *client.Result
+	citedErr error
 }
 
 // hasHistory reports whether later entries can change what entry means.
@@ -35,7 +43,7 @@ func hasHistory(entry *certificate.Entry) bool {
 // newEntryView describes result alone.
 func newEntryView(result *client.Result) entryView {
 	entry := result.Entry
-	view := entryView{EntryText: api.DescribeEntry(result.Certificate.Index, entry), IsHistoryUnknown: hasHistory(entry)}
+	view := entryView{Text: describe.NewText(result.Certificate.Index, entry, nil), IsHistoryUnknown: hasHistory(entry)}
 	if entry.Request != nil && entry.Request.Kind == certificate.RequestGovernance {
 		view.Parameters = changeset.Summarize(entry.Request)
 	}
@@ -46,6 +54,33 @@ func newEntryView(result *client.Result) entryView {
 		view.Parameters = fmt.Sprintf("conflicting %s statements in epoch %d, view %d, height %d", kinds, first.Epoch, first.View, first.Height)
 	}
 	return view
+}
+
+// newLinkedView is newEntryView with the subject of a citation that does not name it, if the reader may read that.
+func (c *Console) newLinkedView(ctx context.Context, result *client.Result) entryView {
+	view := newEntryView(result)
+	if request := result.Entry.Request; request == nil || !describe.NeedsLookup(request) {
+		return view
+	}
+	cited, err := c.fetchCited(ctx, result.Entry.Request)
+	if err == nil {
+		view.Text, view.cited = describe.NewText(result.Certificate.Index, result.Entry, cited.Entry.Request), cited
+	} else if errors.Is(err, client.ErrUnknownOutcome) {
+		view.citedErr = err
+	}
+	return view
+}
+
+// fetchCited returns the latest entry of the request that citation cites.
+func (c *Console) fetchCited(ctx context.Context, citation *certificate.Request) (*client.Result, error) {
+	if cited, isCached := c.decisions.Get(citation.Target.Key()); isCached {
+		return cited, nil
+	}
+	cited, err := c.client.Get(ctx, c.signer, citation.Target.Principal, citation.Target.ID)
+	if err == nil && !cited.IsPending() {
+		c.decisions.Add(citation.Target.Key(), cited)
+	}
+	return cited, err
 }
 
 func newEntryViews(results []*client.Result) []entryView {
@@ -62,14 +97,16 @@ func (c *Console) newCurrentView(result *client.Result, history *client.History)
 	if history == nil {
 		return view
 	}
-	current := api.DescribeEntry(history.Current.Certificate.Index, history.Current.Entry)
+	current := describe.NewText(history.Current.Certificate.Index, history.Current.Entry, nil)
 	view.Outcome, view.Reason, view.Requirements, view.Reviewers = current.Outcome, current.Reason, current.Requirements, current.Reviewers
 	view.Effects, view.ExpiresAt, view.Use, view.IsHistoryUnknown = current.Effects, current.ExpiresAt, history.Use, false
 	view.Remaining = history.FormatRemaining()
-	if entry := history.Current.Entry; entry.IsApproval() && entry.Request.IsFleet() {
-		view.FleetUse = fmt.Sprintf("%d of %d used", history.UsedResourceCount, entry.Request.Resources.Len())
+	if history.Fleet != nil {
+		view.FleetUse = history.Fleet.FormatCounts()
 	}
-	if history.AwaitsSigner {
+	if history.BlockingReason != 0 {
+		view.Blocked, view.Reason = describe.FormatBlockingReason(history.Current.Entry, history.BlockingReason)
+	} else if history.AwaitsSigner {
 		view.ReviewCommand = formatCommand(slices.Concat([]string{"bulwark", "review"}, c.commandFlags, []string{"--principal", view.Principal, "--id", view.ID}))
 	}
 	return view

@@ -28,9 +28,9 @@ func TestFleetInChromium(t *testing.T) {
 
 		b.search("PUMP/north/1234")
 		b.waitForRows(fleet)
-		b.waitForText("#decisions", "2000 resources", "1 of 2000 used")
+		b.waitForText("#decisions", "2000 resources", "partly redeemed", "1 redeemed", "1999 unused")
 		b.runActions(chromedp.Click(selectButton("decisions", fleet)))
-		b.waitForText("#details", "pump/east/<b>1\npump/north/0000\n", "pump/north/1234", "1 of 2000 used")
+		b.waitForText("#details", "Redeemed\n"+names[7], "Unused\npump/east/<b>1\npump/north/0000\n", "pump/north/1234", "1 redeemed, 0 revoked, 1999 unused")
 		b.checkLayout("fleet")
 	})
 }

@@ -3,6 +3,7 @@ package console
 import (
 	"fmt"
 	"net/url"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -85,6 +86,50 @@ func TestRequestHistoryInChromium(t *testing.T) {
 	})
 }
 
+func TestDeniedAttemptsAndBlockedRequestsInChromium(t *testing.T) {
+	runAtBothWidths(t, func(t *testing.T, b browser) {
+		council, ctx := apitest.Start(t, 4), apitest.NewContext(t)
+		c := council.Connect(client.Options{})
+		propose := func(expected certificate.Outcome, change certificate.Change) *client.Result {
+			return apitest.Submit(t, c, "admin-0", *require.Value(certificate.NewGovernanceRequests(certificate.ChangeSet{change}, ""))[0], expected)
+		}
+		pending := apitest.Submit(t, c, "eng-0000", apitest.NewFirmwarePush(), certificate.OutcomePending)
+		review := require.Value(c.Review(ctx, apitest.NewSigner("eng-0000"), pending.Entry.Request, true, ""))
+		approval := apitest.Submit(t, c, "eng-0001", apitest.NewOpening(20), certificate.OutcomeApproved)
+		revocation := require.Value(c.Revoke(ctx, apitest.NewSigner("admin-0"), approval.Certificate, ""))
+		propose(certificate.OutcomeAccepted, certificate.Change{Kind: certificate.ChangeSuspend, Name: "eng-0001"})
+		redemption := require.Value(c.Redeem(ctx, apitest.NewSigner("device-0"), approval.Certificate, certificate.RequestID{}))
+		proposal := propose(certificate.OutcomePending, certificate.Change{Kind: certificate.ChangePutResource, Name: "valve/1"})
+		council.Govern(certificate.Change{Kind: certificate.ChangePutResource, Name: "valve/1"})
+		pageURL, _ := startConsole(t, council, "auditor-0")
+
+		for attempt, verb := range map[*client.Result]string{review: "review", revocation: "revoke", redemption: "redeem"} {
+			b.runActions(chromedp.Navigate(pageURL + "?entry=" + formatIndex(attempt)[1:]))
+			principal := attempt.Entry.Request.Principal
+			text := b.waitForText("#details ol", "requested", principal+" tried to "+verb, "denied: "+attempt.Entry.DescribeReason())
+			if regexp.MustCompile(principal + " (reviewed|revoked|redeemed)").MatchString(text) {
+				t.Errorf("a denied attempt to %s is shown as %q", verb, text)
+			}
+			b.checkLayout(verb)
+		}
+
+		b.runActions(chromedp.Navigate(pageURL))
+		b.waitForText("#pending", "stale")
+		b.waitForText("#decisions", "blocked")
+		b.checkLayout("table")
+		for status, expected := range map[string]*client.Result{"stale": proposal, "blocked": approval} {
+			b.search(status)
+			b.waitForRows(expected)
+			if text := b.waitForText("#decisions", status); strings.Contains(text, "approved") || strings.Contains(text, "pending") {
+				t.Errorf("a %s request is shown as %q", status, text)
+			}
+		}
+		b.runActions(chromedp.Navigate(pageURL + "?entry=" + formatIndex(approval)[1:]))
+		b.waitForText("#details", "cannot be redeemed now", "suspended")
+		b.checkLayout("blocked")
+	})
+}
+
 func TestSearchInChromium(t *testing.T) {
 	runAtBothWidths(t, func(t *testing.T, b browser) {
 		council, ctx := apitest.Start(t, 4), apitest.NewContext(t)
@@ -104,7 +149,7 @@ func TestSearchInChromium(t *testing.T) {
 		b.waitForText("#pending", "No request that you may read awaits review")
 
 		for query, expected := range map[string][]*client.Result{
-			"ZÜRICH": {early}, `{"PERCENT":37}`: {early}, "Unused": {early}, "Denied": {denied}, "floodgate revoked": {revoked},
+			"ZÜRICH": {early}, `{"PERCENT":37}`: {early}, "Unused": {early}, "Denied": {denied}, "floodgate revoked": {revocation, revoked},
 			"the request is permitted floodgate-open eng-0000 hochwasser in zürich floodgate/north": {early},
 			"ENG-0000 " + denied.ID.String(): {denied},
 		} {

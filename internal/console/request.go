@@ -1,13 +1,16 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/changeset"
+	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
 // historyTimeout leaves time to show an entry without its history, which a halted council may not give.
@@ -18,7 +21,7 @@ func (c *Console) listPending(request *http.Request) (any, error) {
 	histories, err := c.client.ListPendingHistories(request.Context(), c.signer)
 	waiting, others := []entryView{}, []entryView{}
 	for _, history := range histories {
-		if view := c.newCurrentView(history.Current, history); history.AwaitsSigner {
+		if view := c.newCurrentView(history.Current, history); view.ReviewCommand != "" {
 			waiting = append(waiting, view)
 		} else {
 			others = append(others, view)
@@ -30,11 +33,31 @@ func (c *Console) listPending(request *http.Request) (any, error) {
 // detailsView is one entry with its proof, and the history of the request that it holds or cites.
 type detailsView struct {
 	entryView
-	History []entryView `json:"history"`
-	Diff    string      `json:"diff"`
+	History []stepView       `json:"history"`
+	Fleet   *client.FleetUse `json:"fleet"`
+	Diff    string           `json:"diff"`
 	// Errors explain the parts that are missing.
 	Errors      []string        `json:"errors"`
 	Certificate certificateView `json:"certificate"`
+}
+
+// stepView is an entry in a history.
+type stepView struct {
+	describe.Text
+	Step string `json:"step"`
+}
+
+// newStepViews describes history and shown, which the history lacks if it was denied or uses one resource of a fleet.
+func newStepViews(history *client.History, shown *client.Result) (steps []stepView) {
+	compareIndexes := func(a, b *client.Result) int { return cmp.Compare(a.Certificate.Index, b.Certificate.Index) }
+	results := history.Entries
+	if position, isListed := slices.BinarySearchFunc(results, shown, compareIndexes); !isListed {
+		results = slices.Insert(slices.Clone(results), position, shown)
+	}
+	for _, result := range results {
+		steps = append(steps, stepView{describe.NewText(result.Certificate.Index, result.Entry, nil), describe.FormatStep(result.Entry)})
+	}
+	return steps
 }
 
 // certificateView holds the file with its fields: a second proof of the entry could have other signers.
@@ -72,11 +95,14 @@ func (c *Console) describeEntry(request *http.Request) (any, error) {
 	if result.Entry.Request == nil {
 		return view, nil
 	}
-	history, err := c.fetchHistory(ctx, result)
+	historyCtx, cancel := context.WithTimeout(ctx, historyTimeout)
+	defer cancel()
+	view.entryView = c.newLinkedView(historyCtx, result)
+	history, err := c.fetchHistory(historyCtx, result)
 	if err != nil {
 		view.Errors = append(view.Errors, "The history is unknown. "+explainError(err))
-	} else if view.History = newEntryViews(history.Entries); history.Current.Entry.Request.Key() == result.Entry.Request.Key() {
-		view.entryView = c.newCurrentView(result, history)
+	} else if view.History = newStepViews(history, result); history.Current.Entry.Request.Key() == result.Entry.Request.Key() {
+		view.entryView, view.Fleet = c.newCurrentView(result, history), history.Fleet
 	}
 	if result.Entry.Request.Kind == certificate.RequestGovernance {
 		if view.Diff, err = c.fetchDiff(ctx, result, view.Outcome == certificate.OutcomePending.String()); err != nil {
@@ -86,13 +112,11 @@ func (c *Console) describeEntry(request *http.Request) (any, error) {
 	return view, nil
 }
 
-// fetchHistory returns the history of the request that result cites, if the council
-// accepted that and the reader may read it, and otherwise that of its own request.
+// fetchHistory returns the history of the request that result cites, if the reader
+// may read that, and otherwise that of its own request.
 func (c *Console) fetchHistory(ctx context.Context, result *client.Result) (*client.History, error) {
-	ctx, cancel := context.WithTimeout(ctx, historyTimeout)
-	defer cancel()
-	if request := result.Entry.Request; request.Kind.HasTarget() && result.Entry.Decision.Outcome == certificate.OutcomeAccepted {
-		if cited, err := c.client.Get(ctx, c.signer, request.Target.Principal, request.Target.ID); err == nil {
+	if request := result.Entry.Request; request.Kind.HasTarget() {
+		if cited, err := c.fetchCited(ctx, request); err == nil {
 			result = cited
 		}
 	}

@@ -10,9 +10,11 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/api"
+	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
 const (
@@ -20,6 +22,8 @@ const (
 	pageLength   = 25
 	maxScanCount = 8
 	scanDuration = readTimeout / 4
+	// maxLookupCount bounds the concurrent lookups of cited requests.
+	maxLookupCount = 8
 )
 
 type searchView struct {
@@ -46,8 +50,8 @@ func (c *Console) searchEntries(request *http.Request) (any, error) {
 	}
 	// A member takes only some terms, and the longest match the fewest entries.
 	slices.SortStableFunc(terms, func(a, b string) int { return cmp.Compare(len(b), len(a)) })
-	filter.Terms, filter.IncludesCandidates = terms[:min(len(terms), api.MaxTermCount)], true
-	return c.scanEntries(ctx, filter, api.FoldTerms(terms), endIndex)
+	filter.Terms, filter.IncludesCandidates = terms[:min(len(terms), describe.MaxTermCount)], true
+	return c.scanEntries(ctx, filter, describe.FoldTerms(terms), endIndex)
 }
 
 // lookUpEntry finds an entry of any age by "#INDEX" or "PRINCIPAL ID". It returns nil for other terms.
@@ -116,23 +120,33 @@ func (c *Console) scanEntries(ctx context.Context, filter client.SearchFilter, f
 }
 
 // matchesTerms decides on a member's candidate by the text that the page shows for it.
-// It keeps a governance request whose changes it cannot fetch, because they may match.
+// It keeps an entry whose subject or changes it cannot fetch, because they may match.
 func (c *Console) matchesTerms(ctx context.Context, result *client.Result, view entryView, foldedTerms []string) bool {
-	if view.MatchesAll(foldedTerms, string(view.Use)) {
+	if view.citedErr != nil || view.MatchesAll(foldedTerms, string(view.Use)+"\n"+view.Blocked) {
 		return true
+	}
+	isOpen := view.Outcome == certificate.OutcomePending.String()
+	if view.cited != nil {
+		result, isOpen = view.cited, view.cited.IsPending()
 	}
 	if result.Entry.Request.Kind != certificate.RequestGovernance {
 		return false
 	}
-	diff, err := c.fetchDiff(ctx, result, view.Outcome == certificate.OutcomePending.String())
-	return err != nil || view.MatchesAll(foldedTerms, diff)
+	diff, err := c.fetchDiff(ctx, result, isOpen)
+	return err != nil || view.MatchesAll(foldedTerms, diff+view.Blocked)
 }
 
 // describeResults returns a view of each result with its request's current state.
 func (c *Console) describeResults(ctx context.Context, results []*client.Result) []entryView {
 	ctx, cancel := context.WithTimeout(ctx, historyTimeout)
 	defer cancel()
-	views := newEntryViews(results)
+	views := make([]entryView, len(results))
+	var lookups errgroup.Group
+	lookups.SetLimit(maxLookupCount)
+	for i, result := range results {
+		lookups.Go(func() error { views[i] = c.newLinkedView(ctx, result); return nil })
+	}
+	_ = lookups.Wait() // a view holds its own error
 	var open []*client.Result
 	for i, result := range results {
 		if view, isCached := c.finalViews.Get(result.Certificate.Index); isCached {

@@ -52,6 +52,15 @@ type Principal struct {
 	Keys   []Key
 }
 
+// GetKeyStatus returns the status of one of p.Keys to report. A principal's revocation
+// ends every key. A suspension does not show, because a resumption leaves each key's own status.
+func (p *Principal) GetKeyStatus(key Key) Status {
+	if p.Status == StatusRevoked {
+		return StatusRevoked
+	}
+	return key.Status
+}
+
 func (p *Principal) findKey(id certificate.KeyID) *Key {
 	for i := range p.Keys {
 		if p.Keys[i].ID == id {

@@ -43,14 +43,14 @@ type layer struct{ packages, allowed string }
 const (
 	formatPackages    = "certificate internal/codec internal/merkle "
 	keyPackages       = formatPackages + "keys internal/disk "
-	clientPackages    = keyPackages + "client proto/... internal/auth internal/trustroot internal/wait internal/roundrobin "
+	clientPackages    = keyPackages + "client proto/... internal/auth internal/describe internal/trustroot internal/wait internal/roundrobin "
 	statePackages     = formatPackages + "internal/state internal/policy "
 	signerPackages    = formatPackages + "internal/signer internal/wire internal/wal internal/disk "
 	consensusPackages = statePackages + signerPackages + "internal/consensus/... "
 	storagePackages   = formatPackages + "internal/ledger/logstore internal/disk "
 	ledgerPackages    = statePackages + storagePackages + "internal/ledger/... internal/wait "
 	replicaPackages   = consensusPackages + storagePackages + "internal/roundrobin internal/pacemaker internal/mempool internal/relay internal/replica "
-	serverPackages    = replicaPackages + ledgerPackages + "internal/api/... internal/auth internal/transport/nonblock proto/... "
+	serverPackages    = replicaPackages + ledgerPackages + "internal/api/... internal/auth internal/describe internal/transport/nonblock proto/... "
 	memberPackages    = serverPackages + keyPackages + "internal/transport internal/trustroot internal/member/... "
 	auditPackages     = clientPackages + ledgerPackages + "internal/changeset "
 	provisionPackages = clientPackages + statePackages + signerPackages + "internal/provision/... internal/member/memberdir examples/policy "
@@ -61,7 +61,7 @@ const (
 var layers = []layer{
 	{"internal/codec internal/merkle internal/disk internal/wait internal/roundrobin internal/transport/nonblock", ""},
 	{"proto/...", "proto/..."},
-	{"certificate internal/auth internal/wire internal/policy internal/consensus/clock internal/consensus/evidence", formatPackages},
+	{"certificate internal/auth internal/describe internal/wire internal/policy internal/consensus/clock internal/consensus/evidence", formatPackages},
 	{"internal/trustroot", formatPackages + "proto/..."},
 	{"keys internal/member/memberdir", keyPackages},
 	{"client enforce", clientPackages},
@@ -77,7 +77,8 @@ var layers = []layer{
 	{"internal/member", memberPackages},
 	{"internal/changeset internal/audit", auditPackages},
 	{"examples/policy internal/provision/...", provisionPackages},
-	{"internal/console internal/cli/... cmd/bulwark", toolPackages},
+	{"internal/console", clientPackages + "internal/changeset internal/policy"},
+	{"internal/cli/... cmd/bulwark", toolPackages},
 }
 
 // testPackages are in no layer, so the product cannot link them.

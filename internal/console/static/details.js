@@ -11,21 +11,14 @@ let shown = { index: "" };
 const createTerms = (fields) => Object.entries(fields).filter(([, value]) => value)
   .flatMap(([name, value]) => [createElement("dt", {}, name), createElement("dd", {}, value)]);
 
-function describeStep(step, stepIndex) {
-  const actions = { review: `reviewed: ${step.parameters}`, cancel: "cancelled", redeem: "redeemed", revoke: "revoked" };
-  if (actions[step.kind]) return `${step.principal} ${actions[step.kind]}`;
-  if (stepIndex > 0) return `${step.outcome}: ${step.reason}`;
-  return `${step.principal} requested; ${step.requirements ? `needs ${step.requirements}` : step.outcome}`;
-}
-
 function createHistory(entry) {
   const steps = entry.history.map((step, stepIndex) => {
     // A decision repeats its request's justification, and the fields above show the entry's own.
     const isRepetition = [entry, ...entry.history.slice(0, stepIndex)].some((other) => other.id === step.id && other.principal === step.principal);
-    return createElement("li", {}, createEntryButton(step), createSpan("muted", ` ${step.time} `), describeStep(step, stepIndex),
+    return createElement("li", {}, createEntryButton(step), createSpan("muted", ` ${step.time} `), step.step,
       !isRepetition && createProse(step.justification));
   });
-  const next = entry.remaining ? `still needs ${entry.remaining}` : entry.fleet_use || { unused: "not used yet", expired: "expired unused" }[entry.use];
+  const next = entry.blocked ? entry.reason : entry.remaining ? `still needs ${entry.remaining}` : entry.fleet_use || { unused: "not used yet", expired: "expired unused" }[entry.use];
   return createElement("ol", {}, ...steps, next && createElement("li", { className: "muted" }, next));
 }
 
@@ -37,9 +30,9 @@ function createDiff(text) {
   return diff;
 }
 
-function createResourceList(text) {
-  const lines = text.split("\n").map((name) => createElement("div", {}, createField(name)));
-  return setFocusKey(createElement("pre", { tabIndex: 0 }, ...lines), "resources");
+function createResourceList(names, focusKey) {
+  const lines = names.map((name) => createElement("div", {}, createField(name)));
+  return lines.length > 0 && setFocusKey(createElement("pre", { tabIndex: 0 }, ...lines), focusKey);
 }
 
 function createFields(entry) {
@@ -50,7 +43,11 @@ function createFields(entry) {
     "Request ID": entry.id,
     "Action": createField(entry.action),
     "Resource": createField(entry.resource),
-    "Resources": entry.resources && createResourceList(entry.resources),
+    "Resources": entry.resources && !entry.fleet && createResourceList(entry.resources.split("\n"), "resources"),
+    "Redeemed": entry.fleet && createResourceList(entry.fleet.redeemed_resources, "redeemed"),
+    "Revoked": entry.fleet && createResourceList(entry.fleet.revoked_resources, "revoked"),
+    "Unused": entry.fleet && createResourceList(entry.fleet.unused_resources, "unused"),
+    "Cited request": entry.target !== entry.resource && entry.target,
     "Parameters": !entry.diff && createField(entry.parameters),
     "Proposal": entry.diff && createDiff(entry.diff),
     "Justification": createProse(entry.justification),

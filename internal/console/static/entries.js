@@ -9,7 +9,7 @@ const CELLS = {
   "Resource": (entry) => createField(entry.resource),
   "Parameters": (entry) => createField(entry.parameters),
   "Status": createStatus,
-  "Still needs": (entry) => createElement("span", {}, entry.remaining, entry.review_command && createSpan("badge leader", "waits for you")),
+  "Still needs": (entry) => createElement("span", {}, entry.remaining, entry.blocked && createSpan("badge bad", entry.blocked), entry.review_command && createSpan("badge leader", "waits for you")),
   "Deadline (UTC)": (entry) => entry.expires_at,
   "Member": (entry) => entry.resource,
   "Proof of": (entry) => entry.parameters,
@@ -21,12 +21,13 @@ export function createEntryButton(entry) {
   return setFocusKey(createElement("button", { className: "link", onclick: () => openEntry(entry) }, entry.index), entry.index);
 }
 
-// An approval that permits nothing any more is shown by its use, and never as approved.
+// An approval that permits nothing any more is shown by its use or as blocked, and never as approved.
 export function createStatus(entry) {
   const isSpent = entry.use && entry.use !== "unused";
-  const status = isSpent ? entry.use : entry.outcome;
-  return createElement("span", {}, createSpan(entry.is_history_unknown ? "muted" : status, status),
-    entry.use === "unused" && createSpan("badge muted", entry.fleet_use || "unused"),
+  const status = entry.blocked || (isSpent ? entry.use : entry.outcome);
+  return createElement("span", {}, createSpan(entry.is_history_unknown ? "muted" : status, status.replace("_", " ")),
+    entry.use === "unused" && !entry.fleet_use && createSpan("badge muted", "unused"),
+    ...entry.fleet_use.split(", ").filter((count) => count && !count.startsWith("0 ")).map((count) => createSpan("badge muted", count)),
     entry.is_history_unknown && createSpan("badge warning", "may have changed"),
     entry.flags && createSpan("badge bad", entry.flags));
 }

@@ -900,7 +900,10 @@ type GetHistoryRequest struct {
 	// For each of at most 64 requests, the index of its pending entry or of its decision.
 	Indexes []uint64 `protobuf:"varint,1,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	// The lowest log index to return.
-	StartIndex    uint64 `protobuf:"varint,2,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	StartIndex uint64 `protobuf:"varint,2,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	// If not 0, the uses of an unexpired fleet approval count only below this index,
+	// so that members agree on them. A member with fewer entries is not ready.
+	FleetEndIndex uint64 `protobuf:"varint,3,opt,name=fleet_end_index,json=fleetEndIndex,proto3" json:"fleet_end_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -945,6 +948,13 @@ func (x *GetHistoryRequest) GetIndexes() []uint64 {
 func (x *GetHistoryRequest) GetStartIndex() uint64 {
 	if x != nil {
 		return x.StartIndex
+	}
+	return 0
+}
+
+func (x *GetHistoryRequest) GetFleetEndIndex() uint64 {
+	if x != nil {
+		return x.FleetEndIndex
 	}
 	return 0
 }
@@ -1028,8 +1038,14 @@ type Progress struct {
 	// The resources of a fleet approval that were redeemed or revoked singly. The
 	// response leaves out the certificates of those uses.
 	UsedResourceCount uint32 `protobuf:"varint,5,opt,name=used_resource_count,json=usedResourceCount,proto3" json:"used_resource_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For a fleet approval, one byte for each resource, in their order: 0 unused,
+	// 1 redeemed, 2 revoked singly, 3 revoked with the whole.
+	ResourceStates []byte `protobuf:"bytes,6,opt,name=resource_states,json=resourceStates,proto3" json:"resource_states,omitempty"`
+	// If not 0, the reason code with which the state would now deny the redemption
+	// of an unused approval, or the final decision of a pending request.
+	BlockingReason uint32 `protobuf:"varint,7,opt,name=blocking_reason,json=blockingReason,proto3" json:"blocking_reason,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1093,6 +1109,20 @@ func (x *Progress) GetRemaining() []*Requirement {
 func (x *Progress) GetUsedResourceCount() uint32 {
 	if x != nil {
 		return x.UsedResourceCount
+	}
+	return 0
+}
+
+func (x *Progress) GetResourceStates() []byte {
+	if x != nil {
+		return x.ResourceStates
+	}
+	return nil
+}
+
+func (x *Progress) GetBlockingReason() uint32 {
+	if x != nil {
+		return x.BlockingReason
 	}
 	return 0
 }
@@ -2549,14 +2579,15 @@ type SearchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The scan starts below this index, or at the end of the log if it is 0.
 	EndIndex uint64 `protobuf:"varint,1,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
-	// Each of at most 8 terms must occur, in any case, in a field of the request or its decision.
+	// Each of at most 8 terms must occur, in any case, in a field of the request or its
+	// decision, or in the action or the resources of a request that it cites.
 	Terms []string `protobuf:"bytes,2,rep,name=terms,proto3" json:"terms,omitempty"`
 	// Microseconds since the Unix epoch. Entries are from the start time on and
 	// before the end time. 0 is no limit.
 	StartTimeUs int64 `protobuf:"varint,3,opt,name=start_time_us,json=startTimeUs,proto3" json:"start_time_us,omitempty"`
 	EndTimeUs   int64 `protobuf:"varint,4,opt,name=end_time_us,json=endTimeUs,proto3" json:"end_time_us,omitempty"`
 	// Also returns the entries that may match once the caller has fetched more: a
-	// proposal by its changes, and a request by a later outcome or its use.
+	// proposal or its review by its changes, and a request by a later outcome or its use.
 	IncludesCandidates bool `protobuf:"varint,5,opt,name=includes_candidates,json=includesCandidates,proto3" json:"includes_candidates,omitempty"`
 	// As in ListPendingRequest.
 	IncludesFleets bool `protobuf:"varint,6,opt,name=includes_fleets,json=includesFleets,proto3" json:"includes_fleets,omitempty"`
@@ -2746,16 +2777,17 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\"^\n" +
 	"\vGetResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12-\n" +
-	"\asummary\x18\x02 \x01(\v2\x13.bulwark.v1.SummaryR\asummary\"N\n" +
+	"\asummary\x18\x02 \x01(\v2\x13.bulwark.v1.SummaryR\asummary\"v\n" +
 	"\x11GetHistoryRequest\x12\x18\n" +
 	"\aindexes\x18\x01 \x03(\x04R\aindexes\x12\x1f\n" +
 	"\vstart_index\x18\x02 \x01(\x04R\n" +
-	"startIndex\"\x89\x01\n" +
+	"startIndex\x12&\n" +
+	"\x0ffleet_end_index\x18\x03 \x01(\x04R\rfleetEndIndex\"\x89\x01\n" +
 	"\x12GetHistoryResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\x120\n" +
-	"\bprogress\x18\x03 \x03(\v2\x14.bulwark.v1.ProgressR\bprogress\"\xd6\x01\n" +
+	"\bprogress\x18\x03 \x03(\v2\x14.bulwark.v1.ProgressR\bprogress\"\xa8\x02\n" +
 	"\bProgress\x12\x1f\n" +
 	"\vis_readable\x18\x01 \x01(\bR\n" +
 	"isReadable\x12\x1d\n" +
@@ -2763,7 +2795,9 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"is_expired\x18\x02 \x01(\bR\tisExpired\x12#\n" +
 	"\rawaits_reader\x18\x03 \x01(\bR\fawaitsReader\x125\n" +
 	"\tremaining\x18\x04 \x03(\v2\x17.bulwark.v1.RequirementR\tremaining\x12.\n" +
-	"\x13used_resource_count\x18\x05 \x01(\rR\x11usedResourceCount\"7\n" +
+	"\x13used_resource_count\x18\x05 \x01(\rR\x11usedResourceCount\x12'\n" +
+	"\x0fresource_states\x18\x06 \x01(\fR\x0eresourceStates\x12'\n" +
+	"\x0fblocking_reason\x18\a \x01(\rR\x0eblockingReason\"7\n" +
 	"\vRequirement\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\"G\n" +

@@ -1,0 +1,175 @@
+// Package describe derives what an entry is about and what became of an
+// approval. Members, clients, the console and auditors share it, so that they
+// give the same answer.
+package describe
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+// Use says what became of an approval.
+type Use string
+
+// The uses. Status.GetUse defines them.
+const (
+	UseUnused         Use = "unused"
+	UseRedeemed       Use = "redeemed"
+	UsePartlyRedeemed Use = "partly_redeemed"
+	UseRevoked        Use = "revoked"
+	UseExpired        Use = "expired"
+)
+
+// The states of one resource. The values are those of Progress.resource_states in the client API.
+const (
+	stateUnused byte = iota
+	stateRedeemed
+	stateRevokedSingly
+	stateRevokedWithWhole
+)
+
+// Status is the state of each resource of an approval.
+type Status struct {
+	// IsExpired means that the use window has ended.
+	IsExpired bool
+
+	// resources is sorted, and nil unless the approval is a fleet's.
+	resources []string
+	states    []byte
+}
+
+// NewStatus returns the status of the approval of request before any use. Of a
+// fleet it covers the resources that isSelected accepts, or all if that is nil.
+func NewStatus(request *certificate.Request, isSelected func(resource string) bool) *Status {
+	if !request.IsFleet() {
+		return &Status{states: make([]byte, 1)}
+	}
+	resources := make([]string, 0, request.Resources.Len())
+	for resource := range request.Resources.All() {
+		if isSelected == nil || isSelected(resource) {
+			resources = append(resources, resource)
+		}
+	}
+	return &Status{resources: resources, states: make([]byte, len(resources))}
+}
+
+// Apply records an accepted request that cites the approval, and reports whether
+// it used a covered resource. A revocation of the whole takes only the unused ones.
+func (s *Status) Apply(citation *certificate.Request) (hasEffect bool) {
+	states, next := s.states, stateRevokedWithWhole
+	if citation.IsFleetUse() && citation.Resource != "" {
+		index, isCovered := slices.BinarySearch(s.resources, citation.Resource)
+		if !isCovered {
+			return false
+		}
+		states, next = states[index:index+1], stateRevokedSingly
+	}
+	if citation.Kind == certificate.RequestRedeem {
+		next = stateRedeemed
+	}
+	for i := range states {
+		if states[i] == stateUnused && citation.Kind.IsUse() {
+			states[i], hasEffect = next, true
+		}
+	}
+	return hasEffect
+}
+
+// EncodeStates returns one byte for each covered resource. The caller must not modify it.
+func (s *Status) EncodeStates() []byte { return s.states }
+
+// SetStates is the inverse of EncodeStates.
+func (s *Status) SetStates(states []byte) error {
+	if len(states) != len(s.states) || slices.ContainsFunc(states, func(state byte) bool { return state > stateRevokedWithWhole }) {
+		return fmt.Errorf("got %d resource states, expected %d with values from 0 to %d", len(states), len(s.states), stateRevokedWithWhole)
+	}
+	copy(s.states, states)
+	return nil
+}
+
+// GetUse returns UseRedeemed if every resource was redeemed, and UsePartlyRedeemed
+// if some were. If none was, it returns UseRevoked if every resource was revoked,
+// and otherwise UseUnused until the approval expires, and then UseExpired.
+func (s *Status) GetUse() Use {
+	switch redeemedCount := s.countStates(stateRedeemed); {
+	case redeemedCount == len(s.states):
+		return UseRedeemed
+	case redeemedCount > 0:
+		return UsePartlyRedeemed
+	case !slices.Contains(s.states, stateUnused):
+		return UseRevoked
+	case s.IsExpired:
+		return UseExpired
+	}
+	return UseUnused
+}
+
+// IsOpen reports whether a later entry can still use the approval.
+func (s *Status) IsOpen() bool { return !s.IsExpired && slices.Contains(s.states, stateUnused) }
+
+// CountSingleUses returns the number of a fleet's resources that were redeemed or revoked singly.
+func (s *Status) CountSingleUses() int {
+	if s.resources == nil {
+		return 0
+	}
+	return s.countStates(stateRedeemed) + s.countStates(stateRevokedSingly)
+}
+
+func (s *Status) countStates(state byte) int { return bytes.Count(s.states, []byte{state}) }
+
+// FleetUse divides the resources of a fleet approval by their use. Each list is
+// sorted. A resource is unused if it was neither redeemed nor revoked, also after the expiry.
+type FleetUse struct {
+	RedeemedCount int      `json:"redeemed_count"`
+	RevokedCount  int      `json:"revoked_count"`
+	UnusedCount   int      `json:"unused_count"`
+	Redeemed      []string `json:"redeemed_resources"`
+	Revoked       []string `json:"revoked_resources"`
+	Unused        []string `json:"unused_resources"`
+}
+
+// GetFleetUse returns nil unless the approval is a fleet's.
+func (s *Status) GetFleetUse() *FleetUse {
+	if s.resources == nil {
+		return nil
+	}
+	fleet := &FleetUse{Redeemed: []string{}, Revoked: []string{}, Unused: []string{}}
+	for i, resource := range s.resources {
+		switch s.states[i] {
+		case stateUnused:
+			fleet.Unused = append(fleet.Unused, resource)
+		case stateRedeemed:
+			fleet.Redeemed = append(fleet.Redeemed, resource)
+		default:
+			fleet.Revoked = append(fleet.Revoked, resource)
+		}
+	}
+	fleet.RedeemedCount, fleet.RevokedCount, fleet.UnusedCount = len(fleet.Redeemed), len(fleet.Revoked), len(fleet.Unused)
+	return fleet
+}
+
+// FormatCounts returns text such as "1489 redeemed, 11 revoked, 500 unused".
+func (f *FleetUse) FormatCounts() string {
+	return fmt.Sprintf("%d redeemed, %d revoked, %d unused", f.RedeemedCount, f.RevokedCount, f.UnusedCount)
+}
+
+// The words that FormatBlockingReason returns.
+const (
+	StatusBlocked = "blocked"
+	StatusStale   = "stale"
+)
+
+// FormatBlockingReason returns a word and a sentence for an approval or a pending
+// entry, whose redemption or final decision would be denied for reason.
+func FormatBlockingReason(entry *certificate.Entry, reason certificate.Reason) (word, sentence string) {
+	switch {
+	case entry.IsApproval():
+		return StatusBlocked, "the request was approved, but cannot be redeemed now: " + reason.Description()
+	case reason == certificate.ReasonStaleProposal:
+		return StatusStale, "the proposal can only be denied: " + reason.Description()
+	}
+	return StatusBlocked, "the request waits for reviewers, but would be denied now: " + reason.Description()
+}

@@ -1,0 +1,50 @@
+package describe
+
+import "github.com/bulwark-council/bulwark/certificate"
+
+// Subject is what an entry is about: its own request, or the one that it cites.
+type Subject struct {
+	Kind     certificate.RequestKind `json:"kind"`
+	Action   string                  `json:"action,omitzero"`
+	Resource string                  `json:"resource,omitzero"`
+	// Resources is set for a fleet, except where a use names one Resource of it.
+	Resources certificate.ResourceSet `json:"resources,omitzero"`
+	// Changes are those of a governance request, if they are known.
+	Changes certificate.ChangeSet `json:"-"`
+}
+
+// NewSubject describes request, which proposes changes.
+func NewSubject(request *certificate.Request, changes certificate.ChangeSet) *Subject {
+	return &Subject{request.Kind, request.Action, request.Resource, request.Resources, changes}
+}
+
+// DescribeResources is certificate.Request.DescribeResources.
+func (s *Subject) DescribeResources() string {
+	return (&certificate.Request{Resource: s.Resource, Resources: s.Resources}).DescribeResources()
+}
+
+// NeedsLookup reports whether request cites another that it does not describe:
+// it is a review, a cancellation or the revocation of a whole fleet.
+func NeedsLookup(request *certificate.Request) bool {
+	return request.Kind == certificate.RequestReview || request.Kind == certificate.RequestCancel || request.IsFleetUse() && request.Resource == ""
+}
+
+// ReadCitedSubject returns the subject of a redemption or a revocation, accepted
+// or denied, that describes its approval. It returns nil for any other entry.
+func ReadCitedSubject(entry *certificate.Entry) *Subject {
+	switch request := entry.Request; {
+	case request == nil || NeedsLookup(request):
+	case request.IsFleetUse():
+		if entry.Decision.Reason != certificate.ReasonDigestMismatch {
+			return &Subject{Kind: certificate.RequestAction, Action: request.Action, Resource: request.Resource}
+		}
+	case request.Kind.HasCertificate():
+		// The council orders such a request only with a valid certificate of its target.
+		if approval, err := certificate.ParseCertificate(request.Certificate); err == nil {
+			if approved, err := certificate.ParseEntry(approval.Entry); err == nil && approved.Request != nil {
+				return NewSubject(approved.Request, nil)
+			}
+		}
+	}
+	return nil
+}

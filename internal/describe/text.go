@@ -1,0 +1,156 @@
+package describe
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
+)
+
+// MaxTermCount bounds the terms of one search at a member.
+const MaxTermCount = 8
+
+// Text is an entry's fields as escaped text. Search matches this text and
+// the console shows it, so a search finds whatever the page shows.
+type Text struct {
+	Index     string `json:"index"`
+	Time      string `json:"time"`
+	Principal string `json:"principal"`
+	ID        string `json:"id"`
+	Kind      string `json:"kind"`
+	// Action holds the kind of a request that is no action. Resource is that of the
+	// entry's subject, or Target if the entry cites a request with no known resource.
+	Action   string `json:"action"`
+	Resource string `json:"resource"`
+	// Target is the principal and the ID of the request that this one cites.
+	Target string `json:"target"`
+	// Resources lists those of a fleet, one a line.
+	Resources     string `json:"resources"`
+	Parameters    string `json:"parameters"`
+	Justification string `json:"justification"`
+	// Flags holds "break-glass", "urgent" or both.
+	Flags        string `json:"flags"`
+	Outcome      string `json:"outcome"`
+	Reason       string `json:"reason"`
+	Policies     string `json:"policies"`
+	Requirements string `json:"requirements"`
+	Reviewers    string `json:"reviewers"`
+	Effects      string `json:"effects"`
+	ExpiresAt    string `json:"expires_at"`
+}
+
+// NewText returns the text of the entry at index. Times are in UTC. cited is
+// the request that it cites, if NeedsLookup says so and that is known, and otherwise nil.
+func NewText(index uint64, entry *certificate.Entry, cited *certificate.Request) Text {
+	formatTime := func(timestamp certificate.Timestamp) string { return timestamp.Time().UTC().Format(time.DateTime) }
+	text := Text{Index: fmt.Sprintf("#%d", index), Time: formatTime(entry.Time), Kind: entry.Kind.String(), Action: entry.Kind.String()}
+	if entry.Request == nil {
+		return text
+	}
+	subject := ReadCitedSubject(entry)
+	if cited != nil {
+		subject = NewSubject(cited, nil)
+	}
+	text.setRequest(entry.Request, subject)
+	decision := &entry.Decision
+	text.Outcome, text.Reason = decision.Outcome.String(), entry.DescribeReason()
+	text.Policies, text.Reviewers = codec.EscapeText(strings.Join(decision.PolicyIDs, ", ")), strings.Join(decision.Reviewers, ", ")
+	text.Requirements = certificate.FormatRequirements(decision.Requirements)
+	var effects []string
+	for _, effect := range decision.Effects {
+		effects = append(effects, effect.String())
+	}
+	if text.Effects = codec.EscapeText(strings.Join(effects, ", ")); decision.ValiditySeconds > 0 {
+		text.ExpiresAt = formatTime(entry.ExpiresAt())
+	}
+	return text
+}
+
+func (t *Text) setRequest(request *certificate.Request, cited *Subject) {
+	t.Principal, t.ID, t.Kind, t.Action = request.Principal, request.ID.String(), request.Kind.String(), request.Kind.String()
+	t.Justification = codec.EscapeText(request.Justification)
+	if request.BreakGlass {
+		t.Flags = "break-glass"
+	}
+	if request.Urgent {
+		t.Flags = strings.TrimSpace(t.Flags + " urgent")
+	}
+	switch {
+	case request.Kind == certificate.RequestAction:
+		t.Action = codec.EscapeText(request.Action)
+		if t.setResources(NewSubject(request, nil)); !request.Context.IsZero() {
+			t.Parameters = codec.EscapeText(request.Context.String())
+		}
+	case request.Kind.HasTarget():
+		t.Target = request.Target.Principal + " " + request.Target.ID.String()
+		subject := cmp.Or(cited, NewSubject(request, nil)) // the use of a fleet names an action and a resource itself
+		t.setResources(subject)
+		t.Resource, t.Parameters = cmp.Or(t.Resource, t.Target), codec.EscapeText(strings.TrimSpace(request.Verdict()+" "+subject.Action))
+	}
+}
+
+func (t *Text) setResources(subject *Subject) {
+	var names []string
+	for name := range subject.Resources.All() {
+		names = append(names, codec.EscapeText(name))
+	}
+	t.Resource, t.Resources = codec.EscapeText(subject.DescribeResources()), strings.Join(names, "\n")
+}
+
+// citationVerbs has the infinitive and the past tense for each kind of request that cites another.
+var citationVerbs = map[certificate.RequestKind]struct{ infinitive, past string }{
+	certificate.RequestReview: {"review", "reviewed"},
+	certificate.RequestCancel: {"cancel", "cancelled"},
+	certificate.RequestRedeem: {"redeem", "redeemed"},
+	certificate.RequestRevoke: {"revoke", "revoked"},
+}
+
+// FormatStep returns escaped text that says what entry, which holds a request, did in a history.
+func FormatStep(entry *certificate.Entry) string {
+	request, decision := entry.Request, &entry.Decision
+	verbs, isCitation := citationVerbs[request.Kind]
+	object := ""
+	if request.Kind == certificate.RequestReview {
+		object = ": " + request.Verdict()
+	} else if request.IsFleetUse() {
+		object = " " + cmp.Or(codec.EscapeText(request.Resource), "every unused resource")
+	}
+	switch {
+	case isCitation && decision.Outcome == certificate.OutcomeAccepted:
+		return request.Principal + " " + verbs.past + object
+	case isCitation:
+		return fmt.Sprintf("%s tried to %s%s; %s: %s", request.Principal, verbs.infinitive, object, decision.Outcome, entry.DescribeReason())
+	case entry.Kind == certificate.EntryDecision:
+		return fmt.Sprintf("%s: %s", decision.Outcome, entry.DescribeReason())
+	case decision.Outcome == certificate.OutcomePending:
+		return request.Principal + " requested; needs " + certificate.FormatRequirements(decision.Requirements)
+	}
+	return fmt.Sprintf("%s requested; %s", request.Principal, decision.Outcome)
+}
+
+// MatchesAll reports whether each of terms, which FoldTerms has returned, occurs in a field or in extraText.
+func (t *Text) MatchesAll(terms []string, extraText string) bool {
+	text := foldCase(strings.Join([]string{
+		t.Index, t.Time, t.Principal, t.ID, t.Kind, t.Action, t.Resource, t.Target, t.Resources, t.Parameters, t.Justification, t.Flags,
+		t.Outcome, t.Reason, t.Policies, t.Requirements, t.Reviewers, t.Effects, t.ExpiresAt, extraText,
+	}, "\n"))
+	return !slices.ContainsFunc(terms, func(term string) bool { return !strings.Contains(text, term) })
+}
+
+// FoldTerms prepares search terms for MatchesAll.
+func FoldTerms(terms []string) []string {
+	folded := make([]string, len(terms))
+	for i, term := range terms {
+		folded[i] = foldCase(codec.EscapeText(term))
+	}
+	return folded
+}
+
+// foldCase passes through upper case, which joins letters that have two lower-case forms.
+func foldCase(text string) string { return strings.ToLower(strings.ToUpper(norm.NFC.String(text))) }
