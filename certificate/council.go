@@ -27,7 +27,7 @@ type Genesis struct {
 	// and the first policy.
 	LogSize uint64 `json:"log_size"`
 	Root    Hash   `json:"root"`
-	// Predecessor is the hash of the last certified header of the council that
+	// Predecessor is the hash of the last locked header of the council that
 	// this one succeeds, or zero.
 	Predecessor Hash `json:"predecessor,omitzero"`
 }

@@ -19,7 +19,7 @@ type GenesisOptions struct {
 	Changes certificate.ChangeSet
 	// LeaderOrder lists the preferred sites of the leader, best first.
 	LeaderOrder []string
-	// Predecessor is the hash of the last certified header of the council that
+	// Predecessor is the hash of the last locked header of the council that
 	// this one succeeds, or zero.
 	Predecessor certificate.Hash
 }

@@ -93,6 +93,17 @@ func TestFleetIsRevokedSinglyOrWhole(t *testing.T) {
 	approval = h.submit("ann", newFleet("pump.start", units[0]), permitted)
 	h.redeemResource(approval, units[0], permitted)
 	revoke("ann", "", certificate.ReasonAlreadyRedeemed)
+
+	// With nothing left, the first resource in byte order gives the reason.
+	approval = h.submit("ann", newFleet("pump.start", units[:2]...), permitted)
+	h.redeemResource(approval, units[1], permitted)
+	revoke("ann", units[0], permitted)
+	revoke("ann", "", certificate.ReasonApprovalRevoked)
+}
+
+func TestFleetUseCannotCiteTheApprovalOfOneResource(t *testing.T) {
+	h := newHarness(t)
+	h.redeemResource(h.submit("ann", openGate, permitted), gate, certificate.ReasonApprovalExpired)
 }
 
 func TestQuotasLeasesAndFreezesApplyToEveryResource(t *testing.T) {

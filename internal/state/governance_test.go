@@ -193,8 +193,15 @@ func TestP256KeySignsRequests(t *testing.T) {
 	}
 }
 
+func TestSupersededMembershipProposalIsAnInvalidChange(t *testing.T) {
+	h := newHarness(t)
+	superseded := h.propose(h.newMembershipChange())
+	h.applyChanges(h.newMembershipChange())
+	h.review("admin-1", superseded, true, certificate.ReasonInvalidChange)
+}
+
 func TestMembershipChangeSealsOncePerBlock(t *testing.T) {
-	for _, rules := range []certificate.RulesVersion{certificate.Rules1, certificate.Rules2} {
+	for rules := certificate.Rules1; rules <= certificate.LatestRules; rules++ {
 		checkMembershipChange(t, rules)
 	}
 }

@@ -44,7 +44,7 @@ func TestOlderProposalCannotUndoANewerChange(t *testing.T) {
 		"roles and a suspension": {putPrincipal("ann", "manager"), certificate.ChangeSet{resume, suspend}, reviewed},
 		"revocation":             {changeKeys(certificate.ChangeRevoke, "ann"), certificate.ChangeSet{putPrincipal("ann"), suspend}, reviewed},
 	} {
-		for rules, expected := range map[certificate.RulesVersion]certificate.Reason{certificate.Rules1: reviewed, certificate.Rules2: test.expected} {
+		for rules, expected := range map[certificate.RulesVersion]certificate.Reason{certificate.Rules1: reviewed, certificate.Rules2: test.expected, certificate.Rules3: test.expected} {
 			t.Run(fmt.Sprintf("%s under rules %d", name, rules), func(t *testing.T) {
 				h := newHarnessWithRules(t, rules, registerResource(gate))
 				older := h.submit("admin-2", newGovernanceRequest(test.older), reviewRequired)
