@@ -143,3 +143,19 @@ func TestOneMemberCannotBlameTheReader(t *testing.T) {
 		t.Errorf("one refusal gave %q", explanation)
 	}
 }
+
+func TestPartlyRedeemedFleetShowsItsExpiry(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		c, device := council.Connect(client.Options{}), apitest.NewSigner("device-0")
+		request := certificate.Request{Action: "pump.start", Resources: require.Value(certificate.NewResourceSet([]string{"pump/1", "pump/2"}))}
+		fleet := apitest.Submit(t, c, "eng-0000", request, certificate.OutcomeApproved)
+		require.Value(c.RedeemResource(apitest.NewContext(t), device, fleet.Certificate, "pump/1", certificate.RequestID{}))
+		for _, expected := range []string{"1 redeemed, 0 revoked, 1 unused", "1 redeemed, 0 revoked, 1 unused, expired"} {
+			history := require.Value(c.GetHistory(apitest.NewContext(t), apitest.NewSigner("eng-0000"), fleet))
+			if view := new(Console).newCurrentView(fleet, history); view.Use != client.UsePartlyRedeemed || view.FleetUse != expected {
+				t.Errorf("the use is %s with %q, expected %s with %q", view.Use, view.FleetUse, client.UsePartlyRedeemed, expected)
+			}
+			time.Sleep(time.Until(fleet.Entry.ExpiresAt().Time()) + time.Second)
+		}
+	})
+}

@@ -19,7 +19,7 @@ import (
 type entryView struct {
 	describe.Text
 	Use client.Use `json:"use"`
-	// FleetUse counts the resources of a fleet approval by their use.
+	// FleetUse counts the resources of a fleet approval by their use, and says if only the unused ones have expired.
 	FleetUse string `json:"fleet_use"`
 	// Blocked is a word for an approval or a pending request that the council would now deny. Reason then says why.
 	Blocked string `json:"blocked"`
@@ -103,6 +103,9 @@ func (c *Console) newCurrentView(result *client.Result, history *client.History)
 	view.Remaining = history.FormatRemaining()
 	if history.Fleet != nil {
 		view.FleetUse = history.Fleet.FormatCounts()
+		if history.Use == client.UsePartlyRedeemed && history.IsFinal() && history.Fleet.UnusedCount > 0 {
+			view.FleetUse += ", " + string(client.UseExpired)
+		}
 	}
 	if history.BlockingReason != 0 {
 		view.Blocked, view.Reason = describe.FormatBlockingReason(history.Current.Entry, history.BlockingReason)
