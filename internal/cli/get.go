@@ -67,7 +67,7 @@ func printUnusedResources(command *cobra.Command, report *decisionReport) error 
 	}
 	return printResult(command, report, func(output io.Writer) {
 		for _, resource := range report.Unused {
-			fmt.Fprintln(output, resource) // the council approves only names without control or invisible characters
+			fmt.Fprintln(output, formatResourceLine(resource)) // the council approves only names without control or invisible characters
 		}
 	})
 }
