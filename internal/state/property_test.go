@@ -45,6 +45,7 @@ func (g *generator) drawChangeSet() *Input {
 	name := drawItem(g, "ann", "bob", "cy", "admin-2")
 	return g.sign("admin-0", newGovernanceRequest(drawItem(g,
 		changeKeys(certificate.ChangeSuspend, name), changeKeys(certificate.ChangeResume, name), changeKeys(certificate.ChangeRevoke, name),
+		changeKeys(certificate.ChangeSuspend, name, name), changeKeys(certificate.ChangeResume, name, name), changeKeys(certificate.ChangeRevoke, name, name),
 		setPolicy(examplepolicy.Text), setPolicy(strings.ReplaceAll(examplepolicy.Text, "2 engineer", "1 engineer")), g.newMembershipChange())))
 }
 
@@ -138,7 +139,10 @@ func (g *generator) replaceVoter() {
 // checkPromises checks a log of the example policy without the state machine's code.
 func checkPromises(results []*result) error {
 	ordered, decided, used := map[certificate.RequestKey]bool{}, map[certificate.RequestKey]bool{}, map[certificate.RequestKey]bool{}
-	isInactive := map[string]bool{}
+	// Each principal signs only with the key of its own name.
+	isPrincipalInactive, isKeyInactive := map[string]bool{}, map[string]bool{}
+	isInactive := func(name string) bool { return isPrincipalInactive[name] || isKeyInactive[name] }
+	reviewers := map[certificate.RequestKey][]string{}
 	var spillwayTimes []certificate.Timestamp
 	for _, r := range results {
 		if !r.Kind.HasRequest() {
@@ -149,8 +153,11 @@ func checkPromises(results []*result) error {
 			return fmt.Errorf("entry %d repeats or lacks an earlier entry of its request", r.index)
 		}
 		ordered[key], decided[key] = true, outcome != certificate.OutcomePending
+		reviewers[key] = r.Decision.Reviewers
 		switch {
-		case r.IsApproval() && (isInactive[r.Request.Principal] || slices.Contains(r.Decision.Reviewers, r.Request.Principal)):
+		case outcome == certificate.OutcomeAccepted && r.Request.Kind == certificate.RequestRedeem && slices.ContainsFunc(reviewers[r.Request.Target.Key()], isInactive):
+			return fmt.Errorf("entry %d redeems the approval of an inactive reviewer", r.index)
+		case r.IsApproval() && (isInactive(r.Request.Principal) || slices.Contains(r.Decision.Reviewers, r.Request.Principal)):
 			return fmt.Errorf("entry %d approves an inactive principal or counts a self-review", r.index)
 		case r.IsApproval() && r.Request.Action == "spillway.open":
 			if spillwayTimes = append(spillwayTimes, r.Time); len(spillwayTimes) > 3 && r.Time.Sub(spillwayTimes[len(spillwayTimes)-4]) < time.Hour {
@@ -163,7 +170,11 @@ func checkPromises(results []*result) error {
 			used[r.Request.Target.Key()] = true
 		case outcome == certificate.OutcomeAccepted && r.Request.Kind == certificate.RequestGovernance:
 			change := require.Value(certificate.ParseChangeSet(r.Request.Payload))[0]
-			isInactive[change.Name] = change.Kind != certificate.ChangeResume
+			if len(change.Keys) > 0 {
+				isKeyInactive[change.Name] = change.Kind != certificate.ChangeResume
+			} else {
+				isPrincipalInactive[change.Name] = change.Kind != certificate.ChangeResume
+			}
 		}
 	}
 	return nil
