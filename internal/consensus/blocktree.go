@@ -41,6 +41,13 @@ func (n *blockNode) id() signer.BlockID { return signer.BlockID{Height: n.block.
 // isAuthentic reports that the entries are known to be those of the header.
 func (n *blockNode) isAuthentic() bool { return n.frontier != nil || n.isStored }
 
+// vouch records that a QC vouches for the header. A block that was refused as a proposal is then judged again.
+func (n *blockNode) vouch() {
+	if !n.isVouched {
+		n.isVouched, n.invalid = true, nil
+	}
+}
+
 // blockTree holds the last committed block and the known blocks above it, which
 // may have gaps and forks.
 type blockTree struct {
@@ -69,6 +76,17 @@ func (t *blockTree) add(block *certificate.Block, source certificate.MemberID, n
 		node = &blockNode{block: block, hash: hash, source: source, arrivedAt: now}
 		t.nodes[hash] = node
 	}
+	return node
+}
+
+// replace returns a new node for block. A held node with the same header may have other entries,
+// so only what is known about the header carries over.
+func (t *blockTree) replace(block *certificate.Block, source certificate.MemberID, now time.Duration) *blockNode {
+	node := &blockNode{block: block, hash: block.Hash(), source: source, arrivedAt: now}
+	if held := t.nodes[node.hash]; held != nil {
+		node.isStored, node.isVouched = held.isStored, held.isVouched
+	}
+	t.nodes[node.hash] = node
 	return node
 }
 

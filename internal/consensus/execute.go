@@ -55,12 +55,10 @@ func (c *Core) executeCertified(target signer.BlockID) ([]*blockNode, error) {
 	return c.executeChain(target)
 }
 
-// vouchForChain marks a block and its ancestors. One that was refused as a proposal is then judged again.
+// vouchForChain marks a block and its ancestors.
 func (c *Core) vouchForChain(hash certificate.Hash) {
 	for node := c.tree.nodes[hash]; node != nil; node = c.tree.nodes[node.block.Parent] {
-		if !node.isVouched {
-			node.isVouched, node.invalid = true, nil
-		}
+		node.vouch()
 	}
 }
 

@@ -21,6 +21,10 @@ func (c *Core) receiveProposal(sender *peer, proposal *wire.Proposal) {
 	if !c.acceptProposalVote(sender, proposal) || vote.View != c.view.number {
 		return
 	}
+	// A leader could otherwise leave its own entries under the predicted header of a successor's block.
+	if base, _ := c.findBase(); vote.Hash != base.Hash && (block.Proposer != vote.Signer || block.Epoch != vote.Epoch) {
+		return
+	}
 	held, isFromLeader := c.tree.nodes[vote.Hash], sender.id == vote.Signer
 	isCommitted := block.Height <= c.tree.root.block.Height
 	c.host.ObserveProposal(sender.id, proposal, held == nil && !isCommitted)

@@ -37,7 +37,7 @@ func (c *Core) Propose(pipeline Pipeline, inputs []*state.Input) *state.Layer {
 	block := &certificate.Block{Header: c.makeHeader(parent, layer, c.self, blockTime), Entries: entries}
 	block.LogSize, block.Root = frontier.Size(), frontier.Root()
 
-	node := c.tree.add(block, c.self, now)
+	node := c.tree.replace(block, c.self, now)
 	node.frontier, node.layer = &frontier, layer
 	c.host.ObserveExecution(layer, c.self)
 	c.storeChain(append(pipeline.chain, node))
