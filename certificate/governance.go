@@ -38,6 +38,9 @@ const (
 	// block, so these bound the time for which other requests wait.
 	MaxProposalItemCount = 1 << 15
 	MaxProposalKeyCount  = 1 << 13
+	// maxProposalMemberCount bounds the members in a proposal's memberships, whose keys parsing
+	// validates. Only one membership can apply, and no proposal beyond this is within the cost limit.
+	maxProposalMemberCount = 1 << 11
 )
 
 const changeSetVersion = 1
@@ -156,27 +159,30 @@ func (c *Change) write(builder *cryptobyte.Builder) {
 
 // ParseChangeSet is the inverse of ChangeSet.Encode.
 func ParseChangeSet(data []byte) (ChangeSet, error) {
-	return parseChangeSet(data, math.MaxInt, math.MaxInt)
+	return parseChangeSet(data, math.MaxInt, math.MaxInt, math.MaxInt)
 }
 
 // ParseProposal is ParseChangeSet, and fails as soon as the changes exceed
-// MaxProposalItemCount or MaxProposalKeyCount.
+// MaxProposalItemCount or MaxProposalKeyCount, or hold thousands of members.
 func ParseProposal(data []byte) (ChangeSet, error) {
-	return parseChangeSet(data, MaxProposalItemCount, MaxProposalKeyCount)
+	return parseChangeSet(data, MaxProposalItemCount, MaxProposalKeyCount, maxProposalMemberCount)
 }
 
-func parseChangeSet(data []byte, maxItemCount, maxKeyCount int) (changes ChangeSet, err error) {
+func parseChangeSet(data []byte, maxItemCount, maxKeyCount, maxMemberCount int) (changes ChangeSet, err error) {
 	if len(data) > 0 && data[0] != changeSetVersion {
 		return nil, fmt.Errorf("change set version %d is not supported, expected %d", data[0], changeSetVersion)
 	}
-	itemCount, keyCount := 0, 0
+	itemCount, keyCount, memberCount := 0, 0, 0
 	err = codec.Parse("change set", data, func(input *cryptobyte.String) bool {
 		ok := input.Skip(1)
-		for ok && !input.Empty() && itemCount <= maxItemCount && keyCount <= maxKeyCount {
+		for ok && !input.Empty() && itemCount <= maxItemCount && keyCount <= maxKeyCount && memberCount <= maxMemberCount {
 			changes = append(changes, Change{})
 			change := &changes[len(changes)-1]
 			ok = change.read(input)
 			itemCount, keyCount = itemCount+1+len(change.Roles)+len(change.Sites), keyCount+len(change.Keys)
+			if change.Membership != nil {
+				memberCount += len(change.Membership.Members())
+			}
 		}
 		return ok
 	})
@@ -185,6 +191,8 @@ func parseChangeSet(data []byte, maxItemCount, maxKeyCount int) (changes ChangeS
 		return nil, fmt.Errorf("change set has more than %d changes and roles; split it at change %d", maxItemCount, len(changes))
 	case keyCount > maxKeyCount:
 		return nil, fmt.Errorf("change set has more than %d keys; split it at change %d", maxKeyCount, len(changes))
+	case memberCount > maxMemberCount:
+		return nil, fmt.Errorf("change set has memberships of more than %d members in all, and can hold only one membership", maxMemberCount)
 	case err != nil:
 		return nil, err
 	}

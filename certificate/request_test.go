@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	"github.com/bulwark-council/bulwark/keys"
 )
@@ -183,4 +184,16 @@ func FuzzParseChangeSet(f *testing.F) {
 			t.Fatalf("%x is not canonical", data)
 		}
 	})
+}
+
+// Parsing validates each member's keys, which took a second for a change set of the largest size.
+func TestProposalOfManyMembershipsIsRefusedEarly(t *testing.T) {
+	change := certificate.Change{Kind: certificate.ChangeSetMembership, Membership: chaintest.New(t, 32).Council.Membership()}
+	encoded := require.Value(slices.Repeat(certificate.ChangeSet{change}, 65).Encode())
+	if _, err := certificate.ParseProposal(append(encoded, 0)); err == nil || !strings.Contains(err.Error(), "more than 2048 members") {
+		t.Errorf("ParseProposal returned %v, expected the limit on members before the malformed last byte", err)
+	}
+	if _, err := certificate.ParseChangeSet(encoded); err != nil {
+		t.Errorf("ParseChangeSet returned %v, expected no limit", err)
+	}
 }

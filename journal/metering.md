@@ -97,3 +97,23 @@ So the check evaluates each condition with one entity known and everything else 
 `forbid` is checked only for entities that some permit for its actions covers, and a policy for one action only for the kinds
 of resource in which some resource passes. It runs in the CLI, so it works for proposals of any size and costs members only
 a listing. It does not block a real proposal, since a `forbid` for a role that nobody holds yet is legitimate.
+
+## The estimate's own time
+
+The scanner counted the rest of the path at every `has`, which is quadratic in `has.has.has`: 71 s for 256 KiB, and a second for a forged
+request of 30 KB, since the API estimated before it verified. The estimate had been measured against what it estimates, and never against its own input.
+
+| Change | Effect |
+|---|---|
+| Each path is scanned once | Linear. A digest of 20,029 estimates equals that of `27bbcc9`, so no rules version is needed. |
+| The scan stops at the limit | A change set of 7.5 MiB is refused in 11 to 14 ms. Values above the limit decide nothing. |
+| Signatures come before the estimate, in the API, `Preverify`, `Build` and `Execute` | A forger causes only parsing and one verification. A block that is too costly now has its signatures verified, which sizes bound. |
+| Parsing a proposal stops after 2,048 members | 7.5 MiB of memberships took 967 ms, all key validation before any estimate, and now take 74 ms. |
+
+A proposal beyond that number of members was refused as too costly if it parsed, and denied as invalid if not. Now it is always denied. No released
+log holds the first kind with another result, so each replays.
+
+Refusing the second policy before the estimate was rejected: it changes a refusal into a denial and leaves the scanner quadratic.
+
+The fuzz targets compare thread CPU time with that of a plain input of the same size. A step counter was rejected, because it counts only the loops
+that someone thought of, and would have missed this one.

@@ -125,6 +125,25 @@ func cutPath(text string) (attributeCount int, rest string) {
 	return attributeCount, rest
 }
 
+// pathCounter gives the counts of cutPath for ever shorter suffixes of one text, and scans each path only once.
+type pathCounter struct {
+	// suffix is the last one counted. It starts with a path of stepCount steps, after which restSize bytes follow.
+	suffix              string
+	stepCount, restSize int
+}
+
+// countSteps needs a suffix that starts at a dot or outside the last path.
+func (c *pathCounter) countSteps(suffix string) int {
+	if c.stepCount > 0 && len(suffix) > c.restSize {
+		c.stepCount -= strings.Count(c.suffix[:len(c.suffix)-len(suffix)], ".")
+	} else {
+		stepCount, rest := cutPath(suffix)
+		c.stepCount, c.restSize = stepCount, len(rest)
+	}
+	c.suffix = suffix
+	return c.stepCount
+}
+
 func hasLongPath(statement string) bool {
 	for {
 		start := strings.IndexByte(statement, '.')
@@ -175,15 +194,20 @@ func CheckNewPolicySize(text string) error {
 }
 
 // EstimateCompileWork bounds the time of Compile(text) on one core, whether or
-// not text is valid. It takes linear time itself.
-func EstimateCompileWork(text string) time.Duration {
+// not text is valid. It takes linear time itself, and returns early once the bound exceeds limit.
+func EstimateCompileWork(text string, limit time.Duration) time.Duration {
+	if work := time.Duration(len(text)) * textByteWork; work > limit {
+		return work
+	}
 	// Compiling evaluates "like" on two literals, which can compare one at each offset of the other.
 	const bytesPerStep = 256
 	extracted := extractCode(text)
 	work := time.Duration(len(text))*textByteWork + time.Duration(extracted.literalSize)*(literalByteWork+time.Duration(extracted.maxLiteralSize)/bytesPerStep*byteWork)
 	var scanner workScanner
 	for statement := range strings.SplitSeq(extracted.text, ";") {
-		work = min(work+statementWork+scanner.scanStatement(statement), maxStepWork)
+		if work = min(work+statementWork+scanner.scanStatement(statement, limit-work), maxStepWork); work > limit {
+			break
+		}
 	}
 	return work + time.Duration(scanner.maxDepth)*nestingWork
 }
@@ -210,8 +234,9 @@ func (s *workScanner) closeLevel() {
 	s.levels[len(s.levels)-1].operandWork += min(work+time.Duration(closed.guardCount)*(work+containerWork), maxStepWork)
 }
 
-func (s *workScanner) scanStatement(statement string) time.Duration {
+func (s *workScanner) scanStatement(statement string, limit time.Duration) time.Duration {
 	s.levels = append(s.levels[:0], bracketLevel{})
+	var paths pathCounter
 	setItemCount, tokenCount, previousWord := 0, 0, ""
 	for rest := statement; rest != ""; {
 		level, character := &s.levels[len(s.levels)-1], rest[0]
@@ -223,7 +248,9 @@ func (s *workScanner) scanStatement(statement string) time.Duration {
 			continue
 		}
 		level.operandWork += tokenWork + min(time.Duration(tokenCount)*chainWork, maxChainWork)
-		tokenCount++
+		if tokenCount++; time.Duration(tokenCount)*tokenWork > limit {
+			return time.Duration(tokenCount) * tokenWork
+		}
 		if level.isInCondition && (strings.IndexByte("\f!-0123456789", character) >= 0 || word == "true" || word == "false") {
 			level.operandWork += foldWork
 		}
@@ -236,8 +263,7 @@ func (s *workScanner) scanStatement(statement string) time.Duration {
 		case word == "has":
 			// The parser copies the left operand for each attribute of "a has b.c", which is exponential when nested.
 			_, path := cutWord(strings.TrimLeft(rest, spaceCharacters))
-			count, _ := cutPath(strings.TrimLeft(path, spaceCharacters))
-			copyCount := time.Duration(min(count, maxStatementSize))
+			copyCount := time.Duration(min(paths.countSteps(strings.TrimLeft(path, spaceCharacters)), maxStatementSize))
 			level.operandWork = min(level.operandWork+copyCount*(min(level.operandWork, maxStepWork)+copyCount*tokenWork), maxStepWork)
 		case word == "if":
 			level.ifCount++

@@ -92,7 +92,7 @@ func TestCompileWorkIsHighForTheShapesThatAreNotLinear(t *testing.T) {
 		"colliding subsets": wrapCondition("[" + joinNumbered(1000, "[#,-#]", ",") + "]"),
 		"like on literals":  listCompileShapes(10000)["like on literals"],
 	} {
-		if work := EstimateCompileWork(text); work < 100*time.Millisecond {
+		if work := EstimateCompileWork(text, maxStepWork); work < 100*time.Millisecond {
 			t.Errorf("%s: the estimate is %s, expected at least 100 ms", name, work)
 		}
 	}
@@ -110,7 +110,7 @@ func BenchmarkCompile(b *testing.B) {
 				}()
 				<-done
 			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/float64(EstimateCompileWork(text)), "measured/estimate")
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/float64(EstimateCompileWork(text, maxStepWork)), "measured/estimate")
 		})
 	}
 }

@@ -89,7 +89,7 @@ func CompileUnder(rules certificate.RulesVersion, text string) (*Set, error) {
 	if err := checkComplexity(text); err != nil {
 		return nil, err
 	}
-	if rules >= certificate.Rules2 && EstimateCompileWork(text) >= maxStepWork {
+	if rules >= certificate.Rules2 && EstimateCompileWork(text, maxStepWork) >= maxStepWork {
 		return nil, fmt.Errorf("invalid policy: compiling it could take over %s; nest fewer has, decimal and datetime expressions, or shorten its lists", maxStepWork)
 	}
 	if err := checkLineEndings(text); err != nil {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -30,10 +31,10 @@ func getChangeSetSize(request *certificate.Request) int {
 	return len(request.Payload) + len(request.Parts)*certificate.PartSize
 }
 
-// estimateChanges bounds checking and applying changes, which have size bytes.
-func estimateChanges(changes certificate.ChangeSet, size int) time.Duration {
+// estimateChanges bounds checking and applying changes, which have size bytes. It returns early once the bound exceeds limit.
+func estimateChanges(changes certificate.ChangeSet, size int, limit time.Duration) time.Duration {
 	work := time.Duration(size) * changeByteWork
-	for i := range changes {
+	for i := 0; i < len(changes) && work <= limit; i++ {
 		change := &changes[i]
 		work += changeWork + time.Duration(change.Attributes.EncodedSize())*attributeByteWork
 		if previous := change.Previous; previous != nil {
@@ -42,7 +43,7 @@ func estimateChanges(changes certificate.ChangeSet, size int) time.Duration {
 		switch keyCount := time.Duration(len(change.Keys)); change.Kind {
 		case certificate.ChangePutResource, certificate.ChangeDeleteResource:
 		case certificate.ChangeSetPolicy:
-			work += policy.EstimateCompileWork(change.Policy)
+			work += policy.EstimateCompileWork(change.Policy, limit-work)
 		case certificate.ChangeSetMembership:
 			work += time.Duration(len(change.Membership.Members())) * memberWork
 		case certificate.ChangeSetLeaderOrder:
@@ -63,7 +64,7 @@ type changeSummary struct{ work time.Duration }
 func (i *Input) summarizeChanges(encoded []byte) *changeSummary {
 	if i.changes.Load() == nil {
 		changes, _ := parseNewChangeSet(encoded) // if it fails, the request is denied after that step
-		i.changes.Store(&changeSummary{estimateChanges(changes, len(encoded))})
+		i.changes.Store(&changeSummary{estimateChanges(changes, len(encoded), maxChangeSetCost*changeUnitWork)})
 	}
 	return i.changes.Load()
 }
@@ -80,7 +81,7 @@ func (i *Input) getChangeSetCost(encoded []byte) int {
 
 func checkChangeWork(work time.Duration) error {
 	if cost := divideUp(work, changeUnitWork); cost > maxChangeSetCost {
-		return fmt.Errorf("%w: checking the change set costs %d units, and the limit is %d; "+
+		return fmt.Errorf("%w: checking the change set costs at least %d units, and the limit is %d; "+
 			"split it, or give its policy fewer statements, shorter lists or less nesting", ErrTooCostly, cost, maxChangeSetCost)
 	}
 	return nil
@@ -92,7 +93,7 @@ func CheckChangeSetCost(changes certificate.ChangeSet) error {
 	if err != nil {
 		return err
 	}
-	return checkChangeWork(estimateChanges(changes, len(encoded)))
+	return checkChangeWork(estimateChanges(changes, len(encoded), math.MaxInt64)) // the whole cost says how to split it
 }
 
 // findChangeSummary describes the change set that deciding input would read, or returns nil.
