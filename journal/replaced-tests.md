@@ -44,6 +44,12 @@ reading left a doubt. Changes of imports, names and signatures are left out.
 | repository's two import tests | Replaced by `TestPackagesDependOnlyOnTheirLayer`. | It gives every product package a list, and forbids `testing`. |
 | membership benchmarks | Policies are cut to the cost limit. | The old ones are refused. They assert nothing, but their figures are not comparable. |
 
+## Since the second release
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| state `TestBlockOverTheCostLimitGetsNoVote` | A block that is too costly only by its estimates has its 22 signatures verified, where it had none. | Only authentic requests are estimated now. The count is exact, a block that is too large by its sizes still has none verified, and neither gets a vote. |
+
 ## Attack tests
 
 These were not in the release, but reproduce attacks on it. `internal/sim/testdata/rules/attacks.txt` reverts each fix.

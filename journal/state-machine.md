@@ -26,7 +26,8 @@ from the log.
 ## Deduplication window
 
 At 20,000 requests/s the window holds 6 million IDs. It is a ring of one-second buckets keyed by the time in the ID, so
-expiry drops a whole map. A bucket maps 12 bytes of the request key to a 32-bit index offset: 16 bytes, with no pointer.
+expiry drops a whole map. A bucket first mapped 12 bytes of the request key to a 32-bit index offset: 16 bytes, with no pointer.
+The figures here are for that layout; [Colliding keys](#colliding-keys) has today's.
 
 | Rate | Bytes an ID | Total |
 |---|---|---|
@@ -113,3 +114,18 @@ values would reject each other's blocks, and an auditor would need to know it. I
 Eight one-line bugs were planted to check the tests. Seven failed a test. The survivor accepted a redemption at exactly
 the approval's expiry time, which is also the instant at which the record of its first use is dropped, so it allowed a
 second use. The test had stepped past the expiry and not onto it; it now checks both sides of that microsecond.
+
+## Colliding keys
+
+The window compared 12 bytes of a key, and an uncommitted block all 16. The argument for 12 was that blocking another principal's
+request needs a second preimage. It missed that a principal can collide two of its own IDs in 2^48 hashes. The second request was then
+valid above an uncommitted parent and a duplicate above a committed one, so a quorum could commit a block that no member can replay.
+
+| Option | Result |
+|---|---|
+| Compare 12 bytes in blocks too | Rejected: a released log with such a pair would stay unreadable |
+| Compare 16 bytes in the window | Not enough. The window looks in one bucket of ID times and a block did not, so a full collision, at 2^64, had the same effect. |
+| Compare 16 bytes and the bucket in both | Chosen |
+
+The result now depends on no assumption about collisions. Within one block the key alone still decides, as released. Snapshots do
+not hold the window, and a refusal is not logged, so no format and no past decision changes. A full window grows from 21 to 24 MB at 2,000 requests/s, and from 169 to 199 MB at 20,000.

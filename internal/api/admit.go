@@ -23,12 +23,12 @@ var (
 type candidate struct {
 	ticket
 	input *state.Input
-	// isNew reports that the request names an active key, and is not ordered, waiting, expired or too
-	// costly. Only then does its principal pay, since anyone who has seen a request can send it again.
+	// isNew reports that the request names an active key, and is not ordered, waiting, expired or, once
+	// verified, too costly. Only then does its principal pay, since anyone who has seen a request can send it again.
 	isNew bool
 	// isCharged reports that the principal has paid.
 	isCharged bool
-	// intakeCost is for bytes and signatures, and totalCost adds execution.
+	// intakeCost is for bytes and signatures, and totalCost adds execution once the signature is verified.
 	intakeCost, totalCost int
 }
 
@@ -117,7 +117,7 @@ func (s *Server) checkBudgets(conn *connection, next *candidate, earlierCost int
 		}
 		return nil
 	}
-	next.totalCost = s.config.Machine.GetCost(next.input) * unit
+	next.totalCost = next.input.GetMinCost() * unit
 	if !s.canAfford(request, earlierCost+next.totalCost, now) {
 		return overBudgetRefusal
 	}
@@ -163,6 +163,8 @@ func (s *Server) submitAuthentic(current *call, candidates []candidate) {
 		// refusal would not be final. The request is ordered, and so permanently denied.
 		case status == state.StatusSuspended && !s.suspendedLimiter.Allow():
 			next.post(outcome{refusal: overloadedRefusal})
+		case next.isNew && !s.checkFullCost(current.connection, next):
+			next.post(outcome{refusal: overBudgetRefusal})
 		case s.addWaiter(current, next, status == state.StatusActive):
 			accepted = append(accepted, next.input)
 		}
@@ -176,6 +178,19 @@ func (s *Server) submitAuthentic(current *call, candidates []candidate) {
 	if len(accepted) > 0 {
 		s.config.Backend.Submit(accepted)
 	}
+}
+
+// checkFullCost estimates an authentic request, and reports false if its principal cannot afford it.
+// Anyone can send a refused request again, so the connection pays for that estimate.
+func (s *Server) checkFullCost(conn *connection, next *candidate) bool {
+	const estimateShare = 8 // of the cost, for the estimate's own time
+	cost, err := s.config.Machine.CheckCost(next.input)
+	next.isNew, next.totalCost = err == nil, cost*unit // the backend refuses a request that is too costly
+	if next.isNew && s.canAfford(next.input.Request(), next.totalCost, time.Now()) {
+		return true
+	}
+	conn.addCredit(-next.totalCost / estimateShare)
+	return !next.isNew
 }
 
 // addWaiter charges for an authentic request and registers its ticket, or else refuses it.

@@ -39,22 +39,24 @@ func IsForged(err error) bool {
 }
 
 // prepareInputs authenticates the inputs of a proposed block against d, which must be
-// committed state. It stops at the first batch with an invalid signature, or
-// once their costs exceed MaxBlockCost. It then checks their change sets. It returns
-// their cost, or 0 if it stopped.
+// committed state. It stops at the first batch with an invalid signature. It then estimates
+// the authentic ones, stops once their costs exceed MaxBlockCost, and checks their change
+// sets. It returns their cost, or 0 if it stopped.
 func (d *Directory) prepareInputs(inputs []*Input) (cost int) {
 	const batchSize = 128 // a batch that fails is verified again one signature at a time
-	for _, input := range inputs {
-		if cost += d.computeCost(input); cost > MaxBlockCost {
-			return 0
-		}
-	}
 	unverified := inputs
 	if len(inputs) > batchSize && d.verifyAll != nil {
 		unverified = d.authenticateAll(inputs)
 	}
 	for batch := range slices.Chunk(unverified, batchSize) {
 		if slices.ContainsFunc(d.authenticateBatch(batch), IsForged) {
+			return 0
+		}
+	}
+	for _, input := range inputs {
+		if !input.isAuthentic.Load() { // its key may be in an uncommitted block
+			cost += input.GetMinCost()
+		} else if cost += d.computeCost(input); cost > MaxBlockCost {
 			return 0
 		}
 	}

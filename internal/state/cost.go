@@ -50,19 +50,26 @@ type costRecord struct {
 	work     time.Duration
 }
 
-// GetCost returns the cost of input on top of the committed state. It verifies
-// no signature, and is safe for concurrent use. Check refuses an input whose
-// cost is above its limit, and GetCost then returns at most MaxInputCost.
+// GetCost returns the cost of input on top of the committed state, and is safe for concurrent
+// use. The estimate is work that a forger must not cause: before Authenticate or Check has
+// accepted input, use Input.GetMinCost. For an input above its limit it returns at most MaxInputCost.
 func (m *Machine) GetCost(input *Input) int {
-	return min(m.Directory().computeCost(input), MaxInputCost)
+	cost, _ := m.CheckCost(input)
+	return cost
+}
+
+// CheckCost is GetCost, and also returns ErrTooCostly if Check would.
+func (m *Machine) CheckCost(input *Input) (int, error) {
+	cost, err := m.Directory().checkCost(input)
+	return min(cost, MaxInputCost), err
 }
 
 func divideUp[T ~int | ~int64](dividend, divisor T) int {
 	return int((dividend + divisor - 1) / divisor)
 }
 
-// getMinCost returns a lower bound of the cost in every state. It covers all that Preverify does.
-func (i *Input) getMinCost() int {
+// GetMinCost returns a lower bound of the cost in every state, in constant time. It covers parsing the input and verifying its signatures.
+func (i *Input) GetMinCost() int {
 	return max(divideUp(len(i.encoded)+len(i.proof), unitSize), 1+i.getSignatureCost())
 }
 
@@ -84,7 +91,7 @@ func (d *Directory) computeCost(input *Input) int {
 		// The request of an unknown or inactive principal is refused or denied before any other work.
 		work += d.estimateDecision(principal, input)
 	}
-	return max(input.getMinCost(), divideUp(work, unitWork)+input.getSignatureCost())
+	return max(input.GetMinCost(), divideUp(work, unitWork)+input.getSignatureCost())
 }
 
 // estimateDecision bounds decideRequest and the changes that follow from it.
@@ -182,7 +189,7 @@ func (d *Directory) checkCost(input *Input) (cost int, err error) {
 }
 
 // checkRoom returns the cost of input in the state that precedes it, and
-// ErrBlockFull if it does not fit in the block. It runs before any work on input.
+// ErrBlockFull if it does not fit in the block. It runs before input is decided.
 func (e *executor) checkRoom(input *Input) (cost int, err error) {
 	if e.isFull() {
 		return 0, fmt.Errorf("%w: it has %d entries of %d bytes", ErrBlockFull, len(e.entries), e.entrySize)

@@ -95,7 +95,7 @@ func TestCostGrowsWithEachKindOfWork(t *testing.T) {
 		input := h.sign("ann", build())
 		// These are the shapes whose bytes pay for their work.
 		isPaidBySize := slices.Contains([]string{"plain", "review", "lease", "long_string", "like", "parse_error"}, name)
-		if cost, sizeCost := h.leader.GetCost(input), input.getMinCost(); isPaidBySize != (cost == sizeCost) || cost > MaxActionCost {
+		if cost, sizeCost := h.leader.GetCost(input), input.GetMinCost(); isPaidBySize != (cost == sizeCost) || cost > MaxActionCost {
 			t.Errorf("%s costs %d units, and %d by its size", name, cost, sizeCost)
 		}
 	}
@@ -124,7 +124,7 @@ func TestReviewAndCancellationPayForThePendingRequest(t *testing.T) {
 	pending := h.submitInput(input, reviewRequired)
 	actionCost, reviewCost := h.leader.GetCost(input), h.leader.GetCost(h.sign("boss", newReview(pending, true)))
 	cancelCost := h.leader.GetCost(h.sign("ann", certificate.Request{Kind: certificate.RequestCancel, Target: pending.Request.AsTarget()}))
-	if reviewCost < 2*actionCost || cancelCost < input.getMinCost() || cancelCost >= actionCost {
+	if reviewCost < 2*actionCost || cancelCost < input.GetMinCost() || cancelCost >= actionCost {
 		t.Errorf("the action costs %d units, its review %d and its cancellation %d", actionCost, reviewCost, cancelCost)
 	}
 	h.review("boss", pending, true, reviewed)
@@ -160,8 +160,9 @@ func TestBlockOverTheCostLimitGetsNoVote(t *testing.T) {
 			layer, entries := h.buildUnmetered(build(h)...)
 			voter, signatureCount := h.newCountingMachine()
 			body := voter.Preverify(entries)
-			if *signatureCount > 0 {
-				t.Errorf("rules %d, %s: Preverify verified %d signatures, expected none", rules, name, *signatureCount)
+			// Sizes alone show that the first block is too large. The second needs estimates, and so its signatures.
+			if expected := map[string]int{"count": 0, "work": len(entries)}[name]; *signatureCount != expected || body.VerifiedCost() != 0 {
+				t.Errorf("rules %d, %s: Preverify verified %d signatures and a cost of %d, expected %d and 0", rules, name, *signatureCount, body.VerifiedCost(), expected)
 			}
 			if _, err := voter.Execute(nil, layer.block, body); !errors.Is(err, ErrBlockFull) {
 				t.Errorf("rules %d, %s: Execute returned %v, expected ErrBlockFull", rules, name, err)

@@ -64,7 +64,7 @@ func newExecutor(base *Directory, block BlockContext, inputs []*Input) *executor
 		}
 		e.entries, e.buffer = make([][]byte, 0, count), make([]byte, 0, min(size, MaxBlockSize))
 		e.layer.ordered, e.layer.requests = make([]Ordered, 0, count), make([]orderedRequest, 0, count)
-		e.layer.indexes = make(map[certificate.RequestKey]uint64, count)
+		e.layer.requestOffsets = make(map[certificate.RequestKey]int, count)
 	}
 	return e
 }
@@ -89,6 +89,11 @@ func (e *executor) addSystemEntries() {
 
 // orderInput adds the entries for input, or returns why it cannot be ordered.
 func (e *executor) orderInput(input *Input) error {
+	if input.Request() != nil {
+		if err := e.checkNewRequest(input); err != nil { // first, so that no forged request is estimated
+			return err
+		}
+	}
 	cost, err := e.checkRoom(input)
 	if err != nil {
 		return err
@@ -105,30 +110,31 @@ func (e *executor) orderInput(input *Input) error {
 	return err
 }
 
+// checkNewRequest refuses a request that is expired, ordered already or not authentic.
+func (e *executor) checkNewRequest(input *Input) error {
+	if err := checkRequestTime(input.request.ID, e.time); err != nil {
+		return err
+	}
+	if offset, ok := e.layer.requestOffsets[input.key]; ok {
+		return &OrderedError{e.layer.requests[offset].index}
+	}
+	if index, ok := e.findOrdered(input.key, input.request.ID.Time()); ok {
+		return &OrderedError{index}
+	}
+	return e.authenticateInput(input)
+}
+
 func (e *executor) orderRequest(input *Input) error {
-	request := &input.request
-	idTime := request.ID.Time()
-	if err := checkRequestTime(request.ID, e.time); err != nil {
-		return err
-	}
-	if index, ok := e.layer.indexes[input.key]; ok {
-		return &OrderedError{index}
-	}
-	if index, ok := e.findOrdered(input.key, idTime); ok {
-		return &OrderedError{index}
-	}
-	if err := e.authenticateInput(input); err != nil {
-		return err
-	}
-	if input.proof != nil {
-		e.addEntry(&certificate.Entry{Kind: certificate.EntryProof, Payload: input.proof})
-	}
+	request, idTime := &input.request, input.request.ID.Time()
 	if e.isMetered {
 		if err := e.checkContentCost(input); err != nil {
 			return err
 		}
 	}
-	e.layer.indexes[input.key] = e.logSize
+	if input.proof != nil {
+		e.addEntry(&certificate.Entry{Kind: certificate.EntryProof, Payload: input.proof})
+	}
+	e.layer.requestOffsets[input.key] = len(e.layer.requests)
 	e.layer.requests = append(e.layer.requests, orderedRequest{input.key, idTime, e.logSize})
 	e.markRequest(idTime)
 	e.precheck = input.precheck.Load()

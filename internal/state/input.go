@@ -265,7 +265,7 @@ func parseBody(entries [][]byte, isProposal bool) *Body {
 			input, err = attachLoggedProof(input, entries[offset-1])
 		}
 		if isProposal && input != nil {
-			if minCost += input.getMinCost(); minCost > MaxBlockCost {
+			if minCost += input.GetMinCost(); minCost > MaxBlockCost {
 				err = fmt.Errorf("%w: its inputs cost at least %d units, and the limit is %d", ErrBlockFull, minCost, MaxBlockCost)
 			}
 		}

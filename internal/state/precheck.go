@@ -2,15 +2,10 @@ package state
 
 import "github.com/bulwark-council/bulwark/certificate"
 
-// IsNewRequest reports whether Check would accept the request in input at the time
-// now if its signatures were valid. It verifies none, and is safe for concurrent use.
+// IsNewRequest reports whether the request in input is neither ordered nor expired at the time
+// now. It checks no signature and no cost, and is safe for concurrent use.
 func (m *Machine) IsNewRequest(input *Input, now certificate.Timestamp) bool {
-	directory := m.Directory()
-	if m.checkRequest(input, max(now, directory.time)) != nil {
-		return false
-	}
-	_, err := directory.checkCost(input)
-	return err == nil
+	return m.checkRequest(input, max(now, m.Directory().time)) == nil
 }
 
 // checkRequest refuses a request that is ordered already or expired.

@@ -16,20 +16,28 @@ type window struct {
 	firstNumber int64
 }
 
-// shortKey is enough of a RequestKey: to block someone else's request takes a
-// second preimage of 96 bits.
-type shortKey [12]byte
-
 type bucket struct {
 	baseIndex uint64
 	// offsets are relative to baseIndex. A bucket takes items for ten minutes, in
 	// which a log grows by far fewer than 2^32 entries.
-	offsets map[shortKey]uint32
+	offsets map[certificate.RequestKey]uint32
+}
+
+func getBucketNumber(idTime certificate.Timestamp) int64 { return int64(idTime) >> bucketShift }
+
+// findIndex answers for an uncommitted block as the window will once the block is committed: it
+// compares the key and the bucket. Otherwise colliding keys would make a child's validity depend on the committed height.
+func (l *Layer) findIndex(key certificate.RequestKey, idTime certificate.Timestamp) (uint64, bool) {
+	offset, ok := l.requestOffsets[key]
+	if !ok || getBucketNumber(l.requests[offset].idTime) != getBucketNumber(idTime) {
+		return 0, false
+	}
+	return l.requests[offset].index, true
 }
 
 // findBucket returns nil if idTime is outside the ring.
 func (w *window) findBucket(idTime certificate.Timestamp) *bucket {
-	number := int64(idTime) >> bucketShift
+	number := getBucketNumber(idTime)
 	if number < w.firstNumber || number >= w.firstNumber+bucketCount {
 		return nil
 	}
@@ -41,7 +49,7 @@ func (w *window) findIndex(key certificate.RequestKey, idTime certificate.Timest
 	if b == nil {
 		return 0, false
 	}
-	offset, ok := b.offsets[shortKey(key[:])]
+	offset, ok := b.offsets[key]
 	return b.baseIndex + uint64(offset), ok
 }
 
@@ -53,16 +61,16 @@ func (w *window) add(key certificate.RequestKey, idTime certificate.Timestamp, i
 		return true // already expired
 	}
 	if b.offsets == nil {
-		*b = bucket{baseIndex: index, offsets: map[shortKey]uint32{}}
+		*b = bucket{baseIndex: index, offsets: map[certificate.RequestKey]uint32{}}
 	}
 	count := len(b.offsets)
-	b.offsets[shortKey(key[:])] = uint32(index - b.baseIndex)
+	b.offsets[key] = uint32(index - b.baseIndex)
 	return len(b.offsets) > count
 }
 
 // expire drops the buckets whose IDs cannot be ordered at now or later.
 func (w *window) expire(now certificate.Timestamp) {
-	firstNumber := int64(now.Add(-certificate.RequestWindow)) >> bucketShift
+	firstNumber := getBucketNumber(now.Add(-certificate.RequestWindow))
 	for number := w.firstNumber; number < min(firstNumber, w.firstNumber+bucketCount); number++ {
 		w.buckets[number%bucketCount] = bucket{}
 	}
