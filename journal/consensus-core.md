@@ -38,3 +38,16 @@ per call. It also batches for free: everything that is queued is recorded first,
   as working only when a block above the base is committed.
 - **Sizing the timeout by the round trip to the leader.** The leader controls that number. Every timeout uses the quorum-th smallest
   delay instead, and includes the peers' own report of verification, execution and fsync time, so a busy or slow machine stretches it.
+
+## Predicted headers
+
+After a block with a time in the future, the next leader's first header is predictable: an empty block, 1 µs later. A Byzantine leader
+sent its successor that header with other entries. Entries are checked only on execution, and `Propose` marked the held node as executed.
+The successor wrote the wrong entries to its WAL, and stopped when the log refused them.
+
+`Propose` now always makes a new node. That alone leaves the planted node at every other member, where it would displace a relay's
+copy of the real block, keep a relay from passing that on, and give it an early arrival time. So a member also keeps no proposed block that names
+another proposer or epoch, unless it is the view's base. It never voted for one. The first rule is still needed, because a fetched block
+is unchecked too.
+
+`AddFetched` marked a held ancestor as vouched for without clearing an earlier refusal, and `vouchForChain` then skipped it. Both now call one method.

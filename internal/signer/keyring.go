@@ -54,12 +54,15 @@ func (k *Keyring) find(key certificate.PublicKey) ed25519.PrivateKey {
 	return nil
 }
 
-func (k *Keyring) verifyOwn(statement *certificate.SignedStatement, verify certificate.VerifyFunc) bool {
+func (k *Keyring) findSigningKey(statement *certificate.SignedStatement, verify certificate.VerifyFunc) (certificate.PublicKey, bool) {
 	var checks []certificate.SignatureCheck
 	for _, privateKey := range *k.keys.Load() {
 		checks = append(checks, statement.SignatureCheck(k.councilID, certificate.PublicKeyOf(privateKey)))
 	}
-	return slices.Contains(verify(checks), true)
+	if index := slices.Index(verify(checks), true); index >= 0 {
+		return checks[index].Key, true
+	}
+	return certificate.PublicKey{}, false
 }
 
 func (k *Keyring) sign(key certificate.PublicKey, statement certificate.Statement) (*certificate.SignedStatement, error) {

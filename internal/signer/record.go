@@ -2,6 +2,7 @@ package signer
 
 import (
 	"fmt"
+	"math"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -13,12 +14,13 @@ import (
 // A WAL record starts with its type, which also versions its layout. For every
 // type but block and prepare, the last record wins.
 const (
-	recordPosition   = iota + 1 // the scalar fields of State, and the highest commit QC; ends every batch
-	recordBlock                 // a block
-	recordPrepare               // a prepare vote
-	recordCommit                // a commit vote and its lock
-	recordMessage               // a view change or a new view, after one of the types below
-	recordWatermarks            // the peers' watermarks
+	recordPosition     = iota + 1 // the scalar fields of State, and the highest commit QC; ends every batch
+	recordBlock                   // a block
+	recordPrepare                 // a prepare vote
+	recordCommit                  // a commit vote and its lock
+	recordMessage                 // a view change or a new view, after one of the types below
+	recordWatermarks              // the peers' watermarks
+	recordRollbackKeys            // State.RollbackKeys, while the member is an observer
 )
 
 // The stored encoding of these messages is fixed, whatever becomes of the one between members.
@@ -101,9 +103,16 @@ func encodeWatermarksRecord(watermarks []certificate.SignedStatement) []byte {
 	})
 }
 
+func encodeRollbackKeysRecord(keys []certificate.PublicKey) []byte {
+	return encodeRecord(recordRollbackKeys, 64, func(builder *cryptobyte.Builder) { codec.AddHashes(builder, keys) })
+}
+
 // encodeState returns records that restore everything but blocks.
 func encodeState(state *State, commitQC *certificate.QC, peerWatermarks []certificate.SignedStatement) [][]byte {
 	records := [][]byte{encodeWatermarksRecord(peerWatermarks)}
+	if len(state.RollbackKeys) > 0 {
+		records = append(records, encodeRollbackKeysRecord(state.RollbackKeys))
+	}
 	if state.Prepare != nil {
 		records = append(records, encodePrepareRecord(state.Prepare))
 	}
@@ -164,6 +173,8 @@ func readRecord(input *cryptobyte.String, state *State, stored *Stored) bool {
 		return readMessageRecord(input, state)
 	case recordWatermarks:
 		return codec.ReadList(input, &stored.PeerWatermarks, certificate.MaxMemberCount, (*certificate.SignedStatement).Read)
+	case recordRollbackKeys:
+		return codec.ReadHashes(input, &state.RollbackKeys, math.MaxUint16)
 	}
 	return false
 }
@@ -172,6 +183,9 @@ func readRecord(input *cryptobyte.String, state *State, stored *Stored) bool {
 func dropSuperseded(state *State) {
 	isCurrent := func(statement *certificate.SignedStatement) bool {
 		return statement.Epoch == state.Epoch && statement.View == state.View
+	}
+	if !state.Observer {
+		state.RollbackKeys = nil
 	}
 	if state.Prepare != nil && state.Prepare.Epoch != state.Epoch {
 		state.Prepare = nil

@@ -19,6 +19,7 @@ package signer
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/wal"
@@ -57,14 +58,29 @@ func (s *Signer) SelectKey(key certificate.PublicKey) bool {
 	return s.keyring.Has(key)
 }
 
-// BecomeObserver stops all consensus signatures until Rejoin. Those that await
-// an fsync are never released, since they may conflict with forgotten ones.
-func (s *Signer) BecomeObserver() {
-	s.current.Observer = true
+// BecomeObserver records that the WAL lacks a signature of key, and stops all consensus signatures until Rejoin
+// or DismissRollback. Those that await an fsync are never released, since they may conflict with forgotten ones.
+func (s *Signer) BecomeObserver(key certificate.PublicKey) {
+	if s.current.Observer && (len(s.current.RollbackKeys) == 0 || slices.Contains(s.current.RollbackKeys, key)) {
+		return
+	}
+	s.current.Observer, s.current.RollbackKeys = true, append(slices.Clip(s.current.RollbackKeys), key)
+	s.next.addRecord(encodeRollbackKeysRecord(s.current.RollbackKeys))
 	s.next.isDirty, s.next.messages, s.next.votes = true, nil, nil
 	if s.inFlight != nil {
 		s.inFlight.messages, s.inFlight.votes = nil, nil
 	}
+}
+
+// DismissRollback ends observer status if it rests only on signatures of retired keys, which anyone
+// may have made, and reports whether it did. The seals that retired the keys must be durable.
+func (s *Signer) DismissRollback(isRetired func(certificate.PublicKey) bool) bool {
+	keys := s.current.RollbackKeys
+	if len(keys) == 0 || slices.ContainsFunc(keys, func(key certificate.PublicKey) bool { return !isRetired(key) }) {
+		return false
+	}
+	s.current.Observer, s.current.RollbackKeys, s.next.isDirty = false, nil, true
+	return true
 }
 
 // EnterEpoch moves to view 0 of a later epoch. The sealing QC must be durable.
@@ -234,7 +250,7 @@ func (s *Signer) SignRejoin(epoch uint64, nonce certificate.Hash) (*certificate.
 	return s.keyring.sign(s.key, certificate.Statement{Kind: certificate.KindRejoin, Epoch: epoch, Hash: nonce})
 }
 
-// IsOwn reports whether a key of this member signed statement.
-func (s *Signer) IsOwn(statement *certificate.SignedStatement, verify certificate.VerifyFunc) bool {
-	return s.keyring.verifyOwn(statement, verify)
+// FindOwnKey returns the key of this member that signed statement, if one did. The key may be retired.
+func (s *Signer) FindOwnKey(statement *certificate.SignedStatement, verify certificate.VerifyFunc) (certificate.PublicKey, bool) {
+	return s.keyring.findSigningKey(statement, verify)
 }

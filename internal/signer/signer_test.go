@@ -119,7 +119,7 @@ func TestVotingRulesHoldAcrossPowerLoss(t *testing.T) {
 		{"prepare of a child before the base", false, func(s *Signer) error { return s.SignPrepare(third, nil, false) }},
 		{"prepare of the base", true, func(s *Signer) error { return s.SignPrepare(second, nil, false) }},
 		{"entry into the current epoch", false, func(s *Signer) error { return s.EnterEpoch(1, testSeal) }},
-		{"becoming an observer", true, func(s *Signer) error { s.BecomeObserver(); return nil }},
+		{"becoming an observer", true, func(s *Signer) error { s.BecomeObserver(s.key); return nil }},
 		{"observer's prepare", false, func(s *Signer) error { return s.SignPrepare(third, nil, false) }},
 		{"observer's view change", false, func(s *Signer) error { return s.SignViewChange(3) }},
 		{"observer's entry into an epoch", false, func(s *Signer) error { return s.EnterEpoch(2, secondID) }},
@@ -208,7 +208,7 @@ func TestSignaturesMadeBeforeRollbackWasFoundAreNeverReleased(t *testing.T) {
 		require.NoError(t, signer.SignViewChange(1))
 		inFlight := signer.TakeBatch()
 		require.NoError(t, signer.SignViewChange(2))
-		signer.BecomeObserver()
+		signer.BecomeObserver(signer.key)
 		if hasRejoined { // A slow fsync outlasts the rejoin.
 			require.NoError(t, signer.Rejoin(2, testSeal))
 		}
@@ -244,7 +244,46 @@ func TestMissingOrDamagedWALMakesDurableObserver(t *testing.T) {
 	}
 }
 
-// makeSampleRecords returns a record of every type, and the state that they restore.
+func TestRollbackIsDismissedOnlyOnceEveryKeyThatShowedItIsRetired(t *testing.T) {
+	first, second := certificate.PublicKey{1}, certificate.PublicKey{2}
+	fileSystem := memdisk.New(0)
+	signer := createSigner(t, fileSystem)
+	restart := func() {
+		releaseStatements(t, signer)
+		fileSystem.Crash(memdisk.LoseUnsynced)
+		signer, _ = openSigner(t, fileSystem)
+	}
+	signer.BecomeObserver(first)
+	restart()
+	signer.BecomeObserver(second)
+	restart()
+	for _, retired := range []certificate.PublicKey{first, second} {
+		if signer.DismissRollback(func(key certificate.PublicKey) bool { return key == retired }) {
+			t.Fatalf("DismissRollback succeeded with only the key %s retired", retired)
+		}
+	}
+	isRetired := func(certificate.PublicKey) bool { return true }
+	if !signer.DismissRollback(isRetired) {
+		t.Fatal("DismissRollback failed with both keys retired")
+	}
+	if restart(); signer.Current().Observer || len(signer.Current().RollbackKeys) > 0 {
+		t.Errorf("the state after a restart is %+v, expected no observer", signer.Current())
+	}
+
+	wiped, _ := openSigner(t, memdisk.New(0))
+	if wiped.BecomeObserver(first); wiped.DismissRollback(isRetired) {
+		t.Error("DismissRollback succeeded for a member whose WAL was lost")
+	}
+}
+
+func TestStateCoversTheStatementsThatAreNeverStored(t *testing.T) {
+	current := createSigner(t, memdisk.New(0)).Current()
+	if rejoin := (certificate.Statement{Kind: certificate.KindRejoin, Epoch: current.Epoch + 1}); !current.Covers(&rejoin) {
+		t.Error("a rejoin of the next epoch counts as a lost signature")
+	}
+}
+
+// makeSampleRecords returns a record of every type that a voting member has, and the state that they restore.
 func makeSampleRecords(t testing.TB) ([][]byte, State) {
 	signer := createSigner(t, memdisk.New(0))
 	block, id := makeChild(testSeal, 0)
@@ -271,8 +310,16 @@ func TestGoldenRecords(t *testing.T) {
 	}
 }
 
+func TestGoldenRollbackKeysRecord(t *testing.T) {
+	expected := append([]byte{7, 0, 1, 9}, make([]byte, 31)...)
+	if record := encodeRollbackKeysRecord([]certificate.PublicKey{{9}}); !bytes.Equal(record, expected) {
+		t.Errorf("the record is %x, expected %x", record, expected)
+	}
+}
+
 func FuzzReplayRecord(f *testing.F) {
 	records, _ := makeSampleRecords(f)
+	records = append(records, encodeRollbackKeysRecord([]certificate.PublicKey{{9}}))
 	for _, record := range records {
 		f.Add(record)
 	}

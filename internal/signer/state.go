@@ -16,8 +16,10 @@ type BlockID struct {
 type State struct {
 	// Observer forbids every consensus signature until Rejoin.
 	Observer bool
-	Epoch    uint64
-	View     uint64
+	// RollbackKeys made the signatures that an observer's WAL lacks. It is empty if the WAL itself was lost.
+	RollbackKeys []certificate.PublicKey
+	Epoch        uint64
+	View         uint64
 	// SignatureCount counts the consensus signatures made in Epoch.
 	SignatureCount uint64
 	// Seal is the block that sealed the previous epoch.
@@ -62,6 +64,9 @@ func (s *State) Head() (BlockID, bool) {
 // Covers reports whether s accounts for a statement that this member signed. If
 // it does not, the disk has lost a signature.
 func (s *State) Covers(statement *certificate.Statement) bool {
+	if statement.Kind > certificate.KindWatermark { // these are never stored, in any epoch
+		return true
+	}
 	if statement.Epoch != s.Epoch {
 		return statement.Epoch < s.Epoch
 	}
