@@ -13,7 +13,7 @@ import (
 )
 
 func (s service) GetHistory(ctx context.Context, message *bulwarkv1.GetHistoryRequest) (*bulwarkv1.GetHistoryResponse, error) {
-	caller, err := s.startRead(ctx, s.checkVoting)
+	caller, err := s.startSettledRead(ctx, s.checkVoting, message.GetStartIndex() == 0)
 	if err != nil {
 		return nil, err
 	}

@@ -11,7 +11,7 @@ import (
 const maxPageLength = 64
 
 func (s service) ListPending(ctx context.Context, message *bulwarkv1.ListPendingRequest) (*bulwarkv1.ListPendingResponse, error) {
-	caller, err := s.startRead(ctx, s.checkCurrent)
+	caller, err := s.startCurrentRead(ctx, message.GetStartIndex() == 0)
 	if err != nil {
 		return nil, err
 	}

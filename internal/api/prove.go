@@ -66,8 +66,22 @@ func (s *Server) lookUpRetry(ctx context.Context, o outcome) outcome {
 	return outcome{refusal: o.refusal}
 }
 
-// proveLatest proves the decision for a request, or else its pending entry.
+// proveLatest proves the decision for a request, or else its pending entry. Only a decision is returned
+// without waiting for the blocks that the member has voted for.
 func (s *Server) proveLatest(ctx context.Context, key certificate.RequestKey, idTime certificate.Timestamp) (*certificate.Certificate, *bulwarkv1.Refusal) {
+	height := s.config.Backend.GetVotedHeight()
+	isSettled := s.hasCommitted(height)
+	proved, refusal := s.proveCommitted(ctx, key, idTime)
+	if isUndecided := refusal == notFoundRefusal || refusal == nil && isPending(proved); isSettled || !isUndecided {
+		return proved, refusal
+	}
+	if refusal := s.waitForHeight(ctx, height); refusal != nil {
+		return nil, refusal
+	}
+	return s.proveCommitted(ctx, key, idTime)
+}
+
+func (s *Server) proveCommitted(ctx context.Context, key certificate.RequestKey, idTime certificate.Timestamp) (*certificate.Certificate, *bulwarkv1.Refusal) {
 	release, hasSlot := s.readSlots.acquire(ctx)
 	if !hasSlot {
 		return nil, overloadedRefusal

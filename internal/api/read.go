@@ -98,6 +98,11 @@ func (s service) Prove(ctx context.Context, message *bulwarkv1.ProveRequest) (*b
 	if err != nil {
 		return nil, err
 	}
+	if message.GetIndex() >= s.config.Store.Tip().Header.LogSize {
+		if refusal := s.waitForHeight(ctx, s.config.Backend.GetVotedHeight()); refusal != nil {
+			return nil, s.reportRefusal(refusal)
+		}
+	}
 	proved, err := s.proveOld(ctx, message.GetIndex())
 	if err != nil {
 		return nil, err
@@ -165,7 +170,7 @@ func (s service) GetIdentity(ctx context.Context, _ *bulwarkv1.GetIdentityReques
 }
 
 func (s service) GetPolicy(ctx context.Context, _ *bulwarkv1.GetPolicyRequest) (*bulwarkv1.GetPolicyResponse, error) {
-	caller, err := s.startRead(ctx, s.checkCurrent)
+	caller, err := s.startCurrentRead(ctx, true)
 	if err != nil {
 		return nil, err
 	}
@@ -181,7 +186,7 @@ func (s service) GetPolicy(ctx context.Context, _ *bulwarkv1.GetPolicyRequest) (
 }
 
 func (s service) DryRun(ctx context.Context, message *bulwarkv1.DryRunRequest) (*bulwarkv1.DryRunResponse, error) {
-	caller, err := s.startRead(ctx, s.checkCurrent)
+	caller, err := s.startCurrentRead(ctx, true)
 	if err != nil {
 		return nil, err
 	}

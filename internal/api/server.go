@@ -47,6 +47,8 @@ type Backend interface {
 	// through Server.Resolve or Server.Refuse.
 	Submit([]*state.Input)
 	Status() replica.Status
+	// GetVotedHeight returns the height up to which the member's votes may be in a certificate.
+	GetVotedHeight() uint64
 }
 
 // Config holds what a Server needs. The fields from Logger on are optional.

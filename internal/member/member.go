@@ -45,8 +45,10 @@ type member struct {
 	ctx   context.Context //nolint:containedctx // callbacks of transport and consensus take no context
 	group *errgroup.Group
 
-	ledger      *ledger.Ledger
-	keyring     *signer.Keyring
+	ledger  *ledger.Ledger
+	keyring *signer.Keyring
+	// signer is nil until runConsensus has opened it. Other goroutines call only its GetVotedHeight.
+	signer      atomic.Pointer[signer.Signer]
 	keys        keyState
 	transport   *transport.Transport
 	server      *api.Server
@@ -159,6 +161,14 @@ func (m *member) start(listeners *listeners) (err error) {
 	return nil
 }
 
+// GetVotedHeight implements api.Backend.
+func (m *member) GetVotedHeight() uint64 {
+	if opened := m.signer.Load(); opened != nil {
+		return opened.GetVotedHeight()
+	}
+	return 0
+}
+
 // runConsensus opens the signer and runs the replica until the member stops.
 func (m *member) runConsensus() (err error) {
 	if err := m.syncStore(); err != nil {
@@ -169,6 +179,7 @@ func (m *member) runConsensus() (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, memberSigner.Close()) }()
+	m.signer.Store(memberSigner)
 	if err := m.restoreMissingState(); err != nil {
 		return err
 	}

@@ -84,7 +84,8 @@ func (s *Signer) Release(batch *Batch) []wire.Message {
 	if !batch.isDurable {
 		panic("signer: Release of a batch that is not durable")
 	}
-	s.released, s.inFlight = batch.state, nil
+	s.setReleased(batch.state)
+	s.inFlight = nil
 	if len(batch.votes) == 0 {
 		return batch.messages
 	}

@@ -64,10 +64,9 @@ func Open(fileSystem disk.FS, dataPath string, keyring *Keyring, storedHeight ui
 		return nil, nil, errors.Join(fmt.Errorf("WAL in %s: %w", directory, err), log.Close())
 	}
 	stored.Loss = loss
-	return &Signer{
-		keyring: keyring, log: log, current: state, released: state,
-		commitQC: stored.CommitQC, peerWatermarks: stored.PeerWatermarks,
-	}, stored, nil
+	opened := &Signer{keyring: keyring, log: log, current: state, commitQC: stored.CommitQC, peerWatermarks: stored.PeerWatermarks}
+	opened.setReleased(state)
+	return opened, stored, nil
 }
 
 // Close closes the WAL. No batch may be in flight.

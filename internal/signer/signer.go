@@ -14,12 +14,13 @@
 //  6. An observer signs no consensus message.
 //
 // The caller verifies the QCs and new views that it passes in. A Signer belongs
-// to one goroutine, except for the methods of Keyring and Batch.Write.
+// to one goroutine, except for GetVotedHeight, Batch.Write and the methods of Keyring.
 package signer
 
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/wal"
@@ -37,8 +38,10 @@ type Signer struct {
 
 	current  State // including what is not yet durable
 	released State
-	next     Batch
-	inFlight *Batch
+	// votedHeight belongs to released.
+	votedHeight atomic.Uint64
+	next        Batch
+	inFlight    *Batch
 	// Hints are stored so that a restart loses little, but no rule depends on them.
 	commitQC       *certificate.QC
 	peerWatermarks []certificate.SignedStatement
@@ -51,6 +54,21 @@ func (s *Signer) Current() *State { return &s.current }
 
 // Released returns the durable state, whose messages may be sent again.
 func (s *Signer) Released() *State { return &s.released }
+
+// GetVotedHeight returns the height of the higher of the last released prepare and commit votes, or 0.
+// It is safe for concurrent use, and covers a vote before any peer can have it.
+func (s *Signer) GetVotedHeight() uint64 { return s.votedHeight.Load() }
+
+func (s *Signer) setReleased(state State) {
+	s.released = state
+	var height uint64
+	for _, vote := range [...]*certificate.SignedStatement{state.Prepare, state.Commit} {
+		if vote != nil {
+			height = max(height, vote.Height)
+		}
+	}
+	s.votedHeight.Store(height)
+}
 
 // SelectKey chooses the key to sign with, and reports whether the keyring has it.
 func (s *Signer) SelectKey(key certificate.PublicKey) bool {

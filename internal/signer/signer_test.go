@@ -219,6 +219,26 @@ func TestSignaturesMadeBeforeRollbackWasFoundAreNeverReleased(t *testing.T) {
 	}
 }
 
+func TestVotedHeightCoversTheLockAcrossAViewChangeAndARestart(t *testing.T) {
+	fileSystem := memdisk.New(0)
+	signer := createSigner(t, fileSystem)
+	first, firstID := makeChild(testSeal, 0)
+	_, secondID := makeChild(firstID, 0)
+	requireHeight := func(expected uint64, errs ...error) {
+		t.Helper()
+		require.NoError(t, errors.Join(errs...))
+		if releaseStatements(t, signer); signer.GetVotedHeight() != expected {
+			t.Fatalf("the voted height is %d, expected %d", signer.GetVotedHeight(), expected)
+		}
+	}
+	requireHeight(1, signer.SignPrepare(first, nil, false))
+	requireHeight(2, signer.SignCommit(makePrepareQC(0, secondID)))
+	requireHeight(2, signer.SignViewChange(1), signer.AcceptNewView(makeNewView(1, firstID)), signer.SignPrepare(first, nil, false))
+	fileSystem.Crash(memdisk.LoseUnsynced)
+	signer, _ = openSigner(t, fileSystem)
+	requireHeight(2)
+}
+
 func TestStateDoesNotCoverAnotherVoteOfTheSameRank(t *testing.T) {
 	signer := createSigner(t, memdisk.New(0))
 	block, _ := makeChild(testSeal, 0)

@@ -54,6 +54,8 @@ type Council struct {
 	Members []*Member
 	// IsHalted stops commits, as the loss of the quorum does.
 	IsHalted atomic.Bool
+	// HasVotedAhead makes every member report a vote for the block after the tip.
+	HasVotedAhead atomic.Bool
 	// ConnectionCount counts the connections that clients have opened.
 	ConnectionCount atomic.Int64
 

@@ -116,6 +116,15 @@ func (m *Member) Status() replica.Status {
 	return status
 }
 
+// GetVotedHeight implements api.Backend.
+func (m *Member) GetVotedHeight() uint64 {
+	height := m.council.store.Tip().Header.Height
+	if m.council.HasVotedAhead.Load() {
+		height++
+	}
+	return height
+}
+
 func (m *Member) wrapHandler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if fault := m.getFault(); fault.Handler != nil && (fault.HandlerPath == "" || fault.HandlerPath == request.URL.Path) {
