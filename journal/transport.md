@@ -45,3 +45,28 @@ a round trip on an otherwise quiet AMD EPYC virtual machine, 69 to 85 µs on a b
   the product: a dial took the peer's key from the membership before it connected, so it could authenticate a key that was
   retired meanwhile. It now reads the key after connecting, and 3,000 runs pass.
 - Being connected does not mean being able to catch up; see [catch-up](catch-up.md).
+
+## Length prefixes
+
+A member attaches a current proof to a redemption or revocation that cites another membership. The request and the proof each fit 16 bits, and
+were written behind one 16-bit length in a Forward. One principal could so make every member that admitted its request panic. Refusing the
+sum was rejected, because a genuine large approval would become unredeemable after a key rotation. The length now has 24 bits, in peer protocol 3.
+
+Every other prefix was compared with the largest value that can reach it:
+
+| Prefix | Largest value | Bounded by |
+|---|---|---|
+| An input in a Forward, 24 bits | 114,693 bytes | Two times `MaxEncodedRequestSize`, and 5 |
+| An entry in a block, certificate, log frame or tile, 16 bits | 63,158 bytes | The limits of a request and a decision |
+| A request or a proof in an entry, an input or a snapshot, 16 bits | 57,344 bytes | Parsing, and `WithProof` |
+| Names, IDs, roles and a decision's lists, 8 bits | 255 bytes; 16 items | Validation of requests, annotations and members |
+| Entries of a block; inputs, blocks or statements of a message, 16 bits | 8,192; 1,024 | The cost of a block, the vote window, the gossip burst |
+| Uses of a quota; window marks; retired memberships, 16 bits | 1,000; about 40; one for each block of 5 minutes | The annotation; expiry |
+| A transport frame, 4 MiB | A reply of 768 KiB and one block of 3 MiB | `maxReplyBytes`, `maxBlockBytes` |
+| WAL records, change sets and the registry in a snapshot, 32 bits | 3 MiB; 7.5 MiB; what administrators approve | |
+
+Two limits of readers are below what a writer can produce, and give an error, not a panic. A certificate file holds at most 4,096 membership
+changes. Catch-up takes a snapshot of at most 256 MiB, while the budgets for pending requests and fleets alone allow 320 MiB.
+
+`TestEveryAdmittedInputCanBeEncoded` takes requests at their limits from `Check` to every encoding. `FuzzPeerFrames` mutates a Byzantine
+member's live frames in the simulator and signs them again, since `FuzzDecode` stops at the decoder.
