@@ -13,6 +13,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/lab"
+	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/lab/wan"
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
 	"github.com/bulwark-council/bulwark/internal/policy"
@@ -56,6 +57,7 @@ func newRunCommand() *cobra.Command {
 	flags, options := command.Flags(), &f.options
 	flags.SortFlags = false
 	flags.IntVar(&options.MemberCount, "members", provision.DefaultMemberCount, "number of members; with --wan, the profile's total by default")
+	flags.StringVar(&options.MemberCPUs, "member-cpus", "", "confine the members to the CPUs in `LIST`, such as 0-7, with taskset")
 	flags.Float64Var(&f.rate, "rate", 2000, "mean requests a second")
 	flags.DurationVar(&options.Duration, "duration", 30*time.Second, "how long to offer load")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the load and of bit flips")
@@ -75,7 +77,7 @@ func newRunCommand() *cobra.Command {
 	flags.BoolVar(&options.IsProfiling, "profile", false, "write each member's CPU profile under --dir")
 	flags.StringVar(&f.councilPath, "council", "", "use the running council whose council.json is `FILE`")
 	f.addTo(command)
-	for _, local := range []string{"members", "wan", "leader-order", "policy", "dir", "profile"} {
+	for _, local := range []string{"members", "member-cpus", "wan", "leader-order", "policy", "dir", "profile"} {
 		command.MarkFlagsMutuallyExclusive("council", local)
 	}
 	command.MarkFlagsMutuallyExclusive("rate", "phases")
@@ -108,6 +110,9 @@ func (f *runFlags) parse(command *cobra.Command) (err error) {
 	}
 	if err := f.machineFlags.parse(); err != nil {
 		return err
+	}
+	if f.councilPath != "" && slices.ContainsFunc(f.schedule, func(fault faults.Fault) bool { return fault.CapacityFactor > 0 }) {
+		return errors.New("--council needs a rate for each request_flood, not capacity_factor")
 	}
 	f.machine.Directory = filepath.Dir(f.councilPath)
 	options.Faults, options.Logger = f.schedule, f.machine.Logger

@@ -71,6 +71,9 @@ func validateSchedule(schedule []faults.Fault, membership *certificate.Membershi
 		if err == nil && fault.Principal != "" {
 			_, err = workload.GetPopulation().FindPrincipal(fault.Principal)
 		}
+		if memberCount := len(membership.Members()); err == nil && fault.CopyCount > memberCount {
+			err = fmt.Errorf("copies is %d, but the council has %d members", fault.CopyCount, memberCount)
+		}
 		if err != nil {
 			return fmt.Errorf("fault %d: %w", index, err)
 		}

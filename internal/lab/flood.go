@@ -30,18 +30,14 @@ import (
 // would stall the measured clients (journal/lab.md).
 //
 // The exchange is in JSON values. The parent sends floodConfig, and gets true
-// when the child is connected. It sends the origin, and gets true when the
+// when the child is connected. It sends floodStart, and gets true when the
 // floods have ended. It sends true, and gets the records, null and the violations.
 
 // FloodCommand is the argument with which the executable must call RunFlood.
 const FloodCommand = "flood"
 
-const (
-	// floodTimeout is short, so that a flood ends soon after its last request.
-	floodTimeout = time.Second
-	// maxFloodCores carries about 100,000 requests/s, and leaves the members the rest.
-	maxFloodCores = 8
-)
+// maxFloodCores carries about 100,000 requests/s, and leaves the members the rest.
+const maxFloodCores = 8
 
 type floodConfig struct {
 	Directory string
@@ -50,7 +46,12 @@ type floodConfig struct {
 	Sites       []string
 	Seed        uint64
 	Duration    time.Duration
-	Faults      []faults.Fault
+}
+
+// floodStart follows the measurement of the capacity, on which the rates may depend.
+type floodStart struct {
+	Origin time.Time
+	Faults []faults.Fault
 }
 
 // floodProcess is the parent's handle on the child.
@@ -134,9 +135,11 @@ func RunFlood(ctx context.Context, input io.Reader, output io.Writer) error {
 	if err := c.connectClients(ctx, config.Sites, newDialer); err != nil {
 		return err
 	}
-	if err := errors.Join(encoder.Encode(true), decoder.Decode(&c.origin)); err != nil {
+	var start floodStart
+	if err := errors.Join(encoder.Encode(true), decoder.Decode(&start)); err != nil {
 		return err
 	}
+	c.origin, c.Faults = start.Origin, start.Faults
 	// The next value ends the flood, also when it is the end of a dead parent's pipe.
 	floodContext, cancel := context.WithCancel(ctx)
 	go func() { _ = decoder.Decode(new(bool)); cancel() }()
@@ -156,7 +159,7 @@ func RunFlood(ctx context.Context, input io.Reader, output io.Writer) error {
 func (c *clientSide) offerFloods(ctx context.Context, config *floodConfig) error {
 	defer raiseGCPercent()()
 	var group errgroup.Group
-	for index, fault := range config.Faults {
+	for index, fault := range c.Faults {
 		if fault.Kind == faults.ConnectionFlood {
 			c.startConnectionFlood(ctx, &group, fault, min(fault.End(), config.Duration))
 		}
@@ -165,12 +168,18 @@ func (c *clientSide) offerFloods(ctx context.Context, config *floodConfig) error
 		}
 		flood := workload.Poisson{
 			Seed: deriveSeed(config.Seed, fmt.Sprint("flood ", index)), Phases: []workload.Phase{{Rate: fault.Rate, Duration: fault.End()}},
-			Start: fault.Start(), End: min(fault.End(), config.Duration),
+			Start: fault.Start(), End: min(fault.End(), config.Duration), RequestSize: fault.RequestSize,
+			Principals: workload.GetPopulation().Principals[workload.PrincipalCount-fault.PrincipalCount:],
 		}
-		flood.Principal, _ = workload.GetPopulation().FindPrincipal(fault.Principal) // nil for all principals
-		group.Go(func() error {
-			return c.recorder.Offer(ctx, c.origin, load.Stream{Arrivals: flood.Generate(c.origin), Clients: c.clients, Timeout: floodTimeout, Class: record.Flood})
-		})
+		if principal, err := workload.GetPopulation().FindPrincipal(fault.Principal); err == nil {
+			flood.Principals = []*workload.Principal{principal}
+		}
+		stream := load.Stream{Arrivals: flood.Generate(c.origin), Clients: c.clients, Timeout: fault.Timeout(), Class: record.Flood}
+		if fault.CopyCount > 0 {
+			group.Go(func() error { return c.recorder.OfferCopies(ctx, c.origin, stream, fault.CopyCount) })
+		} else {
+			group.Go(func() error { return c.recorder.Offer(ctx, c.origin, stream) })
+		}
 	}
 	return group.Wait()
 }

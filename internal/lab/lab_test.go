@@ -164,6 +164,39 @@ func TestCouncilSurvivesEachFault(t *testing.T) {
 	}
 }
 
+func TestFloodSendsCopiesOfPaddedRequests(t *testing.T) {
+	t.Parallel()
+	const copyCount = 3
+	options := newOptions(t, fmt.Sprintf(`{"kind": "request_flood", "principals": 2, "rate": 100, "request_bytes": 2000, "copies": %d, "end_s": 1}`, copyCount))
+	options.Phases[0].Rate, options.RetryCount, options.Duration = 0, 0, 3*time.Second
+	summary := runWithoutViolation(t, options)
+	paths, err := filepath.Glob(filepath.Join(options.Directory, "members/*/metrics.txt"))
+	require.NoError(t, err)
+	submissionCount := 0
+	for _, path := range paths {
+		metrics, err := os.ReadFile(path)
+		require.NoError(t, err)
+		_, value, _ := strings.Cut(string(metrics), "\nbulwark_api_submissions_total ")
+		var count int
+		_, err = fmt.Sscan(value, &count)
+		require.NoError(t, err)
+		submissionCount += count
+	}
+	// On a busy machine the last copies may not have been sent.
+	if requestCount := summary.Flood.OfferedCount; submissionCount <= requestCount || submissionCount > copyCount*requestCount {
+		t.Errorf("%d requests caused %d submissions, expected up to %d times as many", requestCount, submissionCount, copyCount)
+	}
+}
+
+func TestFloodRateFollowsCapacity(t *testing.T) {
+	options := newOptions(t, `{"kind": "request_flood", "capacity_factor": 0.01, "timeout_s": 60, "end_s": 1}`)
+	summary := runWithoutViolation(t, options)
+	window, sentCount := summary.FaultWindows[0], summary.Flood.OfferedCount
+	if summary.Capacity <= 0 || window.Rate != 0.01*summary.Capacity || window.CommittedCount <= sentCount || window.DeliveredCount != window.CommittedCount {
+		t.Errorf("the capacity is %v and the window %+v, expected a hundredth as the rate, and over %d requests committed and delivered", summary.Capacity, window, sentCount)
+	}
+}
+
 func TestSiteCutOffWithItsClientsApprovesNothing(t *testing.T) {
 	t.Parallel()
 	options := newOptions(t, `{"kind": "partition", "target": "site:east", "with_clients": true}`)

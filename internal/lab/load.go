@@ -122,7 +122,7 @@ func (c *clientSide) connectClients(ctx context.Context, sites []string, newDial
 		}
 	}
 	if slices.ContainsFunc(c.Faults, func(fault faults.Fault) bool { return fault.Kind.IsClientFlood() }) {
-		c.flood, err = startFloodProcess(floodConfig{c.directory, c.networkPath, sites, c.Seed, c.getDuration(), c.Faults})
+		c.flood, err = startFloodProcess(floodConfig{c.directory, c.networkPath, sites, c.Seed, c.getDuration()})
 	}
 	return err
 }
@@ -140,6 +140,26 @@ func (c *clientSide) close() {
 func raiseGCPercent() (restore func()) {
 	previous := debug.SetGCPercent(LoadGCPercent)
 	return func() { debug.SetGCPercent(previous) }
+}
+
+func hasCapacityFactor(fault faults.Fault) bool { return fault.CapacityFactor > 0 }
+
+// calibrateFloods sets the rate of each fault that has a CapacityFactor, and returns
+// the capacity in requests a second. It returns zero if there is no such fault.
+func (c *clientSide) calibrateFloods(ctx context.Context) (capacity float64, err error) {
+	if !slices.ContainsFunc(c.Faults, hasCapacityFactor) {
+		return 0, nil
+	}
+	if capacity = c.recorder.MeasureCapacity(ctx, c.clients, deriveSeed(c.Seed, "calibration")); capacity == 0 {
+		return 0, errors.Join(errors.New("measure the capacity: the council certified no request"), context.Cause(ctx))
+	}
+	c.Faults = slices.Clone(c.Faults)
+	for i := range c.Faults {
+		if hasCapacityFactor(c.Faults[i]) {
+			c.Faults[i].Rate = min(c.Faults[i].CapacityFactor*capacity, workload.MaxRate)
+		}
+	}
+	return capacity, wait.Sleep(ctx, settlingTime)
 }
 
 // offerLoad offers the load and the request floods from c.origin, and returns
@@ -162,7 +182,7 @@ func (c *clientSide) offerLoad(ctx context.Context) error {
 		group.Go(func() error { return c.recorder.Offer(ctx, c.origin, cold) })
 	}
 	if c.flood != nil {
-		group.Go(func() error { return c.flood.call(c.origin) })
+		group.Go(func() error { return c.flood.call(floodStart{c.origin, c.Faults}) })
 	}
 	err := errors.Join(group.Wait(), wait.Sleep(ctx, time.Until(c.origin.Add(c.getDuration()))))
 	endCPUSeconds, _ := harness.ReadUsage()

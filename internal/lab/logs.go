@@ -54,7 +54,7 @@ func checkLogs(ctx context.Context, directory string, ids []certificate.MemberID
 	ledger := check.Logs(council, logs, report)
 	ledger.CheckDecisions(records, report)
 	ledger.CheckProvenance(records, report)
-	summary.addLedger(ledger)
+	summary.addLedger(ledger, records)
 	if requestCount := ledger.CountRequests(); longest != nil && requestCount > 0 && !slices.Contains(report.ListPromises(), check.P3) {
 		size, err := longest.MeasureSealedSize(ctx)
 		if err != nil {

@@ -35,6 +35,8 @@ type Options struct {
 	Profile *wan.Profile
 	// LeaderOrder lists the preferred sites of the leader, best first.
 	LeaderOrder []string
+	// MemberCPUs, if set, is a CPU list for taskset, such as "0-7", to which the members are confined.
+	MemberCPUs string
 	// Policy is Cedar text that replaces the workload's.
 	Policy string
 	// Directory, if set, is a new directory that keeps the council with its
@@ -56,6 +58,7 @@ type experiment struct {
 	// before and after are the totals at the start and the end of the load.
 	before, after harness.Totals
 	haltReason    string
+	capacity      float64
 }
 
 // Run creates a council, starts it, runs the load and the faults, and checks the result.
@@ -72,6 +75,9 @@ func Run(ctx context.Context, options Options) (summary *Summary, err error) {
 	}
 	defer func() { e.close(); err = errors.Join(err, e.members.Close()) }()
 	if err := e.waitUntilReady(ctx); err != nil {
+		return nil, err
+	}
+	if e.capacity, err = e.calibrateFloods(ctx); err != nil {
 		return nil, err
 	}
 	if err := e.runLoadAndFaults(ctx); err != nil {
@@ -110,7 +116,7 @@ func (e *experiment) startCouncil() (err error) {
 	options.Logger.Info("starting the council", "member_count", len(e.ids), "directory", options.Directory)
 	e.members, err = harness.Start(harness.Options{
 		Directory: options.Directory, Council: e.council, IDs: e.ids,
-		Profile: cmp.Or(options.Profile, new(wan.Profile)), IsVolatile: hasPowerLoss(e.Faults),
+		Profile: cmp.Or(options.Profile, new(wan.Profile)), IsVolatile: hasPowerLoss(e.Faults), CPUs: options.MemberCPUs,
 	})
 	return err
 }
@@ -209,6 +215,7 @@ func (e *experiment) checkResults(ctx context.Context) (*Summary, error) {
 	totals := e.members.GetTotals()
 	ledger.CheckConvictions(totals.Equivocators, e.haltReason == "", &e.report)
 	summary.MemberCount, summary.HaltReason, summary.LoadCPUSeconds = len(e.ids), e.haltReason, roundHundredths(e.cpuSeconds)
+	summary.Capacity = e.capacity
 	summary.ViewChangeCount = Count(totals.ViewChangeCount - e.before.ViewChangeCount)
 	summary.MemberCPUSeconds = roundHundredths(e.after.CPUSeconds - e.before.CPUSeconds)
 	summary.MaxMemberRSSBytes, summary.InterSiteBytes = totals.PeakRSSBytes, Count(e.after.InterSiteBytes-e.before.InterSiteBytes)

@@ -19,6 +19,9 @@ const (
 	faultWindowLength = 10 * time.Second
 	// settlingTime is what the council gets to react to the start or the end of a fault.
 	settlingTime = 2 * time.Second
+	// Latency is normal in a recoveryInterval whose p99 is within normalFactor of that before the fault.
+	recoveryInterval = 500 * time.Millisecond
+	normalFactor     = 2
 )
 
 // Summary is the result of a run. docs/lab.md describes each key.
@@ -35,6 +38,7 @@ type Summary struct {
 	// P99BySecond is indexed by the second in which requests were scheduled.
 	P99BySecond       []float64 `json:"p99_ms_by_second"`
 	LongestGap        float64   `json:"longest_gap_ms"`
+	Capacity          float64   `json:"capacity_per_second,omitzero"`
 	MemberCount       int       `json:"member_count,omitzero"`
 	ViewChangeCount   Count     `json:"view_change_count"`
 	EvidenceCount     Count     `json:"evidence_count"`
@@ -61,6 +65,12 @@ type FaultWindow struct {
 	Recovered record.Statistics `json:"recovered,omitzero"`
 	// Resume is the time from the end of the fault to the next certificate.
 	Resume float64 `json:"resume_ms,omitzero"`
+	// Recovery is the time from the end of the fault until latency stays normal. It is infinite if it is not normal at the end of the load.
+	Recovery *float64 `json:"recovery_ms,omitzero"`
+	// CommittedCount counts the logged requests that were sent during a request_flood, its own included.
+	// DeliveredCount counts those of them whose client got the certificate.
+	CommittedCount int `json:"committed_count,omitzero"`
+	DeliveredCount int `json:"delivered_count,omitzero"`
 	// Conviction is the time from the start until the block that convicts the last of Members.
 	Conviction float64 `json:"conviction_ms,omitzero"`
 
@@ -127,13 +137,44 @@ func summarizeFault(records []*record.Record, origin certificate.Timestamp, dura
 			window.Resume = record.ConvertToMilliseconds(next.Sub(end))
 		}
 	}
+	if fault.End() < duration && window.Before.OfferedCount > 0 {
+		window.Recovery = new(measureRecovery(records, end, duration-fault.End(), normalFactor*window.Before.P99))
+	}
 	return window
 }
 
-func (s *Summary) addLedger(ledger *check.Ledger) {
+// measureRecovery returns the milliseconds from start to the end of the last recoveryInterval whose p99 is over maxP99.
+func measureRecovery(records []*record.Record, start certificate.Timestamp, duration time.Duration, maxP99 float64) (recovery float64) {
+	records = record.SelectWindow(records, start, start.Add(duration))
+	for offset := time.Duration(0); offset < duration; offset += recoveryInterval {
+		if record.Summarize(record.SelectWindow(records, start.Add(offset), start.Add(offset+recoveryInterval)), recoveryInterval).P99 <= maxP99 {
+			continue
+		}
+		if recovery = record.ConvertToMilliseconds(offset + recoveryInterval); offset+recoveryInterval >= duration {
+			return record.InfiniteMilliseconds
+		}
+	}
+	return recovery
+}
+
+func (w *FaultWindow) countDeliveries(ledger *check.Ledger, records []*record.Record) {
+	for _, current := range record.SelectWindow(records, w.start, w.start.Add(w.End()-w.Start())) {
+		if current.Class == record.Retry || !ledger.HasRequest(current.Key()) {
+			continue
+		}
+		if w.CommittedCount++; current.IsCertified() {
+			w.DeliveredCount++
+		}
+	}
+}
+
+func (s *Summary) addLedger(ledger *check.Ledger, records []*record.Record) {
 	s.EvidenceCount, s.RejoinCount = Count(len(ledger.Convictions)), Count(ledger.RejoinCount)
 	for i := range s.FaultWindows {
 		window := &s.FaultWindows[i]
+		if window.Kind == faults.RequestFlood && window.CopyCount == 0 {
+			window.countDeliveries(ledger, records)
+		}
 		convictions := slices.DeleteFunc(slices.Clone(ledger.Convictions), func(conviction check.Conviction) bool {
 			return !slices.Contains(window.Members, int(conviction.Member))
 		})
@@ -145,6 +186,13 @@ func (s *Summary) addLedger(ledger *check.Ledger) {
 
 func roundHundredths(value float64) float64 { return math.Round(value*100) / 100 }
 
+func restoreInfinity(milliseconds float64) float64 {
+	if milliseconds == record.InfiniteMilliseconds {
+		return math.Inf(1)
+	}
+	return milliseconds
+}
+
 // WriteText writes the summary for a terminal.
 func (s *Summary) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
@@ -155,10 +203,7 @@ func (s *Summary) WriteText(output io.Writer) error {
 		}
 		fmt.Fprintf(table, "%s\t%d\t%d\t%.0f", name, row.OfferedCount, row.FailedCount, row.CertifiedPerSecond)
 		for _, latency := range []float64{row.P50, row.P99, row.P999, row.Max} {
-			if latency == record.InfiniteMilliseconds {
-				latency = math.Inf(1)
-			}
-			fmt.Fprintf(table, "\t%.1f", latency)
+			fmt.Fprintf(table, "\t%.1f", restoreInfinity(latency))
 		}
 		fmt.Fprintln(table)
 	}
@@ -176,6 +221,18 @@ func (s *Summary) WriteText(output io.Writer) error {
 		addRow("  recovered", window.Recovered)
 	}
 	fmt.Fprintf(table, "\nLongest gap %.0f ms; view changes %s, convictions %s, rejoins %s.\n", s.LongestGap, s.ViewChangeCount, s.EvidenceCount, s.RejoinCount)
+	if s.Capacity > 0 {
+		fmt.Fprintf(table, "Capacity before the load: %.0f requests/s.\n", s.Capacity)
+	}
+	for _, window := range s.FaultWindows {
+		if window.CommittedCount > 0 {
+			fmt.Fprintf(table, "During %s at %v s: %d requests committed, %.0f%% of them to a waiting client.\n",
+				window.Kind, window.StartSeconds, window.CommittedCount, 100*float64(window.DeliveredCount)/float64(window.CommittedCount))
+		}
+		if window.Recovery != nil {
+			fmt.Fprintf(table, "After %s at %v s: latency is normal in %.0f ms.\n", window.Kind, window.StartSeconds, restoreInfinity(*window.Recovery))
+		}
+	}
 	if s.MemberCount > 0 {
 		fmt.Fprintf(table, "%d members: %.1f CPU seconds (clients %.1f), largest RSS %d MiB, %.1f MB between sites, %.0f bytes an entry on disk.\n",
 			s.MemberCount, s.MemberCPUSeconds, s.LoadCPUSeconds, s.MaxMemberRSSBytes>>20, float64(s.InterSiteBytes)/1e6, s.DiskBytesPerEntry)

@@ -180,5 +180,11 @@ func (l *Ledger) CheckConvictions(equivocators []certificate.MemberID, isConvict
 	}
 }
 
+// HasRequest reports whether the log holds the request with key.
+func (l *Ledger) HasRequest(key record.Key) bool {
+	_, found := l.requests[key]
+	return found
+}
+
 // CountRequests returns the number of requests in the log.
 func (l *Ledger) CountRequests() int { return len(l.requests) }

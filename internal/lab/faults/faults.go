@@ -3,12 +3,15 @@ package faults
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/codec"
+	"github.com/bulwark-council/bulwark/internal/lab/workload"
 )
 
 // Kind is a kind of fault. docs/lab.md describes each.
@@ -68,6 +71,8 @@ func (k Kind) IsClientFlood() bool { return k == RequestFlood || k == Connection
 // maxSeconds bounds every time in a schedule, so that it fits a time.Duration.
 const maxSeconds = 1e8
 
+const maxCapacityFactor = 20
+
 // Fault is one element of a schedule. Times count from the start of the load.
 type Fault struct {
 	StartSeconds float64 `json:"start_s"`
@@ -92,6 +97,16 @@ type Fault struct {
 	Site string `json:"site,omitzero"`
 	// Rate is requests a second for request_flood, and messages a second to each peer for flood.
 	Rate float64 `json:"rate,omitzero"`
+	// CapacityFactor sets the Rate of a request_flood to that multiple of the council's measured capacity.
+	CapacityFactor float64 `json:"capacity_factor,omitzero"`
+	// PrincipalCount limits the senders of a request_flood to that many, which share Rate equally.
+	PrincipalCount int `json:"principals,omitzero"`
+	// RequestSize is the size in bytes to which a request_flood pads its requests.
+	RequestSize int `json:"request_bytes,omitzero"`
+	// CopyCount is the number of members that get each request of a request_flood. Zero leaves that to the client.
+	CopyCount int `json:"copies,omitzero"`
+	// TimeoutSeconds is how long the clients of a request_flood wait for one request.
+	TimeoutSeconds float64 `json:"timeout_s,omitzero"`
 	// Pattern and ConnectionCount, which is for each member, describe a connection_flood.
 	Pattern         Pattern `json:"pattern,omitzero"`
 	ConnectionCount int     `json:"connections,omitzero"`
@@ -110,6 +125,9 @@ func (f *Fault) End() time.Duration {
 
 // Delay returns DelayMilliseconds as a duration.
 func (f *Fault) Delay() time.Duration { return convertSeconds(f.DelayMilliseconds / 1e3) }
+
+// Timeout returns TimeoutSeconds as a duration.
+func (f *Fault) Timeout() time.Duration { return convertSeconds(f.TimeoutSeconds) }
 
 // Skew returns SkewMilliseconds as a duration.
 func (f *Fault) Skew() time.Duration { return convertSeconds(f.SkewMilliseconds / 1e3) }
@@ -155,8 +173,11 @@ func (f *Fault) setDefaults() {
 		f.Rate = 1000
 	case f.Kind == ConnectionFlood:
 		f.Pattern, f.ConnectionCount = cmp.Or(f.Pattern, PipelinedReads), cmp.Or(f.ConnectionCount, 500)
-	case f.Kind == RequestFlood && f.Rate == 0:
-		f.Rate = 20_000
+	case f.Kind == RequestFlood:
+		// The timeout is short, so that a flood ends soon after its last request.
+		if f.TimeoutSeconds = cmp.Or(f.TimeoutSeconds, 1); f.CapacityFactor == 0 {
+			f.Rate = cmp.Or(f.Rate, 20_000)
+		}
 	}
 }
 
@@ -178,6 +199,28 @@ func (f *Fault) validate() error {
 		return fmt.Errorf("%s takes no target", f.Kind)
 	case !f.Kind.IsClientFlood() && f.Target.IsZero():
 		return fmt.Errorf("%s needs a target", f.Kind)
+	}
+	return f.validateRequestFlood()
+}
+
+func (f *Fault) validateRequestFlood() error {
+	switch {
+	case f.Kind != RequestFlood && (f.CapacityFactor != 0 || f.PrincipalCount != 0 || f.RequestSize != 0 || f.CopyCount != 0 || f.TimeoutSeconds != 0):
+		return fmt.Errorf("capacity_factor, principals, request_bytes, copies and timeout_s belong to %s, not %s", RequestFlood, f.Kind)
+	case f.CapacityFactor < 0 || f.CapacityFactor > maxCapacityFactor:
+		return fmt.Errorf("capacity_factor is %v, expected 0 to %d", f.CapacityFactor, maxCapacityFactor)
+	case f.CapacityFactor != 0 && f.Rate != 0:
+		return errors.New("rate and capacity_factor exclude each other")
+	case f.PrincipalCount < 0 || f.PrincipalCount > workload.PrincipalCount:
+		return fmt.Errorf("principals is %d, expected 0 to %d", f.PrincipalCount, workload.PrincipalCount)
+	case f.PrincipalCount != 0 && f.Principal != "":
+		return errors.New("principal and principals exclude each other")
+	case f.RequestSize != 0 && (f.RequestSize < workload.MinPaddedSize || f.RequestSize > certificate.MaxRequestSize):
+		return fmt.Errorf("request_bytes is %d, expected %d to %d", f.RequestSize, workload.MinPaddedSize, certificate.MaxRequestSize)
+	case f.CopyCount < 0:
+		return fmt.Errorf("copies is %d, expected 0 or more", f.CopyCount)
+	case f.TimeoutSeconds < 0 || f.TimeoutSeconds > maxSeconds:
+		return fmt.Errorf("timeout_s is %v, expected 0 to %v", f.TimeoutSeconds, maxSeconds)
 	}
 	return nil
 }

@@ -45,6 +45,10 @@ func TestBadFaultsNameTheError(t *testing.T) {
 		`"kind": "kill", "target": "all", "start_s": 5, "end_s": 4`: "end_s is 4",
 		`"kind": "kill", "target": "all", "begin_s": 5`:             "begin_s",
 		`"kind": "censorship", "target": "all", "site": "unknown"`:  `site "unknown"`,
+		`"kind": "kill", "target": "all", "copies": 3`:              "belong to request_flood",
+		`"kind": "request_flood", "rate": 5, "capacity_factor": 5`:  "exclude each other",
+		`"kind": "request_flood", "principals": 4001`:               "principals is 4001",
+		`"kind": "request_flood", "request_bytes": 40000`:           "request_bytes is 40000",
 		`"kind": "request_flood", "target": "all"`:                  "takes no target",
 	} {
 		if _, err := resolveFault(text); err == nil || !strings.Contains(err.Error(), expected) {

@@ -36,6 +36,8 @@ type Options struct {
 	Profile *wan.Profile
 	// IsVolatile makes a killed member lose its unsynced writes.
 	IsVolatile bool
+	// CPUs, if set, is the CPU list with which taskset starts each member.
+	CPUs string
 }
 
 // Members is the member processes on this machine. It is safe for concurrent use.
@@ -89,6 +91,11 @@ func Start(options Options) (_ *Members, err error) {
 	if m.executable, err = os.Executable(); err != nil {
 		return nil, err
 	}
+	if options.CPUs != "" {
+		if output, err := exec.Command("taskset", "--cpu-list", options.CPUs, "true").CombinedOutput(); err != nil {
+			return nil, fmt.Errorf("confine the members to CPUs %q: %w: %.200q", options.CPUs, err, output)
+		}
+	}
 	if m.scratch, err = os.MkdirTemp(options.Directory, "scratch-"); err != nil {
 		return nil, err
 	}
@@ -113,6 +120,9 @@ func (m *Members) GetNetworkPath() string { return filepath.Join(m.scratch, "net
 
 func (m *Members) buildCommand(id certificate.MemberID, _ string) *exec.Cmd {
 	process := exec.Command(m.executable, AgentCommand)
+	if m.options.CPUs != "" {
+		process = exec.Command("taskset", "--cpu-list", m.options.CPUs, m.executable, AgentCommand)
+	}
 	commands, inputError := process.StdinPipe()
 	reports, outputError := process.StdoutPipe()
 	if process.Err = errors.Join(process.Err, inputError, outputError); process.Err != nil {

@@ -57,15 +57,21 @@ type Recorder struct {
 
 type task struct {
 	workload.Arrival
-	client    SiteClient
-	class     record.Class
-	scheduled time.Time
+	client      SiteClient
+	clientIndex int
+	class       record.Class
+	scheduled   time.Time
 }
 
 // Offer sends each request at origin plus its offset, whatever the earlier
 // responses were, and returns when all have ended. If ctx ends it stops
 // sending; close the clients to end the requests in flight.
 func (r *Recorder) Offer(ctx context.Context, origin time.Time, stream Stream) error {
+	return dispatchArrivals(ctx, origin, stream, func(next *task) { r.submit(next, stream.Timeout) })
+}
+
+// dispatchArrivals calls send concurrently for each arrival when it is due, and waits for the calls.
+func dispatchArrivals(ctx context.Context, origin time.Time, stream Stream, send func(*task)) error {
 	timer, err := monotonic.NewTimer()
 	if err != nil {
 		return err
@@ -87,7 +93,7 @@ func (r *Recorder) Offer(ctx context.Context, origin time.Time, stream Stream) e
 		}
 		// A repeated request goes through another site.
 		siteIndex := (workload.ChooseSite(arrival.Request.ID, len(stream.Clients)) + arrival.RepeatCount) % len(stream.Clients)
-		next := &task{Arrival: arrival, client: stream.Clients[siteIndex], class: stream.Class, scheduled: origin.Add(arrival.Offset)}
+		next := &task{Arrival: arrival, client: stream.Clients[siteIndex], clientIndex: siteIndex, class: stream.Class, scheduled: origin.Add(arrival.Offset)}
 		if stream.Class == record.Normal && arrival.Request.Urgent {
 			next.class = record.Urgent
 		}
@@ -95,9 +101,9 @@ func (r *Recorder) Offer(ctx context.Context, origin time.Time, stream Stream) e
 		case tasks <- next:
 		default:
 			workers.Go(func() {
-				r.submit(next, stream.Timeout)
+				send(next)
 				for later := range tasks {
-					r.submit(later, stream.Timeout)
+					send(later)
 				}
 			})
 		}

@@ -44,6 +44,8 @@ const (
 	Flood Class = "flood"
 	// Cold is the only request of a new client.
 	Cold Class = "cold"
+	// Calibration measures the capacity before the load starts.
+	Calibration Class = "calibration"
 	// Retry repeats a certified request after the load has ended.
 	Retry Class = "retry"
 )

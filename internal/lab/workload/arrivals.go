@@ -14,6 +14,9 @@ import (
 // MaxRate is the highest rate of a phase, in requests a second.
 const MaxRate = 1e6
 
+// MinPaddedSize is above the size in bytes of every request of the default load.
+const MinPaddedSize = 400
+
 // Arrival is an unsigned request and when to send it.
 type Arrival struct {
 	// Offset counts from the start of the load.
@@ -53,29 +56,46 @@ type Poisson struct {
 	Start, End time.Duration
 	// UrgentFraction is the share of requests that responders send as urgent.
 	UrgentFraction float64
-	// Principal, if set, sends every request.
-	Principal *Principal
+	// Principals, if set, send equal shares of the requests.
+	Principals []*Principal
+	// RequestSize, if set, is the size in bytes of each signed request. It is at least MinPaddedSize.
+	RequestSize int
 }
 
 // Generate returns the arrivals of a load that starts at the time origin.
 func (p Poisson) Generate(origin time.Time) iter.Seq[Arrival] {
 	return func(yield func(Arrival) bool) {
-		generator := NewGenerator(p.Seed)
+		generator, arrivalCount := NewGenerator(p.Seed), 0
 		for offset := range p.generateOffsets(generator.random) {
 			isUrgent := generator.random.Float64() < p.UrgentFraction
-			principal := p.Principal
-			if isUrgent {
+			var principal *Principal
+			switch {
+			case isUrgent:
 				principal = generator.drawResponder()
-			} else if principal == nil {
+			case len(p.Principals) == 0:
 				principal = generator.DrawPrincipal()
+			default:
+				principal = p.Principals[arrivalCount%len(p.Principals)]
 			}
+			arrivalCount++
 			request := generator.DrawRequest(principal, origin.Add(offset))
-			request.Urgent = isUrgent
+			if request.Urgent = isUrgent; p.RequestSize > 0 {
+				padRequest(&request, p.RequestSize)
+			}
 			if !yield(Arrival{Offset: offset, Principal: principal, Request: request}) {
 				return
 			}
 		}
 	}
+}
+
+// padRequest adds a context field that brings the encoding of request to size bytes.
+func padRequest(request *certificate.Request, size int) {
+	values := request.Context.Map()
+	values["padding"] = ""
+	request.Context = buildContext(values)
+	values["padding"] = strings.Repeat("x", max(size-len(request.Encode()), 0))
+	request.Context = buildContext(values)
 }
 
 func (p Poisson) generateOffsets(random *rand.Rand) iter.Seq[time.Duration] {

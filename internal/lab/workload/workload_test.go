@@ -130,3 +130,20 @@ func FuzzParsePhases(f *testing.F) {
 		}
 	})
 }
+
+func TestFloodHasItsPrincipalsAndRequestSize(t *testing.T) {
+	principals := workload.GetPopulation().Principals[10:13]
+	for _, size := range []int{workload.MinPaddedSize, 4000, certificate.MaxRequestSize} {
+		flood := workload.Poisson{Phases: []workload.Phase{{Rate: 300, Duration: time.Second}}, End: time.Second, Principals: principals, RequestSize: size}
+		index := 0
+		for arrival := range flood.Generate(time.Now()) {
+			if err := arrival.Request.Sign(certificate.Hash{}, arrival.Principal); err != nil {
+				t.Fatal(err)
+			}
+			if actualSize := len(arrival.Request.Encode()); actualSize != size || arrival.Principal != principals[index%len(principals)] {
+				t.Fatalf("request %d has %d bytes and principal %s, expected %d bytes and each principal in turn", index, actualSize, arrival.Principal.Name, size)
+			}
+			index++
+		}
+	}
+}
