@@ -46,6 +46,22 @@ func (c *Certificate) Encode() []byte {
 // ParseCertificate is the inverse of Encode. It verifies nothing, and Entry
 // aliases data.
 func ParseCertificate(data []byte) (*Certificate, error) {
+	return parseCertificate(data, func(c *Certificate, input *cryptobyte.String) bool {
+		return codec.ReadList(input, &c.Transitions, maxTransitionCount, (*Transition).Read)
+	})
+}
+
+// PeekCertificate is ParseCertificate, and only counts the transitions. Parsing them validates
+// every member's keys, which takes ten times as long for each byte as the rest.
+func PeekCertificate(data []byte) (c *Certificate, transitionCount int, err error) {
+	var count uint16
+	c, err = parseCertificate(data, func(_ *Certificate, input *cryptobyte.String) bool {
+		return input.ReadUint16(&count) && (count == 0 || input.Skip(len(*input)))
+	})
+	return c, int(count), err
+}
+
+func parseCertificate(data []byte, readTransitions func(*Certificate, *cryptobyte.String) bool) (*Certificate, error) {
 	body, err := cutFilePrefix("certificate", certificateMagic, certificateVersion, data)
 	if err != nil {
 		return nil, err
@@ -53,8 +69,7 @@ func ParseCertificate(data []byte) (*Certificate, error) {
 	c := new(Certificate)
 	if err := codec.Parse("certificate", body, func(input *cryptobyte.String) bool {
 		return codec.ReadBytes16(input, &c.Entry) && input.ReadUint64(&c.Index) &&
-			codec.ReadHashes(input, &c.Proof, maxProofLength) && c.CertifiedHeader.Read(input) &&
-			codec.ReadList(input, &c.Transitions, maxTransitionCount, (*Transition).Read)
+			codec.ReadHashes(input, &c.Proof, maxProofLength) && c.CertifiedHeader.Read(input) && readTransitions(c, input)
 	}); err != nil {
 		return nil, err
 	}

@@ -109,6 +109,7 @@ request of 30 KB, since the API estimated before it verified. The estimate had b
 | The scan stops at the limit | A change set of 7.5 MiB is refused in 11 to 14 ms. Values above the limit decide nothing. |
 | Signatures come before the estimate, in the API, `Preverify`, `Build` and `Execute` | A forger causes only parsing and one verification. A block that is too costly now has its signatures verified, which sizes bound. |
 | Parsing a proposal stops after 2,048 members | 7.5 MiB of memberships took 967 ms, all key validation before any estimate, and now take 74 ms. |
+| A cited certificate's transitions are parsed after the signatures | They took 130 ns a byte, where every other shape of input takes 3 to 12, in the API and in each peer's reader, before any authentication. The same inputs are valid. |
 
 A proposal beyond that number of members was refused as too costly if it parsed, and denied as invalid if not. Now it is always denied. No released
 log holds the first kind with another result, so each replays.

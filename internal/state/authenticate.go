@@ -176,13 +176,20 @@ func (d *Directory) authenticateApproval(input *Input) error {
 	if proof.Header.MembershipHash != membership.Hash() {
 		return fmt.Errorf("%w: membership %s signed it; fetch a fresh certificate", ErrStaleCertificate, proof.Header.MembershipHash)
 	}
-	if d.Rules() < certificate.Rules2 && (len(proof.Transitions) > 0 || input.proof != nil) {
+	if d.Rules() < certificate.Rules2 && (input.approval.transitionCount > 0 || input.proof != nil) {
 		return fmt.Errorf("%w: rules version 1 needs a certificate without transitions", ErrBadCertificate)
 	}
-	if !input.isAuthentic.Load() {
-		if err := proof.Verify(d.councilID, membership); err != nil {
-			return fmt.Errorf("%w: %w", ErrBadCertificate, err)
+	if input.isAuthentic.Load() {
+		return nil
+	}
+	err := proof.Verify(d.councilID, membership)
+	for _, encoded := range [...][]byte{input.request.Certificate, input.proof} {
+		if err == nil && encoded != nil {
+			_, err = certificate.ParseCertificate(encoded) // the transitions are ignored, and must be well formed
 		}
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrBadCertificate, err)
 	}
 	return nil
 }

@@ -52,8 +52,10 @@ type Input struct {
 
 // approval is the parsed certificate of a redemption or revocation.
 type approval struct {
-	certificate *certificate.Certificate
-	entry       *certificate.Entry
+	// certificate lacks its transitions, which are parsed only once the input's signatures are verified.
+	certificate     *certificate.Certificate
+	transitionCount int
+	entry           *certificate.Entry
 }
 
 // ParseInput is the inverse of Input.Bytes. The result aliases data.
@@ -136,9 +138,9 @@ func (i *Input) WithProof(proof []byte) (*Input, error) {
 	return &Input{encoded: i.encoded, key: i.key, request: i.request, approval: proved, proof: proof}, nil
 }
 
-// parseApproval checks everything but the QC about the encoded certificate of request's target.
+// parseApproval checks everything but the QC and the transitions about the encoded certificate of request's target.
 func parseApproval(request *certificate.Request, encoded []byte) (*approval, error) {
-	proof, err := certificate.ParseCertificate(encoded)
+	proof, transitionCount, err := certificate.PeekCertificate(encoded)
 	if err != nil {
 		return nil, err
 	}
@@ -152,7 +154,7 @@ func parseApproval(request *certificate.Request, encoded []byte) (*approval, err
 	if entry.Request.IsFleet() {
 		return nil, fmt.Errorf("entry %d is a fleet approval, whose uses name a resource and carry no certificate", proof.Index)
 	}
-	return &approval{proof, entry}, proof.VerifyInclusion()
+	return &approval{proof, transitionCount, entry}, proof.VerifyInclusion()
 }
 
 // NewEvidenceInput wraps evidence that a member found. All evidence against one
