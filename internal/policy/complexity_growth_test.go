@@ -11,7 +11,7 @@ import (
 )
 
 // FuzzCompileEstimateTakesLinearTime repeats two fragments, and compares the estimate's own time with
-// that for a text of the same size in which every byte is a token. "has." was 2,000 times slower.
+// that for a text of the same size in which every byte is a token.
 func FuzzCompileEstimateTakesLinearTime(f *testing.F) {
 	const halfSize, maxRatio = 32 << 10, 10
 	for _, fragment := range []string{"has.", "has . ", "has a.", ".has", "has ", " ", "a", `/* "" `, `"\`, "\"\\\n", "//", "[1,", "if ", "datetime(", ";"} {
