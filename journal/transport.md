@@ -65,8 +65,9 @@ Every other prefix was compared with the largest value that can reach it:
 | A transport frame, 4 MiB | A reply of 768 KiB and one block of 3 MiB | `maxReplyBytes`, `maxBlockBytes` |
 | WAL records, change sets and the registry in a snapshot, 32 bits | 3 MiB; 7.5 MiB; what administrators approve | |
 
-Two limits of readers are below what a writer can produce, and give an error, not a panic. A certificate file holds at most 4,096 membership
-changes. Catch-up takes a snapshot of at most 256 MiB, while the budgets for pending requests and fleets alone allow 320 MiB.
+Two limits of readers were below what a writer can produce. A certificate file holds at most 4,096 membership changes, which remains.
+Catch-up took a snapshot of at most 256 MiB, while the budgets for pending requests and fleets alone allow 320 MiB, so a member with an
+empty disk could have waited for ever. A higher constant would let one peer fill that much memory. The limit now doubles once f + 1 peers have exceeded it.
 
 `TestEveryAdmittedInputCanBeEncoded` takes requests at their limits from `Check` to every encoding. `FuzzPeerFrames` mutates a Byzantine
 member's live frames in the simulator and signs them again, since `FuzzDecode` stops at the decoder.

@@ -83,6 +83,26 @@ func TestSnapshotStartThenBackfill(t *testing.T) {
 	}
 }
 
+func TestSnapshotLimitGrowsOnlyOnceAnHonestPeerExceedsIt(t *testing.T) {
+	h := ledgertest.NewHistory(t, 4).Grow(600)
+	size := len(require.Value(h.Source.ReadSnapshot()).Data)
+	local := h.OpenLedger(memdisk.New(1), ledgertest.TestSnapshotLag)
+	client := newNetwork(t, h.Source).newClient(local)
+	client.snapshotLimit.size = size/4 + 1
+	require.NoError(t, client.CatchUp(newTestContext(t)))
+	if h.CheckState(local); len(local.Store.Gaps()) == 0 || client.snapshotLimit.size >= 2*size {
+		t.Errorf("the limit is %d and the log has %d gaps, expected a start from the snapshot of %d bytes", client.snapshotLimit.size, len(local.Store.Gaps()), size)
+	}
+
+	limit := snapshotLimit{size: 1}
+	for range 3 {
+		limit.recordExcess(2, 1)
+	}
+	if limit.size != 1 {
+		t.Errorf("one peer raised the limit to %d, expected it to stay 1", limit.size)
+	}
+}
+
 func TestCatchUpAppliesBlocksWhenNoPeerHasASnapshot(t *testing.T) {
 	h := ledgertest.NewHistory(t, 4).Grow(300)
 	require.NoError(t, h.SourceDisk.Remove(ledgertest.DataDirectory+"/"+ledger.SnapshotName))

@@ -44,15 +44,16 @@ type Config struct {
 type Client struct {
 	config Config
 	ledger *ledger.Ledger
-	// retired belongs to CatchUp.
-	retired RetiredChain
+	// retired and snapshotLimit belong to CatchUp.
+	retired       RetiredChain
+	snapshotLimit snapshotLimit
 }
 
 // NewClient returns a client. It does no I/O.
 func NewClient(config Config) *Client {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.ResponseTimeout = cmp.Or(config.ResponseTimeout, defaultResponseTimeout)
-	return &Client{config: config, ledger: config.Ledger}
+	return &Client{config: config, ledger: config.Ledger, snapshotLimit: snapshotLimit{size: initialSnapshotSizeLimit}}
 }
 
 // CatchUp extends the ledger until it is near the highest tip that a peer

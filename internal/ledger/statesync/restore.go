@@ -5,14 +5,31 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 )
 
-// maxSnapshotSize bounds what a peer can make this member buffer before the digest is checked.
-const maxSnapshotSize = 256 << 20
+const initialSnapshotSizeLimit = 256 << 20
+
+// snapshotLimit bounds what a peer can make this member buffer before the digest is checked.
+// No constant bounds the state, so it doubles once an honest peer must have exceeded it.
+type snapshotLimit struct {
+	size int
+	// exceededBy lists the peers that have sent more than size bytes.
+	exceededBy []certificate.MemberID
+}
+
+func (l *snapshotLimit) recordExcess(id certificate.MemberID, faultLimit int) {
+	if !slices.Contains(l.exceededBy, id) {
+		l.exceededBy = append(l.exceededBy, id)
+	}
+	if len(l.exceededBy) > faultLimit {
+		*l = snapshotLimit{size: 2 * l.size}
+	}
+}
 
 // restoreFromPeers rebuilds the state from a peer's snapshot, and skips the
 // history that the snapshot makes unnecessary. Repair fetches that later. If
@@ -66,8 +83,11 @@ func (c *Client) fetchSnapshot(ctx context.Context, source *peer, target *certif
 		case err != nil:
 		case proof == nil:
 			proof, err = c.parseDigestProof(chunk)
-		case len(chunk) == 0 || len(snapshot.Data)+len(chunk) > maxSnapshotSize:
-			err = fmt.Errorf("snapshot has an empty part or exceeds %d bytes", maxSnapshotSize)
+		case len(chunk) == 0:
+			err = errors.New("snapshot has an empty part")
+		case len(snapshot.Data)+len(chunk) > c.snapshotLimit.size:
+			err = fmt.Errorf("snapshot exceeds %d bytes", c.snapshotLimit.size)
+			c.snapshotLimit.recordExcess(source.id, c.ledger.Council().Membership().FaultLimit())
 		default:
 			snapshot.Data = append(snapshot.Data, chunk...)
 		}
