@@ -74,3 +74,20 @@ watermarks, which turn the forgetful member into an observer; only the `lost sig
 
 The default fault mix is weak for liveness. Long recoveries need many failed views in a row, and any restart resets that count. A mix of three
 faults found in one minute what 16,592 default seeds did not; see [liveness.md](liveness.md#the-slow-tail-of-the-simulators-recovery-times).
+
+## Coverage of 100,800 seeds at `7d566f6`
+
+| Runs that reached | Share | Events in all |
+|---|---|---|
+| A commit after a view change | 97.4% | 504,379 |
+| A new view whose base was not yet certified | 45.4% | 824,640 |
+| Two blocks with one parent | 87.9% | 365,022 |
+| A conviction | 56.4% | 93,652 |
+| A membership change | 57.9% | 196,973 |
+| Bulk catch-up | 54.0% | 223,906 |
+| A rejoin | 39.9% | 126,970 |
+| A start with lost signatures | 29.3% | 156,283 |
+| A proposal through a relay | 22.7% | 224,286 |
+| An undetectable rollback | 0.2% | 184 |
+
+Scripted Byzantine members took part in 38.4% of the runs and twins in 25.6%. Each kind of fault was injected in at least 19% of them.

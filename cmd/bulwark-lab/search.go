@@ -56,6 +56,7 @@ func newSearchCommand() *cobra.Command {
 	flags.IntVar(&options.config.WorkerCount, "workers", runtime.GOMAXPROCS(0), "number of runs in parallel, each using up to about 2 GB")
 	flags.IntVar(&options.config.MemberCount, "members", 0, "council size (default: a mix from 4 to 31, or the replayed strategy's)")
 	flags.IntVar(&options.config.LinkMegabits, "link-megabits", 1000, "bandwidth between two sites in Mbit/s; the bounds are promised from 1000")
+	flags.BoolVar(&options.config.IsStability, "stability", false, "search floods and overloads for a view change or a slow recovery, instead of attacks for a long wait")
 	flags.StringVar(&options.outputDirectory, "out", "", "directory for the shrunk strategies, and the worst one of each class")
 	flags.StringVar(&options.replayPath, "replay", "", "run the strategy in this file instead of searching")
 	flags.BoolVar(&options.isTrace, "trace", false, "print the members' logs during --replay")
@@ -63,7 +64,7 @@ func newSearchCommand() *cobra.Command {
 	flags.BoolVar(&options.isJSON, "json", false, "print the summary as JSON")
 	command.MarkFlagsMutuallyExclusive("trace", "json")
 	command.MarkFlagsMutuallyExclusive("trace-messages", "json")
-	for _, name := range []string{"duration", "seed", "workers", "out", "link-megabits"} {
+	for _, name := range []string{"duration", "seed", "workers", "out", "link-megabits", "stability"} {
 		command.MarkFlagsMutuallyExclusive("replay", name)
 	}
 	return command

@@ -17,6 +17,7 @@ const (
 	ClassUnreplacedLeader   Class = "unreplaced_leader"
 	ClassCorrectLeader      Class = "correct_leader"
 	ClassHostilePrincipals  Class = "hostile_principals"
+	ClassStability          Class = "stability"
 	ClassSafety             Class = "safety"
 )
 
@@ -89,6 +90,9 @@ func computeBound(leaderCount int) time.Duration {
 }
 
 func (r *livenessRun) classifyCorrectLeader() Class {
+	if r.stress != nil {
+		return ClassStability
+	}
 	if len(r.byzantine) == 0 {
 		return ClassHostilePrincipals
 	}

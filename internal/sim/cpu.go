@@ -60,19 +60,19 @@ type processor struct {
 
 // measureCost runs work and returns the CPU time charged during it. The simulated time
 // advances with each charge, so that what work sends or schedules is that much later.
-func (s *simulation) measureCost(work func()) time.Duration {
+func (s *simulation) measureCost(work func()) time.Duration { return s.measureScaledCost(100, work) }
+
+func (s *simulation) measureScaledCost(percent int, work func()) time.Duration {
 	startedAt := s.now
-	s.isCharging = true
+	s.chargePercent = percent
 	work()
 	cost := s.now - startedAt
-	s.now, s.isCharging = startedAt, false
+	s.now, s.chargePercent = startedAt, 0
 	return cost
 }
 
 func (s *simulation) chargeCost(cost time.Duration) {
-	if s.isCharging {
-		s.now += cost
-	}
+	s.now += cost * time.Duration(s.chargePercent) / 100
 }
 
 // verifyAndCharge is the certificate.VerifyFunc of a member.
@@ -90,14 +90,15 @@ func (s *simulation) verifyAndCharge(checks []certificate.SignatureCheck) []bool
 }
 
 // chargeExecution is the state.Options.ObserveExecution of a member. An honest request takes its
-// measured time, and a colluding principal's takes all that its metered cost allows.
+// measured time, and a colluding principal's takes all that its metered cost allows. On a host,
+// which is slower already, only a request with a set does.
 func (p *process) chargeExecution(inputs []*state.Input) {
-	if !p.sim.isCharging {
+	if p.sim.chargePercent == 0 {
 		return
 	}
 	var cost time.Duration
 	for _, input := range inputs {
-		if strings.HasPrefix(input.Principal(), colluderPrefix) {
+		if strings.HasPrefix(input.Principal(), colluderPrefix) && (p.node.host == nil || input.Request().Action == costlyAction) {
 			cost += unitCost * time.Duration(p.machine.GetCost(input))
 		} else {
 			cost += requestCost
@@ -106,11 +107,17 @@ func (p *process) chargeExecution(inputs []*state.Input) {
 	p.sim.chargeCost(blockCost + min(cost, unitCost*state.MaxBlockCost))
 }
 
-func countItems(message wire.Message) int {
+func countInputs(message wire.Message) int {
 	if forward, isForward := message.(*mempool.Forward); isForward {
 		return len(forward.Inputs)
 	}
-	return len(listStatements(message))
+	return 0
+}
+
+// chargeMessage charges the consensus goroutine for a message that it receives.
+func (p *process) chargeMessage(message wire.Message) {
+	p.sim.chargeCost(itemCost * time.Duration(countInputs(message)+len(listStatements(message))))
+	p.node.chargeHostCost(inputCost * time.Duration(countInputs(message)))
 }
 
 // queueEvent passes handler to the consensus goroutine.
@@ -131,7 +138,7 @@ func (p *process) runTurn() {
 	s, cpu := p.sim, p.cpu
 	if p.node.process == p && !p.isPaused {
 		count := min(len(cpu.events), eventQueueLength)
-		cost := s.measureCost(func() {
+		cost := p.measureTurn(func() {
 			for i := 0; i < count && p.node.process == p; i++ {
 				s.chargeCost(eventCost)
 				cpu.events[i]()
@@ -151,14 +158,6 @@ func (p *process) runTurn() {
 	}
 }
 
-// reserveCore returns the delay until a core has done work of the given cost.
-func (p *process) reserveCore(cost time.Duration) time.Duration {
-	cores := p.cpu.coresBusyUntil[:]
-	core := &cores[slices.Index(cores, slices.Min(cores))]
-	*core = max(*core, p.sim.now) + cost
-	return *core - p.sim.now
-}
-
 func (p *process) queuePreverification(block *certificate.Block) {
 	if p.cpu.preverifications = append(p.cpu.preverifications, block); len(p.cpu.preverifications) == 1 {
 		p.sim.scheduleAfter(0, p.runPreverifier)
@@ -169,8 +168,11 @@ func (p *process) runPreverifier() {
 	s, cpu := p.sim, p.cpu
 	block := cpu.preverifications[0]
 	var body *state.Body
-	duration := p.reserveCore(s.measureCost(func() { body = p.machine.Preverify(block.Entries) }))
-	s.scheduleAfter(duration, func() {
+	cost := s.measureCost(func() {
+		body = p.machine.Preverify(block.Entries)
+		p.node.chargeHostCost(inputCost * time.Duration(len(block.Entries)))
+	})
+	p.runTask(cost, func(duration time.Duration) {
 		p.handleEvent(func() { p.replica.FinishPreverify(p.readClocks(), block, body, duration) })
 		if cpu.preverifications = cpu.preverifications[1:]; len(cpu.preverifications) > 0 {
 			p.runPreverifier()

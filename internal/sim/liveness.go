@@ -67,6 +67,7 @@ type livenessRun struct {
 	viewAfterOutage certificate.Rank
 
 	load     honestLoad
+	stress   *stressRun
 	attacker attacker
 	outcome  Outcome
 }
@@ -99,6 +100,10 @@ func RunStrategy(ctx context.Context, strategy *Strategy, trace Trace) *Outcome 
 			r.runFor(100 * time.Millisecond)
 			r.traceProgress()
 		}
+		if r.stress != nil {
+			r.outcome.addScore(ClassStability, r.stress.scoreRecovery())
+			return
+		}
 		r.scoreWaitingCalls()
 		r.scoreLastTenure()
 	})
@@ -122,6 +127,9 @@ func (r *livenessRun) startCouncil() {
 	}
 	s.createCouncil(honestPrincipalCount, colluderCount, 10*time.Minute)
 	s.checker.initialize(s)
+	if strategy.Stress != nil {
+		s.createHosts(strategy.Stress.CPUPercent)
+	}
 	s.trustsSignatures = !slices.ContainsFunc(strategy.Tactics, func(t Tactic) bool { return actions[t.Action].altersSignatures })
 	if place, found := placements[strategy.Byzantine]; found {
 		for i := range s.memberships[0].FaultLimit() {
@@ -243,6 +251,9 @@ func (r *livenessRun) isFinished() bool {
 	}
 	if r.outcome.IsTruncated = r.checker.proposedSize*len(r.nodes) > maxStoredSize; r.outcome.IsTruncated {
 		return true
+	}
+	if r.stress != nil {
+		return r.outcome.GetWorstRatio() > 1 || r.now >= r.stress.getEndTime()
 	}
 	if oldest := r.load.findOldestWaiting(); oldest != nil && r.now-oldest.sentAt > settledWait {
 		_, score := r.scoreWait(oldest)

@@ -72,6 +72,9 @@ func (l *honestLoad) findOldestWaiting() *call {
 	return nil
 }
 
+// costlyAction is that of a request with a set.
+const costlyAction = "floodgate.inspect"
+
 // requestShape sets the cost of a request. Its zero value is an ordinary request.
 type requestShape struct {
 	paddingSize int
@@ -100,7 +103,7 @@ func (r *livenessRun) makeRequest(sender principal, idTime certificate.Timestamp
 	}
 	random, action := r.drawHash(), "floodgate.open"
 	if shape.gateCount > 0 {
-		action = "floodgate.inspect"
+		action = costlyAction
 	}
 	return &certificate.Request{
 		Kind: certificate.RequestAction, ID: certificate.MakeRequestID(idTime.Time(), [10]byte(random[:])),
@@ -138,6 +141,10 @@ func (r *livenessRun) startLoad() {
 			candidates = r.honest
 		}
 		r.load.preferred[site] = choose(r.simulation, candidates...)
+	}
+	if r.strategy.Stress != nil {
+		r.startStress()
+		return
 	}
 	r.repeat(time.Second/time.Duration(r.strategy.RequestRate), func() bool {
 		sent := &call{input: makeInput(r.drawHonestRequest()), site: r.random.IntN(len(nearby)), sentAt: r.now}
@@ -187,6 +194,12 @@ func (r *livenessRun) sendCall(sent *call, target *node) {
 
 // submitInputs does what the API server does, which verifies signatures before the replica sees them.
 func (r *livenessRun) submitInputs(delay time.Duration, target *process, inputs ...*state.Input) {
+	if r.stress != nil {
+		for _, input := range inputs {
+			r.stress.getPort(target).receiveSubmission(input.Principal(), input)
+		}
+		return
+	}
 	target.machine.Authenticate(inputs)
 	target.post(delay+batchCost+signatureCost, func() {
 		r.chargeCost(itemCost * time.Duration(len(inputs)))

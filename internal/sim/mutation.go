@@ -70,7 +70,7 @@ func listSingleTactics() (tactics []Tactic) {
 func (g generator) drawSingleTacticStrategy(tactic Tactic, placement string) *Strategy {
 	for _, name := range actions[tactic.Action].fields {
 		switch name {
-		case "To", "Size", "SetSize", "PrincipalCount":
+		case "To", "Size", "SetSize", "PrincipalCount", "CopyCount":
 		case "IntervalMs":
 			tactic.IntervalMs = pick(g, 10, 20, 50)
 		case "Count":
@@ -90,14 +90,18 @@ func (g generator) drawRestart() *Restart {
 }
 
 func (g generator) drawTactic(strategy *Strategy) Tactic {
-	tactic := Tactic{Action: actionSubmit}
-	if strategy.Byzantine != "" {
-		var names []string
-		for _, name := range listKeys(actions) {
-			names = append(names, slices.Repeat([]string{name}, actions[name].weight)...)
-		}
-		tactic.Action = pick(g, names...)
+	if strategy.Byzantine == "" {
+		return g.drawActionTactic(actionSubmit)
 	}
+	var names []string
+	for _, name := range listKeys(actions) {
+		names = append(names, slices.Repeat([]string{name}, actions[name].weight)...)
+	}
+	return g.drawActionTactic(pick(g, names...))
+}
+
+func (g generator) drawActionTactic(action string) Tactic {
+	tactic := Tactic{Action: action}
 	g.redrawField(&tactic, "Variant")
 	for _, name := range actions[tactic.Action].fields {
 		g.redrawField(&tactic, name)
@@ -143,6 +147,8 @@ func (g generator) redrawField(t *Tactic, name string) {
 		}
 	case "PrincipalCount":
 		value = pick(g, 0, 0, 0, 1, 1+g.IntN(colluderCount))
+	case "CopyCount":
+		value = pick(g, 0, 0, 1, 3, MaxMemberCount)
 	case "IntervalMs":
 		value = g.drawLogInt(4, 1000)
 	case "Count":
@@ -244,6 +250,10 @@ func listSimplifications(strategy *Strategy, isSizeFixed bool) (changes []func(*
 		reduce(func(s *Strategy) *int { return &s.MemberCount }, 4, 7)
 	}
 	changes = append(changes, func(s *Strategy) bool { return clearField(reflect.ValueOf(s), "Restart") })
+	if strategy.Stress != nil {
+		changes = append(changes, func(s *Strategy) bool { return clearField(reflect.ValueOf(s.Stress), "PeakRates") })
+		reduce(func(s *Strategy) *int { return &s.Stress.CPUPercent }, fastHostPercent, slowHostPercent)
+	}
 	for index := range slices.Backward(strategy.Tactics) {
 		changes = append(changes, func(s *Strategy) bool {
 			s.Tactics = slices.Delete(s.Tactics, index, index+1)

@@ -179,6 +179,7 @@ func (s *simulation) deliver(from, to *node, message wire.Message, frame []byte)
 		return
 	}
 	s.chargeCost(sendCost)
+	from.chargeHostCost(socketWriteCost + byteCost*time.Duration(len(frame))/2)
 	sentAt := s.now
 	if s.network.links != nil {
 		sentAt = s.network.links.sendBytes(s.now, from, to, len(frame))

@@ -29,6 +29,9 @@ type node struct {
 	// isByzantine marks a twin, or a member whose messages the adversary rewrites.
 	isByzantine bool
 
+	// host is nil if the member has its cores to itself.
+	host *host
+
 	disk    *memdisk.Disk
 	backups []*memdisk.Disk
 	// fsyncDelay is the mean duration of a WAL write.

@@ -240,10 +240,15 @@ func (p *process) StartAuthenticate(job *mempool.Job) {
 	p.sim.scheduleAfter(0, func() {
 		var errs []error
 		delay := p.sim.drawDuration(0, maxAdvanceDelay)
-		if cost := p.sim.measureCost(func() { errs = job.Run(p.machine) }); p.cpu != nil {
-			delay = p.reserveCore(cost)
+		finish := func() {
+			p.node.chargeHostCost(inputCost * time.Duration(len(errs)))
+			p.replica.FinishAuthenticate(p.readClocks(), job, errs)
 		}
-		p.post(delay, func() { p.replica.FinishAuthenticate(p.readClocks(), job, errs) })
+		if cost := p.sim.measureCost(func() { errs = job.Run(p.machine) }); p.cpu != nil {
+			p.runTask(cost, func(time.Duration) { p.handleEvent(finish) })
+		} else {
+			p.post(delay, finish)
+		}
 	})
 }
 

@@ -67,7 +67,7 @@ func (r *reader) readNextFrame() {
 	}
 	next := r.arrived[0]
 	r.arrived[0], r.arrived, r.unreadSize = delivery{}, r.arrived[1:], r.unreadSize-len(next.frame)
-	r.readyAt = s.now + frameCost + byteCost*time.Duration(len(next.frame))
+	r.readyAt = p.reserveReadTime(next)
 	if next.message == nil {
 		r.readyAt += replica.MalformedFrameDelay
 		r.readNextFrame()
@@ -91,7 +91,7 @@ func (r *reader) postFrame(next delivery) {
 	p := r.process
 	isBlocking := len(next.frame) > replica.LargeFrameSize || len(p.cpu.events) >= eventQueueLength
 	p.handleEvent(func() {
-		p.sim.chargeCost(itemCost * time.Duration(countItems(next.message)))
+		p.chargeMessage(next.message)
 		p.receiveMessage(next)
 		r.isPenalized = r.isPenalized || p.replica.IsIgnoring(next.from.id)
 		if isBlocking {

@@ -17,6 +17,8 @@ type SearchConfig struct {
 	MemberCount int
 	// LinkMegabits is the bandwidth between two sites, in Mbit/s.
 	LinkMegabits int
+	// IsStability selects stress runs, in which a view change or a slow recovery is a finding.
+	IsStability bool
 	// RunCount ends the search once that many runs have started, unless it is 0.
 	RunCount int
 	// Report, if not nil, is called for each new finding, one call at a time.
@@ -130,6 +132,12 @@ func (s *search) chooseStrategy(g generator) *Strategy {
 	defer s.mutex.Unlock()
 	if s.startedCount++; s.config.RunCount > 0 && s.startedCount > s.config.RunCount {
 		return nil
+	}
+	if s.config.IsStability {
+		if len(s.classes) == 0 || g.IntN(2) == 0 {
+			return g.drawStressStrategy()
+		}
+		return g.mutateStressStrategy(s.chooseParent(g))
 	}
 	// The search begins with each action alone, so that every one has a score to improve on.
 	if tactics, index := listSingleTactics(), s.startedCount-1; index < len(tactics)*len(firstPlacements) {

@@ -76,8 +76,8 @@ type simulation struct {
 	verifiedCount int
 	// isFaulty is true during the first phase.
 	isFaulty bool
-	// isCharging is true during work whose CPU time counts.
-	isCharging bool
+	// chargePercent scales the CPU time of the work in progress. It is 0 if that does not count.
+	chargePercent int
 	// isLivenessRun omits the checks whose cost grows with the length of a run.
 	isLivenessRun bool
 	// trustsSignatures takes every signature but zeros for valid, in a run in which nobody alters one.

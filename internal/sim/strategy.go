@@ -33,6 +33,7 @@ type Strategy struct {
 	// HasLeaderOrder prefers the sites in the order of their indexes, so that leaders hand over.
 	HasLeaderOrder bool     `json:"leader_order,omitempty"`
 	Restart        *Restart `json:"restart,omitempty"`
+	Stress         *Stress  `json:"stress,omitempty"`
 	Tactics        []Tactic `json:"tactics"`
 }
 
@@ -72,6 +73,8 @@ type Tactic struct {
 	SetSize int `json:"set_size,omitempty"`
 	// PrincipalCount is the number of colluding principals that send them, or 0 for all.
 	PrincipalCount int `json:"principal_count,omitempty"`
+	// CopyCount, unless it is 0, is the number of random members to which each request is submitted.
+	CopyCount int `json:"copy_count,omitempty"`
 	// Mode is a wire.ForwardMode.
 	Mode int `json:"mode,omitempty"`
 }
@@ -165,6 +168,9 @@ func (s *Strategy) validate() error {
 		err = cmp.Or(err, checkName("restart.member", restart.Member, listKeys(memberSets)),
 			checkRange("restart.start_ms", restart.StartMs, 0, maxMilliseconds), checkRange("restart.downtime_ms", restart.DowntimeMs, 0, maxMilliseconds))
 	}
+	if s.Stress != nil {
+		err = cmp.Or(err, s.Stress.validate())
+	}
 	for i := range s.Tactics {
 		if tacticErr := s.Tactics[i].validate(); err == nil && tacticErr != nil {
 			err = fmt.Errorf("tactics[%d]: %w", i, tacticErr)
@@ -185,7 +191,7 @@ func (t *Tactic) validate() error {
 		checkName("field", t.Field, listHeartbeatFields()),
 		checkRange("count", t.Count, 0, maxItemCount), checkRange("size", t.Size, 0, maxPaddingSize),
 		checkRange("set_size", t.SetSize, 0, maxSetSize), checkRange("mode", t.Mode, 0, 255),
-		checkRange("principal_count", t.PrincipalCount, 0, colluderCount),
+		checkRange("principal_count", t.PrincipalCount, 0, colluderCount), checkRange("copy_count", t.CopyCount, 0, MaxMemberCount),
 	}
 	for _, kind := range t.Messages {
 		errs = append(errs, checkName("messages", kind, messageKinds))
@@ -204,6 +210,9 @@ func (s *Strategy) clone() *Strategy {
 	if s.Restart != nil {
 		cloned.Restart = new(*s.Restart)
 	}
+	if s.Stress != nil {
+		cloned.Stress = &Stress{s.Stress.CPUPercent, slices.Clone(s.Stress.PeakRates)}
+	}
 	return &cloned
 }
 
@@ -214,6 +223,9 @@ func (s *Strategy) listFeatures() (features []string) {
 	}
 	if s.Restart != nil {
 		features = append(features, "restart")
+	}
+	if s.Stress != nil && len(s.Stress.PeakRates) > 0 {
+		features = append(features, "overload")
 	}
 	slices.Sort(features)
 	return slices.Compact(features)

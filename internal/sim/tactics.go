@@ -57,7 +57,7 @@ var actions = map[string]action{
 		intercept: (*livenessRun).silenceLeader, repeat: (*livenessRun).proposeBlock,
 	},
 	"flood":      {weight: 8, variants: inputVariants, fields: []string{"To", "IntervalMs", "Count", "Size", "SetSize", "PrincipalCount", "Mode", "DelayMs"}, repeat: (*livenessRun).floodInputs},
-	actionSubmit: {weight: 2, variants: requestVariants, fields: []string{"To", "IntervalMs", "Count", "Size", "SetSize", "PrincipalCount", "Mode", "DelayMs"}, repeat: (*livenessRun).submitRequests},
+	actionSubmit: {weight: 2, variants: requestVariants, fields: []string{"To", "IntervalMs", "Count", "Size", "SetSize", "PrincipalCount", "Mode", "DelayMs", "CopyCount"}, repeat: (*livenessRun).submitRequests},
 }
 
 // memberSets report whether a member is in the set. "one" is the last honest member, and the last Byzantine one.
@@ -136,6 +136,9 @@ func (r *livenessRun) isActive(t *Tactic) bool {
 	elapsed := r.now - r.startedAt - toDuration(t.StartMs)
 	if t.PerView {
 		elapsed = r.now - r.viewStartedAt - toDuration(t.StartMs)
+	}
+	if r.stress != nil && r.now >= r.stress.loadEndsAt {
+		return false
 	}
 	if elapsed < 0 || t.When != "" && r.getLeader().isByzantine != (t.When == whenByzantineLeader) {
 		return false

@@ -87,12 +87,29 @@ func (r *livenessRun) makeHostileInput(t *Tactic, position int) *state.Input {
 // in rotation. With a Mode other than 0 it sends them to every member in To.
 func (r *livenessRun) submitRequests(t *Tactic, _ []*node) {
 	targets := filter(r.selectMembers(t.To, r.honest), func(target *node) bool { return target.process != nil })
+	if t.CopyCount > 0 {
+		r.submitCopies(r.makeInputs(t, maxItemCount), t.CopyCount, targets)
+		return
+	}
 	if len(targets) > 0 && t.Mode == 0 {
 		targets = targets[r.attacker.turn%len(targets):][:1]
 	}
 	inputs := r.makeInputs(t, wire.MaxInputCount)
 	for _, target := range targets {
 		r.submitInputs(0, target.process, inputs...)
+	}
+}
+
+// submitCopies sends each input to copyCount random ones of targets.
+func (r *livenessRun) submitCopies(inputs []*state.Input, copyCount int, targets []*node) {
+	batches := make([][]*state.Input, len(targets))
+	for _, input := range inputs {
+		for _, index := range getLast(r.random.Perm(len(targets)), copyCount) {
+			batches[index] = append(batches[index], input)
+		}
+	}
+	for index, batch := range batches {
+		r.submitInputs(0, targets[index].process, batch...)
 	}
 }
 

@@ -1,0 +1,48 @@
+# Making the simulator show a collapse under load
+
+## Problem
+
+On five machines, ten principals that each sent 3,000 small requests a second replaced 22 to 24 correct leaders of `27bbcc9`. The simulator ran the
+same flood on 31 members with no view change and a p99 of 200 to 240 ms. Its members had four cores each, and its API port took no time.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Charge the API port and share the cores in every liveness run | Not taken. The bounds on a wait assume members of a stated speed, and every saved strategy would become another run. |
+| A second kind of run, selected by the strategy | Chosen. Four saved strategies that I compared have the same digests as before. |
+| A count of running tasks that stretches each new one | Not built: a long task that starts during a burst of 30 frames would keep that factor to its end. Time slices cost about one event in 2 ms for each core. |
+| Run package `api` and package `client` themselves | They use goroutines and the real clock, so a seed would not replay. The models must follow their changes by hand. |
+
+## Calibration
+
+One factor scales every CPU time. I guessed 200%, from 58 µs a request in a real member against 31 in the model. That was too much, because the new
+charges explain part of the difference: 30,000/s then replaced 13 leaders, against 0 or 1 on real machines. These are 31 members under 2 s of load, one seed each.
+The prototype is the first version of the rules that replaced those of `27bbcc9`.
+
+| CPU time | Committed a second at 30,000/s: `27bbcc9`; prototype | Flood, `27bbcc9`: view changes; others' requests that failed | Flood, prototype: view changes; others' p99 |
+|---|---|---|---|
+| 100% | 22,300; 24,200 | 13; 91% | 0; 103 ms |
+| 130% | 16,000; 18,500 | 13; 94% | 0; 209 ms |
+| 160% | 11,700; 14,100 | 13; 97% | 0; 519 ms |
+| Five machines | 12,000 to 16,000; 9,000 to 19,000 | 1 to 24; 6 to 96% | 0 or 1 |
+
+The factor was fitted to the capacity of `27bbcc9` alone. The other figures followed. The flood collapses at 100% too, so slow hosts are not its cause.
+
+## Seven members
+
+A run of 31 members takes 20 to 40 CPU seconds, nearly all in the members' own code, with a flat profile. Seven take 1 to 8, or 15 in a collapse. With three
+copies each of them gets 4.4 times the submissions, so the test on slow hosts sends one copy. `27bbcc9` then loses four or five leaders in each of three seeds
+and does not recover, and the prototype loses none.
+
+## What it does not show
+
+- Floods of 4 KB and 28 KB replace no leader on links of 1 Gbit/s, even after the leader pauses for 100 ms. On real machines they did in one run of two or three.
+  At 100 Mbit/s the 28 KB flood replaces six. A byte is probably too cheap in the model, and a host's network interface has no limit.
+- At five times the capacity, 94% of the committed requests reach a client that still waits, against a quarter on one machine. The model's clients take no CPU time.
+- A frozen site at 8,000/s costs 0.7 s with ten members, against 1.2 to over 5 s.
+
+## The search
+
+In 60 s on four cores, `search --stability` found three ways to replace a correct leader of `27bbcc9`, and three for the prototype. Four of the six
+have a flood of costly requests. All six are on hosts of 200 or 250%.
