@@ -10,6 +10,7 @@ its time. [The manual](../README.md) describes today's.
 - [pacemaker](pacemaker.md): The second release's timeouts and bound, and their defects
 - [liveness](liveness.md): Long waits after outages and under overload
 - [admission](admission.md): Admission control under floods
+- [simulated-hosts](simulated-hosts.md): Making the simulator show a collapse under load
 - [evidence](evidence.md): Finding every equivocation
 - [crash-recovery](crash-recovery.md): A halt after a crash during a key rotation
 - [retired-keys](retired-keys.md): Why catch-up distrusts retired keys
