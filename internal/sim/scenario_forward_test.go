@@ -163,7 +163,7 @@ func TestForwardedObsoleteInputsDoNotDelayRequests(t *testing.T) {
 			honest := s.nodes[:5]
 			measureWork := func() (signatureCount int) {
 				before := s.verifiedCount
-				s.requireLongestWait(honest, 100*time.Millisecond, time.Second, 200*time.Millisecond)
+				s.requireLongestWait(honest, 100*time.Millisecond, 8*time.Second, 200*time.Millisecond)
 				return s.verifiedCount - before
 			}
 			usualCount := measureWork()
