@@ -5,6 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +18,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/lab/harness"
 	"github.com/bulwark-council/bulwark/internal/lab/wan"
 	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/provision/localcouncil"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -67,4 +71,28 @@ func TestLightAndColdClients(t *testing.T) {
 	if summary.Cold.OfferedCount == 0 || summary.Cold.FailedCount > 0 || len(summary.Sites) != 4 {
 		t.Errorf("cold clients have %+v at %d sites, expected only certificates, at 4", summary.Cold, len(summary.Sites))
 	}
+}
+
+func TestMachineCarriesOutItsFaultSchedule(t *testing.T) {
+	t.Parallel()
+	options := newOptions(t, `{"start_s": 0, "kind": "kill", "target": [0]}`)
+	_, err := lab.InitCouncil(provision.Options{Directory: options.Directory, MemberCount: 4})
+	require.NoError(t, err)
+	machine := lab.Machine{Directory: options.Directory, Logger: options.Logger}
+	ctx, stopMembers := context.WithCancel(t.Context())
+	var members errgroup.Group
+	members.Go(func() error {
+		_, err := machine.RunMembers(ctx, options.Faults, 1)
+		return err
+	})
+	defer func() {
+		stopMembers()
+		require.NoError(t, members.Wait())
+	}()
+	// Member 0 leads the first view, so the others enter another only without it.
+	logPath := filepath.Join(provision.GetMemberPath(options.Directory, 1), localcouncil.LogFile)
+	require.WaitUntil(t, time.Minute, "the second view", func() bool {
+		text, _ := os.ReadFile(logPath) // It does not exist before the member starts.
+		return regexp.MustCompile(`entered view.*view"?[=:]1\b`).Match(text)
+	})
 }
