@@ -55,10 +55,10 @@ var plantedBugs = []plantedBug{
 	}, []ViolationKind{ViolationInvalidNewView}},
 	{"observer that votes", []edit{
 		{"internal/signer/open.go", "State{Observer: true}", "State{}"},
-		{"internal/signer/signer.go", "s.current.Observer = true", ""},
+		{"internal/signer/signer.go", "s.current.RollbackKeys = true, append", "s.current.RollbackKeys = false, append"},
 	}, []ViolationKind{ViolationVoteAfterLoss}},
 	{"no deduplication", []edit{
-		{"internal/state/execute.go", "e.findOrdered(input.key, idTime); ok {", "e.findOrdered(input.key, idTime); ok && false {"},
+		{"internal/state/execute.go", "e.findOrdered(input.key, input.request.ID.Time()); ok {", "e.findOrdered(input.key, input.request.ID.Time()); ok && false {"},
 	}, []ViolationKind{ViolationDuplicateRequest, ViolationInvalidVote}},
 	{"new view that ignores a lock", []edit{
 		{"internal/consensus/viewchange.go", "if !isLockCovered(viewChange, lock) {", "if false {"},
