@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -223,4 +224,20 @@ func TestIdleLeaderStartsWithOneFullBlockInFlight(t *testing.T) {
 	const maxTimedCount = engineerCount * 151 // timed inputs need no room, and each principal has a share of them
 	s.require(entryCount >= state.MaxBlockCost && entryCount <= state.MaxBlockCost+maxTimedCount,
 		fmt.Sprintf("one full block and the timed inputs in flight after an idle period, not %d entries", entryCount))
+}
+
+// Nobody times these inputs, so none may exceed the limit.
+func TestIdleLeaderProposesOneFullBlockOfUntimedInputs(t *testing.T) {
+	s := startWithDelay(t, localDelay)
+	for _, sender := range s.clients.engineers {
+		var inputs []*state.Input
+		for range 1000 {
+			inputs = append(inputs, makeInput(s.createAction(sender)))
+		}
+		for batch := range slices.Chunk(inputs, 200) {
+			deliver(s.nodes[1], s.nodes[0], &mempool.Forward{Mode: wire.ForwardToLeader, Inputs: batch})
+		}
+	}
+	_, entryCount := s.measureInFlight(0, 0)
+	s.require(entryCount == state.MaxBlockCost, fmt.Sprintf("one full block in flight after an idle period, not %d entries", entryCount))
 }
