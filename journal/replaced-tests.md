@@ -59,7 +59,20 @@ These were not in the release, but reproduce attacks on it. `internal/sim/testda
 | `TestFetchedBaseChainSurvivesViewChanges` | Members now vote for only 2 of the 32 blocks, and the test requires that. So it no longer exercises the cache across views. The transcript `cached_blocks` does. |
 | `TestReplacedLeaderDoesNotRegainLeadershipThroughSealedBase` | It passed with its fix reverted: its schedule assumed timeouts that double, and one ordered request was enough. Added here: the leader may not return even once. |
 | `TestLeaderCannotKeepRestartedMemberFromVoting` | It passes with its fix reverted, because the member now fetches fast enough to vote. Added here: `TestMemberThatCannotCatchUpHelpsToReplaceTheLeader`. |
-| `TestForwardedObsoleteInputsDoNotDelayRequests` | It bounded wall time on real processes at 2 s. Replaced here, so not independently reviewed: the same flood in the simulator, in all three forward modes, may add no more than a quarter to the verified signatures, and the longest wait is 200 ms. It no longer covers parsing in the connection's reader, whose rate `TestOnlyFloodingPeersAreReadSlowly` bounds. |
+| `TestForwardedObsoleteInputsDoNotDelayRequests` | It bounded wall time on real processes at 2 s. Replaced here, and [checked later](#second-check-of-five-late-changes): the same flood in the simulator, in all three forward modes, may add no more than a quarter to the verified signatures, and the longest wait is 200 ms. It no longer covers parsing in the connection's reader, whose rate `TestOnlyFloodingPeersAreReadSlowly` bounds. |
+
+## Second check of five late changes
+
+A check by a model that wrote none of these changes. It read each commit, and ran the tests of `27bbcc9` with faults planted where reading left a doubt.
+
+| Test and commit | Finding | Now |
+|---|---|---|
+| sim `TestForwardedObsoleteInputsDoNotDelayRequests`, `d9e793f` | Weaker in one respect: the flood lasted 1 s instead of 8. The frames, their rate and the members are the same, the wait is 200 ms instead of 2 s, and it fails with its fix reverted. It counts signatures and no other CPU time; the strategy `obsolete-rejoins` has that. | It floods for 8 s. |
+| sim `TestIdleLeaderStartsWithOneFullBlockInFlight`, `dec2c50` | Weaker. Exactly 1,024 entries became 1,024 to 1,477, where the code gives 1,144. It passes with the leader's limit raised by 100 or by 300. | Added: `TestIdleLeaderProposesOneFullBlockOfUntimedInputs` requires exactly 1,024. |
+| audit `TestMirrorResumesAndIsReadWhileItGrows`, `311ea24` | As strict. It required about 900 entries to be kept. In 40 runs it required 1,136, which is exactly what was kept. It asks for less than before only if the last whole frame starts below 900, and that frame may be lost by design. | Unchanged |
+| lab `TestRunningCouncilReportsViewChangesAndConvictions`, `6262de9` | The fault, its offset, the load and the assertions are the same. But it stopped calling `Machine.RunMembers`, and no other test passed that a fault. | Added: `TestMachineCarriesOutItsFaultSchedule`, which fails without its schedule. |
+| Planted bug "two new views in one view", `d452eec` | As strict: the same violation is required of the checker, and is reported. It no longer shows that random seeds reach the bug. | Unchanged |
+| Planted bug "no retransmission", `d452eec` | Stricter for the product: a certificate in 1 s with no view change, instead of any progress in 30 s. Any failure of the scenario counts as a catch, which is sound while it passes without the bug, as it does. No planted bug requires `no progress` or `no recovery` now. | Unchanged |
 
 ## Histories from members of the first release
 

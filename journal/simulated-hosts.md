@@ -27,7 +27,7 @@ The prototype is the first version of the rules that replaced those of `27bbcc9`
 | 160% | 11,700; 14,100 | 13; 97% | 0; 519 ms |
 | Five machines | 12,000 to 16,000; 9,000 to 19,000 | 1 to 24; 6 to 96% | 0 or 1 |
 
-The factor was fitted to the capacity of `27bbcc9` alone. The other figures followed. The flood collapses at 100% too, so slow hosts are not its cause.
+The factor was fitted to the capacity of `27bbcc9` alone. The other figures followed. At 100% the collapse depends on the flood's shape: sent every 25 ms instead of 40, for 1.5 s, it replaced nobody.
 
 ## Seven members
 
@@ -35,12 +35,15 @@ A run of 31 members takes 20 to 40 CPU seconds, nearly all in the members' own c
 copies each of them gets 4.4 times the submissions, so the test on slow hosts sends one copy. `27bbcc9` then loses four or five leaders in each of three seeds
 and does not recover, and the prototype loses none.
 
+Seven are not always the harder case. With 31, five times the capacity on hosts of 500% replaces 17 leaders of `27bbcc9` and 26 of the prototype, and neither
+survives the 28 KB flood at 100 Mbit/s.
+
 ## What it does not show
 
 - Floods of 4 KB and 28 KB replace no leader on links of 1 Gbit/s, even after the leader pauses for 100 ms. On real machines they did in one run of two or three.
   At 100 Mbit/s the 28 KB flood replaces six. A byte is probably too cheap in the model, and a host's network interface has no limit.
 - At five times the capacity, 94% of the committed requests reach a client that still waits, against a quarter on one machine. The model's clients take no CPU time.
-- A frozen site at 8,000/s costs 0.7 s with ten members, against 1.2 to over 5 s.
+- A frozen site at 8,000/s costs 0.7 s with ten members and 4.3 s with 31, against 1.2 to over 5 s.
 
 ## The search
 
