@@ -45,7 +45,7 @@ type Directory struct {
 	// keyDeactivations holds, by makeKeyRowKey, the index at which a key that is inactive
 	// now was suspended or revoked. A row outlives every earlier approval.
 	keyDeactivations table[uint64]
-	// revocationProposals holds, by makeKeyRowKey, the index of the last proposal to revoke a key, until its deadline.
+	// revocationProposals holds, by makeKeyRowKey, the index of the proposal to revoke a key, or severalProposals, until the last deadline.
 	revocationProposals table[uint64]
 
 	marks    []windowMark

@@ -196,7 +196,16 @@ func TestP256KeySignsRequests(t *testing.T) {
 func TestSupersededMembershipProposalIsAnInvalidChange(t *testing.T) {
 	h := newHarness(t)
 	superseded := h.propose(h.newMembershipChange())
+	requirePrediction := func(expected certificate.Reason) {
+		t.Helper()
+		pending, _ := h.leader.Directory().FindPending("admin-0", superseded.Request.ID)
+		if predicted := h.leader.Directory().CheckPending(pending); predicted != expected {
+			t.Errorf("CheckPending returned %q, expected %q", predicted, expected)
+		}
+	}
+	requirePrediction(0)
 	h.applyChanges(h.newMembershipChange())
+	requirePrediction(certificate.ReasonInvalidChange)
 	h.review("admin-1", superseded, true, certificate.ReasonInvalidChange)
 }
 

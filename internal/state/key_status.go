@@ -11,6 +11,10 @@ import (
 // reviewed. Directory.revocationProposals makes the result of a resumption
 // independent of whether the key's revocation is decided before or after it.
 
+// severalProposals is the value in revocationProposals once two proposals were pending
+// for one key. Either may be cancelled, so the row then counts until the later deadline.
+const severalProposals = 0
+
 // makeKeyRowKey puts a principal's keys next to each other; no name has a space.
 func makeKeyRowKey(principal string, id certificate.KeyID) string {
 	return string(binary.BigEndian.AppendUint32([]byte(principal+" "), uint32(id)))
@@ -71,12 +75,26 @@ func (e *executor) recordRevocationProposals(pending *Pending, changes certifica
 	for i := range changes {
 		if change := &changes[i]; change.Kind == certificate.ChangeRevoke {
 			for _, key := range change.Keys {
-				if e.registry.isKeyActive(change.Name, key.ID()) {
-					e.revocationProposals.put(makeKeyRowKey(change.Name, key.ID()), pending.Index, pending.Deadline)
+				if !e.registry.isKeyActive(change.Name, key.ID()) {
+					continue
 				}
+				rowKey, index := makeKeyRowKey(change.Name, key.ID()), pending.Index
+				if earlier, ok := e.findPendingRevocation(rowKey); ok && earlier != index {
+					index = severalProposals
+				}
+				e.revocationProposals.put(rowKey, index, pending.Deadline)
 			}
 		}
 	}
+}
+
+// findPendingRevocation returns the index of the pending proposal to revoke a key, or severalProposals.
+func (d *Directory) findPendingRevocation(rowKey string) (index uint64, ok bool) {
+	proposal, ok := d.revocationProposals.get(rowKey, d.time)
+	if ok && proposal.value != severalProposals {
+		_, ok = d.pendingByIndex.Get(proposal.value)
+	}
+	return proposal.value, ok
 }
 
 // suspendKeysPendingRevocation suspends each key whose revocation is pending, if its
@@ -116,10 +134,8 @@ func (d *Directory) listKeysPendingRevocation(name string) (keys []certificate.P
 		return nil
 	}
 	for _, key := range principal.Keys {
-		if proposal, ok := d.revocationProposals.get(makeKeyRowKey(name, key.ID), d.time); ok && key.Status == StatusActive {
-			if _, isPending := d.pendingByIndex.Get(proposal.value); isPending {
-				keys = append(keys, key.PublicKey)
-			}
+		if _, isPending := d.findPendingRevocation(makeKeyRowKey(name, key.ID)); isPending && key.Status == StatusActive {
+			keys = append(keys, key.PublicKey)
 		}
 	}
 	return keys

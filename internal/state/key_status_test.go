@@ -173,3 +173,18 @@ func TestCheckRedeemablePredictsEveryDenial(t *testing.T) {
 		h.redeemChecked(unused, gate, certificate.ReasonApprovalExpired)
 	}
 }
+
+func TestCancellingOneOfTwoRevocationsKeepsTheOtherInEffect(t *testing.T) {
+	for cancelledIndex := range 2 {
+		h := newHarness(t)
+		var rotations []*result
+		for range 2 {
+			rotations = append(rotations, h.propose(newRotation("bob", "bob", "bob-2")...))
+		}
+		h.submit("admin-0", certificate.Request{Kind: certificate.RequestCancel, Target: rotations[cancelledIndex].Request.AsTarget()}, permitted)
+		h.restoreCurrent()
+		h.suspend("bob")
+		h.applyChanges(changeKeys(certificate.ChangeResume, "bob"))
+		h.submit("bob", openGate, certificate.ReasonKeyInactive)
+	}
+}
