@@ -23,6 +23,13 @@ const (
 	uploadLifetime = time.Hour
 )
 
+// unreadReasons deny a governance request before the council reads its uploads, or because the
+// proposer is over its budget. A request of 8 KiB can cite 7.5 MiB, so an auditor does not read them either.
+var unreadReasons = []certificate.Reason{
+	certificate.ReasonPrincipalInactive, certificate.ReasonKeyInactive, certificate.ReasonNotAdministrator,
+	certificate.ReasonCapacityExceeded, certificate.ReasonMissingPart,
+}
+
 // linker completes records from earlier entries: a review with its subject, and
 // a governance request with the changes in its uploads. It remembers what it has passed, and
 // reads from the log what precedes its first record.
@@ -125,7 +132,7 @@ func (l *linker) linkRecord(ctx context.Context, tip *certificate.Header, record
 		if subject, err = l.findSubject(ctx, tip, request.Key(), decision.RelatedIndex); subject != nil {
 			record.Changes = subject.Changes
 		}
-	case len(request.Parts) > 0:
+	case len(request.Parts) > 0 && !slices.Contains(unreadReasons, decision.Reason):
 		record.Changes, err = l.assembleChanges(ctx, tip, record)
 	}
 	record.DescribeChanges(l.reader.config.Council())

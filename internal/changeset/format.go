@@ -116,7 +116,10 @@ func listDifferences(change *certificate.Change) (differences []string) {
 	}
 	switch previous := change.Previous; {
 	case change.Kind == certificate.ChangeSetPolicy && previous != nil:
-		comparison, _ := policy.Compare(previous.Policy, change.Policy) // the council denies a text that does not parse
+		comparison, err := policy.Compare(previous.Policy, change.Policy)
+		if err != nil {
+			return []string{fmt.Sprintf("! the rules were not compared, so read the whole text: %.200s", err)}
+		}
 		addAll("- rule", comparison.Removed)
 		addAll("~ rule", comparison.Changed)
 		addAll("+ rule", comparison.Added)

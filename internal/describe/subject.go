@@ -40,7 +40,7 @@ func ReadCitedSubject(entry *certificate.Entry) *Subject {
 		}
 	case request.Kind.HasCertificate():
 		// The council orders such a request only with a valid certificate of its target.
-		if approval, err := certificate.ParseCertificate(request.Certificate); err == nil {
+		if approval, _, err := certificate.PeekCertificate(request.Certificate); err == nil {
 			if approved, err := certificate.ParseEntry(approval.Entry); err == nil && approved.Request != nil {
 				return NewSubject(approved.Request, nil)
 			}

@@ -3,6 +3,7 @@ package policy
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cedar-policy/cedar-go"
 )
@@ -11,7 +12,15 @@ import (
 // from the parsed texts, so no comment or layout can disguise a difference.
 type Comparison struct{ Removed, Changed, Added []string }
 
-// Compare returns the policies that next removes from previous, changes and adds.
+// A text to compare may be from a denied proposal, whose cost nobody has checked. Its estimate
+// may be maxCompareByteWork for each byte and for compareBaseSize more; a typical policy needs a twentieth.
+const (
+	maxCompareByteWork = 4 * time.Microsecond
+	compareBaseSize    = 64
+)
+
+// Compare returns the policies that next removes from previous, changes and adds. It takes
+// linear time, and so fails for a text that would take longer to parse, even if it is valid.
 func Compare(previous, next string) (comparison Comparison, err error) {
 	before, err := listStatements(previous)
 	if err != nil {
@@ -22,15 +31,24 @@ func Compare(previous, next string) (comparison Comparison, err error) {
 		return comparison, err
 	}
 	removed, added := subtractStatements(before, after), subtractStatements(after, before)
+	isRemoved, isAdded := newIDSet(removed), newIDSet(added)
 	for _, id := range removed {
-		if slices.Contains(added, id) {
+		if isAdded[id] {
 			comparison.Changed = append(comparison.Changed, id)
 		} else {
 			comparison.Removed = append(comparison.Removed, id)
 		}
 	}
-	comparison.Added = slices.DeleteFunc(added, func(id string) bool { return slices.Contains(removed, id) })
+	comparison.Added = slices.DeleteFunc(added, func(id string) bool { return isRemoved[id] })
 	return comparison, nil
+}
+
+func newIDSet(ids []string) map[string]bool {
+	set := make(map[string]bool, len(ids))
+	for _, id := range ids {
+		set[id] = true
+	}
+	return set
 }
 
 type statement struct{ id, canonicalText string }
@@ -38,6 +56,9 @@ type statement struct{ id, canonicalText string }
 func listStatements(text string) (statements []statement, err error) {
 	if err := checkComplexity(text); err != nil {
 		return nil, err
+	}
+	if limit := time.Duration(compareBaseSize+len(text)) * maxCompareByteWork; EstimateCompileWork(text, limit) > limit {
+		return nil, fmt.Errorf("parsing a policy of %d bytes could take over %s", len(text), limit)
 	}
 	policies, err := cedar.NewPolicyListFromBytes("", []byte(text))
 	for number, policy := range policies {
