@@ -78,12 +78,13 @@ type Guard struct {
 	client      *client.Client
 	signer      client.Signer
 	councilPath string
+	unverified  unverifiedQueue
 }
 
 // New returns a guard that redeems as signer. It reads the pin from the council
 // file at councilPath for each redemption, and stores membership changes there.
 func New(councilClient *client.Client, signer client.Signer, councilPath string) *Guard {
-	return &Guard{DefaultMaxPinAge, defaultRequestTimeout, slog.Default(), councilClient, signer, councilPath}
+	return &Guard{DefaultMaxPinAge, defaultRequestTimeout, slog.Default(), councilClient, signer, councilPath, newUnverifiedQueue()}
 }
 
 // Redeem uses the approval in the contents of a certificate file. It succeeds
@@ -174,8 +175,7 @@ func (g *Guard) verifyApproval(ctx context.Context, encoded []byte, action, reso
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	approval.Transitions = nil // retired keys could have signed them
-	approval, err = g.refreshApproval(ctx, approval)
+	approval, err = g.authenticateApproval(ctx, approval, len(encoded))
 	return approval, entry, err
 }
 
@@ -215,7 +215,7 @@ func (g *Guard) refreshApproval(ctx context.Context, approval *certificate.Certi
 }
 
 func parseApproval(encoded []byte, action, resource string) (*certificate.Certificate, *certificate.Entry, error) {
-	approval, err := certificate.ParseCertificate(encoded)
+	approval, _, err := certificate.PeekCertificate(encoded) // retired keys could have signed the transitions
 	if err != nil {
 		return nil, nil, err
 	}

@@ -26,8 +26,8 @@ func FromContext(ctx context.Context) (*Approval, bool) {
 // Middleware calls next only after it has redeemed the request's certificate
 // for the action and resource that getTarget names. Otherwise it answers 401
 // without a certificate, 409 for one that has been used, 410 if its redemption
-// was confirmed too late to act, 403 for any other that permits nothing, and 503
-// if the council cannot be asked or the pin is stale.
+// was confirmed too late to act, 403 for any other that permits nothing, 429 in a
+// flood of forged ones, and 503 if the council cannot be asked or the pin is stale.
 func (g *Guard) Middleware(getTarget func(*http.Request) (action, resource string), next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		encoded, ok := readCertificateHeader(writer, request)
@@ -81,7 +81,7 @@ func chooseStatus(err error) int {
 		return http.StatusRequestEntityTooLarge
 	case isMalformed:
 		return http.StatusBadRequest
-	case errors.Is(err, errBodyMemoryFull):
+	case errors.Is(err, errBodyMemoryFull), errors.Is(err, errUnverifiedMemoryFull):
 		return http.StatusTooManyRequests
 	case isDenied && denied.IsLate:
 		return http.StatusGone

@@ -4,17 +4,22 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/enforce"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
+	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
 )
 
 func (f *fixture) checkPinIsLatest() {
@@ -118,4 +123,21 @@ func TestRetiredKeysCertifyNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Status 403 promises that the approval is unused.
+func TestFailedVerificationAfterTheRedemptionIsNoRefusal(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		approval := f.approve()
+		f.RotateKeys()
+		refuser := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			_ = connect.NewErrorWriter().Write(writer, request, bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_NOT_FOUND, "no such entry").AsError())
+		})
+		for _, member := range f.Members {
+			member.SetFault(apitest.Fault{Handler: refuser, HandlerPath: bulwarkv1connect.CouncilServiceProveProcedure})
+		}
+		handler := f.guard.Middleware(func(*http.Request) (string, string) { return apitest.OpenAction, apitest.GateResource }, http.NotFoundHandler())
+		f.checkUpload(handler, http.StatusServiceUnavailable, approval, "/", 0, nil)
+		f.checkUpload(handler, http.StatusForbidden, approval, "/", 0, nil) // the guard now knows the membership, and redeems nothing
+	})
 }

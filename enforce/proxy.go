@@ -59,6 +59,9 @@ type proxy struct {
 }
 
 func (p *proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if !checkHeaderSize(writer, request) {
+		return
+	}
 	for i := range p.routes {
 		if resource, variables, ok := p.routes[i].match(request); ok {
 			call := &proxyCall{route: &p.routes[i], request: request, budget: p.budgets.selectBudget(&p.routes[i]), values: map[string]any{}}

@@ -80,14 +80,22 @@ parameter that holds its digest. "headers" lists further headers to pass on.`,
 }
 
 func openListener(ctx context.Context, address, certificatePath, keyPath string) (net.Listener, error) {
-	if certificatePath == "" && keyPath == "" {
-		return new(net.ListenConfig).Listen(ctx, "tcp", address)
+	var tlsConfig *tls.Config
+	if certificatePath != "" || keyPath != "" {
+		pair, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+		if err != nil {
+			return nil, fmt.Errorf("load --tls-certificate and --tls-key: %w", err)
+		}
+		tlsConfig = &tls.Config{Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS12}
 	}
-	pair, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 	if err != nil {
-		return nil, fmt.Errorf("load --tls-certificate and --tls-key: %w", err)
+		return nil, err
 	}
-	return tls.Listen("tcp", address, &tls.Config{Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS12})
+	if listener = (&headerListener{Listener: listener, maxSize: maxUnfinishedHeaderSize}); tlsConfig != nil {
+		listener = tls.NewListener(listener, tlsConfig)
+	}
+	return listener, nil
 }
 
 // updatePinPeriodically keeps the pin of an idle proxy current. Its first call opens the connections to the members.
@@ -105,7 +113,7 @@ func (s *session) updatePinPeriodically(guard *enforce.Guard) {
 // serveProxy lets the requests in progress finish when ctx ends, since their approvals may be used.
 func serveProxy(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
 	server := &http.Server{
-		Handler: handler, ReadHeaderTimeout: proxyHeaderTimeout, ReadTimeout: proxyReadTimeout,
+		Handler: handler, ReadHeaderTimeout: proxyHeaderTimeout, ReadTimeout: proxyReadTimeout, ConnState: trackHeaderState,
 		DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	served := make(chan error, 1)
