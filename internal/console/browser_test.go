@@ -89,8 +89,15 @@ func (b browser) waitForText(selector string, expected ...string) string {
 func (b browser) search(query string) {
 	b.t.Helper()
 	b.evaluate(fmt.Sprintf("document.getElementById('query').value = %q", query))
-	b.runActions(chromedp.Click("#search-form button"))
+	b.submitSearch()
 	b.waitUntil("document.getElementById('decisions').ariaBusy === 'false'")
+}
+
+// submitSearch presses the button with the keyboard. A click goes to coordinates, and
+// misses if an update of the overview moves the form first.
+func (b browser) submitSearch() {
+	b.t.Helper()
+	b.runActions(chromedp.Focus("#search-form button"), chromedp.KeyEvent("\r"))
 }
 
 // waitUntil waits until the JavaScript expression is true.

@@ -185,7 +185,7 @@ func TestSearchInChromium(t *testing.T) {
 		for _, member := range council.Members {
 			member.SetFault(apitest.Fault{IsFrozen: true})
 		}
-		b.runActions(chromedp.Click("#search-form button"))
+		b.submitSearch()
 		b.waitForText("#search-status", "Searching")
 		for _, member := range council.Members {
 			member.SetFault(apitest.Fault{})
