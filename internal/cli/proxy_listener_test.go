@@ -50,7 +50,8 @@ func TestProxyBoundsAllUnfinishedHeadersTogether(t *testing.T) {
 	for _, bodySize := range []int{maxUnfinishedHeaderSize + 1, 0, 0} {
 		request := require.Value(http.NewRequestWithContext(ctx, http.MethodPut, "http://"+listener.Addr().String(), bytes.NewReader(make([]byte, bodySize))))
 		request.Header.Set("Padding", strings.Repeat("a", headerSize))
-		response := require.Value(httpClient.Do(request))
+		response, err := httpClient.Do(request)
+		require.NoError(t, err)
 		if require.NoError(t, response.Body.Close()); response.StatusCode != http.StatusOK {
 			t.Errorf("a complete request with a body of %d bytes got status %d", bodySize, response.StatusCode)
 		}
