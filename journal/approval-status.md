@@ -29,5 +29,5 @@ state and lacks it. A key of a suspended principal keeps its own status in JSON,
 ## Fleets in Parquet
 
 A list column was there already, and a query on `resource` still missed fleets in silence. A row for each resource makes that query right. Its price
-is that `count(*)` counts a fleet once for each resource. The schema is unchanged, so a half-rewritten export can be queried. CSV keeps its JSON array: a
-chunk is encoded in memory, and 2,000 copies of a large context would not be bounded.
+is that `count(*)` counts a fleet once for each resource. The schema is unchanged, so a half-rewritten export can be queried. CSV kept its JSON array at first, since a
+chunk was encoded in memory; the [review](fault-review.md) changed both.

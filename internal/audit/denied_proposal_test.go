@@ -41,7 +41,7 @@ func describeProposal(t *testing.T, request *certificate.Request) *Record {
 	record.DescribeChanges(nil)
 	changeset.Summarize(request)
 	for _, format := range []Format{FormatJSONLines, FormatCSV} {
-		require.Value(format.encodeRecords([]Record{record}, len(csvColumns)))
+		encodeAllRecords(t, format, []Record{record})
 	}
 	return &record
 }

@@ -160,13 +160,15 @@ func (e *exporter) exportToTip(ctx context.Context) (hasEnded bool, err error) {
 	return end.Height <= tip.Height, e.linker.scanRecords(ctx, tip, start, end, mode, func(records []Record, next *chunk) func() error {
 		last := &next.last
 		records = e.Filter.selectRecords(records)
-		text, err := e.Format.encodeRecords(records, columnCount)
+		text, rest, err := e.Format.encodeRecords(records, columnCount)
 		recordCount := uint64(len(records))
 		return func() error {
-			if err != nil {
-				return err
+			for ; err == nil && len(text) > 0; text, rest, err = e.Format.encodeRecords(rest, columnCount) {
+				if err := e.writeOutput(text); err != nil {
+					return err
+				}
 			}
-			if err := e.writeOutput(text); err != nil {
+			if err != nil {
 				return err
 			}
 			e.cursor.advance(last, recordCount)

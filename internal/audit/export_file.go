@@ -65,14 +65,18 @@ func openOutputFile(path string, progress *cursor) (output *outputFile, droppedS
 }
 
 // verifyContents hashes the bytes that progress covers. A cursor of the first
-// release has no digest, so the lines are also counted: one an entry, and perhaps a header.
+// release has no digest, so its lines are counted: one an entry, and perhaps a header. That release had no fleets.
 func (o *outputFile) verifyContents(progress *cursor) error {
 	o.digest = sha256.New()
 	var lines lineCounter
 	if _, err := io.Copy(io.MultiWriter(o.digest, &lines), io.NewSectionReader(o.file, 0, progress.OutputSize)); err != nil {
 		return err
 	}
-	if uint64(lines)-progress.EntryCount > 1 || progress.OutputDigest != (certificate.Hash{}) && progress.OutputDigest != o.getDigest() {
+	isUnchanged := progress.OutputDigest == o.getDigest()
+	if progress.OutputDigest == (certificate.Hash{}) {
+		isUnchanged = uint64(lines)-progress.EntryCount <= 1
+	}
+	if !isUnchanged {
 		return fmt.Errorf("%w: the first %d bytes of %s were edited or replaced", errOutputChanged, progress.OutputSize, o.path)
 	}
 	return nil

@@ -184,7 +184,7 @@ func TestCSVHasNoFormulaUnderAnyDelimiter(t *testing.T) {
 	for _, text := range []string{"=1", " +1", "x;=1+1;", `x;"=1`, "x; @A", "x;;-1", "x\t=1", "x,=1", "x;'=1", "x;＝1"} {
 		request := &certificate.Request{Kind: certificate.RequestAction, Justification: text, Context: require.Value(certificate.NewContext(map[string]any{"note": text}))}
 		records := []Record{{BlockTime: chaintest.GenesisTime.Time(), Entry: &certificate.Entry{Kind: certificate.EntryRequest, Request: request}}}
-		line := string(require.Value(FormatCSV.encodeRecords(records, len(csvColumns))))
+		line := string(encodeAllRecords(t, FormatCSV, records))
 		row := require.Value(csv.NewReader(strings.NewReader(line)).Read())
 		for _, cell := range slices.Concat(row, strings.Split(line, ";"), strings.Split(line, "\t")) {
 			if strings.IndexAny(strings.TrimLeft(cell, `" `), "=+-@＝") == 0 {

@@ -6,6 +6,7 @@ import (
 	"encoding/csv"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -200,12 +201,21 @@ func TestExportedTilesGetTheModeOfTheirDirectory(t *testing.T) {
 	checkMode("tile/1", 0o750)
 }
 
+func encodeAllRecords(t *testing.T, format Format, records []Record) []byte {
+	t.Helper()
+	text, rest, err := format.encodeRecords(records, len(csvColumns))
+	if err != nil || len(rest) > 0 {
+		t.Fatalf("%d records are left, with the error %v", len(rest), err)
+	}
+	return text
+}
+
 func TestExportEscapesControlCharacters(t *testing.T) {
 	const text = "a\x1b[2J\r\u009b\u202e"
 	request := &certificate.Request{Kind: certificate.RequestAction, Justification: text, Context: require.Value(certificate.NewContext(map[string]any{"note": text}))}
 	records := []Record{{Entry: &certificate.Entry{Kind: certificate.EntryRequest, Request: request}}}
 	for _, format := range []Format{FormatJSONLines, FormatCSV} {
-		line := strings.TrimSpace(string(require.Value(format.encodeRecords(records, len(csvColumns)))))
+		line := strings.TrimSpace(string(encodeAllRecords(t, format, records)))
 		if strings.ContainsAny(line, "\x1b\r\u009b\u202e") || strings.Count(line, `[2J\r\u009b\u202e`) != 2 {
 			t.Errorf("the %s line is %q, expected the justification and the context with escapes", format, line)
 		}
@@ -253,4 +263,54 @@ func FuzzParseStateFile(f *testing.F) {
 			t.Fatalf("%+v does not survive a round trip: %+v, %v", state, again, err)
 		}
 	})
+}
+
+func TestCSVHasARowForEachResourceOfAFleet(t *testing.T) {
+	log := newDecidedLog(t)
+	log.applyChanges(certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: reviewPolicy})
+	log.requireDecision(certificate.OutcomeAccepted, "bob", require.Value(certificate.NewApprovalRequest(certificate.RequestRevoke, log.approveFleet())))
+	var output bytes.Buffer
+	require.Value(newTestReader(t, log.testLog, Config{}).Export(t.Context(), ExportOptions{Format: FormatCSV, Output: &output}))
+	var matches []string
+	for _, row := range require.Value(csv.NewReader(&output).ReadAll()) {
+		getCell := func(name string) string { return row[slices.Index(csvColumns, name)] }
+		if getCell("resource") == "pump/2" || getCell("target_resource") == "pump/2" {
+			matches = append(matches, getCell("request_kind")+" "+getCell("context"))
+		}
+	}
+	if expected := []string{`action {"percent":20}`, "revoke {}"}; !slices.Equal(matches, expected) {
+		t.Errorf("the rows of pump/2 are %q, expected %q", matches, expected)
+	}
+}
+
+// Any principal can log such fleets, which are denied.
+func TestCSVOfLargeFleetsIsBoundedAndResumes(t *testing.T) {
+	const fleetCount, maxRowSize = 24, 600
+	log, names := newDecidedLog(t), make([]string, certificate.MaxFleetSize)
+	for i := range names {
+		names[i] = fmt.Sprintf("pump/%s/%04d", strings.Repeat("a", 200), i)
+	}
+	directory := t.TempDir()
+	options := ExportOptions{Format: FormatCSV, OutputPath: filepath.Join(directory, "log.csv"), CursorPath: filepath.Join(directory, "cursor")}
+	for range 2 {
+		for range fleetCount {
+			log.decideRequests("ada", &certificate.Request{
+				Kind: certificate.RequestAction, Action: "unknown", Resources: require.Value(certificate.NewResourceSet(names)),
+				Context: require.Value(certificate.NewContext(map[string]any{"note": strings.Repeat("a", 4000)})),
+			})
+		}
+		require.Value(newTestReader(t, log.testLog, Config{}).Export(t.Context(), options))
+	}
+	data := require.Value(os.ReadFile(options.OutputPath))
+	if count := bytes.Count(data, []byte(","+names[7]+",")); count != 2*fleetCount || len(data) > 2*fleetCount*len(names)*maxRowSize {
+		t.Errorf("a resource has %d rows in %d bytes, expected %d rows of at most %d bytes each", count, len(data), 2*fleetCount, maxRowSize)
+	}
+	if count := bytes.Count(data, bytes.Repeat([]byte("a"), 4000)); count != 2*fleetCount {
+		t.Errorf("%d rows have the context, expected the first of each of %d fleets", count, 2*fleetCount)
+	}
+
+	record := searchRecords(t, newTestReader(t, log.testLog, Config{}), Filter{Action: "unknown"})[0]
+	if text, rest, err := FormatCSV.encodeRecords(slices.Repeat([]Record{record}, 100), len(csvColumns)); err != nil || len(rest) == 0 || len(text) > 2*maxEncodedSize {
+		t.Errorf("one call encoded %d bytes and left %d records, with the error %v; expected about %d bytes", len(text), len(rest), err, maxEncodedSize)
+	}
 }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"encoding/json"
 	"fmt"
@@ -33,6 +34,12 @@ const (
 	firstColumnCount = 17
 	// maxChangesCellSize keeps a cell within what spreadsheets and CSV libraries read.
 	maxChangesCellSize = 30_000
+	// A cell above maxRepeatedCellSize is omittedCell in the later rows of a fleet. Any
+	// principal could otherwise add 2,000 copies of 32 KiB with each request.
+	maxRepeatedCellSize = 1 << 10
+	omittedCell         = "(see the first row)"
+	// maxEncodedSize bounds the text that an export holds for one chunk, in bytes.
+	maxEncodedSize = 8 << 20
 )
 
 var csvColumns = []string{
@@ -41,58 +48,63 @@ var csvColumns = []string{
 	"verdict", "target_action", "target_resource", "changes",
 }
 
+// Indexes in csvColumns.
+const resourceColumn, contextColumn, justificationColumn, targetResourceColumn = 7, 8, 9, 19
+
 // formulaPattern matches where a spreadsheet could see a formula: at the start of
 // a cell, or after a semicolon, which is the delimiter in many locales. It also
 // matches an apostrophe there, so that removing one restores the text.
 var formulaPattern = regexp.MustCompile(`(^|;)([\s\pZ"]*[-=+@'＝＋－＠])`)
 
-// encodeRecords gives a CSV row its first columnCount cells.
-func (f Format) encodeRecords(records []Record, columnCount int) ([]byte, error) {
+// encodeRecords encodes records up to about maxEncodedSize bytes, and returns the others.
+// It gives a CSV row its first columnCount cells.
+func (f Format) encodeRecords(records []Record, columnCount int) (text []byte, rest []Record, err error) {
 	var output bytes.Buffer
-	if f == FormatJSONLines {
-		encoder := json.NewEncoder(&output)
-		for i := range records {
-			if err := encoder.Encode(&records[i]); err != nil {
-				return nil, err
-			}
-		}
-		return codec.EscapeJSON(output.Bytes()), nil
-	}
-	writer := csv.NewWriter(&output)
+	encoder, writer := json.NewEncoder(&output), csv.NewWriter(&output)
 	writer.UseCRLF = true
-	for i := range records {
-		for _, resources := range records[i].listResourceCells() {
-			row, err := records[i].formatRow(resources)
-			if err == nil {
-				err = writer.Write(row[:columnCount])
-			}
-			if err != nil {
-				return nil, err
-			}
+	for rest = records; len(rest) > 0 && output.Len() < maxEncodedSize && err == nil; rest = rest[1:] {
+		if f == FormatJSONLines {
+			err = encoder.Encode(&rest[0])
+		} else {
+			err = rest[0].writeRows(writer, columnCount)
 		}
+	}
+	if f == FormatJSONLines {
+		return codec.EscapeJSON(output.Bytes()), rest, err
 	}
 	writer.Flush()
-	return output.Bytes(), writer.Error()
+	return output.Bytes(), rest, cmp.Or(err, writer.Error())
 }
 
-// listResourceCells returns the resource of r, or those of a fleet as JSON arrays
-// that each fit in a cell. Each gets a row.
-func (r *Record) listResourceCells() (cells []string) {
-	if r.Request == nil {
-		return []string{""}
+// writeRows writes the row of r. For a fleet, or an entry that cites a whole one, it repeats
+// the row for each resource, so that a query on that column finds it like any other request.
+func (r *Record) writeRows(writer *csv.Writer, columnCount int) error {
+	row, err := r.formatRow()
+	if err != nil {
+		return err
 	}
-	if !r.Request.IsFleet() {
-		return []string{r.Request.Resource}
+	var resources certificate.ResourceSet
+	column := resourceColumn
+	if r.Subject != nil {
+		resources, column = r.Subject.Resources, targetResourceColumn
+	} else if r.Request != nil {
+		resources = r.Request.Resources
 	}
-	var cell []byte
-	for resource := range r.Request.Resources.All() {
-		name, _ := json.Marshal(resource) // a string always has a JSON form
-		if name = escapeJSONCell(name); len(cell)+len(name) > maxChangesCellSize {
-			cells, cell = append(cells, "["+string(cell[1:])+"]"), nil
+	if row = row[:columnCount]; resources.Len() == 0 || column >= columnCount {
+		return writer.Write(row)
+	}
+	for resource := range resources.All() {
+		row[column] = escapeCell(resource)
+		if err := writer.Write(row); err != nil {
+			return err
 		}
-		cell = append(append(cell, ','), name...)
+		for _, column := range [...]int{contextColumn, justificationColumn} {
+			if len(row[column]) > maxRepeatedCellSize {
+				row[column] = omittedCell
+			}
+		}
 	}
-	return append(cells, "["+string(cell[1:])+"]")
+	return nil
 }
 
 // escapeJSONCell escapes semicolons, because an apostrophe after one would change the value.
@@ -100,7 +112,7 @@ func escapeJSONCell(text []byte) []byte {
 	return bytes.ReplaceAll(codec.EscapeJSON(text), []byte(";"), []byte(`\u003b`))
 }
 
-func (r *Record) formatRow(resources string) ([]string, error) {
+func (r *Record) formatRow() ([]string, error) {
 	row := append(make([]string, 0, len(csvColumns)), strconv.FormatUint(r.Index, 10), r.BlockTime.Format(time.RFC3339Nano), r.Kind.String())
 	if r.Kind.HasRequest() {
 		request, decision := r.Request, &r.Decision
@@ -108,7 +120,7 @@ func (r *Record) formatRow(resources string) ([]string, error) {
 		if err != nil {
 			return nil, err
 		}
-		row = append(row, request.Kind.String(), request.ID.String(), request.Principal, request.Action, resources,
+		row = append(row, request.Kind.String(), request.ID.String(), request.Principal, request.Action, request.Resource,
 			string(escapeJSONCell(contextJSON)), request.Justification, strconv.FormatBool(request.BreakGlass),
 			decision.Outcome.String(), decision.Reason.String(), strings.Join(decision.PolicyIDs, " "), strings.Join(decision.Reviewers, " "))
 		if request.Kind.HasTarget() {
@@ -120,12 +132,17 @@ func (r *Record) formatRow(resources string) ([]string, error) {
 	}
 	row = append(row[:len(csvColumns)-1], FormatChanges(r.Changes, maxChangesCellSize))
 	for i, cell := range row {
-		row[i] = codec.EscapeText(cell)
-		if first, _ := utf8.DecodeRuneInString(cell); cell != "" && !unicode.IsLetter(first) && !unicode.IsDigit(first) || strings.Contains(cell, ";") {
-			row[i] = formulaPattern.ReplaceAllString(row[i], "$1'$2")
-		}
+		row[i] = escapeCell(cell)
 	}
 	return row, nil
+}
+
+func escapeCell(cell string) string {
+	escaped := codec.EscapeText(cell)
+	if first, _ := utf8.DecodeRuneInString(cell); cell != "" && !unicode.IsLetter(first) && !unicode.IsDigit(first) || strings.Contains(cell, ";") {
+		return formulaPattern.ReplaceAllString(escaped, "$1'$2")
+	}
+	return escaped
 }
 
 // FormatChanges shows changes on one line. Beyond about maxSize bytes it says how many it has left out.
