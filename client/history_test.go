@@ -316,3 +316,12 @@ func TestOneMemberCannotKeepADecidedRequestPending(t *testing.T) {
 		}
 	})
 }
+
+func TestMemberWithoutTheAPIHidesNoHistory(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		c := council.Connect(client.Options{})
+		approval := requestApproval(t, c)
+		council.Members[0].SetFault(apitest.Fault{Handler: http.NotFoundHandler()})
+		checkHistory(t, c, engineer, approval, "eng-0000 action: approved unused")
+	})
+}

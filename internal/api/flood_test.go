@@ -253,3 +253,25 @@ func TestReadsCountAgainstTheirPrincipal(t *testing.T) {
 		}
 	})
 }
+
+// An estimate would price each of these at about an eighth of the principal's burst, and so refuse some for its budget.
+func TestForgedRequestsAreNotEstimated(t *testing.T) {
+	const forgedCount = 16
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		proposal := certificate.Request{Kind: certificate.RequestGovernance, Parts: make([]certificate.Hash, 1)}
+		forged := f.signRequest(apitest.NewSigner("admin-0"), proposal).Encode()
+		forged[len(forged)-1] ^= 1
+		// The first request authenticates the connection, so that the others are admitted together.
+		responses, err := f.streamAll(f.signLarge("eng-0000", 1), slices.Repeat([][]byte{forged}, forgedCount))
+		f.checkError(err)
+		var reasons []bulwarkv1.Reason
+		for _, response := range responses {
+			for _, refusal := range response.GetRefusals() {
+				reasons = append(reasons, refusal.GetRefusal().GetReason())
+			}
+		}
+		if countReason(reasons, bulwarkv1.Reason_REASON_BAD_SIGNATURE) != forgedCount {
+			t.Errorf("the refusals are %v, expected %d for a bad signature", reasons, forgedCount)
+		}
+	})
+}

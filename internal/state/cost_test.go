@@ -151,7 +151,7 @@ func TestBuildStopsAtTheCostLimit(t *testing.T) {
 }
 
 func TestBlockOverTheCostLimitGetsNoVote(t *testing.T) {
-	for _, rules := range []certificate.RulesVersion{certificate.Rules1, certificate.Rules2} {
+	for rules := certificate.Rules1; rules <= certificate.LatestRules; rules++ {
 		for name, build := range map[string]func(*harness) []*Input{
 			"count": func(h *harness) []*Input { return h.signMany(MaxBlockCost+1, openGate) },
 			"work":  func(h *harness) []*Input { return h.signMany(22, newListAction(listIntegers(400))) },
@@ -168,8 +168,8 @@ func TestBlockOverTheCostLimitGetsNoVote(t *testing.T) {
 				t.Errorf("rules %d, %s: Execute returned %v, expected ErrBlockFull", rules, name, err)
 			}
 			err := voter.Directory().Reexecute(h.chain.Append(blockInterval, entries...))
-			if rules == certificate.Rules1 && err != nil || rules == certificate.Rules2 && !errors.Is(err, ErrBlockFull) {
-				t.Errorf("rules %d, %s: Reexecute returned %v, expected ErrBlockFull only under rules 2", rules, name, err)
+			if rules == certificate.Rules1 && err != nil || rules >= certificate.Rules2 && !errors.Is(err, ErrBlockFull) {
+				t.Errorf("rules %d, %s: Reexecute returned %v, expected ErrBlockFull only from rules 2", rules, name, err)
 			}
 		}
 	}
