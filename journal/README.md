@@ -72,5 +72,6 @@ its time. [The manual](../README.md) describes today's.
 - [independent-check](independent-check.md): The check of the promises, and its runs
 - [second-verifier](second-verifier.md): A verifier that a model wrote from the manual alone
 - [user-trial](user-trial.md): A model's trial of the manual
+- [fault-review](fault-review.md): A model's search for more crashes and unbounded work
 - [replaced-tests](replaced-tests.md): Each test that was changed or deleted, and why
 - [layout](layout.md): Packages and their import rules

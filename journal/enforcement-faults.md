@@ -15,7 +15,7 @@ Trials of 27bbcc9 as a user found these. Each had a script that reproduced it wi
 
 A dry run logs nothing, so auditors would have lost the refused attempts. The three permanent denials are therefore submitted too. JSON and
 opaque bodies have separate budgets, since four slow uploads would otherwise block every command. The holder of a valid approval can still
-hold one budget for the read timeout. Headers keep only `net/http`'s bound of 1 MiB a connection: a limit on connections would have made it
+hold one budget for the read timeout. Headers kept only `net/http`'s bound of 1 MiB a connection until the [review](fault-review.md): a limit on connections would have made it
 far cheaper to lock everyone out.
 
 ## The stall that was counted twice

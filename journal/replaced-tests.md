@@ -79,3 +79,19 @@ A check by a model that wrote none of these changes. It read each commit, and ra
 The client no longer supports members without `GetHistory`, so `TestHistoryIsUnsupportedOnlyIfEnoughMembersLackIt` is deleted.
 `TestOneMemberCannotKeepADecidedRequestPending` used such members to make the history fail. Its members now refuse the history instead, and it
 still requires the denial together with the error.
+
+## Second check of the changes since the second release
+
+A check by the model of the [fault review](fault-review.md), which wrote none of these changes.
+
+| Test | Finding | Now |
+|---|---|---|
+| client `TestOneMemberCannotKeepADecidedRequestPending` | As strict. It fails if `GetWithHistory` takes one member's "pending" when the history fails. | Unchanged |
+| client `TestHistoryIsUnsupportedOnlyIfEnoughMembersLackIt`, deleted | Weaker. Its second half went with the code. Its first half, that one member which serves nothing does not fail a history, still applies. | Added: `TestMemberWithoutTheAPIHidesNoHistory` |
+| state `TestBlockOverTheCostLimitGetsNoVote` | As strict about the vote, and it fails without the limit in either `Preverify` or `Execute`. The 22 signatures follow from the fix, and the sizes bound them. It did not run under rules version 3. | It runs under every version. |
+| sim `TestForwardedObsoleteInputsDoNotDelayRequests`, `TestIdleLeaderProposesOneFullBlockOfUntimedInputs`; lab `TestMachineCarriesOutItsFaultSchedule` | By reading, each only adds a requirement. | Unchanged |
+| Two planted bugs and four records that follow moved code | Each was compiled, and is still caught. | Unchanged |
+| The planted violations of `test/promises`, and `TestQuorumSize` | By reading, the same violations under the shared checker's names | Unchanged |
+
+The review changed two tests itself, and these have had no second check. `fleet.txtar` expects a CSV row for each of two resources instead of a JSON
+array. The browser tests submit the search form with the keyboard instead of a click, with the same assertions and timeouts.
