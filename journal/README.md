@@ -43,6 +43,7 @@ its time. [The manual](../README.md) describes today's.
 - [policy-evaluation](policy-evaluation.md): Making Cedar fast, and adding reviews and quotas
 - [metering](metering.md): Limits on the cost of a request
 - [rules-version](rules-version.md): Changing the rules while old logs still replay
+- [stolen-keys](stolen-keys.md): Stolen keys and unsafe defaults
 - [fleet-approval](fleet-approval.md): One approval for many resources
 - [proposal-diffs](proposal-diffs.md): Showing what a proposal changes
 - [csv-import](csv-import.md): Importing principals without misreading them
@@ -54,8 +55,10 @@ its time. [The manual](../README.md) describes today's.
 - [faulty-preferred-member](faulty-preferred-member.md): Telling a faulty member from a slow council
 - [following-memberships](following-memberships.md): One way for every tool to follow membership changes
 - [request-history](request-history.md): Finding a request's reviews and use
+- [approval-status](approval-status.md): One derivation of what became of an approval
 - [command-line](command-line.md): Choices in the command line
 - [enforcement](enforcement.md): Guarding devices, and notification
+- [enforcement-faults](enforcement-faults.md): Faults of `proxy`, `notify`, PAM and the flags
 - [console](console.md): Keeping the console from showing stale facts
 - [runbooks](runbooks.md): The key ceremony and the rehearsed procedures
 - [audit](audit.md): Reading the log without trusting or slowing members
