@@ -38,7 +38,7 @@ block at 300 requests/s has only about three.
 
 ## Measurements
 
-The tables are in [docs/audit.md](../docs/audit.md#measurements).
+The tables are [below](#full-tables).
 
 ### Interference
 
@@ -131,7 +131,7 @@ replay, which moves more data in the same time, has a share in it.
 
 ## Auditors on their own machines
 
-The setup and the final figures are in [docs/audit.md](../docs/audit.md#effect-on-approvals). All figures here are p99 in milliseconds.
+The setup and the final figures are [below](#effect-on-approvals). All figures here are p99 in milliseconds.
 
 ### The members' CPU was never the problem
 
@@ -176,3 +176,64 @@ site 8 ms away (122 against 101 without auditors). It now takes the minimum of u
 
 Not done: the choice is made once, and failure counts rank above it. A long replay whose whole site restarts moves to the other sites until it is started again.
 An auditor can also still fill a link on purpose.
+
+## Full tables
+
+### Replay speed
+
+31 members and the auditor on one virtual machine with 32 AMD EPYC cores (Zen 3), over loopback, with a
+generated log of 4 million entries. The auditor is pinned to the given number of cores, and its time includes TLS and
+decompression.
+
+`ENTRY_COUNT=4000000 scripts/measure-audit replay`, in thousands of entries a second, as the range of three runs:
+
+| Log written at | Mode | 1 core | 4 cores | 16 cores |
+|---|---|---|---|---|
+| 300 requests/s | Default | 655–688 | 2,131–2,250 | 5,420–5,767 |
+| 2,000 requests/s | Default | 989–1,050 | 3,215–3,435 | 7,675–8,642 |
+| 300 requests/s | `--full` | 34–38 | 114–129 | 315–321 |
+| 2,000 requests/s | `--full` | 39–42 | 138–143 | 356–370 |
+
+The default mode reaches its target of a million entries a second a core on the blocks of 2,000 requests/s, and misses
+it on those of 300. Each block costs a Merkle root and a header hash, so an entry takes about 16 SHA-256 compressions at
+3 entries a block and 9 at 20. `--full` on 16 cores is 9 times as fast as on one.
+
+One core of a shared Zen 5 virtual machine (2.6 GHz), reading from 4 members, is no faster: 590–712 and 815–1,006 by
+default, and 29–40 and 34–46 with `--full`.
+
+### Effect on approvals
+
+The target is a rise of at most 10% in the p99 of approvals. 31 members run on five 8-core Zen 5 virtual machines, with the
+[network of the other measurements](../docs/performance-machines.md#hardware) and a generated log of 6 million entries. Twelve
+more machines run the clients:
+
+| Clients | Machines | Achieved |
+|---|---|---|
+| Operators | 2 cores at each site | 2,000 requests/s |
+| 300 auditors, each fetching the proof of a random index every 3 s | 3 cores at each site | 100 proofs/s; p99 249–271 ms, including process start |
+| Two auditors, replaying the whole log in a loop | 8 cores each, at `north` and `south` | 340,000–381,000 entries/s together, limited by the members' throttle |
+
+Runs of 22 s alternate between no auditors and all of them, and the first 2 s of each are not counted. Latencies are in
+milliseconds. No request, proof or replay failed, and the leader did not change.
+
+| Between each pair of sites | Auditors | p99 of five runs | Median | Most steal time of a member machine, cores |
+|---|---|---|---|---|
+| No bandwidth limit | None | 120.9, 96.8, 86.9, 86.3, 83.8 | 86.9 | 0.5, 0.5, 0.4, 0.2, 0.3 |
+| | All | 111.5, 97.4, 89.8, 85.4, 90.9 | 90.9 (+5%) | 0.7, 0.4, 0.5, 0.3, 0.3 |
+| 100 Mbit/s | None | 85.4, 83.9, 86.4, 85.4, 85.8 | 85.4 | 0.3, 0.3, 0.1, 0.1, 0.1 |
+| | All | 87.0, 91.9, 90.3, 87.9, 90.0 | 90.0 (+5%) | 0.2, 0.1, 0.1, 0.1, 0.2 |
+
+Members limit their own bulk reads, not the use of a link. Two replays that read from all sites over the links of
+100 Mbit/s raise the p99 to 693–889 ms and cause view changes.
+
+```sh
+bulwark-lab history --dir council --entries 6000000 --hosts host0,host1,host2,host3,host4   # once; copy it to every machine
+bulwark member run --dir council/members/07 &      # for each member, on its site's host
+bulwark-lab run --council council/council.json --site north --rate 400 --duration 22s --retries 0 \
+  --seed "$SEED" --start-at "$T" --history north.jsonl   # at each site; the p99 is over all five files
+bulwark audit prove --index "$((SRANDOM % 6000000))"     # 60 loops at each site
+bulwark audit replay                                     # in a loop, until the run ends
+```
+
+`scripts/measure-audit interference` runs the same clients on one machine. There the auditors' own CPU use dominates: the p99
+rises by 19% to 141%, and as much when they read another council.

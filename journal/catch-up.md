@@ -250,3 +250,19 @@ The deduplication window at that rate spans two segments, which a member needs b
     bulwark-lab run --members 4 --rate 5000 --duration 750s --faults pause.json
 
 Below the threshold of a snapshot start, another such member applied 2.4 million entries in 11 s.
+
+## A returning site, as the second release reported it
+
+A site of six members returns to a council of 31 that serves 2,000 requests/s, on one virtual machine with 32 AMD EPYC Zen 3 cores and one
+disk. The figures are medians and ranges of five runs, and no request failed.
+
+    bulwark-lab history --dir big --entries 100750000 --keep-lags 6500000,43000000
+    bulwark-lab catch-up --dir big --behind 25,26,27,28,29,30 --lag 6500000 --window 8s [--faults FILE]
+
+| Lag; history, in millions of entries | Voting after, s | Log whole after, s | p99 before, ms | p99 until then, ms |
+|---|---|---|---|---|
+| 6.5; 100.75 | 6.1 (6.0 to 6.8) | 82 (82 to 83) | 36.9 (35.7 to 40.2) | 39.7 (38.7 to 51.7) |
+| 43; 44.2 | 6.0 (5.9 to 6.1) | 207 (206 to 208) | 35.2 (34.4 to 36.4) | 38.2 (38.0 to 39.1) |
+
+The target is a rise of at most 10% in the p99. The medians meet it, and some single runs in each row missed it. The second row needs 55 GB of disk.
+The [journal](catch-up.md#all-measurements-of-the-first-release) also has runs with faulty peers, a paused member and five machines.

@@ -61,3 +61,12 @@ two rows, the restarted member failed at the next digest. The test keeps that hi
 
 Three of 93,750 seeds (1013364, 1026959 and 1047198) ended in a stall. A member that caught up over two seals started a log sync for each, on separate goroutines. The
 earlier one finished last and lowered the stored epoch, so the member signed nothing until the next seal or a restart. The stored epoch now only rises. The seeds in CI are too few to meet this.
+
+## The order of writes
+
+| This is durable | Before | Because |
+|---|---|---|
+| A block, in the WAL | The vote for it is sent | A certificate then implies a quorum of copies |
+| The log up to a seal | The member signs in the next epoch | The WAL holds votes of one epoch |
+| The log up to a membership change | `data/council.json` holds a change that the member committed | Start-up refuses to run a retired membership |
+| The digest entry, and the membership changes | `data/snapshot` is replaced | The snapshot is verified against them |

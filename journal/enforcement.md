@@ -57,3 +57,18 @@ So the password is the request's ID, and the host fetches the certificate. One s
 Polling `ListPending` misses a review that starts and ends during an outage, and `Search` trusts one member. `ListEvents` scans a range
 forwards. The client fixes the end of the range from a verified header, and each of f + 1 members must reach it. Had the members named
 the end, the cursor could advance only to the lowest, and one liar could hold it still.
+
+## Latency of each tool in the second release
+
+`go test ./test/enforcement -run '^$' -bench . -benchtime 30x`, with 31 members on loopback. The machine, with 32 AMD EPYC cores, was
+overloaded by other work, so compare the rows with each other. Each range covers two runs.
+
+| Call | Median | Maximum |
+|---|---|---|
+| `Client.Redeem` | 30 to 31 ms | 54 ms |
+| A request through `proxy` | 42 to 46 ms | 128 ms |
+| `redeem`, from start to exit | 67 to 70 ms | 110 ms |
+| `exec`, with the command `true` | 92 ms | 172 ms |
+| `notify`, from a request's submission to the receiver | 116 to 127 ms | 225 ms |
+
+`proxy` and `exec` confirm the membership with 11 members while the council decides, and `exec` must connect to them first.

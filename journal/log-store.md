@@ -128,7 +128,7 @@ every peer shares the damaged archive, each attempt would download half a segmen
 
 ## At 100 million entries
 
-docs/storage.md has the table. A first series, at load averages of up to 87 on 32 cores, had two p99 values of 10.4 and
+[A later section](#the-figures-of-the-second-releases-manual) has the table. A first series, at load averages of up to 87 on 32 cores, had two p99 values of 10.4 and
 10.5 ms. A profile of the member put 56% of its CPU time in loading frames: 23% hashing, 12% decompression, 8% the read, and 7%
 request fingerprints that a read never uses, which are now skipped. A proof also loads the next frame when its tile ends
 there. Five pairs on a quiet machine then had every p99 between 4.4 and 6.0 ms. The old code was not run there, so
@@ -200,3 +200,29 @@ calls of `HashLeaf` and `HashChildren` alternated seven times with the product, 
 
 The batches won 13 of the 14 pairs, and stay. The virtual machine has no instruction counter, and its CPU times vary by half with the
 other load, so the least times are the better estimate.
+
+## The figures of the second release's manual
+
+An entry of the default load has about 320 bytes, and takes 152 on disk with headers, QCs and indexes. Its signature takes 64 of those.
+
+One member of an idle council of 31 was restarted on a log of 100.76 million entries, and a client then read and verified 2,000 random entries.
+The page cache was dropped before each step, and the active segment was nearly full, which is the slowest start. These are medians and ranges of five
+runs on a virtual machine with 32 AMD EPYC Zen 3 cores:
+
+| Measure | Result |
+|---|---|
+| From process start to voting | 0.61 s (0.57 to 0.68) |
+| Peak resident memory | 113 MiB (112 to 118) |
+| Proof by index: p50, p99 | 2.3 ms (2.1 to 2.5), 5.5 ms (5.0 to 5.6) |
+| Lookup by ID: p50, p99 | 2.5 ms (2.2 to 2.7), 5.7 ms (5.0 to 6.0) |
+
+With a tenth of the entries, start-up and memory are the same, and the p99 is 1 ms lower. Larger requests slow the start, which reads the
+active segment. The [journal](log-store.md#all-measurements-of-the-first-release) has that run and the benchmarks of the store alone.
+
+```sh
+bulwark-lab history --dir big --entries 100750000
+BULWARK_HISTORY=$PWD/big go test -run '^$' -bench Member -benchtime 1x ./internal/lab/history
+```
+
+`history` generates a valid log of the default load, with the block sizes of `--rate`. It takes about 50 µs of CPU an entry, and
+up to 157 MB for each member beside the shared segments. `--behind IDS --lag N` leaves members behind, and `--reset` installs the log again.

@@ -118,3 +118,38 @@ Refusing the second policy before the estimate was rejected: it changes a refusa
 
 The fuzz targets compare thread CPU time with that of a plain input of the same size. A step counter was rejected, because it counts only the loops
 that someone thought of, and would have missed this one.
+
+## Times of the costliest blocks
+
+In a registry of 500,000 resources and 40,000 principals, a voter takes these times for a full block of the costliest known
+shapes, on a 32-core AMD EPYC with a load average of 45 to 75:
+
+| Block | µs a unit | Of which on the consensus goroutine |
+|---|---|---|
+| Ordinary actions | 25 | 5 |
+| The worst of 22 shapes of action | 44 | 42 |
+| Redemptions | 61 | 4 |
+| 1,500 policies | 43 to 103 | Under 1 |
+| The largest import of principals, or of resources with neighbouring names | 73 to 124 | 1 to 45 |
+| The largest import of resources whose names are scattered over the registry | 450 to 570 | 3 for the proposal, 118 for its review |
+
+The last row exceeds its charge: each change misses the processor's cache, and the block takes up to 260 ms. On a busy
+machine a large import can therefore cause a view change. An
+administrator's [rate limit](../docs/governance.md#large-proposals) allows about one such proposal in 10 s. A snapshot of that
+registry takes 0.3 s, a fifth of the least time before its digest is due.
+
+```sh
+go test ./internal/state -run '^$' -bench 'Cost$' -cpu 4 -benchtime 5x
+go test ./internal/policy -run '^$' -bench 'EstimateWork' -benchtime 20000x   # random policies and values
+go test ./internal/policy -run '^$' -bench 'Compile' -benchtime 8x            # 27 shapes of policy text
+```
+
+| 2,000 resources in a registry of 200,000 | Time at a voter, of a charge of 51 ms |
+|---|---|
+| Conditions on attributes, freezes or a pattern | 7 to 8 ms |
+| An evaluation for each resource | 10 to 14 ms |
+| A lease, or a quota row, for each resource | 8 to 16 ms |
+| The last review, with a `forbid` on reviews | 2 ms |
+
+`go test ./internal/state -run '^$' -bench FleetCost -cpu 1 -benchtime 10x` measures these, here on a 32-core AMD EPYC with a
+load average of 35 to 55.

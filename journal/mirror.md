@@ -5,7 +5,7 @@
 With the members stopped, no command could verify, replay or search a copy of the log, and the ordinary questions of a
 regulator needed custom code. The targets, on 100 million entries, were a mirror at the speed of its source, a report of one
 resource and one day in 10 s on 8 cores, and a Parquet export of 300,000 entries/s a core. The final figures are in
-[docs/audit.md](../docs/audit.md#mirror-report-and-parquet). All figures here come from a machine with a load average of 40 to 90.
+[the last section](#all-measurements-of-the-second-release). All figures here come from a machine with a load average of 40 to 90.
 
 ## The mirror
 
@@ -67,3 +67,28 @@ a cursor within a file, and `--follow` would leave many small files. IDs and JSO
 
 I had guessed that the Parquet library would dominate. It was a fifth of the first version. At 305,000 and 295,000 entries/s a core the
 export is level with its target, not clear of it. Verification is now the largest part.
+
+## All measurements of the second release
+
+`scripts/measure-mirror` on generated logs of 300 requests/s. The auditor has 8 cores of a 32-core AMD EPYC virtual machine, and
+reads from 4 idle members over loopback, with a warm page cache. Other work kept the load average between 40 and 60, so
+the CPU time, in parentheses, is the steadier figure. The report ran three times, and the rest once.
+
+| | 10 million entries | 100 million | 66 billion, extrapolated |
+|---|---|---|---|
+| `replay` from the members, which stores nothing | 3.4 s (16 s) | 24 s (152 s) | 4.4 hours |
+| First `mirror` | 7.8 s (27 s) | 44 s (279 s) | 8 hours, or 26 from a site at 300 requests/s |
+| Its size; its peak memory | 1.5 GB; 580 MiB | 15 GB; 560 MiB | 10 TB; the same |
+| Next `mirror`, which hashes every file | 2.0 s (2.9 s) | 2.5 s (13 s) | The time to read 10 TB |
+| `report` of one resource and one day | 2.2–2.5 s (13–14 s), over 9 million entries | 7.8–9.9 s (40–43 s), over 26 million | The same, since a day does not grow |
+| `principals --at` | 1.1 s (4.5 s) | 1.7 s (4.9 s) | The same |
+| `prove` | 0.3 s | 0.3 s | The same |
+| Parquet export | 5.9 s (33 s) | 55 s (339 s) | 10 hours |
+| Its entries a second a core | 305,000 | 295,000 | |
+| Its size; its peak memory | 0.64 GB; 730 MiB | 6.2 GB; 800 MiB | 4 TB; the same |
+| DuckDB counts the rows of one resource | 0.1 s | 0.4 s | |
+
+The mirror copies up to 2.3 million entries a second on these cores. That is three times what a site serves at 300 requests/s,
+and 55% of what idle members serve over loopback. With 31 members, each frame's QC has 21 signatures in place of 3, which
+adds an estimated 0.4 µs to the mirror's 2.8 µs of CPU an entry. At 66 billion entries every command also lists 64,000 files and reads a
+`mirror.json` of about 12 MB, which was not measured.

@@ -49,3 +49,23 @@ survives the 28 KB flood at 100 Mbit/s.
 
 In 60 s on four cores, `search --stability` found three ways to replace a correct leader of `27bbcc9`, and three for the prototype. Four of the six
 have a flood of costly requests. All six are on hosts of 200 or 250%.
+
+## Where the CPU times come from
+
+An honest member has four cores: one for its consensus goroutine, and three for its preverifier and the readers of its peers' connections.
+The readers use the production limiter. Byzantine members compute in no time.
+
+| Work | Time | Source |
+|---|---|---|
+| Signing | 31 µs | [Measured](signatures.md) |
+| Verifying | 25 µs a batch and 21 µs a signature; 46 µs more for each if one is invalid | Measured |
+| Reading a frame | 20 µs, and 1 ns a byte | Estimated from the [transport's round trip](transport.md) |
+| An event or a send, on the consensus goroutine | 3 or 2 µs, and 0.5 µs for each input or vote | Estimated |
+| Executing a block | 100 µs, and 10 µs for each honest request | [Measured](cpu-per-block.md) for a request |
+| Executing a colluding principal's request | 50 µs for each unit of its cost | The most that metering allows |
+
+Each direction between two sites has the strategy's bandwidth, shared equally between busy connections. With 31 members at 2,000/s the
+simulated p99 is about 72 ms, against 80 ms on real processes.
+
+The times that only a stress run charges are estimated: 10 µs more to send a frame, 2 µs for an input on each goroutine that handles it, and at the API port 40 µs for a
+message, 2 for parsing, 6 for admission, 1 for a refusal and 5 for a certificate. A `cpu_percent` of 130 and 160 gives the highest and lowest capacity of five real machines.

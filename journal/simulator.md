@@ -91,3 +91,21 @@ faults found in one minute what 16,592 default seeds did not; see [liveness.md](
 | An undetectable rollback | 0.2% | 184 |
 
 Scripted Byzantine members took part in 38.4% of the runs and twins in 25.6%. Each kind of fault was injected in at least 19% of them.
+
+## Results at `7d566f6`
+
+`bulwark-lab simulate --count 100800` at commit `7d566f6`, split over 14 eight-core machines, had no violation. It covered 66,360
+runs with 4 members, 33,180 with 7 and 1,260 with 31, and 843 simulated hours. The slowest healed quorum took 3.2 simulated seconds.
+A seed costs about 0.38 core-seconds on an AMD EPYC core.
+
+### Recovery time
+
+This is the duration of phase 2 (`Result.HealingTime`) in simulated seconds, at commit `7d566f6`. No run had a violation.
+
+| Runs | p50 | p99 | Maximum |
+|---|---|---|---|
+| `--count 4000` | 0.05 | 1.18 | 2.20 |
+
+A recovery can exceed 2 s by design. After a restart, members give an absent or Byzantine leader 2 s. After many failed views,
+a Byzantine leader has the backed-off view timeout, which is up to 16 times the base. A slow write or a pause just before
+the healing raises the timeouts for up to 1.35 s.

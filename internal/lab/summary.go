@@ -24,7 +24,7 @@ const (
 	normalFactor     = 2
 )
 
-// Summary is the result of a run. docs/lab.md describes each key.
+// Summary is the result of a run. docs/lab.md defines its figures.
 type Summary struct {
 	record.Statistics
 	DeniedCount  int                          `json:"denied_count"`

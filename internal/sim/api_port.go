@@ -12,7 +12,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
-// CPU times of the API port. docs/simulator.md gives the source of each.
+// CPU times of the API port. journal/simulated-hosts.md gives the source of each.
 const (
 	// streamMessageCost covers the socket, TLS, HTTP/2 and protobuf for one message in either direction.
 	streamMessageCost = 40 * time.Microsecond

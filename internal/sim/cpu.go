@@ -11,7 +11,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-// CPU times on one AMD EPYC core. docs/simulator.md gives the source of each.
+// CPU times on one AMD EPYC core. journal/simulated-hosts.md gives the source of each.
 const (
 	signCost = 31 * time.Microsecond
 	// A batch of signatures costs batchCost, and signatureCost for each. If one is
