@@ -177,10 +177,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (s *Server) getTransportKey() [ed25519.PublicKeySize]byte {
-	if member, found := s.config.Council().Membership().Find(s.config.Self); found {
-		return member.TransportKey
-	}
-	return certificate.PublicKeyOf(s.config.Keys[0])
+	member, _ := s.config.Council().Membership().Find(s.config.Self) // no keyring has the zero key of a removed member
+	return member.TransportKey
 }
 
 func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {

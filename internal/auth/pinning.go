@@ -117,7 +117,8 @@ func (k *Keyring) FindCertificate(key [ed25519.PublicKeySize]byte) (*tls.Certifi
 }
 
 // NewServerConfig returns a configuration that presents the key that the
-// client names, or else the one that getDefaultKey returns.
+// client names, or else the one that getDefaultKey returns. A keyring without that key presents another,
+// so that a replaced member can still tell callers about its replacement.
 func (k *Keyring) NewServerConfig(getDefaultKey func() [ed25519.PublicKeySize]byte) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
@@ -125,11 +126,13 @@ func (k *Keyring) NewServerConfig(getDefaultKey func() [ed25519.PublicKeySize]by
 			if certificate, ok := (*k.certificates.Load())[strings.ToLower(hello.ServerName)]; ok {
 				return certificate, nil
 			}
-			key := getDefaultKey()
-			if certificate, ok := k.FindCertificate(key); ok {
+			if certificate, ok := k.FindCertificate(getDefaultKey()); ok {
 				return certificate, nil
 			}
-			return nil, fmt.Errorf("keyring has no private key for transport key %x", key)
+			for _, certificate := range *k.certificates.Load() {
+				return certificate, nil
+			}
+			return nil, errors.New("keyring has no transport key")
 		},
 	}
 }

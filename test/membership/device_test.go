@@ -2,6 +2,8 @@ package membership
 
 import (
 	"bytes"
+	"context"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,6 +12,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/trustroot"
 )
 
 func TestDeviceFollowsTheReplacementOfEveryMember(t *testing.T) {
@@ -36,6 +39,10 @@ func TestDeviceFollowsTheReplacementOfEveryMember(t *testing.T) {
 		c.changeMembership("put-members", c.startJoiner(founder.ID, founder.Site))
 		c.waitUntilVoting()
 		c.runCommand(exitSuccess, "council", "update", "--council", provision.GetCouncilPath(c.Directory)) // the administrators' file
+		// A joiner that knows only the founders' addresses has no other source.
+		if latest := trustroot.Discover(counciltest.NewContext(t), c.Pinned, dialOnly(founder)); latest.Membership().Sequence() <= uint64(i) {
+			t.Errorf("replaced member %d proves membership %d, expected %d", founder.ID, latest.Membership().Sequence(), i+1)
+		}
 		c.Stop(founder.ID)
 		if i == 2 { // one founder is left, who alone could forge a change with the retired keys
 			require.NoError(t, provision.WriteCouncil(genesisPath, c.Pinned))
@@ -53,4 +60,11 @@ func TestDeviceFollowsTheReplacementOfEveryMember(t *testing.T) {
 	}
 	checkExec(exitError, forged)
 	checkExec(exitSuccess, first)
+}
+
+// dialOnly returns a dial function that reaches one member's API, whichever member is asked for.
+func dialOnly(member certificate.Member) trustroot.DialFunc {
+	return func(ctx context.Context, _ certificate.Member) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", member.APIAddress)
+	}
 }
