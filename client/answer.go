@@ -42,12 +42,12 @@ func (c *Client) recordAnswer(call *call, answer answer) (values []any, err erro
 	now, a := time.Now(), answer.attempt
 	a.isFinished, a.value, a.claim, a.err = true, answer.value, answer.claim, answer.err
 	if a.err != nil {
+		c.endProbe(call, now)
 		call.hint, a.claim = wrapMemberError(a.endpoint.member.ID, a.err), claimNothing
 		refusal, isLasting := findLastingRefusal(a.err)
 		if hasReason(a.err, bulwarkv1.Reason_REASON_OVERLOADED) {
 			// The budget paces the call from here on, so a backlog of such calls blocks no others.
 			call.wasShed, c.budget.shedAt, a.endpoint.shedAt = true, now, now
-			c.budget.isSlow = c.budget.isSlow || c.isPoolShedding(now)
 			c.window.release(call)
 		}
 		if !isLasting {
@@ -73,11 +73,7 @@ func (c *Client) recordAnswer(call *call, answer answer) (values []any, err erro
 	if err != nil {
 		return nil, err
 	}
-	sentAt := call.lastSentAt
-	if call.round >= roundStalled {
-		sentAt = a.sentAt // a hedge just before the end of a stall shows nothing
-	}
-	c.budget.recordSuccess(sentAt, now, c.getRoundInterval(call), call.round > 0 && !call.wasShed && len(call.attempts) > 1)
+	c.recordSuccess(call, now)
 	c.updateScores(call, now)
 	return values, nil
 }

@@ -110,6 +110,41 @@ func TestBusyClientReachesHonestMemberInTime(t *testing.T) {
 	})
 }
 
+// The faulty members serve another principal promptly, so they are never silent.
+func TestGatewayReachesHonestMemberInTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("signs thousands of requests")
+	}
+	for name, fault := range map[string]apitest.Fault{
+		"withhold one principal": {CensoredPrincipal: engineer.Principal()},
+		"shed one principal":     {ShedPrincipal: engineer.Principal()},
+		"withhold":               memberFaults["drops requests"],
+		"claim overload":         memberFaults["claims overload"],
+		"claim overload late":    {Refusal: mempool.ErrOverloaded, ResponseDelay: 48 * time.Millisecond},
+		"delay":                  memberFaults["slow"],
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
+				c, a := connectToAdversary(t, council, apitest.HomeSite)
+				var others sync.WaitGroup
+				defer others.Wait()
+				others.Go(func() {
+					for range 600 {
+						others.Go(func() {
+							apitest.Submit(t, c, reviewer.Principal(), apitest.NewOpening(20), certificate.OutcomeApproved)
+						})
+						time.Sleep(5 * time.Millisecond)
+					}
+				})
+				offerLoad(t, c, 5*time.Millisecond, time.Second)
+				a.setFault(fault)
+				checkLatencies(t, "attack", offerLoad(t, c, 5*time.Millisecond, 2*time.Second), warmBound+answerTime)
+			})
+		})
+	}
+}
+
 func TestWithholdingMembersDelayFewCallsOfLightClient(t *testing.T) {
 	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
 		c := council.Connect(client.Options{Site: apitest.HomeSite})
@@ -261,5 +296,22 @@ func TestStoppedMemberIsDialedWithBackoff(t *testing.T) {
 		if offerLoad(t, c, 10*time.Millisecond, 2*time.Second); dialCount.Load() > 12 {
 			t.Errorf("%d dials in 2 s, expected at most 12", dialCount.Load())
 		}
+	})
+}
+
+// The faulty members keep the refused call, which must not pass for a stall of the council.
+func TestCallThatHonestMemberShedsDelaysNoOther(t *testing.T) {
+	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
+		c, a := connectToAdversary(t, council, apitest.HomeSite)
+		offerLoad(t, c, 20*time.Millisecond, 2*time.Second)
+		a.setFault(memberFaults["drops requests"])
+		a.honest.SetFault(apitest.Fault{ShedPrincipal: reviewer.Principal()})
+		ctx, cancel := context.WithCancel(t.Context())
+		var shed sync.WaitGroup
+		defer shed.Wait()
+		defer cancel()
+		shed.Go(func() { _, _ = c.Submit(ctx, reviewer, apitest.NewOpening(20)) })
+		time.Sleep(500 * time.Millisecond)
+		checkLatencies(t, "others", offerLoad(t, c, 500*time.Millisecond, 2*time.Second), warmBound+answerTime)
 	})
 }

@@ -9,21 +9,21 @@ import (
 )
 
 const (
-	// baseBurst takes two calls to the whole pool. Each exposes three faulty members, and they earn what a third needs.
+	// baseBurst takes two calls to the whole pool.
 	baseBurst = 20
 	// Tokens beyond baseBurst decay with the time constant burstMemory, so the burst is in
 	// proportion to the client's rate: a thousand light clients may each be spending theirs.
 	burstMemory = time.Second
 
-	// A call earns one token. While the council is slow it earns only
-	// slowRefillPerCall, so hedges are a twentieth of the calls plus one every two seconds.
-	slowRefillPerCall = 0.05
-	refillPerSecond   = 0.5
-	// refillPerTimelyCall is above 1 so that retries speed up once an overload has ended.
-	refillPerTimelyCall = 2
-	// Faulty members delay few calls before they are avoided, so more hedged calls than these show a slow council.
-	maxHedgedCallRate  = 100
-	maxHedgedCallBurst = 400
+	// These are all that a slow council gets: a twentieth of the calls, and one copy every two seconds.
+	refillPerCall   = 0.05
+	refillPerSecond = 0.5
+	// A timely call shows that the council is fast, and pays for taking another to the whole pool.
+	refillPerTimelyCall = 10
+	// The first startupCallCount calls earn one more, in the client's first burstMemory: none has been timely yet.
+	startupCallCount = 100
+	// maxCopyRate, in copies a second, holds when a loaded council is fast for only some principals.
+	maxCopyRate = 500
 )
 
 // budget is a token bucket that keeps hedges and retries from multiplying the
@@ -31,20 +31,17 @@ const (
 type budget struct {
 	tokens    float64
 	updatedAt time.Time
-	// isSlow is set when the pool sheds or a call reaches roundStalled, and cleared by a timely call.
-	isSlow bool
-	// hedgedCalls counts the calls that succeeded soon after a hedge. It is nil before the first.
-	hedgedCalls *rate.Limiter
+	limiter   *rate.Limiter
 	// waiting holds the calls that have hedges due.
 	waiting fairQueue
-	// succeededAt is the time of the last success, and shedAt that of the last refusal for overload.
-	succeededAt, shedAt time.Time
-	// exemptedAt is the time of the last round that grantExemption allowed.
-	exemptedAt time.Time
+	// shedAt is the time of the last refusal for overload.
+	shedAt time.Time
 	// sharedAt is the time of the last call that followed one of another principal.
 	sharedAt      time.Time
 	lastPrincipal string
 }
+
+func newBudget() budget { return budget{limiter: rate.NewLimiter(maxCopyRate, maxActiveCallCount)} }
 
 // refill adds amount, after the change that time has made.
 func (b *budget) refill(now time.Time, amount float64) {
@@ -58,61 +55,44 @@ func (b *budget) refill(now time.Time, amount float64) {
 }
 
 func (b *budget) recordCall(principal string, now time.Time) {
-	if b.isSlow {
-		b.refill(now, slowRefillPerCall)
-	} else {
-		b.refill(now, 1)
-	}
+	b.refill(now, refillPerCall)
 	if principal != b.lastPrincipal && b.lastPrincipal != "" {
 		b.sharedAt = now
 	}
 	b.lastPrincipal = principal
 }
 
-// recordSuccess takes a call that an attempt from sentAt completed. It is timely
-// if that took less than hedgeDelay, and no member shed a call meanwhile.
-func (b *budget) recordSuccess(sentAt, now time.Time, hedgeDelay time.Duration, wasHedged bool) {
-	if now.Sub(b.succeededAt) > maxRetryDelay {
-		// The other calls of a stall are about to succeed without an exemption.
-		b.exemptedAt = now.Add(hedgeDelay - maxRetryDelay)
+// recordSuccess takes a call that has succeeded, and adds what it has earned.
+func (c *Client) recordSuccess(call *call, now time.Time) {
+	timelyLatency, latency := c.getRoundInterval(call, now), call.getLatency(now)
+	if call.isSubmission() {
+		timelyLatency, latency = minHedgeDelay, latency-c.getRoundTrip(call.attempts[0].endpoint.member.Site)
+		c.recordCouncilLatency(latency, now)
 	}
-	if b.succeededAt = now; now.Sub(sentAt) < hedgeDelay && b.shedAt.Before(sentAt) {
-		if wasHedged && !b.allowHedgedCall(now) {
-			b.isSlow = true
-			return
-		}
-		b.isSlow = b.isSlow && now.Sub(b.shedAt) < maxRetryDelay
+	switch b := &c.budget; {
+	case !b.shedAt.Before(call.lastSentAt):
+	case latency < timelyLatency && b.waiting.backlogs.Len() == 0:
 		b.refill(now, refillPerTimelyCall)
+	case latency < timelyLatency || call.wasShed:
+		// Retries double with each round trip, and stop growing as they queue, so a backlog causes no new overload.
+		speed := min(c.router.baseline.Seconds()/max(latency, time.Millisecond).Seconds(), 1)
+		b.refill(now, 1+speed*speed)
+	case call.round >= roundWholePool && now.Sub(call.lastSentAt) < timelyLatency && !c.isCouncilSlow(now):
+		// The copies seem to have completed the call. If the first attempt did, the next probe ends these refunds.
+		b.refill(now, float64(len(call.attempts)))
 	}
-}
-
-// allowHedgedCall limits the hedged calls that count as timely. On a slow council the first attempt
-// commits soon after the hedge, which would otherwise earn back its tokens and triple the load.
-func (b *budget) allowHedgedCall(now time.Time) bool {
-	if b.hedgedCalls == nil {
-		b.hedgedCalls = rate.NewLimiter(maxHedgedCallRate, maxHedgedCallBurst)
-	}
-	return b.hedgedCalls.AllowN(now, 1)
-}
-
-// grantExemption lets one long-waiting call a second hedge for free, if the
-// council has answered another meanwhile. Otherwise a stall could empty the
-// budget, and leave the call with a member that withholds it.
-func (b *budget) grantExemption(call *call, now time.Time) bool {
-	if call.wasShed || b.succeededAt.Before(call.startedAt) || min(now.Sub(call.startedAt), now.Sub(b.exemptedAt)) < maxRetryDelay {
-		return false
-	}
-	b.exemptedAt = now
-	return true
 }
 
 // sendHedges sends as many of the hedges that are due as the budget allows.
 func (c *Client) sendHedges(now time.Time) {
 	b := &c.budget
-	for b.refill(now, 0); b.tokens >= 1; {
+	if c.probe.getCouncilDelay(now) > 0 {
+		b.tokens = min(b.tokens, baseBurst)
+	}
+	for b.refill(now, 0); b.tokens >= 1 && b.limiter.TokensAt(now) >= 1; {
 		// A principal with a backlog leaves the others enough for a call to reach the whole pool.
 		maxBacklog := math.MaxInt
-		if b.tokens-1 < baseBurst/2 && now.Sub(b.sharedAt) < scoreMemory {
+		if min(b.tokens, b.limiter.TokensAt(now))-1 < baseBurst/2 && now.Sub(b.sharedAt) < scoreMemory {
 			maxBacklog = baseBurst
 		}
 		call := b.waiting.pop(maxBacklog)
@@ -124,6 +104,7 @@ func (c *Client) sendHedges(now time.Time) {
 			continue
 		}
 		b.tokens--
+		b.limiter.AllowN(now, 1)
 		if call.dueHedgeCount--; call.dueHedgeCount > 0 {
 			b.waiting.push(call, true)
 		}
@@ -137,9 +118,11 @@ func (c *Client) requestHedges(call *call, count int) {
 	}
 }
 
-// isPoolShedding reports whether every working member of the pool, and so an honest one, has just shed a call.
-func (c *Client) isPoolShedding(now time.Time) bool {
-	return !slices.ContainsFunc(c.endpoints, func(e *endpoint) bool {
-		return e.isPooled && e.failureCount == 0 && now.Sub(e.shedAt) > maxRetryDelay
-	})
+// leaveSilentMembers sends a copy of a submission for free, if all its members answer nothing. So an
+// empty budget leaves no call with a frozen member. In a stall, only a call's first copy is free.
+func (c *Client) leaveSilentMembers(call *call, now time.Time) bool {
+	isFree := len(call.attempts) == 1 || c.probe.answeredAt.Sub(call.lastSentAt) > minHedgeDelay
+	return call.isSubmission() && isFree &&
+		!slices.ContainsFunc(call.attempts, func(a *attempt) bool { return a.isFinished || !c.isSilent(a.endpoint, now) }) &&
+		c.sendAttempt(call, now)
 }

@@ -24,7 +24,7 @@ const (
 const (
 	roundFirstHedge = 1 + iota
 	roundWholePool
-	roundStalled
+	roundRetry
 )
 
 // call is one submission or read on its way to a result.
@@ -50,14 +50,15 @@ type call struct {
 	// agreedCount is the size of the largest group of equal claims.
 	agreedCount int
 	round       int
-	roundAt     time.Time
-	lastSentAt  time.Time
+	// retryAt is the time of the next round, from roundWholePool on.
+	retryAt    time.Time
+	lastSentAt time.Time
 	// dueHedgeCount hedges wait for the budget.
 	dueHedgeCount int
 	queueElement  *list.Element
 
-	hasSlot, wasShed, isStalled bool
-	hint                        error
+	hasSlot, wasShed bool
+	hint             error
 }
 
 // attempt is a call at one member.
@@ -91,9 +92,9 @@ func (a *attempt) deliver(result answer) {
 	a.call.wakeup.Notify()
 }
 
-// isExcused reports whether an honest member could have failed so in a call that
+// isBenignFailure reports whether an honest member could have failed so in a call that
 // succeeded: with a proof from just before a membership change, or by lagging.
-func (a *attempt) isExcused() bool {
+func (a *attempt) isBenignFailure() bool {
 	return errors.Is(a.err, certificate.ErrSupersededMembership) || !a.call.isSubmission() && a.claim != claimNothing
 }
 
@@ -112,6 +113,16 @@ func (c *call) findAttempt(e *endpoint) *attempt {
 
 func (c *call) hasTriedSite(site string) bool {
 	return slices.ContainsFunc(c.attempts, func(a *attempt) bool { return a.endpoint.member.Site == site })
+}
+
+// getLatency returns the age of the oldest attempt that has not failed.
+func (c *call) getLatency(now time.Time) (latency time.Duration) {
+	for _, a := range c.attempts {
+		if a.err == nil {
+			latency = max(latency, now.Sub(a.sentAt))
+		}
+	}
+	return latency
 }
 
 func (c *call) countRunning() (count int) {
@@ -158,16 +169,43 @@ func (c *Client) startCall(call *call) time.Duration {
 	defer c.mutex.Unlock()
 	now := time.Now()
 	c.budget.recordCall(call.principal, now)
-	call.roundAt = call.startedAt.Add(c.getFirstRoundInterval(call, c.router.preferred, now))
-	return c.advanceCall(call, false, now)
+	if call.tag <= startupCallCount && now.Sub(c.pool.startedAt) < burstMemory {
+		c.budget.refill(now, 1)
+	}
+	delay := c.advanceCall(call, false, now)
+	if call.isSubmission() {
+		c.sendProbe(call, now)
+	}
+	return delay
 }
 
 // getRoundInterval allows a read time for a handshake too, since it may go beyond the pool.
-func (c *Client) getRoundInterval(call *call) time.Duration {
+func (c *Client) getRoundInterval(call *call, now time.Time) time.Duration {
 	if call.isSubmission() {
-		return c.getHedgeDelay()
+		return c.getHedgeDelay(now)
 	}
-	return max(call.plan.hedgeDelay, c.getHedgeDelay()+minHedgeDelay)
+	return max(call.plan.hedgeDelay, c.getHedgeDelay(now)+minHedgeDelay)
+}
+
+// getRoundDelay returns the time until the call's next round. In a stall the probe stands for
+// all submissions, and at its end the members get minHedgeDelay to answer the others.
+func (c *Client) getRoundDelay(call *call, now time.Time) time.Duration {
+	roundAt := call.retryAt
+	if call.round < roundWholePool {
+		interval := time.Duration(call.round+1) * c.getRoundInterval(call, now)
+		if call.round == 0 && len(call.attempts) > 0 {
+			interval = c.getFirstRoundInterval(call, call.attempts[0].endpoint, now)
+		}
+		roundAt = call.startedAt.Add(interval)
+	}
+	switch {
+	case !call.isSubmission():
+		return roundAt.Sub(now)
+	case c.probe.isStalled(now):
+		return minHedgeDelay
+	}
+	// The hedge delay may fall while the call waits.
+	return min(max(roundAt.Sub(now), c.probe.resumedAt.Add(minHedgeDelay).Sub(now)), minHedgeDelay)
 }
 
 // advanceCall sends the attempts that are due, and returns the time until it
@@ -192,7 +230,7 @@ func (c *Client) advanceCall(call *call, isTimeout bool, now time.Time) time.Dur
 	for !call.wasShed && missingCount > 0 && c.sendAttempt(call, now) {
 		missingCount--
 	}
-	for !now.Before(call.roundAt) {
+	for c.getRoundDelay(call, now) <= 0 {
 		c.startRound(call, neededCount, now)
 	}
 	if call.wasShed {
@@ -203,43 +241,35 @@ func (c *Client) advanceCall(call *call, isTimeout bool, now time.Time) time.Dur
 		call.streamChanged = c.streamChanged
 	}
 	if call.countRunning() < neededCount {
-		return min(call.roundAt.Sub(now), computeBackoff(max(now.Sub(call.startedAt), minHedgeDelay), 0))
+		return min(c.getRoundDelay(call, now), computeBackoff(max(now.Sub(call.startedAt), minHedgeDelay), 0))
 	}
-	return call.roundAt.Sub(now)
+	return c.getRoundDelay(call, now)
 }
 
 func (c *Client) startRound(call *call, neededCount int, now time.Time) {
 	call.round++
-	interval, count := c.getRoundInterval(call), neededCount
-	switch call.round {
-	case roundFirstHedge:
-		count = firstHedgeCount
-	case roundWholePool:
-		count = c.pool.size - 1 - firstHedgeCount
-	default:
-		c.budget.isSlow = true
-		if call.isSubmission() && len(call.attempts) >= c.pool.size && !call.wasShed && !call.isStalled {
-			call.isStalled = true
-			c.router.stalledCallCount++
-		}
-	}
-	if call.round < roundStalled {
-		call.roundAt = call.startedAt.Add(time.Duration(call.round+1) * interval)
-		count += call.dueHedgeCount
-	} else {
-		call.roundAt = now.Add(max(interval, computeBackoff(interval, call.round-roundWholePool)))
+	interval, count := c.getRoundInterval(call, now), neededCount
+	call.retryAt = now.Add(max(interval, computeBackoff(interval, max(call.round-roundWholePool, 0))))
+	if call.round >= roundRetry {
 		call.dueHedgeCount = 0
 	}
 	if call.countRunning() == 0 {
 		return
 	}
-	if call.isSubmission() && !call.needsAgreement() && call.round < roundStalled {
-		count = min(count, c.pool.size-len(call.attempts))
+	switch call.round {
+	case roundFirstHedge:
+		count = firstHedgeCount + call.dueHedgeCount
+	case roundWholePool:
+		count = c.pool.size - 1 - firstHedgeCount + call.dueHedgeCount
 	}
-	if len(call.attempts) < c.pool.size && c.budget.grantExemption(call, now) {
-		for len(call.attempts) < c.pool.size && c.sendAttempt(call, now) {
-			count--
-		}
+	if c.leaveSilentMembers(call, now) {
+		count--
+	}
+	if call.isSubmission() && !call.needsAgreement() && call.round < roundRetry {
+		count = min(count, c.pool.size-len(call.attempts))
+		// A busy client probes a round earlier, so that a stall is known before its calls go to the whole pool.
+		needsProbe := call.round == roundWholePool || c.isBusy()
+		c.probe.isDue = c.probe.isDue || needsProbe && c.probe.call == nil && c.probe.getCouncilDelay(now) == 0
 	}
 	c.requestHedges(call, count)
 }
@@ -259,6 +289,7 @@ func (c *Client) sendAttempt(call *call, now time.Time) bool {
 	if call.isSubmission() {
 		c.openStream(e, now)
 		e.stream.enqueue(a)
+		c.startProbe(call, now)
 	} else {
 		call.startRead(a)
 	}
@@ -287,13 +318,11 @@ func (c *Client) finishCall(call *call) {
 			delete(s.unanswered, call.tag)
 		}
 	}
-	if call.isStalled {
-		c.router.stalledCallCount--
-		c.router.stallEndedAt = time.Now()
-	}
+	now := time.Now()
+	c.endProbe(call, now)
 	c.budget.waiting.remove(call)
 	c.window.release(call)
-	if now := time.Now(); c.lifetime.Err() == nil {
+	if c.lifetime.Err() == nil {
 		c.updatePreferred(now)
 		c.sendHedges(now)
 	}

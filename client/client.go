@@ -95,6 +95,7 @@ type Client struct {
 	streamChanged chan struct{}
 	pool          pool
 	router        router
+	probe         probe
 	budget        budget
 	window        window
 }
@@ -117,6 +118,7 @@ func New(council *certificate.Council, options Options) *Client {
 		streamChanged:  make(chan struct{}),
 		pool:           pool{warmed: make(chan struct{}), roundTrips: map[string]time.Duration{}},
 		router:         router{baseline: minHedgeDelay},
+		budget:         newBudget(),
 		window:         window{activeCounts: map[string]int{}},
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())

@@ -14,6 +14,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/auth"
+	"github.com/bulwark-council/bulwark/internal/wait"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
 )
@@ -138,6 +139,5 @@ func (c *Client) countRequiredAgreement() int {
 
 // computeBackoff returns base * 2^count, at most maxRetryDelay, with up to half of it removed at random.
 func computeBackoff(base time.Duration, count int) time.Duration {
-	delay := min(base<<min(count, 16), maxRetryDelay)
-	return delay - rand.N(delay/2)
+	return wait.Backoff{Initial: base, Max: maxRetryDelay}.DrawDelay(count)
 }

@@ -72,16 +72,6 @@ func TestPenaltyDoublesUntilMemberBehaves(t *testing.T) {
 	}
 }
 
-func TestSlowCouncilLeavesTwentiethOfCallsForHedges(t *testing.T) {
-	b := budget{isSlow: true, updatedAt: testTime}
-	for range 100 {
-		b.recordCall("a", testTime)
-	}
-	if math.Round(b.tokens) != 5 {
-		t.Errorf("100 calls earned %v tokens, expected 5", b.tokens)
-	}
-}
-
 func TestQueueAlternatesPrincipals(t *testing.T) {
 	var q fairQueue
 	for tag, principal := range []string{"a", "a", "a", "b", "b"} {
@@ -94,16 +84,9 @@ func TestQueueAlternatesPrincipals(t *testing.T) {
 	}
 }
 
-func TestCallOfHealthyCouncilEarnsOneToken(t *testing.T) {
-	b := budget{updatedAt: testTime}
-	if b.recordCall("a", testTime); b.tokens != 1 {
-		t.Errorf("the call earned %v tokens, expected 1", b.tokens)
-	}
-}
-
 func TestBacklogLeavesReserveForOtherPrincipals(t *testing.T) {
 	c := newPooledClient("a")
-	c.lifetime, c.budget = t.Context(), budget{tokens: baseBurst, updatedAt: testTime, sharedAt: testTime}
+	c.lifetime, c.budget = t.Context(), budget{limiter: newBudget().limiter, tokens: baseBurst, updatedAt: testTime, sharedAt: testTime}
 	for range 3 * baseBurst {
 		c.requestHedges(&call{principal: "flood", startRead: func(*attempt) {}}, 1)
 	}
@@ -112,49 +95,61 @@ func TestBacklogLeavesReserveForOtherPrincipals(t *testing.T) {
 	}
 }
 
+func TestCallEarnsTwentiethOfToken(t *testing.T) {
+	b := budget{updatedAt: testTime}
+	for range 100 {
+		b.recordCall("a", testTime)
+	}
+	if math.Round(b.tokens) != 5 {
+		t.Errorf("100 calls earned %v tokens, expected 5", b.tokens)
+	}
+}
+
+func TestCopyRateIsBoundedWhateverTheTokens(t *testing.T) {
+	const seconds = 4
+	c, copyCount := newPooledClient("a"), 0
+	c.lifetime, c.budget = t.Context(), newBudget()
+	for second := range seconds + 1 {
+		for range maxActiveCallCount {
+			c.requestHedges(&call{startRead: func(*attempt) { copyCount++ }}, 1)
+		}
+		now := testTime.Add(time.Duration(second) * time.Second)
+		c.budget.tokens, c.budget.updatedAt = maxActiveCallCount, now
+		c.sendHedges(now)
+	}
+	if expected := maxActiveCallCount + seconds*maxCopyRate; copyCount != expected {
+		t.Errorf("%d copies in %d s, expected %d", copyCount, seconds, expected)
+	}
+}
+
+func TestSlowCouncilCancelsBurst(t *testing.T) {
+	c := newPooledClient("a")
+	c.budget = budget{tokens: maxActiveCallCount, updatedAt: testTime, limiter: newBudget().limiter}
+	c.probe = probe{delay: 2 * minHedgeDelay, expiresAt: testTime.Add(probeMemory)}
+	if c.sendHedges(testTime); c.budget.tokens != baseBurst {
+		t.Errorf("the budget has %v tokens, expected %d", c.budget.tokens, baseBurst)
+	}
+}
+
 func TestHedgeAtEndOfStallEarnsNothing(t *testing.T) {
 	c, now := newPooledClient("a"), time.Now()
 	c.budget.updatedAt = now
-	stalled := &call{round: roundStalled, lastSentAt: now}
+	stalled := &call{request: new(certificate.Request), round: roundRetry, lastSentAt: now}
 	stalled.attempts = []*attempt{{call: stalled, endpoint: c.endpoints[0], sentAt: now.Add(-time.Minute)}}
+	c.probe.call, c.probe.sentAt = stalled, now.Add(-time.Minute)
 	if _, err := c.recordAnswer(stalled, answer{attempt: stalled.attempts[0]}); err != nil || c.budget.tokens != 0 {
 		t.Errorf("got %v and %v tokens, expected none", err, c.budget.tokens)
 	}
 }
 
-func TestEndOfStallGrantsNoExemptionAtOnce(t *testing.T) {
-	var b budget
-	waiting := &call{startedAt: testTime.Add(-time.Minute)}
-	b.recordSuccess(waiting.startedAt, testTime, minHedgeDelay, false)
-	if b.grantExemption(waiting, testTime) || !b.grantExemption(waiting, testTime.Add(minHedgeDelay)) {
-		t.Error("expected an exemption only a hedge delay after the first success")
-	}
-}
-
-func TestCallsOfSilentMemberFollowSwitch(t *testing.T) {
-	c, waiting := newPooledClient("a", "b"), new(call)
+func TestCallsOfSilentMemberFollowSwitchWithoutTokens(t *testing.T) {
+	c, waiting := newPooledClient("a", "b"), &call{request: new(certificate.Request)}
 	silent := c.endpoints[0]
+	c.lifetime, c.endpoints[1].stream.unanswered = t.Context(), map[uint64]*attempt{}
 	c.router.preferred, silent.stream.unansweredSince = silent, testTime.Add(-70*time.Millisecond)
-	silent.stream.unanswered = map[uint64]*attempt{0: {call: waiting, endpoint: silent}}
-	if c.updatePreferred(testTime); waiting.dueHedgeCount != 1 {
-		t.Errorf("%d hedges are due, expected 1", waiting.dueHedgeCount)
-	}
-}
-
-func TestHedgesDoNotEarnBackTheirTokensOnASlowCouncil(t *testing.T) {
-	const callsPerSecond, seconds = 2000, 10
-	var b budget
-	hedgeCount := 0
-	for i := range callsPerSecond * seconds {
-		now := testTime.Add(time.Duration(i) * time.Second / callsPerSecond)
-		b.recordCall("ada", now)
-		sentAt, wasHedged := now.Add(-3*minHedgeDelay/2), b.tokens >= firstHedgeCount
-		if wasHedged {
-			b.tokens, hedgeCount, sentAt = b.tokens-firstHedgeCount, hedgeCount+firstHedgeCount, sentAt.Add(minHedgeDelay)
-		}
-		b.recordSuccess(sentAt, now, minHedgeDelay, wasHedged)
-	}
-	if limit := callsPerSecond * seconds / 3; hedgeCount > limit {
-		t.Errorf("%d slow calls sent %d hedges, expected at most %d", callsPerSecond*seconds, hedgeCount, limit)
+	waiting.attempts = []*attempt{{call: waiting, endpoint: silent}}
+	silent.stream.unanswered = map[uint64]*attempt{0: waiting.attempts[0]}
+	if c.updatePreferred(testTime); waiting.findAttempt(c.endpoints[1]) == nil {
+		t.Error("the call was not sent to the new preferred member")
 	}
 }

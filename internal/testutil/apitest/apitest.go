@@ -23,6 +23,7 @@ import (
 	examplepolicy "github.com/bulwark-council/bulwark/examples/policy"
 	"github.com/bulwark-council/bulwark/internal/api"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
@@ -31,7 +32,8 @@ import (
 const (
 	blockInterval = 10 * time.Millisecond
 	// commitDelay is the least time from a submission to its block.
-	commitDelay = 20 * time.Millisecond
+	commitDelay   = 20 * time.Millisecond
+	maxQueueDelay = 750 * time.Millisecond
 	// HomeSite is where clients are. Member i is at Sites[i % len(Sites)].
 	HomeSite = "west"
 )
@@ -56,6 +58,11 @@ type Council struct {
 	IsHalted atomic.Bool
 	// HasVotedAhead makes every member report a vote for the block after the tip.
 	HasVotedAhead atomic.Bool
+	// Capacity, unless zero, is the number of submissions that the council handles a second, copies
+	// included. Members then refuse new ones for overload while it holds maxQueueDelay of work.
+	Capacity atomic.Int64
+	// ExtraCommitDelay is a time.Duration that is added to the latency of each submission.
+	ExtraCommitDelay atomic.Int64
 	// ConnectionCount counts the connections that clients have opened.
 	ConnectionCount atomic.Int64
 
@@ -71,6 +78,8 @@ type Council struct {
 	chain   *chaintest.Chain
 	machine *state.Machine
 	queue   []queuedInput
+	// busyUntil is the time at which the queue is empty, at Capacity.
+	busyUntil time.Time
 }
 
 type queuedInput struct {
@@ -217,11 +226,19 @@ func (c *Council) Latest() *certificate.Council { return c.latest.Load() }
 func (c *Council) Enqueue(input *state.Input) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	_, err := c.machine.Check(input, certificate.TimestampOf(time.Now()))
-	if err == nil {
-		c.queue = append(c.queue, queuedInput{input, time.Now().Add(commitDelay)})
+	now := time.Now()
+	if _, err := c.machine.Check(input, certificate.TimestampOf(now)); err != nil {
+		return err
 	}
-	return err
+	queueDelay := max(c.busyUntil.Sub(now), 0)
+	if queueDelay > maxQueueDelay {
+		return mempool.ErrOverloaded
+	}
+	if capacity := c.Capacity.Load(); capacity > 0 {
+		c.busyUntil = now.Add(queueDelay + time.Second/time.Duration(capacity))
+	}
+	c.queue = append(c.queue, queuedInput{input, now.Add(queueDelay + commitDelay + time.Duration(c.ExtraCommitDelay.Load()))})
+	return nil
 }
 
 // commitBlock commits the inputs that are due, or an empty block each second.

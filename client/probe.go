@@ -1,0 +1,123 @@
+package client
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// probeInterval separates the probes of a slow council, and a result expires after probeMemory.
+	probeInterval = time.Second
+	probeMemory   = 3 * time.Second
+	// maxHedgeDelay bounds the hedge delay on a slow council. The budget limits the copies of slower calls.
+	maxHedgeDelay = 400 * time.Millisecond
+)
+
+// probe tells a slow council from a faulty member, by timing one submission at a time
+// that the whole pool has. One member of the pool is honest, so the others cannot
+// make the council seem slow. Any timely submission shows that it is not.
+type probe struct {
+	// call has been at the whole pool since sentAt. It is nil between probes.
+	call   *call
+	sentAt time.Time
+	// isDue sends the next submission to the whole pool at once. A call that gets
+	// there in rounds gives only a lower bound, since an earlier attempt may complete it.
+	isDue bool
+	// delay is the duration of the last probe, if that was late. It counts until expiresAt.
+	delay     time.Duration
+	expiresAt time.Time
+	// answeredAt is the time of the last successful submission, and resumedAt that of the first after a stall.
+	answeredAt, resumedAt time.Time
+}
+
+// getCouncilDelay returns the council's latency if that is over minHedgeDelay, or else zero.
+func (p *probe) getCouncilDelay(now time.Time) (delay time.Duration) {
+	if now.Before(p.expiresAt) {
+		delay = p.delay
+	}
+	if age := now.Sub(p.sentAt); p.call != nil && age >= minHedgeDelay {
+		delay = max(delay, age)
+	}
+	return delay
+}
+
+// isStalled reports whether the probe is late, and no submission has succeeded since it was sent.
+func (p *probe) isStalled(now time.Time) bool {
+	return p.call != nil && now.Sub(p.sentAt) >= minHedgeDelay && !p.answeredAt.After(p.sentAt)
+}
+
+// endProbe ends the probe, if it is call. Any answer ends it, since a refusal may be that of the honest member.
+func (c *Client) endProbe(call *call, now time.Time) {
+	p := &c.probe
+	if p.call != call {
+		return
+	}
+	if p.isStalled(now) {
+		p.resumedAt = now
+	}
+	delay := now.Sub(p.sentAt)
+	switch p.call = nil; {
+	case delay < minHedgeDelay:
+	case call.round > 0 && p.sentAt.After(call.attempts[0].sentAt):
+		p.delay, p.expiresAt, p.isDue = max(p.getCouncilDelay(now), delay), now.Add(minHedgeDelay), true
+	default:
+		p.delay, p.expiresAt = delay, now.Add(probeMemory)
+	}
+}
+
+// recordCouncilLatency takes a submission that has succeeded after latency.
+func (c *Client) recordCouncilLatency(latency time.Duration, now time.Time) {
+	p := &c.probe
+	if p.isStalled(now) {
+		p.resumedAt = now
+	}
+	if p.answeredAt = now; latency < minHedgeDelay && c.isCouncilSlow(now) {
+		p.call, p.delay, p.isDue = nil, 0, false
+		c.resetScores(now)
+	}
+}
+
+// sendProbe sends a new submission to the whole pool, if a probe is due and the budget has its copies.
+func (c *Client) sendProbe(call *call, now time.Time) {
+	p := &c.probe
+	isDue := p.isDue || c.isBusy() && p.getCouncilDelay(now) > 0 && p.expiresAt.Sub(now) < probeMemory-probeInterval
+	if p.call != nil || !isDue || c.budget.tokens < float64(c.pool.size-1) {
+		return
+	}
+	p.isDue = false
+	for c.hasUntriedMember(call) && c.sendAttempt(call, now) {
+		c.budget.tokens--
+	}
+}
+
+// startProbe makes a submission that has reached the whole pool the probe, unless
+// there is one, or the client is so new that it would time the handshakes.
+func (c *Client) startProbe(call *call, now time.Time) {
+	if p := &c.probe; p.call == nil && now.Sub(c.pool.startedAt) > 3*minHedgeDelay && c.isAtWholePool(call) {
+		p.call, p.sentAt = call, now
+	}
+}
+
+// isCouncilSlow also believes the preferred member, so it must not delay a call.
+func (c *Client) isCouncilSlow(now time.Time) bool {
+	return max(c.probe.getCouncilDelay(now), c.router.usualLatency) >= minHedgeDelay
+}
+
+// isBusy reports whether a probe costs less than one copy of each call in progress.
+func (c *Client) isBusy() bool { return c.window.activeCount > c.pool.size }
+
+// isAtWholePool reports whether every working member of the pool, and so an honest one, holds the call.
+func (c *Client) isAtWholePool(call *call) bool {
+	return !c.hasUntriedMember(call) && call.countRunning() == len(call.attempts)
+}
+
+func (c *Client) hasUntriedMember(call *call) bool {
+	return slices.ContainsFunc(c.endpoints, func(e *endpoint) bool {
+		return e.isPooled && e.failureCount == 0 && call.findAttempt(e) == nil
+	})
+}
+
+// getHedgeDelay exceeds minHedgeDelay only while the council is slow.
+func (c *Client) getHedgeDelay(now time.Time) time.Duration {
+	return min(max(scaleDuration(c.probe.getCouncilDelay(now), 1+latencyTolerance), minHedgeDelay), maxHedgeDelay)
+}
