@@ -72,7 +72,7 @@ type Guard struct {
 	MaxPinAge time.Duration
 	// RequestTimeout bounds the redemption for an HTTP request.
 	RequestTimeout time.Duration
-	// Logger gets the failures to store the pin, and the calls that a proxy passes on.
+	// Logger gets the failures to store the pin, and the calls that a proxy forwards.
 	Logger *slog.Logger
 
 	client      *client.Client

@@ -38,7 +38,7 @@ func (f *fixture) newProxy(upstream string) http.Handler {
 	return require.Value(f.guard.NewProxy(require.Value(url.Parse(upstream)), require.Value(enforce.ParseRoutes([]byte(routesText)))))
 }
 
-// newUnconnectedProxy serves tests in which no call may be passed on.
+// newUnconnectedProxy serves tests in which no call may be forwarded.
 func (f *fixture) newUnconnectedProxy() http.Handler { return f.newProxy("http://127.0.0.1:0") }
 
 func (f *fixture) checkUpload(handler http.Handler, expected int, approval *certificate.Certificate, path string, size int64, body io.Reader) {

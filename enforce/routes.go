@@ -32,7 +32,7 @@ type Route struct {
 	JSON []string `json:"json,omitempty"`
 	// BodySHA256 names the parameter that holds the digest of a body of any format.
 	BodySHA256 string `json:"body_sha256,omitempty"`
-	// Headers names further headers to pass on. No approval covers them.
+	// Headers names further headers to forward. No approval covers them.
 	Headers []string `json:"headers,omitempty"`
 }
 
@@ -118,7 +118,7 @@ func (r *Route) validate() error {
 	}
 	for _, name := range r.Headers {
 		if !tokenPattern.MatchString(name) || reservedHeaderPattern.MatchString(name) || len(r.JSON) > 0 && strings.EqualFold(name, "Content-Type") {
-			return fmt.Errorf("the header %q cannot be passed on", name)
+			return fmt.Errorf("the header %q cannot be forwarded", name)
 		}
 	}
 	return nil

@@ -249,7 +249,7 @@ func (s *Server) Refuse(input *state.Input, err error) {
 	if errors.Is(err, state.ErrStaleCertificate) { // the membership has changed since its admission
 		err = errApprovalNotProven
 	}
-	if errors.Is(err, mempool.ErrOverloaded) {
+	if errors.Is(err, mempool.ErrBacklog) {
 		s.waiters.markShed(input.Principal())
 	}
 	// The state forgets a request after its window, but the log does not.

@@ -235,22 +235,35 @@ func TestFloodOfBadSignaturesIsThrottled(t *testing.T) {
 	})
 }
 
-func TestShedPrincipalIsRefusedBeforeVerificationUnlessUrgent(t *testing.T) {
+func TestOnlyPrincipalWithABacklogIsRefusedBeforeVerificationUnlessUrgent(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		submit := func(request *certificate.Request) bulwarkv1.Reason {
 			_, err := f.grpc.Submit(apitest.NewContext(t), &bulwarkv1.SubmitRequest{Request: request.Encode()})
 			return getReason(err)
 		}
-		f.Members[0].SetFault(apitest.Fault{Refusal: mempool.ErrOverloaded})
-		request := f.signRequest(engineer, apitest.NewOpening(20))
-		submit(request)
-		request.Resource += "0"
-		if reason := submit(request); reason != bulwarkv1.Reason_REASON_OVERLOADED {
-			t.Errorf("got %s, expected a refusal that does not look at the signature", reason)
-		}
-		request.Urgent = true
-		if reason := submit(request); reason != bulwarkv1.Reason_REASON_BAD_SIGNATURE {
-			t.Errorf("urgent request: got %s, expected it to be verified", reason)
+		const verified, shed = bulwarkv1.Reason_REASON_BAD_SIGNATURE, bulwarkv1.Reason_REASON_OVERLOADED
+		for index, test := range []struct {
+			refusal  error
+			isUrgent bool
+			delay    time.Duration
+			expected bulwarkv1.Reason
+		}{
+			{mempool.ErrOverloaded, false, 0, verified},
+			{mempool.ErrBacklog, false, 150 * time.Millisecond, shed},
+			{mempool.ErrBacklog, false, 250 * time.Millisecond, verified},
+			{mempool.ErrBacklog, true, 0, verified},
+		} {
+			time.Sleep(time.Second)
+			f.Members[0].SetFault(apitest.Fault{Refusal: test.refusal})
+			request := f.signRequest(engineer, apitest.NewOpening(20))
+			if reason := submit(request); reason != shed {
+				t.Errorf("case %d: got %s for the refusal of the mempool, expected %s", index, reason, shed)
+			}
+			time.Sleep(test.delay)
+			request.Resource, request.Urgent = request.Resource+"0", test.isUrgent
+			if reason := submit(request); reason != test.expected {
+				t.Errorf("case %d: got %s for a forged request, expected %s", index, reason, test.expected)
+			}
 		}
 	})
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/bulwark-council/bulwark/internal/roundrobin"
 )
 
 // owner is the unit of fairness: a principal, or else a remote address.
@@ -22,8 +24,7 @@ type owner struct {
 type fairSemaphore struct {
 	mutex     sync.Mutex
 	freeCount int
-	rotation  []owner
-	waiters   map[owner][]*fairWaiter
+	waiters   roundrobin.Queue[owner, []*fairWaiter]
 }
 
 type fairWaiter struct {
@@ -32,7 +33,7 @@ type fairWaiter struct {
 }
 
 func newFairSemaphore(capacity int) *fairSemaphore {
-	return &fairSemaphore{freeCount: capacity, waiters: map[owner][]*fairWaiter{}}
+	return &fairSemaphore{freeCount: capacity}
 }
 
 func (s *fairSemaphore) tryAcquire() bool {
@@ -54,10 +55,8 @@ func (s *fairSemaphore) acquire(ctx context.Context, key owner, usage int) error
 		return nil
 	}
 	waiter := &fairWaiter{usage, make(chan struct{})}
-	if _, isInRotation := s.waiters[key]; !isInRotation {
-		s.rotation = append(s.rotation, key)
-	}
-	s.waiters[key] = append(s.waiters[key], waiter)
+	backlog := s.waiters.FindOrAdd(key)
+	*backlog = append(*backlog, waiter)
 	s.mutex.Unlock()
 
 	select {
@@ -74,13 +73,16 @@ func (s *fairSemaphore) acquire(ctx context.Context, key owner, usage int) error
 }
 
 func (s *fairSemaphore) removeLocked(key owner, waiter *fairWaiter) bool {
-	index := slices.Index(s.waiters[key], waiter)
+	backlog := s.waiters.Find(key)
+	if backlog == nil {
+		return false
+	}
+	index := slices.Index(*backlog, waiter)
 	if index < 0 {
 		return false
 	}
-	if s.waiters[key] = slices.Delete(s.waiters[key], index, index+1); len(s.waiters[key]) == 0 {
-		delete(s.waiters, key)
-		s.rotation = slices.DeleteFunc(s.rotation, func(other owner) bool { return other == key })
+	if *backlog = slices.Delete(*backlog, index, index+1); len(*backlog) == 0 {
+		s.waiters.Remove(key)
 	}
 	return true
 }
@@ -92,13 +94,13 @@ func (s *fairSemaphore) release() {
 }
 
 func (s *fairSemaphore) releaseLocked() {
-	if len(s.rotation) == 0 {
+	key, backlog := s.waiters.Front()
+	if backlog == nil {
 		s.freeCount++
 		return
 	}
-	key := s.rotation[0]
-	s.rotation = append(s.rotation[1:], key)
-	next := slices.MinFunc(s.waiters[key], func(a, b *fairWaiter) int { return cmp.Compare(a.usage, b.usage) })
+	s.waiters.EndTurn(key)
+	next := slices.MinFunc(*backlog, func(a, b *fairWaiter) int { return cmp.Compare(a.usage, b.usage) })
 	s.removeLocked(key, next)
 	close(next.granted)
 }

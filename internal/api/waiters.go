@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -20,9 +21,9 @@ const (
 	maxCopyCount      = 1 << 16
 	maxKeyWaiterCount = 32
 	reservedCopyCount = 16
-	// shedTime is the time for which a principal that the mempool has shed is
+	// shedTime is the time for which a principal with a backlog in the mempool is
 	// refused before its signatures are verified.
-	shedTime = 20 * time.Millisecond
+	shedTime = 200 * time.Millisecond
 	// maxCommitAge is the time without a block after which the member may be cut
 	// off. The leader proposes at least one block a second.
 	maxCommitAge = 3 * time.Second
@@ -229,7 +230,7 @@ func (t *waiterTable) expireWaiters(now time.Time) (samples []time.Duration) {
 			return isLate || w.isAbandoned()
 		})
 	}
-	clear(t.shedUntil)
+	maps.DeleteFunc(t.shedUntil, func(_ string, until time.Time) bool { return now.After(until) })
 	samples, t.samples = t.samples, nil
 	return samples
 }

@@ -30,7 +30,7 @@ func newProxyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "proxy --listen ADDRESS --upstream URL --routes FILE",
 		Short: "Pass HTTP requests to a service only with an approval",
-		Long: `Pass on an HTTP request only after redeeming an approval of exactly its action,
+		Long: `Forward an HTTP request only after redeeming an approval of exactly its action,
 resource and parameters. The client sends the certificate in base64, in the header
 ` + enforce.CertificateHeader + `. A request that matches no route is refused. A routes file:
 
@@ -38,7 +38,7 @@ resource and parameters. The client sends the certificate in base64, in the head
     "action": "floodgate.open", "resource": "floodgate/{site}/{gate}", "query": ["percent"]}]}
 
 In place of "query", "json" lists the fields of the body, and "body_sha256" names the
-parameter that holds its digest. "headers" lists further headers to pass on.`,
+parameter that holds its digest. "headers" lists further headers to forward.`,
 		Args: cobra.NoArgs,
 		RunE: flags.wrapRun(func(s *session, _ []string) error {
 			routes, err := parseInputFile(routesPath, enforce.ParseRoutes)

@@ -23,7 +23,7 @@ type blockNode struct {
 	body      *state.Body
 	// isPreverifying reports that the host has yet to deliver body.
 	isPreverifying bool
-	// isRelayed reports that source passed on the leader's entries unchecked.
+	// isRelayed reports that source relayed the leader's entries unchecked.
 	isRelayed bool
 
 	// frontier is set once the block is executed, and invalid if that failed.
@@ -32,8 +32,8 @@ type blockNode struct {
 	invalid  error
 	// isStored reports that the block is in this member's WAL.
 	isStored bool
-	// isVouched reports that the block came from the WAL, or that a QC vouches for its header.
-	isVouched bool
+	// isCertified reports that the block came from the WAL, or that a QC certifies its header.
+	isCertified bool
 }
 
 func (n *blockNode) id() signer.BlockID { return signer.BlockID{Height: n.block.Height, Hash: n.hash} }
@@ -41,10 +41,10 @@ func (n *blockNode) id() signer.BlockID { return signer.BlockID{Height: n.block.
 // isAuthentic reports that the entries are known to be those of the header.
 func (n *blockNode) isAuthentic() bool { return n.frontier != nil || n.isStored }
 
-// vouch records that a QC vouches for the header. A block that was refused as a proposal is then judged again.
-func (n *blockNode) vouch() {
-	if !n.isVouched {
-		n.isVouched, n.invalid = true, nil
+// markCertified records that a QC certifies the header. A block that was refused as a proposal is then judged again.
+func (n *blockNode) markCertified() {
+	if !n.isCertified {
+		n.isCertified, n.invalid = true, nil
 	}
 }
 
@@ -84,7 +84,7 @@ func (t *blockTree) add(block *certificate.Block, source certificate.MemberID, n
 func (t *blockTree) replace(block *certificate.Block, source certificate.MemberID, now time.Duration) *blockNode {
 	node := &blockNode{block: block, hash: block.Hash(), source: source, arrivedAt: now}
 	if held := t.nodes[node.hash]; held != nil {
-		node.isStored, node.isVouched = held.isStored, held.isVouched
+		node.isStored, node.isCertified = held.isStored, held.isCertified
 	}
 	t.nodes[node.hash] = node
 	return node

@@ -7,11 +7,11 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-// bundleWindow is how far below its committed height a relay still passes on votes.
+// bundleWindow is how far below its committed height a relay still forwards votes.
 const bundleWindow = VoteWindow / 2
 
 // ClaimVote reports whether the Core holds vote, which it has just received, for the current
-// view and has not been asked about it before. So a relay passes on at most one vote for each slot.
+// view and has not been asked about it before. So a relay forwards at most one vote for each slot.
 func (c *Core) ClaimVote(vote *certificate.SignedStatement) bool {
 	committed, round := c.tree.root.block.Height, c.findRoundInView(vote.Height)
 	position := c.epoch.positions[vote.Signer]

@@ -45,7 +45,7 @@ type Host interface {
 	IsIgnoring(peer certificate.MemberID) bool
 	// AcceptsEntries reports whether the entries of a proposal from peer, which is not the leader, are taken.
 	AcceptsEntries(peer certificate.MemberID) bool
-	// RejectEntries reports that entries which peer passed on did not match their header.
+	// RejectEntries reports that entries which peer relayed did not match their header.
 	RejectEntries(peer certificate.MemberID)
 	// StartPreverify asks for state.Machine.Preverify of the block's entries, and then for
 	// a call of FinishPreverify. At most MaxPreverifyCount are in flight.

@@ -68,7 +68,7 @@ func New(config Config, host Host) *Core {
 	c.startRecovery(config.Nonce, config.Stored)
 	for _, block := range config.Stored.Blocks {
 		node := c.tree.add(block, c.self, c.getNow())
-		node.isStored, node.isVouched = true, true
+		node.isStored, node.isCertified = true, true
 	}
 	return c
 }

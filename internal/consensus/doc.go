@@ -15,12 +15,12 @@
 //  1. Every signature comes from package signer, which enforces the voting rules.
 //  2. A member votes only for a block that it has executed, and stores the block
 //     with its uncommitted ancestors first.
-//  3. A QC, new view or block is used or passed on only after it is verified.
+//  3. A QC, new view or block is used or forwarded only after it is verified.
 //  4. Peer input never panics, and the memory that it can occupy is bounded.
 //  5. The QC that sealed an epoch is durable before the member signs anything in the next one.
 //  6. Between two calls of Settle, a Core executes blocks of less than twice
 //     state.MaxBlockCost, and leaves their client signatures to its Host.
-//  7. A block that a QC vouches for stays cached until its height is committed.
+//  7. A block that a QC certifies stays cached until its height is committed.
 //
 // docs/protocol.md describes the protocol.
 package consensus

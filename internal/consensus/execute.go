@@ -49,16 +49,16 @@ func (c *Core) executeChain(target signer.BlockID) ([]*blockNode, error) {
 	return chain, nil
 }
 
-// executeCertified is executeChain for a block that a QC vouches for.
+// executeCertified is executeChain for a block that a QC certifies.
 func (c *Core) executeCertified(target signer.BlockID) ([]*blockNode, error) {
-	c.vouchForChain(target.Hash)
+	c.markChainCertified(target.Hash)
 	return c.executeChain(target)
 }
 
-// vouchForChain marks a block and its ancestors.
-func (c *Core) vouchForChain(hash certificate.Hash) {
+// markChainCertified marks a block and its ancestors.
+func (c *Core) markChainCertified(hash certificate.Hash) {
 	for node := c.tree.nodes[hash]; node != nil; node = c.tree.nodes[node.block.Parent] {
-		node.vouch()
+		node.markCertified()
 	}
 }
 
@@ -123,7 +123,7 @@ func (c *Core) execute(parent, node *blockNode) bool {
 		node.body = c.machine.Preverify(block.Entries)
 	}
 	layer, err := c.executeBody(parent, node)
-	if node.isVouched && (errors.Is(err, state.ErrBlockFull) || errors.Is(err, state.ErrTooCostly)) {
+	if node.isCertified && (errors.Is(err, state.ErrBlockFull) || errors.Is(err, state.ErrTooCostly)) {
 		node.body = state.ParseBody(block.Entries) // a release without cost limits may have locked it
 		layer, err = c.executeBody(parent, node)
 	}

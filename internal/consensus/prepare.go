@@ -55,7 +55,7 @@ func (c *Core) acceptProposalVote(sender *peer, proposal *wire.Proposal) bool {
 		c.penalize(sender, "malformed proposal")
 		return false
 	}
-	// The signature counts too, because a relay passes on the one in this message.
+	// The signature counts too, because a relay forwards the one in this message.
 	if round.proposal == nil || *round.proposal != *vote {
 		if sender.id != c.self && !c.verifyStatements(sender, *vote) {
 			return false

@@ -1,6 +1,6 @@
 // Package console serves a read-only web page about a council to the user's own
 // browser. The page holds no key: this process reads with the user's key, and
-// passes on only entries whose certificates it has verified.
+// forwards only entries whose certificates it has verified.
 package console
 
 import (

@@ -8,6 +8,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/lab"
 	"github.com/bulwark-council/bulwark/internal/lab/history"
+	"github.com/bulwark-council/bulwark/internal/lab/labtest"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -33,7 +34,7 @@ func TestMeasureCatchUp(t *testing.T) {
 	catchUp.Returning = []certificate.MemberID{3}
 	summary, err := lab.MeasureCatchUp(t.Context(), catchUp)
 	if err != nil {
-		t.Fatalf("%v\n%s", err, condenseLogs(options.Directory))
+		t.Fatalf("%v\n%s", err, labtest.CondenseLogs(options.Directory))
 	}
 	if summary.VotingSeconds <= 0 || summary.Before.CertifiedCount == 0 || summary.After.CertifiedCount == 0 ||
 		summary.During.FailedCount > 0 || len(summary.Violations) > 0 {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/internal/lab"
 	"github.com/bulwark-council/bulwark/internal/lab/harness"
+	"github.com/bulwark-council/bulwark/internal/lab/labtest"
 	"github.com/bulwark-council/bulwark/internal/lab/wan"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/provision/localcouncil"
@@ -66,7 +67,7 @@ func TestLightAndColdClients(t *testing.T) {
 	t.Parallel()
 	options := newOptions(t, `{"start_s": 1, "kind": "withhold_requests", "target": [1]}`)
 	options.ClientCount, options.ColdRate = 40, 10
-	summary := runWithoutViolation(t, options)
+	summary := labtest.RunWithoutViolation(t, options)
 	requireAllCertified(t, summary)
 	if summary.Cold.OfferedCount == 0 || summary.Cold.FailedCount > 0 || len(summary.Sites) != 4 {
 		t.Errorf("cold clients have %+v at %d sites, expected only certificates, at 4", summary.Cold, len(summary.Sites))

@@ -3,19 +3,16 @@ package lab_test
 import (
 	"context"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
-	"os/signal"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/lab"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
-	"github.com/bulwark-council/bulwark/internal/lab/harness"
+	"github.com/bulwark-council/bulwark/internal/lab/labtest"
 	"github.com/bulwark-council/bulwark/internal/lab/record"
 	"github.com/bulwark-council/bulwark/internal/lab/wan"
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
@@ -23,22 +20,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
-// TestMain lets the test binary be a child process of the lab.
-func TestMain(m *testing.M) {
-	runChild := map[string]func(context.Context, io.Reader, io.Writer) error{
-		harness.AgentCommand: harness.RunAgent, lab.FloodCommand: lab.RunFlood,
-	}[strings.Join(os.Args[1:], " ")]
-	if runChild == nil {
-		os.Exit(m.Run())
-	}
-	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-	err := runChild(ctx, os.Stdin, os.Stdout)
-	stop()
-	if err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
-	}
-}
+func TestMain(m *testing.M) { labtest.Main(m) }
 
 func newOptions(t *testing.T, schedule string) lab.Options {
 	parsed, err := faults.Parse([]byte("[" + schedule + "]"))
@@ -50,22 +32,6 @@ func newOptions(t *testing.T, schedule string) lab.Options {
 		},
 		MemberCount: 4, Directory: filepath.Join(t.TempDir(), "council"), Logger: slog.New(slog.DiscardHandler),
 	}
-}
-
-// runWithoutViolation runs the lab, and prints the members' logs if the test fails.
-func runWithoutViolation(t *testing.T, options lab.Options) *lab.Summary {
-	t.Helper()
-	t.Cleanup(func() {
-		if t.Failed() {
-			t.Log("members' logs:\n" + condenseLogs(options.Directory))
-		}
-	})
-	summary, err := lab.Run(t.Context(), options)
-	require.NoError(t, err)
-	if len(summary.Violations) > 0 {
-		t.Fatalf("violations: %q", summary.Violations)
-	}
-	return summary
 }
 
 func requireAllCertified(t *testing.T, summary *lab.Summary) {
@@ -82,7 +48,7 @@ func TestDefaultLoadOverAWAN(t *testing.T) {
 	var err error
 	options.Profile, err = wan.ParseProfile([]byte(`{"sites": {"near": 2, "far": 2}, "rtt_ms": [["near", "far", 20]]}`))
 	require.NoError(t, err)
-	summary := runWithoutViolation(t, options)
+	summary := labtest.RunWithoutViolation(t, options)
 	requireAllCertified(t, summary)
 	// Every quorum spans both sites, so no member commits sooner than a round trip after the proposal.
 	if len(summary.Sites) != 2 || summary.P50 < 20 {
@@ -113,7 +79,7 @@ func TestTraceWithOwnPolicy(t *testing.T) {
 		{"at_ms": 2, "principal": "eng-3999", "action": "open", "resource": "gate", "context": {"percent": 120}, "id": "a"}
 		{"at_ms": 3, "principal": "eng-0000", "action": "open", "resource": "gate"}`))
 	require.NoError(t, err)
-	summary := runWithoutViolation(t, options)
+	summary := labtest.RunWithoutViolation(t, options)
 	if summary.OfferedCount != 3 || summary.CertifiedCount != 3 || summary.DeniedCount != 2 {
 		t.Errorf("the summary is %+v, expected 3 requests, all certified and 2 denied", summary)
 	}
@@ -151,7 +117,7 @@ func TestCouncilSurvivesEachFault(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			summary := runWithoutViolation(t, newOptions(t, `{"start_s": 1, `+testCase.fault+`}`))
+			summary := labtest.RunWithoutViolation(t, newOptions(t, `{"start_s": 1, `+testCase.fault+`}`))
 			requireAllCertified(t, summary)
 			if hasFlood := summary.Flood.OfferedCount > 0; hasFlood != (name == "request_flood") {
 				t.Errorf("the flood figures are %+v", summary.Flood)
@@ -169,7 +135,7 @@ func TestFloodSendsCopiesOfPaddedRequests(t *testing.T) {
 	const copyCount = 3
 	options := newOptions(t, fmt.Sprintf(`{"kind": "request_flood", "principals": 2, "rate": 100, "request_bytes": 2000, "copies": %d, "end_s": 1}`, copyCount))
 	options.Phases[0].Rate, options.RetryCount, options.Duration = 0, 0, 3*time.Second
-	summary := runWithoutViolation(t, options)
+	summary := labtest.RunWithoutViolation(t, options)
 	paths, err := filepath.Glob(filepath.Join(options.Directory, "members/*/metrics.txt"))
 	require.NoError(t, err)
 	submissionCount := 0
@@ -190,7 +156,7 @@ func TestFloodSendsCopiesOfPaddedRequests(t *testing.T) {
 
 func TestFloodRateFollowsCapacity(t *testing.T) {
 	options := newOptions(t, `{"kind": "request_flood", "capacity_factor": 0.01, "timeout_s": 60, "end_s": 1}`)
-	summary := runWithoutViolation(t, options)
+	summary := labtest.RunWithoutViolation(t, options)
 	window, sentCount := summary.FaultWindows[0], summary.Flood.OfferedCount
 	if summary.Capacity <= 0 || window.Rate != 0.01*summary.Capacity || window.CommittedCount <= sentCount || window.DeliveredCount != window.CommittedCount {
 		t.Errorf("the capacity is %v and the window %+v, expected a hundredth as the rate, and over %d requests committed and delivered", summary.Capacity, window, sentCount)
@@ -201,7 +167,7 @@ func TestSiteCutOffWithItsClientsApprovesNothing(t *testing.T) {
 	t.Parallel()
 	options := newOptions(t, `{"kind": "partition", "target": "site:east", "with_clients": true}`)
 	options.Phases, options.Timeout = []workload.Phase{{Rate: 0, Duration: time.Second}, {Rate: 100, Duration: time.Second}}, 3*time.Second
-	summary := runWithoutViolation(t, options)
+	summary := labtest.RunWithoutViolation(t, options)
 	if east := summary.Sites["east"]; east.OfferedCount == 0 || east.FailedCount != east.OfferedCount || summary.CertifiedCount == 0 {
 		t.Errorf("sites are %+v, expected only failures at east, and certificates elsewhere", summary.Sites)
 	}
@@ -211,7 +177,7 @@ func TestCouncilHaltsWhenTooManyDisksAreLost(t *testing.T) {
 	t.Parallel()
 	options := newOptions(t, `{"start_s": 1, "end_s": 1.1, "kind": "disk_wipe", "target": [2, 3]}`)
 	options.Phases, options.Timeout = []workload.Phase{{Rate: 100, Duration: 100 * time.Millisecond}, {Rate: 0, Duration: time.Hour}}, 3*time.Second
-	if summary := runWithoutViolation(t, options); !strings.Contains(summary.HaltReason, "2 of 4 members are observers") {
+	if summary := labtest.RunWithoutViolation(t, options); !strings.Contains(summary.HaltReason, "2 of 4 members are observers") {
 		t.Errorf("the halt reason is %q, expected it to count the observers", summary.HaltReason)
 	}
 }

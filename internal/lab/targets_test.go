@@ -7,6 +7,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/internal/lab"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
+	"github.com/bulwark-council/bulwark/internal/lab/labtest"
 	"github.com/bulwark-council/bulwark/internal/lab/wan"
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -152,7 +153,7 @@ func runTargets(t *testing.T, targets []target, clientCount int) {
 			if target.configure != nil {
 				target.configure(&options)
 			}
-			summary := runWithoutViolation(t, options)
+			summary := labtest.RunWithoutViolation(t, options)
 			logFigures(t, summary)
 			target.check(t, summary)
 		})

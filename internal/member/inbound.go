@@ -12,39 +12,60 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-// inboundState belongs to one peer's goroutine.
-type inboundState struct {
+// peerReader implements replica.Reader. It belongs to one peer's goroutine.
+type peerReader struct {
+	member  *member
+	from    certificate.MemberID
 	limiter replica.Limiter
 	// isPenalized is set by the consensus goroutine.
 	isPenalized atomic.Bool
 }
 
+func (r *peerReader) Now() time.Duration           { return time.Since(r.member.startedAt) }
+func (r *peerReader) Sleep(duration time.Duration) { r.member.sleep(duration) }
+func (r *peerReader) State() replica.ReaderState   { return r.member.getReaderState() }
+func (r *peerReader) IsPenalized() bool            { return r.isPenalized.Load() }
+func (r *peerReader) ClearPenalty()                { r.isPenalized.Store(false) }
+
+func (r *peerReader) ReportFlood() {
+	from := r.from
+	r.member.postEvent(func(target *replica.Replica, now clock.Reading) { target.ReportFlood(now, from) })
+}
+
 // Receive implements transport.Handler.
 func (m *member) Receive(from certificate.MemberID, frame []byte) {
+	reader := &m.readers[from]
+	reader.member, reader.from = m, from
 	message, err := mempool.DecodeMessage(frame)
 	if err != nil {
 		m.metrics.malformedFrames.Inc()
 		m.logger.Warn("refused a malformed frame", "peer", from, "error", err)
-		m.sleep(replica.MalformedFrameDelay)
-		return
+		message = nil
+	} else {
+		m.dispatchMessage(from, message, len(frame))
 	}
-	defer m.throttlePeer(from, message, len(frame))
+	m.sleep(reader.limiter.FinishFrame(reader, message, len(frame)))
+}
+
+// dispatchMessage passes a message from a frame of size bytes to the parts that need it.
+func (m *member) dispatchMessage(from certificate.MemberID, message wire.Message, size int) {
 	if m.options.Interceptor != nil && !m.options.Interceptor.FilterIncoming(from, message) {
 		return
 	}
 	if cosignature, isCosignature := message.(*wire.Cosignature); isCosignature {
 		m.checkpoints.Receive(from, cosignature.SignedStatement)
 	}
-	if !m.getReaderState().Needs(message) {
+	action := m.getReaderState().ChooseAction(message, size)
+	if action == replica.DiscardFrame {
 		return
 	}
 	receive := func(r *replica.Replica, now clock.Reading) {
 		r.Receive(now, from, message)
 		if r.IsIgnoring(from) {
-			m.inbound[from].isPenalized.Store(true)
+			m.readers[from].isPenalized.Store(true)
 		}
 	}
-	if len(frame) <= replica.LargeFrameSize {
+	if action == replica.PostFrame {
 		m.runEvent(receive)
 		return
 	}
@@ -59,23 +80,8 @@ func (m *member) Receive(from certificate.MemberID, frame []byte) {
 	}
 }
 
-// throttlePeer delays the next read from a peer that is penalized or sends too
-// much, so that a flood waits in its sender's socket and costs this member nothing.
-func (m *member) throttlePeer(from certificate.MemberID, message wire.Message, size int) {
-	inbound := &m.inbound[from]
-	if inbound.isPenalized.Load() {
-		m.sleep(replica.PenaltyDelay)
-		inbound.isPenalized.Store(false)
-	}
-	pause, isFlood := inbound.limiter.Charge(time.Since(m.startedAt), m.getReaderState(), from, message, size)
-	if isFlood {
-		m.postEvent(func(r *replica.Replica, now clock.Reading) { r.ReportFlood(now, from) })
-	}
-	m.sleep(pause)
-}
-
 func (m *member) getReaderState() replica.ReaderState {
-	return replica.ReaderState{Leader: m.status.Load().Leader, Route: *m.route.Load(), IsQueueOpen: m.isQueueOpen.Load()}
+	return replica.ReaderState{IsQueueOpen: m.isQueueOpen.Load()}
 }
 
 func (m *member) sleep(duration time.Duration) {

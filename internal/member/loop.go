@@ -155,9 +155,6 @@ func (m *member) advanceReplica(l *loop) (hasWork bool) {
 		l.batches <- batch
 	}
 	m.isQueueOpen.Store(r.IsQueueOpen())
-	if r.Route() != *m.route.Load() {
-		m.route.Store(new(r.Route()))
-	}
 	if m.isBulkSyncRequested {
 		m.isBulkSyncRequested = false
 		m.group.Go(m.runBulkSync)

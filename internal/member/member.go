@@ -31,7 +31,6 @@ import (
 	"github.com/bulwark-council/bulwark/internal/signer"
 	"github.com/bulwark-council/bulwark/internal/transport"
 	"github.com/bulwark-council/bulwark/internal/wal"
-	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 // member is a running member.
@@ -66,11 +65,9 @@ type member struct {
 	status atomic.Pointer[replica.Status]
 	// isQueueOpen is the replica's IsQueueOpen as of the last event.
 	isQueueOpen atomic.Bool
-	// route is the replica's Route as of the last event.
-	route atomic.Pointer[wire.Route]
 	// storedHeight is the highest block that is durable in the log store.
 	storedHeight atomic.Uint64
-	inbound      [certificate.MaxMemberCount]inboundState
+	readers      [certificate.MaxMemberCount]peerReader
 	// isBulkSyncRequested belongs to the consensus goroutine.
 	isBulkSyncRequested bool
 }
@@ -101,7 +98,6 @@ func Run(ctx context.Context, options Options) (err error) {
 		events:  make(chan event, eventQueueLength), idleLoop: make(chan *loop, 1), busyLoop: make(chan *loop, 1),
 	}
 	m.status.Store(&replica.Status{State: replica.StateSyncing, Reason: "starting"})
-	m.route.Store(new(wire.Route))
 	m.metrics = newMetrics(m)
 	if err := m.openLedger(); err != nil {
 		return err

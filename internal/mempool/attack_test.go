@@ -84,16 +84,10 @@ func TestUnsignedInputsDelayNoOtherPeersInput(t *testing.T) {
 	}
 }
 
-// The limit of timed inputs follows OwedRate and Late, but the inputs that are already timed stay.
-func TestColludersCannotHoldEveryTimerAfterTheLimitFalls(t *testing.T) {
+func TestColludersCannotHoldEveryTimer(t *testing.T) {
 	h := startHarness(t)
-	h.timeouts.Late = 2 * lateTimeout // one step of backoff
-	for index := range colluderCount {
-		h.receiveAll(1, wire.ForwardTimedBroadcast, h.makeRequests(2*shareCost, requestSpec{PrincipalIndex: firstOtherIndex + index})...)
-	}
-	h.timeouts.Late = lateTimeout
-	h.submitAll(h.makeRequests(1, requestSpec{})...)
-	h.now += passOnTimeout
-	h.PassOnSlowInputs(passOnTimeout)
-	requireEqual(t, "the number of honest inputs passed on", len(h.takePassedOn()), 1)
+	h.receiveAll(1, wire.ForwardTimedBroadcast, h.makeBroadLoad(colluderCount, maxTimedCount/colluderCount+1)...)
+	h.submitAll(h.makeRequests(1, requestSpec{PrincipalIndex: colluderCount})...)
+	h.now += rebroadcastTimeout
+	requireEqual(t, "the count of honest rebroadcasts", len(h.takeRebroadcasts()), 1)
 }

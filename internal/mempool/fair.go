@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"bytes"
 	"container/heap"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -12,6 +11,7 @@ import (
 // entry is one peer's copy of an input.
 type entry struct {
 	input  *state.Input
+	id     certificate.RequestID
 	cost   int
 	origin certificate.MemberID
 	mode   wire.ForwardMode
@@ -29,14 +29,12 @@ func getID(input *state.Input) (id certificate.RequestID) {
 type flow struct {
 	author  string
 	entries []entry
+	cost    int
 }
 
-func (f *flow) Len() int      { return len(f.entries) }
-func (f *flow) Swap(i, j int) { f.entries[i], f.entries[j] = f.entries[j], f.entries[i] }
-func (f *flow) Less(i, j int) bool {
-	first, second := getID(f.entries[i].input), getID(f.entries[j].input)
-	return bytes.Compare(first[:], second[:]) < 0
-}
+func (f *flow) Len() int           { return len(f.entries) }
+func (f *flow) Swap(i, j int)      { f.entries[i], f.entries[j] = f.entries[j], f.entries[i] }
+func (f *flow) Less(i, j int) bool { return isEarlier(f.entries[i].id, f.entries[j].id) }
 
 // Push does nothing: the caller appends the entry first, which saves its conversion to an interface.
 func (*flow) Push(any) {}
@@ -62,6 +60,7 @@ func (q *fairQueue) hasRoom(origin certificate.MemberID) bool {
 
 func (q *fairQueue) push(added entry) {
 	author := added.input.Author()
+	added.id = getID(added.input)
 	q.originCosts[added.origin] += added.cost
 	found := q.flows[author]
 	if found == nil {
@@ -71,7 +70,7 @@ func (q *fairQueue) push(added entry) {
 		found = &flow{author: author}
 		q.flows[author], q.rotation = found, append(q.rotation, found)
 	}
-	found.entries = append(found.entries, added)
+	found.entries, found.cost = append(found.entries, added), found.cost+added.cost
 	heap.Push(found, nil)
 }
 
@@ -101,6 +100,7 @@ func (q *fairQueue) serve(decide func(author string, first *entry) action) (isSt
 		default:
 			skippedCount = 0
 			q.originCosts[first.origin] -= first.cost
+			current.cost -= first.cost
 			heap.Pop(current)
 		}
 		if chosen == dropEntry && current.Len() > 0 {

@@ -3,11 +3,12 @@ package mempool
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -15,18 +16,20 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-// In one late timeout the leader owes a cost of 750, of which 50 to one principal, or one unit every 5 ms.
+// These are the limits on fast members.
 const (
-	owedRate      = 3000
-	passOnTimeout = 110 * time.Millisecond
-	lateTimeout   = 250 * time.Millisecond
-	owedCost      = 750
-	shareCost     = 50
+	rebroadcastTimeout = 110 * time.Millisecond
+	lateTimeout        = 250 * time.Millisecond
+	quota, serviceRate = 75, 300
 	// largeCost is that of a request with largePadding.
 	largePadding, largeCost = 24_300, 64
-	// Principals from firstOtherIndex on are for the load that saturates the leader.
-	firstOtherIndex, principalCount = 5, 25
+	principalCount          = 40
+	// loneWindowCost is the forward window of a lone principal: its base and four fifths of the shared cost.
+	loneWindowCost = baseWindowCost + (4*sharedWindowCost+4)/5
 )
+
+// earlierID and laterID sort before and after the ID of every request.
+var earlierID, laterID = certificate.RequestID{}, certificate.RequestID{0xff}
 
 // harness is a Pool with its Host and its state machine.
 type harness struct {
@@ -35,27 +38,21 @@ type harness struct {
 	council *statetest.Council
 
 	now      time.Duration
-	timeouts pacemaker.Timeouts
-	tenure   time.Duration
 	isLeader bool
 
 	penalized     []certificate.MemberID
-	refusedCount  int
+	refusals      []error
 	evidenceCount int
 }
 
 func startHarness(t *testing.T) *harness {
 	t.Parallel()
-	return newHarness(t)
-}
-
-func newHarness(t *testing.T) *harness {
-	h := &harness{t: t, council: statetest.New(t, 4, principalCount, certificate.LatestRules), now: time.Hour, tenure: time.Hour}
-	h.timeouts = pacemaker.Timeouts{
-		Delay: 40 * time.Millisecond, PassOn: passOnTimeout, Overdue: 170 * time.Millisecond,
-		Late: lateTimeout, BaseLate: lateTimeout, MaxExcuse: 2 * lateTimeout, OwedRate: owedRate, ServedRate: owedRate,
-	}
+	h := &harness{t: t, council: statetest.New(t, 4, principalCount, certificate.LatestRules), now: time.Hour}
 	h.Pool = New(0, h.council.NewMachine(), h)
+	h.SetLimits(Limits{
+		Delay: 40 * time.Millisecond, Late: lateTimeout, Rebroadcast: rebroadcastTimeout, Overdue: 170 * time.Millisecond,
+		QueueTime: lateTimeout, RejoinDelay: time.Second, Quota: quota, MinServiceRate: serviceRate, MaxServiceRate: serviceRate,
+	})
 	return h
 }
 
@@ -70,13 +67,11 @@ func (h *harness) ReadOrderingClocks() (time.Duration, certificate.Timestamp) {
 }
 
 func (h *harness) getTime() certificate.Timestamp             { return chaintest.GenesisTime.Add(h.now) }
-func (h *harness) Timeouts() *pacemaker.Timeouts              { return &h.timeouts }
-func (h *harness) LeaderTenure() time.Duration                { return h.tenure }
 func (h *harness) IsLeader() bool                             { return h.isLeader }
 func (h *harness) IsProposed(certificate.RequestKey) bool     { return false }
 func (h *harness) Penalize(id certificate.MemberID, _ string) { h.penalized = append(h.penalized, id) }
 func (h *harness) IsIgnoring(id certificate.MemberID) bool    { return slices.Contains(h.penalized, id) }
-func (h *harness) Refuse(*state.Input, error)                 { h.refusedCount++ }
+func (h *harness) Refuse(_ *state.Input, err error)           { h.refusals = append(h.refusals, err) }
 func (h *harness) ObserveEvidence(*certificate.Evidence)      { h.evidenceCount++ }
 func (h *harness) ObserveWait(bool, time.Duration)            {}
 
@@ -88,6 +83,14 @@ func (h *harness) makeRequests(count int, spec requestSpec) (inputs []*state.Inp
 	}
 	for range count {
 		inputs = append(inputs, h.council.NewRequest(spec))
+	}
+	return inputs
+}
+
+// makeBroadLoad returns count requests of each of the first authorCount principals.
+func (h *harness) makeBroadLoad(authorCount, count int) (inputs []*state.Input) {
+	for index := range authorCount {
+		inputs = append(inputs, h.makeRequests(count, requestSpec{PrincipalIndex: index})...)
 	}
 	return inputs
 }
@@ -143,8 +146,8 @@ func (h *harness) takeSent(mode wire.ForwardMode) (inputs []*state.Input) {
 	return inputs
 }
 
-func (h *harness) takePassedOn() []*state.Input {
-	h.PassOnSlowInputs(passOnTimeout)
+func (h *harness) takeRebroadcasts() []*state.Input {
+	h.RebroadcastSlowInputs(rebroadcastTimeout)
 	return h.takeSent(wire.ForwardTimedBroadcast)
 }
 
@@ -162,34 +165,79 @@ func (h *harness) describeOrdered(inputs []*state.Input) (ordered []state.Ordere
 	return ordered
 }
 
-func (h *harness) commitInputs(inputs ...*state.Input) { h.MarkCommitted(h.describeOrdered(inputs)) }
+func (h *harness) proposeInputs(inputs ...*state.Input) { h.MarkProposed(h.describeOrdered(inputs)) }
+func (h *harness) commitInputs(inputs ...*state.Input)  { h.MarkCommitted(h.describeOrdered(inputs)) }
 
-// commitShares commits a late timeout's share for each of count principals, with IDs above all others.
-func (h *harness) commitShares(firstIndex, count int) {
-	var ordered []state.Ordered
-	for index := range count {
-		template := h.describeOrdered(h.makeRequests(1, requestSpec{PrincipalIndex: firstIndex + index, Time: h.getTime().Add(time.Second)}))
-		ordered = append(ordered, slices.Repeat(template, shareCost)...)
-	}
-	h.MarkCommitted(ordered)
+// proposeUnknown proposes count inputs of principal 0 that other members have forwarded.
+func (h *harness) proposeUnknown(count, cost int, id certificate.RequestID) {
+	h.MarkProposed(slices.Repeat([]state.Ordered{{Principal: h.makeRequests(1, requestSpec{})[0].Principal(), ID: id, Cost: cost}}, count))
 }
 
-func (h *harness) saturateLeader() { h.commitShares(firstOtherIndex, principalCount-firstOtherIndex) }
+// describeOthers returns a block with the given cost of each of authorCount principals that submit nothing here.
+func describeOthers(authorCount, cost int) (ordered []state.Ordered) {
+	for index := range authorCount {
+		ordered = append(ordered, state.Ordered{Principal: "other" + strconv.Itoa(index), Cost: cost})
+	}
+	return ordered
+}
 
-// measureDeadline returns the time until isMatch holds for the verdict, and calls step before each tick.
-func (h *harness) measureDeadline(isMatch func(pacemaker.Verdict) bool, step func()) time.Duration {
-	start := h.now
-	for ; h.now < start+3*time.Second; h.now += pacemaker.TickInterval {
-		if step(); isMatch(h.JudgeLeader(pacemaker.Watch{Since: 0, Until: h.now + 1})) {
-			break
+func (h *harness) serveQuota()  { h.proposeUnknown(quota, 1, earlierID) }
+func (h *harness) raiseDemand() { h.MarkProposed(describeOthers(busyQuotaCount, quota)) }
+func (h *harness) saturateLeader() {
+	h.MarkCommitted(describeOthers(colluderCount+broadQuotaCount, quota))
+}
+
+// startFloods makes the member busy with count principals from firstIndex on, as if it had refused their requests.
+func (h *harness) startFloods(firstIndex, count int) {
+	for index := range count {
+		author := h.getPrincipal(h.makeRequests(1, requestSpec{PrincipalIndex: firstIndex + index})[0].Principal())
+		isNew := !author.isOverShare
+		h.countDemand(h.now-rebroadcastTimeout, author, 2*quota)
+		if h.countDemand(h.now, author, busyQuotaCount*quota); isNew {
+			author.aheadSince = h.now
 		}
 	}
-	return h.now - start
 }
 
-func isLate(verdict pacemaker.Verdict) bool { return verdict.IsLate }
+// starveFloods starts more floods than a leader with enough CPU leaves unserved. Principal 0 has one.
+func (h *harness) starveFloods() { h.startFloods(0, maxUnservedCount+1) }
 
-func doNothing() {}
+// commitFor commits an empty block now and at each tick of duration.
+func (h *harness) commitFor(duration time.Duration) {
+	h.commitInputs()
+	for range duration / peers.TickInterval {
+		h.now += peers.TickInterval
+		h.commitInputs()
+	}
+}
+
+// noDeadline is for how long measureDeadlines waits.
+const noDeadline = 3 * time.Second
+
+// measureDeadlines returns the time until each result of CheckTimers reaches lateTimeout. It calls step before each tick.
+func (h *harness) measureDeadlines(step func(elapsed time.Duration)) (late, unexcused time.Duration) {
+	late, unexcused = noDeadline, noDeadline
+	for start := h.now; h.now-start < unexcused; h.now += peers.TickInterval {
+		step(h.now - start)
+		h.RebroadcastSlowInputs(rebroadcastTimeout)
+		wait, unexcusedWait := h.CheckTimers()
+		if wait >= lateTimeout {
+			late = min(late, h.now-start)
+		}
+		if unexcusedWait >= lateTimeout {
+			unexcused = h.now - start
+		}
+	}
+	return late, unexcused
+}
+
+func (h *harness) requireDeadline(expected time.Duration) {
+	h.t.Helper()
+	late, _ := h.measureDeadlines(func(time.Duration) {})
+	requireEqual(h.t, "the deadline", late, (expected + peers.TickInterval - 1).Truncate(peers.TickInterval))
+}
+
+func doNothing(*harness) {}
 
 func requireEqual[T comparable](t *testing.T, name string, actual, expected T) {
 	t.Helper()

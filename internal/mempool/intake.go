@@ -12,13 +12,13 @@ const (
 	// maxJobCost keeps the wait of an input behind one Job to a few milliseconds.
 	maxJobCost = 128
 	// MaxJobCount is the most Jobs in flight.
-	MaxJobCount = 3
+	MaxJobCount = 6
 )
 
 // intake holds peers' inputs until their signatures are verified.
 type intake struct {
-	// passedOn holds the inputs that members time, and forwarded the others, which only a leader verifies.
-	passedOn, forwarded fairQueue
+	// timed holds the inputs that members time, and forwarded the others, which only a leader verifies.
+	timed, forwarded fairQueue
 	// verifying has the first input of each key that a Job holds.
 	verifying map[certificate.RequestKey]jobInput
 	jobCount  int
@@ -55,22 +55,24 @@ type jobInput struct {
 func (p *Pool) Receive(from certificate.MemberID, message *Forward) {
 	unverified := &p.intake.forwarded
 	if message.Mode == wire.ForwardTimedBroadcast || message.Mode == wire.ForwardTimed && p.host.IsLeader() {
-		unverified = &p.intake.passedOn
+		unverified = &p.intake.timed
 	}
 	for _, input := range message.Inputs {
 		received := entry{input: input, origin: from, mode: message.Mode}
 		if unverified.hasRoom(from) && p.needsVerification(received) && p.screenInput(input) == nil {
-			// The estimate for an ordinary action is as slow as its verification, so a Job makes it.
-			if request := input.Request(); request != nil && request.Kind == certificate.RequestAction && !request.IsFleet() {
-				received.cost = computeCharge(1, input.RequestSize())
-			} else if request != nil && request.Kind == certificate.RequestGovernance {
-				received.cost = computeCharge(maxJobCost+1, input.RequestSize()) // an estimate would parse the change set
-			} else {
-				received.cost = p.getCost(input)
-			}
+			received.cost = getUnverifiedCost(input)
 			unverified.push(received)
 		}
 	}
+}
+
+// getUnverifiedCost judges an input by its size and kind, since only an authentic one is worth an estimate.
+func getUnverifiedCost(input *state.Input) int {
+	cost := input.GetMinCost()
+	if request := input.Request(); request != nil && (request.Kind == certificate.RequestGovernance || request.IsFleet()) {
+		cost = max(cost, maxJobCost+1)
+	}
+	return computeCharge(cost, len(input.Bytes()))
 }
 
 // needsVerification reports whether an entry would add anything once it is verified.
@@ -85,16 +87,19 @@ func (p *Pool) needsVerification(received entry) bool {
 // TakeJob returns inputs to verify on another goroutine, or nil. The caller must call FinishJob.
 func (p *Pool) TakeJob() *Job {
 	in, isLeader := &p.intake, p.host.IsLeader()
-	if in.jobCount == MaxJobCount || len(in.passedOn.rotation) == 0 && (!isLeader || len(in.forwarded.rotation) == 0) {
+	if in.jobCount == MaxJobCount || len(in.timed.rotation) == 0 && (!isLeader || len(in.forwarded.rotation) == 0) {
 		return nil
 	}
 	job, cost := new(Job), 0
-	decide := func(_ string, first *entry) action {
+	decide := func(author string, first *entry) action {
 		if cost >= maxJobCost {
 			return stopServing
 		}
 		if p.host.IsIgnoring(first.origin) || !p.needsVerification(*first) {
 			return dropEntry
+		}
+		if first.mode == wire.ForwardToLeader && p.queue.hasBacklog(author, first.id) {
+			return skipAuthor
 		}
 		held, found := in.verifying[first.input.Key()]
 		if found && bytes.Equal(held.job.Inputs[held.index].Bytes(), first.input.Bytes()) {
@@ -113,7 +118,7 @@ func (p *Pool) TakeJob() *Job {
 		job.Inputs, job.copies, cost = append(job.Inputs, first.input), append(job.copies, []entry{*first}), cost+first.cost
 		return takeEntry
 	}
-	in.passedOn.serve(decide)
+	in.timed.serve(decide)
 	if isLeader && in.costlyJob != job {
 		cost = 0
 		in.forwarded.serve(decide)
@@ -169,9 +174,9 @@ func (p *Pool) acceptEntry(verified entry) {
 		p.enqueue(verified, isReserved)
 		return
 	}
-	tracked := p.items[input.Key()]
-	if tracked == nil {
-		tracked = p.trackInput(input, isReserved)
+	tracked := p.trackInput(input, isReserved)
+	p.rebroadcastAt[verified.origin] = p.getNow()
+	if p.startTiming(tracked); p.host.IsLeader() {
+		p.forward(tracked)
 	}
-	p.startTiming(tracked)
 }

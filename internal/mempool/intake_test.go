@@ -56,7 +56,9 @@ func TestOnePeersFloodDisplacesNothingOfAnother(t *testing.T) {
 	h := startLeader(t)
 	const limit = 5 * maxLocalCost / largeCost
 	spec := requestSpec{PaddingSize: largePadding}
-	h.Receive(1, &Forward{Inputs: h.makeRequests(limit+5, spec)})
+	for spec.PrincipalIndex = range 5 { // each has less than maxVerifiedCount
+		h.Receive(1, &Forward{Inputs: h.makeRequests(limit/5+1, spec)})
+	}
 	requireEqual(t, "the unverified cost", h.intake.forwarded.originCosts[1], limit*largeCost)
 	h.runJobs()
 	h.receiveAll(1, wire.ForwardToLeader, h.makeRequests(5, spec)...)
@@ -91,4 +93,15 @@ func TestCostlyInputsTakeOneJobAtATime(t *testing.T) {
 	requireInputs(t, "the second job", h.TakeJob().Inputs, inputs[2])
 	h.FinishJob(costly, nil)
 	requireInputs(t, "the job after the first", h.TakeJob().Inputs, inputs[1])
+}
+
+func TestLeaderVerifiesABacklogOnlyAsItProposesIt(t *testing.T) {
+	h := startLeader(t)
+	inputs := h.makeRequests(3*maxVerifiedCount, requestSpec{})
+	requireEqual(t, "the verified count", h.receiveAll(1, wire.ForwardToLeader, inputs[1:]...), maxVerifiedCount)
+	requireEqual(t, "the verified count of an earlier ID", h.receiveAll(2, wire.ForwardToLeader, inputs[0]), 1)
+	requireEqual(t, "the verified count of timed inputs", h.receiveAll(2, wire.ForwardTimed, inputs[len(inputs)-1]), 1)
+	requireEqual(t, "the verified count of another principal", h.receiveAll(1, wire.ForwardToLeader, h.makeRequests(1, requestSpec{PrincipalIndex: 1})...), 1)
+	h.takeInputs(0)
+	requireEqual(t, "the verified count after a block", h.runJobs(), maxJobCost)
 }

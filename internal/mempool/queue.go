@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/pacemaker"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -22,6 +21,9 @@ const (
 	// classProposed marks an input of an uncommitted block, whose copies are not queued again.
 	classProposed = classCount
 )
+
+// maxVerifiedCount is more than a block takes of one principal. The rest of a flood waits unverified.
+const maxVerifiedCount = 128
 
 // queue holds the verified inputs that a leader has yet to propose.
 type queue struct {
@@ -44,6 +46,12 @@ func (q *queue) accepts(offered *entry) bool {
 		return (!found || held != classTimed && held != classProposed) && q.queues[classTimed].hasRoom(offered.origin)
 	}
 	return !found && q.queues[classReserved].hasRoom(offered.origin) && q.queues[classNormal].hasRoom(offered.origin)
+}
+
+// hasBacklog reports that an unverified input would wait behind maxVerifiedCount others of its author.
+func (q *queue) hasBacklog(author string, id certificate.RequestID) bool {
+	held := q.queues[classNormal].flows[author]
+	return held != nil && len(held.entries) >= maxVerifiedCount && isEarlier(held.entries[0].id, id)
 }
 
 func (q *queue) setClass(key certificate.RequestKey, next class) {
@@ -71,7 +79,7 @@ func (p *Pool) enqueue(added entry, isReserved bool) {
 	key, chosen := added.input.Key(), classNormal
 	if added.mode == wire.ForwardTimed {
 		chosen = classTimed
-	} else if isReserved {
+	} else if isReserved && !p.isFlooding(p.getNow(), p.getPrincipal(added.input.Author())) {
 		chosen = classReserved
 	}
 	if p.queue.accepts(&added) {
@@ -98,12 +106,14 @@ func (p *Pool) CloseQueue() {
 
 // BlockLimits bounds the cost of one block.
 type BlockLimits struct {
-	// Cost may be exceeded by the last input and by timed ones, up to state.MaxBlockCost.
-	Cost int
+	// Cost may be exceeded by the last input and by timed ones, up to MaxCost.
+	Cost, MaxCost int
 	// SpareCost is the cost up to which a few principals get more than their shares.
 	SpareCost int
 	// Interval is the time between two blocks.
 	Interval time.Duration
+	// MayRejoin reports that the leader has led for long enough to seal the epoch.
+	MayRejoin bool
 }
 
 // Selection is the inputs of a block.
@@ -119,8 +129,17 @@ type Selection struct {
 	shareCount int
 }
 
-// TakeBlock removes the inputs of the next block from the queue. Each principal first gets
-// its share, class by class, and then the spare cost. The caller must call FinishBlock.
+// The passes over the queue that fill a block.
+const (
+	// passShort gives their shares to the principals without a backlog, so that floods bear any shortage.
+	passShort = iota
+	passShare
+	passSpare
+	passCount
+)
+
+// TakeBlock removes the inputs of the next block from the queue. Each pass goes class by
+// class. The caller must call FinishBlock.
 func (p *Pool) TakeBlock(limits BlockLimits) *Selection {
 	q, now, taken := p.queue, p.getNow(), new(Selection)
 	maps.DeleteFunc(q.paidUntil, func(_ string, until time.Duration) bool { return until <= now })
@@ -129,12 +148,13 @@ func (p *Pool) TakeBlock(limits BlockLimits) *Selection {
 		waitingCount += len(q.queues[i].rotation)
 	}
 	spareCost := p.getSpareCost(limits, waitingCount)
-	// A principal may run as far ahead of its share as its inputs may wait before they are passed on.
-	interval, burstEnd := p.getServedInterval(), now+p.host.Timeouts().PassOn
-	mayRejoin := p.host.LeaderTenure() >= pacemaker.RejoinProposalTenure*p.host.Timeouts().BaseLate
-	// Costly inputs go in small portions, at twice the rate owed, so that no block keeps the members busy for long.
-	costlyRoom := 2 * int(time.Duration(p.host.Timeouts().ServedRate)*limits.Interval/time.Second)
-	for _, isSpare := range [...]bool{false, true} {
+	// A principal may run a quota ahead of its share, so that members see a backlog before they would rebroadcast it.
+	interval := p.getServedInterval()
+	burstEnd := now + time.Duration(p.limits.Quota+1)*interval
+	// Costly inputs go in small portions, at twice the leader's rate, so that no block keeps the members busy for long.
+	costlyRoom := 2 * convertToCost(limits.Interval, leaderRateCount*p.limits.MaxServiceRate)
+	for step := range passCount {
+		isSpare := step == passSpare
 		for current := range classCount {
 			q.queues[current].serve(func(author string, first *entry) action {
 				if held, found := q.classes[first.input.Key()]; !found || held != current {
@@ -142,21 +162,23 @@ func (p *Pool) TakeBlock(limits BlockLimits) *Selection {
 				}
 				paidUntil := max(q.paidUntil[author], now)
 				switch {
-				case !mayRejoin && first.input.IsRejoin(), isSpare && taken.cost+first.cost > spareCost, !isSpare && paidUntil >= burstEnd:
+				case !limits.MayRejoin && first.input.IsRejoin(), isSpare && taken.cost+first.cost > spareCost, !isSpare && paidUntil >= burstEnd:
+					return skipAuthor
+				case step == passShort && current == classNormal && q.queues[current].flows[author].cost > p.limits.Quota:
 					return skipAuthor
 				case p.screenInput(first.input) != nil: // it has expired in the queue
 					q.forget(first.input.Key())
 					return dropEntry
-				case first.cost > spareCostPerPrincipal && costlyRoom < 0, !p.machine.PrepareInput(first.input, first.cost):
+				case first.cost > cheapCost && costlyRoom < 0, !p.machine.PrepareInput(first.input, first.cost):
 					return skipAuthor
-				case taken.IsFull || taken.cost >= limits.Cost && (isSpare || current != classTimed) || taken.cost+first.cost > state.MaxBlockCost:
+				case taken.IsFull || taken.cost >= limits.Cost && (isSpare || current != classTimed) || taken.cost >= limits.MaxCost || taken.cost+first.cost > state.MaxBlockCost:
 					taken.IsFull = true
 					return stopServing
 				case !isSpare:
 					q.paidUntil[author] = paidUntil + time.Duration(first.cost)*interval
 					taken.shareCount++
 				}
-				if first.cost > spareCostPerPrincipal {
+				if first.cost > cheapCost {
 					costlyRoom -= first.cost
 				}
 				q.setClass(first.input.Key(), classProposed)
@@ -194,5 +216,5 @@ func (p *Pool) FinishBlock(taken *Selection, layer *state.Layer) {
 
 // getServedInterval returns the time for which one unit of cost uses a principal's share at this leader.
 func (p *Pool) getServedInterval() time.Duration {
-	return getShareInterval(addMargin(p.host.Timeouts().ServedRate))
+	return convertToDuration(1, addMargin(p.limits.MaxServiceRate))
 }

@@ -1,21 +1,27 @@
 package mempool
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus"
-	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 func (h *harness) takeInputs(spareCost int) []*state.Input {
-	return h.TakeBlock(BlockLimits{Cost: state.MaxBlockCost, SpareCost: spareCost, Interval: 10 * time.Millisecond}).Inputs
+	return h.TakeBlock(BlockLimits{Cost: state.MaxBlockCost, MaxCost: state.MaxBlockCost, SpareCost: spareCost, Interval: 10 * time.Millisecond}).Inputs
+}
+
+// enqueueRequests queues count verified requests of principal 0.
+func (h *harness) enqueueRequests(count int) {
+	for _, input := range h.makeRequests(count, requestSpec{}) {
+		h.enqueue(entry{input: input, cost: 1}, false)
+	}
 }
 
 func TestQueueServesClassesInOrderAndPrincipalsInTurn(t *testing.T) {
@@ -39,30 +45,30 @@ func TestProposedInputIsQueuedAgainOnlyAfterAViewChange(t *testing.T) {
 	requireInputs(t, "the block of the next view", h.takeInputs(0), inputs...)
 }
 
-func TestPrincipalGetsALittleMoreThanItIsOwed(t *testing.T) {
+func TestPrincipalGetsHalfMoreThanItIsOwed(t *testing.T) {
 	h := startLeader(t)
-	h.submitAll(h.makeRequests(400, requestSpec{})...)
-	h.takeInputs(0)
+	h.enqueueRequests(600)
+	requireEqual(t, "the count of the first block", len(h.takeInputs(0)), quota+1)
 	servedCount := 0
-	for range 4 * lateTimeout / pacemaker.TickInterval {
-		h.now += pacemaker.TickInterval
-		servedCount += len(h.TakeBlock(BlockLimits{Cost: state.MaxBlockCost}).Inputs)
+	for range 4 * lateTimeout / peers.TickInterval {
+		h.now += peers.TickInterval
+		servedCount += len(h.TakeBlock(BlockLimits{Cost: state.MaxBlockCost, MaxCost: state.MaxBlockCost}).Inputs)
 	}
-	requireEqual(t, "the count served in four late timeouts", servedCount, 4*shareCost*11/10)
+	requireEqual(t, "the count served in four late timeouts", servedCount, 4*quota*3/2+1)
 }
 
 func TestSpareCostExceedsThePaceOnlyUnderABroadLoad(t *testing.T) {
 	h := startLeader(t)
-	h.submitAll(h.makeRequests(400, requestSpec{})...)
+	h.enqueueRequests(600)
 	h.takeInputs(0)
 	requireEqual(t, "the cost within the spare cost", len(h.takeInputs(20)), 20)
-	requireEqual(t, "the cost within the pace", len(h.takeInputs(100)), 33)
+	requireEqual(t, "the cost within the pace", len(h.takeInputs(200)), 99)
 	h.saturateLeader()
-	requireEqual(t, "the cost under saturation", len(h.takeInputs(100)), 100)
+	requireEqual(t, "the cost under saturation", len(h.takeInputs(200)), 200)
 	for index := range 9 {
 		h.submitAll(h.makeRequests(1, requestSpec{PrincipalIndex: 1 + index})...)
 	}
-	requireEqual(t, "the cost for 10 principals", len(h.takeInputs(0)), 10*spareCostPerPrincipal)
+	requireEqual(t, "the cost for 10 principals", len(h.takeInputs(0)), 10*cheapCost)
 }
 
 func TestBlockStaysWithinItsLimits(t *testing.T) {
@@ -70,9 +76,9 @@ func TestBlockStaysWithinItsLimits(t *testing.T) {
 	for index := range principalCount {
 		h.submitAll(h.makeRequests(1, requestSpec{PrincipalIndex: index, PaddingSize: largePadding})...)
 	}
-	for _, test := range [][2]int{{100, 2}, {2 * state.MaxBlockCost, state.MaxBlockCost / largeCost}} {
-		selection := h.TakeBlock(BlockLimits{Cost: test[0], Interval: time.Second})
-		requireEqual(t, "the input count", len(selection.Inputs), test[1])
+	for _, test := range [][3]int{{100, 1000, 2}, {1000, 100, 2}, {2 * state.MaxBlockCost, 2 * state.MaxBlockCost, state.MaxBlockCost / largeCost}} {
+		selection := h.TakeBlock(BlockLimits{Cost: test[0], MaxCost: test[1], Interval: time.Second})
+		requireEqual(t, "the input count", len(selection.Inputs), test[2])
 		requireEqual(t, "IsFull", selection.IsFull, true)
 	}
 }
@@ -82,9 +88,9 @@ func TestInputsThatMissTheirBlockCanBeProposedAgain(t *testing.T) {
 	h := startLeader(t)
 	inputs := h.makeRequests(1, requestSpec{})
 	h.submitAll(inputs...)
-	selection := h.TakeBlock(BlockLimits{Cost: 1})
+	selection := h.TakeBlock(BlockLimits{Cost: 1, MaxCost: 1})
 	h.FinishBlock(selection, h.buildBlock(append(h.makeRequests(state.MaxBlockCost, requestSpec{PrincipalIndex: 1}), inputs...)...))
-	selection = h.TakeBlock(BlockLimits{Cost: 1})
+	selection = h.TakeBlock(BlockLimits{Cost: 1, MaxCost: 1})
 	requireInputs(t, "the block after a deferral", selection.Inputs, inputs...)
 
 	h.FinishBlock(selection, h.buildBlock(forgeCopy(inputs[0])))
@@ -96,18 +102,16 @@ func TestNewLeaderProposesARejoinBeforeItsDeadline(t *testing.T) {
 	h := startLeader(t)
 	rejoin := h.council.NewRejoin(1, 1, certificate.Hash{})
 	h.submitAll(rejoin)
-	h.now += passOnTimeout
-	requireInputs(t, "the broadcast", h.takePassedOn(), rejoin)
-	h.tenure = pacemaker.RejoinVoteTenure * lateTimeout
+	h.now += rebroadcastTimeout
+	requireInputs(t, "the broadcast", h.takeRebroadcasts(), rejoin)
 	requireInputs(t, "the first block", h.takeInputs(0))
-	h.tenure = pacemaker.RejoinProposalTenure * lateTimeout
-	requireInputs(t, "a later block", h.takeInputs(0), rejoin)
-	requireEqual(t, "the deadline", h.measureDeadline(isLate, doNothing), h.timeouts.Overdue+h.tenure+lateTimeout)
+	requireInputs(t, "a later block", h.TakeBlock(BlockLimits{MaxCost: 1, MayRejoin: true}).Inputs, rejoin)
+	h.requireDeadline(h.limits.RejoinDelay + lateTimeout)
 }
 
 func TestMembersPaceOnlyALeaderThatServesFewPrincipals(t *testing.T) {
 	h := startHarness(t)
-	block := slices.Repeat(h.describeOrdered(h.makeRequests(1, requestSpec{})), owedRate*121/100) // one second's
+	block := describeOthers(1, allowedRateCount*serviceRate) // one second's
 	requireAllowed := func(situation string, expected bool) {
 		t.Helper()
 		requireEqual(t, "IsWithinPace "+situation, h.IsWithinPace(), expected)
@@ -141,7 +145,8 @@ func TestLargeChangeSetWaitsForItsCheck(t *testing.T) {
 	h.receiveAll(1, wire.ForwardTimedBroadcast, proposal)
 	h.submitAll(other...)
 	requireInputs(t, "the first block", h.takeInputs(0)[:1], other...)
-	requireEqual(t, "the deadline", h.measureDeadline(isLate, doNothing), (2*h.timeouts.Overdue + checkTime + pacemaker.TickInterval - 1).Truncate(pacemaker.TickInterval))
+	h.commitInputs(other...)
+	h.requireDeadline(lateTimeout + maxCostDelay + checkTime)
 }
 
 func TestInputThatExpiresInTheQueueIsDropped(t *testing.T) {
@@ -155,12 +160,12 @@ func TestInputThatExpiresInTheQueueIsDropped(t *testing.T) {
 func TestCostlyInputsGoInSmallPortions(t *testing.T) {
 	h := startLeader(t)
 	var inputs []*state.Input
-	for index, paddingSize := range []int{largePadding, largePadding, 0} {
+	for index, paddingSize := range []int{largePadding, largePadding, largePadding, largePadding, largePadding, 0} {
 		inputs = append(inputs, h.makeRequests(1, requestSpec{PrincipalIndex: index, PaddingSize: paddingSize})...)
 	}
-	h.submitAll(inputs...)
-	requireInputs(t, "the first block", h.takeInputs(0), inputs[0], inputs[2])
-	requireInputs(t, "the second block", h.takeInputs(0), inputs[1])
+	h.receiveAll(1, wire.ForwardToLeader, inputs...)
+	requireInputs(t, "the first block", h.takeInputs(0), append(inputs[:4:4], inputs[5])...)
+	requireInputs(t, "the second block", h.takeInputs(0), inputs[4])
 }
 
 func TestTimedInputsNeedNoRoomInFlight(t *testing.T) {
@@ -168,17 +173,17 @@ func TestTimedInputsNeedNoRoomInFlight(t *testing.T) {
 	inputs := h.makeRequests(2, requestSpec{})
 	h.submitAll(inputs[0])
 	h.receiveAll(1, wire.ForwardTimed, inputs[1])
-	requireInputs(t, "the block", h.TakeBlock(BlockLimits{}).Inputs, inputs[1])
+	requireInputs(t, "the block", h.TakeBlock(BlockLimits{MaxCost: state.MaxBlockCost}).Inputs, inputs[1])
 }
 
 // Members credit the leader only with what it commits.
 func TestShareDoesNotPayForARefusedInput(t *testing.T) {
 	h := startLeader(t)
-	refused, next := h.makeRequests(1, requestSpec{PaddingSize: largePadding}), h.makeRequests(1, requestSpec{})
+	refused, next := h.makeRequests(2, requestSpec{PaddingSize: largePadding}), h.makeRequests(1, requestSpec{})
 	h.submitAll(refused...)
-	h.FinishBlock(h.TakeBlock(BlockLimits{Cost: 1}), h.buildBlock(forgeCopy(refused[0])))
+	h.FinishBlock(h.TakeBlock(BlockLimits{Cost: 2 * largeCost, MaxCost: 2 * largeCost, Interval: time.Second}), h.buildBlock(forgeCopy(refused[0])))
 	h.submitAll(next...)
-	requireInputs(t, "the next block", h.TakeBlock(BlockLimits{Cost: 1}).Inputs, next...)
+	requireInputs(t, "the next block", h.TakeBlock(BlockLimits{Cost: 1, MaxCost: 1}).Inputs, next...)
 }
 
 // makeLargeProposal returns a change set that costs more than maxJobCost.

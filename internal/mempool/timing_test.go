@@ -1,127 +1,159 @@
 package mempool
 
 import (
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
+// timeRequests delivers a peer's rebroadcast, and returns the inputs that the member then times.
 func (h *harness) timeRequests(count int, spec requestSpec) []*state.Input {
-	h.receiveAll(1, wire.ForwardTimedBroadcast, h.makeRequests(count, spec)...)
-	return h.takeSent(wire.ForwardTimed)
+	inputs := h.makeRequests(count, spec)
+	h.receiveAll(1, wire.ForwardTimedBroadcast, inputs...)
+	return slices.DeleteFunc(inputs, func(input *state.Input) bool { return h.items[input.Key()] == nil })
 }
 
-func TestDeadlineOfATimedInput(t *testing.T) {
+func TestProgressMovesTheDeadlinesOfATimedInput(t *testing.T) {
+	const ms, stepInterval = time.Millisecond, 200 * time.Millisecond
+	propose := func(count, cost int, id certificate.RequestID) func(*harness) {
+		return func(h *harness) { h.proposeUnknown(count, cost, id) }
+	}
+	commitOthers := func(authorCount, cost int) func(*harness) {
+		return func(h *harness) { h.MarkCommitted(describeOthers(authorCount, cost)) }
+	}
 	for name, test := range map[string]struct {
 		isUrgent bool
-		// step runs at each tick.
-		step     func(*harness)
-		expected time.Duration
+		// step runs at each multiple of stepInterval from first to last.
+		step            func(*harness)
+		first, last     time.Duration
+		late, unexcused time.Duration
 	}{
-		"idle leader":             {false, func(*harness) {}, lateTimeout},
-		"ten colluders":           {false, func(h *harness) { h.commitShares(firstOtherIndex, 10) }, lateTimeout},
-		"later inputs of its own": {false, func(h *harness) { h.commitShares(0, 1) }, lateTimeout},
-		"saturation":              {false, (*harness).saturateLeader, 2 * lateTimeout},
-		"urgent under saturation": {true, (*harness).saturateLeader, lateTimeout},
-		"slow quorum":             {false, func(h *harness) { h.timeouts.Extension = 100 * time.Millisecond }, 350 * time.Millisecond},
-		"very slow quorum":        {false, func(h *harness) { h.timeouts.Extension = time.Minute }, 2 * lateTimeout},
+		"idle leader":                  {false, doNothing, 0, 0, lateTimeout, lateTimeout},
+		"quota of earlier IDs":         {false, (*harness).serveQuota, 0, noDeadline, noDeadline, noDeadline},
+		"quota of earlier IDs once":    {false, (*harness).serveQuota, stepInterval, stepInterval, 450 * ms, 450 * ms},
+		"less than the quota":          {false, propose(quota/2, 1, earlierID), 0, noDeadline, lateTimeout, lateTimeout},
+		"quota of later IDs":           {false, propose(quota, 1, laterID), 0, noDeadline, lateTimeout, noDeadline},
+		"rounded quota":                {false, propose(1, 50, earlierID), 0, noDeadline, noDeadline, noDeadline},
+		"less than the rounded quota":  {false, propose(1, 49, earlierID), 0, noDeadline, 450 * ms, 450 * ms},
+		"rounded quota of later IDs":   {false, propose(1, 50, laterID), 0, noDeadline, lateTimeout, noDeadline},
+		"first quota is not rounded":   {false, propose(1, 50, laterID), stepInterval, stepInterval, lateTimeout, lateTimeout},
+		"costly earlier input":         {false, propose(1, 90, earlierID), stepInterval, stepInterval, 650 * ms, 650 * ms},
+		"costly later input in flight": {false, propose(1, 90, laterID), 0, 0, 450 * ms, 450 * ms},
+		"costly input much later":      {false, propose(1, 90, laterID), stepInterval, stepInterval, lateTimeout, 450 * ms},
+		"flood of later IDs":           {false, propose(busyQuotaCount*quota, 1, laterID), 0, noDeadline, lateTimeout, noDeadline},
+		"few unserved floods":          {false, func(h *harness) { h.startFloods(0, maxUnservedCount) }, 0, noDeadline, lateTimeout, lateTimeout},
+		"starved flood":                {false, (*harness).starveFloods, 0, noDeadline, trickleRatio * lateTimeout, noDeadline},
+		"beside served floods":         {false, func(h *harness) { h.startFloods(0, 1); h.MarkProposed(describeOthers(colluderCount, 2*quota)) }, 0, noDeadline, lateTimeout, lateTimeout},
+		"starved flood that ends":      {false, (*harness).starveFloods, 0, 0, 2 * lateTimeout, 2 * lateTimeout},
+		"flood of others":              {false, func(h *harness) { h.startFloods(1, colluderCount) }, 0, noDeadline, lateTimeout, lateTimeout},
+		"colluders and one more":       {false, commitOthers(colluderCount+1, broadQuotaCount*quota/2-1), 0, noDeadline, lateTimeout, lateTimeout},
+		"ten colluders":                {false, commitOthers(colluderCount, 1000), 0, noDeadline, lateTimeout, lateTimeout},
+		// The tenth commit of 900 passes maxOvertakingCost.
+		"saturation": {false, (*harness).saturateLeader, 0, noDeadline, 8*stepInterval + lateTimeout, noDeadline},
+		"saturation in small commits": {false, func(h *harness) {
+			for block := range slices.Chunk(describeOthers(colluderCount+broadQuotaCount, quota), 1) {
+				h.MarkCommitted(block)
+			}
+		}, 0, noDeadline, 8*stepInterval + lateTimeout, noDeadline},
+		"urgent under saturation": {true, (*harness).saturateLeader, 0, noDeadline, lateTimeout, lateTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := startHarness(t)
-			test.step(h)
-			h.now += time.Second
-			requireEqual(t, "the count forwarded", len(h.timeRequests(1, requestSpec{IsUrgent: test.isUrgent})), 1)
-			requireEqual(t, "the deadline", h.measureDeadline(isLate, func() { test.step(h) }), test.expected)
+			h.timeRequests(1, requestSpec{IsUrgent: test.isUrgent})
+			late, unexcused := h.measureDeadlines(func(elapsed time.Duration) {
+				if elapsed%stepInterval == 0 && elapsed >= test.first && elapsed <= test.last {
+					test.step(h)
+				}
+			})
+			requireEqual(t, "the deadline and the unexcused deadline", [2]time.Duration{late, unexcused}, [2]time.Duration{test.late, test.unexcused})
 		})
 	}
-}
-
-func TestSlowQuorumExtendsTheOverdueTimeout(t *testing.T) {
-	h := startHarness(t)
-	h.timeouts.Extension = 50 * time.Millisecond
-	h.timeRequests(1, requestSpec{})
-	deadline := h.measureDeadline(func(verdict pacemaker.Verdict) bool { return verdict.IsOverdue }, doNothing)
-	requireEqual(t, "the deadline", deadline, h.timeouts.Overdue+h.timeouts.Extension)
 }
 
 func TestPastServiceIsNoExcuse(t *testing.T) {
 	h := startHarness(t)
 	for range 10 {
-		h.commitShares(0, principalCount)
+		h.serveQuota()
+		h.saturateLeader()
 	}
 	h.submitAll(h.makeRequests(2, requestSpec{})...)
-	h.now += h.timeouts.MaxExcuse - lateTimeout/2
-	requireEqual(t, "the count passed on", len(h.takePassedOn()), 2)
-	h.saturateLeader()
-	h.ChangeLeader()
-	requireEqual(t, "IsSaturated under a new leader", h.IsSaturated(), false)
+	h.now += lateTimeout
+	requireEqual(t, "the rebroadcast count", len(h.takeRebroadcasts()), 1)
+	late, unexcused := h.measureDeadlines(func(time.Duration) {})
+	requireEqual(t, "the later of the deadlines", max(late, unexcused), lateTimeout)
 }
 
-func TestServingAPrincipalEarnsTimeForItsOtherInputs(t *testing.T) {
-	// A large request takes 320 ms of its principal's share.
-	large := requestSpec{PaddingSize: largePadding}
-	for name, test := range map[string]struct {
-		run      func(*harness)
-		expected time.Duration
-	}{
-		"earlier inputs": {func(h *harness) { h.commitInputs(h.timeRequests(41, requestSpec{})[:40]...) }, 370 * time.Millisecond},
-		"a large earlier input": {func(h *harness) {
-			earlier := h.makeRequests(1, large)
-			h.timeRequests(1, requestSpec{})
-			h.commitInputs(earlier...)
-		}, 810 * time.Millisecond},
-		"large inputs before": {func(h *harness) {
-			h.commitInputs(h.makeRequests(10, large)...)
-			h.timeRequests(1, requestSpec{})
-		}, 490 * time.Millisecond},
-		"a large input before": {func(h *harness) {
-			h.commitInputs(h.makeRequests(1, large)...)
-			h.timeRequests(1, requestSpec{})
-		}, 490 * time.Millisecond},
-		"a large input in flight": {func(h *harness) {
-			h.timeRequests(1, requestSpec{})
-			h.commitInputs(h.makeRequests(1, large)...)
-		}, 490 * time.Millisecond},
-		"a large input much later": {func(h *harness) {
-			h.timeRequests(1, requestSpec{})
-			h.now += 200 * time.Millisecond
-			h.commitInputs(h.makeRequests(1, large)...)
-		}, lateTimeout - 200*time.Millisecond},
-	} {
-		t.Run(name, func(t *testing.T) {
+func TestOnlyTheDebtOfTheLastCostlyInputDelaysANewTimer(t *testing.T) {
+	h := startHarness(t)
+	h.proposeUnknown(5, 90, earlierID) // each takes 200 ms of the share at a correct leader
+	h.timeRequests(1, requestSpec{})
+	h.requireDeadline(200*time.Millisecond + lateTimeout)
+}
+
+func TestProgressDoesNotRestartTheTimerOfAProposedInput(t *testing.T) {
+	h := startHarness(t)
+	h.proposeInputs(h.timeRequests(1, requestSpec{})...)
+	late, _ := h.measureDeadlines(func(time.Duration) { h.serveQuota() })
+	requireEqual(t, "the deadline", late, lateTimeout)
+}
+
+func TestNewLeaderGetsANewDeadlineAndOvertakingLimit(t *testing.T) {
+	h := startHarness(t)
+	h.timeRequests(1, requestSpec{})
+	h.MarkCommitted(describeOthers(colluderCount+1, maxOvertakingCost))
+	h.now += time.Second
+	h.ChangeLeader()
+	h.requireDeadline(h.limits.Delay + lateTimeout)
+	h.saturateLeader()
+	h.requireDeadline(lateTimeout)
+}
+
+func TestDemandCountsEachInputOnce(t *testing.T) {
+	h := startHarness(t)
+	inputs := h.makeBroadLoad(busyQuotaCount, quota)
+	h.submitAll(inputs[1:]...)
+	h.receiveAll(1, wire.ForwardTimedBroadcast, inputs[1])
+	h.proposeInputs(inputs[1:]...)
+	requireEqual(t, "IsBusy below the threshold", h.IsBusy(), false)
+	h.receiveAll(1, wire.ForwardTimedBroadcast, inputs[0])
+	h.ChangeLeader()
+	h.now += 2*lateTimeout - 1
+	requireEqual(t, "IsBusy at the threshold, under a new leader", h.IsBusy(), true)
+	h.now++
+	h.proposeUnknown(1, 1, laterID)
+	requireEqual(t, "IsBusy after the demand has decayed", h.IsBusy(), false)
+	requireEqual(t, "WasBusyWithin the last tick", h.WasBusyWithin(peers.TickInterval), true)
+}
+
+// The pool sees the flood before any leader has served it. A short burst counts only until its share has paid for it.
+func TestFloodGetsALongerDeadlineUnderANewLeader(t *testing.T) {
+	for isSustained, expected := range map[bool]time.Duration{false: lateTimeout, true: trickleRatio * lateTimeout} {
+		t.Run(strconv.FormatBool(isSustained), func(t *testing.T) {
 			h := startHarness(t)
-			test.run(h)
-			requireEqual(t, "the deadline", h.measureDeadline(isLate, doNothing), test.expected)
+			if h.timeRequests(2*quota, requestSpec{}); isSustained {
+				h.startFloods(0, 1)
+			}
+			h.ChangeLeader()
+			late, _ := h.measureDeadlines(func(time.Duration) { h.startFloods(1, maxUnservedCount) })
+			requireEqual(t, "the deadline", late, h.limits.Delay+expected)
 		})
 	}
 }
 
-func TestAllLeadersShareOneExcuse(t *testing.T) {
+func TestTimedInputsAreLimited(t *testing.T) {
 	h := startHarness(t)
-	h.timeouts.Extension = time.Minute
-	h.timeRequests(1, requestSpec{})
-	h.now += lateTimeout + h.timeouts.Delay + h.timeouts.MaxExcuse
-	requireEqual(t, "IsLate at a member that lags", h.JudgeLeader(pacemaker.Watch{Since: 0, Until: 0}).IsLate, false)
-	requireEqual(t, "IsLate at a member that was paused", h.JudgeLeader(pacemaker.Watch{Since: h.now, Until: h.now}).IsLate, false)
-	h.ChangeLeader()
-	requireEqual(t, "the deadline of the next leader", h.measureDeadline(isLate, doNothing), h.timeouts.Delay+lateTimeout+pacemaker.TickInterval)
-	requireEqual(t, "IsLate at a member that still lags", h.JudgeLeader(pacemaker.Watch{Since: 0, Until: 0}).IsLate, true)
-}
-
-func TestTimedInputsAreLimitedToWhatALeaderOwes(t *testing.T) {
-	h := startHarness(t)
-	requireEqual(t, "the count of one principal", len(h.timeRequests(2*shareCost, requestSpec{})), shareCost+1)
-	for index := range 20 {
-		h.timeRequests(shareCost, requestSpec{PrincipalIndex: firstOtherIndex + index})
-	}
-	requireEqual(t, "the count of all", h.Len(), owedCost)
-	requireEqual(t, "the urgent count beyond that", len(h.timeRequests(2, requestSpec{PrincipalIndex: 1, IsUrgent: true})), 1)
+	requireEqual(t, "the count of one principal", len(h.timeRequests(maxTimedCost+1, requestSpec{})), maxTimedCost)
+	h.receiveAll(1, wire.ForwardTimedBroadcast, h.makeBroadLoad(maxTimedCount/maxTimedCost+1, maxTimedCost)...)
+	requireEqual(t, "the count of all", h.Len(), maxTimedCount)
+	requireEqual(t, "the urgent count beyond that", len(h.timeRequests(2, requestSpec{PrincipalIndex: 20, IsUrgent: true})), 1)
 	h.receiveAll(1, wire.ForwardTimedBroadcast, h.council.NewRejoin(1, 1, certificate.Hash{1}), h.council.NewRejoin(1, 1, certificate.Hash{2}))
-	requireEqual(t, "the count of one member's rejoins", len(h.takeSent(wire.ForwardTimed)), 1)
+	requireEqual(t, "the count with one member's rejoins", h.Len(), maxTimedCount+2)
 }
 
 func TestLeaderIsNotTimedOnWhatItMayRefuse(t *testing.T) {
@@ -133,115 +165,184 @@ func TestLeaderIsNotTimedOnWhatItMayRefuse(t *testing.T) {
 	requireEqual(t, "the timed count", len(h.timeRequests(1, requestSpec{Time: h.getTime().Add(100*time.Millisecond - margin)})), 1)
 	h.machine.Commit(h.buildBlock(h.timeRequests(1, requestSpec{})...)) // as if bulk catch-up had applied it
 	h.now += time.Second
-	requireEqual(t, "the verdict", h.JudgeLeader(pacemaker.Watch{Until: h.now}), pacemaker.Verdict{})
+	h.requireDeadline(noDeadline)
 	requireEqual(t, "Len", h.Len(), 0)
 }
 
-func TestOneInputStandsForManyWhereTheLeaderHasAnExcuse(t *testing.T) {
+func runEvery(interval time.Duration, step func(*harness)) func(*harness) {
+	return func(h *harness) {
+		if h.now%interval == 0 {
+			step(h)
+		}
+	}
+}
+
+func TestOneSampleStandsForAllSlowInputs(t *testing.T) {
+	serveLater := func(h *harness) { h.proposeUnknown(quota, 1, getID(h.makeRequests(1, requestSpec{})[0])) }
+	proposeTimed := func(h *harness) []*state.Input {
+		timed := h.timeRequests(quota, requestSpec{})
+		h.proposeInputs(timed...)
+		return timed
+	}
+	serveStarved := func(interval time.Duration) func(*harness) {
+		return func(h *harness) {
+			h.starveFloods()
+			runEvery(interval, func(h *harness) { h.proposeUnknown(1, 1, earlierID) })(h)
+		}
+	}
 	for name, test := range map[string]struct {
-		isUrgent        bool
-		excuse          func(*harness, []*state.Input)
-		expectedIndexes []int
+		spec requestSpec
+		// step runs before each tick.
+		step     func(*harness)
+		expected time.Duration
 	}{
-		"no excuse":               {false, func(*harness, []*state.Input) {}, []int{0, 1, 2}},
-		"proposed":                {false, func(h *harness, inputs []*state.Input) { h.MarkProposed(h.describeOrdered(inputs)) }, []int{2}},
-		"served principal":        {false, func(h *harness, _ []*state.Input) { h.commitShares(0, 1) }, []int{0}},
-		"saturation":              {false, func(h *harness, _ []*state.Input) { h.saturateLeader() }, []int{0}},
-		"urgent under saturation": {true, func(h *harness, _ []*state.Input) { h.saturateLeader() }, []int{0, 1, 2}},
+		"idle leader":             {step: doNothing, expected: rebroadcastTimeout},
+		"costly input":            {requestSpec{PaddingSize: largePadding}, doNothing, rebroadcastTimeout + (largeCost-cheapCost)*unitDelay},
+		"saturation":              {step: (*harness).saturateLeader, expected: 2 * lateTimeout},
+		"urgent under saturation": {requestSpec{IsUrgent: true}, (*harness).saturateLeader, rebroadcastTimeout},
+		"backlog":                 {step: (*harness).serveQuota, expected: noDeadline},
+		"overload":                {step: func(h *harness) { h.MarkProposed(describeOthers(overloadQuotaCount, quota)) }, expected: 2 * lateTimeout},
+		"floods of others":        {step: func(h *harness) { h.startFloods(1, colluderCount) }, expected: rebroadcastTimeout},
+		"debt":                    {step: runEvery(time.Second, func(h *harness) { h.proposeUnknown(1, 450, earlierID) }), expected: noDeadline},
+		"quota of timed inputs":   {step: func(h *harness) { h.commitInputs(proposeTimed(h)...) }, expected: rebroadcastTimeout},
+		"overtaken in a backlog":  {step: func(h *harness) { serveLater(h); h.demand.busy.reachedUntil = 0 }, expected: rebroadcastTimeout + peers.TickInterval},
+		"overtaken in a flood":    {step: func(h *harness) { h.raiseDemand(); serveLater(h) }, expected: rebroadcastTimeout + overShareDuration},
+		"starved flood with a third of its quota": {step: serveStarved(peers.TickInterval), expected: noDeadline},
+		"starved flood with less":                 {step: serveStarved(2 * peers.TickInterval), expected: trickleRatio * lateTimeout},
+		"starved flood with nothing more":         {step: serveStarved(time.Minute), expected: 2 * lateTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := startHarness(t)
-			inputs := h.makeRequests(3, requestSpec{IsUrgent: test.isUrgent})
+			inputs, start := h.makeRequests(3, test.spec), h.now
 			h.submitAll(inputs...)
-			h.now += passOnTimeout - 1
-			requireInputs(t, "an early broadcast", h.takePassedOn())
-			h.now++
-			test.excuse(h, inputs)
-			var expected []*state.Input
-			for _, index := range test.expectedIndexes {
-				expected = append(expected, inputs[index])
+			for ; h.now < start+test.expected; h.now += peers.TickInterval {
+				test.step(h)
+				requireEqual(t, "the rebroadcast count after "+(h.now-start).String(), len(h.takeRebroadcasts()), 0)
 			}
-			requireInputs(t, "the broadcast", h.takePassedOn(), expected...)
+			if test.step(h); test.expected != noDeadline {
+				requireInputs(t, "the rebroadcast", h.takeRebroadcasts(), inputs[0])
+			}
 		})
 	}
+}
+
+func TestInputIsNotRebroadcastBeforeItsTimeout(t *testing.T) {
+	h := startHarness(t)
+	inputs := h.makeRequests(1, requestSpec{})
+	h.submitAll(inputs...)
+	h.now += rebroadcastTimeout - 1
+	requireInputs(t, "the rebroadcast before rebroadcastTimeout", h.takeRebroadcasts())
+	h.now++
+	requireInputs(t, "the rebroadcast at rebroadcastTimeout", h.takeRebroadcasts(), inputs...)
+}
+
+func TestProposedInputDoesNotUseTheRebroadcastWindow(t *testing.T) {
+	h := startHarness(t)
+	inputs := h.makeRequests(4, requestSpec{})
+	h.submitAll(inputs...)
+	h.now += rebroadcastTimeout
+	requireInputs(t, "the sample", h.takeRebroadcasts(), inputs[0])
+	h.commitInputs(inputs[0])
+	h.proposeInputs(inputs[2])
+	requireInputs(t, "the rebroadcast", h.takeRebroadcasts(), inputs[1], inputs[3])
 }
 
 // A leader that delays every proposal by a little less than the sum of both timeouts would otherwise never be late.
 func TestInputAfterASlowOneIsTimedFromItsStart(t *testing.T) {
 	h := startHarness(t)
-	inputs := h.makeRequests(3, requestSpec{})
-	h.submitAll(inputs[0])
-	h.now += passOnTimeout
-	requireInputs(t, "the broadcast", h.takePassedOn(), inputs[0])
-	h.submitAll(inputs[1:]...)
-	requireInputs(t, "the probe", h.takeSent(wire.ForwardTimedBroadcast), inputs[1])
+	inputs := h.makeRequests(4, requestSpec{PrincipalIndex: 1})
+	h.submitAll(inputs[:2]...)
+	h.now += rebroadcastTimeout
+	requireInputs(t, "the broadcast", h.takeRebroadcasts(), inputs[0])
+	h.serveQuota()
+	h.submitAll(h.makeRequests(1, requestSpec{})...) // one in a backlog is no probe
+	h.submitAll(inputs[2:]...)
+	requireInputs(t, "the probe", h.takeSent(wire.ForwardTimedBroadcast), inputs[2])
+	h.takeRebroadcasts()
+	h.submitAll(h.makeRequests(1, requestSpec{PrincipalIndex: 1})...)
+	requireInputs(t, "a second probe for the same slow input", h.takeSent(wire.ForwardTimedBroadcast))
 }
 
-func TestBacklogIsNotPassedOnDuringViewChanges(t *testing.T) {
+func TestHeldInputIsNoProbe(t *testing.T) {
+	h := startHarness(t)
+	h.submitAll(h.makeRequests(loneWindowCost, requestSpec{})...)
+	h.now += rebroadcastTimeout
+	h.takeRebroadcasts()
+	h.submitAll(h.makeRequests(1, requestSpec{})...)
+	requireInputs(t, "the probe", h.takeSent(wire.ForwardTimedBroadcast))
+}
+
+func TestBacklogIsNotRebroadcastDuringViewChanges(t *testing.T) {
 	h := startHarness(t)
 	inputs := h.makeRequests(2, requestSpec{})
 	h.submitAll(inputs[0])
 	h.ChangeLeader()
 	h.now += lateTimeout
-	requireInputs(t, "the broadcast before the first deadline", h.takePassedOn())
-	h.now += h.timeouts.Delay
-	requireInputs(t, "the broadcast at the first deadline", h.takePassedOn(), inputs[0])
+	requireInputs(t, "the broadcast before the first deadline", h.takeRebroadcasts())
+	h.now += h.limits.Delay
+	requireInputs(t, "the broadcast at the first deadline", h.takeRebroadcasts(), inputs[0])
 
 	h.ChangeLeader()
 	h.submitAll(inputs[1])
 	h.now += time.Second
-	requireInputs(t, "the broadcast while a timed input outlasts a leader", h.takePassedOn())
+	requireInputs(t, "the broadcast while a timed input outlasts a leader", h.takeRebroadcasts())
 }
 
-func TestLaggingVoterExcusesANewLeader(t *testing.T) {
-	h := startHarness(t)
-	h.timeRequests(1, requestSpec{})
-	h.now += 2 * lateTimeout
-	requireEqual(t, "IsLate", h.JudgeLeader(pacemaker.Watch{Until: h.now, HasLaggingVoter: true}).IsLate, false)
-}
-
-// A broadcast costs thirty times a forward, so a backlog must not be passed on faster than a leader owes it.
-func TestBacklogIsPassedOnAtTheBroadRate(t *testing.T) {
-	h := startHarness(t)
-	for index := range principalCount {
-		h.submitAll(h.makeRequests(shareCost, requestSpec{PrincipalIndex: index})...)
+// A rebroadcast costs thirty times a forward.
+func TestRebroadcastWindowOpensWhenTheLeaderServesOnlyTheSample(t *testing.T) {
+	const window = openQuotaCount * quota
+	for name, test := range map[string]struct {
+		// before and after run around the commit of the sample.
+		before, after func(*harness)
+		// The rebroadcast is of expectedCount inputs from expectedIndex on.
+		expectedIndex, expectedCount int
+	}{
+		"prompt commit":    {doNothing, doNothing, 2, window + 1},
+		"overdue commit":   {func(h *harness) { h.now += h.limits.Overdue }, doNothing, 2, window},
+		"second sender":    {func(h *harness) { h.timeRequests(1, requestSpec{}) }, doNothing, 2, window/2 + 1},
+		"served principal": {(*harness).serveQuota, doNothing, 20, 1},
+		"busy":             {(*harness).raiseDemand, doNothing, 2, 1},
+		"busy after T":     {(*harness).raiseDemand, func(h *harness) { h.now += lateTimeout - rebroadcastTimeout }, 2, window + 1},
+		"expired":          {doNothing, func(h *harness) { h.now += lateTimeout }, 2, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startHarness(t)
+			inputs := h.makeBroadLoad(25, 20)
+			h.submitAll(inputs...)
+			h.now += rebroadcastTimeout
+			requireInputs(t, "the sample", h.takeRebroadcasts(), inputs[0])
+			h.commitInputs(inputs[1])
+			requireInputs(t, "the rebroadcast after the commit of another input", h.takeRebroadcasts())
+			test.before(h)
+			h.commitInputs(inputs[0])
+			test.after(h)
+			requireInputs(t, "the rebroadcast", h.takeRebroadcasts(), inputs[test.expectedIndex:][:test.expectedCount]...)
+			requireInputs(t, "the rebroadcast with a full window", h.takeRebroadcasts())
+		})
 	}
-	h.now += passOnTimeout
-	const broadCost = owedCost - colluderCount*shareCost
-	requireEqual(t, "the count of one burst", len(h.takePassedOn()), 1+broadCost*int(passOnTimeout)/int(lateTimeout))
-
-	h = newHarness(t)
-	for index := range colluderCount + broadCost/25 {
-		h.timeRequests(25, requestSpec{PrincipalIndex: firstOtherIndex + index})
-	}
-	h.submitAll(h.makeRequests(5, requestSpec{})...)
-	h.now += passOnTimeout
-	requireEqual(t, "the count beside the broad cost of peers, with the probe", len(h.takePassedOn()), 2)
 }
 
 func TestPeersInputsAreForwardedOnlyOnATickAndIfNotProposed(t *testing.T) {
 	h := startHarness(t)
-	inputs := h.makeRequests(2, requestSpec{})
-	h.receiveAll(1, wire.ForwardTimedBroadcast, inputs...)
+	inputs := h.timeRequests(2, requestSpec{})
 	requireEqual(t, "the message count before the tick", len(h.TakeForwards(false)), 0)
-	h.MarkProposed(h.describeOrdered(inputs[:1]))
+	h.proposeInputs(inputs[0])
+	h.CheckTimers()
 	requireInputs(t, "the forward", h.takeSent(wire.ForwardTimed), inputs[1])
+
+	h.raiseDemand()
+	inputs = h.timeRequests(1, requestSpec{})
+	h.CheckTimers()
+	requireInputs(t, "the forward while busy", h.takeSent(wire.ForwardTimed))
+	h.now += rebroadcastTimeout
+	h.CheckTimers()
+	requireInputs(t, "the delayed forward", h.takeSent(wire.ForwardTimed), inputs...)
 }
 
 func TestCostlyInputMayWaitForItsTurn(t *testing.T) {
 	h := startHarness(t)
 	h.timeRequests(1, requestSpec{PaddingSize: largePadding})
-	requireEqual(t, "the deadline", h.measureDeadline(isLate, doNothing), 2*h.timeouts.Overdue)
-}
-
-func TestLimitOfTimedInputsFallsWithTheOwedRate(t *testing.T) {
-	h := startHarness(t)
-	h.commitInputs(h.timeRequests(1, requestSpec{})...)
-	h.timeouts.OwedRate /= 10
-	for index := range principalCount {
-		h.timeRequests(5, requestSpec{PrincipalIndex: index})
-	}
-	requireEqual(t, "Len", h.Len(), owedCost/10)
+	h.requireDeadline(lateTimeout + (largeCost-cheapCost)*unitDelay)
 }
 
 // A leader whose clock is behind this member's would still refuse it.

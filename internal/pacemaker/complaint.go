@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -15,6 +16,13 @@ func getRequestedView(heartbeat *wire.Heartbeat) uint64 {
 	return max(heartbeat.View, heartbeat.TargetView)
 }
 
+// ObserveHeartbeat reports that heartbeat replaces a peer's previous one.
+func (p *Pacemaker) ObserveHeartbeat(previous, heartbeat *wire.Heartbeat) {
+	if view := p.core.View(); getRequestedView(heartbeat) > view || getRequestedView(previous) > view {
+		p.hasNewComplaints = true
+	}
+}
+
 // FollowComplaints echoes a complaint that an honest member must share, and enters the view
 // that a quorum asks for. It reports whether the peers must be told of a new target or view.
 func (p *Pacemaker) FollowComplaints() (hasNews bool) {
@@ -22,7 +30,7 @@ func (p *Pacemaker) FollowComplaints() (hasNews bool) {
 		p.hasNewComplaints = false
 		membership, view := p.core.Membership(), p.core.View()
 		var accusing, requested []uint64
-		for peer := range p.LivePeers {
+		for peer := range p.peers.LivePeers {
 			if target := getRequestedView(&peer.Heartbeat); peer.Heartbeat.Epoch == p.core.Epoch() && target > view {
 				if requested = append(requested, target); peer.Heartbeat.View >= view {
 					accusing = append(accusing, target)
@@ -47,7 +55,8 @@ func findHighest(values []uint64, rank int) uint64 {
 	if len(values) < rank {
 		return 0
 	}
-	return findRanked(values, len(values)-rank+1, 0)
+	slices.Sort(values)
+	return values[len(values)-rank]
 }
 
 // chooseTargetView returns the next view whose leader looks usable, so that a
@@ -58,7 +67,7 @@ func (p *Pacemaker) chooseTargetView() uint64 {
 	if p.tenure.isReplaced {
 		first = max(first, uint64(max(slices.Index(leaders, p.tenure.successor), 0)))
 	}
-	if p.CountLivePeers(func(*Peer) bool { return true })+1 < p.core.Membership().QuorumSize() {
+	if p.peers.CountLivePeers(func(*peers.Peer) bool { return true })+1 < p.core.Membership().QuorumSize() {
 		return first
 	}
 	return max(p.findView(first, p.canLead), first)
@@ -77,9 +86,9 @@ func (p *Pacemaker) findView(first uint64, isMatch func(certificate.MemberID) bo
 
 func (p *Pacemaker) canLead(id certificate.MemberID) bool {
 	if id == p.self {
-		return p.core.IsVoting() && !p.core.IsAccused(id) && p.standing != wire.StandingStopping
+		return p.core.IsVoting() && !p.core.IsAccused(id) && p.peers.Availability() != wire.AvailabilityStopping
 	}
-	return p.IsDependable(p.GetPeer(id))
+	return p.peers.IsDependable(p.peers.GetPeer(id))
 }
 
 // OrderLeaders returns the leaders of consecutive views; the order then repeats. It

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -32,7 +33,7 @@ func TestMemberFollowsOnlyComplaintsThatAnHonestPeerShares(t *testing.T) {
 			h.EnterView(1)
 			h.isSyncing, h.lacksRollbackCheck = test.isSyncing, test.lacksRollbackCheck
 			h.editPeers(test.peerCount, test.edit)
-			h.runFor(2 * TickInterval)
+			h.runFor(2 * peers.TickInterval)
 			requireEqual(t, "Target", h.Target(), test.expectedTarget)
 			requireEqual(t, "View", h.view, test.expectedView)
 		})
@@ -42,22 +43,22 @@ func TestMemberFollowsOnlyComplaintsThatAnHonestPeerShares(t *testing.T) {
 func TestComplaintSkipsUnusableLeaders(t *testing.T) {
 	for name, spoil := range map[string]func(*harness){
 		"silent":       func(h *harness) { h.fakePeers[1].isSilent = true },
-		"disconnected": func(h *harness) { h.GetPeer(1).IsConnected = false },
+		"disconnected": func(h *harness) { h.peers.GetPeer(1).IsConnected = false },
 		"catching up":  func(h *harness) { h.fakePeers[1].State = wire.StateSyncing },
-		"stopping":     func(h *harness) { h.fakePeers[1].Standing = wire.StandingStopping },
+		"stopping":     func(h *harness) { h.fakePeers[1].Availability = wire.AvailabilityStopping },
 		"accused":      func(h *harness) { h.accused = append(h.accused, 1) },
-		"flooding":     func(h *harness) { h.Distrust(1) },
-		"penalized":    func(h *harness) { h.Penalize(1, "invalid signature") },
+		"flooding":     func(h *harness) { h.peers.Distrust(1) },
+		"penalized":    func(h *harness) { h.peers.Penalize(1, "invalid signature") },
 		"this member": func(h *harness) {
 			h.leaders[1], h.leaders[self] = self, 1
-			h.Resign()
+			h.peers.Resign()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := startSettled(t)
 			spoil(h)
 			h.runFor(time.Second)
-			h.observed.IsLate = true
+			h.observed.TimerWait = time.Hour
 			h.requireComplaint(0, 2)
 		})
 	}
@@ -66,20 +67,10 @@ func TestComplaintSkipsUnusableLeaders(t *testing.T) {
 func TestMemberWithoutAQuorumSkipsNoLeader(t *testing.T) {
 	h := startSettled(t)
 	for id := range certificate.MemberID(4) {
-		h.GetPeer(id).IsConnected = false
+		h.peers.GetPeer(id).IsConnected = false
 	}
-	h.observed.IsLate = true
+	h.hasInvalidProposal = true // no timer runs without a quorum
 	h.requireComplaint(0, 1)
-}
-
-func TestPenaltyEnds(t *testing.T) {
-	h := startSettled(t)
-	h.Penalize(1, "invalid signature")
-	requireEqual(t, "IsIgnoring", h.IsIgnoring(1), true)
-	h.runFor(PenaltyDuration)
-	requireEqual(t, "IsIgnoring after PenaltyDuration", h.IsIgnoring(1), false)
-	h.runFor(provenPeriod)
-	requireEqual(t, "IsDependable", h.IsDependable(h.GetPeer(1)), true)
 }
 
 func TestLeaderOrderInterleavesTheSites(t *testing.T) {

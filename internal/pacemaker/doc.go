@@ -1,5 +1,5 @@
 // Package pacemaker decides when a member gives up on its leader, and which view it asks for.
-// It tracks the peers' heartbeats, and derives every timeout from them. Nothing in
+// It derives the leader's deadlines from the measurements of package peers. Nothing in
 // it can break safety. It is deterministic, and its times are monotonic.
 //
 // Invariants, while a quorum of honest members is connected:

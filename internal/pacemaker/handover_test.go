@@ -4,56 +4,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-func TestMemberIsSlowOnlyComparedWithAQuorum(t *testing.T) {
-	delayLinks := func(peerCount int) func(*harness) {
-		return func(h *harness) { h.editPeers(peerCount, func(peer *fakePeer) { peer.roundTrip += 2 * slowMargin }) }
-	}
-	delayDisks := func(peerCount int) func(*harness) {
-		return func(h *harness) {
-			h.editPeers(peerCount, func(peer *fakePeer) { peer.WriteDelay = 4 * slowMargin })
-			h.ObserveWriteStart()
-			h.SetTime(h.now + 4*slowMargin)
-			h.ObserveWrite(4 * slowMargin)
-		}
-	}
-	for name, test := range map[string]struct {
-		change   func(*harness)
-		expected wire.Standing
-	}{
-		"links to a quorum": {delayLinks(4), wire.StandingSlow},
-		"links to fewer":    {delayLinks(3), wire.StandingAvailable},
-		"its disk":          {delayDisks(2), wire.StandingSlow},
-		"most disks":        {delayDisks(3), wire.StandingAvailable},
-	} {
-		t.Run(name, func(t *testing.T) {
-			h := startSettled(t)
-			for range 10 {
-				test.change(h)
-				h.runFor(provenPeriod / 8)
-			}
-			requireEqual(t, "Standing", h.Standing(), test.expected)
-		})
-	}
-}
-
-// The first round trips after an outage include it.
-func TestOutageIsNoSlowness(t *testing.T) {
-	h := startSettled(t)
-	h.editPeers(self, func(peer *fakePeer) { peer.isSilent = true })
-	h.runFor(10 * time.Second)
-	h.editPeers(self, func(peer *fakePeer) { peer.isSilent, peer.roundTrip = false, time.Second })
-	h.runTick()
-	requireEqual(t, "Standing", h.Standing(), wire.StandingAvailable)
-}
-
 func TestSlowLeaderHandsOverUnlessManyAreSlow(t *testing.T) {
 	h := startSettled(t)
-	h.fakePeers[0].Standing = wire.StandingSlow
-	h.requireComplaint(provenPeriod/4, 1)
-	h.editPeers(2, func(peer *fakePeer) { peer.Standing = wire.StandingSlow })
+	h.fakePeers[0].Availability = wire.AvailabilitySlow
+	h.requireComplaint(peers.ProvenPeriod/4, 1)
+	h.editPeers(2, func(peer *fakePeer) { peer.Availability = wire.AvailabilitySlow })
 	h.requireNoComplaint(10 * time.Second)
 }
 
@@ -71,12 +30,12 @@ func TestStoppingLeaderHandsOverWithinItsSiteIfItCan(t *testing.T) {
 			h := startSettled(t)
 			h.leaderOrder = []string{"north", "south"}
 			h.requireNoComplaint(3 * time.Second)
-			h.fakePeers[0].Standing = wire.StandingStopping
+			h.fakePeers[0].Availability = wire.AvailabilityStopping
 			for _, id := range test.slowIDs {
-				h.fakePeers[id].Standing = wire.StandingSlow
+				h.fakePeers[id].Availability = wire.AvailabilitySlow
 			}
 			if test.isStopping {
-				h.Resign()
+				h.peers.Resign()
 			}
 			h.requireComplaint(0, test.expectedView)
 		})
@@ -86,11 +45,11 @@ func TestStoppingLeaderHandsOverWithinItsSiteIfItCan(t *testing.T) {
 func TestPreferredSiteTakesOverAfterItsHoldDown(t *testing.T) {
 	h := startSettled(t)
 	h.leaderOrder = []string{"south", "north"}
-	h.requireComplaint(provenPeriod, 1)
-	for _, holdDown := range []time.Duration{provenPeriod, 2 * provenPeriod} {
+	h.requireComplaint(peers.ProvenPeriod, 1)
+	for _, holdDown := range []time.Duration{peers.ProvenPeriod, 2 * peers.ProvenPeriod} {
 		h.EnterView(h.Target())
 		h.EnterView(h.view + 1) // the leader at south has failed
-		h.requireComplaint(provenPeriod+holdDown, h.view+1)
+		h.requireComplaint(peers.ProvenPeriod+holdDown, h.view+1)
 	}
 }
 
@@ -102,7 +61,7 @@ func TestHandoverIsNoFailure(t *testing.T) {
 	h.requireComplaint(0, 1)
 	h.EnterView(1)
 	h.leaderOrder = []string{"north", "south"}
-	h.requireComplaint(provenPeriod, 2)
+	h.requireComplaint(peers.ProvenPeriod, 2)
 }
 
 // Otherwise Byzantine leaders could resign in turn without a backoff, or keep the views at their site.
@@ -112,29 +71,14 @@ func TestLeaderThatResignsAtOnceHasFailed(t *testing.T) {
 	h.runFor(3 * time.Second)
 	for view := range uint64(4) {
 		h.EnterView(view + 1)
-		h.fakePeers[view+1].Standing = wire.StandingStopping
+		h.fakePeers[view+1].Availability = wire.AvailabilityStopping
 		h.requireComplaint(0, view+2)
 	}
 	requireEqual(t, "Late", h.Timeouts().Late, 2*minLateTimeout)
 }
 
-func TestSaturatedLeaderIsSlowAnywhere(t *testing.T) {
+func TestBusyLeaderIsSlowAnywhere(t *testing.T) {
 	h := startSettled(t)
-	h.fakePeers[0].Standing, h.observed.IsSaturated = wire.StandingSlow, true
+	h.fakePeers[0].Availability, h.observed.IsBusy = wire.AvailabilitySlow, true
 	h.requireNoComplaint(10 * time.Second)
-}
-
-func TestSlowDiskMustRecoverClearly(t *testing.T) {
-	h := startSettled(t)
-	for _, test := range []struct {
-		duration time.Duration
-		expected wire.Standing
-	}{{8 * time.Millisecond, wire.StandingAvailable}, {slowMargin, wire.StandingSlow}, {8 * time.Millisecond, wire.StandingSlow}, {0, wire.StandingAvailable}} {
-		for range 100 {
-			h.ObserveWriteStart()
-			h.runFor(2 * slowMargin)
-			h.ObserveWrite(test.duration)
-		}
-		requireEqual(t, "Standing after writes of "+test.duration.String(), h.Standing(), test.expected)
-	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -35,6 +36,8 @@ type harness struct {
 	accused     []certificate.MemberID
 	observed    Observation
 	watch       Watch
+	// timedAt is the start of the timer that Observation.TimerWait follows, or 0.
+	timedAt time.Duration
 
 	isCommitting, isSyncing, lacksRollbackCheck, hasUntimelyProposal, hasInvalidProposal bool
 }
@@ -55,6 +58,7 @@ func (h *harness) IsAccused(id certificate.MemberID) bool { return slices.Contai
 // EnterView moves the member and its peers.
 func (h *harness) EnterView(number uint64) {
 	h.setView(number)
+	h.peers.UpdateMeasurements()
 	h.ObserveView(ViewChanged)
 }
 
@@ -70,17 +74,20 @@ func (h *harness) setView(number uint64) {
 func (h *harness) commitSeal() {
 	h.tip.Epoch++
 	h.setView(0)
+	h.peers.UpdateMeasurements()
 	h.ObserveView(SealCommitted)
 }
 
 // startHarness returns a member that has just started, with peers 10 ms away.
 func startHarness(t *testing.T) *harness {
 	h := &harness{t: t, membership: chaintest.New(t, self+1).Council.Membership(), leaders: []certificate.MemberID{0, 1, 2, 3, 4, 5, 6}}
-	h.Pacemaker = New(self, h, func() []string { return h.leaderOrder }, slog.New(slog.DiscardHandler), time.Minute)
+	logger := slog.New(slog.DiscardHandler)
+	h.Pacemaker = New(self, h, peers.New(self, h, logger, time.Minute), func() []string { return h.leaderOrder }, logger, time.Minute)
 	for id := range h.fakePeers {
 		h.fakePeers[id] = fakePeer{Heartbeat: wire.Heartbeat{State: wire.StateVoting}, roundTrip: 10 * time.Millisecond}
-		h.GetPeer(certificate.MemberID(id)).IsConnected = true
+		h.peers.GetPeer(certificate.MemberID(id)).IsConnected = true
 	}
+	h.peers.UpdateMeasurements()
 	h.ObserveView(LogResumed)
 	return h
 }
@@ -101,16 +108,23 @@ func (h *harness) editPeers(count int, edit func(*fakePeer)) {
 }
 
 func (h *harness) runTick() {
-	h.SetTime(h.now + TickInterval)
+	h.SetTime(h.now + peers.TickInterval)
+	h.peers.SetTime(h.now)
 	for id, peer := range h.fakePeers {
 		if !peer.isSilent {
 			peer.Echo = h.now - peer.roundTrip
-			h.ReceiveHeartbeat(h.GetPeer(certificate.MemberID(id)), &peer.Heartbeat)
+			sender := h.peers.GetPeer(certificate.MemberID(id))
+			h.ObserveHeartbeat(&sender.Heartbeat, &peer.Heartbeat)
+			h.peers.ReceiveHeartbeat(sender, &peer.Heartbeat)
 		}
 	}
 	if h.isCommitting {
 		h.ObserveCommit(h.now)
 	}
+	if h.timedAt != 0 {
+		h.observed.TimerWait = h.now - h.timedAt
+	}
+	h.peers.Tick()
 	h.watch = h.Tick()
 	h.CheckLeader(h.watch, h.observed)
 	h.FollowComplaints()
@@ -134,8 +148,8 @@ func (h *harness) requireNoComplaint(duration time.Duration) {
 // requireComplaint expects the first request for targetView after delay, give or take two ticks.
 func (h *harness) requireComplaint(delay time.Duration, targetView uint64) {
 	h.t.Helper()
-	h.requireNoComplaint(max(delay-2*TickInterval, 0))
-	if h.runFor(4 * TickInterval); h.Target() != targetView {
+	h.requireNoComplaint(max(delay-2*peers.TickInterval, 0))
+	if h.runFor(4 * peers.TickInterval); h.Target() != targetView {
 		h.t.Fatalf("the member asks for view %d after %s, expected view %d", h.Target(), delay, targetView)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -34,14 +35,13 @@ type Core interface {
 type Pacemaker struct {
 	self   certificate.MemberID
 	core   Core
+	peers  *peers.Tracker
 	logger *slog.Logger
 	now    time.Duration
 	// getLeaderOrder returns the governed order of the sites, best first.
 	getLeaderOrder func() []string
 
-	peers      [certificate.MaxMemberCount]*Peer
-	timeouts   Timeouts
-	processing processing
+	timeouts Timeouts
 
 	tickedAt time.Duration
 	// votingSince is when the member began to vote, or 0. watchingSince is when it
@@ -54,24 +54,18 @@ type Pacemaker struct {
 	// committedAt is the time of the last commit, and blockArrivedAt that at which its block arrived.
 	committedAt, blockArrivedAt time.Duration
 
-	standing wire.Standing
-	// usualWriteAt is when this member's disk was last about as fast as a quorum's.
-	usualWriteAt time.Duration
-	sites        map[string]siteRecord
+	sites map[string]siteRecord
 
 	tenure, previousTenure tenure
 	// failedViewCount counts the views that were left since a leader last proved itself.
 	failedViewCount int
+	// usedExtension is for how long the leaders of those views kept a timed input beyond Timeouts.Late.
+	usedExtension time.Duration
 
 	// ownTarget is the view that this member asks for on its own grounds, and
 	// target the one that it announces, including echoes. 0 means no complaint.
 	ownTarget, target uint64
 	hasNewComplaints  bool
-
-	// busyAt is when the member last had work, and busyLogSize the size of its log then.
-	busyAt      time.Duration
-	busyLogSize uint64
-	isIdle      bool
 }
 
 // tenure is the record of one leader. It outlasts the seals that the leader proposes.
@@ -83,23 +77,27 @@ type tenure struct {
 	// provenAt is when the leader last lowered the backoff, or startedAt.
 	provenAt     time.Duration
 	hasCommitted bool
-	// isProven reports that the leader has lasted for provenPeriod or is not isObserved, and isHandingOver that only a handover is asked for.
+	// isProven reports that the leader has lasted for peers.ProvenPeriod or is not isObserved, and isHandingOver that only a handover is asked for.
 	isProven, isHandingOver bool
 	// inheritedHeight was committed when the leader took over. laggedUntil is Timeouts.Overdue after a peer last lacked it.
 	inheritedHeight uint64
 	laggedUntil     time.Duration
 	// overdueTotal adds up the time for which timed inputs were overdue.
 	overdueTotal time.Duration
+	// claimedTotal adds up the time for which only the leader's own report extended the deadline of a late one.
+	claimedTotal time.Duration
+	// lateness is by how much the oldest timer has now passed Timeouts.Late.
+	lateness time.Duration
 	// If isReplaced, this member had gone on to successor before the leader's seal was committed.
 	isReplaced bool
 	successor  certificate.MemberID
 }
 
 // New returns a pacemaker whose timers start at now.
-func New(self certificate.MemberID, core Core, getLeaderOrder func() []string, logger *slog.Logger, now time.Duration) *Pacemaker {
+func New(self certificate.MemberID, core Core, tracker *peers.Tracker, getLeaderOrder func() []string, logger *slog.Logger, now time.Duration) *Pacemaker {
 	return &Pacemaker{
-		self: self, core: core, getLeaderOrder: getLeaderOrder, logger: logger,
-		now: now, tickedAt: now, watchingSince: now, usualWriteAt: now, sites: make(map[string]siteRecord),
+		self: self, core: core, peers: tracker, getLeaderOrder: getLeaderOrder, logger: logger,
+		now: now, tickedAt: now, watchingSince: now, sites: make(map[string]siteRecord),
 	}
 }
 
@@ -137,11 +135,13 @@ const (
 )
 
 // ObserveView starts the timers of a new view, and reports whether its leader has a new tenure.
+// The caller first updates the tracker's measurements, since the membership may have changed.
 func (p *Pacemaker) ObserveView(cause ViewCause) (isNewTenure bool) {
 	previous, leader := p.tenure, p.core.Leader()
 	p.ownTarget, p.target, p.hasNewComplaints = 0, 0, true
 	if cause == ViewChanged && !previous.isHandingOver {
 		p.failedViewCount++
+		p.usedExtension += previous.lateness
 		p.recordFailure(previous.leader)
 	}
 	if isNewTenure = cause != SealCommitted || leader != previous.leader; isNewTenure {
@@ -182,23 +182,21 @@ type Watch struct {
 	elapsed time.Duration
 }
 
-// Tick updates the timeouts. The caller then passes the result to CheckLeader.
+// Tick updates the timeouts, after peers.Tracker.Tick. The caller then passes the result to CheckLeader.
 func (p *Pacemaker) Tick() Watch {
-	p.processing.expireSamples(p.now)
 	p.updateTimeouts()
-	heardCount := p.CountLivePeers(func(peer *Peer) bool { return p.getSilence(peer) <= p.timeouts.silence*3/4 })
+	heardCount := p.peers.CountLivePeers(func(peer *peers.Peer) bool { return p.peers.GetSilence(peer) <= p.timeouts.Silence*3/4 })
 	watch := Watch{IsQuorumHeard: heardCount+1 >= p.core.Membership().QuorumSize(), elapsed: p.now - p.tickedAt}
 	p.tickedAt = p.now
 	if p.votingSince == 0 && p.core.IsVoting() {
 		p.votingSince = p.now
 	}
 	// A long gap between two ticks shows that this process did not run, so that the silence it saw was its own.
-	if watch.elapsed > 2*HeartbeatInterval || !p.core.IsVoting() || !watch.IsQuorumHeard {
+	if watch.elapsed > 2*peers.HeartbeatInterval || !p.core.IsVoting() || !watch.IsQuorumHeard {
 		p.watchingSince, watch.elapsed = p.now, 0
 	}
 	p.updateCatchUp()
 	p.lowerBackoff()
-	p.updateStanding()
 	p.updateSites()
 	watch.HasLaggingVoter = p.hasLaggingVoter()
 	watch.Since, watch.Until = p.watchingSince, p.caughtUpAt
@@ -207,8 +205,12 @@ func (p *Pacemaker) Tick() Watch {
 
 // hasLaggingVoter holds until the leader has had the time for a block since such a peer caught up.
 func (p *Pacemaker) hasLaggingVoter() bool {
-	isLagging := func(peer *Peer) bool { return peer.Heartbeat.CommittedHeight < p.tenure.inheritedHeight }
-	if !p.tenure.isProven && p.now > p.tenure.startedAt+p.timeouts.PassOn && p.CountLivePeers(isLagging) > 0 {
+	isLagging := func(peer *peers.Peer) bool {
+		heartbeat := &peer.Heartbeat
+		lacksBase := heartbeat.State == wire.StateVoting && heartbeat.View == p.core.View() && heartbeat.HasBase && heartbeat.PreparedHeight == 0
+		return heartbeat.CommittedHeight < p.tenure.inheritedHeight || lacksBase && !p.tenure.hasCommitted && peer.HeardAt > p.tenure.startedAt+p.timeouts.Delay
+	}
+	if !p.tenure.isProven && p.now > p.tenure.startedAt+p.timeouts.Rebroadcast && p.peers.CountLivePeers(isLagging) > 0 {
 		p.tenure.laggedUntil = p.now + p.timeouts.Overdue
 	}
 	return p.now < p.tenure.laggedUntil
@@ -223,7 +225,7 @@ func (p *Pacemaker) updateCatchUp() {
 	}
 	var buffer [64]uint64
 	heights := buffer[:0]
-	for peer := range p.LivePeers {
+	for peer := range p.peers.LivePeers {
 		heights = append(heights, peer.Heartbeat.CommittedHeight)
 	}
 	p.caughtUpAt = p.sampledAt
@@ -241,8 +243,8 @@ func (p *Pacemaker) getBackoffShift() int {
 
 // lowerBackoff undoes one doubling under a leader that lasts. If it was needed, one failed view brings it back.
 func (p *Pacemaker) lowerBackoff() {
-	if p.tenure.hasCommitted && p.now-max(p.tenure.provenAt, p.watchingSince) >= max(provenPeriod, p.timeouts.Late+2*p.timeouts.MaxExcuse) {
-		p.tenure.provenAt, p.tenure.isProven = p.now, true
+	if p.tenure.hasCommitted && p.now-max(p.tenure.provenAt, p.watchingSince) >= max(peers.ProvenPeriod, p.timeouts.Late+2*p.timeouts.MaxDeadlineExtension) {
+		p.tenure.provenAt, p.tenure.isProven, p.usedExtension = p.now, true, 0
 		p.failedViewCount = max(p.getBackoffShift()*(p.core.Membership().FaultLimit()+1)-1, 0)
 	}
 }
@@ -252,10 +254,10 @@ func (p *Pacemaker) lowerBackoff() {
 // fewer than a quorum. The wait after start-up and the backoff then do not apply, but the base timeouts do.
 func (p *Pacemaker) isViewBlocked() bool {
 	// A late heartbeat is a sign of the slow network for which the backoff exists.
-	remainingCount, silence := 1, p.timeouts.silence<<p.getBackoffShift()
+	remainingCount, silence := 1, p.timeouts.Silence<<p.getBackoffShift()
 	for _, member := range p.core.Membership().Members() {
-		peer := p.GetPeer(member.ID)
-		isSilent := peer.HeardAt == 0 || p.getSilence(peer) > silence
+		peer := p.peers.GetPeer(member.ID)
+		isSilent := peer.HeardAt == 0 || p.peers.GetSilence(peer) > silence
 		isLeaving := peer.Heartbeat.Epoch == p.core.Epoch() && getRequestedView(&peer.Heartbeat) > p.core.View()
 		if member.ID != p.self && !isSilent && !isLeaving {
 			remainingCount++

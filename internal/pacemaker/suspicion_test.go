@@ -3,13 +3,24 @@ package pacemaker
 import (
 	"testing"
 	"time"
+
+	"github.com/bulwark-council/bulwark/internal/peers"
 )
 
 // With the default peers, these are the waits for a new leader's first block and for any later one.
 const (
-	firstCommitTimeout = minDelay + minLateTimeout
-	idleCommitTimeout  = firstCommitTimeout + IdleBlockInterval
+	firstCommitTimeout = peers.MinDelay + minLateTimeout
+	idleCommitTimeout  = firstCommitTimeout + peers.IdleBlockInterval
+	// overdueWait lies between Timeouts.Overdue and Timeouts.Late.
+	overdueWait = 180 * time.Millisecond
 )
+
+func startTimer(h *harness) { h.timedAt = h.now }
+
+// slowQuorum adds a delay that costly blocks explain.
+func slowQuorum(h *harness, delay time.Duration) {
+	h.editPeers(self, func(peer *fakePeer) { peer.ProcessingDelay, peer.BlockCost = delay, 100_000 })
+}
 
 func TestEachCauseOfComplaintHasItsTimeout(t *testing.T) {
 	loseLeader := func(h *harness) { h.isCommitting, h.fakePeers[0].isSilent = false, true }
@@ -17,26 +28,30 @@ func TestEachCauseOfComplaintHasItsTimeout(t *testing.T) {
 		cause func(*harness)
 		delay time.Duration
 	}{
-		"evidence":        {func(h *harness) { h.accused = append(h.accused, 0) }, 0},
-		"invalid block":   {func(h *harness) { h.hasInvalidProposal = true }, 0},
-		"late input":      {func(h *harness) { h.observed.IsLate = true }, 0},
-		"overdue input":   {func(h *harness) { h.observed.IsOverdue = true }, 2 * minLateTimeout},
-		"no commit":       {func(h *harness) { h.isCommitting = false }, idleCommitTimeout},
-		"expired block":   {func(h *harness) { h.isCommitting, h.observed.ExpiredArrivedAt = false, h.now }, HeartbeatInterval},
-		"idle and silent": {loseLeader, idleCommitTimeout},
-		"silent": {func(h *harness) {
-			loseLeader(h)
-			h.observed.HasRequests = true
-		}, 220 * time.Millisecond},
+		"evidence":                     {func(h *harness) { h.accused = append(h.accused, 0) }, 0},
+		"invalid block":                {func(h *harness) { h.hasInvalidProposal = true }, 0},
+		"late input":                   {startTimer, minLateTimeout},
+		"late with a slow quorum":      {func(h *harness) { slowQuorum(h, 90*time.Millisecond); startTimer(h) }, minLateTimeout + 150*time.Millisecond},
+		"late with a very slow quorum": {func(h *harness) { slowQuorum(h, time.Second); startTimer(h) }, 2 * minLateTimeout},
+		"late while busy":              {func(h *harness) { h.observed.IsBusy = true; startTimer(h) }, 2 * minLateTimeout},
+		"late with a lagging voter":    {func(h *harness) { h.tip.Height = 1; h.EnterView(7); startTimer(h) }, 2 * minLateTimeout},
+		"late after a pause":           {func(h *harness) { startTimer(h); h.SetTime(h.now + time.Minute) }, minLateTimeout + peers.TickInterval},
+		"no commit while busy":         {func(h *harness) { h.isCommitting, h.observed.IsBusy = false, true }, idleCommitTimeout + minLateTimeout},
+		"overdue input":                {func(h *harness) { h.observed.UnservedWait = overdueWait }, 2 * minLateTimeout},
+		"no commit":                    {func(h *harness) { h.isCommitting = false }, idleCommitTimeout},
+		"expired block":                {func(h *harness) { h.isCommitting, h.observed.ExpiredArrivedAt = false, h.now }, peers.HeartbeatInterval},
+		"idle and silent":              {loseLeader, idleCommitTimeout},
+		"silent":                       {func(h *harness) { loseLeader(h); h.observed.HasRequests = true }, peers.HeartbeatInterval + 10*time.Millisecond},
+		"silent while busy":            {func(h *harness) { loseLeader(h); h.observed.HasRequests, h.observed.IsBusy = true, true }, 2*peers.HeartbeatInterval + 10*time.Millisecond},
 		"disconnected": {func(h *harness) {
 			loseLeader(h)
-			h.observed.HasRequests, h.GetPeer(0).IsConnected = true, false
+			h.observed.HasRequests, h.peers.GetPeer(0).IsConnected = true, false
 		}, 35 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := startSettled(t)
 			test.cause(h)
-			h.requireComplaint(test.delay, 1)
+			h.requireComplaint(test.delay, h.view+1)
 		})
 	}
 }
@@ -49,28 +64,63 @@ func TestNewLeaderMustCommitSoon(t *testing.T) {
 
 func TestCostlyBlocksExtendTheCommitTimeoutWithinALimit(t *testing.T) {
 	h := startSettled(t)
-	h.editPeers(self, func(peer *fakePeer) { peer.ProcessingDelay, peer.BlockCost = time.Second, 100_000 })
+	slowQuorum(h, time.Second)
 	h.isCommitting = false
 	h.requireComplaint(idleCommitTimeout+2*minLateTimeout, 1)
+}
+
+func TestConsecutiveLeadersShareTheDeadlineExtension(t *testing.T) {
+	h := startSettled(t)
+	h.observed.IsBusy = true
+	// requireComplaint runs two ticks past the first deadline, which the second leader loses.
+	for _, deadline := range []time.Duration{2 * minLateTimeout, 2*minLateTimeout - 2*peers.TickInterval} {
+		startTimer(h)
+		h.requireComplaint(deadline, h.view+1)
+		h.EnterView(h.view + 1)
+	}
+	h.editPeers(3, func(peer *fakePeer) { peer.CommittedHeight = 10 }) // this member's own lag extends nothing either
+	startTimer(h)
+	h.requireComplaint(minLateTimeout, 3)
+
+	h.tip.Height, h.timedAt, h.observed.TimerWait = 10, 0, 0
+	h.runFor(2 * peers.ProvenPeriod)
+	startTimer(h)
+	h.requireComplaint(2*minLateTimeout, 3)
+}
+
+func TestSlowQuorumAndHighLoadExtendTheOverdueTimeout(t *testing.T) {
+	for name, extend := range map[string]func(*harness){
+		"slow quorum": func(h *harness) { slowQuorum(h, 72500*time.Microsecond) },
+		"busy":        func(h *harness) { h.observed.IsBusy = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startSettled(t)
+			extend(h)
+			h.observed.UnservedWait = minLateTimeout
+			h.requireNoComplaint(time.Second)
+			h.observed.UnservedWait += 2 * peers.TickInterval
+			h.requireComplaint(2*minLateTimeout, 1)
+		})
+	}
 }
 
 func TestOverdueTimeAddsUpAndDrains(t *testing.T) {
 	h := startSettled(t)
 	for range 10 { // 4% of the time
-		h.observed.IsOverdue = true
+		h.observed.UnservedWait = overdueWait
 		h.requireNoComplaint(200 * time.Millisecond)
-		h.observed.IsOverdue = false
+		h.observed.UnservedWait = 0
 		h.requireNoComplaint(5 * time.Second)
 	}
-	h.observed.IsOverdue = true
+	h.observed.UnservedWait = overdueWait
 	h.requireNoComplaint(300 * time.Millisecond)
-	h.observed.IsOverdue = false
+	h.observed.UnservedWait = 0
 	h.requireNoComplaint(time.Second)
-	h.observed.IsOverdue = true
+	h.observed.UnservedWait = overdueWait
 	h.requireComplaint(250*time.Millisecond, 1)
 
 	h.runFor(10 * time.Second)
-	h.observed.IsOverdue = false
+	h.observed.UnservedWait = 0
 	h.runFor(300 * time.Millisecond)
 	requireEqual(t, "Target after the cause has ended", h.Target(), 0)
 }
@@ -80,7 +130,7 @@ func TestMemberWithOnlyABrokenLinkDoesNotComplain(t *testing.T) {
 	h.observed.HasRequests, h.fakePeers[0].isSilent = true, true
 	h.requireNoComplaint(time.Second)
 	h.isCommitting = false // blocks are further apart than heartbeats
-	h.requireNoComplaint(IdleBlockInterval)
+	h.requireNoComplaint(peers.IdleBlockInterval)
 }
 
 func TestTimersRestartAfterTheMembersOwnFault(t *testing.T) {
@@ -92,9 +142,9 @@ func TestTimersRestartAfterTheMembersOwnFault(t *testing.T) {
 			h.editPeers(3, func(peer *fakePeer) { peer.isSilent = false })
 		},
 		"catch-up": func(h *harness) {
-			h.isSyncing, h.observed.IsLate = true, true
+			h.isSyncing, h.observed.TimerWait = true, time.Hour
 			h.requireNoComplaint(10 * time.Second)
-			h.isSyncing, h.observed.IsLate = false, false
+			h.isSyncing, h.observed.TimerWait = false, 0
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -107,16 +157,19 @@ func TestTimersRestartAfterTheMembersOwnFault(t *testing.T) {
 }
 
 func TestLeaderGetsTimeAfterStartUpUnlessTheViewIsBlocked(t *testing.T) {
-	startHarness(t).requireComplaint(provenPeriod, 1)
+	startHarness(t).requireComplaint(peers.ProvenPeriod, 1)
 	h := startHarness(t)
 	h.hasUntimelyProposal = true
-	h.requireComplaint(firstCommitTimeout+TickInterval, 1)
+	h.requireComplaint(firstCommitTimeout+peers.TickInterval, 1)
 }
 
 func TestLaggingMemberDoesNotBlameTheLeader(t *testing.T) {
 	h := startSettled(t)
 	h.isCommitting = false
 	h.editPeers(3, func(peer *fakePeer) { peer.CommittedHeight = 10 })
+	startTimer(h)
+	h.requireNoComplaint(10 * time.Second)
+	h.observed.UnservedWait = overdueWait
 	h.requireNoComplaint(10 * time.Second)
 
 	h = startSettled(t)
@@ -132,14 +185,14 @@ func TestMemberThatStaysJustBehindStillJudges(t *testing.T) {
 		h.editPeers(3, func(peer *fakePeer) { peer.CommittedHeight = h.tip.Height + 2 })
 		h.runTick()
 	}
-	if lag := h.now - h.watch.Until; lag == 0 || lag > 4*TickInterval {
+	if lag := h.now - h.watch.Until; lag == 0 || lag > 4*peers.TickInterval {
 		t.Errorf("Watch.Until is %s ago, expected the duration of one or two catch-ups", lag)
 	}
 }
 
 func TestSealRestartsNoTimer(t *testing.T) {
 	h := startSettled(t)
-	h.observed.IsOverdue = true
+	h.observed.UnservedWait = overdueWait
 	h.requireNoComplaint(minLateTimeout)
 	h.commitSeal()
 	h.requireComplaint(minLateTimeout, 1)
@@ -170,17 +223,17 @@ func TestNewLeaderGetsMoreTimeOnlyWhileAVoterLacksEarlierBlocks(t *testing.T) {
 	h.editPeers(self, func(peer *fakePeer) { peer.CommittedHeight = 10 })
 	h.fakePeers[5].CommittedHeight = 9
 	h.failViews(1)
-	h.runFor(h.Timeouts().PassOn / 2)
+	h.runFor(h.Timeouts().Rebroadcast / 2)
 	requireEqual(t, "HasLaggingVoter before the heartbeats could show a catch-up", h.watch.HasLaggingVoter, false)
-	h.requireComplaint(firstCommitTimeout+minLateTimeout-h.Timeouts().PassOn/2, 2)
+	h.requireComplaint(firstCommitTimeout+minLateTimeout-h.Timeouts().Rebroadcast/2, 2)
 	h.isCommitting = true
-	h.runFor(2 * provenPeriod)
+	h.runFor(2 * peers.ProvenPeriod)
 	requireEqual(t, "HasLaggingVoter under a proven leader", h.watch.HasLaggingVoter, false)
 }
 
 func TestOverdueTimeDoesNotAddUpDuringStartUp(t *testing.T) {
 	h := startHarness(t)
-	h.observed.IsOverdue = true
+	h.observed.UnservedWait = overdueWait
 	h.requireNoComplaint(time.Second)
 	h.isCommitting = true
 	h.requireComplaint(2*minLateTimeout, 1)

@@ -3,6 +3,8 @@ package pacemaker
 import (
 	"testing"
 	"time"
+
+	"github.com/bulwark-council/bulwark/internal/peers"
 )
 
 func TestByzantinePeersCannotMoveTheTimeouts(t *testing.T) {
@@ -16,7 +18,7 @@ func TestByzantinePeersCannotMoveTheTimeouts(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := startSettled(t)
-			h.ObserveVerification(1000, 100*time.Millisecond, 0)
+			h.peers.ObserveVerification(1000, 100*time.Millisecond, 0)
 			h.editPeers(self, func(peer *fakePeer) { peer.roundTrip, peer.UnitDelay = 60*time.Millisecond, 100*time.Microsecond })
 			h.runFor(time.Second)
 			expected := *h.Timeouts()
@@ -32,9 +34,9 @@ func TestTimeoutsFollowTheQuorum(t *testing.T) {
 		peer        fakePeer
 		delay, late time.Duration
 	}{
-		"near":        {fakePeer{roundTrip: time.Millisecond}, minDelay, minLateTimeout},
+		"near":        {fakePeer{roundTrip: time.Millisecond}, peers.MinDelay, minLateTimeout},
 		"distant":     {fakePeer{roundTrip: 100 * time.Millisecond}, 100 * time.Millisecond, 500 * time.Millisecond},
-		"after pause": {fakePeer{roundTrip: 30 * time.Second}, maxDelay, 5 * maxDelay},
+		"after pause": {fakePeer{roundTrip: 30 * time.Second}, peers.MaxDelay, 5 * peers.MaxDelay},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := startSettled(t)
@@ -47,78 +49,34 @@ func TestTimeoutsFollowTheQuorum(t *testing.T) {
 	}
 }
 
-func TestSlowDisksRaiseTheDelay(t *testing.T) {
-	h := startSettled(t)
-	h.editPeers(self, func(peer *fakePeer) { peer.WriteDelay = 50 * time.Millisecond })
-	h.runTick()
-	requireEqual(t, "Delay", h.Timeouts().Delay, 110*time.Millisecond)
-}
-
-// The quorum that remains is the one that must commit.
-func TestDelayIgnoresLostPeers(t *testing.T) {
-	h := startSettled(t)
-	h.editPeers(2, func(peer *fakePeer) { peer.roundTrip = 100 * time.Millisecond })
-	h.fakePeers[1].isSilent, h.fakePeers[2].isSilent = true, true
-	h.runFor(3 * time.Second)
-	requireEqual(t, "Delay", h.Timeouts().Delay, 100*time.Millisecond)
-}
-
-// An echo from before a restart of this member can be later than its clock.
-func TestEchoFromTheFutureIsNoSample(t *testing.T) {
-	h := startSettled(t)
-	h.editPeers(self, func(peer *fakePeer) { peer.roundTrip = -time.Hour })
-	h.runTick()
-	requireEqual(t, "IsSingleSite", h.Timeouts().IsSingleSite, false)
-}
-
 func TestCostlyBlocksExtendDeadlinesButNotTheDelay(t *testing.T) {
 	for name, slowDown := range map[string]func(*harness){
 		"at the peers": func(h *harness) {
 			h.editPeers(self, func(peer *fakePeer) { peer.ProcessingDelay = 150 * time.Millisecond })
 		},
-		"at the member": func(h *harness) { h.ObserveVerification(0, 0, 120*time.Millisecond) },
+		"at the member": func(h *harness) { h.peers.ObserveVerification(0, 0, 120*time.Millisecond) },
 		"in a stalled write": func(h *harness) {
-			h.ObserveWriteStart()
+			h.peers.ObserveWriteStart()
 			h.runFor(110 * time.Millisecond)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := startSettled(t)
-			h.ObserveBlock(1024)
+			h.peers.ObserveBlock(1024)
 			slowDown(h)
 			h.runTick()
-			requireEqual(t, "Delay", h.Timeouts().Delay, minDelay)
+			requireEqual(t, "Delay", h.Timeouts().Delay, peers.MinDelay)
 			requireEqual(t, "Extension", h.Timeouts().Extension, 390*time.Millisecond)
 		})
 	}
 }
 
-// A delay that no block's cost explains shows a busy host, on which any leader is slower.
-func TestUnexplainedSlownessRaisesTheDelayForASecond(t *testing.T) {
-	for name, slowDown := range map[string]func(*harness){
-		"at the peers": func(h *harness) {
-			h.editPeers(self, func(peer *fakePeer) { peer.ProcessingDelay = 190 * time.Millisecond })
-		},
-		"at the member": func(h *harness) { h.ObserveVerification(0, 0, 200*time.Millisecond) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			h := startSettled(t)
-			slowDown(h)
-			h.runTick()
-			requireEqual(t, "Delay", h.Timeouts().Delay, 150*time.Millisecond)
-			h.editPeers(self, func(peer *fakePeer) { peer.ProcessingDelay = 0 })
-			h.runFor(2*processingPeriod + 2*TickInterval)
-			requireEqual(t, "Delay", h.Timeouts().Delay, minDelay)
-		})
-	}
-}
-
-func TestOwedRateStaysUnderTheCapacity(t *testing.T) {
-	for unitDelay, expected := range map[time.Duration]int{time.Microsecond: maxOwedRate, time.Second / 3000: 2000, time.Hour: 66} {
+func TestServiceRateStaysUnderTheCapacity(t *testing.T) {
+	for unitDelay, expected := range map[time.Duration]int{time.Microsecond: fullServiceRate, time.Second / 3000: 100, time.Hour: 3} {
 		h := startSettled(t)
 		h.editPeers(self, func(peer *fakePeer) { peer.UnitDelay = unitDelay })
 		h.runTick()
-		requireEqual(t, "OwedRate", h.Timeouts().OwedRate, expected)
+		requireEqual(t, "MinServiceRate", h.Timeouts().MinServiceRate, expected)
 	}
 }
 
@@ -127,8 +85,8 @@ func TestLeaderServesTheHighestRateThatAMemberDemands(t *testing.T) {
 	h := startSettled(t)
 	h.editPeers(4, func(peer *fakePeer) { peer.UnitDelay = time.Second / 3000 })
 	h.runTick()
-	requireEqual(t, "OwedRate", h.Timeouts().OwedRate, 2000)
-	requireEqual(t, "ServedRate", h.Timeouts().ServedRate, maxOwedRate)
+	requireEqual(t, "MinServiceRate", h.Timeouts().MinServiceRate, 100)
+	requireEqual(t, "MaxServiceRate", h.Timeouts().MaxServiceRate, fullServiceRate)
 }
 
 func TestTimeoutsDoubleAfterMoreThanFaultLimitFailedViews(t *testing.T) {
@@ -171,24 +129,10 @@ func TestBlockedViewHasNoBackoff(t *testing.T) {
 	}
 }
 
-func TestHoldDownDoublesAndIsForgotten(t *testing.T) {
-	var holdDown HoldDown
-	for _, expected := range []time.Duration{provenPeriod, 2 * provenPeriod, 4 * provenPeriod} {
-		holdDown.RecordFailure(time.Second)
-		requireEqual(t, "IsOver just before the end", holdDown.IsOver(time.Second+expected-1), false)
-		requireEqual(t, "IsOver at the end", holdDown.IsOver(time.Second+expected), true)
-	}
-	holdDown.RecordFailure(time.Hour)
-	requireEqual(t, "Duration after an hour without a failure", holdDown.Duration(), provenPeriod)
-	for range 100 {
-		holdDown.RecordFailure(time.Hour)
-	}
-	requireEqual(t, "Duration after 100 failures", holdDown.Duration(), provenPeriod<<(maxHoldDownShift-1))
-}
-
 func TestBusyHostsAreOwedLess(t *testing.T) {
 	h := startSettled(t)
 	h.editPeers(self, func(peer *fakePeer) { peer.ProcessingDelay = 190 * time.Millisecond })
 	h.runTick()
-	requireEqual(t, "OwedRate at three times the usual T", h.Timeouts().OwedRate, maxOwedRate/3)
+	requireEqual(t, "MinServiceRate at three times the usual T", h.Timeouts().MinServiceRate, fullServiceRate/3)
+	requireEqual(t, "UsualLate", h.Timeouts().UsualLate, minLateTimeout)
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -15,7 +15,7 @@ import (
 // maxBundleDelay is how long a vote waits for the rest of its site (journal/vote-routing.md).
 const maxBundleDelay = time.Millisecond
 
-// unsentBundle names the votes for one statement that a relay has yet to pass on.
+// unsentBundle names the votes for one statement that a relay has yet to forward.
 type unsentBundle struct {
 	statement certificate.Statement
 	signers   []certificate.MemberID
@@ -84,9 +84,9 @@ func (r *Router) isVoteExpected(statement *certificate.Statement) bool {
 	return slices.ContainsFunc(r.users, func(held *user) bool { return *held.getHeight(statement.Kind)+1 == statement.Height })
 }
 
-func takesBundles(peer *pacemaker.Peer) bool { return peer.Heartbeat.Route.TakesBundles }
+func takesBundles(peer *peers.Peer) bool { return peer.Heartbeat.Route.TakesBundles }
 
-// SendBundles passes on each bundle that is complete or has waited for maxBundleDelay.
+// SendBundles forwards each bundle that is complete or has waited for maxBundleDelay.
 func (r *Router) SendBundles(now time.Duration) {
 	r.bundles = slices.DeleteFunc(r.bundles, func(unsent unsentBundle) bool {
 		if now < unsent.dueAt && r.isVoteExpected(&unsent.statement) {
@@ -103,7 +103,7 @@ func (r *Router) SendBundles(now time.Duration) {
 
 // Deadline returns when SendBundles must next be called.
 func (r *Router) Deadline() time.Duration {
-	if len(r.bundles) == 0 || r.peers.Timeouts().IsSingleSite {
+	if len(r.bundles) == 0 || r.peers.Measurements().IsSingleSite {
 		return math.MaxInt64
 	}
 	return r.bundles[0].dueAt

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -16,6 +16,10 @@ import (
 // minRelayedSize is the size in bytes from which the copies of a block cost
 // more than the hop through a relay (journal/vote-routing.md).
 const minRelayedSize = 1 << 10
+
+// A relay forwards at most relayByteRate bytes a second after a burst of relayBurstSize. That is
+// twice what the capacity needs, and half of what its site reads, so a leader cannot make it look like a flooder.
+const relayByteRate, relayBurstSize = 16 << 20, 4 << 20
 
 // relayedProposal is a proposal of this leader that went through relays.
 type relayedProposal struct {
@@ -31,8 +35,8 @@ func (r *Router) SendProposal(now time.Duration, released *wire.Proposal) {
 	if r.core.IsAwaitingQC(&proposal.Vote) {
 		r.selector.awaitQC(now, &proposal.Vote.Statement)
 	}
-	if r.peers.HasLeaderCommitted() && r.core.IsInView(&proposal.Vote) &&
-		!r.peers.Timeouts().IsSingleSite && proposal.Block.EncodedSize() >= minRelayedSize {
+	if r.hasLeaderCommitted() && r.core.IsInView(&proposal.Vote) &&
+		!r.peers.Measurements().IsSingleSite && proposal.Block.EncodedSize() >= minRelayedSize {
 		self, _ := r.core.Membership().Find(r.self)
 		for _, member := range r.core.Membership().Members() {
 			if member.Site != self.Site && r.hasUsableRelay(r.peers.GetPeer(member.ID)) {
@@ -40,14 +44,14 @@ func (r *Router) SendProposal(now time.Duration, released *wire.Proposal) {
 			}
 		}
 	}
-	r.sendToRoutes(proposal, func(peer *pacemaker.Peer) bool { return !slices.Contains(proposal.Relayed, peer.ID) })
+	r.sendToRoutes(proposal, func(peer *peers.Peer) bool { return !slices.Contains(proposal.Relayed, peer.ID) })
 	if len(proposal.Relayed) > 0 {
 		r.relayed = append(r.relayed, relayedProposal{*proposal, now})
 	}
 }
 
 // hasUsableRelay reports whether a member names a relay that gets proposals directly.
-func (r *Router) hasUsableRelay(member *pacemaker.Peer) bool {
+func (r *Router) hasUsableRelay(member *peers.Peer) bool {
 	route := member.Heartbeat.Route
 	_, isMember := r.core.Membership().Find(route.Relay)
 	return route.HasRelay && route.Relay != r.self && isMember && r.peers.IsLiveVoter(member) && r.canRelay(r.peers.GetPeer(route.Relay))
@@ -55,16 +59,16 @@ func (r *Router) hasUsableRelay(member *pacemaker.Peer) bool {
 
 // ObserveProposal takes a proposal of the current view whose vote is verified, but whose entries may yet be wrong.
 // The leader's goes on to the members that expect it from this one.
-func (r *Router) ObserveProposal(from certificate.MemberID, proposal *wire.Proposal, isNew bool) {
+func (r *Router) ObserveProposal(now time.Duration, from certificate.MemberID, proposal *wire.Proposal, isNew bool) {
 	if from != r.core.Leader() || from == r.self {
 		return
 	}
 	if isNew && slices.Contains(proposal.Relayed, r.self) {
 		r.DropRelay() // the leader has bypassed it
 	}
-	if proposal.Vote.Height > r.relayedHeight {
+	if proposal.Vote.Height > r.relayedHeight && r.relayBudget.AllowN(time.Unix(0, int64(now)), proposal.Block.EncodedSize()) {
 		r.relayedHeight = proposal.Vote.Height
-		r.sendToRoutes(&wire.Proposal{Vote: proposal.Vote, Block: proposal.Block}, func(peer *pacemaker.Peer) bool {
+		r.sendToRoutes(&wire.Proposal{Vote: proposal.Vote, Block: proposal.Block}, func(peer *peers.Peer) bool {
 			return peer.Heartbeat.Route.UsesRelay(r.self) && slices.Contains(proposal.Relayed, peer.ID)
 		})
 	}
@@ -81,7 +85,7 @@ func (r *Router) bypassLateRelays(sentBefore time.Duration) {
 	}
 }
 
-// ResendProposals sends a member that changed its route what its former relay may not pass on.
+// ResendProposals sends a member that changed its route what its former relay may not forward.
 func (r *Router) ResendProposals(id certificate.MemberID) {
 	for i := range r.relayed {
 		proposal := &r.relayed[i].proposal

@@ -4,7 +4,7 @@
 // other relays in one bundle. It passes the QCs that it forms to the others in the site.
 // The sites whose votes complete a relay's quorum also send them to it directly.
 // That keeps three WAN delays per block, with about 120 messages a phase instead of 930.
-// It also passes on the leader's proposals, so that one copy crosses each WAN link instead of six.
+// It also forwards the leader's proposals, so that one copy crosses each WAN link instead of six.
 //
 // Each member chooses its own relay and announces the choice in its heartbeats.
 // A member without a relay receives every vote and so can be one. A relay can forge

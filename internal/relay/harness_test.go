@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -16,30 +16,28 @@ import (
 // Even IDs are at one site, with the leader 0, and odd ones at the other, whose relay is 1.
 const memberCount = 7
 
-// harness is a Router with its Core, its network and a real pacemaker.
-type harness struct {
-	pacemaker.Core // for the methods that a Router does not reach
-	t              *testing.T
-	router         *Router
-	membership     *certificate.Membership
+const directPeriod = 250 * time.Millisecond
 
-	now        time.Duration
-	roundTrip  time.Duration
-	heartbeats [memberCount]wire.Heartbeat
-	hasVoted   [memberCount]bool
-	leader     certificate.MemberID
-	isSyncing  bool
-	sent       []string
+// harness is a Router with its Core, its network and a real tracker.
+type harness struct {
+	t          *testing.T
+	router     *Router
+	membership *certificate.Membership
+
+	now                    time.Duration
+	roundTrip              time.Duration
+	heartbeats             [memberCount]wire.Heartbeat
+	hasVoted               [memberCount]bool
+	leader                 certificate.MemberID
+	isSyncing, isLeaderNew bool
+	sent                   []string
 }
 
 func (h *harness) Membership() *certificate.Membership            { return h.membership }
-func (h *harness) Epoch() uint64                                  { return 0 }
-func (h *harness) View() uint64                                   { return 0 }
 func (h *harness) Tip() *certificate.Header                       { return new(certificate.Header) }
 func (h *harness) Leader() certificate.MemberID                   { return h.leader }
 func (h *harness) IsVoting() bool                                 { return !h.isSyncing }
 func (h *harness) HasViewCommitted() bool                         { return true }
-func (h *harness) HasUntimelyProposal() bool                      { return false }
 func (h *harness) IsAccused(certificate.MemberID) bool            { return false }
 func (h *harness) IsInView(*certificate.SignedStatement) bool     { return true }
 func (h *harness) IsAwaitingQC(*certificate.SignedStatement) bool { return true }
@@ -66,34 +64,33 @@ var takeBundles = wire.Route{TakesBundles: true}
 // startHarness returns a member of a council on a WAN, whose leader has committed.
 func startHarness(t *testing.T, self certificate.MemberID) *harness {
 	h := &harness{t: t, membership: chaintest.New(t, memberCount).Council.Membership(), now: time.Minute, roundTrip: 20 * time.Millisecond}
-	peers := pacemaker.New(self, h, func() []string { return nil }, slog.New(slog.DiscardHandler), h.now)
-	h.router = New(self, h, peers, h)
+	tracker := peers.New(self, h, slog.New(slog.DiscardHandler), h.now)
+	h.router = New(self, h, tracker, func() bool { return !h.isLeaderNew }, h)
 	for id := range certificate.MemberID(memberCount) {
-		peers.GetPeer(id).IsConnected = true
+		tracker.GetPeer(id).IsConnected = true
 		if h.heartbeats[id] = (wire.Heartbeat{State: wire.StateVoting, Route: takeBundles}); id >= 2 {
 			h.heartbeats[id].Route = useRelay(id % 2)
 		}
 	}
-	peers.ObserveCommit(h.now)
-	h.runFor(pacemaker.TickInterval)
+	h.runFor(peers.TickInterval)
 	return h
 }
 
 func (h *harness) runFor(duration time.Duration) {
-	peers := h.router.peers
+	tracker := h.router.peers
 	for end := h.now + duration; h.now < end; {
-		h.now += pacemaker.TickInterval
-		peers.SetTime(h.now)
+		h.now += peers.TickInterval
+		tracker.SetTime(h.now)
 		for id, heartbeat := range h.heartbeats {
 			heartbeat.Echo = h.now - h.roundTrip
-			peers.ReceiveHeartbeat(peers.GetPeer(certificate.MemberID(id)), &heartbeat)
+			tracker.ReceiveHeartbeat(tracker.GetPeer(certificate.MemberID(id)), &heartbeat)
 		}
-		peers.Tick()
-		h.router.Tick(h.now)
+		tracker.Tick()
+		h.router.Tick(h.now, directPeriod)
 	}
 }
 
-func (h *harness) getTimeouts() *pacemaker.Timeouts { return h.router.peers.Timeouts() }
+func (h *harness) getMeasurements() *peers.Measurements { return h.router.peers.Measurements() }
 
 // requireSent compares the messages since the last call, each as "TYPE [RECIPIENTS]".
 func (h *harness) requireSent(expected ...string) {

@@ -3,8 +3,10 @@ package relay
 import (
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -30,14 +32,17 @@ type Network interface {
 type Router struct {
 	self     certificate.MemberID
 	core     Core
-	peers    *pacemaker.Pacemaker
+	peers    *peers.Tracker
 	network  Network
 	selector selector
+	// hasLeaderCommitted reports that the leader has committed a block of its own.
+	hasLeaderCommitted func() bool
 
 	// relayed holds the leader's proposals that await their members' votes, oldest first.
 	relayed []relayedProposal
-	// relayedHeight is the highest proposal of this view that the member has passed on as a relay.
+	// relayedHeight is the highest proposal of this view that the member has forwarded as a relay.
 	relayedHeight uint64
+	relayBudget   *rate.Limiter
 	// users and bundles are the relay's records of this view's votes. The bundles are oldest first.
 	users   []*user
 	bundles []unsentBundle
@@ -46,8 +51,11 @@ type Router struct {
 }
 
 // New returns a router that receives votes directly.
-func New(self certificate.MemberID, core Core, peers *pacemaker.Pacemaker, network Network) *Router {
-	return &Router{self: self, core: core, peers: peers, network: network}
+func New(self certificate.MemberID, core Core, tracker *peers.Tracker, hasLeaderCommitted func() bool, network Network) *Router {
+	return &Router{
+		self: self, core: core, peers: tracker, hasLeaderCommitted: hasLeaderCommitted, network: network,
+		relayBudget: rate.NewLimiter(relayByteRate, relayBurstSize),
+	}
 }
 
 // Route returns this member's choice of relay.
@@ -67,22 +75,23 @@ func (r *Router) DropRelay() { r.selector.isDropRequested = r.selector.isIndirec
 
 // Tick times the relays and chooses this member's. The leader and members that do not vote use none,
 // since the leader's pace depends on its QCs and the others have no vote to time one by.
-func (r *Router) Tick(now time.Duration) {
-	timeouts := r.peers.Timeouts()
+// After a relay fails, the member takes votes directly for directPeriod.
+func (r *Router) Tick(now, directPeriod time.Duration) {
+	measured := r.peers.Measurements()
 	var candidates []certificate.MemberID
 	if self, isMember := r.core.Membership().Find(r.self); isMember && r.core.IsVoting() && r.core.Leader() != r.self {
 		// Allowing only lower IDs rules out cycles. In a council without a WAN, one relay serves all.
 		for _, member := range r.core.Membership().Members() {
-			if member.ID < r.self && (timeouts.IsSingleSite || member.Site == self.Site) && r.canRelay(r.peers.GetPeer(member.ID)) {
+			if member.ID < r.self && (measured.IsSingleSite || member.Site == self.Site) && r.canRelay(r.peers.GetPeer(member.ID)) {
 				candidates = append(candidates, member.ID)
 			}
 		}
 	}
-	r.selector.update(now, timeouts, candidates, r.core.IsVoting() && !timeouts.IsSingleSite)
-	r.bypassLateRelays(now - timeouts.Reply)
+	r.selector.update(now, measured.Reply, directPeriod, candidates, r.core.IsVoting() && !measured.IsSingleSite)
+	r.bypassLateRelays(now - measured.Reply)
 }
 
-func (r *Router) canRelay(peer *pacemaker.Peer) bool {
+func (r *Router) canRelay(peer *peers.Peer) bool {
 	return r.peers.IsDependable(peer) && !peer.Heartbeat.Route.HasRelay
 }
 
@@ -95,8 +104,8 @@ func (r *Router) SendVotes(now time.Duration, message *wire.Votes) {
 		}
 	}
 	route := r.Route()
-	isBundled := r.peers.HasLeaderCommitted() && (route.HasRelay || len(r.users) > 0 && r.collectVotes(now, r.self, message))
-	r.sendToRoutes(message, func(peer *pacemaker.Peer) bool {
+	isBundled := r.hasLeaderCommitted() && (route.HasRelay || len(r.users) > 0 && r.collectVotes(now, r.self, message))
+	r.sendToRoutes(message, func(peer *peers.Peer) bool {
 		return route.UsesRelay(peer.ID) || !peer.Heartbeat.Route.HasRelay && (!isBundled || !takesBundles(peer) || needsDirectCopy(&peer.Heartbeat, message.Votes))
 	})
 }
@@ -105,7 +114,7 @@ func (r *Router) SendVotes(now time.Duration, message *wire.Votes) {
 func (r *Router) RelayQC(now time.Duration, qc *certificate.QC) {
 	r.getArrivals(qc.Kind).observeQC(now, qc.Height)
 	r.selector.observeQC(&qc.Statement)
-	r.sendToRoutes(&wire.QC{QC: *qc}, func(peer *pacemaker.Peer) bool {
+	r.sendToRoutes(&wire.QC{QC: *qc}, func(peer *peers.Peer) bool {
 		if !peer.Heartbeat.Route.UsesRelay(r.self) {
 			return false
 		}
@@ -114,11 +123,11 @@ func (r *Router) RelayQC(now time.Duration, qc *certificate.QC) {
 	})
 }
 
-func (r *Router) sendToRoutes(message wire.Message, isRecipient func(*pacemaker.Peer) bool) {
+func (r *Router) sendToRoutes(message wire.Message, isRecipient func(*peers.Peer) bool) {
 	r.network.Multicast(r.listRecipients(isRecipient), message)
 }
 
-func (r *Router) listRecipients(isRecipient func(*pacemaker.Peer) bool) (recipients []certificate.MemberID) {
+func (r *Router) listRecipients(isRecipient func(*peers.Peer) bool) (recipients []certificate.MemberID) {
 	for _, member := range r.core.Membership().Members() {
 		if member.ID != r.self && isRecipient(r.peers.GetPeer(member.ID)) {
 			recipients = append(recipients, member.ID)

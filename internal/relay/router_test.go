@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -17,7 +17,7 @@ func TestChoiceOfRelay(t *testing.T) {
 	}{
 		"lowest ID of the site": {5, func(*harness) {}, useRelay(1)},
 		"no higher ID":          {1, func(h *harness) { h.heartbeats[3].Route = takeBundles }, takeBundles},
-		"no chain of relays":    {5, func(h *harness) { h.heartbeats[1].Standing = wire.StandingStopping }, takeBundles},
+		"no chain of relays":    {5, func(h *harness) { h.heartbeats[1].Availability = wire.AvailabilityStopping }, takeBundles},
 		"no WAN":                {5, func(h *harness) { h.roundTrip = time.Millisecond }, useRelay(0)},
 		"no bundles without it": {0, func(h *harness) { h.roundTrip = time.Millisecond }, wire.Route{}},
 		"the leader":            {5, func(h *harness) { h.leader = 5 }, takeBundles},
@@ -26,7 +26,7 @@ func TestChoiceOfRelay(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := startHarness(t, test.self)
 			test.change(h)
-			h.runFor(pacemaker.TickInterval)
+			h.runFor(peers.TickInterval)
 			h.requireRoute(test.expected)
 		})
 	}
@@ -46,10 +46,10 @@ func TestRelayIsDroppedOnlyIfAQCIsLate(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := startHarness(t, 5)
 			h.router.SendVotes(h.now, makeVotes(5, certificate.KindCommit, 5))
-			h.runFor(h.getTimeouts().Reply)
+			h.runFor(h.getMeasurements().Reply)
 			h.requireRoute(useRelay(1))
 			test.answer(h.router)
-			h.runFor(pacemaker.TickInterval)
+			h.runFor(peers.TickInterval)
 			h.requireRoute(test.expected)
 		})
 	}
@@ -59,9 +59,9 @@ func TestMemberWaitsBeforeItTriesAnotherRelayOrTheSame(t *testing.T) {
 	h := startHarness(t, 5)
 	h.heartbeats[3].Route = takeBundles
 	h.router.DropRelay()
-	h.runFor(h.getTimeouts().Late)
+	h.runFor(directPeriod)
 	h.requireRoute(wire.Route{})
-	h.runFor(pacemaker.TickInterval)
+	h.runFor(peers.TickInterval)
 	h.requireRoute(useRelay(3))
 	h.runFor(2 * time.Second)
 	h.requireRoute(useRelay(1))
@@ -79,10 +79,10 @@ func TestRelayTakesVotesDirectlyWhileBundlesAreLate(t *testing.T) {
 func TestVotesGoDirectlyOnlyWhereABundleWillNotDo(t *testing.T) {
 	h := startHarness(t, 5)
 	h.heartbeats[4].Route = wire.Route{}
-	h.runFor(pacemaker.TickInterval)
+	h.runFor(peers.TickInterval)
 	h.router.SendVotes(h.now, makeVotes(5, certificate.KindPrepare, 1))
 	h.requireSent("Votes [1 4]")
-	h.router.peers.ObserveView(pacemaker.ViewChanged)
+	h.isLeaderNew = true
 	h.router.SendVotes(h.now, makeVotes(5, certificate.KindPrepare, 2))
 	h.requireSent("Votes [0 1 4]")
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -20,9 +20,9 @@ type selector struct {
 	isDropRequested bool
 	directUntil     time.Duration
 	awaited         []awaitedQC
-	holdDowns       [certificate.MaxMemberCount]pacemaker.HoldDown
+	holdDowns       [certificate.MaxMemberCount]peers.HoldDown
 	// bundleHoldDown is for all relays together, since a member cannot tell which one withholds votes.
-	bundleHoldDown pacemaker.HoldDown
+	bundleHoldDown peers.HoldDown
 }
 
 // isIndirect reports that the member's QCs depend on a relay.
@@ -47,13 +47,13 @@ func (s *selector) reset() { s.awaited = s.awaited[:0] }
 
 // update bans a relay that is to be dropped or whose QC is late, and chooses the first usable candidate.
 // Without one, the member takes bundles if canTakeBundles and no QC was late recently.
-func (s *selector) update(now time.Duration, timeouts *pacemaker.Timeouts, candidates []certificate.MemberID, canTakeBundles bool) {
-	if s.isDropRequested || len(s.awaited) > 0 && now-s.awaited[0].sentAt > timeouts.Reply {
+func (s *selector) update(now, replyTimeout, directPeriod time.Duration, candidates []certificate.MemberID, canTakeBundles bool) {
+	if s.isDropRequested || len(s.awaited) > 0 && now-s.awaited[0].sentAt > replyTimeout {
 		if s.bundleHoldDown.RecordFailure(now); s.route.HasRelay {
 			s.holdDowns[s.route.Relay].RecordFailure(now)
 		}
 		// Trying another relay at once could cost another timeout for the same requests.
-		s.directUntil, s.isDropRequested = now+timeouts.Late, false
+		s.directUntil, s.isDropRequested = now+directPeriod, false
 	}
 	route := wire.Route{TakesBundles: canTakeBundles && s.bundleHoldDown.IsOver(now)}
 	index := slices.IndexFunc(candidates, func(id certificate.MemberID) bool { return s.holdDowns[id].IsOver(now) })

@@ -29,7 +29,7 @@ func (r *Replica) needsBulkSync() bool {
 		fetcher.blockedSince, fetcher.blockedHeight = r.now, committed
 	}
 	isFarBehind := r.core.CertifiedHeight() > committed+consensus.HistoryWindow ||
-		r.pacemaker.IsReportedByHonestPeer(func(heartbeat *wire.Heartbeat) bool { return heartbeat.Epoch > r.core.Epoch()+maxFetchedEpochCount })
+		r.peers.IsReportedByHonestPeer(func(heartbeat *wire.Heartbeat) bool { return heartbeat.Epoch > r.core.Epoch()+maxFetchedEpochCount })
 	return r.now >= fetcher.bulkSyncAllowedAt && (isFarBehind || r.now-fetcher.blockedSince > bulkSyncDelay)
 }
 

@@ -27,7 +27,7 @@ func (h *coreHost) OrderLeaders(membership *certificate.Membership, seal *certif
 }
 
 func (h *coreHost) IsBehindPeers() bool {
-	return h.pacemaker.IsReportedByHonestPeer(func(heartbeat *wire.Heartbeat) bool {
+	return h.peers.IsReportedByHonestPeer(func(heartbeat *wire.Heartbeat) bool {
 		return heartbeat.Epoch > h.core.Epoch() || heartbeat.CommittedHeight > h.core.Tip().Height+consensus.VoteWindow
 	})
 }
@@ -43,10 +43,10 @@ func (h *coreHost) MayRejoinSeal() bool {
 }
 
 func (h *coreHost) Penalize(peer certificate.MemberID, cause string) {
-	h.pacemaker.Penalize(peer, cause)
+	h.peers.Penalize(peer, cause)
 }
 
-func (h *coreHost) IsIgnoring(peer certificate.MemberID) bool { return h.pacemaker.IsIgnoring(peer) }
+func (h *coreHost) IsIgnoring(peer certificate.MemberID) bool { return h.peers.IsIgnoring(peer) }
 
 func (h *coreHost) AcceptsEntries(peer certificate.MemberID) bool {
 	return h.router.Route().UsesRelay(peer)
@@ -64,7 +64,7 @@ func (h *coreHost) StartPreverify(block *certificate.Block) {
 }
 
 func (h *coreHost) ObserveProposal(from certificate.MemberID, proposal *wire.Proposal, isNew bool) {
-	h.router.ObserveProposal(from, proposal, isNew)
+	h.router.ObserveProposal(h.now, from, proposal, isNew)
 }
 
 func (h *coreHost) ObserveQC(qc *certificate.QC) {
@@ -75,7 +75,7 @@ func (h *coreHost) ObserveQC(qc *certificate.QC) {
 }
 
 func (h *coreHost) ObserveExecution(layer *state.Layer, proposer certificate.MemberID) {
-	h.pacemaker.ObserveBlock(mempool.SumCharges(layer.Ordered()))
+	h.peers.ObserveBlock(mempool.SumCharges(layer.Ordered()))
 	if proposer == h.core.Leader() {
 		h.pool.MarkProposed(layer.Ordered())
 	}
@@ -92,7 +92,9 @@ func (h *coreHost) ObserveView(isNewEpoch bool) {
 	if isNewEpoch {
 		h.pool.RefuseUnorderable()
 	}
-	if h.pacemaker.ObserveView(cause) {
+	h.peers.UpdateMeasurements()
+	isNewTenure := h.pacemaker.ObserveView(cause)
+	if (*Replica)(h).updatePoolLimits(); isNewTenure {
 		h.pool.ChangeLeader()
 	}
 	h.router.ResetView()

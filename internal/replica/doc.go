@@ -1,6 +1,7 @@
 // Package replica joins the deterministic parts of a member: the voting core (package
-// consensus), the timers (pacemaker), the inputs (mempool) and the routes (relay). It adds
-// the heartbeats, the repair of lost messages and the pace of a leader's proposals.
+// consensus), the peers' liveness (peers), the timers (pacemaker), the inputs (mempool) and
+// the routes (relay). It adds the heartbeats, the repair of lost messages and the
+// pace of a leader's proposals.
 //
 // A Replica has no goroutine, clock, socket or file of its own. Its caller
 // reports events (Receive, Submit, SetConnected, and the Finish methods)

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/signer"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -36,7 +36,7 @@ type fetcherState struct {
 // requestCommitQCs asks each peer that claims a longer log for its proof, once for each of its heartbeats.
 func (r *Replica) requestCommitQCs() {
 	r.fetcher.isPeerAhead = false
-	for peer := range r.pacemaker.LivePeers {
+	for peer := range r.peers.LivePeers {
 		switch link := &r.links[peer.ID]; {
 		case link.aheadHeight <= r.core.CertifiedHeight():
 		case r.now < link.qcRequestAt:
@@ -72,7 +72,7 @@ func (r *Replica) fetchMissingBlocks() {
 	if missing != fetcher.missing {
 		// A proposal that is merely late gets a tick to arrive. A member that is being served
 		// asks one peer after another, without delay, which uses all their budgets.
-		fetcher.missing, fetcher.nextRequestAt, fetcher.fanOut = missing, r.now+pacemaker.TickInterval, 2
+		fetcher.missing, fetcher.nextRequestAt, fetcher.fanOut = missing, r.now+peers.TickInterval, 2
 		if r.now < fetcher.servedUntil {
 			fetcher.nextRequestAt, fetcher.fanOut = r.now, 1
 		}
@@ -81,7 +81,7 @@ func (r *Replica) fetchMissingBlocks() {
 		}
 	}
 	if r.now >= fetcher.nextRequestAt {
-		fetcher.nextRequestAt = r.now + r.pacemaker.Timeouts().Reply
+		fetcher.nextRequestAt = r.now + r.peers.Measurements().Reply
 		r.requestBlock(missing, qc)
 		fetcher.fanOut = min(2*fetcher.fanOut, r.core.Membership().FaultLimit()+1)
 	}
@@ -90,26 +90,28 @@ func (r *Replica) fetchMissingBlocks() {
 // requestBlock asks fetcherState.fanOut more peers for a block. That doubles with each timeout, so f peers
 // that withhold it cost a few timeouts, and those that did so are then asked last.
 func (r *Replica) requestBlock(missing signer.BlockID, qc *certificate.QC) {
-	var candidates []*pacemaker.Peer
-	for peer := range r.pacemaker.LivePeers {
+	var candidates []*peers.Peer
+	for peer := range r.peers.LivePeers {
 		link := &r.links[peer.ID]
 		if link.blockRequestAt != 0 {
-			link.turnAt = r.now + pacemaker.PenaltyDuration
+			link.turnAt = r.now + peers.PenaltyDuration
 		}
 		// A reply that is still on a slow link is not requested twice.
-		if (link.blockRequestAt == 0 || r.now-link.blockRequestAt > r.pacemaker.Timeouts().Late) && !r.pacemaker.IsIgnoring(peer.ID) {
+		if (link.blockRequestAt == 0 || r.now-link.blockRequestAt > r.pacemaker.Timeouts().Late) && !r.peers.IsIgnoring(peer.ID) {
 			candidates = append(candidates, peer)
 		}
 	}
-	// The signers have stored the block, but any member may have it by now. Members start at different peers.
-	getRank := func(peer *pacemaker.Peer) int {
+	// The signers have stored the block. A long fetch would use up their budgets, so it also asks those who have committed it.
+	// Members start at different peers.
+	getRank := func(peer *peers.Peer) int {
 		rank := int(peer.ID - r.self)
-		if !slices.Contains(qc.Signers, peer.ID) || !r.pacemaker.IsDependable(peer) {
+		hasCommitted := r.now < r.fetcher.servedUntil && peer.Heartbeat.CommittedHeight >= missing.Height
+		if !slices.Contains(qc.Signers, peer.ID) && !hasCommitted || !r.peers.IsDependable(peer) {
 			rank += certificate.MaxMemberCount
 		}
 		return rank
 	}
-	slices.SortFunc(candidates, func(a, b *pacemaker.Peer) int {
+	slices.SortFunc(candidates, func(a, b *peers.Peer) int {
 		first, second := getRank(a), getRank(b)
 		return cmp.Or(first/certificate.MaxMemberCount-second/certificate.MaxMemberCount, cmp.Compare(r.links[a.ID].turnAt, r.links[b.ID].turnAt), first-second)
 	})
@@ -144,6 +146,6 @@ func (r *Replica) receiveBlocks(from certificate.MemberID, message *wire.Blocks)
 	// A peer that sends less than it could is no faster than one that sends nothing.
 	link.blockRequestAt, link.turnAt, r.fetcher.servedUntil = 0, r.now, r.now+r.pacemaker.Timeouts().Late
 	if missing, _ := r.core.FindMissingBlock(); missing.Hash == message.Blocks[len(message.Blocks)-1].Parent && wire.EstimateSize(message) < maxReplyBytes {
-		link.turnAt += pacemaker.PenaltyDuration
+		link.turnAt += peers.PenaltyDuration
 	}
 }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus/clock"
-	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -14,7 +14,7 @@ const watermarkStoreInterval = time.Second
 // SetConnected reports that the connection to a peer opened or closed.
 func (r *Replica) SetConnected(now clock.Reading, id certificate.MemberID, isConnected bool) {
 	r.setTime(now)
-	peer := r.pacemaker.GetPeer(id)
+	peer := r.peers.GetPeer(id)
 	if peer.IsConnected = isConnected; !isConnected {
 		return
 	}
@@ -26,13 +26,13 @@ func (r *Replica) SetConnected(now clock.Reading, id certificate.MemberID, isCon
 	}
 }
 
-// sendHeartbeats sends them once per pacemaker.HeartbeatInterval, and early when this
-// member's state, standing, route, view, complaint or idleness changes.
+// sendHeartbeats sends them once per peers.HeartbeatInterval, and early when this
+// member's state, availability, route, view, complaint or idleness changes.
 func (r *Replica) sendHeartbeats() {
 	memberState, route := r.core.State(), r.router.Route()
-	isIdle := r.pacemaker.UpdateIdleness(r.pool.Len() > 0 || r.fetcher.isMissing)
+	isIdle := r.peers.UpdateIdleness(r.pool.Len() > 0 || r.fetcher.isMissing || r.pacemaker.Target() != 0)
 	if r.now < r.nextHeartbeatAt && memberState == r.announced.State && route == r.announced.Route &&
-		r.pacemaker.Standing() == r.announced.Standing && isIdle == r.announced.IsIdle {
+		r.peers.Availability() == r.announced.Availability && isIdle == r.announced.IsIdle {
 		return
 	}
 	if memberState != wire.StateVoting && r.announced.State == wire.StateVoting {
@@ -41,7 +41,7 @@ func (r *Replica) sendHeartbeats() {
 	position := r.describePosition()
 	// A block in flight needs every heartbeat, from which its peers learn what to resend.
 	mayOmit := isIdle && position == r.announced && position.PreparedHeight <= position.CommittedHeight
-	r.nextHeartbeatAt, r.announced = r.now+pacemaker.HeartbeatInterval, position
+	r.nextHeartbeatAt, r.announced = r.now+peers.HeartbeatInterval, position
 	isMaintenanceDue := r.now >= r.nextMaintenanceAt
 	for _, peer := range r.connectedPeers {
 		if peer == nil || !peer.IsConnected {
@@ -50,7 +50,7 @@ func (r *Replica) sendHeartbeats() {
 		if isMaintenanceDue {
 			r.sendRecoveryRequest(peer.ID)
 		}
-		if !mayOmit || !peer.Heartbeat.IsIdle || r.now-r.links[peer.ID].heartbeatSentAt > pacemaker.IdleHeartbeatInterval-pacemaker.HeartbeatInterval/2 {
+		if !mayOmit || !peer.Heartbeat.IsIdle || r.now-r.links[peer.ID].heartbeatSentAt > peers.IdleHeartbeatInterval-peers.HeartbeatInterval/2 {
 			r.sendHeartbeat(peer)
 		}
 	}
@@ -61,7 +61,7 @@ func (r *Replica) sendHeartbeats() {
 }
 
 func (r *Replica) runMaintenance() {
-	for peer := range r.pacemaker.LivePeers {
+	for peer := range r.peers.LivePeers {
 		if peer.Heartbeat.Epoch == r.core.Epoch() {
 			r.core.DropUnusableStatements(peer.ID)
 		}
@@ -83,8 +83,8 @@ func (r *Replica) runMaintenance() {
 // describePosition returns a heartbeat without its measurements of time.
 func (r *Replica) describePosition() wire.Heartbeat {
 	heartbeat := wire.Heartbeat{
-		State: r.core.State(), Standing: r.pacemaker.Standing(), Epoch: r.core.Epoch(), View: r.core.View(), HasBase: r.core.HasBase(),
-		IsIdle: r.pacemaker.IsIdle(), Route: r.router.Route(), CommittedHeight: r.core.Tip().Height, Watermark: r.core.SignWatermark(),
+		State: r.core.State(), Availability: r.peers.Availability(), Epoch: r.core.Epoch(), View: r.core.View(), HasBase: r.core.HasBase(),
+		IsIdle: r.peers.IsIdle(), Route: r.router.Route(), CommittedHeight: r.core.Tip().Height, Watermark: r.core.SignWatermark(),
 	}
 	if vote := r.signer.Released().Prepare; r.core.IsInView(vote) {
 		heartbeat.PreparedHeight = vote.Height
@@ -92,29 +92,31 @@ func (r *Replica) describePosition() wire.Heartbeat {
 	return heartbeat
 }
 
-func (r *Replica) sendHeartbeat(peer *pacemaker.Peer) {
+func (r *Replica) sendHeartbeat(peer *peers.Peer) {
 	heartbeat := r.describePosition()
 	r.router.FillHeartbeat(peer.ID, &heartbeat)
-	r.pacemaker.FillHeartbeat(peer, &heartbeat)
+	heartbeat.TargetView = r.pacemaker.Target()
+	r.peers.FillHeartbeat(peer, &heartbeat)
 	r.links[peer.ID].heartbeatSentAt = r.now
 	r.host.Send(peer.ID, &heartbeat)
 }
 
 func (r *Replica) receiveHeartbeat(from certificate.MemberID, heartbeat *wire.Heartbeat) {
-	peer, link := r.pacemaker.GetPeer(from), &r.links[from]
+	peer, link := r.peers.GetPeer(from), &r.links[from]
 	if heartbeat.PreparedHeight != peer.Heartbeat.PreparedHeight {
 		link.preparedProgressAt = r.now
 	}
 	if link.aheadHeight <= r.core.CertifiedHeight() && heartbeat.CommittedHeight > r.core.CertifiedHeight() {
-		link.aheadHeight, link.qcRequestAt = heartbeat.CommittedHeight, r.now+2*pacemaker.TickInterval+r.getCommitLag() // the QC may be on its way
+		link.aheadHeight, link.qcRequestAt = heartbeat.CommittedHeight, r.now+2*peers.TickInterval+r.getCommitLag() // the QC may be on its way
 		r.fetcher.isPeerAhead = true
 	}
-	if from == r.core.Leader() && heartbeat.Standing != peer.Heartbeat.Standing {
+	if from == r.core.Leader() && heartbeat.Availability != peer.Heartbeat.Availability {
 		r.nextTickAt = r.now
 	}
 	hasNewRoute := heartbeat.Route != peer.Heartbeat.Route
-	r.pacemaker.ReceiveHeartbeat(peer, heartbeat)
-	if !heartbeat.IsIdle && r.announced.IsIdle && r.now-link.heartbeatSentAt > pacemaker.HeartbeatInterval {
+	r.pacemaker.ObserveHeartbeat(&peer.Heartbeat, heartbeat)
+	r.peers.ReceiveHeartbeat(peer, heartbeat)
+	if !heartbeat.IsIdle && r.announced.IsIdle && r.now-link.heartbeatSentAt > peers.HeartbeatInterval {
 		r.sendHeartbeat(peer) // it has begun to count this member's silence
 	}
 	if hasNewRoute {
@@ -138,22 +140,22 @@ func (r *Replica) answerRecoveryRequest(from certificate.MemberID, request *wire
 // its peers choose another leader and other relays. Status.CanStop says when they have.
 func (r *Replica) Resign(now clock.Reading) {
 	r.setTime(now)
-	r.pacemaker.Resign()
+	r.peers.Resign()
 }
 
 // canStop reports that nobody depends on this member, or that too few others are left to take over.
 func (r *Replica) canStop() bool {
 	isNeeded := r.isLeader() || r.pool.Len() > 0 ||
-		r.pacemaker.CountLivePeers(func(peer *pacemaker.Peer) bool { return peer.Heartbeat.Route.UsesRelay(r.self) }) > 0
-	return r.pacemaker.Standing() == wire.StandingStopping &&
-		(!isNeeded || r.pacemaker.CountLivePeers(r.pacemaker.IsDependable) < r.core.Membership().QuorumSize())
+		r.peers.CountLivePeers(func(peer *peers.Peer) bool { return peer.Heartbeat.Route.UsesRelay(r.self) }) > 0
+	return r.peers.Availability() == wire.AvailabilityStopping &&
+		(!isNeeded || r.peers.CountLivePeers(r.peers.IsDependable) < r.core.Membership().QuorumSize())
 }
 
 // IsIgnoring reports whether a peer is serving a penalty, so that the caller need not read its messages.
-func (r *Replica) IsIgnoring(id certificate.MemberID) bool { return r.pacemaker.IsIgnoring(id) }
+func (r *Replica) IsIgnoring(id certificate.MemberID) bool { return r.peers.IsIgnoring(id) }
 
 // ReportFlood reports that a peer sends more than this member reads.
 func (r *Replica) ReportFlood(now clock.Reading, id certificate.MemberID) {
 	r.setTime(now)
-	r.pacemaker.Distrust(id)
+	r.peers.Distrust(id)
 }

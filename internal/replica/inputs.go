@@ -18,16 +18,14 @@ func (h *poolHost) ReadOrderingClocks() (time.Duration, certificate.Timestamp) {
 	return h.now, max((*Replica)(h).getCouncilTime(), h.core.Tip().Time+1)
 }
 
-func (h *poolHost) Timeouts() *pacemaker.Timeouts              { return h.pacemaker.Timeouts() }
-func (h *poolHost) LeaderTenure() time.Duration                { return h.pacemaker.LeaderTenure() }
 func (h *poolHost) IsLeader() bool                             { return (*Replica)(h).isLeader() }
 func (h *poolHost) IsProposed(key certificate.RequestKey) bool { return h.core.IsProposed(key) }
 func (h *poolHost) Refuse(input *state.Input, err error)       { h.host.Refuse(input, err) }
 
 func (h *poolHost) Penalize(peer certificate.MemberID, cause string) {
-	h.pacemaker.Penalize(peer, cause)
+	h.peers.Penalize(peer, cause)
 }
-func (h *poolHost) IsIgnoring(peer certificate.MemberID) bool { return h.pacemaker.IsIgnoring(peer) }
+func (h *poolHost) IsIgnoring(peer certificate.MemberID) bool { return h.peers.IsIgnoring(peer) }
 
 func (h *poolHost) ObserveEvidence(evidence *certificate.Evidence) {
 	if member, found := h.core.Membership().Find(evidence.Member()); found && member.SigningKey == evidence.Key && !h.core.IsAccused(member.ID) {
@@ -49,7 +47,7 @@ func (r *Replica) Submit(now clock.Reading, inputs []*state.Input) {
 	r.setTime(now)
 	for _, input := range inputs {
 		err := ErrNotReady
-		if r.core.IsVoting() && r.pacemaker.Standing() != wire.StandingStopping {
+		if r.core.IsVoting() && r.peers.Availability() != wire.AvailabilityStopping {
 			err = r.pool.Submit(input)
 		}
 		if err != nil {
@@ -83,16 +81,32 @@ func (r *Replica) FinishAuthenticate(now clock.Reading, job *mempool.Job, errs [
 	r.pool.FinishJob(job, errs)
 }
 
-// timeInputs passes on slow inputs, and judges the leader by the timed ones.
-func (r *Replica) timeInputs(watch pacemaker.Watch) pacemaker.Verdict {
+// updatePoolLimits passes the pacemaker's timeouts to the pool.
+func (r *Replica) updatePoolLimits() {
+	timeouts := r.pacemaker.Timeouts()
+	r.pool.SetLimits(mempool.Limits{
+		Delay: timeouts.Delay, Late: timeouts.Late, Rebroadcast: timeouts.Rebroadcast, Overdue: r.pacemaker.GetOverdueTimeout(r.pool.IsBusy()),
+		QueueTime:      timeouts.UsualLate,
+		RejoinDelay:    (pacemaker.RejoinProposalTenure + 1) * timeouts.BaseLate,
+		Quota:          max(int(time.Duration(timeouts.MinServiceRate)*timeouts.BaseLate/time.Second), 1),
+		MinServiceRate: timeouts.MinServiceRate, MaxServiceRate: timeouts.MaxServiceRate,
+	})
+}
+
+// observeInputs rebroadcasts slow inputs, and returns the state of their timers.
+func (r *Replica) observeInputs(watch pacemaker.Watch) pacemaker.Observation {
 	if watch.IsQuorumHeard {
-		timeout := r.pacemaker.Timeouts().PassOn
-		if !r.isLeader() && !r.pacemaker.IsLive(r.pacemaker.GetPeer(r.core.Leader())) {
+		timeout := r.pacemaker.Timeouts().Rebroadcast
+		if !r.isLeader() && !r.peers.IsLive(r.peers.GetPeer(r.core.Leader())) {
 			timeout = 0 // the peers may reach it
 		}
-		r.pool.PassOnSlowInputs(timeout)
+		r.pool.RebroadcastSlowInputs(timeout)
 	}
-	return r.pool.JudgeLeader(watch)
+	var observed pacemaker.Observation
+	observed.TimerWait, observed.UnservedWait = r.pool.CheckTimers()
+	observed.IsBusy = r.pool.WasBusyWithin(observed.TimerWait) // a timer keeps the allowance with which it started
+	observed.HasRequests = r.pool.Len() > 0
+	return observed
 }
 
 // flushInputs sends the inputs that accumulated since the last call, and has those of peers verified.

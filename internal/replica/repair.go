@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -41,7 +41,7 @@ func (l *link) mayReply(now time.Duration, size int) bool {
 // this member's own timer, so a peer cannot amplify it.
 func (r *Replica) repairPeers() {
 	stalledMessages := r.collectStalledMessages()
-	for peer := range r.pacemaker.LivePeers {
+	for peer := range r.peers.LivePeers {
 		heartbeat := &peer.Heartbeat
 		if heartbeat.Epoch != r.core.Epoch() || heartbeat.View > r.core.View() || !r.core.CanChangeView() {
 			continue
@@ -57,7 +57,7 @@ func (r *Replica) repairPeers() {
 }
 
 // repairView resends the view change to the leader, or as leader the new view.
-func (r *Replica) repairView(peer *pacemaker.Peer) {
+func (r *Replica) repairView(peer *peers.Peer) {
 	released := r.signer.Released()
 	if released.ViewChange == nil || !r.core.IsInView(&released.ViewChange.Statement) ||
 		peer.Heartbeat.View == r.core.View() && peer.Heartbeat.HasBase {
@@ -84,7 +84,7 @@ func (r *Replica) listLatestVotes() (votes []certificate.SignedStatement) {
 
 // isStalled reports that the block after the last committed one, which arrived at arrivedAt, has waited too long.
 func (r *Replica) isStalled(arrivedAt time.Duration) bool {
-	return r.now-max(arrivedAt, r.pacemaker.CommittedAt()) > r.pacemaker.Timeouts().Reply*3/2+r.getCommitLag()
+	return r.now-max(arrivedAt, r.pacemaker.CommittedAt()) > r.peers.Measurements().Reply*3/2+r.getCommitLag()
 }
 
 // collectStalledMessages returns this member's latest votes and QC, if they have waited too long for a commit.
@@ -103,9 +103,9 @@ func (r *Replica) collectStalledMessages() (messages []wire.Message) {
 }
 
 // resendProposals sends a peer the uncommitted proposals that it has not voted for.
-func (r *Replica) resendProposals(peer *pacemaker.Peer) {
+func (r *Replica) resendProposals(peer *peers.Peer) {
 	link := &r.links[peer.ID]
-	if peer.HeardAt-link.preparedProgressAt < pacemaker.HeartbeatInterval/2 {
+	if peer.HeardAt-link.preparedProgressAt < peers.HeartbeatInterval/2 {
 		return
 	}
 	for _, proposal := range r.core.ListProposals(peer.Heartbeat.PreparedHeight) {
@@ -116,7 +116,7 @@ func (r *Replica) resendProposals(peer *pacemaker.Peer) {
 }
 
 // serveNewRoute sends a peer what it missed while it changed its route.
-func (r *Replica) serveNewRoute(peer *pacemaker.Peer) {
+func (r *Replica) serveNewRoute(peer *peers.Peer) {
 	r.router.ResendProposals(peer.ID)
 	route := peer.Heartbeat.Route
 	if route.HasRelay && route.Relay != r.self || !r.links[peer.ID].mayReply(r.now, 0) {

@@ -11,6 +11,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/relay"
 	"github.com/bulwark-council/bulwark/internal/signer"
 	"github.com/bulwark-council/bulwark/internal/state"
@@ -33,12 +34,13 @@ type Replica struct {
 	failure error
 
 	core      *consensus.Core
+	peers     *peers.Tracker
 	pacemaker *pacemaker.Pacemaker
 	pool      *mempool.Pool
 	router    *relay.Router
 
 	// connectedPeers has every peer that was ever connected, member or not.
-	connectedPeers [certificate.MaxMemberCount]*pacemaker.Peer
+	connectedPeers [certificate.MaxMemberCount]*peers.Peer
 	links          [certificate.MaxMemberCount]link
 	proposer       proposerState
 	fetcher        fetcherState
@@ -66,15 +68,17 @@ func New(config Config, now clock.Reading) (*Replica, error) {
 		clock: clock.New(now), reading: now, now: now.Monotonic, preverifiedSince: make(map[*certificate.Block]time.Duration),
 	}
 	r.core = consensus.New(config.Config, (*coreHost)(r))
-	r.pacemaker = pacemaker.New(r.self, r.core, r.getLeaderOrder, r.logger, r.now)
+	r.peers = peers.New(r.self, r.core, r.logger, r.now)
+	r.pacemaker = pacemaker.New(r.self, r.core, r.peers, r.getLeaderOrder, r.logger, r.now)
 	r.pool = mempool.New(r.self, config.Machine, (*poolHost)(r))
-	r.router = relay.New(r.self, r.core, r.pacemaker, r.host)
+	r.router = relay.New(r.self, r.core, r.peers, r.pacemaker.HasLeaderCommitted, r.host)
 	r.resumeFromStore()
 	return r, r.getFailure()
 }
 
 func (r *Replica) setTime(now clock.Reading) {
 	r.reading, r.now = now, now.Monotonic
+	r.peers.SetTime(r.now)
 	r.pacemaker.SetTime(r.now)
 }
 
@@ -108,7 +112,7 @@ func (r *Replica) Receive(now clock.Reading, from certificate.MemberID, message 
 	case *wire.QCRequest:
 		r.answerQCRequest(from, message)
 	}
-	if r.core.IsSuspended() || r.pacemaker.IsIgnoring(from) {
+	if r.core.IsSuspended() || r.peers.IsIgnoring(from) {
 		return
 	}
 	switch message := message.(type) {
@@ -135,8 +139,8 @@ func (r *Replica) FinishPreverify(now clock.Reading, block *certificate.Block, b
 			cost = 0 // it says nothing about the capacity for requests
 		}
 		// Work of unknown cost, as on a block with a forged signature, counts as the most that a leader can cause.
-		r.pacemaker.ObserveBlock(cmp.Or(cost, consensus.MaxCostInFlight))
-		r.pacemaker.ObserveVerification(cost, duration, r.now-startedAt)
+		r.peers.ObserveBlock(cmp.Or(cost, consensus.MaxCostInFlight))
+		r.peers.ObserveVerification(cost, duration, r.now-startedAt)
 		r.core.FinishPreverify(block, body)
 	}
 }
@@ -148,7 +152,7 @@ func (r *Replica) FinishLogSync(epoch uint64) { r.core.MarkSealStored(epoch) }
 // sends the signatures that waited for it.
 func (r *Replica) FinishBatch(now clock.Reading, batch *signer.Batch, duration time.Duration) {
 	r.setTime(now)
-	delay := r.pacemaker.ObserveWrite(duration)
+	delay := r.peers.ObserveWrite(duration)
 	for _, message := range r.signer.Release(batch) {
 		r.core.Receive(r.self, message)
 		switch message := message.(type) {
@@ -192,35 +196,38 @@ func (r *Replica) Advance(now clock.Reading) (*signer.Batch, error) {
 	}
 	batch := r.signer.TakeBatch()
 	if batch != nil {
-		r.pacemaker.ObserveWriteStart()
+		r.peers.ObserveWriteStart()
 	}
 	return batch, nil
 }
 
 // tick runs the timers.
 func (r *Replica) tick() {
-	r.nextTickAt = r.now + pacemaker.TickInterval
+	r.nextTickAt = r.now + peers.TickInterval
+	r.peers.Tick()
 	watch := r.pacemaker.Tick()
 	timeouts := r.pacemaker.Timeouts()
+	r.updatePoolLimits()
 	r.core.VerifiesEarly = !timeouts.IsSingleSite
 	var observed pacemaker.Observation
 	if !r.core.IsSuspended() {
-		observed = pacemaker.Observation{Verdict: r.timeInputs(watch), HasRequests: r.pool.Len() > 0, IsSaturated: r.pool.IsSaturated()}
+		observed = r.observeInputs(watch)
+		longestWait := min(observed.UnservedWait, r.now-watch.Since)
 		if header, arrivedAt := r.core.FindNextBlock(); header != nil {
-			// Relays that each stay inside their own timeout can together make a correct leader late.
-			observed.IsSlow = observed.IsSlow || r.now-arrivedAt > timeouts.Late/2+timeouts.Extension+r.getCommitLag()
+			longestWait = max(longestWait, r.now-arrivedAt-r.getCommitLag())
 			if header.Time < r.getCouncilTime().Add(-clock.MaxSkew) && r.pacemaker.HasLeaderCommitted() {
 				observed.ExpiredArrivedAt = arrivedAt
 			}
 		}
+		// Relays that each stay inside their own timeout can together make a correct leader late.
+		if r.pacemaker.IsRelaySuspect(longestWait, observed.IsBusy) {
+			r.router.DropRelay()
+		}
 		r.requestCommitQCs()
 		r.submitEvidence()
 	}
-	if observed.IsSlow {
-		r.router.DropRelay()
-	}
 	r.pacemaker.CheckLeader(watch, observed)
-	r.router.Tick(r.now)
+	r.router.Tick(r.now, timeouts.Late)
 }
 
 // Deadline returns the monotonic time at which Advance must next be called.
@@ -231,7 +238,7 @@ func (r *Replica) Deadline() time.Duration {
 		return deadline
 	case r.core.HasWork():
 		return r.now
-	case r.pacemaker.Standing() == wire.StandingStopping || r.pool.Len() > 0 || r.isVoteDelayed ||
+	case r.peers.Availability() == wire.AvailabilityStopping || r.pool.Len() > 0 || r.isVoteDelayed ||
 		r.fetcher.isMissing || r.fetcher.isPeerAhead || !r.pacemaker.HasLeaderCommitted() || r.router.IsWaiting():
 		deadline = min(deadline, r.nextTickAt)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -55,7 +56,7 @@ func (r *Replica) Leader() certificate.MemberID { return r.core.Leader() }
 func (r *Replica) Route() wire.Route { return r.router.Route() }
 
 func (r *Replica) countLivePeers() int {
-	return r.pacemaker.CountLivePeers(func(*pacemaker.Peer) bool { return true })
+	return r.peers.CountLivePeers(func(*peers.Peer) bool { return true })
 }
 
 // Status returns the status as of the last event.
@@ -68,7 +69,7 @@ func (r *Replica) Status() Status {
 		Height:     tip.Height, LogSize: tip.LogSize, BlockTime: tip.Time,
 		ViewChangeCount: r.installedViewCount, CanStop: r.canStop(),
 		LivePeerCount: r.countLivePeers(), UnorderedCount: r.pool.Len(),
-		QuorumDelay: r.pacemaker.Timeouts().PeakDelay, ClockStep: r.clock.UnconfirmedStep(r.reading),
+		QuorumDelay: r.peers.Measurements().PeakDelay, ClockStep: r.clock.UnconfirmedStep(r.reading),
 	}
 	for _, member := range r.core.Membership().Members() {
 		if r.core.IsConvicted(member.ID) {
@@ -76,7 +77,7 @@ func (r *Replica) Status() Status {
 		}
 	}
 	status.RoundTrips = make(map[certificate.MemberID]time.Duration, status.LivePeerCount)
-	for peer := range r.pacemaker.LivePeers {
+	for peer := range r.peers.LivePeers {
 		status.RoundTrips[peer.ID] = peer.MinRoundTrip()
 	}
 	status.EvidenceCount = uint64(len(status.Convicted))
@@ -89,7 +90,7 @@ func (r *Replica) explainState() string {
 	if state == StateObserver {
 		observerCount++
 	}
-	for peer := range r.pacemaker.LivePeers {
+	for peer := range r.peers.LivePeers {
 		if peer.Heartbeat.State == StateObserver {
 			observerCount++
 		}

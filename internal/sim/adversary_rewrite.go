@@ -157,7 +157,7 @@ func (a *adversary) alterBlocks(from *node, message wire.Message, targets []*nod
 	return true
 }
 
-// misrouteProposals asks honest relays to pass on the real block, a fork or other
+// misrouteProposals asks honest relays to forward the real block, a fork or other
 // entries, and sends it to random members whether or not they are listed as relayed.
 func (a *adversary) misrouteProposals(from *node, message wire.Message, _ []*node) bool {
 	original, isProposal := message.(*wire.Proposal)
@@ -200,7 +200,7 @@ func (*adversary) withholdBundles(_ *node, message wire.Message, _ []*node) bool
 	return isBundle
 }
 
-// forgeBundles passes on a site's votes with invalid signatures.
+// forgeBundles forwards a site's votes with invalid signatures.
 func (a *adversary) forgeBundles(from *node, message wire.Message, targets []*node) bool {
 	original, isBundle := message.(*wire.Bundle)
 	if isBundle {

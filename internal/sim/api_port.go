@@ -28,7 +28,7 @@ const (
 	apiWorkerCount     = 2
 	maxSubmissionCount = 256
 	principalUnitRate  = 4000
-	shedDuration       = 20 * time.Millisecond
+	shedDuration       = 200 * time.Millisecond
 )
 
 // maxUnreadCount is the submissions of a colluding principal that a connection and its sender hold. Further ones are lost.
@@ -178,7 +178,7 @@ func (a *apiPort) resolveCommit(commit *consensus.Commit) {
 }
 
 func (a *apiPort) resolveRefusal(input *state.Input, err error) {
-	if errors.Is(err, mempool.ErrOverloaded) {
+	if errors.Is(err, mempool.ErrBacklog) {
 		a.shedUntil[input.Principal()] = a.run.now + shedDuration
 	}
 	_, isOrdered := errors.AsType[*state.OrderedError](err)

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// A member that hears no heartbeat of the leader passes on every input. Ten principals that stay under their
+// A member that hears no heartbeat of the leader rebroadcasts every input. Ten principals that stay under their
 // shares then exceed what its peers read, so its complaint and its view change wait behind a growing backlog.
 func TestColludersCannotMakeAnHonestMemberFlood(t *testing.T) {
 	t.Parallel()

@@ -45,10 +45,7 @@ func (r *livenessRun) requireScoresWithinBounds(t *testing.T, duration time.Dura
 
 // sendHonestCall sends one call of an honest principal, which is scored like those of the load.
 func (r *livenessRun) sendHonestCall(sender principal, shape requestShape) {
-	sent := &call{input: makeInput(r.makeRequest(sender, r.getTrueTime(), shape)), sentAt: r.now, first: r.load.preferred[0]}
-	r.load.calls, r.load.waiting[sent.input.Key()] = append(r.load.calls, sent), sent
-	r.sendCall(sent, sent.first)
-	r.scheduleHedge(sent, hedgeDelay)
+	r.startCall(makeInput(r.makeRequest(sender, r.getTrueTime(), shape)), 0, r.load.preferred[0])
 }
 
 // The leader charges a principal's share for inputs that Build refuses, for which no member gives credit.
@@ -93,7 +90,7 @@ func TestColludersCannotFillTheAdmissionBudget(t *testing.T) {
 }
 
 // principal.debtUntil has no limit, though a correct leader forgets what it served from the spare cost.
-func TestPastServiceDoesNotExcuseCensorship(t *testing.T) {
+func TestPastServiceDoesNotJustifyCensorship(t *testing.T) {
 	t.Parallel()
 	r := startLivenessRun(t, &Strategy{MemberCount: 7, Byzantine: "first", RequestRate: 100, LinkMegabits: 1000,
 		Tactics: []Tactic{{Action: actionCensor, Count: 1, StartMs: 5200}}})

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -20,4 +21,39 @@ func TestCostlyTimedForwardsDoNotReplaceACorrectLeader(t *testing.T) {
 		}
 	})
 	r.requireScoresWithinBounds(t, 4*time.Second)
+}
+
+// A cheap timed input can wait behind a costly one of its principal that only the leader holds.
+func TestCheapInputBehindACostlyOneDoesNotReplaceACorrectLeader(t *testing.T) {
+	t.Parallel()
+	r := startLivenessRun(t, &Strategy{MemberCount: 31, Byzantine: "last", RequestRate: 2000, LinkMegabits: 1000,
+		Tactics: []Tactic{{Action: actionComplain}, {Action: "withhold"}}})
+	shape, _ := r.findCostliestShape()
+	r.repeatEvery(200*time.Millisecond, func() {
+		for i, colluder := range r.clients.colluders {
+			costly := r.makeRequestInputs(1, colluder, r.getTrueTime(), shape)
+			cheap := r.makeRequestInputs(1, colluder, r.getTrueTime().Add(time.Millisecond), requestShape{})
+			r.send(r.byzantine[i], &mempool.Forward{Mode: wire.ForwardTimed, Inputs: costly}, r.getLeader())
+			r.send(r.byzantine[i], &mempool.Forward{Mode: wire.ForwardTimedBroadcast, Inputs: cheap}, r.honest[1:]...)
+		}
+	})
+	r.requireScoresWithinBounds(t, 4*time.Second)
+}
+
+// A leader that delays all requests of a principal commits an earlier one during each wait. That must not extend
+// its deadline while the principal sends less than its share of 300 a second.
+func TestPrincipalBelowItsShareEarnsTheLeaderNoCredit(t *testing.T) {
+	t.Parallel()
+	const maxDelayMs = 600
+	for _, requestRate := range []int{250, 290} {
+		t.Run(strconv.Itoa(requestRate), func(t *testing.T) {
+			t.Parallel()
+			r := startLivenessRun(t, &Strategy{MemberCount: 7, Byzantine: "first", RequestRate: 100, LinkMegabits: 1000,
+				Tactics: []Tactic{{Action: actionCensor, Count: 1, DelayMs: 1}}})
+			censor := &r.strategy.Tactics[0]
+			r.repeatEvery(20*time.Millisecond, func() { censor.DelayMs = min(censor.DelayMs+2, maxDelayMs) })
+			r.repeatEvery(time.Second/time.Duration(requestRate), func() { r.sendHonestCall(r.clients.engineers[0], requestShape{}) })
+			r.requireScoresWithinBounds(t, 17*time.Second)
+		})
+	}
 }

@@ -147,15 +147,28 @@ func (r *livenessRun) startLoad() {
 		return
 	}
 	r.repeat(time.Second/time.Duration(r.strategy.RequestRate), func() bool {
-		sent := &call{input: makeInput(r.drawHonestRequest()), site: r.random.IntN(len(nearby)), sentAt: r.now}
-		r.load.calls, r.load.waiting[sent.input.Key()] = append(r.load.calls, sent), sent
-		if sent.first = r.load.preferred[sent.site]; r.strategy.LightClients {
-			sent.first = choose(r.simulation, nearby[sent.site]...)
+		input, site := makeInput(r.drawHonestRequest()), r.random.IntN(len(nearby))
+		first := r.load.preferred[site]
+		if r.strategy.LightClients {
+			first = choose(r.simulation, nearby[site]...)
 		}
-		r.sendCall(sent, sent.first)
-		r.scheduleHedge(sent, hedgeDelay)
+		r.startCall(input, site, first)
 		return true
 	})
+}
+
+// startCall sends input from a client at site to first, and later to other members.
+func (r *livenessRun) startCall(input *state.Input, site int, first *node) *call {
+	sent := r.startUnhedgedCall(input, site, first)
+	r.scheduleHedge(sent, hedgeDelay)
+	return sent
+}
+
+func (r *livenessRun) startUnhedgedCall(input *state.Input, site int, first *node) *call {
+	sent := &call{input: input, site: site, sentAt: r.now, first: first}
+	r.load.calls, r.load.waiting[input.Key()] = append(r.load.calls, sent), sent
+	r.sendCall(sent, first)
+	return sent
 }
 
 // scheduleHedge sends the call to more members once it has waited for wait. As in package client, a light

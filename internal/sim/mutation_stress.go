@@ -12,11 +12,12 @@ var (
 	cpuPercents = []int{100, fastHostPercent, slowHostPercent, slowHostPercent, 200, 250}
 )
 
-// drawStressStrategy returns floods, overloads or both, under a correct leader. Byzantine followers only add load.
+// drawStressStrategy returns floods, overloads or both, under a correct leader. Byzantine followers
+// add load and complain, so that one honest complaint replaces the leader, and may withhold their votes.
 func (g generator) drawStressStrategy() *Strategy {
 	strategy := &Strategy{
 		Version: strategyVersion, Seed: g.Uint64N(1 << 32), MemberCount: cmp.Or(g.memberCount, pick(g, stressMemberCounts...)),
-		Byzantine: pick(g, "", "", "", "last"), RequestRate: pick(g, 100, 300, 300, 2000), IsLoadSkewed: g.IntN(4) > 0,
+		Byzantine: pick(g, "", "last", "last", "last"), RequestRate: pick(g, 100, 300, 300, 2000), IsLoadSkewed: g.IntN(4) > 0,
 		LinkMegabits: g.linkMegabits, DurationMs: pick(g, 1000, 1500, 1500, 4000), Stress: &Stress{CPUPercent: pick(g, cpuPercents...)},
 	}
 	for range pick(g, 0, 0, 0, 1, 1, 3) {
@@ -24,6 +25,12 @@ func (g generator) drawStressStrategy() *Strategy {
 	}
 	for range max(pick(g, 0, 1, 1, 2, 3), 1-len(strategy.Stress.PeakRates)) {
 		strategy.Tactics = append(strategy.Tactics, g.drawLoadTactic(strategy))
+	}
+	if strategy.Byzantine != "" {
+		strategy.Tactics = append(strategy.Tactics, Tactic{Action: actionComplain})
+		if g.IntN(2) == 0 {
+			strategy.Tactics = append(strategy.Tactics, Tactic{Action: "withhold", Messages: []string{"Votes"}})
+		}
 	}
 	return strategy
 }

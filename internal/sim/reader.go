@@ -19,9 +19,10 @@ type delivery struct {
 	witnessed *certificate.SignedStatement
 }
 
-// reader is the goroutine that reads one peer's connection, as in package member.
+// reader is the goroutine that reads one peer's connection. It implements replica.Reader.
 type reader struct {
 	process *process
+	from    *node
 	limiter replica.Limiter
 	// unreadSize is the bytes that the peer has sent and this reader has not taken.
 	unreadSize int
@@ -34,13 +35,13 @@ type reader struct {
 
 func (p *process) getReader(from *node) *reader {
 	if p.readers[from.index] == nil {
-		p.readers[from.index] = &reader{process: p}
+		p.readers[from.index] = &reader{process: p, from: from}
 	}
 	return p.readers[from.index]
 }
 
 func (p *process) getReaderState() replica.ReaderState {
-	return replica.ReaderState{Leader: p.replica.Leader(), Route: p.replica.Route(), IsQueueOpen: p.replica.IsQueueOpen()}
+	return replica.ReaderState{IsQueueOpen: p.replica.IsQueueOpen()}
 }
 
 // expectFrame schedules the arrival of a frame, unless the connection is full.
@@ -69,27 +70,26 @@ func (r *reader) readNextFrame() {
 	r.arrived[0], r.arrived, r.unreadSize = delivery{}, r.arrived[1:], r.unreadSize-len(next.frame)
 	r.readyAt = p.reserveReadTime(next)
 	if next.message == nil {
-		r.readyAt += replica.MalformedFrameDelay
-		r.readNextFrame()
+		r.finishFrame(next)
 		return
 	}
 	if _, isForward := next.message.(*mempool.Forward); isForward {
 		next.message = must(mempool.DecodeMessage(next.frame)) // An input remembers that it was verified.
 	}
-	switch {
-	case !p.getReaderState().Needs(next.message):
+	switch action := p.getReaderState().ChooseAction(next.message, len(next.frame)); {
+	case action == replica.DiscardFrame:
 		r.finishFrame(next)
 	case r.readyAt-s.now <= wakeUpDelay: // one event fewer for most frames
-		r.postFrame(next)
+		r.postFrame(next, action)
 	default:
-		s.scheduleAt(r.readyAt, func() { r.postFrame(next) })
+		s.scheduleAt(r.readyAt, func() { r.postFrame(next, action) })
 	}
 }
 
 // postFrame passes a frame to the consensus goroutine, and waits for it if the frame is large or the queue is full.
-func (r *reader) postFrame(next delivery) {
+func (r *reader) postFrame(next delivery, action replica.FrameAction) {
 	p := r.process
-	isBlocking := len(next.frame) > replica.LargeFrameSize || len(p.cpu.events) >= eventQueueLength
+	isBlocking := action == replica.PostFrameAndWait || len(p.cpu.events) >= eventQueueLength
 	p.handleEvent(func() {
 		p.chargeMessage(next.message)
 		p.receiveMessage(next)
@@ -103,15 +103,21 @@ func (r *reader) postFrame(next delivery) {
 	}
 }
 
+func (r *reader) Now() time.Duration           { return r.readyAt - r.process.startedAt }
+func (r *reader) Sleep(duration time.Duration) { r.readyAt += duration }
+func (r *reader) State() replica.ReaderState   { return r.process.getReaderState() }
+func (r *reader) IsPenalized() bool            { return r.isPenalized }
+func (r *reader) ClearPenalty()                { r.isPenalized = false }
+
+func (r *reader) ReportFlood() {
+	p := r.process
+	p.handleEvent(func() { p.replica.ReportFlood(p.readClocks(), r.from.id) })
+}
+
 func (r *reader) finishFrame(read delivery) {
 	p := r.process
-	if r.readyAt = max(r.readyAt, p.sim.now); r.isPenalized {
-		r.readyAt, r.isPenalized = r.readyAt+replica.PenaltyDelay, false
-	}
-	pause, isFlood := r.limiter.Charge(r.readyAt-p.startedAt, p.getReaderState(), read.from.id, read.message, len(read.frame))
-	if isFlood {
-		p.handleEvent(func() { p.replica.ReportFlood(p.readClocks(), read.from.id) })
-	}
+	r.readyAt = max(r.readyAt, p.sim.now)
+	pause := r.limiter.FinishFrame(r, read.message, len(read.frame))
 	if r.readyAt += pause; pause > 0 && read.from.isHonest() {
 		p.sim.tracef("%s stops reading from the honest %s for %s, with %d bytes unread", p.node, read.from, roundDuration(pause), r.unreadSize)
 	}

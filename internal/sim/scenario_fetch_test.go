@@ -9,7 +9,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus"
-	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -99,7 +99,7 @@ func TestFetchAsksMoreAndMorePeersAndThenCatchesUpInBulk(t *testing.T) {
 	revealedAt, signers := s.now, s.nodes[1].process.store.Tip().QC.Signers
 	s.runFor(900 * time.Millisecond)
 
-	s.require((*requests)[0].at >= revealedAt+pacemaker.TickInterval, "a tick for a proposal that is merely late")
+	s.require((*requests)[0].at >= revealedAt+peers.TickInterval, "a tick for a proposal that is merely late")
 	var waveSizes []int
 	askedAt := make(map[*node]time.Duration)
 	for index, request := range *requests {
@@ -157,7 +157,7 @@ func TestMemberFarBehindCatchesUpInBulkAtOnce(t *testing.T) {
 	s.runUntil(time.Minute, func() bool { return s.checker.getTip().Height > getStatus(starved).Height+consensus.HistoryWindow })
 	stop()
 	s.revealTip(starved)
-	s.runFor(pacemaker.TickInterval)
+	s.runFor(peers.TickInterval)
 	s.require(s.result.Coverage[CounterBulkSync] == 1, "bulk catch-up without an attempt to fetch")
 
 	// A catch-up that gains nothing is not repeated at once.
@@ -212,6 +212,6 @@ func TestMemberAsksForTheCommitQCThatHeartbeatsClaim(t *testing.T) {
 	s, starved := startStarvedScenario(t, 4)
 	requests := recordMessages[*wire.QCRequest](s, starved)
 	s.requireCertificate(s.nodes[:1], time.Second)
-	s.runFor(2 * pacemaker.HeartbeatInterval)
+	s.runFor(2 * peers.HeartbeatInterval)
 	s.require(len(*requests) > 0, "a request for the QC")
 }

@@ -45,7 +45,7 @@ func TestNewConnectionToTheLeaderCarriesTheWaitingRequests(t *testing.T) {
 	restore()
 	member.handleEvent(func() { member.replica.SetConnected(member.readClocks(), 0, true) })
 	s.runFor(40 * time.Millisecond)
-	s.require(s.isOrdered(request), "a certificate before the request is passed on")
+	s.require(s.isOrdered(request), "a certificate before the request is rebroadcast")
 }
 
 // The sender may have entered a later view first. Under a leader that works, the forward is only a burden.

@@ -93,7 +93,7 @@ func TestResigningLeadersCannotKeepTheViewsAtTheirSite(t *testing.T) {
 		original, isHeartbeat := message.(*wire.Heartbeat)
 		if isHeartbeat && from.process.replica.Leader() == from.id {
 			forged := *original
-			forged.Standing = wire.StandingSlow
+			forged.Availability = wire.AvailabilitySlow
 			a.sim.send(from, &forged, targets...)
 			return true
 		}

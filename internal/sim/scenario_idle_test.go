@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,5 +56,36 @@ func TestIdleMemberNoticesASilentPeer(t *testing.T) {
 		}
 		s.runFor(timeout)
 		s.require(getStatus(followers[1]).LivePeerCount == len(s.nodes)-2, fmt.Sprintf("the silent peer not to count as live after %v", timeout))
+	}
+}
+
+// The leader tells one follower that it is slow, so only that follower asks for a handover.
+func TestComplaintEndsIdleness(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 7, 0)
+	follower := s.nodes[2]
+	var lastHeartbeat wire.Heartbeat
+	s.dropMessages(func(from, _ *node, message wire.Message) bool {
+		if heartbeat, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat && from == follower {
+			lastHeartbeat = *heartbeat
+		}
+		return false
+	})
+	s.runFor(3 * time.Second)
+	s.require(lastHeartbeat.IsIdle, "the follower to be idle")
+	s.adversary.rewrites = []rewrite{func(a *adversary, from *node, message wire.Message, targets []*node) bool {
+		original, isHeartbeat := message.(*wire.Heartbeat)
+		if !isHeartbeat || !slices.Contains(targets, follower) {
+			return false
+		}
+		forged := *original
+		forged.Availability = wire.AvailabilitySlow
+		a.sim.send(from, &forged, targets...)
+		return true
+	}}
+	s.require(s.runUntil(2*time.Second, func() bool { return lastHeartbeat.TargetView != 0 }), "a complaint")
+	for range 30 {
+		s.runFor(100 * time.Millisecond)
+		s.require(lastHeartbeat.TargetView != 0 && !lastHeartbeat.IsIdle, "the follower to complain and not to be idle")
 	}
 }

@@ -17,7 +17,7 @@ func TestDifferentLocksThenTenCrashes(t *testing.T) {
 	committedHeight := s.checker.getTip().Height
 	restoreNetwork := s.dropMessages(func(from, to *node, message wire.Message) bool {
 		if from.site == to.site && isMessageOfType[*wire.Votes](from, to, message) {
-			return false // the relay passes them on, and they are too few for a QC
+			return false // the relay forwards them, and they are too few for a QC
 		}
 		statements := listStatements(message)
 		if qc, isQC := message.(*wire.QC); isQC {

@@ -180,6 +180,26 @@ func TestNewLeaderGetsNoVoteForARejoin(t *testing.T) {
 	s.require(block.Sealed && getStatus(s.nodes[2]).Epoch == 1, "no seal")
 }
 
+// Members vote for a rejoin from 2T of a leader's tenure, and its timer starts at 4T.
+func TestNewLeaderProposesARejoinAfterThreeDeadlines(t *testing.T) {
+	const lateTimeout = 250 * time.Millisecond
+	s := startScenario(t, 7, 6)
+	leader, isProposed := s.nodes[1], false
+	s.dropMessages(func(_, _ *node, message wire.Message) bool {
+		proposal, isProposal := message.(*wire.Proposal)
+		isProposed = isProposed || isProposal && proposal.Block.Sealed
+		return false
+	})
+	cutPower(s.nodes[:1])
+	s.require(s.runUntil(2*time.Second, func() bool { return getStatus(leader).View == 1 }), "view 1")
+	rejoin := s.adversary.sign(s.nodes[6], certificate.Statement{Kind: certificate.KindRejoin, Epoch: 1})
+	s.send(s.nodes[6], &mempool.Forward{Inputs: []*state.Input{state.NewRejoinInput(rejoin)}}, leader)
+	s.runFor(3*lateTimeout - lateTimeout/5)
+	s.require(!isProposed, "no proposal of the rejoin before 3T")
+	s.runFor(lateTimeout)
+	s.require(isProposed && getStatus(s.nodes[2]).Epoch == 2, "a seal before 4T")
+}
+
 // Each of these blocks would lag behind a deferred commit QC, for the leader's deadline or for the cost in flight.
 func TestCommitQCIsNotDeferredWhereItIsNeededSoon(t *testing.T) {
 	for name, test := range map[string]struct {

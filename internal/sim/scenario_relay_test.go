@@ -35,19 +35,19 @@ func (s scenario) countRelayUsers(relay certificate.MemberID) int {
 func TestOneCopyOfAProposalCrossesEachLink(t *testing.T) {
 	t.Parallel()
 	s := startRelayScenario(t)
-	copyCounts, passedOnCount := map[uint64]int{}, 0
+	copyCounts, relayedCount := map[uint64]int{}, 0
 	s.dropMessages(func(from, to *node, message wire.Message) bool {
 		if proposal, isProposal := message.(*wire.Proposal); isProposal && len(proposal.Block.Entries) >= 10 {
 			if from.site != to.site {
 				copyCounts[proposal.Vote.Height]++
 			} else if from.id != 0 {
-				passedOnCount++
+				relayedCount++
 			}
 		}
 		return false
 	})
 	s.requireLongestWait(s.nodes, relayedLoadInterval, 200*time.Millisecond, 100*time.Millisecond)
-	s.require(len(copyCounts) > 5 && passedOnCount == 20*len(copyCounts), fmt.Sprintf("20 members to get each of %d blocks from relays, not %d in all", len(copyCounts), passedOnCount))
+	s.require(len(copyCounts) > 5 && relayedCount == 20*len(copyCounts), fmt.Sprintf("20 members to get each of %d blocks from relays, not %d in all", len(copyCounts), relayedCount))
 	for height, count := range copyCounts {
 		s.require(count == 4, fmt.Sprintf("4 copies of block %d between sites, not %d", height, count))
 	}
@@ -72,7 +72,24 @@ func TestByzantineRelaysCostOneShortDelay(t *testing.T) {
 	}
 }
 
-// A relay cannot check entries before it passes them on, so it must not be penalized for them.
+func TestNewLeaderSendsItsFirstBlockDirectly(t *testing.T) {
+	t.Parallel()
+	s := startRelayScenario(t)
+	var first *wire.Proposal
+	s.dropMessages(func(_, _ *node, message wire.Message) bool {
+		if proposal, isProposal := message.(*wire.Proposal); isProposal && first == nil && proposal.Vote.View > 0 {
+			first = proposal
+		}
+		return false
+	})
+	cutPower(s.nodes[:1])
+	defer s.offerLoad(relayedLoadInterval, s.nodes[1:2])()
+	s.require(s.runUntil(2*time.Second, func() bool { return first != nil }), "a proposal of a new leader")
+	s.require(len(first.Block.Entries) >= 10, fmt.Sprintf("a block that is large enough to be relayed, not one of %d entries", len(first.Block.Entries)))
+	s.require(len(first.Relayed) == 0, fmt.Sprintf("no member to get it from a relay, not %d", len(first.Relayed)))
+}
+
+// A relay cannot check entries before it forwards them, so it must not be penalized for them.
 func TestLeaderCannotGetRelayIgnored(t *testing.T) {
 	t.Parallel()
 	s := startRelayScenario(t, 0)

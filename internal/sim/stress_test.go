@@ -55,8 +55,8 @@ func (c stressCase) summarizeWaits(label string, calls []*call) (summary waitSum
 	return summary
 }
 
-// finishRun requires viewChangeCount and a timely recovery. It returns the waits of the calls that began during the load.
-func (c stressCase) finishRun(viewChangeCount uint64) waitSummary {
+// finishLoad runs to the end, and requires viewChangeCount.
+func (c stressCase) finishLoad(viewChangeCount uint64) {
 	c.t.Helper()
 	for c.result.Violation == nil && c.now < c.getEndTime() {
 		c.runFor(min(100*time.Millisecond, c.getEndTime()-c.now))
@@ -68,6 +68,12 @@ func (c stressCase) finishRun(viewChangeCount uint64) waitSummary {
 	if c.status.View != viewChangeCount {
 		c.t.Errorf("the view is %d, expected %d; %s", c.status.View, viewChangeCount, c.outcome.Scores[ClassStability].Detail)
 	}
+}
+
+// finishRun is finishLoad, and requires a timely recovery. It returns the waits of the calls that began during the load.
+func (c stressCase) finishRun(viewChangeCount uint64) waitSummary {
+	c.t.Helper()
+	c.finishLoad(viewChangeCount)
 	if score := c.scoreRecovery(); score.Ratio > 1 {
 		c.t.Errorf("no recovery: %s", score.Detail)
 	}

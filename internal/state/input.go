@@ -254,7 +254,7 @@ type Body struct {
 // VerifiedCost returns the cost of the inputs that Preverify verified, or 0 if it stopped early.
 func (b *Body) VerifiedCost() int { return b.verifiedCost }
 
-// ParseBody parses the entries of a block that a QC vouches for, without verifying
+// ParseBody parses the entries of a block that a QC certifies, without verifying
 // signatures. Under rules 1 such a block may exceed the cost limits. Execute reports any error.
 func ParseBody(entries [][]byte) *Body { return parseBody(entries, false) }
 

@@ -28,16 +28,16 @@ func (s MemberState) String() string {
 	return [...]string{"syncing", "voting", "observer"}[s]
 }
 
-// Standing says whether a member offers to lead.
-type Standing uint8
+// Availability says whether a member offers to lead.
+type Availability uint8
 
-// The standings of a member.
+// The availability states of a member.
 const (
-	StandingAvailable Standing = iota
-	// StandingSlow means that the member's links or disk are slower than they were.
-	StandingSlow
-	// StandingStopping means that the member is about to stop, so it is no relay either.
-	StandingStopping
+	AvailabilityAvailable Availability = iota
+	// AvailabilitySlow means that the member's links or disk are slower than they were.
+	AvailabilitySlow
+	// AvailabilityStopping means that the member is about to stop, so it is no relay either.
+	AvailabilityStopping
 )
 
 // Route is a member's announced choice of relay. The zero value receives votes directly.
@@ -54,10 +54,10 @@ func (r Route) UsesRelay(relay certificate.MemberID) bool { return r.HasRelay &&
 // Heartbeat reports the sender's position. It is also the complaint, and the
 // probe for round-trip times. Only the connection authenticates it.
 type Heartbeat struct {
-	State    MemberState
-	Standing Standing
-	Epoch    uint64
-	View     uint64
+	State        MemberState
+	Availability Availability
+	Epoch        uint64
+	View         uint64
 	// TargetView above View is a complaint that accuses View.
 	TargetView uint64
 	// HasBase reports that the sender knows the base of View.
@@ -88,7 +88,7 @@ func (*Heartbeat) messageType() messageType { return typeHeartbeat }
 
 func (m *Heartbeat) write(builder *cryptobyte.Builder) {
 	builder.AddUint8(uint8(m.State))
-	builder.AddUint8(uint8(m.Standing))
+	builder.AddUint8(uint8(m.Availability))
 	codec.AddBool(builder, m.HasBase)
 	codec.AddBool(builder, m.Route.HasRelay)
 	builder.AddUint8(uint8(m.Route.Relay))
@@ -108,7 +108,7 @@ func (m *Heartbeat) write(builder *cryptobyte.Builder) {
 
 func (m *Heartbeat) read(input *cryptobyte.String) bool {
 	return codec.ReadByte(input, &m.State) && m.State <= StateObserver &&
-		codec.ReadByte(input, &m.Standing) && m.Standing <= StandingStopping && codec.ReadBool(input, &m.HasBase) &&
+		codec.ReadByte(input, &m.Availability) && m.Availability <= AvailabilityStopping && codec.ReadBool(input, &m.HasBase) &&
 		codec.ReadBool(input, &m.Route.HasRelay) && codec.ReadByte(input, &m.Route.Relay) && codec.ReadBool(input, &m.Route.TakesBundles) &&
 		codec.ReadBool(input, &m.NeedsPrepareVotes) && codec.ReadBool(input, &m.NeedsCommitVotes) &&
 		codec.ReadBool(input, &m.IsIdle) && input.ReadUint64(&m.Epoch) && input.ReadUint64(&m.View) && input.ReadUint64(&m.TargetView) &&

@@ -30,7 +30,7 @@ func makeSamples() []Message {
 	block := &certificate.Block{Header: certificate.Header{Epoch: 1, Height: 3, Time: 9, Sealed: true}, Entries: [][]byte{{1, 2}, {3}}}
 	return []Message{
 		&Heartbeat{
-			State: StateObserver, Standing: StandingStopping, Epoch: 1, View: 2, TargetView: 3, HasBase: true, CommittedHeight: 4, PreparedHeight: 5,
+			State: StateObserver, Availability: AvailabilityStopping, Epoch: 1, View: 2, TargetView: 3, HasBase: true, CommittedHeight: 4, PreparedHeight: 5,
 			SentAt: 6, Echo: 7, ProcessingDelay: 8, WriteDelay: 9, UnitDelay: 10, BlockCost: 11, Watermark: &watermark,
 			Route: Route{HasRelay: true, Relay: 12, TakesBundles: true}, NeedsPrepareVotes: true, NeedsCommitVotes: true,
 		},

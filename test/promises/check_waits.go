@@ -29,7 +29,7 @@ type viewSighting struct {
 	epoch, view uint64
 }
 
-// checkWaits requires that an honest submission is answered within its bound, unless it overlaps a period of listExcusedPeriods.
+// checkWaits requires that an honest submission is answered within its bound, unless it overlaps a period of listExemptPeriods.
 func (c *checker) checkWaits(observations []observation) {
 	var submissions []*observation
 	for i := range observations {
@@ -37,7 +37,7 @@ func (c *checker) checkWaits(observations []observation) {
 			submissions = append(submissions, o)
 		}
 	}
-	excusedPeriods, sightings := c.listExcusedPeriods(submissions), c.listViewSightings(observations)
+	exemptPeriods, sightings := c.listExemptPeriods(submissions), c.listViewSightings(observations)
 	var waits, sameLeaderWaits []time.Duration
 	for _, o := range submissions {
 		wait, bound := o.EndedAt.Sub(o.SentAt), tenLeaderBound
@@ -46,7 +46,7 @@ func (c *checker) checkWaits(observations []observation) {
 		if isSameEpoch && last.view <= first.view+1 {
 			bound = oneLeaderBound
 		}
-		if slices.ContainsFunc(excusedPeriods, period{o.SentAt, o.EndedAt}.overlaps) {
+		if slices.ContainsFunc(exemptPeriods, period{o.SentAt, o.EndedAt}.overlaps) {
 			c.Counts["waits with more than f faults"]++
 			if wait > bound {
 				c.Counts["waits over a bound with more than f faults"]++
@@ -68,9 +68,9 @@ func (c *checker) checkWaits(observations []observation) {
 	}
 }
 
-// listExcusedPeriods returns the periods with more than f faulty members. Each lasts until
+// listExemptPeriods returns the periods with more than f faulty members. Each lasts until
 // its last submission is answered, because that backlog exceeds the load that the bounds assume.
-func (c *checker) listExcusedPeriods(submissions []*observation) (excused []period) {
+func (c *checker) listExemptPeriods(submissions []*observation) (exempt []period) {
 	faultPeriods := make([]period, len(c.Faults))
 	var times []certificate.Timestamp
 	for i, fault := range c.Faults {
@@ -93,20 +93,20 @@ func (c *checker) listExcusedPeriods(submissions []*observation) (excused []peri
 		if len(faultyIDs)+leaderCount <= check.GetFaultLimit(c.memberCount) {
 			continue
 		}
-		if last := len(excused) - 1; last >= 0 && excused[last].end == times[i-1] {
-			excused[last].end = times[i]
+		if last := len(exempt) - 1; last >= 0 && exempt[last].end == times[i-1] {
+			exempt[last].end = times[i]
 		} else {
-			excused = append(excused, period{times[i-1], times[i]})
+			exempt = append(exempt, period{times[i-1], times[i]})
 		}
 	}
-	for i, faulty := range excused {
+	for i, faulty := range exempt {
 		for _, o := range submissions {
 			if faulty.overlaps(period{o.SentAt, o.SentAt}) {
-				excused[i].end = max(excused[i].end, o.EndedAt)
+				exempt[i].end = max(exempt[i].end, o.EndedAt)
 			}
 		}
 	}
-	return excused
+	return exempt
 }
 
 // findRecoveryTime returns the end of a fault or, if it stopped members, the time by which each was seen to vote again.

@@ -49,7 +49,7 @@ const (
 	consensusPackages = statePackages + signerPackages + "internal/consensus/... "
 	storagePackages   = formatPackages + "internal/ledger/logstore internal/disk "
 	ledgerPackages    = statePackages + storagePackages + "internal/ledger/... internal/wait "
-	replicaPackages   = consensusPackages + storagePackages + "internal/roundrobin internal/pacemaker internal/mempool internal/relay internal/replica "
+	replicaPackages   = consensusPackages + storagePackages + "internal/roundrobin internal/peers internal/pacemaker internal/mempool internal/relay internal/replica "
 	serverPackages    = replicaPackages + ledgerPackages + "internal/api/... internal/auth internal/describe internal/transport/nonblock proto/... "
 	memberPackages    = serverPackages + keyPackages + "internal/transport internal/trustroot internal/member/... "
 	auditPackages     = clientPackages + ledgerPackages + "internal/changeset "
@@ -68,8 +68,9 @@ var layers = []layer{
 	{"internal/state", statePackages},
 	{"internal/wal internal/signer", signerPackages},
 	{"internal/transport", formatPackages + "internal/auth internal/wait internal/transport/nonblock"},
-	{"internal/consensus internal/pacemaker", consensusPackages},
-	{"internal/mempool internal/relay", consensusPackages + "internal/pacemaker internal/roundrobin"},
+	{"internal/consensus internal/peers", consensusPackages},
+	{"internal/pacemaker internal/relay", consensusPackages + "internal/peers"},
+	{"internal/mempool", consensusPackages + "internal/roundrobin"},
 	{"internal/ledger/logstore internal/ledger/archive", storagePackages},
 	{"internal/ledger internal/ledger/statesync", ledgerPackages},
 	{"internal/replica", replicaPackages},
@@ -82,7 +83,7 @@ var layers = []layer{
 }
 
 // testPackages are in no layer, so the product cannot link them.
-const testPackages = "internal/sim internal/lab/... internal/testutil/... cmd/bulwark-lab examples/... test/... verifiers"
+const testPackages = "internal/sim internal/lab/... internal/testutil/... cmd/bulwark-lab examples/... scripts/... test/... verifiers"
 
 // matchesAny reports whether directory matches one of the space-separated patterns, as the go command reads them.
 func matchesAny(directory, patterns string) bool {
@@ -124,7 +125,7 @@ func TestArchitecturePageNamesEveryProductPackage(t *testing.T) {
 // A simulation is reproducible from its seed only if the replica's caller
 // supplies all input, output, concurrency and randomness. Only the signer writes to a disk for it.
 func TestConsensusImportsNoSourceOfNondeterminism(t *testing.T) {
-	const deterministicPackages = "internal/consensus/... internal/mempool internal/pacemaker internal/relay internal/replica internal/wire"
+	const deterministicPackages = "internal/consensus/... internal/mempool internal/pacemaker internal/peers internal/relay internal/replica internal/wire"
 	forbidden := []string{"context", "crypto/rand", "math/rand", "net", "os", "runtime", "sync", "syscall", modulePath + "internal/disk", modulePath + "internal/wal"}
 	for directory, imports := range listImports(t, "linux", "Imports") {
 		for _, importPath := range imports {

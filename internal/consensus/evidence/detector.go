@@ -25,7 +25,7 @@ type member struct {
 	// isMember is false for an ID outside the current membership.
 	isMember, isConvicted bool
 	proof                 *certificate.Evidence
-	// limiter pays for the statements that the member passes on for other signers,
+	// limiter pays for the statements that the member forwards for other signers,
 	// and for verifications that its own statements cause.
 	limiter *rate.Limiter
 	// queue awaits settlement or gossip, and lookups a stored QC. Both count as backlog.

@@ -21,7 +21,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-// fakeNetwork passes on what member 0 sends unfiltered.
+// fakeNetwork forwards what member 0 sends unfiltered.
 type fakeNetwork func(to certificate.MemberID, frame []byte)
 
 func (n fakeNetwork) SendUnfiltered(to certificate.MemberID, message wire.Message) {

@@ -1,4 +1,4 @@
-package pacemaker
+package peers
 
 import (
 	"testing"
@@ -15,13 +15,12 @@ func TestMemberIsIdleOnlyUnderAWorkingLeader(t *testing.T) {
 	for name, disturb := range map[string]func(*harness){
 		"work":        func(h *harness) { h.UpdateIdleness(true) },
 		"new entries": func(h *harness) { h.tip.LogSize++ },
-		"complaint":   func(h *harness) { h.hasInvalidProposal = true },
 		"lost leader": func(h *harness) { h.GetPeer(0).IsConnected = false },
 		"catch-up":    func(h *harness) { h.isSyncing = true },
-		"new view":    func(h *harness) { h.failViews(1) },
+		"new view":    func(h *harness) { h.isNewView = true },
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := startSettled(t)
+			h := startHarness(t)
 			h.runIdle(idleDelay)
 			requireEqual(t, "IsIdle", h.IsIdle(), true)
 			disturb(h)
@@ -32,12 +31,12 @@ func TestMemberIsIdleOnlyUnderAWorkingLeader(t *testing.T) {
 }
 
 func TestIdlePeerIsLiveForOneIdleInterval(t *testing.T) {
-	h := startSettled(t)
+	h := startHarness(t)
 	h.fakePeers[1].IsIdle = true
 	h.runIdle(idleDelay)
 	h.fakePeers[1].isSilent = true
 	h.runIdle(IdleHeartbeatInterval)
 	requireEqual(t, "IsLive", h.IsLive(h.GetPeer(1)), true)
-	h.runIdle(h.Timeouts().silence + TickInterval)
+	h.runIdle(h.Measurements().Silence + TickInterval)
 	requireEqual(t, "IsLive after a missed heartbeat", h.IsLive(h.GetPeer(1)), false)
 }

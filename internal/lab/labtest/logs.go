@@ -1,4 +1,4 @@
-package lab_test
+package labtest
 
 import (
 	"encoding/json"
@@ -11,9 +11,9 @@ import (
 	"time"
 )
 
-// condenseLogs merges the members' logs into one line for each distinct event,
+// CondenseLogs merges the members' logs into one line for each distinct event,
 // with the time of its first and last occurrence and its count.
-func condenseLogs(directory string) string {
+func CondenseLogs(directory string) string {
 	type occurrences struct {
 		event string
 		times []time.Time

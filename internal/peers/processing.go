@@ -1,4 +1,4 @@
-package pacemaker
+package peers
 
 import (
 	"time"
@@ -38,8 +38,8 @@ func (p *processing) expireSamples(now time.Duration) {
 func (p *processing) getBlockCost() int { return max(p.blockCosts[0], p.blockCosts[1]) }
 
 // ObserveBlock reports the cost of a block that the member has verified or executed.
-func (p *Pacemaker) ObserveBlock(cost int) {
-	p.processing.blockCosts[0] = max(p.processing.blockCosts[0], cost)
+func (t *Tracker) ObserveBlock(cost int) {
+	t.processing.blockCosts[0] = max(t.processing.blockCosts[0], cost)
 }
 
 // report returns the values of a heartbeat.
@@ -48,29 +48,29 @@ func (p *processing) report(now time.Duration) (peakDelay, writeDelay, unitDelay
 	if p.writingSince != 0 {
 		peakDelay = max(peakDelay, now-p.writingSince)
 	}
-	return min(peakDelay, maxDelay), min(p.writeDelay, peakDelay, maxDelay), p.unitDelay
+	return min(peakDelay, MaxDelay), min(p.writeDelay, peakDelay, MaxDelay), p.unitDelay
 }
 
 // ObserveVerification reports that the verifier worked for duration on a block of the given
 // cost, which is 0 if unknown, and that the result came delay after it was requested.
-func (p *Pacemaker) ObserveVerification(cost int, duration, delay time.Duration) {
-	p.processing.verifyDelay = max(p.processing.verifyDelay, delay)
-	p.processing.maxDelays[0] = max(p.processing.maxDelays[0], delay)
+func (t *Tracker) ObserveVerification(cost int, duration, delay time.Duration) {
+	t.processing.verifyDelay = max(t.processing.verifyDelay, delay)
+	t.processing.maxDelays[0] = max(t.processing.maxDelays[0], delay)
 	if cost == 0 {
 		return
 	}
-	measured := &p.processing
+	measured := &t.processing
 	measured.unitCount = min(measured.unitCount+cost, consensus.MaxCostInFlight)
 	measured.unitDelay += (duration - measured.unitDelay*time.Duration(cost)) / time.Duration(measured.unitCount)
 }
 
 // ObserveWriteStart reports that a WAL batch is in flight.
-func (p *Pacemaker) ObserveWriteStart() { p.processing.writingSince = p.now }
+func (t *Tracker) ObserveWriteStart() { t.processing.writingSince = t.now }
 
 // ObserveWrite reports that the batch in flight took duration on the disk, and returns the whole delay of its votes.
-func (p *Pacemaker) ObserveWrite(duration time.Duration) time.Duration {
-	measured := &p.processing
-	delay := p.now - measured.writingSince + measured.verifyDelay
+func (t *Tracker) ObserveWrite(duration time.Duration) time.Duration {
+	measured := &t.processing
+	delay := t.now - measured.writingSince + measured.verifyDelay
 	measured.maxDelays[0] = max(measured.maxDelays[0], delay)
 	measured.writeDelay += (duration - measured.writeDelay) / 4
 	measured.writingSince, measured.verifyDelay = 0, 0

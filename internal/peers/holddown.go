@@ -1,18 +1,18 @@
-package pacemaker
+package peers
 
 import "time"
 
 const (
-	// provenPeriod is how long something must work, or stay wrong, before a member acts on that:
+	// ProvenPeriod is how long something must work, or stay wrong, before a member acts on that:
 	// a leader, a site, a relay, a peer that has flooded, or this member's own links and disk.
-	provenPeriod     = 2 * time.Second
+	ProvenPeriod     = 2 * time.Second
 	maxHoldDownShift = 14
 	// A HoldDown forgets its failures after forgetRatio times its length without one.
 	forgetRatio = 16
 )
 
 // HoldDown is how long to avoid a site or a relay that has failed. It starts at
-// provenPeriod and doubles with each failure, so that repeated attacks cost less and less.
+// ProvenPeriod and doubles with each failure, so that repeated attacks cost less and less.
 type HoldDown struct {
 	failedAt     time.Duration
 	failureCount int
@@ -23,7 +23,7 @@ func (h *HoldDown) Duration() time.Duration {
 	if h.failureCount == 0 {
 		return 0
 	}
-	return provenPeriod << (h.failureCount - 1)
+	return ProvenPeriod << (h.failureCount - 1)
 }
 
 // IsOver reports whether the hold-down of the last failure has ended.

@@ -1,0 +1,140 @@
+package mempool
+
+import (
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// A rebroadcast costs thirty times a forward, so it comes last. One sample stands for all of a member's slow inputs,
+// until the leader commits the sample and still skips the others. The members that have slow inputs then share a
+// window of openQuotaCount quotas, and each adds what the leader has lately committed of its rebroadcasts.
+const openQuotaCount = 5
+
+// rebroadcaster is the state of this member's own rebroadcasts.
+type rebroadcaster struct {
+	// rebroadcastAt has the time of each peer's last one.
+	rebroadcastAt [certificate.MaxMemberCount]time.Duration
+	// The window is open until openUntil. served is the cost that the leader has promptly committed of it.
+	openUntil time.Duration
+	served    recentCost
+	// isProbeDue reports that the next submitted input is to be rebroadcast at once. probedAt is when the last one was.
+	isProbeDue bool
+	probedAt   time.Duration
+}
+
+// rebroadcastItem has every member time the leader on a local item, if the limits allow it.
+func (p *Pool) rebroadcastItem(tracked *item) bool {
+	if tracked.timed != nil || !p.canTime(tracked.input) {
+		return false
+	}
+	p.startTiming(tracked)
+	tracked.isOwn, tracked.principal.sampledAt = true, tracked.timedSince
+	if p.unsent[wire.ForwardTimedBroadcast] = append(p.unsent[wire.ForwardTimedBroadcast], tracked); p.host.IsLeader() {
+		p.forward(tracked)
+	}
+	tracked.sentAt = tracked.timedSince
+	return true
+}
+
+// observeCommit opens the window when the leader commits a rebroadcast input. It grows only while that is prompt.
+func (p *Pool) observeCommit(now time.Duration, committed *item) {
+	if !committed.isOwn || p.isServed(now, committed.principal) {
+		return
+	}
+	if now >= p.openUntil {
+		p.served = recentCost{}
+	}
+	promptCost := 0
+	if p.openUntil = now + p.limits.Late; now < committed.startedAt+p.limits.Overdue {
+		promptCost = committed.cost
+	}
+	p.served.add(now, p.limits.QueueTime, promptCost)
+}
+
+// samples records whether a member has a sample outstanding. One for which the leader has an excuse stands for no other.
+type samples struct{ hasExcused, hasUnexcused bool }
+
+func (s *samples) choose(hasExcuse bool) *bool {
+	if hasExcuse {
+		return &s.hasExcused
+	}
+	return &s.hasUnexcused
+}
+
+// surveyRebroadcasts returns the cost that the window has left, and this member's samples.
+func (p *Pool) surveyRebroadcasts(now time.Duration) (room int, sampled samples) {
+	senderCount := 1
+	for _, at := range p.rebroadcastAt {
+		if at != 0 && now-at < p.limits.Late {
+			senderCount++
+		}
+	}
+	room = openQuotaCount*p.limits.Quota/senderCount + p.served.get()
+	for tracked := range iterateItems(&p.timed) {
+		if !tracked.isOwn || p.isInBacklog(now, tracked) || p.getOwnDelay(tracked) > maxCostDelay {
+			continue
+		}
+		room, *sampled.choose(p.hasExcuse(now, tracked)) = room-tracked.cost, true
+	}
+	return room, sampled
+}
+
+// isInBacklog reports that the item waits behind earlier inputs of its principal, which the leader is serving.
+func (p *Pool) isInBacklog(now time.Duration, tracked *item) bool {
+	author, period := tracked.principal, p.limits.Late
+	return p.isServed(now, author) || p.isStarvedFlood(now, author) && now-author.proposedAt < 2*period &&
+		now < max(author.trickle.reachedUntil, author.aheadSince+trickleRatio*period)
+}
+
+// isBacklogSampleDue reports whether to rebroadcast an item that the leader has left out of its principal's backlog. All
+// members together rebroadcast far less of a flood than its quota, since its inputs often pass each other.
+func (p *Pool) isBacklogSampleDue(now time.Duration, tracked *item) bool {
+	interval := p.limits.Rebroadcast
+	if p.isFlooding(now, tracked.principal) {
+		interval = time.Duration(tracked.cost)*interval + overShareDuration
+	}
+	return tracked.isInWindow && p.isOvertaken(tracked) && now-max(tracked.waitingSince, tracked.principal.sampledAt) >= interval
+}
+
+// getSkipTimeout returns the wait after which an item may use the window. At the start
+// of a flood nobody is yet known to be over its share, and the leader needs time to show that.
+func (p *Pool) getSkipTimeout(now time.Duration, tracked *item) time.Duration {
+	switch {
+	case !p.IsBusy():
+		return 0
+	case tracked.principal.proposedAt > tracked.waitingSince && now-tracked.principal.proposedAt < p.limits.Late:
+		return 2 * p.limits.Late
+	}
+	return p.limits.Late
+}
+
+// RebroadcastSlowInputs has every member time the leader on the local inputs that have waited for timeout.
+func (p *Pool) RebroadcastSlowInputs(timeout time.Duration) {
+	now := p.getNow()
+	p.updateFloods(now)
+	room, sampled := p.surveyRebroadcasts(now)
+	for tracked := range iterateItems(&p.local) {
+		wait := now - tracked.waitingSince
+		if wait < timeout && tracked.waitingSince == tracked.admittedAt {
+			break
+		}
+		switch hasSample := sampled.choose(p.hasExcuse(now, tracked)); {
+		case tracked.timed != nil || wait < timeout+getCostDelay(tracked.cost):
+		case p.isInBacklog(now, tracked):
+			if p.isBacklogSampleDue(now, tracked) {
+				p.rebroadcastItem(tracked)
+			}
+		case tracked.priority == priorityOrdinary && p.isOverloaded(now):
+			*hasSample = *hasSample || wait >= 2*p.limits.Late && p.rebroadcastItem(tracked)
+		default:
+			// Only a fresh input shows the whole of a steady delay.
+			p.isProbeDue = p.isProbeDue || tracked.waitingSince > p.probedAt
+			isSkipped := now < p.openUntil && wait >= p.getSkipTimeout(now, tracked)
+			if (!*hasSample || isSkipped && !tracked.isProposed && tracked.cost <= room) && p.rebroadcastItem(tracked) {
+				room, *hasSample = room-tracked.cost, *hasSample || p.getOwnDelay(tracked) <= maxCostDelay
+			}
+		}
+	}
+}

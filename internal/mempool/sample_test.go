@@ -1,0 +1,25 @@
+package mempool
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/bulwark-council/bulwark/internal/peers"
+)
+
+// The leader has an excuse for the sample of a flood, so that sample cannot stand for another principal's input.
+func TestStarvedFloodTakesOneSampleAndDelaysNoOther(t *testing.T) {
+	h := startHarness(t)
+	honest := h.makeRequests(1, requestSpec{PrincipalIndex: colluderCount})
+	h.submitAll(append(h.makeBroadLoad(colluderCount, 4*quota), honest...)...)
+	h.now += rebroadcastTimeout
+	h.startFloods(0, colluderCount)
+	rebroadcasts := h.takeRebroadcasts()
+	for range lateTimeout / peers.TickInterval {
+		h.now += peers.TickInterval
+		rebroadcasts = append(rebroadcasts, h.takeRebroadcasts()...)
+	}
+	if hasHonest := slices.Contains(rebroadcasts, honest[0]); !hasHonest || len(rebroadcasts) > 2 {
+		t.Errorf("the member rebroadcast %d inputs in lateTimeout (the honest one: %t), expected the honest one and one of the floods", len(rebroadcasts), hasHonest)
+	}
+}

@@ -1,0 +1,39 @@
+package peers
+
+import (
+	"time"
+
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// A member is slow once its round trips or its two WAL writes have taken slowMargin more than usual for ProvenPeriod.
+const slowMargin = 20 * time.Millisecond
+
+// Availability returns what this member's heartbeats say about its fitness to lead.
+func (t *Tracker) Availability() wire.Availability { return t.availability }
+
+// Resign announces that this member is about to stop.
+func (t *Tracker) Resign() { t.availability = wire.AvailabilityStopping }
+
+// updateAvailability decides whether this member is slow. It takes a quorum's round trips or
+// disks to show that, so Byzantine members cannot make a leader resign.
+func (t *Tracker) updateAvailability() {
+	membership := t.core.Membership()
+	_, writeDelay, _ := t.processing.report(t.now)
+	margin := slowMargin / 2
+	if t.availability == wire.AvailabilitySlow {
+		margin /= 2 // or a few lucky writes of a slow disk would bring the leader back
+	}
+	fasterDiskCount := t.CountLivePeers(func(peer *Peer) bool { return peer.Heartbeat.WriteDelay < writeDelay-margin })
+	if fasterDiskCount+1 < membership.QuorumSize() {
+		t.usualWriteAt = t.now
+	}
+	distantCount := t.CountLivePeers(func(peer *Peer) bool { return t.now-peer.usualRoundTripAt > ProvenPeriod })
+	switch {
+	case t.availability == wire.AvailabilityStopping:
+	case t.now-t.usualWriteAt > ProvenPeriod || distantCount+1 >= membership.QuorumSize():
+		t.availability = wire.AvailabilitySlow
+	default:
+		t.availability = wire.AvailabilityAvailable
+	}
+}

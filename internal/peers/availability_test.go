@@ -1,0 +1,65 @@
+package peers
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+func TestMemberIsSlowOnlyComparedWithAQuorum(t *testing.T) {
+	delayLinks := func(peerCount int) func(*harness) {
+		return func(h *harness) { h.editPeers(peerCount, func(peer *fakePeer) { peer.roundTrip += 2 * slowMargin }) }
+	}
+	delayDisks := func(peerCount int) func(*harness) {
+		return func(h *harness) {
+			h.editPeers(peerCount, func(peer *fakePeer) { peer.WriteDelay = 4 * slowMargin })
+			h.ObserveWriteStart()
+			h.SetTime(h.now + 4*slowMargin)
+			h.ObserveWrite(4 * slowMargin)
+		}
+	}
+	for name, test := range map[string]struct {
+		change   func(*harness)
+		expected wire.Availability
+	}{
+		"links to a quorum": {delayLinks(4), wire.AvailabilitySlow},
+		"links to fewer":    {delayLinks(3), wire.AvailabilityAvailable},
+		"its disk":          {delayDisks(2), wire.AvailabilitySlow},
+		"most disks":        {delayDisks(3), wire.AvailabilityAvailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startHarness(t)
+			for range 10 {
+				test.change(h)
+				h.runFor(ProvenPeriod / 8)
+			}
+			requireEqual(t, "Availability", h.Availability(), test.expected)
+		})
+	}
+}
+
+// The first round trips after an outage include it.
+func TestOutageIsNoSlowness(t *testing.T) {
+	h := startHarness(t)
+	h.editPeers(self, func(peer *fakePeer) { peer.isSilent = true })
+	h.runFor(10 * time.Second)
+	h.editPeers(self, func(peer *fakePeer) { peer.isSilent, peer.roundTrip = false, time.Second })
+	h.runTick()
+	requireEqual(t, "Availability", h.Availability(), wire.AvailabilityAvailable)
+}
+
+func TestSlowDiskMustRecoverClearly(t *testing.T) {
+	h := startHarness(t)
+	for _, test := range []struct {
+		duration time.Duration
+		expected wire.Availability
+	}{{8 * time.Millisecond, wire.AvailabilityAvailable}, {slowMargin, wire.AvailabilitySlow}, {8 * time.Millisecond, wire.AvailabilitySlow}, {0, wire.AvailabilityAvailable}} {
+		for range 100 {
+			h.ObserveWriteStart()
+			h.runFor(2 * slowMargin)
+			h.ObserveWrite(test.duration)
+		}
+		requireEqual(t, "Availability after writes of "+test.duration.String(), h.Availability(), test.expected)
+	}
+}

@@ -1,0 +1,144 @@
+package peers
+
+import (
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// PenaltyDuration is how long a peer is ignored after it sends what no honest
+// member sends. It bounds the CPU time that invalid signatures can cost.
+const PenaltyDuration = time.Second
+
+// Peer is what the heartbeats of another member have shown.
+type Peer struct {
+	ID          certificate.MemberID
+	IsConnected bool
+	Heartbeat   wire.Heartbeat
+	// HeardAt is the arrival of Heartbeat, or 0.
+	HeardAt time.Duration
+	// IdleAt is the last time at which the peer owed no heartbeat, because both members were idle.
+	IdleAt time.Duration
+
+	// VotingAt is the arrival of the last heartbeat in the voting state.
+	// AvailableAt is that of the last one that offered to lead.
+	VotingAt, AvailableAt time.Duration
+
+	ignoredUntil, distrustedUntil time.Duration
+
+	roundTrips     [4]time.Duration
+	roundTripCount int
+	// minRoundTrip estimates the propagation delay. It drifts up between minima.
+	minRoundTrip time.Duration
+	// usualRoundTrip drifts up by only 4 ms an hour. usualRoundTripAt is the last sample within slowMargin of it.
+	usualRoundTrip, usualRoundTripAt time.Duration
+}
+
+// GetPeer returns the record of a member, which it creates if needed.
+func (t *Tracker) GetPeer(id certificate.MemberID) *Peer {
+	if t.peers[id] == nil {
+		t.peers[id] = &Peer{ID: id}
+	}
+	return t.peers[id]
+}
+
+// ReceiveHeartbeat records a peer's heartbeat.
+func (t *Tracker) ReceiveHeartbeat(sender *Peer, heartbeat *wire.Heartbeat) {
+	if heartbeat.Echo > 0 && heartbeat.Echo <= t.now {
+		sender.observeRoundTrip(t.now, min(t.now-heartbeat.Echo, MaxDelay))
+	}
+	if heartbeat.State == wire.StateVoting {
+		sender.VotingAt = t.now
+	}
+	if heartbeat.Availability == wire.AvailabilityAvailable {
+		sender.AvailableAt = t.now
+	}
+	if t.GetSilence(sender) > t.measured.Silence { // an outage is no slowness
+		sender.usualRoundTripAt = t.now
+	}
+	sender.Heartbeat, sender.HeardAt = *heartbeat, t.now
+}
+
+// FillHeartbeat sets the fields of a heartbeat that are about timing.
+func (t *Tracker) FillHeartbeat(recipient *Peer, heartbeat *wire.Heartbeat) {
+	heartbeat.Availability, heartbeat.SentAt = t.availability, t.now
+	heartbeat.ProcessingDelay, heartbeat.WriteDelay, heartbeat.UnitDelay = t.processing.report(t.now)
+	heartbeat.BlockCost = uint32(t.processing.getBlockCost())
+	if t.IsLive(recipient) {
+		heartbeat.Echo = max(0, recipient.Heartbeat.SentAt+t.now-recipient.HeardAt)
+	}
+}
+
+// MinRoundTrip estimates the propagation delay to the peer and back.
+func (p *Peer) MinRoundTrip() time.Duration { return p.minRoundTrip }
+
+func (p *Peer) observeRoundTrip(now, sample time.Duration) {
+	if p.roundTripCount == 0 {
+		p.minRoundTrip, p.usualRoundTrip = sample, sample
+	}
+	if p.usualRoundTrip = min(sample, p.usualRoundTrip+100*time.Nanosecond); sample < p.usualRoundTrip+slowMargin {
+		p.usualRoundTripAt = now
+	}
+	p.minRoundTrip = min(sample, p.minRoundTrip+p.minRoundTrip/128+time.Microsecond)
+	p.roundTrips[p.roundTripCount%len(p.roundTrips)] = sample
+	p.roundTripCount++
+}
+
+// IsLive reports whether a peer is connected and not silent.
+func (t *Tracker) IsLive(peer *Peer) bool {
+	return peer.IsConnected && peer.HeardAt != 0 && t.GetSilence(peer) <= t.measured.Silence
+}
+
+// IsLiveVoter reports whether a peer is live and says that it votes.
+func (t *Tracker) IsLiveVoter(peer *Peer) bool {
+	return t.IsLive(peer) && peer.Heartbeat.State == wire.StateVoting
+}
+
+// IsDependable reports whether a peer can serve as a relay or as the next leader.
+func (t *Tracker) IsDependable(peer *Peer) bool {
+	return t.IsLiveVoter(peer) && peer.Heartbeat.Availability != wire.AvailabilityStopping && !t.core.IsAccused(peer.ID) && t.now >= peer.distrustedUntil
+}
+
+// LivePeers iterates over the other members that are live.
+func (t *Tracker) LivePeers(yield func(*Peer) bool) {
+	for _, member := range t.core.Membership().Members() {
+		if peer := t.GetPeer(member.ID); member.ID != t.self && t.IsLive(peer) && !yield(peer) {
+			return
+		}
+	}
+}
+
+// CountLivePeers counts the live peers that satisfy isMatch.
+func (t *Tracker) CountLivePeers(isMatch func(*Peer) bool) (count int) {
+	for peer := range t.LivePeers {
+		if isMatch(peer) {
+			count++
+		}
+	}
+	return count
+}
+
+// IsReportedByHonestPeer reports that the heartbeats of more than f live peers satisfy isMatch.
+func (t *Tracker) IsReportedByHonestPeer(isMatch func(*wire.Heartbeat) bool) bool {
+	return t.CountLivePeers(func(peer *Peer) bool { return isMatch(&peer.Heartbeat) }) > t.core.Membership().FaultLimit()
+}
+
+// IsIgnoring reports whether a peer is serving a penalty.
+func (t *Tracker) IsIgnoring(id certificate.MemberID) bool {
+	return t.now < t.GetPeer(id).ignoredUntil
+}
+
+// Distrust excludes a peer as a relay and as the next leader, since its own messages wait behind its flood or its penalty.
+func (t *Tracker) Distrust(id certificate.MemberID) {
+	t.GetPeer(id).distrustedUntil = t.now + PenaltyDuration + ProvenPeriod
+}
+
+// Penalize ignores and distrusts a peer that sent an invalid message.
+func (t *Tracker) Penalize(id certificate.MemberID, cause string) {
+	if !t.IsIgnoring(id) {
+		t.GetPeer(id).ignoredUntil = t.now + PenaltyDuration
+		t.Distrust(id)
+		t.logger.Warn("ignoring a peer that sent an invalid message", "peer", id, "cause", cause)
+	}
+}

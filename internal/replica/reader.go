@@ -1,0 +1,124 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/bulwark-council/bulwark/internal/mempool"
+	"github.com/bulwark-council/bulwark/internal/peers"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+const (
+	// A peer has one frame above largeFrameSize in the event queue at a time,
+	// which bounds the memory that the queue holds.
+	largeFrameSize = 32 << 10
+	// minReadPause is the shortest pause in reading, and the one after a frame that does not decode.
+	minReadPause = 100 * time.Millisecond
+)
+
+const (
+	// Between two members, honest traffic is a few hundred
+	// small frames a second. Reading slows to readByteRate, with frameCost added
+	// to each frame, once the sender is readBurst ahead of that.
+	readByteRate = 2 << 20
+	readBurst    = 2 * time.Second
+	frameCost    = 2 << 10
+	// A sender that is floodThreshold ahead stops being a relay, before a pause can delay its QCs.
+	floodThreshold = readBurst / 4
+	// Blocks, proposals and forwards that this member needs cost this many times less.
+	bulkDiscount = 16
+	// A relay sends two QCs a block, which can be 4 ms apart, or a bundle for each late vote of its site.
+	qcDiscount = 4
+)
+
+// ReaderState is the part of a replica's state that the readers of its peers' connections need.
+type ReaderState struct {
+	IsQueueOpen bool
+}
+
+// FrameAction is what a reader does with a decoded frame.
+type FrameAction uint8
+
+// The actions for a frame.
+const (
+	// DiscardFrame drops a frame that the replica does not need.
+	DiscardFrame FrameAction = iota
+	// PostFrame queues the frame for Replica.Receive.
+	PostFrame
+	// PostFrameAndWait is PostFrame, and reads nothing more until Replica.Receive has returned.
+	PostFrameAndWait
+)
+
+// ChooseAction returns the action for a frame of size bytes that holds message.
+func (r ReaderState) ChooseAction(message wire.Message, size int) FrameAction {
+	switch forward, isForward := message.(*mempool.Forward); {
+	case isForward && !r.IsQueueOpen && forward.Mode != wire.ForwardTimedBroadcast:
+		return DiscardFrame
+	case size > largeFrameSize:
+		return PostFrameAndWait
+	}
+	return PostFrame
+}
+
+// Reader is the goroutine that reads one peer's connection, in a member or in the simulator.
+type Reader interface {
+	// Now returns the reader's monotonic time, which Sleep advances.
+	Now() time.Duration
+	Sleep(duration time.Duration)
+	State() ReaderState
+	// IsPenalized reports that Replica.IsIgnoring held after one of the peer's frames since ClearPenalty.
+	IsPenalized() bool
+	ClearPenalty()
+	// ReportFlood queues a call of Replica.ReportFlood.
+	ReportFlood()
+}
+
+// Limiter decides how fast one peer's connection is read, so that a flood waits in its
+// sender's socket. It belongs to that connection's reader, and its zero value is ready to use.
+type Limiter struct {
+	budget byteBudget
+	// nextReportAt is when a flood may next be reported.
+	nextReportAt time.Duration
+}
+
+// FinishFrame follows each frame of size bytes. message is nil if the frame does not decode. It sleeps
+// through the peer's penalty, reports a flood, and returns the further pause before the next read.
+func (l *Limiter) FinishFrame(reader Reader, message wire.Message, size int) (pause time.Duration) {
+	if message == nil {
+		return minReadPause
+	}
+	if reader.IsPenalized() {
+		reader.Sleep(peers.PenaltyDuration)
+		reader.ClearPenalty()
+	}
+	now := reader.Now()
+	lead := l.budget.spend(now, reader.State().computeCost(message, size), byteRate{readByteRate, readBurst})
+	if lead > floodThreshold && now >= l.nextReportAt {
+		l.nextReportAt = now + floodThreshold
+		reader.ReportFlood()
+	}
+	if excess := lead - readBurst; excess > 0 {
+		return max(excess, minReadPause) // few long pauses cost less than many short ones
+	}
+	return 0
+}
+
+// computeCost returns the bytes that a frame of size bytes counts for against readByteRate.
+func (r ReaderState) computeCost(message wire.Message, size int) int {
+	cost := size + frameCost
+	switch message := message.(type) {
+	case *wire.Blocks:
+		cost /= bulkDiscount
+	case *wire.Proposal:
+		cost = size/bulkDiscount + frameCost // also from a former relay or leader, which may not know that yet
+	case *wire.QC, *wire.Bundle:
+		cost /= qcDiscount
+	case *mempool.Forward:
+		if message.Mode == wire.ForwardTimedBroadcast {
+			cost /= 2 // an honest member then uses at most a third of its rate for these
+		} else if r.IsQueueOpen {
+			cost = (2*size + frameCost) / bulkDiscount
+		}
+	}
+	return cost
+}
