@@ -89,15 +89,15 @@ func (b browser) waitForText(selector string, expected ...string) string {
 func (b browser) search(query string) {
 	b.t.Helper()
 	b.evaluate(fmt.Sprintf("document.getElementById('query').value = %q", query))
-	b.submitSearch()
+	b.pressButton("#search-form button")
 	b.waitUntil("document.getElementById('decisions').ariaBusy === 'false'")
 }
 
-// submitSearch presses the button with the keyboard. A click goes to coordinates, and
-// misses if an update of the overview moves the form first.
-func (b browser) submitSearch() {
+// pressButton presses a button with the keyboard. A click goes to coordinates, and
+// misses if an update of the overview moves the button first.
+func (b browser) pressButton(selector string) {
 	b.t.Helper()
-	b.runActions(chromedp.Focus("#search-form button"), chromedp.KeyEvent("\r"))
+	b.runActions(chromedp.Focus(selector), chromedp.KeyEvent("\r"))
 }
 
 // waitUntil waits until the JavaScript expression is true.
@@ -187,7 +187,7 @@ func TestPageInChromium(t *testing.T) {
 	b.waitForText("#decisions", "No entry that you may read matches")
 	b.search("eng-0000 " + approval.ID.String())
 	b.waitForText("#decisions", apitest.GateResource)
-	b.runActions(chromedp.Click("#decisions tbody button"))
+	b.pressButton("#decisions tbody button")
 	b.waitForText("#details", approval.ID.String(), "7 members: 0, 1, 2, 3, 4, 5, 6", "floodgate-open", approval.Certificate.Proof[0].String())
 	b.runActions(chromedp.Click("#details-close"))
 
@@ -235,7 +235,7 @@ func TestProposalsInChromium(t *testing.T) {
 		b.runActions(chromedp.Navigate(url))
 		b.waitForText("#decisions", `put-principal "ada" roles ["manager"]`)
 		b.waitForText("#pending", "changes in 2 uploaded parts")
-		b.runActions(chromedp.Click("#pending tbody button"))
+		b.pressButton("#pending tbody button")
 		b.waitForText("#details", "set-policy", "+"+lastLine, `- rule "floodgate-open"`)
 		b.runActions(chromedp.Click("#details-close"))
 		b.search("<B>LAST</b>")

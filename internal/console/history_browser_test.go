@@ -185,7 +185,7 @@ func TestSearchInChromium(t *testing.T) {
 		for _, member := range council.Members {
 			member.SetFault(apitest.Fault{IsFrozen: true})
 		}
-		b.submitSearch()
+		b.pressButton("#search-form button")
 		b.waitForText("#search-status", "Searching")
 		for _, member := range council.Members {
 			member.SetFault(apitest.Fault{})
@@ -204,9 +204,9 @@ func TestOlderPagesInChromium(t *testing.T) {
 	pageURL, _ := startConsole(t, council, "auditor-0")
 	b.runActions(chromedp.Navigate(pageURL))
 	b.waitForRows(newestFirst[:pageLength]...)
-	b.runActions(chromedp.Click("#older"))
+	b.pressButton("#older")
 	b.waitForRows(newestFirst[pageLength:]...)
-	b.runActions(chromedp.Click("#newest"))
+	b.pressButton("#newest")
 	b.waitForRows(newestFirst[:pageLength]...)
 }
 
@@ -223,7 +223,7 @@ func TestUserTextStaysInItsFieldInChromium(t *testing.T) {
 		b.runActions(chromedp.Navigate(pageURL))
 		b.waitForRows(result)
 		b.checkLayout("table")
-		b.runActions(chromedp.Click(selectButton("decisions", result)))
+		b.pressButton(selectButton("decisions", result))
 		b.waitForText("#details", "שער צפון")
 		b.checkLayout("details")
 
@@ -258,7 +258,7 @@ func TestPastMembershipChangeAndSuspendedReaderInChromium(t *testing.T) {
 		pageURL, _ := startConsole(t, council, "auditor-0")
 		b.runActions(chromedp.Navigate(pageURL + "?query=gains+admin"))
 		b.waitForText("#decisions", "2 changes [GAINS admin], starting with set-membership")
-		b.runActions(chromedp.Click("#decisions button"))
+		b.pressButton("#decisions button")
 		if diff := b.waitForText("#details pre", "- member 6", `GAINS admin: "eng-0002"`); strings.Contains(diff, "+ member") {
 			t.Errorf("the removal of one member is shown as %s", diff)
 		}
