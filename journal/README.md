@@ -7,6 +7,7 @@ its time. [The manual](../README.md) describes today's.
 
 - [prior-work](prior-work.md): What the protocol takes from other systems, and where it departs
 - [consensus-core](consensus-core.md): The shape of the deterministic core
+- [stability](stability.md): The rules by which load replaces no leader, and each version that collapsed
 - [pacemaker](pacemaker.md): The second release's timeouts and bound, and their defects
 - [liveness](liveness.md): Long waits after outages and under overload
 - [admission](admission.md): Admission control under floods
@@ -51,6 +52,7 @@ its time. [The manual](../README.md) describes today's.
 ## Clients and tools
 
 - [client-api](client-api.md): The API and the Go client
+- [client-stability](client-stability.md): Probes and the retry budget, so that a client does not amplify a stall or an overload
 - [client-routing](client-routing.md): Choosing a member, and hedging
 - [faulty-preferred-member](faulty-preferred-member.md): Telling a faulty member from a slow council
 - [following-memberships](following-memberships.md): One way for every tool to follow membership changes

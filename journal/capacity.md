@@ -117,3 +117,58 @@ Capacity is still below the first release's. Three alternating runs of 3 s, with
 Up to 16,000/s the difference in CPU is about 5%, which is what the estimate costs. It runs before verification, on the path of every block, and an interval that follows the commit latency probably amplifies it.
 The cause of the timeouts at 20,000/s is unknown. The limit on spare cost may starve the busiest principals: without it, two of three runs at 14,000/s had the lowest p99 of their series, 220 and 281 ms, and the third collapsed.
 A test of that at 20,000/s was void, because the host withheld a third or more of the CPU.
+
+## The figures of the first two releases
+
+Latency runs from the scheduled send to the verified certificate, in milliseconds, under the [default load](../docs/lab.md#the-default-load).
+Hardware: an otherwise idle virtual machine with 32 AMD EPYC (Zen 5) vCPUs and one shared disk, on a shared host; Go 1.26. A cell lists three runs, which
+alternated between commit `7d566f6` and commit `625bcec`. Other tenants took 1 to 5 cores during the second runs, and under one during the others.
+Only the failover had a view change, and requests failed only at 20,000/s.
+
+### `27bbcc9` against the first
+
+| Setting | Measure | Target | `27bbcc9` | `0ca65fc` |
+|---|---|---|---|---|
+| 2,000/s, emulated WAN | p99 | 66 | **82 to 99** | 84 to 110 |
+| | cores, all members | 11 | **14 to 16** | 18 to 20 |
+| 12,000/s, no WAN | p99 | | 154, 145, 87 | 556, 83, 76 |
+| 16,000/s | p99 | | 365, 467, 327 | 216, 187, 139 |
+| 20,000/s | p99 | 250 | **9 to 11% take over 2 s** | 1,325, 563, 620 |
+
+The runs alternated between the two commits, on hosts with other tenants. The last three rows are runs of 3 s with `--timeout 2s`.
+[journal/cpu-per-block.md](cpu-per-block.md) and [journal/capacity.md](capacity.md) have the causes.
+The next section measures the first release.
+
+### Against the targets
+
+Each command starts with `bulwark-lab run`, and `WAN` stands for `--wan examples/national-wan.json`. Bold figures miss their target.
+
+| Setting | Command | Measure | Target | Measured | `625bcec` |
+|---|---|---|---|---|---|
+| 2,000/s, emulated WAN | `WAN --duration 15s` | p50 | | 55, 60, 51 | 55, 67, 53 |
+| | | p99 | 80 | 79, **85**, 73 | 78, 101, 76 |
+| | | p99.9 | 100 | 85, 91, 75 | 83, 116, 80 |
+| | | MB/s between sites | | 8.6, 8.6, 8.7 | 22, 22, 22 |
+| After the loss of the leader's site | `WAN --duration 8s --faults F`¹ | p99 | 110 | 101, **112**, 101 | 103, 107, 103 |
+| | | slowest request | | 251, 294, 260 | 303, 312, 293 |
+| 100 Mbit/s between sites | `--wan P`² `--duration 8s` | p99 | 100 | 81, 89, 79 | 83, 105, 79 |
+| 300/s | `WAN --rate 300 --duration 8s` | median above the floor, worst site | 10 | **16.5, 24.2, 15.7** | 15.9, 26.0, 15.9 |
+| A lone request | `WAN --rate 5 --duration 10s` | the same | 10 | 10.0, **14.1**, 9.4 | 12.0, 14.4, 10.3 |
+| 2,000/s, no WAN | `--duration 12s` | p99 | 40 | 39, **45**, 38 | 32, 48, 31 |
+| | | cores, all members | 10 | **11.6, 12.7, 11.0** | 13.8, 14.6, 13.0 |
+| | | peak MiB of a member | 256 | 132, 131, 128 | 122, 121, 121 |
+| 16,000/s | `--rate 16000 --duration 6s` | p99 | | 432, 4,535, 247 | 6,026, 8,186, 5,466 |
+| 20,000/s | `--rate 20000 --duration 10s --timeout 10s` | p99 | 250 | **9,598, over 10,000, 8,003** | all over 10,000 |
+| | | p50 | | 495, 523, 324 | over 10,000, 4,488, 4,034 |
+| | | % timed out | | 0.5, 1.8, 0 | 50, 21, 16 |
+| | | peak MiB of a member | 1,024 | 170, 177, 173 | 169, 175, 193 |
+| `bulwark request`, from start to exit | 40 calls on `bulwark dev` | median | 50 | 41, 38, 34 | 48, 43, 42 |
+
+¹ `F` kills `leader_site` at 1 s; the p99 is for the time from 2 s later. ² `P` is the same profile with `"site_pair_mbit_s": 100`.
+
+**Capacity is 12,000 to 18,000/s, by the speed that the host gives its vCPUs.** At p99 250 ms it was at most 16,000/s in these runs.
+[journal/capacity.md](capacity.md) has the runs at both ends of the range.
+
+Above its capacity the council keeps its leader and about its throughput. Clients send their newest requests first, so the oldest wait for seconds.
+No machine here sustained 20,000/s for the five minutes that fill the deduplication window, which would then hold 199 MB.
+

@@ -181,7 +181,18 @@ them on, that is 270 MB/s, far more than the tunnels carry. That cause is comput
 
 ### Twenty minutes at `1bceff1`
 
-Seed 914 ran once, and failed; the [threat model](../docs/threat-model.md#result) has the figures. The first unanswered request was sent after 7 s, before any fault beyond the ten
+Seed 914 ran once, with `--rounds 40 --round-duration 30s` and `--rate 2000`, on five member machines and one for the clients, and failed.
+
+| Measure | Value |
+|---|---|
+| Operations; log entries | 3,866,431; 1,628,718, equal on all 31 members |
+| Faults; membership changes; convictions | 481; 54; the 10 Byzantine members |
+| `P6 clients answered` | **1,370,425 of 2,720,491 calls got no answer.** The median wait was 59 s. |
+| `P7 bounded wait` | Not established. The backlog hardly drained, so only 13,534 waits were not exempt. None of those exceeded its bound. |
+| `P4 no quorum` | 636 reports, all for the last power loss, which was injected 5 s after its scheduled time. None for the other outages. |
+| The other 19 checks | No violation |
+
+The council decided about 1,350 entries a second. The first unanswered request was sent after 7 s, before any fault beyond the ten
 Byzantine members. One member entered at least 460 views. The safety checks held through 54 membership changes and five real power losses.
 
 - The exempt periods joined, and covered 99.5% of the waits. A count of 0 for P7 must be read with its number of cases.

@@ -50,3 +50,49 @@ For `request` the guess was handshakes again, and `perf` showed otherwise. A reg
 (2 ms of CPU), the first signature built a curve table (1.4 ms), and the result took 40 writes. These are fixed, but the gain of 2 to 3 ms is within the
 noise of the shared machine, and the gap stays at 22 ms or more. Package initializers take 7.5 ms, mostly in libraries of the member and the auditor,
 of which none takes over 1.2 ms. Only a separate client binary would remove them.
+
+## The figures of the second release
+
+Median of 30 sequential requests, without a WAN, from one run of `go test ./internal/cli -run '^$' -bench Interfaces -benchtime 30x`:
+
+| Policies | Request | Go client | JSON | `bulwark request` |
+|---|---|---|---|---|
+| 10 | 100 bytes | 16 | 15 | 38 |
+| 10 | 16 KiB | 16 | 18 | 40 |
+| 1,000 over 100 actions | 100 bytes | 15 | 14 | 39 |
+| 1,000 over 100 actions | 16 KiB | 17 | 18 | 43 |
+| 1,000 for one action | 100 bytes | 18 | 16 | 43 |
+| 1,000 for one action | 16 KiB | 18 | 17 | 43 |
+
+Over the national WAN, each command as a new process, from its start to its exit, in ms. "Warm" is the same work by a connected Go client.
+The large registry has 500,000 resources and 40,000 principals.
+
+| Site | Command | Cold | Warm | Cold, first release | Cold, large registry | The same, first release |
+|---|---|---|---|---|---|---|
+| `central` | `request`, approved | 57 to 72 | 34 to 46 | 58 to 72 | 59 | 127 |
+| `central` | `request`, denied by a policy error | 56 to 73 | 34 to 42 | 163 to 197 | 60 | 250 |
+| `central` | `get` | 47 to 56 | 36 to 38 | 24 to 88 | 48 | 96 |
+| `central` | `pending` | 59 to 76 | 69 to 73 | 124 to 150 | 59 | 172 |
+| `central` | `review` | 85 to 118 | 69 to 87 | 230 to 256 | 90 | 366 |
+| `central` | `redeem` | 57 to 83 | 35 to 48 | 72 to 99 | 68 | 134 |
+| `central` | `exec` | 63 to 94 | 37 to 53 | 194 to 328 | 68 | 264 |
+| `west` | `request`, approved | 88 to 108 | 63 to 72 | 98 to 102 | 93 | 99 |
+| `west` | `request`, denied by a policy error | 88 to 101 | 63 to 71 | 224 to 233 | 91 | 221 |
+| `west` | `get` | 106 to 116 | 44 to 45 | 123 to 134 | 109 | 147 |
+| `west` | `pending` | 134 to 151 | 84 to 88 | 148 to 157 | 136 | 176 |
+| `west` | `review` | 170 to 189 | 107 to 115 | 314 to 334 | 172 | 304 |
+| `west` | `redeem` | 90 to 110 | 64 to 78 | 91 to 110 | 94 | 92 |
+| `west` | `exec` | 112 to 129 | 67 to 95 | 216 to 243 | 114 | 220 |
+
+A range covers the medians of three runs of 9 commands, in which the two versions alternated. The large registry had one run of each version, and the
+first release's met a heavier load, which inflates its figures at `central`.
+**The machine was shared**, with a load average of 14 to 250 on 32 cores, so the low end of a range is the better estimate.
+
+    go test ./test/latency -run '^$' -bench Commands -benchtime 9x [-executable PATH]     # Linux, as root
+
+The benchmark puts each site in a network namespace, and delays the packets between them. The 31 members and the commands use one executable.
+The leader is at `central`, the council has no other load, and traffic inside a site is not delayed.
+
+A cold `request` takes 22 to 36 ms more than a warm one, which misses the target of 20. About 13 of those are the start of the process, which `bulwark version`
+takes too. `get`, `pending`, `review` and `exec` need f + 1 members, so a new process also pays a TCP and a TLS handshake with the nearest other site:
+52 ms at `west`. The first release's `get` showed no reviews or use, and so could stop at one member.

@@ -3,7 +3,7 @@
 ## Problem
 
 Liveness rested on 71 tuned constants, and reviews by models stopped the council in several ways that the simulator never tried.
-The aim was one rule with a derivable bound. [docs/protocol.md](../docs/protocol.md#the-bound-on-a-requests-wait) has the result.
+The aim was one rule with a derivable bound. [docs/protocol.md](../docs/protocol.md#stability-and-the-bound-on-a-requests-wait) has the result.
 **The bound does not hold yet, and under overload the rule is worse than the one that it replaced.** See [Open defects](#open-defects).
 
 ## Decision
@@ -47,7 +47,7 @@ have tests. A second review by a model found six more, and five machines showed 
 
 ## Open defects
 
-In the order in which to fix them. `experiments/bound-violations.patch` has a failing test for each of 4 to 6.
+These were open at `27bbcc9`, and led to the rules of [stability.md](stability.md). The simulator has a test for each of 4 to 6.
 
 1. **Passing on exceeds the network.** Nine principals sent 82 requests of 4 KB a second, each to three members, beside 2,000 plain requests a second. Twelve correct leaders
    fell in 5 s. Three copies of 3 MB/s to 30 peers are about 270 MB/s. The broadcast budget is the broad rate at each member, not for all together, and each view resends.

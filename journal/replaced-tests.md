@@ -93,5 +93,78 @@ A check by the model of the [fault review](fault-review.md), which wrote none of
 | Two planted bugs and four records that follow moved code | Each was compiled, and is still caught. | Unchanged |
 | The planted violations of `test/promises`, and `TestQuorumSize` | By reading, the same violations under the shared checker's names | Unchanged |
 
-The review changed two tests itself, and these have had no second check. `fleet.txtar` expects a CSV row for each of two resources instead of a JSON
+The review changed two tests itself. `fleet.txtar` expects a CSV row for each of two resources instead of a JSON
 array. The browser tests submit the search form with the keyboard instead of a click, with the same assertions and timeouts.
+Another model read both changes. They are as strict, except that nothing now shows that no element covers the search button.
+
+## Unit tests of the rules for load
+
+Windows and progress took the place of credit, advance, the broadcast rate and the token buckets. The [second check](#second-check-of-the-rules-for-load-and-the-clients-budget) is below.
+
+| Test | Now |
+|---|---|
+| mempool `TestDeadlineOfATimedInput`, `TestServingAPrincipalEarnsTimeForItsOtherInputs` | `TestProgressMovesTheDeadlinesOfATimedInput` and `TestOnlyTheDebtOfTheLastCostlyInputDelaysANewTimer`, with exact deadlines. A broad load now excuses until 8,192 units have overtaken the input, not for T. |
+| mempool `TestAllLeadersShareOneExcuse`, `TestLaggingVoterExcusesANewLeader`, `TestSlowQuorumExtendsTheOverdueTimeout` | The extensions moved to the pacemaker: `TestConsecutiveLeadersShareTheDeadlineExtension`, `TestSlowQuorumAndHighLoadExtendTheOverdueTimeout`, rows of `TestEachCauseOfComplaintHasItsTimeout`. In mempool: `TestNewLeaderGetsANewDeadlineAndOvertakingLimit`. |
+| mempool `TestOneInputStandsForManyWhereTheLeaderHasAnExcuse`, `TestBacklogIsPassedOnAtTheBroadRate` | `TestOneSampleStandsForAllSlowInputs`, `TestRebroadcastWindowOpensWhenTheLeaderServesOnlyTheSample` |
+| mempool `TestTimedInputsAreLimitedToWhatALeaderOwes`, `TestLimitOfTimedInputsFallsWithTheOwedRate`, `TestColludersCannotHoldEveryTimerAfterTheLimitFalls` | The limits are constants: `TestTimedInputsAreLimited`, `TestColludersCannotHoldEveryTimer`. |
+| mempool `TestCongestionShedsOnlyPrincipalsThatGetTheirShare`, `TestBudgetUnderCongestionFollowsTheCommits` | `TestPrincipalIsShedOnlyBehindABacklogThatTheLeaderServes`, `TestCongestionLimitsTheBudgetToWhatTheMemberCompletes` |
+| mempool `TestEachFloodGetsHalfOf…`, `TestSharesFillASecondBudgetAndNoMore`, `TestPrincipalGetsALittleMoreThanItIsOwed` | The same with the new figures: `TestEachFloodGetsFourFifthsOf…`, `TestBasesFillASecondBudgetAndNoMore`, `TestPrincipalGetsHalfMoreThanItIsOwed`. |
+| mempool `TestPastServiceIsNoExcuse` | Past service must excuse nothing after T, where it was 1.5 T. It no longer requires that a view change ends saturation, which now outlasts one by up to T. |
+| pacemaker `TestMemberWithoutAQuorumSkipsNoLeader` | Its cause of complaint is an invalid proposal, since the pacemaker now judges the timers and runs none without a quorum. |
+| api `TestShedPrincipalIsRefusedBeforeVerificationUnlessUrgent` | `TestOnlyPrincipalWithABacklogIsRefusedBeforeVerificationUnlessUrgent`, which adds the other refusals and the duration. |
+
+## The client's budget
+
+These tested rules that [client-stability.md](client-stability.md) replaced. The model that replaced them wrote these rows.
+
+| Test | Now |
+|---|---|
+| client `TestHedgesDoNotEarnBackTheirTokensOnASlowCouncil` | `TestRisingLatencyIsNotAmplified` runs the whole client, and allows a gateway 0.3 copies a call where this allowed a third. |
+| client `TestSlowCouncilLeavesTwentiethOfCallsForHedges`, `TestCallOfHealthyCouncilEarnsOneToken` | `TestCallEarnsTwentiethOfToken`: the same figure, in any state. `TestGatewayReachesHonestMemberInTime` requires a sufficient burst. |
+| client `TestEndOfStallGrantsNoExemptionAtOnce` | There is no exemption. `TestLongStallIsNotAmplified` fails without the pause after a stall. |
+| client `TestCallsOfSilentMemberFollowSwitch` | `TestCallsOfSilentMemberFollowSwitchWithoutTokens` requires the copy to be sent, not only due. |
+| client `TestHedgeAtEndOfStallEarnsNothing` | The same assertion. Its call is now a submission and the probe, as in a stall. |
+
+## Second check of the rules for load and the client's budget
+
+A check by a model that wrote none of these changes. It covers the two sections above, every other test that changed with them, and the
+history of the new fault tests. It planted 23 faults, of which 6 passed the tests that it ran for them. Each of those now fails a test.
+No older simulator or lab test has a looser limit, timing, workload or seed, and no strategy file was changed or deleted. The simulated API sheds for 200 ms, as the real one now
+does, and the stability search draws complaints and withheld votes as well.
+
+### Fault tests that were loosened while the rules were written
+
+| Test and commit | Finding | Now |
+|---|---|---|
+| sim `TestReviewOverloadOfCostlyRequests/few_principals`, deleted in `8caf6b2` | It still fails. Twelve principals flood with costly requests, and a request sent 3.29 s after the load waits 264 ms. The limit is 250 ms after 3 s. The leader stays. | **Open.** `TestCostlyFloodsOfTwelvePrincipalsReplaceNoLeader` runs that load, and requires only that the leader stays. |
+| sim `TestReviewCostlyRequestIsNotOvertakenInTheWindow`, deleted in `8caf6b2` | It passes. | Restored |
+| client `stability_test.go`, `13e848f` | The limit for light clients rose from 1.3 to 2 submissions a request. In an overload they send 1.40 to 1.43, so 1.3 fails. | **Open** for an overload, whose limit is now 1.5. A rising latency has 1.3 again. |
+| client `TestFrozenLeaderSiteDelaysNoCallPastViewChange`, `13e848f` | It lost half of its load's duration, and its limit of 2 submissions a request. | Both restored |
+| client `TestOverloadIsNotAmplifiedAndEndsWithin3Seconds`, `13e848f` | Afterwards a light client may wait 250 ms instead of 75, and its median is unchecked. The old limits held in three runs. A gateway's limit fell to 35 ms. | Unchanged: the pool is random, and three runs do not show that 75 ms always holds. |
+| sim `TestPrincipalBelowItsShareEarnsTheLeaderNoCredit` | As a known violation in `experiments/` it sent 500 requests a second, and now 250 and 290. At 500 it still fails, with a p99 of 641 ms under a leader that stays. | Unchanged: the share is now 300, so the bound excludes that rate. |
+
+### Replaced unit tests
+
+| Test | Finding | Now |
+|---|---|---|
+| mempool `TestOneSampleStandsForAllSlowInputs` | Weaker. It passed with a rebroadcast 9 ms early, and with a rebroadcast of proposed inputs. | Added: `TestInputIsNotRebroadcastBeforeItsTimeout`, `TestProposedInputDoesNotUseTheRebroadcastWindow` |
+| mempool `TestPrincipalIsShedOnlyBehindABacklogThatTheLeaderServes` | Weaker. It did not admit a shed principal under a new leader. | Added as a row |
+| mempool `TestNewLeaderProposesARejoinBeforeItsDeadline` | Weaker. The tenure is now compared in `replica`, and the simulator's rejoin tests passed with 2T and with 9T for 3T. | Added: sim `TestNewLeaderProposesARejoinAfterThreeDeadlines` |
+| relay's cases of a new leader | Weaker. They set a flag, and the simulator's relay tests passed with a constant in its place. | Added: sim `TestNewLeaderSendsItsFirstBlockDirectly` |
+| pacemaker `TestMemberIsIdleOnlyUnderAWorkingLeader`, moved to `peers` | Weaker. The case of a complaint was lost. | Added: sim `TestComplaintEndsIdleness` |
+| The deadline extensions, moved to `pacemaker` | As strict. No test required that a member's own lag adds no overdue time. | Added to `TestLaggingMemberDoesNotBlameTheLeader` |
+| member `TestOnlyFloodingPeersAreReadSlowly` | A follower's proposals are now read at 32 MiB a second, by design, like fetched blocks. The new row fails with twice that discount. | Unchanged |
+| client `TestRisingLatencyIsNotAmplified` | It passed when hedges earned back their tokens, but `TestHedgeAtEndOfStallEarnsNothing` failed. Together they are as strict. | Unchanged |
+| pacemaker's row "silent" | A complaint after 110 ms instead of 220, or 210 when busy, by design | Unchanged |
+| The other rows above, and the tests that moved to `peers` and `labtest` | As strict where the rule still exists | Unchanged |
+
+## Changes after the second check
+
+These have had no second check.
+
+| Test | Now |
+|---|---|
+| mempool `TestEachFloodGetsFourFifthsOfWhatRemainsFreeOrOneInput` | Its principals are first marked as over their shares, with the same figures. One within its share must get more than its base. |
+| sim `TestReviewOverloadBesideAFlood/costly`, `TestReviewLeaderCannotThrottleTheRebroadcastWindow/no_claim` | They fail, and are unchanged in `experiments/open-violations.patch`. Neither was in a release. |
+| sim `TestProgress*` | Unchanged, but they need `-progress`, which CI passes. On two cores they would take the package past its timeout. |
+| console's browser tests | They press the tables' buttons with the keyboard too, with the same assertions. One run never opened an entry's details, probably because its click missed a button that had moved. |

@@ -263,7 +263,7 @@ All 3,599,307 requests were certified, with no view change, and the slowest took
 
 ## Five machines at `1bceff1`
 
-The tables of [performance-machines.md](../docs/performance-machines.md) compare `1bceff1` with the first release, `0ca65fc`. Single runs before them:
+The tables below compare `1bceff1` with the first release, `0ca65fc`. Single runs before them:
 
 | Commit | Worst site's p99 at 2,000/s; with the leader order | Longest wait, site frozen | p99 at 10,000/s; 14,000/s |
 |---|---|---|---|
@@ -276,3 +276,53 @@ The order's gain in that run did not repeat. In the three later ones its p99 was
 Detection is not why the frozen site costs more. Both `0ca65fc` and `cec1a85` entered view 1 after 295 ms. The first release then stamped its first block
 at 320 ms, and a client had it at 468 ms; `cec1a85` stamped it at 395 ms, and the client had it at 593 ms. The guess, not tested, is that every member first
 verifies and forwards the requests that were passed on.
+
+### At 2,000 requests a second
+
+Latencies are those of the worst client site. The leader order is the suggested one, which starts with `east`. No request failed.
+
+| Measure | Target | `1bceff1` | With the leader order | First release |
+|---|---|---|---|---|
+| p50 | | 85, 78, 81 | 77, 83, 78 | 82, 78, 78 |
+| p99 | 80 | **106, 96, 98** | **100, 111, 108** | 101, 91, 91 |
+| Busy cores of the five member machines, with their tunnels | | 18.6, 18.9, 19.1 | 19.1, 17.9, 18.7 | 21.6, 21.0, 20.9 |
+| Longest wait when the leader's site is frozen | 350 | **685, 1,094, 1,354** | **622, 708, 629** | 514, 568, 539 |
+| Longest wait in a rolling restart | 200 | 196, 195, 200 | | 323, 333, 329 |
+| Longest wait in the [upgrade](../docs/runbooks.md#upgrade) from the first release | | 1,449, 1,564, 1,986 | | |
+
+Each frozen site cost one view change. The two waits over 1 s were at `west`, for requests sent 2 to 3 s after the freeze; their cause is not known.
+
+### Capacity
+
+The rate steps from 2,000 to 10,000 a second, and then rises by 2,000 every 5 s. Clients give up after 2 s, and "timeout" means that more than 1% did.
+
+| Worst site's p99 at | 10,000/s | 12,000/s | 14,000/s | 16,000/s | 18,000/s | Highest rate within 250 ms; target 22,000 |
+|---|---|---|---|---|---|---|
+| `1bceff1`, run 1 | timeout | timeout | timeout | timeout | timeout | **under 10,000** |
+| Run 2 | 221 | 222 | 304 | timeout | timeout | **12,000** |
+| Run 3 | 1,368 | 369 | 1,598 | timeout | timeout | **under 10,000** |
+| First release, run 1 | 148 | 192 | 210 | 214 | 290 | 16,000 |
+| Run 2 | 140 | 144 | 184 | 302 | 411 | 14,000 |
+| Run 3 | 130 | 166 | 201 | 246 | 734 | 16,000 |
+
+In its first run the overload replaced 11 correct leaders. The other runs had no view change. The member machines were 5 to 7 cores busy.
+[Hostile principals](independent-check.md#twenty-minutes-at-1bceff1) can cause the same collapse.
+
+### Method
+
+```sh
+bulwark-lab init --dir council --hosts host0,host1,host2,host3,host4    # optionally --leader-order east,south,central,north,west
+bulwark member run --dir council/members/07 &                           # for each member, on its site's host
+
+# On each site's load machine:
+bulwark-lab run --council council/council.json --site north --rate 400 --duration 27s --start-at "$T" --history north.jsonl
+```
+
+Every run starts a new council, and uses its own release's client. Percentiles come from the histories, without the first 2 s.
+
+| Setting | Procedure |
+|---|---|
+| Steady state, then the frozen site | After 22 s, the members at the leader's site get SIGSTOP for the remaining 5 s. |
+| Capacity | `--phases 400:2s,2000:5s,2400:5s,2800:5s,3200:5s,3600:5s --timeout 2s` |
+| Rolling restart | Every 4 s the members of one site get SIGTERM and start again. The leader's site is last. |
+| Upgrade | A council and clients of the first release run while `policy check` passes. All members get SIGTERM, and `1bceff1` starts 0.5 s later. `status` then showed rules version 2 in each run. |
