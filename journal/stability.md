@@ -68,6 +68,8 @@ With as long again to drain, four of six runs stayed within 5.2 s. In the other 
 `ten-mute` is about 0.3 s slower than at `27bbcc9`. The likely cause, not confirmed, is that slow machines use the 500 ms of extension.
 The frozen site misses 350 ms because the new leader's first commit takes about 140 ms on these machines.
 
+The final code also ran 25,440 safety seeds without a violation.
+
 ## Open violations
 
 A model that wrote none of the rules attacked them in the simulator, and found four ways to replace a correct leader and three ways past a bound. `review_*_test.go` has its tests.
