@@ -168,3 +168,4 @@ These have had no second check.
 | sim `TestReviewOverloadBesideAFlood/costly`, `TestReviewLeaderCannotThrottleTheRebroadcastWindow/no_claim` | They fail, and are unchanged in `experiments/open-violations.patch`. Neither was in a release. |
 | sim `TestProgress*` | Unchanged, but they need `-progress`, which CI passes. On two cores they would take the package past its timeout. |
 | console's browser tests | They press the tables' buttons with the keyboard too, with the same assertions. One run never opened an entry's details, probably because its click missed a button that had moved. |
+| overload `TestLoadReplacesNoLeaderAndFailsNoHonestRequest` | Unchanged, but it needs `-overload`, and CI runs it alone. Beside the other packages its two CPUs carried 384 requests a second. Honest requests then waited up to 19 s, and the leader handed over as slow after the load. |

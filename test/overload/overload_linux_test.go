@@ -1,6 +1,7 @@
 package overload_test
 
 import (
+	"flag"
 	"log/slog"
 	"path/filepath"
 	"strconv"
@@ -26,6 +27,9 @@ const (
 	honestTimeout  = 20 * time.Second
 )
 
+// Other processes on the members' CPUs make the leader slow, which is a valid cause of a handover.
+var isOverloadRun = flag.Bool("overload", false, "run the test, which needs two idle CPUs for 30 s")
+
 func TestMain(m *testing.M) { labtest.Main(m) }
 
 // listMemberCPUs returns the last memberCPUCount CPUs that this process may use.
@@ -42,8 +46,8 @@ func listMemberCPUs(t *testing.T) string {
 }
 
 func TestLoadReplacesNoLeaderAndFailsNoHonestRequest(t *testing.T) {
-	if testing.Short() {
-		t.Skip("saturates two CPUs for 30 s")
+	if !*isOverloadRun {
+		t.Skip("needs -overload")
 	}
 	const overload, flood = `{"kind": "request_flood", "start_s": 1, "end_s": 5, "capacity_factor": 4}`,
 		`{"kind": "request_flood", "start_s": 8, "end_s": 14, "capacity_factor": 4, "principals": 10, "copies": 3}`
