@@ -86,7 +86,8 @@ A search of 4.4 core-hours then gave 27 findings in 8,500 runs. Two were handove
 | `restart-beside-large-requests` | A bare quorum includes a member that has just restarted. `27bbcc9` fails it too. |
 | `slow-recovery-after-costly-padding`: 3.4 s | Not traced. Byzantine members send costly requests straight to the leader's queue, past the windows. |
 
-`test/overload` puts ten members on two CPUs. With four or eight copies at once on one machine it lost its leader in one of eight runs. Waiting 0.5 s after a busy
+`test/overload` puts ten members on two CPUs. With four or eight copies at once on one machine it lost its leader in one of eight runs. It also failed alone, in a series of three runs,
+when members found the leader silent. So CI fails at times, for a real violation of P8. Waiting 0.5 s after a busy
 period before a handover did not help: two of four runs failed, one for a silent leader and one for a handover.
 
 The client's slow retries after a refusal turn a short congestion into waits of seconds. That looks like the best next change, since it would also let `early-rebroadcast.patch` be tried again.
