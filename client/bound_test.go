@@ -127,16 +127,7 @@ func TestGatewayReachesHonestMemberInTime(t *testing.T) {
 			t.Parallel()
 			apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
 				c, a := connectToAdversary(t, council, apitest.HomeSite)
-				var others sync.WaitGroup
-				defer others.Wait()
-				others.Go(func() {
-					for range 600 {
-						others.Go(func() {
-							apitest.Submit(t, c, reviewer.Principal(), apitest.NewOpening(20), certificate.OutcomeApproved)
-						})
-						time.Sleep(5 * time.Millisecond)
-					}
-				})
+				defer startReviewerLoad(t, c).Wait()
 				offerLoad(t, c, 5*time.Millisecond, time.Second)
 				a.setFault(fault)
 				checkLatencies(t, "attack", offerLoad(t, c, 5*time.Millisecond, 2*time.Second), warmBound+answerTime)

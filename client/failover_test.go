@@ -98,16 +98,7 @@ func TestClientLeavesMemberThatCensorsOnePrincipal(t *testing.T) {
 	apitest.Run(t, 10, func(t *testing.T, council *apitest.Council) {
 		c, preferred := warmUp(t, council)
 		preferred.SetFault(apitest.Fault{CensoredPrincipal: engineer.Principal()})
-		var others sync.WaitGroup
-		defer others.Wait()
-		others.Go(func() {
-			for range 600 {
-				others.Go(func() {
-					apitest.Submit(t, c, reviewer.Principal(), apitest.NewOpening(20), certificate.OutcomeApproved)
-				})
-				time.Sleep(5 * time.Millisecond)
-			}
-		})
+		defer startReviewerLoad(t, c).Wait()
 		checkLatencies(t, "censored", offerLoad(t, c, 40*time.Millisecond, time.Second), failoverLimit)
 		checkLatencies(t, "afterwards", offerLoad(t, c, 40*time.Millisecond, 2*time.Second), remoteLatency)
 	})
@@ -296,4 +287,18 @@ func TestDroppedRequestsAreResentAfterTheLoadFalls(t *testing.T) {
 		preferred.SetFault(apitest.Fault{DropsRequests: true})
 		checkLatencies(t, "next fault", offerLoad(t, c, time.Second, time.Second), failoverLimit)
 	})
+}
+
+// startReviewerLoad submits 600 requests of the reviewer, one every 5 ms, and requires their approval.
+func startReviewerLoad(t *testing.T, c *client.Client) *sync.WaitGroup {
+	calls := new(sync.WaitGroup)
+	calls.Go(func() {
+		for range 600 {
+			calls.Go(func() {
+				apitest.Submit(t, c, reviewer.Principal(), apitest.NewOpening(20), certificate.OutcomeApproved)
+			})
+			time.Sleep(5 * time.Millisecond)
+		}
+	})
+	return calls
 }
