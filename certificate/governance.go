@@ -162,9 +162,15 @@ func ParseChangeSet(data []byte) (ChangeSet, error) {
 	return parseChangeSet(data, math.MaxInt, math.MaxInt, math.MaxInt)
 }
 
+// ParseProposal is LatestRules.ParseProposal.
+func ParseProposal(data []byte) (ChangeSet, error) { return LatestRules.ParseProposal(data) }
+
 // ParseProposal is ParseChangeSet, and fails as soon as the changes exceed
-// MaxProposalItemCount or MaxProposalKeyCount, or hold thousands of members.
-func ParseProposal(data []byte) (ChangeSet, error) {
+// MaxProposalItemCount or MaxProposalKeyCount or, from Rules3 on, hold thousands of members.
+func (v RulesVersion) ParseProposal(data []byte) (ChangeSet, error) {
+	if v < Rules3 {
+		return parseChangeSet(data, MaxProposalItemCount, MaxProposalKeyCount, math.MaxInt)
+	}
 	return parseChangeSet(data, MaxProposalItemCount, MaxProposalKeyCount, maxProposalMemberCount)
 }
 

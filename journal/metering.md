@@ -111,8 +111,8 @@ request of 30 KB, since the API estimated before it verified. The estimate had b
 | Parsing a proposal stops after 2,048 members | 7.5 MiB of memberships took 967 ms, all key validation before any estimate, and now take 74 ms. |
 | A cited certificate's transitions are parsed after the signatures | They took 130 ns a byte, where every other shape of input takes 3 to 12, in the API and in each peer's reader, before any authentication. The same inputs are valid. |
 
-A proposal beyond that number of members was refused as too costly if it parsed, and denied as invalid if not. Now it is always denied. No released
-log holds the first kind with another result, so each replays.
+A proposal beyond that number of members was refused as too costly if it parsed, and denied as invalid if not. Rules version 3 always denies it. The limit
+first applied to every version. Released logs replayed, but the second release's `audit replay` would have rejected a new denial under version 2.
 
 Refusing the second policy before the estimate was rejected: it changes a refusal into a denial and leaves the scanner quadratic.
 

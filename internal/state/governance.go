@@ -144,8 +144,8 @@ func (d *Directory) tryChanges(changes certificate.ChangeSet) (*changeResult, er
 }
 
 // parseNewChangeSet parses a change set within the limits that keep its check short.
-func parseNewChangeSet(encoded []byte) (certificate.ChangeSet, error) {
-	changes, err := certificate.ParseProposal(encoded)
+func parseNewChangeSet(encoded []byte, rules certificate.RulesVersion) (certificate.ChangeSet, error) {
+	changes, err := rules.ParseProposal(encoded)
 	if err != nil {
 		return nil, err
 	}

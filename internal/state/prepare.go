@@ -33,7 +33,7 @@ type precheck struct {
 
 // tryChangeSet checks a change set, proposed at the index proposedAt, against d.
 func (d *Directory) tryChangeSet(encoded []byte, proposedAt uint64) (*changeResult, error) {
-	changes, err := parseNewChangeSet(encoded)
+	changes, err := parseNewChangeSet(encoded, d.Rules())
 	if err := cmp.Or(err, d.checkPreconditions(changes, proposedAt), d.registry.checkChangeNames(changes)); err != nil {
 		return nil, err
 	}

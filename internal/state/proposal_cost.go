@@ -58,13 +58,21 @@ func estimateChanges(changes certificate.ChangeSet, size int, limit time.Duratio
 }
 
 // changeSummary is what metering needs of a change set.
-type changeSummary struct{ work time.Duration }
+type changeSummary struct {
+	work  time.Duration
+	rules certificate.RulesVersion
+}
+
+func newChangeSummary(encoded []byte, rules certificate.RulesVersion) *changeSummary {
+	changes, _ := parseNewChangeSet(encoded, rules) // if it fails, the request is denied after that step
+	return &changeSummary{estimateChanges(changes, len(encoded), maxChangeSetCost*changeUnitWork), rules}
+}
 
 // summarizeChanges parses encoded, which is the change set of input i, on the first call.
+// It must be inline or pending, since only then do all rules versions parse it alike.
 func (i *Input) summarizeChanges(encoded []byte) *changeSummary {
 	if i.changes.Load() == nil {
-		changes, _ := parseNewChangeSet(encoded) // if it fails, the request is denied after that step
-		i.changes.Store(&changeSummary{estimateChanges(changes, len(encoded), maxChangeSetCost*changeUnitWork)})
+		i.changes.Store(newChangeSummary(encoded, certificate.LatestRules))
 	}
 	return i.changes.Load()
 }
@@ -117,11 +125,13 @@ func (d *Directory) findChangeSummary(input *Input) *changeSummary {
 			return nil
 		}
 	}
-	if summary := input.changes.Load(); summary != nil {
+	if summary := input.changes.Load(); summary != nil && summary.rules == d.Rules() {
 		return summary
 	}
 	encoded, _ := d.assembleChanges(request) // every part is present
-	return input.summarizeChanges(encoded)
+	summary := newChangeSummary(encoded, d.Rules())
+	input.changes.Store(summary)
+	return summary
 }
 
 // checkContentCost refuses an authentic governance request, or input on a fleet, whose contents cost more than its charge.
