@@ -25,12 +25,12 @@ type processHistory struct {
 	restored signer.State
 	// lostEpoch is the last epoch of which the disk has lost a signature, or 0.
 	lostEpoch uint64
-	// mustRejoin means that the process has been shown its loss.
-	mustRejoin bool
-	isObserver bool
-	hasReplied [MaxMemberCount + 1]bool
-	replyCount int
-	newView    *wire.NewView
+	// rollbackKeys are the member's keys whose signatures have shown the process its loss.
+	rollbackKeys []certificate.PublicKey
+	isObserver   bool
+	hasReplied   [MaxMemberCount + 1]bool
+	replyCount   int
+	newView      *wire.NewView
 	// watermarks holds the highest that each peer has delivered to this process.
 	watermarks [MaxMemberCount + 1]*certificate.SignedStatement
 }
@@ -44,7 +44,7 @@ func (n *node) isCorrect() bool { return n.isAccountable() && !n.history.isImpai
 // checkRestoredState finds which of the signatures sent the WAL has lost.
 func (p *process) checkRestoredState(stored *signer.Stored) {
 	restored := p.signer.Current()
-	p.history = processHistory{restored: *restored, mustRejoin: restored.Observer, newView: restored.NewView}
+	p.history = processHistory{restored: *restored, rollbackKeys: slices.Clone(restored.RollbackKeys), newView: restored.NewView}
 	for _, statement := range slices.Backward(p.node.history.statements) {
 		if restored.Covers(&statement) {
 			continue
@@ -74,9 +74,19 @@ func (p *process) observeDelivery(from *node, message wire.Message, witnessed *c
 		history.hasReplied[from.id] = true
 		history.replyCount++
 		if from.isHonest() && witnessed != nil && witnessed.Hash != p.nonce && !history.restored.Covers(&witnessed.Statement) {
-			history.mustRejoin = true
+			for _, key := range p.node.keys {
+				if check := witnessed.SignatureCheck(p.sim.council.ID(), certificate.PublicKeyOf(key)); certificate.VerifySignature(check.Key, check.Message, check.Signature) {
+					history.rollbackKeys = append(history.rollbackKeys, check.Key)
+				}
+			}
 		}
 	}
+}
+
+// mustRejoin reports whether the process has lost its WAL, or has been shown its loss by a key that is not retired.
+func (p *process) mustRejoin() bool {
+	return p.history.restored.Observer && len(p.history.restored.RollbackKeys) == 0 ||
+		slices.ContainsFunc(p.history.rollbackKeys, func(key certificate.PublicKey) bool { return !p.machine.IsRetired(key) })
 }
 
 // checkNewStatement checks a statement that the member sends for the first time.
@@ -86,7 +96,7 @@ func (p *process) checkNewStatement(statement *certificate.Statement) {
 		return
 	}
 	if statement.Epoch <= history.lostEpoch {
-		if history.mustRejoin || history.replyCount < 2*p.machine.Membership().FaultLimit() {
+		if p.mustRejoin() || history.replyCount < 2*p.machine.Membership().FaultLimit() {
 			p.sim.reportViolation(ViolationVoteAfterLoss, "%s signed %s after losing signatures of epoch %d, with %d recovery replies",
 				member, describeStatement(statement), history.lostEpoch, history.replyCount)
 		}

@@ -92,3 +92,21 @@ func TestKeyRetiredWhileAMemberWasDownProvesNoRollback(t *testing.T) {
 	allowMessages()
 	s.requireCertificate(s.nodes[:6], 10*time.Second)
 }
+
+// The peers hold only signatures of the retired key, which prove nothing, so the member may vote without a rejoin.
+func TestRollbackThatOnlyARetiredKeyShowsIsUndetected(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 4)
+	member := s.nodes[1]
+	backup := member.disk.Clone(0)
+	s.runFor(3 * time.Second)
+	allowMessages := s.dropMessages(func(from, _ *node, _ wire.Message) bool { return from == member })
+	s.require(s.rotateKeys([]*node{member}), "a key rotation to be proposed")
+	s.require(s.runUntil(5*time.Second, func() bool { return !s.isMembershipChanging() }), "the key rotation to be committed")
+	s.runFor(2 * time.Second)
+	replaceDisk(member, backup)
+	allowMessages()
+	s.requireVoting(s.nodes, 5*time.Second)
+	s.requireCertificate(s.nodes, time.Second)
+	s.require(s.result.Coverage[CounterUndetectedRollback] == 1, "a vote in the epoch of the lost signatures")
+}
