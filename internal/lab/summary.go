@@ -24,7 +24,18 @@ const (
 	normalFactor     = 2
 )
 
-// Summary is the result of a run. docs/lab.md defines its figures.
+// Summary is the result of a run. A figure that the run could not measure is null or absent in JSON.
+//
+//   - offered_count, certified_count and failed_count leave out floods and retries. A denial counts as certified.
+//   - certified_per_second is over the duration, or until the last certificate if that is later.
+//   - In p50_ms, p99_ms, p999_ms and max_ms a failed request is an infinite wait, written as 1000000000.
+//   - sites, urgent, cold and flood have those keys by site, for urgent requests, for new clients and for floods.
+//   - longest_gap_ms is the longest time in which a request waited and no client got a certificate.
+//   - view_change_count counts the views whose new-view message reached a member. With --council it is
+//     the increase that f + 1 members report.
+//   - member_cpu_seconds includes the WAN emulation, and inter_site_bytes counts TLS bytes during the load.
+//   - disk_bytes_per_entry is one member's sealed frames and indexes, divided by the requests in the log.
+//   - violations has at most 10 for each promise, and a count of the rest.
 type Summary struct {
 	record.Statistics
 	DeniedCount  int                          `json:"denied_count"`

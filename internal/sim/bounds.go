@@ -10,7 +10,7 @@ import (
 // Class is a kind of attack with its own bound.
 type Class string
 
-// The classes. docs/simulator.md gives their bounds.
+// The classes. The package comment describes each.
 const (
 	ClassOneLeader          Class = "one_leader"
 	ClassConsecutiveLeaders Class = "consecutive_leaders"

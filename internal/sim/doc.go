@@ -3,22 +3,87 @@
 // on one goroutine, over a seeded network, clocks and disks. A seed replays a
 // run exactly.
 //
+// Nothing here may iterate over a map, read a real clock or start a goroutine
+// in a way that affects a run. docs/simulator.md has the commands and the limits.
+//
+// # Safety runs
+//
 // A run has three phases:
 //
-//  1. Faults. Members crash and pause; disks tear, fill up, roll back and lose
-//     their contents; clocks step; the network loses, delays and partitions;
-//     and Byzantine members send whatever their keys can sign.
+//  1. The seed picks faults and client traffic.
 //  2. Exactly a quorum of honest members is healed. It must certify a request.
 //  3. Every honest member is healed. Each must catch up, rejoin and vote.
+//
+// The faults are:
+//
+//   - Process: pauses, and crashes of any number of members at any disk operation.
+//   - Disk: lost, torn or corrupted unsynced writes; a failing fsync; a slow,
+//     full, wiped or restored disk; bit flips.
+//   - Clock: drift, steps of up to 2 minutes, and restarts with a wrong clock.
+//   - Network: partitions, also one-way; loss, reordering and duplication.
+//   - Membership: key rotation; adding, removing or replacing a member.
+//   - Twins: two machines with one member's key, on opposite sides of a changing partition.
+//   - Byzantine members: one adversary sees every message, and withholds, forges,
+//     replays or equivocates in any message that their keys can sign.
+//
+// If no honest peer that answers had seen a rolled-back member's later signatures,
+// that member cannot know of its loss. It then counts as Byzantine, and the run
+// as an undetectable_rollback.
+//
+// # Checks
 //
 // The checker sees every message when it is sent. It treats a block as
 // committed as soon as the honest commit votes sent for it, together with the
 // Byzantine members' keys, would make a quorum, whether or not anyone assembles that QC.
+// Each [ViolationKind] names one check:
 //
-// A liveness run (RunStrategy) instead has a healthy network, charges CPU time and
-// bandwidth, and compares each honest request's wait with its bound while the
-// attacker follows a Strategy. Search looks for the strategies with the worst waits.
+//   - fork: certificates can exist for two blocks at one height.
+//   - invalid commit, invalid vote, invalid new view: an honest member accepted an
+//     invalid block, QC or new view.
+//   - duplicate request: a request has two entries, or a retry got another index.
+//   - honest equivocation, honest member convicted: an honest member signed
+//     conflicting statements, or the log says so.
+//   - lost signature: after a crash without disk damage, the WAL lacks a released signature.
+//   - vote after loss: a member signed in an epoch of which it has lost signatures.
+//   - false observer, false penalty: an intact member became an observer, or one
+//     honest member ignored another.
+//   - member failure, panic: a member stopped for any cause but an injected disk error.
+//   - no progress, no recovery: phase 2 or phase 3 timed out.
 //
-// Nothing here may iterate over a map, read a real clock or start a goroutine
-// in a way that affects a run. docs/simulator.md lists the faults and checks.
+// # Liveness runs
+//
+// A liveness run ([RunStrategy]) has a healthy network, charges CPU time and
+// bandwidth, and compares each honest request's wait with the bound of its [Class]
+// while the attacker follows a [Strategy]. The checks above also apply. The classes are:
+//
+//   - one_leader, consecutive_leaders: the request meets one Byzantine leader, or
+//     several. The bound for several grows linearly up to that for ten.
+//   - unreplaced_leader: the p99 under a Byzantine leader that stays.
+//   - correct_leader, hostile_principals: other requests, and runs without Byzantine
+//     members. No correct leader may be replaced.
+//   - stability: a run with a [Stress]. Latency must return to normal, with no view change.
+//
+// Byzantine members follow the protocol except for the strategy's tactics:
+//
+//	{"version": 1, "seed": 1, "member_count": 31, "byzantine": "first",
+//	 "request_rate": 2000, "link_megabits": 1000, "duration_ms": 3000,
+//	 "tactics": [{"action": "censor", "delay_ms": 200},
+//	   {"action": "withhold", "to": "last_f", "messages": ["Proposal"], "start_ms": 500}]}
+//
+// An unknown value gets an error that lists the valid ones. The actions are:
+//
+//   - withhold, delay, replay: drops, delays or repeats the listed messages.
+//   - censor: drops or delays the forwarded requests of count principals, or of all.
+//   - falsify: changes a field of heartbeats.
+//   - complain: complains without cause, or with the variant never not at all.
+//   - split, forge: equivocates or forges as in a safety run, by variant.
+//   - report_lock: sends view changes for the next count views, with the highest lock or none.
+//   - seal: rejoins without need.
+//   - disconnect: closes connections.
+//   - propose: proposes a chain of up to 48 uncommitted blocks.
+//   - pad, flood, submit: sends count inputs to the leader, to peers or to the API.
+//
+// In a stress run the members of a site share 4 cores for every 3. TestStability
+// runs the known overloads, and takes -stress-members 31. [Search] runs each action
+// alone, and then mutates the worst strategies and draws random ones.
 package sim

@@ -12,7 +12,16 @@ import (
 
 var runDisabledRules = flag.Bool("disable-rules", false, "compile each rule of testdata/rules disabled, and require that its test fails")
 
-// disabledRule is one record of a file in testdata/rules, whose format docs/simulator.md describes.
+// disabledRule is one record of a file in testdata/rules:
+//
+//	file internal/consensus/evidence/detector.go
+//	rule Decoys do not crowd out a conflicting vote
+//		replace maxBacklog = 512
+//		with maxBacklog = 32
+//		fails internal/sim TestSplitVotesAreLoggedAfterDecoys
+//
+// The edited text must occur exactly once in the file. In place of replace, "true TEXT" and "false TEXT"
+// make a condition constant, "skip TEXT" keeps a statement from running, and "delete TEXT" removes the text.
 type disabledRule struct {
 	name  string
 	edits []edit

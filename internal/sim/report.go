@@ -8,7 +8,7 @@ import (
 // ViolationKind names a check.
 type ViolationKind string
 
-// The checks. docs/simulator.md describes each.
+// The checks. The package comment describes each.
 const (
 	ViolationFork             ViolationKind = "fork"
 	ViolationInvalidCommit    ViolationKind = "invalid commit"

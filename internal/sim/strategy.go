@@ -17,7 +17,7 @@ const strategyVersion = 1
 
 // Strategy is the whole input of a liveness run: the council, the honest load and the attack.
 // It names members by their role, so that it applies to a council of any size.
-// docs/simulator.md describes the actions.
+// The package comment describes the actions.
 type Strategy struct {
 	Version     int    `json:"version"`
 	Seed        uint64 `json:"seed"`

@@ -21,12 +21,16 @@ import (
 // Pattern is what the connections of a ConnectionFlood send.
 type Pattern string
 
-// docs/lab.md describes the patterns.
+// The patterns.
 const (
+	// PipelinedReads, the default, calls GetCouncil without waiting for the responses.
 	PipelinedReads Pattern = "pipelined_reads"
-	StalledCalls   Pattern = "stalled_calls"
-	Pings          Pattern = "pings"
-	Reconnects     Pattern = "reconnects"
+	// StalledCalls opens 250 calls without a body on each connection.
+	StalledCalls Pattern = "stalled_calls"
+	// Pings sends HTTP/2 pings.
+	Pings Pattern = "pings"
+	// Reconnects only repeats the TLS handshake.
+	Reconnects Pattern = "reconnects"
 )
 
 // Patterns lists every pattern.

@@ -14,39 +14,65 @@ import (
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
 )
 
-// Kind is a kind of fault. docs/lab.md describes each.
+// Kind is a kind of fault.
 type Kind string
 
 // Faults of a member's process, disk or network.
 const (
-	Kill      Kind = "kill"
-	Pause     Kind = "pause"
+	// Kill sends SIGKILL, and restarts the member at the end.
+	Kill Kind = "kill"
+	// Pause sends SIGSTOP, and SIGCONT at the end.
+	Pause Kind = "pause"
+	// Partition withholds all traffic between the target and the other members, without
+	// closing connections. With the target "all" it isolates every member.
 	Partition Kind = "partition"
+	// PowerLoss is Kill, and every write that was not synced is lost. Creates and renames
+	// are kept. In a run that has this fault, every kill loses such writes.
 	PowerLoss Kind = "power_loss"
-	DiskWipe  Kind = "disk_wipe"
+	// DiskWipe is Kill, and data/ is deleted.
+	DiskWipe Kind = "disk_wipe"
+	// StaleDisk is Kill, and data/ is replaced by a copy taken at start_s / 2.
 	StaleDisk Kind = "stale_disk"
-	BitFlip   Kind = "bit_flip"
+	// BitFlip is Kill, and one bit is flipped in every file of data/.
+	BitFlip Kind = "bit_flip"
 )
 
-// Faults that the member's own process carries out.
+// Faults that the member's own process carries out. A mute, slow or censoring member
+// also withholds its complaints, so the honest members must replace the leader alone.
 const (
-	ClockSkew        Kind = "clock_skew"
-	MuteLeader       Kind = "mute_leader"
-	SlowLeader       Kind = "slow_leader"
-	Censorship       Kind = "censorship"
-	Equivocation     Kind = "equivocation"
-	Flood            Kind = "flood"
+	// ClockSkew steps the wall clock by skew_ms (default 3600000), and back at the end.
+	ClockSkew Kind = "clock_skew"
+	// MuteLeader sends heartbeats and new views, but no block proposals.
+	MuteLeader Kind = "mute_leader"
+	// SlowLeader delays its block proposals by delay_ms (default 500).
+	SlowLeader Kind = "slow_leader"
+	// Censorship drops the requests of one principal (default eng-0000) or site, whoever forwards them.
+	Censorship Kind = "censorship"
+	// Equivocation sends peers with even and odd IDs different votes and block proposals.
+	Equivocation Kind = "equivocation"
+	// Flood sends each peer rate (default 1000) forged, replayed and far-future messages
+	// a second, at up to 1 Gbit/s in all.
+	Flood Kind = "flood"
+	// CorruptResponses flips a bit in each response to clients and to members that catch up.
 	CorruptResponses Kind = "corrupt_responses"
-	SlowResponses    Kind = "slow_responses"
+	// SlowResponses delays those responses by delay_ms (default 2000).
+	SlowResponses Kind = "slow_responses"
+	// WithholdRequests forwards none of its clients' requests, but answers if another member does.
 	WithholdRequests Kind = "withhold_requests"
-	DropRelayed      Kind = "drop_relayed"
-	CorruptRelayed   Kind = "corrupt_relayed"
-	SlowRelayed      Kind = "slow_relayed"
+	// DropRelayed drops the block proposals, QCs and bundles that it should relay.
+	DropRelayed Kind = "drop_relayed"
+	// CorruptRelayed alters those messages.
+	CorruptRelayed Kind = "corrupt_relayed"
+	// SlowRelayed delays those messages by delay_ms (default 500).
+	SlowRelayed Kind = "slow_relayed"
 )
 
 // Faults that the flood process carries out, as a client. They have no target.
 const (
-	RequestFlood    Kind = "request_flood"
+	// RequestFlood offers rate (default 20000) more requests a second, by default from the
+	// principals of the default load.
+	RequestFlood Kind = "request_flood"
+	// ConnectionFlood opens connections (default 500) without credentials to each member.
 	ConnectionFlood Kind = "connection_flood"
 )
 
@@ -98,14 +124,17 @@ type Fault struct {
 	// Rate is requests a second for request_flood, and messages a second to each peer for flood.
 	Rate float64 `json:"rate,omitzero"`
 	// CapacityFactor sets the Rate of a request_flood to that multiple of the council's measured capacity.
+	// 2,000 concurrent calls measure it before the load starts, which --council does not allow.
 	CapacityFactor float64 `json:"capacity_factor,omitzero"`
 	// PrincipalCount limits the senders of a request_flood to that many, which share Rate equally.
+	// They are the last ones, up to eng-3999.
 	PrincipalCount int `json:"principals,omitzero"`
-	// RequestSize is the size in bytes to which a request_flood pads its requests.
+	// RequestSize is the size in bytes to which a request_flood pads its requests, from 400 to 32768.
 	RequestSize int `json:"request_bytes,omitzero"`
 	// CopyCount is the number of members that get each request of a request_flood. Zero leaves that to the client.
+	// Copies bypass the client's window and budget, and count as failed because their responses are discarded.
 	CopyCount int `json:"copies,omitzero"`
-	// TimeoutSeconds is how long the clients of a request_flood wait for one request.
+	// TimeoutSeconds is how long the clients of a request_flood wait for one request. The default is 1.
 	TimeoutSeconds float64 `json:"timeout_s,omitzero"`
 	// Pattern and ConnectionCount, which is for each member, describe a connection_flood.
 	Pattern         Pattern `json:"pattern,omitzero"`
