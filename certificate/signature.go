@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"encoding/hex"
 	"fmt"
-	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -22,7 +21,7 @@ var (
 	// agree on every input.
 	zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
 
-	expandedKeys = cache.NewVerifier(&keyCache{keys: map[curve.CompressedEdwardsY]*voi.ExpandedPublicKey{}})
+	expandedKeys = cache.NewVerifier(new(keyCache[voi.ExpandedPublicKey]))
 )
 
 // PublicKeyOf returns the public half of key.
@@ -65,34 +64,3 @@ type SignatureCheck struct {
 
 // VerifyFunc reports for each check whether its signature is valid.
 type VerifyFunc func(checks []SignatureCheck) []bool
-
-var batchPool = sync.Pool{New: func() any { return voi.NewBatchVerifier() }}
-
-// VerifyBatch is the VerifyFunc for the ZIP-215 rules. It gives the results of
-// VerifySignature at about half the cost.
-func VerifyBatch(checks []SignatureCheck) []bool {
-	if len(checks) == 1 {
-		return []bool{VerifySignature(checks[0].Key, checks[0].Message, checks[0].Signature)}
-	}
-	batch := newBatch(checks)
-	_, results := batch.Verify(nil)
-	batchPool.Put(batch.Reset())
-	return results
-}
-
-// VerifyAll reports whether checks is not empty and every signature is valid. Unlike VerifyBatch,
-// it does not search for the invalid ones, so a failure takes no longer than a success.
-func VerifyAll(checks []SignatureCheck) bool {
-	batch := newBatch(checks)
-	isValid := batch.VerifyBatchOnly(nil)
-	batchPool.Put(batch.Reset())
-	return isValid
-}
-
-func newBatch(checks []SignatureCheck) *voi.BatchVerifier {
-	batch, _ := batchPool.Get().(*voi.BatchVerifier)
-	for i := range checks {
-		expandedKeys.AddWithOptions(batch, checks[i].Key[:], checks[i].Message, checks[i].Signature[:], zip215)
-	}
-	return batch
-}
