@@ -40,18 +40,28 @@ func (s *Server) authenticateReader(ctx context.Context, header string) (reader,
 		(token.CheckTime(directory.Time()) != nil || !s.waiters.hasRecentCommit() || s.checkVoting() != nil) {
 		return reader{}, s.refuse(bulwarkv1.Reason_REASON_EXPIRED, "%v", err)
 	}
-	principal, key, found := directory.FindPrincipalByKey(token.Key)
-	if found && principal.Status == state.StatusActive && key.Status == state.StatusActive {
-		s.tokens.ContainsOrAdd(header, token)
-		return reader{principal, directory}, s.chargeReader(current, principal.Name)
+	caller, refusal := findReader(directory, token)
+	if refusal != nil {
+		if refusal = s.waitForVotedBlocks(ctx); refusal == nil {
+			caller, refusal = findReader(s.config.Machine.Directory(), token)
+		}
 	}
-	if refusal := s.checkVoting(); refusal != nil { // the state may be out of date
+	if refusal != nil {
 		return reader{}, s.reportRefusal(refusal)
 	}
-	if !found {
-		return reader{}, s.refuse(bulwarkv1.Reason_REASON_UNKNOWN_PRINCIPAL, "no principal has the key %s", token.Key.Fingerprint())
+	s.tokens.ContainsOrAdd(header, token)
+	return caller, s.chargeReader(current, caller.Name)
+}
+
+func findReader(directory *state.Directory, token *auth.Token) (reader, *bulwarkv1.Refusal) {
+	principal, key, found := directory.FindPrincipalByKey(token.Key)
+	switch {
+	case !found:
+		return reader{}, bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_UNKNOWN_PRINCIPAL, "no principal has the key %s", token.Key.Fingerprint())
+	case principal.Status != state.StatusActive || key.Status != state.StatusActive:
+		return reader{}, bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_REVOKED, "principal %s or its key is suspended or revoked", principal.Name)
 	}
-	return reader{}, s.refuse(bulwarkv1.Reason_REASON_REVOKED, "principal %s or its key is suspended or revoked", principal.Name)
+	return reader{principal, directory}, nil
 }
 
 // chargeReader has principal pay for the rest of the call, or refuses if it is over its budget.
@@ -102,8 +112,9 @@ func (s *Server) startRead(ctx context.Context, check func() *bulwarkv1.Refusal)
 func (s *Server) RequireAuditor(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		caller, err := s.authenticateReader(request.Context(), request.Header.Get("Authorization"))
-		if err == nil && !caller.HasRole(certificate.RoleAuditor) {
-			err = s.refuse(bulwarkv1.Reason_REASON_PERMISSION_DENIED, "bulk reads need the role %s, which %s lacks", certificate.RoleAuditor, caller.Name)
+		if err == nil {
+			isAuditor := func(caller reader) (bool, error) { return caller.HasRole(certificate.RoleAuditor), nil }
+			err = s.authorizeReader(request.Context(), caller, isAuditor, "bulk reads need the role %s, which %s lacks", certificate.RoleAuditor, caller.Name)
 		}
 		if err != nil {
 			writeError(writer, request, err)
@@ -139,10 +150,8 @@ func (r reader) mayRead(entry *certificate.Entry) bool {
 // could review a request may read its decision, and whoever may revoke an
 // approval may fetch it to do so, as may the devices of a fleet.
 func (s *Server) checkAccess(ctx context.Context, caller reader, proved *certificate.Certificate, entry *certificate.Entry) error {
-	if isAllowed, err := s.mayAccess(ctx, caller, proved, entry); isAllowed || err != nil {
-		return err
-	}
-	return s.refuse(bulwarkv1.Reason_REASON_PERMISSION_DENIED, "%s takes no part in this entry, and lacks the role %s", caller.Name, certificate.RoleAuditor)
+	mayAccess := func(caller reader) (bool, error) { return s.mayAccess(ctx, caller, proved, entry) }
+	return s.authorizeReader(ctx, caller, mayAccess, "%s takes no part in this entry, and lacks the role %s", caller.Name, certificate.RoleAuditor)
 }
 
 func (s *Server) mayAccess(ctx context.Context, caller reader, proved *certificate.Certificate, entry *certificate.Entry) (bool, error) {

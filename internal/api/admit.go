@@ -153,6 +153,8 @@ func (s *Server) submitAuthentic(current *call, candidates []candidate) {
 			next.input, errs[i] = s.proveApproval(next.input, errs[i])
 		}
 		switch {
+		case errors.Is(errs[i], state.ErrUnknownPrincipal):
+			next.post(outcome{refusal: explainError(errs[i]), unknownSigner: next.input.Request()})
 		case errs[i] != nil:
 			// A retry of a redemption may carry a certificate that has since been superseded.
 			next.post(outcome{refusal: explainError(errs[i]), needsLookup: errors.Is(errs[i], state.ErrStaleCertificate)})

@@ -3,11 +3,12 @@ package api
 import (
 	"context"
 
+	"github.com/bulwark-council/bulwark/internal/state"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
 // A client can hold a certificate for a block that most members have voted for and not yet committed. So an answer that
-// no certificate proves, such as "not found", first waits for every block that the member had voted for when the call arrived.
+// no certificate proves, such as "not found" or "unknown principal", first waits for every block that the member had voted for when the call arrived.
 
 // hasCommitted reports whether both the log and the state machine have reached height.
 func (s *Server) hasCommitted(height uint64) bool {
@@ -31,6 +32,43 @@ func (s *Server) waitForHeight(ctx context.Context, height uint64) *bulwarkv1.Re
 				"member %d has voted for block %d, which it has not committed yet; try another member", s.config.Self, height)
 		}
 	}
+}
+
+func (s *Server) waitForVotedBlocks(ctx context.Context) *bulwarkv1.Refusal {
+	return s.waitForHeight(ctx, s.config.Backend.GetVotedHeight())
+}
+
+// confirmUnknownSigner returns the refusal of o if the voted blocks do not register its signer, and otherwise a temporary one.
+func (s *Server) confirmUnknownSigner(ctx context.Context, o outcome) outcome {
+	if !s.handlers.TryRLock() {
+		return outcome{refusal: timeoutRefusal}
+	}
+	defer s.handlers.RUnlock()
+	if refusal := s.waitForVotedBlocks(ctx); refusal != nil {
+		return outcome{refusal: refusal}
+	}
+	if getSignerStatus(s.config.Machine.Directory(), o.unknownSigner) == state.StatusRevoked { // or unknown
+		return outcome{refusal: o.refusal}
+	}
+	return outcome{refusal: bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_NOT_READY,
+		"member %d has only now learned the key of %s; submit the request again", s.config.Self, o.unknownSigner.Principal)}
+}
+
+// authorizeReader refuses caller with the given message if isAllowed is false, also in the state after the voted blocks.
+func (s *Server) authorizeReader(ctx context.Context, caller reader, isAllowed func(reader) (bool, error), format string, arguments ...any) error {
+	if ok, err := isAllowed(caller); ok || err != nil {
+		return err
+	}
+	if refusal := s.waitForVotedBlocks(ctx); refusal != nil {
+		return s.reportRefusal(refusal)
+	}
+	directory := s.config.Machine.Directory()
+	if principal, found := directory.FindPrincipal(caller.Name); found && directory != caller.directory {
+		if ok, err := isAllowed(reader{principal, directory}); ok || err != nil {
+			return err
+		}
+	}
+	return s.refuse(bulwarkv1.Reason_REASON_PERMISSION_DENIED, format, arguments...)
 }
 
 // startCurrentRead is startRead for an answer that no certificate proves.

@@ -2,7 +2,9 @@ package api_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"sync"
 	"testing"
 	"time"
@@ -78,6 +80,64 @@ func TestReadsWaitForTheBlocksThatTheMemberHasVotedFor(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// Each call arrives while the member has voted for the block that grants its right, and has not committed it.
+func TestRefusalsWaitForTheBlocksThatTheMemberHasVotedFor(t *testing.T) {
+	newcomer, member := apitest.NewSigner("newcomer"), bulwarkv1connect.NewCouncilServiceClient
+	key := require.Value(certificate.NewPrincipalKey(newcomer.Public()))
+	registration := certificate.Change{Kind: certificate.ChangePutPrincipal, Name: newcomer.Principal(), Roles: []string{"engineer"}, Keys: []certificate.PrincipalKey{key}}
+	promotion, suspension := registration, certificate.Change{Kind: certificate.ChangeSuspend, Name: newcomer.Principal()}
+	promotion.Roles, promotion.Keys = []string{certificate.RoleAuditor}, nil
+	getIdentity := func(ctx context.Context, _ *fixture, httpClient *http.Client, url string) error {
+		_, err := member(httpClient, url).GetIdentity(ctx, &bulwarkv1.GetIdentityRequest{})
+		return err
+	}
+	for name, test := range map[string]struct {
+		earlier []certificate.Change
+		change  certificate.Change
+		call    func(context.Context, *fixture, *http.Client, string) error
+	}{
+		"submission after a registration": {nil, registration, func(ctx context.Context, f *fixture, _ *http.Client, _ string) error {
+			_, err := f.client.SubmitSigned(ctx, f.signRequest(newcomer, apitest.NewOpening(20)))
+			return err
+		}},
+		"read after a registration": {nil, registration, getIdentity},
+		"read after a resumption":   {[]certificate.Change{registration, suspension}, certificate.Change{Kind: certificate.ChangeResume, Name: newcomer.Principal()}, getIdentity},
+		"proof after a new role": {[]certificate.Change{registration}, promotion, func(ctx context.Context, f *fixture, httpClient *http.Client, url string) error {
+			_, err := member(httpClient, url).Prove(ctx, &bulwarkv1.ProveRequest{Index: f.LogSize() - 1})
+			return err
+		}},
+		"bulk read after a new role": {[]certificate.Change{registration}, promotion, func(ctx context.Context, _ *fixture, httpClient *http.Client, url string) error {
+			response, err := httpClient.Do(require.Value(http.NewRequestWithContext(ctx, http.MethodGet, url+"/bulk", nil)))
+			if err == nil && response.Body.Close() == nil && response.StatusCode != http.StatusOK {
+				err = errors.New(response.Status)
+			}
+			return err
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				server := f.Members[0].Server
+				server.Handle("/bulk", server.RequireAuditor(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})))
+				if test.earlier != nil {
+					f.Govern(test.earlier...)
+				}
+				httpClient, url, err := f.client.HTTPClient(newcomer, 0)
+				f.checkError(err)
+				proposal := apitest.Submit(t, f.client, "admin-0", *require.Value(certificate.NewGovernanceRequests(certificate.ChangeSet{test.change}, ""))[0], certificate.OutcomePending)
+				review := f.signRequest(apitest.NewSigner("admin-1"), certificate.Request{Kind: certificate.RequestReview, Target: proposal.Entry.Request.AsTarget(), Approve: true})
+				if test.call(apitest.NewContext(t), f, httpClient, url) == nil {
+					t.Fatal("the call succeeded before the review")
+				}
+				f.IsHalted.Store(true)
+				f.HasVotedAhead.Store(true)
+				f.checkError(f.Enqueue(require.Value(state.NewRequestInput(review.Encode()))))
+				defer time.AfterFunc(500*time.Millisecond, func() { f.IsHalted.Store(false) }).Stop()
+				f.checkError(test.call(apitest.NewContext(t), f, httpClient, url))
+			})
+		})
 	}
 }
 

@@ -33,6 +33,8 @@ type outcome struct {
 	refusal     *bulwarkv1.Refusal
 	// needsLookup means that refusal applies only if the log lacks the request.
 	needsLookup bool
+	// unknownSigner is a request that is refused only if the blocks in flight do not register its key.
+	unknownSigner *certificate.Request
 }
 
 // post queues the outcome of t and wakes its sender. It never blocks.

@@ -13,14 +13,14 @@ import (
 )
 
 const (
-	// maxLookupCount bounds the retries that wait for a search of the log.
+	// maxLookupCount bounds the retries that wait for a search of the log, and the requests of unknown signers that wait for a commit.
 	maxLookupCount = 1024
 	// recentEntryCount entries at the end of the log are in the store's memory.
 	recentEntryCount = 4096
 )
 
 // resolveOutcome turns an outcome into a certificate or a refusal. It returns neither if
-// it has started a lookup, which will post another outcome for the ticket.
+// it has started a lookup or a wait, which will post another outcome for the ticket.
 func (s *Server) resolveOutcome(ctx context.Context, o outcome) (*certificate.Certificate, *bulwarkv1.Refusal) {
 	switch {
 	case o.certificate != nil || o.refusal != nil:
@@ -31,11 +31,16 @@ func (s *Server) resolveOutcome(ctx context.Context, o outcome) (*certificate.Ce
 		o.certificate, o.refusal = s.proveEntry(ctx, o.index)
 		o.needsLookup = o.isRetry && o.certificate != nil && isPending(o.certificate)
 	}
-	if o.needsLookup {
-		if s.lookupSlots.tryAcquire() {
+	if o.needsLookup || o.unknownSigner != nil {
+		// Anyone can send an unknown signer's request, so those must not take the slots of retries.
+		slots, finish := s.lookupSlots, s.lookUpRetry
+		if o.unknownSigner != nil {
+			slots, finish = s.unknownSignerSlots, s.confirmUnknownSigner
+		}
+		if slots.tryAcquire() {
 			go func() {
-				defer s.lookupSlots.release()
-				o.post(s.lookUpRetry(ctx, o))
+				defer slots.release()
+				o.post(finish(ctx, o))
 			}()
 			return nil, nil
 		}

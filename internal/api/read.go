@@ -99,7 +99,7 @@ func (s service) Prove(ctx context.Context, message *bulwarkv1.ProveRequest) (*b
 		return nil, err
 	}
 	if message.GetIndex() >= s.config.Store.Tip().Header.LogSize {
-		if refusal := s.waitForHeight(ctx, s.config.Backend.GetVotedHeight()); refusal != nil {
+		if refusal := s.waitForVotedBlocks(ctx); refusal != nil {
 			return nil, s.reportRefusal(refusal)
 		}
 	}

@@ -86,6 +86,7 @@ type Server struct {
 
 	readSlots, scanSlots readSlots
 	lookupSlots          semaphore
+	unknownSignerSlots   semaphore
 	suspendedLimiter     *rate.Limiter
 	handlers             sync.RWMutex
 }
@@ -102,15 +103,16 @@ func NewServer(config Config) (*Server, error) {
 	workerCount := min(max(runtime.GOMAXPROCS(0)/2, 1), 4)
 	s := &Server{
 		config: config, keyring: keyring, mux: http.NewServeMux(), metrics: newMetrics(config.Registerer),
-		authenticator:    newBatchAuthenticator(config.Machine.Authenticate, workerCount),
-		waiters:          newWaiterTable(),
-		suspendedLimiter: rate.NewLimiter(suspendedPerSecond, suspendedBurst),
-		tokens:           newCache[*auth.Token](maxCachedTokenCount),
-		accounts:         newAccountTable(),
-		remoteBudget:     newFairBudget(remoteRate, 4*turnCost),
-		lookupSlots:      make(semaphore, maxLookupCount),
-		readSlots:        readSlots{newFairSemaphore(workerCount)},
-		scanSlots:        readSlots{newFairSemaphore(1)},
+		authenticator:      newBatchAuthenticator(config.Machine.Authenticate, workerCount),
+		waiters:            newWaiterTable(),
+		suspendedLimiter:   rate.NewLimiter(suspendedPerSecond, suspendedBurst),
+		tokens:             newCache[*auth.Token](maxCachedTokenCount),
+		accounts:           newAccountTable(),
+		remoteBudget:       newFairBudget(remoteRate, 4*turnCost),
+		lookupSlots:        make(semaphore, maxLookupCount),
+		unknownSignerSlots: make(semaphore, maxLookupCount),
+		readSlots:          readSlots{newFairSemaphore(workerCount)},
+		scanSlots:          readSlots{newFairSemaphore(1)},
 	}
 	// Signatures and hashes do not compress, and decompression could amplify a request.
 	s.mux.Handle(bulwarkv1connect.NewCouncilServiceHandler(service{s},
