@@ -92,7 +92,7 @@ func openListener(ctx context.Context, address, certificatePath, keyPath string)
 	if err != nil {
 		return nil, err
 	}
-	if listener = (&headerListener{Listener: listener, maxSize: maxUnfinishedHeaderSize}); tlsConfig != nil {
+	if listener = (&boundedListener{Listener: listener, maxSize: maxUnfinishedHeaderSize, maxCount: maxIdleConnectionCount}); tlsConfig != nil {
 		listener = tls.NewListener(listener, tlsConfig)
 	}
 	return listener, nil
@@ -113,9 +113,10 @@ func (s *session) updatePinPeriodically(guard *enforce.Guard) {
 // serveProxy lets the requests in progress finish when ctx ends, since their approvals may be used.
 func serveProxy(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
 	server := &http.Server{
-		Handler: handler, ReadHeaderTimeout: proxyHeaderTimeout, ReadTimeout: proxyReadTimeout, ConnState: trackHeaderState,
+		Handler: handler, ReadHeaderTimeout: proxyHeaderTimeout, ReadTimeout: proxyReadTimeout,
 		DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
+	trackConnections(server)
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
 	select {
