@@ -29,8 +29,17 @@ stopped successor or dependence on the committed height. `FuzzDeniedProposalCanB
 | The policy diff | The council's limit of 50 ms: 500 bytes could still cost every audit that. No diff for a denied entry: `FormatChange` has no entry, and reviewers' tools need the bound too. | 4 µs of estimate a byte, where the example needs 0.13. Above it the diff says that the rules were not compared. |
 | Two revocations | A row for each proposal: cancelled ones pile up, or each write scans 256 for each of 8,192 keys. | One row, which counts until the later deadline once two were pending. It errs towards suspending a key, which one administrator can do anyway. |
 | Unknown memberships | One shared update of the council, and then a refusal: lagging members would make a genuine certificate a 403. | One proof at a time, and 64 MiB of waiters. A flood can still delay the first certificate of a new membership, until any other call follows the change. |
-| Headers | A limit on connections locks everyone out cheaply. Closing the largest would pick a fleet's certificate. | Close the oldest unfinished header above 32 MiB. Idle connections stay unbounded. |
+| Headers | A limit on connections locks everyone out cheaply. Closing the largest would pick a fleet's certificate. | Close the oldest unfinished header above 32 MiB. Above 4,096 connections without a running handler, close the oldest. |
 | CSV | Repeating every cell: 64 MB for one denied request | A cell above 1 KiB is not repeated, and a chunk is written in parts of 8 MiB. |
+
+## What a later reading found
+
+| Fault | Fix | Test |
+|---|---|---|
+| A member that had voted for a registration, a resumption or a new role, and not yet committed it, refused for good | Those refusals wait for the voted blocks, as "not found" does. A submission then gets `NOT_READY`, so the client resends it. Waiting inside admission was rejected: one unknown signer would stall a gateway's stream. | `TestRefusalsWaitForTheBlocksThatTheMemberHasVotedFor` |
+| The proxy's idle connections were unbounded. So were those of a refused request whose body never came, which `net/http` counts as active. | A connection is evictable whenever no handler runs. | `TestProxyClosesTheOldestIdleConnections` |
+| The PAM recipe's `sudoers` gave the group `sudo` every command, also on a host with narrower rules | It has only defaults. PAM still cannot see the command. | `TestSudoApprovalAllowsOnlyTheCommandsOfTheHost` |
+| The simulator demanded a rejoin after a rollback that only a retired key showed | It ignores retired keys, as members do. | `TestRollbackThatOnlyARetiredKeyShowsIsUndetected` |
 
 ## Does each fix have a test?
 

@@ -139,6 +139,15 @@ func TestSudoAdmitsOnlyWithUnusedApprovalForTheHost(t *testing.T) {
 	})
 }
 
+func TestSudoApprovalAllowsOnlyTheCommandsOfTheHost(t *testing.T) {
+	h := startHost(t)
+	command := h.newHostCommand("setpriv", "--reuid", "eng-0000", "--regid", "sudo", "--clear-groups", "sudo", "--stdin", "echo", "ADMITTED")
+	command.Stdin = strings.NewReader(h.approveAction("sudo.run", hostResource).ID.String() + "\n")
+	if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), "is not allowed to execute") {
+		t.Errorf("got %v and %q, expected a refusal of a command that /etc/sudoers does not list", err, output)
+	}
+}
+
 func TestPasswordReachesNoArgumentOrOutput(t *testing.T) {
 	directory, id := t.TempDir(), certificate.NewRequestID(time.Now()).String()
 	script := strings.NewReplacer("/usr/local/bin", directory, "/etc/bulwark", directory, "/run/", directory+"/").

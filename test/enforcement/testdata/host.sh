@@ -26,7 +26,7 @@ cp "$RECIPE/bulwark-pam" /usr/local/sbin/
 cp "$FILES/council.json" "$FILES/host.key" /etc/bulwark/
 echo host/north/web-1 >/etc/bulwark/resource
 install -m 440 "$RECIPE/sudoers" /etc/sudoers.d/bulwark
-echo '@includedir /etc/sudoers.d' >/etc/sudoers
+printf '%s\n' '%sudo ALL=(root) /bin/sh, /usr/bin/true' '@includedir /etc/sudoers.d' >/etc/sudoers
 cp "$RECIPE/sshd.conf" /etc/ssh/sshd_config
 install -m 644 "$FILES/user.pub" /home/keys/all
 cd /
