@@ -1,7 +1,11 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their figures, and what failed. An entry describes the code of
-its time. [The manual](../README.md) describes today's.
+its time. [The manual](../README.md) describes today's, and its [glossary](../docs/glossary.md) defines the terms.
+
+Models wrote the code and these entries, and did every review, trial and check that they report; no person took part. *The first release* is
+commit `0ca65fc`, and *the second release* `27bbcc9`. P1 to P8 are the [promises](../docs/threat-model.md#promises). A *target* is a figure that was set
+before the work.
 
 ## Consensus and liveness
 
@@ -79,4 +83,5 @@ its time. [The manual](../README.md) describes today's.
 - [user-trial](user-trial.md): A model's trial of the manual
 - [fault-review](fault-review.md): A model's search for more crashes and unbounded work
 - [replaced-tests](replaced-tests.md): Each test that was changed or deleted, and why
+- [manual](manual.md): What belongs in the manual, and what in a package or in `--help`
 - [layout](layout.md): Packages and their import rules

@@ -1,6 +1,6 @@
 # The baseline
 
-The baseline of the measurements is commit `625bcec`, the first with everything that the main job needs. The last missing piece was the
+The baseline of the measurements is commit `625bcec`, the first in which the core workflow, from a request to an audit, was complete. The last missing piece was the
 second verifier running in CI. That commit already has site relays and the first CPU work. Gains
 measured against it are therefore small; the earlier steps are in [cpu-per-block.md](cpu-per-block.md) and [vote-routing.md](vote-routing.md).
 

@@ -1,6 +1,6 @@
 # Faults of `proxy`, `notify`, PAM and the flags
 
-Trials of 27bbcc9 as a user found these. Each had a script that reproduced it with 4 members.
+Models that tried 27bbcc9 as users found these. Each had a script that reproduced it with 4 members.
 
 ## The proxy's memory
 

@@ -32,6 +32,9 @@ The overlap was the worst gap. It should gain more on a WAN, where the confirmat
 for a new process; I did not measure that. The last row is within the noise, and stays because it removed code. What remains is the CPU of
 11 calls. Skipping them for a recently confirmed pin would open a window for retired keys, so I did not try it.
 
+In the last version the median call took about 30 ms with `Client.Redeem`, 45 ms through `proxy` and 90 ms with `exec`
+(`go test ./test/enforcement -run '^$' -bench . -benchtime 30x`).
+
 A review reached the receiver after 90 to 180 ms at the median and 249 ms at worst in all runs. That is mostly the poll interval, so a long poll was not built.
 
 ## The proxy

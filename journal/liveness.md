@@ -91,7 +91,7 @@ The client sends its newest calls first, so the oldest wait for the end of the d
 
 ## Review of relayed proposals and preverification
 
-Reading that code found no safety error, and four of liveness. The random sweep now has blocks that are large enough for both, and a leader that misroutes them.
+A model read that code, and found no safety error and four of liveness. The random sweep now has blocks that are large enough for both, and a leader that misroutes them.
 
 | Finding | Fix | Test |
 |---|---|---|

@@ -65,7 +65,7 @@ These were not in the release, but reproduce attacks on it. `internal/sim/testda
 
 A check by a model that wrote none of these changes. It read each commit, and ran the tests of `27bbcc9` with faults planted where reading left a doubt.
 
-| Test and commit | Finding | Now |
+| Test and draft | Finding | Now |
 |---|---|---|
 | sim `TestForwardedObsoleteInputsDoNotDelayRequests`, `d9e793f` | Weaker in one respect: the flood lasted 1 s instead of 8. The frames, their rate and the members are the same, the wait is 200 ms instead of 2 s, and it fails with its fix reverted. It counts signatures and no other CPU time; the strategy `obsolete-rejoins` has that. | It floods for 8 s. |
 | sim `TestIdleLeaderStartsWithOneFullBlockInFlight`, `dec2c50` | Weaker. Exactly 1,024 entries became 1,024 to 1,477, where the code gives 1,144. It passes with the leader's limit raised by 100 or by 300. | Added: `TestIdleLeaderProposesOneFullBlockOfUntimedInputs` requires exactly 1,024. |
@@ -134,13 +134,13 @@ does, and the stability search draws complaints and withheld votes as well.
 
 ### Fault tests that were loosened while the rules were written
 
-| Test and commit | Finding | Now |
+| Test and draft | Finding | Now |
 |---|---|---|
-| sim `TestReviewOverloadOfCostlyRequests/few_principals`, deleted in `8caf6b2` | It still fails. Twelve principals flood with costly requests, and a request sent 3.29 s after the load waits 264 ms. The limit is 250 ms after 3 s. The leader stays. | **Open.** `TestCostlyFloodsOfTwelvePrincipalsReplaceNoLeader` runs that load, and requires only that the leader stays. |
-| sim `TestReviewCostlyRequestIsNotOvertakenInTheWindow`, deleted in `8caf6b2` | It passes. | Restored |
-| client `stability_test.go`, `13e848f` | The limit for light clients rose from 1.3 to 2 submissions a request. In an overload they send 1.40 to 1.43, so 1.3 fails. | **Open** for an overload, whose limit is now 1.5. A rising latency has 1.3 again. |
-| client `TestFrozenLeaderSiteDelaysNoCallPastViewChange`, `13e848f` | It lost half of its load's duration, and its limit of 2 submissions a request. | Both restored |
-| client `TestOverloadIsNotAmplifiedAndEndsWithin3Seconds`, `13e848f` | Afterwards a light client may wait 250 ms instead of 75, and its median is unchecked. The old limits held in three runs. A gateway's limit fell to 35 ms. | Unchanged: the pool is random, and three runs do not show that 75 ms always holds. |
+| sim `TestReviewOverloadOfCostlyRequests/few_principals`, deleted in a draft of `2b179c7` | It still fails. Twelve principals flood with costly requests, and a request sent 3.29 s after the load waits 264 ms. The limit is 250 ms after 3 s. The leader stays. | **Open.** `TestCostlyFloodsOfTwelvePrincipalsReplaceNoLeader` runs that load, and requires only that the leader stays. |
+| sim `TestReviewCostlyRequestIsNotOvertakenInTheWindow`, deleted in a draft of `2b179c7` | It passes. | Restored |
+| client `stability_test.go`, a draft of `83cde99` | The limit for light clients rose from 1.3 to 2 submissions a request. In an overload they send 1.40 to 1.43, so 1.3 fails. | **Open** for an overload, whose limit is now 1.5. A rising latency has 1.3 again. |
+| client `TestFrozenLeaderSiteDelaysNoCallPastViewChange`, a draft of `83cde99` | It lost half of its load's duration, and its limit of 2 submissions a request. | Both restored |
+| client `TestOverloadIsNotAmplifiedAndEndsWithin3Seconds`, a draft of `83cde99` | Afterwards a light client may wait 250 ms instead of 75, and its median is unchecked. The old limits held in three runs. A gateway's limit fell to 35 ms. | Unchanged: the pool is random, and three runs do not show that 75 ms always holds. |
 | sim `TestPrincipalBelowItsShareEarnsTheLeaderNoCredit` | As a known violation in `experiments/` it sent 500 requests a second, and now 250 and 290. At 500 it still fails, with a p99 of 641 ms under a leader that stays. | Unchanged: the share is now 300, so the bound excludes that rate. |
 
 ### Replaced unit tests

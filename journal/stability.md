@@ -34,7 +34,7 @@ The table gives the view changes of each run, and the others' p99 in the runs th
 | Demand, measured without the leader; a third of the quota when starved | 11, 1, 1, and 1, 2, 0 | 357 | One sample for each overtaken backlog, every 110 ms, is 2,800 a second. Samples overtake other requests, so it fed itself. |
 | One such sample in 2 s for a flood | 0, 0, 0, 1 | 282 to 310 | The start of a flood, before anyone is known to be over its share |
 | 2T before the window is used for a principal that is being served | 0, 0, 0, 0 | 208 to 406 | The simulator: a padding leader held the busiest principal to 100 a second. |
-| That leniency only beside more than three unserved floods; a flood ends when its share has paid (from the review) | 1 in all six | | The second change hid the floods: a member that sheds one sees little more of it than its share. |
+| That leniency only beside more than three unserved floods; a flood ends when its share has paid (from a model's review) | 1 in all six | | The second change hid the floods: a member that sheds one sees little more of it than its share. |
 | A flood lasts 2 s again, but one burst is none; the leader's claim; short queues first; starvation lasts 2 s | 0 in four, and 1 in two | 328 to 457 | Both failures were on one leader's machine, which stalled for 100 to 200 ms at a time. |
 
 ## The final runs
@@ -122,5 +122,5 @@ simulator 50 requests of 8 KB took 234 ms with 128 units, 206 to 235 with 256 an
 
 - That a chain of samples would die out because each is the oldest. With three copies and lazy verification, requests pass each other all the time.
 - That the leader was slow from its own work. Its consensus goroutine used a quarter of a core, and waited for one the rest of the time.
-- That the new rules would be smaller. `mempool` grew by a third. Each of the five progress counters answers a run that failed, which is the kind of growth that the design meant to end.
+- That the new rules would be smaller. `mempool` grew by a third. Each of the five progress counters answers a run that failed, which is the kind of growth that the seven rules were meant to end.
   Fair queueing that members check exactly is still the way to a smaller rule.

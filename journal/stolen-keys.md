@@ -2,7 +2,7 @@
 
 ## Problem
 
-A trial of the second release showed five unsafe defaults. `resume`, reviewed before `rotate-key`, reactivated the stolen key. An approval
+A trial of the second release by a model showed five unsafe defaults. `resume`, reviewed before `rotate-key`, reactivated the stolen key. An approval
 outlived its reviewer's suspension. The example policy let one responder push firmware to 2,000 devices, and a device with an empty
 `resource_names` cell redeem anything. `policy check` passed `Request::"current".breakglass`, which denied every matching request.
 
