@@ -1,6 +1,17 @@
 // Package lab runs experiments on a council of real processes: it offers load,
 // injects faults, and checks what clients saw and members stored against the
-// promises. docs/lab.md is the manual.
+// promises. docs/lab.md is the manual. The checks of a run are:
+//
+//   - P1: each certificate has a valid proof and commit signatures of a quorum, for
+//     exactly the request that was sent. No request, index or log size is certified
+//     in two ways. The log decides no request twice, and holds none that no client sent.
+//   - P2: every certified entry is at its index in the logs on disk. A retry gets the same entry.
+//   - P3: the members' logs are prefixes of one another, and match every certified root.
+//   - P4: no request is sent and certified while kills, pauses and partitions leave
+//     its client no quorum.
+//   - P5: every equivocator is convicted once, with valid evidence, and no other member is.
+//   - P6: no member stops by itself, and every member votes and catches up after the last fault.
+//   - policy: each outcome and its policy IDs are those of plain Cedar over the genesis state.
 package lab
 
 import (

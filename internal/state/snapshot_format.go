@@ -12,8 +12,41 @@ import (
 	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
-// A magic starts an encoded snapshot, and holds the format's version.
-// docs/formats-entries.md gives the rest.
+// A magic starts an encoded snapshot, and holds the format's version. The format
+// is in the notation of docs/formats-entries.md. bytes32 has a u32 length, and
+// list32<T> a u32 count:
+//
+//	snapshot = "bulwark/snapshot/v3\0" ‖ council_id ‖ time ‖ log_size: u64 ‖ next_epoch: u64
+//	           ‖ window_marks: list<expiry: time ‖ index: u64>
+//	           ‖ registry: bytes32 holding a change_set
+//	           ‖ membership: bytes32 ‖ retired: list<membership: bytes32 ‖ expiry: time>
+//	           ‖ member_keys: list32<id: u8 ‖ key>
+//	           ‖ convictions: list32<index: u64 ‖ time ‖ the body of an evidence entry>
+//	           ‖ rejoins: list32<id: u8 ‖ nonce: hash ‖ sealed_epoch: u64 ‖ refill_time: time>
+//	           ‖ list32<pending>
+//	           ‖ uploads: table<payload: bytes16>
+//	           ‖ uses: table<is_revoked: bool ‖ index: u64>
+//	           ‖ quotas: table<list<time>>
+//	           ‖ leases: table<holder: bytes8 ‖ index: u64>
+//	           ‖ freezes: table<nothing> ‖ proposers: table<nothing>
+//	           ‖ ready_members: list<id: u8> ‖ last_changes: table<index: u64>
+//	           ‖ fleet_approvals: table<index: u64 ‖ request: bytes16 ‖ reviewers: list<bytes8>>
+//	           ‖ key_deactivations: table<index: u64> ‖ revocation_proposals: table<index: u64>
+//	           ‖ only if a row is reserved: owners of the uses, quotas, leases and freezes, in that order
+//	pending  = index: u64 ‖ time ‖ deadline: time ‖ request: bytes16 ‖ change_set: bytes32 ‖ list<requirement>
+//	           ‖ reviews: list32<principal: bytes8 ‖ key_id: u32 ‖ approve: bool>
+//	table<V> = list32<key: bytes16 ‖ expiry: time ‖ V>, sorted by key
+//	owners   = list32<key: bytes16 ‖ principal: bytes8>, sorted by key
+//
+// The key of a use is the approval's request_key, followed for one resource of a
+// fleet by its index in resources as a u16. The keys of the last two tables are
+// principal ‖ " " ‖ key_id, and there an index of 0 stands for several proposals.
+// A snapshot omits the deduplication window; the first mark gives the index from
+// which the log refills it.
+//
+// Before rules version 3 the magic has v2, and the snapshot lacks reviewers and the
+// last two tables. Under version 1 with no ready member it has v1, and the snapshot
+// also lacks ready_members, last_changes and fleet_approvals.
 const (
 	snapshotMagicV1 = "bulwark/snapshot/v1\x00"
 	snapshotMagicV2 = "bulwark/snapshot/v2\x00"
