@@ -23,19 +23,17 @@ type peerReader struct {
 
 func (r *peerReader) Now() time.Duration           { return time.Since(r.member.startedAt) }
 func (r *peerReader) Sleep(duration time.Duration) { r.member.sleep(duration) }
-func (r *peerReader) State() replica.ReaderState   { return r.member.getReaderState() }
+func (r *peerReader) IsQueueOpen() bool            { return r.member.isQueueOpen.Load() }
 func (r *peerReader) IsPenalized() bool            { return r.isPenalized.Load() }
 func (r *peerReader) ClearPenalty()                { r.isPenalized.Store(false) }
 
 func (r *peerReader) ReportFlood() {
-	from := r.from
-	r.member.postEvent(func(target *replica.Replica, now clock.Reading) { target.ReportFlood(now, from) })
+	r.member.postEvent(func(target *replica.Replica, now clock.Reading) { target.ReportFlood(now, r.from) })
 }
 
 // Receive implements transport.Handler.
 func (m *member) Receive(from certificate.MemberID, frame []byte) {
 	reader := &m.readers[from]
-	reader.member, reader.from = m, from
 	message, err := mempool.DecodeMessage(frame)
 	if err != nil {
 		m.metrics.malformedFrames.Inc()
@@ -55,7 +53,7 @@ func (m *member) dispatchMessage(from certificate.MemberID, message wire.Message
 	if cosignature, isCosignature := message.(*wire.Cosignature); isCosignature {
 		m.checkpoints.Receive(from, cosignature.SignedStatement)
 	}
-	action := m.getReaderState().ChooseAction(message, size)
+	action := replica.ChooseFrameAction(&m.readers[from], message, size)
 	if action == replica.DiscardFrame {
 		return
 	}
@@ -78,10 +76,6 @@ func (m *member) dispatchMessage(from certificate.MemberID, message wire.Message
 	case <-handled:
 	case <-m.ctx.Done():
 	}
-}
-
-func (m *member) getReaderState() replica.ReaderState {
-	return replica.ReaderState{IsQueueOpen: m.isQueueOpen.Load()}
 }
 
 func (m *member) sleep(duration time.Duration) {

@@ -97,6 +97,9 @@ func Run(ctx context.Context, options Options) (err error) {
 		keyring: signer.NewKeyring(directory.Council.ID(), directory.Config.ID, directory.SigningKeys),
 		events:  make(chan event, eventQueueLength), idleLoop: make(chan *loop, 1), busyLoop: make(chan *loop, 1),
 	}
+	for id := range m.readers {
+		m.readers[id].member, m.readers[id].from = m, certificate.MemberID(id)
+	}
 	m.status.Store(&replica.Status{State: replica.StateSyncing, Reason: "starting"})
 	m.metrics = newMetrics(m)
 	if err := m.openLedger(); err != nil {

@@ -31,11 +31,6 @@ const (
 	qcDiscount = 4
 )
 
-// ReaderState is the part of a replica's state that the readers of its peers' connections need.
-type ReaderState struct {
-	IsQueueOpen bool
-}
-
 // FrameAction is what a reader does with a decoded frame.
 type FrameAction uint8
 
@@ -49,10 +44,10 @@ const (
 	PostFrameAndWait
 )
 
-// ChooseAction returns the action for a frame of size bytes that holds message.
-func (r ReaderState) ChooseAction(message wire.Message, size int) FrameAction {
+// ChooseFrameAction returns the action for a frame of size bytes that holds message.
+func ChooseFrameAction(reader Reader, message wire.Message, size int) FrameAction {
 	switch forward, isForward := message.(*mempool.Forward); {
-	case isForward && !r.IsQueueOpen && forward.Mode != wire.ForwardTimedBroadcast:
+	case isForward && !reader.IsQueueOpen() && forward.Mode != wire.ForwardTimedBroadcast:
 		return DiscardFrame
 	case size > largeFrameSize:
 		return PostFrameAndWait
@@ -65,7 +60,8 @@ type Reader interface {
 	// Now returns the reader's monotonic time, which Sleep advances.
 	Now() time.Duration
 	Sleep(duration time.Duration)
-	State() ReaderState
+	// IsQueueOpen returns a recent result of Replica.IsQueueOpen.
+	IsQueueOpen() bool
 	// IsPenalized reports that Replica.IsIgnoring held after one of the peer's frames since ClearPenalty.
 	IsPenalized() bool
 	ClearPenalty()
@@ -92,7 +88,7 @@ func (l *Limiter) FinishFrame(reader Reader, message wire.Message, size int) (pa
 		reader.ClearPenalty()
 	}
 	now := reader.Now()
-	lead := l.budget.spend(now, reader.State().computeCost(message, size), byteRate{readByteRate, readBurst})
+	lead := l.budget.spend(now, computeFrameCost(message, size, reader.IsQueueOpen()), byteRate{readByteRate, readBurst})
 	if lead > floodThreshold && now >= l.nextReportAt {
 		l.nextReportAt = now + floodThreshold
 		reader.ReportFlood()
@@ -103,8 +99,8 @@ func (l *Limiter) FinishFrame(reader Reader, message wire.Message, size int) (pa
 	return 0
 }
 
-// computeCost returns the bytes that a frame of size bytes counts for against readByteRate.
-func (r ReaderState) computeCost(message wire.Message, size int) int {
+// computeFrameCost returns the bytes that a frame of size bytes counts for against readByteRate.
+func computeFrameCost(message wire.Message, size int, isQueueOpen bool) int {
 	cost := size + frameCost
 	switch message := message.(type) {
 	case *wire.Blocks:
@@ -116,7 +112,7 @@ func (r ReaderState) computeCost(message wire.Message, size int) int {
 	case *mempool.Forward:
 		if message.Mode == wire.ForwardTimedBroadcast {
 			cost /= 2 // an honest member then uses at most a third of its rate for these
-		} else if r.IsQueueOpen {
+		} else if isQueueOpen {
 			cost = (2*size + frameCost) / bulkDiscount
 		}
 	}

@@ -40,10 +40,6 @@ func (p *process) getReader(from *node) *reader {
 	return p.readers[from.index]
 }
 
-func (p *process) getReaderState() replica.ReaderState {
-	return replica.ReaderState{IsQueueOpen: p.replica.IsQueueOpen()}
-}
-
 // expectFrame schedules the arrival of a frame, unless the connection is full.
 func (r *reader) expectFrame(delay time.Duration, sent delivery) {
 	if r.unreadSize+len(sent.frame) > connectionCapacity {
@@ -76,7 +72,7 @@ func (r *reader) readNextFrame() {
 	if _, isForward := next.message.(*mempool.Forward); isForward {
 		next.message = must(mempool.DecodeMessage(next.frame)) // An input remembers that it was verified.
 	}
-	switch action := p.getReaderState().ChooseAction(next.message, len(next.frame)); {
+	switch action := replica.ChooseFrameAction(r, next.message, len(next.frame)); {
 	case action == replica.DiscardFrame:
 		r.finishFrame(next)
 	case r.readyAt-s.now <= wakeUpDelay: // one event fewer for most frames
@@ -105,7 +101,7 @@ func (r *reader) postFrame(next delivery, action replica.FrameAction) {
 
 func (r *reader) Now() time.Duration           { return r.readyAt - r.process.startedAt }
 func (r *reader) Sleep(duration time.Duration) { r.readyAt += duration }
-func (r *reader) State() replica.ReaderState   { return r.process.getReaderState() }
+func (r *reader) IsQueueOpen() bool            { return r.process.replica.IsQueueOpen() }
 func (r *reader) IsPenalized() bool            { return r.isPenalized }
 func (r *reader) ClearPenalty()                { r.isPenalized = false }
 
