@@ -32,21 +32,22 @@ func (c *Core) sendCommitVotes() {
 	}
 }
 
-// commitCertifiedBlocks applies each commit QC whose blocks are available.
-func (c *Core) commitCertifiedBlocks() {
-	for len(c.commitQCs) > 0 && c.failure == nil {
-		qc := c.commitQCs[0]
-		chain, err := c.executeCertified(blockIDOf(&qc.Statement))
-		if errors.Is(err, errUnavailable) {
-			return
-		}
-		if err != nil {
-			c.fail(fmt.Errorf("a quorum committed a block that this member rejects; check that all members run the same release: %w", err))
-			return
-		}
+// commitCertifiedBlocks applies the lowest commit QC, and reports whether its blocks were available.
+func (c *Core) commitCertifiedBlocks() bool {
+	if len(c.commitQCs) == 0 {
+		return false
+	}
+	qc := c.commitQCs[0]
+	switch chain, err := c.executeCertified(blockIDOf(&qc.Statement)); {
+	case errors.Is(err, errUnavailable):
+		return false
+	case err != nil:
+		c.fail(fmt.Errorf("a quorum committed a block that this member rejects; check that all members run the same release: %w", err))
+	case len(c.events) == 0: // otherwise the next step commits, after the caller has seen the executions
 		c.commitQCs = c.commitQCs[1:]
 		c.commit(chain, qc)
 	}
+	return true
 }
 
 func (c *Core) commit(chain []*blockNode, qc *certificate.QC) {
@@ -58,7 +59,7 @@ func (c *Core) commit(chain []*blockNode, qc *certificate.QC) {
 	if c.IsVoting() {
 		c.storeChain(chain) // so that the WAL has no gap above the durable log
 	}
-	if err := c.host.Append(commit); err != nil {
+	if err := c.effects.Append(commit.Blocks, qc); err != nil {
 		c.fail(fmt.Errorf("append height %d to the log: %w", qc.Height, err))
 		return
 	}
@@ -74,13 +75,9 @@ func (c *Core) commit(chain []*blockNode, qc *certificate.QC) {
 		c.view.hasCommitted = true
 	}
 	c.refreshConvictions()
-	c.host.ObserveCommit(commit)
-
-	header := &c.tree.root.block.Header
-	if header.Sealed {
-		c.enterEpoch(header)
-	}
-	if header.Height/pruneInterval != previousHeight/pruneInterval {
+	c.emitEvent(Event{Kind: EventCommit, Commit: commit})
+	c.epoch.isSealed = c.Tip().Sealed
+	if c.Tip().Height/pruneInterval != previousHeight/pruneInterval {
 		c.pruneRounds()
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/signer"
 	"github.com/bulwark-council/bulwark/internal/state"
-	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 // Limits on blocks and on the heights that a member handles.
@@ -26,7 +25,7 @@ const (
 	maxBlockBytes = 3 << 20
 )
 
-// Host is what a Core needs from its caller. Its methods must not block, and may
+// Host answers a Core's queries. Its methods must not block, and may
 // call only the Core's methods that change nothing.
 type Host interface {
 	// ReadClocks returns the monotonic time, with which blocks are stamped on arrival, and the council time.
@@ -39,41 +38,19 @@ type Host interface {
 	// cost. MayRejoinSeal reports whether it votes now for one that holds a rejoin. Both only delay a vote.
 	MayExtend(costInFlight int) bool
 	MayRejoinSeal() bool
-
-	// Penalize reports a message that no honest member sends. IsIgnoring then holds for a while.
-	Penalize(peer certificate.MemberID, cause string)
+	// IsIgnoring reports whether peer is serving a penalty.
 	IsIgnoring(peer certificate.MemberID) bool
 	// AcceptsEntries reports whether the entries of a proposal from peer, which is not the leader, are taken.
 	AcceptsEntries(peer certificate.MemberID) bool
-	// RejectEntries reports that entries which peer relayed did not match their header.
-	RejectEntries(peer certificate.MemberID)
-	// StartPreverify asks for state.Machine.Preverify of the block's entries, and then for
-	// a call of FinishPreverify. At most MaxPreverifyCount are in flight.
-	StartPreverify(block *certificate.Block)
-
-	// ObserveProposal reports a proposal whose vote is verified. isNew is false if its block was already held.
-	ObserveProposal(from certificate.MemberID, proposal *wire.Proposal, isNew bool)
-	// ObserveQC reports a verified QC that the member did not have.
-	ObserveQC(qc *certificate.QC)
-	// ObserveExecution reports a valid block that the member has built or executed.
-	ObserveExecution(layer *state.Layer, proposer certificate.MemberID)
-	// ObserveView reports that the view changed. isNewEpoch is true for the first view after a seal.
-	ObserveView(isNewEpoch bool)
-	// Append adds blocks to the log, before the state machine applies them. An error is final.
-	Append(commit *Commit) error
-	// ObserveCommit reports blocks that are now in the log and the state machine.
-	ObserveCommit(commit *Commit)
 }
 
-// Commit is a run of consecutive blocks of one epoch, finalized by one QC.
-type Commit struct {
-	Blocks []*certificate.Block
-	// ArrivalTimes has the monotonic time at which each block reached this member.
-	ArrivalTimes []time.Duration
-	QC           *certificate.QC
-	// Membership is the one that voted on the blocks.
-	Membership *certificate.Membership
-	Ordered    []state.Ordered
+// Effects has the two effects that cannot wait for the end of a step. All others are events.
+type Effects interface {
+	// Append adds blocks to the log, before the state machine applies them. An error is final.
+	Append(blocks []*certificate.Block, qc *certificate.QC) error
+	// StartPreverify asks for state.Machine.Preverify of the block's entries, while the Core executes
+	// its ancestors, and then for a call of FinishPreverify. At most MaxPreverifyCount are in flight.
+	StartPreverify(block *certificate.Block)
 }
 
 // Config holds what a Core is made of.

@@ -18,6 +18,7 @@ type Core struct {
 	machine   *state.Machine
 	signer    *signer.Signer
 	host      Host
+	effects   Effects
 	logger    *slog.Logger
 	verify    certificate.VerifyFunc
 
@@ -25,6 +26,13 @@ type Core struct {
 	failure error
 	// isSuspended reports that the caller has taken the state machine, from Suspend until Resume.
 	isSuspended bool
+	// resumedTip is the argument of Resume, until its last step.
+	resumedTip *certificate.CertifiedHeader
+
+	// events await TakeEvent, oldest first.
+	events []Event
+	// isSettling and isVoteDue report that the work of Settle or Vote is unfinished.
+	isSettling, isVoteDue bool
 
 	// storedSealEpoch is the latest epoch whose preceding seal is known to be durable.
 	storedSealEpoch uint64
@@ -44,6 +52,8 @@ type Core struct {
 	peers [certificate.MaxMemberCount]*peer
 	// hasDeferredMessages is set when deferred messages may have become current.
 	hasDeferredMessages bool
+	// replayQueue holds the deferred messages that the next steps handle.
+	replayQueue []deferredMessage
 	// executedCost is the cost of the blocks executed since the start of Settle.
 	executedCost   int
 	preverifyCount int
@@ -57,10 +67,10 @@ type Core struct {
 }
 
 // New returns a suspended Core. It does not vote until its peers confirm that its disk is current.
-func New(config Config, host Host) *Core {
+func New(config Config, host Host, effects Effects) *Core {
 	c := &Core{
 		councilID: config.CouncilID, self: config.Self, machine: config.Machine, signer: config.Signer,
-		host: host, logger: config.Logger, verify: config.Verify, isSuspended: true,
+		host: host, effects: effects, logger: config.Logger, verify: config.Verify, isSuspended: true,
 		rounds:   make(map[certificate.Rank]*round),
 		tree:     blockTree{nodes: make(map[certificate.Hash]*blockNode)},
 		evidence: evidence.New(config.CouncilID, config.Self, config.Verify),
@@ -108,7 +118,7 @@ func (c *Core) Receive(from certificate.MemberID, message wire.Message) {
 
 // dispatch handles the messages that need the state machine.
 func (c *Core) dispatch(sender *peer, message wire.Message) {
-	if c.isSuspended || c.host.IsIgnoring(sender.id) {
+	if c.isSuspended || c.isIgnoring(sender) {
 		return
 	}
 	switch message := message.(type) {
@@ -127,22 +137,46 @@ func (c *Core) dispatch(sender *peer, message wire.Message) {
 	}
 }
 
-// Settle applies what the recorded messages prove, until they prove nothing more.
-func (c *Core) Settle() {
-	c.executedCost = 0
-	for c.failure == nil && !c.isSuspended {
-		c.formQCs()
-		c.commitCertifiedBlocks()
-		c.updateRecovery()
-		if !c.hasDeferredMessages {
-			return
-		}
-		c.replayDeferred()
+// Settle makes TakeEvent apply what the recorded messages prove, until they prove nothing more.
+func (c *Core) Settle() { c.isSettling, c.executedCost = true, 0 }
+
+// Vote makes TakeEvent sign whatever the rules allow in the current state, except a proposal.
+func (c *Core) Vote() { c.isVoteDue = true }
+
+// runStep does the most urgent piece of pending work, and reports whether there was any.
+func (c *Core) runStep() bool {
+	switch {
+	case c.failure != nil:
+		return false
+	case c.epoch.isSealed:
+		c.enterEpoch(c.Tip(), EventEpoch)
+	case c.epoch.needsRestore:
+		c.restoreSignedState()
+	case c.resumedTip != nil:
+		c.finishResume()
+	case len(c.replayQueue) > 0:
+		c.replayMessage()
+	case c.isSettling:
+		c.isSettling = !c.isSuspended && c.runSettleStep()
+	case c.isVoteDue:
+		c.isVoteDue = false
+		c.sendVotes()
+	default:
+		return false
 	}
+	return true
 }
 
-// Vote signs whatever the rules allow in the current state, except a proposal.
-func (c *Core) Vote() {
+// runSettleStep reports whether a further step may follow.
+func (c *Core) runSettleStep() bool {
+	if c.formQC() || c.commitCertifiedBlocks() {
+		return true
+	}
+	c.updateRecovery()
+	return c.queueDeferredMessages()
+}
+
+func (c *Core) sendVotes() {
 	if !c.CanChangeView() || !c.alignSigner() || !c.IsVoting() {
 		return
 	}

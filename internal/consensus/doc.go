@@ -1,9 +1,10 @@
 // Package consensus is the voting core of a member: pipelined PBFT with a stable
 // leader, view changes, epochs, the rollback check and evidence.
 //
-// A Core has no goroutine, timer, socket, disk or log store, and decides nothing
-// by how long it has waited. Its caller reports messages and then calls Settle and
-// Vote. The caller chooses when to change the view and when to propose, and carries
+// A Core has no goroutine, timer, socket or disk, and decides nothing by how long
+// it has waited. Its caller reports messages, calls Settle and Vote, and after each
+// call takes the results from TakeEvent.
+// The caller chooses when to change the view and when to propose, and carries
 // the signatures that package signer releases. No choice of the caller can break safety.
 //
 // Receive only validates and records. Vote derives every signature from the
@@ -19,7 +20,7 @@
 //  4. Peer input never panics, and the memory that it can occupy is bounded.
 //  5. The QC that sealed an epoch is durable before the member signs anything in the next one.
 //  6. Between two calls of Settle, a Core executes blocks of less than twice
-//     state.MaxBlockCost, and leaves their client signatures to its Host.
+//     state.MaxBlockCost, and leaves their client signatures to its caller.
 //  7. A block that a QC certifies stays cached until its height is committed.
 //
 // docs/protocol.md describes the protocol.

@@ -103,7 +103,7 @@ func (m *member) receiveProposal(e event) {
 	signerID := e.takeMember("signer", certificate.MemberID(view%memberCount))
 	vote := m.council.Sign(signerID, m.makeVote("prepare", name, view))
 	e.applySignatureOption(&vote.Signature)
-	m.core.Receive(e.takeMember("from", signerID), &wire.Proposal{Vote: vote, Block: m.copyBlock(name, e)})
+	m.receiveMessage(e.takeMember("from", signerID), &wire.Proposal{Vote: vote, Block: m.copyBlock(name, e)})
 }
 
 func (m *member) receiveVotes(e event) {
@@ -111,14 +111,14 @@ func (m *member) receiveVotes(e event) {
 	for _, id := range e.takeSenders() {
 		vote := m.council.Sign(e.takeMember("signer", id), statement)
 		e.applySignatureOption(&vote.Signature)
-		m.core.Receive(id, &wire.Votes{Votes: []certificate.SignedStatement{vote}})
+		m.receiveMessage(id, &wire.Votes{Votes: []certificate.SignedStatement{vote}})
 	}
 }
 
 func (m *member) receiveQC(e event) {
 	qc := m.makeQC(m.makeVote(e.arguments[0], e.arguments[1], e.takeNumber("view", 0)))
 	e.applySignatureOption(&qc.Signatures[0])
-	m.core.Receive(e.takeMember("from", 0), &wire.QC{QC: *qc})
+	m.receiveMessage(e.takeMember("from", 0), &wire.QC{QC: *qc})
 }
 
 func (m *member) signViewChange(id certificate.MemberID, view uint64, lock *certificate.QC) certificate.SignedStatement {
@@ -132,7 +132,7 @@ func (m *member) signViewChange(id certificate.MemberID, view uint64, lock *cert
 func (m *member) receiveViewChange(e event) {
 	id, lock := e.takeMember("from", 0), e.takeString("lock", "none")
 	statement := m.signViewChange(id, e.takeNumber("view", 1), m.parseLock(lock))
-	m.core.Receive(id, &wire.ViewChange{Statement: statement, Lock: m.parseLock(e.takeString("attached", lock))})
+	m.receiveMessage(id, &wire.ViewChange{Statement: statement, Lock: m.parseLock(e.takeString("attached", lock))})
 }
 
 func (m *member) receiveNewView(e event) {
@@ -148,7 +148,7 @@ func (m *member) receiveNewView(e event) {
 		Kind: certificate.KindNewView, Epoch: m.core.Epoch(), View: view, Height: base.Height, Hash: base.Hash(),
 	})
 	e.applySignatureOption(&message.ViewChanges[0].Signature)
-	m.core.Receive(id, message)
+	m.receiveMessage(id, message)
 }
 
 func (m *member) receiveRecoveryReplies(e event) {
@@ -161,7 +161,7 @@ func (m *member) receiveRecoveryReplies(e event) {
 		reply.CommitQC = m.makeQC(m.makeVote("commit", name, 0))
 	}
 	for _, id := range e.takeSenders() {
-		m.core.Receive(id, reply)
+		m.receiveMessage(id, reply)
 	}
 }
 

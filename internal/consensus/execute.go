@@ -13,7 +13,7 @@ const (
 	// minPreverifiedCount is the number of entries from which their signatures take
 	// longer than the handover to another goroutine.
 	minPreverifiedCount = 8
-	// MaxPreverifyCount keeps the host's verifier busy, and a replaced leader's backlog out of it.
+	// MaxPreverifyCount keeps the caller's verifier busy, and a replaced leader's backlog out of it.
 	MaxPreverifyCount = 2
 )
 
@@ -82,16 +82,16 @@ func (n *blockNode) needsPreverify() bool {
 		(len(n.block.Entries) >= minPreverifiedCount || state.MayHoldChangeSet(n.block.Entries))
 }
 
-// requestBody has the host verify a block's client signatures, if it has room for the work.
+// requestBody has the caller verify a block's client signatures, if it has room for the work.
 func (c *Core) requestBody(node *blockNode) {
 	if node.needsPreverify() && !node.isPreverifying && c.preverifyCount < MaxPreverifyCount {
 		node.isPreverifying = true
 		c.preverifyCount++
-		c.host.StartPreverify(node.block)
+		c.effects.StartPreverify(node.block)
 	}
 }
 
-// FinishPreverify reports the result of Host.StartPreverify.
+// FinishPreverify reports the result of Effects.StartPreverify.
 func (c *Core) FinishPreverify(block *certificate.Block, body *state.Body) {
 	c.preverifyCount--
 	if node := c.tree.nodes[block.Hash()]; node != nil && node.block == block {
@@ -104,7 +104,7 @@ func (c *Core) FinishPreverify(block *certificate.Block, body *state.Body) {
 func (c *Core) discardEntries(node *blockNode) {
 	delete(c.tree.nodes, node.hash)
 	if node.isRelayed {
-		c.host.RejectEntries(node.source) // a penalty would let a leader silence honest relays
+		c.emitEvent(Event{Kind: EventRejectedEntries, Member: node.source}) // a penalty would let a leader silence honest relays
 	} else {
 		c.penalize(c.getPeer(node.source), "block entries do not match the header")
 	}
@@ -136,7 +136,7 @@ func (c *Core) execute(parent, node *blockNode) bool {
 	}
 	node.frontier, node.layer = &frontier, layer
 	c.executedCost += layer.Cost()
-	c.host.ObserveExecution(layer, block.Proposer)
+	c.emitEvent(Event{Kind: EventExecution, Block: block, Layer: layer})
 	return true
 }
 

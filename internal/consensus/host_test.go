@@ -65,7 +65,7 @@ func (m *member) startProcess() {
 	m.core = consensus.New(consensus.Config{
 		CouncilID: m.council.Council.ID(), Self: m.self, Nonce: m.nonce, Machine: m.machine, Signer: m.signer,
 		Stored: stored, Logger: slog.New(slog.DiscardHandler), Verify: certificate.VerifyBatch,
-	}, m)
+	}, m, m)
 	m.resumeFromLog()
 }
 
@@ -76,14 +76,17 @@ func (m *member) resumeFromLog() {
 	}
 	tip := m.council.Certify(certificate.KindCommit, m.logTip.Header)
 	m.core.Resume(&tip, m.logTip.frontier, &seal.Header)
+	m.printCoreEvents()
 }
 
 // advance runs the Core, the verifier and the disk until none has work, and prints a changed status.
 func (m *member) advance() {
+	m.printCoreEvents()
 	for hasWork := true; hasWork; {
 		m.executedCost = 0
 		m.core.Settle()
 		m.core.Vote()
+		m.printCoreEvents()
 		if m.executedCost >= 2*state.MaxBlockCost {
 			m.printEffect("BROKEN INVARIANT: executed a cost of %d in one turn", m.executedCost)
 		}
@@ -129,7 +132,7 @@ func (m *member) writeBatch() (hasWritten bool) {
 		case *wire.NewView:
 			m.printEffect("send new-view view=%d base=%s", message.Statement.View, m.findName(message.Statement.Hash))
 		}
-		m.core.Receive(m.self, message)
+		m.receiveMessage(m.self, message)
 	}
 	return true
 }
@@ -179,12 +182,13 @@ func (m *member) AcceptsEntries(peer certificate.MemberID) bool {
 	return m.switches[fmt.Sprintf("relay-%d", peer)]
 }
 
-func (m *member) Penalize(peer certificate.MemberID, cause string) {
-	m.printEffect("penalize %d: %s", peer, cause)
-}
-
-func (m *member) RejectEntries(peer certificate.MemberID) {
-	m.printEffect("reject entries from %d", peer)
+func (m *member) Append(blocks []*certificate.Block, _ *certificate.QC) error {
+	for _, block := range blocks {
+		name := m.findName(block.Hash())
+		m.printEffect("append %s", name)
+		m.logTip = m.blocks[name]
+	}
+	return nil
 }
 
 func (m *member) StartPreverify(block *certificate.Block) {
@@ -192,31 +196,30 @@ func (m *member) StartPreverify(block *certificate.Block) {
 	m.preverifying = append(m.preverifying, block)
 }
 
-func (m *member) ObserveProposal(certificate.MemberID, *wire.Proposal, bool) {}
-func (m *member) ObserveCommit(*consensus.Commit)                            {}
-
-func (m *member) ObserveQC(qc *certificate.QC) {
-	if qc.Height > m.logTip.Height {
-		m.printEffect("%s QC %s", qc.Kind, m.describeSlot(&qc.Statement))
-	}
+func (m *member) receiveMessage(from certificate.MemberID, message wire.Message) {
+	m.core.Receive(from, message)
+	m.printCoreEvents()
 }
 
-func (m *member) ObserveExecution(layer *state.Layer, _ certificate.MemberID) {
-	m.executedCost += layer.Cost()
-	if len(layer.Ordered()) > 0 {
-		m.printEffect("execute inputs=%d cost=%d", len(layer.Ordered()), layer.Cost())
+func (m *member) printCoreEvents() {
+	for event, found := m.core.TakeEvent(); found; event, found = m.core.TakeEvent() {
+		switch event.Kind {
+		case consensus.EventPenalty:
+			m.printEffect("penalize %d: %s", event.Member, event.Cause)
+		case consensus.EventRejectedEntries:
+			m.printEffect("reject entries from %d", event.Member)
+		case consensus.EventQC:
+			if event.QC.Height > m.logTip.Height {
+				m.printEffect("%s QC %s", event.QC.Kind, m.describeSlot(&event.QC.Statement))
+			}
+		case consensus.EventExecution:
+			m.executedCost += event.Layer.Cost()
+			if inputCount := len(event.Layer.Ordered()); inputCount > 0 {
+				m.printEffect("execute inputs=%d cost=%d", inputCount, event.Layer.Cost())
+			}
+		case consensus.EventView, consensus.EventEpoch, consensus.EventResumedEpoch:
+			m.printEffect("enter epoch=%d view=%d", m.core.Epoch(), m.core.View())
+		case consensus.EventProposal, consensus.EventCommit:
+		}
 	}
-}
-
-func (m *member) ObserveView(bool) {
-	m.printEffect("enter epoch=%d view=%d", m.core.Epoch(), m.core.View())
-}
-
-func (m *member) Append(commit *consensus.Commit) error {
-	for _, block := range commit.Blocks {
-		name := m.findName(block.Hash())
-		m.printEffect("append %s", name)
-		m.logTip = m.blocks[name]
-	}
-	return nil
 }

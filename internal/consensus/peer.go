@@ -14,6 +14,8 @@ const (
 type peer struct {
 	id          certificate.MemberID
 	isConvicted bool
+	// hasPendingPenalty reports an EventPenalty that the caller has yet to take.
+	hasPendingPenalty bool
 	// highest holds the peer's highest statement of each kind, for its recovery.
 	highest [certificate.KindWatermark + 1]certificate.SignedStatement
 	// deferred holds messages that arrived just before their view or epoch.
@@ -30,8 +32,13 @@ func (c *Core) getPeer(id certificate.MemberID) *peer {
 
 func (c *Core) penalize(peer *peer, cause string) {
 	if peer.id != c.self {
-		c.host.Penalize(peer.id, cause)
+		peer.hasPendingPenalty = true
+		c.emitEvent(Event{Kind: EventPenalty, Member: peer.id, Cause: cause})
 	}
+}
+
+func (c *Core) isIgnoring(peer *peer) bool {
+	return peer.hasPendingPenalty || c.host.IsIgnoring(peer.id)
 }
 
 // HasPrepared reports whether a peer claims a prepare vote at or above proposal.
@@ -66,17 +73,32 @@ func (p *peer) deferMessage(message wire.Message) {
 	}
 }
 
-// replayDeferred handles the deferred messages again, after a change of view or epoch.
-func (c *Core) replayDeferred() {
+// deferredMessage is an element of Core.replayQueue.
+type deferredMessage struct {
+	sender  *peer
+	message wire.Message
+}
+
+// queueDeferredMessages has the deferred messages handled again, and reports whether a change of view or epoch called for that.
+func (c *Core) queueDeferredMessages() bool {
+	if !c.hasDeferredMessages {
+		return false
+	}
 	c.hasDeferredMessages = false
 	for _, peer := range c.peers {
 		if peer == nil {
 			continue
 		}
-		messages := peer.deferred
-		peer.deferred, peer.deferredBytes = nil, 0
-		for _, message := range messages {
-			c.dispatch(peer, message)
+		for _, message := range peer.deferred {
+			c.replayQueue = append(c.replayQueue, deferredMessage{peer, message})
 		}
+		peer.deferred, peer.deferredBytes = nil, 0
 	}
+	return true
+}
+
+func (c *Core) replayMessage() {
+	next := c.replayQueue[0]
+	c.replayQueue[0], c.replayQueue = deferredMessage{}, c.replayQueue[1:]
+	c.dispatch(next.sender, next.message)
 }

@@ -27,7 +27,7 @@ func (c *Core) receiveProposal(sender *peer, proposal *wire.Proposal) {
 	}
 	held, isFromLeader := c.tree.nodes[vote.Hash], sender.id == vote.Signer
 	isCommitted := block.Height <= c.tree.root.block.Height
-	c.host.ObserveProposal(sender.id, proposal, held == nil && !isCommitted)
+	c.emitEvent(Event{Kind: EventProposal, Member: sender.id, Proposal: proposal, IsNew: held == nil && !isCommitted})
 	// The entries are checked only on execution, so not every member may supply them.
 	if isCommitted || !isFromLeader && !c.host.AcceptsEntries(sender.id) {
 		return
@@ -87,6 +87,9 @@ func (c *Core) sendPrepareVotes() {
 		if node == nil || node.block.Proposer != c.view.leader || c.prepareProposal(node) {
 			continue
 		}
+		if c.isVoteDue {
+			return
+		}
 		if waitingCount++; waitingCount <= MaxPreverifyCount {
 			c.requestBody(node)
 		}
@@ -108,7 +111,9 @@ func (c *Core) prepareProposal(node *blockNode) bool {
 		return false
 	}
 	ancestors, err := c.executeChain(signer.BlockID{Height: node.block.Height - 1, Hash: node.block.Parent})
-	if err != nil || sumCosts(ancestors) >= MaxCostInFlight || node.frontier == nil && !c.host.MayExtend(sumCosts(ancestors)) {
+	// The answer of MayExtend depends on the executions so far, so the next step continues once the caller has seen them.
+	c.isVoteDue = c.hasEvent(EventExecution)
+	if c.isVoteDue || err != nil || sumCosts(ancestors) >= MaxCostInFlight || node.frontier == nil && !c.host.MayExtend(sumCosts(ancestors)) {
 		return false
 	}
 	chain, err := c.executeChain(node.id())

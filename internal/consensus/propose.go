@@ -39,7 +39,7 @@ func (c *Core) Propose(pipeline Pipeline, inputs []*state.Input) *state.Layer {
 
 	node := c.tree.replace(block, c.self, now)
 	node.frontier, node.layer = &frontier, layer
-	c.host.ObserveExecution(layer, c.self)
+	c.emitEvent(Event{Kind: EventExecution, Block: block, Layer: layer})
 	c.storeChain(append(pipeline.chain, node))
 	c.mustSign(c.signer.SignPrepare(block, nil, true))
 	c.view.hasProposed = true

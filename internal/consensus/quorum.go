@@ -11,7 +11,7 @@ import (
 // minEarlyVoteCount is the smallest batch of votes that is verified before they make a quorum.
 const minEarlyVoteCount = 4
 
-// checkQuorum schedules round for formQCs if the new vote may complete a quorum.
+// checkQuorum schedules round for formQC if the new vote may complete a quorum.
 // With VerifiesEarly it also does so whenever the unverified votes are as many as the missing
 // ones, so that little verification is left when the last vote arrives.
 func (c *Core) checkQuorum(round *round, vote *heldStatement) {
@@ -38,14 +38,12 @@ func (c *Core) checkQuorum(round *round, vote *heldStatement) {
 	}
 }
 
-// formQCs verifies the quorums that have arrived. It starts with the highest
-// commit quorum, which makes every lower one unnecessary.
-func (c *Core) formQCs() {
-	rounds := c.quorumRounds
-	c.quorumRounds = nil
-	slices.SortFunc(rounds, func(a, b *round) int { return b.key.Compare(a.key) })
+// formQC verifies the quorums that have arrived until one gives a QC, and reports whether one did.
+// It starts with the highest commit quorum, which makes every lower one unnecessary.
+func (c *Core) formQC() bool {
+	slices.SortFunc(c.quorumRounds, func(a, b *round) int { return b.key.Compare(a.key) })
 	for _, phase := range [...]int{secondPhase, firstPhase} {
-		for _, round := range rounds {
+		for _, round := range c.quorumRounds {
 			hash := round.quorumHashes[phase]
 			round.quorumHashes[phase] = nil
 			if hash == nil || round.qcs[phase] != nil || !c.isQCNeeded(phase, round.key) {
@@ -53,9 +51,12 @@ func (c *Core) formQCs() {
 			}
 			if qc := c.assembleQC(round.statements[phase], *hash); qc != nil {
 				c.adoptQC(qc)
+				return true
 			}
 		}
 	}
+	c.quorumRounds = nil
+	return false
 }
 
 // isQCNeeded reports whether a QC for a slot would tell this member anything.
@@ -127,7 +128,7 @@ func (c *Core) adoptQC(qc *certificate.QC) {
 	}
 	round, phase := c.getRound(qc.Rank()), phaseOf(qc.Kind)
 	round.qcs[phase] = qc
-	c.host.ObserveQC(qc)
+	c.emitEvent(Event{Kind: EventQC, QC: qc})
 	for i, id := range qc.Signers {
 		vote := qc.Vote(i)
 		c.getPeer(id).recordOwnStatement(&vote)

@@ -33,7 +33,7 @@ type round struct {
 	qcs        [phaseCount]*certificate.QC
 	// proposal is the verified prepare vote of the view's leader, or nil.
 	proposal *certificate.SignedStatement
-	// quorumHashes are the hashes whose votes await formQCs.
+	// quorumHashes are the hashes whose votes await formQC.
 	quorumHashes [phaseCount]*certificate.Hash
 }
 
@@ -117,7 +117,7 @@ func (c *Core) pruneRounds() {
 func (c *Core) receiveStatements(sender *peer, statements []certificate.SignedStatement) {
 	for i := range statements {
 		statement := &statements[i]
-		if c.host.IsIgnoring(sender.id) {
+		if c.isIgnoring(sender) {
 			return
 		}
 		sender.recordOwnStatement(statement)

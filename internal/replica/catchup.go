@@ -70,7 +70,6 @@ func (r *Replica) resumeFromStore() {
 			return
 		}
 	}
-	r.isResuming = true
 	r.core.Resume(&tip, r.store.Frontier(), &seal.Header)
-	r.isResuming = false
+	r.handleCoreEvents()
 }

@@ -49,8 +49,6 @@ type Replica struct {
 	preverifiedSince map[*certificate.Block]time.Duration
 	// isVoteDelayed reports that the last Advance withheld a vote that only time can allow.
 	isVoteDelayed bool
-	// isResuming is set while the core continues from the log store.
-	isResuming bool
 	// announced is the position in the last round of heartbeats.
 	announced wire.Heartbeat
 
@@ -67,7 +65,7 @@ func New(config Config, now clock.Reading) (*Replica, error) {
 		self: config.Self, store: config.Store, machine: config.Machine, signer: config.Signer, host: config.Host, logger: config.Logger,
 		clock: clock.New(now), reading: now, now: now.Monotonic, preverifiedSince: make(map[*certificate.Block]time.Duration),
 	}
-	r.core = consensus.New(config.Config, (*coreHost)(r))
+	r.core = consensus.New(config.Config, (*coreHost)(r), (*coreHost)(r))
 	r.peers = peers.New(r.self, r.core, r.logger, r.now)
 	r.pacemaker = pacemaker.New(r.self, r.core, r.peers, r.getLeaderOrder, r.logger, r.now)
 	r.pool = mempool.New(r.self, config.Machine, (*poolHost)(r))
@@ -104,6 +102,7 @@ func (r *Replica) Receive(now clock.Reading, from certificate.MemberID, message 
 		return
 	}
 	r.core.Receive(from, message)
+	r.handleCoreEvents()
 	switch message := message.(type) {
 	case *wire.Heartbeat:
 		r.receiveHeartbeat(from, message)
@@ -155,6 +154,7 @@ func (r *Replica) FinishBatch(now clock.Reading, batch *signer.Batch, duration t
 	delay := r.peers.ObserveWrite(duration)
 	for _, message := range r.signer.Release(batch) {
 		r.core.Receive(r.self, message)
+		r.handleCoreEvents()
 		switch message := message.(type) {
 		case *wire.Votes:
 			r.host.ObserveLatency(StageVote, delay)
@@ -174,17 +174,23 @@ func (r *Replica) Advance(now clock.Reading) (*signer.Batch, error) {
 	r.setTime(now)
 	r.router.SendBundles(r.now)
 	r.core.Settle()
+	r.handleCoreEvents()
 	isTickDue := r.now >= r.nextTickAt
 	if isTickDue {
 		r.tick() // after Settle, so that what has arrived counts as on time
 	}
 	if r.pacemaker.FollowComplaints() {
+		for r.handleCoreEvents(); r.pacemaker.FollowComplaints(); { // complaints can also ask to leave the new view
+			r.handleCoreEvents()
+		}
 		r.nextHeartbeatAt = r.now
 		r.core.Settle()
+		r.handleCoreEvents()
 	}
 	r.sendHeartbeats()
 	r.isVoteDelayed = false
 	r.core.Vote()
+	r.handleCoreEvents()
 	if !r.core.IsSuspended() {
 		r.propose()
 		r.flushInputs(isTickDue)

@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/mempool"
+	"github.com/bulwark-council/bulwark/internal/pacemaker"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// handleCoreEvents runs the core's pending work and acts on its results. It follows each call that changes the core.
+func (r *Replica) handleCoreEvents() {
+	for event, found := r.core.TakeEvent(); found; event, found = r.core.TakeEvent() {
+		switch event.Kind {
+		case consensus.EventPenalty:
+			r.peers.Penalize(event.Member, event.Cause)
+		case consensus.EventRejectedEntries:
+			if r.router.Route().UsesRelay(event.Member) {
+				r.router.DropRelay()
+			}
+		case consensus.EventProposal:
+			r.router.ObserveProposal(r.now, event.Member, event.Proposal, event.IsNew)
+		case consensus.EventQC:
+			r.observeQC(event.QC)
+		case consensus.EventExecution:
+			r.peers.ObserveBlock(mempool.SumCharges(event.Layer.Ordered()))
+			if event.Block.Proposer == r.core.Leader() {
+				r.pool.MarkProposed(event.Layer.Ordered())
+			}
+		case consensus.EventCommit:
+			r.observeCommit(event.Commit)
+		case consensus.EventView:
+			r.observeView(pacemaker.ViewChanged)
+		case consensus.EventEpoch:
+			r.observeView(pacemaker.SealCommitted)
+		case consensus.EventResumedEpoch:
+			r.observeView(pacemaker.LogResumed)
+		}
+	}
+}
+
+func (r *Replica) observeQC(qc *certificate.QC) {
+	r.router.RelayQC(r.now, qc)
+	if arrivedAt, found := r.core.FindArrival(qc.Hash); found && qc.Kind == certificate.KindPrepare {
+		r.host.ObserveLatency(StagePrepare, r.now-arrivedAt)
+	}
+}
+
+func (r *Replica) observeView(cause pacemaker.ViewCause) {
+	isNewEpoch := cause != pacemaker.ViewChanged
+	if isNewEpoch {
+		r.pool.RefuseUnorderable()
+	}
+	r.peers.UpdateMeasurements()
+	isNewTenure := r.pacemaker.ObserveView(cause)
+	if r.updatePoolLimits(); isNewTenure {
+		r.pool.ChangeLeader()
+	}
+	r.router.ResetView()
+	r.nextHeartbeatAt, r.isViewCounted = r.now, isNewEpoch
+	if !r.core.IsSealStored() && isNewEpoch {
+		r.host.StartLogSync(r.core.Epoch())
+	}
+}
+
+func (r *Replica) observeCommit(commit *consensus.Commit) {
+	for _, arrivedAt := range commit.ArrivalTimes {
+		r.host.ObserveLatency(StageCommit, r.now-arrivedAt)
+		r.proposer.observeCommitLatency(r.now - arrivedAt)
+	}
+	if r.pacemaker.HasLeaderCommitted() && r.isStalled(commit.ArrivalTimes[0]) {
+		r.host.Broadcast(&wire.QC{QC: *commit.QC}) // this member now stops resending a vote that its peers may lack
+	}
+	r.host.Commit(commit)
+	r.clock.Confirm(r.reading, r.core.Tip().Time)
+	r.pacemaker.ObserveCommit(commit.ArrivalTimes[len(commit.ArrivalTimes)-1])
+	r.pool.MarkCommitted(commit.Ordered)
+	if !r.IsQueueOpen() {
+		r.pool.CloseQueue()
+	}
+	if !r.isViewCounted && r.core.HasViewCommitted() {
+		r.installedViewCount, r.isViewCounted = r.installedViewCount+1, true
+	}
+}
