@@ -49,11 +49,17 @@ func TestProgressFillsBroadcastWindow(t *testing.T) {
 	for c.reference.process.machine.GetCost(c.createInput(c.clients.colluders[0], shape, false)) < state.MaxActionCost {
 		shape.gateCount++
 	}
+	c.censorBehindWithheldRequests(30*time.Second, func(colluder principal) *state.Input { return c.createInput(colluder, shape, true) })
+}
+
+// censorBehindWithheldRequests submits one colluder's request at each honest member, which the leader
+// withholds. The leader then drops all honest requests, of which one is watched for at most timeout.
+func (c *progressCase) censorBehindWithheldRequests(timeout time.Duration, createInput func(colluder principal) *state.Input) {
 	c.runFor(500 * time.Millisecond)
 	withheld := map[certificate.RequestKey]bool{}
 	c.isCensored = func(input *state.Input) bool { return withheld[input.Key()] }
 	for i, member := range c.honest {
-		input := c.createInput(c.clients.colluders[i%colluderCount], shape, true)
+		input := createInput(c.clients.colluders[i%colluderCount])
 		withheld[input.Key()] = true
 		c.submitInputs(0, member.process, input)
 	}
@@ -61,7 +67,7 @@ func TestProgressFillsBroadcastWindow(t *testing.T) {
 	c.isCensored = func(input *state.Input) bool {
 		return withheld[input.Key()] || !strings.HasPrefix(input.Principal(), colluderPrefix)
 	}
-	c.censorOneRequest(c.clients.engineers[1], true, 30*time.Second)
+	c.censorOneRequest(c.clients.engineers[1], true, timeout)
 	c.checkOutcome()
 }
 
@@ -164,22 +170,11 @@ func TestProgressHeldRequests(t *testing.T) {
 // As TestProgressFillsBroadcastWindow, but the withheld requests have later IDs than all padding, so the padding counts as progress.
 func TestProgressFillsWindowWithFutureIDs(t *testing.T) {
 	c := startProgressCase(t, Strategy{Byzantine: "even", RequestRate: 50, Tactics: []Tactic{{Action: "pad", IntervalMs: 15, Count: 10, SetSize: 100}}})
-	c.runFor(500 * time.Millisecond)
-	withheld := map[certificate.RequestKey]bool{}
-	c.isCensored = func(input *state.Input) bool { return withheld[input.Key()] }
-	for i, member := range c.honest {
-		request := c.makeRequest(c.clients.colluders[i%colluderCount], c.getTrueTime().Add(time.Minute), requestShape{gateCount: 371})
+	c.censorBehindWithheldRequests(20*time.Second, func(colluder principal) *state.Input {
+		request := c.makeRequest(colluder, c.getTrueTime().Add(time.Minute), requestShape{gateCount: 371})
 		request.Urgent = true
-		input := makeInput(request)
-		withheld[input.Key()] = true
-		c.submitInputs(0, member.process, input)
-	}
-	c.runFor(500 * time.Millisecond)
-	c.isCensored = func(input *state.Input) bool {
-		return withheld[input.Key()] || !strings.HasPrefix(input.Principal(), colluderPrefix)
-	}
-	c.censorOneRequest(c.clients.engineers[1], true, 20*time.Second)
-	c.checkOutcome()
+		return makeInput(request)
+	})
 }
 
 // A leader drops every untimed forward and delays the timed ones. Padding makes the whole honest load count as progress.
