@@ -280,7 +280,7 @@ func TestCopyOfTheArchive(t *testing.T) {
 	directory, sealed := exportSegments(t, log), log.store.ListSealed()
 	reader := require.Value(newSourceReader(t, directory, log.Council, nil))
 	result := require.Value(reader.Replay(t.Context(), ReplayOptions{}))
-	if result.LogSize <= sealed[len(sealed)-1].Start.LogSize || result.Root != require.Value(log.store.Root(result.LogSize)) {
+	if result.LogSize <= sealed[len(sealed)-1].Start.LogSize || result.Root != require.Value(chaintest.ComputeRoot(log.store, result.LogSize)) {
 		t.Errorf("result %+v", result)
 	}
 	proof := require.Value(reader.Prove(t.Context(), log.Entries[5], 5))

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -105,7 +107,10 @@ func TestHonestCheckpointsProveNoViolation(t *testing.T) {
 	log := newTestLog(t).grow(100)
 	smaller, smallerRoot := string(log.Cosign()), log.Tip.Root
 	larger := string(log.grow(200).Cosign())
-	proof := require.Value(log.store.ProveConsistency(100, 200))
+	var proof []certificate.Hash
+	for _, hash := range require.Value(tlog.ProveTree(200, 100, log.BuildHashReader())) {
+		proof = append(proof, certificate.Hash(hash))
+	}
 	for _, violation := range []Violation{
 		{Kind: ViolationRollback, Smaller: smaller, Larger: larger},
 		{Kind: ViolationRollback, Smaller: larger, Larger: smaller},

@@ -22,6 +22,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/archive"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -58,7 +59,7 @@ func TestReplayRangesCoverTheLog(t *testing.T) {
 	for _, selection := range []Range{{ToIndex: 1}, {ToIndex: 701}, {FromIndex: 701, ToIndex: 1300}, {FromIndex: 1300}, {FromIndex: 1999, ToIndex: 5000}} {
 		result := require.Value(reader.Replay(t.Context(), ReplayOptions{Range: selection}))
 		expectedEnd := min(selection.ToIndex-1, 1999) + 1
-		if selection.FromIndex-result.FirstIndex > 9 || result.LogSize-expectedEnd > 9 || result.Root != require.Value(log.store.Root(result.LogSize)) {
+		if selection.FromIndex-result.FirstIndex > 9 || result.LogSize-expectedEnd > 9 || result.Root != require.Value(chaintest.ComputeRoot(log.store, result.LogSize)) {
 			t.Errorf("range %+v: result %+v", selection, result)
 		}
 	}

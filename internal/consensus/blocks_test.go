@@ -83,8 +83,8 @@ func (m *member) defineBlock(e event) {
 	for inputs := m.makeInputs(e, header.Epoch); len(inputs) > 0; {
 		context := state.BlockContext{Epoch: header.Epoch, Time: header.Time, FirstIndex: parent.LogSize}
 		layer, entries := machine.Build(nil, context, inputs)
-		if len(layer.Refused()) > 0 {
-			m.t.Fatalf("block %s: %v", e.arguments[0], layer.Refused()[0].Err)
+		if len(layer.Ordered())+len(layer.Deferred()) < len(inputs) {
+			m.t.Fatalf("Build skipped an input of block %s", e.arguments[0])
 		}
 		block.Entries, block.Sealed, inputs = append(block.Entries, entries...), layer.Seals(), layer.Deferred()
 	}

@@ -18,23 +18,12 @@ func NodeOrdinal(level int, index uint64) uint64 {
 // LastLeaf returns the index of the leaf that completes node (level, index).
 func LastLeaf(level int, index uint64) uint64 { return (index+1)<<level - 1 }
 
-// FindNode returns node (level, index) if it is one of the frontier's subtrees.
-func (f *Frontier) FindNode(level int, index uint64) (Hash, bool) {
-	return dereference(f.getNode(level, index))
-}
-
+// getNode returns node (level, index) if it is one of the frontier's subtrees, or else nil.
 func (f *Frontier) getNode(level int, index uint64) *Hash {
 	if index&1 == 1 || f.size>>level != index+1 {
 		return nil
 	}
 	return &f.subtrees[bits.OnesCount64(index)]
-}
-
-func dereference(node *Hash) (Hash, bool) {
-	if node == nil {
-		return Hash{}, false
-	}
-	return *node, true
 }
 
 // Extension is a frontier with the entries appended after it, and every node
@@ -63,7 +52,10 @@ func (e *Extension) getNode(level int, index uint64) *Hash {
 
 // FindNode returns node (level, index) if the entries complete it or the base has it.
 func (e *Extension) FindNode(level int, index uint64) (Hash, bool) {
-	return dereference(e.getNode(level, index))
+	if node := e.getNode(level, index); node != nil {
+		return *node, true
+	}
+	return Hash{}, false
 }
 
 // Append adds one leaf for each entry.

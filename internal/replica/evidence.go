@@ -2,16 +2,9 @@ package replica
 
 import (
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/consensus/clock"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
-
-// ReportEvidence gets verified evidence that was found elsewhere logged.
-func (r *Replica) ReportEvidence(now clock.Reading, evidence *certificate.Evidence) {
-	r.setTime(now)
-	r.core.Evidence().AddProof(evidence)
-}
 
 // FinishQCLookup reports the result of Host.StartQCLookup. qc is nil if none is stored.
 func (r *Replica) FinishQCLookup(qc *certificate.QC) { r.core.Evidence().FinishLookup(qc) }

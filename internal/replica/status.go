@@ -52,9 +52,6 @@ type Status struct {
 // Leader returns the leader of the current view.
 func (r *Replica) Leader() certificate.MemberID { return r.core.Leader() }
 
-// Route returns this member's choice of relay.
-func (r *Replica) Route() wire.Route { return r.router.Route() }
-
 func (r *Replica) countLivePeers() int {
 	return r.peers.CountLivePeers(func(*peers.Peer) bool { return true })
 }

@@ -26,7 +26,7 @@ func TestRelayedProposalsDoNotThrottleAnHonestRelay(t *testing.T) {
 		return false
 	})
 	r.scheduleAfter(500*time.Millisecond, func() {
-		users := filter(r.honest, func(member *node) bool { return member.process.replica.Route().HasRelay })
+		users := filter(r.honest, func(member *node) bool { return member.process.route.HasRelay })
 		var userIDs []certificate.MemberID
 		for _, user := range users {
 			userIDs = append(userIDs, user.id)

@@ -41,6 +41,8 @@ type process struct {
 	signer       *signer.Signer
 	replica      *replica.Replica
 	storedHeight uint64
+	// route is that of the last heartbeat that the replica sent.
+	route wire.Route
 	// verifiedAt is when the verifier finishes its work, if the process has no cpu.
 	verifiedAt time.Duration
 
@@ -206,6 +208,9 @@ func (p *process) Multicast(to []certificate.MemberID, message wire.Message) {
 func (p *process) Broadcast(message wire.Message) { p.transmit(message, p.sim.nodes) }
 
 func (p *process) transmit(message wire.Message, targets []*node) {
+	if heartbeat, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat {
+		p.route = heartbeat.Route
+	}
 	if p.node.isByzantine && p.sim.adversary.intercept(p.node, message, targets) {
 		return
 	}

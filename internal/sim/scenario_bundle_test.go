@@ -48,11 +48,11 @@ func TestRelaysThatSuppressVotesCostOneShortDelay(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := startRelayScenario(t, 1, 2, 3, 4)
-			s.require(s.nodes[0].process.replica.Route().TakesBundles, "the leader to take bundles")
+			s.require(s.nodes[0].process.route.TakesBundles, "the leader to take bundles")
 			s.adversary.rewrites = []rewrite{suppress}
 			s.requireLongestWait(s.nodes[5:], relayedLoadInterval, 400*time.Millisecond, 150*time.Millisecond)
 			s.requireLongestWait(s.nodes[5:], 10*time.Millisecond, time.Second, 60*time.Millisecond)
-			s.require(!s.nodes[0].process.replica.Route().TakesBundles && getStatus(s.nodes[0]).View == 0, "direct votes and no view change")
+			s.require(!s.nodes[0].process.route.TakesBundles && getStatus(s.nodes[0]).View == 0, "direct votes and no view change")
 		})
 	}
 }

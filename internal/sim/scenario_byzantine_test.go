@@ -216,8 +216,7 @@ func TestDoubleVoteReportedByManyIsLoggedOnce(t *testing.T) {
 	heal := s.partition(s.nodes[5:]) // Member 5 lags, and reports after the conviction.
 	for _, member := range s.nodes[:6] {
 		first, second = second, first
-		evidence := &certificate.Evidence{Key: certificate.PublicKeyOf(byzantine.keys[0]), First: first, Second: second}
-		member.process.replica.ReportEvidence(member.process.readClocks(), evidence)
+		member.process.replica.Receive(member.process.readClocks(), byzantine.id, &wire.Votes{Votes: []certificate.SignedStatement{first, second}})
 	}
 	s.runFor(2 * time.Second)
 	heal()

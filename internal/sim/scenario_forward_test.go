@@ -130,13 +130,13 @@ func TestOnlyTheLeaderAndTheRelaySupplyEntries(t *testing.T) {
 func TestMemberThatDropsItsRelayGetsTheVotesThatItMissed(t *testing.T) {
 	s := startWithDelay(t, localDelay)
 	member := s.nodes[3]
-	s.require(member.process.replica.Route().UsesRelay(0), "member 0 as the relay")
+	s.require(member.process.route.UsesRelay(0), "member 0 as the relay")
 	s.dropMessages(func(_, to *node, message wire.Message) bool {
 		qc, isQC := message.(*wire.QC)
 		return to == member && isQC && qc.Kind == certificate.KindCommit
 	})
 	s.requireCertificate(s.nodes[:1], time.Second)
-	s.require(s.runUntil(time.Second, func() bool { return !member.process.replica.Route().HasRelay }), "the relay to be dropped")
+	s.require(s.runUntil(time.Second, func() bool { return !member.process.route.HasRelay }), "the relay to be dropped")
 	s.runFor(3 * time.Millisecond)
 	s.require(getStatus(member).Height == s.checker.getTip().Height, "the commit within 3ms")
 }
@@ -149,9 +149,9 @@ func TestMemberDropsItsRelayWhenABlockIsSlowToCommit(t *testing.T) {
 	member := s.nodes[3]
 	proposal, _ := s.adversary.forgeProposal(s.nodes[0], 0, s.checker.getTip(), s.getTrueTime().Add(time.Minute))
 	deliver(s.nodes[0], member, proposal)
-	s.require(member.process.replica.Route().HasRelay, "a relay")
+	s.require(member.process.route.HasRelay, "a relay")
 	s.runFor(250 * time.Millisecond)
-	s.require(!member.process.replica.Route().HasRelay && getStatus(member).View == 0, "direct votes before any view change")
+	s.require(!member.process.route.HasRelay && getStatus(member).View == 0, "direct votes before any view change")
 }
 
 // Two of seven members send every other 4 MB/s of validly signed inputs that can never be ordered.
@@ -194,9 +194,9 @@ func TestMemberDropsItsRelayWhenATimedInputIsSlow(t *testing.T) {
 	s.dropMessages(isMessageOfType[*mempool.Forward])
 	member := s.nodes[3]
 	s.submit(s.createAction(s.clients.engineers[0]), member)
-	s.require(member.process.replica.Route().HasRelay, "a relay")
+	s.require(member.process.route.HasRelay, "a relay")
 	s.runFor(300 * time.Millisecond)
-	s.require(!member.process.replica.Route().HasRelay, "direct votes before the complaint")
+	s.require(!member.process.route.HasRelay, "direct votes before the complaint")
 }
 
 func TestLostVotesAndProposalsAreResent(t *testing.T) {

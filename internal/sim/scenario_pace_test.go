@@ -226,7 +226,7 @@ func TestCommitQCIsNotDeferredWhereItIsNeededSoon(t *testing.T) {
 				statements = append(statements, proposal.Vote.Statement)
 			}
 			s.runFor(5 * time.Millisecond)
-			s.require(member.process.replica.Route().HasRelay, "a relay")
+			s.require(member.process.route.HasRelay, "a relay")
 			votes := recordMessages[*wire.Votes](s, member)
 			for _, statement := range statements[:2] {
 				deliver(s.nodes[0], member, &wire.QC{QC: *s.adversary.collectVotes(statement)})

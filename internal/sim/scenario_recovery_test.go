@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -173,7 +174,7 @@ func TestCertifiedRequestsSurviveFullPowerLoss(t *testing.T) {
 		restorePower(s.nodes)
 		s.requireCertificate(s.nodes, 5*time.Second)
 		for _, member := range s.nodes {
-			s.require(must(member.process.store.Root(certified.LogSize)) == certified.Root, "each log to extend what was certified")
+			s.require(must(chaintest.ComputeRoot(member.process.store, certified.LogSize)) == certified.Root, "each log to extend what was certified")
 		}
 	}
 }

@@ -29,7 +29,7 @@ func startRelayScenario(t *testing.T, byzantineIDs ...int) scenario {
 }
 
 func (s scenario) countRelayUsers(relay certificate.MemberID) int {
-	return len(filter(s.nodes, func(member *node) bool { return member.process.replica.Route().UsesRelay(relay) }))
+	return len(filter(s.nodes, func(member *node) bool { return member.process.route.UsesRelay(relay) }))
 }
 
 func TestOneCopyOfAProposalCrossesEachLink(t *testing.T) {
@@ -100,7 +100,7 @@ func TestLeaderCannotGetRelayIgnored(t *testing.T) {
 	proposal.Relayed = []certificate.MemberID{member.id}
 	s.send(s.nodes[0], proposal, relay)
 	s.runFor(30 * time.Millisecond)
-	s.require(!member.process.replica.Route().HasRelay, "the member to drop the relay")
+	s.require(!member.process.route.HasRelay, "the member to drop the relay")
 	s.require(!member.process.replica.IsIgnoring(relay.id), "no penalty for the relay")
 }
 

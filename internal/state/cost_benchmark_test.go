@@ -163,14 +163,21 @@ func listCostlyChangeSets(random *rand.Rand) map[string]func() certificate.Chang
 	}
 }
 
+func requireNoSkippedInput(t failer, layer *Layer, inputs []*Input) {
+	t.Helper()
+	for i, input := range inputs[:len(inputs)-len(layer.Deferred())] {
+		if !slices.ContainsFunc(layer.Ordered(), func(ordered Ordered) bool { return ordered.Key == input.Key() }) {
+			t.Fatalf("Build skipped input %d", i)
+		}
+	}
+}
+
 // commitUnchecked commits inputs at h.leader alone, in as many blocks as they need.
 func (h *harness) commitUnchecked(inputs ...*Input) {
 	for len(inputs) > 0 {
 		blockContext := h.getNextContext(time.Millisecond)
 		layer, entries := h.leader.Build(nil, blockContext, inputs)
-		if len(layer.Refused()) > 0 {
-			h.t.Fatalf("Build refused an input: %v", layer.Refused()[0].Err)
-		}
+		requireNoSkippedInput(h.t, layer, inputs)
 		h.leader.Commit(layer)
 		h.chain.Append(time.Millisecond, entries...)
 		inputs = layer.Deferred()
@@ -182,9 +189,7 @@ func (h *harness) commitUnchecked(inputs ...*Input) {
 func measureBlock(b *testing.B, h *harness, inputs []*Input) {
 	blockContext := h.getNextContext(time.Millisecond)
 	layer, entries := h.leader.Build(nil, blockContext, inputs)
-	if len(layer.Refused()) > 0 {
-		b.Fatal(layer.Refused()[0].Err)
-	}
+	requireNoSkippedInput(b, layer, inputs)
 	var executeTime time.Duration
 	runtime.GC() // of the setup's garbage
 	for b.Loop() {

@@ -141,8 +141,8 @@ func TestBuildStopsAtTheCostLimit(t *testing.T) {
 		t.Errorf("the block costs %d with %d entries and defers %d inputs, expected %d, %d and %d",
 			layer.Cost(), len(entries), len(layer.Deferred()), MaxBlockCost, 1+fittingCount, len(small)-fittingCount)
 	}
-	if refused := layer.Refused(); len(refused) != 1 || refused[0].Input != stranger || !errors.Is(refused[0].Err, ErrUnknownPrincipal) {
-		t.Errorf("Refused returned %v, expected the unknown principal's request", refused)
+	if _, err := h.leader.Check(stranger, h.now()); layer.Holds(stranger.Key()) || !errors.Is(err, ErrUnknownPrincipal) {
+		t.Errorf("Build ordered the unknown principal's request, or Check returned %v, expected ErrUnknownPrincipal", err)
 	}
 	if first := layer.Ordered()[0]; first.Principal != "ann" || first.Cost != h.leader.GetCost(costly) {
 		t.Errorf("the first ordered input is %+v, expected the cost %d for ann", first, h.leader.GetCost(costly))

@@ -27,13 +27,6 @@ func (s *Store) newTree() *tree {
 	return &tree{cursor: s.newCursor(context.Background()), view: current, frame: current.open}
 }
 
-func (t *tree) checkSize(logSize uint64) error {
-	if tipSize := t.view.open.Last.LogSize; logSize > tipSize {
-		return fmt.Errorf("log size %d exceeds %d: %w", logSize, tipSize, ErrOutOfRange)
-	}
-	return nil
-}
-
 func (t *tree) selectFrame(index uint64) error {
 	frame, err := t.loadFrame(atIndex(index))
 	if err == nil {
@@ -76,42 +69,31 @@ func (t *tree) hashRange(start, end uint64) (Hash, error) {
 	return merkle.HashChildren(left, right), err
 }
 
-// collectSiblings descends from the root of [0, logSize) towards leaf until
-// isDone accepts the subtree. It returns the siblings of the path, lowest
-// first, and the start of that subtree.
-func (t *tree) collectSiblings(leaf, logSize uint64, isDone func(start, end uint64) bool) ([]Hash, uint64, error) {
+// proveInclusion returns the siblings of the path from the root of [0, logSize) to the leaf at index, lowest first.
+func (t *tree) proveInclusion(index, logSize uint64) ([]Hash, error) {
+	if index >= logSize {
+		return nil, fmt.Errorf("index %d in a log of %d entries: %w", index, logSize, ErrOutOfRange)
+	}
+	if err := t.selectFrame(index); err != nil {
+		return nil, err
+	}
 	siblings := make([]Hash, 0, bits.Len64(logSize)+1)
-	start, end := uint64(0), logSize
-	for !isDone(start, end) {
+	for start, end := uint64(0), logSize; end-start > 1; {
 		split := start + 1<<(bits.Len64(end-start-1)-1)
 		siblingStart, siblingEnd := split, end
-		if leaf < split {
+		if index < split {
 			end = split
 		} else {
 			siblingStart, siblingEnd, start = start, split, split
 		}
 		sibling, err := t.hashRange(siblingStart, siblingEnd)
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 		siblings = append(siblings, sibling)
 	}
 	slices.Reverse(siblings)
-	return siblings, start, nil
-}
-
-func (t *tree) proveInclusion(index, logSize uint64) ([]Hash, error) {
-	if index >= logSize {
-		return nil, fmt.Errorf("index %d in a log of %d entries: %w", index, logSize, ErrOutOfRange)
-	}
-	if err := t.checkSize(logSize); err != nil {
-		return nil, err
-	}
-	if err := t.selectFrame(index); err != nil {
-		return nil, err
-	}
-	proof, _, err := t.collectSiblings(index, logSize, func(start, end uint64) bool { return end-start == 1 })
-	return proof, err
+	return siblings, nil
 }
 
 // Prove returns the certificate of the entry at index, under the tip. It has
@@ -126,54 +108,6 @@ func (s *Store) Prove(index uint64) (*certificate.Certificate, error) {
 		return nil, err
 	}
 	return &certificate.Certificate{Entry: t.frame.Entries[index-t.frame.FirstIndex()], Index: index, Proof: proof, CertifiedHeader: tip}, nil
-}
-
-// ProveInclusion returns the proof of the entry at index in the log of logSize entries.
-func (s *Store) ProveInclusion(index, logSize uint64) ([]Hash, error) {
-	t := s.newTree()
-	defer t.close()
-	return t.proveInclusion(index, logSize)
-}
-
-// ProveConsistency returns the proof that the log of oldSize entries is a
-// prefix of the log of newSize entries.
-func (s *Store) ProveConsistency(oldSize, newSize uint64) ([]Hash, error) {
-	t := s.newTree()
-	defer t.close()
-	if oldSize > newSize {
-		return nil, fmt.Errorf("oldSize %d exceeds newSize %d: %w", oldSize, newSize, ErrOutOfRange)
-	}
-	if err := t.checkSize(newSize); err != nil || oldSize == 0 || oldSize == newSize {
-		return nil, err
-	}
-	if err := t.selectFrame(oldSize - 1); err != nil {
-		return nil, err
-	}
-	proof, start, err := t.collectSiblings(oldSize-1, newSize, func(_, end uint64) bool { return end == oldSize })
-	if err != nil || start == 0 {
-		return proof, err
-	}
-	last, err := t.hashRange(start, oldSize)
-	if err != nil {
-		return nil, err
-	}
-	return slices.Insert(proof, 0, last), nil
-}
-
-// Root returns the tree hash of the first logSize entries.
-func (s *Store) Root(logSize uint64) (Hash, error) {
-	t := s.newTree()
-	defer t.close()
-	if err := t.checkSize(logSize); err != nil {
-		return Hash{}, err
-	}
-	if logSize == 0 {
-		return new(merkle.Frontier).Root(), nil
-	}
-	if err := t.selectFrame(logSize - 1); err != nil {
-		return Hash{}, err
-	}
-	return t.hashRange(0, logSize)
 }
 
 // ReadHashes returns the nodes [start, end) of a tree level, at most 65,536 of

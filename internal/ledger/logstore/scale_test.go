@@ -17,6 +17,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/merkle"
+	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -193,10 +194,10 @@ func TestProofsAndLookupsAt66BillionEntries(t *testing.T) {
 		if err := proved.VerifyInclusion(); err != nil || !bytes.Equal(proved.Entry, log.buildEntry(index)) {
 			t.Errorf("Prove(%d) gives a wrong entry or proof: %v", index, err)
 		}
-		proof, err := store.ProveConsistency(index+1, tip.LogSize)
+		proof, err := tlog.ProveTree(int64(tip.LogSize), int64(index+1), chaintest.NewHashReader(store))
 		require.NoError(t, err)
 		old := log.computeFrontier(index + 1)
-		require.NoError(t, tlog.CheckTree(convertHashes(proof), int64(tip.LogSize), tlog.Hash(tip.Root), int64(index+1), tlog.Hash(old.Root())))
+		require.NoError(t, tlog.CheckTree(proof, int64(tip.LogSize), tlog.Hash(tip.Root), int64(index+1), tlog.Hash(old.Root())))
 		requestIndex := index >> virtualSegmentBits << virtualSegmentBits
 		request := log.buildRequest(requestIndex)
 		if found, err := store.Lookup(request.Key(), request.ID.Time()); err != nil || !slices.Equal(found, []uint64{requestIndex}) {

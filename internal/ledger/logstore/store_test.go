@@ -71,18 +71,13 @@ func TestHashesAndProofsMatchPackageTlog(t *testing.T) {
 			}
 		}
 		for range 1000 {
-			newSize := 1 + f.random.Uint64N(f.Tip.LogSize)>>f.random.IntN(8)
-			oldSize := 1 + f.random.Uint64N(newSize)
-			expectedRoot, rootError := tlog.TreeHash(int64(newSize), oracle)
-			expectedTree, treeError := tlog.ProveTree(int64(newSize), int64(oldSize), oracle)
-			expectedRecord, recordError := tlog.ProveRecord(int64(newSize), int64(oldSize-1), oracle)
-			require.NoError(t, errors.Join(rootError, treeError, recordError))
-			root, rootError := store.Root(newSize)
-			treeProof, treeError := store.ProveConsistency(oldSize, newSize)
-			recordProof, recordError := store.ProveInclusion(oldSize-1, newSize)
-			require.NoError(t, errors.Join(rootError, treeError, recordError))
-			if tlog.Hash(root) != expectedRoot || !slices.Equal(convertHashes(treeProof), expectedTree) || !slices.Equal(convertHashes(recordProof), expectedRecord) {
-				t.Fatalf("root or proofs differ for sizes %d and %d", oldSize, newSize)
+			logSize := 1 + f.random.Uint64N(f.Tip.LogSize)>>f.random.IntN(8)
+			index, tree := f.random.Uint64N(logSize), store.newTree()
+			proof, err := tree.proveInclusion(index, logSize)
+			tree.close()
+			require.NoError(t, err)
+			if !slices.Equal(convertHashes(proof), require.Value(tlog.ProveRecord(int64(logSize), int64(index), oracle))) {
+				t.Fatalf("the proof of index %d in a log of %d entries differs", index, logSize)
 			}
 		}
 	})
@@ -223,8 +218,7 @@ func TestReadsBeyondTheTipAreOutOfRange(t *testing.T) {
 	store, size := f.open(f.newFilledDisk()), f.Tip.LogSize
 	getError := func(_ any, err error) error { return err }
 	for i, err := range []error{
-		getError(store.Prove(size)), getError(store.ProveInclusion(0, size+1)), getError(store.ProveInclusion(5, 5)),
-		getError(store.ProveConsistency(1, size+1)), getError(store.ProveConsistency(2, 1)), getError(store.Root(size + 1)),
+		getError(store.Prove(size)),
 		getError(store.ReadEntries(0, size+1)), getError(store.ReadEntries(2, 1)), getError(store.FindHeight(size)),
 		getError(store.ReadHashes(0, 0, size+1)), getError(store.ReadHashes(64, 0, 1)), getError(store.ReadHashes(-1, 0, 1)),
 		getError(store.ReadSeal(f.Tip.ChildEpoch())), getError(store.FindSegment(t.Context(), f.Tip.Height+1)),
