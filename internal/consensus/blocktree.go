@@ -34,6 +34,9 @@ type blockNode struct {
 	isStored bool
 	// isCertified reports that the block came from the WAL, or that a QC certifies its header.
 	isCertified bool
+	// skipsSignatures reports that the QC came before this member began to check the client
+	// signatures. Omitting that check lets a member that is short of CPU catch up.
+	skipsSignatures bool
 }
 
 func (n *blockNode) id() signer.BlockID { return signer.BlockID{Height: n.block.Height, Hash: n.hash} }
@@ -44,6 +47,7 @@ func (n *blockNode) isAuthentic() bool { return n.frontier != nil || n.isStored 
 // markCertified records that a QC certifies the header. A block that was refused as a proposal is then judged again.
 func (n *blockNode) markCertified() {
 	if !n.isCertified {
+		n.skipsSignatures = n.invalid == nil && !n.isPreverifying
 		n.isCertified, n.invalid = true, nil
 	}
 }

@@ -180,6 +180,7 @@ func (c *Core) sendVotes() {
 	if !c.CanChangeView() || !c.alignSigner() || !c.IsVoting() {
 		return
 	}
+	c.markViewChainsCertified()
 	c.sendCommitVotes()
 	if c.view.leader == c.self {
 		c.sendNewView()

@@ -79,7 +79,7 @@ func sumCosts(chain []*blockNode) (cost int) {
 
 func (n *blockNode) needsPreverify() bool {
 	return n.body == nil && n.frontier == nil && n.invalid == nil &&
-		(len(n.block.Entries) >= minPreverifiedCount || state.MayHoldChangeSet(n.block.Entries))
+		(!n.skipsSignatures && len(n.block.Entries) >= minPreverifiedCount || state.MayHoldChangeSet(n.block.Entries))
 }
 
 // requestBody has the caller verify a block's client signatures, if it has room for the work.
@@ -119,7 +119,9 @@ func (c *Core) execute(parent, node *blockNode) bool {
 	if frontier.Size() != block.LogSize || frontier.Root() != block.Root {
 		return false
 	}
-	if node.body == nil {
+	if node.body == nil && node.skipsSignatures {
+		node.body = state.ParseCertifiedBody(block.Entries)
+	} else if node.body == nil {
 		node.body = c.machine.Preverify(block.Entries)
 	}
 	layer, err := c.executeBody(parent, node)

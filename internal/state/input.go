@@ -38,7 +38,7 @@ type Input struct {
 	proof []byte
 
 	// isAuthentic records that every signature in a request or in evidence
-	// verified against committed state (invariant 4).
+	// verified against committed state (invariant 4), or that a QC certifies its block.
 	isAuthentic atomic.Bool
 	cost        atomic.Pointer[costRecord]
 	fleet       atomic.Pointer[fleetRecord]
@@ -257,6 +257,16 @@ func (b *Body) VerifiedCost() int { return b.verifiedCost }
 // ParseBody parses the entries of a block that a QC certifies, without verifying
 // signatures. Under rules 1 such a block may exceed the cost limits. Execute reports any error.
 func ParseBody(entries [][]byte) *Body { return parseBody(entries, false) }
+
+// ParseCertifiedBody replaces Preverify for entries that match a header with a QC. Honest members verified
+// their signatures before the first QC formed, so Execute skips those checks, and makes every other one.
+func ParseCertifiedBody(entries [][]byte) *Body {
+	body := parseBody(entries, true)
+	for _, input := range body.inputs {
+		input.isAuthentic.Store(true)
+	}
+	return body
+}
 
 // parseBody stops as soon as the sizes and signatures of a proposed block's inputs exceed MaxBlockCost.
 func parseBody(entries [][]byte, isProposal bool) *Body {
