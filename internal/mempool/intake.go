@@ -33,6 +33,8 @@ type Job struct {
 	Inputs []*state.Input
 	// copies has the entries that wait for each input.
 	copies [][]entry
+	// isLeader reports that this member is likely to propose the inputs.
+	isLeader bool
 }
 
 // Run verifies the job's inputs, on any goroutine, and returns one result for each.
@@ -40,7 +42,9 @@ func (j *Job) Run(machine *state.Machine) []error {
 	errs := machine.Authenticate(j.Inputs)
 	for i, input := range j.Inputs {
 		if errs[i] == nil {
-			machine.PrepareCheck(input)
+			if machine.PrepareCheck(input); j.isLeader {
+				machine.Preevaluate(input)
+			}
 		}
 	}
 	return errs
@@ -90,7 +94,7 @@ func (p *Pool) TakeJob() *Job {
 	if in.jobCount == MaxJobCount || len(in.timed.rotation) == 0 && (!isLeader || len(in.forwarded.rotation) == 0) {
 		return nil
 	}
-	job, cost := new(Job), 0
+	job, cost := &Job{isLeader: isLeader}, 0
 	decide := func(author string, first *entry) action {
 		if cost >= maxJobCost {
 			return stopServing

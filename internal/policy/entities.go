@@ -23,6 +23,7 @@ const (
 	pathAttribute   = "path"
 	frozenAttribute = "frozen"
 
+	timeAttribute          = "time"
 	resourceCountAttribute = "resource_count"
 )
 
@@ -175,7 +176,7 @@ func (e *entities) buildResource(uid types.EntityUID) types.Entity {
 
 func (e *entities) buildCurrent(uid types.EntityUID) types.Entity {
 	attributes := types.RecordMap{
-		"time":        types.NewDatetime(e.request.Time.Time()),
+		timeAttribute: types.NewDatetime(e.request.Time.Time()),
 		"break_glass": types.Boolean(e.request.BreakGlass),
 	}
 	if e.hasResourceCount {

@@ -74,8 +74,23 @@ func (e *evaluation) release() {
 func (s *Set) Evaluate(request Request) Result {
 	e := startEvaluation(request)
 	defer e.release()
-	e.hasResourceCount = s.hasResourceCount
 	s.findCandidates(e)
+	return s.evaluateCandidates(e)
+}
+
+// EvaluateForAnyTime is Evaluate, unless a policy whose scope matches request may read the
+// request's time. Apart from freezes, the result then holds for every request.Time.
+func (s *Set) EvaluateForAnyTime(request Request) (result Result, ok bool) {
+	e := startEvaluation(request)
+	defer e.release()
+	if s.findCandidates(e); slices.ContainsFunc(e.candidates, func(r *rule) bool { return r.time }) {
+		return result, false
+	}
+	return s.evaluateCandidates(e), true
+}
+
+func (s *Set) evaluateCandidates(e *evaluation) Result {
+	e.hasResourceCount = s.hasResourceCount
 	result := e.computeResult()
 	slices.Sort(result.PolicyIDs)
 	result.PolicyIDs = result.PolicyIDs[:min(len(result.PolicyIDs), certificate.MaxPolicyIDCount)]

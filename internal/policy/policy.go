@@ -79,6 +79,7 @@ type usage struct {
 	principalName bool
 	resourcePath  bool
 	hierarchy     bool
+	time          bool
 }
 
 // Compile parses and checks a policy text under the latest rules version.
@@ -224,6 +225,7 @@ func (u *usage) recordUsage(node ast.IsNode) (visitChildren bool) {
 	if !isContext(access.Arg) {
 		u.principalName = u.principalName || access.Value == nameAttribute
 		u.resourcePath = u.resourcePath || access.Value == pathAttribute
+		u.time = u.time || access.Value == timeAttribute
 		return true
 	}
 	u.contextFields = append(u.contextFields, string(access.Value))

@@ -40,8 +40,8 @@ func IsForged(err error) bool {
 
 // prepareInputs authenticates the inputs of a proposed block against d, which must be
 // committed state. It stops at the first batch with an invalid signature. It then estimates
-// the authentic ones, stops once their costs exceed MaxBlockCost, and checks their change
-// sets. It returns their cost, or 0 if it stopped.
+// and preevaluates the authentic ones, stops once their costs exceed MaxBlockCost, and checks
+// their change sets. It returns their cost, or 0 if it stopped.
 func (d *Directory) prepareInputs(inputs []*Input) (cost int) {
 	const batchSize = 128 // a batch that fails is verified again one signature at a time
 	unverified := inputs
@@ -59,6 +59,7 @@ func (d *Directory) prepareInputs(inputs []*Input) (cost int) {
 		} else if cost += d.computeCost(input); cost > MaxBlockCost {
 			return 0
 		}
+		d.preevaluate(input)
 	}
 	for _, input := range inputs {
 		d.runPrecheck(input)

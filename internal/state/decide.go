@@ -69,6 +69,9 @@ func (d *Directory) evaluateAction(principal *Principal, input *Input) verdict {
 	if input.request.IsFleet() {
 		return d.evaluateFleet(principal, input)
 	}
+	if result := d.findPreevaluated(input); result != nil {
+		return verdict{Result: *result}
+	}
 	return verdict{Result: d.registry.policy.Evaluate(d.newActionRequest(principal, &input.request))}
 }
 

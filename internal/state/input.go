@@ -41,6 +41,7 @@ type Input struct {
 	// verified against committed state (invariant 4), or that a QC certifies its block.
 	isAuthentic atomic.Bool
 	cost        atomic.Pointer[costRecord]
+	evaluation  atomic.Pointer[evaluationRecord]
 	fleet       atomic.Pointer[fleetRecord]
 	content     atomic.Pointer[contentRecord]
 	// changes caches the summary of a governance request, whose parts are named by their hashes.
