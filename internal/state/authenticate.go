@@ -44,11 +44,7 @@ func IsForged(err error) bool {
 // their change sets. It returns their cost, or 0 if it stopped.
 func (d *Directory) prepareInputs(inputs []*Input) (cost int) {
 	const batchSize = 128 // a batch that fails is verified again one signature at a time
-	unverified := inputs
-	if len(inputs) > batchSize && d.verifyAll != nil {
-		unverified = d.authenticateAll(inputs)
-	}
-	for batch := range slices.Chunk(unverified, batchSize) {
+	for batch := range slices.Chunk(d.authenticateAll(inputs), batchSize) {
 		if slices.ContainsFunc(d.authenticateBatch(batch), IsForged) {
 			return 0
 		}
@@ -70,6 +66,9 @@ func (d *Directory) prepareInputs(inputs []*Input) (cost int) {
 // authenticateAll verifies the plain signatures of inputs in one batch, which is faster than several
 // small ones. It returns the inputs that still need verification: all of them if the batch fails.
 func (d *Directory) authenticateAll(inputs []*Input) (unverified []*Input) {
+	if d.verifyAll == nil {
+		return inputs
+	}
 	checks, batched := make([]certificate.SignatureCheck, 0, len(inputs)), make([]*Input, 0, len(inputs))
 	for _, input := range inputs {
 		if check, ok := d.findBatchCheck(input); ok {

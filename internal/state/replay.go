@@ -121,7 +121,7 @@ func (d *Directory) Reexecute(blocks ...*certificate.Block) error {
 		inputs = append(inputs, bodies[i].inputs...)
 	}
 	for batch := range slices.Chunk(inputs, batchSize) {
-		d.authenticateBatch(batch) // recompute repeats the checks that fail
+		d.authenticateBatch(d.authenticateAll(batch)) // recompute repeats the checks that fail
 	}
 	base := d
 	for i, block := range blocks {
