@@ -49,16 +49,6 @@ func NewContext(values map[string]any) (Context, error) {
 	return Context{string(encoded)}, nil
 }
 
-// ParseContextJSON parses a JSON object. Numbers must be 64-bit integers, keys
-// must be unique, and null is not a value.
-func ParseContextJSON(data []byte) (Context, error) {
-	var values map[string]any
-	if err := codec.DecodeJSON(data, &values); err != nil {
-		return Context{}, fmt.Errorf("context is not a JSON object: %w", err)
-	}
-	return NewContext(values)
-}
-
 // appendFields may overflow a length prefix, but only in a result that
 // NewContext refuses as too large.
 func appendFields(out []byte, values map[string]any, depth int) (_ []byte, err error) {
@@ -256,50 +246,6 @@ func (c Context) IsZero() bool { return c.encoded == "" }
 
 // String returns c as a JSON object.
 func (c Context) String() string { return string(c.AppendJSON(nil)) }
-
-// MarshalJSON implements json.Marshaler.
-func (c Context) MarshalJSON() ([]byte, error) { return c.AppendJSON(nil), nil }
-
-// AppendJSON appends what json.Marshal gives for c.Map(), without building the map.
-func (c Context) AppendJSON(out []byte) []byte {
-	out = append(out, '{')
-	for encoded := c.encoded; encoded != ""; {
-		name, tag, contents, rest, _ := cutField(encoded)
-		out = appendJSONValue(append(appendJSONValue(out, tagString, name), ':'), tag, contents)
-		if encoded = rest; rest != "" {
-			out = append(out, ',')
-		}
-	}
-	return append(out, '}')
-}
-
-func appendJSONValue(out []byte, tag byte, contents string) []byte {
-	switch {
-	case tag == tagFalse || tag == tagTrue:
-		return strconv.AppendBool(out, tag == tagTrue)
-	case tag == tagInteger:
-		return strconv.AppendInt(out, int64(bigEndian.Uint64([]byte(contents))), 10)
-	case tag == tagString && !needsJSONEscape(contents):
-		return append(append(append(out, '"'), contents...), '"')
-	}
-	text, _ := json.Marshal(decodeValue(tag, contents)) // every value type has a JSON form
-	return append(out, text...)
-}
-
-func needsJSONEscape(text string) bool {
-	for _, character := range []byte(text) {
-		if character < ' ' || character > '~' || character == '"' || character == '\\' || character == '<' || character == '>' || character == '&' {
-			return true
-		}
-	}
-	return false
-}
-
-// UnmarshalJSON implements json.Unmarshaler with ParseContextJSON.
-func (c *Context) UnmarshalJSON(data []byte) (err error) {
-	*c, err = ParseContextJSON(data)
-	return err
-}
 
 // Write adds the canonical encoding of c.
 func (c *Context) Write(builder *cryptobyte.Builder) { codec.AddBytes16(builder, []byte(c.encoded)) }

@@ -61,17 +61,6 @@ func (k RequestKind) IsUse() bool { return k == RequestRedeem || k == RequestRev
 // HasCertificate reports whether requests of this kind carry a certificate, unless Request.IsFleetUse.
 func (k RequestKind) HasCertificate() bool { return k.IsUse() }
 
-func isEnumKnown[T ~uint8](names []string, value T) bool {
-	return int(value) < len(names) && names[value] != ""
-}
-
-func formatEnum[T ~uint8](names []string, value T) string {
-	if !isEnumKnown(names, value) {
-		return fmt.Sprintf("unknown-%d", uint8(value))
-	}
-	return names[value]
-}
-
 // Target cites a request. Digest binds the citing signature to its exact parameters.
 type Target struct {
 	Principal string    `json:"principal"`

@@ -46,12 +46,12 @@ var plantedBugs = []plantedBug{
 		{"internal/signer/signer.go", "prepareQC.Rank().Compare(current.Lock.Rank()) > 0", "prepareQC.Rank() != current.Lock.Rank()"},
 	}, []ViolationKind{ViolationEquivocation, ViolationLostSignature, ViolationFalseObserver, ViolationFork}},
 	{"two new views in one view", []edit{
-		{"internal/consensus/viewchange.go", "statement.View == c.view.number && hasBase {", "false && hasBase {"},
+		{"internal/consensus/newview.go", "statement.View == c.view.number && hasBase {", "false && hasBase {"},
 		{"internal/consensus/epoch.go", "&& current.NewView == nil {", "&& current.NewView != c.view.newView {"},
 		{"internal/signer/signer.go", "if hasBase || message.Statement.Epoch", "if false && hasBase || message.Statement.Epoch"},
 	}, []ViolationKind{ViolationInvalidNewView}},
 	{"duplicate signers", []edit{
-		{"internal/consensus/viewchange.go", "hasSigned[viewChange.Signer] = true", ""},
+		{"internal/consensus/newview.go", "hasSigned[viewChange.Signer] = true", ""},
 	}, []ViolationKind{ViolationInvalidNewView}},
 	{"observer that votes", []edit{
 		{"internal/signer/open.go", "State{Observer: true}", "State{}"},
@@ -61,7 +61,7 @@ var plantedBugs = []plantedBug{
 		{"internal/state/execute.go", "e.findOrdered(input.key, input.request.ID.Time()); ok {", "e.findOrdered(input.key, input.request.ID.Time()); ok && false {"},
 	}, []ViolationKind{ViolationDuplicateRequest, ViolationInvalidVote}},
 	{"new view that ignores a lock", []edit{
-		{"internal/consensus/viewchange.go", "if !isLockCovered(viewChange, lock) {", "if false {"},
+		{"internal/consensus/newview.go", "if !isLockCovered(viewChange, lock) {", "if false {"},
 	}, []ViolationKind{ViolationInvalidNewView}},
 	{"view change that hides the lock", []edit{
 		{"internal/signer/signer.go", "lock := s.current.Lock\n", "var lock *certificate.QC\n"},

@@ -9,16 +9,12 @@ import (
 	"log/slog"
 	"os"
 	"slices"
-	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
 )
-
-// scanBatchSize frames of the active segment are parsed at a time.
-const scanBatchSize = 32
 
 // Options configures a Store. The zero value is the default.
 type Options struct {
@@ -179,84 +175,6 @@ func (s *Store) parseOwnFrame(data []byte) (*Frame, error) {
 // or can be its first frame if previous is nil.
 func (s *Store) isNextFrame(sealedEnd Position, previous, frame *Frame) bool {
 	return frame.FirstHeight() >= sealedEnd.BlockCount && s.layout.checkBoundaries(previous, frame) == nil
-}
-
-// activeScan describes the longest valid prefix of the active file.
-type activeScan struct {
-	last *Frame
-	// certified is the last frame in which the log can end, and beforeCertified
-	// is the index of the frames before it.
-	certified       *Frame
-	beforeCertified memoryIndex
-	stopReason      error
-}
-
-// scanActive opens the active file as s.writer and rebuilds its index.
-func (s *Store) scanActive(sealedEnd Position) (scan activeScan, err error) {
-	file, err := s.fileSystem.OpenFile(s.getPath(activeName), os.O_RDWR|os.O_CREATE)
-	if err != nil {
-		return scan, err
-	}
-	s.writer = &segmentWriter{file: file}
-	size, err := file.Size()
-	if err != nil {
-		return scan, err
-	}
-	for reader := io.NewSectionReader(file, 0, size); ; {
-		for _, next := range s.scanBatch(reader) {
-			if next.err != nil && !errors.Is(next.err, ErrDamaged) {
-				return scan, next.err
-			}
-			if scan.stopReason = next.err; next.err != nil || !s.isNextFrame(sealedEnd, scan.last, next.frame) {
-				return scan, nil
-			}
-			if next.frame.hasTip() {
-				scan.certified, scan.beforeCertified = next.frame, s.writer.index
-			}
-			scan.last = next.frame
-			s.writer.index.add(next.frame, next.encodedSize)
-		}
-	}
-}
-
-type scannedFrame struct {
-	frame       *Frame
-	encodedSize int
-	err         error
-}
-
-// scanBatch reads the next frames, and parses them in parallel. The end of the
-// file gives ErrDamaged, like any other position that holds no frame.
-func (s *Store) scanBatch(reader io.Reader) []scannedFrame {
-	batch := make([]scannedFrame, scanBatchSize)
-	var group sync.WaitGroup
-	defer group.Wait()
-	for i := range batch {
-		next := &batch[i]
-		data, err := ReadFrame(reader)
-		if next.err = err; err != nil {
-			if !errors.Is(err, ErrUnsupportedVersion) && !errors.Is(err, ErrDamaged) {
-				next.err = fmt.Errorf("%w: %w", ErrDamaged, err)
-			}
-			return batch[:i+1]
-		}
-		next.encodedSize = len(data)
-		group.Go(func() { next.frame, next.err = s.parseOwnFrame(data) })
-	}
-	return batch
-}
-
-// reopenFrame returns a builder that holds the certified blocks of frame.
-func (s *Store) reopenFrame(frame *Frame) (*frameBuilder, error) {
-	if frame.isGenesis() {
-		return newGenesisBuilder(s.layout, s.genesis, frame.Entries)
-	}
-	blocks, err := frame.Blocks()
-	if err != nil {
-		return nil, err
-	}
-	builder := newFrameBuilder(s.layout, &frame.Parent, &frame.Frontier)
-	return builder, builder.appendBlocks(blocks[:frame.Certified.Header.Height-frame.Parent.Height], &frame.Certified.QC)
 }
 
 // preserveDamaged keeps a copy of an active file that has lost durable frames.

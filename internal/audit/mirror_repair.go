@@ -1,0 +1,103 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+)
+
+func (m *Mirror) warnOfDamage(index uint64, cause error) {
+	m.reader.config.OnWarning(fmt.Errorf("the mirror is damaged from index %d, and is being repaired: %w", index, cause))
+}
+
+// repairFiles checks every file, fills the gaps between the intact segments, and opens m.writer.
+func (m *Mirror) repairFiles(ctx context.Context, tip *certificate.Header) error {
+	m.closeWriter()
+	intact, err := m.listIntactSegments(ctx)
+	if err != nil {
+		return err
+	}
+	m.checkSnapshots()
+	clear(m.manifest.Segments)
+	for _, segment := range intact {
+		m.manifest.Segments[segment.FileName()] = segment.Digest
+	}
+	if err := m.saveManifest(); err != nil {
+		return err
+	}
+	var last certificate.Header
+	for _, segment := range intact {
+		if segment.Parent != last {
+			if err := m.fillGap(ctx, tip, &last, &segment.Parent); err != nil {
+				return err
+			}
+		}
+		last = segment.Last
+	}
+	if m.writer, err = logstore.NewCopyWriter(m.directory, m.reader.layout, last, m.verifyQC, m.recordSegment); err != nil {
+		return err
+	}
+	if written, tail := m.writer.LastWritten(), m.manifest.tail; tail != nil && getPositionAfterCopy(&written).Height < tail.FirstHeight() {
+		m.warnOfDamage(written.LogSize, fmt.Errorf("its intact files end there, expected index %d", tail.FirstIndex()))
+	}
+	return nil
+}
+
+// listIntactSegments leaves a damaged file in place until its replacement is complete.
+func (m *Mirror) listIntactSegments(ctx context.Context) (intact []logstore.SegmentFile, err error) {
+	ranges, err := logstore.ListSegmentFiles(logstore.GetSegmentsPath(m.directory))
+	if err != nil {
+		return nil, err
+	}
+	segments, failures := make([]logstore.SegmentFile, len(ranges)), make([]error, len(ranges))
+	var group errgroup.Group
+	group.SetLimit(m.reader.config.WorkerCount)
+	for i := 0; i < len(ranges) && ctx.Err() == nil; i++ {
+		group.Go(func() error {
+			segments[i], failures[i] = logstore.VerifySegmentFile(m.directory, ranges[i], m.reader.layout, m.manifest.Segments[ranges[i].FileName()], m.verifyQC)
+			return nil
+		})
+	}
+	if err := errors.Join(group.Wait(), context.Cause(ctx)); err != nil {
+		return nil, err
+	}
+	var end logstore.Position
+	for i, segment := range segments {
+		if ranges[i].Start.BlockCount < end.BlockCount {
+			return nil, fmt.Errorf("%s overlaps the segment before it; remove the one that does not belong to this mirror", ranges[i].FileName())
+		}
+		if ranges[i].Start != end {
+			m.warnOfDamage(end.LogSize, errors.New("a segment is missing"))
+		}
+		end = ranges[i].End
+		if damage, isDamage := errors.AsType[*logstore.CopyError](failures[i]); isDamage {
+			m.warnOfDamage(damage.Index, damage)
+		} else if failures[i] != nil {
+			return nil, failures[i]
+		} else {
+			intact = append(intact, segment)
+		}
+	}
+	return intact, nil
+}
+
+// fillGap writes the segments after the header previous, up to the header last.
+func (m *Mirror) fillGap(ctx context.Context, tip, previous, last *certificate.Header) error {
+	start, end := getPositionAfterCopy(previous), getPositionAfter(last)
+	if start.Height >= end.Height {
+		return fmt.Errorf("the segments before and after index %d are of different logs; keep them as evidence, and remove both from the mirror", end.LogSize)
+	}
+	writer, err := logstore.NewCopyWriter(m.directory, m.reader.layout, *previous, nil, m.recordSegment)
+	if err != nil {
+		return err
+	}
+	if err = m.copyBlocks(ctx, &certificate.CertifiedHeader{Header: *tip}, writer, start, end, nil); err == nil {
+		err = writer.FinishGap()
+	}
+	return errors.Join(err, writer.Close())
+}

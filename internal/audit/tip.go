@@ -1,0 +1,57 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+// FetchTip returns the highest header that the latest membership certified and
+// a member has. Unlike a checkpoint, it is also there when the council has halted.
+func (r *Reader) FetchTip(ctx context.Context) (*certificate.Header, error) {
+	tip, err := r.fetchCertifiedTip(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &tip.Header, nil
+}
+
+func (r *Reader) fetchCertifiedTip(ctx context.Context) (*certificate.CertifiedHeader, error) {
+	defer func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.tipFetchedAt = r.readClock()
+	}()
+	if source := r.config.Source; source != nil {
+		err := source.refresh()
+		version := source.current.Load()
+		if version.caveat != nil {
+			r.caveatWarning.Do(func() { r.config.OnWarning(labelError(source.path, version.caveat)) })
+		}
+		return &version.tip, err
+	}
+	tips, err := pollMembers(ctx, r, r.listBlockSources, func(ctx context.Context, member logSource) (*certificate.CertifiedHeader, error) {
+		data, err := member.(memberSource).fetch(ctx, "tip", maxTipSize)
+		if err != nil {
+			return nil, err
+		}
+		tip, err := certificate.ParseCertifiedHeader(data)
+		if err != nil {
+			return nil, err
+		}
+		council := r.config.Council()
+		if transitions := council.Transitions(); len(transitions) > 0 && transitions[len(transitions)-1].Header == tip.Header {
+			return &transitions[len(transitions)-1].CertifiedHeader, nil
+		}
+		return &tip, certificate.NewVerifier(council).VerifyHeader(&tip)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if r.config.Site == "" && r.config.Member == nil {
+		r.siteSelection.Do(func() { r.selectNearestSite(ctx) })
+	}
+	return slices.MaxFunc(tips, func(a, b *certificate.CertifiedHeader) int { return cmp.Compare(a.Header.Height, b.Header.Height) }), nil
+}

@@ -1,0 +1,167 @@
+package cli
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/audit"
+	"github.com/bulwark-council/bulwark/internal/ledger/archive"
+	"github.com/bulwark-council/bulwark/internal/policy"
+)
+
+// publicAuditFlags are the flags of a command that reads only checkpoints and hashes.
+type publicAuditFlags struct {
+	councilFlags
+	sourceFlag
+	timeout time.Duration
+	resume  resumeFunc
+}
+
+func (f *publicAuditFlags) addTo(command *cobra.Command) {
+	f.councilFlags.addTo(command)
+	f.sourceFlag.addTo(command)
+	command.Flags().DurationVar(&f.timeout, "timeout", defaultTimeout, "how long to wait for the council")
+	// Accepted so that one set of flags serves every audit command.
+	command.Flags().String("key", "", "ignored: this command reads only public data")
+}
+
+func (f *publicAuditFlags) wrapRun(run func(command *cobra.Command, reader *audit.Reader, arguments []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		if f.sourcePath != "" {
+			return f.runOnSource(command, &f.councilFlags, 0, func(reader *audit.Reader) error { return run(command, reader, arguments) })
+		}
+		council, err := f.loadCouncil()
+		if err != nil {
+			return err
+		}
+		councilClient := client.New(council, client.Options{})
+		defer councilClient.Close()
+		defer f.resume.run(command, councilClient)()
+		return explainAuditError(run(command, newAuditReader(command, councilClient, nil, audit.Config{Timeout: f.timeout}), arguments))
+	}
+}
+
+// readerFlags are the flags of a command that reads entries in bulk.
+type readerFlags struct {
+	sessionFlags
+	sourceFlag
+	memberID                  uint8
+	workerCount               int
+	archiveURL, archiveRegion string
+	resume                    resumeFunc
+}
+
+func (f *readerFlags) addTo(command *cobra.Command) {
+	f.sessionFlags.addTo(command)
+	f.sourceFlag.addTo(command)
+	flags := command.Flags()
+	flags.Uint8Var(&f.memberID, "member", 0, "read only from the member with this `id`")
+	flags.IntVar(&f.workerCount, "workers", 0, "read and verify this many `chunks` at once (default one per core)")
+	flags.StringVar(&f.archiveURL, "archive", "", "read sealed segments from this S3 `URL`, https://HOST/BUCKET[/PREFIX]")
+	flags.StringVar(&f.archiveRegion, "archive-region", "", "the `region` of --archive (default us-east-1)")
+}
+
+// bulkAuditFlags are the flags of a command that reads a range of entries.
+type bulkAuditFlags struct {
+	readerFlags
+	selection    audit.Range
+	since, until string
+}
+
+func (f *bulkAuditFlags) addTo(command *cobra.Command) {
+	f.readerFlags.addTo(command)
+	flags := command.Flags()
+	flags.Uint64Var(&f.selection.FromIndex, "from", 0, "start at this log `index`")
+	flags.Uint64Var(&f.selection.ToIndex, "to", 0, "end before this log `index`")
+	flags.StringVar(&f.since, "since", "", "start at this `time`: RFC 3339, a UTC date such as 2027-01-31, or an age such as 24h or 7d")
+	flags.StringVar(&f.until, "until", "", "end before this `time`")
+}
+
+func (f *bulkAuditFlags) parse(command *cobra.Command) (err error) {
+	if f.selection.Since, err = parseTimeFlag("since", f.since); err != nil {
+		return err
+	}
+	if f.selection.Until, err = parseTimeFlag("until", f.until); err != nil {
+		return err
+	}
+	switch {
+	case command.Flag("to").Changed && f.selection.ToIndex <= f.selection.FromIndex:
+		return newUsageError("--to %d must be above --from %d", f.selection.ToIndex, f.selection.FromIndex)
+	case f.until != "" && !f.selection.Until.After(f.selection.Since):
+		return newUsageError("--until %s must be after --since %s", f.until, f.since)
+	}
+	return nil
+}
+
+func parseTimeFlag(name, text string) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, nil
+	}
+	for _, layout := range []string{time.RFC3339, time.DateOnly} {
+		if parsed, err := time.Parse(layout, text); err == nil {
+			return parsed.UTC(), nil
+		}
+	}
+	if age, err := policy.ParseDuration(text); err == nil && age >= 0 {
+		return time.Now().Add(-age).UTC(), nil
+	}
+	return time.Time{}, newUsageError("--%s %q is not a time such as 2027-01-31T08:00:00Z, a date or an age such as 24h", name, text)
+}
+
+// checkResumable refuses an age, which would select another range on every run.
+func (f *bulkAuditFlags) checkResumable(cursorPath string) error {
+	for _, text := range []string{f.since, f.until} {
+		if _, err := policy.ParseDuration(text); err == nil && cursorPath != "" {
+			return newUsageError("a resumable run needs absolute times, not the age %s", text)
+		}
+	}
+	return nil
+}
+
+func (f *bulkAuditFlags) wrapRun(run func(command *cobra.Command, reader *audit.Reader) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		if err := f.parse(command); err != nil {
+			return err
+		}
+		return f.readerFlags.wrapRun(run)(command, arguments)
+	}
+}
+
+func (f *readerFlags) wrapRun(run func(command *cobra.Command, reader *audit.Reader) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		switch {
+		case f.workerCount < 0:
+			return newUsageError("--workers must not be negative")
+		case f.archiveRegion != "" && f.archiveURL == "":
+			return newUsageError("--archive-region needs --archive")
+		case f.sourcePath != "":
+			return f.runOnSource(command, &f.councilFlags, f.workerCount, func(reader *audit.Reader) error { return run(command, reader) })
+		}
+		return f.wrapSessionRun(run)(command, arguments)
+	}
+}
+
+func (f *readerFlags) wrapSessionRun(run func(command *cobra.Command, reader *audit.Reader) error) func(*cobra.Command, []string) error {
+	return f.sessionFlags.wrapRun(func(s *session, _ []string) error {
+		config := audit.Config{Site: f.getSite(), WorkerCount: f.workerCount, Timeout: f.timeout}
+		if s.command.Flag("member").Changed {
+			config.Member = (*certificate.MemberID)(&f.memberID)
+		}
+		if f.archiveURL != "" {
+			source, err := archive.Open(f.archiveURL, f.archiveRegion, s.client.Council().ID())
+			if err != nil {
+				return err
+			}
+			config.Archive = source
+		}
+		defer f.resume.run(s.command, s.client)()
+		reader := newAuditReader(s.command, s.client, s.signer, config)
+		if _, isMember := s.client.Council().Membership().Find(certificate.MemberID(f.memberID)); config.Member != nil && !isMember {
+			return newUsageError("--member %d is not a member of the council", f.memberID)
+		}
+		return explainAuditError(run(s.command, reader))
+	})
+}

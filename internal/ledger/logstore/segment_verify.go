@@ -1,0 +1,129 @@
+package logstore
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/disk"
+)
+
+// SegmentFile describes a verified segment of a copy.
+type SegmentFile struct {
+	SegmentRange
+	// Parent is the header before its first block, and Last that of its last.
+	Parent, Last certificate.Header
+	// Digest is the SHA-256 of the file.
+	Digest Hash
+}
+
+// frameScan is the state after the valid frames at the start of a file.
+type frameScan struct {
+	layout Layout
+	index  memoryIndex
+	digest hash.Hash
+	parent certificate.Header
+	// last is the last frame, or nil.
+	last *Frame
+}
+
+func newFrameScan(layout Layout) frameScan {
+	return frameScan{layout: cmp.Or(layout, DefaultLayout), digest: sha256.New()}
+}
+
+func (s *frameScan) add(frame CopiedFrame) {
+	if s.last == nil {
+		s.parent = frame.Parent
+	}
+	s.last = frame.Frame
+	s.index.add(frame.Frame, len(frame.encoded))
+	s.digest.Write(frame.encoded)
+}
+
+// readFrames adds the frames of reader up to endHeight, and stops with the first error.
+func (s *frameScan) readFrames(reader io.Reader, endHeight uint64, verifyQC VerifyQCFunc) error {
+	for s.index.End.BlockCount < endHeight {
+		data, err := ReadFrame(reader)
+		if err != nil {
+			return err
+		}
+		frame, err := ParseFrame(data)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(frame.VerifyChain(), s.layout.checkBoundaries(s.last, frame)); err != nil {
+			return err
+		}
+		copied, err := NewCopiedFrame(frame, data, verifyQC)
+		if err != nil {
+			return err
+		}
+		s.add(copied)
+	}
+	return nil
+}
+
+// finish returns the encoded index, and the description of the file that it completes.
+func (s *frameScan) finish() (encodedIndex []byte, segment SegmentFile) {
+	encodedIndex = s.index.encode()
+	s.digest.Write(encodedIndex)
+	return encodedIndex, SegmentFile{s.index.SegmentRange, s.parent, s.last.Last, Hash(s.digest.Sum(nil))}
+}
+
+// VerifySegmentFile checks a segment of the copy in directory. Unless the file has
+// verifiedDigest, it recomputes every hash and the index. Damage is a *CopyError.
+func VerifySegmentFile(directory string, segment SegmentRange, layout Layout, verifiedDigest Hash, verifyQC VerifyQCFunc) (SegmentFile, error) {
+	path := filepath.Join(GetSegmentsPath(directory), segment.FileName())
+	file, err := disk.OS{}.OpenFile(path, os.O_RDONLY)
+	if err != nil {
+		return SegmentFile{}, err
+	}
+	defer file.Close() //nolint:errcheck // read-only
+	reader, err := newFileReader(file)
+	if err != nil {
+		return SegmentFile{}, err
+	}
+	digest := sha256.New()
+	if _, err := io.Copy(digest, io.NewSectionReader(file, 0, reader.Size())); err == nil && Hash(digest.Sum(nil)) == verifiedDigest {
+		return readSegmentEnds(reader, segment, verifiedDigest)
+	}
+	scan := newFrameScan(layout)
+	if err := scan.readFrames(reader, segment.End.BlockCount, verifyQC); err != nil {
+		return SegmentFile{}, &CopyError{max(scan.index.End.LogSize, segment.Start.LogSize), path, err}
+	}
+	expectedIndex, result := scan.finish()
+	storedIndex, err := io.ReadAll(io.LimitReader(reader, int64(len(expectedIndex))+1))
+	if err != nil || result.SegmentRange != segment || !bytes.Equal(storedIndex, expectedIndex) {
+		return SegmentFile{}, &CopyError{segment.Start.LogSize, path, fmt.Errorf("%w: its index or its name does not match its frames", ErrDamaged)}
+	}
+	return result, nil
+}
+
+func readSegmentEnds(file *io.SectionReader, expected SegmentRange, digest Hash) (SegmentFile, error) {
+	segment, err := OpenSegment(file, file.Size(), expected)
+	if err != nil {
+		return SegmentFile{}, err
+	}
+	var ends [2]*Frame
+	for i, height := range []uint64{expected.Start.BlockCount, expected.End.BlockCount - 1} {
+		location, err := segment.locateFrame(atHeight(height))
+		if err != nil {
+			return SegmentFile{}, err
+		}
+		data, err := segment.readEncoded(location, nil)
+		if err != nil {
+			return SegmentFile{}, err
+		}
+		if ends[i], err = ParseFrame(data); err != nil {
+			return SegmentFile{}, err
+		}
+	}
+	return SegmentFile{expected, ends[0].Parent, ends[1].Last, digest}, nil
+}
