@@ -32,7 +32,7 @@ const (
 type Checkpoint struct {
 	LogSize uint64
 	Root    Hash
-	// Time is the latest time that at least one honest cosigner vouches for.
+	// Time is the latest time that at least one honest cosigner attests.
 	Time time.Time
 	// Cosignatures holds one KindCheckpoint statement per cosigner.
 	Cosignatures []SignedStatement

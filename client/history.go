@@ -34,7 +34,7 @@ const (
 type FleetUse = describe.FleetUse
 
 // History is what the log holds about one request. Each entry is verified, and
-// the entries are the union from f + 1 members, so no liar can hide one. An
+// the entries are the union from f + 1 members, so no Byzantine member can hide one. An
 // honest member may lack the last 3 seconds: only a redemption proves that an
 // approval was unused.
 type History struct {

@@ -67,17 +67,17 @@ func TestHistoryFollowsReviewsDecisionAndUse(t *testing.T) {
 	})
 }
 
-// historyLiar answers every GetHistory with one response.
-type historyLiar struct {
+// byzantineHistoryServer answers every GetHistory with one response.
+type byzantineHistoryServer struct {
 	bulwarkv1connect.UnimplementedCouncilServiceHandler
 	response *bulwarkv1.GetHistoryResponse
 }
 
-func (l historyLiar) GetHistory(context.Context, *bulwarkv1.GetHistoryRequest) (*bulwarkv1.GetHistoryResponse, error) {
+func (l byzantineHistoryServer) GetHistory(context.Context, *bulwarkv1.GetHistoryRequest) (*bulwarkv1.GetHistoryResponse, error) {
 	return l.response, nil
 }
 
-func TestLiarsCannotHideOrInventHistory(t *testing.T) {
+func TestByzantineMembersCannotHideOrInventHistory(t *testing.T) {
 	apitest.Run(t, 7, func(t *testing.T, council *apitest.Council) {
 		c, ctx, accepted := council.Connect(client.Options{}), apitest.NewContext(t), requireResult(t, certificate.OutcomeAccepted)
 		used, unused := requestApproval(t, c), requestApproval(t, c)
@@ -96,7 +96,7 @@ func TestLiarsCannotHideOrInventHistory(t *testing.T) {
 			{Progress: readable, Certificates: [][]byte{deniedRevocation.Certificate.Encode()}},
 		} {
 			mux := http.NewServeMux()
-			mux.Handle(bulwarkv1connect.NewCouncilServiceHandler(historyLiar{response: lie}))
+			mux.Handle(bulwarkv1connect.NewCouncilServiceHandler(byzantineHistoryServer{response: lie}))
 			// These f members are at the client's site, and are asked first.
 			council.Members[0].SetFault(apitest.Fault{Handler: mux})
 			council.Members[5].SetFault(apitest.Fault{Handler: mux})
@@ -180,14 +180,14 @@ func requestFleet(t *testing.T, c *client.Client, names ...string) *client.Resul
 	return apitest.Submit(t, c, "eng-0000", certificate.Request{Action: "pump.start", Resources: require.Value(certificate.NewResourceSet(names))}, certificate.OutcomeApproved)
 }
 
-func TestLiarsCannotChangeTheUseOfAFleet(t *testing.T) {
+func TestByzantineMembersCannotChangeTheUseOfAFleet(t *testing.T) {
 	apitest.Run(t, 7, func(t *testing.T, council *apitest.Council) {
 		c := council.Connect(client.Options{})
 		fleet := requestFleet(t, c, "pump/1", "pump/2", "pump/3")
 		requireResult(t, certificate.OutcomeAccepted)(c.RedeemResource(apitest.NewContext(t), device, fleet.Certificate, "pump/2", certificate.RequestID{}))
 		for _, states := range [][]byte{nil, {0, 0, 0}, {1, 1, 1}, {0, 2, 0}, {0, 1, 0, 0}} {
 			mux := http.NewServeMux()
-			mux.Handle(bulwarkv1connect.NewCouncilServiceHandler(historyLiar{response: &bulwarkv1.GetHistoryResponse{Progress: []*bulwarkv1.Progress{{IsReadable: true, ResourceStates: states}}}}))
+			mux.Handle(bulwarkv1connect.NewCouncilServiceHandler(byzantineHistoryServer{response: &bulwarkv1.GetHistoryResponse{Progress: []*bulwarkv1.Progress{{IsReadable: true, ResourceStates: states}}}}))
 			for _, id := range []int{0, 5} {
 				council.Members[id].SetFault(apitest.Fault{Handler: mux, HandlerPath: bulwarkv1connect.CouncilServiceGetHistoryProcedure})
 			}
@@ -309,7 +309,7 @@ func TestOneMemberCannotKeepADecidedRequestPending(t *testing.T) {
 			if !errors.Is(err, expectedErr) || result == nil || result.IsPending() {
 				t.Errorf("got %+v and %v, expected the denial and %v", result, err, expectedErr)
 			}
-			_, refuser := bulwarkv1connect.NewCouncilServiceHandler(historyLiar{response: &bulwarkv1.GetHistoryResponse{Progress: []*bulwarkv1.Progress{{}}}})
+			_, refuser := bulwarkv1connect.NewCouncilServiceHandler(byzantineHistoryServer{response: &bulwarkv1.GetHistoryResponse{Progress: []*bulwarkv1.Progress{{}}}})
 			for _, member := range council.Members[1:] {
 				member.SetFault(apitest.Fault{Handler: refuser, HandlerPath: bulwarkv1connect.CouncilServiceGetHistoryProcedure})
 			}

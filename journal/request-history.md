@@ -23,7 +23,7 @@ A certificate proves that a redemption happened. Nothing short of the whole rang
 f + 1 members and takes the union of their verified entries, and a member answers only if it has a block of the last
 3 seconds, or if the window closed before its newest block. What no certificate proves (the reviewers still needed, and
 whether the window has ended) counts only when f + 1 members say the same. Members judge the expiry, because a client with
-a wrong clock would otherwise call a live approval expired. `TestLiarsCannotHideOrInventHistory` has f members at the
+a wrong clock would otherwise call a live approval expired. `TestByzantineMembersCannotHideOrInventHistory` has f members at the
 client's own site tell seven kinds of lie.
 
 The call names requests by log index, not by ID. By ID, f + 1 members that lag by a few milliseconds would agree that a new

@@ -59,20 +59,20 @@ func TestHandshakesArePacedAndFairBetweenHosts(t *testing.T) {
 		}
 
 		const handshakesPerSecond = 500
-		const stormCount = handshakesPerSecond/4 + handshakesPerSecond/2 // the burst, and half a second
+		const floodCount = handshakesPerSecond/4 + handshakesPerSecond/2 // the burst, and half a second
 		start := time.Now()
-		var storm sync.WaitGroup
-		for range stormCount {
-			storm.Go(func() { runHandshake("192.0.2.1") })
+		var flood sync.WaitGroup
+		for range floodCount {
+			flood.Go(func() { runHandshake("192.0.2.1") })
 		}
 		synctest.Wait()
 		runHandshake("192.0.2.2")
 		if waited, limit := time.Since(start), 3*time.Second/handshakesPerSecond; waited > limit {
 			t.Errorf("another host waited %s, expected at most %s", waited, limit)
 		}
-		storm.Wait()
+		flood.Wait()
 		if elapsed := time.Since(start); elapsed < time.Second/2-time.Microsecond {
-			t.Errorf("%d handshakes took %s, expected at least 500ms", stormCount, elapsed)
+			t.Errorf("%d handshakes took %s, expected at least 500ms", floodCount, elapsed)
 		}
 	})
 }

@@ -181,7 +181,7 @@ func (t *waiterTable) isShed(principal string, now time.Time) bool {
 	return now.Before(t.shedUntil[principal])
 }
 
-// hasRecentCommit reports whether the member can vouch for the absence of an entry.
+// hasRecentCommit reports whether the member can confirm the absence of an entry.
 func (t *waiterTable) hasRecentCommit() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

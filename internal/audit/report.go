@@ -187,7 +187,7 @@ func (r *reporter) addRecord(record *Record) {
 		if row := r.rows[request.Key()]; row != nil {
 			row.setDecision(record, r.filter.Resource)
 		} else {
-			r.noteEarlierRequest(record, request.Key(), request.ID)
+			r.recordEarlierRequest(record, request.Key(), request.ID)
 		}
 	case request.Kind == certificate.RequestAction || request.Kind == certificate.RequestGovernance:
 		r.addRequest(record)
@@ -195,7 +195,7 @@ func (r *reporter) addRecord(record *Record) {
 		if row := r.rows[request.Target.Key()]; row != nil {
 			row.addCitation(record)
 		} else {
-			r.noteEarlierRequest(record, request.Target.Key(), request.Target.ID)
+			r.recordEarlierRequest(record, request.Target.Key(), request.Target.ID)
 		}
 	}
 }
@@ -218,8 +218,8 @@ func (r *reporter) addRequest(record *Record) {
 	r.queue, r.rows[row.key] = append(r.queue, row), row
 }
 
-// noteEarlierRequest records that record acts on a request which may precede Filter.Since.
-func (r *reporter) noteEarlierRequest(record *Record, key certificate.RequestKey, id certificate.RequestID) {
+// recordEarlierRequest records that record acts on a request which may precede Filter.Since.
+func (r *reporter) recordEarlierRequest(record *Record, key certificate.RequestKey, id certificate.RequestID) {
 	// Only the request itself shows whether the other fields of the filter match.
 	known := Filter{Range: r.filter.Range, Action: r.filter.Action, Resource: r.filter.Resource}
 	earliest := id.Time().Add(-certificate.RequestWindow).Time()

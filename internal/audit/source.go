@@ -112,7 +112,7 @@ func (s *Source) openMirror(version *sourceVersion) (err error) {
 	return err
 }
 
-// selectTip chooses the last header that the trust root vouches for.
+// selectTip chooses the last header that the trust root authenticates.
 func (v *sourceVersion) selectTip() error {
 	v.tip = *v.LastFrame().Certified
 	last := v.tip.Header

@@ -41,7 +41,7 @@ func startUntilLine(t *testing.T, temporaryDirectory, prefix string, arguments .
 	return nil
 }
 
-// isMemberRunning tests the lock, since a dead process's ID stays valid until it is reaped.
+// isMemberRunning tests the lock, since an exited process's ID stays valid until it is reaped.
 func isMemberRunning(t *testing.T, directory string, id certificate.MemberID) bool {
 	t.Helper()
 	member, err := memberdir.Load(provision.GetMemberPath(directory, id))

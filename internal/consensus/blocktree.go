@@ -39,7 +39,9 @@ type blockNode struct {
 	skipsSignatures bool
 }
 
-func (n *blockNode) id() signer.BlockID { return signer.BlockID{Height: n.block.Height, Hash: n.hash} }
+func (n *blockNode) getID() signer.BlockID {
+	return signer.BlockID{Height: n.block.Height, Hash: n.hash}
+}
 
 // isAuthentic reports that the entries are known to be those of the header.
 func (n *blockNode) isAuthentic() bool { return n.frontier != nil || n.isStored }

@@ -18,7 +18,7 @@ func (c *Core) ClaimVote(vote *certificate.SignedStatement) bool {
 	if c.isSuspended || round == nil || position < 0 || !isVote(vote.Kind) || vote.Height+bundleWindow <= committed || vote.Height > committed+VoteWindow {
 		return false
 	}
-	held := round.statements[phaseOf(vote.Kind)][position]
+	held := round.statements[getPhase(vote.Kind)][position]
 	if held == nil || held.isClaimed || held.SignedStatement != *vote {
 		return false
 	}
@@ -32,7 +32,7 @@ func (c *Core) MakeBundle(statement *certificate.Statement, signers []certificat
 	if round == nil || statement.Epoch != c.epoch.number {
 		return nil
 	}
-	slots := round.statements[phaseOf(statement.Kind)]
+	slots := round.statements[getPhase(statement.Kind)]
 	var votes, unverified []*heldStatement
 	for _, id := range slices.Sorted(slices.Values(signers)) {
 		if held := slots[c.epoch.positions[id]]; held != nil && held.Statement == *statement {
@@ -63,7 +63,7 @@ func (c *Core) receiveBundle(sender *peer, bundle *wire.Bundle) {
 	if round == nil {
 		return
 	}
-	slots := round.statements[phaseOf(bundle.Kind)]
+	slots := round.statements[getPhase(bundle.Kind)]
 	neededCount := c.countNeededVotes(round, &bundle.Statement)
 	var votes []certificate.SignedStatement
 	for i, id := range bundle.Signers {
@@ -84,7 +84,7 @@ func (c *Core) receiveBundle(sender *peer, bundle *wire.Bundle) {
 
 // countNeededVotes returns how many more verified votes for statement the member has a use for.
 func (c *Core) countNeededVotes(round *round, statement *certificate.Statement) int {
-	phase := phaseOf(statement.Kind)
+	phase := getPhase(statement.Kind)
 	switch {
 	case phase == firstPhase && c.view.leader == c.self:
 		return len(round.statements[phase]) // they show which members a relay has left without the proposal

@@ -11,7 +11,7 @@ import (
 // pruneInterval is the number of heights between two prunings of the rounds.
 const pruneInterval = 16
 
-func blockIDOf(statement *certificate.Statement) signer.BlockID {
+func getBlockID(statement *certificate.Statement) signer.BlockID {
 	return signer.BlockID{Height: statement.Height, Hash: statement.Hash}
 }
 
@@ -21,7 +21,7 @@ func (c *Core) sendCommitVotes() {
 	for len(c.view.prepareQCs) > 0 {
 		qc := c.view.prepareQCs[0]
 		if qc.Height > c.tree.root.block.Height && c.signer.CanCommit(qc) {
-			chain, err := c.executeCertified(blockIDOf(&qc.Statement))
+			chain, err := c.executeCertified(getBlockID(&qc.Statement))
 			if err != nil {
 				return
 			}
@@ -38,7 +38,7 @@ func (c *Core) commitCertifiedBlocks() bool {
 		return false
 	}
 	qc := c.commitQCs[0]
-	switch chain, err := c.executeCertified(blockIDOf(&qc.Statement)); {
+	switch chain, err := c.executeCertified(getBlockID(&qc.Statement)); {
 	case errors.Is(err, errUnavailable):
 		return false
 	case err != nil:

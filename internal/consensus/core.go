@@ -143,7 +143,7 @@ func (c *Core) Settle() { c.isSettling, c.executedCost = true, 0 }
 // Vote makes TakeEvent sign whatever the rules allow in the current state, except a proposal.
 func (c *Core) Vote() { c.isVoteDue = true }
 
-// runStep does the most urgent piece of pending work, and reports whether there was any.
+// runStep does the most urgent piece of unfinished work, and reports whether there was any.
 func (c *Core) runStep() bool {
 	switch {
 	case c.failure != nil:

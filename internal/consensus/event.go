@@ -66,7 +66,7 @@ func (c *Core) hasEvent(kind EventKind) bool {
 	return slices.ContainsFunc(c.events, func(event Event) bool { return event.Kind == kind })
 }
 
-// TakeEvent returns the oldest event, and runs steps of pending work until there is one. After each call
+// TakeEvent returns the oldest event, and runs steps of unfinished work until there is one. After each call
 // that changes the Core, the caller takes events until there is none. No step starts while an
 // event is waiting, so the caller handles an event in the state in which its step ended.
 func (c *Core) TakeEvent() (event Event, found bool) {
@@ -78,7 +78,7 @@ func (c *Core) TakeEvent() (event Event, found bool) {
 	event = c.events[0]
 	c.events = slices.Delete(c.events, 0, 1)
 	if event.Kind == EventPenalty {
-		c.getPeer(event.Member).hasPendingPenalty = false
+		c.getPeer(event.Member).hasQueuedPenalty = false
 	}
 	return event, true
 }

@@ -41,7 +41,7 @@ func (c *Core) receiveNewView(sender *peer, message *wire.NewView) {
 	}
 	c.view.newView = message
 
-	round := c.getRound(roundKeyOf(&statement.Statement))
+	round := c.getRound(getRoundKey(&statement.Statement))
 	for i := range message.ViewChanges {
 		c.addStatement(round, sender, &message.ViewChanges[i], true)
 	}
@@ -53,14 +53,14 @@ func (c *Core) checkNewView(message *wire.NewView) error {
 	statement, lock := &message.Statement, message.HighestLock
 	base := c.epoch.seal
 	if lock != nil {
-		base = blockIDOf(&lock.Statement)
+		base = getBlockID(&lock.Statement)
 	}
 	switch {
-	case statement.Kind != certificate.KindNewView || statement.Signer != c.epoch.leaderOf(statement.View):
+	case statement.Kind != certificate.KindNewView || statement.Signer != c.epoch.getLeader(statement.View):
 		return errors.New("new view is not from the view's leader")
 	case lock != nil && !isLockFor(lock, &statement.Statement):
 		return errors.New("new view carries a QC that is not a lock of an earlier view")
-	case base != blockIDOf(&statement.Statement):
+	case base != getBlockID(&statement.Statement):
 		return errors.New("base of the new view is not the block of its QC")
 	case len(message.ViewChanges) < c.epoch.membership.QuorumSize():
 		return errors.New("new view lacks a quorum of view changes")

@@ -14,8 +14,8 @@ const (
 type peer struct {
 	id          certificate.MemberID
 	isConvicted bool
-	// hasPendingPenalty reports an EventPenalty that the caller has yet to take.
-	hasPendingPenalty bool
+	// hasQueuedPenalty reports an EventPenalty that the caller has yet to take.
+	hasQueuedPenalty bool
 	// highest holds the peer's highest statement of each kind, for its recovery.
 	highest [certificate.KindWatermark + 1]certificate.SignedStatement
 	// deferred holds messages that arrived just before their view or epoch.
@@ -32,13 +32,13 @@ func (c *Core) getPeer(id certificate.MemberID) *peer {
 
 func (c *Core) penalize(peer *peer, cause string) {
 	if peer.id != c.self {
-		peer.hasPendingPenalty = true
+		peer.hasQueuedPenalty = true
 		c.emitEvent(Event{Kind: EventPenalty, Member: peer.id, Cause: cause})
 	}
 }
 
 func (c *Core) isIgnoring(peer *peer) bool {
-	return peer.hasPendingPenalty || c.host.IsIgnoring(peer.id)
+	return peer.hasQueuedPenalty || c.host.IsIgnoring(peer.id)
 }
 
 // HasPrepared reports whether a peer claims a prepare vote at or above proposal.

@@ -50,7 +50,7 @@ func (c *Core) acceptProposalVote(sender *peer, proposal *wire.Proposal) bool {
 	if round == nil || vote.Epoch != c.epoch.number {
 		return false
 	}
-	if vote.Kind != certificate.KindPrepare || vote.Signer != c.epoch.leaderOf(vote.View) ||
+	if vote.Kind != certificate.KindPrepare || vote.Signer != c.epoch.getLeader(vote.View) ||
 		vote.Height != block.Height || vote.Hash != block.Hash() || block.EncodedSize() > maxBlockBytes {
 		c.penalize(sender, "malformed proposal")
 		return false
@@ -107,7 +107,7 @@ func (c *Core) prepareProposal(node *blockNode) bool {
 	}
 	if !c.isTimely(node) {
 		base, _ := c.findBase()
-		c.view.hasUntimelyProposal = c.view.hasUntimelyProposal || node.id() != base
+		c.view.hasUntimelyProposal = c.view.hasUntimelyProposal || node.getID() != base
 		return false
 	}
 	ancestors, err := c.executeChain(signer.BlockID{Height: node.block.Height - 1, Hash: node.block.Parent})
@@ -116,7 +116,7 @@ func (c *Core) prepareProposal(node *blockNode) bool {
 	if c.isVoteDue || err != nil || sumCosts(ancestors) >= MaxCostInFlight || node.frontier == nil && !c.host.MayExtend(sumCosts(ancestors)) {
 		return false
 	}
-	chain, err := c.executeChain(node.id())
+	chain, err := c.executeChain(node.getID())
 	c.view.hasInvalidProposal = c.view.hasInvalidProposal || node.invalid != nil
 	if err != nil || node.layer.HasRejoin() && !c.host.MayRejoinSeal() {
 		return false

@@ -15,7 +15,7 @@ const minEarlyVoteCount = 4
 // With VerifiesEarly it also does so whenever the unverified votes are as many as the missing
 // ones, so that little verification is left when the last vote arrives.
 func (c *Core) checkQuorum(round *round, vote *heldStatement) {
-	phase := phaseOf(vote.Kind)
+	phase := getPhase(vote.Kind)
 	if !isVote(vote.Kind) || vote.Epoch != c.epoch.number || round.qcs[phase] != nil {
 		return
 	}
@@ -75,14 +75,14 @@ func (c *Core) isQCNeeded(phase int, key certificate.Rank) bool {
 
 // IsAwaitingQC reports whether the QC for one of this member's votes would tell it anything.
 func (c *Core) IsAwaitingQC(vote *certificate.SignedStatement) bool {
-	return c.IsInView(vote) && c.isQCNeeded(phaseOf(vote.Kind), vote.Rank())
+	return c.IsInView(vote) && c.isQCNeeded(getPhase(vote.Kind), vote.Rank())
 }
 
 func (c *Core) receiveQC(sender *peer, qc *certificate.QC) {
 	switch {
 	case qc.Epoch == c.epoch.number+1:
 		sender.deferMessage(&wire.QC{QC: *qc})
-	case isVote(qc.Kind) && c.isQCNeeded(phaseOf(qc.Kind), qc.Rank()) && c.verifyQC(sender, qc):
+	case isVote(qc.Kind) && c.isQCNeeded(getPhase(qc.Kind), qc.Rank()) && c.verifyQC(sender, qc):
 		c.adoptQC(qc)
 	}
 }
@@ -103,7 +103,7 @@ func (c *Core) verifyNewVotes(qc *certificate.QC, checks []certificate.Signature
 	unknown := make([]certificate.SignatureCheck, 0, len(checks))
 	for i, id := range qc.Signers {
 		if round != nil {
-			held := round.statements[phaseOf(qc.Kind)][c.epoch.positions[id]]
+			held := round.statements[getPhase(qc.Kind)][c.epoch.positions[id]]
 			results[i] = held != nil && held.isVerified && held.SignedStatement == qc.Vote(i)
 		}
 		if !results[i] {
@@ -126,7 +126,7 @@ func (c *Core) adoptQC(qc *certificate.QC) {
 	if qc.View > c.view.number {
 		c.EnterView(qc.View)
 	}
-	round, phase := c.getRound(qc.Rank()), phaseOf(qc.Kind)
+	round, phase := c.getRound(qc.Rank()), getPhase(qc.Kind)
 	round.qcs[phase] = qc
 	c.emitEvent(Event{Kind: EventQC, QC: qc})
 	for i, id := range qc.Signers {

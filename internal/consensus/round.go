@@ -44,7 +44,7 @@ func (r *round) findQC() *certificate.QC {
 	return r.qcs[secondPhase]
 }
 
-func phaseOf(kind certificate.StatementKind) int {
+func getPhase(kind certificate.StatementKind) int {
 	if kind == certificate.KindPrepare || kind == certificate.KindViewChange {
 		return firstPhase
 	}
@@ -55,7 +55,7 @@ func isVote(kind certificate.StatementKind) bool {
 	return kind == certificate.KindPrepare || kind == certificate.KindCommit
 }
 
-func roundKeyOf(statement *certificate.Statement) certificate.Rank {
+func getRoundKey(statement *certificate.Statement) certificate.Rank {
 	key := statement.Rank()
 	if !isVote(statement.Kind) {
 		key.Height = 0
@@ -91,7 +91,7 @@ func (c *Core) admitRound(statement *certificate.SignedStatement) *round {
 		isVote(statement.Kind) && statement.Height == 0 {
 		return nil
 	}
-	key := roundKeyOf(&statement.Statement)
+	key := getRoundKey(&statement.Statement)
 	if found := c.rounds[key]; found != nil {
 		return found
 	}
@@ -139,7 +139,7 @@ func (c *Core) addStatement(round *round, sender *peer, statement *certificate.S
 	if isVerified && !isVote(statement.Kind) { // verified votes are observed with their proposal or QC
 		c.evidence.ObserveVerified(c.getNow(), statement)
 	}
-	slot := &round.statements[phaseOf(statement.Kind)][position]
+	slot := &round.statements[getPhase(statement.Kind)][position]
 	held := *slot
 	if held != nil && (held.SignedStatement == *statement || held.isVerified && held.Statement == statement.Statement) {
 		held.isVerified = held.isVerified || isVerified
@@ -161,7 +161,7 @@ func (c *Core) addStatement(round *round, sender *peer, statement *certificate.S
 // checkProposal records held as the round's proposal if it is one.
 func (c *Core) checkProposal(round *round, held *heldStatement) {
 	if round.proposal == nil && held.isVerified && held.Kind == certificate.KindPrepare &&
-		held.Epoch == c.epoch.number && held.Signer == c.epoch.leaderOf(held.View) {
+		held.Epoch == c.epoch.number && held.Signer == c.epoch.getLeader(held.View) {
 		round.proposal = &held.SignedStatement
 		if held.View == c.view.number {
 			c.view.highestProposal = max(c.view.highestProposal, held.Height)

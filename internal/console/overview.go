@@ -76,7 +76,7 @@ func newOverview(council *certificate.Council, observed observation) *overview {
 	reference := findReference(observed.statuses, membership.FaultLimit())
 	for _, status := range observed.statuses {
 		member := memberView{ID: int(status.Member.ID), State: status.State, Reason: status.Reason}
-		// Without a quorum nobody replaces a dead leader, and the others keep naming it.
+		// Without a quorum nobody replaces a crashed leader, and the others keep naming it.
 		isAlive := status.State == client.StateVoting || observed.header != nil && observed.header.Header.Proposer == status.Member.ID
 		member.IsLeader = isAlive && countSupporters(observed.statuses, status.Member.ID) > membership.FaultLimit()
 		member.IsConvicted = slices.ContainsFunc(observed.evidence, func(result *client.Result) bool { return result.Evidence().Key == status.Member.SigningKey })

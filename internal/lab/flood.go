@@ -140,7 +140,7 @@ func RunFlood(ctx context.Context, input io.Reader, output io.Writer) error {
 		return err
 	}
 	c.origin, c.Faults = start.Origin, start.Faults
-	// The next value ends the flood, also when it is the end of a dead parent's pipe.
+	// The next value ends the flood, also when it is the end of an exited parent's pipe.
 	floodContext, cancel := context.WithCancel(ctx)
 	go func() { _ = decoder.Decode(new(bool)); cancel() }()
 	if err := errors.Join(c.offerFloods(floodContext, &config), encoder.Encode(true)); err != nil {

@@ -8,7 +8,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-// handleCoreEvents runs the core's pending work and acts on its results. It follows each call that changes the core.
+// handleCoreEvents runs the core's unfinished work and acts on its results. It follows each call that changes the core.
 func (r *Replica) handleCoreEvents() {
 	for event, found := r.core.TakeEvent(); found; event, found = r.core.TakeEvent() {
 		switch event.Kind {

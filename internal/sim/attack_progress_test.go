@@ -18,10 +18,10 @@ func TestProgressOfLaterRequests(t *testing.T) {
 		for _, isUrgent := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/urgent=%t", placement, isUrgent), func(t *testing.T) {
 				c := startProgressCase(t, Strategy{Byzantine: placement, RequestRate: 20})
-				victim := c.clients.engineers[0]
-				c.repeatEvery(time.Second/400, func() { c.sendHonestCall(victim, requestShape{}) })
+				censored := c.clients.engineers[0]
+				c.repeatEvery(time.Second/400, func() { c.sendHonestCall(censored, requestShape{}) })
 				c.runFor(time.Second)
-				c.censorOneRequest(victim, isUrgent, 45*time.Second)
+				c.censorOneRequest(censored, isUrgent, 45*time.Second)
 			})
 		}
 	}
@@ -225,7 +225,7 @@ func TestProgressBunchedCommits(t *testing.T) {
 			}
 			c.scheduleAfter(240*time.Millisecond, func() {
 				releaseBatch()
-				c.repeatEvery(toDuration(periodMs), releaseBatch)
+				c.repeatEvery(convertToDuration(periodMs), releaseBatch)
 			})
 			for c.now-c.startedAt < 8*time.Second && len(c.tenures) == 1 {
 				c.runFor(100 * time.Millisecond)

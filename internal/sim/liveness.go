@@ -131,9 +131,9 @@ func (r *livenessRun) startCouncil() {
 		s.createHosts(strategy.Stress.CPUPercent)
 	}
 	s.trustsSignatures = !slices.ContainsFunc(strategy.Tactics, func(t Tactic) bool { return actions[t.Action].altersSignatures })
-	if place, found := placements[strategy.Byzantine]; found {
+	if getIndex, found := placements[strategy.Byzantine]; found {
 		for i := range s.memberships[0].FaultLimit() {
-			r.byzantine = append(r.byzantine, s.nodes[place(i, s.memberships[0].FaultLimit(), len(s.nodes))])
+			r.byzantine = append(r.byzantine, s.nodes[getIndex(i, s.memberships[0].FaultLimit(), len(s.nodes))])
 		}
 	}
 	s.makeByzantineNodes(r.byzantine, false)
@@ -149,7 +149,7 @@ func (r *livenessRun) startAttack() {
 	r.startLoad()
 	r.startTactics()
 	if restart := r.strategy.Restart; restart != nil {
-		r.scheduleAfter(toDuration(restart.StartMs), func() { r.restartMember(restart) })
+		r.scheduleAfter(convertToDuration(restart.StartMs), func() { r.restartMember(restart) })
 	}
 }
 
@@ -163,9 +163,9 @@ func (r *livenessRun) restartMember(restart *Restart) {
 	}
 	r.restarted = members[0]
 	members[0].crash(memdisk.LoseUnsynced)
-	r.scheduleAfter(toDuration(restart.DowntimeMs), members[0].start)
+	r.scheduleAfter(convertToDuration(restart.DowntimeMs), members[0].start)
 	r.outageFrom = r.now
-	r.extendOutage(toDuration(restart.DowntimeMs))
+	r.extendOutage(convertToDuration(restart.DowntimeMs))
 	// A member that needs bulk catch-up is back only after that.
 	r.observeBulkSync = func(member *node) {
 		if member == r.restarted {
@@ -245,7 +245,7 @@ func (r *livenessRun) traceProgress() {
 
 // isFinished reports that running longer would add nothing to the scores.
 func (r *livenessRun) isFinished() bool {
-	overrun := r.now - r.startedAt - toDuration(r.strategy.DurationMs)
+	overrun := r.now - r.startedAt - convertToDuration(r.strategy.DurationMs)
 	if r.outcome.GetWorstRatio() >= haltRatio || overrun >= maxExtension {
 		return true
 	}

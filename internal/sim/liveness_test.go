@@ -72,11 +72,11 @@ func TestSkewedLoadHasABusyPrincipalAndCostlyRequests(t *testing.T) {
 
 func TestPlacementsChooseDistinctMembers(t *testing.T) {
 	t.Parallel()
-	for name, place := range placements {
+	for name, getIndex := range placements {
 		for memberCount := 4; memberCount <= MaxMemberCount; memberCount++ {
 			indexes := make([]int, (memberCount-1)/3)
 			for i := range indexes {
-				indexes[i] = place(i, len(indexes), memberCount)
+				indexes[i] = getIndex(i, len(indexes), memberCount)
 			}
 			if slices.Sort(indexes); indexes[len(indexes)-1] >= memberCount || len(slices.Compact(slices.Clone(indexes))) < len(indexes) {
 				t.Errorf("%s chooses %v of %d members", name, indexes, memberCount)

@@ -27,7 +27,7 @@ type generator struct {
 	linkMegabits int
 }
 
-func pick[T any](g generator, options ...T) T { return options[g.IntN(len(options))] }
+func pickOption[T any](g generator, options ...T) T { return options[g.IntN(len(options))] }
 
 // drawLogInt makes every order of magnitude between low and high equally likely.
 func (g generator) drawLogInt(low, high int) int {
@@ -36,9 +36,9 @@ func (g generator) drawLogInt(low, high int) int {
 
 func (g generator) drawStrategy() *Strategy {
 	strategy := &Strategy{
-		Version: strategyVersion, Seed: g.Uint64N(1 << 32), MemberCount: cmp.Or(g.memberCount, pick(g, memberCounts...)),
-		Byzantine: pick(g, placementNames...), RequestRate: pick(g, requestRates...), LightClients: g.IntN(2) == 0,
-		IsLoadSkewed: g.IntN(4) > 0, LinkMegabits: g.linkMegabits, DurationMs: pick(g, 1500, 3000, 3000, 6000),
+		Version: strategyVersion, Seed: g.Uint64N(1 << 32), MemberCount: cmp.Or(g.memberCount, pickOption(g, memberCounts...)),
+		Byzantine: pickOption(g, placementNames...), RequestRate: pickOption(g, requestRates...), LightClients: g.IntN(2) == 0,
+		IsLoadSkewed: g.IntN(4) > 0, LinkMegabits: g.linkMegabits, DurationMs: pickOption(g, 1500, 3000, 3000, 6000),
 	}
 	if g.IntN(12) == 0 {
 		strategy.Byzantine = ""
@@ -72,7 +72,7 @@ func (g generator) drawSingleTacticStrategy(tactic Tactic, placement string) *St
 		switch name {
 		case "To", "Size", "SetSize", "PrincipalCount", "CopyCount":
 		case "IntervalMs":
-			tactic.IntervalMs = pick(g, 10, 20, 50)
+			tactic.IntervalMs = pickOption(g, 10, 20, 50)
 		case "Count":
 			tactic.Count = g.drawLogInt(64, maxItemCount)
 		default:
@@ -86,7 +86,7 @@ func (g generator) drawSingleTacticStrategy(tactic Tactic, placement string) *St
 }
 
 func (g generator) drawRestart() *Restart {
-	return &Restart{Member: pick(g, "one", "one", "one", "leader", "next_leader"), StartMs: g.IntN(1000), DowntimeMs: g.drawLogInt(20, 2000)}
+	return &Restart{Member: pickOption(g, "one", "one", "one", "leader", "next_leader"), StartMs: g.IntN(1000), DowntimeMs: g.drawLogInt(20, 2000)}
 }
 
 func (g generator) drawTactic(strategy *Strategy) Tactic {
@@ -97,7 +97,7 @@ func (g generator) drawTactic(strategy *Strategy) Tactic {
 	for _, name := range listKeys(actions) {
 		names = append(names, slices.Repeat([]string{name}, actions[name].weight)...)
 	}
-	return g.drawActionTactic(pick(g, names...))
+	return g.drawActionTactic(pickOption(g, names...))
 }
 
 func (g generator) drawActionTactic(action string) Tactic {
@@ -108,7 +108,7 @@ func (g generator) drawActionTactic(action string) Tactic {
 	}
 	if g.IntN(2) == 0 { // Half of the tactics have no schedule, and those that repeat do so as fast as they can.
 		if actions[tactic.Action].repeat != nil {
-			tactic.IntervalMs = pick(g, 5, 10, 20)
+			tactic.IntervalMs = pickOption(g, 5, 10, 20)
 		}
 		return tactic
 	}
@@ -125,46 +125,46 @@ func (g generator) redrawField(t *Tactic, name string) {
 	var value any
 	switch name {
 	case "Variant":
-		value = pick(g, append([]string{""}, actions[t.Action].variants...)...)
+		value = pickOption(g, append([]string{""}, actions[t.Action].variants...)...)
 	case "StartMs", "ActiveMs", "PeriodMs":
 		value = g.drawLogInt(30, 3000)
 	case "PerView":
 		value = !t.PerView
 	case "When":
-		value = pick(g, "", whenByzantineLeader, whenCorrectLeader)
+		value = pickOption(g, "", whenByzantineLeader, whenCorrectLeader)
 	case "From":
-		value = pick(g, "", "leader", "followers", "one", "all_but_one")
+		value = pickOption(g, "", "leader", "followers", "one", "all_but_one")
 	case "To":
-		value = pick(g, append(listKeys(memberSets), "", "", "", "", "", "", "one", "last_f")...)
+		value = pickOption(g, append(listKeys(memberSets), "", "", "", "", "", "", "one", "last_f")...)
 	case "Messages":
 		value = g.drawMessageKinds()
 	case "Field":
-		value = pick(g, listHeartbeatFields()...)
+		value = pickOption(g, listHeartbeatFields()...)
 	case "DelayMs":
-		value = pick(g, 0, g.drawLogInt(5, 1500), g.drawLogInt(20, 500))
+		value = pickOption(g, 0, g.drawLogInt(5, 1500), g.drawLogInt(20, 500))
 		if t.Variant == variantExpiring || t.Variant == variantEarly { // Members time no request within 10 s of its limits.
-			value = pick(g, g.drawLogInt(5, 1500), 9800+g.IntN(800), g.IntN(maxMilliseconds))
+			value = pickOption(g, g.drawLogInt(5, 1500), 9800+g.IntN(800), g.IntN(maxMilliseconds))
 		}
 	case "PrincipalCount":
-		value = pick(g, 0, 0, 0, 1, 1+g.IntN(colluderCount))
+		value = pickOption(g, 0, 0, 0, 1, 1+g.IntN(colluderCount))
 	case "CopyCount":
-		value = pick(g, 0, 0, 1, 3, MaxMemberCount)
+		value = pickOption(g, 0, 0, 1, 3, MaxMemberCount)
 	case "IntervalMs":
 		value = g.drawLogInt(4, 1000)
 	case "Count":
-		value = pick(g, 0, g.drawLogInt(1, 32), g.drawLogInt(16, 1024), g.drawLogInt(128, maxItemCount))
+		value = pickOption(g, 0, g.drawLogInt(1, 32), g.drawLogInt(16, 1024), g.drawLogInt(128, maxItemCount))
 	case "Size":
-		value = pick(g, 0, 0, 0, 0, g.drawLogInt(100, maxPaddingSize), maxPaddingSize)
+		value = pickOption(g, 0, 0, 0, 0, g.drawLogInt(100, maxPaddingSize), maxPaddingSize)
 	case "SetSize":
-		value = pick(g, 0, 1+g.IntN(maxSetSize))
+		value = pickOption(g, 0, 1+g.IntN(maxSetSize))
 	case "Mode":
-		value = pick(g, 0, 0, 0, 1, 1, 1, 2, 2, 3) // The last is no mode, and makes a malformed frame.
+		value = pickOption(g, 0, 0, 0, 1, 1, 1, 2, 2, 3) // The last is no mode, and makes a malformed frame.
 	}
 	reflect.ValueOf(t).Elem().FieldByName(name).Set(reflect.ValueOf(value))
 }
 
 func (g generator) drawMessageKinds() (kinds []string) {
-	probability := pick(g, 0, 0.15, 0.3, 0.8)
+	probability := pickOption(g, 0, 0.15, 0.3, 0.8)
 	for _, kind := range messageKinds {
 		if g.Float64() < probability || probability > 0 && (kind == "Proposal" || kind == "Votes") && g.IntN(3) == 0 {
 			kinds = append(kinds, kind)
@@ -186,7 +186,7 @@ func (g generator) mutateStrategy(parent, donor *Strategy) *Strategy {
 		case choice < 4:
 			g.mutateSetting(child)
 		case choice < 6 && count < maxTacticCount && len(donor.Tactics) > 0:
-			child.Tactics = append(child.Tactics, pick(g, donor.Tactics...))
+			child.Tactics = append(child.Tactics, pickOption(g, donor.Tactics...))
 		case choice < 11 && count < maxTacticCount || count == 0:
 			child.Tactics = append(child.Tactics, g.drawTactic(child))
 		case choice < 13:
@@ -213,12 +213,12 @@ func (g generator) mutateSetting(strategy *Strategy) {
 	case 5:
 		strategy.Seed = other.Seed
 	default:
-		strategy.Restart = pick(g, nil, g.drawRestart(), g.drawRestart())
+		strategy.Restart = pickOption(g, nil, g.drawRestart(), g.drawRestart())
 	}
 }
 
 func (g generator) mutateTactic(t *Tactic) {
-	name := pick(g, append(t.listFields(), actions[t.Action].fields...)...)
+	name := pickOption(g, append(t.listFields(), actions[t.Action].fields...)...)
 	field, original := reflect.ValueOf(t).Elem().FieldByName(name), *t
 	switch choice := g.IntN(4); {
 	case choice == 0 && !field.IsZero():

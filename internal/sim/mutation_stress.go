@@ -16,14 +16,14 @@ var (
 // add load and complain, so that one honest complaint replaces the leader, and may withhold their votes.
 func (g generator) drawStressStrategy() *Strategy {
 	strategy := &Strategy{
-		Version: strategyVersion, Seed: g.Uint64N(1 << 32), MemberCount: cmp.Or(g.memberCount, pick(g, stressMemberCounts...)),
-		Byzantine: pick(g, "", "last", "last", "last"), RequestRate: pick(g, 100, 300, 300, 2000), IsLoadSkewed: g.IntN(4) > 0,
-		LinkMegabits: g.linkMegabits, DurationMs: pick(g, 1000, 1500, 1500, 4000), Stress: &Stress{CPUPercent: pick(g, cpuPercents...)},
+		Version: strategyVersion, Seed: g.Uint64N(1 << 32), MemberCount: cmp.Or(g.memberCount, pickOption(g, stressMemberCounts...)),
+		Byzantine: pickOption(g, "", "last", "last", "last"), RequestRate: pickOption(g, 100, 300, 300, 2000), IsLoadSkewed: g.IntN(4) > 0,
+		LinkMegabits: g.linkMegabits, DurationMs: pickOption(g, 1000, 1500, 1500, 4000), Stress: &Stress{CPUPercent: pickOption(g, cpuPercents...)},
 	}
-	for range pick(g, 0, 0, 0, 1, 1, 3) {
+	for range pickOption(g, 0, 0, 0, 1, 1, 3) {
 		strategy.Stress.PeakRates = append(strategy.Stress.PeakRates, g.drawLogInt(4000, 60_000))
 	}
-	for range max(pick(g, 0, 1, 1, 2, 3), 1-len(strategy.Stress.PeakRates)) {
+	for range max(pickOption(g, 0, 1, 1, 2, 3), 1-len(strategy.Stress.PeakRates)) {
 		strategy.Tactics = append(strategy.Tactics, g.drawLoadTactic(strategy))
 	}
 	if strategy.Byzantine != "" {
@@ -39,7 +39,7 @@ func (g generator) drawStressStrategy() *Strategy {
 func (g generator) drawLoadTactic(strategy *Strategy) Tactic {
 	name := actionSubmit
 	if strategy.Byzantine != "" {
-		name = pick(g, actionSubmit, "flood", "pad")
+		name = pickOption(g, actionSubmit, "flood", "pad")
 	}
 	tactic := g.drawActionTactic(name)
 	if g.IntN(2) == 0 {

@@ -148,7 +148,7 @@ func (s *search) chooseStrategy(g generator) *Strategy {
 	}
 	child := g.mutateStrategy(s.chooseParent(g), s.chooseParent(g))
 	if s.config.MemberCount == 0 && g.IntN(2) == 0 { // Otherwise large councils, which score higher, would take all the time.
-		child.MemberCount = min(child.MemberCount, pick(g, memberCounts...))
+		child.MemberCount = min(child.MemberCount, pickOption(g, memberCounts...))
 	}
 	return child
 }
@@ -156,10 +156,10 @@ func (s *search) chooseStrategy(g generator) *Strategy {
 // chooseParent returns the worst of a few strategies of one class. Half of
 // the time it prefers those within the bound, since the others are known attacks.
 func (s *search) chooseParent(g generator) *Strategy {
-	candidates, maxSeverity := s.parents[pick(g, s.classes...)], g.IntN(2)
-	best := pick(g, candidates...)
-	for range pick(g, 2, 8, 32) {
-		other := pick(g, candidates...)
+	candidates, maxSeverity := s.parents[pickOption(g, s.classes...)], g.IntN(2)
+	best := pickOption(g, candidates...)
+	for range pickOption(g, 2, 8, 32) {
+		other := pickOption(g, candidates...)
 		if other.getSeverity() <= maxSeverity && (other.fitness > best.fitness || best.getSeverity() > maxSeverity) {
 			best = other
 		}

@@ -120,11 +120,11 @@ func findIndexBySite(position, memberCount int) int {
 	return index
 }
 
-func toDuration(milliseconds int) time.Duration {
+func convertToDuration(milliseconds int) time.Duration {
 	return time.Duration(milliseconds) * time.Millisecond
 }
 
-func (t *Tactic) getInterval() time.Duration { return toDuration(cmp.Or(t.IntervalMs, 50)) }
+func (t *Tactic) getInterval() time.Duration { return convertToDuration(cmp.Or(t.IntervalMs, 50)) }
 
 // ParseStrategy is the inverse of Strategy.Encode.
 func ParseStrategy(data []byte) (*Strategy, error) {

@@ -65,7 +65,7 @@ func (r *livenessRun) startStress() {
 	}
 	stress.scheduleRequest()
 	r.runFor(leadInDuration)
-	r.startedAt, stress.loadEndsAt = r.now, r.now+toDuration(r.strategy.DurationMs)
+	r.startedAt, stress.loadEndsAt = r.now, r.now+convertToDuration(r.strategy.DurationMs)
 }
 
 func (r *stressRun) getRequestRate() int {

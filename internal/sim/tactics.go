@@ -133,9 +133,9 @@ func (r *livenessRun) selectMembers(name string, members []*node) []*node {
 }
 
 func (r *livenessRun) isActive(t *Tactic) bool {
-	elapsed := r.now - r.startedAt - toDuration(t.StartMs)
+	elapsed := r.now - r.startedAt - convertToDuration(t.StartMs)
 	if t.PerView {
-		elapsed = r.now - r.viewStartedAt - toDuration(t.StartMs)
+		elapsed = r.now - r.viewStartedAt - convertToDuration(t.StartMs)
 	}
 	if r.stress != nil && r.now >= r.stress.loadEndsAt {
 		return false
@@ -144,9 +144,9 @@ func (r *livenessRun) isActive(t *Tactic) bool {
 		return false
 	}
 	if t.PeriodMs > 0 {
-		elapsed %= toDuration(t.PeriodMs)
+		elapsed %= convertToDuration(t.PeriodMs)
 	}
-	return t.ActiveMs == 0 || elapsed < toDuration(t.ActiveMs)
+	return t.ActiveMs == 0 || elapsed < convertToDuration(t.ActiveMs)
 }
 
 func (r *livenessRun) isApplicable(t *Tactic, byzantine *node) bool {
@@ -263,12 +263,12 @@ func (r *livenessRun) receiveAsByzantine(receiver *process, from *node, message 
 		if t.Action != actionCensor || !r.isApplicable(t, receiver.node) || !r.isInSet(t.To, from) || t.Mode > 0 && int(forward.Mode) >= t.Mode {
 			continue
 		}
-		victims := r.clients.engineers[:min(t.Count, honestPrincipalCount)]
+		targets := r.clients.engineers[:min(t.Count, honestPrincipalCount)]
 		isCensored := func(input *state.Input) bool {
-			return t.Count == 0 || slices.ContainsFunc(victims, func(victim principal) bool { return victim.name == input.Principal() })
+			return t.Count == 0 || slices.ContainsFunc(targets, func(target principal) bool { return target.name == input.Principal() })
 		}
 		if censored := filter(inputs, isCensored); t.DelayMs > 0 && len(censored) > 0 {
-			receiver.post(toDuration(t.DelayMs), func() { r.injectInputs(receiver, from, forward.Mode, censored) })
+			receiver.post(convertToDuration(t.DelayMs), func() { r.injectInputs(receiver, from, forward.Mode, censored) })
 		}
 		inputs = filter(inputs, func(input *state.Input) bool { return !isCensored(input) })
 	}

@@ -67,9 +67,9 @@ func (r *livenessRun) makeHostileInput(t *Tactic, position int) *state.Input {
 		}
 		return state.NewRejoinInput(rejoin)
 	case variantExpiring:
-		idTime = idTime.Add(toDuration(t.DelayMs) - certificate.RequestWindow)
+		idTime = idTime.Add(convertToDuration(t.DelayMs) - certificate.RequestWindow)
 	case variantEarly:
-		idTime = idTime.Add(certificate.RequestWindow - toDuration(t.DelayMs))
+		idTime = idTime.Add(certificate.RequestWindow - convertToDuration(t.DelayMs))
 	case variantReversed:
 		idTime = idTime.Add(-2*(r.now-r.startedAt) - time.Duration(position)*time.Millisecond)
 	case variantExpired:

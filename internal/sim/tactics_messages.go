@@ -28,7 +28,7 @@ func (*livenessRun) withholdMessage(t *Tactic, message wire.Message) (wire.Messa
 
 func (*livenessRun) delayMessage(t *Tactic, message wire.Message) (wire.Message, time.Duration) {
 	if t.matchesMessage(message) {
-		return message, toDuration(t.DelayMs)
+		return message, convertToDuration(t.DelayMs)
 	}
 	return message, 0
 }

@@ -19,31 +19,31 @@ import (
 )
 
 const (
-	victimID = 1
+	targetID = 1
 	// A trial mostly waits for timers, so several share a core.
 	trialsPerCore           = 4
 	maxConcurrentTrialCount = 24
-	// maxAttemptCount bounds the trials of a point that timing keeps the victim from. Each of them must pass.
+	// maxAttemptCount bounds the trials of a point that timing keeps the target member from. Each of them must pass.
 	maxAttemptCount = 3
 	// shortPointCount is the number of points of a scenario that -short tests.
 	shortPointCount = 3
-	// crashSpread is the time that the other members get to reach the victim's crash point, when all crash.
+	// crashSpread is the time that the other members get to reach the target member's crash point, when all crash.
 	crashSpread = 100 * time.Millisecond
 )
 
 var (
-	victimIDs  = []certificate.MemberID{victimID}
+	targetIDs  = []certificate.MemberID{targetID}
 	seed       = flag.Uint64("seed", 0, "varies the crash mode of each point, and which unsynced writes survive")
 	crashModes = []memdisk.CrashMode{memdisk.LoseUnsynced, memdisk.TearUnsynced, memdisk.KeepUnsynced, memdisk.CorruptUnsynced}
 )
 
-// A scenario makes the victim perform one kind of work.
+// A scenario makes the target member perform one kind of work.
 type scenario struct {
 	name string
 	// prepare returns the members to start and the requests to make, once the crash points count.
 	prepare func(c *council) (startedIDs []certificate.MemberID, run func() error)
 	// The crash points start at the first operation on firstPath, if it is set. They end
-	// when the victim votes, and has synced a directory after an operation on lastPath.
+	// when the target member votes, and has synced a directory after an operation on lastPath.
 	firstPath, lastPath string
 	// membershipSequence is that of the membership at the end.
 	membershipSequence uint64
@@ -51,13 +51,13 @@ type scenario struct {
 
 var scenarios = []scenario{
 	{name: "start-up", lastPath: "log/tail.tmp", prepare: func(c *council) ([]certificate.MemberID, func() error) {
-		c.crashMembers(memdisk.TearUnsynced, victimID)
-		return victimIDs, func() error { return nil }
+		c.crashMembers(memdisk.TearUnsynced, targetID)
+		return targetIDs, func() error { return nil }
 	}},
 	{name: "empty disk and epoch seal", lastPath: "log/seals/N.tmp", prepare: func(c *council) ([]certificate.MemberID, func() error) {
-		c.stopMembers(victimID)
-		c.replaceDisk(victimID, *seed)
-		return victimIDs, func() error { return nil }
+		c.stopMembers(targetID)
+		c.replaceDisk(targetID, *seed)
+		return targetIDs, func() error { return nil }
 	}},
 	{name: "segment seal", firstPath: "log/active", lastPath: "log/segments", prepare: func(c *council) ([]certificate.MemberID, func() error) {
 		return nil, func() error { return c.submitActions(1 << ledgerOptions.Store.Layout.SegmentBits) }
@@ -66,15 +66,15 @@ var scenarios = []scenario{
 		return nil, c.submitUntilSnapshot
 	}},
 	{name: "rotation", lastPath: "council.json.tmp", membershipSequence: 1, prepare: func(c *council) ([]certificate.MemberID, func() error) {
-		pending, _ := c.proposeRotation(victimID)
+		pending, _ := c.proposeRotation(targetID)
 		return nil, func() error { _, err := c.approveGovernance(pending); return err }
 	}},
 	{name: "discovery", firstPath: "council.json.tmp", lastPath: "log/seals/N.tmp", membershipSequence: 1, prepare: func(c *council) ([]certificate.MemberID, func() error) {
-		c.stopMembers(victimID)
+		c.stopMembers(targetID)
 		pending, _ := c.proposeRotation(allIDs...)
 		_, err := c.approveGovernance(pending)
 		require.NoError(c.t, errors.Join(err, c.submitActions(1)))
-		return victimIDs, func() error { return nil }
+		return targetIDs, func() error { return nil }
 	}},
 }
 
@@ -100,7 +100,7 @@ func (s *scenario) isComplete(points []crashPoint) bool {
 	return index >= 0 && slices.ContainsFunc(points[index:], func(point crashPoint) bool { return point.operation == memdisk.OpSyncDirectory })
 }
 
-// run returns the victim's disk operations. If timing keeps the victim from the
+// run returns the target member's disk operations. If timing keeps the target member from the
 // crash point, the crash comes at the end of the scenario.
 func (r *trial) run(t *testing.T, source *template) []crashPoint {
 	c := startCouncil(t, source, r.seed)
@@ -119,8 +119,8 @@ func (r *trial) run(t *testing.T, source *template) []crashPoint {
 	go func() {
 		defer close(finished)
 		// The client's calls continue across the crash.
-		scenarioError = errors.Join(runScenario(), c.waitUntilVoting(victimID))
-		for scenarioError == nil && !isRestarted.Load() && !r.isComplete(triggers[victimID].listPoints()) {
+		scenarioError = errors.Join(runScenario(), c.waitUntilVoting(targetID))
+		for scenarioError == nil && !isRestarted.Load() && !r.isComplete(triggers[targetID].listPoints()) {
 			scenarioError = wait.Sleep(c.ctx, pollInterval)
 		}
 	}()
@@ -150,7 +150,7 @@ func (r *trial) run(t *testing.T, source *template) []crashPoint {
 	<-finished
 	require.NoError(t, scenarioError)
 	c.checkRecovery(r.membershipSequence, allIDs...)
-	return triggers[victimID].listPoints()
+	return triggers[targetID].listPoints()
 }
 
 // A runner runs the trials of all scenarios on copies of one template.
@@ -166,19 +166,19 @@ func (r *runner) runTrial(t *testing.T, name string, current trial) (points []cr
 	return points
 }
 
-// runUntilReached repeats a trial until the victim reaches the crash point, and reports whether it did.
+// runUntilReached repeats a trial until the target member reaches the crash point, and reports whether it did.
 func (r *runner) runUntilReached(t *testing.T, current trial) bool {
 	for range maxAttemptCount {
 		if slices.Contains(r.runTrial(t, fmt.Sprintf("%d at %s", len(current.crashedIDs), current.point), current), current.point) {
 			return true
 		}
-		current.armedIDs = victimIDs // another member may have reached the point long before the victim
+		current.armedIDs = targetIDs // another member may have reached the point long before the target member
 	}
 	return false
 }
 
 func (r *runner) runScenario(t *testing.T, s *scenario) {
-	points := r.runTrial(t, "at the end", trial{scenario: s, crashedIDs: victimIDs, armedIDs: victimIDs, seed: *seed})
+	points := r.runTrial(t, "at the end", trial{scenario: s, crashedIDs: targetIDs, armedIDs: targetIDs, seed: *seed})
 	if testing.Short() {
 		rand.New(rand.NewPCG(*seed, 0)).Shuffle(len(points), func(i, j int) { points[i], points[j] = points[j], points[i] })
 		points = points[:min(len(points), shortPointCount)]
@@ -188,7 +188,7 @@ func (r *runner) runScenario(t *testing.T, s *scenario) {
 		reachedCount atomic.Int64
 	)
 	for index, point := range points {
-		for _, ids := range [][]certificate.MemberID{victimIDs, allIDs} {
+		for _, ids := range [][]certificate.MemberID{targetIDs, allIDs} {
 			trials.Go(func() {
 				if r.runUntilReached(t, trial{scenario: s, point: point, crashedIDs: ids, armedIDs: ids, seed: *seed + uint64(index+len(ids))}) {
 					reachedCount.Add(1)
@@ -197,14 +197,14 @@ func (r *runner) runScenario(t *testing.T, s *scenario) {
 		}
 	}
 	trials.Wait()
-	t.Logf("%s: the victim reached %d of 2 x %d crash points", s.name, reachedCount.Load(), len(points))
+	t.Logf("%s: the target member reached %d of 2 x %d crash points", s.name, reachedCount.Load(), len(points))
 	if reachedCount.Load() == 0 {
-		t.Error("the victim reached no crash point")
+		t.Error("the target member reached no crash point")
 	}
 }
 
-// TestCrashPoints records the victim's disk operations in each scenario. It then repeats the
-// scenario for each of them twice: the victim crashes there alone, and together with all others.
+// TestCrashPoints records the target member's disk operations in each scenario. It then repeats the
+// scenario for each of them twice: the target member crashes there alone, and together with all others.
 func TestCrashPoints(t *testing.T) {
 	r := &runner{template: newTemplate(t), slots: make(chan struct{}, min(maxConcurrentTrialCount, trialsPerCore*runtime.GOMAXPROCS(0)))}
 	var group sync.WaitGroup

@@ -47,7 +47,7 @@ func TestCouncilRecoversWhenAStoredMembershipChangeIsInNoLog(t *testing.T) {
 				c.nodes[id].fileSystem = sealStallingFS{c.nodes[id].disk, resume}
 			}
 			c.startMembers(voterIDs...)
-			pending, _ := c.proposeRotation(victimID)
+			pending, _ := c.proposeRotation(targetID)
 			reviewed := make(chan error, 1)
 			go func() { _, err := c.approveGovernance(pending); reviewed <- err }()
 			for len(c.client.Council().Transitions()) == 0 && wait.Sleep(c.ctx, pollInterval) == nil {

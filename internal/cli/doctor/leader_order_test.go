@@ -11,7 +11,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/cli/doctor"
 )
 
-func TestDoctorSuggestsTheCentralSiteDespiteALiar(t *testing.T) {
+func TestDoctorSuggestsTheCentralSiteDespiteAByzantineMember(t *testing.T) {
 	membership := newMembership(t, "aabbbcc")
 	members := membership.Members()
 	central, edge := members[2].Site, members[0].Site

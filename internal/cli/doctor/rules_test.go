@@ -19,8 +19,8 @@ func TestOneMemberCannotMisreportTheRules(t *testing.T) {
 		{client.MemberStatus{Rules: certificate.Rules1, Ready: all[:2]}, "members [2 3]"},
 		{client.MemberStatus{Rules: certificate.Rules1, Ready: all}, "does not compile"},
 	} {
-		for _, liar := range []client.MemberStatus{{Rules: 9}, {Rules: test.honest.Rules, Ready: all}} {
-			rules, note := doctor.DescribeRules(newMembership(t, "abcd"), []client.MemberStatus{liar, test.honest, test.honest, {}})
+		for _, byzantine := range []client.MemberStatus{{Rules: 9}, {Rules: test.honest.Rules, Ready: all}} {
+			rules, note := doctor.DescribeRules(newMembership(t, "abcd"), []client.MemberStatus{byzantine, test.honest, test.honest, {}})
 			if rules != test.honest.Rules || !strings.Contains(note, test.expectedNote) || (note == "") != (test.expectedNote == "") {
 				t.Errorf("got version %d and %q, expected %d and %q", rules, note, test.honest.Rules, test.expectedNote)
 			}

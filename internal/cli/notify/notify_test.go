@@ -148,12 +148,12 @@ func TestNoMemberHidesAnEvent(t *testing.T) {
 				}
 				// The nearest member lies about events alone, so the client has no reason to avoid it.
 				var once sync.Once
-				liar := connect.NewUnaryHandlerSimple(bulwarkv1connect.CouncilServiceListEventsProcedure,
+				byzantine := connect.NewUnaryHandlerSimple(bulwarkv1connect.CouncilServiceListEventsProcedure,
 					func(_ context.Context, request *bulwarkv1.ListEventsRequest) (*bulwarkv1.ListEventsResponse, error) {
 						once.Do(func() {})
 						return &bulwarkv1.ListEventsResponse{NextIndex: getNextIndex(request)}, nil
 					})
-				council.Members[0].SetFault(apitest.Fault{Handler: liar, HandlerPath: bulwarkv1connect.CouncilServiceListEventsProcedure})
+				council.Members[0].SetFault(apitest.Fault{Handler: byzantine, HandlerPath: bulwarkv1connect.CouncilServiceListEventsProcedure})
 				startNotifier(t, notifier)
 				time.Sleep(10 * time.Second)
 				transport.checkEvents(t, slices.Repeat(reviewEvents, reviewCount)...)

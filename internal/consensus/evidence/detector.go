@@ -56,7 +56,7 @@ func New(councilID certificate.Hash, self certificate.MemberID, verify certifica
 	}
 }
 
-func toTime(now time.Duration) time.Time { return time.Unix(0, int64(now)) }
+func convertToTime(now time.Duration) time.Time { return time.Unix(0, int64(now)) }
 
 // SetMembership sets the keys that statements are verified with, and drops the
 // proofs against keys that are convicted or replaced.
@@ -126,7 +126,7 @@ func (d *Detector) ObserveProposal(now time.Duration, vote *certificate.SignedSt
 	}
 	if held, found := d.observe(now, vote.Signer, vote, originVerified); found {
 		held.getSignature().isProposal = true
-		d.noteQueued(held)
+		d.recordQueued(held)
 	}
 }
 
@@ -157,7 +157,7 @@ func (d *Detector) observe(now time.Duration, sender certificate.MemberID, state
 	}
 	isPaid := from == originVerified
 	pay := func() bool {
-		isPaid = isPaid || d.getLimiter(sender).AllowN(toTime(now), 1)
+		isPaid = isPaid || d.getLimiter(sender).AllowN(convertToTime(now), 1)
 		return isPaid
 	}
 	held, found := d.store.findInSlot(now, statement)
@@ -194,7 +194,7 @@ func (d *Detector) observe(now time.Duration, sender certificate.MemberID, state
 	if mustQueue && !signature.isQueued {
 		signature.isQueued = true
 		state.queue = append(state.queue, held)
-		d.noteQueued(held)
+		d.recordQueued(held)
 	}
 	if !found && statement.Kind == certificate.KindViewChange {
 		d.checkViewChange(now, held)
@@ -224,7 +224,7 @@ func (d *Detector) getLimiter(id certificate.MemberID) *rate.Limiter {
 }
 
 func (d *Detector) chargeForgery(now time.Duration, source certificate.MemberID) {
-	d.getLimiter(source).ReserveN(toTime(now), forgeryCost)
+	d.getLimiter(source).ReserveN(convertToTime(now), forgeryCost)
 }
 
 func (d *Detector) getCheck(statement certificate.SignedStatement) certificate.SignatureCheck {

@@ -11,8 +11,8 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 )
 
-// firstLiar is the lowest of the ten Byzantine members of 31.
-const firstLiar = 21
+// firstByzantineID is the lowest of the ten Byzantine members of 31.
+const firstByzantineID = 21
 
 // network connects the detectors of honest members 0 and 1. Its signatures are
 // hashes, so that a flood is cheap to simulate.
@@ -116,7 +116,7 @@ func listConflictingPairs(n *network) map[string][2]certificate.Statement {
 	return pairs
 }
 
-// Ten liars fill their backlogs at both members, so each half of the pair waits as long as it can.
+// Ten Byzantine members fill their backlogs at both members, so each half of the pair waits as long as it can.
 func TestSplitPairIsFoundBehindTenFullBacklogs(t *testing.T) {
 	for name := range listConflictingPairs(newNetwork(t)) {
 		for first := range 2 {
@@ -125,9 +125,9 @@ func TestSplitPairIsFoundBehindTenFullBacklogs(t *testing.T) {
 				n := newNetwork(t)
 				pair := listConflictingPairs(n)[name]
 				for recipient, index := range []int{first, 1 - first} {
-					for liar := certificate.MemberID(firstLiar); liar < 31; liar++ {
+					for byzantineID := certificate.MemberID(firstByzantineID); byzantineID < 31; byzantineID++ {
 						for sequence := range maxBacklog - 1 {
-							n.send(recipient, liar, makeDecoy(recipient*maxBacklog+sequence))
+							n.send(recipient, byzantineID, makeDecoy(recipient*maxBacklog+sequence))
 						}
 					}
 					n.requireAccused(t)
@@ -185,8 +185,8 @@ func TestForgeryNeitherAccusesNorHides(t *testing.T) {
 	vote, _ := n.commit(5)
 	for _, signer := range []certificate.MemberID{2, 30} {
 		for _, statement := range []certificate.Statement{vote, alterHash(vote), {Kind: certificate.KindViewChange, Epoch: 1, View: 1}} {
-			n.detectors[0].ObserveGossip(n.now, firstLiar, []certificate.SignedStatement{{Statement: statement, Signer: signer}})
-			n.detectors[1].Observe(n.now, firstLiar, &certificate.SignedStatement{Statement: statement, Signer: signer})
+			n.detectors[0].ObserveGossip(n.now, firstByzantineID, []certificate.SignedStatement{{Statement: statement, Signer: signer}})
+			n.detectors[1].Observe(n.now, firstByzantineID, &certificate.SignedStatement{Statement: statement, Signer: signer})
 		}
 		n.send(0, signer, vote)
 	}
@@ -215,14 +215,16 @@ func TestSettledStatementsCostNoGossipAndNoVerification(t *testing.T) {
 }
 
 func TestFloodsCostBoundedMemoryGossipAndVerification(t *testing.T) {
-	const seconds, floodRate, liarCount = 150, 400, 10
-	floods := map[string]func(n *network, liar certificate.MemberID, sequence int){
-		"own votes": func(n *network, liar certificate.MemberID, sequence int) { n.send(0, liar, makeDecoy(sequence)) },
-		"forged gossip": func(n *network, liar certificate.MemberID, sequence int) {
-			n.detectors[0].ObserveGossip(n.now, liar, []certificate.SignedStatement{{Statement: makeDecoy(sequence), Signer: liar - 10}})
+	const seconds, floodRate, byzantineCount = 150, 400, 10
+	floods := map[string]func(n *network, byzantineID certificate.MemberID, sequence int){
+		"own votes": func(n *network, byzantineID certificate.MemberID, sequence int) {
+			n.send(0, byzantineID, makeDecoy(sequence))
 		},
-		"forgeries for one slot": func(n *network, liar certificate.MemberID, sequence int) {
-			n.detectors[0].Observe(n.now, liar, &certificate.SignedStatement{Statement: makeDecoy(1), Signer: liar, Signature: certificate.Signature{byte(sequence)}})
+		"forged gossip": func(n *network, byzantineID certificate.MemberID, sequence int) {
+			n.detectors[0].ObserveGossip(n.now, byzantineID, []certificate.SignedStatement{{Statement: makeDecoy(sequence), Signer: byzantineID - 10}})
+		},
+		"forgeries for one slot": func(n *network, byzantineID certificate.MemberID, sequence int) {
+			n.detectors[0].Observe(n.now, byzantineID, &certificate.SignedStatement{Statement: makeDecoy(1), Signer: byzantineID, Signature: certificate.Signature{byte(sequence)}})
 		},
 	}
 	for name, flood := range floods {
@@ -230,14 +232,14 @@ func TestFloodsCostBoundedMemoryGossipAndVerification(t *testing.T) {
 			t.Parallel()
 			n := newNetwork(t)
 			for second := range seconds {
-				for i := range floodRate * liarCount {
-					flood(n, certificate.MemberID(firstLiar+i%liarCount), second*floodRate+i/liarCount)
+				for i := range floodRate * byzantineCount {
+					flood(n, certificate.MemberID(firstByzantineID+i%byzantineCount), second*floodRate+i/byzantineCount)
 				}
 				n.runFor(time.Second)
 			}
 			gossipLimit := gossipBurst + seconds*gossipRate
-			verifiedLimit := gossipLimit + liarCount*2*gossipBurst
-			retainedLimit := liarCount * (maxBacklog + int(retention.Seconds())*gossipRate)
+			verifiedLimit := gossipLimit + byzantineCount*2*gossipBurst
+			retainedLimit := byzantineCount * (maxBacklog + int(retention.Seconds())*gossipRate)
 			if retained := len(n.detectors[0].store.groups); n.gossipCount > gossipLimit || n.verifiedCount > 2*verifiedLimit || retained > retainedLimit {
 				t.Errorf("%d statements gossiped, %d verified and %d retained, expected at most %d, %d and %d",
 					n.gossipCount, n.verifiedCount, retained, gossipLimit, 2*verifiedLimit, retainedLimit)

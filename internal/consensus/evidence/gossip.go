@@ -79,7 +79,7 @@ func (d *Detector) isDisputed(held record) bool {
 	return isContradicted || !isSettled && held.getSignature().isProposal && len(d.store.slots[getSlot(&held.statement)]) > 1
 }
 
-func (d *Detector) noteQueued(held record) {
+func (d *Detector) recordQueued(held record) {
 	if held.index == 0 || held.getSignature().isProposal {
 		d.gossip.isDue = d.gossip.isDue || d.isDisputed(held)
 	}
@@ -147,7 +147,7 @@ func (d *Detector) takeDueRecords(now time.Duration) (taken []queuedRecord) {
 		if index < 0 {
 			continue
 		}
-		if !d.gossip.limiter.AllowN(toTime(now), 1) {
+		if !d.gossip.limiter.AllowN(convertToTime(now), 1) {
 			d.gossip.queueCursor, d.gossip.isDue = id, true
 			return taken
 		}

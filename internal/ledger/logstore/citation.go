@@ -59,7 +59,7 @@ func (s *sealedIndex) findCitations(fingerprint uint32) (offsets []uint64, isInd
 func (s *Store) FindCitations(ctx context.Context, key certificate.RequestKey, startIndex uint64) (indexes []uint64, end Position, err error) {
 	reader := s.newCursor(ctx)
 	defer reader.close()
-	candidates, end, err := reader.findCitationCandidates(atIndex(startIndex), computeCitationFingerprint(key))
+	candidates, end, err := reader.findCitationCandidates(newIndexTarget(startIndex), computeCitationFingerprint(key))
 	if err != nil {
 		return nil, end, err
 	}
@@ -67,7 +67,7 @@ func (s *Store) FindCitations(ctx context.Context, key certificate.RequestKey, s
 		if index < startIndex || len(indexes) > 0 && index == indexes[len(indexes)-1] {
 			continue
 		}
-		frame, err := reader.loadFrame(atIndex(index))
+		frame, err := reader.loadFrame(newIndexTarget(index))
 		if err != nil {
 			return nil, end, err
 		}

@@ -105,7 +105,7 @@ func OpenArchiveCopy(directory string, councilID Hash) (*Copy, error) {
 	defer reader.close()
 	for result.end.BlockCount > 1 {
 		height := result.end.BlockCount - 1
-		location, err := reader.locateFrame(atHeight(height))
+		location, err := reader.locateFrame(newHeightTarget(height))
 		var last *Frame
 		if err == nil {
 			last, _, err = reader.readParsed(location)
@@ -232,7 +232,7 @@ func (c *Copy) VerifyIndexes(ctx context.Context, firstHeight, endHeight uint64)
 		if segment.End.BlockCount <= firstHeight || segment.Start.BlockCount >= endHeight {
 			continue
 		}
-		err := reader.seek(atHeight(segment.Start.BlockCount))
+		err := reader.seek(newHeightTarget(segment.Start.BlockCount))
 		if err == nil {
 			err = reader.segment.VerifyIndex()
 		}
@@ -244,7 +244,7 @@ func (c *Copy) VerifyIndexes(ctx context.Context, firstHeight, endHeight uint64)
 }
 
 func (c *Copy) getFileName(height uint64) string {
-	if segment, isSealed := c.store.view.Load().findSealed(atHeight(height)); isSealed {
+	if segment, isSealed := c.store.view.Load().findSealed(newHeightTarget(height)); isSealed {
 		return segment.FileName()
 	}
 	return activeName
@@ -255,11 +255,11 @@ func (c *Copy) describeDamage(height uint64, cause error) error {
 	if !errors.Is(cause, ErrDamaged) {
 		return cause
 	}
-	segment, _ := c.store.view.Load().findWritten(atHeight(height))
+	segment, _ := c.store.view.Load().findWritten(newHeightTarget(height))
 	damage := &CopyError{segment.Start.LogSize, c.getFileName(height), cause}
 	reader := c.store.newCursor(context.Background())
 	defer reader.close()
-	if err := reader.seek(atHeight(height)); err != nil {
+	if err := reader.seek(newHeightTarget(height)); err != nil {
 		return damage
 	}
 	for i := range reader.segment.index.countFrames() {

@@ -177,7 +177,7 @@ func (s *Store) loadFrame(block target) (*Frame, error) {
 
 // readStoredNode reads a node at or above tileHeight from a segment's index.
 func (c *cursor) readStoredNode(level int, index uint64) (Hash, error) {
-	if err := c.seek(atIndex(merkle.LastLeaf(level, index))); err != nil {
+	if err := c.seek(newIndexTarget(merkle.LastLeaf(level, index))); err != nil {
 		return Hash{}, err
 	}
 	hash, err := c.segment.index.readNode(merkle.NodeOrdinal(level-tileHeight, index) - countStoredNodes(c.segment.Start.LogSize))

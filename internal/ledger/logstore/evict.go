@@ -23,7 +23,7 @@ func (s *Store) Archive() Source {
 
 // seekSealed opens the sealed segment, which must not be evicted.
 func (c *cursor) seekSealed(segment SegmentRange) error {
-	first := atHeight(segment.Start.BlockCount)
+	first := newHeightTarget(segment.Start.BlockCount)
 	if sealed, _ := c.store.view.Load().findSealed(first); sealed != (SealedSegment{SegmentRange: segment}) {
 		return fmt.Errorf("segment %s: %w", segment.FileName(), ErrUnavailable)
 	}
@@ -90,7 +90,7 @@ func (s *Store) Evict(ctx context.Context, segment SegmentRange, throttle Thrott
 func (s *Store) VerifyCopy(ctx context.Context, segment SegmentRange, source Source, throttle Throttle) (height uint64, err error) {
 	reader := s.newCursor(ctx)
 	defer reader.close()
-	if err := reader.seek(atHeight(segment.Start.BlockCount)); err != nil {
+	if err := reader.seek(newHeightTarget(segment.Start.BlockCount)); err != nil {
 		return segment.Start.BlockCount, err
 	}
 	return reader.verifyCopy(source, throttle)
@@ -103,7 +103,7 @@ func (c *cursor) verifyCopy(source Source, throttle Throttle) (height uint64, er
 		if err != nil {
 			return height, err
 		}
-		location, err := c.locateFrame(atHeight(height))
+		location, err := c.locateFrame(newHeightTarget(height))
 		if err != nil {
 			return height, err
 		}

@@ -50,7 +50,7 @@ func newFixture(t testing.TB, layout Layout, seed uint64) *fixture {
 	}
 }
 
-func noThrottle(context.Context, int) error { return nil }
+func skipThrottle(context.Context, int) error { return nil }
 
 func (f *fixture) newRequest() *certificate.Request {
 	var random [10]byte
@@ -210,11 +210,11 @@ func (f *fixture) restoreAll(store *Store, source Source) error {
 func (f *fixture) scrubAll(store *Store) {
 	f.t.Helper()
 	for _, segment := range store.ListSegments() {
-		if err := store.Scrub(f.t.Context(), segment.Start.BlockCount, noThrottle); !IsMissing(err) {
+		if err := store.Scrub(f.t.Context(), segment.Start.BlockCount, skipThrottle); !IsMissing(err) {
 			require.NoError(f.t, err)
 		}
 	}
-	require.NoError(f.t, store.ScrubSeals(f.t.Context(), noThrottle))
+	require.NoError(f.t, store.ScrubSeals(f.t.Context(), skipThrottle))
 }
 
 func readFrame(t testing.TB, source Source, height uint64) *Frame {

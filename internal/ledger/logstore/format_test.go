@@ -147,7 +147,7 @@ func FuzzReadSealedIndex(f *testing.F) {
 		}
 		_ = segment.VerifyIndex()
 		_, _ = segment.index.findFingerprint(value)
-		if location, err := segment.locateFrame(atHeight(uint64(value))); err == nil {
+		if location, err := segment.locateFrame(newHeightTarget(uint64(value))); err == nil {
 			_, _ = segment.readEncoded(location, nil)
 		}
 	})

@@ -35,7 +35,7 @@ func (s *Store) reportDamage(segment SegmentRange, err error) error {
 // damaged at height. If the segment is evicted, it becomes a damaged Gap, which
 // Restore brings back to the local disk.
 func (s *Store) ReportDamagedCopy(segment SegmentRange, height uint64, cause error) {
-	if sealed, _ := s.view.Load().findSealed(atHeight(height)); sealed.IsEvicted {
+	if sealed, _ := s.view.Load().findSealed(newHeightTarget(height)); sealed.IsEvicted {
 		s.recordDamage(segment, damage{isInArchive: true, height: height}, cause)
 	}
 }
@@ -88,7 +88,7 @@ func (s *Store) Gaps() []Gap {
 	s.damageMutex.Lock()
 	defer s.damageMutex.Unlock()
 	for height := range s.damaged {
-		if segment, found := current.findWritten(atHeight(height)); found {
+		if segment, found := current.findWritten(newHeightTarget(height)); found {
 			gaps = append(gaps, Gap{FirstHeight: height, LastHeight: segment.End.BlockCount - 1, IsDamaged: true})
 		}
 	}

@@ -26,7 +26,7 @@ func (s *Store) EstimateGrowth() float64 {
 	reader := s.newCursor(context.Background())
 	defer reader.close()
 	for _, segment := range slices.Backward(current.sealed[max(0, len(current.sealed)-growthSegmentCount):]) {
-		if segment.End != start || reader.seek(atHeight(segment.Start.BlockCount)) != nil {
+		if segment.End != start || reader.seek(newHeightTarget(segment.Start.BlockCount)) != nil {
 			break
 		}
 		last, err := reader.segment.index.readFrameRecord(reader.segment.index.countFrames() - 1)

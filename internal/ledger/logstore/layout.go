@@ -98,11 +98,11 @@ const (
 	targetTime
 )
 
-func atHeight(height uint64) target { return target{targetHeight, height} }
-func atIndex(index uint64) target   { return target{targetIndex, index} }
+func newHeightTarget(height uint64) target { return target{targetHeight, height} }
+func newIndexTarget(index uint64) target   { return target{targetIndex, index} }
 
-// atTime selects the first block at or after timestamp.
-func atTime(timestamp certificate.Timestamp) target {
+// newTimeTarget selects the first block at or after timestamp.
+func newTimeTarget(timestamp certificate.Timestamp) target {
 	return target{targetTime, uint64(max(timestamp, 0))}
 }
 

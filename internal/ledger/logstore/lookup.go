@@ -25,7 +25,7 @@ func (s *Store) Lookup(key certificate.RequestKey, idTime certificate.Timestamp)
 	defer reader.close()
 	var indexes []uint64
 	fingerprint, lastTime := computeFingerprint(key), idTime.Add(certificate.RequestWindow)
-	for next := atTime(idTime.Add(-certificate.RequestWindow)); ; {
+	for next := newTimeTarget(idTime.Add(-certificate.RequestWindow)); ; {
 		candidates, end, err := reader.findCandidates(next, fingerprint)
 		if errors.Is(err, ErrOutOfRange) {
 			return indexes, nil
@@ -38,7 +38,7 @@ func (s *Store) Lookup(key certificate.RequestKey, idTime certificate.Timestamp)
 			if len(indexes) > 0 && index <= indexes[len(indexes)-1] {
 				continue
 			}
-			frame, err := reader.loadFrame(atIndex(index))
+			frame, err := reader.loadFrame(newIndexTarget(index))
 			if err != nil {
 				return nil, err
 			}
@@ -53,7 +53,7 @@ func (s *Store) Lookup(key certificate.RequestKey, idTime certificate.Timestamp)
 		if len(indexes) == 0 && end.Time > lastTime {
 			return nil, nil
 		}
-		next = atHeight(end.BlockCount)
+		next = newHeightTarget(end.BlockCount)
 	}
 }
 

@@ -28,7 +28,7 @@ func (s *Store) newTree() *tree {
 }
 
 func (t *tree) selectFrame(index uint64) error {
-	frame, err := t.loadFrame(atIndex(index))
+	frame, err := t.loadFrame(newIndexTarget(index))
 	if err == nil {
 		t.frame = frame
 	}
@@ -42,7 +42,7 @@ func (t *tree) readNode(level int, index uint64) (Hash, error) {
 	if hash, found := t.view.open.tree.FindNode(level, index); found {
 		return hash, nil
 	}
-	leaf := atIndex(merkle.LastLeaf(level, index))
+	leaf := newIndexTarget(merkle.LastLeaf(level, index))
 	frame := t.view.findFrame(leaf)
 	if frame == nil {
 		if level >= tileHeight {

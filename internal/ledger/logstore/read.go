@@ -38,7 +38,7 @@ func (s *Store) FindSegment(_ context.Context, height uint64) (firstHeight uint6
 	if height > current.open.Last.Height {
 		return 0, fmt.Errorf("height %d: %w", height, ErrOutOfRange)
 	}
-	if segment, found := current.findWritten(atHeight(height)); found {
+	if segment, found := current.findWritten(newHeightTarget(height)); found {
 		return segment.Start.BlockCount, nil
 	}
 	unwritten := current.listUnwritten()
@@ -90,12 +90,12 @@ func (c *cursor) readForTransfer(current *view, height uint64) ([]byte, Position
 	if err := c.ctx.Err(); err != nil {
 		return nil, Position{}, err
 	}
-	if _, isWritten := current.findWritten(atHeight(height)); !isWritten {
-		if frame := current.findFrame(atHeight(height)); frame != nil {
+	if _, isWritten := current.findWritten(newHeightTarget(height)); !isWritten {
+		if frame := current.findFrame(newHeightTarget(height)); frame != nil {
 			return frame.Encode(), frame.End(), nil
 		}
 	}
-	location, err := c.locateFrame(atHeight(height))
+	location, err := c.locateFrame(newHeightTarget(height))
 	if err != nil {
 		return nil, Position{}, err
 	}
@@ -128,10 +128,10 @@ func (s *Store) ScanBlocks(fromHeight uint64, visit func(*certificate.Block) err
 
 // readBlocks returns the blocks of the frame that holds height. It bypasses the cache.
 func (c *cursor) readBlocks(height uint64) ([]*certificate.Block, error) {
-	if frame := c.store.view.Load().findFrame(atHeight(height)); frame != nil {
+	if frame := c.store.view.Load().findFrame(newHeightTarget(height)); frame != nil {
 		return frame.Blocks()
 	}
-	location, err := c.locateFrame(atHeight(height))
+	location, err := c.locateFrame(newHeightTarget(height))
 	if err != nil {
 		return nil, err
 	}
@@ -153,7 +153,7 @@ func (s *Store) ReadEntries(start, end uint64) ([][]byte, error) {
 	defer reader.close()
 	entries := make([][]byte, 0, end-start)
 	for index := start; index < end; {
-		frame, err := reader.loadFrame(atIndex(index))
+		frame, err := reader.loadFrame(newIndexTarget(index))
 		if err != nil {
 			return nil, err
 		}
@@ -166,17 +166,17 @@ func (s *Store) ReadEntries(start, end uint64) ([][]byte, error) {
 
 // FindHeight returns the height of the block that holds the entry at index.
 func (s *Store) FindHeight(index uint64) (uint64, error) {
-	frame, err := s.loadFrame(atIndex(index))
+	frame, err := s.loadFrame(newIndexTarget(index))
 	if err != nil {
 		return 0, err
 	}
-	return frame.FirstHeight() + uint64(frame.findBlock(atIndex(index))), nil
+	return frame.FirstHeight() + uint64(frame.findBlock(newIndexTarget(index))), nil
 }
 
 // FindPosition returns the position before the first block at or after
 // timestamp, or the end of the log if there is none.
 func (s *Store) FindPosition(timestamp certificate.Timestamp) (Position, error) {
-	block, end := atTime(timestamp), s.view.Load().open.End()
+	block, end := newTimeTarget(timestamp), s.view.Load().open.End()
 	if !block.isBefore(end) {
 		return end, nil
 	}

@@ -100,7 +100,7 @@ func (r *restoration) repairSegment(firstHeight uint64) error {
 	r.nextHeight = firstHeight
 	for {
 		current := r.store.view.Load()
-		segment, found := current.findWritten(atHeight(firstHeight))
+		segment, found := current.findWritten(newHeightTarget(firstHeight))
 		if !found {
 			return nil // AppendAfterGap has discarded it
 		}
@@ -128,7 +128,7 @@ func (r *restoration) addLocalOrFetched() error {
 	if err := r.ctx.Err(); err != nil {
 		return err
 	}
-	if location, err := r.locateFrame(atHeight(r.nextHeight)); err == nil {
+	if location, err := r.locateFrame(newHeightTarget(r.nextHeight)); err == nil {
 		if frame, data, err := r.readParsed(location); err == nil && frame.VerifyChain() == nil {
 			if r.isEvicted {
 				return r.addFetched(data)
@@ -189,7 +189,7 @@ func (r *restoration) addFrame(frame *Frame, data []byte) error {
 // authenticateFrames checks the written frames against the stored frame after them,
 // and then stores the seals among them that are missing.
 func (r *restoration) authenticateFrames() error {
-	successor, err := r.loadFrame(atHeight(r.nextHeight))
+	successor, err := r.loadFrame(newHeightTarget(r.nextHeight))
 	if err != nil {
 		return fmt.Errorf("restore the segment after height %d first: %w", r.last.Last.Height, err)
 	}

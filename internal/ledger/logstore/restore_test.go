@@ -174,13 +174,13 @@ func TestEvictionNeedsVerifiedCopyAndKeepsEntriesReadable(t *testing.T) {
 	sealed := store.ListSealed()
 	for name, source := range listLyingSources(f, archive, sealed[1].End.BlockCount-1) {
 		store.SetArchive(source)
-		if err := store.Evict(t.Context(), sealed[1].SegmentRange, noThrottle); err == nil || store.ListSealed()[1].IsEvicted {
+		if err := store.Evict(t.Context(), sealed[1].SegmentRange, skipThrottle); err == nil || store.ListSealed()[1].IsEvicted {
 			t.Fatalf("%s: Evict = %v", name, err)
 		}
 	}
 	store.SetArchive(archive)
 	for i, segment := range sealed {
-		if err := store.Evict(t.Context(), segment.SegmentRange, noThrottle); (err != nil) != (i == len(sealed)-1) {
+		if err := store.Evict(t.Context(), segment.SegmentRange, skipThrottle); (err != nil) != (i == len(sealed)-1) {
 			t.Fatalf("Evict of segment %d of %d = %v", i, len(sealed), err)
 		}
 	}
@@ -221,7 +221,7 @@ func TestCrashDuringEvictionLosesNothing(t *testing.T) {
 			store := f.open(fileSystem)
 			store.SetArchive(archive)
 			fileSystem.FailAfter(operationCount)
-			isComplete = store.Evict(t.Context(), store.ListSealed()[0].SegmentRange, noThrottle) == nil
+			isComplete = store.Evict(t.Context(), store.ListSealed()[0].SegmentRange, skipThrottle) == nil
 			fileSystem.Crash(mode)
 			store = f.open(fileSystem)
 			store.SetArchive(archive)

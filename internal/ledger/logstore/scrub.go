@@ -31,7 +31,7 @@ func (s *Store) ListSegments() []SegmentRange {
 func (s *Store) Scrub(ctx context.Context, height uint64, throttle Throttle) error {
 	reader := s.newCursor(ctx)
 	defer reader.close()
-	if err := reader.seek(atHeight(height)); err != nil {
+	if err := reader.seek(newHeightTarget(height)); err != nil {
 		return err
 	}
 	if err := reader.reportDamage(reader.segment.VerifyIndex()); err != nil {
@@ -41,7 +41,7 @@ func (s *Store) Scrub(ctx context.Context, height uint64, throttle Throttle) err
 		return throttle(ctx, int(reader.segment.getIndexSize()))
 	}
 	for height := reader.segment.Start.BlockCount; height < reader.segment.End.BlockCount; {
-		location, err := reader.locateFrame(atHeight(height))
+		location, err := reader.locateFrame(newHeightTarget(height))
 		if err != nil {
 			return err
 		}

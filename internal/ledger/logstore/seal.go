@@ -83,11 +83,11 @@ func (s *Store) loadFirstReadableFrame(height, endHeight uint64) (*Frame, error)
 	reader := s.newCursor(context.Background())
 	defer reader.close()
 	for height < endHeight {
-		frame, err := reader.loadFrame(atHeight(height))
+		frame, err := reader.loadFrame(newHeightTarget(height))
 		if !IsMissing(err) {
 			return frame, err
 		}
-		if location, locateError := reader.locateFrame(atHeight(height)); locateError == nil && !reader.isEvicted {
+		if location, locateError := reader.locateFrame(newHeightTarget(height)); locateError == nil && !reader.isEvicted {
 			height = location.end.BlockCount
 			continue
 		}

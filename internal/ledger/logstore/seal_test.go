@@ -35,7 +35,7 @@ func listFrameFaults(t *testing.T, store *Store) (faults []frameFault) {
 		}
 		addFault("missing segment", segment.Start.BlockCount, segment.End.BlockCount, func(d *memdisk.Disk) error { return d.Remove(path) })
 		for height := segment.Start.BlockCount; height < segment.End.BlockCount; {
-			location := require.Value(reader.locateFrame(atHeight(height)))
+			location := require.Value(reader.locateFrame(newHeightTarget(height)))
 			addFault("damaged frame", height, location.end.BlockCount, func(d *memdisk.Disk) error { return d.FlipBit(path, location.offset+20, 0) })
 			height = location.end.BlockCount
 		}
@@ -75,7 +75,7 @@ func (f *fixture) checkSealRepair(intact *memdisk.Disk, peer *Store, seal *certi
 	} else if err != nil && hasFrame {
 		return fmt.Errorf("ReadSeal fails although the seal's frame is intact: %w", err)
 	}
-	if isScrubbed := store.ScrubSeals(f.t.Context(), noThrottle) == nil; isScrubbed != hasFrame || isFileIntact() != hasFrame {
+	if isScrubbed := store.ScrubSeals(f.t.Context(), skipThrottle) == nil; isScrubbed != hasFrame || isFileIntact() != hasFrame {
 		return fmt.Errorf("ScrubSeals succeeds = %t and the file is intact = %t, expected %t", isScrubbed, isFileIntact(), hasFrame)
 	}
 	// Repair, backfill and catch-up each rewrite the file, without another scrub.

@@ -77,11 +77,11 @@ func OpenSegment(file io.ReaderAt, size int64, expected SegmentRange) (*Segment,
 // FindBytes returns the part of the file that holds the frames with the blocks
 // from firstHeight to lastHeight inclusive. ReadFrame can stream them from it.
 func (s *Segment) FindBytes(firstHeight, lastHeight uint64) (offset, endOffset int64, err error) {
-	first, err := s.locateFrame(atHeight(firstHeight))
+	first, err := s.locateFrame(newHeightTarget(firstHeight))
 	if err != nil {
 		return 0, 0, err
 	}
-	last, err := s.locateFrame(atHeight(lastHeight))
+	last, err := s.locateFrame(newHeightTarget(lastHeight))
 	return first.offset, last.endOffset, err
 }
 

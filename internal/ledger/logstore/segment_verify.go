@@ -113,7 +113,7 @@ func readSegmentEnds(file *io.SectionReader, expected SegmentRange, digest Hash)
 	}
 	var ends [2]*Frame
 	for i, height := range []uint64{expected.Start.BlockCount, expected.End.BlockCount - 1} {
-		location, err := segment.locateFrame(atHeight(height))
+		location, err := segment.locateFrame(newHeightTarget(height))
 		if err != nil {
 			return SegmentFile{}, err
 		}

@@ -129,7 +129,7 @@ func (c *Client) findTarget(ctx context.Context, peers *peerSet, probes *sync.Wa
 }
 
 // probePeer follows the membership changes that a peer proves, and returns its
-// verified tip, or a zero header if only retired keys vouch for that.
+// verified tip, or a zero header if only retired keys certify that.
 func (c *Client) probePeer(ctx context.Context, peers *peerSet, record *peerRecord) (*certificate.Header, error) {
 	if err := record.openStream(ctx); err != nil {
 		return nil, err

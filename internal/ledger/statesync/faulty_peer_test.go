@@ -18,8 +18,8 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
-// onRequest returns a behavior that is honest for all other kinds of request.
-func onRequest(kind requestKind, answer behavior) behavior {
+// overrideRequest returns a behavior that is honest for all other kinds of request.
+func overrideRequest(kind requestKind, answer behavior) behavior {
 	return func(stream net.Conn, r request, honest [][]byte) {
 		if r.kind == kind && len(honest) > 0 {
 			answer(stream, r, honest)
@@ -31,7 +31,7 @@ func onRequest(kind requestKind, answer behavior) behavior {
 
 // alterLastChunk returns a behavior that changes the last chunk of one kind of response.
 func alterLastChunk(kind requestKind, alter func([]byte) []byte) behavior {
-	return onRequest(kind, func(stream net.Conn, _ request, chunks [][]byte) {
+	return overrideRequest(kind, func(stream net.Conn, _ request, chunks [][]byte) {
 		chunks[len(chunks)-1] = alter(chunks[len(chunks)-1])
 		writeResponse(stream, chunks)
 	})
@@ -39,7 +39,7 @@ func alterLastChunk(kind requestKind, alter func([]byte) []byte) behavior {
 
 // alterFrames returns a behavior that changes frames, and gives them a valid checksum.
 func alterFrames(alter func(*logstore.Frame)) behavior {
-	return onRequest(requestFrames, func(stream net.Conn, _ request, chunks [][]byte) {
+	return overrideRequest(requestFrames, func(stream net.Conn, _ request, chunks [][]byte) {
 		for index := len(chunks) / 2; index < len(chunks); index++ {
 			frame, _ := logstore.ParseFrame(chunks[index])
 			alter(frame)
@@ -83,20 +83,20 @@ func listFaultyBehaviors(t *testing.T, h *ledgertest.History) map[string]behavio
 	forged := serveFrom(buildForgedLedger(t, h, 30))
 	return map[string]behavior{
 		"stalls":             stall,
-		"stalls on frames":   onRequest(requestFrames, stall),
-		"stalls on snapshot": onRequest(requestSnapshot, stall),
-		"trickles": onRequest(requestFrames, func(stream net.Conn, _ request, _ [][]byte) {
+		"stalls on frames":   overrideRequest(requestFrames, stall),
+		"stalls on snapshot": overrideRequest(requestSnapshot, stall),
+		"trickles": overrideRequest(requestFrames, func(stream net.Conn, _ request, _ [][]byte) {
 			_, err := stream.Write(binary.BigEndian.AppendUint32([]byte{byte(chunkData)}, 1<<20))
 			for ; err == nil; time.Sleep(5 * time.Millisecond) {
 				_, err = stream.Write([]byte{0})
 			}
 		}),
-		"dies midway": onRequest(requestFrames, func(stream net.Conn, _ request, chunks [][]byte) {
+		"dies midway": overrideRequest(requestFrames, func(stream net.Conn, _ request, chunks [][]byte) {
 			_ = writeChunk(stream, chunkData, chunks[0])
 			_, _ = stream.Write([]byte{byte(chunkData), 0, 0, 1, 0, 7})
 			_ = stream.Close()
 		}),
-		"repeats a frame for ever": onRequest(requestFrames, func(stream net.Conn, _ request, chunks [][]byte) {
+		"repeats a frame for ever": overrideRequest(requestFrames, func(stream net.Conn, _ request, chunks [][]byte) {
 			for err := error(nil); err == nil; {
 				err = writeChunk(stream, chunkData, chunks[0])
 			}
@@ -106,7 +106,7 @@ func listFaultyBehaviors(t *testing.T, h *ledgertest.History) map[string]behavio
 				err = writeChunk(stream, chunkData, h.Chain.Council.Transitions()[0].Encode())
 			}
 		},
-		"drops a frame": onRequest(requestFrames, func(stream net.Conn, _ request, chunks [][]byte) {
+		"drops a frame": overrideRequest(requestFrames, func(stream net.Conn, _ request, chunks [][]byte) {
 			writeResponse(stream, slices.Delete(chunks, len(chunks)/2, len(chunks)/2+1))
 		}),
 		"sends empty responses": func(stream net.Conn, _ request, _ [][]byte) { writeResponse(stream, nil) },
@@ -131,11 +131,11 @@ func listFaultyBehaviors(t *testing.T, h *ledgertest.History) map[string]behavio
 			}
 		}),
 		"serves a consistent forged log":    forged,
-		"serves only forged frames":         onRequest(requestFrames, forged),
+		"serves only forged frames":         overrideRequest(requestFrames, forged),
 		"alters the snapshot":               alterLastChunk(requestSnapshot, flipLastBit),
 		"alters the seal":                   alterLastChunk(requestSeal, flipLastBit),
 		"misplaces the segment":             alterLastChunk(requestSegment, func([]byte) []byte { return binary.BigEndian.AppendUint64(nil, 40) }),
-		"serves an old snapshot":            onRequest(requestSnapshot, serveFrom(h.OpenPrefix(memdisk.New(4), 90, ledgertest.NoSnapshotLag))),
+		"serves an old snapshot":            overrideRequest(requestSnapshot, serveFrom(h.OpenPrefix(memdisk.New(4), 90, ledgertest.NoSnapshotLag))),
 		"serves another header as the seal": alterLastChunk(requestSeal, func([]byte) []byte { return new(h.Source.Store.Tip()).Encode() }),
 		"shifts the segment": alterLastChunk(requestSegment, func(data []byte) []byte {
 			return binary.BigEndian.AppendUint64(nil, binary.BigEndian.Uint64(data)-1)
@@ -175,7 +175,7 @@ func TestCatchUpWaitsWhileEveryPeerFails(t *testing.T) {
 	network := newNetwork(t, h.Source)
 	var refusalCount atomic.Int64
 	for id := range certificate.MemberID(4) {
-		network.behaviors[id] = onRequest(requestFrames, func(stream net.Conn, r request, honest [][]byte) {
+		network.behaviors[id] = overrideRequest(requestFrames, func(stream net.Conn, r request, honest [][]byte) {
 			// More refusals than one round allows for one range.
 			if r.first <= 100 && 100 <= r.last && refusalCount.Add(1) <= 4*attemptsPerPeer+1 {
 				honest = nil

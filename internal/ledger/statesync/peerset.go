@@ -72,19 +72,19 @@ func (s *peerSet) updateMembers() {
 	}
 }
 
-// tryPeers calls withBestPeer until use succeeds, at most attemptsPerPeer times for each member.
+// tryPeers calls runWithBestPeer until use succeeds, at most attemptsPerPeer times for each member.
 func (s *peerSet) tryPeers(ctx context.Context, use func(*peer) error) (err error) {
 	attemptCount := attemptsPerPeer * len(s.config.Ledger.Council().Membership().Members())
 	for range attemptCount {
-		if err = s.withBestPeer(ctx, use); err == nil || ctx.Err() != nil {
+		if err = s.runWithBestPeer(ctx, use); err == nil || ctx.Err() != nil {
 			return err
 		}
 	}
 	return fmt.Errorf("%w in %d attempts, the last: %w", errNoSource, attemptCount, err)
 }
 
-// withBestPeer calls use with the lease of the best peer. An error counts as that peer's failure.
-func (s *peerSet) withBestPeer(ctx context.Context, use func(*peer) error) error {
+// runWithBestPeer calls use with the lease of the best peer. An error counts as that peer's failure.
+func (s *peerSet) runWithBestPeer(ctx context.Context, use func(*peer) error) error {
 	for {
 		record, released, retryTime := s.leaseBest()
 		if record != nil {

@@ -93,7 +93,7 @@ func TestBackfillPrefersTheArchive(t *testing.T) {
 	gap, network := local.Store.Gaps()[0], newNetwork(t, h.Source)
 	var latestHeight atomic.Uint64
 	for id := range certificate.MemberID(4) {
-		network.behaviors[id] = onRequest(requestFrames, func(stream net.Conn, r request, honest [][]byte) {
+		network.behaviors[id] = overrideRequest(requestFrames, func(stream net.Conn, r request, honest [][]byte) {
 			latestHeight.Store(r.last)
 			writeResponse(stream, honest)
 		})

@@ -125,7 +125,7 @@ function readBody(reader: Reader, kind: (typeof requestKinds)[number], isFleet: 
   }
 }
 
-/** Reads a request that fills `reader`. The quorum vouches for its signature, which is not verified. */
+/** Reads a request that fills `reader`. The quorum attests its signature, which is not verified. */
 export function readRequest(reader: Reader) {
   const byteCount = reader.remainingCount;
   const [{ version, kind, id, principal }, identityBytes] = reader.captureBytes(() => {
