@@ -30,6 +30,28 @@ The replica's byte budgets use `x/time/rate` with explicit times, and the caches
 | The lab's flood | One round can exceed any fixed burst, and must be sent whole. |
 | The decisions of a Parquet export | The key is a byte slice. A map finds it without a copy, and an LRU cache would allocate a string for each row. |
 
+## Events instead of callbacks
+
+`consensus.Host` had 16 methods, and nine were effects that ran in the middle of a step of the core. A reader had to know what each could
+change behind the core's back. The simulator's digest of every frame and its send time was the test for each option, on 240 seeds and 29 strategies.
+
+| Option | Result |
+|---|---|
+| One list of events after `Settle`, as raft's `Ready` has | Not built. A relay would forward a QC only after the blocks' execution, and the pacemaker would see the last of several views for each. |
+| Steps that end at an event, with every effect but `Append` an event | 24 of 269 runs differed. In 23 the verifier started a block later, after its ancestors' execution and not beside it. |
+| The same, and `StartPreverify` stays a call | One run differed: `Resume` pruned its rounds before it had restored the member's votes. |
+| The same, and `Resume` has a last step | Chosen. All 269 runs are identical. |
+
+Three results feed back into the same step, which was the surprise. A penalty must stop the rest of its message, so the core remembers it until the event is taken.
+`MayExtend` depends on the blocks executed so far, so voting pauses at an execution. The pacemaker needs each view before it follows the next complaint.
+Two orders differ, and changed no run: a step that enters two views reports one, and a commit now prunes rounds before it enters the next epoch.
+
+## Code that only tests call
+
+`deadcode` keeps every exported method of a type that reflection can reach, and so missed all seven that a search of the type checker's uses found.
+Among them were the log store's consistency proofs: auditors compute theirs from tiles. `Batch.Votes`, `ScanBlocks`, `MeasureSealedSize`,
+`NewTextReader` and `localcouncil`'s `Signal` stay, because the simulator or the lab needs them.
+
 ## Planted bugs that random seeds stopped catching
 
 After the timeouts were rewritten, the 240 seeds passed with two bugs planted. Without retransmission the council still met the simulator's bound

@@ -169,3 +169,6 @@ These have had no second check.
 | sim `TestProgress*` | Unchanged, but they need `-progress`, which CI passes. On two cores they would take the package past its timeout. |
 | console's browser tests | They press the tables' buttons with the keyboard too, with the same assertions. One run never opened an entry's details, probably because its click missed a button that had moved. |
 | overload `TestLoadReplacesNoLeaderAndFailsNoHonestRequest` | Unchanged, but it needs `-overload`, and CI runs it alone. Beside the other packages its two CPUs carried 384 requests a second. Honest requests then waited up to 19 s, and the leader handed over as slow after the load. |
+| sim `TestDoubleVoteReportedByManyIsLoggedOnce` | Each member receives the two votes from their signer, where it was handed the proof. The assertions are the same. |
+| sim tests of relays | They read a member's route from its last heartbeat, with the same assertions. |
+| logstore `TestHashesAndProofsMatchPackageTlog`, `TestProofsAndLookupsAt66BillionEntries` | The store computes no roots or consistency proofs any more. Package tlog computes those that tests need from the store's nodes. |

@@ -57,7 +57,7 @@ const (
 	toolPackages      = memberPackages + auditPackages + provisionPackages + "enforce internal/audit internal/console internal/cli/... "
 )
 
-// layers lists every package of the product, lowest first. docs/architecture.md shows the same order.
+// layers lists every package of the product, lowest first.
 var layers = []layer{
 	{"internal/codec internal/merkle internal/disk internal/wait internal/roundrobin internal/transport/nonblock", ""},
 	{"proto/...", "proto/..."},
@@ -119,6 +119,45 @@ func TestArchitecturePageNamesEveryProductPackage(t *testing.T) {
 		if !matchesAny(directory, testPackages+" proto/bulwark/...") && !strings.Contains(page, "`"+strings.TrimPrefix(directory, "internal/")+"`") {
 			t.Errorf("docs/architecture.md does not name %s", directory)
 		}
+	}
+}
+
+// parseDependencyGraph returns the packages that each one of the page's graph reaches. A line is "a, b ─▶ c, d".
+func parseDependencyGraph(page string) map[string][]string {
+	reachable := map[string][]string{}
+	for _, line := range slices.Backward(strings.Split(page, "\n")) { // an arrow points to a later line
+		sources, targets, isEdge := strings.Cut(line, " ─▶ ")
+		if !isEdge {
+			continue
+		}
+		for source := range strings.SplitSeq(sources, ", ") {
+			for target := range strings.SplitSeq(targets, ", ") {
+				reachable[target] = slices.Clip(reachable[target]) // adds the key of a package without arrows
+				reachable[source] = slices.Concat(reachable[source], []string{target}, reachable[target])
+			}
+		}
+	}
+	return reachable
+}
+
+func TestArchitecturePageShowsTheDependencyGraph(t *testing.T) {
+	reachable := parseDependencyGraph(string(require.Value(os.ReadFile(rootDirectory + "/docs/architecture.md"))))
+	comparedCount := 0
+	for directory, dependencies := range listImports(t, "linux", "Deps") {
+		source := strings.TrimPrefix(directory, "internal/")
+		if _, isShown := reachable[source]; !isShown {
+			continue
+		}
+		comparedCount++
+		for target := range reachable {
+			isDependency := slices.Contains(dependencies, modulePath+target) || slices.Contains(dependencies, modulePath+"internal/"+target)
+			if isDependency != slices.Contains(reachable[source], target) {
+				t.Errorf("%s depends on %s: %t, but the graph in docs/architecture.md shows the opposite", source, target, isDependency)
+			}
+		}
+	}
+	if comparedCount == 0 || comparedCount != len(reachable) {
+		t.Errorf("%d of the %d packages in the graph exist", comparedCount, len(reachable))
 	}
 }
 
