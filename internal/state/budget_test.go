@@ -44,7 +44,7 @@ func TestFullBacklogOfOneEngineerBlocksOnlyMoreOfItsKind(t *testing.T) {
 
 func TestFewPrincipalsLeaveRowsForAFleet(t *testing.T) {
 	h := newHarness(t, setPolicy(reservationPolicy))
-	fillSharedPool(h, sharedEffectRowCount, func(d *Directory) *table[lease] { return &d.leases })
+	fillSharedPool(h, sharedEffectRowCount, fillerLease, func(d *Directory) *table[lease] { return &d.leases })
 	leaseUnits := func(prefix string, count int) certificate.Request {
 		return newFleet("lease", listNumbered(count, func(i int) string { return fmt.Sprint(prefix, "-", i) })...)
 	}

@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"unique"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/policy"
@@ -14,7 +15,8 @@ const sharedEffectRowCount = 1 << 15
 
 // lease gives holder the sole right to approvals for a resource and its descendants.
 type lease struct {
-	holder string
+	// holder is interned, so that findLeaseConflict reads no memory outside the rows.
+	holder unique.Handle[string]
 	index  uint64 // of the approval that took or last renewed it
 }
 
@@ -37,13 +39,14 @@ func (d *Directory) findLeaseConflict(principal, resource string, operation poli
 	if d.leases.countRows() == 0 || operation&(policy.BreakLease|policy.StartFreeze|policy.EndFreeze) != 0 {
 		return 0, false
 	}
+	requester := unique.Make(principal)
 	for name := range policy.ResourceLineage(resource) {
-		if held, ok := d.leases.get(name, d.time); ok && held.value.holder != principal {
+		if held, ok := d.leases.get(name, d.time); ok && held.value.holder != requester {
 			return held.value.index, true
 		}
 	}
 	for _, held := range d.leases.scan(resource + "/") {
-		if d.time < held.expiry && held.value.holder != principal {
+		if d.time < held.expiry && held.value.holder != requester {
 			return held.value.index, true
 		}
 	}
@@ -98,7 +101,7 @@ func (e *executor) applyEffects(principal string, effects []certificate.Effect) 
 			e.addQuotaUses(principal, effect.Key, 1, expiry)
 		case certificate.EffectLease:
 			current, _ := e.leases.get(effect.Key, e.time)
-			e.leases.putFor(effect.Key, principal, sharedEffectRowCount, lease{principal, e.logSize}, max(expiry, current.expiry))
+			e.leases.putFor(effect.Key, principal, sharedEffectRowCount, lease{unique.Make(principal), e.logSize}, max(expiry, current.expiry))
 		case certificate.EffectRelease:
 			e.leases.remove(effect.Key)
 		case certificate.EffectFreeze:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 	"time"
+	"unique"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -20,11 +21,13 @@ const (
 @freeze("end") permit (principal, action == Action::"unfreeze", resource);`
 )
 
+var fillerLease = lease{holder: unique.Make("filler")}
+
 // fillSharedPool adds rows that no entry created to the state of each machine.
-func fillSharedPool[V any](h *harness, rowCount int, getTable func(*Directory) *table[V]) {
+func fillSharedPool[V any](h *harness, rowCount int, value V, getTable func(*Directory) *table[V]) {
 	var filled table[V]
 	for i := range rowCount {
-		filled.put(fmt.Sprintf("filler/%07d", i), *new(V), h.now().Add(24*time.Hour))
+		filled.put(fmt.Sprintf("filler/%07d", i), value, h.now().Add(24*time.Hour))
 	}
 	for _, machine := range []*Machine{h.leader, h.voter, h.replayer} {
 		*getTable(machine.Directory()) = filled
@@ -36,11 +39,11 @@ func exhaustReservation(t *testing.T, action string) *harness {
 	h := newHarnessWithRules(t, certificate.Rules1, setPolicy(reservationPolicy))
 	switch action {
 	case "quota":
-		fillSharedPool(h, sharedEffectRowCount-1, func(d *Directory) *table[[]certificate.Timestamp] { return &d.quotas })
+		fillSharedPool(h, sharedEffectRowCount-1, nil, func(d *Directory) *table[[]certificate.Timestamp] { return &d.quotas })
 	case "lease":
-		fillSharedPool(h, sharedEffectRowCount-1, func(d *Directory) *table[lease] { return &d.leases })
+		fillSharedPool(h, sharedEffectRowCount-1, fillerLease, func(d *Directory) *table[lease] { return &d.leases })
 	case "freeze":
-		fillSharedPool(h, sharedEffectRowCount-1, func(d *Directory) *table[struct{}] { return &d.freezes })
+		fillSharedPool(h, sharedEffectRowCount-1, struct{}{}, func(d *Directory) *table[struct{}] { return &d.freezes })
 	}
 	inputs := []*Input{h.sign("ann", newAction(action, "shared"))}
 	for i := range maxPrincipalReservation + 1 {
@@ -122,7 +125,7 @@ func TestOnePrincipalCannotBlockRevocations(t *testing.T) {
 	}
 	inputs = append(inputs, h.sign("device", h.newUse(certificate.RequestRedeem, approvals[maxPrincipalReservation])))
 
-	fillSharedPool(h, sharedUseCount, func(d *Directory) *table[use] { return &d.uses })
+	fillSharedPool(h, sharedUseCount, use{}, func(d *Directory) *table[use] { return &d.uses })
 	_, entries := h.leader.Build(nil, h.getNextContext(blockInterval), inputs)
 	for offset, expected := range []certificate.Reason{permitted, capacityExceeded, permitted, permitted} {
 		h.requireReason(&result{Entry: require.Value(certificate.ParseEntry(entries[maxPrincipalReservation-1+offset]))}, expected)

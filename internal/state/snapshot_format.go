@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"unique"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -90,7 +91,7 @@ func (d *Directory) write(builder *cryptobyte.Builder) {
 		codec.AddList(builder, uses, func(expiry *certificate.Timestamp, builder *cryptobyte.Builder) { builder.AddUint64(uint64(*expiry)) })
 	})
 	d.leases.write(builder, func(l lease) {
-		codec.AddString8(builder, l.holder)
+		codec.AddString8(builder, l.holder.Value())
 		builder.AddUint64(l.index)
 	})
 	d.freezes.write(builder, func(struct{}) {})
@@ -134,11 +135,18 @@ func (d *Directory) read(input *cryptobyte.String, registryErr *error) bool {
 				return codec.ReadInt64(input, expiry)
 			})
 		}) &&
-		d.leases.read(input, func(l *lease) bool { return codec.ReadString8(input, &l.holder) && input.ReadUint64(&l.index) }) &&
+		d.leases.read(input, func(l *lease) bool { return l.read(input) }) &&
 		d.freezes.read(input, func(*struct{}) bool { return true }) &&
 		d.proposers.read(input, func(*struct{}) bool { return true }) &&
 		(string(magic) == snapshotMagicV1 || d.readVersion2(input)) && (string(magic) != snapshotMagicV3 || d.readVersion3(input)) &&
 		d.readReservations(input) && string(magic) == d.getSnapshotMagic()
+}
+
+func (l *lease) read(input *cryptobyte.String) bool {
+	var holder string
+	ok := codec.ReadString8(input, &holder) && input.ReadUint64(&l.index)
+	l.holder = unique.Make(holder)
+	return ok
 }
 
 func (d *Directory) readVersion2(input *cryptobyte.String) bool {

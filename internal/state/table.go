@@ -98,12 +98,23 @@ func (t *table[V]) remove(key string) {
 	}
 }
 
+// comparedKeyCount is the number of keys after which scan counts the rest of its range. Reading
+// a key is a cache miss of several times scanWork, and counting takes about as many as this.
+const comparedKeyCount = 32
+
 // scan iterates in key order over the rows whose key has prefix, expired or not.
 func (t *table[V]) scan(prefix string) iter.Seq2[string, row[V]] {
 	return func(yield func(string, row[V]) bool) {
-		if t.trees != nil {
-			t.trees.byKey.Ascend(prefix, func(key string, found row[V]) bool { return strings.HasPrefix(key, prefix) && yield(key, found) })
+		if t.trees == nil {
+			return
 		}
+		visitedCount, matchCount := 0, 0
+		t.trees.byKey.Ascend(prefix, func(key string, found row[V]) bool {
+			if visitedCount++; visitedCount == comparedKeyCount {
+				matchCount = t.countPrefix(prefix)
+			}
+			return (visitedCount <= matchCount || strings.HasPrefix(key, prefix)) && yield(key, found)
+		})
 	}
 }
 
