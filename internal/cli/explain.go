@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,11 +17,30 @@ func (s *session) explainError(err error) error {
 	if errors.Is(err, client.ErrUnknownOutcome) || errors.Is(err, context.DeadlineExceeded) {
 		return &exitError{exitUnknown, err}
 	}
-	if refusal, ok := errors.AsType[*client.RefusalError](err); ok && isIdentityRefusal(refusal) {
-		return fmt.Errorf("%w\nsigned as %s with key %s for council %.16s; check --as, --key and --council",
-			err, s.signer.Principal(), s.key.Fingerprint(), s.client.Council().ID())
+	refusal, ok := errors.AsType[*client.RefusalError](err)
+	if !ok {
+		return err
 	}
-	return err
+	var remedy string
+	if isIdentityRefusal(refusal) {
+		remedy = cmp.Or(s.describeOwnerMismatch(), "check --as, --key and --council, or have an administrator register the key")
+	} else if s.isPrincipalUnverified && (refusal.Reason == bulwarkv1.Reason_REASON_NOT_FOUND || refusal.Reason == bulwarkv1.Reason_REASON_PERMISSION_DENIED) {
+		remedy = s.describeOwnerMismatch() // a read is authorized by the key alone, but names the principal's requests
+	}
+	if remedy == "" {
+		return err
+	}
+	return fmt.Errorf("%w\nsigned as %s with key %s for council %.16s; %s", err, s.signer.Principal(), s.key.Fingerprint(), s.client.Council().ID(), remedy)
+}
+
+// describeOwnerMismatch returns the remedy if the council reports that the key belongs to
+// another principal than the one in the signatures, and otherwise "".
+func (s *session) describeOwnerMismatch() string {
+	owner, err := s.fetchKeyOwner()
+	if err != nil || owner == s.signer.Principal() {
+		return ""
+	}
+	return fmt.Sprintf("the key is registered to %s, so pass --as %[1]s or set BULWARK_PRINCIPAL=%[1]s", owner)
 }
 
 // explainRequestError is explainError for a call about one request. If the

@@ -18,7 +18,8 @@ func newKeygenCommand() *cobra.Command {
 		Use:   "keygen PRINCIPAL",
 		Short: "Create a principal's key pair",
 		Long: `Create an Ed25519 key pair in OpenSSH format, as "ssh-keygen -t ed25519 -C PRINCIPAL"
-does. An administrator then registers the public key.`,
+does. An administrator then registers the public key. PRINCIPAL is the name under which
+commands sign with it; for a second key of the same principal, add --out.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			principal := arguments[0]

@@ -58,7 +58,7 @@ func (f *sessionFlags) addTo(command *cobra.Command) {
 	f.councilFlags.addTo(command)
 	flags := command.Flags()
 	flags.StringVar(&f.keyPath, "key", "", "OpenSSH private key `file`, or the public key of a key in ssh-agent (default $BULWARK_KEY)")
-	flags.StringVar(&f.principal, "as", "", "the `principal` who owns --key (default $BULWARK_PRINCIPAL, or the key's registered owner)")
+	flags.StringVar(&f.principal, "as", "", "the `principal` who owns --key (default $BULWARK_PRINCIPAL, or the name given to keygen, or the key's registered owner)")
 	flags.StringVar(&f.site, "site", "", "prefer the members of this `site` (default $BULWARK_SITE)")
 	flags.DurationVar(&f.timeout, "timeout", cmp.Or(f.timeout, defaultTimeout), "how long to wait for the council")
 }
@@ -71,6 +71,8 @@ type session struct {
 	signer   client.Signer
 	key      *keys.Signer
 	timedKey *timedKey
+	// isPrincipalUnverified is true if the signer's principal is the name of the key file.
+	isPrincipalUnverified bool
 }
 
 // openSession loads the trust root and the key. The caller must close the session.
@@ -115,25 +117,32 @@ func (f *sessionFlags) openSession(command *cobra.Command) (*session, error) {
 
 // findPrincipal returns the owner of the key. A key file that is named after
 // its comment, as those from init and keygen are, saves asking the council. A
-// wrong name is harmless: the council refuses the signature.
+// wrong name is harmless: the council refuses the signature, and explainError names the owner.
 func (s *session) findPrincipal() (string, error) {
 	fileName := strings.TrimSuffix(filepath.Base(s.flags.keyPath), ".pub")
 	if principal := cmp.Or(s.flags.principal, os.Getenv("BULWARK_PRINCIPAL")); principal != "" {
 		return principal, nil
 	}
 	if s.key.Comment() == fileName {
+		s.isPrincipalUnverified = true
 		return fileName, nil
 	}
-	ctx, cancel := s.newContextWithTimeout(min(s.flags.timeout, hintTimeout))
-	defer cancel()
-	if identity, err := s.client.GetIdentity(ctx, client.NewSigner("", s.timedKey)); err == nil || errors.Is(err, keys.ErrAgent) {
-		return identity.Principal, err
+	if owner, err := s.fetchKeyOwner(); err == nil || errors.Is(err, keys.ErrAgent) {
+		return owner, err
 	}
 	// The command's own call reports the outage or the unknown key.
 	if certificate.ValidateName("principal", s.key.Comment()) == nil {
 		return s.key.Comment(), nil
 	}
 	return fileName, nil
+}
+
+// fetchKeyOwner returns the principal to whom the key is registered, as f + 1 members report it.
+func (s *session) fetchKeyOwner() (string, error) {
+	ctx, cancel := s.newContextWithTimeout(min(s.flags.timeout, hintTimeout))
+	defer cancel()
+	identity, err := s.client.GetIdentity(ctx, client.NewSigner("", s.timedKey))
+	return identity.Principal, err
 }
 
 // wrapRun returns a RunE function that calls run with an open session.
