@@ -108,13 +108,7 @@ func (r *statusReport) print(output io.Writer) {
 	rows := newTable(output)
 	rows.addRow("MEMBER", "SITE", "STATE", "EPOCH", "VIEW", "LOG SIZE", "PROGRAM", "NOTE")
 	for _, member := range r.Members {
-		note := member.Reason
-		if member.IsLeader {
-			note = "leader " + note
-		}
-		if member.IsConvicted {
-			note = "CONVICTED " + note
-		}
+		note := member.formatNote()
 		if member.State == client.StateUnreachable {
 			rows.addRow(member.ID, member.Site, member.State, "-", "-", "-", "-", note)
 		} else {
@@ -131,6 +125,20 @@ func (r *statusReport) print(output io.Writer) {
 	} else if r.Rules != 0 {
 		fmt.Fprintf(output, "Rules version %d is in force\n", r.Rules)
 	}
+}
+
+func (m *memberReport) formatNote() string {
+	var notes []string
+	if m.IsConvicted {
+		notes = append(notes, "CONVICTED")
+	}
+	if m.IsLeader {
+		notes = append(notes, "leader")
+	}
+	if m.Reason != "" {
+		notes = append(notes, m.Reason)
+	}
+	return strings.Join(notes, "; ")
 }
 
 func (r *statusReport) describeQuorum() string {
