@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -41,7 +42,9 @@ day. --format tiles writes the whole log as a C2SP tlog-tiles directory.`,
 			}
 			switch options.Format {
 			case audit.FormatJSONLines, audit.FormatCSV:
-				err = flags.exportRecords(command, reader)
+				if err = cmp.Or(checkFilePath("--out", options.OutputPath), checkFilePath("--cursor", options.CursorPath)); err == nil {
+					err = flags.exportRecords(command, reader)
+				}
 			case "parquet":
 				err = flags.exportParquet(command, reader)
 			case "tiles":

@@ -32,6 +32,9 @@ Exit codes: 0 consistent, 1 fork, rollback or error, 2 usage, 4 no checkpoint, o
 none newer than --max-age. With --interval, the last case is only a warning.`,
 		Args: cobra.NoArgs,
 		RunE: flags.wrapRun(func(command *cobra.Command, reader *audit.Reader, _ []string) error {
+			if err := checkFilePath("--state", flags.statePath); err != nil {
+				return err
+			}
 			for {
 				err := flags.checkOnce(command, reader)
 				if flags.interval <= 0 {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -27,7 +28,7 @@ Several machines can share the work with --from and --to.
 Exit codes: 0 verified, 1 not verified, 2 usage, 4 no source answered.`,
 		Args: cobra.NoArgs,
 		RunE: flags.wrapRun(func(command *cobra.Command, reader *audit.Reader) error {
-			if err := flags.checkResumable(options.CursorPath); err != nil {
+			if err := cmp.Or(flags.checkResumable(options.CursorPath), checkFilePath("--cursor", options.CursorPath)); err != nil {
 				return err
 			}
 			progress := newAuditProgress(command)

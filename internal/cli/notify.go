@@ -38,6 +38,9 @@ file records the progress; a new one starts at the oldest review that still wait
 			if err := notify.ValidateURL(address); err != nil {
 				return newUsageError("%v", err)
 			}
+			if err := checkFilePath("--cursor", cursorPath); err != nil {
+				return err
+			}
 			if secretPath == "" {
 				secretPath = cursorPath + ".secret"
 				if err := createWebhookSecret(secretPath); err != nil {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -21,14 +22,26 @@ func (f *outputFlag) addTo(command *cobra.Command) {
 
 // checkOutputPath finds a mistyped path before the request is logged.
 func (f *outputFlag) checkOutputPath() error {
-	if f.outputPath == "" {
+	return checkFilePath("--out", f.outputPath)
+}
+
+// checkFilePath checks that path, the value of flag, is empty or can name a file. It creates no
+// directory: a new cursor under a mistyped or unmounted path would lose the recorded progress.
+func checkFilePath(flag, path string) error {
+	if path == "" {
 		return nil
 	}
-	if info, err := os.Stat(f.outputPath); err == nil && info.IsDir() {
-		return fmt.Errorf("--out %s is a directory", f.outputPath)
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return fmt.Errorf("%s %s is a directory, expected a file", flag, path)
 	}
-	if _, err := os.Stat(filepath.Dir(f.outputPath)); err != nil {
-		return fmt.Errorf("--out %s: %w", f.outputPath, err)
+	directory := filepath.Dir(path)
+	switch info, err := os.Stat(directory); {
+	case errors.Is(err, os.ErrNotExist):
+		return fmt.Errorf("%s %s: the directory %s does not exist; create it or correct the path", flag, path, directory)
+	case err != nil:
+		return fmt.Errorf("%s %s: %w", flag, path, err)
+	case !info.IsDir():
+		return fmt.Errorf("%s %s: %s is not a directory", flag, path, directory)
 	}
 	return nil
 }
