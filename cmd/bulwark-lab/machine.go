@@ -101,6 +101,7 @@ func newMembersCommand() *cobra.Command {
 	f.addDirectoryFlag(command)
 	f.addTo(command)
 	command.Flags().Uint64Var(&seed, "seed", 1, "seed of bit flips")
+	command.Flags().StringVar(&f.machine.EventsPath, "events", "", "append the real times of faults and views to `FILE`; if it has events, resume the schedule")
 	return command
 }
 

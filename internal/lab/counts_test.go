@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bulwark-council/bulwark/internal/lab"
+	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/lab/harness"
 	"github.com/bulwark-council/bulwark/internal/lab/labtest"
 	"github.com/bulwark-council/bulwark/internal/lab/wan"
@@ -71,6 +73,42 @@ func TestLightAndColdClients(t *testing.T) {
 	requireAllCertified(t, summary)
 	if summary.Cold.OfferedCount == 0 || summary.Cold.FailedCount > 0 || len(summary.Sites) != 4 {
 		t.Errorf("cold clients have %+v at %d sites, expected only certificates, at 4", summary.Cold, len(summary.Sites))
+	}
+}
+
+func TestRestartedMachineResumesItsFaultSchedule(t *testing.T) {
+	t.Parallel()
+	options := newOptions(t, `{"start_s": 0, "end_s": 50, "kind": "kill", "target": [0]}, {"start_s": 50, "kind": "mute_leader", "target": [1]},
+		{"start_s": 50, "kind": "disk_wipe", "target": [2]}, {"start_s": 50, "kind": "pause", "target": "leader"}, {"start_s": 50, "kind": "kill", "target": [3]}`)
+	_, err := lab.InitCouncil(provision.Options{Directory: options.Directory, MemberCount: 4})
+	require.NoError(t, err)
+	machine := lab.Machine{Directory: options.Directory, Logger: options.Logger, StartAt: time.Now().Add(-time.Minute), EventsPath: filepath.Join(t.TempDir(), "events")}
+	if _, err := machine.RunMembers(t.Context(), options.Faults, 1); err == nil {
+		t.Fatal("a machine without earlier events accepted a start time in the past")
+	}
+	require.NoError(t, os.WriteFile(machine.EventsPath, []byte(`{"event": "alive"}`+"\n"), 0o600))
+	ctx, stopMembers := context.WithCancel(t.Context())
+	var members errgroup.Group
+	members.Go(func() error {
+		_, err := machine.RunMembers(ctx, options.Faults, 1)
+		return err
+	})
+	defer func() {
+		stopMembers()
+		require.NoError(t, members.Wait())
+	}()
+	var indexes []int
+	require.WaitUntil(t, time.Minute, "the last fault", func() bool {
+		indexes = nil
+		for _, event := range require.Value(faults.ReadEvents(machine.EventsPath)) {
+			if event.Kind == faults.EventInjected {
+				indexes = append(indexes, event.Index)
+			}
+		}
+		return slices.Contains(indexes, 4)
+	})
+	if !slices.Equal(indexes, []int{1, 4}) {
+		t.Errorf("the machine injected the faults %v, expected 1 and 4", indexes)
 	}
 }
 

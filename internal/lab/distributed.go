@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -16,6 +17,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/lab/wan"
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
+	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
 // Machine is one machine's part in a run on several. The machines share only
@@ -29,7 +31,10 @@ type Machine struct {
 	// StartAt is when the load and the fault schedule start. By default that is
 	// as soon as this machine is ready.
 	StartAt time.Time
-	Logger  *slog.Logger
+	// EventsPath, if set, is the faults.EventLog of RunMembers. If it has events, the machine
+	// has restarted, and resumes the schedule that began at StartAt.
+	EventsPath string
+	Logger     *slog.Logger
 }
 
 func (m *Machine) listMembers(council *certificate.Council) (ids []certificate.MemberID, err error) {
@@ -102,33 +107,44 @@ func (m *Machine) RunMembers(ctx context.Context, schedule []faults.Fault, seed 
 	if err = errors.Join(err, validateSchedule(schedule, council.Membership())); err != nil {
 		return totals, err
 	}
+	options := harness.Options{Directory: m.Directory, Council: council, IDs: ids, Profile: new(wan.Profile), IsVolatile: hasPowerLoss(schedule)}
+	if m.EventsPath != "" {
+		if options.Events, err = faults.OpenEventLog(m.EventsPath); err != nil {
+			return totals, err
+		}
+		defer func() { err = errors.Join(err, options.Events.Close()) }()
+	}
 	origin, err := m.getOrigin()
-	if err != nil {
+	if err != nil && options.Events != nil && options.Events.IsResumed {
+		origin, options.ResumeOffset = m.StartAt, time.Since(m.StartAt)
+	} else if err != nil {
 		return totals, err
 	}
-	members, err := harness.Start(harness.Options{
-		Directory: m.Directory, Council: council, IDs: ids, Profile: new(wan.Profile), IsVolatile: hasPowerLoss(schedule),
-	})
+	options.Events.Add(faults.Event{Kind: faults.EventStart, Members: faults.ConvertIDs(ids), Origin: origin})
+	members, err := harness.Start(options)
 	if err != nil {
 		return totals, err
 	}
 	defer func() { err = errors.Join(err, members.Close()) }()
 	m.Logger.Info("started members", "member_count", len(ids))
 	var injectError error
-	injected := make(chan struct{})
-	go func() {
-		defer close(injected)
+	var group sync.WaitGroup
+	group.Go(func() {
+		for wait.Sleep(ctx, faults.AliveInterval) == nil {
+			options.Events.Add(faults.Event{Kind: faults.EventAlive})
+		}
+	})
+	group.Go(func() {
 		if _, injectError = members.InjectFaults(ctx, schedule, origin, seed); injectError != nil {
 			m.Logger.Error("the fault schedule failed", "error", injectError)
 		}
-	}()
+	})
 	if err := members.WaitUntilHealthy(ctx, 0); err == nil {
 		m.Logger.Info("ready")
 	} else if ctx.Err() == nil {
 		m.Logger.Error("the members are not healthy", "error", err)
 	}
-	<-ctx.Done()
-	<-injected
+	group.Wait()
 	members.SaveMetrics(context.WithoutCancel(ctx))
 	return members.GetTotals(), injectError
 }

@@ -20,6 +20,10 @@ const (
 	checkRead          check.Name = "P6 reads"
 	checkAnswered      check.Name = "P6 clients answered"
 	checkWaitBound     check.Name = "P7 bounded wait"
+	checkCorrectLeader check.Name = "P8 correct leader stays"
+	checkAfterOverload check.Name = "P8 latency after an overload"
+	checkExit          check.Name = "P6 no member stops by itself"
+	checkCoverage      check.Name = "coverage"
 	checkRefusal       check.Name = "refusals"
 	checkRealTimeOrder check.Name = "real-time order"
 	checkDecision      check.Name = "decisions"
@@ -46,8 +50,10 @@ type checker struct {
 
 	// genesis is the first membership. Later ones have the same IDs, which count from 0.
 	genesis     *certificate.Membership
+	councilID   certificate.Hash
 	memberCount int
 	ledger      *check.Ledger
+	*faultHistory
 	// entries is Log, parsed.
 	entries []*certificate.Entry
 	// indexes lists the entries of each request.
@@ -68,10 +74,14 @@ func checkRecord(recorded *record) (*report, error) {
 	}
 	genesis := council.Genesis().Membership
 	c := &checker{
-		record: recorded, report: newReport(), genesis: genesis, memberCount: len(genesis.Members()),
+		record: recorded, report: newReport(), genesis: genesis, councilID: council.ID(), memberCount: len(genesis.Members()),
 		ledger: check.NewLedger(council), indexes: map[requestKey][]uint64{},
 	}
+	if c.faultHistory, err = buildFaultHistory(recorded, c.memberCount); err != nil {
+		return nil, err
+	}
 	c.addTotals(recorded)
+	c.checkEventLogs()
 	if err := c.indexLog(); err != nil {
 		return nil, err
 	}

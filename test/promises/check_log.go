@@ -14,8 +14,8 @@ const (
 	clockTolerance = 500 * time.Millisecond
 	// maxBlockSkew is how far a block's time may be from a voter's clock.
 	maxBlockSkew = 3*time.Second + clockTolerance
-	// injectionDelay is how long after its scheduled start a fault must be in force.
-	injectionDelay = 2 * time.Second
+	// voteDelay bounds the time from a block's time to a vote for it, on a council that is not stalled.
+	voteDelay = 2 * time.Second
 )
 
 func (c *checker) checkMemberLogs() {
@@ -23,6 +23,17 @@ func (c *checker) checkMemberLogs() {
 		if c.Expect(checkRecovery, log.Error == "", "member %d: %s", member, log.Error) {
 			c.Expect(check.EqualLogs, c.ledger.HasRoot(uint64(len(c.Log)), log.Root), "member %d has another log of %d entries", member, len(c.Log))
 		}
+	}
+}
+
+// checkEventLogs requires that no member stopped by itself, as far as logs that outlast the load show.
+func (c *checker) checkEventLogs() {
+	for _, events := range c.EventLogs {
+		end := certificate.TimestampOf(events[len(events)-1].Time).Sub(c.StartAt)
+		c.Expect(checkCoverage, end+time.Second >= time.Duration(len(c.LoadLags))*time.Second, "the event log of members %v ends at %v, before the load", events[0].Members, end)
+	}
+	for member := range c.memberCount {
+		c.Expect(checkExit, c.exits[member] == "", "member %d: %s", member, c.exits[member])
 	}
 }
 
@@ -76,13 +87,13 @@ func (c *checker) listEquivocators() (ids []certificate.MemberID) {
 
 // checkVotesAfterDiskLoss requires that a member which lost its votes of an epoch signs no later block of that epoch.
 func (c *checker) checkVotesAfterDiskLoss() {
-	for _, fault := range c.Faults {
-		if fault.Kind != faults.DiskWipe && fault.Kind != faults.StaleDisk {
+	for _, fault := range c.injected {
+		// A power loss may have undone the damage of a fault that it interrupted.
+		if fault.kind != faults.DiskWipe && fault.kind != faults.StaleDisk || fault.isInterrupted {
 			continue
 		}
-		for _, member := range fault.Target.IDs {
-			// The lab copies a stale disk at half the fault's start time.
-			lostFrom, lostUntil := c.getFaultTime(fault.Start()/2+injectionDelay), c.getFaultTime(fault.Start())
+		for _, member := range fault.listLocalMembers() {
+			lostFrom, lostUntil := fault.copiedAt.Add(voteDelay), fault.possible.start
 			var lostEpoch uint64
 			for _, certified := range c.validHeaders {
 				if header := &certified.Header; header.Time > lostFrom && header.Time < lostUntil && hasSigner(certified, member) {
@@ -90,8 +101,8 @@ func (c *checker) checkVotesAfterDiskLoss() {
 				}
 			}
 			for _, certified := range c.validHeaders {
-				if header := &certified.Header; header.Time > lostUntil.Add(injectionDelay) && header.Epoch <= lostEpoch {
-					c.Expect(checkLostVotes, !hasSigner(certified, member), "member %d signed height %d of epoch %d after its %s", member, header.Height, header.Epoch, fault.Kind)
+				if header := &certified.Header; header.Time > fault.certain.start.Add(voteDelay) && header.Epoch <= lostEpoch {
+					c.Expect(checkLostVotes, !hasSigner(certified, member), "member %d signed height %d of epoch %d after its %s", member, header.Height, header.Epoch, fault.kind)
 				}
 			}
 		}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/lab/check"
-	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	labrecord "github.com/bulwark-council/bulwark/internal/lab/record"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
@@ -64,9 +63,9 @@ func (c *checker) checkOperations() {
 	}
 	c.checkTimeline(times)
 	submissions := c.listLoggedSubmissions(times)
-	c.ledger.CheckProvenance(submissions, &c.Report)
-	check.Outages(submissions, c.genesis, c.listInjections(), &c.Report)
-	c.checkWaits(observations)
+	c.ledger.CheckProvenance(append(c.listSurgeSubmissions(), submissions...), &c.Report)
+	check.Outages(submissions, c.genesis, c.listCertainInjections(), &c.Report)
+	c.checkTiming(observations)
 	c.checkQueries(times)
 }
 
@@ -152,18 +151,4 @@ func (c *checker) listLoggedSubmissions(times timeline) (submissions []*labrecor
 		submissions = append(submissions, submission)
 	}
 	return submissions
-}
-
-// listInjections returns each scheduled fault with the period in which it was certainly in force.
-func (c *checker) listInjections() (injections []*faults.Injection) {
-	for _, fault := range c.Faults {
-		injection := &faults.Injection{
-			Fault: fault, Began: c.getFaultTime(fault.Start() + injectionDelay).Time(), Ended: c.getFaultTime(fault.End() - clockTolerance).Time(),
-		}
-		for _, id := range fault.Target.IDs {
-			injection.Members = append(injection.Members, certificate.MemberID(id))
-		}
-		injections = append(injections, injection)
-	}
-	return injections
 }

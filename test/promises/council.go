@@ -31,7 +31,11 @@ const (
 	// flooderPrefix names the engineer that sends bursts and fills the lease table.
 	flooderPrefix = "flooder"
 	// colluderPrefix names the attacker's other principals. They may send urgent requests.
-	colluderPrefix      = "colluder"
+	colluderPrefix = "colluder"
+	// surgePrefix names the honest engineers that cause the overloads.
+	surgePrefix = "surge"
+	// newcomerPrefix names the engineers that are registered during a run.
+	newcomerPrefix      = "newcomer"
 	devicePrefix        = "device"
 	administratorPrefix = "admin"
 	auditorPrefix       = "auditor"
@@ -46,6 +50,8 @@ var principalGroups = map[string]struct {
 	responderPrefix:     {[]string{"engineer", "responder"}, 20},
 	flooderPrefix:       {[]string{"engineer"}, 1},
 	colluderPrefix:      {[]string{"engineer", "responder"}, 9},
+	surgePrefix:         {[]string{"engineer"}, 1000},
+	newcomerPrefix:      {[]string{"engineer"}, 0},
 	devicePrefix:        {[]string{"device"}, 8},
 	administratorPrefix: {[]string{"admin"}, 2},
 	auditorPrefix:       {[]string{"auditor"}, 1},
@@ -76,6 +82,13 @@ var getSigners = sync.OnceValue(func() map[string][]client.Signer {
 	return signers
 })
 
+func newRegistration(signer client.Signer) certificate.Change {
+	return certificate.Change{
+		Kind: certificate.ChangePutPrincipal, Name: signer.Principal(), Roles: getRoles(signer.Principal()),
+		Keys: []certificate.PrincipalKey{mustSucceed(certificate.NewPrincipalKey(signer.Public()))},
+	}
+}
+
 func getSchedulePath(directory string) string { return filepath.Join(directory, "faults.json") }
 
 // initCouncil creates a council with the checker's principals and policy, and its schedules of faults and membership changes.
@@ -83,14 +96,7 @@ func initCouncil(options provision.Options, plan faultPlan) error {
 	options.Policy = policyText
 	for _, signers := range getSigners() {
 		for _, signer := range signers {
-			key, err := certificate.NewPrincipalKey(signer.Public())
-			if err != nil {
-				return err
-			}
-			options.Changes = append(options.Changes, certificate.Change{
-				Kind: certificate.ChangePutPrincipal, Name: signer.Principal(),
-				Roles: getRoles(signer.Principal()), Keys: []certificate.PrincipalKey{key},
-			})
+			options.Changes = append(options.Changes, newRegistration(signer))
 		}
 	}
 	council, err := provision.Init(options)

@@ -42,6 +42,8 @@ const (
 	// meanBurstPeriod is the mean time between two bursts of the flooder. A burst has as many requests as burstLength of the load.
 	meanBurstPeriod = 40 * time.Second
 	burstLength     = 2 * time.Second
+	// burstDrainTime is the time that a burst of 4,000 requests takes at one principal's share.
+	burstDrainTime = 14 * time.Second
 
 	unregisteredPrincipal = "unregistered"
 )
@@ -64,12 +66,25 @@ func (r *recorder) offerLoad(ctx context.Context, endAt time.Time, rate float64)
 		})
 	}
 	runRepeatedly(time.Millisecond, r.suspendContractor)
-	runRepeatedly(tacticDuration/3, func(ctx context.Context) { r.runTactic(ctx, rate) })
+	runRepeatedly(2*time.Second, r.registerNewcomer)
+	runRepeatedly(tacticDuration/3, func(ctx context.Context) {
+		if !r.isCalmWithin(tacticDuration) {
+			r.runTactic(ctx, rate)
+		}
+	})
 	runRepeatedly(2*time.Second, r.queryCouncil)
-	runRepeatedly(2*meanBurstPeriod, func(ctx context.Context) { r.sendBurst(ctx, int(rate*burstLength.Seconds())) })
+	runRepeatedly(2*meanBurstPeriod, func(ctx context.Context) {
+		if !r.isCalmWithin(burstDrainTime) {
+			r.sendBurst(ctx, int(rate*burstLength.Seconds()))
+		}
+	})
+	r.record.LoadLags = make([]time.Duration, int(time.Until(endAt).Seconds()))
 	for due := time.Now(); loadContext.Err() == nil; due = due.Add(time.Duration(rand.ExpFloat64() / rate * float64(time.Second))) {
 		_ = wait.Sleep(loadContext, time.Until(due))
 		group.Go(func() { r.runScenario(ctx) })
+		if second := int(r.readClock().Sub(r.record.StartAt).Seconds()); second >= 0 && second < len(r.record.LoadLags) {
+			r.record.LoadLags[second] = max(r.record.LoadLags[second], time.Since(due))
+		}
 	}
 	group.Wait()
 }
@@ -116,7 +131,7 @@ func (r *recorder) signRequest(signer client.Signer, request certificate.Request
 }
 
 func (r *recorder) submitOperation(ctx context.Context, o operation, request *certificate.Request) *client.Result {
-	o.Request, o.IsHostile = request.Encode(), isHostile(request.Principal)
+	o.Request, o.IsHostile, o.IsUrgent = request.Encode(), isHostile(request.Principal), request.Urgent
 	return r.callClient(ctx, o, func(ctx context.Context, c *client.Client) (*client.Result, error) {
 		return c.SubmitSigned(ctx, request)
 	})
@@ -232,9 +247,14 @@ func (r *recorder) raceReviews(ctx context.Context) {
 	addRequest(10, requester, cancellation)
 	addRequest(10, reviewer, cancellation)
 	r.submitConcurrently(ctx, requests...)
-	r.raceUses(ctx, r.callClient(ctx, operation{Request: pending.Entry.Request.Encode(), IsRead: true}, func(ctx context.Context, c *client.Client) (*client.Result, error) {
-		return c.Wait(ctx, requester, target.Principal, target.ID)
-	}))
+	r.raceUses(ctx, r.waitForDecision(ctx, pending))
+}
+
+func (r *recorder) waitForDecision(ctx context.Context, pending *client.Result) *client.Result {
+	request := pending.Entry.Request
+	return r.callClient(ctx, operation{Request: request.Encode(), IsRead: true}, func(ctx context.Context, c *client.Client) (*client.Result, error) {
+		return c.Wait(ctx, deriveSigner(request.Principal), request.Principal, request.ID)
+	})
 }
 
 func (r *recorder) raceRedemptions(ctx context.Context) {
@@ -323,22 +343,4 @@ func (r *recorder) sendInvalidRequest(ctx context.Context) {
 	}
 	r.submitToMember(ctx, operation{MustFail: true}, request)
 	r.submitOperation(ctx, operation{MustFail: true}, request)
-}
-
-// suspendContractor suspends a contractor for about a second. Resuming needs a second administrator.
-func (r *recorder) suspendContractor(ctx context.Context) {
-	administrators, name := getSigners()[administratorPrefix], drawSigner(contractorPrefix).Principal()
-	proposeChange := func(signer client.Signer, kind certificate.ChangeKind, others ...certificate.Change) *client.Result {
-		payload := mustSucceed(append(certificate.ChangeSet{{Kind: kind, Name: name}}, others...).Encode())
-		return r.submitNew(ctx, signer, certificate.Request{Kind: certificate.RequestGovernance, Payload: payload})
-	}
-	proposeChange(administrators[0], certificate.ChangeSuspend)
-	proposeChange(drawSigner(engineerPrefix), certificate.ChangeResume)
-	_ = wait.Sleep(ctx, time.Second)
-	if pending := proposeChange(administrators[0], certificate.ChangeResume); pending != nil {
-		r.submitNew(ctx, administrators[1], certificate.Request{Kind: certificate.RequestReview, Target: pending.Entry.Request.AsTarget(), Approve: true})
-	}
-	// The second change is invalid, so the first must not apply.
-	proposeChange(administrators[0], certificate.ChangeSuspend, certificate.Change{Kind: certificate.ChangeSuspend, Name: unregisteredPrincipal})
-	_ = wait.Sleep(ctx, time.Second)
 }

@@ -4,12 +4,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -21,7 +23,7 @@ import (
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	root := &cobra.Command{Use: "promises", Short: "Check a council against its promises", SilenceUsage: true}
-	root.AddCommand(newInitCommand(), newRunCommand(), newCheckCommand())
+	root.AddCommand(newInitCommand(), newRunCommand(), newOverloadCommand(), newCheckCommand())
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {
@@ -40,6 +42,9 @@ func newInitCommand() *cobra.Command {
 			if plan.RoundCount < 1 || plan.RoundDuration <= 0 {
 				return fmt.Errorf("--rounds (%d) and --round-duration (%v) must be positive", plan.RoundCount, plan.RoundDuration)
 			}
+			if plan.OverloadCount < 0 || plan.OverloadCount > plan.RoundCount {
+				return fmt.Errorf("--overloads is %d, expected 0 to --rounds (%d)", plan.OverloadCount, plan.RoundCount)
+			}
 			options.Directory = args[0]
 			return initCouncil(options, plan)
 		},
@@ -49,9 +54,23 @@ func newInitCommand() *cobra.Command {
 	flags.StringSliceVar(&options.Hosts, "hosts", nil, "one host for each site (default loopback)")
 	flags.Uint64Var(&plan.Seed, "seed", 1, "seed of the fault schedule")
 	flags.IntVar(&plan.RoundCount, "rounds", 6, "number of rounds of faults")
+	flags.IntVar(&plan.OverloadCount, "overloads", 1, "number of further rounds with an overload")
+	flags.IntVar(&options.BasePort, "base-port", 0, "first of three ports for each member")
 	flags.DurationVar(&plan.RoundDuration, "round-duration", 20*time.Second, "duration of one round")
 	return command
 }
+
+func addRateFlag(command *cobra.Command, rate *float64, value float64, usage string) {
+	command.Flags().Float64Var(rate, "rate", value, usage)
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if !(*rate > 0) {
+			return fmt.Errorf("--rate is %v, expected a positive number", *rate)
+		}
+		return nil
+	}
+}
+
+const startAtUsage = "the Unix `TIME` that each host's \"bulwark-lab members\" was given"
 
 func newRunCommand() *cobra.Command {
 	var labPath, recordPath string
@@ -59,54 +78,62 @@ func newRunCommand() *cobra.Command {
 	var rate float64
 	command := &cobra.Command{
 		Use:   "run DIR",
-		Short: "Offer load to a council that init created, and check the record",
+		Short: "Offer load to a council that init created and record it; with --lab, also check the record",
 		Args:  cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, args []string) (err error) {
-			var recorded *record
-			switch {
-			case !(rate > 0):
-				return fmt.Errorf("--rate is %v, expected a positive number", rate)
-			case labPath != "":
-				recorded, err = recordLocalRun(command.Context(), labPath, args[0], rate, os.Stderr)
-			default:
-				recorded, err = recordRun(command.Context(), args[0], time.Unix(startSeconds, 0), rate)
+		RunE: func(command *cobra.Command, args []string) error {
+			directory := args[0]
+			recordPath = cmp.Or(recordPath, filepath.Join(directory, "record"))
+			if labPath == "" {
+				return recordRun(command.Context(), directory, recordPath, time.Unix(startSeconds, 0), rate)
 			}
-			if recorded == nil {
-				return err
-			}
-			if recordPath != "" {
-				err = errors.Join(err, saveRecord(recordPath, recorded))
-			}
-			return errors.Join(err, printReport(recorded))
+			err := recordLocalRun(command.Context(), labPath, directory, recordPath, rate, os.Stderr)
+			return errors.Join(err, printReport(recordPath, getEventsPath(directory)))
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&labPath, "lab", "", "run the members on this machine with the bulwark-lab at `PATH`")
-	flags.Int64Var(&startSeconds, "start-at", 0, "the Unix `TIME` that each host's \"bulwark-lab members\" was given")
-	flags.Float64Var(&rate, "rate", 2000, "scenarios a second, of which most are one request")
-	flags.StringVar(&recordPath, "record", "", "save the record in `FILE`")
+	flags.StringVar(&labPath, "lab", "", "run the members and the overloads on this machine with the bulwark-lab at `PATH`")
+	flags.Int64Var(&startSeconds, "start-at", 0, startAtUsage)
+	flags.StringVar(&recordPath, "record", "", "save the record in `FILE` (default DIR/record)")
+	addRateFlag(command, &rate, 2000, "scenarios a second, of which most are one request")
 	command.MarkFlagsOneRequired("lab", "start-at")
 	command.MarkFlagsMutuallyExclusive("lab", "start-at")
 	return command
 }
 
+func newOverloadCommand() *cobra.Command {
+	var site string
+	var startSeconds int64
+	var rate float64
+	command := &cobra.Command{
+		Use:   "overload DIR",
+		Short: "Offer this machine's part of the schedule's overloads",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			return offerOverloads(command.Context(), args[0], site, time.Unix(startSeconds, 0), rate)
+		},
+	}
+	command.Flags().StringVar(&site, "site", "", "the `NAME` of the site to try first")
+	command.Flags().Int64Var(&startSeconds, "start-at", 0, startAtUsage)
+	cobra.CheckErr(command.MarkFlagRequired("start-at"))
+	addRateFlag(command, &rate, 10000, "requests a second during an overload")
+	return command
+}
+
 func newCheckCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:   "check FILE",
-		Short: "Check a record that run saved",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
-			recorded, err := loadRecord(args[0])
-			if err != nil {
-				return fmt.Errorf("load the record %s: %w", args[0], err)
-			}
-			return printReport(recorded)
-		},
+		Use:   "check RECORD EVENTS...",
+		Short: "Check a record that run saved, with the --events file of each host's \"bulwark-lab members\"",
+		Args:  cobra.MinimumNArgs(2),
+		RunE:  func(_ *cobra.Command, args []string) error { return printReport(args[0], args[1:]...) },
 	}
 }
 
-// printReport checks recorded, prints the report, and returns an error if it has violations.
-func printReport(recorded *record) error {
+// printReport checks a record, prints the report, and returns an error if it has violations.
+func printReport(recordPath string, eventPaths ...string) error {
+	recorded, err := loadRecord(recordPath, eventPaths...)
+	if err != nil {
+		return err
+	}
 	result, err := checkRecord(recorded)
 	if err != nil {
 		return err

@@ -51,9 +51,7 @@ func drawMembershipChanges(plan faultPlan, memberCount int, schedule []faults.Fa
 		})
 	}
 	for round := range plan.RoundCount {
-		getOffset := func(fraction float64) time.Duration {
-			return time.Duration((float64(round) + fraction) * float64(plan.RoundDuration))
-		}
+		getOffset := func(fraction float64) time.Duration { return plan.getOffset(round, fraction) }
 		ids, lead := drawHonestIDs(), time.Duration(random.Int64N(int64(maxRotationLead)))
 		changes = append(changes, membershipChange{At: getOffset(1.0/3) - lead, IDs: ids[:1+random.IntN(len(ids))]})
 		if round%replacementPeriod == 0 {
@@ -93,13 +91,12 @@ func generateMemberships(directory string, genesis *certificate.Membership, chan
 func (r *recorder) changeMemberships(ctx context.Context) {
 	administrators := getSigners()[administratorPrefix]
 	for _, change := range r.changes {
-		payload := mustSucceed(certificate.ChangeSet{{Kind: certificate.ChangeSetMembership, Membership: change.Next}}.Encode())
-		pending := r.submitNew(ctx, administrators[0], certificate.Request{Kind: certificate.RequestGovernance, Payload: payload})
+		pending := r.proposeChanges(ctx, administrators[0], certificate.Change{Kind: certificate.ChangeSetMembership, Membership: change.Next})
 		if pending == nil {
 			return // checkAnswer reports it
 		}
 		_ = wait.Sleep(ctx, r.record.getFaultTime(change.At).Sub(r.readClock()))
-		r.submitNew(ctx, administrators[1], certificate.Request{Kind: certificate.RequestReview, Target: pending.Entry.Request.AsTarget(), Approve: true})
+		r.approvePending(ctx, administrators[1], pending)
 	}
 }
 

@@ -52,6 +52,7 @@ type pendingRequest struct {
 type unusedApproval struct {
 	resources []string
 	expiry    certificate.Timestamp
+	reviewers []string
 }
 
 type lease struct {
@@ -102,7 +103,7 @@ func (m *model) applyEntry(entry *certificate.Entry) (result prediction) {
 	request := entry.Request
 	switch {
 	case entry.Kind == certificate.EntryDecision:
-		result = m.decidePending(request)
+		result = m.decidePending(entry)
 	case m.isSuspended[request.Principal]:
 		result = denied
 	case request.BreakGlass && !hasRole(request.Principal, "responder"):
@@ -119,7 +120,7 @@ func (m *model) applyEntry(entry *certificate.Entry) (result prediction) {
 		result = m.decideGovernance(request)
 	}
 	if result.Outcome == certificate.OutcomeApproved {
-		m.approvals[getKey(request)] = unusedApproval{slices.Collect(request.AllResources()), m.now.Add(result.Validity)}
+		m.approvals[getKey(request)] = unusedApproval{slices.Collect(request.AllResources()), m.now.Add(result.Validity), entry.Decision.Reviewers}
 	}
 	if result == accepted && request.Kind == certificate.RequestGovernance {
 		change := getChanges(request)[0]
@@ -199,13 +200,14 @@ func (m *model) decideReview(request *certificate.Request) prediction {
 	}
 	isRequester, isCancellation := request.Principal == pending.request.Principal, request.Kind == certificate.RequestCancel
 	mayReview := !isRequester && hasRole(request.Principal, pending.reviewerRole) && !slices.Contains(pending.approvers, request.Principal)
-	switch {
-	case isCancellation && !isRequester, !isCancellation && !mayReview:
+	if isCancellation && !isRequester || !isCancellation && !mayReview {
 		return denied
+	}
+	pending.approvers = append(pending.approvers, request.Principal)
+	switch {
 	case isCancellation || !request.Approve:
 		pending.final = denied
-	case len(pending.approvers)+1 < pending.requiredCount:
-		pending.approvers = append(pending.approvers, request.Principal)
+	case m.countActiveApprovers(pending, pending.approvers) < pending.requiredCount:
 	case pending.request.Kind == certificate.RequestGovernance:
 		pending.final = accepted
 	default:
@@ -214,12 +216,22 @@ func (m *model) decideReview(request *certificate.Request) prediction {
 	return accepted
 }
 
-// decidePending returns the zero prediction, which no entry has, if no decision is due.
-func (m *model) decidePending(request *certificate.Request) prediction {
-	pending := m.pending[getKey(request)]
-	delete(m.pending, getKey(request))
+// countActiveApprovers counts the principals of names that have approved pending and are not suspended.
+func (m *model) countActiveApprovers(pending *pendingRequest, names []string) (count int) {
+	for _, approver := range pending.approvers {
+		if slices.Contains(names, approver) && !m.isSuspended[approver] {
+			count++
+		}
+	}
+	return count
+}
+
+// decidePending returns the zero prediction, which no entry has, if no decision is due or if an approval names too few active reviewers.
+func (m *model) decidePending(entry *certificate.Entry) prediction {
+	pending := m.pending[getKey(entry.Request)]
+	delete(m.pending, getKey(entry.Request))
 	switch {
-	case pending == nil:
+	case pending == nil, pending.final.Outcome == certificate.OutcomeApproved && m.countActiveApprovers(pending, entry.Decision.Reviewers) < pending.requiredCount:
 		return prediction{}
 	case pending.final == prediction{} && m.now >= pending.deadline:
 		return denied
@@ -230,17 +242,17 @@ func (m *model) decidePending(request *certificate.Request) prediction {
 
 func (m *model) decideUse(request *certificate.Request) prediction {
 	key := requestKey{request.Target.Principal, request.Target.ID}
-	isPermitted := request.Principal == key.principal
+	approval, isPermitted := m.approvals[key], request.Principal == key.principal
 	if request.Kind == certificate.RequestRedeem {
-		isPermitted = hasRole(request.Principal, "device") && !m.isSuspended[key.principal]
+		isPermitted = hasRole(request.Principal, "device") && !m.isSuspended[key.principal] &&
+			!slices.ContainsFunc(approval.reviewers, func(name string) bool { return m.isSuspended[name] })
 	}
 	// A request without a resource uses all that are left.
-	approval := m.approvals[key]
 	isUsed := func(resource string) bool { return request.Resource == "" || resource == request.Resource }
 	if !isPermitted || m.now >= approval.expiry || !slices.ContainsFunc(approval.resources, isUsed) {
 		return denied
 	}
-	m.approvals[key] = unusedApproval{slices.DeleteFunc(approval.resources, isUsed), approval.expiry}
+	m.approvals[key] = unusedApproval{slices.DeleteFunc(approval.resources, isUsed), approval.expiry, approval.reviewers}
 	return accepted
 }
 

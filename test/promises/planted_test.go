@@ -78,6 +78,29 @@ var plantedViolations = []struct {
 			m.addFault(faults.DiskWipe, float64(second), 0, 1, 2, 3, 4, 5, 6)
 		}
 	}},
+	{"member that stops by itself", checkExit, func(m *mutator) {
+		m.EventLogs[0] = append(m.EventLogs[0], faults.Event{Time: time.Now(), Kind: faults.EventExit, Members: []int{3}, Error: "exit status 2"})
+	}},
+	{"certificate during a machine's power loss", check.NoQuorum, func(m *mutator) {
+		m.EventLogs[0] = []faults.Event{m.EventLogs[0][0], {Time: m.StartAt.Add(27 * time.Second).Time(), Kind: faults.EventStart}}
+	}},
+	{"overload request that nobody signed", check.Provenance, func(m *mutator) {
+		index := m.findEntry(isSurgeEntry)
+		entry := mustSucceed(certificate.ParseEntry(m.Log[index]))
+		entry.Request.Resource += "0"
+		m.Log[index] = entry.Encode()
+	}},
+	{"approval of a suspended reviewer redeemed", checkDecision, func(m *mutator) {
+		index := m.findEntry(func(entry *certificate.Entry) bool {
+			return entry.Decision.Reason == certificate.ReasonRequesterInactive && len(entry.Decision.Reviewers) > 0
+		})
+		entry := mustSucceed(certificate.ParseEntry(m.Log[index]))
+		entry.Decision = certificate.Decision{Outcome: certificate.OutcomeAccepted, Reason: certificate.ReasonPermitted}
+		m.Log[index] = entry.Encode()
+	}},
+	{"approval that names a stranger as a reviewer", checkDecision, func(m *mutator) {
+		m.editEntry(certificate.RequestAction, certificate.ReasonReviewed, func(entry *certificate.Entry) { entry.Decision.Reviewers[0] = "admin-0000" })
+	}},
 	{"stale read", checkRead, func(m *mutator) {
 		read := m.addRetry()
 		read.IsRead = true
@@ -182,6 +205,7 @@ func (m *mutator) alterRequest() []byte {
 
 func (m *mutator) addFault(kind faults.Kind, startSeconds float64, ids ...int) {
 	m.Faults = append(m.Faults, faults.Fault{Kind: kind, StartSeconds: startSeconds, EndSeconds: 27, Target: faults.Target{IDs: ids}})
+	m.EventLogs[0] = append(m.EventLogs[0], listFaultEvents(m.StartAt, len(m.Faults)-1, m.Faults[len(m.Faults)-1])...)
 }
 
 // editHeader edits the certified header of findSubmission.

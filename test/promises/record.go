@@ -1,13 +1,16 @@
 package main
 
 import (
-	"bufio"
+	"bytes"
+	"cmp"
 	"encoding/gob"
 	"errors"
-	"io"
+	"fmt"
 	"os"
 	"slices"
 	"time"
+
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
@@ -38,6 +41,7 @@ type operation struct {
 	MustFail bool
 	// IsHostile marks a submission of the attacker, which has its own connections.
 	IsHostile bool
+	IsUrgent  bool
 	// Member is the only member that was asked, or viaClient.
 	Member          int
 	SentAt, EndedAt certificate.Timestamp
@@ -89,7 +93,9 @@ type memberLog struct {
 // record is all that a run sent and received. The checks read nothing else.
 type record struct {
 	CouncilFile []byte
-	Faults      []faults.Fault
+	// Faults is the schedule, and EventLogs has what each member machine really did.
+	Faults    []faults.Fault
+	EventLogs [][]faults.Event
 	// ChangesFile is the schedule of membership changes, in JSON.
 	ChangesFile []byte
 	// StartAt is time 0 of Faults and of the membership changes.
@@ -97,6 +103,8 @@ type record struct {
 	MemberLogs []memberLog
 	// FinalCheckpoint covers exactly Log.
 	FinalCheckpoint []byte
+	// LoadLags has, for each second, the longest time by which the load's process started a scenario late.
+	LoadLags []time.Duration
 
 	Operations []*operation
 	Queries    []query
@@ -109,45 +117,75 @@ func (r *record) getFaultTime(offset time.Duration) certificate.Timestamp {
 	return r.StartAt.Add(offset)
 }
 
-// saveRecord writes r in several gob messages, because one message is limited in size.
-func saveRecord(path string, r *record) (err error) {
-	const chunkSize = 1 << 16
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	encoder := gob.NewEncoder(file)
-	first := *r
-	first.Operations, first.Log = nil, nil
-	err = encoder.Encode(&first)
-	for chunk := range slices.Chunk(r.Operations, chunkSize) {
-		err = errors.Join(err, encoder.Encode(&record{Operations: chunk}))
-	}
-	for chunk := range slices.Chunk(r.Log, chunkSize) {
-		err = errors.Join(err, encoder.Encode(&record{Log: chunk}))
-	}
-	return err
+// chunkSize is the number of operations or log entries in one gob message, which is limited in size.
+const chunkSize = 1 << 12
+
+// recordWriter writes a record in parts, in the background, so that the load's process keeps a small heap.
+type recordWriter struct {
+	parts chan *record
+	done  chan error
 }
 
-func loadRecord(path string) (_ *record, err error) {
+func createRecord(path string) (*recordWriter, error) {
+	const maxQueuedPartCount = 256
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	w := &recordWriter{make(chan *record, maxQueuedPartCount), make(chan error)}
+	go func() {
+		compressor := mustSucceed(zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest)))
+		var err error
+		encoder := gob.NewEncoder(compressor)
+		for part := range w.parts {
+			err = cmp.Or(err, encoder.Encode(part))
+		}
+		w.done <- errors.Join(err, compressor.Close(), file.Close())
+	}()
+	return w, nil
+}
+
+// finishRecord writes the last part, which has every field but the operations written earlier.
+func (w *recordWriter) finishRecord(last record) error {
+	for chunk := range slices.Chunk(last.Log, chunkSize) {
+		w.parts <- &record{Log: chunk}
+	}
+	last.Log = nil
+	w.parts <- &last
+	close(w.parts)
+	return <-w.done
+}
+
+// loadRecord reads the record at path, and the event log of each member machine.
+func loadRecord(path string, eventPaths ...string) (_ *record, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	decoder := gob.NewDecoder(bufio.NewReader(file))
+	decompressor := mustSucceed(zstd.NewReader(file))
+	defer decompressor.Close()
 	r := new(record)
-	if err := decoder.Decode(r); err != nil {
-		return nil, err
+	for decoder := gob.NewDecoder(decompressor); r.CouncilFile == nil; {
+		part := new(record)
+		if err := decoder.Decode(part); err != nil {
+			return nil, fmt.Errorf("the record %s is unfinished or malformed after %d operations: %w", path, len(r.Operations), err)
+		}
+		part.Operations, part.Log = append(r.Operations, part.Operations...), append(r.Log, part.Log...)
+		r = part
 	}
-	for {
-		var chunk record
-		if err := decoder.Decode(&chunk); errors.Is(err, io.EOF) {
-			return r, nil
-		} else if err != nil {
+	for _, eventPath := range eventPaths {
+		events, err := faults.ReadEvents(eventPath)
+		if err != nil {
 			return nil, err
 		}
-		r.Operations, r.Log = append(r.Operations, chunk.Operations...), append(r.Log, chunk.Log...)
+		r.EventLogs = append(r.EventLogs, events)
 	}
+	// Most of a large record is copies of the log's entries.
+	for _, o := range r.Operations {
+		if o.Index < uint64(len(r.Log)) && bytes.Equal(o.Entry, r.Log[o.Index]) {
+			o.Entry = r.Log[o.Index]
+		}
+	}
+	return r, nil
 }

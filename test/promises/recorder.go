@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -46,35 +47,43 @@ type recorder struct {
 	calls     sync.WaitGroup
 	createdAt time.Time
 
-	mutex         sync.Mutex
+	mutex sync.Mutex
+	// record has the operations that writer has not taken yet.
 	record        record
+	writer        *recordWriter
 	headerIndexes map[[sha256.Size]byte]int
 	// certifiedRequests are the requests that later retries and reads choose from.
 	certifiedRequests [][]byte
 }
 
-// recordRun offers load to the council in directory while its fault schedule runs from startAt, and then reads the logs.
-func recordRun(ctx context.Context, directory string, startAt time.Time, rate float64) (*record, error) {
+// recordRun offers load to the council in directory while its fault schedule runs from startAt, reads the logs, and saves all in recordPath.
+func recordRun(ctx context.Context, directory, recordPath string, startAt time.Time, rate float64) error {
 	r := &recorder{createdAt: time.Now(), headerIndexes: map[[sha256.Size]byte]int{}}
 	var err error
 	if r.record.Faults, err = faults.Load(getSchedulePath(directory)); err != nil {
-		return nil, err
+		return err
 	}
 	if r.record.CouncilFile, err = os.ReadFile(provision.GetCouncilPath(directory)); err != nil {
-		return nil, err
+		return err
 	}
 	if r.council, err = certificate.ParseCouncil(r.record.CouncilFile); err != nil {
-		return nil, err
+		return err
 	}
 	if r.record.ChangesFile, err = os.ReadFile(getChangesPath(directory)); err != nil {
-		return nil, err
+		return err
 	}
 	if r.changes, err = parseChanges(r.record.ChangesFile); err != nil {
-		return nil, err
+		return err
 	}
 	defer r.closeClients()
 	if err := errors.Join(r.connectClients(r.council), r.hostile.connectClients(r.council)); err != nil {
-		return nil, err
+		return err
+	}
+	if time.Now().After(startAt) {
+		return fmt.Errorf("the start time %s has passed", startAt.Format(time.RFC3339))
+	}
+	if r.writer, err = createRecord(recordPath); err != nil {
+		return err
 	}
 	r.record.StartAt = certificate.TimestampOf(startAt)
 	var duration time.Duration
@@ -84,9 +93,9 @@ func recordRun(ctx context.Context, directory string, startAt time.Time, rate fl
 	_ = wait.Sleep(ctx, time.Until(startAt))
 	slog.Info("offering load", "duration", duration, "rate", rate)
 	r.offerLoad(ctx, startAt.Add(duration), rate)
-	slog.Info("reading the logs", "operation_count", len(r.record.Operations))
+	slog.Info("reading the logs")
 	r.readLogs(ctx)
-	return &r.record, ctx.Err()
+	return errors.Join(r.writer.finishRecord(r.record), ctx.Err())
 }
 
 func (e *endpoints) connectClients(council *certificate.Council) error {
@@ -191,6 +200,10 @@ func (r *recorder) addOperation(o *operation, received *certificate.Certificate)
 	digest := sha256.Sum256(header)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if len(r.record.Operations) == chunkSize {
+		r.writer.parts <- &record{Operations: r.record.Operations}
+		r.record.Operations = nil
+	}
 	r.record.Operations = append(r.record.Operations, o)
 	if received == nil {
 		return

@@ -16,6 +16,13 @@ type faultPlan struct {
 	Seed          uint64
 	RoundCount    int
 	RoundDuration time.Duration
+	// OverloadCount further rounds, spread evenly, have an overload and no other faults. The Byzantine members go on as in the round before.
+	OverloadCount int
+}
+
+// getOffset returns the time of a fraction of a round of faults, from the start of the load.
+func (p faultPlan) getOffset(round int, fraction float64) time.Duration {
+	return time.Duration((float64(round+round*p.OverloadCount/p.RoundCount) + fraction) * float64(p.RoundDuration))
 }
 
 // shuffledCycle yields each of its items once, in random order, and then starts again.
@@ -53,15 +60,19 @@ func drawSchedule(plan faultPlan, members []certificate.Member) (schedule []faul
 	}
 	byzantineIDs := s.drawByzantineIDs()
 	extraFaults := newCycle(s.drawMemberFaults, s.drawLeaderFault, s.drawOutage)
-	seconds := plan.RoundDuration.Seconds()
 	for round := range plan.RoundCount {
 		addFaults := func(startFraction, endFraction float64, drawn []faults.Fault) {
 			for _, fault := range drawn {
-				fault.StartSeconds, fault.EndSeconds = (float64(round)+startFraction)*seconds, (float64(round)+endFraction)*seconds
+				fault.StartSeconds, fault.EndSeconds = plan.getOffset(round, startFraction).Seconds(), plan.getOffset(round, endFraction).Seconds()
 				schedule = append(schedule, fault)
 			}
 		}
-		addFaults(0, 1, s.drawByzantineFaults(byzantineIDs, round-plan.RoundCount/2))
+		endFraction := 1.0
+		if plan.getOffset(round+1, 0) > plan.getOffset(round, 1.5) {
+			endFraction = 2
+			addFaults(1+1.0/6, 1+1.0/3, []faults.Fault{{Kind: faults.RequestFlood}})
+		}
+		addFaults(0, endFraction, s.drawByzantineFaults(byzantineIDs, round-plan.RoundCount/2))
 		addFaults(1.0/3, 2.0/3, extraFaults.drawNext(s.random)())
 	}
 	return schedule

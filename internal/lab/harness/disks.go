@@ -33,12 +33,14 @@ func (i *injector) backUpDisks(current *injection) error {
 		return err
 	}
 	for _, id := range i.listLocalMembers(current) {
+		i.addEvent(faults.EventInjecting, faults.Pause, current, id)
 		_ = i.processes.Signal(id, syscall.SIGSTOP) // fails only for a member that is down
 		time.Sleep(stopDelay)
 		err := os.MkdirAll(i.getDataPath(id), 0o700) // an earlier fault may have wiped it
 		if err == nil {
 			err = os.CopyFS(i.getBackupPath(current, id), os.DirFS(i.getDataPath(id)))
 		}
+		i.addEvent(faults.EventEnding, faults.Pause, current)
 		if err = errors.Join(err, i.reconcileMembers([]certificate.MemberID{id})); err != nil {
 			return fmt.Errorf("back up the disk of member %d: %w", id, err)
 		}

@@ -47,8 +47,13 @@ func (m *Members) InjectFaults(ctx context.Context, schedule []faults.Fault, ori
 	for index, fault := range schedule {
 		current := &injection{Injection: faults.Injection{Fault: fault}, index: index}
 		i.injections = append(i.injections, current)
+		// After a restart, a fault in progress begins again unless it would hit other members or damage a disk twice.
+		resumeOffset := m.options.ResumeOffset
+		if fault.Start() < resumeOffset && (fault.End() <= resumeOffset || fault.Target.DependsOnLeader() || fault.Kind.DamagesDisk()) {
+			continue
+		}
 		if fault.Kind == faults.StaleDisk {
-			steps = append(steps, step{fault.Start() / 2, i.backUpDisks, current})
+			steps = append(steps, step{(resumeOffset + fault.Start()) / 2, i.backUpDisks, current})
 		}
 		if !fault.Kind.IsClientFlood() {
 			steps = append(steps, step{fault.Start(), i.beginFault, current}, step{fault.End(), i.endFault, current})
@@ -69,14 +74,18 @@ func (m *Members) InjectFaults(ctx context.Context, schedule []faults.Fault, ori
 	}
 	started := make([]*faults.Injection, len(schedule))
 	for index, current := range i.injections {
-		if current.isActive {
-			err = errors.Join(err, i.endFault(current))
-		}
+		err = errors.Join(err, i.endFault(current))
 		if !current.Began.IsZero() {
 			started[index] = &current.Injection
 		}
 	}
 	return started, err
+}
+
+var errNoLeader = errors.New("no member is running, so there is no leader")
+
+func (i *injector) addEvent(kind faults.EventKind, faultKind faults.Kind, current *injection, ids ...certificate.MemberID) {
+	i.options.Events.Add(faults.Event{Kind: kind, Index: current.index, FaultKind: faultKind, Members: faults.ConvertIDs(ids)})
 }
 
 // resolveTarget sets the members that the fault hits, unless they are set.
@@ -94,7 +103,7 @@ func (i *injector) resolveTarget(current *injection) (err error) {
 			}
 		}
 		if len(leaderOrder) == 0 {
-			return fmt.Errorf("%s at %v s: no member is running, so there is no leader", current.Kind, current.StartSeconds)
+			return fmt.Errorf("%s at %v s: %w", current.Kind, current.StartSeconds, errNoLeader)
 		}
 	}
 	current.Members, err = current.Resolve(leaderOrder)
@@ -107,10 +116,13 @@ func (i *injector) listLocalMembers(current *injection) []certificate.MemberID {
 }
 
 func (i *injector) beginFault(current *injection) error {
-	if err := i.resolveTarget(current); err != nil {
+	if err := i.resolveTarget(current); errors.Is(err, errNoLeader) && i.options.ResumeOffset > 0 {
+		return nil // the members are still starting
+	} else if err != nil {
 		return err
 	}
 	current.isActive = true
+	i.addEvent(faults.EventInjecting, current.Kind, current, current.Members...)
 	if current.Kind == faults.Partition {
 		current.heal = i.blockTraffic(&current.Injection)
 	}
@@ -118,11 +130,16 @@ func (i *injector) beginFault(current *injection) error {
 		return err
 	}
 	current.Began = time.Now()
+	i.addEvent(faults.EventInjected, current.Kind, current)
 	return i.damageDisks(current)
 }
 
 func (i *injector) endFault(current *injection) error {
+	if !current.isActive {
+		return nil
+	}
 	current.isActive, current.Ended = false, time.Now()
+	i.addEvent(faults.EventEnding, current.Kind, current)
 	if current.heal != nil {
 		current.heal()
 	}

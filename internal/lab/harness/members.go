@@ -38,6 +38,10 @@ type Options struct {
 	IsVolatile bool
 	// CPUs, if set, is the CPU list with which taskset starts each member.
 	CPUs string
+	// Events, if set, gets the faults as they are carried out, and the members' views and exits.
+	Events *faults.EventLog
+	// ResumeOffset is the part of a schedule that had passed when this machine restarted, or 0.
+	ResumeOffset time.Duration
 }
 
 // Members is the member processes on this machine. It is safe for concurrent use.
@@ -165,12 +169,17 @@ func (m *Members) readReports(id certificate.MemberID, reports io.Reader, latest
 		for _, view := range next.NewViews {
 			m.newViews[view] = true
 		}
+		isNewView := len(next.LeaderOrder) > 0 && (len(latest.LeaderOrder) == 0 || next.viewID != latest.viewID || next.LeaderOrder[0] != latest.LeaderOrder[0])
 		*latest = next
 		m.mutex.Unlock()
+		if isNewView {
+			m.options.Events.Add(faults.Event{Kind: faults.EventView, Members: []int{int(id)}, Epoch: next.Epoch, View: next.View, Leader: int(next.LeaderOrder[0])})
+		}
 	}
 }
 
 func (m *Members) recordExit(id certificate.MemberID, err error) {
+	m.options.Events.Add(faults.Event{Kind: faults.EventExit, Members: []int{int(id)}, Error: err.Error()})
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.totals.Exits = append(m.totals.Exits, fmt.Sprintf("member %d stopped by itself: %v", id, err))
