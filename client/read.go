@@ -42,7 +42,7 @@ func (c *Client) getDecision(ctx context.Context, signer Signer, principal strin
 		plan = queryPlan{needsAgreement: true, hedgeDelay: longPollTimeout}
 	}
 	results, err := runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (*Result, claim, error) {
-		response, err := e.getService().Get(ctx, &bulwarkv1.GetRequest{Principal: principal, Id: id.String(), Wait: wait})
+		response, err := e.getService().Get(ctx, &bulwarkv1.GetRequest{Principal: principal, Id: id.String(), Wait: wait, OmitTransitions: true})
 		if err != nil {
 			return nil, claimNothing, err
 		}
@@ -67,7 +67,7 @@ func takeFirst[T any](values []T, err error) (first T, _ error) {
 
 // Prove returns the entry at index with a certificate of the latest membership.
 func (c *Client) Prove(ctx context.Context, signer Signer, index uint64) (*Result, error) {
-	return c.fetchProof(ctx, signer, &bulwarkv1.ProveRequest{Index: index})
+	return c.fetchProof(ctx, signer, &bulwarkv1.ProveRequest{Index: index, OmitTransitions: true})
 }
 
 func (c *Client) fetchProof(ctx context.Context, signer Signer, request *bulwarkv1.ProveRequest) (*Result, error) {
@@ -95,7 +95,7 @@ func (c *Client) Refresh(ctx context.Context, signer Signer, old *certificate.Ce
 		return old, err
 	}
 	digest := sha256.Sum256(old.Entry)
-	result, err := c.fetchProof(ctx, signer, &bulwarkv1.ProveRequest{Index: old.Index, EntryDigest: digest[:]})
+	result, err := c.fetchProof(ctx, signer, &bulwarkv1.ProveRequest{Index: old.Index, EntryDigest: digest[:], OmitTransitions: true})
 	if err != nil {
 		return nil, fmt.Errorf("fetch a fresh proof of entry %d: %w", old.Index, err)
 	}

@@ -168,10 +168,10 @@ func (s *Server) checkCurrent() *bulwarkv1.Refusal {
 	return s.checkVoting()
 }
 
-// encodeCertificate returns a certificate file that verifies from the genesis.
-func (s *Server) encodeCertificate(proved *certificate.Certificate) []byte {
+// encodeCertificate returns a certificate file that verifies from the genesis, unless omitsTransitions.
+func (s *Server) encodeCertificate(proved *certificate.Certificate, omitsTransitions bool) []byte {
 	complete, council := *proved, s.config.Council()
-	if membership, found := council.FindMembership(proved.Header.MembershipHash); found {
+	if membership, found := council.FindMembership(proved.Header.MembershipHash); found && !omitsTransitions {
 		complete.Transitions = council.Transitions()[:membership.Sequence()]
 	}
 	return complete.Encode()

@@ -45,7 +45,7 @@ func (s service) Get(ctx context.Context, message *bulwarkv1.GetRequest) (*bulwa
 			return nil, err
 		}
 		if !wait || !isPending(proved) {
-			return &bulwarkv1.GetResponse{Certificate: s.encodeCertificate(proved), Summary: buildSummary(proved, entry)}, nil
+			return &bulwarkv1.GetResponse{Certificate: s.encodeCertificate(proved, message.GetOmitTransitions()), Summary: buildSummary(proved, entry)}, nil
 		}
 		if err := s.waitForDecision(ctx, entry.Request); err != nil {
 			return nil, err
@@ -119,7 +119,7 @@ func (s service) Prove(ctx context.Context, message *bulwarkv1.ProveRequest) (*b
 	if err != nil {
 		return nil, err
 	}
-	return &bulwarkv1.ProveResponse{Certificate: s.encodeCertificate(proved), Summary: buildSummary(proved, entry)}, nil
+	return &bulwarkv1.ProveResponse{Certificate: s.encodeCertificate(proved, message.GetOmitTransitions()), Summary: buildSummary(proved, entry)}, nil
 }
 
 func (s service) GetStatus(ctx context.Context, _ *bulwarkv1.GetStatusRequest) (*bulwarkv1.GetStatusResponse, error) {

@@ -36,14 +36,14 @@ func (s service) Submit(ctx context.Context, message *bulwarkv1.SubmitRequest) (
 				return nil, refusal.AsError()
 			}
 			if proved != nil {
-				return s.buildSubmitResponse(message.GetRequest(), proved)
+				return s.buildSubmitResponse(ctx, message, proved)
 			}
 		}
 	}
 }
 
-func (s *Server) buildSubmitResponse(submitted []byte, proved *certificate.Certificate) (*bulwarkv1.SubmitResponse, error) {
-	request, requestErr := certificate.ParseRequest(submitted)
+func (s *Server) buildSubmitResponse(ctx context.Context, message *bulwarkv1.SubmitRequest, proved *certificate.Certificate) (*bulwarkv1.SubmitResponse, error) {
+	request, requestErr := certificate.ParseRequest(message.GetRequest())
 	entry, entryErr := certificate.ParseEntry(proved.Entry)
 	if err := errors.Join(requestErr, entryErr); err != nil {
 		return nil, s.convertStoreError(err).AsError()
@@ -52,7 +52,14 @@ func (s *Server) buildSubmitResponse(submitted []byte, proved *certificate.Certi
 		return nil, s.refuse(bulwarkv1.Reason_REASON_CONFLICT,
 			"request ID %s of %s was already used for other content, at index %d", request.ID, request.Principal, proved.Index)
 	}
-	return &bulwarkv1.SubmitResponse{Certificate: s.encodeCertificate(proved), Summary: buildSummary(proved, entry)}, nil
+	// The request has paid for its entry and proof, but transitions can be a thousand times its size.
+	encoded := s.encodeCertificate(proved, message.GetOmitTransitions())
+	if size := len(encoded) - len(proved.Encode()); size > 0 {
+		if err := getCall(ctx).connection.spend(ctx, size); err != nil {
+			return nil, err
+		}
+	}
+	return &bulwarkv1.SubmitResponse{Certificate: encoded, Summary: buildSummary(proved, entry)}, nil
 }
 
 type submitStream = connect.BidiStream[bulwarkv1.SubmitStreamRequest, bulwarkv1.SubmitStreamResponse]

@@ -152,7 +152,7 @@ func (r *recorder) submitConcurrently(ctx context.Context, requests ...*certific
 func (r *recorder) submitToMember(ctx context.Context, o operation, request *certificate.Request) {
 	o.Request, o.IsHostile = request.Encode(), isHostile(request.Principal)
 	r.callMember(ctx, o, func(ctx context.Context, m *memberConnection) ([]byte, error) {
-		response, err := m.Submit(ctx, &bulwarkv1.SubmitRequest{Request: o.Request})
+		response, err := m.Submit(ctx, &bulwarkv1.SubmitRequest{Request: o.Request, OmitTransitions: true})
 		return response.GetCertificate(), err
 	})
 }
@@ -188,7 +188,7 @@ func (r *recorder) retryEarlierRequest(ctx context.Context) {
 
 func (r *recorder) readFromMember(ctx context.Context, request *certificate.Request) {
 	r.callMember(ctx, operation{Request: request.Encode(), IsRead: true}, func(ctx context.Context, m *memberConnection) ([]byte, error) {
-		response, err := m.Get(ctx, &bulwarkv1.GetRequest{Principal: request.Principal, Id: request.ID.String()})
+		response, err := m.Get(ctx, &bulwarkv1.GetRequest{Principal: request.Principal, Id: request.ID.String(), OmitTransitions: true})
 		return response.GetCertificate(), err
 	})
 }

@@ -277,9 +277,11 @@ func (x *Summary) GetApproval() []byte {
 type SubmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A signed request.
-	Request       []byte `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Request []byte `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// Leaves out the certificate's transitions, of about 5 KB for each membership change.
+	OmitTransitions bool `protobuf:"varint,2,opt,name=omit_transitions,json=omitTransitions,proto3" json:"omit_transitions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -319,9 +321,16 @@ func (x *SubmitRequest) GetRequest() []byte {
 	return nil
 }
 
+func (x *SubmitRequest) GetOmitTransitions() bool {
+	if x != nil {
+		return x.OmitTransitions
+	}
+	return false
+}
+
 type SubmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The contents of a certificate file, with the transitions since genesis.
+	// The contents of a certificate file, by default with the transitions since genesis.
 	Certificate   []byte   `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	Summary       *Summary `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -787,9 +796,11 @@ type GetRequest struct {
 	// A UUIDv7 in text form.
 	Id string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// Waits up to 25 seconds for the decision of a pending request.
-	Wait          bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Wait bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
+	// As in SubmitRequest.
+	OmitTransitions bool `protobuf:"varint,4,opt,name=omit_transitions,json=omitTransitions,proto3" json:"omit_transitions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
@@ -839,6 +850,13 @@ func (x *GetRequest) GetId() string {
 func (x *GetRequest) GetWait() bool {
 	if x != nil {
 		return x.Wait
+	}
+	return false
+}
+
+func (x *GetRequest) GetOmitTransitions() bool {
+	if x != nil {
+		return x.OmitTransitions
 	}
 	return false
 }
@@ -1184,9 +1202,11 @@ type ProveRequest struct {
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// The SHA-256 hash of the entry, or empty. It shows that the reader already
 	// holds the entry, which the public leaf hash would not.
-	EntryDigest   []byte `protobuf:"bytes,2,opt,name=entry_digest,json=entryDigest,proto3" json:"entry_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EntryDigest []byte `protobuf:"bytes,2,opt,name=entry_digest,json=entryDigest,proto3" json:"entry_digest,omitempty"`
+	// As in SubmitRequest.
+	OmitTransitions bool `protobuf:"varint,3,opt,name=omit_transitions,json=omitTransitions,proto3" json:"omit_transitions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ProveRequest) Reset() {
@@ -1231,6 +1251,13 @@ func (x *ProveRequest) GetEntryDigest() []byte {
 		return x.EntryDigest
 	}
 	return nil
+}
+
+func (x *ProveRequest) GetOmitTransitions() bool {
+	if x != nil {
+		return x.OmitTransitions
+	}
+	return false
 }
 
 type ProveResponse struct {
@@ -2738,9 +2765,10 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\aoutcome\x18\x04 \x01(\tR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12!\n" +
 	"\fsigner_count\x18\x06 \x01(\rR\vsignerCount\x12\x1a\n" +
-	"\bapproval\x18\a \x01(\fR\bapproval\")\n" +
+	"\bapproval\x18\a \x01(\fR\bapproval\"T\n" +
 	"\rSubmitRequest\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\"a\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\x12)\n" +
+	"\x10omit_transitions\x18\x02 \x01(\bR\x0fomitTransitions\"a\n" +
 	"\x0eSubmitResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12-\n" +
 	"\asummary\x18\x02 \x01(\v2\x13.bulwark.v1.SummaryR\asummary\"\x80\x01\n" +
@@ -2769,12 +2797,13 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x12GetCouncilResponse\x12 \n" +
 	"\vtransitions\x18\x01 \x03(\fR\vtransitions\x12)\n" +
 	"\x10certified_header\x18\x02 \x01(\fR\x0fcertifiedHeader\x12\x1b\n" +
-	"\tis_voting\x18\x03 \x01(\bR\bisVoting\"N\n" +
+	"\tis_voting\x18\x03 \x01(\bR\bisVoting\"y\n" +
 	"\n" +
 	"GetRequest\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
-	"\x04wait\x18\x03 \x01(\bR\x04wait\"^\n" +
+	"\x04wait\x18\x03 \x01(\bR\x04wait\x12)\n" +
+	"\x10omit_transitions\x18\x04 \x01(\bR\x0fomitTransitions\"^\n" +
 	"\vGetResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12-\n" +
 	"\asummary\x18\x02 \x01(\v2\x13.bulwark.v1.SummaryR\asummary\"v\n" +
@@ -2800,10 +2829,11 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x0fblocking_reason\x18\a \x01(\rR\x0eblockingReason\"7\n" +
 	"\vRequirement\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"G\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"r\n" +
 	"\fProveRequest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12!\n" +
-	"\fentry_digest\x18\x02 \x01(\fR\ventryDigest\"`\n" +
+	"\fentry_digest\x18\x02 \x01(\fR\ventryDigest\x12)\n" +
+	"\x10omit_transitions\x18\x03 \x01(\bR\x0fomitTransitions\"`\n" +
 	"\rProveResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12-\n" +
 	"\asummary\x18\x02 \x01(\v2\x13.bulwark.v1.SummaryR\asummary\"\x12\n" +
