@@ -215,3 +215,25 @@ The two had grown the same rules twice, and each copy had a gap that the other l
 Moving every check into one package was rejected. Reads, refusals, real-time order, the model and the waits need each request's bytes and one clock.
 The lab keeps only a leaf hash, merges several machines' records, and defers signatures so that 20,000 requests a second stay measurable.
 The cost is independence: one mistake in the shared code now blinds both. The violations planted in each one's tests still run.
+
+## Real times, P8, and a limit on exemptions
+
+A model that wrote none of the consensus code made these changes. The twenty minutes at `1bceff1` had shown three faults of the checker itself.
+
+| Problem | Rejected | Chosen |
+|---|---|---|
+| P4 assumed that a fault was in force 2 s after its scheduled time | A larger margin: a power loss can come at any time, and half of each outage would go unchecked | Each member machine logs its faults as it carries them out, and a line every 100 ms. The gap before a restart is the power loss. |
+| Exempt periods grew with the backlog, and covered 99.5% of the waits | No allowance for a backlog, which exceeds the load that the bounds assume | At most 10 s of backlog, a limit on the rest of an exempt wait, and a violation if fewer than 20% of the waits are checked |
+| A client cannot see who leads, so P8 had no check | Parsing the members' logs, whose text is no interface | The same log has each member's view and leader, sampled every 100 ms. |
+
+The overloads come from other machines, which record nothing. The checker verifies the signatures of their entries instead. The recorder now
+writes operations to disk as it goes, because a heap of millions of them would add its garbage collection to the waits.
+The log also showed a fault that the schedule does not list: the lab pauses a member while it copies a disk for `stale_disk`.
+
+**Finding, fixed: every `Submit`, `Get` and `Prove` returned all transitions since the genesis.** By arithmetic that is 200 KB after the 43 membership changes
+of a long run, and 26 ms of parsing. The recorder parsed each one, for several hundred direct calls a second, so late in the run at `1bceff1` its machine
+was probably short of CPU. That does not explain the collapse after 7 s. `Submit` also sent them outside every budget: in `TestConnectionPaysForTheTransitionsOfItsSubmissions`,
+400 retries drew 5.9 MB in 82 ms. Callers can now omit them, the Go client does, and a connection pays for them.
+
+Not checked: a leader that changes with an epoch, a revocation of keys, and the time to the first certificate after a power loss. The attacker's connections
+come from the honest clients' address, where the threat model allows them to delay new connections.

@@ -137,6 +137,7 @@ func (m *Machine) RunMembers(ctx context.Context, schedule []faults.Fault, seed 
 	group.Go(func() {
 		if _, injectError = members.InjectFaults(ctx, schedule, origin, seed); injectError != nil {
 			m.Logger.Error("the fault schedule failed", "error", injectError)
+			options.Events.Add(faults.Event{Kind: faults.EventFailure, Error: injectError.Error()})
 		}
 	})
 	if err := members.WaitUntilHealthy(ctx, 0); err == nil {

@@ -26,11 +26,16 @@ func (c *checker) checkMemberLogs() {
 	}
 }
 
-// checkEventLogs requires that no member stopped by itself, as far as logs that outlast the load show.
+// checkEventLogs requires that each machine kept to its schedule until the load ended, and that no member stopped by itself.
 func (c *checker) checkEventLogs() {
 	for _, events := range c.EventLogs {
 		end := certificate.TimestampOf(events[len(events)-1].Time).Sub(c.StartAt)
 		c.Expect(checkCoverage, end+time.Second >= time.Duration(len(c.LoadLags))*time.Second, "the event log of members %v ends at %v, before the load", events[0].Members, end)
+		for _, event := range events {
+			if event.Kind == faults.EventFailure {
+				c.Addf(checkCoverage, "the machine of members %v gave up its schedule: %s", events[0].Members, event.Error)
+			}
+		}
 	}
 	for member := range c.memberCount {
 		c.Expect(checkExit, c.exits[member] == "", "member %d: %s", member, c.exits[member])

@@ -62,7 +62,9 @@ func buildFaultHistory(recorded *record, memberCount int) (*faultHistory, error)
 		for _, member := range members {
 			end := fault.possible.end
 			// Samples are in the order of time. Without one the fault is not extended, and checkMemberLogs reports a member that stays away.
-			if i := slices.IndexFunc(recorded.Samples, func(s sample) bool { return s.Member == member && s.VotingAt > end }); i >= 0 && !fault.kind.IsInProcess() {
+			if fault.kind.IsInProcess() && end != never {
+				end = end.Add(clockTolerance) // joins the behaviors of a Byzantine member
+			} else if i := slices.IndexFunc(recorded.Samples, func(s sample) bool { return s.Member == member && s.VotingAt > end }); i >= 0 {
 				end = recorded.Samples[i].VotingAt
 			}
 			h.faultyPeriods[member] = append(h.faultyPeriods[member], period{fault.possible.start, end})
@@ -115,7 +117,7 @@ func (h *faultHistory) addMachine(events []faults.Event) {
 			h.views = append(h.views, event)
 		case faults.EventExit:
 			exits = append(exits, event)
-		case faults.EventAlive:
+		case faults.EventAlive, faults.EventFailure:
 		}
 		lastAt = at
 	}

@@ -19,7 +19,7 @@ const (
 	// tacticDuration is how long all colluders follow one tactic.
 	tacticDuration = 3 * time.Second
 	// colluderCostRatio is the cost a second that each colluder offers, divided by the rate of the load.
-	// At 2,000 scenarios a second it gives 1.5 times the share of docs/protocol.md.
+	// At 2,000 scenarios a second it gives 3 times the share of docs/protocol.md.
 	colluderCostRatio = 0.45
 	// minPacedCost limits the rate of cheap requests, all of which the record must hold.
 	minPacedCost = 5

@@ -185,6 +185,9 @@ func loadRecord(path string, eventPaths ...string) (_ *record, err error) {
 	for _, o := range r.Operations {
 		if o.Index < uint64(len(r.Log)) && bytes.Equal(o.Entry, r.Log[o.Index]) {
 			o.Entry = r.Log[o.Index]
+			if start := bytes.Index(o.Entry, o.Request); start >= 0 {
+				o.Request = o.Entry[start:][:len(o.Request)]
+			}
 		}
 	}
 	return r, nil

@@ -21,6 +21,8 @@ const (
 	EventStart EventKind = "start"
 	// EventAlive is written every AliveInterval, so the last one dates a power loss.
 	EventAlive EventKind = "alive"
+	// EventFailure means that the machine has given up its schedule.
+	EventFailure EventKind = "failure"
 )
 
 // The events of a fault. It may be in force from EventInjecting on, and certainly is from EventInjected to EventEnding.
