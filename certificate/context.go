@@ -223,6 +223,18 @@ func (c Context) Get(fieldName string) (value any, found bool) {
 	return nil, false
 }
 
+// IsFlat reports whether c has no list, no record, and no string of over maxStringSize bytes.
+func (c Context) IsFlat(maxStringSize int) bool {
+	for encoded := c.encoded; encoded != ""; {
+		_, tag, contents, rest, _ := cutField(encoded)
+		if tag > tagString || tag == tagString && len(contents) > maxStringSize {
+			return false
+		}
+		encoded = rest
+	}
+	return true
+}
+
 // AppendField appends to out an encoding of one field that differs for each value, and for none.
 func (c Context) AppendField(out []byte, fieldName string) []byte {
 	for encoded := c.encoded; encoded != ""; {

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/cedar-policy/cedar-go"
@@ -67,6 +68,7 @@ type rule struct {
 	conditions *cedar.Policy
 	bodies     []ast.ConditionType
 	plan       plan
+	plainWork  time.Duration
 	cedarID    cedar.PolicyID
 	usage
 	resourceUsage resourceUsage
@@ -177,6 +179,7 @@ func (s *Set) addRule(id string, policy *ast.Policy) error {
 		inspectConditions(policy, compiled.resourceUsage.record)
 		slices.Sort(compiled.contextFields)
 		compiled.contextFields = slices.Compact(compiled.contextFields)
+		compiled.plainWork = compiled.estimatePlainWork()
 	}
 	s.rules = append(s.rules, compiled)
 	s.indexByAction(compiled, policy.Action)

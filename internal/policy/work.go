@@ -35,9 +35,25 @@ type Work struct {
 func (s *Set) EstimateWork(request Request, limit time.Duration) Work {
 	e := startEvaluation(request)
 	defer e.release()
+	return e.estimateCandidates(s.findCandidates(e), limit, false)
+}
+
+// BoundWork returns the result of EstimateWork, or a larger one that satisfies isSmall, which is quicker to find.
+func (s *Set) BoundWork(request Request, limit time.Duration, isSmall func(Work) bool) Work {
+	e := startEvaluation(request)
+	defer e.release()
 	scopeCount := s.findCandidates(e)
+	if bound := e.estimateCandidates(scopeCount, limit, true); isSmall(bound) {
+		return bound
+	}
+	return e.estimateCandidates(scopeCount, limit, false)
+}
+
+// estimateCandidates takes each rule's plainWork instead of following its plan if assumesPlain is true.
+func (e *evaluation) estimateCandidates(scopeCount int, limit time.Duration, assumesPlain bool) Work {
+	request := &e.request
 	work := Work{Duration: time.Duration(scopeCount) * (scopeWork + time.Duration(len(request.Principal.Roles))*roleWork)}
-	estimator, hasConditions, quotaCount := estimator{request: &e.request, contextFields: e.contextShapes}, false, 0
+	estimator, hasConditions, quotaCount := estimator{request: request, contextFields: e.contextShapes}, false, 0
 	for _, r := range e.candidates {
 		if work.Duration += ruleWork; work.Duration+estimator.inputWork > limit {
 			break
@@ -54,12 +70,18 @@ func (s *Set) EstimateWork(request Request, limit time.Duration) Work {
 		}
 		if !hasConditions {
 			hasConditions = true
-			estimator.loadEntities()
+			if estimator.loadEntities(); assumesPlain && !estimator.isPlain() {
+				return Work{Duration: maxStepWork}
+			}
 		}
 		// An error quotes an entity's name.
 		work.Duration += time.Duration(len(r.contextFields))*estimateScan(request.Context) + time.Duration(estimator.entity.byteCount)*parseByteWork
 		if work.Duration > limit {
 			break
+		}
+		if assumesPlain {
+			work.Duration += r.plainWork
+			continue
 		}
 		estimated := estimator.estimatePlan(&r.plan)
 		work.Duration += estimated.work + estimated.collisionWork

@@ -48,6 +48,8 @@ const (
 type costRecord struct {
 	registry *registry
 	work     time.Duration
+	// isExact is false if work may exceed the estimate. It then holds only as long as the action's total is within one unit.
+	isExact bool
 }
 
 // GetCost returns the cost of input on top of the committed state, and is safe for concurrent
@@ -83,10 +85,14 @@ func (i *Input) getSignatureCost() int {
 	return 0
 }
 
+func (i *Input) estimateEntry() time.Duration {
+	return entryWork + time.Duration(len(i.encoded)+len(i.proof))*entryByteWork
+}
+
 func (d *Directory) computeCost(input *Input) int {
-	work := entryWork + time.Duration(len(input.encoded)+len(input.proof))*entryByteWork
-	if record := input.cost.Load(); record != nil && record.registry == d.registry {
-		work += record.work + d.estimateLeaseSearch(input.request.Resource)
+	work := input.estimateEntry()
+	if cached, ok := d.findActionEstimate(input); ok {
+		work += cached
 	} else if principal, denial := d.checkSigner(input.request.Principal, input.request.KeyID); denial == 0 {
 		// The request of an unknown or inactive principal is refused or denied before any other work.
 		work += d.estimateDecision(principal, input)
@@ -116,10 +122,27 @@ func (d *Directory) estimateDecision(principal *Principal, input *Input) time.Du
 	return rowWork
 }
 
+// estimateAction may return more than the estimate if both leave the action within one unit.
 func (d *Directory) estimateAction(principal *Principal, input *Input) time.Duration {
-	record := &costRecord{d.registry, d.estimateEvaluation(d.newActionRequest(principal, &input.request))}
+	resource := input.request.Resource
+	leaseWork := d.estimateLeaseSearch(resource)
+	isSmall := func(work policy.Work) bool {
+		return input.estimateEntry()+sumEvaluationWork(work, resource)+leaseWork <= unitWork
+	}
+	work := d.registry.policy.BoundWork(d.newActionRequest(principal, &input.request), MaxInputCost*unitWork, isSmall)
+	record := &costRecord{d.registry, sumEvaluationWork(work, resource), !isSmall(work)}
 	input.cost.Store(record)
-	return record.work + d.estimateLeaseSearch(input.request.Resource)
+	return record.work + leaseWork
+}
+
+// findActionEstimate is estimateAction from the input's costRecord, if that holds in d.
+func (d *Directory) findActionEstimate(input *Input) (work time.Duration, ok bool) {
+	record := input.cost.Load()
+	if record == nil || record.registry != d.registry {
+		return 0, false
+	}
+	work = record.work + d.estimateLeaseSearch(input.request.Resource)
+	return work, record.isExact || input.estimateEntry()+work <= unitWork
 }
 
 func (d *Directory) estimateUse(principal *Principal, input *Input) time.Duration {
@@ -132,9 +155,12 @@ func (d *Directory) estimateUse(principal *Principal, input *Input) time.Duratio
 
 // estimateEvaluation bounds an evaluation of the policy, and the rows that its result changes.
 func (d *Directory) estimateEvaluation(request policy.Request) time.Duration {
+	return sumEvaluationWork(d.registry.policy.EstimateWork(request, MaxInputCost*unitWork), request.Resource)
+}
+
+func sumEvaluationWork(work policy.Work, resource string) time.Duration {
 	const lookupsPerSegment = 4 // registrations, twice; freezes; and leases
-	work := d.registry.policy.EstimateWork(request, MaxInputCost*unitWork)
-	segmentCount := 1 + strings.Count(request.Resource, "/")
+	segmentCount := 1 + strings.Count(resource, "/")
 	return work.Duration + time.Duration(work.RowCount)*rowWork + time.Duration(segmentCount*lookupsPerSegment)*lookupWork
 }
 
