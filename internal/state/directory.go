@@ -45,8 +45,8 @@ type Directory struct {
 	// keyDeactivations holds, by makeKeyRowKey, the index at which a key that is inactive
 	// now was suspended or revoked. A row outlives every earlier approval.
 	keyDeactivations table[uint64]
-	// revocationProposals holds, by makeKeyRowKey, the index of the proposal to revoke a key, or severalProposals, until the last deadline.
-	revocationProposals table[uint64]
+	// pendingRevocations holds, by makeKeyRowKey, the index of the proposal to revoke a key, or severalRevocations, until the last deadline.
+	pendingRevocations table[uint64]
 
 	marks    []windowMark
 	schedule snapshotSchedule
@@ -68,7 +68,7 @@ func (d *Directory) fork(now certificate.Timestamp) *Directory {
 	shareAndPrune(&next.proposers, &next)
 	shareAndPrune(&next.changed, &next)
 	shareAndPrune(&next.keyDeactivations, &next)
-	shareAndPrune(&next.revocationProposals, &next)
+	shareAndPrune(&next.pendingRevocations, &next)
 	return &next
 }
 

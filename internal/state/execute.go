@@ -212,7 +212,7 @@ func (e *executor) recomputeBlock(body *Body) (*Layer, error) {
 	if body.err != nil {
 		return nil, &EntryError{e.logSize + uint64(body.errOffset), body.err}
 	}
-	e.isMetered = body.isProposal || e.Rules() >= certificate.Rules2
+	e.isMetered = body.isBlockProposal || e.Rules() >= certificate.Rules2
 	e.addSystemEntries()
 	var refusal error
 	for _, input := range body.inputs {

@@ -223,8 +223,8 @@ func (e *executor) isChecked(encoded []byte) bool {
 	return e.checked != nil && e.checked.logSize == e.logSize && bytes.Equal(e.checked.encoded, encoded)
 }
 
-// applyProposal applies the effects that a governance request has while it is pending.
-func (e *executor) applyProposal(pending *Pending) (err error) {
+// applyPendingGovernance applies the effects that a governance request has while it is pending.
+func (e *executor) applyPendingGovernance(pending *Pending) (err error) {
 	if e.Rules() < certificate.Rules3 {
 		return nil
 	}
@@ -234,7 +234,7 @@ func (e *executor) applyProposal(pending *Pending) (err error) {
 	} else if changes, err = certificate.ParseChangeSet(pending.Changes); err != nil {
 		return err
 	}
-	e.recordRevocationProposals(pending, changes)
+	e.recordPendingRevocations(pending, changes)
 	return e.suspendKeysPendingRevocation(changes)
 }
 

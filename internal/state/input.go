@@ -247,9 +247,9 @@ type Body struct {
 	// err reports a malformed entry, at the offset errOffset in entries.
 	err       error
 	errOffset int
-	// isProposal applies the cost limits under every rules version.
-	isProposal   bool
-	verifiedCost int
+	// isBlockProposal applies the cost limits under every rules version.
+	isBlockProposal bool
+	verifiedCost    int
 }
 
 // VerifiedCost returns the cost of the inputs that Preverify verified, or 0 if it stopped early.
@@ -270,14 +270,14 @@ func ParseCertifiedBody(entries [][]byte) *Body {
 }
 
 // parseBody stops as soon as the sizes and signatures of a proposed block's inputs exceed MaxBlockCost.
-func parseBody(entries [][]byte, isProposal bool) *Body {
-	body, minCost := &Body{entries: entries, inputs: make([]*Input, 0, len(entries)), isProposal: isProposal}, 0
+func parseBody(entries [][]byte, isBlockProposal bool) *Body {
+	body, minCost := &Body{entries: entries, inputs: make([]*Input, 0, len(entries)), isBlockProposal: isBlockProposal}, 0
 	for offset, entry := range entries {
 		input, err := extractInput(entry)
 		if err == nil && input != nil && offset > 0 {
 			input, err = attachLoggedProof(input, entries[offset-1])
 		}
-		if isProposal && input != nil {
+		if isBlockProposal && input != nil {
 			if minCost += input.GetMinCost(); minCost > MaxBlockCost {
 				err = fmt.Errorf("%w: its inputs cost at least %d units, and the limit is %d", ErrBlockFull, minCost, MaxBlockCost)
 			}

@@ -8,12 +8,12 @@ import (
 
 // Under Rules3, two tables keep a stolen key from taking effect after its principal
 // is resumed. Directory.keyDeactivations ends the approvals that the key may have
-// reviewed. Directory.revocationProposals makes the result of a resumption
+// reviewed. Directory.pendingRevocations makes the result of a resumption
 // independent of whether the key's revocation is decided before or after it.
 
-// severalProposals is the value in revocationProposals once two proposals were pending
+// severalRevocations is the value in pendingRevocations once two proposals were pending
 // for one key. Either may be cancelled, so the row then counts until the later deadline.
-const severalProposals = 0
+const severalRevocations = 0
 
 // makeKeyRowKey puts a principal's keys next to each other; no name has a space.
 func makeKeyRowKey(principal string, id certificate.KeyID) string {
@@ -70,8 +70,8 @@ func (d *Directory) isReviewerInactive(name string, approvalIndex uint64) bool {
 	return !ok || !principal.canSign()
 }
 
-// recordRevocationProposals records the keys that the changes of pending would revoke.
-func (e *executor) recordRevocationProposals(pending *Pending, changes certificate.ChangeSet) {
+// recordPendingRevocations records the keys that the changes of pending would revoke.
+func (e *executor) recordPendingRevocations(pending *Pending, changes certificate.ChangeSet) {
 	for i := range changes {
 		if change := &changes[i]; change.Kind == certificate.ChangeRevoke {
 			for _, key := range change.Keys {
@@ -80,21 +80,21 @@ func (e *executor) recordRevocationProposals(pending *Pending, changes certifica
 				}
 				rowKey, index := makeKeyRowKey(change.Name, key.ID()), pending.Index
 				if earlier, ok := e.findPendingRevocation(rowKey); ok && earlier != index {
-					index = severalProposals
+					index = severalRevocations
 				}
-				e.revocationProposals.put(rowKey, index, pending.Deadline)
+				e.pendingRevocations.put(rowKey, index, pending.Deadline)
 			}
 		}
 	}
 }
 
-// findPendingRevocation returns the index of the pending proposal to revoke a key, or severalProposals.
+// findPendingRevocation returns the index of the pending proposal to revoke a key, or severalRevocations.
 func (d *Directory) findPendingRevocation(rowKey string) (index uint64, ok bool) {
-	proposal, ok := d.revocationProposals.get(rowKey, d.time)
-	if ok && proposal.value != severalProposals {
-		_, ok = d.pendingByIndex.Get(proposal.value)
+	row, ok := d.pendingRevocations.get(rowKey, d.time)
+	if ok && row.value != severalRevocations {
+		_, ok = d.pendingByIndex.Get(row.value)
 	}
-	return proposal.value, ok
+	return row.value, ok
 }
 
 // suspendKeysPendingRevocation suspends each key whose revocation is pending, if its

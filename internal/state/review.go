@@ -60,7 +60,7 @@ func (e *executor) applyPending(input *Input, decision *certificate.Decision) (e
 	if err := e.addPending(pending, input.encoded); err != nil {
 		return err
 	}
-	return e.applyProposal(pending)
+	return e.applyPendingGovernance(pending)
 }
 
 // addPending copies request, which would otherwise keep its whole block in memory.

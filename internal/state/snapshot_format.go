@@ -109,7 +109,7 @@ func (d *Directory) write(builder *cryptobyte.Builder) {
 	}
 	if d.getSnapshotMagic() == snapshotMagicV3 {
 		d.keyDeactivations.write(builder, builder.AddUint64)
-		d.revocationProposals.write(builder, builder.AddUint64)
+		d.pendingRevocations.write(builder, builder.AddUint64)
 	}
 	d.writeReservations(builder)
 }
@@ -168,7 +168,7 @@ func (d *Directory) readVersion2(input *cryptobyte.String) bool {
 }
 
 func (d *Directory) readVersion3(input *cryptobyte.String) bool {
-	return d.keyDeactivations.read(input, input.ReadUint64) && d.revocationProposals.read(input, input.ReadUint64)
+	return d.keyDeactivations.read(input, input.ReadUint64) && d.pendingRevocations.read(input, input.ReadUint64)
 }
 
 func (r *registry) getEncoded() []byte {
