@@ -87,16 +87,7 @@ func TestRestartedMachineResumesItsFaultSchedule(t *testing.T) {
 		t.Fatal("a machine without earlier events accepted a start time in the past")
 	}
 	require.NoError(t, os.WriteFile(machine.EventsPath, []byte(`{"event": "alive"}`+"\n"), 0o600))
-	ctx, stopMembers := context.WithCancel(t.Context())
-	var members errgroup.Group
-	members.Go(func() error {
-		_, err := machine.RunMembers(ctx, options.Faults, 1)
-		return err
-	})
-	defer func() {
-		stopMembers()
-		require.NoError(t, members.Wait())
-	}()
+	startMembers(t, &machine, options.Faults)
 	var indexes []int
 	require.WaitUntil(t, time.Minute, "the last fault", func() bool {
 		indexes = nil
@@ -118,20 +109,21 @@ func TestMachineCarriesOutItsFaultSchedule(t *testing.T) {
 	_, err := lab.InitCouncil(provision.Options{Directory: options.Directory, MemberCount: 4})
 	require.NoError(t, err)
 	machine := lab.Machine{Directory: options.Directory, Logger: options.Logger}
-	ctx, stopMembers := context.WithCancel(t.Context())
-	var members errgroup.Group
-	members.Go(func() error {
-		_, err := machine.RunMembers(ctx, options.Faults, 1)
-		return err
-	})
-	defer func() {
-		stopMembers()
-		require.NoError(t, members.Wait())
-	}()
+	startMembers(t, &machine, options.Faults)
 	// Member 0 leads the first view, so the others enter another only without it.
 	logPath := filepath.Join(provision.GetMemberPath(options.Directory, 1), localcouncil.LogFile)
 	require.WaitUntil(t, time.Minute, "the second view", func() bool {
 		text, _ := os.ReadFile(logPath) // It does not exist before the member starts.
 		return regexp.MustCompile(`entered view.*view"?[=:]1\b`).Match(text)
 	})
+}
+
+// startMembers runs the members of machine under schedule until the test ends.
+func startMembers(t *testing.T, machine *lab.Machine, schedule []faults.Fault) {
+	var members errgroup.Group
+	members.Go(func() error {
+		_, err := machine.RunMembers(t.Context(), schedule, 1)
+		return err
+	})
+	t.Cleanup(func() { require.NoError(t, members.Wait()) })
 }

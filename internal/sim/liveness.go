@@ -23,8 +23,8 @@ const (
 	settledWait  = 300 * time.Millisecond
 	// maxStoredSize ends a run before the members' simulated disks exhaust the memory.
 	maxStoredSize = 768 << 20
-	// restartAllowance is how long a restarted member may take to connect and catch up.
-	restartAllowance = 500 * time.Millisecond
+	// restartTimeout is how long a restarted member may take to connect and catch up.
+	restartTimeout = 500 * time.Millisecond
 	// leaderPollInterval is shorter than any view that fails.
 	leaderPollInterval = 4 * time.Millisecond
 )
@@ -175,9 +175,9 @@ func (r *livenessRun) restartMember(restart *Restart) {
 	}
 }
 
-// extendOutage ends the outage restartAllowance after duration.
+// extendOutage ends the outage restartTimeout after duration.
 func (r *livenessRun) extendOutage(duration time.Duration) {
-	r.outageUntil = max(r.outageUntil, r.now+duration+restartAllowance)
+	r.outageUntil = max(r.outageUntil, r.now+duration+restartTimeout)
 	r.scheduleAt(r.outageUntil, func() {
 		for _, member := range r.honest {
 			if view := getView(member.process.replica.Status()); view.Compare(r.viewAfterOutage) > 0 {

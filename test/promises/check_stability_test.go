@@ -8,7 +8,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 )
 
-func TestOnlyFaultsExcuseAViewChange(t *testing.T) {
+func TestOnlyFaultsJustifyAViewChange(t *testing.T) {
 	// Members 0 and 1 are Byzantine. Member 2 is down from 20 to 30 s.
 	recorded := record{Faults: []faults.Fault{
 		{Kind: faults.MuteLeader, EndSeconds: 100, Target: faults.Target{IDs: []int{0, 1}}},

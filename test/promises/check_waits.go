@@ -76,9 +76,9 @@ func (c *checker) checkWaits(submissions []*observation, exemptPeriods []period,
 	slices.SortFunc(withOverloads, func(a, b period) int { return cmp.Compare(a.start, b.start) })
 	var waits, sameLeaderWaits []time.Duration
 	for _, o := range submissions {
-		waited, excused := period{o.SentAt, o.EndedAt}, withOverloads
+		waited, ignoredPeriods := period{o.SentAt, o.EndedAt}, withOverloads
 		if o.IsUrgent {
-			excused = exemptPeriods
+			ignoredPeriods = exemptPeriods
 		}
 		wait, bound := o.EndedAt.Sub(o.SentAt), tenLeaderBound
 		first, last := findSighting(sightings, o.SentAt), findSighting(sightings, o.EndedAt)
@@ -86,7 +86,7 @@ func (c *checker) checkWaits(submissions []*observation, exemptPeriods []period,
 		if isSameEpoch && last.view <= first.view+1 {
 			bound = oneLeaderBound
 		}
-		if slices.ContainsFunc(excused, waited.overlaps) {
+		if slices.ContainsFunc(ignoredPeriods, waited.overlaps) {
 			cause := "an overload"
 			if slices.ContainsFunc(exemptPeriods, waited.overlaps) {
 				cause = "more than f faults"
@@ -94,7 +94,7 @@ func (c *checker) checkWaits(submissions []*observation, exemptPeriods []period,
 			if c.Counts["waits with "+cause]++; wait > bound {
 				c.Counts["waits over a bound with "+cause]++
 			}
-			wait, bound = waited.measureLongestGap(excused), tenLeaderBound
+			wait, bound = waited.measureLongestGap(ignoredPeriods), tenLeaderBound
 		} else if waits = append(waits, wait); isSameEpoch && first.view == last.view {
 			sameLeaderWaits = append(sameLeaderWaits, wait)
 		}
