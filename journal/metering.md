@@ -90,6 +90,19 @@ still force the check onto the consensus goroutine.
 **Compiling delays one vote.** The vote for the proposal's own block needs the result: up to 50 ms, which is charged. Deciding
 validity only at the final review would hide it, but an invalid policy would then wait for reviewers.
 
+## Two charges that were too low
+
+Both were measured at a load average of 27 to 43 on 32 cores, where a snapshot took twice as long as in the table below.
+
+**The lease scan** took 255 to 511 µs a unit. `scanWork` allowed for the row, but each row also read its key, to compare the prefix, and its holder's name:
+two cache misses. After 32 rows a scan now counts its range in the tree, and holders are interned, which gives 28, 31, 35, 48 and 95 µs a unit.
+The two changes were not measured separately. An index of the runs of one holder was rejected, because expired rows that await pruning would still be
+scanned. A tree that keeps each subtree's latest expiry for two holders needs no scan, but it would be a tree of our own. A higher charge would have left rules 1 and 2 exposed.
+
+**An error that quotes a long name** took 64 to 120 µs a unit, because cedar-go allocates for each character. Stopping after the policies that a decision can list
+leaves the time of each error the same. Rules version 3 charges 50 ns more for each byte after the 64th of type and name: 34 to 63 µs a unit. A name just below that length
+takes 81 to 92, all on the consensus goroutine, where the target is 50; a lower threshold would raise the cost of ordinary requests.
+
 ## Policy against registry
 
 Treating every read without `has` as a fault gives false reports for `principal in Role::"device" && principal.site == ...`.

@@ -46,6 +46,8 @@ type Set struct {
 	warnings []string
 	// hasResourceCount is true from Rules3, which gives the request that attribute.
 	hasResourceCount bool
+	// chargesLongNames is true from Rules3. See longNameByteWork.
+	chargesLongNames bool
 
 	rules     []*rule
 	anyAction []*rule
@@ -104,6 +106,7 @@ func CompileUnder(rules certificate.RulesVersion, text string) (*Set, error) {
 	}
 	set := &Set{text: text, digest: sha256.Sum256([]byte(text)), byAction: map[string][]*rule{}, byGroup: map[string][]*rule{}}
 	set.hasResourceCount = rules >= certificate.Rules3
+	set.chargesLongNames = rules >= certificate.Rules3
 	lines := map[string]int{}
 	for number, policy := range policies {
 		id, line := getPolicyID(number, policy), policy.Position().Line

@@ -19,6 +19,10 @@ const (
 	parseByteWork = 20 * time.Nanosecond   // parsing one byte, or quoting it in an error
 	// A quota keeps one sorted row with the time of each use.
 	quotaUseWork = 15 * time.Nanosecond
+	// cedar-go allocates for each character of a name that it quotes. From Rules3, each byte
+	// after the first shortNameSize, which ruleWork covers, is also charged longNameByteWork.
+	shortNameSize    = 64
+	longNameByteWork = 50 * time.Nanosecond
 )
 
 // Work bounds what deciding one request involves.
@@ -35,7 +39,7 @@ type Work struct {
 func (s *Set) EstimateWork(request Request, limit time.Duration) Work {
 	e := startEvaluation(request)
 	defer e.release()
-	return e.estimateCandidates(s.findCandidates(e), limit, false)
+	return s.estimateCandidates(e, s.findCandidates(e), limit, false)
 }
 
 // BoundWork returns the result of EstimateWork, or a larger one that satisfies isSmall, which is quicker to find.
@@ -43,14 +47,14 @@ func (s *Set) BoundWork(request Request, limit time.Duration, isSmall func(Work)
 	e := startEvaluation(request)
 	defer e.release()
 	scopeCount := s.findCandidates(e)
-	if bound := e.estimateCandidates(scopeCount, limit, true); isSmall(bound) {
+	if bound := s.estimateCandidates(e, scopeCount, limit, true); isSmall(bound) {
 		return bound
 	}
-	return e.estimateCandidates(scopeCount, limit, false)
+	return s.estimateCandidates(e, scopeCount, limit, false)
 }
 
 // estimateCandidates takes each rule's plainWork instead of following its plan if assumesPlain is true.
-func (e *evaluation) estimateCandidates(scopeCount int, limit time.Duration, assumesPlain bool) Work {
+func (s *Set) estimateCandidates(e *evaluation, scopeCount int, limit time.Duration, assumesPlain bool) Work {
 	request := &e.request
 	work := Work{Duration: time.Duration(scopeCount) * (scopeWork + time.Duration(len(request.Principal.Roles))*roleWork)}
 	estimator, hasConditions, quotaCount := estimator{request: request, contextFields: e.contextShapes}, false, 0
@@ -74,8 +78,7 @@ func (e *evaluation) estimateCandidates(scopeCount int, limit time.Duration, ass
 				return Work{Duration: maxStepWork}
 			}
 		}
-		// An error quotes an entity's name.
-		work.Duration += time.Duration(len(r.contextFields))*estimateScan(request.Context) + time.Duration(estimator.entity.byteCount)*parseByteWork
+		work.Duration += time.Duration(len(r.contextFields))*estimateScan(request.Context) + s.estimateQuoting(estimator.entity.byteCount)
 		if work.Duration > limit {
 			break
 		}
@@ -88,6 +91,15 @@ func (e *evaluation) estimateCandidates(scopeCount int, limit time.Duration, ass
 	}
 	work.Duration += estimator.inputWork
 	work.RowCount += quotaCount
+	return work
+}
+
+// estimateQuoting bounds quoting an entity's name of byteCount bytes in an error.
+func (s *Set) estimateQuoting(byteCount int64) time.Duration {
+	work := time.Duration(byteCount) * parseByteWork
+	if s.chargesLongNames {
+		work += time.Duration(max(0, byteCount-shortNameSize)) * longNameByteWork
+	}
 	return work
 }
 

@@ -101,7 +101,17 @@ func BenchmarkEstimateWork(b *testing.B) {
 
 // Estimates decide which blocks are valid, so within one rules version none may change.
 func TestEstimatesAreFrozen(t *testing.T) {
-	const expected = "222fbb5750c7daa77703559f00a063810c261deca28c1ba5420023e4b7a20cf9"
+	for rules, expected := range map[certificate.RulesVersion]string{
+		certificate.Rules2: "222fbb5750c7daa77703559f00a063810c261deca28c1ba5420023e4b7a20cf9",
+		certificate.Rules3: "da26ae1032cfb462924aaa5337adbaa086337759412942e7cabc0c242bd16727",
+	} {
+		if found := hashEstimates(rules); found != expected {
+			t.Errorf("the digest of the estimates under rules version %d is %s, expected %s", rules, found, expected)
+		}
+	}
+}
+
+func hashEstimates(rules certificate.RulesVersion) string {
 	forms := []string{
 		"# == #", "#.containsAny(#)", "principal in #", "principal is Principal in #", "# has team", `# like "a*"`, "decimal(#) == #",
 		"!(# == #)", "# < # || # + 1 >= #", "# has a && #.a != #", "#.isEmpty()", "# is Resource", "principal.team == #", "[#].contains(resource.tags)",
@@ -117,9 +127,7 @@ func TestEstimatesAreFrozen(t *testing.T) {
 		if i%3 == 0 {
 			request.Approved = &certificate.Request{Justification: strings.Repeat("a", i)}
 		}
-		fmt.Fprintln(digest, set.EstimateWork(request, time.Hour))
+		fmt.Fprintln(digest, require.Value(CompileUnder(rules, set.Text())).EstimateWork(request, time.Hour))
 	}
-	if found := fmt.Sprintf("%x", digest.Sum(nil)); found != expected {
-		t.Errorf("the digest of the estimates is %s, expected %s", found, expected)
-	}
+	return fmt.Sprintf("%x", digest.Sum(nil))
 }

@@ -108,6 +108,8 @@ func listCostlyActions(random *rand.Rand) map[string]func() certificate.Request 
 		"lease":             withContext("lease", nil),
 		"quotas":            withContext("quota", nil),
 		"errors":            func() certificate.Request { return newContextAction("errors", strings.Repeat("é", 127), nil) },
+		"errors_ascii":      func() certificate.Request { return newContextAction("errors", strings.Repeat("a", 254), nil) },
+		"errors_short":      func() certificate.Request { return newContextAction("errors", strings.Repeat("é", 27), nil) },
 		"hierarchy": func() certificate.Request {
 			return newContextAction("in"+strings.Repeat(".a", 63), deepResource(), nil)
 		},
@@ -206,8 +208,8 @@ func measureBlock(b *testing.B, h *harness, inputs []*Input) {
 }
 
 // BenchmarkCost compares costs with measured times, in a registry of 500,000
-// resources and 40,000 principals. Only the scattered changes of
-// governance/resources should exceed 100 µs/unit; see changeWork.
+// resources and 40,000 principals. On an idle machine, only the scattered
+// changes of governance/resources should far exceed 100 µs/unit; see changeWork.
 func BenchmarkCost(b *testing.B) {
 	names := listNumbered(1000, func(i int) any { return makeResourceName(i) })
 	h := newHarness(b, slices.Concat([]certificate.Change{setPolicy(costPolicy)}, listLargeRegistry(largeResourceCount, largePrincipalCount), []certificate.Change{

@@ -118,6 +118,20 @@ func TestCostFollowsThePolicyAndTheLeases(t *testing.T) {
 	}
 }
 
+func TestOnlyRules3ChargesForQuotingALongName(t *testing.T) {
+	failing := setPolicy(strings.Repeat(`permit (principal, action, resource) when { resource.missing };`, 200))
+	for rules, expected := range map[certificate.RulesVersion][2]int{certificate.Rules1: {10, 29}, certificate.Rules2: {10, 29}, certificate.Rules3: {10, 68}} {
+		h := newHarnessWithRules(t, rules, failing)
+		var costs [2]int
+		for i, resource := range []string{gate, strings.Repeat("é", 127)} {
+			costs[i] = h.leader.GetCost(h.sign("ann", newAction("a", resource)))
+		}
+		if costs != expected {
+			t.Errorf("under rules version %d, a short and a long name cost %v units, expected %v", rules, costs, expected)
+		}
+	}
+}
+
 func TestReviewAndCancellationPayForThePendingRequest(t *testing.T) {
 	h := newHarness(t, setPolicy(costPolicy))
 	input := h.sign("ann", newContextAction("review", gate, map[string]any{"a": listIntegers(600)}))
