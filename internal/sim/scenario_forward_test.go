@@ -136,7 +136,7 @@ func TestMemberThatDropsItsRelayGetsTheVotesThatItMissed(t *testing.T) {
 		return to == member && isQC && qc.Kind == certificate.KindCommit
 	})
 	s.requireCertificate(s.nodes[:1], time.Second)
-	s.require(s.runUntil(time.Second, func() bool { return !member.process.route.HasRelay }), "the relay to be dropped")
+	s.require(s.runUntil(40*time.Millisecond, func() bool { return !member.process.route.HasRelay }), "the relay to be dropped and that announced within 40ms")
 	s.runFor(3 * time.Millisecond)
 	s.require(getStatus(member).Height == s.checker.getTip().Height, "the commit within 3ms")
 }
