@@ -28,6 +28,7 @@ before the work.
 - [vote-routing](vote-routing.md): Site relays against all-to-all votes and a collector
 - [signatures](signatures.md): Ed25519 lists against BLS, and batch verification
 - [cpu-per-block](cpu-per-block.md): Where a member's CPU time goes
+- [cpu-per-request](cpu-per-request.md): Less work for each request in floods and overloads
 - [run-to-completion](run-to-completion.md): Fewer thread wake-ups between socket and vote
 - [capacity](capacity.md): The highest rate on one machine
 - [thousand-machines](thousand-machines.md): The run with 1,000 client machines

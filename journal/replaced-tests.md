@@ -177,6 +177,7 @@ A review by a model that wrote none of these changes. It read each commit, and p
 
 | Test | Now |
 |---|---|
+| consensus `TestTranscripts/long_chain` and `released_lock` | Fetched blocks no longer go to the verifier, since they have a QC. The limit of two blocks in the verifier is tested with proposals across a view change instead. |
 | promises `TestPromises` | A fourth round has an overload, and the load has more governance. P4 is checked from 0.5 s after a fault was really injected, where it was 2 s after its scheduled time. Each planted fault also gets its events. It enforces neither the new checks of P8 nor `coverage`, which have unit tests. |
 | promises `TestWaitOverItsBoundNeedsMoreThanFFaults` | Its ten rows are the same, and five are new. It counts only the violations of P7, since `coverage` is new. |
 | enforcement `TestSudoAdmitsOnlyWithUnusedApprovalForTheHost` | The test's host grants the two commands that it runs, since the recipe no longer grants any. |

@@ -49,7 +49,7 @@ three consecutive runs had p50 76, 80, 74 ms and p99 105, 111, 105 ms, still beh
 ## One term per key in a batch
 
 A few principals send most requests. In the batch equation, the terms of one key can be added up before the multiplication, which the library does not do.
-`experiments/merged-keys.patch` does it for batches of 96 or more, on the library's group operations.
+`experiments/merged-keys.patch` at `27bbcc9` does it for batches of 96 or more, on the library's group operations.
 
 | Load, 31 members | Library | Merged keys |
 |---|---|---|
@@ -57,4 +57,4 @@ A few principals send most requests. In the batch equation, the terms of one key
 | 20,000/s for 6 s, CPU seconds until drained, three alternating runs | 224, 213, 229 | 216, 198, 187 |
 
 It saves about a tenth, and still does not reach 20,000/s on this machine. It is a second implementation of the rule that decides which
-signatures are valid, on which all members must agree for every input. **Decision: the library's batch.**
+signatures are valid, on which all members must agree for every input. **Decision: the library's batch**, which was [later reversed](cpu-per-request.md#decisions).
