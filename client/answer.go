@@ -47,7 +47,7 @@ func (c *Client) recordAnswer(call *call, answer answer) (values []any, err erro
 		refusal, isLasting := findLastingRefusal(a.err)
 		if hasReason(a.err, bulwarkv1.Reason_REASON_OVERLOADED) {
 			// The budget paces the call from here on, so a backlog of such calls blocks no others.
-			call.wasShed, c.budget.shedAt, a.endpoint.shedAt = true, now, now
+			call.shedAt, c.budget.shedAt, a.endpoint.shedAt = now, now, now
 			c.window.release(call)
 		}
 		if !isLasting {

@@ -2,7 +2,6 @@ package client
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -34,6 +33,8 @@ type budget struct {
 	limiter   *rate.Limiter
 	// waiting holds the calls that have hedges due.
 	waiting fairQueue
+	// drainCredit is the part of a copy that successes have paid for.
+	drainCredit float64
 	// shedAt is the time of the last refusal for overload.
 	shedAt time.Time
 	// sharedAt is the time of the last call that followed one of another principal.
@@ -73,48 +74,71 @@ func (c *Client) recordSuccess(call *call, now time.Time) {
 	case !b.shedAt.Before(call.lastSentAt):
 	case latency < timelyLatency && b.waiting.backlogs.Len() == 0:
 		b.refill(now, refillPerTimelyCall)
-	case latency < timelyLatency || call.wasShed:
-		// Retries double with each round trip, and stop growing as they queue, so a backlog causes no new overload.
-		speed := min(c.router.baseline.Seconds()/max(latency, time.Millisecond).Seconds(), 1)
-		b.refill(now, 1+speed*speed)
-	case call.round >= roundWholePool && now.Sub(call.lastSentAt) < timelyLatency && !c.isCouncilSlow(now):
+	case !call.wasShed() && call.round >= roundWholePool && now.Sub(call.lastSentAt) < timelyLatency && !c.isCouncilSlow(now):
 		// The copies seem to have completed the call. If the first attempt did, the next probe ends these refunds.
 		b.refill(now, float64(len(call.attempts)))
 	}
+	c.drainBacklog(call, latency.Seconds()/timelyLatency.Seconds(), now)
 }
 
-// sendHedges sends as many of the hedges that are due as the budget allows.
+// drainBacklog sends waiting copies without tokens, paced by successes as TCP is by acknowledgments. succeeded pays for one,
+// or for less if lateness, its latency over that of a timely call, exceeds 1. A retry also passes on its own.
+// So retries double with each round trip, and stop growing as they queue at the council.
+func (c *Client) drainBacklog(succeeded *call, lateness float64, now time.Time) {
+	b := &c.budget
+	b.drainCredit += 1 / max(lateness, 1)
+	if succeeded.wasShed() {
+		b.drainCredit++
+	}
+	// Members shed by principal, and a success says nothing about a refusal that came after its submission.
+	isEligible := func(next *call, _ int) bool {
+		return next.shedAt.Before(succeeded.lastSentAt) && (next.wasShed() || lateness < 1)
+	}
+	for b.drainCredit >= 1 && c.sendWaitingCopy(isEligible, now) {
+		b.drainCredit--
+	}
+	b.drainCredit = math.Mod(b.drainCredit, 1)
+}
+
+// sendHedges sends as many of the waiting copies as the tokens allow.
 func (c *Client) sendHedges(now time.Time) {
 	b := &c.budget
 	if c.probe.getCouncilDelay(now) > 0 {
 		b.tokens = min(b.tokens, baseBurst)
 	}
-	for b.refill(now, 0); b.tokens >= 1 && b.limiter.TokensAt(now) >= 1; {
-		// A principal with a backlog leaves the others enough for a call to reach the whole pool.
-		maxBacklog := math.MaxInt
-		if min(b.tokens, b.limiter.TokensAt(now))-1 < baseBurst/2 && now.Sub(b.sharedAt) < scoreMemory {
-			maxBacklog = baseBurst
-		}
-		call := b.waiting.pop(maxBacklog)
+	// A principal with a backlog leaves the others enough for a call to reach the whole pool.
+	isEligible := func(_ *call, backlogLength int) bool {
+		return backlogLength <= baseBurst || min(b.tokens, b.limiter.TokensAt(now))-1 >= baseBurst/2 || now.Sub(b.sharedAt) >= scoreMemory
+	}
+	for b.refill(now, 0); b.tokens >= 1 && c.sendWaitingCopy(isEligible, now); {
+		b.tokens--
+	}
+}
+
+// sendWaitingCopy reports whether it has sent a copy of a call that isEligible accepts.
+func (c *Client) sendWaitingCopy(isEligible func(next *call, backlogLength int) bool, now time.Time) bool {
+	for b := &c.budget; b.limiter.TokensAt(now) >= 1; {
+		call := b.waiting.pop(isEligible)
 		if call == nil {
-			return
+			break
 		}
 		if call.dueHedgeCount == 0 || !c.sendAttempt(call, now) {
 			call.dueHedgeCount = 0
 			continue
 		}
-		b.tokens--
 		b.limiter.AllowN(now, 1)
 		if call.dueHedgeCount--; call.dueHedgeCount > 0 {
 			b.waiting.push(call, true)
 		}
+		return true
 	}
+	return false
 }
 
 // requestHedges makes at least count hedges of call due.
 func (c *Client) requestHedges(call *call, count int) {
 	if call.dueHedgeCount = max(call.dueHedgeCount, count); count > 0 {
-		c.budget.waiting.push(call, call.wasShed) // as in the window
+		c.budget.waiting.push(call, call.wasShed()) // as in the window
 	}
 }
 
@@ -122,7 +146,5 @@ func (c *Client) requestHedges(call *call, count int) {
 // empty budget leaves no call with a frozen member. In a stall, only a call's first copy is free.
 func (c *Client) leaveSilentMembers(call *call, now time.Time) bool {
 	isFree := len(call.attempts) == 1 || c.probe.answeredAt.Sub(call.lastSentAt) > minHedgeDelay
-	return call.isSubmission() && isFree &&
-		!slices.ContainsFunc(call.attempts, func(a *attempt) bool { return a.isFinished || !c.isSilent(a.endpoint, now) }) &&
-		c.sendAttempt(call, now)
+	return call.isSubmission() && isFree && c.countSilentAttempts(call, now) == len(call.attempts) && c.sendAttempt(call, now)
 }

@@ -57,8 +57,10 @@ type call struct {
 	dueHedgeCount int
 	queueElement  *list.Element
 
-	hasSlot, wasShed bool
-	hint             error
+	hasSlot bool
+	// shedAt is the time of the call's last refusal for overload, or zero.
+	shedAt time.Time
+	hint   error
 }
 
 // attempt is a call at one member.
@@ -100,6 +102,8 @@ func (a *attempt) isBenignFailure() bool {
 
 func (c *call) isSubmission() bool { return c.request != nil }
 
+func (c *call) wasShed() bool { return !c.shedAt.IsZero() }
+
 func (c *call) needsAgreement() bool { return c.plan.needsAgreement || c.agreedCount > 0 }
 
 func (c *call) findAttempt(e *endpoint) *attempt {
@@ -128,6 +132,16 @@ func (c *call) getLatency(now time.Time) (latency time.Duration) {
 func (c *call) countRunning() (count int) {
 	for _, a := range c.attempts {
 		if !a.isFinished {
+			count++
+		}
+	}
+	return count
+}
+
+// countSilentAttempts counts the running attempts at members that answer nothing.
+func (c *Client) countSilentAttempts(call *call, now time.Time) (count int) {
+	for _, a := range call.attempts {
+		if !a.isFinished && c.isSilent(a.endpoint, now) {
 			count++
 		}
 	}
@@ -227,17 +241,17 @@ func (c *Client) advanceCall(call *call, isTimeout bool, now time.Time) time.Dur
 		neededCount = c.countRequiredAgreement() - call.agreedCount
 	}
 	missingCount := neededCount - call.countRunning()
-	for !call.wasShed && missingCount > 0 && c.sendAttempt(call, now) {
+	for !call.wasShed() && missingCount > 0 && c.sendAttempt(call, now) {
 		missingCount--
 	}
 	for c.getRoundDelay(call, now) <= 0 {
 		c.startRound(call, neededCount, now)
 	}
-	if call.wasShed {
-		c.requestHedges(call, missingCount)
+	if call.wasShed() {
+		c.requestHedges(call, missingCount+c.countSilentAttempts(call, now))
 	}
 	c.sendHedges(now)
-	if call.streamChanged = nil; missingCount > 0 && !call.wasShed {
+	if call.streamChanged = nil; missingCount > 0 && !call.wasShed() {
 		call.streamChanged = c.streamChanged
 	}
 	if call.countRunning() < neededCount {

@@ -34,11 +34,10 @@ func (q *fairQueue) remove(call *call) {
 	}
 }
 
-// pop returns the next call of a principal with at most maxBacklog calls, or nil.
-func (q *fairQueue) pop(maxBacklog int) *call {
+// pop returns the next call that is its principal's first and that isEligible accepts, or nil. A nil isEligible accepts all.
+func (q *fairQueue) pop(isEligible func(next *call, backlogLength int) bool) *call {
 	for principal, calls := range q.backlogs.All() {
-		if calls.Len() <= maxBacklog {
-			next, _ := calls.Front().Value.(*call)
+		if next, _ := calls.Front().Value.(*call); isEligible == nil || isEligible(next, calls.Len()) {
 			q.backlogs.EndTurn(principal)
 			q.remove(next)
 			return next

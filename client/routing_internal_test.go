@@ -57,7 +57,7 @@ func TestHedgeAvoidsTriedSiteAndSheddingMember(t *testing.T) {
 	if c.chooseEndpoint(call, testTime) != c.endpoints[2] {
 		t.Error("the hedge does not go to the next site")
 	}
-	call.wasShed, c.endpoints[2].shedAt = true, testTime
+	call.shedAt, c.endpoints[2].shedAt = testTime, testTime
 	if c.chooseEndpoint(call, testTime) != c.endpoints[3] {
 		t.Error("the retry does not avoid the member that has just shed a call")
 	}
@@ -78,7 +78,7 @@ func TestQueueAlternatesPrincipals(t *testing.T) {
 		q.push(&call{principal: principal, tag: uint64(tag)}, true)
 	}
 	for _, expected := range []uint64{2, 4, 1, 3, 0} {
-		if tag := q.pop(math.MaxInt).tag; tag != expected {
+		if tag := q.pop(nil).tag; tag != expected {
 			t.Errorf("got call %d, expected %d", tag, expected)
 		}
 	}

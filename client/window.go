@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"math"
 	"time"
 )
 
@@ -46,7 +45,7 @@ func (w *window) release(call *call) {
 	if w.activeCount >= maxActiveCallCount {
 		return
 	}
-	if next := w.waiting.pop(math.MaxInt); next != nil {
+	if next := w.waiting.pop(nil); next != nil {
 		w.admit(next)
 		next.startedAt = time.Now()
 		next.wakeup.Notify()
