@@ -73,6 +73,9 @@ func (c *Client) recordAnswer(call *call, answer answer) (values []any, err erro
 	if err != nil {
 		return nil, err
 	}
+	if answer.header != nil {
+		c.recordLeader(&answer.header.Header)
+	}
 	c.recordSuccess(call, now)
 	c.updateScores(call, now)
 	return values, nil

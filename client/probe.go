@@ -31,19 +31,28 @@ type probe struct {
 }
 
 // getCouncilDelay returns the council's latency if that is over minHedgeDelay, or else zero.
-func (p *probe) getCouncilDelay(now time.Time) (delay time.Duration) {
+func (p *probe) getCouncilDelay(now time.Time) time.Duration {
+	if p.isLate(now) {
+		return max(p.getLastDelay(now), now.Sub(p.sentAt))
+	}
+	return p.getLastDelay(now)
+}
+
+// getLastDelay is getCouncilDelay without the probe in progress.
+func (p *probe) getLastDelay(now time.Time) time.Duration {
 	if now.Before(p.expiresAt) {
-		delay = p.delay
+		return p.delay
 	}
-	if age := now.Sub(p.sentAt); p.call != nil && age >= minHedgeDelay {
-		delay = max(delay, age)
-	}
-	return delay
+	return 0
+}
+
+func (p *probe) isLate(now time.Time) bool {
+	return p.call != nil && now.Sub(p.sentAt) >= minHedgeDelay
 }
 
 // isStalled reports whether the probe is late, and no submission has succeeded since it was sent.
 func (p *probe) isStalled(now time.Time) bool {
-	return p.call != nil && now.Sub(p.sentAt) >= minHedgeDelay && !p.answeredAt.After(p.sentAt)
+	return p.isLate(now) && !p.answeredAt.After(p.sentAt)
 }
 
 // endProbe ends the probe, if it is call. Any answer ends it, since a refusal may be that of the honest member.

@@ -142,6 +142,23 @@ func TestHedgeAtEndOfStallEarnsNothing(t *testing.T) {
 	}
 }
 
+// The client turned to the leader's site just before the stall, so that member's silence is no longer than the probe's.
+func TestStallDoesNotExcuseSilenceAtLeaderSite(t *testing.T) {
+	for leaderSite, expectedCount := range map[string]int{"a": 2, "b": 1} {
+		c, waiting := newPooledClient("a", "b", "c"), &call{request: new(certificate.Request)}
+		sentAt := testTime.Add(-150 * time.Millisecond)
+		c.lifetime, c.router.leaderSite, c.probe = t.Context(), leaderSite, probe{call: new(call), sentAt: sentAt}
+		for _, e := range c.endpoints {
+			e.stream.unanswered, e.stream.unansweredSince = map[uint64]*attempt{}, sentAt
+		}
+		waiting.attempts = []*attempt{{call: waiting, endpoint: c.endpoints[0]}}
+		c.endpoints[0].stream.unanswered[0] = waiting.attempts[0]
+		if c.updatePreferred(testTime); len(waiting.attempts) != expectedCount {
+			t.Errorf("the call has %d attempts with the leader at site %s, expected %d", len(waiting.attempts), leaderSite, expectedCount)
+		}
+	}
+}
+
 func TestCallsOfSilentMemberFollowSwitchWithoutTokens(t *testing.T) {
 	c, waiting := newPooledClient("a", "b"), &call{request: new(certificate.Request)}
 	silent := c.endpoints[0]

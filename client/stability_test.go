@@ -142,6 +142,32 @@ func TestFrozenLeaderSiteDelaysNoCallPastViewChange(t *testing.T) {
 	}
 }
 
+// The client leaves its own member, which the stall makes silent, and must not turn to the frozen site.
+func TestCallsOfStallAreAnsweredAtItsEnd(t *testing.T) {
+	const viewChangeTime, commitLatency, oneWayDelay = 300 * time.Millisecond, 75 * time.Millisecond, 25 * time.Millisecond
+	for leader, site := range apitest.Sites {
+		t.Run(site, func(t *testing.T) {
+			t.Parallel()
+			apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
+				council.Leader.Store(int32(leader))
+				council.ExtraCommitDelay.Store(int64(45 * time.Millisecond))
+				c := council.Connect(client.Options{Site: apitest.HomeSite})
+				offerLoad(t, c, 2*gatewayInterval, time.Second)
+				for _, member := range council.Members {
+					member.SetFault(apitest.Fault{IsFrozen: member.Site == site})
+				}
+				council.IsHalted.Store(true)
+				time.AfterFunc(viewChangeTime, func() { council.IsHalted.Store(false) })
+				endTimes := offerLoad(t, c, gatewayInterval, viewChangeTime-commitLatency-oneWayDelay)
+				for i := range endTimes {
+					endTimes[i] += time.Duration(i) * gatewayInterval
+				}
+				checkLatencies(t, "from the start of the stall", endTimes, viewChangeTime+10*time.Millisecond+oneWayDelay)
+			})
+		})
+	}
+}
+
 // The client turns to another member before its own, which is slower, counts as silent.
 func TestCallsLeaveFrozenMemberAfterClientHasSwitched(t *testing.T) {
 	const viewChangeTime = 300 * time.Millisecond

@@ -63,6 +63,8 @@ type Council struct {
 	Capacity atomic.Int64
 	// ExtraCommitDelay is a time.Duration that is added to the latency of each submission.
 	ExtraCommitDelay atomic.Int64
+	// Leader is the ID of the member that headers name as their proposer.
+	Leader atomic.Int32
 	// ConnectionCount counts the connections that clients have opened.
 	ConnectionCount atomic.Int64
 
@@ -262,6 +264,8 @@ func (c *Council) commitBlock() {
 		c.queue = slices.Insert(c.queue, 0, queuedInput{input: input})
 	}
 	block := c.chain.Append(interval, entries...)
+	block.Header.Proposer = certificate.MemberID(c.Leader.Load())
+	c.chain.Tip = block.Header
 	if next := layer.NextMembership(); next != nil {
 		block.Header = c.chain.Seal(next).Header
 	}
