@@ -88,8 +88,13 @@ def read_metrics(council: Path, site: str) -> dict[str, float]:
     return totals
 
 
+def read_steal_time() -> float:
+    """Returns the seconds for which the hypervisor has withheld this machine's CPUs."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 def run_members(build: Path, directory: Path, site: str, start_at: int, end_at: int) -> str:
-    before = resource.getrusage(resource.RUSAGE_CHILDREN)
+    before, steal_before_s = resource.getrusage(resource.RUSAGE_CHILDREN), read_steal_time()
     process = subprocess.Popen([build / "bulwark-lab", "members", "--dir", directory / "council", "--site", site,
                                 "--faults", directory / "faults.json", "--start-at", str(start_at)],
                                stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
@@ -103,7 +108,7 @@ def run_members(build: Path, directory: Path, site: str, start_at: int, end_at: 
     causes = collections.Counter(cause for log in logs for cause in re.findall(r'leader".*?cause"?[=:]"([^"]*)', log))
     view_change_count = max(log.count("entered view") for log in logs)
     cpu_s = after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime
-    return f"views={view_change_count} cpu={cpu_s:.0f}s submissions={metrics['bulwark_api_submissions_total']:.0f} {dict(causes) or ''}"
+    return f"views={view_change_count} cpu={cpu_s:.0f}s steal={read_steal_time() - steal_before_s:.0f}s submissions={metrics['bulwark_api_submissions_total']:.0f} {dict(causes) or ''}"
 
 
 def summarize_history(path: Path, scenario: Scenario, start_at: int) -> str:
@@ -173,7 +178,7 @@ def main() -> None:
                 fill_sparse_files(directory / "council", arguments.site)
             (directory / "faults.json").write_text(json.dumps(scenario.faults))
             time.sleep(max(slot_at - time.time(), 0))
-            start_at = slot_at + START_UP_S
+            start_at = slot_at + START_UP_S * (2 if scenario.load_arguments else 1)  # 200 clients open 2,200 connections
             end_at = start_at + sum(seconds for _, seconds in scenario.phases) + min(scenario.timeout_s, 4)
             line = (run_members(build, directory, arguments.site, start_at, end_at) if arguments.role == "member"
                     else run_load(build, directory, arguments.site, start_at, scenario))
