@@ -81,7 +81,7 @@ func (r *Replica) fetchMissingBlocks() {
 		}
 	}
 	if r.now >= fetcher.nextRequestAt {
-		fetcher.nextRequestAt = r.now + r.peers.Measurements().Reply
+		fetcher.nextRequestAt = r.now + min(r.peers.Measurements().Reply, r.pacemaker.Timeouts().Late/2) // a leader can raise the first
 		r.requestBlock(missing, qc)
 		fetcher.fanOut = min(2*fetcher.fanOut, r.core.Membership().FaultLimit()+1)
 	}

@@ -18,7 +18,7 @@ func (r *Replica) SetConnected(now clock.Reading, id certificate.MemberID, isCon
 	if peer.IsConnected = isConnected; !isConnected {
 		return
 	}
-	r.connectedPeers[id] = peer
+	r.connectedPeers[id], r.links[id].connectedAt = peer, r.now
 	r.sendRecoveryRequest(id)
 	r.sendHeartbeat(peer)
 	if id == r.core.Leader() {

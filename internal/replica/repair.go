@@ -20,7 +20,7 @@ const (
 
 // link is the state of repairing one peer, and of being repaired by it.
 type link struct {
-	heartbeatSentAt time.Duration
+	connectedAt, heartbeatSentAt time.Duration
 	// preparedProgressAt is when the prepared height in the peer's heartbeats last changed.
 	preparedProgressAt time.Duration
 	// aheadHeight is a committed height that the peer claimed. If this member has no QC for it at qcRequestAt, it asks.
@@ -36,21 +36,30 @@ func (l *link) mayReply(now time.Duration, size int) bool {
 	return l.replies.trySpend(now, max(size, minReplySize), byteRate{replyByteRate, time.Second})
 }
 
+// hasLost reports that the connection is new, and opened after sentAt. Resending then needs no timeout, and counts as a reply.
+func (l *link) hasLost(now, sentAt time.Duration) bool {
+	return sentAt < l.connectedAt && now-l.connectedAt < time.Second
+}
+
 // repairPeers resends what the heartbeats show to be lost. Any message may be
 // lost, so progress rests on this and never on a first transmission. It runs on
 // this member's own timer, so a peer cannot amplify it.
 func (r *Replica) repairPeers() {
-	stalledMessages := r.collectStalledMessages()
+	_, arrivedAt := r.core.FindNextBlock()
+	latestMessages, isStalled := r.collectUncommittedMessages(), r.isStalled(arrivedAt)
 	for peer := range r.peers.LivePeers {
 		heartbeat := &peer.Heartbeat
 		if heartbeat.Epoch != r.core.Epoch() || heartbeat.View > r.core.View() || !r.core.CanChangeView() {
 			continue
 		}
 		r.repairView(peer)
-		for _, message := range stalledMessages {
+		if len(latestMessages) == 0 || !isStalled && !r.links[peer.ID].hasLost(r.now, arrivedAt) {
+			continue
+		}
+		for _, message := range latestMessages {
 			r.host.Send(peer.ID, message)
 		}
-		if len(stalledMessages) > 0 && r.isLeader() && heartbeat.View == r.core.View() {
+		if r.isLeader() && heartbeat.View == r.core.View() {
 			r.resendProposals(peer)
 		}
 	}
@@ -87,13 +96,10 @@ func (r *Replica) isStalled(arrivedAt time.Duration) bool {
 	return r.now-max(arrivedAt, r.pacemaker.CommittedAt()) > r.peers.Measurements().Reply*3/2+r.getCommitLag()
 }
 
-// collectStalledMessages returns this member's latest votes and QC, if they have waited too long for a commit.
-func (r *Replica) collectStalledMessages() (messages []wire.Message) {
+// collectUncommittedMessages returns this member's latest votes and QC, if they still wait for a commit.
+func (r *Replica) collectUncommittedMessages() (messages []wire.Message) {
 	votes := r.listLatestVotes()
 	if len(votes) == 0 || max(votes[0].Height, votes[len(votes)-1].Height) <= r.core.Tip().Height {
-		return nil
-	}
-	if _, arrivedAt := r.core.FindNextBlock(); !r.isStalled(arrivedAt) {
 		return nil
 	}
 	if qc := r.core.HighestQC(); qc != nil {
@@ -109,7 +115,9 @@ func (r *Replica) resendProposals(peer *peers.Peer) {
 		return
 	}
 	for _, proposal := range r.core.ListProposals(peer.Heartbeat.PreparedHeight) {
-		if link.resends.trySpend(r.now, proposal.Block.EncodedSize(), byteRate{resendByteRate, time.Second}) {
+		size := proposal.Block.EncodedSize()
+		arrivedAt, _ := r.core.FindArrival(proposal.Vote.Hash)
+		if link.hasLost(r.now, arrivedAt) && link.mayReply(r.now, size) || link.resends.trySpend(r.now, size, byteRate{resendByteRate, time.Second}) {
 			r.host.Send(peer.ID, proposal)
 		}
 	}
