@@ -16,6 +16,9 @@ import (
 // longTaskDuration is the time to verify about 60 signatures.
 const longTaskDuration = 2 * time.Millisecond
 
+// inputWorkerCount lets one worker take a costly job. More would take the consensus goroutine's core at the start of a flood.
+const inputWorkerCount = 2
+
 // sealRequest asks for the QC that sealed epoch to be sent to a lagging peer.
 type sealRequest struct {
 	to    certificate.MemberID
@@ -27,7 +30,7 @@ func (m *member) startWorkers() {
 	m.inputJobs = make(chan *mempool.Job, mempool.MaxJobCount)
 	m.sealRequests = make(chan sealRequest, certificate.MaxMemberCount)
 	startWorker(m, m.proposedBlocks, m.preverifyBlock)
-	for range mempool.MaxJobCount {
+	for range inputWorkerCount {
 		startWorker(m, m.inputJobs, m.authenticateInputs)
 	}
 	startWorker(m, m.sealRequests, m.sendSeal)
