@@ -7,15 +7,16 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/peers"
+	"github.com/bulwark-council/bulwark/internal/testutil/fakepeers"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 func TestMemberFollowsOnlyComplaintsThatAnHonestPeerShares(t *testing.T) {
-	complain := func(peer *fakePeer) { peer.TargetView = 3 }
+	complain := func(peer *fakepeers.Peer) { peer.TargetView = 3 }
 	for name, test := range map[string]struct {
 		peerCount                     int
-		edit                          func(*fakePeer)
+		edit                          func(*fakepeers.Peer)
 		isSyncing, lacksRollbackCheck bool
 		expectedTarget, expectedView  uint64
 	}{
@@ -24,25 +25,25 @@ func TestMemberFollowsOnlyComplaintsThatAnHonestPeerShares(t *testing.T) {
 		"a quorum with the echo":    {peerCount: 4, edit: complain, expectedView: 3},
 		"during catch-up":           {peerCount: 4, edit: complain, isSyncing: true, expectedView: 3},
 		"before the rollback check": {peerCount: 4, edit: complain, lacksRollbackCheck: true, expectedView: 1},
-		"peers in a later view":     {peerCount: 3, edit: func(peer *fakePeer) { peer.View = 3 }, expectedTarget: 3, expectedView: 1},
-		"against an earlier view":   {peerCount: 3, edit: func(peer *fakePeer) { peer.View, peer.TargetView = 0, 3 }, expectedView: 1},
-		"of another epoch":          {peerCount: 5, edit: func(peer *fakePeer) { peer.Epoch, peer.TargetView = 1, 3 }, expectedView: 1},
+		"peers in a later view":     {peerCount: 3, edit: func(peer *fakepeers.Peer) { peer.View = 3 }, expectedTarget: 3, expectedView: 1},
+		"against an earlier view":   {peerCount: 3, edit: func(peer *fakepeers.Peer) { peer.View, peer.TargetView = 0, 3 }, expectedView: 1},
+		"of another epoch":          {peerCount: 5, edit: func(peer *fakepeers.Peer) { peer.Epoch, peer.TargetView = 1, 3 }, expectedView: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := startSettled(t)
 			h.EnterView(1)
 			h.isSyncing, h.lacksRollbackCheck = test.isSyncing, test.lacksRollbackCheck
-			h.editPeers(test.peerCount, test.edit)
+			h.fakePeers.Edit(test.peerCount, test.edit)
 			h.runFor(2 * peers.TickInterval)
-			requireEqual(t, "Target", h.Target(), test.expectedTarget)
-			requireEqual(t, "View", h.view, test.expectedView)
+			require.Equal(t, "Target", h.Target(), test.expectedTarget)
+			require.Equal(t, "View", h.view, test.expectedView)
 		})
 	}
 }
 
 func TestComplaintSkipsUnusableLeaders(t *testing.T) {
 	for name, spoil := range map[string]func(*harness){
-		"silent":       func(h *harness) { h.fakePeers[1].isSilent = true },
+		"silent":       func(h *harness) { h.fakePeers[1].IsSilent = true },
 		"disconnected": func(h *harness) { h.peers.GetPeer(1).IsConnected = false },
 		"catching up":  func(h *harness) { h.fakePeers[1].State = wire.StateSyncing },
 		"stopping":     func(h *harness) { h.fakePeers[1].Availability = wire.AvailabilityStopping },

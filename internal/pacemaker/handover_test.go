@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/peers"
+	"github.com/bulwark-council/bulwark/internal/testutil/fakepeers"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -12,7 +14,7 @@ func TestSlowLeaderHandsOverUnlessManyAreSlow(t *testing.T) {
 	h := startSettled(t)
 	h.fakePeers[0].Availability = wire.AvailabilitySlow
 	h.requireComplaint(peers.ProvenPeriod/4, 1)
-	h.editPeers(2, func(peer *fakePeer) { peer.Availability = wire.AvailabilitySlow })
+	h.fakePeers.Edit(2, func(peer *fakepeers.Peer) { peer.Availability = wire.AvailabilitySlow })
 	h.requireNoComplaint(10 * time.Second)
 }
 
@@ -74,7 +76,7 @@ func TestLeaderThatResignsAtOnceHasFailed(t *testing.T) {
 		h.fakePeers[view+1].Availability = wire.AvailabilityStopping
 		h.requireComplaint(0, view+2)
 	}
-	requireEqual(t, "Late", h.Timeouts().Late, 2*minLateTimeout)
+	require.Equal(t, "Late", h.Timeouts().Late, 2*minLateTimeout)
 }
 
 func TestBusyLeaderIsSlowAnywhere(t *testing.T) {

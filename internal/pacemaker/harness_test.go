@@ -9,25 +9,19 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
-	"github.com/bulwark-council/bulwark/internal/wire"
+	"github.com/bulwark-council/bulwark/internal/testutil/fakepeers"
 )
 
 // The member under test is the last of seven, so f is 2 and the quorum is 5.
 // Even IDs are at the site north, odd ones at south, and member v mod 7 leads view v.
-const self = 6
-
-type fakePeer struct {
-	wire.Heartbeat
-	roundTrip time.Duration
-	isSilent  bool
-}
+const self = fakepeers.Count
 
 // harness is a Pacemaker with its Core and its peers.
 type harness struct {
 	*Pacemaker
 	t          *testing.T
 	membership *certificate.Membership
-	fakePeers  [self]fakePeer
+	fakePeers  fakepeers.Set
 
 	view        uint64
 	tip         certificate.Header
@@ -83,8 +77,8 @@ func startHarness(t *testing.T) *harness {
 	h := &harness{t: t, membership: chaintest.New(t, self+1).Council.Membership(), leaders: []certificate.MemberID{0, 1, 2, 3, 4, 5, 6}}
 	logger := slog.New(slog.DiscardHandler)
 	h.Pacemaker = New(self, h, peers.New(self, h, logger, time.Minute), func() []string { return h.leaderOrder }, logger, time.Minute)
+	h.fakePeers = fakepeers.New()
 	for id := range h.fakePeers {
-		h.fakePeers[id] = fakePeer{Heartbeat: wire.Heartbeat{State: wire.StateVoting}, roundTrip: 10 * time.Millisecond}
 		h.peers.GetPeer(certificate.MemberID(id)).IsConnected = true
 	}
 	h.peers.UpdateMeasurements()
@@ -100,25 +94,16 @@ func startSettled(t *testing.T) *harness {
 	return h
 }
 
-// editPeers changes the peers with the count highest IDs.
-func (h *harness) editPeers(count int, edit func(*fakePeer)) {
-	for id := self - count; id < self; id++ {
-		edit(&h.fakePeers[id])
-	}
-}
-
 func (h *harness) runTick() {
 	h.SetTime(h.now + peers.TickInterval)
 	h.peers.SetTime(h.now)
-	for id, peer := range h.fakePeers {
-		if !peer.isSilent {
-			peer.Echo = h.now - peer.roundTrip
-			sender := h.peers.GetPeer(certificate.MemberID(id))
-			h.ObserveHeartbeat(&sender.Heartbeat, &peer.Heartbeat)
-			h.peers.ReceiveHeartbeat(sender, &peer.Heartbeat)
-		}
+	for id, heartbeat := range h.fakePeers.IterateHeartbeats(h.now) {
+		sender := h.peers.GetPeer(id)
+		h.ObserveHeartbeat(&sender.Heartbeat, heartbeat)
+		h.peers.ReceiveHeartbeat(sender, heartbeat)
 	}
 	if h.isCommitting {
+		h.ObserveProposal(true)
 		h.ObserveCommit(h.now)
 	}
 	if h.timedAt != 0 {
@@ -159,12 +144,5 @@ func (h *harness) failViews(count int) {
 	for range count {
 		h.EnterView(h.view + 1)
 		h.runTick()
-	}
-}
-
-func requireEqual[T comparable](t *testing.T, name string, actual, expected T) {
-	t.Helper()
-	if actual != expected {
-		t.Fatalf("%s is %v, expected %v", name, actual, expected)
 	}
 }

@@ -75,8 +75,10 @@ type tenure struct {
 	startedAt  time.Duration
 	isObserved bool
 	// provenAt is when the leader last lowered the backoff, or startedAt.
-	provenAt     time.Duration
-	hasCommitted bool
+	provenAt time.Duration
+	// extendedAt is the arrival of its last new block.
+	extendedAt                time.Duration
+	hasProposed, hasCommitted bool
 	// isProven reports that the leader has lasted for peers.ProvenPeriod or is not isObserved, and isHandingOver that only a handover is asked for.
 	isProven, isHandingOver bool
 	// inheritedHeight was committed when the leader took over. laggedUntil is Timeouts.Overdue after a peer last lacked it.
@@ -160,6 +162,13 @@ func (p *Pacemaker) ObserveView(cause ViewCause) (isNewTenure bool) {
 	}
 	p.updateTimeouts()
 	return isNewTenure
+}
+
+// ObserveProposal reports a proposal of the current view, whose block isNew unless the member already held it.
+func (p *Pacemaker) ObserveProposal(isNew bool) {
+	if p.tenure.hasProposed = true; isNew {
+		p.tenure.extendedAt = p.now
+	}
 }
 
 // ObserveCommit reports a commit whose last block arrived at arrivedAt.

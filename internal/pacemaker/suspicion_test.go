@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/peers"
+	"github.com/bulwark-council/bulwark/internal/testutil/fakepeers"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 // With the default peers, these are the waits for a new leader's first block and for any later one.
@@ -19,11 +21,11 @@ func startTimer(h *harness) { h.timedAt = h.now }
 
 // slowQuorum adds a delay that costly blocks explain.
 func slowQuorum(h *harness, delay time.Duration) {
-	h.editPeers(self, func(peer *fakePeer) { peer.ProcessingDelay, peer.BlockCost = delay, 100_000 })
+	h.fakePeers.Edit(self, func(peer *fakepeers.Peer) { peer.ProcessingDelay, peer.BlockCost = delay, 100_000 })
 }
 
 func TestEachCauseOfComplaintHasItsTimeout(t *testing.T) {
-	loseLeader := func(h *harness) { h.isCommitting, h.fakePeers[0].isSilent = false, true }
+	loseLeader := func(h *harness) { h.isCommitting, h.fakePeers[0].IsSilent = false, true }
 	for name, test := range map[string]struct {
 		cause func(*harness)
 		delay time.Duration
@@ -41,11 +43,11 @@ func TestEachCauseOfComplaintHasItsTimeout(t *testing.T) {
 		"no commit":                    {func(h *harness) { h.isCommitting = false }, idleCommitTimeout},
 		"expired block":                {func(h *harness) { h.isCommitting, h.observed.ExpiredArrivedAt = false, h.now }, peers.HeartbeatInterval},
 		"idle and silent":              {loseLeader, idleCommitTimeout},
-		"silent":                       {func(h *harness) { loseLeader(h); h.observed.HasRequests = true }, peers.HeartbeatInterval + 10*time.Millisecond},
-		"silent while busy":            {func(h *harness) { loseLeader(h); h.observed.HasRequests, h.observed.IsBusy = true, true }, 2*peers.HeartbeatInterval + 10*time.Millisecond},
+		"silent":                       {func(h *harness) { loseLeader(h); h.observed.HasTimers = true }, peers.HeartbeatInterval + peers.MinDelay},
+		"silent while busy":            {func(h *harness) { loseLeader(h); h.observed.HasTimers, h.observed.IsBusy = true, true }, 2*peers.HeartbeatInterval + peers.MinDelay},
 		"disconnected": {func(h *harness) {
 			loseLeader(h)
-			h.observed.HasRequests, h.peers.GetPeer(0).IsConnected = true, false
+			h.observed.HasTimers, h.peers.GetPeer(0).IsConnected = true, false
 		}, 35 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -78,7 +80,9 @@ func TestConsecutiveLeadersShareTheDeadlineExtension(t *testing.T) {
 		h.requireComplaint(deadline, h.view+1)
 		h.EnterView(h.view + 1)
 	}
-	h.editPeers(3, func(peer *fakePeer) { peer.CommittedHeight = 10 }) // this member's own lag extends nothing either
+	h.timedAt, h.observed.TimerWait = 0, 0
+	h.runFor(minLateTimeout / 2)                                                  // past the first deadline
+	h.fakePeers.Edit(3, func(peer *fakepeers.Peer) { peer.CommittedHeight = 10 }) // this member's own lag extends nothing either
 	startTimer(h)
 	h.requireComplaint(minLateTimeout, 3)
 
@@ -86,6 +90,52 @@ func TestConsecutiveLeadersShareTheDeadlineExtension(t *testing.T) {
 	h.runFor(2 * peers.ProvenPeriod)
 	startTimer(h)
 	h.requireComplaint(2*minLateTimeout, 3)
+}
+
+func TestBusyCouncilExtendsANewLeadersDeadlineByItsWork(t *testing.T) {
+	for name, test := range map[string]struct {
+		isExtensionUsed, isProposing, isCommitting bool
+		deadline                                   time.Duration
+	}{
+		"mute":                            {false, false, false, minLateTimeout},
+		"proposing":                       {false, true, false, 2 * minLateTimeout},
+		"proposing without an extension":  {true, true, false, minLateTimeout},
+		"committing without an extension": {true, true, true, minLateTimeout * 5 / 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startSettled(t)
+			h.failViews(1)
+			if h.observed.IsBusy, h.isCommitting = true, test.isCommitting; test.isProposing {
+				h.ObserveProposal(true)
+			}
+			if test.isExtensionUsed {
+				h.usedExtension = h.timeouts.MaxDeadlineExtension
+				slowQuorum(h, 90*time.Millisecond)
+			}
+			startTimer(h)
+			h.requireComplaint(test.deadline, 2)
+		})
+	}
+}
+
+func TestNewProposalsShowThatTheLeaderIsReachable(t *testing.T) {
+	h := startSettled(t)
+	h.isCommitting, h.fakePeers[0].IsSilent, h.observed.HasTimers = false, true, true
+	for range 2 {
+		h.requireNoComplaint(peers.HeartbeatInterval)
+		h.ObserveProposal(true)
+	}
+	h.requireNoComplaint(peers.HeartbeatInterval)
+	h.ObserveProposal(false) // a relay can repeat an old one
+	h.requireComplaint(peers.MinDelay, 1)
+}
+
+// The block is old because this member lags.
+func TestLaggingMemberDoesNotComplainOfAnExpiredBlock(t *testing.T) {
+	h := startSettled(t)
+	h.fakePeers.Edit(3, func(peer *fakepeers.Peer) { peer.CommittedHeight = 10 })
+	h.isCommitting, h.observed.ExpiredArrivedAt = false, h.now
+	h.requireNoComplaint(time.Second)
 }
 
 func TestSlowQuorumAndHighLoadExtendTheOverdueTimeout(t *testing.T) {
@@ -122,12 +172,12 @@ func TestOverdueTimeAddsUpAndDrains(t *testing.T) {
 	h.runFor(10 * time.Second)
 	h.observed.UnservedWait = 0
 	h.runFor(300 * time.Millisecond)
-	requireEqual(t, "Target after the cause has ended", h.Target(), 0)
+	require.Equal(t, "Target after the cause has ended", h.Target(), 0)
 }
 
 func TestMemberWithOnlyABrokenLinkDoesNotComplain(t *testing.T) {
 	h := startSettled(t)
-	h.observed.HasRequests, h.fakePeers[0].isSilent = true, true
+	h.observed.HasTimers, h.fakePeers[0].IsSilent = true, true
 	h.requireNoComplaint(time.Second)
 	h.isCommitting = false // blocks are further apart than heartbeats
 	h.requireNoComplaint(peers.IdleBlockInterval)
@@ -137,9 +187,9 @@ func TestTimersRestartAfterTheMembersOwnFault(t *testing.T) {
 	for name, interrupt := range map[string]func(*harness){
 		"pause": func(h *harness) { h.SetTime(h.now + time.Minute) },
 		"partition": func(h *harness) {
-			h.editPeers(3, func(peer *fakePeer) { peer.isSilent = true })
+			h.fakePeers.Edit(3, func(peer *fakepeers.Peer) { peer.IsSilent = true })
 			h.requireNoComplaint(10 * time.Second)
-			h.editPeers(3, func(peer *fakePeer) { peer.isSilent = false })
+			h.fakePeers.Edit(3, func(peer *fakepeers.Peer) { peer.IsSilent = false })
 		},
 		"catch-up": func(h *harness) {
 			h.isSyncing, h.observed.TimerWait = true, time.Hour
@@ -166,7 +216,7 @@ func TestLeaderGetsTimeAfterStartUpUnlessTheViewIsBlocked(t *testing.T) {
 func TestLaggingMemberDoesNotBlameTheLeader(t *testing.T) {
 	h := startSettled(t)
 	h.isCommitting = false
-	h.editPeers(3, func(peer *fakePeer) { peer.CommittedHeight = 10 })
+	h.fakePeers.Edit(3, func(peer *fakepeers.Peer) { peer.CommittedHeight = 10 })
 	startTimer(h)
 	h.requireNoComplaint(10 * time.Second)
 	h.observed.UnservedWait = overdueWait
@@ -174,7 +224,7 @@ func TestLaggingMemberDoesNotBlameTheLeader(t *testing.T) {
 
 	h = startSettled(t)
 	h.isCommitting = false
-	h.editPeers(2, func(peer *fakePeer) { peer.CommittedHeight = 10 })
+	h.fakePeers.Edit(2, func(peer *fakepeers.Peer) { peer.CommittedHeight = 10 })
 	h.requireComplaint(idleCommitTimeout, 1)
 }
 
@@ -182,7 +232,7 @@ func TestMemberThatStaysJustBehindStillJudges(t *testing.T) {
 	h := startSettled(t)
 	for range 100 {
 		h.tip.Height++
-		h.editPeers(3, func(peer *fakePeer) { peer.CommittedHeight = h.tip.Height + 2 })
+		h.fakePeers.Edit(3, func(peer *fakepeers.Peer) { peer.CommittedHeight = h.tip.Height + 2 })
 		h.runTick()
 	}
 	if lag := h.now - h.watch.Until; lag == 0 || lag > 4*peers.TickInterval {
@@ -220,15 +270,15 @@ func TestLeaderKeepsItsTenureAtAMemberThatLeftAlone(t *testing.T) {
 func TestNewLeaderGetsMoreTimeOnlyWhileAVoterLacksEarlierBlocks(t *testing.T) {
 	h := startSettled(t)
 	h.tip.Height = 10
-	h.editPeers(self, func(peer *fakePeer) { peer.CommittedHeight = 10 })
+	h.fakePeers.Edit(self, func(peer *fakepeers.Peer) { peer.CommittedHeight = 10 })
 	h.fakePeers[5].CommittedHeight = 9
 	h.failViews(1)
 	h.runFor(h.Timeouts().Rebroadcast / 2)
-	requireEqual(t, "HasLaggingVoter before the heartbeats could show a catch-up", h.watch.HasLaggingVoter, false)
+	require.Equal(t, "HasLaggingVoter before the heartbeats could show a catch-up", h.watch.HasLaggingVoter, false)
 	h.requireComplaint(firstCommitTimeout+minLateTimeout-h.Timeouts().Rebroadcast/2, 2)
 	h.isCommitting = true
 	h.runFor(2 * peers.ProvenPeriod)
-	requireEqual(t, "HasLaggingVoter under a proven leader", h.watch.HasLaggingVoter, false)
+	require.Equal(t, "HasLaggingVoter under a proven leader", h.watch.HasLaggingVoter, false)
 }
 
 func TestOverdueTimeDoesNotAddUpDuringStartUp(t *testing.T) {

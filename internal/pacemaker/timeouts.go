@@ -38,8 +38,8 @@ type Timeouts struct {
 	Late, BaseLate time.Duration
 	// UsualLate is BaseLate on machines that are not short of CPU.
 	UsualLate time.Duration
-	// Extension is what PeakDelay, or this member's own processing, adds to Overdue and Late.
-	Extension time.Duration
+	// WorstDelay is PeakDelay, or d with this member's own processing if that is longer. Extension is what it adds to Overdue and Late.
+	WorstDelay, Extension time.Duration
 	// MaxDeadlineExtension bounds the extensions of Late over consecutive leaders.
 	MaxDeadlineExtension time.Duration
 
@@ -60,12 +60,13 @@ func (p *Pacemaker) updateTimeouts() {
 	late := max(minLateTimeout, 5*measured.Delay)
 	// Machines that stretch the timeouts also commit less than the speed of their verifiers suggests.
 	usualLate := min(max(minLateTimeout, 5*measured.UsualDelay), late)
+	worstDelay := max(measured.PeakDelay, measured.Delay+measured.OwnPeakDelay)
 	p.timeouts = Timeouts{
 		Measurements: *measured,
 		Rebroadcast:  3*peers.TickInterval + 2*measured.Delay,
 		Overdue:      5*peers.TickInterval + 3*measured.Delay,
 		Late:         late, BaseLate: late, UsualLate: usualLate,
-		Extension:      computeExtension(max(measured.PeakDelay, measured.Delay+measured.OwnPeakDelay), late),
+		WorstDelay: worstDelay, Extension: computeExtension(worstDelay, late),
 		MinServiceRate: max(int(time.Duration(computeServiceRate(measured.Capacity))*usualLate/late), 1),
 		MaxServiceRate: computeServiceRate(measured.PeakCapacity),
 	}

@@ -4,16 +4,20 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulwark-council/bulwark/internal/testutil/fakepeers"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 func TestMemberIsSlowOnlyComparedWithAQuorum(t *testing.T) {
 	delayLinks := func(peerCount int) func(*harness) {
-		return func(h *harness) { h.editPeers(peerCount, func(peer *fakePeer) { peer.roundTrip += 2 * slowMargin }) }
+		return func(h *harness) {
+			h.fakePeers.Edit(peerCount, func(peer *fakepeers.Peer) { peer.RoundTrip += 2 * slowMargin })
+		}
 	}
 	delayDisks := func(peerCount int) func(*harness) {
 		return func(h *harness) {
-			h.editPeers(peerCount, func(peer *fakePeer) { peer.WriteDelay = 4 * slowMargin })
+			h.fakePeers.Edit(peerCount, func(peer *fakepeers.Peer) { peer.WriteDelay = 4 * slowMargin })
 			h.ObserveWriteStart()
 			h.SetTime(h.now + 4*slowMargin)
 			h.ObserveWrite(4 * slowMargin)
@@ -34,7 +38,7 @@ func TestMemberIsSlowOnlyComparedWithAQuorum(t *testing.T) {
 				test.change(h)
 				h.runFor(ProvenPeriod / 8)
 			}
-			requireEqual(t, "Availability", h.Availability(), test.expected)
+			require.Equal(t, "Availability", h.Availability(), test.expected)
 		})
 	}
 }
@@ -42,11 +46,11 @@ func TestMemberIsSlowOnlyComparedWithAQuorum(t *testing.T) {
 // The first round trips after an outage include it.
 func TestOutageIsNoSlowness(t *testing.T) {
 	h := startHarness(t)
-	h.editPeers(self, func(peer *fakePeer) { peer.isSilent = true })
+	h.fakePeers.Edit(self, func(peer *fakepeers.Peer) { peer.IsSilent = true })
 	h.runFor(10 * time.Second)
-	h.editPeers(self, func(peer *fakePeer) { peer.isSilent, peer.roundTrip = false, time.Second })
+	h.fakePeers.Edit(self, func(peer *fakepeers.Peer) { peer.IsSilent, peer.RoundTrip = false, time.Second })
 	h.runTick()
-	requireEqual(t, "Availability", h.Availability(), wire.AvailabilityAvailable)
+	require.Equal(t, "Availability", h.Availability(), wire.AvailabilityAvailable)
 }
 
 func TestSlowDiskMustRecoverClearly(t *testing.T) {
@@ -60,6 +64,6 @@ func TestSlowDiskMustRecoverClearly(t *testing.T) {
 			h.runFor(2 * slowMargin)
 			h.ObserveWrite(test.duration)
 		}
-		requireEqual(t, "Availability after writes of "+test.duration.String(), h.Availability(), test.expected)
+		require.Equal(t, "Availability after writes of "+test.duration.String(), h.Availability(), test.expected)
 	}
 }

@@ -3,6 +3,8 @@ package peers
 import (
 	"testing"
 	"time"
+
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 func (h *harness) runIdle(duration time.Duration) {
@@ -22,10 +24,10 @@ func TestMemberIsIdleOnlyUnderAWorkingLeader(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := startHarness(t)
 			h.runIdle(idleDelay)
-			requireEqual(t, "IsIdle", h.IsIdle(), true)
+			require.Equal(t, "IsIdle", h.IsIdle(), true)
 			disturb(h)
 			h.runIdle(2 * TickInterval)
-			requireEqual(t, "IsIdle afterwards", h.IsIdle(), false)
+			require.Equal(t, "IsIdle afterwards", h.IsIdle(), false)
 		})
 	}
 }
@@ -34,9 +36,9 @@ func TestIdlePeerIsLiveForOneIdleInterval(t *testing.T) {
 	h := startHarness(t)
 	h.fakePeers[1].IsIdle = true
 	h.runIdle(idleDelay)
-	h.fakePeers[1].isSilent = true
+	h.fakePeers[1].IsSilent = true
 	h.runIdle(IdleHeartbeatInterval)
-	requireEqual(t, "IsLive", h.IsLive(h.GetPeer(1)), true)
+	require.Equal(t, "IsLive", h.IsLive(h.GetPeer(1)), true)
 	h.runIdle(h.Measurements().Silence + TickInterval)
-	requireEqual(t, "IsLive after a missed heartbeat", h.IsLive(h.GetPeer(1)), false)
+	require.Equal(t, "IsLive after a missed heartbeat", h.IsLive(h.GetPeer(1)), false)
 }

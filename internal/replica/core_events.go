@@ -19,6 +19,7 @@ func (r *Replica) handleCoreEvents() {
 				r.router.DropRelay()
 			}
 		case consensus.EventProposal:
+			r.pacemaker.ObserveProposal(event.IsNew)
 			r.router.ObserveProposal(r.now, event.Member, event.Proposal, event.IsNew)
 		case consensus.EventQC:
 			r.observeQC(event.QC)

@@ -104,8 +104,8 @@ func (r *Replica) observeInputs(watch pacemaker.Watch) pacemaker.Observation {
 	}
 	var observed pacemaker.Observation
 	observed.TimerWait, observed.UnservedWait = r.pool.CheckTimers()
-	observed.IsBusy = r.pool.WasBusyWithin(observed.TimerWait) // a timer keeps the allowance with which it started
-	observed.HasRequests = r.pool.Len() > 0
+	observed.IsBusy = r.pool.WasBusyWithin(observed.TimerWait) // a timer keeps the extension with which it started
+	observed.HasTimers = r.pool.HasTimedInputs()
 	return observed
 }
 

@@ -21,6 +21,14 @@ func NoError(t testing.TB, err error) {
 	}
 }
 
+// Equal ends the test unless actual, which name describes, equals expected.
+func Equal[T comparable](t testing.TB, name string, actual, expected T) {
+	t.Helper()
+	if actual != expected {
+		t.Fatalf("%s is %v, expected %v", name, actual, expected)
+	}
+}
+
 // Value returns value, and panics if err is not nil. It takes no testing.TB so
 // that it can wrap a call with two results.
 func Value[T any](value T, err error) T {
