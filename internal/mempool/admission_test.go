@@ -10,6 +10,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -19,13 +20,13 @@ func TestEachFloodGetsFourFifthsOfWhatRemainsFreeOrOneInput(t *testing.T) {
 		for index, expectedCost := range []int{3328, 640, 128, 64, 64, 64} {
 			h.markOverShare(h.now, h.getPrincipal(h.makeRequests(1, requestSpec{PrincipalIndex: index})[0].Principal()))
 			flood := h.makeRequests(expectedCost/largeCost+2, requestSpec{PrincipalIndex: index, PaddingSize: largePadding, IsUrgent: isUrgent})
-			requireEqual(t, "the admitted cost", h.submitAll(flood...)*largeCost, expectedCost)
+			require.Equal(t, "the admitted cost", h.submitAll(flood...)*largeCost, expectedCost)
 		}
 	}
 	h.markOverShare(h.now, h.getPrincipal(h.makeRequests(1, requestSpec{PrincipalIndex: 9})[0].Principal()))
-	requireEqual(t, "the admitted count within a base", h.submitAll(h.makeRequests(baseLocalCost+1, requestSpec{PrincipalIndex: 9})...), baseLocalCost)
-	requireEqual(t, "the admitted count within a share", h.submitAll(h.makeRequests(2*quota, requestSpec{PrincipalIndex: 8})...), 2*quota)
-	requireEqual(t, "the admitted messages of members", h.submitAll(h.makeEvidence(), h.council.NewRejoin(1, 1, certificate.Hash{})), 2)
+	require.Equal(t, "the admitted count within a base", h.submitAll(h.makeRequests(baseLocalCost+1, requestSpec{PrincipalIndex: 9})...), baseLocalCost)
+	require.Equal(t, "the admitted count within a share", h.submitAll(h.makeRequests(2*quota, requestSpec{PrincipalIndex: 8})...), 2*quota)
+	require.Equal(t, "the admitted messages of members", h.submitAll(h.makeEvidence(), h.council.NewRejoin(1, 1, certificate.Hash{})), 2)
 }
 
 func TestAccountingReturnsToZero(t *testing.T) {
@@ -33,11 +34,11 @@ func TestAccountingReturnsToZero(t *testing.T) {
 	inputs := append(h.makeRequests(5, requestSpec{}), h.makeRequests(5, requestSpec{PrincipalIndex: 1, IsUrgent: true})...)
 	h.submitAll(append(inputs, inputs...)...)
 	h.receiveAll(1, wire.ForwardTimedBroadcast, inputs[3:7]...)
-	requireEqual(t, "Len", h.Len(), 10)
+	require.Equal(t, "Len", h.Len(), 10)
 	h.commitInputs(inputs[:6]...)
-	requireEqual(t, "QueueLen", h.QueueLen(), 4)
+	require.Equal(t, "QueueLen", h.QueueLen(), 4)
 	h.RefuseAll(ErrOverloaded)
-	requireEqual(t, "the refused count", len(h.refusals), 4)
+	require.Equal(t, "the refused count", len(h.refusals), 4)
 	h.requireEmpty()
 }
 
@@ -87,15 +88,15 @@ func (h *harness) requireConsistent() {
 		if laneCosts[tracked.getLane()] = costs; tracked.timed != nil {
 			timedCosts[tracked.principal] += tracked.cost
 		}
-		requireEqual(h.t, "the principal of an item", tracked.principal, h.principals[tracked.input.Author()])
-		requireEqual(h.t, "whether an item is either held or in the window", tracked.isHeld != tracked.isInWindow, tracked.local != nil && !tracked.isProposed)
-		requireEqual(h.t, "whether a held item cannot be released", tracked.isHeld && !slices.Contains(h.blocked, tracked.getLane()), false)
+		require.Equal(h.t, "the principal of an item", tracked.principal, h.principals[tracked.input.Author()])
+		require.Equal(h.t, "whether an item is either held or in the window", tracked.isHeld != tracked.isInWindow, tracked.local != nil && !tracked.isProposed)
+		require.Equal(h.t, "whether a held item cannot be released", tracked.isHeld && !slices.Contains(h.blocked, tracked.getLane()), false)
 	}
 	for _, author := range h.principals {
-		requireEqual(h.t, "timedCost", author.timedCost, timedCosts[author])
+		require.Equal(h.t, "timedCost", author.timedCost, timedCosts[author])
 		for level := range author.lanes {
 			own := &author.lanes[level]
-			requireEqual(h.t, "the costs of a lane", [3]int{own.admittedCost, own.forwardedCost, own.heldCost}, laneCosts[own])
+			require.Equal(h.t, "the costs of a lane", [3]int{own.admittedCost, own.forwardedCost, own.heldCost}, laneCosts[own])
 		}
 	}
 }
@@ -106,9 +107,9 @@ func (h *harness) requireEmpty() {
 	h.ResendStale()
 	h.takeRebroadcasts()
 	for _, limit := range append(h.budgets[:], h.windows[:]...) {
-		requireEqual(h.t, "the total and the excess of a limit", [2]int{limit.total, limit.excess}, [2]int{})
+		require.Equal(h.t, "the total and the excess of a limit", [2]int{limit.total, limit.excess}, [2]int{})
 	}
-	requireEqual(h.t, "the count of items and principals", h.Len()+h.QueueLen()+h.local.Len()+h.timed.Len()+len(h.principals)+len(h.blocked)+len(h.demand.overShare), 0)
+	require.Equal(h.t, "the count of items and principals", h.Len()+h.QueueLen()+h.local.Len()+h.timed.Len()+len(h.principals)+len(h.blocked)+len(h.demand.overShare), 0)
 }
 
 func TestPrincipalIsShedOnlyBehindABacklogThatTheLeaderServes(t *testing.T) {
@@ -125,7 +126,7 @@ func TestPrincipalIsShedOnlyBehindABacklogThatTheLeaderServes(t *testing.T) {
 		"left by a stall": {func(h *harness, _ []*state.Input) { h.now += time.Second; serveAfter(h, wait) }, nil},
 		"shed by a former leader": {func(h *harness, _ []*state.Input) {
 			serveAfter(h, wait)
-			requireEqual(h.t, "the error before the view change", h.Submit(h.makeRequests(1, requestSpec{})[0]), ErrBacklog)
+			require.Equal(h.t, "the error before the view change", h.Submit(h.makeRequests(1, requestSpec{})[0]), ErrBacklog)
 			h.ChangeLeader()
 		}, nil},
 		"shed before a stall": {func(h *harness, _ []*state.Input) {
@@ -141,11 +142,11 @@ func TestPrincipalIsShedOnlyBehindABacklogThatTheLeaderServes(t *testing.T) {
 			inputs := h.makeRequests(loneWindowCost+quota, requestSpec{})
 			h.submitAll(inputs...)
 			test.run(h, inputs)
-			requireEqual(t, "the error", h.Submit(h.makeRequests(1, requestSpec{})[0]), test.expected)
-			requireEqual(t, "the error of an urgent request", h.Submit(h.makeRequests(1, requestSpec{IsUrgent: true})[0]), nil)
-			requireEqual(t, "the error of another principal", h.Submit(h.makeRequests(1, requestSpec{PrincipalIndex: 1})[0]), nil)
+			require.Equal(t, "the error", h.Submit(h.makeRequests(1, requestSpec{})[0]), test.expected)
+			require.Equal(t, "the error of an urgent request", h.Submit(h.makeRequests(1, requestSpec{IsUrgent: true})[0]), nil)
+			require.Equal(t, "the error of another principal", h.Submit(h.makeRequests(1, requestSpec{PrincipalIndex: 1})[0]), nil)
 			h.submitAll(h.makeRequests(busyQuotaCount*quota, requestSpec{})...)
-			requireEqual(t, "IsBusy after more requests, shed or not", h.IsBusy(), true)
+			require.Equal(t, "IsBusy after more requests, shed or not", h.IsBusy(), true)
 		})
 	}
 }
@@ -159,9 +160,9 @@ func TestHeldRequestsExpireOnlyUnderSteadyCommits(t *testing.T) {
 	h.commitFor(expiryWait * lateTimeout)
 	h.ChangeLeader()
 	h.commitFor(expiryWait * lateTimeout)
-	requireEqual(t, "the refused count", len(h.refusals), 0)
+	require.Equal(t, "the refused count", len(h.refusals), 0)
 	h.commitFor(peers.TickInterval)
-	requireEqual(t, "whether only the held requests expired", slices.Equal(h.refusals, []error{ErrBacklog, ErrBacklog}), true)
+	require.Equal(t, "whether only the held requests expired", slices.Equal(h.refusals, []error{ErrBacklog, ErrBacklog}), true)
 }
 
 func TestHeldRequestsGetAsLongToDrainAsTheStallLasted(t *testing.T) {
@@ -171,9 +172,9 @@ func TestHeldRequestsGetAsLongToDrainAsTheStallLasted(t *testing.T) {
 			h.submitAll(h.makeRequests(loneWindowCost+2, requestSpec{})...)
 			h.now += stall
 			h.commitFor(expected - peers.TickInterval)
-			requireEqual(t, "the refused count during the drain", len(h.refusals), 0)
+			require.Equal(t, "the refused count during the drain", len(h.refusals), 0)
 			h.commitFor(peers.TickInterval)
-			requireEqual(t, "the refused count after the drain", len(h.refusals), 2)
+			require.Equal(t, "the refused count after the drain", len(h.refusals), 2)
 		})
 	}
 }
@@ -208,13 +209,13 @@ func TestCongestionLimitsTheBudgetToWhatTheMemberCompletes(t *testing.T) {
 			}
 			h.commitFor(peers.TickInterval)
 			test.after(h)
-			requireEqual(t, "the admitted count", h.submitAll(h.makeRequests(offeredCount, requestSpec{})...), test.expectedCount)
+			require.Equal(t, "the admitted count", h.submitAll(h.makeRequests(offeredCount, requestSpec{})...), test.expectedCount)
 			for range 10 { // for as long as it is shed
 				h.now += lateTimeout / 2
-				requireEqual(t, "whether it is shed for congestion", h.Submit(h.makeRequests(1, requestSpec{})[0]) == ErrOverloaded, test.expectedCount < offeredCount) //nolint:errorlint // ErrBacklog must not match
+				require.Equal(t, "whether it is shed for congestion", h.Submit(h.makeRequests(1, requestSpec{})[0]) == ErrOverloaded, test.expectedCount < offeredCount) //nolint:errorlint // ErrBacklog must not match
 			}
-			requireEqual(t, "the admitted count of another principal", h.submitAll(h.makeRequests(100, requestSpec{PrincipalIndex: 1})...), 100)
-			requireEqual(t, "the admitted urgent count", h.submitAll(h.makeRequests(offeredCount, requestSpec{IsUrgent: true})...), offeredCount)
+			require.Equal(t, "the admitted count of another principal", h.submitAll(h.makeRequests(100, requestSpec{PrincipalIndex: 1})...), 100)
+			require.Equal(t, "the admitted urgent count", h.submitAll(h.makeRequests(offeredCount, requestSpec{IsUrgent: true})...), offeredCount)
 		})
 	}
 }
@@ -222,7 +223,7 @@ func TestCongestionLimitsTheBudgetToWhatTheMemberCompletes(t *testing.T) {
 func TestEvidenceGoesToEveryMemberAndActsAtOnce(t *testing.T) {
 	h := startHarness(t)
 	h.receiveAll(1, wire.ForwardTimedBroadcast, h.makeEvidence())
-	requireEqual(t, "the observed evidence", h.evidenceCount, 1)
+	require.Equal(t, "the observed evidence", h.evidenceCount, 1)
 	h.RefuseAll(ErrOverloaded)
 	evidence := h.makeEvidence()
 	h.submitAll(evidence)
@@ -234,7 +235,7 @@ func TestForwardHoldsAtMostABlock(t *testing.T) {
 	for index := range 20 {
 		h.submitAll(h.makeRequests(1, requestSpec{PrincipalIndex: index, PaddingSize: largePadding})...)
 	}
-	requireEqual(t, "the message count", len(h.TakeForwards(false)), 2)
+	require.Equal(t, "the message count", len(h.TakeForwards(false)), 2)
 }
 
 func TestForwardWindowGrowsWithProposalsAndHoldsAfterAViewChange(t *testing.T) {
@@ -256,9 +257,12 @@ func TestForwardWindowGrowsWithProposalsAndHoldsAfterAViewChange(t *testing.T) {
 	requireInputs(t, "the forward of an input that is timed already", h.takeSent(wire.ForwardTimed), timed...)
 }
 
-func TestForwardWindowShrinksBesideFloodsAndKeepsTheOrder(t *testing.T) {
+func TestForwardWindowShrinksBesideOtherBacklogsAndKeepsTheOrder(t *testing.T) {
 	h := startHarness(t)
-	h.startFloods(1, 5)
+	for index := range 5 {
+		h.submitAll(h.makeRequests(baseWindowCost+1, requestSpec{PrincipalIndex: 1 + index})...)
+	}
+	h.takeSent(wire.ForwardToLeader)
 	inputs := slices.Concat(h.makeRequests(2, requestSpec{PaddingSize: largePadding}), h.makeRequests(1, requestSpec{}))
 	h.submitAll(inputs...)
 	requireInputs(t, "the forward", h.takeSent(wire.ForwardToLeader), inputs[0])
@@ -268,13 +272,13 @@ func TestBasesOfTheForwardWindowAreBounded(t *testing.T) {
 	h := startHarness(t)
 	inputs := h.makeBroadLoad(principalCount, baseWindowCost)
 	h.submitAll(inputs...)
-	requireEqual(t, "the forwarded count", len(h.takeSent(wire.ForwardToLeader)), minBaseTotal)
+	require.Equal(t, "the forwarded count", len(h.takeSent(wire.ForwardToLeader)), minBaseTotal)
 	h.proposeInputs(inputs[:10]...)
-	requireEqual(t, "the forwarded count after 10 proposals", len(h.takeSent(wire.ForwardToLeader)), 2*10)
+	require.Equal(t, "the forwarded count after 10 proposals", len(h.takeSent(wire.ForwardToLeader)), 2*10)
 	h.commitInputs(inputs...)
 	h.saturateLeader()
 	h.submitAll(h.makeBroadLoad(principalCount, baseWindowCost)...)
-	requireEqual(t, "the forwarded count under saturation", len(h.takeSent(wire.ForwardToLeader)), colluderCount*baseWindowCost+quota/2+10)
+	require.Equal(t, "the forwarded count under saturation", len(h.takeSent(wire.ForwardToLeader)), colluderCount*baseWindowCost+quota/2+10)
 }
 
 func TestForwardsAreBatchedOnlyWhileBusy(t *testing.T) {
@@ -282,7 +286,7 @@ func TestForwardsAreBatchedOnlyWhileBusy(t *testing.T) {
 	requireMessages := func(situation string, isTickDue bool, expected int) {
 		t.Helper()
 		h.submitAll(h.makeRequests(1, requestSpec{})...)
-		requireEqual(t, "the message count "+situation, len(h.TakeForwards(isTickDue)), expected)
+		require.Equal(t, "the message count "+situation, len(h.TakeForwards(isTickDue)), expected)
 	}
 	requireMessages("at first", false, 1)
 	requireMessages("under a light load", false, 1)
@@ -297,18 +301,19 @@ func TestLostInputsAreResentAtGrowingIntervals(t *testing.T) {
 	h := startHarness(t)
 	h.submitAll(h.makeRequests(1, requestSpec{})...)
 	h.now += rebroadcastTimeout
-	requireEqual(t, "the rebroadcast count", len(h.takeRebroadcasts()), 1)
+	require.Equal(t, "the rebroadcast count", len(h.takeRebroadcasts()), 1)
 	for _, interval := range []time.Duration{1, 1, 2, 4, 4} {
 		h.now += interval*lateTimeout - 1
 		h.ResendStale()
-		requireEqual(t, "the count resent early", len(h.TakeForwards(true)), 0)
+		require.Equal(t, "the count resent early", len(h.TakeForwards(true)), 0)
 		h.now++
 		h.ResendStale()
-		requireEqual(t, "the count broadcast again", len(h.takeSent(wire.ForwardTimedBroadcast)), 1)
+		h.CheckTimers()
+		require.Equal(t, "the count broadcast again", len(h.takeSent(wire.ForwardTimedBroadcast)), 1)
 	}
 	h.now += 2 * certificate.RequestWindow
 	h.ResendStale()
-	requireEqual(t, "the refused count after the request has expired", len(h.refusals), 1)
+	require.Equal(t, "the refused count after the request has expired", len(h.refusals), 1)
 }
 
 func TestBacklogIsNotResentAndFloodIsNotBroadcastAgain(t *testing.T) {
@@ -321,8 +326,12 @@ func TestBacklogIsNotResentAndFloodIsNotBroadcastAgain(t *testing.T) {
 	h.startFloods(0, 1)
 	h.serveQuota()
 	h.ResendStale()
+	h.CheckTimers()
+	require.Equal(t, "the message count while the leader makes progress", len(h.TakeForwards(true)), 0)
+	h.now += rebroadcastTimeout
+	h.CheckTimers()
 	messages := h.TakeForwards(true)
-	requireEqual(t, "whether only the leader gets a message", len(messages) == 1 && messages[0].Mode == wire.ForwardTimed, true)
+	require.Equal(t, "whether only the leader gets a message", len(messages) == 1 && messages[0].Mode == wire.ForwardTimed, true)
 }
 
 func TestProposedInputIsResentOnlyToANewLeader(t *testing.T) {
@@ -343,6 +352,6 @@ func TestBasesFillASecondBudgetAndNoMore(t *testing.T) {
 	for index := range 25 {
 		admittedCount += h.submitAll(h.makeRequests(7, requestSpec{PrincipalIndex: index, PaddingSize: largePadding, IsUrgent: true})...)
 	}
-	requireEqual(t, "the admitted cost", admittedCount*largeCost, 2*maxLocalCost)
-	requireEqual(t, "the admitted evidence", h.submitAll(h.makeEvidence()), 1)
+	require.Equal(t, "the admitted cost", admittedCount*largeCost, 2*maxLocalCost)
+	require.Equal(t, "the admitted evidence", h.submitAll(h.makeEvidence()), 1)
 }

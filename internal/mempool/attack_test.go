@@ -89,5 +89,5 @@ func TestColludersCannotHoldEveryTimer(t *testing.T) {
 	h.receiveAll(1, wire.ForwardTimedBroadcast, h.makeBroadLoad(colluderCount, maxTimedCount/colluderCount+1)...)
 	h.submitAll(h.makeRequests(1, requestSpec{PrincipalIndex: colluderCount})...)
 	h.now += rebroadcastTimeout
-	requireEqual(t, "the count of honest rebroadcasts", len(h.takeRebroadcasts()), 1)
+	require.Equal(t, "the count of honest rebroadcasts", len(h.takeRebroadcasts()), 1)
 }

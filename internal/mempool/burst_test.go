@@ -1,12 +1,16 @@
 package mempool
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
 
 // The first burst of a flood arrives before its principal is known to be over its share.
 func TestFirstBurstGetsNoMoreThanAKnownFlood(t *testing.T) {
 	h := startHarness(t)
 	burst := h.makeRequests(2*maxLocalCost/largeCost, requestSpec{PaddingSize: largePadding})
-	requireEqual(t, "the admitted cost", h.submitAll(burst...)*largeCost, 3328)
+	require.Equal(t, "the admitted cost", h.submitAll(burst...)*largeCost, 3328)
 }
 
 func TestReserveOfPrincipalsWithinTheirSharesIsLimited(t *testing.T) {
@@ -17,5 +21,5 @@ func TestReserveOfPrincipalsWithinTheirSharesIsLimited(t *testing.T) {
 			admittedCost += largeCost * h.submitAll(h.makeRequests(1, requestSpec{PrincipalIndex: index, PaddingSize: largePadding})...)
 		}
 	}
-	requireEqual(t, "the admitted cost", admittedCost, maxLocalCost+reservedLocalCost+principalCount*baseLocalCost)
+	require.Equal(t, "the admitted cost", admittedCost, maxLocalCost+reservedLocalCost+principalCount*baseLocalCost)
 }

@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"container/heap"
+	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/state"
@@ -29,7 +30,8 @@ func getID(input *state.Input) (id certificate.RequestID) {
 type flow struct {
 	author  string
 	entries []entry
-	cost    int
+	// cost is that of the entries, and debt the number of turns that the last one taken still uses.
+	cost, debt int
 }
 
 func (f *flow) Len() int           { return len(f.entries) }
@@ -45,7 +47,7 @@ func (f *flow) Pop() any {
 	return nil
 }
 
-// fairQueue serves authors round-robin, and each author's entries in the order of their IDs.
+// fairQueue serves authors round-robin, one unit of cost in a turn, and each author's entries in the order of their IDs.
 type fairQueue struct {
 	flows       map[string]*flow
 	rotation    []*flow
@@ -53,9 +55,9 @@ type fairQueue struct {
 }
 
 // hasRoom bounds what one peer has in the queue, so that its flood displaces nothing of another's. An
-// honest member holds less: four budgets of local inputs, and the timed ones.
+// honest member admits no more of one priority.
 func (q *fairQueue) hasRoom(origin certificate.MemberID) bool {
-	return q.originCosts[origin] < 5*maxLocalCost
+	return q.originCosts[origin] < 2*maxLocalCost
 }
 
 func (q *fairQueue) push(added entry) {
@@ -81,24 +83,30 @@ const (
 	// takeEntry removes the entry and ends the turn, and dropEntry removes it within the turn.
 	takeEntry action = iota
 	dropEntry
-	// skipAuthor ends the turn, and stopServing keeps it for the next call of serve.
+	// skipAuthor ends the author's turns in this call of serve, and stopServing those of all.
 	skipAuthor
 	stopServing
 )
 
-// serve gives turns until the queue is empty, every author is skipped, or decide stops it.
-func (q *fairQueue) serve(decide func(author string, first *entry) action) (isStopped bool) {
-	for skippedCount := 0; skippedCount < len(q.rotation); {
+// serve gives turns until decide has emptied or skipped every author, or stops it. Skipped authors keep their places at the front.
+func (q *fairQueue) serve(decide func(author string, first *entry) action) {
+	var skipped []*flow
+	defer func() { q.rotation = slices.Insert(q.rotation, 0, skipped...) }()
+	for len(q.rotation) > 0 {
 		current := q.rotation[0]
-		first := current.entries[0]
-		chosen := decide(current.author, &first)
-		switch chosen {
-		case stopServing:
-			return true
-		case skipAuthor:
-			skippedCount++
-		default:
-			skippedCount = 0
+		first := &current.entries[0]
+		if current.debt > 0 {
+			current.debt, q.rotation = current.debt-1, append(q.rotation[1:], current)
+			continue
+		}
+		chosen := decide(current.author, first)
+		if chosen == stopServing {
+			return
+		}
+		if chosen == takeEntry {
+			current.debt = first.cost - 1
+		}
+		if chosen != skipAuthor {
 			q.originCosts[first.origin] -= first.cost
 			current.cost -= first.cost
 			heap.Pop(current)
@@ -106,12 +114,13 @@ func (q *fairQueue) serve(decide func(author string, first *entry) action) (isSt
 		if chosen == dropEntry && current.Len() > 0 {
 			continue
 		}
-		q.rotation[0], q.rotation = nil, q.rotation[1:]
-		if current.Len() > 0 {
+		switch q.rotation[0], q.rotation = nil, q.rotation[1:]; {
+		case chosen == skipAuthor:
+			skipped = append(skipped, current)
+		case current.Len() > 0:
 			q.rotation = append(q.rotation, current)
-		} else {
+		default:
 			delete(q.flows, current.author)
 		}
 	}
-	return false
 }

@@ -215,36 +215,29 @@ func (h *harness) commitFor(duration time.Duration) {
 const noDeadline = 3 * time.Second
 
 // measureDeadlines returns the time until each result of CheckTimers reaches lateTimeout. It calls step before each tick.
-func (h *harness) measureDeadlines(step func(elapsed time.Duration)) (late, unexcused time.Duration) {
-	late, unexcused = noDeadline, noDeadline
-	for start := h.now; h.now-start < unexcused; h.now += peers.TickInterval {
+func (h *harness) measureDeadlines(step func(elapsed time.Duration)) (late, unserved time.Duration) {
+	late, unserved = noDeadline, noDeadline
+	for start := h.now; h.now-start < unserved; h.now += peers.TickInterval {
 		step(h.now - start)
 		h.RebroadcastSlowInputs(rebroadcastTimeout)
-		wait, unexcusedWait := h.CheckTimers()
+		wait, unservedWait := h.CheckTimers()
 		if wait >= lateTimeout {
 			late = min(late, h.now-start)
 		}
-		if unexcusedWait >= lateTimeout {
-			unexcused = h.now - start
+		if unservedWait >= lateTimeout {
+			unserved = h.now - start
 		}
 	}
-	return late, unexcused
+	return late, unserved
 }
 
 func (h *harness) requireDeadline(expected time.Duration) {
 	h.t.Helper()
 	late, _ := h.measureDeadlines(func(time.Duration) {})
-	requireEqual(h.t, "the deadline", late, (expected + peers.TickInterval - 1).Truncate(peers.TickInterval))
+	require.Equal(h.t, "the deadline", late, (expected + peers.TickInterval - 1).Truncate(peers.TickInterval))
 }
 
 func doNothing(*harness) {}
-
-func requireEqual[T comparable](t *testing.T, name string, actual, expected T) {
-	t.Helper()
-	if actual != expected {
-		t.Fatalf("%s is %v, expected %v", name, actual, expected)
-	}
-}
 
 func requireInputs(t *testing.T, name string, actual []*state.Input, expected ...*state.Input) {
 	t.Helper()

@@ -67,8 +67,8 @@ const thresholdRatio = 4
 // times what remains free of the shared cost. A lone one can then use most of it, and ten cannot take more than all.
 type sharedLimit struct {
 	base, shared int
-	// total is what all principals hold, and excess the part of it above their bases.
-	total, excess int
+	// total is what all principals hold, and excess the part of it that holderCount of them hold above their bases.
+	total, excess, holderCount int
 }
 
 // admits reports whether a principal that holds used may add cost.
@@ -80,7 +80,9 @@ func (l *sharedLimit) sumBases() int { return l.total - l.excess }
 
 // add adds cost, which may be negative, to a principal's used.
 func (l *sharedLimit) add(used *int, cost int) {
-	l.excess += max(*used+cost-l.base, 0) - max(*used-l.base, 0)
+	before, after := max(*used-l.base, 0), max(*used+cost-l.base, 0)
+	l.excess += after - before
+	l.holderCount += min(after, 1) - min(before, 1)
 	l.total += cost
 	*used += cost
 }

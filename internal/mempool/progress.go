@@ -64,9 +64,9 @@ func isEarlier(first, second certificate.RequestID) bool {
 }
 
 // isServed reports that the principal gets its quota, so that its backlog is its own. That must need no rebroadcasts,
-// unless it floods: those would then never end.
+// unless the member is busy: those of a flood would then never end.
 func (p *Pool) isServed(now time.Duration, author *principal) bool {
-	return now < max(author.untimed.reachedUntil, author.debtUntil) || now < author.all.reachedUntil && p.isFlooding(now, author)
+	return now < max(author.untimed.reachedUntil, author.debtUntil) || now < author.all.reachedUntil && p.IsBusy()
 }
 
 // isOvertaken reports that the leader has proposed a later input of the item's principal, well after it got the item.

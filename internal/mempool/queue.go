@@ -25,6 +25,9 @@ const (
 // maxVerifiedCount is more than a block takes of one principal. The rest of a flood waits unverified.
 const maxVerifiedCount = 128
 
+// Costly inputs go in portions of maxCostlyPortion, so that no block keeps the members busy for long.
+const maxCostlyPortion = 2 * state.MaxActionCost
+
 // queue holds the verified inputs that a leader has yet to propose.
 type queue struct {
 	queues [classCount]fairQueue
@@ -132,6 +135,7 @@ type Selection struct {
 // The passes over the queue that fill a block.
 const (
 	// passShort gives their shares to the principals without a backlog, so that floods bear any shortage.
+	// A saturated leader makes no difference, or the busiest principals would wait for the whole backlog of a stall.
 	passShort = iota
 	passShare
 	passSpare
@@ -141,7 +145,7 @@ const (
 // TakeBlock removes the inputs of the next block from the queue. Each pass goes class by
 // class. The caller must call FinishBlock.
 func (p *Pool) TakeBlock(limits BlockLimits) *Selection {
-	q, now, taken := p.queue, p.getNow(), new(Selection)
+	q, now, isSaturated, taken := p.queue, p.getNow(), p.IsSaturated(), new(Selection)
 	maps.DeleteFunc(q.paidUntil, func(_ string, until time.Duration) bool { return until <= now })
 	waitingCount := 0
 	for i := range q.queues {
@@ -151,8 +155,7 @@ func (p *Pool) TakeBlock(limits BlockLimits) *Selection {
 	// A principal may run a quota ahead of its share, so that members see a backlog before they would rebroadcast it.
 	interval := p.getServedInterval()
 	burstEnd := now + time.Duration(p.limits.Quota+1)*interval
-	// Costly inputs go in small portions, at twice the leader's rate, so that no block keeps the members busy for long.
-	costlyRoom := 2 * convertToCost(limits.Interval, leaderRateCount*p.limits.MaxServiceRate)
+	costlyRoom := maxCostlyPortion
 	for step := range passCount {
 		isSpare := step == passSpare
 		for current := range classCount {
@@ -164,12 +167,12 @@ func (p *Pool) TakeBlock(limits BlockLimits) *Selection {
 				switch {
 				case !limits.MayRejoin && first.input.IsRejoin(), isSpare && taken.cost+first.cost > spareCost, !isSpare && paidUntil >= burstEnd:
 					return skipAuthor
-				case step == passShort && current == classNormal && q.queues[current].flows[author].cost > p.limits.Quota:
+				case step == passShort && current == classNormal && !isSaturated && q.queues[current].flows[author].cost > p.limits.Quota:
 					return skipAuthor
 				case p.screenInput(first.input) != nil: // it has expired in the queue
 					q.forget(first.input.Key())
 					return dropEntry
-				case first.cost > cheapCost && costlyRoom < 0, !p.machine.PrepareInput(first.input, first.cost):
+				case first.cost > cheapCost && costlyRoom <= 0, !p.machine.PrepareInput(first.input, first.cost):
 					return skipAuthor
 				case taken.IsFull || taken.cost >= limits.Cost && (isSpare || current != classTimed) || taken.cost >= limits.MaxCost || taken.cost+first.cost > state.MaxBlockCost:
 					taken.IsFull = true

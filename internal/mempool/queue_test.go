@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -48,38 +49,38 @@ func TestProposedInputIsQueuedAgainOnlyAfterAViewChange(t *testing.T) {
 func TestPrincipalGetsHalfMoreThanItIsOwed(t *testing.T) {
 	h := startLeader(t)
 	h.enqueueRequests(600)
-	requireEqual(t, "the count of the first block", len(h.takeInputs(0)), quota+1)
+	require.Equal(t, "the count of the first block", len(h.takeInputs(0)), quota+1)
 	servedCount := 0
 	for range 4 * lateTimeout / peers.TickInterval {
 		h.now += peers.TickInterval
 		servedCount += len(h.TakeBlock(BlockLimits{Cost: state.MaxBlockCost, MaxCost: state.MaxBlockCost}).Inputs)
 	}
-	requireEqual(t, "the count served in four late timeouts", servedCount, 4*quota*3/2+1)
+	require.Equal(t, "the count served in four late timeouts", servedCount, 4*quota*3/2+1)
 }
 
 func TestSpareCostExceedsThePaceOnlyUnderABroadLoad(t *testing.T) {
 	h := startLeader(t)
 	h.enqueueRequests(600)
 	h.takeInputs(0)
-	requireEqual(t, "the cost within the spare cost", len(h.takeInputs(20)), 20)
-	requireEqual(t, "the cost within the pace", len(h.takeInputs(200)), 99)
+	require.Equal(t, "the cost within the spare cost", len(h.takeInputs(20)), 20)
+	require.Equal(t, "the cost within the pace", len(h.takeInputs(200)), 99)
 	h.saturateLeader()
-	requireEqual(t, "the cost under saturation", len(h.takeInputs(200)), 200)
+	require.Equal(t, "the cost under saturation", len(h.takeInputs(200)), 200)
 	for index := range 9 {
 		h.submitAll(h.makeRequests(1, requestSpec{PrincipalIndex: 1 + index})...)
 	}
-	requireEqual(t, "the cost for 10 principals", len(h.takeInputs(0)), 10*cheapCost)
+	require.Equal(t, "the cost for 10 principals", len(h.takeInputs(0)), 10*cheapCost)
 }
 
 func TestBlockStaysWithinItsLimits(t *testing.T) {
 	h := startLeader(t)
 	for index := range principalCount {
-		h.submitAll(h.makeRequests(1, requestSpec{PrincipalIndex: index, PaddingSize: largePadding})...)
+		h.receiveAll(1, wire.ForwardToLeader, h.makeRequests(quota, requestSpec{PrincipalIndex: index})...)
 	}
-	for _, test := range [][3]int{{100, 1000, 2}, {1000, 100, 2}, {2 * state.MaxBlockCost, 2 * state.MaxBlockCost, state.MaxBlockCost / largeCost}} {
+	for _, test := range [][3]int{{100, 1000, 100}, {1000, 100, 100}, {2 * state.MaxBlockCost, 2 * state.MaxBlockCost, state.MaxBlockCost}} {
 		selection := h.TakeBlock(BlockLimits{Cost: test[0], MaxCost: test[1], Interval: time.Second})
-		requireEqual(t, "the input count", len(selection.Inputs), test[2])
-		requireEqual(t, "IsFull", selection.IsFull, true)
+		require.Equal(t, "the input count", len(selection.Inputs), test[2])
+		require.Equal(t, "IsFull", selection.IsFull, true)
 	}
 }
 
@@ -114,13 +115,13 @@ func TestMembersPaceOnlyALeaderThatServesFewPrincipals(t *testing.T) {
 	block := describeOthers(1, allowedRateCount*serviceRate) // one second's
 	requireAllowed := func(situation string, expected bool) {
 		t.Helper()
-		requireEqual(t, "IsWithinPace "+situation, h.IsWithinPace(), expected)
+		require.Equal(t, "IsWithinPace "+situation, h.IsWithinPace(), expected)
 	}
 	for range 3 { // blocks that others certified add no further debt
 		h.MarkProposed(block)
 	}
 	h.MarkCommitted(block)
-	requireEqual(t, "HasRoomInFlight", h.HasRoomInFlight(consensus.MaxCostInFlight/2), false)
+	require.Equal(t, "HasRoomInFlight", h.HasRoomInFlight(consensus.MaxCostInFlight/2), false)
 	h.now += time.Second - 1
 	requireAllowed("early", false)
 	h.now++
@@ -132,7 +133,7 @@ func TestMembersPaceOnlyALeaderThatServesFewPrincipals(t *testing.T) {
 	h.MarkProposed(block)
 	h.saturateLeader()
 	requireAllowed("under saturation", true)
-	requireEqual(t, "HasRoomInFlight under saturation", h.HasRoomInFlight(consensus.MaxCostInFlight/2), true)
+	require.Equal(t, "HasRoomInFlight under saturation", h.HasRoomInFlight(consensus.MaxCostInFlight/2), true)
 }
 
 // Its check would hold up the leader's consensus goroutine, so it runs in the background and the deadline allows for it.
@@ -141,7 +142,7 @@ func TestLargeChangeSetWaitsForItsCheck(t *testing.T) {
 	h.machine = require.Value(state.New(h.council.Council, h.council.Entries, state.Options{}))
 	proposal, other := h.makeLargeProposal(0), h.makeRequests(1, requestSpec{PrincipalIndex: 1})
 	checkTime := proposal.GetCheckTime(h.getCost(proposal))
-	requireEqual(t, "whether the proposal is large", checkTime > 0, true)
+	require.Equal(t, "whether the proposal is large", checkTime > 0, true)
 	h.receiveAll(1, wire.ForwardTimedBroadcast, proposal)
 	h.submitAll(other...)
 	requireInputs(t, "the first block", h.takeInputs(0)[:1], other...)
@@ -154,7 +155,7 @@ func TestInputThatExpiresInTheQueueIsDropped(t *testing.T) {
 	h.receiveAll(1, wire.ForwardToLeader, h.makeRequests(1, requestSpec{})...)
 	h.now += 2 * certificate.RequestWindow
 	requireInputs(t, "the block", h.takeInputs(0))
-	requireEqual(t, "QueueLen", h.QueueLen(), 0)
+	require.Equal(t, "QueueLen", h.QueueLen(), 0)
 }
 
 func TestCostlyInputsGoInSmallPortions(t *testing.T) {
@@ -166,6 +167,14 @@ func TestCostlyInputsGoInSmallPortions(t *testing.T) {
 	h.receiveAll(1, wire.ForwardToLeader, inputs...)
 	requireInputs(t, "the first block", h.takeInputs(0), append(inputs[:4:4], inputs[5])...)
 	requireInputs(t, "the second block", h.takeInputs(0), inputs[4])
+}
+
+func TestPrincipalsGetEqualCostInAFullBlock(t *testing.T) {
+	h := startLeader(t)
+	costly, cheap := h.makeRequests(2, requestSpec{PaddingSize: largePadding}), h.makeRequests(2*largeCost, requestSpec{PrincipalIndex: 1})
+	h.receiveAll(1, wire.ForwardToLeader, slices.Concat(costly, cheap)...)
+	selection := h.TakeBlock(BlockLimits{Cost: 2 * largeCost, MaxCost: 2 * largeCost, Interval: time.Second})
+	requireInputs(t, "the block", selection.Inputs, slices.Concat(costly[:1], cheap[:largeCost])...)
 }
 
 func TestTimedInputsNeedNoRoomInFlight(t *testing.T) {

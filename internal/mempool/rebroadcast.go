@@ -53,14 +53,14 @@ func (p *Pool) observeCommit(now time.Duration, committed *item) {
 	p.served.add(now, p.limits.QueueTime, promptCost)
 }
 
-// samples records whether a member has a sample outstanding. One for which the leader has an excuse stands for no other.
-type samples struct{ hasExcused, hasUnexcused bool }
+// samples records whether a member has a sample outstanding. One that waits behind progress stands for no other.
+type samples struct{ hasServed, hasUnserved bool }
 
-func (s *samples) choose(hasExcuse bool) *bool {
-	if hasExcuse {
-		return &s.hasExcused
+func (s *samples) choose(hasProgress bool) *bool {
+	if hasProgress {
+		return &s.hasServed
 	}
-	return &s.hasUnexcused
+	return &s.hasUnserved
 }
 
 // surveyRebroadcasts returns the cost that the window has left, and this member's samples.
@@ -76,7 +76,7 @@ func (p *Pool) surveyRebroadcasts(now time.Duration) (room int, sampled samples)
 		if !tracked.isOwn || p.isInBacklog(now, tracked) || p.getOwnDelay(tracked) > maxCostDelay {
 			continue
 		}
-		room, *sampled.choose(p.hasExcuse(now, tracked)) = room-tracked.cost, true
+		room, *sampled.choose(p.hasProgress(now, tracked)) = room-tracked.cost, true
 	}
 	return room, sampled
 }
@@ -104,7 +104,8 @@ func (p *Pool) getSkipTimeout(now time.Duration, tracked *item) time.Duration {
 	switch {
 	case !p.IsBusy():
 		return 0
-	case tracked.principal.proposedAt > tracked.waitingSince && now-tracked.principal.proposedAt < p.limits.Late:
+	case tracked.principal.drainedAt > now+p.limits.Rebroadcast &&
+		tracked.principal.proposedAt > tracked.waitingSince && now-tracked.principal.proposedAt < p.limits.Late:
 		return 2 * p.limits.Late
 	}
 	return p.limits.Late
@@ -120,7 +121,7 @@ func (p *Pool) RebroadcastSlowInputs(timeout time.Duration) {
 		if wait < timeout && tracked.waitingSince == tracked.admittedAt {
 			break
 		}
-		switch hasSample := sampled.choose(p.hasExcuse(now, tracked)); {
+		switch hasSample := sampled.choose(p.hasProgress(now, tracked)); {
 		case tracked.timed != nil || wait < timeout+getCostDelay(tracked.cost):
 		case p.isInBacklog(now, tracked):
 			if p.isBacklogSampleDue(now, tracked) {
@@ -131,8 +132,10 @@ func (p *Pool) RebroadcastSlowInputs(timeout time.Duration) {
 		default:
 			// Only a fresh input shows the whole of a steady delay.
 			p.isProbeDue = p.isProbeDue || tracked.waitingSince > p.probedAt
-			isSkipped := now < p.openUntil && wait >= p.getSkipTimeout(now, tracked)
-			if (!*hasSample || isSkipped && !tracked.isProposed && tracked.cost <= room) && p.rebroadcastItem(tracked) {
+			isSkipped := now < p.openUntil && wait >= p.getSkipTimeout(now, tracked) && !tracked.isProposed
+			// A leader that commits a quota of timed inputs before they are overdue serves the share.
+			hasRoom := tracked.cost <= room && (tracked.principal.timedCost < p.limits.Quota || !p.IsBusy())
+			if (!*hasSample || isSkipped && hasRoom) && p.rebroadcastItem(tracked) {
 				room, *hasSample = room-tracked.cost, *hasSample || p.getOwnDelay(tracked) <= maxCostDelay
 			}
 		}

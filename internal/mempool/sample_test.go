@@ -7,7 +7,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/peers"
 )
 
-// The leader has an excuse for the sample of a flood, so that sample cannot stand for another principal's input.
+// The sample of a flood waits behind progress, so that sample cannot stand for another principal's input.
 func TestStarvedFloodTakesOneSampleAndDelaysNoOther(t *testing.T) {
 	h := startHarness(t)
 	honest := h.makeRequests(1, requestSpec{PrincipalIndex: colluderCount})

@@ -111,32 +111,33 @@ func (p *Pool) keepTiming(tracked *item) bool {
 	return false
 }
 
-// hasExcuse reports that the leader is busy with the backlog of the item's principal, or with a broad load.
-func (p *Pool) hasExcuse(now time.Duration, tracked *item) bool {
+// hasProgress reports that the leader is busy with the backlog of the item's principal, or with a broad load.
+func (p *Pool) hasProgress(now time.Duration, tracked *item) bool {
 	return p.isStarvedFlood(now, tracked.principal) || now < max(tracked.principal.all.reachedUntil, tracked.principal.debtUntil) || tracked.priority == priorityOrdinary && p.isOverloaded(now)
 }
 
 // CheckTimers sends the leader the timed inputs that it may lack. It returns the longest wait of a timer,
-// and the longest for which the leader has no excuse. The caller runs it at each tick.
-func (p *Pool) CheckTimers() (longest, longestUnexcused time.Duration) {
+// and the longest of those without hasProgress. The caller runs it at each tick.
+func (p *Pool) CheckTimers() (longest, longestUnserved time.Duration) {
 	now, busyDelay := p.getNow(), time.Duration(0)
 	if p.IsBusy() {
 		busyDelay = p.limits.Rebroadcast
 	}
 	for tracked := range iterateItems(&p.timed) {
+		if p.isStarvedFlood(now, tracked.principal) {
+			tracked.startedAt += max(now-max(p.timersCheckedAt, tracked.startedAt), 0) * (trickleRatio - 1) / trickleRatio
+		}
+		wait, hasProgress := now-tracked.startedAt, p.hasProgress(now, tracked)
 		// The leader most likely has the input from its sender. So where the deadline allows, thirty copies wait for the proposal.
-		if delay := getCostDelay(tracked.cost) + busyDelay; tracked.sentAt == 0 && (delay == 0 || now >= tracked.timedSince+delay) {
+		if delay := getCostDelay(tracked.cost) + busyDelay; tracked.sentAt == 0 && (delay == 0 || wait+p.getOwnDelay(tracked) >= delay) {
 			p.forward(tracked)
 		}
-		wait, hasExcuse := now-tracked.startedAt, p.hasExcuse(now, tracked)
-		if p.isStarvedFlood(now, tracked.principal) {
-			wait /= trickleRatio
-		}
-		if (wait > longest || wait > longestUnexcused && !hasExcuse) && (wait < p.limits.Late/2 || p.keepTiming(tracked)) {
-			if longest = max(longest, wait); !hasExcuse {
-				longestUnexcused = max(longestUnexcused, wait)
+		if (wait > longest || wait > longestUnserved && !hasProgress) && (wait < p.limits.Late/2 || p.keepTiming(tracked)) {
+			if longest = max(longest, wait); !hasProgress {
+				longestUnserved = max(longestUnserved, wait)
 			}
 		}
 	}
-	return longest, longestUnexcused
+	p.timersCheckedAt = now
+	return longest, longestUnserved
 }

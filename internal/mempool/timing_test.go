@@ -9,6 +9,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -30,9 +31,9 @@ func TestProgressMovesTheDeadlinesOfATimedInput(t *testing.T) {
 	for name, test := range map[string]struct {
 		isUrgent bool
 		// step runs at each multiple of stepInterval from first to last.
-		step            func(*harness)
-		first, last     time.Duration
-		late, unexcused time.Duration
+		step           func(*harness)
+		first, last    time.Duration
+		late, unserved time.Duration
 	}{
 		"idle leader":                  {false, doNothing, 0, 0, lateTimeout, lateTimeout},
 		"quota of earlier IDs":         {false, (*harness).serveQuota, 0, noDeadline, noDeadline, noDeadline},
@@ -50,10 +51,11 @@ func TestProgressMovesTheDeadlinesOfATimedInput(t *testing.T) {
 		"few unserved floods":          {false, func(h *harness) { h.startFloods(0, maxUnservedCount) }, 0, noDeadline, lateTimeout, lateTimeout},
 		"starved flood":                {false, (*harness).starveFloods, 0, noDeadline, trickleRatio * lateTimeout, noDeadline},
 		"beside served floods":         {false, func(h *harness) { h.startFloods(0, 1); h.MarkProposed(describeOthers(colluderCount, 2*quota)) }, 0, noDeadline, lateTimeout, lateTimeout},
-		"starved flood that ends":      {false, (*harness).starveFloods, 0, 0, 2 * lateTimeout, 2 * lateTimeout},
-		"flood of others":              {false, func(h *harness) { h.startFloods(1, colluderCount) }, 0, noDeadline, lateTimeout, lateTimeout},
-		"colluders and one more":       {false, commitOthers(colluderCount+1, broadQuotaCount*quota/2-1), 0, noDeadline, lateTimeout, lateTimeout},
-		"ten colluders":                {false, commitOthers(colluderCount, 1000), 0, noDeadline, lateTimeout, lateTimeout},
+		// The timer runs at a third of its speed for 500 ms, and does not jump afterwards.
+		"starved flood that ends": {false, (*harness).starveFloods, 0, 0, 580 * ms, 580 * ms},
+		"flood of others":         {false, func(h *harness) { h.startFloods(1, colluderCount) }, 0, noDeadline, lateTimeout, lateTimeout},
+		"colluders and one more":  {false, commitOthers(colluderCount+1, broadQuotaCount*quota/2-1), 0, noDeadline, lateTimeout, lateTimeout},
+		"ten colluders":           {false, commitOthers(colluderCount, 1000), 0, noDeadline, lateTimeout, lateTimeout},
 		// The tenth commit of 900 passes maxOvertakingCost.
 		"saturation": {false, (*harness).saturateLeader, 0, noDeadline, 8*stepInterval + lateTimeout, noDeadline},
 		"saturation in small commits": {false, func(h *harness) {
@@ -66,17 +68,17 @@ func TestProgressMovesTheDeadlinesOfATimedInput(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := startHarness(t)
 			h.timeRequests(1, requestSpec{IsUrgent: test.isUrgent})
-			late, unexcused := h.measureDeadlines(func(elapsed time.Duration) {
+			late, unserved := h.measureDeadlines(func(elapsed time.Duration) {
 				if elapsed%stepInterval == 0 && elapsed >= test.first && elapsed <= test.last {
 					test.step(h)
 				}
 			})
-			requireEqual(t, "the deadline and the unexcused deadline", [2]time.Duration{late, unexcused}, [2]time.Duration{test.late, test.unexcused})
+			require.Equal(t, "the deadline and the unserved deadline", [2]time.Duration{late, unserved}, [2]time.Duration{test.late, test.unserved})
 		})
 	}
 }
 
-func TestPastServiceIsNoExcuse(t *testing.T) {
+func TestPastServiceIsNoProgress(t *testing.T) {
 	h := startHarness(t)
 	for range 10 {
 		h.serveQuota()
@@ -84,9 +86,9 @@ func TestPastServiceIsNoExcuse(t *testing.T) {
 	}
 	h.submitAll(h.makeRequests(2, requestSpec{})...)
 	h.now += lateTimeout
-	requireEqual(t, "the rebroadcast count", len(h.takeRebroadcasts()), 1)
-	late, unexcused := h.measureDeadlines(func(time.Duration) {})
-	requireEqual(t, "the later of the deadlines", max(late, unexcused), lateTimeout)
+	require.Equal(t, "the rebroadcast count", len(h.takeRebroadcasts()), 1)
+	late, unserved := h.measureDeadlines(func(time.Duration) {})
+	require.Equal(t, "the later of the deadlines", max(late, unserved), lateTimeout)
 }
 
 func TestOnlyTheDebtOfTheLastCostlyInputDelaysANewTimer(t *testing.T) {
@@ -100,18 +102,16 @@ func TestProgressDoesNotRestartTheTimerOfAProposedInput(t *testing.T) {
 	h := startHarness(t)
 	h.proposeInputs(h.timeRequests(1, requestSpec{})...)
 	late, _ := h.measureDeadlines(func(time.Duration) { h.serveQuota() })
-	requireEqual(t, "the deadline", late, lateTimeout)
+	require.Equal(t, "the deadline", late, lateTimeout)
 }
 
-func TestNewLeaderGetsANewDeadlineAndOvertakingLimit(t *testing.T) {
+func TestNewLeaderGetsANewDeadlineThatSaturationDoesNotMove(t *testing.T) {
 	h := startHarness(t)
 	h.timeRequests(1, requestSpec{})
-	h.MarkCommitted(describeOthers(colluderCount+1, maxOvertakingCost))
 	h.now += time.Second
 	h.ChangeLeader()
-	h.requireDeadline(h.limits.Delay + lateTimeout)
-	h.saturateLeader()
-	h.requireDeadline(lateTimeout)
+	late, _ := h.measureDeadlines(func(time.Duration) { h.saturateLeader() })
+	require.Equal(t, "the deadline", late, h.limits.Delay+lateTimeout)
 }
 
 func TestDemandCountsEachInputOnce(t *testing.T) {
@@ -120,15 +120,15 @@ func TestDemandCountsEachInputOnce(t *testing.T) {
 	h.submitAll(inputs[1:]...)
 	h.receiveAll(1, wire.ForwardTimedBroadcast, inputs[1])
 	h.proposeInputs(inputs[1:]...)
-	requireEqual(t, "IsBusy below the threshold", h.IsBusy(), false)
+	require.Equal(t, "IsBusy below the threshold", h.IsBusy(), false)
 	h.receiveAll(1, wire.ForwardTimedBroadcast, inputs[0])
 	h.ChangeLeader()
 	h.now += 2*lateTimeout - 1
-	requireEqual(t, "IsBusy at the threshold, under a new leader", h.IsBusy(), true)
+	require.Equal(t, "IsBusy at the threshold, under a new leader", h.IsBusy(), true)
 	h.now++
 	h.proposeUnknown(1, 1, laterID)
-	requireEqual(t, "IsBusy after the demand has decayed", h.IsBusy(), false)
-	requireEqual(t, "WasBusyWithin the last tick", h.WasBusyWithin(peers.TickInterval), true)
+	require.Equal(t, "IsBusy after the demand has decayed", h.IsBusy(), false)
+	require.Equal(t, "WasBusyWithin the last tick", h.WasBusyWithin(peers.TickInterval), true)
 }
 
 // The pool sees the flood before any leader has served it. A short burst counts only until its share has paid for it.
@@ -141,32 +141,32 @@ func TestFloodGetsALongerDeadlineUnderANewLeader(t *testing.T) {
 			}
 			h.ChangeLeader()
 			late, _ := h.measureDeadlines(func(time.Duration) { h.startFloods(1, maxUnservedCount) })
-			requireEqual(t, "the deadline", late, h.limits.Delay+expected)
+			require.Equal(t, "the deadline", late, h.limits.Delay+expected)
 		})
 	}
 }
 
 func TestTimedInputsAreLimited(t *testing.T) {
 	h := startHarness(t)
-	requireEqual(t, "the count of one principal", len(h.timeRequests(maxTimedCost+1, requestSpec{})), maxTimedCost)
+	require.Equal(t, "the count of one principal", len(h.timeRequests(maxTimedCost+1, requestSpec{})), maxTimedCost)
 	h.receiveAll(1, wire.ForwardTimedBroadcast, h.makeBroadLoad(maxTimedCount/maxTimedCost+1, maxTimedCost)...)
-	requireEqual(t, "the count of all", h.Len(), maxTimedCount)
-	requireEqual(t, "the urgent count beyond that", len(h.timeRequests(2, requestSpec{PrincipalIndex: 20, IsUrgent: true})), 1)
+	require.Equal(t, "the count of all", h.Len(), maxTimedCount)
+	require.Equal(t, "the urgent count beyond that", len(h.timeRequests(2, requestSpec{PrincipalIndex: 20, IsUrgent: true})), 1)
 	h.receiveAll(1, wire.ForwardTimedBroadcast, h.council.NewRejoin(1, 1, certificate.Hash{1}), h.council.NewRejoin(1, 1, certificate.Hash{2}))
-	requireEqual(t, "the count with one member's rejoins", h.Len(), maxTimedCount+2)
+	require.Equal(t, "the count with one member's rejoins", h.Len(), maxTimedCount+2)
 }
 
 func TestLeaderIsNotTimedOnWhatItMayRefuse(t *testing.T) {
 	h := startHarness(t)
 	margin := certificate.RequestWindow - validityMargin
 	for _, offset := range []time.Duration{margin + time.Second, -margin - time.Second} {
-		requireEqual(t, "the timed count near a validity limit", len(h.timeRequests(1, requestSpec{Time: h.getTime().Add(offset)})), 0)
+		require.Equal(t, "the timed count near a validity limit", len(h.timeRequests(1, requestSpec{Time: h.getTime().Add(offset)})), 0)
 	}
-	requireEqual(t, "the timed count", len(h.timeRequests(1, requestSpec{Time: h.getTime().Add(100*time.Millisecond - margin)})), 1)
+	require.Equal(t, "the timed count", len(h.timeRequests(1, requestSpec{Time: h.getTime().Add(100*time.Millisecond - margin)})), 1)
 	h.machine.Commit(h.buildBlock(h.timeRequests(1, requestSpec{})...)) // as if bulk catch-up had applied it
 	h.now += time.Second
 	h.requireDeadline(noDeadline)
-	requireEqual(t, "Len", h.Len(), 0)
+	require.Equal(t, "Len", h.Len(), 0)
 }
 
 func runEvery(interval time.Duration, step func(*harness)) func(*harness) {
@@ -217,7 +217,7 @@ func TestOneSampleStandsForAllSlowInputs(t *testing.T) {
 			h.submitAll(inputs...)
 			for ; h.now < start+test.expected; h.now += peers.TickInterval {
 				test.step(h)
-				requireEqual(t, "the rebroadcast count after "+(h.now-start).String(), len(h.takeRebroadcasts()), 0)
+				require.Equal(t, "the rebroadcast count after "+(h.now-start).String(), len(h.takeRebroadcasts()), 0)
 			}
 			if test.step(h); test.expected != noDeadline {
 				requireInputs(t, "the rebroadcast", h.takeRebroadcasts(), inputs[0])
@@ -325,7 +325,7 @@ func TestRebroadcastWindowOpensWhenTheLeaderServesOnlyTheSample(t *testing.T) {
 func TestPeersInputsAreForwardedOnlyOnATickAndIfNotProposed(t *testing.T) {
 	h := startHarness(t)
 	inputs := h.timeRequests(2, requestSpec{})
-	requireEqual(t, "the message count before the tick", len(h.TakeForwards(false)), 0)
+	require.Equal(t, "the message count before the tick", len(h.TakeForwards(false)), 0)
 	h.proposeInputs(inputs[0])
 	h.CheckTimers()
 	requireInputs(t, "the forward", h.takeSent(wire.ForwardTimed), inputs[1])
@@ -358,7 +358,7 @@ func TestRejoinIsNotTimedJustAfterItsRateLimit(t *testing.T) {
 	for h.screenInput(makeRejoin()) != nil {
 		h.now += time.Second
 	}
-	requireEqual(t, "the verified count at the limit", h.receiveAll(1, wire.ForwardTimedBroadcast, makeRejoin()), 0)
+	require.Equal(t, "the verified count at the limit", h.receiveAll(1, wire.ForwardTimedBroadcast, makeRejoin()), 0)
 	h.now += validityMargin
-	requireEqual(t, "the verified count after validityMargin", h.receiveAll(1, wire.ForwardTimedBroadcast, makeRejoin()), 1)
+	require.Equal(t, "the verified count after validityMargin", h.receiveAll(1, wire.ForwardTimedBroadcast, makeRejoin()), 1)
 }

@@ -72,26 +72,27 @@ func TestReviewOneBurstIsNoFlood(t *testing.T) {
 // A principal sends 280 units a second in requests of 31 units, and the leader skips one.
 func TestReviewLargeRequestIsSampledFromABacklog(t *testing.T) {
 	c := startSmallProgressCase(t, Strategy{Byzantine: "even", RequestRate: 5})
-	victim, shape := c.clients.engineers[0], requestShape{paddingSize: 11_500}
-	c.repeatEvery(110*time.Millisecond, func() { c.sendHonestCall(victim, shape) })
+	sender, shape := c.clients.engineers[0], requestShape{paddingSize: 11_500}
+	c.repeatEvery(110*time.Millisecond, func() { c.sendHonestCall(sender, shape) })
 	c.runFor(time.Second)
-	c.censorInput(c.createInput(victim, shape, false))
+	c.censorInput(c.createInput(sender, shape, false))
 }
 
 // A principal sends one costly request a second, which is a third of its share.
 func TestReviewTwoCostlyRequestsAreNoFlood(t *testing.T) {
 	c := startFalseStarvation(t)
 	c.runFor(time.Second)
-	victim, shape := c.clients.engineers[0], requestShape{gateCount: 300}
-	c.sendHonestCall(victim, shape)
+	sender, shape := c.clients.engineers[0], requestShape{gateCount: 300}
+	c.sendHonestCall(sender, shape)
 	c.runFor(time.Second)
-	c.censorInput(c.createInput(victim, shape, false))
+	c.censorInput(c.createInput(sender, shape, false))
 }
 
 // The leader serves only timed requests, and those just before they are overdue. It pads its blocks so that the members are busy.
 func TestReviewLeaderCannotThrottleTheRebroadcastWindow(t *testing.T) {
 	for name, tactics := range map[string][]Tactic{
 		"claimed_delay": {{Action: actionCensor, DelayMs: 280}, {Action: "falsify", Field: "ProcessingDelay", Variant: "maximum"}},
+		"no_claim":      {{Action: actionCensor, DelayMs: 175}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startSmallProgressCase(t, Strategy{Byzantine: "even", RequestRate: 2000, Tactics: append([]Tactic{{Action: actionCensor, Mode: 1}}, tactics...)})

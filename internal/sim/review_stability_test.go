@@ -80,6 +80,7 @@ func TestReviewOverloadBesideAFlood(t *testing.T) {
 		flood                Tactic
 	}{
 		"urgent":        {200, 6000, Tactic{Action: actionSubmit, Variant: variantUrgent, IntervalMs: 18, Count: 274, Mode: 1}},
+		"costly":        {200, 20_000, Tactic{Action: actionSubmit, IntervalMs: 10, Count: 10, SetSize: 300, CopyCount: 3}},
 		"urgent_costly": {fastHostPercent, 6000, urgentCostlyFlood},
 	} {
 		t.Run(name, func(t *testing.T) {
