@@ -181,3 +181,8 @@ A review by a model that wrote none of these changes. It read each commit, and p
 | promises `TestPromises` | A fourth round has an overload, and the load has more governance. P4 is checked from 0.5 s after a fault was really injected, where it was 2 s after its scheduled time. Each planted fault also gets its events. It enforces neither the new checks of P8 nor `coverage`, which have unit tests. |
 | promises `TestWaitOverItsBoundNeedsMoreThanFFaults` | Its ten rows are the same, and five are new. It counts only the violations of P7, since `coverage` is new. |
 | enforcement `TestSudoAdmitsOnlyWithUnusedApprovalForTheHost` | The test's host grants the two commands that it runs, since the recipe no longer grants any. |
+| mempool `TestForwardWindowShrinksBesideOtherBacklogs`, `TestOnePeersFloodDisplacesNothingOfAnother`, `TestBlockStaysWithinItsLimits` | They follow new rules: the window shrinks beside any backlog, a peer has 8,192 units at the leader, and a block has 256 units of costly inputs. |
+| mempool `TestNewLeaderGetsANewDeadlineThatSaturationDoesNotMove`, the row "starved flood that ends", and the two tests of resending | Saturation no longer moves a timer that has outlasted a leader. A flood's timer runs slowly and does not jump. A timed copy goes out at a tick. |
+| pacemaker's rows "silent" | A complaint after 140 ms instead of 110, and only with a timed input |
+| pacemaker `TestConsecutiveLeadersShareTheDeadlineExtension` | Its third leader is timed after its first deadline, which `TestBusyCouncilExtendsANewLeadersDeadlineByItsWork` covers. |
+| sim `busy-council-over-one-leader-bound.json`, from the patch of open violations | At 2,000 requests a second its busiest principal sends 333 units, over the share of 300. That form stays in the patch, and the tree has it at 1,750. |
