@@ -164,7 +164,7 @@ A review by a model that wrote none of these changes. It read each commit, and p
 
 | Test and change | Finding | Now |
 |---|---|---|
-| mempool `TestEachFloodGetsFourFifthsOfWhatRemainsFreeOrOneInput` marks its principals as over their shares first. | Weaker. It no longer covered a flood's first burst, and passed when demand marked nobody. No test of the package failed without the limit on the new reserve. | Added: `TestFirstBurstGetsNoMoreThanAKnownFlood`, `TestReserveOfPrincipalsWithinTheirSharesIsLimited`. No unit test fails if a shed principal is not marked. |
+| mempool `TestEachFloodGetsFourFifthsOfWhatRemainsFreeOrOneInput` marks its principals as over their shares first. | Weaker. It no longer covered a flood's first burst, and passed when demand marked nobody. No test of the package failed without the limit on the new reserve. | Added: `TestFirstBurstGetsNoMoreThanAKnownFlood`, `TestReserveOfPrincipalsWithinTheirSharesIsLimited`. Added later: `TestShedPrincipalCountsAsOverItsShare`. |
 | sim `TestReviewOverloadBesideAFlood/costly` and `TestReviewLeaderCannotThrottleTheRebroadcastWindow/no_claim` failed, and moved to `experiments/open-violations.patch`. | Weaker: nothing replaced them. The patch restores each as a row with its test's assertions. Their drafts are not in the repository, so the rows could not be compared. | **Open** for as long as they are in that patch |
 | sim `TestProgress*` need `-progress`. | As strict in CI, whose pattern selects all ten tests that the flag skips. A plain `go test` skips them. | Unchanged |
 | overload `TestLoadReplacesNoLeaderAndFailsNoHonestRequest` needs `-overload`, and CI runs it alone. Beside other packages its two CPUs carried 384 requests a second, and the leader handed over as slow. | The load and the assertions are the same, and CI runs it. The setting is easier: it no longer covers members whose CPUs other programs take. | Unchanged |
@@ -173,16 +173,20 @@ A review by a model that wrote none of these changes. It read each commit, and p
 | The simulator's relay tests read a route from the last heartbeat. | `TestMemberThatDropsItsRelayGetsTheVotesThatItMissed` was weaker: only its old form failed when a new route waited for the next heartbeat. | It requires the announcement within 40 ms. That takes 30, and 60 with the fault. |
 | logstore `TestHashesAndProofsMatchPackageTlog` and `TestProofsAndLookupsAt66BillionEntries` leave roots and consistency proofs to package tlog. | By reading, as strict for the code that remains: every node, and 1,000 inclusion proofs, are still compared. | Unchanged |
 
-## Changes without a second check
+## Second check of the last changes
 
-| Test | Now |
-|---|---|
-| consensus `TestTranscripts/long_chain` and `released_lock` | Fetched blocks no longer go to the verifier, since they have a QC. The limit of two blocks in the verifier is tested with proposals across a view change instead. |
-| promises `TestPromises` | A fourth round has an overload, and the load has more governance. P4 is checked from 0.5 s after a fault was really injected, where it was 2 s after its scheduled time. Each planted fault also gets its events. It enforces neither the new checks of P8 nor `coverage`, which have unit tests. |
-| promises `TestWaitOverItsBoundNeedsMoreThanFFaults` | Its ten rows are the same, and five are new. It counts only the violations of P7, since `coverage` is new. |
-| enforcement `TestSudoAdmitsOnlyWithUnusedApprovalForTheHost` | The test's host grants the two commands that it runs, since the recipe no longer grants any. |
-| mempool `TestForwardWindowShrinksBesideOtherBacklogs`, `TestOnePeersFloodDisplacesNothingOfAnother`, `TestBlockStaysWithinItsLimits` | They follow new rules: the window shrinks beside any backlog, a peer has 8,192 units at the leader, and a block has 256 units of costly inputs. |
-| mempool `TestNewLeaderGetsANewDeadlineThatSaturationDoesNotMove`, the row "starved flood that ends", and the two tests of resending | Saturation no longer moves a timer that has outlasted a leader. A flood's timer runs slowly and does not jump. A timed copy goes out at a tick. |
-| pacemaker's rows "silent" | A complaint after 140 ms instead of 110, and only with a timed input |
-| pacemaker `TestConsecutiveLeadersShareTheDeadlineExtension` | Its third leader is timed after its first deadline, which `TestBusyCouncilExtendsANewLeadersDeadlineByItsWork` covers. |
-| sim `busy-council-over-one-leader-bound.json`, from the patch of open violations | At 2,000 requests a second its busiest principal sends 333 units, over the share of 300. That form stays in the patch, and the tree has it at 1,750. |
+A review by a model that wrote none of these changes. It read each commit, and planted 15 faults in `consensus`, `mempool` and `pacemaker`. Four passed their package's tests, and each now fails one.
+
+| Test and change | Finding | Now |
+|---|---|---|
+| consensus `TestTranscripts/long_chain` and `released_lock`: fetched blocks have a QC, and no longer go to the verifier. | As strict. The transcripts fail with three blocks in the verifier, and if a block that was found invalid skips its signatures. | Unchanged |
+| promises `TestPromises` has an overload and more governance, and checks P4 from 0.5 s after a fault was really injected. | By reading, stricter. It enforces every check that it did before. The checks of P8 and `coverage` are new, and only unit tests enforce them. | Unchanged |
+| promises `TestWaitOverItsBoundNeedsMoreThanFFaults` counts only violations of P7. | By reading, as strict: the old form ran no other check. Its ten rows are the same, and five are new. | Unchanged |
+| enforcement `TestSudoAdmitsOnlyWithUnusedApprovalForTheHost`: the host grants its two commands. | By reading, the same assertions. A new test requires the refusal of a third command. | Unchanged |
+| mempool `TestForwardWindowShrinksBesideOtherBacklogsAndKeepsTheOrder`, and the test of one peer's flood at the leader | As strict. The first fails if the window does not shrink, and the second has an exact, lower limit. | Unchanged |
+| mempool `TestBlockStaysWithinItsLimits` has inputs of one unit. | Weaker. Every limit became a multiple of the cost, so it passed with a block over `MaxBlockCost`, and with no last input above `Cost`. | Added: `TestLastInputMayExceedTheLimitsButNotMaxBlockCost` |
+| mempool `TestNewLeaderGetsANewDeadlineThatSaturationDoesNotMove`, and the row "starved flood that ends" | Exact deadlines for the new rules. The first fails if saturation moves the timer. A flood's deadline in that row is 580 ms instead of 500, by design. | Unchanged |
+| mempool's two tests of resending: a timed copy goes out at a tick. | As strict. No unit test required that copy on a new connection. | Added: `TestPeersTimedInputIsResentOnANewConnection` |
+| pacemaker's rows "silent" | 140 ms instead of 110, by design, and still exact. A row fails if silence counts without a timed input. | Unchanged |
+| pacemaker `TestConsecutiveLeadersShareTheDeadlineExtension` times its third leader later. | As strict about the shared extension. No test required that the new allowance of T / 4 ends. | Added: `TestLeaderWithoutAnExtensionGetsMoreTimeOnlyForItsFirstDeadline` |
+| sim `padding-leader-beside-a-busy-principal.json` has 1,750 requests a second instead of 2,000. | A lighter workload, in which the busiest principal is within its share. With 2,000 and no skew, one run had a longest wait of 522 ms. | **Open** for the skewed 2,000, which is `principal-above-its-share.json` in the patch |

@@ -23,3 +23,21 @@ func TestReserveOfPrincipalsWithinTheirSharesIsLimited(t *testing.T) {
 	}
 	require.Equal(t, "the admitted cost", admittedCost, maxLocalCost+reservedLocalCost+principalCount*baseLocalCost)
 }
+
+// The principal sends less than a second of its share, so only the refusal can mark it.
+func TestShedPrincipalCountsAsOverItsShare(t *testing.T) {
+	h := startHarness(t)
+	h.commitFor(expiryWait * lateTimeout)
+	h.submitAll(h.makeRequests(loneWindowCost/largeCost+1, requestSpec{PrincipalIndex: 1, PaddingSize: largePadding})...)
+	inputs := h.makeRequests(quota, requestSpec{})
+	h.submitAll(inputs...)
+	h.commitFor(lateTimeout)
+	h.serveQuota()
+	author := h.getPrincipal(inputs[0].Principal())
+	require.Equal(t, "isOverShare before the refusal", author.isOverShare, false)
+	require.Equal(t, "the error", h.Submit(h.makeRequests(1, requestSpec{})[0]), ErrBacklog)
+	h.updateFloods(h.now + overShareDuration - 1)
+	require.Equal(t, "isOverShare within overShareDuration", author.isOverShare, true)
+	h.updateFloods(h.now + overShareDuration)
+	require.Equal(t, "isOverShare after overShareDuration", author.isOverShare, false)
+}

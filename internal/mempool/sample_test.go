@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/bulwark-council/bulwark/internal/peers"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 // The sample of a flood waits behind progress, so that sample cannot stand for another principal's input.
@@ -21,5 +23,15 @@ func TestStarvedFloodTakesOneSampleAndDelaysNoOther(t *testing.T) {
 	}
 	if hasHonest := slices.Contains(rebroadcasts, honest[0]); !hasHonest || len(rebroadcasts) > 2 {
 		t.Errorf("the member rebroadcast %d inputs in lateTimeout (the honest one: %t), expected the honest one and one of the floods", len(rebroadcasts), hasHonest)
+	}
+}
+
+func TestPeersTimedInputIsResentOnANewConnection(t *testing.T) {
+	h := startHarness(t)
+	h.receiveAll(1, wire.ForwardTimedBroadcast, h.makeRequests(1, requestSpec{})...)
+	for range 2 {
+		h.CheckTimers()
+		require.Equal(t, "the count of timed copies", len(h.takeSent(wire.ForwardTimed)), 1)
+		h.ResendAll()
 	}
 }

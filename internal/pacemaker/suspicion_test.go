@@ -288,3 +288,13 @@ func TestOverdueTimeDoesNotAddUpDuringStartUp(t *testing.T) {
 	h.isCommitting = true
 	h.requireComplaint(2*minLateTimeout, 1)
 }
+
+func TestLeaderWithoutAnExtensionGetsMoreTimeOnlyForItsFirstDeadline(t *testing.T) {
+	h := startSettled(t)
+	h.failViews(1)
+	h.isCommitting, h.observed.IsBusy, h.usedExtension = true, true, h.timeouts.MaxDeadlineExtension
+	slowQuorum(h, 90*time.Millisecond)
+	h.runFor(minLateTimeout / 2)
+	startTimer(h)
+	h.requireComplaint(minLateTimeout, 2)
+}
