@@ -190,3 +190,26 @@ A review by a model that wrote none of these changes. It read each commit, and p
 | pacemaker's rows "silent" | 140 ms instead of 110, by design, and still exact. A row fails if silence counts without a timed input. | Unchanged |
 | pacemaker `TestConsecutiveLeadersShareTheDeadlineExtension` times its third leader later. | As strict about the shared extension. No test required that the new allowance of T / 4 ends. | Added: `TestLeaderWithoutAnExtensionGetsMoreTimeOnlyForItsFirstDeadline` |
 | sim `padding-leader-beside-a-busy-principal.json` has 1,750 requests a second instead of 2,000. | A lighter workload, in which the busiest principal is within its share. With 2,000 and no skew, one run had a longest wait of 522 ms. | **Open** for the skewed 2,000, which is `principal-above-its-share.json` in the patch |
+
+## The checker's model of governance
+
+A 20-minute run of `test/promises` on an overloaded council had 66 violations of `decisions`, and 20 of its 43 membership changes. Its record was lost, so this rests on
+the report's counts and on a reproduction. The checker was wrong. The approval of change 21 got no answer and was never ordered, and the driver went on. The council
+rightly denied the next 22 proposals for their sequence numbers, which the model did not track.
+
+| Count in the report | Explanation |
+|---|---|
+| 23 missing changes | Change 21, and the 22 after it |
+| 66 violations | Three for each of the 22: the proposal, its review, and "never decided" |
+| 40 entries with `invalid_change` | Those 22, and one invalid change set from each of the 18 suspensions |
+| 25 more cases of `decisions` than entries with a request | What the model still held as pending: those 22, and the 3 that the log left pending (121 less 118) |
+
+Had change 21 itself been denied, there would be 23 such proposals and an odd number of violations. The council has three other grounds for `invalid_change` of a well-formed
+membership: a reused key, a second membership change in the block, and a change of rules in the block. The load has none of them.
+
+| Change | Why it is as strict |
+|---|---|
+| The model denies a membership that is not the next one, when it is proposed and when it is approved. It also denies a resumption whose principal's status changed while it was pending, which a late approval would have shown next. | It still predicts one outcome. `TestModelPredictsGovernanceAfterUnansweredCalls` runs the real state machine, and alters each entry to each other outcome. With the old model its first row has exactly 66 violations. |
+| The driver repeats a membership proposal and its approval until they get a certificate, or until two minutes after the load. | Each attempt without an answer still violates `P6 clients answered`, and `membership changes` still requires every change. `TestMembershipChangesAreRepeatedUntilTheyAreAnswered` covers it. |
+
+These two changes have had no second check.

@@ -56,7 +56,7 @@ func (r *recorder) offerLoad(ctx context.Context, endAt time.Time, rate float64)
 	for id := range r.members {
 		group.Go(func() { r.sampleMember(loadContext, id) })
 	}
-	group.Go(func() { r.changeMemberships(ctx) })
+	group.Go(func() { r.changeMemberships(ctx, getSigners()[administratorPrefix], endAt) })
 	// runRepeatedly sleeps for up to maxDelay before each call of run.
 	runRepeatedly := func(maxDelay time.Duration, run func(context.Context)) {
 		group.Go(func() {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/wait"
@@ -20,6 +21,10 @@ const (
 	replacementPeriod = 3
 	// maxRotationLead is the longest time from the approval of a rotation to the faults of its round.
 	maxRotationLead = 100 * time.Millisecond
+	// changeRetryDelay separates the attempts of a proposal or an approval.
+	changeRetryDelay = time.Second
+	// maxChangeOverrun ends those attempts, so that a run on a council that never recovers still saves its record.
+	maxChangeOverrun = 2 * clientTimeout
 )
 
 // membershipChange gives members new keys. IDs, sites and addresses stay, so that the lab can run and fail every member.
@@ -87,16 +92,28 @@ func generateMemberships(directory string, genesis *certificate.Membership, chan
 	return nil
 }
 
-// changeMemberships proposes each change as soon as the previous one is decided, and approves it at its time.
-func (r *recorder) changeMemberships(ctx context.Context) {
-	administrators := getSigners()[administratorPrefix]
+// changeMemberships proposes each change as soon as the previous one is decided, and approves it at its time. Each change needs
+// the previous one, so both calls are repeated until they get a certificate, or until maxChangeOverrun after endAt.
+func (r *recorder) changeMemberships(ctx context.Context, administrators []client.Signer, endAt time.Time) {
+	// Each attempt has a new ID, which cannot have expired. A second proposal stays pending or is denied, and a second approval is denied.
+	retryCall := func(call func() *client.Result) *client.Result {
+		for {
+			if result := call(); result != nil || time.Since(endAt) > maxChangeOverrun || wait.Sleep(ctx, changeRetryDelay) != nil {
+				return result
+			}
+		}
+	}
 	for _, change := range r.changes {
-		pending := r.proposeChanges(ctx, administrators[0], certificate.Change{Kind: certificate.ChangeSetMembership, Membership: change.Next})
+		pending := retryCall(func() *client.Result {
+			return r.proposeChanges(ctx, administrators[0], certificate.Change{Kind: certificate.ChangeSetMembership, Membership: change.Next})
+		})
 		if pending == nil {
-			return // checkAnswer reports it
+			return // checkMemberships reports it
 		}
 		_ = wait.Sleep(ctx, r.record.getFaultTime(change.At).Sub(r.readClock()))
-		r.approvePending(ctx, administrators[1], pending)
+		if retryCall(func() *client.Result { return r.approvePending(ctx, administrators[1], pending) }) == nil {
+			return
+		}
 	}
 }
 

@@ -45,6 +45,8 @@ type pendingRequest struct {
 	reviewerRole  string
 	requiredCount int
 	approvers     []string
+	// statusChangeCount is, for a proposal, the count of the principal that it names when it was proposed.
+	statusChangeCount int
 	// final is the decision that the reviews so far call for, or zero.
 	final prediction
 }
@@ -72,12 +74,17 @@ type model struct {
 	freezeExpiries map[string]certificate.Timestamp
 	// longLeaseCount counts the flooder's leases, none of which ends during a run.
 	longLeaseCount int
+	// membershipSequence is the sequence number of the membership in force.
+	membershipSequence uint64
+	// statusChangeCounts counts the accepted suspensions and resumptions of each principal.
+	statusChangeCounts map[string]int
 }
 
 func newModel() *model {
 	return &model{
 		isSuspended: map[string]bool{}, pending: map[requestKey]*pendingRequest{}, approvals: map[requestKey]unusedApproval{},
 		quotaUses: map[string][]certificate.Timestamp{}, leases: map[string]lease{}, freezeExpiries: map[string]certificate.Timestamp{},
+		statusChangeCounts: map[string]int{},
 	}
 }
 
@@ -85,6 +92,7 @@ func newModel() *model {
 // order of the log, this shows that the submissions are linearizable.
 func (c *checker) checkDecisions() {
 	m := newModel()
+	m.membershipSequence = c.genesis.Sequence()
 	for index, entry := range c.entries {
 		if m.now = entry.Time; entry.Request == nil {
 			continue
@@ -123,8 +131,7 @@ func (m *model) applyEntry(entry *certificate.Entry) (result prediction) {
 		m.approvals[getKey(request)] = unusedApproval{slices.Collect(request.AllResources()), m.now.Add(result.Validity), entry.Decision.Reviewers}
 	}
 	if result == accepted && request.Kind == certificate.RequestGovernance {
-		change := getChanges(request)[0]
-		m.isSuspended[change.Name] = change.Kind == certificate.ChangeSuspend
+		m.applyChange(getChanges(request)[0])
 	}
 	return result
 }
@@ -209,7 +216,7 @@ func (m *model) decideReview(request *certificate.Request) prediction {
 		pending.final = denied
 	case m.countActiveApprovers(pending, pending.approvers) < pending.requiredCount:
 	case pending.request.Kind == certificate.RequestGovernance:
-		pending.final = accepted
+		pending.final = m.decideApprovedProposal(pending)
 	default:
 		pending.final = approveFor(pending.request, defaultValidity)
 	}
@@ -254,22 +261,4 @@ func (m *model) decideUse(request *certificate.Request) prediction {
 	}
 	m.approvals[key] = unusedApproval{slices.DeleteFunc(approval.resources, isUsed), approval.expiry, approval.reviewers}
 	return accepted
-}
-
-// getChanges returns the changes of a proposal. A valid proposal of the load has exactly one.
-func getChanges(proposal *certificate.Request) certificate.ChangeSet {
-	return mustSucceed(certificate.ParseChangeSet(proposal.Payload))
-}
-
-func isInvalidChange(change certificate.Change) bool { return change.Name == unregisteredPrincipal }
-
-func (m *model) decideGovernance(request *certificate.Request) prediction {
-	switch {
-	case !hasRole(request.Principal, "admin"), slices.ContainsFunc(getChanges(request), isInvalidChange):
-		return denied
-	case getChanges(request)[0].Kind == certificate.ChangeSuspend:
-		return accepted
-	default:
-		return m.addPending(request, governanceReviewPeriod, "admin", 1)
-	}
 }
