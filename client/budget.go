@@ -14,9 +14,9 @@ const (
 	// proportion to the client's rate: a thousand light clients may each be spending theirs.
 	burstMemory = time.Second
 
-	// These are all that a slow council gets: a twentieth of the calls, and one copy every two seconds.
+	// These are all that a slow council gets: a twentieth of the calls, and two copies in five seconds.
 	refillPerCall   = 0.05
-	refillPerSecond = 0.5
+	refillPerSecond = 0.4
 	// A timely call shows that the council is fast, and pays for taking another to the whole pool.
 	refillPerTimelyCall = 10
 	// The first startupCallCount calls earn one more, in the client's first burstMemory: none has been timely yet.

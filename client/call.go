@@ -281,8 +281,9 @@ func (c *Client) startRound(call *call, neededCount int, now time.Time) {
 	}
 	if call.isSubmission() && !call.needsAgreement() && call.round < roundRetry {
 		count = min(count, c.pool.size-len(call.attempts))
-		// A busy client probes a round earlier, so that a stall is known before its calls go to the whole pool.
-		needsProbe := call.round == roundWholePool || c.isBusy()
+		// With several late calls the probe comes a round earlier, so that a stall is known before they go to the whole pool.
+		needsProbe := call.round == roundWholePool || now.Sub(c.probe.hedgedAt) < minHedgeDelay
+		c.probe.hedgedAt = now
 		c.probe.isDue = c.probe.isDue || needsProbe && c.probe.call == nil && c.probe.getCouncilDelay(now) == 0
 	}
 	c.requestHedges(call, count)

@@ -6,9 +6,11 @@ import (
 )
 
 const (
-	// probeInterval separates the probes of a slow council, and a result expires after probeMemory.
-	probeInterval = time.Second
-	probeMemory   = 3 * time.Second
+	// probeInterval separates a busy client's probes of a slow council. In lightProbeInterval the budget earns another client's.
+	probeInterval      = time.Second
+	lightProbeInterval = 25 * time.Second
+	// A result expires probeMemory after the last late success that came before the next probe was due.
+	probeMemory = 3 * time.Second
 	// maxHedgeDelay bounds the hedge delay on a slow council. The budget limits the copies of slower calls.
 	maxHedgeDelay = 400 * time.Millisecond
 )
@@ -23,9 +25,11 @@ type probe struct {
 	// isDue sends the next submission to the whole pool at once. A call that gets
 	// there in rounds gives only a lower bound, since an earlier attempt may complete it.
 	isDue bool
-	// delay is the duration of the last probe, if that was late. It counts until expiresAt.
-	delay     time.Duration
-	expiresAt time.Time
+	// hedgedAt is the time at which a submission last began one of its first two rounds.
+	hedgedAt time.Time
+	// delay is the duration of the last probe, if that was late. It counts from measuredAt until expiresAt.
+	delay                 time.Duration
+	measuredAt, expiresAt time.Time
 	// answeredAt is the time of the last successful submission, and resumedAt that of the first after a stall.
 	answeredAt, resumedAt time.Time
 }
@@ -64,13 +68,14 @@ func (c *Client) endProbe(call *call, now time.Time) {
 	if p.isStalled(now) {
 		p.resumedAt = now
 	}
-	delay := now.Sub(p.sentAt)
+	// The council's latency is between these two.
+	delay, callLatency := now.Sub(p.sentAt), now.Sub(call.attempts[0].sentAt)
 	switch p.call = nil; {
 	case delay < minHedgeDelay:
-	case call.round > 0 && p.sentAt.After(call.attempts[0].sentAt):
+	case callLatency > 2*delay:
 		p.delay, p.expiresAt, p.isDue = max(p.getCouncilDelay(now), delay), now.Add(minHedgeDelay), true
 	default:
-		p.delay, p.expiresAt = delay, now.Add(probeMemory)
+		p.delay, p.measuredAt, p.expiresAt = callLatency, now, now.Add(probeMemory)
 	}
 }
 
@@ -84,12 +89,22 @@ func (c *Client) recordCouncilLatency(latency time.Duration, now time.Time) {
 		p.call, p.delay, p.isDue = nil, 0, false
 		c.resetScores(now)
 	}
+	if latency < minHedgeDelay {
+		c.router.peakSilence = 0
+	}
+	if p.getLastDelay(now) > 0 && now.Sub(p.measuredAt) < lightProbeInterval {
+		p.expiresAt = now.Add(probeMemory)
+	}
 }
 
 // sendProbe sends a new submission to the whole pool, if a probe is due and the budget has its copies.
 func (c *Client) sendProbe(call *call, now time.Time) {
 	p := &c.probe
-	isDue := p.isDue || c.isBusy() && p.getCouncilDelay(now) > 0 && p.expiresAt.Sub(now) < probeMemory-probeInterval
+	interval := lightProbeInterval
+	if c.isBusy() {
+		interval = probeInterval
+	}
+	isDue := p.isDue || p.getCouncilDelay(now) > 0 && now.Sub(p.measuredAt) > interval
 	if p.call != nil || !isDue || c.budget.tokens < float64(c.pool.size-1) {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
 var testTime = time.Unix(1e9, 0)
@@ -155,6 +156,18 @@ func TestStallDoesNotExcuseSilenceAtLeaderSite(t *testing.T) {
 		c.endpoints[0].stream.unanswered[0] = waiting.attempts[0]
 		if c.updatePreferred(testTime); len(waiting.attempts) != expectedCount {
 			t.Errorf("the call has %d attempts with the leader at site %s, expected %d", len(waiting.attempts), leaderSite, expectedCount)
+		}
+	}
+}
+
+func TestSilenceRunsFromLastAnswerWhileOthersAreDue(t *testing.T) {
+	c := newPooledClient("a")
+	e := c.endpoints[0]
+	e.stream.endpoint, e.stream.unanswered = e, map[uint64]*attempt{0: {call: new(call)}, 1: {call: new(call)}}
+	for tag, isSilenceExpected := range []bool{true, false} {
+		err := c.deliverAnswers(e.stream, nil, &bulwarkv1.SubmitStreamResponse{Refusals: []*bulwarkv1.TaggedRefusal{{Tag: uint64(tag)}}})
+		if isSilent := c.isSilent(e, time.Now().Add(time.Second)); err != nil || isSilent != isSilenceExpected {
+			t.Errorf("after answer %d: got error %v and isSilent = %t, expected %t", tag, err, isSilent, isSilenceExpected)
 		}
 	}
 }

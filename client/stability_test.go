@@ -77,7 +77,7 @@ func TestOverloadIsNotAmplifiedAndEndsWithin3Seconds(t *testing.T) {
 	runClientGroups(t, 100, func(t *testing.T, g *clientGroup) {
 		g.council.Capacity.Store(500)
 		g.startCalls(1000, 6*time.Second)
-		g.checkAmplification(t, 1.3, 1.5)
+		g.checkAmplification(t, 1.3, 1.3)
 		g.startCalls(100, 3*time.Second)
 		latencies := g.startCalls(100, 2*time.Second)
 		g.calls.Wait()
@@ -87,6 +87,26 @@ func TestOverloadIsNotAmplifiedAndEndsWithin3Seconds(t *testing.T) {
 			checkLatencies(t, "afterwards", latencies, failoverLimit)
 		}
 	})
+}
+
+// Each of 20 clients makes 2 calls a second. The first seconds are not counted: the bound on a
+// call's wait takes the first late one to the whole pool, which is ten copies for twelve calls.
+func TestLongOverloadIsNotAmplifiedByLightClients(t *testing.T) {
+	for name, overload := range map[string]func(*apitest.Council){
+		"refusals": func(council *apitest.Council) { council.Capacity.Store(20) },
+		"delay":    func(council *apitest.Council) { council.ExtraCommitDelay.Store(int64(500 * time.Millisecond)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runClientGroups(t, 40, func(t *testing.T, g *clientGroup) {
+				overload(g.council)
+				g.startCalls(40, 6*time.Second)
+				g.requestCount, g.submissionOffset = 0, g.council.CountSubmissions()
+				g.startCalls(40, 30*time.Second)
+				g.checkAmplification(t, 1.3, 1.3)
+				g.calls.Wait()
+			})
+		})
+	}
 }
 
 func TestRisingLatencyIsNotAmplified(t *testing.T) {

@@ -49,7 +49,7 @@ type stream struct {
 	unanswered map[uint64]*attempt
 	// queue holds the tags that wait for the sender. Those of calls that have ended are skipped.
 	queue []uint64
-	// unansweredSince is the time of the first submission after the last answer, or zero.
+	// unansweredSince is the time of the last answer if others were then due, or else of the first submission after it, or zero.
 	unansweredSince time.Time
 }
 
@@ -213,11 +213,15 @@ func (c *Client) deliverAnswers(s *stream, header *certificate.CertifiedHeader, 
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	now := time.Now()
 	deliver := func(tag uint64, answer answer) {
-		s.unansweredSince = time.Time{}
 		if a := s.unanswered[tag]; a != nil {
 			delete(s.unanswered, tag)
 			a.deliver(answer)
+			c.router.recordSilence(s.endpoint.getSilence(now), now)
+		}
+		if s.unansweredSince = (time.Time{}); len(s.unanswered) > 0 {
+			s.unansweredSince = now
 		}
 	}
 	for _, entry := range message.GetEntries() {
