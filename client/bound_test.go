@@ -159,6 +159,32 @@ func TestEmptyBudgetLeavesNoCallWithFaultyMember(t *testing.T) {
 	})
 }
 
+// Only one member of the pool forwards, and the client has made one probe of the stall's calls.
+func TestCallsWithheldInStallReachHonestMemberSoonAfterIt(t *testing.T) {
+	const stall = 4 * time.Second
+	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
+		c, a := connectToAdversary(t, council, apitest.HomeSite)
+		offerLoad(t, c, 50*time.Millisecond, 2*time.Second)
+		a.setFault(memberFaults["drops requests"])
+		council.IsHalted.Store(true)
+		time.AfterFunc(stall, func() { council.IsHalted.Store(false) })
+		checkLatencies(t, "stall", offerLoad(t, c, 50*time.Millisecond, stall+2*time.Second), stall+2*time.Second)
+	})
+}
+
+// The leader delays every request as far as it can without being replaced, so no call is timely.
+func TestSlowLeaderLeavesNoCallWithWithholdingSite(t *testing.T) {
+	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
+		c := council.Connect(client.Options{Site: apitest.HomeSite})
+		offerLoad(t, c, 5*time.Millisecond, 2*time.Second)
+		for _, id := range []int{0, 5, 10, 15, 20, 25, 30, 1, 6, 11} {
+			council.Members[id].SetFault(memberFaults["drops requests"])
+		}
+		council.ExtraCommitDelay.Store(int64(300 * time.Millisecond))
+		checkLatencies(t, "attack", offerLoad(t, c, 5*time.Millisecond, 6*time.Second), 4*time.Second)
+	})
+}
+
 func TestLostSiteCausesNoHandshake(t *testing.T) {
 	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
 		c, _ := warmUp(t, council)

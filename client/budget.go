@@ -92,9 +92,11 @@ func (c *Client) drainBacklog(succeeded *call, lateness float64, now time.Time) 
 	}
 	// Members shed by principal, and a success says nothing about a refusal that came after its submission.
 	isEligible := func(next *call, _ int) bool {
-		return next.shedAt.Before(succeeded.lastSentAt) && (next.wasShed() || lateness < 1)
+		// An honest member holds no call for that long while the council answers newer ones.
+		isLost := succeeded.startedAt.Sub(next.lastSentAt) > maxRetryDelay
+		return next.shedAt.Before(succeeded.lastSentAt) && (next.wasShed() || isLost || lateness < 1)
 	}
-	for b.drainCredit >= 1 && c.sendWaitingCopy(isEligible, now) {
+	for b.drainCredit >= 1 && c.sendWaitingCopy(isEligible, false, now) {
 		b.drainCredit--
 	}
 	b.drainCredit = math.Mod(b.drainCredit, 1)
@@ -106,17 +108,20 @@ func (c *Client) sendHedges(now time.Time) {
 	if c.probe.getCouncilDelay(now) > 0 {
 		b.tokens = min(b.tokens, baseBurst)
 	}
-	// A principal with a backlog leaves the others enough for a call to reach the whole pool.
-	isEligible := func(_ *call, backlogLength int) bool {
-		return backlogLength <= baseBurst || min(b.tokens, b.limiter.TokensAt(now))-1 >= baseBurst/2 || now.Sub(b.sharedAt) >= scoreMemory
+	// A principal with a backlog leaves the others enough for a call to reach the whole pool, and
+	// on a slow council the hedges leave that to the next probe.
+	isEligible := func(next *call, backlogLength int) bool {
+		isReserved := backlogLength > baseBurst && now.Sub(b.sharedAt) < scoreMemory || c.probe.getCouncilDelay(now) > 0 && !next.wasShed()
+		return !isReserved || min(b.tokens, b.limiter.TokensAt(now))-1 >= baseBurst/2
 	}
-	for b.refill(now, 0); b.tokens >= 1 && c.sendWaitingCopy(isEligible, now); {
+	for b.refill(now, 0); b.tokens >= 1 && c.sendWaitingCopy(isEligible, true, now); {
 		b.tokens--
 	}
 }
 
-// sendWaitingCopy reports whether it has sent a copy of a call that isEligible accepts.
-func (c *Client) sendWaitingCopy(isEligible func(next *call, backlogLength int) bool, now time.Time) bool {
+// sendWaitingCopy reports whether it has sent a copy of a call that isEligible accepts. With keepsTurn
+// a call gets all its copies before the next of its principal gets any, which takes a few tokens to an honest member.
+func (c *Client) sendWaitingCopy(isEligible func(next *call, backlogLength int) bool, keepsTurn bool, now time.Time) bool {
 	for b := &c.budget; b.limiter.TokensAt(now) >= 1; {
 		call := b.waiting.pop(isEligible)
 		if call == nil {
@@ -128,7 +133,7 @@ func (c *Client) sendWaitingCopy(isEligible func(next *call, backlogLength int) 
 		}
 		b.limiter.AllowN(now, 1)
 		if call.dueHedgeCount--; call.dueHedgeCount > 0 {
-			b.waiting.push(call, true)
+			b.waiting.push(call, keepsTurn || call.wasShed())
 		}
 		return true
 	}

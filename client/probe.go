@@ -75,6 +75,8 @@ func (c *Client) endProbe(call *call, now time.Time) {
 	case callLatency > 2*delay:
 		p.delay, p.expiresAt, p.isDue = max(p.getCouncilDelay(now), delay), now.Add(minHedgeDelay), true
 	default:
+		// An unexpected stall says nothing about the latency after it.
+		p.isDue = p.resumedAt.Equal(now) && callLatency > 2*p.getLastDelay(now)
 		p.delay, p.measuredAt, p.expiresAt = callLatency, now, now.Add(probeMemory)
 	}
 }
