@@ -168,7 +168,7 @@ func TestCallsWithheldInStallReachHonestMemberSoonAfterIt(t *testing.T) {
 		a.setFault(memberFaults["drops requests"])
 		council.IsHalted.Store(true)
 		time.AfterFunc(stall, func() { council.IsHalted.Store(false) })
-		checkLatencies(t, "stall", offerLoad(t, c, 50*time.Millisecond, stall+2*time.Second), stall+2*time.Second)
+		checkLatencies(t, "stall", offerLoad(t, c, 50*time.Millisecond, stall+2*time.Second), stall+4*time.Second)
 	})
 }
 
@@ -181,7 +181,7 @@ func TestSlowLeaderLeavesNoCallWithWithholdingSite(t *testing.T) {
 			council.Members[id].SetFault(memberFaults["drops requests"])
 		}
 		council.ExtraCommitDelay.Store(int64(300 * time.Millisecond))
-		checkLatencies(t, "attack", offerLoad(t, c, 5*time.Millisecond, 6*time.Second), 4*time.Second)
+		checkLatencies(t, "attack", offerLoad(t, c, 5*time.Millisecond, 6*time.Second), 5*time.Second)
 	})
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -21,6 +22,12 @@ const (
 	refillPerTimelyCall = 10
 	// The first startupCallCount calls earn one more, in the client's first burstMemory: none has been timely yet.
 	startupCallCount = 100
+	// Each success forgives wastePerSuccess copies that did not help. With more than maxWaste outstanding, a timely
+	// call earns nothing: on a council that is a little slow, half of the calls would spend what the others earn.
+	wastePerSuccess = 0.1
+	maxWaste        = baseBurst / 2
+	// minCommitLatency is below that of any request on a national network.
+	minCommitLatency = 40 * time.Millisecond
 	// maxCopyRate, in copies a second, holds when a loaded council is fast for only some principals.
 	maxCopyRate = 500
 )
@@ -35,6 +42,8 @@ type budget struct {
 	waiting fairQueue
 	// drainCredit is the part of a copy that successes have paid for.
 	drainCredit float64
+	// waste counts the copies that did not help, and are not yet forgiven.
+	waste float64
 	// shedAt is the time of the last refusal for overload.
 	shedAt time.Time
 	// sharedAt is the time of the last call that followed one of another principal.
@@ -68,18 +77,43 @@ func (c *Client) recordSuccess(call *call, now time.Time) {
 	timelyLatency, latency := c.getRoundInterval(call, now), call.getLatency(now)
 	if call.isSubmission() {
 		timelyLatency, latency = minHedgeDelay, latency-c.getRoundTrip(call.attempts[0].endpoint.member.Site)
+		c.recordWaste(call, now)
 		c.recordCouncilLatency(latency, now)
 	}
 	switch b := &c.budget; {
 	case !b.shedAt.Before(call.lastSentAt):
-	case latency < timelyLatency && b.waiting.backlogs.Len() == 0:
-		b.refill(now, refillPerTimelyCall)
-	case !call.wasShed() && call.round >= roundWholePool && now.Sub(call.lastSentAt) < timelyLatency && !c.isCouncilSlow(now):
+	case latency < timelyLatency:
+		if b.waiting.backlogs.Len() == 0 && !b.isWasteful() {
+			b.refill(now, refillPerTimelyCall)
+		}
+	case !call.wasShed() && call.round >= roundWholePool && c.hasCopyHelped(call, now) && !c.isCouncilSlow(now):
 		// The copies seem to have completed the call. If the first attempt did, the next probe ends these refunds.
 		b.refill(now, float64(len(call.attempts)))
 	}
 	c.drainBacklog(call, latency.Seconds()/timelyLatency.Seconds(), now)
 }
+
+// hasCopyHelped reports whether a call has succeeded a timely call's latency after one of its hedges.
+func (c *Client) hasCopyHelped(call *call, now time.Time) bool {
+	if !call.isSubmission() {
+		return now.Sub(call.lastSentAt) < c.getRoundInterval(call, now)
+	}
+	return call.round > 0 && slices.ContainsFunc(call.attempts[1:], func(a *attempt) bool {
+		latency := now.Sub(a.sentAt)
+		return latency < minHedgeDelay && latency >= min(c.router.baseline, minCommitLatency)
+	})
+}
+
+// recordWaste takes a submission that has succeeded. The limit on the waste is about a burst, so that a long overload is soon forgiven.
+func (c *Client) recordWaste(call *call, now time.Time) {
+	b := &c.budget
+	if limit := float64(baseBurst * (c.window.activeCount + 1)); b.waste < limit && !call.wasShed() && (!c.hasCopyHelped(call, now) || c.isCouncilSlow(now)) {
+		b.waste += float64(len(call.attempts) - 1)
+	}
+	b.waste = max(b.waste-wastePerSuccess, 0)
+}
+
+func (b *budget) isWasteful() bool { return b.waste > maxWaste }
 
 // drainBacklog sends waiting copies without tokens, paced by successes as TCP is by acknowledgments. succeeded pays for one,
 // or for less if lateness, its latency over that of a timely call, exceeds 1. A retry also passes on its own.
@@ -92,9 +126,9 @@ func (c *Client) drainBacklog(succeeded *call, lateness float64, now time.Time) 
 	}
 	// Members shed by principal, and a success says nothing about a refusal that came after its submission.
 	isEligible := func(next *call, _ int) bool {
-		// An honest member holds no call for that long while the council answers newer ones.
-		isLost := succeeded.startedAt.Sub(next.lastSentAt) > maxRetryDelay
-		return next.shedAt.Before(succeeded.lastSentAt) && (next.wasShed() || isLost || lateness < 1)
+		// An honest member keeps no call while a newer one is timely, nor for maxRetryDelay while newer ones succeed.
+		lead := succeeded.startedAt.Sub(next.lastSentAt)
+		return next.shedAt.Before(succeeded.lastSentAt) && (next.wasShed() || lead > maxRetryDelay || lead > 0 && lateness < 1)
 	}
 	for b.drainCredit >= 1 && c.sendWaitingCopy(isEligible, false, now) {
 		b.drainCredit--
@@ -114,7 +148,7 @@ func (c *Client) sendHedges(now time.Time) {
 		isReserved := backlogLength > baseBurst && now.Sub(b.sharedAt) < scoreMemory || c.probe.getCouncilDelay(now) > 0 && !next.wasShed()
 		return !isReserved || min(b.tokens, b.limiter.TokensAt(now))-1 >= baseBurst/2
 	}
-	for b.refill(now, 0); b.tokens >= 1 && c.sendWaitingCopy(isEligible, true, now); {
+	for b.refill(now, 0); b.tokens >= 1 && c.sendWaitingCopy(isEligible, c.probe.getCouncilDelay(now) == 0, now); {
 		b.tokens--
 	}
 }

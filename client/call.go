@@ -264,7 +264,8 @@ func (c *Client) startRound(call *call, neededCount int, now time.Time) {
 	call.round++
 	interval, count := c.getRoundInterval(call, now), neededCount
 	call.retryAt = now.Add(max(interval, computeBackoff(interval, max(call.round-roundWholePool, 0))))
-	if call.round >= roundRetry {
+	// Copies that are due stay so until the whole pool has the call: one each for many calls would take none to an honest member.
+	if call.round >= roundRetry && (call.wasShed() || !call.isSubmission() || !c.hasUntriedMember(call)) {
 		call.dueHedgeCount = 0
 	}
 	if call.countRunning() == 0 {

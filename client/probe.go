@@ -68,16 +68,15 @@ func (c *Client) endProbe(call *call, now time.Time) {
 	if p.isStalled(now) {
 		p.resumedAt = now
 	}
-	// The council's latency is between these two.
-	delay, callLatency := now.Sub(p.sentAt), now.Sub(call.attempts[0].sentAt)
+	delay := now.Sub(p.sentAt)
 	switch p.call = nil; {
 	case delay < minHedgeDelay:
-	case callLatency > 2*delay:
+	case call.round > 0 && p.sentAt.After(call.attempts[0].sentAt):
 		p.delay, p.expiresAt, p.isDue = max(p.getCouncilDelay(now), delay), now.Add(minHedgeDelay), true
 	default:
 		// An unexpected stall says nothing about the latency after it.
-		p.isDue = p.resumedAt.Equal(now) && callLatency > 2*p.getLastDelay(now)
-		p.delay, p.measuredAt, p.expiresAt = callLatency, now, now.Add(probeMemory)
+		p.isDue = p.resumedAt.Equal(now) && delay > 2*p.getLastDelay(now)
+		p.delay, p.measuredAt, p.expiresAt = delay, now, now.Add(probeMemory)
 	}
 }
 
@@ -88,11 +87,14 @@ func (c *Client) recordCouncilLatency(latency time.Duration, now time.Time) {
 		p.resumedAt = now
 	}
 	if p.answeredAt = now; latency < minHedgeDelay && c.isCouncilSlow(now) {
+		if p.getLastDelay(now) > maxRetryDelay { // the calls of a long stall may be with faulty members
+			c.budget.waste = 0
+		}
 		p.call, p.delay, p.isDue = nil, 0, false
 		c.resetScores(now)
 	}
-	if latency < minHedgeDelay {
-		c.router.peakSilence = 0
+	if r := &c.router; latency < minHedgeDelay && now.Sub(r.peakSilenceAt) > maxHedgeDelay {
+		r.peakSilence = scaleDuration(r.peakSilence, peakSilenceDecay)
 	}
 	if p.getLastDelay(now) > 0 && now.Sub(p.measuredAt) < lightProbeInterval {
 		p.expiresAt = now.Add(probeMemory)

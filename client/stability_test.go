@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"testing"
 	"time"
@@ -106,6 +107,31 @@ func TestLongOverloadIsNotAmplifiedByLightClients(t *testing.T) {
 				g.calls.Wait()
 			})
 		})
+	}
+}
+
+// The latency changes every 50 ms, so that some calls are timely and others pass a hedge delay.
+func TestUnevenLatencyIsNotAmplified(t *testing.T) {
+	for _, meanDelay := range []time.Duration{40 * time.Millisecond, 100 * time.Millisecond} {
+		for _, requestRate := range []int{40, 400} {
+			t.Run(fmt.Sprint(meanDelay, " at ", requestRate, " a second"), func(t *testing.T) {
+				t.Parallel()
+				runClientGroups(t, 40, func(t *testing.T, g *clientGroup) {
+					random := rand.New(rand.NewPCG(1, 0))
+					offerCalls := func(requestCount int) {
+						for range requestCount * 20 / requestRate {
+							g.council.ExtraCommitDelay.Store(int64(float64(meanDelay) * (0.25 + 0.75*random.ExpFloat64())))
+							g.startCalls(requestRate, 50*time.Millisecond)
+						}
+					}
+					offerCalls(1200) // in which the clients spend their bursts
+					g.requestCount, g.submissionOffset = 0, g.council.CountSubmissions()
+					offerCalls(2000)
+					g.calls.Wait()
+					g.checkAmplification(t, 1.3, 1.3)
+				})
+			})
+		}
 	}
 }
 

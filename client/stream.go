@@ -218,7 +218,7 @@ func (c *Client) deliverAnswers(s *stream, header *certificate.CertifiedHeader, 
 		if a := s.unanswered[tag]; a != nil {
 			delete(s.unanswered, tag)
 			a.deliver(answer)
-			c.router.recordSilence(s.endpoint.getSilence(now), now)
+			c.recordSilence(s.endpoint.getSilence(now), now)
 		}
 		if s.unansweredSince = (time.Time{}); len(s.unanswered) > 0 {
 			s.unansweredSince = now
