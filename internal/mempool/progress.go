@@ -109,7 +109,7 @@ func (p *Pool) countPrincipalProgress(now time.Duration, ordered []state.Ordered
 			case tracked.isProposed:
 			case isEarlier(proposed.ID, tracked.id) && tracked.earlier.addRounded(now, &p.limits, cost, false),
 				// The leader may have proposed a costly later input before this one reached it.
-				resumesAt > now && now < tracked.timedSince+p.limits.Rebroadcast:
+				resumesAt > now && now < tracked.timedSince+getCostDelay(tracked.cost)+p.limits.Rebroadcast:
 				tracked.startedAt = max(tracked.startedAt, resumesAt)
 			}
 		}

@@ -119,17 +119,15 @@ func (p *Pool) hasProgress(now time.Duration, tracked *item) bool {
 // CheckTimers sends the leader the timed inputs that it may lack. It returns the longest wait of a timer,
 // and the longest of those without hasProgress. The caller runs it at each tick.
 func (p *Pool) CheckTimers() (longest, longestUnserved time.Duration) {
-	now, busyDelay := p.getNow(), time.Duration(0)
-	if p.IsBusy() {
-		busyDelay = p.limits.Rebroadcast
-	}
+	now, isBusy := p.getNow(), p.IsBusy()
 	for tracked := range iterateItems(&p.timed) {
 		if p.isStarvedFlood(now, tracked.principal) {
 			tracked.startedAt += max(now-max(p.timersCheckedAt, tracked.startedAt), 0) * (trickleRatio - 1) / trickleRatio
 		}
 		wait, hasProgress := now-tracked.startedAt, p.hasProgress(now, tracked)
 		// The leader most likely has the input from its sender. So where the deadline allows, thirty copies wait for the proposal.
-		if delay := getCostDelay(tracked.cost) + busyDelay; tracked.sentAt == 0 && (delay == 0 || wait+p.getOwnDelay(tracked) >= delay) {
+		costDelay := getCostDelay(tracked.cost)
+		if tracked.sentAt == 0 && (costDelay == 0 || now >= tracked.timedSince+costDelay) && (!isBusy || wait+p.getOwnDelay(tracked) >= costDelay+p.limits.Rebroadcast) {
 			p.forward(tracked)
 		}
 		if (wait > longest || wait > longestUnserved && !hasProgress) && (wait < p.limits.Late/2 || p.keepTiming(tracked)) {
