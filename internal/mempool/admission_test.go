@@ -324,7 +324,9 @@ func TestBacklogIsNotResentAndFloodIsNotBroadcastAgain(t *testing.T) {
 	requireInputs(t, "the sample", h.takeRebroadcasts(), inputs[0])
 	h.now += time.Second
 	h.startFloods(0, 1)
-	h.serveQuota()
+	for range time.Second / lateTimeout {
+		h.serveQuota()
+	}
 	h.ResendStale()
 	h.CheckTimers()
 	require.Equal(t, "the message count while the leader makes progress", len(h.TakeForwards(true)), 0)

@@ -87,6 +87,11 @@ func (p *Pool) isFlooding(now time.Duration, author *principal) bool {
 	return author.isOverShare && now < p.demand.busy.reachedUntil
 }
 
+// mayFlood is isFlooding on weaker evidence. At the start of a flood nobody is yet known to be over its share.
+func (p *Pool) mayFlood(now time.Duration, author *principal) bool {
+	return (author.isOverShare || author.drainedAt > now+p.limits.Rebroadcast) && now < p.demand.busy.reachedUntil
+}
+
 // updateFloods runs at each tick.
 func (p *Pool) updateFloods(now time.Duration) {
 	unservedCount := 0

@@ -50,7 +50,7 @@ func startHarness(t *testing.T) *harness {
 	h := &harness{t: t, council: statetest.New(t, 4, principalCount, certificate.LatestRules), now: time.Hour}
 	h.Pool = New(0, h.council.NewMachine(), h)
 	h.SetLimits(Limits{
-		Delay: 40 * time.Millisecond, Late: lateTimeout, Rebroadcast: rebroadcastTimeout, Overdue: 170 * time.Millisecond,
+		Delay: 40 * time.Millisecond, Late: lateTimeout, Rebroadcast: rebroadcastTimeout, CopyDelay: rebroadcastTimeout, Overdue: 170 * time.Millisecond,
 		QueueTime: lateTimeout, RejoinDelay: time.Second, Quota: quota, MinServiceRate: serviceRate, MaxServiceRate: serviceRate,
 	})
 	return h

@@ -14,6 +14,8 @@ type Limits struct {
 	QueueTime time.Duration
 	// Overdue is the wait of a timed input beyond which the leader is blamed.
 	Overdue time.Duration
+	// CopyDelay is how long a busy member keeps a timed input from the leader. The leader's deadline has that to spare.
+	CopyDelay time.Duration
 	// RejoinDelay is how long a correct leader may keep a rejoin.
 	RejoinDelay time.Duration
 	// Quota is Q: the cost that a leader owes a principal with a backlog in each Late.

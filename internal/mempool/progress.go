@@ -25,24 +25,29 @@ type progress struct {
 
 // add reports whether cost completes the quota.
 func (g *progress) add(now, period time.Duration, cost, quota int) (isReached bool) {
+	return g.addWithin(now, period, cost, quota, 0)
+}
+
+// addWithin is add for a quota that may be missed by tolerance. It then holds for less than a period, in proportion.
+func (g *progress) addWithin(now, period time.Duration, cost, quota, tolerance int) (isReached bool) {
 	if now > g.periodEnd {
 		g.cost, g.periodEnd = 0, now+period
 	}
-	if g.cost += cost; g.cost < quota {
+	if g.cost += cost; g.cost < quota-tolerance {
 		return false
 	}
-	*g = progress{periodEnd: now + period, reachedUntil: now + period}
+	*g = progress{periodEnd: now + period, reachedUntil: now + period*time.Duration(min(g.cost, quota))/time.Duration(quota)}
 	return true
 }
 
 // addRounded is add with the quota rounded to whole inputs, or it could ask for nearly twice as much. Only a
-// principal that reached the quota in full in the last period gets that, if isStrict.
+// principal whose last quota still holds gets that, if isStrict.
 func (g *progress) addRounded(now time.Duration, limits *Limits, cost int, isStrict bool) (isReached bool) {
-	quota := limits.Quota
+	tolerance := 0
 	if !isStrict || now < g.reachedUntil {
-		quota -= min(cost, quota) / 2
+		tolerance = min(cost, limits.Quota) / 2
 	}
-	return g.add(now, limits.Late, cost, quota)
+	return g.addWithin(now, limits.Late, cost, limits.Quota, tolerance)
 }
 
 // service is what the leader has lately proposed of one principal.
@@ -50,8 +55,9 @@ type service struct {
 	// all counts every input, and trickle the same over trickleRatio periods. untimed counts those that needed no rebroadcast.
 	all, untimed, trickle progress
 	proposedAt            time.Duration
-	// debtUntil is when a correct leader resumes, after an input that costs a quota by itself.
-	debtUntil time.Duration
+	// resumesAt is when a correct leader, which lets a principal run one quota ahead, takes
+	// its next input. debtUntil is the last such time that was further away than a deadline has to spare.
+	resumesAt, debtUntil time.Duration
 	// highestID is the highest ID that was lately proposed, at highestAt.
 	highestID certificate.RequestID
 	highestAt time.Duration
@@ -64,29 +70,31 @@ func isEarlier(first, second certificate.RequestID) bool {
 }
 
 // isServed reports that the principal gets its quota, so that its backlog is its own. That must need no rebroadcasts,
-// unless the member is busy: those of a flood would then never end.
+// unless it may flood: those would then never end.
 func (p *Pool) isServed(now time.Duration, author *principal) bool {
-	return now < max(author.untimed.reachedUntil, author.debtUntil) || now < author.all.reachedUntil && p.IsBusy()
+	return now < max(author.untimed.reachedUntil, author.debtUntil) || now < author.all.reachedUntil && p.mayFlood(now, author)
 }
 
 // isOvertaken reports that the leader has proposed a later input of the item's principal, well after it got the item.
 func (p *Pool) isOvertaken(tracked *item) bool {
 	author := tracked.principal
-	return tracked.sentAt+p.limits.Rebroadcast < author.highestAt && isEarlier(tracked.id, author.highestID)
+	return tracked.firstSentAt+p.limits.Rebroadcast < author.highestAt && isEarlier(tracked.id, author.highestID)
 }
 
 // IsSaturated reports that recent commits served a broad load: without one period's
 // colluderCount busiest principals, they came to broadQuotaCount quotas.
 func (p *Pool) IsSaturated() bool { return p.getNow() < p.broad.reachedUntil }
 
-// countPrincipalProgress credits the leader with the inputs of a proposal. Those with earlier IDs restart their principal's timers.
+// countPrincipalProgress credits the leader with the inputs of a proposal. Those with earlier IDs move their principal's timers.
 func (p *Pool) countPrincipalProgress(now time.Duration, ordered []state.Ordered) {
+	rate := addMargin(p.limits.MinServiceRate)
+	burst := convertToDuration(p.limits.Quota, rate)
 	for i := range ordered {
 		proposed := &ordered[i]
 		if proposed.Cost == 0 || proposed.Principal == "" {
 			continue
 		}
-		author, cost, resumesAt := p.getPrincipal(proposed.Principal), computeCharge(proposed.Cost, proposed.Size), now
+		author, cost := p.getPrincipal(proposed.Principal), computeCharge(proposed.Cost, proposed.Size)
 		author.proposedAt = now
 		author.trickle.add(now, trickleRatio*p.limits.Late, cost, p.limits.Quota)
 		author.all.addRounded(now, &p.limits, cost, true)
@@ -97,9 +105,8 @@ func (p *Pool) countPrincipalProgress(now time.Duration, ordered []state.Ordered
 		if known == nil || known.timed == nil {
 			author.untimed.addRounded(now, &p.limits, cost, true)
 		}
-		if cost >= p.limits.Quota {
-			resumesAt += convertToDuration(cost, addMargin(p.limits.MinServiceRate))
-			author.debtUntil = resumesAt
+		if author.resumesAt = min(max(author.resumesAt, now-burst), now) + convertToDuration(cost, rate); author.resumesAt > now+p.limits.Delay {
+			author.debtUntil = author.resumesAt
 		}
 		if isEarlier(author.highestID, proposed.ID) || now > author.highestAt+p.limits.Late {
 			author.highestID, author.highestAt = proposed.ID, now
@@ -107,16 +114,16 @@ func (p *Pool) countPrincipalProgress(now time.Duration, ordered []state.Ordered
 		for _, tracked := range author.timedItems {
 			switch {
 			case tracked.isProposed:
-			case isEarlier(proposed.ID, tracked.id) && tracked.earlier.addRounded(now, &p.limits, cost, false),
-				// The leader may have proposed a costly later input before this one reached it.
-				resumesAt > now && now < tracked.timedSince+getCostDelay(tracked.cost)+p.limits.Rebroadcast:
-				tracked.startedAt = max(tracked.startedAt, resumesAt)
+			case isEarlier(proposed.ID, tracked.id) && tracked.earlier.addRounded(now, &p.limits, cost, false):
+				tracked.startedAt = max(tracked.creditProgress(now, tracked.earlier.reachedUntil-now), author.debtUntil)
+			case author.debtUntil > now && (tracked.firstSentAt == 0 || now < tracked.firstSentAt+p.limits.Rebroadcast):
+				tracked.startedAt = max(tracked.startedAt, author.debtUntil) // the leader may not have had this one yet
 			}
 		}
 	}
 }
 
-// countBroadProgress credits the leader with a commit. A broad load restarts the timers of
+// countBroadProgress credits the leader with a commit. A broad load moves the timers of
 // ordinary inputs, until maxOvertakingCost has overtaken them.
 func (p *Pool) countBroadProgress(now time.Duration, ordered []state.Ordered) {
 	if now > p.broad.periodEnd || p.broadCosts == nil {
@@ -137,7 +144,7 @@ func (p *Pool) countBroadProgress(now time.Duration, ordered []state.Ordered) {
 	}
 	for tracked := range iterateItems(&p.timed) {
 		if tracked.overtakingCost += broadCost; isReached && tracked.overtakingCost < maxOvertakingCost && tracked.priority == priorityOrdinary {
-			tracked.startedAt = max(tracked.startedAt, now)
+			tracked.startedAt = tracked.creditProgress(now, p.limits.Late)
 		}
 	}
 }

@@ -34,13 +34,13 @@ func (p *Pool) rebroadcastItem(tracked *item) bool {
 	if p.unsent[wire.ForwardTimedBroadcast] = append(p.unsent[wire.ForwardTimedBroadcast], tracked); p.host.IsLeader() {
 		p.forward(tracked)
 	}
-	tracked.sentAt = tracked.timedSince
+	tracked.markSent(tracked.timedSince)
 	return true
 }
 
 // observeCommit opens the window when the leader commits a rebroadcast input. It grows only while that is prompt.
 func (p *Pool) observeCommit(now time.Duration, committed *item) {
-	if !committed.isOwn || p.isServed(now, committed.principal) {
+	if !committed.isOwn {
 		return
 	}
 	if now >= p.openUntil {
@@ -98,17 +98,18 @@ func (p *Pool) isBacklogSampleDue(now time.Duration, tracked *item) bool {
 	return tracked.isInWindow && p.isOvertaken(tracked) && now-max(tracked.waitingSince, tracked.principal.sampledAt) >= interval
 }
 
-// getSkipTimeout returns the wait after which an item may use the window. At the start
-// of a flood nobody is yet known to be over its share, and the leader needs time to show that.
-func (p *Pool) getSkipTimeout(now time.Duration, tracked *item) time.Duration {
-	switch {
-	case !p.IsBusy():
-		return 0
-	case tracked.principal.drainedAt > now+p.limits.Rebroadcast &&
-		tracked.principal.proposedAt > tracked.waitingSince && now-tracked.principal.proposedAt < p.limits.Late:
-		return 2 * p.limits.Late
+// isSkipped reports that the leader has left out an item for long enough for it to use the window.
+func (p *Pool) isSkipped(now time.Duration, tracked *item) bool {
+	author, wait, period := tracked.principal, now-tracked.waitingSince, p.limits.Late
+	if p.mayFlood(now, author) {
+		// A leader that commits a quota of timed inputs before they are overdue serves the share.
+		isPartlyServed := author.proposedAt > max(tracked.waitingSince, now-period)
+		if author.timedCost >= p.limits.Quota || isPartlyServed && wait < 2*period {
+			return false
+		}
 	}
-	return p.limits.Late
+	isOpen := now < p.openUntil
+	return !tracked.isProposed && (isOpen && !p.IsBusy() || wait >= period && (isOpen || p.committedAt > tracked.waitingSince+period))
 }
 
 // RebroadcastSlowInputs has every member time the leader on the local inputs that have waited for timeout.
@@ -116,13 +117,21 @@ func (p *Pool) RebroadcastSlowInputs(timeout time.Duration) {
 	now := p.getNow()
 	p.updateFloods(now)
 	room, sampled := p.surveyRebroadcasts(now)
+	var repeated []*item
+	useWindow := func(tracked *item) {
+		if tracked.cost <= room && p.isSkipped(now, tracked) && p.rebroadcastItem(tracked) {
+			room -= tracked.cost
+		}
+	}
 	for tracked := range iterateItems(&p.local) {
 		wait := now - tracked.waitingSince
 		if wait < timeout && tracked.waitingSince == tracked.admittedAt {
 			break
 		}
+		if tracked.timed != nil || wait < timeout+getCostDelay(tracked.cost) {
+			continue
+		}
 		switch hasSample := sampled.choose(p.hasProgress(now, tracked)); {
-		case tracked.timed != nil || wait < timeout+getCostDelay(tracked.cost):
 		case p.isInBacklog(now, tracked):
 			if p.isBacklogSampleDue(now, tracked) {
 				p.rebroadcastItem(tracked)
@@ -132,12 +141,18 @@ func (p *Pool) RebroadcastSlowInputs(timeout time.Duration) {
 		default:
 			// Only a fresh input shows the whole of a steady delay.
 			p.isProbeDue = p.isProbeDue || tracked.waitingSince > p.probedAt
-			isSkipped := now < p.openUntil && wait >= p.getSkipTimeout(now, tracked) && !tracked.isProposed
-			// A leader that commits a quota of timed inputs before they are overdue serves the share.
-			hasRoom := tracked.cost <= room && (tracked.principal.timedCost < p.limits.Quota || !p.IsBusy())
-			if (!*hasSample || isSkipped && hasRoom) && p.rebroadcastItem(tracked) {
-				room, *hasSample = room-tracked.cost, *hasSample || p.getOwnDelay(tracked) <= maxCostDelay
+			switch {
+			case !*hasSample && p.rebroadcastItem(tracked):
+				room, *hasSample = room-tracked.cost, p.getOwnDelay(tracked) <= maxCostDelay
+			case tracked.principal.timedCost == 0:
+				useWindow(tracked)
+			case tracked.cost <= room:
+				repeated = append(repeated, tracked)
 			}
 		}
+	}
+	// Each principal has had one turn, so that the old inputs of a few keep nobody out.
+	for _, tracked := range repeated {
+		useWindow(tracked)
 	}
 }

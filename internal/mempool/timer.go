@@ -35,6 +35,11 @@ type timer struct {
 	overtakingCost int
 }
 
+// creditProgress returns startedAt after progress that is worth credit. A late batch does not earn back the extension that it used.
+func (t *timer) creditProgress(now, credit time.Duration) time.Duration {
+	return max(t.startedAt, min(t.startedAt+credit, now))
+}
+
 func getCostDelay(cost int) time.Duration {
 	return min(time.Duration(max(cost-cheapCost, 0))*unitDelay, maxCostDelay)
 }
@@ -74,7 +79,7 @@ func (p *Pool) canTime(input *state.Input) bool {
 // startTiming starts the timer of an item. Tick sends it to the leader.
 func (p *Pool) startTiming(tracked *item) {
 	author := tracked.principal
-	tracked.timed, tracked.sentAt = p.timed.PushBack(tracked), 0
+	tracked.timed, tracked.firstSentAt, tracked.sentAt = p.timed.PushBack(tracked), 0, 0
 	author.timedItems, author.timedCost = append(author.timedItems, tracked), author.timedCost+tracked.cost
 	p.restartTimer(tracked, p.getNow())
 	if tracked.startedAt = max(tracked.startedAt, author.debtUntil); tracked.isHeld {
@@ -119,7 +124,7 @@ func (p *Pool) hasProgress(now time.Duration, tracked *item) bool {
 // CheckTimers sends the leader the timed inputs that it may lack. It returns the longest wait of a timer,
 // and the longest of those without hasProgress. The caller runs it at each tick.
 func (p *Pool) CheckTimers() (longest, longestUnserved time.Duration) {
-	now, isBusy := p.getNow(), p.IsBusy()
+	now, isDelayed := p.getNow(), p.limits.CopyDelay > 0 && p.IsBusy()
 	for tracked := range iterateItems(&p.timed) {
 		if p.isStarvedFlood(now, tracked.principal) {
 			tracked.startedAt += max(now-max(p.timersCheckedAt, tracked.startedAt), 0) * (trickleRatio - 1) / trickleRatio
@@ -127,7 +132,7 @@ func (p *Pool) CheckTimers() (longest, longestUnserved time.Duration) {
 		wait, hasProgress := now-tracked.startedAt, p.hasProgress(now, tracked)
 		// The leader most likely has the input from its sender. So where the deadline allows, thirty copies wait for the proposal.
 		costDelay := getCostDelay(tracked.cost)
-		if tracked.sentAt == 0 && (costDelay == 0 || now >= tracked.timedSince+costDelay) && (!isBusy || wait+p.getOwnDelay(tracked) >= costDelay+p.limits.Rebroadcast) {
+		if tracked.sentAt == 0 && (costDelay == 0 || now >= tracked.timedSince+costDelay) && (!isDelayed || wait+p.getOwnDelay(tracked) >= costDelay+p.limits.CopyDelay) {
 			p.forward(tracked)
 		}
 		if (wait > longest || wait > longestUnserved && !hasProgress) && (wait < p.limits.Late/2 || p.keepTiming(tracked)) {

@@ -35,22 +35,23 @@ func TestProgressMovesTheDeadlinesOfATimedInput(t *testing.T) {
 		first, last    time.Duration
 		late, unserved time.Duration
 	}{
-		"idle leader":                  {false, doNothing, 0, 0, lateTimeout, lateTimeout},
-		"quota of earlier IDs":         {false, (*harness).serveQuota, 0, noDeadline, noDeadline, noDeadline},
-		"quota of earlier IDs once":    {false, (*harness).serveQuota, stepInterval, stepInterval, 450 * ms, 450 * ms},
-		"less than the quota":          {false, propose(quota/2, 1, earlierID), 0, noDeadline, lateTimeout, lateTimeout},
-		"quota of later IDs":           {false, propose(quota, 1, laterID), 0, noDeadline, lateTimeout, noDeadline},
-		"rounded quota":                {false, propose(1, 50, earlierID), 0, noDeadline, noDeadline, noDeadline},
-		"less than the rounded quota":  {false, propose(1, 49, earlierID), 0, noDeadline, 450 * ms, 450 * ms},
-		"rounded quota of later IDs":   {false, propose(1, 50, laterID), 0, noDeadline, lateTimeout, noDeadline},
-		"first quota is not rounded":   {false, propose(1, 50, laterID), stepInterval, stepInterval, lateTimeout, lateTimeout},
-		"costly earlier input":         {false, propose(1, 90, earlierID), stepInterval, stepInterval, 650 * ms, 650 * ms},
-		"costly later input in flight": {false, propose(1, 90, laterID), 0, 0, 450 * ms, 450 * ms},
-		"costly input much later":      {false, propose(1, 90, laterID), stepInterval, stepInterval, lateTimeout, 450 * ms},
-		"flood of later IDs":           {false, propose(busyQuotaCount*quota, 1, laterID), 0, noDeadline, lateTimeout, noDeadline},
-		"few unserved floods":          {false, func(h *harness) { h.startFloods(0, maxUnservedCount) }, 0, noDeadline, lateTimeout, lateTimeout},
-		"starved flood":                {false, (*harness).starveFloods, 0, noDeadline, trickleRatio * lateTimeout, noDeadline},
-		"beside served floods":         {false, func(h *harness) { h.startFloods(0, 1); h.MarkProposed(describeOthers(colluderCount, 2*quota)) }, 0, noDeadline, lateTimeout, lateTimeout},
+		"idle leader":                   {false, doNothing, 0, 0, lateTimeout, lateTimeout},
+		"quota of earlier IDs":          {false, (*harness).serveQuota, 0, noDeadline, noDeadline, noDeadline},
+		"quota of earlier IDs once":     {false, (*harness).serveQuota, stepInterval, stepInterval, 450 * ms, 450 * ms},
+		"less than the quota":           {false, propose(quota/2, 1, earlierID), 0, noDeadline, lateTimeout, lateTimeout},
+		"quota of later IDs":            {false, propose(quota, 1, laterID), 0, noDeadline, lateTimeout, noDeadline},
+		"rounded quota":                 {false, propose(1, 62, earlierID), 0, noDeadline, noDeadline, noDeadline},
+		"rounded quota below the share": {false, propose(1, 50, earlierID), 0, noDeadline, 590 * ms, 590 * ms},
+		"less than the rounded quota":   {false, propose(1, 49, earlierID), 0, noDeadline, 450 * ms, 450 * ms},
+		"rounded quota of later IDs":    {false, propose(1, 62, laterID), 0, noDeadline, lateTimeout, noDeadline},
+		"first quota is not rounded":    {false, propose(1, 50, laterID), stepInterval, stepInterval, lateTimeout, lateTimeout},
+		"costly earlier input":          {false, propose(1, 165, earlierID), stepInterval, stepInterval, 650 * ms, 650 * ms},
+		"costly later input in flight":  {false, propose(1, 165, laterID), 0, 0, 450 * ms, 450 * ms},
+		"costly input much later":       {false, propose(1, 90, laterID), stepInterval, stepInterval, lateTimeout, 450 * ms},
+		"flood of later IDs":            {false, propose(busyQuotaCount*quota, 1, laterID), 0, noDeadline, lateTimeout, noDeadline},
+		"few unserved floods":           {false, func(h *harness) { h.startFloods(0, maxUnservedCount) }, 0, noDeadline, lateTimeout, lateTimeout},
+		"starved flood":                 {false, (*harness).starveFloods, 0, noDeadline, trickleRatio * lateTimeout, noDeadline},
+		"beside served floods":          {false, func(h *harness) { h.startFloods(0, 1); h.MarkProposed(describeOthers(colluderCount, 2*quota)) }, 0, noDeadline, lateTimeout, lateTimeout},
 		// The timer runs at a third of its speed for 500 ms, and does not jump afterwards.
 		"starved flood that ends": {false, (*harness).starveFloods, 0, 0, 580 * ms, 580 * ms},
 		"flood of others":         {false, func(h *harness) { h.startFloods(1, colluderCount) }, 0, noDeadline, lateTimeout, lateTimeout},
@@ -203,7 +204,7 @@ func TestOneSampleStandsForAllSlowInputs(t *testing.T) {
 		"backlog":                 {step: (*harness).serveQuota, expected: noDeadline},
 		"overload":                {step: func(h *harness) { h.MarkProposed(describeOthers(overloadQuotaCount, quota)) }, expected: 2 * lateTimeout},
 		"floods of others":        {step: func(h *harness) { h.startFloods(1, colluderCount) }, expected: rebroadcastTimeout},
-		"debt":                    {step: runEvery(time.Second, func(h *harness) { h.proposeUnknown(1, 450, earlierID) }), expected: noDeadline},
+		"debt":                    {step: runEvery(800*time.Millisecond, func(h *harness) { h.proposeUnknown(1, 450, earlierID) }), expected: noDeadline},
 		"quota of timed inputs":   {step: func(h *harness) { h.commitInputs(proposeTimed(h)...) }, expected: rebroadcastTimeout},
 		"overtaken in a backlog":  {step: func(h *harness) { serveLater(h); h.demand.busy.reachedUntil = 0 }, expected: rebroadcastTimeout + peers.TickInterval},
 		"overtaken in a flood":    {step: func(h *harness) { h.raiseDemand(); serveLater(h) }, expected: rebroadcastTimeout + overShareDuration},
@@ -294,16 +295,15 @@ func TestRebroadcastWindowOpensWhenTheLeaderServesOnlyTheSample(t *testing.T) {
 	for name, test := range map[string]struct {
 		// before and after run around the commit of the sample.
 		before, after func(*harness)
-		// The rebroadcast is of expectedCount inputs from expectedIndex on.
-		expectedIndex, expectedCount int
+		expectedCount int
 	}{
-		"prompt commit":    {doNothing, doNothing, 2, window + 1},
-		"overdue commit":   {func(h *harness) { h.now += h.limits.Overdue }, doNothing, 2, window},
-		"second sender":    {func(h *harness) { h.timeRequests(1, requestSpec{}) }, doNothing, 2, window/2 + 1},
-		"served principal": {(*harness).serveQuota, doNothing, 20, 1},
-		"busy":             {(*harness).raiseDemand, doNothing, 2, 1},
-		"busy after T":     {(*harness).raiseDemand, func(h *harness) { h.now += lateTimeout - rebroadcastTimeout }, 2, window + 1},
-		"expired":          {doNothing, func(h *harness) { h.now += lateTimeout }, 2, 1},
+		"prompt commit":    {doNothing, doNothing, window + 1},
+		"overdue commit":   {func(h *harness) { h.now += h.limits.Overdue }, doNothing, window},
+		"second sender":    {func(h *harness) { h.timeRequests(1, requestSpec{}) }, doNothing, window/2 + 1},
+		"served principal": {(*harness).serveQuota, doNothing, window + 1},
+		"busy":             {(*harness).raiseDemand, doNothing, 1},
+		"busy after T":     {(*harness).raiseDemand, func(h *harness) { h.now += lateTimeout - rebroadcastTimeout }, window + 1},
+		"expired":          {doNothing, func(h *harness) { h.now += lateTimeout }, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := startHarness(t)
@@ -316,7 +316,12 @@ func TestRebroadcastWindowOpensWhenTheLeaderServesOnlyTheSample(t *testing.T) {
 			test.before(h)
 			h.commitInputs(inputs[0])
 			test.after(h)
-			requireInputs(t, "the rebroadcast", h.takeRebroadcasts(), inputs[test.expectedIndex:][:test.expectedCount]...)
+			rebroadcasts := h.takeRebroadcasts()
+			require.Equal(t, "the rebroadcast count", len(rebroadcasts), test.expectedCount)
+			// The oldest input of each principal goes before the second of any.
+			for i := 20; i < len(inputs) && test.expectedCount > 1; i += 20 {
+				require.Equal(t, "whether the oldest input of a principal is rebroadcast", slices.Contains(rebroadcasts, inputs[i]), true)
+			}
 			requireInputs(t, "the rebroadcast with a full window", h.takeRebroadcasts())
 		})
 	}

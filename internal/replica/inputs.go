@@ -87,6 +87,7 @@ func (r *Replica) updatePoolLimits() {
 	r.pool.SetLimits(mempool.Limits{
 		Delay: timeouts.Delay, Late: timeouts.Late, Rebroadcast: timeouts.Rebroadcast, Overdue: r.pacemaker.GetOverdueTimeout(r.pool.IsBusy()),
 		QueueTime:      timeouts.UsualLate,
+		CopyDelay:      min(timeouts.Rebroadcast, r.pacemaker.GetExtensionLimit()),
 		RejoinDelay:    (pacemaker.RejoinProposalTenure + 1) * timeouts.BaseLate,
 		Quota:          max(int(time.Duration(timeouts.MinServiceRate)*timeouts.BaseLate/time.Second), 1),
 		MinServiceRate: timeouts.MinServiceRate, MaxServiceRate: timeouts.MaxServiceRate,
