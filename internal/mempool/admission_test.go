@@ -235,7 +235,7 @@ func TestForwardHoldsAtMostABlock(t *testing.T) {
 	for index := range 20 {
 		h.submitAll(h.makeRequests(1, requestSpec{PrincipalIndex: index, PaddingSize: largePadding})...)
 	}
-	require.Equal(t, "the message count", len(h.TakeForwards(false)), 2)
+	require.Equal(t, "the message count", len(h.TakeForwards()), 2)
 }
 
 func TestForwardWindowGrowsWithProposalsAndHoldsAfterAViewChange(t *testing.T) {
@@ -281,22 +281,6 @@ func TestBasesOfTheForwardWindowAreBounded(t *testing.T) {
 	require.Equal(t, "the forwarded count under saturation", len(h.takeSent(wire.ForwardToLeader)), colluderCount*baseWindowCost+quota/2+10)
 }
 
-func TestForwardsAreBatchedOnlyWhileBusy(t *testing.T) {
-	h := startHarness(t)
-	requireMessages := func(situation string, isTickDue bool, expected int) {
-		t.Helper()
-		h.submitAll(h.makeRequests(1, requestSpec{})...)
-		require.Equal(t, "the message count "+situation, len(h.TakeForwards(isTickDue)), expected)
-	}
-	requireMessages("at first", false, 1)
-	requireMessages("under a light load", false, 1)
-	h.raiseDemand()
-	requireMessages("while busy", false, 0)
-	requireMessages("at a tick", true, 1)
-	h.now += batchInterval
-	requireMessages("after batchInterval", false, 1)
-}
-
 func TestLostInputsAreResentAtGrowingIntervals(t *testing.T) {
 	h := startHarness(t)
 	h.submitAll(h.makeRequests(1, requestSpec{})...)
@@ -305,7 +289,7 @@ func TestLostInputsAreResentAtGrowingIntervals(t *testing.T) {
 	for _, interval := range []time.Duration{1, 1, 2, 4, 4} {
 		h.now += interval*lateTimeout - 1
 		h.ResendStale()
-		require.Equal(t, "the count resent early", len(h.TakeForwards(true)), 0)
+		require.Equal(t, "the count resent early", len(h.TakeForwards()), 0)
 		h.now++
 		h.ResendStale()
 		h.CheckTimers()
@@ -329,10 +313,10 @@ func TestBacklogIsNotResentAndFloodIsNotBroadcastAgain(t *testing.T) {
 	}
 	h.ResendStale()
 	h.CheckTimers()
-	require.Equal(t, "the message count while the leader makes progress", len(h.TakeForwards(true)), 0)
+	require.Equal(t, "the message count while the leader makes progress", len(h.TakeForwards()), 0)
 	h.now += rebroadcastTimeout
 	h.CheckTimers()
-	messages := h.TakeForwards(true)
+	messages := h.TakeForwards()
 	require.Equal(t, "whether only the leader gets a message", len(messages) == 1 && messages[0].Mode == wire.ForwardTimed, true)
 }
 

@@ -138,7 +138,7 @@ func (h *harness) runJobs() (verifiedCount int) {
 
 // takeSent returns the inputs sent in one mode since the last call, and drops the others.
 func (h *harness) takeSent(mode wire.ForwardMode) (inputs []*state.Input) {
-	for _, message := range h.TakeForwards(true) {
+	for _, message := range h.TakeForwards() {
 		if message.Mode == mode {
 			inputs = append(inputs, message.Inputs...)
 		}

@@ -100,16 +100,12 @@ func (p *Pool) isBacklogSampleDue(now time.Duration, tracked *item) bool {
 
 // isSkipped reports that the leader has left out an item for long enough for it to use the window.
 func (p *Pool) isSkipped(now time.Duration, tracked *item) bool {
-	author, wait, period := tracked.principal, now-tracked.waitingSince, p.limits.Late
-	if p.mayFlood(now, author) {
-		// A leader that commits a quota of timed inputs before they are overdue serves the share.
-		isPartlyServed := author.proposedAt > max(tracked.waitingSince, now-period)
-		if author.timedCost >= p.limits.Quota || isPartlyServed && wait < 2*period {
-			return false
-		}
+	// A quota, and a margin for the time until its commit, are enough to enforce the share.
+	if tracked.isProposed || p.mayFlood(now, tracked.principal) && tracked.principal.timedCost >= addMargin(p.limits.Quota) {
+		return false
 	}
-	isOpen := now < p.openUntil
-	return !tracked.isProposed && (isOpen && !p.IsBusy() || wait >= period && (isOpen || p.committedAt > tracked.waitingSince+period))
+	isOpen, lateAt := now < p.openUntil, tracked.waitingSince+p.limits.Late
+	return isOpen && (!p.IsBusy() || now >= lateAt) || p.committedAt > lateAt
 }
 
 // RebroadcastSlowInputs has every member time the leader on the local inputs that have waited for timeout.

@@ -330,7 +330,7 @@ func TestRebroadcastWindowOpensWhenTheLeaderServesOnlyTheSample(t *testing.T) {
 func TestPeersInputsAreForwardedOnlyOnATickAndIfNotProposed(t *testing.T) {
 	h := startHarness(t)
 	inputs := h.timeRequests(2, requestSpec{})
-	require.Equal(t, "the message count before the tick", len(h.TakeForwards(false)), 0)
+	require.Equal(t, "the message count before the tick", len(h.TakeForwards()), 0)
 	h.proposeInputs(inputs[0])
 	h.CheckTimers()
 	requireInputs(t, "the forward", h.takeSent(wire.ForwardTimed), inputs[1])

@@ -111,8 +111,8 @@ func (r *Replica) observeInputs(watch pacemaker.Watch) pacemaker.Observation {
 }
 
 // flushInputs sends the inputs that accumulated since the last call, and has those of peers verified.
-func (r *Replica) flushInputs(isTickDue bool) {
-	for _, message := range r.pool.TakeForwards(isTickDue) {
+func (r *Replica) flushInputs() {
+	for _, message := range r.pool.TakeForwards() {
 		if message.Mode == wire.ForwardTimedBroadcast {
 			r.host.Broadcast(message)
 		} else {

@@ -175,8 +175,7 @@ func (r *Replica) Advance(now clock.Reading) (*signer.Batch, error) {
 	r.router.SendBundles(r.now)
 	r.core.Settle()
 	r.handleCoreEvents()
-	isTickDue := r.now >= r.nextTickAt
-	if isTickDue {
+	if r.now >= r.nextTickAt {
 		r.tick() // after Settle, so that what has arrived counts as on time
 	}
 	if r.pacemaker.FollowComplaints() {
@@ -193,7 +192,7 @@ func (r *Replica) Advance(now clock.Reading) (*signer.Batch, error) {
 	r.handleCoreEvents()
 	if !r.core.IsSuspended() {
 		r.propose()
-		r.flushInputs(isTickDue)
+		r.flushInputs()
 		r.flushGossip()
 		r.fetchMissingBlocks()
 	}
