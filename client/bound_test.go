@@ -172,6 +172,26 @@ func TestCallsWithheldInStallReachHonestMemberSoonAfterIt(t *testing.T) {
 	})
 }
 
+// The faulty members serve another principal, so they are never silent. Ten copies of every call would take 16 s at the limit on copies.
+func TestGatewayLeavesCensoringSiteSoonAfterStall(t *testing.T) {
+	if testing.Short() {
+		t.Skip("signs thousands of requests")
+	}
+	const stall = 4300 * time.Millisecond
+	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
+		c := council.Connect(client.Options{Site: apitest.HomeSite})
+		offerLoad(t, c, 5*time.Millisecond, 2*time.Second)
+		defer startBackgroundLoad(t, c, 5*time.Millisecond)()
+		setHomeFault(council, apitest.Fault{CensoredPrincipal: engineer.Principal()})
+		for _, id := range []int{1, 6, 11} {
+			council.Members[id].SetFault(apitest.Fault{CensoredPrincipal: engineer.Principal()})
+		}
+		council.IsHalted.Store(true)
+		time.AfterFunc(stall, func() { council.IsHalted.Store(false) })
+		checkLatencies(t, "stall", offerLoad(t, c, 5*time.Millisecond, 6*time.Second), 2*stall)
+	})
+}
+
 // The leader delays every request as far as it can without being replaced, so no call is timely.
 func TestSlowLeaderLeavesNoCallWithWithholdingSite(t *testing.T) {
 	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {

@@ -264,8 +264,10 @@ func (c *Client) startRound(call *call, neededCount int, now time.Time) {
 	call.round++
 	interval, count := c.getRoundInterval(call, now), neededCount
 	call.retryAt = now.Add(max(interval, computeBackoff(interval, max(call.round-roundWholePool, 0))))
-	// Copies that are due stay so until the whole pool has the call: one each for many calls would take none to an honest member.
-	if call.round >= roundRetry && (call.wasShed() || !call.isSubmission() || !c.hasUntriedMember(call)) {
+	// Due copies stay due, so that a few tokens take one call to the whole pool and return. A backlog
+	// whose copies exceed the limiter's burst gets one for each call, which finds an honest member sooner.
+	isBacklogLarge := c.window.activeCount*c.pool.size > maxActiveCallCount
+	if call.round >= roundRetry && (isBacklogLarge || call.wasShed() || !call.isSubmission() || !c.hasUntriedMember(call)) {
 		call.dueHedgeCount = 0
 	}
 	if call.countRunning() == 0 {
