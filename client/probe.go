@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// probeInterval separates a busy client's probes of a slow council. In lightProbeInterval the budget earns another client's.
+	// probeInterval separates a busy client's probes of a slow council. Others probe every lightProbeInterval, in which they earn ten tokens.
 	probeInterval      = time.Second
 	lightProbeInterval = 25 * time.Second
 	// A result expires probeMemory after the last late success that came before the next probe was due.

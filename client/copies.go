@@ -1,0 +1,79 @@
+package client
+
+import (
+	"math"
+	"time"
+)
+
+// drainBacklog sends waiting copies without tokens, paced by successes as TCP is by acknowledgments. succeeded pays for one,
+// or for less if lateness, its latency over that of a timely call, exceeds 1. A retry also passes on its own.
+// So retries double with each round trip, and stop growing as they queue at the council.
+func (c *Client) drainBacklog(succeeded *call, lateness float64, now time.Time) {
+	b := &c.budget
+	b.drainCredit += 1 / max(lateness, 1)
+	if succeeded.wasShed() {
+		b.drainCredit++
+	}
+	// Members shed by principal, and a success says nothing about a refusal that came after its submission.
+	isEligible := func(next *call, _ int) bool {
+		// An honest member keeps no call while a newer one is timely, nor for maxRetryDelay while newer ones succeed.
+		lead := succeeded.startedAt.Sub(next.lastSentAt)
+		return next.shedAt.Before(succeeded.lastSentAt) && (next.wasShed() || lead > maxRetryDelay || lead > 0 && lateness < 1)
+	}
+	for b.drainCredit >= 1 && c.sendWaitingCopy(isEligible, false, now) {
+		b.drainCredit--
+	}
+	b.drainCredit = math.Mod(b.drainCredit, 1)
+}
+
+// sendHedges sends as many of the waiting copies as the tokens allow.
+func (c *Client) sendHedges(now time.Time) {
+	b := &c.budget
+	if c.probe.getCouncilDelay(now) > 0 {
+		b.tokens = min(b.tokens, baseBurst)
+	}
+	// A principal with a backlog leaves the others enough for a call to reach the whole pool, and
+	// on a slow council the hedges leave that to the next probe.
+	isEligible := func(next *call, backlogLength int) bool {
+		isReserved := backlogLength > baseBurst && now.Sub(b.sharedAt) < scoreMemory || c.probe.getCouncilDelay(now) > 0 && !next.wasShed()
+		return !isReserved || min(b.tokens, b.limiter.TokensAt(now))-1 >= baseBurst/2
+	}
+	for b.refill(now, 0); b.tokens >= 1 && c.sendWaitingCopy(isEligible, c.probe.getCouncilDelay(now) == 0, now); {
+		b.tokens--
+	}
+}
+
+// sendWaitingCopy reports whether it has sent a copy of a call that isEligible accepts. With keepsTurn
+// a call gets all its copies before the next of its principal gets any, which takes a few tokens to an honest member.
+func (c *Client) sendWaitingCopy(isEligible func(next *call, backlogLength int) bool, keepsTurn bool, now time.Time) bool {
+	for b := &c.budget; b.limiter.TokensAt(now) >= 1; {
+		call := b.waiting.pop(isEligible)
+		if call == nil {
+			break
+		}
+		if call.dueHedgeCount == 0 || !c.sendAttempt(call, now) {
+			call.dueHedgeCount = 0
+			continue
+		}
+		b.limiter.AllowN(now, 1)
+		if call.dueHedgeCount--; call.dueHedgeCount > 0 {
+			b.waiting.push(call, keepsTurn || call.wasShed())
+		}
+		return true
+	}
+	return false
+}
+
+// requestHedges makes at least count hedges of call due.
+func (c *Client) requestHedges(call *call, count int) {
+	if call.dueHedgeCount = max(call.dueHedgeCount, count); count > 0 {
+		c.budget.waiting.push(call, call.wasShed()) // as in the window
+	}
+}
+
+// leaveSilentMembers sends a copy of a submission for free, if all its members answer nothing. So an
+// empty budget leaves no call with a frozen member. In a stall, only a call's first copy is free.
+func (c *Client) leaveSilentMembers(call *call, now time.Time) bool {
+	isFree := len(call.attempts) == 1 || c.probe.answeredAt.Sub(call.lastSentAt) > minHedgeDelay
+	return call.isSubmission() && isFree && c.countSilentAttempts(call, now) == len(call.attempts) && c.sendAttempt(call, now)
+}
