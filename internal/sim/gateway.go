@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -15,9 +16,12 @@ const (
 	slowRefill     = 0.05
 	maxRetryDelay  = time.Second
 	callTimeout    = 3 * time.Second
+	// maxRetryScanCount bounds the search for a refused call of an eligible principal.
+	maxRetryScanCount = 256
 )
 
-// gateway is the client of one site in a stress run. It has the window and the retry budget of package client.
+// gateway is the client of one site in a stress run. It has the window and the retries of package client,
+// and hedges more than that does: it has no probe, and does not count the copies that did not help.
 type gateway struct {
 	run  *stressRun
 	site int
@@ -28,9 +32,12 @@ type gateway struct {
 	// active holds the calls in the window, and some that have ended. The last of backlog enters it next.
 	active, backlog []*call
 	activeCount     int
-	// refused holds the calls that wait at no member, until they get a token.
+	// refused holds the calls that wait at no member, until they get a token or a success pays for them.
 	refused    []*call
 	tokenCount float64
+	// retryCredit is the part of a retry that successes have paid for. shedAt is indexed by principal.
+	retryCredit float64
+	shedAt      map[string]time.Duration
 	// isSlow is set by a refusal or a third round, and cleared by a timely call.
 	isSlow                bool
 	refilledAt, refusedAt time.Duration
@@ -58,6 +65,23 @@ func (g *gateway) addTokens(count float64) {
 			g.sendCopies(sent, 1)
 		}
 	}
+}
+
+// drainRefused sends the retries for which succeeded pays, of principals that were not refused after its submission.
+func (g *gateway) drainRefused(succeeded *call) {
+	g.retryCredit += min(hedgeDelay.Seconds()/(g.run.now-succeeded.openedAt).Seconds(), 1)
+	if succeeded.wasRefused {
+		g.retryCredit++
+	}
+	endIndex := max(len(g.refused)-maxRetryScanCount, 0)
+	for i := len(g.refused) - 1; i >= endIndex && g.retryCredit >= 1; i-- {
+		if sent := g.refused[i]; !g.hasEnded(sent) && g.shedAt[sent.input.Principal()] < succeeded.openedAt {
+			g.refused = slices.Delete(g.refused, i, i+1)
+			g.retryCredit--
+			g.sendAttempt(sent, g.run.honest[g.run.random.IntN(len(g.run.honest))])
+		}
+	}
+	g.retryCredit = math.Mod(g.retryCredit, 1)
 }
 
 func (g *gateway) admitCalls() {
@@ -89,6 +113,9 @@ func (g *gateway) sendAttempt(sent *call, target *node) {
 	r, p := g.run, target.process
 	if p == nil || sent.isWaitingAt[target.index] == p {
 		return
+	}
+	if sent.isWaitingAt == ([MaxMemberCount]*process{}) {
+		sent.openedAt = r.now
 	}
 	sent.isWaitingAt[target.index] = p
 	r.submissionCount++
@@ -138,6 +165,7 @@ func (g *gateway) receiveAnswer(sent *call, member *node, isRefusal bool) {
 	case g.hasEnded(sent):
 	case isRefusal:
 		sent.isWaitingAt[member.index], g.isSlow, g.refusedAt = nil, true, r.now
+		sent.wasRefused, g.shedAt[sent.input.Principal()] = true, r.now
 		r.refusalCount++
 		if sent.isWaitingAt == ([MaxMemberCount]*process{}) {
 			g.refused = append(g.refused, sent)
@@ -153,6 +181,7 @@ func (g *gateway) receiveAnswer(sent *call, member *node, isRefusal bool) {
 			g.isSlow = g.isSlow && r.now-g.refusedAt < maxRetryDelay
 			g.addTokens(timelyRefill)
 		}
+		g.drainRefused(sent)
 		g.releaseSlot()
 	}
 }

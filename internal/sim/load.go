@@ -47,6 +47,9 @@ type call struct {
 	// first got the call first, and hedges are the members that will get it next.
 	first  *node
 	hedges []*node
+	// A gateway sets openedAt when it sends a call that is open at no member.
+	openedAt   time.Duration
+	wasRefused bool
 	// isWaitingAt marks the processes at which the call is open.
 	isWaitingAt [MaxMemberCount]*process
 }

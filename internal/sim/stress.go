@@ -57,7 +57,7 @@ func (r *livenessRun) startStress() {
 	stress := &stressRun{livenessRun: r}
 	r.stress = stress
 	for site := range r.network.siteCount {
-		stress.gateways = append(stress.gateways, &gateway{run: stress, site: site, name: formatSite(site), preferred: r.load.preferred[site], tokenCount: baseTokenCount})
+		stress.gateways = append(stress.gateways, &gateway{run: stress, site: site, name: formatSite(site), preferred: r.load.preferred[site], tokenCount: baseTokenCount, shedAt: map[string]time.Duration{}})
 	}
 	r.clients.observeCommit = func(member *process, commit *consensus.Commit) { stress.getPort(member).resolveCommit(commit) }
 	r.clients.observeRefusal = func(member *process, input *state.Input, err error) {
