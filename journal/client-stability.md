@@ -84,5 +84,7 @@ waited seconds, so the backlog was at the members. Staying with one member while
 
 ## Limits
 
+[client-retries.md](client-retries.md) changes the refills, and measures these limits.
+
 A leader that censors the probe's principal, together with a preferred member that withholds everything, holds the client's other calls until the
 probe is answered. After a late probe, a faulty preferred member can keep the longer rounds for 3 s.
