@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -189,6 +190,28 @@ func TestGatewayLeavesCensoringSiteSoonAfterStall(t *testing.T) {
 		council.IsHalted.Store(true)
 		time.AfterFunc(stall, func() { council.IsHalted.Store(false) })
 		checkLatencies(t, "stall", offerLoad(t, c, 5*time.Millisecond, 6*time.Second), 2*stall)
+	})
+}
+
+// The council's latency varies around 100 ms. The faulty members forward every 3 s, as those do whose peers read them slowly.
+func TestLateForwardersDelayNoCallForLongOnSlowCouncil(t *testing.T) {
+	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
+		c := council.Connect(client.Options{Site: apitest.HomeSite})
+		random := rand.New(rand.NewPCG(1, 0))
+		ctx, cancel := context.WithCancel(t.Context())
+		var variation sync.WaitGroup
+		defer variation.Wait()
+		defer cancel()
+		variation.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+				council.ExtraCommitDelay.Store(random.Int64N(int64(140 * time.Millisecond)))
+			}
+		})
+		offerLoad(t, c, 5*time.Millisecond, 2*time.Second)
+		for _, id := range []int{0, 5, 10, 15, 20, 25, 30, 1, 6, 11} {
+			council.Members[id].SetFault(apitest.Fault{ForwardInterval: 3 * time.Second})
+		}
+		checkLatencies(t, "attack", offerLoad(t, c, 5*time.Millisecond, 6*time.Second), time.Second)
 	})
 }
 

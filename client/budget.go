@@ -77,6 +77,7 @@ func (c *Client) recordSuccess(call *call, now time.Time) {
 	timelyLatency, latency := c.getRoundInterval(call, now), call.getLatency(now)
 	if call.isSubmission() {
 		timelyLatency, latency = minHedgeDelay, latency-c.getRoundTrip(call.attempts[0].endpoint.member.Site)
+		c.recordServed(call)
 		c.recordWaste(call, now)
 		c.recordCouncilLatency(latency, now)
 	}

@@ -138,10 +138,10 @@ func (c *call) countRunning() (count int) {
 	return count
 }
 
-// countSilentAttempts counts the running attempts at members that answer nothing.
+// countSilentAttempts counts the running attempts at members that answer nothing, or are overtaken.
 func (c *Client) countSilentAttempts(call *call, now time.Time) (count int) {
 	for _, a := range call.attempts {
-		if !a.isFinished && c.isSilent(a.endpoint, now) {
+		if !a.isFinished && c.isUnresponsive(a.endpoint, now) {
 			count++
 		}
 	}

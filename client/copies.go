@@ -33,9 +33,10 @@ func (c *Client) sendHedges(now time.Time) {
 		b.tokens = min(b.tokens, baseBurst)
 	}
 	// A principal with a backlog leaves the others enough for a call to reach the whole pool, and
-	// on a slow council the hedges leave that to the next probe.
+	// the hedges leave that to the next probe.
+	needsProbe := c.probe.getCouncilDelay(now) > 0 || c.probe.isDue && c.isBusy()
 	isEligible := func(next *call, backlogLength int) bool {
-		isReserved := backlogLength > baseBurst && now.Sub(b.sharedAt) < scoreMemory || c.probe.getCouncilDelay(now) > 0 && !next.wasShed()
+		isReserved := backlogLength > baseBurst && now.Sub(b.sharedAt) < scoreMemory || needsProbe && !next.wasShed()
 		return !isReserved || min(b.tokens, b.limiter.TokensAt(now))-1 >= baseBurst/2
 	}
 	for b.refill(now, 0); b.tokens >= 1 && c.sendWaitingCopy(isEligible, c.probe.getCouncilDelay(now) == 0, now); {

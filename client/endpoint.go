@@ -44,6 +44,7 @@ type endpoint struct {
 	failureCount int
 	retryAt      time.Time
 	history
+	lag
 }
 
 func (c *Client) newEndpoint(member certificate.Member, tlsConfig *tls.Config) *endpoint {
