@@ -138,12 +138,14 @@ func (p *Pool) countBroadProgress(now time.Duration, ordered []state.Ordered) {
 	for _, cost := range sorted[:max(len(sorted)-colluderCount, 0)] {
 		broadCost += cost
 	}
+	// One batch after a pause proves no rate, so only a leader that was already saturated gets the credit.
+	wasSaturated := p.IsSaturated()
 	isReached := p.broad.add(now, p.limits.Late, broadCost, broadQuotaCount*p.limits.Quota)
 	if isReached {
 		clear(p.broadCosts)
 	}
 	for tracked := range iterateItems(&p.timed) {
-		if tracked.overtakingCost += broadCost; isReached && tracked.overtakingCost < maxOvertakingCost && tracked.priority == priorityOrdinary {
+		if tracked.overtakingCost += broadCost; isReached && wasSaturated && tracked.overtakingCost < maxOvertakingCost && tracked.priority == priorityOrdinary {
 			tracked.startedAt = tracked.creditProgress(now, p.limits.Late)
 		}
 	}
