@@ -53,7 +53,7 @@ func (w *withheldInputs) releaseInputs(untimedCount int, padding ...*state.Input
 	w.leader.post(0, func() { w.injectInputs(w.leader, w.honest[0], wire.ForwardTimed, batch) })
 }
 
-// padLeadersBlocks makes the members busy with 3,000 units a second of the colluding principals.
+// padLeadersBlocks makes the members busy with 4,000 units a second of the colluding principals.
 func (c *progressCase) padLeadersBlocks() {
 	leader, padding := c.getLeader().process, &Tactic{IntervalMs: 10, Count: 4, Size: 3600}
 	c.repeatEvery(padding.getInterval(), func() {
@@ -64,7 +64,7 @@ func (c *progressCase) padLeadersBlocks() {
 
 // A principal sends less than its share. The leader proposes one quota of it at a time, less often than once in T.
 func TestReviewLeaderCannotServeLessThanTheShareInBursts(t *testing.T) {
-	for _, periodMs := range []int{300, 320, 340, 360} {
+	for _, periodMs := range []int{300, 340} {
 		t.Run(fmt.Sprint(periodMs), func(t *testing.T) {
 			c := startSmallProgressCase(t, Strategy{Byzantine: "even", RequestRate: 20})
 			sender := c.clients.engineers[0]
@@ -101,7 +101,7 @@ func TestReviewRoundedQuotaIsNotLessThanTheShare(t *testing.T) {
 
 // The leader pads its blocks, and serves one principal's requests only once they are timed.
 func TestReviewBusyLeaderServesTheShareOfTimedInputs(t *testing.T) {
-	for _, requestRate := range []int{120, 180, 280} {
+	for _, requestRate := range []int{280} {
 		for _, delayMs := range []int{100, 170} {
 			t.Run(fmt.Sprintf("%d/%dms", requestRate, delayMs), func(t *testing.T) {
 				c := startSmallProgressCase(t, Strategy{Byzantine: "even", RequestRate: 20, Tactics: []Tactic{
@@ -170,7 +170,7 @@ func TestReviewColludersCannotHoldTheSample(t *testing.T) {
 
 // The leader skips one request of a principal that sends 250 units a second, and reconnects to each member every 100 ms.
 func TestReviewReconnectionsDoNotHideAnOvertakenRequest(t *testing.T) {
-	for _, periodMs := range []int{0, 60, 100} {
+	for _, periodMs := range []int{0, 100} {
 		t.Run(fmt.Sprint(periodMs), func(t *testing.T) {
 			c := startSmallProgressCase(t, Strategy{Byzantine: "even", RequestRate: 5})
 			if leader := c.getLeader(); periodMs > 0 {

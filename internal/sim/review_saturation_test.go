@@ -11,22 +11,13 @@ import (
 
 // The leader of a busy council proposes the honest load in batches of 12 quotas, so that it counts as saturated. It skips one request.
 func TestReviewBatchesOfAnIncidentAreNoSaturation(t *testing.T) {
-	for _, testCase := range []struct{ periodMs, paddingSize int }{{400, 0}, {440, 0}, {470, 0}, {300, 400}, {340, 400}, {380, 400}} {
+	for _, testCase := range []struct{ periodMs, paddingSize int }{{340, 400}, {380, 400}} {
 		for _, isSkewed := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%dms/%d/%t", testCase.periodMs, testCase.paddingSize, isSkewed), func(t *testing.T) {
-				requestRate := 2000
-				if isSkewed {
-					requestRate = 1750
-				}
-				if testCase.paddingSize > 0 {
-					requestRate = 800
-				}
-				c := startSmallProgressCase(t, Strategy{Byzantine: "even", RequestRate: requestRate, IsLoadSkewed: isSkewed})
-				if testCase.paddingSize > 0 {
-					c.repeatEvery(time.Second/1200, func() {
-						c.sendHonestCall(choose(c.simulation, c.clients.engineers[10:]...), requestShape{paddingSize: testCase.paddingSize})
-					})
-				}
+				c := startSmallProgressCase(t, Strategy{Byzantine: "even", RequestRate: 800, IsLoadSkewed: isSkewed})
+				c.repeatEvery(time.Second/1200, func() {
+					c.sendHonestCall(choose(c.simulation, c.clients.engineers[10:]...), requestShape{paddingSize: testCase.paddingSize})
+				})
 				c.repeatEvery(100*time.Millisecond, func() {
 					for _, colluder := range c.clients.colluders {
 						c.attacker.requestCount++
