@@ -74,6 +74,22 @@ The question was whether "in a stall a client copies only one call" breaks the b
 A leader that is slow and an overload look alike to a client. Reaching an honest member takes ten copies, and an overload allows 0.3, so no rule in the client alone meets both limits.
 Members know whether they are busy: eleven that deny it include an honest one. That needs an API change and 21 connections. A cheaper step, not tried, is to penalize a member whose call was overtaken by a second.
 
+## Members that forward late
+
+In `ten-members-flood` peers read the flooders slowly, so those forward late, and the council is a little slow. Histories showed gateways staying with a flooder for 5 s. It answers what others forward,
+so it is not silent; a slow council's scores ignore latency; and each timely call cleared its penalty. `client/lag.go` judges a member by its oldest call instead. In simulated time the longest wait fell
+from 2.4 to 3.1 s to 0.6 to 0.85 s. On 31 real members, with a load average of 17 to 54 on 32 cores:
+
+| p99 during the flood, ms | Alternating runs | Further runs |
+|---|---|---|
+| Before | 1,991, 2,711, 4,477; 3,790, 2,783, 4,277 | 9,240 |
+| Distrust that counts down from 30 s | 729, 462, 3,092 | 6,317, 468, 1,426, 1,439, 3,898 |
+| Distrust of 200 ms, and tokens saved for a due probe (kept) | 1,630, 430, 5,335 | 3,891, 609, 440, 398 |
+
+In the second row the hedges spent every token, so no probe was sent, honest members were distrusted too, and a flooder that had been distrusted earlier won. In the kept row's run of 3,891,
+honest members took a second and refused calls, so the host was short of CPU. The runs of 1,630 and 5,335 have no trace. Every run had two to five view changes.
+The previous section's attacks were measured before this rule. It does not see a member that censors one principal and serves others.
+
 ## What was wrong
 
 | Guess | What happened |
