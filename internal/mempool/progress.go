@@ -145,7 +145,8 @@ func (p *Pool) countBroadProgress(now time.Duration, ordered []state.Ordered) {
 		clear(p.broadCosts)
 	}
 	for tracked := range iterateItems(&p.timed) {
-		if tracked.overtakingCost += broadCost; isReached && wasSaturated && tracked.overtakingCost < maxOvertakingCost && tracked.priority == priorityOrdinary {
+		if tracked.overtakingCost += broadCost; isReached && wasSaturated && tracked.overtakingCost < maxOvertakingCost &&
+			!tracked.isInherited && tracked.priority == priorityOrdinary {
 			tracked.startedAt = tracked.creditProgress(now, p.limits.Late)
 		}
 	}

@@ -25,8 +25,8 @@ const (
 
 // timer is the state of timing the leader on one item.
 type timer struct {
-	// isOwn reports that this member rebroadcast the item.
-	isOwn bool
+	// isOwn reports that this member rebroadcast the item, and isInherited that the timer has outlasted a leader.
+	isOwn, isInherited bool
 	// timedSince is when the current leader is known to have the item. The timer
 	// runs from startedAt, which the leader's progress moves on.
 	timedSince, startedAt time.Duration
@@ -54,6 +54,17 @@ func (p *Pool) getOwnDelay(tracked *item) time.Duration {
 
 // HasTimedInputs reports whether the leader is being timed on any input.
 func (p *Pool) HasTimedInputs() bool { return p.timed.Len() > 0 }
+
+// HasInheritedTimers reports that the leader still owes an input on which its predecessor was timed, apart from floods that it is serving.
+func (p *Pool) HasInheritedTimers() bool {
+	now := p.getNow()
+	for tracked := range iterateItems(&p.timed) {
+		if !tracked.isInherited || !p.isFlooding(now, tracked.principal) || !p.hasProgress(now, tracked) {
+			return tracked.isInherited // they are the oldest
+		}
+	}
+	return false
+}
 
 // isTimeable reports whether any correct leader can order input, which passes state.Machine.Screen.
 func (p *Pool) isTimeable(input *state.Input) bool {

@@ -54,6 +54,7 @@ func (h *harness) EnterView(number uint64) {
 	h.setView(number)
 	h.peers.UpdateMeasurements()
 	h.ObserveView(ViewChanged)
+	h.observed.HasInheritedTimers = true
 }
 
 func (h *harness) setView(number uint64) {

@@ -59,7 +59,7 @@ type Pacemaker struct {
 	tenure, previousTenure tenure
 	// failedViewCount counts the views that were left since a leader last proved itself.
 	failedViewCount int
-	// usedExtension is for how long the leaders of those views kept a timed input beyond Timeouts.Late.
+	// usedExtension is for how long consecutive leaders kept a timed input beyond Timeouts.Late.
 	usedExtension time.Duration
 
 	// ownTarget is the view that this member asks for on its own grounds, and
@@ -253,7 +253,7 @@ func (p *Pacemaker) getBackoffShift() int {
 // lowerBackoff undoes one doubling under a leader that lasts. If it was needed, one failed view brings it back.
 func (p *Pacemaker) lowerBackoff() {
 	if p.tenure.hasCommitted && p.now-max(p.tenure.provenAt, p.watchingSince) >= max(peers.ProvenPeriod, p.timeouts.Late+2*p.timeouts.MaxDeadlineExtension) {
-		p.tenure.provenAt, p.tenure.isProven, p.usedExtension = p.now, true, 0
+		p.tenure.provenAt, p.tenure.isProven = p.now, true
 		p.failedViewCount = max(p.getBackoffShift()*(p.core.Membership().FaultLimit()+1)-1, 0)
 	}
 }

@@ -86,8 +86,8 @@ func TestConsecutiveLeadersShareTheDeadlineExtension(t *testing.T) {
 	startTimer(h)
 	h.requireComplaint(minLateTimeout, 3)
 
-	h.tip.Height, h.timedAt, h.observed.TimerWait = 10, 0, 0
-	h.runFor(2 * peers.ProvenPeriod)
+	h.tip.Height, h.timedAt, h.observed.TimerWait, h.observed.HasInheritedTimers = 10, 0, 0, false
+	h.runFor(2 * peers.HeartbeatInterval)
 	startTimer(h)
 	h.requireComplaint(2*minLateTimeout, 3)
 }

@@ -106,7 +106,7 @@ func (r *Replica) observeInputs(watch pacemaker.Watch) pacemaker.Observation {
 	var observed pacemaker.Observation
 	observed.TimerWait, observed.UnservedWait = r.pool.CheckTimers()
 	observed.IsBusy = r.pool.WasBusyWithin(observed.TimerWait) // a timer keeps the extension with which it started
-	observed.HasTimers = r.pool.HasTimedInputs()
+	observed.HasTimers, observed.HasInheritedTimers = r.pool.HasTimedInputs(), r.pool.HasInheritedTimers()
 	return observed
 }
 
