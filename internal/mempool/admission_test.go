@@ -165,6 +165,31 @@ func TestHeldRequestsExpireOnlyUnderSteadyCommits(t *testing.T) {
 	require.Equal(t, "whether only the held requests expired", slices.Equal(h.refusals, []error{ErrBacklog, ErrBacklog}), true)
 }
 
+func TestForwardedRequestsExpireUnlessTheyAreTimed(t *testing.T) {
+	h := startHarness(t)
+	h.submitAll(h.makeRequests(1, requestSpec{})...)
+	h.submitAll(h.timeRequests(1, requestSpec{})...)
+	h.commitFor(forwardedExpiryWait * lateTimeout)
+	require.Equal(t, "the refused count", len(h.refusals), 0)
+	h.commitFor(peers.TickInterval)
+	require.Equal(t, "the refused count after forwardedExpiryWait", len(h.refusals), 1)
+}
+
+func TestLeaderDropsUntimedForwardsThatOutlastTheirSendersWait(t *testing.T) {
+	h := startLeader(t)
+	h.receiveAll(1, wire.ForwardToLeader, h.makeRequests(1, requestSpec{})...)
+	h.Receive(1, &Forward{Inputs: h.makeRequests(1, requestSpec{})})
+	timed := h.makeRequests(1, requestSpec{})
+	h.Receive(1, &Forward{Mode: wire.ForwardTimed, Inputs: timed})
+	h.commitFor((forwardedExpiryWait - 2) * lateTimeout)
+	fresh := h.makeRequests(1, requestSpec{})
+	h.Receive(1, &Forward{Inputs: fresh})
+	h.now += time.Minute // a stall counts for one QueueTime
+	h.commitFor(lateTimeout + peers.TickInterval)
+	h.runJobs()
+	requireInputs(t, "the block", h.takeInputs(0), timed[0], fresh[0])
+}
+
 func TestHeldRequestsGetAsLongToDrainAsTheStallLasted(t *testing.T) {
 	for stall, expected := range map[time.Duration]time.Duration{3 * time.Second: 3 * time.Second, time.Minute: maxDrainDuration} {
 		t.Run(stall.String(), func(t *testing.T) {
@@ -174,7 +199,7 @@ func TestHeldRequestsGetAsLongToDrainAsTheStallLasted(t *testing.T) {
 			h.commitFor(expected - peers.TickInterval)
 			require.Equal(t, "the refused count during the drain", len(h.refusals), 0)
 			h.commitFor(peers.TickInterval)
-			require.Equal(t, "the refused count after the drain", len(h.refusals), 2)
+			require.Equal(t, "the refused count after the drain", len(h.refusals), loneWindowCost+2)
 		})
 	}
 }

@@ -3,6 +3,7 @@ package mempool
 import (
 	"container/heap"
 	"slices"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/state"
@@ -16,6 +17,8 @@ type entry struct {
 	cost   int
 	origin certificate.MemberID
 	mode   wire.ForwardMode
+	// receivedAt is on the clock admission.committingTime.
+	receivedAt time.Duration
 }
 
 // getID returns the ID of a request, or zero for a member's message.

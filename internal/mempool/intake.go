@@ -62,7 +62,7 @@ func (p *Pool) Receive(from certificate.MemberID, message *Forward) {
 		unverified = &p.intake.timed
 	}
 	for _, input := range message.Inputs {
-		received := entry{input: input, origin: from, mode: message.Mode}
+		received := entry{input: input, origin: from, mode: message.Mode, receivedAt: p.committingTime}
 		if unverified.hasRoom(from) && p.needsVerification(received) && p.screenInput(input) == nil {
 			received.cost = getUnverifiedCost(input)
 			unverified.push(received)
@@ -99,7 +99,7 @@ func (p *Pool) TakeJob() *Job {
 		if cost >= maxJobCost {
 			return stopServing
 		}
-		if p.host.IsIgnoring(first.origin) || !p.needsVerification(*first) {
+		if p.host.IsIgnoring(first.origin) || p.hasExpired(first) || !p.needsVerification(*first) {
 			return dropEntry
 		}
 		if first.mode == wire.ForwardToLeader && p.queue.hasBacklog(author, first.id) {

@@ -169,7 +169,7 @@ func (p *Pool) TakeBlock(limits BlockLimits) *Selection {
 					return skipAuthor
 				case step == passShort && current == classNormal && !isSaturated && q.queues[current].flows[author].cost > p.limits.Quota:
 					return skipAuthor
-				case p.screenInput(first.input) != nil: // it has expired in the queue
+				case p.hasExpired(first) || p.screenInput(first.input) != nil:
 					q.forget(first.input.Key())
 					return dropEntry
 				case first.cost > cheapCost && costlyRoom <= 0, !p.machine.PrepareInput(first.input, first.cost):
