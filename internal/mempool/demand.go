@@ -15,8 +15,9 @@ const (
 	overShareDuration = 2 * time.Second
 	// busyQuotaCount is the number of quotas in Limits.Late from which machines may be short of CPU. An incident has fewer.
 	busyQuotaCount = 11
-	// overloadQuotaCount is more than an incident and the colluding principals have together, within their shares.
-	overloadQuotaCount = 26
+	// overloadQuotaCount is the most that honest and colluding principals may offer within their shares, and keep the
+	// bounds. A principal that is over its share is left out, with its quota.
+	overloadQuotaCount = broadQuotaCount + colluderCount
 	// A leader that misses the quotas of more than maxUnservedCount floods at once counts as short of CPU.
 	maxUnservedCount = 3
 )
@@ -61,8 +62,8 @@ func (p *Pool) countDemand(now time.Duration, author *principal, cost int) {
 	total := &p.demand
 	total.busy.add(now, p.limits.Late, cost, busyQuotaCount*p.limits.Quota)
 	limit := now + convertToDuration(p.limits.Quota, p.limits.MinServiceRate)
-	if author.drainedAt = max(author.drainedAt, now) + convertToDuration(cost, p.limits.MinServiceRate); author.drainedAt <= limit {
-		total.overload.add(now, p.limits.Late, cost, overloadQuotaCount*p.limits.Quota)
+	if author.drainedAt = max(author.drainedAt, now) + convertToDuration(cost, p.limits.MinServiceRate); author.drainedAt <= limit && !author.isOverShare {
+		total.overload.add(now, p.limits.Late, cost, (overloadQuotaCount-min(len(total.overShare), colluderCount))*p.limits.Quota)
 		return
 	}
 	if author.drainedAt > now+shareBurstDuration {
