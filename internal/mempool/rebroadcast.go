@@ -100,11 +100,12 @@ func (p *Pool) isBacklogSampleDue(now time.Duration, tracked *item) bool {
 
 // isSkipped reports that the leader has left out an item for long enough for it to use the window.
 func (p *Pool) isSkipped(now time.Duration, tracked *item) bool {
-	// A quota, and a margin for the time until its commit, are enough to enforce the share.
-	if tracked.isProposed || p.mayFlood(now, tracked.principal) && tracked.principal.timedCost >= addMargin(p.limits.Quota) {
+	author, isOpen, lateAt := tracked.principal, now < p.openUntil, tracked.waitingSince+p.limits.Late
+	// A leader that is serving a flood gets longer to reach its quota. That quota and a margin are enough to enforce the share.
+	isReaching := author.proposedAt > max(tracked.waitingSince, now-p.limits.Late) && now < lateAt+p.limits.Late
+	if tracked.isProposed || p.mayFlood(now, author) && (isReaching || author.timedCost >= addMargin(p.limits.Quota)) {
 		return false
 	}
-	isOpen, lateAt := now < p.openUntil, tracked.waitingSince+p.limits.Late
 	return isOpen && (!p.IsBusy() || now >= lateAt) || p.committedAt > lateAt
 }
 
