@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bulwark-council/bulwark/internal/state"
 	"strings"
+
+	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 // The leader of a busy council proposes the honest load in batches of 12 quotas, so that it counts as saturated. It skips one request.
