@@ -237,3 +237,20 @@ was probably short of CPU. That does not explain the collapse after 7 s. `Submit
 
 Not checked: a leader that changes with an epoch, a revocation of keys, and the time to the first certificate after a power loss. The attacker's connections
 come from the honest clients' address, where the threat model allows them to delay new connections.
+
+### Twenty minutes with those checks
+
+Seed 18148 ran once on five 8-core member machines and one for the clients, at `--rate 2000`, with 407 faults, five of them real power losses. The code
+was an earlier state of the client and the rules in [stability.md](stability.md#the-tail-and-a-second-review). It failed.
+
+| Check | Violations in 4.27 million operations |
+|---|---|
+| P1 to P5, P6's reads and recovery, refusals | 0 |
+| `P6 clients answered` | 524,939 |
+| `P7 bounded wait` | 572,764. More than f faults covered 81% of the waits, so the check of coverage failed too. |
+| P8 | Latency did not return to normal. |
+| `membership changes` | 20 of 43 took effect. |
+| `decisions` | 66 |
+
+The scenarios offer about 4,000 honest units a second beside the colluders. That is more than the bounds assume, and more than six or seven members
+on one machine can order while ten of the 31 lie. The next run needs a machine for each member, and `bulwark-lab members` can only start a whole site.

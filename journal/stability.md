@@ -37,20 +37,21 @@ The table gives the view changes of each run, and the others' p99 in the runs th
 | That leniency only beside more than three unserved floods; a flood ends when its share has paid (from a model's review) | 1 in all six | | The second change hid the floods: a member that sheds one sees little more of it than its share. |
 | A flood lasts 2 s again, but one burst is none; the leader's claim; short queues first; starvation lasts 2 s | 0 in four, and 1 in two | 328 to 457 | Both failures were on one leader's machine, which stalled for 100 to 200 ms at a time. |
 
-## The final runs
+## The runs of `1e81fd8`
 
-[performance-machines.md](../docs/performance-machines.md) has one run of each scenario on each of three sets of machines. The versions just before it, in `colluders-small`:
+In `colluders-small` that commit had p99s of 224 and 806 ms, and one run with a view change and 1.7% of failures. `ten-mute` took 4.1 to 4.2 s, `censor` 500 ms and
+`frozen-site` 430 ms. The versions just before it, in `colluders-small`:
 
 | Version | Runs | With a view change | Others with a p99 over 500 ms |
 |---|---|---|---|
 | The last row above, and with the later moves between packages | 9 | 1 | 0 |
 | A flood is a second ahead of its share; the leader's claim adds no overdue time | 3 | 1 | 0 |
-| With `early-rebroadcast.patch`, in four variants | 12 | 2 | 5 |
+| With a wait of 2T only for a principal ahead of its share, in four variants | 12 | 2 | 5 |
 | Without the two rows above, but with the reserve for principals within their shares | 3 | 0 | 0 |
 
-The final code ran some scenarios twice. These runs are not in that page's table:
+It ran some scenarios twice:
 
-| Scenario | Final code, with view changes | `27bbcc9`, alternating with it |
+| Scenario | `1e81fd8`, with view changes | `27bbcc9`, alternating with it |
 |---|---|---|
 | `colluders-small`, p99 | 237, 1,214, 220; none | 83 to 99% failed; 23 each |
 | `colluders-4k`, p99 | 152, 1,661, 169; none | 631, 204, 172; one in the first |
@@ -68,29 +69,58 @@ With as long again to drain, four of six runs stayed within 5.2 s. In the other 
 `ten-mute` is about 0.3 s slower than at `27bbcc9`. The likely cause, not confirmed, is that slow machines use the 500 ms of extension.
 The frozen site misses 350 ms because the new leader's first commit takes about 140 ms on these machines.
 
-The final code also ran 25,440 safety seeds without a violation.
+That commit also ran 25,440 safety seeds without a violation.
+
+## The tail, and a second review
+
+`1e81fd8` no longer collapsed, but lost a leader in about one flood of six, and `test/overload` failed 5 of 20 runs. Each row below is one cause and its rule.
+
+| Seen | Cause | Rule |
+|---|---|---|
+| `test/overload`: "leader is unreachable" | The start of a load delayed one heartbeat by more than the margin of 10 ms. | Silence counts only while a request is timed, and a block counts as a heartbeat. Failures fell to 1 of 30, and to 0 of 58 with the rows below. |
+| Turns of 100 ms and more at the start of a flood | Six goroutines that verified peers' inputs took the consensus goroutine's core. | Two verify them. |
+| A view change in a flood's first second | Floods used the rebroadcast window. | A flood has at most 1.5Q timed, and the leader serves principals by cost. That also closed the unbounded wait under a padding leader. |
+| Waits of seconds after 200 ms of congestion | The client retried refused calls at a twentieth of its rate. | [client-retries.md](client-retries.md) |
+
+A second model that wrote none of the rules then attacked them in the simulator. It found eleven faults, which `review_*_test.go` reproduces. Ten are fixed.
+
+| Attack | Result | Rule |
+|---|---|---|
+| One colluder's later requests use its share before a delayed copy arrives (two forms) | A correct leader replaced once a second, at any load | Members model the leader's share exactly. |
+| The leader reconnects every 60 ms | An urgent request censored without a bound | Overtaking counts from the first transmission to that leader. |
+| Requests of 50 units, with the quota rounded down in every period; one ID from a clock 4 s ahead | 3.4 s and 4.3 s | The deficit is carried. |
+| Colluders' old requests hold a member's one sample; ten leaders that serve only samples | 2.6 s and 5.6 s | Each principal gets a turn in the window. |
+| A busy member limited every principal to one timed quota | 2.15 s within the share | Only a flood is limited. |
+| One batch every 380 ms counted as saturation | 3.3 s | Progress buys only the time that it is worth. |
+| A correct successor had no extension, but copies still waited 110 ms | It was replaced. | Copies wait only while an extension is left, and a leader regains it by serving what it inherited. |
+
+So a first review that found seven faults did not predict the second. The rules have not been reviewed a third time.
+
+### Removing one rule at a time
+
+Each variant ran two or three times on five machines. The hosts differ more than most variants do.
+
+| Removed | Result | Decision |
+|---|---|---|
+| Forwards in batches | No change | Deleted |
+| The wait of 2T for a flood that is being served | No change on steady hosts. On a slow set, `colluders-small` then had a p99 of 1,109 ms. | Deleted, and restored |
+| The reserve for principals within their shares | No change | Kept: without it floods can fill the admission budget in a stall. |
+| Short queues first | `colluders-small` 848 ms against 355, but `ten-mute` 3,822 against 4,099 | Skipped only when the council is saturated |
+
+Giving no spare capacity while the leader is slow gained nothing either.
 
 ## Open violations
 
-A model that wrote none of the rules attacked them in the simulator, and found four ways to replace a correct leader and three ways past a bound. `review_*_test.go` has its tests.
-A search of 4.4 core-hours then gave 27 findings in 8,500 runs. Two were handovers by a leader that only seemed slow under load, which a busy council now suppresses.
-`experiments/open-violations.patch` holds what still fails:
+`experiments/open-violations.patch` has simulator runs for the first three rows.
 
-| Test or strategy | Cause |
+| Case | Cause |
 |---|---|
-| `TestReviewLeaderCannotThrottleTheRebroadcastWindow/no_claim`: waits grow without a bound | A padding leader serves only timed requests, and each of those makes its principal's others wait 2T. `early-rebroadcast.patch` cuts the wait to 0.8 s, but gave the tails above. P8 comes first, so it is not applied. |
-| `TestReviewOverloadBesideAFlood/costly` | Floods leave the others less than 12Q, so about 1,000 requests are timed. Three of 40 such runs lose a leader, and which ones changes with any edit. |
-| `successor-without-extension`, `successor-beside-a-flood` | Two Byzantine leaders use up the extension, and their correct successor has T for the backlog. An extension for each leader would break the bound for ten. |
-| `busy-council-over-one-leader-bound`: 1.66 s | By arithmetic, the extension is used twice. Not traced. |
-| `flood-at-the-leaders-api`, `costly-padding-silences-the-leader` | The leader alone is short of CPU, on hosts of half the speed. |
-| `restart-beside-large-requests` | A bare quorum includes a member that has just restarted. `27bbcc9` fails it too. |
-| `slow-recovery-after-costly-padding`: 3.4 s | Not traced. Byzantine members send costly requests straight to the leader's queue, past the windows. |
-
-`test/overload` puts ten members on two CPUs. With four or eight copies at once on one machine it lost its leader in one of eight runs. It also failed alone, in a series of three runs,
-when members found the leader silent. So CI fails at times, for a real violation of P8. Waiting 0.5 s after a busy
-period before a handover did not help: two of four runs failed, one for a silent leader and one for a handover.
-
-The client's slow retries after a refusal turn a short congestion into waits of seconds. That looks like the best next change, since it would also let `early-rebroadcast.patch` be tried again.
+| `flood-at-the-leaders-api` | The leader alone is short of CPU, on hosts of half the speed. No other member can see why. |
+| `slow-relays-beside-a-costly-flood` | Each Byzantine relay stays within its timeout, and the delays add up. |
+| `principal-above-its-share` | The leader owes it only the share. |
+| `TestReviewOverloadBesideAFlood/urgent`, with `-stress-seed` 5, 7 and 20 of 20 seeds | The floods keep the overload just under the meter's threshold, so the rebroadcast window grows until the leader is at its deadline. With a threshold of 26 quotas instead of 22, four seeds fail. The default seed passes. |
+| Recovery in 3.0 to 3.2 s, in the search and in one of 24 seeds of `TestReviewOverloadBesideAFlood/costly` | Not traced |
+| `TestTargets`, `ten-members-flood` | The p99 is about 0.7 s, against 2 to 5 s before the client's changes. One run beside a build had waits of 15 s, and passed only because its baseline was as slow. That did not recur. The client scores all 31 members under one mutex at each wake, which is a suspect. |
 
 ## Decisions
 
@@ -122,5 +152,6 @@ simulator 50 requests of 8 KB took 234 ms with 128 units, 206 to 235 with 256 an
 
 - That a chain of samples would die out because each is the oldest. With three copies and lazy verification, requests pass each other all the time.
 - That the leader was slow from its own work. Its consensus goroutine used a quarter of a core, and waited for one the rest of the time.
-- That the new rules would be smaller. `mempool` grew by a third. Each of the five progress counters answers a run that failed, which is the kind of growth that the seven rules were meant to end.
+- That a rule which changes nothing on steady hosts is useless. The wait of 2T only matters on slow ones.
+- That the new rules would be smaller. `mempool` grew from 1,377 lines to about 1,950, while `pacemaker` shrank from 1,065 to about 745. Each of the five progress counters answers a run that failed, which is the kind of growth that the seven rules were meant to end.
   Fair queueing that members check exactly is still the way to a smaller rule.
