@@ -118,7 +118,7 @@ Giving no spare capacity while the leader is slow gained nothing either.
 | `flood-at-the-leaders-api` | The leader alone is short of CPU, on hosts of half the speed. No other member can see why. |
 | `slow-relays-beside-a-costly-flood` | Each Byzantine relay stays within its timeout, and the delays add up. |
 | `principal-above-its-share` | The leader owes it only the share. |
-| `TestReviewOverloadBesideAFlood/urgent`, with `-stress-seed` 5, 7 and 20 of 20 seeds | The floods keep the overload just under the meter's threshold, so the rebroadcast window grows until the leader is at its deadline. With a threshold of 26 quotas instead of 22, four seeds fail. The default seed passes. |
+| `TestReviewOverloadBesideAFlood/urgent`, with `-stress-seed` 5, 7 and 20 of 20 seeds | The floods keep the overload just under the meter's threshold, so the rebroadcast window grows until the leader is at its deadline. The default seed passes. A threshold of 22 quotas without floods, instead of 27, added 0.3 s to a frozen site at 8,000 a second. |
 | Recovery in 3.0 to 3.2 s, in the search and in one of 24 seeds of `TestReviewOverloadBesideAFlood/costly` | Not traced |
 | `TestTargets`, `ten-members-flood` | The p99 is about 0.7 s, against 2 to 5 s before the client's changes. One run beside a build had waits of 15 s, and passed only because its baseline was as slow. That did not recur. The client scores all 31 members under one mutex at each wake, which is a suspect. |
 
