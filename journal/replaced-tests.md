@@ -138,7 +138,7 @@ does, and the stability search draws complaints and withheld votes as well.
 |---|---|---|
 | sim `TestReviewOverloadOfCostlyRequests/few_principals`, deleted in a draft of `2b179c7` | It still fails. Twelve principals flood with costly requests, and a request sent 3.29 s after the load waits 264 ms. The limit is 250 ms after 3 s. The leader stays. | **Open.** `TestCostlyFloodsOfTwelvePrincipalsReplaceNoLeader` runs that load, and requires only that the leader stays. |
 | sim `TestReviewCostlyRequestIsNotOvertakenInTheWindow`, deleted in a draft of `2b179c7` | It passes. | Restored |
-| client `stability_test.go`, a draft of `83cde99` | The limit for light clients rose from 1.3 to 2 submissions a request. In an overload they send 1.40 to 1.43, so 1.3 fails. | **Open** for an overload, whose limit is now 1.5. A rising latency has 1.3 again. |
+| client `stability_test.go`, a draft of `83cde99` | The limit for light clients rose from 1.3 to 2 submissions a request. In an overload they send 1.40 to 1.43, so 1.3 fails. | Both an overload and a rising latency have 1.3 again. |
 | client `TestFrozenLeaderSiteDelaysNoCallPastViewChange`, a draft of `83cde99` | It lost half of its load's duration, and its limit of 2 submissions a request. | Both restored |
 | client `TestOverloadIsNotAmplifiedAndEndsWithin3Seconds`, a draft of `83cde99` | Afterwards a light client may wait 250 ms instead of 75, and its median is unchecked. The old limits held in three runs. A gateway's limit fell to 35 ms. | Unchanged: the pool is random, and three runs do not show that 75 ms always holds. |
 | sim `TestPrincipalBelowItsShareEarnsTheLeaderNoCredit` | As a known violation in `experiments/` it sent 500 requests a second, and now 250 and 290. At 500 it still fails, with a p99 of 641 ms under a leader that stays. | Unchanged: the share is now 300, so the bound excludes that rate. |
@@ -213,3 +213,20 @@ membership: a reused key, a second membership change in the block, and a change 
 | The driver repeats a membership proposal and its approval until they get a certificate, or until two minutes after the load. | Each attempt without an answer still violates `P6 clients answered`, and `membership changes` still requires every change. `TestMembershipChangesAreRepeatedUntilTheyAreAnswered` covers it. |
 
 These two changes have had no second check.
+
+## Second check of the changes to progress, expiry and the client's retries
+
+A review by a model that wrote none of these changes. It read each one, and planted 15 faults in `mempool` and `pacemaker`. Seven passed their package's tests, and each now fails one.
+It only read the tests of the client and the simulator.
+
+| Test and change | Finding | Now |
+|---|---|---|
+| mempool `TestProgressMovesTheDeadlinesOfATimedInput`: four rows have higher costs, 62 for 50 and 165 for 90. | Those follow the new rules, and their deadlines are the same. The unchanged row "costly input much later" became weaker: a cost of 90 leaves no debt, so it passed when a later input's debt moved a timer at any time. | Added: the row "input with a debt much later" |
+| mempool `TestRebroadcastWindowOpensWhenTheLeaderServesOnlyTheSample` compares counts instead of inputs. | Weaker. It passed when the window took the newest inputs first. Its row "served principal" opens the window by design, and fails if a served backlog uses it. | Added: `TestRebroadcastWindowTakesOneInputOfEachPrincipalAndThenTheOldest` |
+| pacemaker `TestConsecutiveLeadersShareTheDeadlineExtension` gets the extension back from a flag, which the harness sets. | Weaker. It passed when a leader got it back without a commit, and no unit test covered the pool's value of the flag. | Added: `TestOnlyALeaderThatCommitsGetsTheExtensionBack`, mempool `TestTimerIsInheritedFromALeaderChangeUntilItsCommit` |
+| mempool's harness sets `CopyDelay` to the old delay. | As strict. No unit test had another value. | Added: `TestBusyMemberSendsItsCopyAtOnceWithoutACopyDelay` |
+| mempool `TestHeldRequestsGetAsLongToDrainAsTheStallLasted` expects the forwarded requests to expire too. | As strict. It fails if held requests do not expire, and without the time to drain. | Unchanged |
+| mempool `TestBacklogIsNotResentAndFloodIsNotBroadcastAgain` serves four quotas instead of one. The row "debt" of `TestOneSampleStandsForAllSlowInputs` proposes every 800 ms instead of 1 s. | The same assertions. The leader now owes more, by design, and rows with exact deadlines fail under either old rule. | Unchanged |
+| mempool `TestForwardsAreBatchedOnlyWhileBusy` is deleted, and `TakeForwards` has no parameter. | The rule no longer exists. | Unchanged |
+| client `TestOverloadIsNotAmplifiedAndEndsWithin3Seconds` allows light clients 1.3 submissions a request instead of 1.5. | Stricter. The client's other changes only add tests. | Unchanged |
+| The simulator's gateways retry refused calls when others succeed. | No limit or offered load changed. Members get more retries, and a refused call may end sooner, as with the client. Like the gateways' hedges, a retry goes only to an honest member, which a client cannot know. The extra random draws change the run of a seed that has refusals. | Unchanged |

@@ -48,6 +48,7 @@ func TestProgressMovesTheDeadlinesOfATimedInput(t *testing.T) {
 		"costly earlier input":          {false, propose(1, 165, earlierID), stepInterval, stepInterval, 650 * ms, 650 * ms},
 		"costly later input in flight":  {false, propose(1, 165, laterID), 0, 0, 450 * ms, 450 * ms},
 		"costly input much later":       {false, propose(1, 90, laterID), stepInterval, stepInterval, lateTimeout, 450 * ms},
+		"input with a debt much later":  {false, propose(1, 165, laterID), stepInterval, stepInterval, lateTimeout, 450 * ms},
 		"flood of later IDs":            {false, propose(busyQuotaCount*quota, 1, laterID), 0, noDeadline, lateTimeout, noDeadline},
 		"few unserved floods":           {false, func(h *harness) { h.startFloods(0, maxUnservedCount) }, 0, noDeadline, lateTimeout, lateTimeout},
 		"starved flood":                 {false, (*harness).starveFloods, 0, noDeadline, trickleRatio * lateTimeout, noDeadline},
@@ -325,6 +326,47 @@ func TestRebroadcastWindowOpensWhenTheLeaderServesOnlyTheSample(t *testing.T) {
 			requireInputs(t, "the rebroadcast with a full window", h.takeRebroadcasts())
 		})
 	}
+}
+
+func TestRebroadcastWindowTakesOneInputOfEachPrincipalAndThenTheOldest(t *testing.T) {
+	const window, authorCount, inputCount = openQuotaCount * quota, 25, 20
+	h := startHarness(t)
+	inputs := h.makeBroadLoad(authorCount, inputCount)
+	h.submitAll(inputs...)
+	h.now += rebroadcastTimeout
+	h.commitInputs(h.takeRebroadcasts()...)
+	first, rest := []*state.Input{inputs[1]}, slices.Clone(inputs[2:inputCount])
+	for owned := range slices.Chunk(inputs[inputCount:], inputCount) {
+		first, rest = append(first, owned[0]), append(rest, owned[1:]...)
+	}
+	requireInputs(t, "the rebroadcast", h.takeRebroadcasts(), slices.Concat(first, rest)[:window+1]...)
+}
+
+func TestBusyMemberSendsItsCopyAtOnceWithoutACopyDelay(t *testing.T) {
+	h := startHarness(t)
+	h.limits.CopyDelay = 0
+	h.raiseDemand()
+	h.proposeUnknown(1, 165, earlierID) // its debt delays the timer, but not the copy
+	inputs := h.timeRequests(1, requestSpec{})
+	h.CheckTimers()
+	requireInputs(t, "the forward", h.takeSent(wire.ForwardTimed), inputs...)
+}
+
+func TestTimerIsInheritedFromALeaderChangeUntilItsCommit(t *testing.T) {
+	h := startHarness(t)
+	inherited := h.timeRequests(1, requestSpec{})
+	require.Equal(t, "HasInheritedTimers under the first leader", h.HasInheritedTimers(), false)
+	h.ChangeLeader()
+	h.timeRequests(1, requestSpec{PrincipalIndex: 1})
+	require.Equal(t, "HasInheritedTimers under the second leader", h.HasInheritedTimers(), true)
+	h.startFloods(0, 1)
+	require.Equal(t, "HasInheritedTimers with an unserved flood", h.HasInheritedTimers(), true)
+	h.serveQuota()
+	require.Equal(t, "HasInheritedTimers with a served flood", h.HasInheritedTimers(), false)
+	h.now += time.Minute
+	require.Equal(t, "HasInheritedTimers after the flood", h.HasInheritedTimers(), true)
+	h.commitInputs(inherited...)
+	require.Equal(t, "HasInheritedTimers after the commit", h.HasInheritedTimers(), false)
 }
 
 func TestPeersInputsAreForwardedOnlyOnATickAndIfNotProposed(t *testing.T) {

@@ -92,6 +92,19 @@ func TestConsecutiveLeadersShareTheDeadlineExtension(t *testing.T) {
 	h.requireComplaint(2*minLateTimeout, 3)
 }
 
+func TestOnlyALeaderThatCommitsGetsTheExtensionBack(t *testing.T) {
+	h := startSettled(t)
+	h.failViews(1)
+	h.usedExtension, h.observed.HasInheritedTimers = h.timeouts.MaxDeadlineExtension, false
+	if h.runTick(); h.GetExtensionLimit() != 0 {
+		t.Errorf("the extension limit before a commit is %s, expected 0", h.GetExtensionLimit())
+	}
+	h.isCommitting = true
+	if h.runTick(); h.GetExtensionLimit() != h.timeouts.MaxDeadlineExtension/2 {
+		t.Errorf("the extension limit after a commit is %s, expected %s", h.GetExtensionLimit(), h.timeouts.MaxDeadlineExtension/2)
+	}
+}
+
 func TestBusyCouncilExtendsANewLeadersDeadlineByItsWork(t *testing.T) {
 	for name, test := range map[string]struct {
 		isExtensionUsed, isProposing, isCommitting bool
