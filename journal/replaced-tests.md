@@ -230,3 +230,4 @@ It only read the tests of the client and the simulator.
 | mempool `TestForwardsAreBatchedOnlyWhileBusy` is deleted, and `TakeForwards` has no parameter. | The rule no longer exists. | Unchanged |
 | client `TestOverloadIsNotAmplifiedAndEndsWithin3Seconds` allows light clients 1.3 submissions a request instead of 1.5. | Stricter. The client's other changes only add tests. | Unchanged |
 | The simulator's gateways retry refused calls when others succeed. | No limit or offered load changed. Members get more retries, and a refused call may end sooner, as with the client. Like the gateways' hedges, a retry goes only to an honest member, which a client cannot know. The extra random draws change the run of a seed that has refusals. | Unchanged |
+| mempool `TestOneSampleStandsForAllSlowInputs`: the row "overload" has 27 quotas instead of 26. | By reading, as strict: it still offers exactly the threshold, which rose by design. | Unchanged |
