@@ -15,6 +15,9 @@ const (
 	overShareDuration = 2 * time.Second
 	// busyQuotaCount is the number of quotas in Limits.Late from which machines may be short of CPU. An incident has fewer.
 	busyQuotaCount = 11
+	// overloadQuotaCount is more than the bounds allow honest and colluding principals within their shares.
+	// A principal that is over its share is left out, with its quota.
+	overloadQuotaCount = 2 * broadQuotaCount
 	// A leader that misses the quotas of more than maxUnservedCount floods at once counts as short of CPU.
 	maxUnservedCount = 3
 )
@@ -60,9 +63,7 @@ func (p *Pool) countDemand(now time.Duration, author *principal, cost int) {
 	total.busy.add(now, p.limits.Late, cost, busyQuotaCount*p.limits.Quota)
 	limit := now + convertToDuration(p.limits.Quota, p.limits.MinServiceRate)
 	if author.drainedAt = max(author.drainedAt, now) + convertToDuration(cost, p.limits.MinServiceRate); author.drainedAt <= limit && !author.isOverShare {
-		// The bounds allow the broad quotas, and each colluder's with its margin. One that is over its share is left out.
-		colluderCost := addMargin(max(colluderCount-len(total.overShare), 0) * p.limits.Quota)
-		total.overload.add(now, p.limits.Late, cost, broadQuotaCount*p.limits.Quota+colluderCost)
+		total.overload.add(now, p.limits.Late, cost, (overloadQuotaCount-min(len(total.overShare), colluderCount))*p.limits.Quota)
 		return
 	}
 	if author.drainedAt > now+shareBurstDuration {

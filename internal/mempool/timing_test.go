@@ -203,7 +203,7 @@ func TestOneSampleStandsForAllSlowInputs(t *testing.T) {
 		"saturation":              {step: (*harness).saturateLeader, expected: 2 * lateTimeout},
 		"urgent under saturation": {requestSpec{IsUrgent: true}, (*harness).saturateLeader, rebroadcastTimeout},
 		"backlog":                 {step: (*harness).serveQuota, expected: noDeadline},
-		"overload":                {step: func(h *harness) { h.MarkProposed(describeOthers(broadQuotaCount+addMargin(colluderCount), quota)) }, expected: 2 * lateTimeout},
+		"overload":                {step: func(h *harness) { h.MarkProposed(describeOthers(overloadQuotaCount, quota)) }, expected: 2 * lateTimeout},
 		"floods of others":        {step: func(h *harness) { h.startFloods(1, colluderCount) }, expected: rebroadcastTimeout},
 		"debt":                    {step: runEvery(800*time.Millisecond, func(h *harness) { h.proposeUnknown(1, 450, earlierID) }), expected: noDeadline},
 		"quota of timed inputs":   {step: func(h *harness) { h.commitInputs(proposeTimed(h)...) }, expected: rebroadcastTimeout},
