@@ -250,7 +250,7 @@ was an earlier state of the client and the rules in [stability.md](stability.md#
 | `P7 bounded wait` | 572,764. More than f faults covered 81% of the waits, so the check of coverage failed too. |
 | P8 | Latency did not return to normal. |
 | `membership changes` | 20 of 43 took effect. |
-| `decisions` | 66 |
+| `decisions` | 66, all from [a gap in the checker's model](replaced-tests.md#the-checkers-model-of-governance) |
 
 The scenarios offer about 4,000 honest units a second beside the colluders. That is more than the bounds assume, and more than six or seven members
 on one machine can order while ten of the 31 lie. The next run needs a machine for each member, and `bulwark-lab members` can only start a whole site.

@@ -212,7 +212,7 @@ membership: a reused key, a second membership change in the block, and a change 
 | The model denies a membership that is not the next one, when it is proposed and when it is approved. It also denies a resumption whose principal's status changed while it was pending, which a late approval would have shown next. | It still predicts one outcome. `TestModelPredictsGovernanceAfterUnansweredCalls` runs the real state machine, and alters each entry to each other outcome. With the old model its first row has exactly 66 violations. |
 | The driver repeats a membership proposal and its approval until they get a certificate, or until two minutes after the load. | Each attempt without an answer still violates `P6 clients answered`, and `membership changes` still requires every change. `TestMembershipChangesAreRepeatedUntilTheyAreAnswered` covers it. |
 
-These two changes have had no second check.
+A model that wrote neither change read both, and ran nothing. The two new denials are rules that [formats-entries.md](../docs/formats-entries.md) already gave, and the model still predicts one outcome.
 
 ## Second check of the changes to progress, expiry and the client's retries
 

@@ -109,6 +109,23 @@ Each variant ran two or three times on five machines. The hosts differ more than
 
 Giving no spare capacity while the leader is slow gained nothing either.
 
+### The threshold of an overload
+
+A member that finds an overload rebroadcasts only one sample. If it finds it late, its rebroadcasts keep a slow leader below saturation, which is the other
+evidence of an overload. If it finds it early, a stall at a high but feasible rate drains slowly. These are simulator runs of eight seeds, or five where marked.
+
+| Overload from | `five_times`: mean goodput | Frozen site at 8,000/s: longest wait |
+|---|---|---|
+| 22 quotas | 2,880 | 0.73 to 1.05 s, in five |
+| **24 quotas** | 2,857 | 0.72 to 0.77 s |
+| 25 quotas | 2,833 | 0.73 to 0.79 s |
+| 27 quotas | 2,750 | under 1 s, in five |
+| 27, and for one T more after saturation | 2,808 | 1.0 to 1.05 s |
+| 27, or busy and congested | 2,946 | 0.73 to 0.78 s |
+
+The last row is the best, and is wrong: a Byzantine leader can cause congestion, and `TestReviewLeaderCannotThrottleTheRebroadcastWindow` fails.
+The value 24 was chosen on these same seeds. `five_times` requires 2,700, which the default seed meets and two of the eight do not. `27bbcc9` had a mean of 3,000 in three seeds.
+
 ## Open violations
 
 `experiments/open-violations.patch` has simulator runs for the first three rows.
@@ -118,7 +135,7 @@ Giving no spare capacity while the leader is slow gained nothing either.
 | `flood-at-the-leaders-api` | The leader alone is short of CPU, on hosts of half the speed. No other member can see why. |
 | `slow-relays-beside-a-costly-flood` | Each Byzantine relay stays within its timeout, and the delays add up. |
 | `principal-above-its-share` | The leader owes it only the share. |
-| `TestReviewOverloadBesideAFlood/urgent`, with `-stress-seed` 5, 7 and 20 of 20 seeds | The floods keep the overload just under the meter's threshold, so the rebroadcast window grows until the leader is at its deadline. The default seed passes. A threshold of 22 quotas without floods, instead of 27, added 0.3 s to a frozen site at 8,000 a second. |
+| `TestReviewOverloadBesideAFlood/urgent`, with `-stress-seed` 7, 18, 19 and 20 of 20 seeds | The default seed passes. Two failures of earlier versions were traced. In one the rebroadcast window grew until the leader was at its deadline. In the other only seven samples were timed, but a leader on a slow host fell just below saturation, which ended their credit. |
 | Recovery in 3.0 to 3.2 s, in the search and in one of 24 seeds of `TestReviewOverloadBesideAFlood/costly` | Not traced |
 | `TestTargets`, `ten-members-flood` | The p99 is about 0.7 s, against 2 to 5 s before the client's changes. One run beside a build had waits of 15 s, and passed only because its baseline was as slow. That did not recur. The client scores all 31 members under one mutex at each wake, which is a suspect. |
 
