@@ -126,6 +126,25 @@ evidence of an overload. If it finds it early, a stall at a high but feasible ra
 The last row is the best, and is wrong: a Byzantine leader can cause congestion, and `TestReviewLeaderCannotThrottleTheRebroadcastWindow` fails.
 The value 24 was chosen on these same seeds. `five_times` requires 2,700, which the default seed meets and two of the eight do not. `27bbcc9` had a mean of 3,000 in three seeds.
 
+## The final runs
+
+[performance-machines.md](../docs/performance-machines.md) has three runs of each scenario, alternating with `27bbcc9`. With a threshold of 22 or 27 quotas, three more
+runs of the four floods and of ten other scenarios had no view change without a fault. Six scenarios also alternated with `1e81fd8`:
+
+| Scenario | Measure | Final code | `1e81fd8` |
+|---|---|---|---|
+| `overload` | certified a second | 13,060, 14,867, 12,795 | 10,961, 13,934, 10,968 |
+| `censor` | longest | 555, 480, 473 | 471, 484, 500 |
+| `slow` | longest | 543, 417, 537 | 482, 438, 491 |
+| `bursts` | longest | 756, 559, 575 | 622, 535, 613 |
+| `frozen-site-light` | longest | 490, 453, 429 | 645, 434, 456 |
+| `frozen-site-peak` | longest | 1,313, 1,044, 1,664 | 1,189, 946, 1,133 |
+| | six more pairs | 1,374, 1,032, 833, 1,013, 1,006, 962 | 1,355, 1,349, 889, 875, 1,172, 972 |
+
+The first three pairs at the peak looked like a regression. The next six did not, and neither the earlier client nor a threshold of 27 differed from the final code beyond the noise.
+The means of all nine are 1,138 and 1,098 ms, and the medians 1,032 and 1,133. In the page's run with 16% of failures, one machine lost 32% of its CPU time to other tenants.
+Its slow recovery in `overload` was not traced.
+
 ## Open violations
 
 `experiments/open-violations.patch` has simulator runs for the first three rows.
@@ -137,7 +156,29 @@ The value 24 was chosen on these same seeds. `five_times` requires 2,700, which 
 | `principal-above-its-share` | The leader owes it only the share. |
 | `TestReviewOverloadBesideAFlood/urgent`, with `-stress-seed` 7, 18, 19 and 20 of 20 seeds | The default seed passes. Two failures of earlier versions were traced. In one the rebroadcast window grew until the leader was at its deadline. In the other only seven samples were timed, but a leader on a slow host fell just below saturation, which ended their credit. |
 | Recovery in 3.0 to 3.2 s, in the search and in one of 24 seeds of `TestReviewOverloadBesideAFlood/costly` | Not traced |
-| `TestTargets`, `ten-members-flood` | The p99 is about 0.7 s, against 2 to 5 s before the client's changes. One run beside a build had waits of 15 s, and passed only because its baseline was as slow. That did not recur. The client scores all 31 members under one mutex at each wake, which is a suspect. |
+| `TestTargets` on the final code: 13 of 47 scenarios fail, without `no-fault` | None loses a request. `leader-slow` settles at 229 to 264 ms in all three forms. With gateways: `ten-leaders-mute` 3.7 s, `ten-members-lie` a p99 of 516 ms, `ten-principals-flood` a wait of 1,045 ms. With light clients: `leader-mute` 777 ms, `ten-leaders-mute` **5.5 s**, `ten-leaders-censor` 4.2 s, `ten-members-lie` **4.2 s**, and p99s of 617 and 283 ms for `ten-principals-flood` and `unauthenticated-connections`. The bold ones exceed P7's bounds. Not traced, and the attacks were not run on earlier code. |
+| `TestTargets`, `ten-members-flood` | The p99 is 0.5 to 0.7 s, against 2 to 5 s before the client's changes. One run beside a build had waits of 15 s, and passed only because its baseline was as slow. That did not recur. The client scores all 31 members under one mutex at each wake, which is a suspect. |
+
+### The search of the final code
+
+35 searches made 124,608 runs in 50.9 core-hours, and shrank 150 strategies that fail. Many are variants of one another. `experiments/search-findings.jsonl` has them all.
+The earlier searches of 4 to 10 core-hours had suggested only a few classes.
+
+| Finding | Count | Worst | What the strategies have in common |
+|---|---|---|---|
+| Attackers replace a correct leader | 46 | | Most of those that were read follow Byzantine leaders with a flood of costly requests. |
+| Load replaces a correct leader | 36 | | 34 have hosts that need 1.6 to 2.5 times the CPU time. |
+| Latency is not normal 3 s after a load | 25 | 1.11 of the bound | |
+| One Byzantine leader exceeds 1.2 s | 19 | no certificate after 3.7 s | Ten have a principal above its share, which the bounds exclude. |
+| Consecutive ones exceed their bound | 14 | 1.27 of it | |
+| A leader that stays exceeds 1 s | 10 | 2.4 s | Seven have a principal above its share. |
+
+Three findings of the version just before were traced.
+
+- A plain overload on slow hosts. The windows hide the demand, since a member sees only its own submissions and what is proposed or rebroadcast. So no member finds the overload,
+  and their rebroadcasts keep the leader below saturation. Evidence of demand that does not pass through the leader, and that ten members cannot fake, is the missing rule.
+- Rejoins seal one epoch after another while an honest member of a bare quorum restarts, and the timers run on.
+- A handover passes through the view of a correct member for 10 ms. That costs nothing, so the search's check is too strict there.
 
 ## Decisions
 
