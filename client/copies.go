@@ -34,7 +34,7 @@ func (c *Client) sendHedges(now time.Time) {
 	}
 	// A principal with a backlog leaves the others enough for a call to reach the whole pool, and
 	// the hedges leave that to the next probe.
-	needsProbe := c.probe.getCouncilDelay(now) > 0 || c.probe.isDue && c.isBusy()
+	needsProbe := c.canProbe(now) && (c.probe.getCouncilDelay(now) > 0 || c.probe.isDue && c.isBusy())
 	isEligible := func(next *call, backlogLength int) bool {
 		isReserved := backlogLength > baseBurst && now.Sub(b.sharedAt) < scoreMemory || needsProbe && !next.wasShed()
 		return !isReserved || min(b.tokens, b.limiter.TokensAt(now))-1 >= baseBurst/2

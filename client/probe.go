@@ -118,10 +118,12 @@ func (c *Client) sendProbe(call *call, now time.Time) {
 	}
 }
 
-// startProbe makes a submission that has reached the whole pool the probe, unless
-// there is one, or the client is so new that it would time the handshakes.
+// canProbe is false while the client is so new that a probe would time the handshakes.
+func (c *Client) canProbe(now time.Time) bool { return now.Sub(c.pool.startedAt) > 3*minHedgeDelay }
+
+// startProbe makes a submission that has reached the whole pool the probe, unless there is one.
 func (c *Client) startProbe(call *call, now time.Time) {
-	if p := &c.probe; p.call == nil && now.Sub(c.pool.startedAt) > 3*minHedgeDelay && c.isAtWholePool(call) {
+	if p := &c.probe; p.call == nil && c.canProbe(now) && c.isAtWholePool(call) {
 		p.call, p.sentAt = call, now
 	}
 }

@@ -101,3 +101,9 @@ The previous section's attacks were measured before this rule. It does not see a
 | Every call should keep its ten due copies | A gateway's backlog then exceeded the limit of 500 a second, and waited over 15 s. |
 | Free copies end with a stall | The nearest member ends it, and the others then look silent for their round trip: 478 free copies in one of eight runs. |
 | One rule can replace the special refills | The retries' rule replaced two, but the waste and the silences are new state. The client grew. |
+
+## A reserve for a probe that cannot start
+
+Hedges leave tokens for the next probe. A new client cannot probe yet, so the reserve only delayed its calls. `TestColdClientGetsPastTenFaultyMembers/drops_requests` then exceeded
+500 ms in 83 of 204 runs, with 730 ms at worst. One passing run had hidden that, since the client's tests are random. Without the reserve in a client's first three hedge delays, 0 of 201 did, with 420 ms
+at worst. `1e81fd8` had 280 ms. The battery has not run with this change.

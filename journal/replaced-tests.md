@@ -165,7 +165,7 @@ A review by a model that wrote none of these changes. It read each commit, and p
 | Test and change | Finding | Now |
 |---|---|---|
 | mempool `TestEachFloodGetsFourFifthsOfWhatRemainsFreeOrOneInput` marks its principals as over their shares first. | Weaker. It no longer covered a flood's first burst, and passed when demand marked nobody. No test of the package failed without the limit on the new reserve. | Added: `TestFirstBurstGetsNoMoreThanAKnownFlood`, `TestReserveOfPrincipalsWithinTheirSharesIsLimited`. Added later: `TestShedPrincipalCountsAsOverItsShare`. |
-| sim `TestReviewOverloadBesideAFlood/costly` and `TestReviewLeaderCannotThrottleTheRebroadcastWindow/no_claim` failed, and moved to `experiments/open-violations.patch`. | Weaker: nothing replaced them. The patch restores each as a row with its test's assertions. Their drafts are not in the repository, so the rows could not be compared. | **Open** for as long as they are in that patch |
+| sim `TestReviewOverloadBesideAFlood/costly` and `TestReviewLeaderCannotThrottleTheRebroadcastWindow/no_claim` failed, and moved to `experiments/open-violations.patch`. | Weaker: nothing replaced them. The patch restores each as a row with its test's assertions. Their drafts are not in the repository, so the rows could not be compared. | Both are in the tree again, and pass. |
 | sim `TestProgress*` need `-progress`. | As strict in CI, whose pattern selects all ten tests that the flag skips. A plain `go test` skips them. | Unchanged |
 | overload `TestLoadReplacesNoLeaderAndFailsNoHonestRequest` needs `-overload`, and CI runs it alone. Beside other packages its two CPUs carried 384 requests a second, and the leader handed over as slow. | The load and the assertions are the same, and CI runs it. The setting is easier: it no longer covers members whose CPUs other programs take. | Unchanged |
 | The console's browser tests press the tables' buttons with the keyboard, since a click probably missed one that had moved. | The same assertions. Nothing shows now that no element covers those buttons. | Unchanged |
