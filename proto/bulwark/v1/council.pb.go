@@ -1351,9 +1351,9 @@ func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 type GetStatusResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	MemberId uint32                 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
-	// "voting", "syncing" or "observer".
+	// "voting", "syncing" or "observer". A member with a stalled disk or too few peers is "syncing".
 	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	// Why the member is not voting.
+	// Why the member cannot get a request certified. It is empty for a member that is ready.
 	Reason   string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	LeaderId uint32 `protobuf:"varint,4,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
 	Epoch    uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1379,7 +1379,12 @@ type GetStatusResponse struct {
 	// The preferred sites of the leader, best first.
 	LeaderOrder []string `protobuf:"bytes,33,rep,name=leader_order,json=leaderOrder,proto3" json:"leader_order,omitempty"`
 	// The measured round trip to each connected peer in microseconds, by member ID.
-	RoundTripsUs  map[uint32]uint32 `protobuf:"bytes,34,rep,name=round_trips_us,json=roundTripsUs,proto3" json:"round_trips_us,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	RoundTripsUs map[uint32]uint32 `protobuf:"bytes,34,rep,name=round_trips_us,json=roundTripsUs,proto3" json:"round_trips_us,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The gaps in the member's log: entries that await backfill, and segments that await repair.
+	MissingEntryCount   uint64 `protobuf:"varint,40,opt,name=missing_entry_count,json=missingEntryCount,proto3" json:"missing_entry_count,omitempty"`
+	DamagedSegmentCount uint32 `protobuf:"varint,41,opt,name=damaged_segment_count,json=damagedSegmentCount,proto3" json:"damaged_segment_count,omitempty"`
+	// The public signing and transport keys that the member has loaded.
+	PublicKeys    [][]byte `protobuf:"bytes,42,rep,name=public_keys,json=publicKeys,proto3" json:"public_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1571,6 +1576,27 @@ func (x *GetStatusResponse) GetLeaderOrder() []string {
 func (x *GetStatusResponse) GetRoundTripsUs() map[uint32]uint32 {
 	if x != nil {
 		return x.RoundTripsUs
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetMissingEntryCount() uint64 {
+	if x != nil {
+		return x.MissingEntryCount
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetDamagedSegmentCount() uint32 {
+	if x != nil {
+		return x.DamagedSegmentCount
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetPublicKeys() [][]byte {
+	if x != nil {
+		return x.PublicKeys
 	}
 	return nil
 }
@@ -2837,7 +2863,7 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\rProveResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12-\n" +
 	"\asummary\x18\x02 \x01(\v2\x13.bulwark.v1.SummaryR\asummary\"\x12\n" +
-	"\x10GetStatusRequest\"\x95\a\n" +
+	"\x10GetStatusRequest\"\x9a\b\n" +
 	"\x11GetStatusResponse\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\rR\bmemberId\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -2862,7 +2888,11 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\tready_ids\x18\x1f \x03(\rR\breadyIds\x12'\n" +
 	"\x0fprogram_version\x18  \x01(\tR\x0eprogramVersion\x12!\n" +
 	"\fleader_order\x18! \x03(\tR\vleaderOrder\x12U\n" +
-	"\x0eround_trips_us\x18\" \x03(\v2/.bulwark.v1.GetStatusResponse.RoundTripsUsEntryR\froundTripsUs\x1a?\n" +
+	"\x0eround_trips_us\x18\" \x03(\v2/.bulwark.v1.GetStatusResponse.RoundTripsUsEntryR\froundTripsUs\x12.\n" +
+	"\x13missing_entry_count\x18( \x01(\x04R\x11missingEntryCount\x122\n" +
+	"\x15damaged_segment_count\x18) \x01(\rR\x13damagedSegmentCount\x12\x1f\n" +
+	"\vpublic_keys\x18* \x03(\fR\n" +
+	"publicKeys\x1a?\n" +
 	"\x11RoundTripsUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x14\n" +
