@@ -71,6 +71,8 @@ type attempt struct {
 	// wasReady reports that the attempt did not wait for a handshake.
 	wasReady bool
 
+	// isAnswered is set by the attempt's only answer, and isFinished once the call has verified that.
+	isAnswered bool
 	isFinished bool
 	value      any
 	claim      claim
@@ -89,7 +91,7 @@ type answer struct {
 }
 
 func (a *attempt) deliver(result answer) {
-	result.attempt = a
+	result.attempt, a.isAnswered = a, true
 	a.call.answers = append(a.call.answers, result)
 	a.call.wakeup.Notify()
 }
@@ -232,10 +234,8 @@ func (c *Client) advanceCall(call *call, isTimeout bool, now time.Time) time.Dur
 	}
 	c.maintainPool(now)
 	c.updatePreferred(now)
-	if isTimeout && now.Sub(c.pool.startedAt) >= minHedgeDelay && c.chooseEndpoint(call, now) == nil {
-		// Every member has been asked without a result, so start over.
-		call.attempts = slices.DeleteFunc(call.attempts, func(a *attempt) bool { return a.isFinished })
-		call.agreedCount = 0
+	if isTimeout {
+		c.expireAttempts(call, now)
 	}
 	if call.needsAgreement() {
 		neededCount = c.countRequiredAgreement() - call.agreedCount
@@ -244,6 +244,8 @@ func (c *Client) advanceCall(call *call, isTimeout bool, now time.Time) time.Dur
 	for !call.wasShed() && missingCount > 0 && c.sendAttempt(call, now) {
 		missingCount--
 	}
+	needsMember := !c.replaceStuckAttempts(call, neededCount, now) || missingCount > 0 && !call.wasShed()
+	c.extendProbe(call, now)
 	for c.getRoundDelay(call, now) <= 0 {
 		c.startRound(call, neededCount, now)
 	}
@@ -251,7 +253,7 @@ func (c *Client) advanceCall(call *call, isTimeout bool, now time.Time) time.Dur
 		c.requestHedges(call, missingCount+c.countSilentAttempts(call, now))
 	}
 	c.sendHedges(now)
-	if call.streamChanged = nil; missingCount > 0 && !call.wasShed() {
+	if call.streamChanged = nil; needsMember {
 		call.streamChanged = c.streamChanged
 	}
 	if call.countRunning() < neededCount {
@@ -294,10 +296,15 @@ func (c *Client) startRound(call *call, neededCount int, now time.Time) {
 
 // sendAttempt reports whether a member could be asked.
 func (c *Client) sendAttempt(call *call, now time.Time) bool {
-	e := c.chooseEndpoint(call, now)
+	return c.sendAttemptTo(call, c.chooseEndpoint(call, now), now)
+}
+
+// sendAttemptTo reports false if e is nil, or the client is closed.
+func (c *Client) sendAttemptTo(call *call, e *endpoint, now time.Time) bool {
 	if e == nil || c.lifetime.Err() != nil {
 		return false
 	}
+	c.monitorEndpoint(e, now)
 	a := call.findAttempt(e)
 	if a == nil {
 		a = &attempt{call: call, endpoint: e}

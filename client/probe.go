@@ -1,9 +1,6 @@
 package client
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 const (
 	// probeInterval separates a busy client's probes of a slow council. Others probe every lightProbeInterval, in which they earn ten tokens.
@@ -128,6 +125,14 @@ func (c *Client) startProbe(call *call, now time.Time) {
 	}
 }
 
+// extendProbe sends call, if it is the probe, to the members that have recovered or joined the pool since
+// it started. One of them may be the only honest one, and in a stall no call has rounds that would find it.
+func (c *Client) extendProbe(call *call, now time.Time) {
+	for isSent := c.probe.call == call; isSent; {
+		isSent = c.sendAttemptTo(call, c.findUntriedMember(call), now)
+	}
+}
+
 // isCouncilSlow also believes the preferred member, so it must not delay a call.
 func (c *Client) isCouncilSlow(now time.Time) bool {
 	return max(c.probe.getCouncilDelay(now), c.router.usualLatency) >= minHedgeDelay
@@ -141,10 +146,16 @@ func (c *Client) isAtWholePool(call *call) bool {
 	return !c.hasUntriedMember(call) && call.countRunning() == len(call.attempts)
 }
 
-func (c *Client) hasUntriedMember(call *call) bool {
-	return slices.ContainsFunc(c.endpoints, func(e *endpoint) bool {
-		return e.isPooled && e.failureCount == 0 && call.findAttempt(e) == nil
-	})
+func (c *Client) hasUntriedMember(call *call) bool { return c.findUntriedMember(call) != nil }
+
+// findUntriedMember returns a working member of the pool that has no attempt of call, or nil.
+func (c *Client) findUntriedMember(call *call) *endpoint {
+	for _, e := range c.endpoints {
+		if e.isPooled && e.failureCount == 0 && !e.isFrozen && call.findAttempt(e) == nil {
+			return e
+		}
+	}
+	return nil
 }
 
 // getHedgeDelay exceeds minHedgeDelay only while the council is slow.

@@ -37,6 +37,7 @@ func runQuery[T any](ctx context.Context, c *Client, plan queryPlan, ask func(co
 	}
 	call := &call{plan: plan, startedAt: time.Now(), wakeup: wait.NewSignal()}
 	call.startRead = func(a *attempt) {
+		a.endpoint.addRead(a)
 		go func() {
 			value, claim, err := ask(ctx, a.endpoint)
 			if errors.Is(err, auth.ErrKeyMismatch) {
@@ -44,8 +45,9 @@ func runQuery[T any](ctx context.Context, c *Client, plan queryPlan, ask func(co
 			}
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			if err == nil {
+			if delete(a.endpoint.reads, a); err == nil {
 				a.endpoint.readAt = time.Now()
+				c.recordCallResponse(a.endpoint, a.endpoint.readAt)
 			}
 			if ctx.Err() == nil {
 				a.deliver(answer{value: value, claim: claim, err: convertError(err)})

@@ -16,7 +16,9 @@ var testTime = time.Unix(1e9, 0)
 func newPooledClient(sites ...string) *Client {
 	c := &Client{pool: pool{roundTrips: map[string]time.Duration{}}, router: router{baseline: 50 * time.Millisecond, baselineAt: testTime}}
 	for _, site := range sites {
-		c.endpoints = append(c.endpoints, &endpoint{member: certificate.Member{Site: site}, isPooled: true, stream: &stream{isReady: true}})
+		e := &endpoint{member: certificate.Member{Site: site}, isPooled: true, stream: &stream{isReady: true}}
+		e.isMonitored = true // it has no connection to ping
+		c.endpoints = append(c.endpoints, e)
 		c.pool.roundTrips[site] = time.Duration(site[0]-'a'+1) * time.Millisecond
 	}
 	return c
@@ -181,5 +183,20 @@ func TestCallsOfSilentMemberFollowSwitchWithoutTokens(t *testing.T) {
 	silent.stream.unanswered = map[uint64]*attempt{0: waiting.attempts[0]}
 	if c.updatePreferred(testTime); waiting.findAttempt(c.endpoints[1]) == nil {
 		t.Error("the call was not sent to the new preferred member")
+	}
+}
+
+// A second answer could complete the call after the first had removed its last attempt, and recordSuccess would panic.
+func TestAnsweredAttemptIsNotSentAgain(t *testing.T) {
+	c, waiting := newPooledClient("a"), &call{request: new(certificate.Request)}
+	s := c.endpoints[0].stream
+	c.lifetime, s.endpoint, s.unanswered = t.Context(), c.endpoints[0], map[uint64]*attempt{}
+	c.sendAttempt(waiting, testTime)
+	c.probe.answeredAt = testTime.Add(2 * maxRetryDelay)
+	if err := c.deliverAnswers(s, nil, &bulwarkv1.SubmitStreamResponse{Refusals: []*bulwarkv1.TaggedRefusal{{}}}); err != nil {
+		t.Fatal(err)
+	}
+	if c.sendAttempt(waiting, c.probe.answeredAt) {
+		t.Error("the attempt was sent again before the call had handled its answer")
 	}
 }

@@ -214,6 +214,7 @@ func (c *Client) deliverAnswers(s *stream, header *certificate.CertifiedHeader, 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
+	c.recordCallResponse(s.endpoint, now)
 	deliver := func(tag uint64, answer answer) {
 		if a := s.unanswered[tag]; a != nil {
 			delete(s.unanswered, tag)

@@ -108,7 +108,9 @@ Hedges leave tokens for the next probe. A new client cannot probe yet, so the re
 500 ms in 83 of 204 runs, with 730 ms at worst. One passing run had hidden that, since the client's tests are random. Without the reserve in a client's first three hedge delays, 0 of 201 did, with 420 ms
 at worst. `1e81fd8` had 280 ms. The battery has not run with this change.
 
-## Open: a frozen member soon after an overload
+## A frozen member soon after an overload
+
+This was fixed later, with pings: see [the bug](bug-call-stays-at-frozen-member-after-overload.md).
 
 `TestEmptyBudgetLeavesNoCallWithFrozenMember/20_clients` fails 27 of 80 runs with `-cpu 2`, where `1e81fd8` failed none. In the run that was read, a call waited 1.02 s, against a limit of 250 ms.
 It passed 13 of 13 runs at `8561940`, and 12 of 13 at `1859203`. None of these alone ends the failures: no limit on waste, no reserve for the probe, no `peakSilence`, no lag score,

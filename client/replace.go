@@ -1,0 +1,67 @@
+package client
+
+import (
+	"slices"
+	"time"
+)
+
+// expireAttempts forgets finished attempts, so that their members can be asked again.
+func (c *Client) expireAttempts(call *call, now time.Time) {
+	if call.countRunning() == len(call.attempts) {
+		return
+	}
+	// If every member has been asked without a result, the call starts over.
+	isExhausted := now.Sub(c.pool.startedAt) >= minHedgeDelay && c.chooseUnfrozenEndpoint(call, now) == nil
+	if isExhausted {
+		call.agreedCount = 0
+	}
+	call.attempts = slices.DeleteFunc(call.attempts, func(a *attempt) bool {
+		isTemporaryFailure := a.err != nil && a.claim == claimNothing
+		return a.isFinished && isExhausted || isTemporaryFailure && now.Sub(a.sentAt) >= maxRetryDelay
+	})
+}
+
+func (c *Client) chooseUnfrozenEndpoint(call *call, now time.Time) *endpoint {
+	if e := c.chooseEndpoint(call, now); e != nil && !e.isFrozen {
+		return e
+	}
+	return nil
+}
+
+// countStuckAttempts counts the running attempts that the call must not depend on: those
+// at frozen members, and up to f overdue ones of a read, since f members may withhold it.
+func (c *Client) countStuckAttempts(call *call, now time.Time) int {
+	frozenCount, overdueCount := 0, 0
+	for _, a := range call.attempts {
+		switch {
+		case a.isAnswered:
+		case a.endpoint.isFrozen:
+			frozenCount++
+		case !call.isSubmission() && c.isReadOverdue(a, now):
+			overdueCount = min(overdueCount+1, c.membership.FaultLimit())
+		}
+	}
+	return frozenCount + overdueCount
+}
+
+// isReadOverdue reports whether a has run for a round, in which its member has answered
+// no read, or other members have answered this one.
+func (c *Client) isReadOverdue(a *attempt, now time.Time) bool {
+	interval := c.getRoundInterval(a.call, now)
+	return now.Sub(a.sentAt) >= interval && (a.call.agreedCount > 0 || now.Sub(a.endpoint.readAt) >= interval)
+}
+
+// replaceStuckAttempts sends copies, whatever the budget, until neededCount running attempts
+// are not stuck. It reports false if it has found no member for one.
+func (c *Client) replaceStuckAttempts(call *call, neededCount int, now time.Time) bool {
+	if call.wasShed() && !call.lastSentAt.After(call.shedAt) {
+		return true // the budget paces the attempt after a refusal
+	}
+	stuckCount := c.countStuckAttempts(call, now)
+	for range min(stuckCount, neededCount-call.countRunning()+stuckCount) {
+		if !c.sendAttemptTo(call, c.chooseUnfrozenEndpoint(call, now), now) {
+			return false
+		}
+	}
+	return true
+}
