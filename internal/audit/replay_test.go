@@ -187,7 +187,7 @@ func TestReplayReadsOnlyTheTailFromMembers(t *testing.T) {
 	log := newTestLog(t).grow(3000)
 	source := require.Value(archive.Open(bucketURL+"/"+rand.Text(), "", log.Council.ID()))
 	skipThrottle := func(context.Context, int) error { return nil }
-	if err := archive.NewArchiver(source, log.store, archive.Config{}, skipThrottle, slog.New(slog.DiscardHandler)).Synchronize(t.Context()); err != nil {
+	if err := archive.NewArchiver(source, log.store, archive.Config{}, log.Council.VerifyQC, skipThrottle, slog.New(slog.DiscardHandler)).Synchronize(t.Context()); err != nil {
 		t.Fatal(err)
 	}
 	member := routeByPath("frames", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

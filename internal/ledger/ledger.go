@@ -155,9 +155,13 @@ func (l *Ledger) applyBlocks(machine *state.Machine, run Run) error {
 
 // RestoreSegment restores one segment of gap from an untrusted source. It is safe for concurrent use.
 func (l *Ledger) RestoreSegment(ctx context.Context, gap logstore.Gap, source logstore.Source) error {
-	return l.Store.Restore(ctx, gap, source, func(certified *certificate.CertifiedHeader) error {
-		return l.Council().VerifyQC(certified) // Restore links the frames to the stored block after them
-	})
+	return l.Store.Restore(ctx, gap, source, l.VerifyLinkedQC)
+}
+
+// VerifyLinkedQC verifies a QC of any known membership, also a retired one. The
+// caller must link its header to the stored log.
+func (l *Ledger) VerifyLinkedQC(certified *certificate.CertifiedHeader) error {
+	return l.Council().VerifyQC(certified)
 }
 
 // Close calls Sync and releases its files.

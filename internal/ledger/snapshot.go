@@ -55,6 +55,8 @@ func (l *Ledger) ReadSnapshot() (*SnapshotFile, error) {
 	data, err := disk.ReadFile(l.fileSystem, filepath.Join(l.directory, SnapshotName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, errNoSnapshot
+	} else if disk.IsUnreadable(err) {
+		return nil, fmt.Errorf("%w: %w", errNoSnapshot, err)
 	} else if err != nil {
 		return nil, err
 	}

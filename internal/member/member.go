@@ -23,6 +23,8 @@ import (
 	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/consensus/clock"
 	"github.com/bulwark-council/bulwark/internal/ledger"
+	"github.com/bulwark-council/bulwark/internal/ledger/archive"
+	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/replica"
@@ -51,6 +53,10 @@ type member struct {
 	server      *api.Server
 	checkpoints *checkpoint.Collector
 	metrics     *metrics
+	// archiver is nil without an archive.
+	archiver *archive.Archiver
+	// repairClient belongs to repairLog, and lasts until the log is whole.
+	repairClient *statesync.Client
 
 	events chan event
 	// One of these holds the loop while no turn runs: busyLoop if a turn is due.

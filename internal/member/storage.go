@@ -64,12 +64,21 @@ func (m *member) startArchiver(factory promauto.Factory) error {
 	if err != nil {
 		return err
 	}
-	archiver := archive.NewArchiver(bucket, m.ledger.Store, config, newThrottle(archiveBytesPerSecond), m.logger)
-	countUnarchived = archiver.CountUnarchived
+	archiver := archive.NewArchiver(bucket, m.ledger.Store, config, m.ledger.VerifyLinkedQC, newThrottle(archiveBytesPerSecond), m.logger)
+	countUnarchived, m.archiver = archiver.CountUnarchived, archiver
 	m.runStorageTask("archive", factory, func() error {
 		return errors.Join(archiver.Synchronize(m.ctx), archiver.Scrub(m.ctx, time.Now()))
 	})
 	return nil
+}
+
+// canRepair keeps a backfill within the disk space that the retention needs.
+func (m *member) canRepair(gap logstore.Gap) bool {
+	freeBytes, err := disk.GetFreeBytes(m.directory.DataPath)
+	if err != nil {
+		freeBytes = math.MaxUint64
+	}
+	return m.archiver == nil || m.archiver.CanRestore(gap, freeBytes)
 }
 
 // runStorageTask repeats task. A failure does not stop the member: one that

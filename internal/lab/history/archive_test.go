@@ -39,7 +39,7 @@ func archiveLog(t *testing.T, directory string, id certificate.MemberID, config 
 	t.Run("archive", func(t *testing.T) { // its cleanup closes the ledger
 		ledger, memberDirectory := openLedger(t, directory, id, smallLayout)
 		bucket := require.Value(archive.Open(config.URL, "", memberDirectory.Council.ID()))
-		archiver := archive.NewArchiver(bucket, ledger.Store, config, func(context.Context, int) error { return nil }, slog.New(slog.DiscardHandler))
+		archiver := archive.NewArchiver(bucket, ledger.Store, config, ledger.VerifyLinkedQC, func(context.Context, int) error { return nil }, slog.New(slog.DiscardHandler))
 		require.NoError(t, archiver.Synchronize(t.Context()))
 		sealed = ledger.Store.ListSealed()
 	})

@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"iter"
 	"net/url"
 	"path"
@@ -39,6 +38,8 @@ type Archive struct {
 	bucket string
 	// prefix ends with a slash.
 	prefix string
+	// onDamagedIndex, if set, is told of an object whose frames were read without its index.
+	onDamagedIndex func(segment logstore.SegmentRange, cause error)
 }
 
 // Open returns the archive at rawURL, which is https://HOST/BUCKET[/PREFIX] or
@@ -148,85 +149,4 @@ func (a *Archive) ReadFrames(ctx context.Context, firstHeight, lastHeight uint64
 			height = object.End.BlockCount
 		}
 	}
-}
-
-// streamFrames downloads consecutive frames of one object with one request.
-func (a *Archive) streamFrames(ctx context.Context, object Object, firstHeight, lastHeight uint64) iter.Seq2[[]byte, error] {
-	return func(yield func([]byte, error) bool) {
-		reader := &objectReader{archive: a, ctx: ctx, object: object}
-		offset, endOffset, err := reader.findBytes(firstHeight, lastHeight)
-		if err != nil {
-			yield(nil, err)
-			return
-		}
-		body, err := reader.openRange(offset, endOffset)
-		if err != nil {
-			yield(nil, err)
-			return
-		}
-		defer body.Close()
-		for offset < endOffset {
-			data, err := logstore.ReadFrame(body)
-			if errors.Is(err, io.EOF) {
-				err = io.ErrUnexpectedEOF
-			}
-			if !yield(data, err) || err != nil {
-				return
-			}
-			offset += int64(len(data))
-		}
-	}
-}
-
-// verifyIndex checks the index of an archived segment, which point reads need.
-func (a *Archive) verifyIndex(ctx context.Context, height uint64) error {
-	object, err := a.findObject(ctx, height)
-	if err != nil {
-		return err
-	}
-	reader := &objectReader{archive: a, ctx: ctx, object: object}
-	segment, err := logstore.OpenSegment(reader, object.Size, object.SegmentRange)
-	if err == nil {
-		err = segment.VerifyIndex()
-	}
-	return cmp.Or(reader.failure, err)
-}
-
-// objectReader is an io.ReaderAt that makes one range request a call.
-type objectReader struct {
-	archive *Archive
-	ctx     context.Context
-	object  Object
-	// failure is the last failed request. Package logstore reports a failed read
-	// as damage, which is true of a disk but not of a network.
-	failure error
-}
-
-func (r *objectReader) findBytes(firstHeight, lastHeight uint64) (offset, endOffset int64, err error) {
-	segment, err := logstore.OpenSegment(r, r.object.Size, r.object.SegmentRange)
-	if err == nil {
-		offset, endOffset, err = segment.FindBytes(firstHeight, lastHeight)
-	}
-	return offset, endOffset, cmp.Or(r.failure, err)
-}
-
-func (r *objectReader) openRange(offset, endOffset int64) (io.ReadCloser, error) {
-	var options minio.GetObjectOptions
-	if endOffset > r.object.Size || options.SetRange(offset, endOffset-1) != nil {
-		return nil, fmt.Errorf("%w: bytes [%d, %d) are outside an object of %d bytes", logstore.ErrDamaged, offset, endOffset, r.object.Size)
-	}
-	body, _, _, err := r.archive.client.GetObject(r.ctx, r.archive.bucket, r.archive.prefix+r.object.FileName(), options)
-	return body, err
-}
-
-func (r *objectReader) ReadAt(buffer []byte, offset int64) (count int, err error) {
-	body, err := r.openRange(offset, offset+int64(len(buffer)))
-	if err == nil {
-		defer body.Close()
-		count, err = io.ReadFull(body, buffer)
-	}
-	if err != nil {
-		r.failure = err
-	}
-	return count, err
 }

@@ -43,7 +43,14 @@ func newFixture(t *testing.T, bucketURL string, entrySize int) *fixture {
 	}
 	f := &fixture{Chain: chaintest.New(t, 4), t: t, fileSystem: memdisk.New(1)}
 	f.store = f.openStore(f.fileSystem)
-	for range 24 * 4 {
+	f.appendDays(4, entrySize)
+	f.archive = require.Value(Open(bucketURL+"/"+rand.Text(), "", f.Council.ID()))
+	return f
+}
+
+func (f *fixture) appendDays(dayCount, entrySize int) {
+	t := f.t
+	for range 24 * dayCount {
 		entries := make([][]byte, 16)
 		for i := range entries {
 			entries[i] = make([]byte, entrySize)
@@ -54,9 +61,6 @@ func newFixture(t *testing.T, bucketURL string, entrySize int) *fixture {
 	}
 	_, err := f.store.Sync()
 	require.NoError(t, err)
-	f.archive, err = Open(bucketURL+"/"+rand.Text(), "", f.Council.ID())
-	require.NoError(t, err)
-	return f
 }
 
 func (f *fixture) openStore(fileSystem *memdisk.Disk) *logstore.Store {
@@ -66,7 +70,7 @@ func (f *fixture) openStore(fileSystem *memdisk.Disk) *logstore.Store {
 }
 
 func (f *fixture) newArchiver(config Config) *Archiver {
-	return NewArchiver(f.archive, f.store, config, func(context.Context, int) error { return nil }, slog.New(slog.DiscardHandler))
+	return NewArchiver(f.archive, f.store, config, f.Council.VerifyQC, func(context.Context, int) error { return nil }, slog.New(slog.DiscardHandler))
 }
 
 func (f *fixture) requireEvicted(expected ...bool) {
@@ -145,10 +149,15 @@ func TestRetentionEvictsOnlyOldSegments(t *testing.T) {
 }
 
 var objectFaults = map[string]func([]byte) []byte{
-	"frame":     func(data []byte) []byte { data[len(data)/2] ^= 1; return data },
-	"index":     func(data []byte) []byte { data[len(data)-100] ^= 1; return data },
-	"truncated": func(data []byte) []byte { return data[:20] },
-	"deleted":   func([]byte) []byte { return nil },
+	"frame":        func(data []byte) []byte { data[len(data)/2] ^= 1; return data },
+	"index":        func(data []byte) []byte { data[len(data)-100] ^= 1; return data },
+	"truncated":    func(data []byte) []byte { return data[:20] },
+	"deleted":      func([]byte) []byte { return nil },
+	"footer":       func(data []byte) []byte { data[len(data)-10] ^= 1; return data },
+	"frame length": func(data []byte) []byte { data[6] ^= 0x40; return data },
+	"QC signature": alterSignatures,
+	"frame offset": alterIndex(4*8 - 1),
+	"Merkle node":  alterIndex(-1),
 }
 
 func TestDamagedObjectIsReplacedBeforeEviction(t *testing.T) {

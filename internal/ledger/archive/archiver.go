@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,23 +23,42 @@ type Archiver struct {
 	store    *logstore.Store
 	config   Config
 	throttle logstore.Throttle
+	verifyQC logstore.VerifyQCFunc
 	logger   *slog.Logger
 
 	// archived holds the first heights of the segments seen in the archive.
 	archived map[uint64]bool
 	// archivedCount is len(archived), for other goroutines.
 	archivedCount atomic.Int64
+	// damaged holds the first heights of the segments whose objects must be replaced.
+	damaged map[uint64]bool
+	// failureCounts has the consecutive failed passes of a segment, by its first height.
+	failureCounts map[uint64]int
+	// isEvictionBlocked means that the last pass could not evict an expired segment.
+	isEvictionBlocked atomic.Bool
 
 	// scrubbedAt is when the scrub of the segment before scrubOrdinal was due.
 	scrubbedAt   time.Time
 	scrubOrdinal int
+	scrubRetries []scrubRetry
 }
 
-// NewArchiver returns an archiver, and makes store read evicted frames from
-// archive. throttle paces both disk reads and transfers.
-func NewArchiver(archive *Archive, store *logstore.Store, config Config, throttle logstore.Throttle, logger *slog.Logger) *Archiver {
-	store.SetArchive(archive)
-	return &Archiver{archive: archive, store: store, config: config, throttle: throttle, logger: logger, archived: make(map[uint64]bool)}
+// NewArchiver returns an archiver, and makes store read evicted frames from archive. verifyQC
+// checks the signatures of archived QCs. throttle paces both disk reads and transfers.
+func NewArchiver(archive *Archive, store *logstore.Store, config Config, verifyQC logstore.VerifyQCFunc, throttle logstore.Throttle, logger *slog.Logger) *Archiver {
+	reporting := *archive
+	reporting.onDamagedIndex = func(segment logstore.SegmentRange, cause error) {
+		store.ReportDamagedCopy(segment, segment.Start.BlockCount, cause)
+	}
+	store.SetArchive(&reporting, verifyQC)
+	return &Archiver{
+		archive: archive, store: store, config: config, throttle: throttle, verifyQC: verifyQC, logger: logger,
+		archived: make(map[uint64]bool), damaged: make(map[uint64]bool), failureCounts: make(map[uint64]int),
+	}
+}
+
+func (a *Archiver) getArchivedCopy() logstore.ArchivedCopy {
+	return logstore.ArchivedCopy{Source: a.store.Archive(), ReadIndex: a.archive.readIndex, VerifyQC: a.verifyQC, Throttle: a.throttle}
 }
 
 // CountUnarchived returns the number of sealed segments that have not been seen
@@ -54,27 +74,55 @@ func (a *Archiver) setArchived(segment logstore.SegmentRange, isArchived bool) {
 	a.archivedCount.Store(int64(len(a.archived)))
 }
 
-// Synchronize makes one pass over the sealed segments. It skips a segment that
-// is damaged on either side, and stops at any other error.
+// Synchronize makes one pass over the sealed segments. It skips a segment that is damaged or
+// missing on either side, and stops at any other error. The segments that have failed least
+// often come first, so none blocks the others. The error includes the damage that reads have found.
 func (a *Archiver) Synchronize(ctx context.Context) error {
-	sealed := a.store.ListSealed()
+	sealed, expired, failures := a.store.ListSealed(), a.listExpired(), a.takeDamageReports()
+	defer func() { a.isEvictionBlocked.Store(len(expired) > 0) }()
 	if err := a.refreshListing(ctx, sealed); err != nil {
-		return err
+		return errors.Join(append(failures, err)...)
 	}
-	var failures []error
-	cutoff := a.store.Tip().Header.Time.Add(-a.config.Retention())
-	for i, segment := range sealed {
+	for _, segment := range slices.SortedStableFunc(slices.Values(sealed), func(left, right logstore.SealedSegment) int {
+		return cmp.Compare(a.failureCounts[left.Start.BlockCount], a.failureCounts[right.Start.BlockCount])
+	}) {
+		height := segment.Start.BlockCount
 		if segment.IsEvicted {
+			if !a.archived[height] {
+				a.store.ReportDamagedCopy(segment.SegmentRange, height, errors.New("the archive does not list the object"))
+			}
 			continue
 		}
-		isExpired := a.config.RetentionDays > 0 && segment.End.Time < cutoff && i < len(sealed)-1
-		if err := a.synchronizeSegment(ctx, segment.SegmentRange, isExpired); err != nil {
-			if failures = append(failures, err); !errors.Is(err, logstore.ErrDamaged) {
-				break
+		err := a.synchronizeSegment(ctx, segment.SegmentRange, expired[height])
+		if err == nil {
+			if delete(a.failureCounts, height); a.archived[height] {
+				delete(expired, height)
 			}
+			continue
+		}
+		a.failureCounts[height]++
+		if failures = append(failures, err); !logstore.IsMissing(err) {
+			break
 		}
 	}
 	return errors.Join(failures...)
+}
+
+// takeDamageReports returns the damage in the archive that the store has recorded. After
+// any, the archive is listed again, since other objects may be missing too.
+func (a *Archiver) takeDamageReports() (failures []error) {
+	reports := a.store.TakeDamagedCopies()
+	if len(reports) == 0 {
+		return nil
+	}
+	for _, report := range reports {
+		if errors.Is(report.Cause, logstore.ErrDamaged) {
+			a.damaged[report.Segment.Start.BlockCount] = true
+		}
+	}
+	clear(a.archived)
+	a.archivedCount.Store(0)
+	return []error{fmt.Errorf("the archive cannot serve %d evicted segments, the first %s: %w", len(reports), reports[0].Segment.FileName(), reports[0].Cause)}
 }
 
 func (a *Archiver) listUnarchived(sealed []logstore.SealedSegment) []logstore.SealedSegment {
@@ -108,13 +156,14 @@ func (a *Archiver) refreshListing(ctx context.Context, sealed []logstore.SealedS
 
 func (a *Archiver) synchronizeSegment(ctx context.Context, segment logstore.SegmentRange, isExpired bool) error {
 	height := segment.Start.BlockCount
-	if a.archived[height] && !isExpired || !a.archived[height] && a.config.IsReadOnly {
+	needsUpload := !a.config.IsReadOnly && (!a.archived[height] || a.damaged[height])
+	if !needsUpload && (!isExpired || !a.archived[height]) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, segmentTimeout)
 	defer cancel()
-	if !a.archived[height] {
-		if err := a.uploadSegment(ctx, segment, false); err != nil || !isExpired {
+	if needsUpload {
+		if err := a.uploadSegment(ctx, segment, a.damaged[height]); err != nil || !isExpired {
 			return err
 		}
 	}
@@ -140,15 +189,13 @@ func (a *Archiver) uploadSegment(ctx context.Context, segment logstore.SegmentRa
 		return fmt.Errorf("upload %s: %w", segment.FileName(), err)
 	}
 	a.setArchived(segment, true)
+	delete(a.damaged, segment.Start.BlockCount)
 	a.logger.Info("archived a log segment", "name", segment.FileName(), "by_another_member", err != nil)
 	return nil
 }
 
 func (a *Archiver) evictSegment(ctx context.Context, segment logstore.SegmentRange) error {
-	if err := a.archive.verifyIndex(ctx, segment.Start.BlockCount); err != nil {
-		return fmt.Errorf("verify the archived index of %s: %w", segment.FileName(), err)
-	}
-	if err := a.store.Evict(ctx, segment, a.throttle); err != nil {
+	if err := a.store.Evict(ctx, segment, a.getArchivedCopy()); err != nil {
 		return err
 	}
 	a.logger.Info("evicted a log segment", "name", segment.FileName())

@@ -11,9 +11,16 @@ import (
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 )
 
+// scrubRetry is a scrub whose request failed. Its delay doubles with each attempt.
+type scrubRetry struct {
+	segment              logstore.SegmentRange
+	firstFailedAt, dueAt time.Time
+}
+
 // Scrub reads back the archived segment that is due at now, if any. Segments
 // take turns at even intervals, so that each is read once in Config.ScrubDays.
 // The first turn is at once, for a random segment, so restarts leave none unread.
+// A segment whose request failed is tried again between the turns.
 //
 // A missing or damaged object is an error. It is uploaded again if the segment
 // is on the local disk. Otherwise the store lists the segment for repair from
@@ -30,33 +37,34 @@ func (a *Archiver) Scrub(ctx context.Context, now time.Time) error {
 	if a.scrubbedAt.IsZero() {
 		a.scrubbedAt, a.scrubOrdinal = now.Add(-interval), rand.IntN(len(segments))
 	}
-	if now.Sub(a.scrubbedAt) < interval {
+	due := scrubRetry{firstFailedAt: now}
+	if now.Sub(a.scrubbedAt) >= interval {
+		a.scrubOrdinal %= len(segments)
+		due.segment = segments[a.scrubOrdinal].SegmentRange
+		a.scrubbedAt, a.scrubOrdinal = a.scrubbedAt.Add(interval), a.scrubOrdinal+1
+	} else if index := slices.IndexFunc(a.scrubRetries, func(retry scrubRetry) bool { return !retry.dueAt.After(now) }); index >= 0 {
+		due = a.scrubRetries[index]
+	} else {
 		return nil
 	}
+	a.scrubRetries = slices.DeleteFunc(a.scrubRetries, func(retry scrubRetry) bool { return retry.segment == due.segment })
 	ctx, cancel := context.WithTimeout(ctx, segmentTimeout)
 	defer cancel()
-	a.scrubOrdinal %= len(segments)
-	segment := segments[a.scrubOrdinal]
-	height, err := a.verifyObject(ctx, segment.SegmentRange)
-	if err != nil {
-		err = fmt.Errorf("scrub the archived copy of %s: %w", segment.FileName(), err)
-		if !logstore.IsMissing(err) && !errors.Is(err, logstore.ErrOutOfRange) {
-			return err // A failed request says nothing about the object, which stays due.
-		}
-		a.store.ReportDamagedCopy(segment.SegmentRange, height, err)
-		if !segment.IsEvicted && !a.config.IsReadOnly {
-			err = errors.Join(err, a.uploadSegment(ctx, segment.SegmentRange, errors.Is(err, logstore.ErrDamaged)))
-		}
+	height, err := a.store.VerifyCopy(ctx, due.segment, a.getArchivedCopy())
+	if err == nil {
+		return nil
 	}
-	a.scrubbedAt, a.scrubOrdinal = a.scrubbedAt.Add(interval), a.scrubOrdinal+1
+	err = fmt.Errorf("scrub the archived copy of %s: %w", due.segment.FileName(), err)
+	if !logstore.IsMissing(err) && !errors.Is(err, logstore.ErrOutOfRange) {
+		// A failed request says nothing about the object.
+		due.dueAt = now.Add(now.Sub(due.firstFailedAt))
+		a.scrubRetries = append(a.scrubRetries, due)
+		return err
+	}
+	a.store.ReportDamagedCopy(due.segment, height, err)
+	if isLocal := slices.Contains(segments, logstore.SealedSegment{SegmentRange: due.segment}); isLocal && !a.config.IsReadOnly {
+		a.damaged[due.segment.Start.BlockCount] = true // Synchronize repeats a failed upload
+		err = errors.Join(err, a.uploadSegment(ctx, due.segment, errors.Is(err, logstore.ErrDamaged)))
+	}
 	return err
-}
-
-// verifyObject checks the frames and the index of an archived segment. With an
-// error, it returns a height at which the object is unusable.
-func (a *Archiver) verifyObject(ctx context.Context, segment logstore.SegmentRange) (height uint64, err error) {
-	if height, err := a.store.VerifyCopy(ctx, segment, a.archive, a.throttle); err != nil {
-		return height, err
-	}
-	return segment.Start.BlockCount, a.archive.verifyIndex(ctx, segment.Start.BlockCount)
 }

@@ -3,8 +3,11 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -14,7 +17,7 @@ import (
 const defaultStallTimeout = 30 * time.Second
 
 // newTransport returns a transport whose requests fail after stallTimeout without progress.
-func newTransport(isSecure bool, stallTimeout time.Duration) (*http.Transport, error) {
+func newTransport(isSecure bool, stallTimeout time.Duration) (http.RoundTripper, error) {
 	transport, err := minio.DefaultTransport(isSecure)
 	if err != nil {
 		return nil, err
@@ -27,7 +30,32 @@ func newTransport(isSecure bool, stallTimeout time.Duration) (*http.Transport, e
 		}
 		return &deadlineConnection{connection, stallTimeout}, nil
 	}
-	return transport, nil
+	return boundedTransport{transport}, nil
+}
+
+// maxDocumentSize bounds a response that is decoded in memory. It holds a page of the longest keys.
+const maxDocumentSize = 4 << 20
+
+// boundedTransport bounds every response but that to a range request, which its caller
+// streams. Of that, it checks that it has the bytes that were requested.
+type boundedTransport struct{ http.RoundTripper }
+
+func (t boundedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.RoundTripper.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	requested, isRange := strings.CutPrefix(request.Header.Get("Range"), "bytes=")
+	offset, _, _ := strings.Cut(requested, "-")
+	switch {
+	case !isRange || response.StatusCode >= http.StatusMultipleChoices:
+		response.Body = http.MaxBytesReader(nil, response.Body, maxDocumentSize)
+	case offset != "0" && !strings.HasPrefix(response.Header.Get("Content-Range"), "bytes "+offset+"-"):
+		_ = response.Body.Close()
+		return nil, fmt.Errorf("the server answered a request for bytes %s with status %d and Content-Range %.40q; it must support ranges",
+			requested, response.StatusCode, response.Header.Get("Content-Range"))
+	}
+	return response, nil
 }
 
 // deadlineConnection moves both of its deadlines at every read and write, so a
@@ -51,12 +79,19 @@ func (c *deadlineConnection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
+// transientCodes are the errors that S3 servers send with a status such as 400, although a retry may succeed.
+var transientCodes = []string{
+	"RequestTimeout", "RequestError", "InternalError", "SlowDown", "SlowDownRead", "SlowDownWrite",
+	"Throttling", "ThrottlingException", "RequestThrottled", "RequestLimitExceeded",
+}
+
 // IsRefusal reports whether err is a response that a retry does not change,
 // such as one to wrong credentials or a missing bucket.
 func IsRefusal(err error) bool {
 	status := getStatus(err)
 	isTransient := status == http.StatusRequestTimeout || status == http.StatusTooManyRequests || status >= http.StatusInternalServerError
-	return status >= http.StatusMultipleChoices && !isTransient
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	return status >= http.StatusMultipleChoices && !isTransient && !slices.Contains(transientCodes, response.Code)
 }
 
 // getStatus returns the HTTP status of a failed request, or 0 if there was no response.

@@ -6,14 +6,11 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/merkle"
 )
-
-// archiveTimeout bounds the read of one evicted frame.
-const archiveTimeout = 30 * time.Second
 
 // cursor is the state of one read operation. It keeps the last segment open.
 // The log's contents never change, so a cursor may outlive the view it began with.
@@ -26,6 +23,8 @@ type cursor struct {
 	isEvicted bool
 	// buffer holds the last frame that was read from file.
 	buffer []byte
+	// evicted reads the frames of an evicted segment.
+	evicted frameStream
 }
 
 func (s *Store) newCursor(ctx context.Context) *cursor { return &cursor{store: s, ctx: ctx} }
@@ -35,6 +34,7 @@ func (c *cursor) close() {
 		_ = c.file.Close() // read-only, so closing cannot lose data
 	}
 	c.segment, c.file = nil, nil
+	c.evicted.close()
 }
 
 // seek opens the sealed or active segment that holds block.
@@ -65,7 +65,7 @@ func (c *cursor) seek(block target) error {
 
 func (c *cursor) openFile(path string) error {
 	file, err := c.store.fileSystem.OpenFile(path, os.O_RDONLY)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || disk.IsUnreadable(err) {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	if err == nil {
@@ -107,16 +107,14 @@ func (c *cursor) readEncoded(location frameLocation) ([]byte, error) {
 		c.buffer = data
 		return data, c.reportDamage(err)
 	}
-	height := location.end.BlockCount - 1
-	archive := c.store.Archive()
-	if archive == nil {
+	height := location.firstHeight
+	if c.store.Archive() == nil {
 		return nil, fmt.Errorf("height %d is evicted and no archive is configured: %w", height, ErrUnavailable)
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, archiveTimeout)
-	defer cancel()
-	data, err := fetchFrame(ctx, archive, height)
+	archive := c.store.archive.Load()
+	data, err := c.evicted.readFrame(c.ctx, archive, height, c.segment.End.BlockCount-1)
 	if err == nil {
-		_, err = verifyExpectedFrame(data, location.frameRecord)
+		err = verifyExpectedFrame(data, location.frameRecord, archive.verifyQC)
 	}
 	if IsMissing(err) {
 		c.store.ReportDamagedCopy(c.segment.SegmentRange, height, err)
@@ -124,16 +122,21 @@ func (c *cursor) readEncoded(location frameLocation) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: read height %d from the archive: %w", ErrUnavailable, height, err)
 	}
+	c.evicted.nextHeight = location.end.BlockCount
 	return data, nil
 }
 
 // verifyExpectedFrame authenticates untrusted data against a local index record.
-func verifyExpectedFrame(data []byte, record frameRecord) (*Frame, error) {
+func verifyExpectedFrame(data []byte, record frameRecord, verifyQC VerifyQCFunc) error {
 	frame, err := parseExpectedFrame(data, record)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return frame, frame.VerifyChain()
+	// A replay from genesis reads frames before it has learned their membership.
+	if err := verifyFetchedFrame(frame, verifyQC); !errors.Is(err, certificate.ErrUnknownMembership) {
+		return err
+	}
+	return nil
 }
 
 // readParsed is readEncoded that also parses the frame.

@@ -1,7 +1,6 @@
 package logstore
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -9,14 +8,22 @@ import (
 	"github.com/bulwark-council/bulwark/internal/disk"
 )
 
-// SetArchive sets the source of evicted frames. The store verifies what it
-// returns against the local index.
-func (s *Store) SetArchive(archive Source) { s.archive.Store(&archive) }
+// archiveSource is the source of evicted frames, and the check of their QCs.
+type archiveSource struct {
+	timeoutSource
+	verifyQC VerifyQCFunc
+}
 
-// Archive returns the source given to SetArchive, or nil.
+// SetArchive sets the source of evicted frames, or none if archive is nil. The store
+// verifies what it returns against the local index, and with verifyQC.
+func (s *Store) SetArchive(archive Source, verifyQC VerifyQCFunc) {
+	s.archive.Store(&archiveSource{timeoutSource{archive}, verifyQC})
+}
+
+// Archive returns the source given to SetArchive with a timeout for each frame, or nil.
 func (s *Store) Archive() Source {
-	if archive := s.archive.Load(); archive != nil {
-		return *archive
+	if archive := s.archive.Load(); archive != nil && archive.Source != nil {
+		return archive
 	}
 	return nil
 }
@@ -44,16 +51,18 @@ func (s *Store) ExportSegment(segment SegmentRange, consume func(file *io.Sectio
 	return consume(io.NewSectionReader(reader.file, 0, size))
 }
 
-// Evict reads a sealed segment back from the archive and recomputes its hashes.
-// If every frame matches, it replaces the local file with its index. Reads
-// then fetch frames from the archive. The last sealed segment is never evicted.
-func (s *Store) Evict(ctx context.Context, segment SegmentRange, throttle Throttle) error {
-	s.restoreMutex.Lock()
-	defer s.restoreMutex.Unlock()
-	archive := s.Archive()
-	if archive == nil || segment.End == s.view.Load().getSealedEnd() {
+// Evict replaces the local file of a sealed segment with its index, if VerifyCopy accepts the
+// archived copy. Reads then fetch frames from the archive. The last sealed segment is never evicted.
+func (s *Store) Evict(ctx context.Context, segment SegmentRange, archived ArchivedCopy) error {
+	if s.Archive() == nil || segment.End == s.view.Load().getSealedEnd() {
 		return fmt.Errorf("evict %s: it must have a sealed successor, and the store an archive", segment.FileName())
 	}
+	// The download holds no lock, so a slow archive delays no Restore.
+	if _, err := s.VerifyCopy(ctx, segment, archived); err != nil {
+		return fmt.Errorf("verify the archived copy of %s: %w", segment.FileName(), err)
+	}
+	s.restoreMutex.Lock()
+	defer s.restoreMutex.Unlock()
 	reader := s.newCursor(ctx)
 	defer reader.close()
 	if err := reader.seekSealed(segment); err != nil {
@@ -61,9 +70,6 @@ func (s *Store) Evict(ctx context.Context, segment SegmentRange, throttle Thrott
 	}
 	if err := reader.reportDamage(reader.segment.VerifyIndex()); err != nil {
 		return err
-	}
-	if _, err := reader.verifyCopy(archive, throttle); err != nil {
-		return fmt.Errorf("verify the archived copy of %s: %w", segment.FileName(), err)
 	}
 	size, err := reader.file.Size()
 	if err != nil {
@@ -83,43 +89,4 @@ func (s *Store) Evict(ctx context.Context, segment SegmentRange, throttle Thrott
 	s.clearDamage(segment)
 	// If a crash undoes the removal, Open prefers the complete file.
 	return s.fileSystem.Remove(s.getPath(segmentsDirectory, segment.FileName()))
-}
-
-// VerifyCopy downloads a sealed segment from source, evicted or not, and checks
-// its hashes against the local index. It returns the first height that is not verified.
-func (s *Store) VerifyCopy(ctx context.Context, segment SegmentRange, source Source, throttle Throttle) (height uint64, err error) {
-	reader := s.newCursor(ctx)
-	defer reader.close()
-	if err := reader.seek(newHeightTarget(segment.Start.BlockCount)); err != nil {
-		return segment.Start.BlockCount, err
-	}
-	return reader.verifyCopy(source, throttle)
-}
-
-// verifyCopy is VerifyCopy for the open segment.
-func (c *cursor) verifyCopy(source Source, throttle Throttle) (height uint64, err error) {
-	height, endHeight := c.segment.Start.BlockCount, c.segment.End.BlockCount
-	for data, err := range source.ReadFrames(c.ctx, height, endHeight-1) {
-		if err != nil {
-			return height, err
-		}
-		location, err := c.locateFrame(newHeightTarget(height))
-		if err != nil {
-			return height, err
-		}
-		frame, err := verifyExpectedFrame(data, location.frameRecord)
-		if err != nil {
-			return height, err
-		}
-		if frame.FirstHeight() != height {
-			return height, fmt.Errorf("%w: frame starts at height %d, expected %d", ErrDamaged, frame.FirstHeight(), height)
-		}
-		if height = location.end.BlockCount; height == endHeight {
-			return height, nil
-		}
-		if err := throttle(c.ctx, len(data)); err != nil {
-			return height, err
-		}
-	}
-	return height, cmp.Or(c.ctx.Err(), fmt.Errorf("%w: the copy ends before height %d", ErrDamaged, height))
 }

@@ -35,15 +35,32 @@ func (s *Store) reportDamage(segment SegmentRange, err error) error {
 // damaged at height. If the segment is evicted, it becomes a damaged Gap, which
 // Restore brings back to the local disk.
 func (s *Store) ReportDamagedCopy(segment SegmentRange, height uint64, cause error) {
-	if sealed, _ := s.view.Load().findSealed(newHeightTarget(height)); sealed.IsEvicted {
+	if sealed, _ := s.view.Load().findSealed(newHeightTarget(height)); sealed == (SealedSegment{segment, true}) {
 		s.recordDamage(segment, damage{isInArchive: true, height: height}, cause)
 	}
+}
+
+// DamagedCopy is a report that the archive cannot serve an evicted segment.
+type DamagedCopy struct {
+	Segment SegmentRange
+	Cause   error
+}
+
+// TakeDamagedCopies returns the reports since its last call. A segment is reported once until it is restored.
+func (s *Store) TakeDamagedCopies() (reports []DamagedCopy) {
+	s.damageMutex.Lock()
+	defer s.damageMutex.Unlock()
+	reports, s.damagedCopies = s.damagedCopies, nil
+	return reports
 }
 
 func (s *Store) recordDamage(segment SegmentRange, found damage, cause error) {
 	s.damageMutex.Lock()
 	defer s.damageMutex.Unlock()
-	_, isKnown := s.damaged[segment.Start.BlockCount]
+	known, isKnown := s.damaged[segment.Start.BlockCount]
+	if found.isInArchive && !known.isInArchive {
+		s.damagedCopies = append(s.damagedCopies, DamagedCopy{segment, cause})
+	}
 	if !isKnown {
 		s.logger.Error("log segment is damaged", "first_height", segment.Start.BlockCount, "first_index", segment.Start.LogSize,
 			"is_in_archive", found.isInArchive, "error", cause)

@@ -145,11 +145,11 @@ func (s *Store) readTail() (*Frame, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	if err != nil {
-		return nil, err
+	var tail *Frame
+	if err == nil {
+		tail, err = s.parseOwnFrame(data)
 	}
-	tail, err := s.parseOwnFrame(data)
-	if errors.Is(err, ErrDamaged) || err == nil && !tail.hasTip() {
+	if errors.Is(err, ErrDamaged) || disk.IsUnreadable(err) || err == nil && !tail.hasTip() {
 		s.logger.Warn("log store tail is damaged; its blocks will be fetched again", "error", err)
 		return nil, nil
 	}

@@ -4,75 +4,99 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
 )
 
-// maxUncertifiedBytes bounds the frames that Restore writes after the last
-// one with a valid QC, so that a Byzantine source cannot fill the disk.
-const maxUncertifiedBytes = 4 * MaxFrameSize
-
 // Restore fetches the last segment of a missing gap, or the damaged frames of
 // a damaged one. It trusts nothing from source: the frames must form the chain
 // that leads to the stored block after them, and verifyQC must accept their
-// QCs. On error nothing changes, and the caller may try another source.
+// QCs. On error the log does not change, and the caller may try another source.
+// If a read of source failed, the next call for gap resumes after the frames received.
 func (s *Store) Restore(ctx context.Context, gap Gap, source Source, verifyQC func(*certificate.CertifiedHeader) error) (err error) {
 	s.restoreMutex.Lock()
 	defer s.restoreMutex.Unlock()
-	if !slices.ContainsFunc(s.Gaps(), func(current Gap) bool {
-		return current == gap || current.IsDamaged && gap.IsDamaged && current.FirstHeight == gap.FirstHeight
-	}) {
+	if !slices.ContainsFunc(s.Gaps(), gap.isSameAs) {
 		return nil // another call has restored it
 	}
-	writer, err := createSegment(s.fileSystem, s.getPath(restoreName))
+	job, err := s.openRestoration(gap)
 	if err != nil {
 		return err
 	}
-	job := &restoration{cursor: s.newCursor(ctx), source: source, verifyQC: verifyQC, writer: writer}
-	defer func() {
-		job.close()
-		if job.writer != nil {
-			err = errors.Join(err, job.writer.file.Close(), s.removeIfPresent(s.getPath(restoreName)))
-		}
-	}()
+	job.cursor, job.source, job.verifyQC, job.canResume = s.newCursor(ctx), source, verifyQC, false
 	if gap.IsDamaged {
-		return job.repairSegment(gap.FirstHeight)
+		err = job.repairSegment(gap.FirstHeight)
+	} else {
+		err = job.backfillSegment(gap)
 	}
-	return job.backfillSegment(gap)
+	if job.close(); job.writer == nil {
+		return err
+	}
+	if err = errors.Join(err, job.writer.file.Close()); job.canResume && job.last != nil {
+		s.interrupted = job
+		return err
+	}
+	return errors.Join(err, s.removeIfPresent(s.getPath(restoreName)))
+}
+
+// isSameAs ignores the end of a damaged segment, which may grow.
+func (g Gap) isSameAs(other Gap) bool {
+	return g == other || g.IsDamaged && other.IsDamaged && g.FirstHeight == other.FirstHeight
+}
+
+// openRestoration resumes the interrupted restoration of gap, or starts one.
+func (s *Store) openRestoration(gap Gap) (job *restoration, err error) {
+	if job, s.interrupted = s.interrupted, nil; job != nil && job.gap.isSameAs(gap) {
+		job.writer.file, err = s.fileSystem.OpenFile(s.getPath(restoreName), os.O_RDWR)
+		return job, err
+	}
+	job = &restoration{gap: gap, frameSequence: frameSequence{layout: s.layout, nextHeight: gap.FirstHeight}}
+	job.writer, err = createSegment(s.fileSystem, s.getPath(restoreName))
+	return job, err
 }
 
 // restoration writes a replacement segment to a temporary file.
 type restoration struct {
 	*cursor
+	frameSequence
+	gap      Gap
 	source   Source
 	verifyQC func(*certificate.CertifiedHeader) error
 	// writer is nil once the store owns it.
-	writer     *segmentWriter
-	nextHeight uint64
+	writer *segmentWriter
 	// fetched is reused for every frame from source.
-	fetched Frame
-	// last has what Layout.checkBoundaries needs of the previous frame.
-	last             *Frame
-	uncertifiedBytes int
-	unsyncedBytes    int
+	fetched       Frame
+	unsyncedBytes int
+	// canResume means that the source failed, and no verification.
+	canResume bool
 	// seals wait for authenticateFrames: retired keys can sign a seal that is not in the log.
 	seals []*certificate.CertifiedHeader
 }
 
+// recordSourceFailure keeps the frames so far for the next source, and returns err.
+func (r *restoration) recordSourceFailure(err error) error {
+	r.canResume = true
+	return err
+}
+
 func (r *restoration) backfillSegment(gap Gap) (err error) {
-	if r.nextHeight, err = r.source.FindSegment(r.ctx, gap.LastHeight); err != nil {
-		return err
-	}
-	if r.nextHeight < gap.FirstHeight || r.nextHeight > gap.LastHeight {
-		return fmt.Errorf("the source gives a segment at height %d, outside the gap [%d, %d]", r.nextHeight, gap.FirstHeight, gap.LastHeight)
-	}
-	r.writer.index.fingerprints = make([]uint32, 0, 1<<r.store.layout.SegmentBits)
-	for data, err := range r.source.ReadFrames(r.ctx, r.nextHeight, gap.LastHeight) {
-		if err == nil {
-			err = r.addFetched(data)
+	if r.last == nil {
+		if r.nextHeight, err = r.source.FindSegment(r.ctx, gap.LastHeight); err != nil {
+			return err
 		}
+		if r.nextHeight < gap.FirstHeight || r.nextHeight > gap.LastHeight {
+			return fmt.Errorf("the source gives a segment at height %d, outside the gap [%d, %d]", r.nextHeight, gap.FirstHeight, gap.LastHeight)
+		}
+		r.writer.index.fingerprints = make([]uint32, 0, 1<<r.store.layout.SegmentBits)
+	}
+	firstHeight := r.nextHeight
+	for data, err := range r.source.ReadFrames(r.ctx, firstHeight, gap.LastHeight) {
 		if err != nil {
+			return r.recordSourceFailure(err)
+		}
+		if err := r.addFetched(data); err != nil {
 			return err
 		}
 		if r.nextHeight > gap.LastHeight {
@@ -80,6 +104,7 @@ func (r *restoration) backfillSegment(gap Gap) (err error) {
 		}
 	}
 	if r.nextHeight != gap.LastHeight+1 {
+		r.canResume = r.nextHeight == firstHeight
 		return fmt.Errorf("the source's frames end before height %d, expected %d", r.nextHeight, gap.LastHeight+1)
 	}
 	if err := r.authenticateFrames(); err != nil {
@@ -94,10 +119,11 @@ func (r *restoration) repairSegment(firstHeight uint64) error {
 	// Without this probe, every attempt with a source that lacks the frame too would download the others.
 	if known := r.store.getDamage(firstHeight); known.isInArchive {
 		if _, err := fetchFrame(r.ctx, r.source, known.height); err != nil {
-			return err
+			return r.recordSourceFailure(err)
 		}
 	}
-	r.nextHeight = firstHeight
+	var sources repairSources
+	defer sources.stream.close()
 	for {
 		current := r.store.view.Load()
 		segment, found := current.findWritten(newHeightTarget(firstHeight))
@@ -105,7 +131,7 @@ func (r *restoration) repairSegment(firstHeight uint64) error {
 			return nil // AppendAfterGap has discarded it
 		}
 		for r.nextHeight < segment.End.BlockCount {
-			if err := r.addLocalOrFetched(); err != nil {
+			if err := r.addLocalOrFetched(&sources, segment); err != nil {
 				return err
 			}
 		}
@@ -124,23 +150,31 @@ func (r *restoration) repairSegment(firstHeight uint64) error {
 	}
 }
 
-func (r *restoration) addLocalOrFetched() error {
+// repairSources is the state of one attempt to repair a segment.
+type repairSources struct {
+	stream frameStream
+	// skipsArchive is set once the archive has failed. The next attempt asks it again.
+	skipsArchive bool
+}
+
+func (r *restoration) addLocalOrFetched(sources *repairSources, segment SegmentRange) error {
 	if err := r.ctx.Err(); err != nil {
-		return err
+		return r.recordSourceFailure(err)
 	}
-	if location, err := r.locateFrame(newHeightTarget(r.nextHeight)); err == nil {
-		if frame, data, err := r.readParsed(location); err == nil && frame.VerifyChain() == nil {
-			if r.isEvicted {
-				return r.addFetched(data)
-			}
+	if location, err := r.locateFrame(newHeightTarget(r.nextHeight)); err == nil && !sources.skipsArchive {
+		frame, data, err := r.readParsed(location)
+		if err == nil && frame.VerifyChain() == nil {
 			return r.addFrame(frame, data)
 		}
+		sources.skipsArchive = r.isEvicted
 	}
-	data, err := fetchFrame(r.ctx, r.source, r.nextHeight)
+	data, err := sources.stream.readFrame(r.ctx, r.source, r.nextHeight, segment.End.BlockCount-1)
 	if err != nil {
-		return err
+		return r.recordSourceFailure(err)
 	}
-	return r.addFetched(data)
+	err = r.addFetched(data)
+	sources.stream.nextHeight = r.nextHeight
+	return err
 }
 
 func (r *restoration) addFetched(data []byte) error {
@@ -148,31 +182,16 @@ func (r *restoration) addFetched(data []byte) error {
 	if err := frame.Parse(data); err != nil {
 		return err
 	}
-	if err := frame.VerifyChain(); err != nil {
+	if err := verifyFetchedFrame(frame, r.verifyQC); err != nil {
 		return err
-	}
-	if frame.Certified != nil {
-		if err := r.verifyQC(frame.Certified); err != nil {
-			return fmt.Errorf("QC at height %d: %w", frame.Certified.Header.Height, err)
-		}
 	}
 	return r.addFrame(frame, data)
 }
 
 func (r *restoration) addFrame(frame *Frame, data []byte) error {
-	if frame.FirstHeight() != r.nextHeight {
-		return fmt.Errorf("%w: frame starts at height %d, expected %d", ErrDamaged, frame.FirstHeight(), r.nextHeight)
-	}
-	if frame.Certified != nil {
-		r.uncertifiedBytes = 0
-	}
-	if r.uncertifiedBytes += len(data); r.uncertifiedBytes > maxUncertifiedBytes {
-		return fmt.Errorf("%w: no QC in the %d bytes up to height %d", ErrDamaged, r.uncertifiedBytes, frame.Last.Height)
-	}
-	if err := errors.Join(r.store.layout.checkBoundaries(r.last, frame), frame.buildIndex()); err != nil {
+	if err := r.addNext(frame, len(data)); err != nil {
 		return err
 	}
-	r.last, r.nextHeight = &Frame{Last: frame.Last, entryBytes: frame.entryBytes}, frame.End().BlockCount
 	if frame.Last.Sealed && !frame.isGenesis() {
 		r.seals = append(r.seals, frame.Certified)
 	}

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
@@ -167,20 +169,32 @@ func TestRestoreRejectsByzantineSources(t *testing.T) {
 	f.requirePrefix(store)
 }
 
+// newArchivedCopy returns a copy with the frames of source and the indexes of files.
+func (f *fixture) newArchivedCopy(source Source, files *Store) ArchivedCopy {
+	readIndex := func(_ context.Context, segment SegmentRange, offset, maxSize int64) (index []byte, err error) {
+		err = files.ExportSegment(segment, func(file *io.SectionReader) (err error) {
+			index, err = io.ReadAll(io.NewSectionReader(file, offset, maxSize))
+			return err
+		})
+		return index, err
+	}
+	return ArchivedCopy{Source: source, ReadIndex: readIndex, VerifyQC: f.verifyQC, Throttle: skipThrottle}
+}
+
 func TestEvictionNeedsVerifiedCopyAndKeepsEntriesReadable(t *testing.T) {
 	f := newFixture(t, smallLayout, 1).grow(600, 3)
 	archive, fileSystem := f.open(f.newFilledDisk()), f.newFilledDisk()
 	store := f.open(fileSystem)
 	sealed := store.ListSealed()
 	for name, source := range listLyingSources(f, archive, sealed[1].End.BlockCount-1) {
-		store.SetArchive(source)
-		if err := store.Evict(t.Context(), sealed[1].SegmentRange, skipThrottle); err == nil || store.ListSealed()[1].IsEvicted {
+		store.SetArchive(source, f.verifyQC)
+		if err := store.Evict(t.Context(), sealed[1].SegmentRange, f.newArchivedCopy(source, archive)); err == nil || store.ListSealed()[1].IsEvicted {
 			t.Fatalf("%s: Evict = %v", name, err)
 		}
 	}
-	store.SetArchive(archive)
+	store.SetArchive(archive, f.verifyQC)
 	for i, segment := range sealed {
-		if err := store.Evict(t.Context(), segment.SegmentRange, skipThrottle); (err != nil) != (i == len(sealed)-1) {
+		if err := store.Evict(t.Context(), segment.SegmentRange, f.newArchivedCopy(archive, archive)); (err != nil) != (i == len(sealed)-1) {
 			t.Fatalf("Evict of segment %d of %d = %v", i, len(sealed), err)
 		}
 	}
@@ -190,13 +204,13 @@ func TestEvictionNeedsVerifiedCopyAndKeepsEntriesReadable(t *testing.T) {
 	// A wrong copy is listed for repair. A missing configuration is not.
 	for expectedGapCount, source := range []Source{nil, newForkedStore(f)} {
 		store = f.open(fileSystem)
-		store.SetArchive(source)
+		store.SetArchive(source, f.verifyQC)
 		if _, err := store.Prove(100); !errors.Is(err, ErrUnavailable) || len(store.Gaps()) != expectedGapCount {
 			t.Errorf("Prove without a valid archive = %v with gaps %v, expected ErrUnavailable and %d", err, store.Gaps(), expectedGapCount)
 		}
 	}
 	store = f.open(fileSystem)
-	store.SetArchive(archive)
+	store.SetArchive(archive, f.verifyQC)
 	f.scrubAll(store)
 	f.requirePrefix(store)
 
@@ -219,17 +233,31 @@ func TestCrashDuringEvictionLosesNothing(t *testing.T) {
 		for operationCount, isComplete := 0, false; !isComplete; operationCount++ {
 			fileSystem := intact.Clone(uint64(operationCount))
 			store := f.open(fileSystem)
-			store.SetArchive(archive)
+			store.SetArchive(archive, f.verifyQC)
 			fileSystem.FailAfter(operationCount)
-			isComplete = store.Evict(t.Context(), store.ListSealed()[0].SegmentRange, skipThrottle) == nil
+			isComplete = store.Evict(t.Context(), store.ListSealed()[0].SegmentRange, f.newArchivedCopy(archive, archive)) == nil
 			fileSystem.Crash(mode)
 			store = f.open(fileSystem)
-			store.SetArchive(archive)
+			store.SetArchive(archive, f.verifyQC)
 			f.scrubAll(store)
 			f.requirePrefix(store)
 			if !store.ListSealed()[0].IsEvicted && !bytes.Equal(readFile(t, fileSystem, path), readFile(t, intact, path)) {
 				t.Fatalf("%s changed after a crash at operation %d", path, operationCount)
 			}
 		}
+	}
+}
+
+func TestCopyWithoutItsQCsIsRefused(t *testing.T) {
+	f := newFixture(t, Layout{FrameBits: 4, SegmentBits: 10}, 1)
+	for f.Tip.LogSize < 1<<10 {
+		f.addBlock(1000, slices.Repeat([][]byte{make([]byte, 60_000)}, 32)...)
+		f.certify(false)
+	}
+	store := f.open(f.grow(1200, 3).newFilledDisk())
+	source := alteredSource{store, func(frame *Frame) bool { frame.Certified = nil; return true }}
+	_, err := store.VerifyCopy(t.Context(), store.ListSealed()[0].SegmentRange, f.newArchivedCopy(source, store))
+	if !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "no QC in") {
+		t.Errorf("VerifyCopy = %v, expected an error about missing QCs", err)
 	}
 }

@@ -179,7 +179,7 @@ func TestProofsAndLookupsAt66BillionEntries(t *testing.T) {
 	require.NoError(t, log.MkdirAll(testDirectory))
 	require.NoError(t, disk.WriteFileAtomically(log, filepath.Join(testDirectory, tailName), log.encodeFrame(tipHeight)))
 	store := f.open(log)
-	store.SetArchive(log)
+	store.SetArchive(log, func(*certificate.CertifiedHeader) error { return nil }) // nobody signs the virtual log
 	tip := store.Tip().Header
 	if tip.LogSize < 66e9 || len(store.ListSealed()) != sevenYearSegmentCount || len(store.Gaps()) > 0 {
 		t.Fatalf("the store has %d entries, %d segments and the gaps %v", tip.LogSize, len(store.ListSealed()), store.Gaps())

@@ -45,6 +45,9 @@ func (s *Store) readSealFile(epoch uint64) (seal certificate.CertifiedHeader, er
 	if errors.Is(err, fs.ErrNotExist) {
 		return seal, ErrUnavailable
 	}
+	if disk.IsUnreadable(err) {
+		return seal, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
 	if err == nil {
 		err = parseRecord(sealMagic, data, seal.Read)
 	}

@@ -85,17 +85,18 @@ func (s *Segment) FindBytes(firstHeight, lastHeight uint64) (offset, endOffset i
 	return first.offset, last.endOffset, err
 }
 
-// frameLocation is the index record of a frame with its offset.
+// frameLocation is the index record of a frame with its start.
 type frameLocation struct {
 	frameRecord
-	offset int64
+	offset      int64
+	firstHeight uint64
 }
 
 func (s *Segment) locateFrame(block target) (frameLocation, error) {
 	if !block.isWithin(s.Start, s.End) {
 		return frameLocation{}, fmt.Errorf("%w: %s is not in segment %s", ErrUnavailable, block, s.FileName())
 	}
-	var location frameLocation
+	location := frameLocation{firstHeight: s.Start.BlockCount}
 	for low, high := 0, s.index.countFrames(); low < high; {
 		middle := (low + high) / 2
 		record, err := s.index.readFrameRecord(middle)
@@ -105,7 +106,7 @@ func (s *Segment) locateFrame(block target) (frameLocation, error) {
 		if block.isBefore(record.end) {
 			high, location.frameRecord = middle, record
 		} else {
-			low, location.offset = middle+1, record.endOffset
+			low, location.offset, location.firstHeight = middle+1, record.endOffset, record.end.BlockCount
 		}
 	}
 	if size := location.endOffset - location.offset; location.offset < 0 || size <= 0 || size > MaxFrameSize {

@@ -42,14 +42,16 @@ type Store struct {
 	logger     *slog.Logger
 
 	view    atomic.Pointer[view]
-	archive atomic.Pointer[Source]
+	archive atomic.Pointer[archiveSource]
 	// cache is keyed by the hash of a frame's last header.
 	cache *lru.Cache[Hash, *Frame]
 
 	// The mutexes are listed in locking order.
 
-	// restoreMutex serializes Restore and Evict.
+	// restoreMutex serializes Restore and Evict, and guards interrupted.
 	restoreMutex sync.Mutex
+	// interrupted is the last restoration, if its source failed. Its file is closed.
+	interrupted *restoration
 	// writeMutex guards the three fields below, and all changes to files.
 	writeMutex sync.Mutex
 	writer     *segmentWriter
@@ -65,6 +67,8 @@ type Store struct {
 	damageMutex sync.Mutex
 	// damaged is keyed by the first height of each segment known to be damaged.
 	damaged map[uint64]damage
+	// damagedCopies wait for TakeDamagedCopies.
+	damagedCopies []DamagedCopy
 }
 
 // Tip returns the last block's header and commit QC. The QC is zero at genesis.

@@ -34,6 +34,8 @@ type Config struct {
 	GetLeader func() certificate.MemberID
 	// Throttle, if set, paces all downloads from peers together.
 	Throttle logstore.Throttle
+	// CanRepair, if set, reports whether Repair may restore a segment of gap now.
+	CanRepair func(gap logstore.Gap) bool
 	// Logger defaults to one that discards.
 	Logger *slog.Logger
 	// ResponseTimeout is the wait for a peer that has not failed before. Only tests change the default.
@@ -47,6 +49,8 @@ type Client struct {
 	// retired and snapshotLimit belong to CatchUp.
 	retired       RetiredChain
 	snapshotLimit snapshotLimit
+	// repairPeers belongs to Repair.
+	repairPeers *peerSet
 }
 
 // NewClient returns a client. It does no I/O.

@@ -33,6 +33,8 @@ var errNoSource = errors.New("no peer served the data")
 // another turn only after every other peer has failed too.
 type peerSet struct {
 	config *Config
+	// archiveRetryTime is when repairs prefer the archive again. One goroutine repairs with a set.
+	archiveRetryTime time.Time
 
 	mutex   sync.Mutex
 	records []*peerRecord

@@ -4,14 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 )
 
 const (
-	// archiveTimeout bounds the download of one segment from the archive.
+	// archiveTimeout ends the archive's turn in the download of one segment, which the next source resumes.
 	archiveTimeout = 2 * time.Minute
+	// After a failure that took longer than slowArchiveFailure, peers come before the
+	// archive for archiveBackoffFactor times that duration.
+	slowArchiveFailure   = time.Second
+	archiveBackoffFactor = 20
 
 	// MaxDownloadRate is the bytes a second that a member downloads from all peers
 	// together. It restores six hours of peak load in under four minutes, with half a core.
@@ -31,29 +37,44 @@ func ComputeBackfillRate(missingCount uint64) int {
 
 // Repair restores the missing and damaged segments of the log from the archive or from peers,
 // newest first, and returns when none is left or no peer serves the rest. It
-// may run beside consensus and beside CatchUp.
+// may run beside consensus and beside CatchUp. The limits that failures have relaxed
+// stay relaxed for the next call.
 func (c *Client) Repair(ctx context.Context) error {
-	peers := newPeerSet(&c.config)
+	if c.repairPeers == nil {
+		c.repairPeers = newPeerSet(&c.config)
+	}
+	peers := c.repairPeers
 	defer peers.closeStreams()
-	for len(c.ledger.Store.Gaps()) > 0 {
+	for {
+		gaps := c.ledger.Store.Gaps()
+		if c.config.CanRepair != nil {
+			gaps = slices.DeleteFunc(gaps, func(gap logstore.Gap) bool { return !c.config.CanRepair(gap) })
+		}
+		if len(gaps) == 0 {
+			return nil
+		}
 		peers.updateMembers()
-		if err := c.repairNewestGap(ctx, peers); err != nil {
+		if err := c.repairNewestGap(ctx, peers, gaps); err != nil {
 			return err
 		}
 	}
-	return nil
 }
 
-// repairNewestGap restores one segment of the newest gap for which that is possible.
-func (c *Client) repairNewestGap(ctx context.Context, peers *peerSet) error {
+// repairNewestGap restores one segment of the first of gaps for which that is possible.
+func (c *Client) repairNewestGap(ctx context.Context, peers *peerSet, gaps []logstore.Gap) error {
 	var failures []error
-	for _, gap := range c.ledger.Store.Gaps() {
-		if c.restoreFromArchive(ctx, gap) {
+	for _, gap := range gaps {
+		// A member without a state does not vote, so it must not wait for a stalled archive.
+		isArchiveFirst := c.ledger.HasState() && time.Now().After(peers.archiveRetryTime)
+		if isArchiveFirst && c.restoreFromArchive(ctx, peers, gap) {
 			return nil
 		}
 		err := peers.tryPeers(ctx, func(source *peer) error { return c.ledger.RestoreSegment(ctx, gap, source) })
 		if err == nil {
 			c.config.Logger.Info("restored a log segment from a peer", "last_height", gap.LastHeight, "was_damaged", gap.IsDamaged)
+			return nil
+		}
+		if !isArchiveFirst && c.restoreFromArchive(ctx, peers, gap) {
 			return nil
 		}
 		failures = append(failures, fmt.Errorf("restore heights [%d, %d]: %w", gap.FirstHeight, gap.LastHeight, err))
@@ -62,15 +83,20 @@ func (c *Client) repairNewestGap(ctx context.Context, peers *peerSet) error {
 }
 
 // restoreFromArchive spares the peers if the store has an archive that holds the segment.
-func (c *Client) restoreFromArchive(ctx context.Context, gap logstore.Gap) bool {
+func (c *Client) restoreFromArchive(ctx context.Context, peers *peerSet, gap logstore.Gap) bool {
 	archive := c.ledger.Store.Archive()
 	if archive == nil {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
+	startTime := time.Now()
 	if err := c.ledger.RestoreSegment(ctx, gap, archive); err != nil {
-		c.config.Logger.Debug("the archive did not serve a log segment", "last_height", gap.LastHeight, "error", err)
+		level := slog.LevelDebug
+		if duration := time.Since(startTime); duration > slowArchiveFailure {
+			level, peers.archiveRetryTime = slog.LevelWarn, time.Now().Add(archiveBackoffFactor*duration)
+		}
+		c.config.Logger.Log(ctx, level, "the archive did not serve a log segment", "last_height", gap.LastHeight, "error", err)
 		return false
 	}
 	c.config.Logger.Info("restored a log segment from the archive", "last_height", gap.LastHeight, "was_damaged", gap.IsDamaged)

@@ -89,7 +89,7 @@ func TestBackfillPrefersTheArchive(t *testing.T) {
 	require.NoError(t, newNetwork(t, h.Source).newClient(local).CatchUp(newTestContext(t)))
 	// The archive lacks the newest of the missing segments, so the peers must serve that one.
 	archived := h.OpenPrefix(memdisk.New(2), 120, ledgertest.NoSnapshotLag)
-	local.Store.SetArchive(archived.Store)
+	local.Store.SetArchive(archived.Store, local.VerifyLinkedQC)
 	gap, network := local.Store.Gaps()[0], newNetwork(t, h.Source)
 	var latestHeight atomic.Uint64
 	for id := range certificate.MemberID(4) {

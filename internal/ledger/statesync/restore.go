@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
 const initialSnapshotSizeLimit = 256 << 20
@@ -32,27 +34,39 @@ func (l *snapshotLimit) recordExcess(id certificate.MemberID, faultLimit int) {
 }
 
 // restoreFromPeers rebuilds the state from a peer's snapshot, and skips the
-// history that the snapshot makes unnecessary. Repair fetches that later. If
-// no peer has a snapshot, it leaves the ledger to be extended block by block.
+// history that the snapshot makes unnecessary. Repair fetches that later. While
+// no peer serves a snapshot, it extends or replays the log block by block.
 func (c *Client) restoreFromPeers(ctx context.Context, peers *peerSet, target *certificate.Header) error {
 	var (
 		snapshot    *ledger.SnapshotFile
 		anchor      *certificate.Header
 		hasRefusals bool
 	)
-	err := peers.tryPeers(ctx, func(source *peer) (err error) {
-		snapshot, anchor, err = c.fetchSnapshot(ctx, source, target)
-		hasRefusals = hasRefusals || errors.Is(err, errUnavailable)
-		return err
-	})
-	switch {
+	fetch := func(ctx context.Context, peers *peerSet) error {
+		return peers.tryPeers(ctx, func(source *peer) (err error) {
+			snapshot, anchor, err = c.fetchSnapshot(ctx, source, target)
+			hasRefusals = hasRefusals || errors.Is(err, errUnavailable)
+			return err
+		})
+	}
+	var fallback func(context.Context) error
+	switch err := fetch(ctx, peers); {
 	case errors.Is(err, errNoSource) && c.ledger.HasState():
-		return nil
+		c.config.Logger.Warn("no peer served a snapshot; downloading the log until one does", "error", err)
+		fallback = func(ctx context.Context) error { return c.downloadBlocks(ctx, peers, target, c.ledger.Apply) }
 	case errors.Is(err, errNoSource) && hasRefusals:
 		// Replay from genesis can take hours, so it is not started merely because peers are down.
-		return c.repairUntilRestored(ctx, peers, func() error { return c.ledger.RestoreLocalState(ctx, math.MaxUint64) })
+		c.config.Logger.Warn("no peer served a snapshot; replaying the log from genesis until one does", "error", err)
+		fallback = func(ctx context.Context) error {
+			return c.repairUntilRestored(ctx, peers, func() error { return c.ledger.RestoreLocalState(ctx, math.MaxUint64) })
+		}
 	case err != nil:
 		return fmt.Errorf("fetch a snapshot: %w", err)
+	}
+	if fallback != nil {
+		if err := c.runUntilSnapshot(ctx, fallback, fetch); snapshot == nil || !errors.Is(err, errSnapshotArrived) {
+			return err
+		}
 	}
 
 	c.config.Logger.Info("restoring the state from a peer's snapshot", "digest_index", snapshot.DigestIndex)
@@ -70,6 +84,32 @@ func (c *Client) restoreFromPeers(ctx context.Context, peers *peerSet, target *c
 		return err
 	}
 	return c.ledger.SaveSnapshot()
+}
+
+var errSnapshotArrived = errors.New("a peer has served a snapshot")
+
+// runUntilSnapshot runs fallback and repeats fetch beside it. If fetch succeeds
+// first, it cancels fallback and returns errSnapshotArrived.
+func (c *Client) runUntilSnapshot(ctx context.Context, fallback func(context.Context) error, fetch func(context.Context, *peerSet) error) error {
+	peers := newPeerSet(&c.config)
+	defer peers.closeStreams()
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	group.Go(func() {
+		for wait.Sleep(ctx, roundRetryDelay) == nil {
+			if peers.updateMembers(); fetch(ctx, peers) == nil {
+				cancel(errSnapshotArrived)
+				return
+			}
+		}
+	})
+	err := fallback(ctx)
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
 }
 
 // fetchSnapshot returns a recent snapshot, and the header under which the latest membership certifies it.
@@ -167,10 +207,14 @@ func (c *Client) repairUntilRestored(ctx context.Context, peers *peerSet, restor
 	}
 	for {
 		err := restore()
-		if !logstore.IsMissing(err) || len(c.ledger.Store.Gaps()) == 0 {
+		gaps := c.ledger.Store.Gaps()
+		if len(gaps) == 0 && errors.Is(err, logstore.ErrUnavailable) && c.ledger.Store.Archive() != nil {
+			return fmt.Errorf("%w: %w", errNoSource, err) // the archive has failed
+		}
+		if !logstore.IsMissing(err) || len(gaps) == 0 {
 			return err
 		}
-		if err := c.repairNewestGap(ctx, peers); err != nil {
+		if err := c.repairNewestGap(ctx, peers, gaps); err != nil {
 			return err
 		}
 	}
