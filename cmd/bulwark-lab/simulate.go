@@ -40,6 +40,7 @@ func newSimulateCommand() *cobra.Command {
 	flags.IntVar(&options.config.MemberCount, "members", 0, "council size (default: 4, 7 or 31, by seed)")
 	flags.IntVar(&options.workerCount, "workers", runtime.GOMAXPROCS(0), "number of runs in parallel")
 	flags.BoolVar(&options.config.ExceedFaultLimit, "exceed-fault-limit", false, "run f+1 Byzantine members, which can fork the log")
+	flags.BoolVar(&options.config.HasStalls, "stalls", false, "add stalled and slow fsyncs and long pauses to the faults")
 	flags.BoolVar(&options.isTrace, "trace", false, "print the faults and the members' logs of one seed")
 	flags.BoolVar(&options.config.TraceMessages, "trace-messages", false, "like --trace, with every message")
 	flags.BoolVar(&options.isJSON, "json", false, "print the summary as JSON")

@@ -45,6 +45,8 @@ func (h *host) StartLogSync(epoch uint64) {
 	})
 }
 
+func (h *host) GetStoredHeight() uint64 { return h.storedHeight.Load() }
+
 func (h *host) Commit(commit *consensus.Commit) {
 	last := &commit.Blocks[len(commit.Blocks)-1].Header
 	if last.NextMembershipHash != last.MembershipHash {

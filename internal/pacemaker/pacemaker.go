@@ -183,7 +183,7 @@ type Watch struct {
 	Since time.Duration
 	// Until is the last time at which it is known to have missed no commit that its peers report.
 	Until time.Duration
-	// IsQuorumHeard is false in a partition or a congested network, in which no leader could commit.
+	// IsQuorumHeard is false in a partition or a congested network, or with too many observers, when no leader could commit.
 	IsQuorumHeard bool
 	// HasLaggingVoter reports that a new leader may need the vote of a peer that still lacks its predecessor's blocks.
 	HasLaggingVoter bool
@@ -194,7 +194,9 @@ type Watch struct {
 // Tick updates the timeouts, after peers.Tracker.Tick. The caller then passes the result to CheckLeader.
 func (p *Pacemaker) Tick() Watch {
 	p.updateTimeouts()
-	heardCount := p.peers.CountLivePeers(func(peer *peers.Peer) bool { return p.peers.GetSilence(peer) <= p.timeouts.Silence*3/4 })
+	heardCount := p.peers.CountLivePeers(func(peer *peers.Peer) bool {
+		return p.peers.GetSilence(peer) <= p.timeouts.Silence*3/4 && peer.Heartbeat.State != wire.StateObserver
+	})
 	watch := Watch{IsQuorumHeard: heardCount+1 >= p.core.Membership().QuorumSize(), elapsed: p.now - p.tickedAt}
 	p.tickedAt = p.now
 	if p.votingSince == 0 && p.core.IsVoting() {
@@ -259,7 +261,7 @@ func (p *Pacemaker) lowerBackoff() {
 }
 
 // isViewBlocked reports that a longer timeout would not help the view: this member cannot
-// vote for its next proposal, or the live members that neither complain nor have left are
+// vote for its next proposal, or the live members that neither observe, complain nor have left are
 // fewer than a quorum. The wait after start-up and the backoff then do not apply, but the base timeouts do.
 func (p *Pacemaker) isViewBlocked() bool {
 	// A late heartbeat is a sign of the slow network for which the backoff exists.
@@ -268,7 +270,7 @@ func (p *Pacemaker) isViewBlocked() bool {
 		peer := p.peers.GetPeer(member.ID)
 		isSilent := peer.HeardAt == 0 || p.peers.GetSilence(peer) > silence
 		isLeaving := peer.Heartbeat.Epoch == p.core.Epoch() && getRequestedView(&peer.Heartbeat) > p.core.View()
-		if member.ID != p.self && !isSilent && !isLeaving {
+		if member.ID != p.self && !isSilent && !isLeaving && peer.Heartbeat.State != wire.StateObserver {
 			remainingCount++
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/testutil/fakepeers"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 // With the default peers, these are the waits for a new leader's first block and for any later one.
@@ -203,6 +204,14 @@ func TestTimersRestartAfterTheMembersOwnFault(t *testing.T) {
 			h.fakePeers.Edit(3, func(peer *fakepeers.Peer) { peer.IsSilent = true })
 			h.requireNoComplaint(10 * time.Second)
 			h.fakePeers.Edit(3, func(peer *fakepeers.Peer) { peer.IsSilent = false })
+		},
+		"too many observers": func(h *harness) {
+			h.fakePeers.Edit(3, func(peer *fakepeers.Peer) { peer.State = wire.StateObserver })
+			h.requireNoComplaint(10 * time.Second)
+			if !h.isViewBlocked() {
+				h.t.Error("the view is not blocked, although fewer than a quorum can vote")
+			}
+			h.fakePeers.Edit(3, func(peer *fakepeers.Peer) { peer.State = wire.StateVoting })
 		},
 		"catch-up": func(h *harness) {
 			h.isSyncing, h.observed.TimerWait = true, time.Hour

@@ -75,17 +75,34 @@ func computeCapacity(unitDelay time.Duration) int {
 	return int(time.Second / min(max(unitDelay, time.Second/maxCapacity), TickInterval))
 }
 
-// UpdateMeasurements ranks the latest samples of the current membership.
+// hasVotedRecently outlasts a short catch-up, which a leader can cause by withholding its blocks.
+func (t *Tracker) hasVotedRecently(peer *Peer) bool {
+	return peer.VotingAt != 0 && t.now-peer.VotingAt < 2*MaxDelay
+}
+
+// hasVotingQuorum reports that this member and the peers that voted recently are a quorum.
+func (t *Tracker) hasVotingQuorum() bool {
+	membership, voterCount := t.core.Membership(), 1
+	for _, member := range membership.Members() {
+		if t.hasVotedRecently(t.GetPeer(member.ID)) {
+			voterCount++
+		}
+	}
+	return voterCount >= membership.QuorumSize()
+}
+
+// UpdateMeasurements ranks the latest samples of the current membership. A peer that does not
+// vote is in no QC, however fast it is, so it counts only while a quorum needs it, as at start-up.
 func (t *Tracker) UpdateMeasurements() {
 	membership, previous := t.core.Membership(), &t.measured
 	peak, write, unit := t.processing.report(t.now)
 	var buffers [4][64]time.Duration
 	delays, peakDelays, unitDelays := append(buffers[0][:0], min(2*write, MaxDelay)), append(buffers[1][:0], peak), append(buffers[2][:0], unit)
 	usualDelays := append(buffers[3][:0], delays...)
-	localCount, blockCost := 1, t.processing.getBlockCost()
+	localCount, blockCost, hasVotingQuorum := 1, t.processing.getBlockCost(), t.hasVotingQuorum()
 	for _, member := range membership.Members() {
 		peer := t.GetPeer(member.ID)
-		if member.ID == t.self || peer.roundTripCount == 0 || t.now-peer.HeardAt >= 2*MaxDelay {
+		if member.ID == t.self || peer.roundTripCount == 0 || t.now-peer.HeardAt >= 2*MaxDelay || hasVotingQuorum && !t.hasVotedRecently(peer) {
 			continue
 		}
 		roundTrips := peer.roundTrips[:min(peer.roundTripCount, len(peer.roundTrips))]

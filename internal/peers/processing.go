@@ -4,10 +4,15 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/consensus"
+	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 // processingPeriod is how long one slow vote keeps raising the peak delay.
 const processingPeriod = 500 * time.Millisecond
+
+// maxUnitSampleRatio caps one sample of unitDelay, which includes any pause of the process, at
+// this multiple of the present value or of state.UnitDuration.
+const maxUnitSampleRatio = 4
 
 // processing measures how long this member takes for its part of a vote. It excludes every
 // wait for a message, since a leader controls those.
@@ -24,7 +29,8 @@ type processing struct {
 
 	writeDelay, unitDelay time.Duration
 	// unitCount is the cost that unitDelay averages over.
-	unitCount int
+	unitCount     int
+	unitSampledAt time.Duration
 }
 
 // expireSamples runs on a timer. If only votes ended a period, a mute leader would
@@ -32,6 +38,15 @@ type processing struct {
 func (p *processing) expireSamples(now time.Duration) {
 	if now > p.periodStart+processingPeriod {
 		p.maxDelays, p.blockCosts, p.periodStart = [2]time.Duration{0, p.maxDelays[0]}, [2]int{0, p.blockCosts[0]}, now
+		p.decayUnitDelay(now)
+	}
+}
+
+// decayUnitDelay halves a stale value above state.UnitDuration, and its weight. Only large blocks
+// give samples, and a high value makes the leader's blocks small, so no sample might ever correct it.
+func (p *processing) decayUnitDelay(now time.Duration) {
+	if p.unitDelay > state.UnitDuration && now-p.unitSampledAt > ProvenPeriod {
+		p.unitDelay, p.unitCount = max(p.unitDelay/2, state.UnitDuration), p.unitCount/2
 	}
 }
 
@@ -60,7 +75,8 @@ func (t *Tracker) ObserveVerification(cost int, duration, delay time.Duration) {
 		return
 	}
 	measured := &t.processing
-	measured.unitCount = min(measured.unitCount+cost, consensus.MaxCostInFlight)
+	duration = min(duration, maxUnitSampleRatio*max(measured.unitDelay, state.UnitDuration)*time.Duration(cost))
+	measured.unitCount, measured.unitSampledAt = min(measured.unitCount+cost, consensus.MaxCostInFlight), t.now
 	measured.unitDelay += (duration - measured.unitDelay*time.Duration(cost)) / time.Duration(measured.unitCount)
 }
 

@@ -18,10 +18,11 @@ const (
 	maxFetchedEpochCount = 2
 )
 
-// needsBulkSync reports that a verified commit QC is out of reach of fetching.
+// needsBulkSync reports that a verified commit QC is out of reach of fetching. The execution
+// of blocks that the member holds has no timeout, since bulk catch-up would discard its results.
 func (r *Replica) needsBulkSync() bool {
 	fetcher, committed := &r.fetcher, r.core.Tip().Height
-	if r.core.CertifiedHeight() == committed {
+	if r.core.CertifiedHeight() == committed || r.core.HoldsNextCommit() {
 		fetcher.blockedSince = 0
 		return false
 	}
@@ -37,14 +38,20 @@ func (r *Replica) needsBulkSync() bool {
 // From then on it accepts no QC until FinishBulkSync.
 func (r *Replica) RequestBulkSync(now clock.Reading) {
 	r.setTime(now)
-	if r.core.IsSuspended() {
+	if r.core.IsSuspended() && !r.diskBacklog.hasSuspendedCore {
 		return
 	}
 	r.logger.Info("starting bulk catch-up", "height", r.core.Tip().Height, "target_height", r.core.CertifiedHeight())
+	r.diskBacklog.hasSuspendedCore = false
+	r.suspendCore()
+	r.host.StartBulkSync()
+}
+
+// suspendCore stops votes and commits until resumeFromStore.
+func (r *Replica) suspendCore() {
 	r.fetcher = fetcherState{}
 	r.core.Suspend()
 	r.pool.RefuseAll(ErrNotReady)
-	r.host.StartBulkSync()
 }
 
 // FinishBulkSync returns the log store and the state machine to the replica,

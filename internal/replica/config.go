@@ -42,6 +42,9 @@ type Host interface {
 	// call FinishQCLookup. One lookup is in flight at a time.
 	StartQCLookup(height uint64)
 
+	// GetStoredHeight returns the highest block that is durable in the log store.
+	GetStoredHeight() uint64
+
 	// Commit reports blocks that are now in the log store and the state machine.
 	Commit(commit *consensus.Commit)
 	// Refuse reports that a submitted input will not be ordered through this member.

@@ -73,6 +73,7 @@ func (r *Replica) observeCommit(commit *consensus.Commit) {
 		r.host.Broadcast(&wire.QC{QC: *commit.QC}) // this member now stops resending a vote that its peers may lack
 	}
 	r.host.Commit(commit)
+	r.diskBacklog.addBlocks(commit.Blocks)
 	r.clock.Confirm(r.reading, r.core.Tip().Time)
 	r.pacemaker.ObserveCommit(commit.ArrivalTimes[len(commit.ArrivalTimes)-1])
 	r.pool.MarkCommitted(commit.Ordered)

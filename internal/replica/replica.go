@@ -45,6 +45,7 @@ type Replica struct {
 	proposer       proposerState
 	fetcher        fetcherState
 	deferral       deferralState
+	diskBacklog    diskBacklog
 	// preverifiedSince has the start of each preverification in flight.
 	preverifiedSince map[*certificate.Block]time.Duration
 	// isVoteDelayed reports that the last Advance withheld a vote that only time can allow.
@@ -172,6 +173,7 @@ func (r *Replica) FinishBatch(now clock.Reading, batch *signer.Batch, duration t
 // calls FinishBatch. After an error the member must stop.
 func (r *Replica) Advance(now clock.Reading) (*signer.Batch, error) {
 	r.setTime(now)
+	r.limitDiskBacklog()
 	r.router.SendBundles(r.now)
 	r.core.Settle()
 	r.handleCoreEvents()
@@ -220,7 +222,7 @@ func (r *Replica) tick() {
 		longestWait := min(observed.UnservedWait, r.now-watch.Since)
 		if header, arrivedAt := r.core.FindNextBlock(); header != nil {
 			longestWait = max(longestWait, r.now-arrivedAt-r.getCommitLag())
-			if header.Time < r.getCouncilTime().Add(-clock.MaxSkew) && r.pacemaker.HasLeaderCommitted() {
+			if r.hasExpired(header) && r.pacemaker.HasLeaderCommitted() {
 				observed.ExpiredArrivedAt = arrivedAt
 			}
 		}
@@ -233,6 +235,13 @@ func (r *Replica) tick() {
 	}
 	r.pacemaker.CheckLeader(watch, observed)
 	r.router.Tick(r.now, timeouts.Late)
+}
+
+// hasExpired reports that a block can get no prepare QC any more. The last votes for it
+// arrive up to Timeouts.Delay after its time limit, and commit votes have no such limit.
+func (r *Replica) hasExpired(header *certificate.Header) bool {
+	qc := r.core.HighestQC()
+	return (qc == nil || qc.Height < header.Height) && header.Time < r.getCouncilTime().Add(-clock.MaxSkew-r.pacemaker.Timeouts().Delay)
 }
 
 // Deadline returns the monotonic time at which Advance must next be called.

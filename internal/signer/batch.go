@@ -8,14 +8,23 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
+const (
+	// maxBatchVoteCount leaves room in one wire.Votes for those that are signed between two calls of IsBatchFull.
+	maxBatchVoteCount = wire.MaxStatementCount / 2
+	maxBatchBytes     = 48 << 20
+)
+
 // Batch is a group of WAL records that share one fsync, with the messages that
 // wait for it.
 type Batch struct {
 	log       *wal.Log
 	records   [][]byte
+	byteCount int
 	maxHeight uint64
 	isDirty   bool
 	isDurable bool
+	// hasNewWatermarks makes Write record peerWatermarks, once however long the batch has waited.
+	hasNewWatermarks bool
 
 	messages []wire.Message
 	votes    []certificate.SignedStatement
@@ -27,7 +36,13 @@ type Batch struct {
 
 func (b *Batch) addRecord(record []byte) {
 	b.records = append(b.records, record)
+	b.byteCount += len(record)
 	b.isDirty = true
+}
+
+// IsBatchFull reports that the caller must add no blocks or votes until TakeBatch has returned the next batch.
+func (s *Signer) IsBatchFull() bool {
+	return len(s.next.votes) >= maxBatchVoteCount || s.next.byteCount >= maxBatchBytes
 }
 
 // Votes returns the votes that Release will return, for a checker to observe.
@@ -47,7 +62,7 @@ func (s *Signer) StoreCommitQC(qc *certificate.QC) { s.commitQC = qc }
 // StorePeerWatermarks records the highest watermark of each peer.
 func (s *Signer) StorePeerWatermarks(watermarks []certificate.SignedStatement) {
 	s.peerWatermarks = watermarks
-	s.next.addRecord(encodeWatermarksRecord(watermarks))
+	s.next.hasNewWatermarks, s.next.isDirty = true, true
 }
 
 // TakeBatch returns the next batch to write, or nil if there is none or one is
@@ -65,6 +80,9 @@ func (s *Signer) TakeBatch() *Batch {
 // Write makes the batch durable. storedHeight is the highest block that is
 // durable in the log store. After an error the member must stop.
 func (b *Batch) Write(storedHeight uint64) error {
+	if b.hasNewWatermarks {
+		b.records = append(b.records, encodeWatermarksRecord(b.peerWatermarks))
+	}
 	b.records = append(b.records, encodePositionRecord(&b.state, b.commitQC))
 	err := b.log.Write(wal.Batch{
 		Records:      b.records,

@@ -166,14 +166,14 @@ func (p *process) queuePreverification(block *certificate.Block) {
 
 func (p *process) runPreverifier() {
 	s, cpu := p.sim, p.cpu
-	block := cpu.preverifications[0]
+	block, pausedBefore := cpu.preverifications[0], p.pausedTotal
 	var body *state.Body
 	cost := s.measureCost(func() {
 		body = p.machine.Preverify(block.Entries)
 		p.node.chargeHostCost(inputCost * time.Duration(len(block.Entries)))
 	})
 	p.runTask(cost, func(duration time.Duration) {
-		p.handleEvent(func() { p.replica.FinishPreverify(p.readClocks(), block, body, duration) })
+		p.handleEvent(func() { p.replica.FinishPreverify(p.readClocks(), block, body, duration+p.pausedTotal-pausedBefore) })
 		if cpu.preverifications = cpu.preverifications[1:]; len(cpu.preverifications) > 0 {
 			p.runPreverifier()
 		}

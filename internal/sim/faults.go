@@ -52,16 +52,23 @@ func (s *simulation) runFaultPhase() {
 		member.backups = append(member.backups, member.disk.Clone(s.random.Uint64()))
 		return s.isFaulty
 	})
-	enabled := drawSubset(s, faults)
-	s.repeat(choose(s, 400*time.Millisecond, time.Second, 2*time.Second), func() bool {
+	s.scheduleFaults(drawSubset(s, faults), choose(s, 400*time.Millisecond, time.Second, 2*time.Second))
+	if s.config.HasStalls {
+		s.scheduleFaults(drawSubset(s, stallFaults), choose(s, 2*time.Second, 6*time.Second))
+	}
+	s.runFor(FaultDuration)
+	s.isFaulty = false
+}
+
+// scheduleFaults injects random ones of enabled until the first phase ends.
+func (s *simulation) scheduleFaults(enabled []fault, meanInterval time.Duration) {
+	s.repeat(meanInterval, func() bool {
 		if chosen := choose(s, enabled...); s.isFaulty && chosen.inject(s) {
 			s.tracef("injected %s", chosen.name)
 			s.count(Counter("fault_" + chosen.name))
 		}
 		return s.isFaulty
 	})
-	s.runFor(FaultDuration)
-	s.isFaulty = false
 }
 
 func (s *simulation) drawFaultDuration() time.Duration {
@@ -138,10 +145,15 @@ func (s *simulation) injectLoadBurst() bool {
 	if s.result.Coverage["fault_load_burst"] > 0 || s.config.MemberCount > 7 {
 		return false
 	}
-	for i := range time.Duration(choose(s, 40, 160)) {
+	s.offerBlocks(choose(s, 40, 160))
+	return true
+}
+
+// offerBlocks submits requestCount requests to the leader, one in each block interval.
+func (s *simulation) offerBlocks(requestCount int) {
+	for i := range time.Duration(requestCount) {
 		s.scheduleAfter(i*11*time.Millisecond, func() { s.submit(s.createAction(choose(s, s.clients.engineers...)), s.findLeader()) })
 	}
-	return true
 }
 
 // injectClockStep steps wall clocks. A member that restarts meanwhile trusts the wrong time.

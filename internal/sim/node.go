@@ -36,6 +36,8 @@ type node struct {
 	backups []*memdisk.Disk
 	// fsyncDelay is the mean duration of a WAL write.
 	fsyncDelay time.Duration
+	// No fsync of the WAL ends before walStalledUntil, and none of the log store before storeStalledUntil.
+	walStalledUntil, storeStalledUntil time.Duration
 	// entryDelay is how long the verifier takes for each entry of a block. It gives the council a capacity.
 	entryDelay time.Duration
 	// wallOffset is the error of the wall clock. Both clocks gain driftPPM.

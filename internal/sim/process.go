@@ -50,6 +50,8 @@ type process struct {
 	advanceAt time.Duration
 	isPaused  bool
 	backlog   []func()
+	// pausedTotal adds up the durations of pauseFor.
+	pausedTotal time.Duration
 	// connections holds, by member ID, the peer's process as last reported to the replica.
 	connections [MaxMemberCount + 1]*process
 	history     processHistory
@@ -159,7 +161,7 @@ func (p *process) advance() {
 	p.checkSigner()
 	if batch != nil {
 		p.sim.chargeCost(signCost * time.Duration(len(batch.Votes())))
-		delay := p.sim.drawDuration(0, p.node.fsyncDelay)
+		delay := p.sim.drawDuration(0, p.node.fsyncDelay) + max(p.node.walStalledUntil-p.sim.now, 0)
 		p.post(delay, func() { p.writeBatch(batch, delay) })
 	}
 	p.scheduleAdvance(p.sim.now + max(p.replica.Deadline()-now.Monotonic, 0) + 50*time.Microsecond)
@@ -181,6 +183,10 @@ func (p *process) writeBatch(batch *signer.Batch, duration time.Duration) {
 }
 
 func (p *process) syncStore() {
+	if p.sim.now < p.node.storeStalledUntil {
+		p.post(p.node.storeStalledUntil-p.sim.now, p.syncStore)
+		return
+	}
 	var err error
 	if p.storedHeight, err = p.ledger.Sync(); err == nil {
 		err = p.ledger.SaveSnapshot()
@@ -233,10 +239,10 @@ func (p *process) StartPreverify(block *certificate.Block) {
 		p.queuePreverification(block)
 		return
 	}
-	duration := time.Duration(len(block.Entries)) * p.node.entryDelay
+	duration, pausedBefore := time.Duration(len(block.Entries))*p.node.entryDelay, p.pausedTotal
 	p.verifiedAt = max(p.verifiedAt, p.sim.now) + duration
 	p.post(p.verifiedAt-p.sim.now+p.sim.drawDuration(0, p.node.fsyncDelay), func() {
-		p.replica.FinishPreverify(p.readClocks(), block, p.machine.Preverify(block.Entries), duration)
+		p.replica.FinishPreverify(p.readClocks(), block, p.machine.Preverify(block.Entries), duration+p.pausedTotal-pausedBefore)
 	})
 }
 
@@ -259,7 +265,7 @@ func (p *process) StartAuthenticate(job *mempool.Job) {
 
 // StartLogSync implements replica.Host.
 func (p *process) StartLogSync(epoch uint64) {
-	p.post(p.sim.drawDuration(0, 4*p.node.fsyncDelay), func() {
+	p.post(p.sim.drawDuration(0, 4*p.node.fsyncDelay)+max(p.node.storeStalledUntil-p.sim.now, 0), func() {
 		var err error
 		if p.storedHeight, err = p.ledger.Sync(); err != nil {
 			p.node.handleFailure(err)
@@ -276,6 +282,9 @@ func (p *process) StartQCLookup(height uint64) {
 		p.replica.FinishQCLookup(qc)
 	})
 }
+
+// GetStoredHeight implements replica.Host.
+func (p *process) GetStoredHeight() uint64 { return p.storedHeight }
 
 // Commit implements replica.Host.
 func (p *process) Commit(commit *consensus.Commit) {

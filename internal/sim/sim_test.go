@@ -45,6 +45,24 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+func TestSeedsWithStalls(t *testing.T) {
+	t.Parallel()
+	count := *seedCount / 4
+	if testing.Short() {
+		count /= 4
+	}
+	summary := Sweep(t.Context(), Config{HasStalls: true}, max(count, 10), runtime.GOMAXPROCS(0), func(result *Result) {
+		if result.Violation != nil {
+			t.Errorf("seed %d: %v\nreplay: go run ./cmd/bulwark-lab simulate --stalls --seed %[1]d --trace", result.Seed, result.Violation)
+		}
+	})
+	for _, fault := range stallFaults {
+		if summary.RunsReaching[Counter("fault_"+fault.name)] == 0 {
+			t.Errorf("none of %d runs had the fault %s", summary.RunCount, fault.name)
+		}
+	}
+}
+
 func TestSummaryNamesSlowestSeed(t *testing.T) {
 	t.Parallel()
 	summary := &Summary{RunCountByMembers: make(map[int]int)}

@@ -27,6 +27,8 @@ type Config struct {
 	MemberCount int
 	// ExceedFaultLimit runs f+1 Byzantine members, which can fork the log.
 	ExceedFaultLimit bool
+	// HasStalls adds stalled and slow fsyncs and long pauses to the faults, which gives Seed another schedule.
+	HasStalls bool
 	// LeaderOrder is the governed order of the sites, which are named site-0 to site-4.
 	LeaderOrder []string
 	// Trace receives the faults and the members' logs, and with TraceMessages
