@@ -38,8 +38,8 @@ type FS interface {
 
 // DropCache asks the operating system to forget the clean pages of file, where it can.
 func DropCache(file File) {
-	if cached, ok := file.(interface{ dropCache() }); ok {
-		cached.dropCache()
+	if cached, ok := file.(interface{ DropCache() }); ok {
+		cached.DropCache()
 	}
 }
 

@@ -19,11 +19,11 @@ func (f osFile) Sync() error {
 	if err != nil {
 		// Linux marks the pages of a failed write clean. A restarted member would
 		// read them from the cache, and its fsync would succeed without writing them.
-		f.dropCache()
+		f.DropCache()
 		return &os.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
 	}
 	return nil
 }
 
-// dropCache is advice, so its failure does no harm.
-func (f osFile) dropCache() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
+// DropCache is advice, so its failure does no harm.
+func (f osFile) DropCache() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }

@@ -16,9 +16,10 @@ import (
 // A torn last batch is dropped. Everything returned is durable.
 //
 // The error matches fs.ErrNotExist if there is no log, and ErrDamaged if a
-// batch that was durable is missing or altered.
+// batch that was durable is missing, altered or unreadable.
 func Open(fileSystem disk.FS, directory string, storedHeight uint64) (*Log, [][]byte, error) {
 	log := new(Log)
+	dropCleanPages(fileSystem, directory)
 	records, frames, err := log.readRecords(fileSystem, directory, storedHeight)
 	if err != nil {
 		return nil, nil, fmt.Errorf("open WAL in %s: %w", directory, err)
@@ -27,6 +28,17 @@ func Open(fileSystem disk.FS, directory string, storedHeight uint64) (*Log, [][]
 		return nil, nil, errors.Join(fmt.Errorf("open WAL in %s: %w", directory, err), log.Close())
 	}
 	return log, records, nil
+}
+
+// dropCleanPages makes the next read return only what is on the disk or will be after an fsync.
+// Linux marks the pages of a failed write clean. It leaves any error to that read.
+func dropCleanPages(fileSystem disk.FS, directory string) {
+	for index := range 2 {
+		if file, err := fileSystem.OpenFile(getFilePath(directory, index), os.O_RDONLY); err == nil {
+			disk.DropCache(file)
+			_ = file.Close() // nothing was written
+		}
+	}
 }
 
 // Read returns the records and errors of Open, but changes no file. Beside a
@@ -77,6 +89,9 @@ func readFrames(fileSystem disk.FS, directory string) (header fileHeader, frames
 		data, err := disk.ReadFile(fileSystem, getFilePath(directory, index))
 		if index == 1 && errors.Is(err, fs.ErrNotExist) {
 			return header, frames, fmt.Errorf("%w: file 1 is missing", ErrDamaged)
+		}
+		if disk.IsUnreadable(err) {
+			return header, frames, fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
 		if err != nil {
 			return header, frames, err
