@@ -62,7 +62,7 @@ func buildFaultHistory(recorded *record, memberCount int) (*faultHistory, error)
 		for _, member := range members {
 			end := fault.possible.end
 			// Samples are in the order of time. Without one the fault is not extended, and checkMemberLogs reports a member that stays away.
-			if fault.kind.IsInProcess() && end != never {
+			if fault.kind.IsInProcess() && !fault.kind.DelaysFsync() && end != never {
 				end = end.Add(clockTolerance) // joins the behaviors of a Byzantine member
 			} else if i := slices.IndexFunc(recorded.Samples, func(s sample) bool { return s.Member == member && s.VotingAt > end }); i >= 0 {
 				end = recorded.Samples[i].VotingAt

@@ -55,6 +55,7 @@ func newInitCommand() *cobra.Command {
 	flags.Uint64Var(&plan.Seed, "seed", 1, "seed of the fault schedule")
 	flags.IntVar(&plan.RoundCount, "rounds", 6, "number of rounds of faults")
 	flags.IntVar(&plan.OverloadCount, "overloads", 1, "number of further rounds with an overload")
+	flags.BoolVar(&plan.HasStalls, "stalls", false, "draw stalled and slow fsyncs and pauses as the other faults")
 	flags.IntVar(&options.BasePort, "base-port", 0, "first of three ports for each member")
 	flags.DurationVar(&plan.RoundDuration, "round-duration", 20*time.Second, "duration of one round")
 	return command

@@ -71,7 +71,7 @@ func drawMembershipChanges(plan faultPlan, memberCount int, schedule []faults.Fa
 }
 
 func isByzantine(fault faults.Fault) bool {
-	return fault.Kind.IsInProcess() && fault.Kind != faults.ClockSkew
+	return fault.Kind.IsInProcess() && fault.Kind != faults.ClockSkew && !fault.Kind.DelaysFsync()
 }
 
 // generateMemberships adds the keys of each change to the members' directories, and sets its Next.

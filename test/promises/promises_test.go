@@ -74,6 +74,18 @@ func TestScheduleHasEveryFaultAndAtMostTenByzantineMembers(t *testing.T) {
 	}
 }
 
+func TestScheduleWithStallsHasEveryStall(t *testing.T) {
+	var kinds []faults.Kind
+	for _, fault := range drawSchedule(faultPlan{RoundCount: 3, RoundDuration: time.Minute, HasStalls: true}, make([]certificate.Member, 7)) {
+		if !isByzantine(fault) {
+			kinds = append(kinds, fault.Kind)
+		}
+	}
+	if slices.Sort(kinds); !slices.Equal(kinds, []faults.Kind{faults.Pause, faults.SlowFsync, faults.StalledFsync}) {
+		t.Errorf("the faults of honest members are %v, expected each stall once", kinds)
+	}
+}
+
 // TestModelBoundsTheLeasesOfOnePrincipal covers the limit that the short run does not reach.
 func TestModelBoundsTheLeasesOfOnePrincipal(t *testing.T) {
 	for reason, expectedCount := range map[certificate.Reason]int{certificate.ReasonPermitted: 49152, certificate.ReasonCapacityExceeded: 32768} {

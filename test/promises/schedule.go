@@ -18,6 +18,8 @@ type faultPlan struct {
 	RoundDuration time.Duration
 	// OverloadCount further rounds, spread evenly, have an overload and no other faults. The Byzantine members go on as in the round before.
 	OverloadCount int
+	// HasStalls makes drawStall the only source of the other faults.
+	HasStalls bool
 }
 
 // getOffset returns the time of a fraction of a round of faults, from the start of the load.
@@ -45,7 +47,7 @@ type scheduler struct {
 	members    []certificate.Member
 	faultLimit int
 
-	byzantineFaults, diskFaults, processFaults, leaderFaults, outages *shuffledCycle[faults.Kind]
+	byzantineFaults, diskFaults, processFaults, leaderFaults, outages, stalls *shuffledCycle[faults.Kind]
 }
 
 func drawSchedule(plan faultPlan, members []certificate.Member) (schedule []faults.Fault) {
@@ -57,9 +59,13 @@ func drawSchedule(plan faultPlan, members []certificate.Member) (schedule []faul
 		processFaults: newCycle(faults.Kill, faults.Pause, faults.Partition, faults.PowerLoss, faults.ClockSkew),
 		leaderFaults:  newCycle(faults.Kill, faults.Pause, faults.Partition, faults.MuteLeader, faults.SlowLeader, faults.Censorship),
 		outages:       newCycle(faults.PowerLoss, faults.Partition, faults.Pause),
+		stalls:        newCycle(faults.StalledFsync, faults.SlowFsync, faults.Pause),
 	}
 	byzantineIDs := s.drawByzantineIDs()
 	extraFaults := newCycle(s.drawMemberFaults, s.drawLeaderFault, s.drawOutage)
+	if plan.HasStalls {
+		extraFaults = newCycle(s.drawStall)
+	}
 	for round := range plan.RoundCount {
 		addFaults := func(startFraction, endFraction float64, drawn []faults.Fault) {
 			for _, fault := range drawn {
@@ -161,6 +167,20 @@ func (s *scheduler) drawMemberFaults() (drawn []faults.Fault) {
 func (s *scheduler) drawLeaderFault() []faults.Fault {
 	fault := s.drawFault(s.leaderFaults.drawNext(s.random), faults.Target{Name: faults.TargetLeader})
 	fault.Count = 1 + s.random.IntN(s.faultLimit)
+	return []faults.Fault{fault}
+}
+
+// drawStall pauses members or delays their fsyncs. It hits f members, as many as leave no quorum without them, or all.
+func (s *scheduler) drawStall() []faults.Fault {
+	ids := s.shuffleMembers()
+	targetCount := []int{s.faultLimit, len(ids) - check.GetQuorumSize(len(ids)) + 1, len(ids)}[s.random.IntN(3)]
+	fault := faults.Fault{Kind: s.stalls.drawNext(s.random), Target: faults.Target{IDs: ids[:targetCount]}}
+	if fault.Kind.DelaysFsync() {
+		fault.Directory = []string{"", "wal", "log"}[s.random.IntN(3)]
+	}
+	if fault.Kind == faults.SlowFsync {
+		fault.DelayMilliseconds = float64(100 + s.random.IntN(1400))
+	}
 	return []faults.Fault{fault}
 }
 

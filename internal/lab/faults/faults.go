@@ -42,6 +42,10 @@ const (
 const (
 	// ClockSkew steps the wall clock by skew_ms (default 3600000), and back at the end.
 	ClockSkew Kind = "clock_skew"
+	// SlowFsync delays each fsync by delay_ms (default 700).
+	SlowFsync Kind = "slow_fsync"
+	// StalledFsync blocks each fsync until the end.
+	StalledFsync Kind = "stalled_fsync"
 	// MuteLeader sends heartbeats and new views, but no block proposals.
 	MuteLeader Kind = "mute_leader"
 	// SlowLeader delays its block proposals by delay_ms (default 500).
@@ -78,7 +82,7 @@ const (
 
 var (
 	crashKinds     = []Kind{Kill, PowerLoss, DiskWipe, StaleDisk, BitFlip}
-	inProcessKinds = []Kind{ClockSkew, MuteLeader, SlowLeader, Censorship, Equivocation, Flood, CorruptResponses, SlowResponses, WithholdRequests, DropRelayed, CorruptRelayed, SlowRelayed}
+	inProcessKinds = []Kind{ClockSkew, SlowFsync, StalledFsync, MuteLeader, SlowLeader, Censorship, Equivocation, Flood, CorruptResponses, SlowResponses, WithholdRequests, DropRelayed, CorruptRelayed, SlowRelayed}
 	allKinds       = slices.Concat(crashKinds, []Kind{Pause, Partition}, inProcessKinds, []Kind{RequestFlood, ConnectionFlood})
 )
 
@@ -87,6 +91,9 @@ func (k Kind) IsCrash() bool { return slices.Contains(crashKinds, k) }
 
 // DamagesDisk reports whether the fault can destroy data that was synced.
 func (k Kind) DamagesDisk() bool { return k == DiskWipe || k == StaleDisk || k == BitFlip }
+
+// DelaysFsync reports whether the fault makes a member wait for its disk.
+func (k Kind) DelaysFsync() bool { return k == SlowFsync || k == StalledFsync }
 
 // IsInProcess reports whether the member's own process carries out the fault.
 func (k Kind) IsInProcess() bool { return slices.Contains(inProcessKinds, k) }
@@ -113,8 +120,10 @@ type Fault struct {
 	OneWay bool `json:"one_way,omitzero"`
 	// WithClients puts the clients of the target's sites on its side of a partition.
 	WithClients bool `json:"with_clients,omitzero"`
-	// DelayMilliseconds is the delay of slow_leader, slow_relayed and slow_responses.
+	// DelayMilliseconds is the delay of slow_leader, slow_relayed, slow_responses and slow_fsync.
 	DelayMilliseconds float64 `json:"delay_ms,omitzero"`
+	// Directory limits slow_fsync and stalled_fsync to data/wal or data/log, with "wal" or "log".
+	Directory string `json:"directory,omitzero"`
 	// SkewMilliseconds is the step of clock_skew. It may be negative.
 	SkewMilliseconds float64 `json:"skew_ms,omitzero"`
 	// Principal is the target of censorship, or the only sender of a request_flood.
@@ -194,6 +203,8 @@ func (f *Fault) setDefaults() {
 		f.DelayMilliseconds = 500
 	case f.Kind == SlowResponses && f.DelayMilliseconds == 0:
 		f.DelayMilliseconds = 2000
+	case f.Kind == SlowFsync && f.DelayMilliseconds == 0:
+		f.DelayMilliseconds = 700
 	case f.Kind == ClockSkew && f.SkewMilliseconds == 0:
 		f.SkewMilliseconds = 3_600_000
 	case f.Kind == Censorship && f.Principal == "" && f.Site == "":
@@ -224,6 +235,8 @@ func (f *Fault) validate() error {
 		return fmt.Errorf("delay_ms (%v), skew_ms (%v) or rate (%v) is too large", f.DelayMilliseconds, f.SkewMilliseconds, f.Rate)
 	case f.Kind == ConnectionFlood && (!slices.Contains(Patterns, f.Pattern) || f.ConnectionCount < 0 || f.ConnectionCount > 10_000):
 		return fmt.Errorf("pattern is %q and connections is %d, expected one of %v and at most 10000", f.Pattern, f.ConnectionCount, Patterns)
+	case f.Directory != "" && (!f.Kind.DelaysFsync() || f.Directory != "wal" && f.Directory != "log"):
+		return fmt.Errorf(`directory is %q for %s, expected "wal" or "log" for %s or %s`, f.Directory, f.Kind, SlowFsync, StalledFsync)
 	case f.Kind.IsClientFlood() && !f.Target.IsZero():
 		return fmt.Errorf("%s takes no target", f.Kind)
 	case !f.Kind.IsClientFlood() && f.Target.IsZero():

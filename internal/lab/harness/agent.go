@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/lab/byzantine"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/lab/volatile"
@@ -97,16 +98,16 @@ func RunAgent(ctx context.Context, input io.Reader, output io.Writer) error {
 	if err := joinNetwork(&options, first.NetworkPath, directory); err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	fileSystem := new(volatile.FS)
-	if first.IsVolatile {
-		options.FS = fileSystem
+	if options.FS = a.WrapFS(ctx, disk.OS{}); first.IsVolatile {
+		options.FS = a.WrapFS(ctx, fileSystem)
 	}
 	if err := a.applyCommand(first); err != nil {
 		return err
 	}
 
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	go func() {
 		defer cancel()
 		for {
