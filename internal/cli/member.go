@@ -47,7 +47,9 @@ func newMemberRunCommand() *cobra.Command {
 					cancel()
 				}()
 			}
-			logger := slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+			logger := newQueuedLogger(command, func(output io.Writer) slog.Handler {
+				return slog.NewJSONHandler(output, &slog.HandlerOptions{Level: level})
+			})
 			return member.Run(ctx, member.Options{Directory: directory, Logger: logger, ProgramVersion: readVersion().Version})
 		},
 	}

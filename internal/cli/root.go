@@ -38,6 +38,7 @@ func Run(arguments []string) int {
 		}
 	})
 	command, err := root.ExecuteContextC(ctx)
+	defer flushLog(command)
 	if err != nil && !hasStarted {
 		// Cobra rejected the flags or the arguments.
 		err = &exitError{exitUsage, err}

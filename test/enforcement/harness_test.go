@@ -63,7 +63,7 @@ func (c *council) newCommand(principal, name string, arguments ...string) *exec.
 func startProcess(t testing.TB, command *exec.Cmd, firstValue any) (kill func()) {
 	t.Helper()
 	output := require.Value(command.StdoutPipe())
-	if _, isTest := t.(*testing.T); isTest {
+	if _, isTest := t.(*testing.T); isTest && command.Stderr == nil {
 		command.Stderr = t.Output()
 	}
 	require.NoError(t, command.Start())

@@ -2,6 +2,7 @@ package enforcement
 
 import (
 	"encoding/base64"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -23,12 +24,17 @@ type proxy struct {
 	passedCount atomic.Int64
 }
 
-func (c *council) startProxy(flags ...string) *proxy {
+func (c *council) startProxy(flags ...string) *proxy { return c.startProxyWithLog(nil, flags...) }
+
+// startProxyWithLog sends the proxy's log to standardError, or to the test's if that is nil.
+func (c *council) startProxyWithLog(standardError io.Writer, flags ...string) *proxy {
 	p := &proxy{}
 	upstream := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { p.passedCount.Add(1) }))
 	c.t.Cleanup(upstream.Close)
 	flags = append(flags, "--listen", "127.0.0.1:0", "--upstream", upstream.URL, "--routes", "../../examples/routes.json", "--timeout", "1m")
-	startProcess(c.t, c.newCommand("device-0", "proxy", flags...), p)
+	command := c.newCommand("device-0", "proxy", flags...)
+	command.Stderr = standardError
+	startProcess(c.t, command, p)
 	return p
 }
 
