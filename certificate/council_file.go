@@ -3,7 +3,6 @@ package certificate
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 
 	"github.com/bulwark-council/bulwark/internal/codec"
 )
@@ -29,7 +28,7 @@ func (c *Council) MarshalJSON() ([]byte, error) {
 
 // LoadCouncil reads a council.json file.
 func LoadCouncil(path string) (*Council, error) {
-	data, err := os.ReadFile(path)
+	data, err := codec.ReadFile(path, codec.MaxInputSize)
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/bulwark-council/bulwark/internal/disk"
 )
 
 // meteredListener accepts every connection, and serves TLS. When connections or calls reach
@@ -21,6 +23,8 @@ type meteredListener struct {
 	tlsConfig                    *tls.Config
 	gauge                        prometheus.Gauge
 	unsignedBudget, signedBudget *fairBudget
+	// maxConnectionCount is below maxOpenCount if the process has few descriptors.
+	maxConnectionCount int
 
 	mutex                      sync.Mutex
 	holdings                   map[owner]*holding
@@ -38,6 +42,7 @@ func newMeteredListener(listener net.Listener, tlsConfig *tls.Config, gauge prom
 	return &meteredListener{
 		Listener: listener, tlsConfig: tlsConfig, gauge: gauge, holdings: map[owner]*holding{},
 		unsignedBudget: newFairBudget(unsignedRate, unsignedRate/4), signedBudget: newFairBudget(signedRate, signedRate/4),
+		maxConnectionCount: min(maxOpenCount, disk.CountSpareDescriptors()/2),
 	}
 }
 
@@ -63,7 +68,7 @@ func (l *meteredListener) addConnection(conn net.Conn) *connection {
 	added := newConnection(l, conn)
 	l.mutex.Lock()
 	var evicted *connection
-	if l.connectionCount == maxOpenCount {
+	if l.connectionCount == l.maxConnectionCount {
 		evicted = l.selectEvictedLocked(func(held *holding) int { return len(held.connections) })
 		l.removeLocked(evicted)
 	}

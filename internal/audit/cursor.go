@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -42,7 +41,7 @@ type stateEnvelope[T any] struct {
 
 // load returns nil if the file does not exist.
 func (f stateFile[T]) load() (*T, error) {
-	data, err := os.ReadFile(f.path)
+	data, err := codec.ReadFile(f.path, codec.MaxStateSize)
 	if f.path == "" || errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

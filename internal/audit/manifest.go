@@ -62,7 +62,7 @@ func (m manifest) encode() []byte {
 }
 
 func loadManifest(directory string, pinned *certificate.Council) (*manifest, error) {
-	data, err := os.ReadFile(filepath.Join(directory, manifestName))
+	data, err := codec.ReadFile(filepath.Join(directory, manifestName), codec.MaxStateSize)
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +118,7 @@ func getSnapshotPath(directory string, index uint64) string {
 // readSnapshot returns the snapshot that the entry at index certifies with digest, or a *logstore.CopyError.
 func readSnapshot(directory string, index uint64, digest certificate.Hash) ([]byte, error) {
 	path := getSnapshotPath(directory, index)
-	data, err := os.ReadFile(path)
+	data, err := codec.ReadFile(path, codec.MaxStateSize)
 	if err == nil && state.HashSnapshot(data) != digest {
 		err = fmt.Errorf("it does not have the digest %s", digest)
 	}

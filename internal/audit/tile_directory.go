@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/merkle"
@@ -29,7 +30,7 @@ func (d tileDirectory) getPath(name string) string {
 
 // readCheckpoint returns one of size 0 if there is none yet.
 func (d tileDirectory) readCheckpoint(council *certificate.Council) (*certificate.Checkpoint, error) {
-	note, err := os.ReadFile(d.getPath("checkpoint"))
+	note, err := codec.ReadFile(d.getPath("checkpoint"), codec.MaxInputSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return new(certificate.Checkpoint), nil
 	}
@@ -74,9 +75,9 @@ func (d tileDirectory) listMissingLeaves(ctx context.Context, logSize uint64, wo
 
 func (d tileDirectory) hasLeafTile(leaves Range) bool {
 	tile := tlog.Tile{H: logstore.TileHeight, N: int64(leaves.FromIndex / logstore.TileWidth), W: int(leaves.ToIndex - leaves.FromIndex)}
-	hashes, hashErr := os.ReadFile(d.getPath(logstore.FormatTilePath(tile)))
+	hashes, hashErr := codec.ReadFile(d.getPath(logstore.FormatTilePath(tile)), codec.MaxInputSize)
 	tile.L = logstore.BundleLevel
-	data, bundleErr := os.ReadFile(d.getPath(logstore.FormatTilePath(tile)))
+	data, bundleErr := codec.ReadFile(d.getPath(logstore.FormatTilePath(tile)), codec.MaxInputSize)
 	if hashErr != nil || bundleErr != nil || len(hashes) != tile.W*tlog.HashSize {
 		return false
 	}
@@ -176,7 +177,7 @@ func (d tileDirectory) writeParentTile(tile tlog.Tile) error {
 		hashes[i] = frontier.Root()
 	}
 	data := logstore.EncodeHashTile(hashes)
-	if stored, err := os.ReadFile(d.getPath(logstore.FormatTilePath(tile))); err == nil && bytes.Equal(stored, data) {
+	if stored, err := codec.ReadFile(d.getPath(logstore.FormatTilePath(tile)), codec.MaxInputSize); err == nil && bytes.Equal(stored, data) {
 		return nil
 	}
 	return d.writeTile(tile, data)
@@ -185,10 +186,10 @@ func (d tileDirectory) writeParentTile(tile tlog.Tile) error {
 // readTile falls back from a partial tile to the full one.
 func (d tileDirectory) readTile(tile tlog.Tile) ([]byte, error) {
 	size := tile.W * tlog.HashSize
-	data, err := os.ReadFile(d.getPath(logstore.FormatTilePath(tile)))
+	data, err := codec.ReadFile(d.getPath(logstore.FormatTilePath(tile)), codec.MaxInputSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		tile.W = logstore.TileWidth
-		data, err = os.ReadFile(d.getPath(logstore.FormatTilePath(tile)))
+		data, err = codec.ReadFile(d.getPath(logstore.FormatTilePath(tile)), codec.MaxInputSize)
 	}
 	if err != nil {
 		return nil, err

@@ -10,9 +10,6 @@ import (
 	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
-// maxInputFileSize bounds a certificate with its transitions, or a policy.
-const maxInputFileSize = 64 << 20
-
 func readCertificate(path string) (*certificate.Certificate, error) {
 	return parseInputFile(path, certificate.ParseCertificate)
 }
@@ -39,12 +36,9 @@ func parseInputFile[T any](path string, parse func([]byte) (T, error)) (value T,
 
 // parseInput is parseInputFile for an open file, which errors call path.
 func parseInput[T any](path string, file io.Reader, parse func([]byte) (T, error)) (value T, err error) {
-	data, err := io.ReadAll(io.LimitReader(file, maxInputFileSize+1))
+	data, err := codec.ReadAll(path, file, codec.MaxInputSize)
 	if err != nil {
 		return value, err
-	}
-	if len(data) > maxInputFileSize {
-		return value, fmt.Errorf("%s is larger than %d bytes", path, maxInputFileSize)
 	}
 	if value, err = parse(data); err != nil {
 		return value, fmt.Errorf("%s: %w", path, err)

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/enforce"
+	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -92,7 +93,7 @@ func openListener(ctx context.Context, address, certificatePath, keyPath string)
 	if err != nil {
 		return nil, err
 	}
-	if listener = (&boundedListener{Listener: listener, maxSize: maxUnfinishedHeaderSize, maxCount: maxIdleConnectionCount}); tlsConfig != nil {
+	if listener = (&boundedListener{Listener: listener, maxSize: maxUnfinishedHeaderSize, maxCount: min(maxIdleConnectionCount, disk.CountSpareDescriptors()/2)}); tlsConfig != nil {
 		listener = tls.NewListener(listener, tlsConfig)
 	}
 	return listener, nil

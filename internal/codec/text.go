@@ -3,7 +3,6 @@ package codec
 import (
 	"fmt"
 	"io"
-	"os"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -21,7 +20,7 @@ func NewTextReader(input io.Reader) io.Reader { return transform.NewReader(input
 
 // ReadTextFile returns the contents of the file at path, after DecodeText.
 func ReadTextFile(path string) ([]byte, error) {
-	data, err := os.ReadFile(path)
+	data, err := ReadFile(path, MaxInputSize)
 	if err != nil {
 		return nil, err
 	}

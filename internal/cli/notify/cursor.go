@@ -36,7 +36,7 @@ type cursor struct {
 func (n *Notifier) openCursor(ctx context.Context) (*cursor, error) {
 	councilID := n.Client.Council().ID()
 	position := &cursor{NextIndex: math.MaxUint64, path: n.CursorPath}
-	data, err := os.ReadFile(n.CursorPath)
+	data, err := codec.ReadFile(n.CursorPath, codec.MaxInputSize)
 	if errors.Is(err, os.ErrNotExist) {
 		position.Version, position.CouncilID = cursorVersion, councilID
 		if position.NextIndex, err = retryRead(ctx, n, n.findStartIndex); err != nil {

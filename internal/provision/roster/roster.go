@@ -10,10 +10,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/keys"
 )
 
@@ -25,7 +25,7 @@ const maxErrorCount = 10
 func Load(policyText string, paths ...string) (certificate.ChangeSet, error) {
 	parser := parser{roles: newRoleSpellings(policyText)}
 	for _, path := range paths {
-		data, err := os.ReadFile(path)
+		data, err := codec.ReadFile(path, codec.MaxInputSize)
 		if err != nil {
 			return nil, err
 		}

@@ -61,6 +61,9 @@ func (r *Refusal) AsError() error {
 func FindRefusal(err error) (*Refusal, bool) {
 	if connectError, ok := errors.AsType[*connect.Error](err); ok {
 		for _, detail := range connectError.Details() {
+			if detail == nil { // JSON null
+				continue
+			}
 			value, _ := detail.Value() // a malformed detail is not a refusal
 			if refusal, ok := value.(*Refusal); ok {
 				return refusal, true
