@@ -9,7 +9,7 @@ from harness import *
 IS_CONTROL = bool(os.environ.get("CONTROL"))
 # Members that are cut off from their peers, and members that are cut off from clients.
 partitioned_ids, unreachable_ids = set(), set()
-# The delay in seconds of all peer traffic to a member, by member ID.
+# The delay in seconds of all peer traffic to a member, by member ID. The key None is for client traffic in each direction.
 inbound_delays = {}
 
 
@@ -145,15 +145,21 @@ def call_method(member_id, method, body, key=None):
     return json.loads(connection.getresponse().read())
 
 
-def connect_as_peer(sender_id, receiver_id):
-    """Opens a peer connection with the transport key of sender_id, which must be greater than receiver_id."""
-    key, now = load_private_key(get_member_directory(sender_id) + "/keys/transport-0"), datetime.datetime.now()
+def create_member_context(member_id, protocol):
+    """Returns a TLS context with the member's transport key."""
+    key, now = load_private_key(get_member_directory(member_id) + "/keys/transport-0"), datetime.datetime.now()
     name = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, "member")])
     certificate = x509.CertificateBuilder(name, name, key.public_key(), 1, now - datetime.timedelta(1), now + datetime.timedelta(1)).sign(key, None)
     private_bytes = key.private_bytes(serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context = ssl.SSLContext(protocol)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
     context.load_cert_chain(write_text("peer.pem", (private_bytes + certificate.public_bytes(serialization.Encoding.PEM)).decode()))
+    return context
+
+
+def connect_as_peer(sender_id, receiver_id):
+    """Opens a peer connection with the transport key of sender_id, which must be greater than receiver_id."""
+    context = create_member_context(sender_id, ssl.PROTOCOL_TLS_CLIENT)
     context.set_alpn_protocols(["bulwark-peer/3"])
     connection = context.wrap_socket(socket.create_connection(("127.0.0.1", BASE_PORT + 3 * receiver_id), 5))
     connection.sendall(os.urandom(8) + bytes(8))
