@@ -11,9 +11,10 @@ const (
 	Rules1 RulesVersion = iota + 1
 	Rules2
 	Rules3
+	Rules4
 
 	// LatestRules is the highest version that this program implements.
-	LatestRules = Rules3
+	LatestRules = Rules4
 )
 
 // UnknownRulesError means that a council uses, or is switching to, a version above LatestRules.

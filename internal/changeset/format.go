@@ -123,6 +123,9 @@ func listDifferences(change *certificate.Change) (differences []string) {
 		addAll("- rule", comparison.Removed)
 		addAll("~ rule", comparison.Changed)
 		addAll("+ rule", comparison.Added)
+		for _, warning := range comparison.Warnings {
+			differences = append(differences, "! warning: "+warning)
+		}
 	case hasPreviousRecord(change) && change.Kind.ReplacesValue():
 		addAll("- role", subtractRoles(previous.Roles, change.Roles))
 		addAll("+ role", subtractRoles(change.Roles, previous.Roles))

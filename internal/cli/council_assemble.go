@@ -61,7 +61,7 @@ principals and resources. It reads no private key, and the same inputs and --tim
 always give the same council ID.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, descriptorPaths []string) error {
-			policyText, err := readPolicy(policyPath)
+			policyText, err := readPolicy(command, policyPath)
 			if err != nil {
 				return err
 			}

@@ -47,7 +47,7 @@ its output is in members/NN/member.log.`,
 func loadOrCreateCouncil(command *cobra.Command, flags *initFlags) (*certificate.Council, error) {
 	council, err := certificate.LoadCouncil(provision.GetCouncilPath(flags.options.Directory))
 	if errors.Is(err, os.ErrNotExist) {
-		return flags.createCouncil()
+		return flags.createCouncil(command)
 	}
 	for _, name := range []string{"members", "base-port", "hosts", "policy", "leader-order"} {
 		if command.Flags().Changed(name) {

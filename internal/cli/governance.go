@@ -31,7 +31,7 @@ enough other administrators have approved it with "bulwark review".`
 func newSetPolicyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "set-policy FILE", Short: "Replace the Cedar policy", Args: cobra.ExactArgs(1)}
 	return newChangeCommand(command, func(_ *session, arguments []string) (certificate.ChangeSet, error) {
-		text, err := readPolicy(arguments[0])
+		text, err := readPolicy(command, arguments[0])
 		if err != nil {
 			return nil, err
 		}

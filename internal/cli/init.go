@@ -33,12 +33,12 @@ func addMemberCountFlag(flags *pflag.FlagSet, memberCount *int) {
 	flags.IntVar(memberCount, "members", provision.DefaultMemberCount, "`number` of members")
 }
 
-func (f *initFlags) createCouncil() (council *certificate.Council, err error) {
+func (f *initFlags) createCouncil(command *cobra.Command) (council *certificate.Council, err error) {
 	if err := f.options.Validate(); err != nil {
 		return nil, &exitError{exitUsage, err}
 	}
 	if f.policyPath != "" {
-		if f.options.Policy, err = readPolicy(f.policyPath); err != nil {
+		if f.options.Policy, err = readPolicy(command, f.policyPath); err != nil {
 			return nil, err
 		}
 	}
@@ -55,7 +55,7 @@ each site. All private keys are written to one directory, so this is not for
 production: use "member keygen" and "council assemble" there.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			council, err := flags.createCouncil()
+			council, err := flags.createCouncil(command)
 			if err != nil {
 				return err
 			}

@@ -124,9 +124,7 @@ func (f *policyCheckFlags) checkPolicy(command *cobra.Command, path string) (*po
 
 func (r *policyReport) print(output io.Writer) {
 	fmt.Fprintf(output, "%d policies are valid. SHA-256: %s\n", r.PolicyCount, r.Digest)
-	for _, warning := range r.Warnings {
-		fmt.Fprintf(output, "warning: %s\n", codec.EscapeText(warning))
-	}
+	printPolicyWarnings(output, r.Warnings)
 	printProblems(output, r.Problems)
 	if !r.HasRegistry {
 		fmt.Fprintln(output, "Roles and attributes were not checked against a registry; add --council or --registry.")
@@ -191,8 +189,8 @@ func compilePolicyFile(path string) (*policy.Set, error) {
 	return parseTextFile(path, func(text string) (*policy.Set, error) { return policy.Compile(strings.ReplaceAll(text, "\r\n", "\n")) })
 }
 
-// readPolicy returns the text of a policy file that compiles, and passes checkRequestAttributes.
-func readPolicy(path string) (string, error) {
+// readPolicy returns the text of a policy file that compiles, and passes checkRequestAttributes. It prints the policy's warnings.
+func readPolicy(command *cobra.Command, path string) (string, error) {
 	set, err := compilePolicyFile(path)
 	if err != nil {
 		return "", err
@@ -200,10 +198,17 @@ func readPolicy(path string) (string, error) {
 	if err := checkRequestAttributes(set); err != nil {
 		return "", fmt.Errorf("%s: %w", path, err)
 	}
+	printPolicyWarnings(command.ErrOrStderr(), set.Warnings())
 	return set.Text(), nil
 }
 
-// checkRequestAttributes refuses to install a policy that misuses Request::"current", which no registry could repair.
+func printPolicyWarnings(output io.Writer, warnings []string) {
+	for _, warning := range warnings {
+		fmt.Fprintf(output, "warning: %s\n", codec.EscapeText(warning))
+	}
+}
+
+// checkRequestAttributes refuses to install a policy with a problem that no registry could repair.
 func checkRequestAttributes(set *policy.Set) error {
 	if problems := policy.SummarizeProblems(set.FindRequestProblems()); len(problems) > 0 {
 		return errors.New(strings.Join(problems, "; "))

@@ -44,6 +44,8 @@ var (
 	reviewerPattern = regexp.MustCompile(`^\s*(\d{1,2}) +(\S+)\s*$`)
 	// A misspelt obligation would be ignored, and the permit would approve too much.
 	nearMissPattern = regexp.MustCompile(`(?i)^(review(er)?s?|review_?(period|timeout|deadline)|quotas?|leases?|freezes?|break_?glass|validity|valid_?for)$`)
+	// obligationStems are the names that a misspelling resembles, in lower case and without underscores.
+	obligationStems = []string{"reviewers", "reviewer", "reviewperiod", "validity", "quota", "lease", "freeze", "breakglass"}
 )
 
 // obligations are the annotations of one permit. Zero fields are not set.
@@ -70,11 +72,14 @@ func (s *Set) parseAnnotations(compiled *rule, annotations []ast.AnnotationType)
 			return fmt.Errorf("@%s(%.80q): %w", name, value, err)
 		case isObligation && compiled.isForbid:
 			return fmt.Errorf("@%s applies only to a permit", name)
-		case isObligation, name == "id", name == "description":
+		case isObligation, isDescriptive(name):
 		case nearMissPattern.MatchString(name):
-			return fmt.Errorf("@%s is unknown, expected @reviewers, @review_period, @validity, @quota, @lease, @freeze or @break_glass", name)
+			return newUnknownAnnotationError(name)
 		default:
-			s.warnings = append(s.warnings, fmt.Sprintf("policy %q: the annotation @%s has no effect", compiled.id, name))
+			s.warnings = append(s.warnings, describeIgnoredAnnotation(compiled.id, name))
+			if s.spellingErr == nil && isMisspelledObligation(name) {
+				s.spellingErr = fmt.Errorf("invalid policy %q: %w", compiled.id, newUnknownAnnotationError(name))
+			}
 		}
 	}
 	if compiled.quota.limit > 0 && (certificate.ValidateName("ID", compiled.id) != nil || compiled.id == fmt.Sprintf("policy%d", compiled.number)) {
@@ -82,6 +87,26 @@ func (s *Set) parseAnnotations(compiled *rule, annotations []ast.AnnotationType)
 	}
 	return nil
 }
+
+func isDescriptive(annotation string) bool { return annotation == "id" || annotation == "description" }
+
+func newUnknownAnnotationError(name string) error {
+	return fmt.Errorf("@%s is unknown, expected @reviewers, @review_period, @validity, @quota, @lease, @freeze or @break_glass", name)
+}
+
+func describeIgnoredAnnotation(policyID, name string) string {
+	return fmt.Sprintf("policy %.80q: the annotation @%s has no effect", policyID, name)
+}
+
+// isMisspelledObligation reports whether name is within one edit of an obligation, apart from case and underscores.
+func isMisspelledObligation(name string) bool {
+	name = strings.ToLower(strings.ReplaceAll(name, "_", ""))
+	return slices.ContainsFunc(obligationStems, func(stem string) bool { return isOneEditApart(name, stem) })
+}
+
+// CheckSpelling returns an error if an annotation is a misspelled obligation. Such a policy must not be
+// installed. It still compiles, so that one which is already in force cannot block a switch of the rules.
+func (s *Set) CheckSpelling() error { return s.spellingErr }
 
 func (o *obligations) parseObligation(name, value string) (isObligation bool, err error) {
 	switch name {
@@ -156,12 +181,16 @@ func mergeRequirement(requirements []certificate.Requirement, added certificate.
 	return requirements
 }
 
-func checkReviewerCount(requirements []certificate.Requirement) error {
-	total := 0
+// CountReviewers returns the number of distinct reviewers that requirements ask for.
+func CountReviewers(requirements []certificate.Requirement) (total int) {
 	for _, requirement := range requirements {
 		total += int(requirement.Count)
 	}
-	if total > certificate.MaxReviewerCount {
+	return total
+}
+
+func checkReviewerCount(requirements []certificate.Requirement) error {
+	if total := CountReviewers(requirements); total > certificate.MaxReviewerCount {
 		return fmt.Errorf("%d reviewers are required, the limit is %d", total, certificate.MaxReviewerCount)
 	}
 	return nil

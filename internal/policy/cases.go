@@ -86,6 +86,9 @@ func (f *CaseFile) validateCase(example *Case) error {
 	if _, ok := f.Principals[example.Requester]; !ok && example.Action == ActionReview {
 		return fmt.Errorf(`requester %q is not in "principals"`, example.Requester)
 	}
+	if example.BreakGlass && example.Action == ActionReview {
+		return errors.New(`"break_glass" is true, but a break-glass request is never reviewed`)
+	}
 	if example.Action == "" || example.Resource == "" {
 		return errors.New(`"action" and "resource" are required`)
 	}
@@ -118,13 +121,13 @@ func (s *Set) runCase(file *CaseFile, example *Case) CaseResult {
 		request.Time = certificate.TimestampOf(time.Now())
 	}
 	if example.Action == ActionRedeem || example.Action == ActionRevoke || example.Action == ActionReview {
-		request.Approved = &certificate.Request{Action: example.ApprovedAction, Principal: example.Requester, Justification: example.Justification}
+		request.Approved = &certificate.Request{Action: example.ApprovedAction, Principal: example.Requester, Justification: example.Justification, BreakGlass: example.BreakGlass}
+		request.BreakGlass = false // the use of an approval needs no @break_glass permit
 	}
-	evaluate := s.Evaluate
 	if requester := file.Principals[example.Requester]; example.Action == ActionReview {
-		request.Requester, evaluate = &Principal{Name: example.Requester, Roles: requester.Roles, Attributes: requester.Attributes}, s.EvaluateReview
+		request.Requester = &Principal{Name: example.Requester, Roles: requester.Roles, Attributes: requester.Attributes}
 	}
-	evaluated := evaluate(request)
+	evaluated := s.evaluateCase(request)
 	result := CaseResult{Name: example.Name, Outcome: certificate.OutcomeDenied, Reason: evaluated.Reason, PolicyIDs: evaluated.PolicyIDs, Errors: evaluated.Errors}
 	if len(evaluated.Requirements) > 0 {
 		result.Outcome, result.Reason = certificate.OutcomePending, certificate.ReasonReviewRequired
@@ -135,6 +138,28 @@ func (s *Set) runCase(file *CaseFile, example *Case) CaseResult {
 		result.Failure = fmt.Sprintf("%s (%s), expected %s", result.Outcome, result.Reason, example.Outcome)
 	} else if example.Reason != "" && result.Reason.String() != example.Reason {
 		result.Failure = fmt.Sprintf("%s with the reason %s, expected %s", result.Outcome, result.Reason, example.Reason)
+	}
+	return result
+}
+
+// evaluateCase adds to the policy's result those rules of the council that depend on no state.
+func (s *Set) evaluateCase(request Request) Result {
+	isRequester := request.Approved != nil && request.Approved.Principal == request.Principal.Name
+	switch {
+	case isRequester && request.Action == ActionRevoke:
+		return Result{IsAllowed: true, Reason: certificate.ReasonPermitted}
+	case isRequester && request.Action == ActionReview:
+		return Result{Reason: certificate.ReasonSelfReview}
+	case request.Action == ActionReview:
+		return s.EvaluateReview(request)
+	}
+	result := s.Evaluate(request)
+	for _, quota := range result.Quotas {
+		// The other suffixes depend on the names of the fleet's other resources.
+		countsWholeFleet := quota.GroupBy == "" || quota.GroupBy == "principal"
+		if countsWholeFleet && request.FleetSize > quota.Limit && len(result.Requirements) == 0 {
+			return Result{Reason: certificate.ReasonQuotaExhausted, PolicyIDs: []string{quota.PolicyID}}
+		}
 	}
 	return result
 }

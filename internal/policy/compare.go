@@ -10,7 +10,11 @@ import (
 
 // Comparison holds the IDs of the policies in which two texts differ. It comes
 // from the parsed texts, so no comment or layout can disguise a difference.
-type Comparison struct{ Removed, Changed, Added []string }
+type Comparison struct {
+	Removed, Changed, Added []string
+	// Warnings describe the annotations of the new text that have no effect.
+	Warnings []string
+}
 
 // A text to compare may be from a denied proposal, whose cost nobody has checked. Its estimate
 // may be maxCompareByteWork for each byte and for compareBaseSize more; a typical policy needs a twentieth.
@@ -40,6 +44,9 @@ func Compare(previous, next string) (comparison Comparison, err error) {
 		}
 	}
 	comparison.Added = slices.DeleteFunc(added, func(id string) bool { return isRemoved[id] })
+	for _, statement := range after {
+		comparison.Warnings = append(comparison.Warnings, statement.warnings...)
+	}
 	return comparison, nil
 }
 
@@ -51,7 +58,21 @@ func newIDSet(ids []string) map[string]bool {
 	return set
 }
 
-type statement struct{ id, canonicalText string }
+type statement struct {
+	id, canonicalText string
+	warnings          []string
+}
+
+func newStatement(number int, policy *cedar.Policy) statement {
+	parsed := statement{id: getPolicyID(number, policy), canonicalText: string(policy.MarshalCedar())}
+	for _, annotation := range policy.AST().Annotations {
+		name := string(annotation.Key)
+		if isObligation, _ := new(obligations).parseObligation(name, ""); !isObligation && !isDescriptive(name) {
+			parsed.warnings = append(parsed.warnings, describeIgnoredAnnotation(parsed.id, name))
+		}
+	}
+	return parsed
+}
 
 func listStatements(text string) (statements []statement, err error) {
 	if err := checkComplexity(text); err != nil {
@@ -62,7 +83,7 @@ func listStatements(text string) (statements []statement, err error) {
 	}
 	policies, err := cedar.NewPolicyListFromBytes("", []byte(text))
 	for number, policy := range policies {
-		statements = append(statements, statement{getPolicyID(number, policy), string(policy.MarshalCedar())})
+		statements = append(statements, newStatement(number, policy))
 	}
 	return statements, err
 }

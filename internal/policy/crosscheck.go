@@ -76,13 +76,21 @@ func (r *rule) listLiteralNames(entityType types.EntityType) (names []string) {
 }
 
 // listTestedRoles returns the roles in the scope and the conditions of r.
-func (r *rule) listTestedRoles() []string {
-	roles := r.listLiteralNames(roleType)
-	if r.principal.entity.Type == roleType {
-		roles = append(roles, string(r.principal.entity.ID))
+func (r *rule) listTestedRoles() []string { return r.listTestedNames(roleType) }
+
+// listTestedNames returns, sorted, the names of the entities of entityType in the scope and the conditions of r.
+func (r *rule) listTestedNames(entityType types.EntityType) []string {
+	names := r.listLiteralNames(entityType)
+	for _, entity := range []types.EntityUID{r.principal.entity, r.resource.entity} {
+		if entity.Type == entityType {
+			names = append(names, string(entity.ID))
+		}
 	}
-	slices.Sort(roles)
-	return slices.Compact(roles)
+	if entityType == actionType {
+		names = append(names, r.actions...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // listRoles returns, sorted, the built-in roles and those that the selected rules name.
@@ -134,8 +142,10 @@ func (s *Set) findRoleProblems(registry *Registry) (problems []Problem) {
 				report(r, role, "names the role %q, which no principal holds", role)
 			}
 		}
-		if named := r.principal.entity; named.Type == principalType && registry.Principals[string(named.ID)] == nil {
-			report(r, "", "names the principal %q, which is not registered or is revoked", string(named.ID))
+		for _, name := range r.listTestedNames(principalType) {
+			if registry.Principals[name] == nil {
+				report(r, "", "names the principal %q, which is not registered or is revoked", name)
+			}
 		}
 		for _, requirement := range r.requirements {
 			if count := len(holders[requirement.Role]); count < int(requirement.Count) {

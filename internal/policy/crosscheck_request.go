@@ -12,18 +12,35 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 )
 
-// FindRequestProblems is the part of FindProblems about Request::"current". Each makes a
-// policy fail or never match whatever the registry holds: an attribute that the
-// policy's actions lack, a comparison with another type, or another name of the entity.
+// FindRequestProblems returns the problems that make a policy fail or never match whatever the registry holds.
+// For Request::"current" they are an attribute that the policy's actions lack, a comparison with another
+// type, and another name of the entity. A forbid must also name nothing that no request can have.
 func (s *Set) FindRequestProblems() (problems []Problem) {
 	for _, r := range s.rules {
-		for _, text := range s.listRequestProblems(r) {
+		for _, text := range append(s.listRequestProblems(r), r.listNameProblems()...) {
 			if problem := (Problem{Text: fmt.Sprintf("policy %q %s", r.id, text)}); !slices.Contains(problems, problem) {
 				problems = append(problems, problem)
 			}
 		}
 	}
 	return problems
+}
+
+// listNameProblems describes the actions and resources in a forbid whose names the council refuses in a request.
+func (r *rule) listNameProblems() (texts []string) {
+	if !r.isForbid {
+		return nil
+	}
+	checkNames := func(entityType types.EntityType, validate func(string) error) {
+		for _, name := range r.listTestedNames(entityType) {
+			if err := validate(name); err != nil {
+				texts = append(texts, fmt.Sprintf("names %s::%q, which matches no request: %v", entityType, name, err))
+			}
+		}
+	}
+	checkNames(actionType, certificate.ValidateCanonicalAction)
+	checkNames(resourceType, certificate.ValidateCanonicalResource)
+	return texts
 }
 
 func (s *Set) listRequestProblems(r *rule) (texts []string) {
@@ -103,6 +120,10 @@ func (s *Set) findAccessProblem(r *rule, name types.String, isGuarded bool) stri
 		return fmt.Sprintf("reads the attribute %s, but %s has only %s", name.MarshalCedar(), currentUID, slices.Sorted(s.buildExampleAttributes(ActionReview).Keys()))
 	}
 	kinds := s.listActionKinds(r)
+	isOnlyForApprovals := len(kinds) > 0 && !slices.Contains(kinds, "")
+	if name == breakGlassAttribute && isOnlyForApprovals && !s.inheritsBreakGlass {
+		return fmt.Sprintf("reads %s.%s of an approval, which needs rules version %d", currentUID, string(name), certificate.Rules4)
+	}
 	lackingKinds := slices.DeleteFunc(slices.Clone(kinds), hasAttribute)
 	if len(lackingKinds) == 0 || isGuarded && len(lackingKinds) < len(kinds) {
 		return ""

@@ -34,6 +34,9 @@ func TestFindRequestProblems(t *testing.T) {
 		{breaker, `"5" < R.resource_count`, "of type long, with a value of type string"},
 		{breaker, `R.time > 20270101`, "with a value of type long"},
 		{redeem, `R.requester == "ada"`, "with a value of type string"},
+		{redeem, `R.break_glass`, ""},
+		{breaker, `resource in Resource::"hsm/"`, `names Resource::"hsm/", which matches no request`},
+		{`action in Action::"breaker."`, `true`, `names Action::"breaker.", which matches no request`},
 	} {
 		condition := strings.NewReplacer("R.", `Request::"current".`, "R ", `Request::"current" `, "R[", `Request::"current"[`).Replace(test.condition)
 		text := "forbid (principal, " + test.scope + ", resource) when { " + condition + " };"
@@ -47,5 +50,21 @@ func TestFindRequestProblems(t *testing.T) {
 	const limit = `forbid (principal, action, resource) when { Request::"current".resource_count > 1 };`
 	if problems := require.Value(CompileUnder(certificate.Rules2, limit)).FindRequestProblems(); len(problems) != 1 || !strings.Contains(problems[0].Text, "needs rules version 3") {
 		t.Errorf("under rules version 2 the problems are %q, expected the missing attribute", problems)
+	}
+}
+
+func TestBreakGlassOfAnApprovalNeedsRules4(t *testing.T) {
+	const text = `forbid (principal, action == Action::"approval.redeem", resource) when { Request::"current".break_glass };`
+	if problems := require.Value(CompileUnder(certificate.Rules3, text)).FindRequestProblems(); len(problems) != 1 || !strings.Contains(problems[0].Text, "needs rules version") {
+		t.Errorf("under rules version 3 the problems are %q, expected the attribute that is always false", problems)
+	}
+}
+
+func TestForbidOfBreakGlassRequestersWarnsUnlessItNamesActions(t *testing.T) {
+	for scope, expectedCount := range map[string]int{"action": 1, `action in Action::"firmware"`: 0} {
+		text := "forbid (principal, " + scope + `, resource) when { Request::"current".break_glass } unless { principal in Role::"responder" };`
+		if warnings := require.Value(Compile(text)).Warnings(); len(warnings) != expectedCount {
+			t.Errorf("%s\nhas the warnings %q, expected %d", text, warnings, expectedCount)
+		}
 	}
 }

@@ -24,6 +24,7 @@ const (
 	frozenAttribute = "frozen"
 
 	timeAttribute          = "time"
+	breakGlassAttribute    = "break_glass"
 	resourceCountAttribute = "resource_count"
 )
 
@@ -103,7 +104,7 @@ func (r *Request) findResource() *Resource {
 type entities struct {
 	request Request
 	usage
-	hasResourceCount                        bool
+	hasResourceCount, inheritsBreakGlass    bool
 	principal, requester, resource, current types.Entity
 }
 
@@ -176,8 +177,8 @@ func (e *entities) buildResource(uid types.EntityUID) types.Entity {
 
 func (e *entities) buildCurrent(uid types.EntityUID) types.Entity {
 	attributes := types.RecordMap{
-		timeAttribute: types.NewDatetime(e.request.Time.Time()),
-		"break_glass": types.Boolean(e.request.BreakGlass),
+		timeAttribute:       types.NewDatetime(e.request.Time.Time()),
+		breakGlassAttribute: types.Boolean(e.request.BreakGlass),
 	}
 	if e.hasResourceCount {
 		attributes[resourceCountAttribute] = types.Long(max(1, e.request.FleetSize))
@@ -185,6 +186,9 @@ func (e *entities) buildCurrent(uid types.EntityUID) types.Entity {
 	if approved := e.request.Approved; approved != nil {
 		attributes["approved_action"] = types.String(approved.Action)
 		attributes["requester"] = newUID(principalType, approved.Principal)
+		if e.inheritsBreakGlass {
+			attributes[breakGlassAttribute] = types.Boolean(approved.BreakGlass)
+		}
 	}
 	if e.request.Requester != nil {
 		attributes["justification"] = types.String(e.request.Approved.Justification)

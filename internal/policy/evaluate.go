@@ -90,7 +90,7 @@ func (s *Set) EvaluateForAnyTime(request Request) (result Result, ok bool) {
 }
 
 func (s *Set) evaluateCandidates(e *evaluation) Result {
-	e.hasResourceCount = s.hasResourceCount
+	e.hasResourceCount, e.inheritsBreakGlass = s.hasResourceCount, s.inheritsBreakGlass
 	result := e.computeResult()
 	slices.Sort(result.PolicyIDs)
 	result.PolicyIDs = result.PolicyIDs[:min(len(result.PolicyIDs), certificate.MaxPolicyIDCount)]
@@ -104,6 +104,30 @@ func (s *Set) MayRequire(request Request, isMatch func(certificate.Requirement) 
 	defer e.release()
 	s.findCandidates(e)
 	return slices.ContainsFunc(e.candidates, func(r *rule) bool { return slices.ContainsFunc(r.requirements, isMatch) })
+}
+
+// MayRequireForAction is MayRequire for any principal and resource.
+func (s *Set) MayRequireForAction(action string, isMatch func(certificate.Requirement) bool) (isPossible bool) {
+	s.visitActionRules(action, func(rules []*rule) int {
+		isPossible = isPossible || slices.ContainsFunc(rules, func(r *rule) bool { return slices.ContainsFunc(r.requirements, isMatch) })
+		return 0
+	})
+	return isPossible
+}
+
+// FindPossibleObligations combines the reviewers and the operations of the policies
+// whose scope matches request. It evaluates no condition.
+func (s *Set) FindPossibleObligations(request Request) (requirements []certificate.Requirement, operations Operation) {
+	e := startEvaluation(request)
+	defer e.release()
+	s.findCandidates(e)
+	for _, r := range e.candidates {
+		operations |= r.operation
+		for _, requirement := range r.requirements {
+			requirements = mergeRequirement(requirements, requirement)
+		}
+	}
+	return requirements, operations
 }
 
 // findCandidates sets e.candidates, and returns the number of scopes that it has examined.

@@ -86,12 +86,14 @@ type Fleet struct {
 	// Work bounds NewFleet, and finding the quota keys of each resource again.
 	// Its RowCount bounds the quota, lease and freeze rows of an approval.
 	Work Work
-	// MayNeedReviewers is true if a policy with @reviewers has a resource in its scope.
-	MayNeedReviewers bool
+	// MaxRequirements combines the @reviewers of every policy that has a resource in its scope.
+	MaxRequirements []certificate.Requirement
 
 	isComplete   bool
 	groupIndexes []uint16 // by index in Resources
 	groups       []resourceGroup
+	// isMerged is true, by rule number, if MaxRequirements includes the rule's requirements.
+	isMerged []bool
 }
 
 type resourceGroup struct {
@@ -110,6 +112,7 @@ func (s *Set) NewFleet(request Request, resources certificate.ResourceSet, limit
 		return len(found)
 	})
 	fleet := &Fleet{set: s, Resources: make([]string, 0, resources.Len()), Work: Work{Duration: time.Duration(scopeCount) * scopeWork}}
+	fleet.isMerged = make([]bool, len(s.rules))
 	indexes, quotaKeys := map[string]uint16{}, map[string]bool{}
 	var key []byte
 	for request.Resource = range resources.All() {
@@ -166,7 +169,7 @@ func (f *Fleet) appendGroupKey(key []byte, rules []*rule, request *Request, quot
 				appendAttribute(name)
 			}
 		}
-		f.MayNeedReviewers = f.MayNeedReviewers || len(r.requirements) > 0
+		f.addRequirements(r)
 		if hasOperation = hasOperation || r.operation != 0; r.quota.limit == 0 {
 			continue
 		}
@@ -184,6 +187,16 @@ func (f *Fleet) appendGroupKey(key []byte, rules []*rule, request *Request, quot
 		f.Work.RowCount++
 	}
 	return key, readsFreeze
+}
+
+func (f *Fleet) addRequirements(r *rule) {
+	if f.isMerged[r.number] {
+		return
+	}
+	f.isMerged[r.number] = true
+	for _, requirement := range r.requirements {
+		f.MaxRequirements = mergeRequirement(f.MaxRequirements, requirement)
+	}
 }
 
 // EstimateWork bounds EvaluateEach(request). It returns early once the result exceeds limit.

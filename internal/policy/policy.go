@@ -44,10 +44,14 @@ type Set struct {
 	text     string
 	digest   certificate.Hash
 	warnings []string
+	// spellingErr is the result of CheckSpelling.
+	spellingErr error
 	// hasResourceCount is true from Rules3, which gives the request that attribute.
 	hasResourceCount bool
 	// chargesLongNames is true from Rules3. See longNameByteWork.
 	chargesLongNames bool
+	// inheritsBreakGlass is true from Rules4, which gives a redemption or a revocation its approval's break_glass attribute.
+	inheritsBreakGlass bool
 
 	rules     []*rule
 	anyAction []*rule
@@ -86,10 +90,19 @@ type usage struct {
 	time          bool
 }
 
-// Compile parses and checks a policy text under the latest rules version.
-func Compile(text string) (*Set, error) { return CompileUnder(certificate.LatestRules, text) }
+// Compile parses and checks a new policy text under the latest rules version.
+func Compile(text string) (*Set, error) {
+	set, err := CompileUnder(certificate.LatestRules, text)
+	if err != nil {
+		return nil, err
+	}
+	if err := set.CheckSpelling(); err != nil {
+		return nil, err
+	}
+	return set, nil
+}
 
-// CompileUnder is Compile for the given rules version.
+// CompileUnder is Compile for the given rules version, without Set.CheckSpelling.
 func CompileUnder(rules certificate.RulesVersion, text string) (*Set, error) {
 	if err := checkComplexity(text); err != nil {
 		return nil, err
@@ -107,6 +120,7 @@ func CompileUnder(rules certificate.RulesVersion, text string) (*Set, error) {
 	set := &Set{text: text, digest: sha256.Sum256([]byte(text)), byAction: map[string][]*rule{}, byGroup: map[string][]*rule{}}
 	set.hasResourceCount = rules >= certificate.Rules3
 	set.chargesLongNames = rules >= certificate.Rules3
+	set.inheritsBreakGlass = rules >= certificate.Rules4
 	lines := map[string]int{}
 	for number, policy := range policies {
 		id, line := getPolicyID(number, policy), policy.Position().Line
@@ -186,10 +200,29 @@ func (s *Set) addRule(id string, policy *ast.Policy) error {
 	}
 	s.rules = append(s.rules, compiled)
 	s.indexByAction(compiled, policy.Action)
+	if compiled.mayForbidBreakGlassUse() {
+		s.warnings = append(s.warnings, fmt.Sprintf("policy %q tests break_glass and the principal for every action, "+
+			"so it also applies to the device that redeems a break-glass approval; name its actions", id))
+	}
 	if compiled.isForbid && limitsReviews(policy) {
 		s.reviewForbids = append(s.reviewForbids, compiled)
 	}
 	return nil
+}
+
+// mayForbidBreakGlassUse reports whether r is a forbid that is probably written for the requesters of break-glass.
+func (r *rule) mayForbidBreakGlassUse() bool {
+	if !r.isForbid || r.actions != nil || !r.principal.entity.IsZero() {
+		return false
+	}
+	var readsBreakGlass, readsPrincipal, readsAction bool
+	inspectConditions(&ast.Policy{Conditions: r.bodies}, func(node ast.IsNode) bool {
+		access, isRequestAccess := findRequestAccess(node)
+		readsBreakGlass = readsBreakGlass || isRequestAccess && access.Value == breakGlassAttribute
+		readsPrincipal, readsAction = readsPrincipal || isVariable(node, principalVariable), readsAction || isVariable(node, "action")
+		return true
+	})
+	return readsBreakGlass && readsPrincipal && !readsAction
 }
 
 func (s *Set) indexByAction(compiled *rule, action ast.IsActionScopeNode) {

@@ -104,6 +104,7 @@ func TestEstimatesAreFrozen(t *testing.T) {
 	for rules, expected := range map[certificate.RulesVersion]string{
 		certificate.Rules2: "222fbb5750c7daa77703559f00a063810c261deca28c1ba5420023e4b7a20cf9",
 		certificate.Rules3: "da26ae1032cfb462924aaa5337adbaa086337759412942e7cabc0c242bd16727",
+		certificate.Rules4: "da26ae1032cfb462924aaa5337adbaa086337759412942e7cabc0c242bd16727",
 	} {
 		if found := hashEstimates(rules); found != expected {
 			t.Errorf("the digest of the estimates under rules version %d is %s, expected %s", rules, found, expected)

@@ -151,12 +151,12 @@ func TestDecisionUsesThePolicyAndKeysInForce(t *testing.T) {
 	})
 	t.Run("policy needs another role", func(t *testing.T) {
 		h, pending := start(t, setPolicy(`@reviewers("1 manager") permit (principal, action, resource);`))
-		h.review("cy", pending, true, 0)
+		h.submit("cy", newReview(pending, true), certificate.ReasonNotReviewer)
 		h.review("boss", pending, true, reviewed)
 	})
 	t.Run("policy needs fewer reviewers", func(t *testing.T) {
-		h, pending := start(t, setPolicy(`@reviewers("1 engineer") permit (principal, action, resource);`))
-		h.requireReason(h.submit("bob", newReview(pending, true), certificate.ReasonAlreadyReviewed).final, reviewed)
+		h, _ := start(t, setPolicy(`@reviewers("1 engineer") permit (principal, action, resource);`))
+		h.requireDecisions(reviewed)
 	})
 }
 

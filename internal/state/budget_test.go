@@ -76,7 +76,7 @@ func TestRedemptionsBeyondTheSharedPoolAreChargedToTheirPrincipal(t *testing.T) 
 	}
 	otherDevice := putPrincipal("other-device", "device")
 	otherDevice.Attributes = examplepolicy.GetTestAttributes(otherDevice.Roles)
-	h := newHarness(t, otherDevice)
+	h := newHarnessWithRules(t, certificate.Rules3, otherDevice)
 	approval := h.submit("ann", openGate, permitted)
 	uses := &h.leader.Directory().uses
 	for i := range sharedUseCount * 3 / 2 {

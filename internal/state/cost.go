@@ -103,7 +103,7 @@ func (d *Directory) computeCost(input *Input) int {
 // estimateDecision bounds decideRequest and the changes that follow from it.
 func (d *Directory) estimateDecision(principal *Principal, input *Input) time.Duration {
 	if fleet := d.findEvaluatedFleet(principal, &input.request); fleet != nil {
-		return time.Duration(getFleetCost(fleet.Resources)) * unitWork
+		return time.Duration(d.getFleetCharge(fleet.Resources)) * unitWork
 	}
 	switch request := &input.request; request.Kind {
 	case certificate.RequestAction:
@@ -150,7 +150,11 @@ func (d *Directory) estimateUse(principal *Principal, input *Input) time.Duratio
 	if cited.resource == "" { // it finds no approval, or counts the uses of a fleet
 		return 2 * rowWork
 	}
-	return rowWork + d.estimateEvaluation(d.newUseRequest(principal, input.request.Kind, cited.request, cited.resource)) + d.estimateLeaseSearch(cited.resource)
+	work := rowWork + d.estimateEvaluation(d.newUseRequest(principal, input.request.Kind, cited.request, cited.resource)) + d.estimateLeaseSearch(cited.resource)
+	if d.hasUnknownReviewers(&cited) {
+		work += d.estimateEvaluation(d.newApprovedRequest(&cited))
+	}
+	return work
 }
 
 // estimateEvaluation bounds an evaluation of the policy, and the rows that its result changes.
@@ -189,7 +193,14 @@ func (d *Directory) estimateReviewOrCancel(principal *Principal, request *certif
 		}
 		return work
 	}
-	if d.hasReviewRules(pending) {
+	if d.hasReviewRules(pending) && d.Rules() >= certificate.Rules4 {
+		// The reviewer stands in for the approvers that selectApprovers evaluates.
+		evaluationCount := 1
+		if request.Approve {
+			evaluationCount += min(len(pending.Reviews)+1, policy.CountReviewers(pending.Requirements))
+		}
+		work += time.Duration(evaluationCount) * d.estimateEvaluation(d.newReviewRequest(principal, pending))
+	} else if d.hasReviewRules(pending) {
 		// The decision evaluates every approver again, the new one included.
 		for _, reviewer := range append(d.listReviewers(pending, true), principal, principal) {
 			if work <= MaxInputCost*unitWork {
@@ -199,6 +210,33 @@ func (d *Directory) estimateReviewOrCancel(principal *Principal, request *certif
 	}
 	requester, _ := d.FindPrincipal(pending.Request.Principal) // a principal is never removed
 	return work + 2*d.estimateEvaluation(d.newActionRequest(requester, pending.Request)) + d.estimateLeaseSearch(pending.Request.Resource)
+}
+
+// getReviewWorkLimit returns the most work that a review of the pending action can be charged for.
+func getReviewWorkLimit(pending *Pending) time.Duration {
+	if pending.Request.IsFleet() {
+		return getFleetWorkLimit(pending.Request.Resources)
+	}
+	return MaxInputCost * unitWork
+}
+
+// estimateReviewRules bounds evaluateReview. It may return early once the bound exceeds limit.
+func (d *Directory) estimateReviewRules(reviewer *Principal, pending *Pending, limit time.Duration) time.Duration {
+	if pending.Request.IsFleet() {
+		return d.groupPendingResources(pending).EstimateWork(d.newReviewRequest(reviewer, pending), limit)
+	}
+	return d.estimateEvaluation(d.newReviewRequest(reviewer, pending))
+}
+
+// canEvaluate reports whether evaluatePending is within the limit of a review, which
+// a newer policy may exceed. It guards the evaluations that no input is charged for.
+func (d *Directory) canEvaluate(pending *Pending) bool {
+	request, limit := d.newActionRequest(d.getRequester(pending), pending.Request), getReviewWorkLimit(pending)
+	if !pending.Request.IsFleet() {
+		return d.estimateEvaluation(request) <= limit
+	}
+	fleet := d.groupPendingResources(pending)
+	return fleet.Work.Duration+time.Duration(fleet.Work.RowCount)*fleetRowWork+fleet.EstimateWork(request, limit) <= limit
 }
 
 // checkCost returns the cost of input, and ErrTooCostly if it is above the limit for its kind.

@@ -47,6 +47,9 @@ type Directory struct {
 	keyDeactivations table[uint64]
 	// pendingRevocations holds, by makeKeyRowKey, the index of the proposal to revoke a key, or severalRevocations, until the last deadline.
 	pendingRevocations table[uint64]
+	// rules4Index is the index of the first entry after the switch to Rules4, or 0 if there was no such switch.
+	rules4Index uint64
+	recheck     recheckCursor
 
 	marks    []windowMark
 	schedule snapshotSchedule

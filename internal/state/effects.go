@@ -33,10 +33,14 @@ func (d *Directory) IsFrozen(resource string, now certificate.Timestamp) bool {
 	return false
 }
 
+func isLeaseExempt(operation policy.Operation) bool {
+	return operation&(policy.BreakLease|policy.StartFreeze|policy.EndFreeze) != 0
+}
+
 // findLeaseConflict looks for another principal's lease that excludes an
 // approval for resource: on the resource, on an ancestor or on a descendant.
 func (d *Directory) findLeaseConflict(principal, resource string, operation policy.Operation) (index uint64, ok bool) {
-	if d.leases.countRows() == 0 || operation&(policy.BreakLease|policy.StartFreeze|policy.EndFreeze) != 0 {
+	if d.leases.countRows() == 0 || isLeaseExempt(operation) {
 		return 0, false
 	}
 	requester := unique.Make(principal)

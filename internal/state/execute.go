@@ -41,6 +41,9 @@ type executor struct {
 	checked *changeResult
 	// concludedFleet belongs to the fleet approval that is decided and not yet applied.
 	concludedFleet *fleetEffects
+	// evaluated is the policy's result for the pending action evaluatedInput. It holds until the next request.
+	evaluatedInput *Input
+	evaluated      *verdict
 	// precheck is that of the request being ordered, or nil.
 	precheck *precheck
 	// governanceSizes holds, by administrator, the bytes of the change sets that the block has checked.
@@ -73,17 +76,21 @@ func (e *executor) isFull() bool {
 	return e.entrySize >= MaxBlockSize || len(e.entries)+2 > certificate.MaxBlockEntryCount
 }
 
-// addSystemEntries starts the block with the entries that its time makes due.
+// addSystemEntries starts the block with the entries that its time or an earlier governance change makes due.
 func (e *executor) addSystemEntries() {
+	dueRechecks := e.takeDueRechecks()
 	if snapshot := e.findDueSnapshot(); snapshot != nil {
 		e.addEntry(&certificate.Entry{Kind: certificate.EntrySnapshot, Snapshot: certificate.SnapshotDigest{LogSize: snapshot.LogSize, Digest: snapshot.Digest()}})
 	}
 	for count := 0; count < maxExpiryCount && e.entrySize < maxExpirySize; count++ {
 		_, pending, ok := e.pending.findExpired(e.time)
 		if !ok {
-			return
+			break
 		}
 		e.addFinalDecision(pending, deny(certificate.ReasonReviewExpired))
+	}
+	for _, pending := range dueRechecks {
+		e.addRecheckedDecision(pending)
 	}
 }
 
@@ -137,7 +144,7 @@ func (e *executor) orderRequest(input *Input) error {
 	e.layer.requestOffsets[input.key] = len(e.layer.requests)
 	e.layer.requests = append(e.layer.requests, orderedRequest{input.key, idTime, e.logSize})
 	e.markRequest(idTime)
-	e.precheck = input.precheck.Load()
+	e.precheck, e.evaluatedInput = input.precheck.Load(), nil
 	decision := e.decideRequest(input)
 	e.addRequestEntry(certificate.EntryRequest, input, &decision)
 	e.addFollowingDecision(request, &decision)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/policy"
@@ -23,6 +24,8 @@ type fleetApproval struct {
 	resources []string // sorted
 	// reviewers is empty for an approval from before Rules3, whose snapshots lack them.
 	reviewers []string
+	// isLeaseExempt is indexed as resources. It is empty if no resource is exempt, and for an approval from before Rules4.
+	isLeaseExempt []bool
 }
 
 // fleetEffects is what the policy asks for each resource of a fleet. An entry has
@@ -66,13 +69,32 @@ func (f *fleetEffects) listOperations(seconds uint32) (effects []certificate.Eff
 	return effects
 }
 
+// findFleetLeaseConflict is findLeaseConflict for each resource of a fleet. It scans
+// no lease twice, since a resource has no conflict if one of its ancestors has none.
+func (d *Directory) findFleetLeaseConflict(principal string, effects *fleetEffects) (resource string, index uint64, ok bool) {
+	// These resources have no conflict, and each is a prefix of the next.
+	var cleared []string
+	for i, resource := range effects.resources {
+		for len(cleared) > 0 && !strings.HasPrefix(resource, cleared[len(cleared)-1]) {
+			cleared = cleared[:len(cleared)-1]
+		}
+		isAncestor := func(prefix string) bool { return resource[len(prefix)] == '/' }
+		if isLeaseExempt(effects.operations[i]) || slices.ContainsFunc(cleared, isAncestor) {
+			continue
+		}
+		if index, ok := d.findLeaseConflict(principal, resource, effects.operations[i]); ok {
+			return resource, index, true
+		}
+		cleared = append(cleared, resource)
+	}
+	return "", 0, false
+}
+
 // concludeFleet completes the approval decision, or denies the whole request.
 func (e *executor) concludeFleet(request *certificate.Request, effects *fleetEffects, decision certificate.Decision) certificate.Decision {
-	for i, resource := range effects.resources {
-		if index, ok := e.findLeaseConflict(request.Principal, resource, effects.operations[i]); ok {
-			e.details = append(e.details, fmt.Sprintf("resource %q is under the lease of entry %d", resource, index))
-			return denyBecauseOf(certificate.ReasonLeaseHeld, index)
-		}
+	if resource, index, ok := e.findFleetLeaseConflict(request.Principal, effects); ok {
+		e.details = append(e.details, fmt.Sprintf("resource %q is under the lease of entry %d", resource, index))
+		return denyBecauseOf(certificate.ReasonLeaseHeld, index)
 	}
 	var keys [certificate.EffectUnfreeze + 1][]string
 	addEffect := func(summary certificate.Effect, key string) {
@@ -131,6 +153,11 @@ func (e *executor) applyFleetApproval(input *Input, decision *certificate.Decisi
 	}
 	if e.Rules() >= certificate.Rules3 {
 		approval.reviewers = decision.Reviewers
+	}
+	if e.Rules() >= certificate.Rules4 && effects != nil && slices.ContainsFunc(effects.operations, isLeaseExempt) {
+		for _, operation := range effects.operations {
+			approval.isLeaseExempt = append(approval.isLeaseExempt, isLeaseExempt(operation))
+		}
 	}
 	e.fleets.put(makePendingKey(request.Principal, request.ID), approval, addSeconds(e.time, decision.ValiditySeconds))
 	return nil

@@ -12,7 +12,7 @@ import (
 )
 
 // A fleet request, a review of it and its revocation as a whole have a charge that
-// depends only on the number of resources, because estimating their work is work
+// does not depend on the policy or the names, because estimating their work is work
 // that the sender must be charged for first. Once the input is authentic, it is
 // refused if the estimate exceeds that charge.
 const (
@@ -26,7 +26,7 @@ const (
 	fleetByteWork     = 12 * time.Nanosecond
 	// fleetRowWork is below rowWork because the rows share the copied paths.
 	fleetRowWork = 8 * time.Microsecond
-	// expectedApproverCount is the number of approvers for which a request must leave room.
+	// expectedApproverCount is the number of approvers for which a request must leave room before Rules4.
 	expectedApproverCount = 2
 )
 
@@ -38,6 +38,15 @@ type fleetRecord struct {
 
 func getFleetCost(resources certificate.ResourceSet) int {
 	return min(fleetBaseCost+fleetResourceCost*resources.Len(), maxChangeSetCost)
+}
+
+// getFleetCharge adds to getFleetCost, from Rules4, one scan of the leases.
+func (d *Directory) getFleetCharge(resources certificate.ResourceSet) int {
+	cost := getFleetCost(resources)
+	if d.Rules() >= certificate.Rules4 {
+		cost += int(time.Duration(d.leases.countRows()) * scanWork / changeUnitWork)
+	}
+	return min(cost, maxChangeSetCost)
 }
 
 func getFleetWorkLimit(resources certificate.ResourceSet) time.Duration {
@@ -66,7 +75,7 @@ func (d *Directory) findEvaluatedFleet(principal *Principal, request *certificat
 	case request.IsFleet():
 		return request
 	case request.Kind == certificate.RequestReview:
-		if pending, ok := d.FindPending(request.Target.Principal, request.Target.ID); ok && pending.Request.IsFleet() && d.CanReview(principal, pending) {
+		if pending, ok := d.FindPending(request.Target.Principal, request.Target.ID); ok && pending.Request.IsFleet() && d.isPossibleReviewer(principal, pending) {
 			return pending.Request
 		}
 	case request.IsFleetUse() && request.Resource == "" && !isOwnRevocation(request):
@@ -92,55 +101,121 @@ func (d *Directory) checkFleet(input *Input) error {
 	if subject == nil {
 		return nil
 	}
-	if limit := getFleetWorkLimit(subject.Resources); d.estimateFleet(principal, input, subject, limit) > limit {
+	estimate := d.estimateFleetOnce(principal, input, subject)
+	if estimate.work+d.estimateFleetLeaseSearch(estimate.leaseSearch) > getFleetWorkLimit(subject.Resources) {
 		return fmt.Errorf("%w: under the policy in force, its %d resources cost more than the %d units that they are charged; split them between several requests",
 			ErrTooCostly, subject.Resources.Len(), getFleetCost(subject.Resources))
 	}
-	var err error
-	for resource := range request.Resources.All() {
-		err = cmp.Or(err, certificate.ValidateCanonicalResource(resource))
-	}
-	return err
+	return estimate.nameErr
 }
 
-// estimateFleet bounds deciding input, which evaluates the policy on the resources of subject.
-func (d *Directory) estimateFleet(principal *Principal, input *Input, subject *certificate.Request, limit time.Duration) time.Duration {
+// fleetEstimate caches the slow part of checkFleet. Its key must hold all the state that it depends on:
+// if Check accepted an input that Build refuses, members would replace one correct leader after another.
+type fleetEstimate struct {
+	key         fleetEstimateKey
+	work        time.Duration
+	leaseSearch leaseSearchSize
+	nameErr     error
+}
+
+type fleetEstimateKey struct {
+	registry *registry
+	subject  *certificate.Request
+	// reviewed is nil unless the input is a review. Each accepted review replaces it.
+	reviewed *Pending
+}
+
+// leaseSearchSize describes the search for the leases on a fleet's resources.
+type leaseSearchSize struct{ lookupCount, depthCount int }
+
+func (d *Directory) estimateFleetOnce(principal *Principal, input *Input, subject *certificate.Request) *fleetEstimate {
+	key := fleetEstimateKey{registry: d.registry, subject: subject}
+	if input.request.Kind == certificate.RequestReview {
+		key.reviewed, _ = d.FindPending(subject.Principal, subject.ID)
+	}
+	if cached := input.content.Load(); cached != nil && cached.key == key {
+		return cached
+	}
+	estimate := &fleetEstimate{key: key}
+	estimate.work, estimate.leaseSearch = d.estimateFleet(principal, input, subject, key.reviewed)
+	for resource := range input.request.Resources.All() {
+		estimate.nameErr = cmp.Or(estimate.nameErr, certificate.ValidateCanonicalResource(resource))
+	}
+	input.content.Store(estimate)
+	return estimate
+}
+
+// estimateFleet bounds deciding input, which evaluates the policy on the resources of subject,
+// apart from the search for leases. pending is nil unless input is a review.
+func (d *Directory) estimateFleet(principal *Principal, input *Input, subject *certificate.Request, pending *Pending) (time.Duration, leaseSearchSize) {
+	limit := getFleetWorkLimit(subject.Resources)
 	work := fleetWork + time.Duration(subject.Resources.Len())*fleetResourceWork +
 		time.Duration(subject.Resources.NameSize()+subject.Context.EncodedSize())*fleetByteWork
 	if input.request.Kind == certificate.RequestRevoke {
 		request := d.newUseRequest(principal, certificate.RequestRevoke, subject, "")
 		fleet := d.groupResources(input, request, subject.Resources)
-		return work + fleet.Work.Duration + fleet.EstimateWork(request, limit)
+		return work + fleet.Work.Duration + fleet.EstimateWork(request, limit), leaseSearchSize{}
 	}
-	// The decision evaluates every approver again, the new one included. For a new
-	// request the requester stands in for them, so that it does not wait in vain.
-	pending, reviewers := &Pending{Request: subject, input: input}, slices.Repeat([]*Principal{principal}, expectedApproverCount+1)
-	if input.request.Kind == certificate.RequestReview {
-		pending, _ = d.FindPending(subject.Principal, subject.ID)
-		reviewers = append(d.listReviewers(pending, true), principal, principal)
+	if pending == nil {
+		pending = &Pending{Request: subject, input: input}
 	}
-	requester, _ := d.FindPrincipal(subject.Principal) // a principal is never removed
 	fleet := d.groupPendingResources(pending)
-	work += fleet.Work.Duration + time.Duration(fleet.Work.RowCount)*fleetRowWork + time.Duration(len(pending.Reviews))*reviewWork +
-		d.estimateFleetLeaseSearch(fleet.Resources)
-	work += fleet.EstimateWork(d.newActionRequest(requester, subject), limit-work)
-	if d.hasReviewRules(pending) && (fleet.MayNeedReviewers || input.request.Kind == certificate.RequestReview) {
-		for _, reviewer := range reviewers {
-			work += fleet.EstimateWork(d.newReviewRequest(reviewer, pending), limit-work)
+	work += fleet.Work.Duration + time.Duration(fleet.Work.RowCount)*fleetRowWork
+	if d.Rules() < certificate.Rules4 {
+		work += time.Duration(len(pending.Reviews)) * reviewWork
+	}
+	work += fleet.EstimateWork(d.newActionRequest(d.getRequester(pending), subject), limit-work)
+	if d.hasReviewRules(pending) {
+		for _, reviewer := range d.listEstimatedReviewers(principal, pending, fleet.MaxRequirements) {
+			work += d.estimateReviewRules(reviewer, pending, limit-work)
 		}
 	}
-	return work
+	return work, measureLeaseSearch(fleet.Resources)
 }
 
-// estimateFleetLeaseSearch counts a lease once for each depth at which a resource can be its ancestor.
-func (d *Directory) estimateFleetLeaseSearch(resources []string) (work time.Duration) {
-	if d.leases.countRows() == 0 {
-		return 0
+// listEstimatedReviewers returns those for whom an input of principal, who requests or reviews the fleet
+// pending, must leave room to evaluate the forbids on reviews. A new request has stand-ins for the
+// approvers that its last review evaluates, so that it does not wait in vain.
+func (d *Directory) listEstimatedReviewers(principal *Principal, pending *Pending, requirements []certificate.Requirement) (reviewers []*Principal) {
+	switch isReview := principal.Name != pending.Request.Principal; {
+	case isReview && d.Rules() < certificate.Rules4:
+		return append(d.listReviewers(pending, true), principal, principal)
+	case isReview:
+		return []*Principal{principal} // selectApprovers limits the work for the others
+	case len(requirements) == 0:
+		return nil
+	case d.Rules() < certificate.Rules4:
+		return slices.Repeat([]*Principal{principal}, expectedApproverCount+1)
+	case pending.Request.BreakGlass:
+		return nil
 	}
+	for _, requirement := range requirements {
+		standIn := &Principal{Principal: &policy.Principal{Name: principal.Name, Roles: []string{requirement.Role}, Attributes: principal.Attributes}}
+		reviewers = append(reviewers, slices.Repeat([]*Principal{standIn}, int(requirement.Count))...)
+	}
+	// The last reviewer is evaluated twice.
+	return append(reviewers[:min(len(reviewers), certificate.MaxReviewerCount)], principal)
+}
+
+func measureLeaseSearch(resources []string) (size leaseSearchSize) {
 	depths := map[int]bool{}
 	for _, resource := range resources {
 		depth := 1 + strings.Count(resource, "/")
-		depths[depth], work = true, work+time.Duration(depth+1)*lookupWork
+		depths[depth], size.lookupCount = true, size.lookupCount+depth+1
 	}
-	return work + time.Duration(len(depths)*d.leases.countRows())*scanWork
+	size.depthCount = len(depths)
+	return size
+}
+
+// estimateFleetLeaseSearch counts a lease once for each depth at which a resource can be its ancestor.
+// From Rules4 it does not depend on the leases, with which other principals could make a fleet too costly.
+func (d *Directory) estimateFleetLeaseSearch(size leaseSearchSize) time.Duration {
+	work := time.Duration(size.lookupCount) * lookupWork
+	switch {
+	case d.Rules() >= certificate.Rules4:
+		return work // getFleetCharge covers the scan
+	case d.leases.countRows() == 0:
+		return 0
+	}
+	return work + time.Duration(size.depthCount*d.leases.countRows())*scanWork
 }

@@ -94,7 +94,19 @@ func TestFleetIsRevokedSinglyOrWhole(t *testing.T) {
 	h.redeemResource(approval, units[0], permitted)
 	revoke("ann", "", certificate.ReasonAlreadyRedeemed)
 
-	// With nothing left, the first resource in byte order gives the reason.
+	// With nothing left, a redemption gives the reason before a revocation does.
+	approval = h.submit("ann", newFleet("pump.start", units[:2]...), permitted)
+	h.redeemResource(approval, units[1], permitted)
+	revoke("ann", units[0], permitted)
+	revoke("ann", "", certificate.ReasonAlreadyRedeemed)
+
+	approval = h.submit("ann", newFleet("pump.start", units[:2]...), permitted)
+	revoke("ann", units[1], permitted)
+	revoke("ann", units[0], permitted)
+	revoke("ann", "", certificate.ReasonApprovalRevoked)
+
+	// Under rules 3, the first resource in byte order does.
+	h = newHarnessWithRules(t, certificate.Rules3)
 	approval = h.submit("ann", newFleet("pump.start", units[:2]...), permitted)
 	h.redeemResource(approval, units[1], permitted)
 	revoke("ann", units[0], permitted)

@@ -42,7 +42,11 @@ func BuildGenesisEntries(spec GenesisSpec) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := buildGenesisRegistry(encoded); err != nil {
+	registry, err := buildGenesisRegistry(encoded)
+	if err == nil && exportedRules == 0 { // a successor also keeps the policy in force
+		err = registry.policy.CheckSpelling()
+	}
+	if err != nil {
 		return nil, err
 	}
 	var entries [][]byte

@@ -211,6 +211,9 @@ func (e *executor) applyChanges(encoded []byte) error {
 	e.layer.seals = e.layer.seals || !slices.Equal(e.registry.leaderOrder, e.checked.registry.leaderOrder)
 	e.switchesRules = e.switchesRules || e.checked.switchesRules
 	e.installRegistry(e.checked.registry, e.checked.changes)
+	if !e.checked.onlySuspends {
+		e.scheduleRecheck()
+	}
 	if next := e.checked.membership; next != nil {
 		e.members = e.members.withMembership(next, e.time)
 		e.layer.nextMembership, e.layer.seals = next, true
@@ -289,14 +292,23 @@ func (d *Directory) listGovernanceRequirements() []certificate.Requirement {
 	return []certificate.Requirement{{Role: certificate.RoleAdministrator, Count: uint8(d.registry.threshold - 1)}}
 }
 
+// awaitsResumption reports whether pending is a proposal whose proposer or key is suspended, but not revoked.
+// From Rules4 that does not deny it, because one administrator can suspend another.
+func (d *Directory) awaitsResumption(pending *Pending) bool {
+	if d.Rules() < certificate.Rules4 || pending.isAction() {
+		return false
+	}
+	return max(d.getRequester(pending).Status, d.registry.getKeyStatus(pending.Request.Principal, pending.Request.KeyID)) == StatusSuspended
+}
+
 // decideReviewedGovernance gives no single administrator a veto, with which a
 // stolen key could block its own revocation. Reviewers deny a change set only
 // once the others cannot reach the threshold.
-func (e *executor) decideReviewedGovernance(proposer *Principal, pending *Pending) (decision certificate.Decision, isFinal bool) {
+func (e *executor) decideReviewedGovernance(proposer *Principal, pending *Pending, mayApprove bool) (decision certificate.Decision, isFinal bool) {
 	if !proposer.HasRole(certificate.RoleAdministrator) {
 		return deny(certificate.ReasonNotAdministrator), true
 	}
-	if reviewers, ok := assignReviewers(e.listGovernanceRequirements(), e.listReviewers(pending, true)); ok {
+	if reviewers, ok := assignReviewers(e.listGovernanceRequirements(), e.listReviewers(pending, true)); ok && mayApprove {
 		decision = e.decideChanges(pending.Changes, pending.Index)
 		if decision.Reviewers = listNames(reviewers); decision.Outcome == certificate.OutcomeAccepted {
 			decision.Reason = certificate.ReasonReviewed

@@ -43,7 +43,7 @@ type Input struct {
 	cost        atomic.Pointer[costRecord]
 	evaluation  atomic.Pointer[evaluationRecord]
 	fleet       atomic.Pointer[fleetRecord]
-	content     atomic.Pointer[contentRecord]
+	content     atomic.Pointer[fleetEstimate]
 	// changes caches the summary of a governance request, whose parts are named by their hashes.
 	changes  atomic.Pointer[changeSummary]
 	precheck atomic.Pointer[precheck]

@@ -20,13 +20,18 @@ func makeKeyRowKey(principal string, id certificate.KeyID) string {
 	return string(binary.BigEndian.AppendUint32([]byte(principal+" "), uint32(id)))
 }
 
-func (r *registry) isKeyActive(name string, id certificate.KeyID) bool {
-	principal, ok := r.principals.Get(name)
-	if !ok {
-		return false
+// getKeyStatus returns StatusRevoked for a key that is not registered.
+func (r *registry) getKeyStatus(name string, id certificate.KeyID) Status {
+	if principal, ok := r.principals.Get(name); ok {
+		if key := principal.findKey(id); key != nil {
+			return key.Status
+		}
 	}
-	key := principal.findKey(id)
-	return key != nil && key.Status == StatusActive
+	return StatusRevoked
+}
+
+func (r *registry) isKeyActive(name string, id certificate.KeyID) bool {
+	return r.getKeyStatus(name, id) == StatusActive
 }
 
 // installRegistry replaces the registry by next, which is the result of changes.
@@ -67,7 +72,13 @@ func (d *Directory) isReviewerInactive(name string, approvalIndex uint64) bool {
 		}
 	}
 	principal, ok := d.FindPrincipal(name)
-	return !ok || !principal.canSign()
+	return !ok || !principal.canSign() || approvalIndex < d.rules4Index && d.hasUndatedDeactivation(principal)
+}
+
+// mayBecomeActive reports whether a key is active or, from Rules4, could be resumed.
+func (r *registry) mayBecomeActive(name string, id certificate.KeyID) bool {
+	status := r.getKeyStatus(name, id)
+	return status == StatusActive || status == StatusSuspended && r.rules >= certificate.Rules4
 }
 
 // recordPendingRevocations records the keys that the changes of pending would revoke.
@@ -75,7 +86,7 @@ func (e *executor) recordPendingRevocations(pending *Pending, changes certificat
 	for i := range changes {
 		if change := &changes[i]; change.Kind == certificate.ChangeRevoke {
 			for _, key := range change.Keys {
-				if !e.registry.isKeyActive(change.Name, key.ID()) {
+				if !e.registry.mayBecomeActive(change.Name, key.ID()) {
 					continue
 				}
 				rowKey, index := makeKeyRowKey(change.Name, key.ID()), pending.Index

@@ -37,7 +37,11 @@ func (d *Directory) tryChangeSet(encoded []byte, proposedAt uint64) (*changeResu
 	if err := cmp.Or(err, d.checkPreconditions(changes, proposedAt), d.registry.checkChangeNames(changes)); err != nil {
 		return nil, err
 	}
-	return d.tryChanges(changes)
+	result, err := d.tryChanges(changes)
+	if err == nil && result.setsPolicy && d.Rules() >= certificate.Rules4 {
+		err = result.registry.policy.CheckSpelling()
+	}
+	return result, err
 }
 
 // runPrecheck checks the change set that an authentic input proposes or reviews,

@@ -1,23 +1,63 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
 )
 
-// ListRemainingRequirements returns the reviewers that pending still needs under
-// the policy and the keys in force. Where a reviewer could fill either of two
-// roles, it gives one of the smallest answers.
-func (d *Directory) ListRemainingRequirements(pending *Pending) (remaining []certificate.Requirement) {
-	required := d.listGovernanceRequirements()
-	if pending.Request.IsFleet() {
-		required = pending.Requirements // as in CanReview
-	} else if pending.isAction() {
-		requester, _ := d.FindPrincipal(pending.Request.Principal) // principals are never removed
-		required = d.evaluateAction(requester, pending.input).Requirements
+// Progress describes a pending request under the policy and the keys in force.
+type Progress struct {
+	// Remaining are the reviewers that the request still needs. Where a reviewer
+	// could fill either of two roles, it is one of the smallest answers.
+	Remaining []certificate.Requirement
+	// UncountedReviewers are the principals whose accepted review does not count now.
+	UncountedReviewers []string
+	// BlockingReason is the result of CheckPending, or else the policy's reason to deny the request, or 0.
+	BlockingReason certificate.Reason
+}
+
+// GetProgress describes pending with the rules that decide it.
+func (d *Directory) GetProgress(pending *Pending) Progress {
+	if pending.isAction() && !d.canEvaluate(pending) { // every review is refused for its cost
+		return Progress{Remaining: pending.Requirements, BlockingReason: cmp.Or(d.CheckPending(pending), certificate.ReasonCapacityExceeded)}
 	}
-	approvers := d.listApprovers(pending)
+	required, denial := d.findRequirements(pending)
+	progress := Progress{Remaining: d.listUnfilledRequirements(pending, required), BlockingReason: cmp.Or(d.CheckPending(pending), denial)}
+	if len(required) == 0 {
+		required = pending.Requirements // as in isEligibleReviewer
+	}
+	counted := append(d.listApprovers(pending), d.listReviewers(pending, false)...)
+	for _, review := range pending.Reviews {
+		reviewer, _ := d.FindPrincipal(review.Principal) // a principal is never removed
+		if !slices.Contains(counted, reviewer) || !slices.ContainsFunc(required, reviewer.meetsRequirement) {
+			progress.UncountedReviewers = append(progress.UncountedReviewers, review.Principal)
+		}
+	}
+	return progress
+}
+
+// findRequirements returns the reviewers that pending needs now, or the policy's reason to deny it.
+func (d *Directory) findRequirements(pending *Pending) (required []certificate.Requirement, denial certificate.Reason) {
+	if !pending.isAction() {
+		return d.listGovernanceRequirements(), 0
+	}
+	result := d.evaluatePending(pending)
+	if !result.IsAllowed {
+		return nil, result.Reason
+	}
+	return result.Requirements, 0
+}
+
+// ListRemainingRequirements returns Progress.Remaining.
+func (d *Directory) ListRemainingRequirements(pending *Pending) []certificate.Requirement {
+	return d.GetProgress(pending).Remaining
+}
+
+// listUnfilledRequirements returns the part of required that the approvers of pending do not fill.
+func (d *Directory) listUnfilledRequirements(pending *Pending, required []certificate.Requirement) (remaining []certificate.Requirement) {
+	approvers := d.selectApprovers(pending, required)
 	var filled []certificate.Requirement
 	for _, requirement := range required {
 		for ; requirement.Count > 0; requirement.Count-- {

@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -57,15 +58,17 @@ func estimateChanges(changes certificate.ChangeSet, size int, limit time.Duratio
 	return work
 }
 
-// changeSummary is what metering needs of a change set.
+// changeSummary is what metering and rechecks need of a change set.
 type changeSummary struct {
-	work  time.Duration
-	rules certificate.RulesVersion
+	work           time.Duration
+	rules          certificate.RulesVersion
+	setsMembership bool
 }
 
 func newChangeSummary(encoded []byte, rules certificate.RulesVersion) *changeSummary {
 	changes, _ := parseNewChangeSet(encoded, rules) // if it fails, the request is denied after that step
-	return &changeSummary{estimateChanges(changes, len(encoded), maxChangeSetCost*changeUnitWork), rules}
+	setsMembership := slices.ContainsFunc(changes, func(change certificate.Change) bool { return change.Kind == certificate.ChangeSetMembership })
+	return &changeSummary{estimateChanges(changes, len(encoded), maxChangeSetCost*changeUnitWork), rules, setsMembership}
 }
 
 // summarizeChanges parses encoded, which is the change set of input i, on the first call.
@@ -144,27 +147,9 @@ func (d *Directory) checkContentCost(input *Input) error {
 	return d.checkFleet(input)
 }
 
-// contentRecord is the result of checkContentCost under one registry.
-type contentRecord struct {
-	registry *registry
-	err      error
-}
-
-func (d *Directory) checkContentOnce(input *Input) error {
-	if kind := input.request.Kind; kind == certificate.RequestAction && !input.request.IsFleet() {
-		return nil
-	}
-	record := input.content.Load()
-	if record == nil || record.registry != d.registry {
-		record = &contentRecord{d.registry, d.checkContentCost(input)}
-		input.content.Store(record)
-	}
-	return record.err
-}
-
 // PrepareCheck does the slow part of Check for an authentic input, which keeps the results. It is safe for concurrent use.
 func (m *Machine) PrepareCheck(input *Input) {
 	if _, err := m.Directory().checkCost(input); err == nil && input.Request() != nil {
-		_ = m.Directory().checkContentOnce(input) // Check reports it
+		_ = m.Directory().checkContentCost(input) // Check reports it
 	}
 }

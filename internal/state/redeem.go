@@ -34,12 +34,18 @@ type citedApproval struct {
 	resource string
 	// useKey is wholeKey, followed by the index of the resource if it is one of a fleet.
 	useKey, wholeKey string
+	// effects are those of an approval of a single resource. isLeaseExempt replaces them for a resource of a fleet.
+	effects       []certificate.Effect
+	isLeaseExempt bool
 }
 
 // citeApproval cites the approval of a single resource in entry, which is at index.
 func citeApproval(entry *certificate.Entry, index uint64) citedApproval {
 	key := entry.Request.Key()
-	return citedApproval{entry.Request, index, entry.ExpiresAt(), entry.Decision.Reviewers, entry.Request.Resource, string(key[:]), string(key[:])}
+	return citedApproval{
+		request: entry.Request, index: index, expiry: entry.ExpiresAt(), reviewers: entry.Decision.Reviewers,
+		resource: entry.Request.Resource, useKey: string(key[:]), wholeKey: string(key[:]), effects: entry.Decision.Effects,
+	}
 }
 
 // citeFleet cites one resource of the fleet approval target, or all if resource is "". With
@@ -53,13 +59,17 @@ func (d *Directory) citeFleet(target *certificate.Target, action, resource strin
 	if fleet.digest != target.Digest || fleet.input.request.Action != action {
 		return cited, certificate.ReasonDigestMismatch
 	}
-	cited = citedApproval{&fleet.input.request, fleet.index, found.expiry, fleet.reviewers, resource, string(key[:]), string(key[:])}
+	cited = citedApproval{
+		request: &fleet.input.request, index: fleet.index, expiry: found.expiry, reviewers: fleet.reviewers,
+		resource: resource, useKey: string(key[:]), wholeKey: string(key[:]),
+	}
 	if resource != "" {
 		offset, isApproved := slices.BinarySearch(fleet.resources, resource)
 		if !isApproved {
 			return cited, certificate.ReasonResourceNotApproved
 		}
 		cited.useKey = string(binary.BigEndian.AppendUint16(key[:], uint16(offset)))
+		cited.isLeaseExempt = offset < len(fleet.isLeaseExempt) && fleet.isLeaseExempt[offset]
 	}
 	return cited, 0
 }
@@ -76,14 +86,23 @@ func isOwnRevocation(request *certificate.Request) bool {
 	return request.Kind == certificate.RequestRevoke && request.Principal == request.Target.Principal
 }
 
-// isUseReservable reports whether the row of request counts against its principal once the shared pool is full.
+// isUseReservable reports whether the row of request counts against a principal once the shared pool is full.
 func (d *Directory) isUseReservable(request *certificate.Request) bool {
 	return d.Rules() >= certificate.Rules2 || isOwnRevocation(request)
 }
 
+// getUseOwner returns the principal against whom the row of request counts. From Rules4 it is the approval's
+// requester, since requesters could otherwise exhaust a device's rows by presenting their approvals to it.
+func (d *Directory) getUseOwner(request *certificate.Request) string {
+	if d.Rules() >= certificate.Rules4 {
+		return request.Target.Principal
+	}
+	return request.Principal
+}
+
 func (d *Directory) hasCapacityForUse(request *certificate.Request, key string) bool {
 	if d.isUseReservable(request) {
-		return d.uses.hasCapacityFor(request.Principal, d.getRowLimits(sharedUseCount), key)
+		return d.uses.hasCapacityFor(d.getUseOwner(request), d.getRowLimits(sharedUseCount), key)
 	}
 	return d.uses.countRows() < maxUseCount
 }
@@ -116,8 +135,12 @@ func (d *Directory) findEarlierUse(cited *citedApproval) (earlier use, ok bool) 
 		found, ok = d.uses.get(cited.wholeKey, d.time)
 	case cited.resource == "" && d.uses.countPrefix(cited.wholeKey) == cited.request.Resources.Len():
 		for _, found := range d.uses.scan(cited.wholeKey) {
-			return found.value, true
+			// From Rules4, a fleet counts as revoked only if none of its resources was redeemed.
+			if earlier = found.value; !earlier.isRevoked || d.Rules() < certificate.Rules4 {
+				break
+			}
 		}
+		return earlier, true
 	}
 	return found.value, ok
 }
@@ -167,7 +190,28 @@ func (d *Directory) checkUnused(cited *citedApproval) (denial certificate.Decisi
 	return denyBecauseOf(certificate.ReasonAlreadyRedeemed, earlier.index), isUsed
 }
 
-// checkUnblocked returns the denial for an unused approval that cannot be redeemed in this state.
+// newApprovedRequest returns the action that cited approves, for the cited resource.
+func (d *Directory) newApprovedRequest(cited *citedApproval) policy.Request {
+	requester, _ := d.FindPrincipal(cited.request.Principal) // a principal is never removed
+	request := d.newActionRequest(requester, cited.request)
+	request.Resource = cited.resource
+	return request
+}
+
+// isLeaseExemptUse reports whether cited approves an operation that leases do not limit. From Rules4, they do not limit its redemption either.
+func (d *Directory) isLeaseExemptUse(cited *citedApproval) bool {
+	isExempt := func(effect certificate.Effect) bool {
+		if effect.Kind != certificate.EffectRelease {
+			return effect.Kind == certificate.EffectFreeze || effect.Kind == certificate.EffectUnfreeze
+		}
+		// A release and a break have the same effect, so only the policy tells them apart.
+		_, operations := d.Policy().FindPossibleObligations(d.newApprovedRequest(cited))
+		return operations&(policy.ReleaseLease|policy.BreakLease) == policy.BreakLease
+	}
+	return d.Rules() >= certificate.Rules4 && (cited.isLeaseExempt || slices.ContainsFunc(cited.effects, isExempt))
+}
+
+// checkUnblocked returns the denial for an unused resource of an approval that cannot be redeemed in this state.
 func (d *Directory) checkUnblocked(cited *citedApproval) (denial certificate.Decision, isDenied bool) {
 	denial = denyBecauseOf(certificate.ReasonRequesterInactive, cited.index)
 	if _, reason := d.checkSigner(cited.request.Principal, cited.request.KeyID); reason != 0 {
@@ -179,16 +223,36 @@ func (d *Directory) checkUnblocked(cited *citedApproval) (denial certificate.Dec
 			denial.Reviewers = append(denial.Reviewers, name)
 		}
 	}
+	if d.hasUnknownReviewers(cited) {
+		if name, ok := d.findInactiveCandidate(cited); ok {
+			denial.Reviewers = []string{name}
+		}
+	}
 	if len(denial.Reviewers) > 0 {
 		return denial, true
 	}
 	index, isLeased := d.findLeaseConflict(cited.request.Principal, cited.resource, 0)
-	return denyBecauseOf(certificate.ReasonLeaseHeld, index), isLeased && cited.resource != ""
+	return denyBecauseOf(certificate.ReasonLeaseHeld, index), isLeased && !d.isLeaseExemptUse(cited)
+}
+
+// checkFleetUnblocked returns a denial if none of the unused resources of the approved fleet can be redeemed in this state.
+func (d *Directory) checkFleetUnblocked(fleet *certificate.Request) (denial certificate.Decision, isDenied bool) {
+	target := fleet.AsTarget()
+	for resource := range fleet.Resources.All() {
+		cited, _ := d.citeFleet(&target, fleet.Action, resource) // the caller has found the approval
+		if _, isUsed := d.findEarlierUse(&cited); isUsed {
+			continue
+		}
+		if denial, isDenied = d.checkUnblocked(&cited); !isDenied {
+			break
+		}
+	}
+	return denial, isDenied
 }
 
 // CheckRedeemable returns the denial that every redemption of approval, which is the
 // entry at index, would get in this state. resource selects one resource of a fleet;
-// "" asks about all that are unused, and then ignores leases. The reasons are
+// "" asks about all that are unused. The reasons are
 // approval_expired, already_redeemed and approval_revoked, which are permanent;
 // requester_inactive, whose Reviewers name the inactive reviewers if the requester is
 // active; lease_held; and resource_not_approved. The policy can still deny a redemption.
@@ -200,7 +264,11 @@ func (d *Directory) CheckRedeemable(approval *certificate.Entry, index uint64, r
 			return denyBecauseOf(reason, index), true
 		}
 	}
-	if denial, isDenied = d.checkUnused(&cited); !isDenied {
+	switch denial, isDenied = d.checkUnused(&cited); {
+	case isDenied:
+	case cited.resource == "":
+		denial, isDenied = d.checkFleetUnblocked(cited.request)
+	default:
 		denial, isDenied = d.checkUnblocked(&cited)
 	}
 	if !isDenied {
@@ -217,7 +285,7 @@ func (e *executor) applyUse(input *Input) error {
 	}
 	value := use{request.Kind == certificate.RequestRevoke, e.logSize}
 	if e.isUseReservable(request) {
-		e.uses.putFor(cited.useKey, request.Principal, sharedUseCount, value, cited.expiry)
+		e.uses.putFor(cited.useKey, e.getUseOwner(request), sharedUseCount, value, cited.expiry)
 	} else {
 		e.uses.put(cited.useKey, value, cited.expiry)
 	}

@@ -100,6 +100,10 @@ type registry struct {
 	// encoded caches the registry's part of a snapshot, which is most of it.
 	encodeOnce sync.Once
 	encoded    []byte
+
+	// inactiveHolders caches the result of listInactiveHolders, by role.
+	inactiveHoldersOnce sync.Once
+	inactiveHolders     map[string][]string
 }
 
 func newRegistry(rules certificate.RulesVersion) *registry {

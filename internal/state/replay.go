@@ -28,6 +28,7 @@ func (m *Machine) ApplyBlock(block *certificate.Block) error {
 	}
 	m.window.expire(block.Time)
 	e := newExecutor(committed, blockContext, nil)
+	e.takeDueRechecks() // their decisions are among the entries
 	window := &m.window
 	if m.skipsDeduplication {
 		window = nil

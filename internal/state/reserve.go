@@ -14,21 +14,41 @@ import (
 const (
 	maxReservedRowCount     = 1 << 15
 	maxPrincipalReservation = 128
+	// guaranteedShareCount is the number of principals that it takes, from Rules4, to deny
+	// another one their share of the reserved rows. A share holds the rows of a full fleet.
+	guaranteedShareCount = 16
 )
 
 // rowLimits are the sizes of a table's pools.
 type rowLimits struct {
 	shared, reserved int
 	// isProportional also lets a principal hold as many reserved rows as stay free.
-	// Then n principals leave a share of 1 / (n + 1), which can hold a fleet's rows.
+	// Each principal in a sequence can then halve the free rows.
 	isProportional bool
+	// hasGuarantees adds two pools that the proportional rule cannot use: one for
+	// the principals within their share, and one for those within maxPrincipalReservation.
+	hasGuarantees bool
+}
+
+// admitsReservation reports whether a principal may hold ownCount of totalCount reserved rows.
+func (l rowLimits) admitsReservation(ownCount, totalCount int) bool {
+	freeCount := l.reserved - totalCount
+	switch {
+	case l.hasGuarantees && ownCount <= maxPrincipalReservation:
+		return totalCount <= 2*l.reserved+maxReservedRowCount
+	case l.hasGuarantees && ownCount <= l.reserved/guaranteedShareCount:
+		return totalCount <= 2*l.reserved
+	case ownCount <= maxPrincipalReservation:
+		return freeCount >= 0
+	}
+	return l.isProportional && ownCount <= freeCount
 }
 
 func (d *Directory) getRowLimits(shared int) rowLimits {
 	if d.Rules() < certificate.Rules2 {
 		return rowLimits{shared: shared, reserved: maxReservedRowCount}
 	}
-	return rowLimits{shared, shared, true}
+	return rowLimits{shared: shared, reserved: shared, isProportional: true, hasGuarantees: d.Rules() >= certificate.Rules4}
 }
 
 // needsReservation reports whether a write of key would charge principal for one more row.
@@ -64,8 +84,7 @@ func (t *table[V]) hasCapacityFor(principal string, limits rowLimits, keys ...st
 		}
 	}
 	ownCount, _ := t.trees.reservedCounts.Get(principal)
-	ownCount, freeCount := ownCount+addedCount, limits.reserved-t.countReservedRows()-addedCount
-	return addedCount == 0 || freeCount >= 0 && (ownCount <= maxPrincipalReservation || limits.isProportional && ownCount <= freeCount)
+	return addedCount == 0 || limits.admitsReservation(ownCount+addedCount, t.countReservedRows()+addedCount)
 }
 
 // putFor is put, and charges principal if the row is outside the shared pool.

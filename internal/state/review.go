@@ -94,22 +94,66 @@ func (e *executor) removePending(request *certificate.Request) *Pending {
 
 // CanReview reports whether principal may review pending: it is not the
 // requester, and has a role that the pending entry or the current policy asks for.
-// Only the entry counts for a fleet, whose evaluation costs too much for a listing.
+// Before Rules4, only the entry counts for a fleet. isEligibleReviewer decides a review.
 func (d *Directory) CanReview(principal *Principal, pending *Pending) bool {
 	if principal.Name == pending.Request.Principal {
 		return false
 	}
-	hasRole := func(requirement certificate.Requirement) bool { return principal.HasRole(requirement.Role) }
-	if slices.ContainsFunc(pending.Requirements, hasRole) {
+	if slices.ContainsFunc(pending.Requirements, principal.meetsRequirement) {
 		return true
 	}
-	requester, ok := d.FindPrincipal(pending.Request.Principal)
-	if !ok || !pending.isAction() || pending.Request.IsFleet() {
+	// A listing asks this of every pending request, and the scopes rule most of them out.
+	return d.mayRequireRole(principal, pending) && d.canEvaluate(pending) && slices.ContainsFunc(d.evaluatePending(pending).Requirements, principal.meetsRequirement)
+}
+
+func (p *Principal) meetsRequirement(requirement certificate.Requirement) bool {
+	return p.HasRole(requirement.Role)
+}
+
+// mayRequireRole reports whether the scopes of the policy allow that pending needs a role of principal.
+func (d *Directory) mayRequireRole(principal *Principal, pending *Pending) bool {
+	if pending.Request.IsFleet() {
+		return d.Rules() >= certificate.Rules4 && d.Policy().MayRequireForAction(pending.Request.Action, principal.meetsRequirement)
+	}
+	return pending.isAction() && d.Policy().MayRequire(d.newActionRequest(d.getRequester(pending), pending.Request), principal.meetsRequirement)
+}
+
+// isPossibleReviewer is a necessary condition of CanReview that evaluates no policy.
+func (d *Directory) isPossibleReviewer(principal *Principal, pending *Pending) bool {
+	return principal.Name != pending.Request.Principal &&
+		(slices.ContainsFunc(pending.Requirements, principal.meetsRequirement) || d.mayRequireRole(principal, pending))
+}
+
+// isEligibleReviewer is CanReview, but from Rules4 the roles of an action's
+// pending entry count only while the policy asks for none.
+func (e *executor) isEligibleReviewer(principal *Principal, pending *Pending) bool {
+	if !e.isPossibleReviewer(principal, pending) {
 		return false
 	}
-	// A listing asks this of every pending request, and the scopes rule most of them out.
-	request := d.newActionRequest(requester, pending.Request)
-	return d.Policy().MayRequire(request, hasRole) && slices.ContainsFunc(d.Policy().Evaluate(request).Requirements, hasRole)
+	hasEntryRole := slices.ContainsFunc(pending.Requirements, principal.meetsRequirement)
+	if hasEntryRole && (e.Rules() < certificate.Rules4 || !pending.isAction()) {
+		return true
+	}
+	required := e.evaluatePendingOnce(pending).Requirements
+	return slices.ContainsFunc(required, principal.meetsRequirement) || hasEntryRole && len(required) == 0
+}
+
+func (d *Directory) getRequester(pending *Pending) *Principal {
+	requester, _ := d.FindPrincipal(pending.Request.Principal) // a principal is never removed
+	return requester
+}
+
+// evaluatePending evaluates a pending action under the policy in force.
+func (d *Directory) evaluatePending(pending *Pending) *verdict {
+	return new(d.evaluateAction(d.getRequester(pending), pending.input))
+}
+
+// evaluatePendingOnce lets a review and the decision that follows it share one evaluation.
+func (e *executor) evaluatePendingOnce(pending *Pending) *verdict {
+	if e.evaluatedInput != pending.input {
+		e.evaluatedInput, e.evaluated = pending.input, e.evaluatePending(pending)
+	}
+	return e.evaluated
 }
 
 func (e *executor) decideReviewOrCancel(principal *Principal, request *certificate.Request) certificate.Decision {
@@ -127,9 +171,9 @@ func (e *executor) decideReviewOrCancel(principal *Principal, request *certifica
 		denial = certificate.ReasonNotRequester
 	case isRequester:
 		denial = certificate.ReasonSelfReview
-	case !e.CanReview(principal, pending):
+	case !e.isEligibleReviewer(principal, pending):
 		denial = certificate.ReasonNotReviewer
-	case e.hasValidReview(principal, pending):
+	case e.hasValidReview(principal, pending) && !e.isWithdrawal(principal, pending, request):
 		denial = certificate.ReasonAlreadyReviewed
 	default:
 		if result := e.evaluateReview(principal, pending); !result.IsAllowed {
@@ -172,7 +216,12 @@ func (d *Directory) hasValidReview(principal *Principal, pending *Pending) bool 
 	return slices.Contains(d.listReviewers(pending, true), principal) || slices.Contains(d.listReviewers(pending, false), principal)
 }
 
-// applyReview replaces the principal's earlier review, whose key is no longer active.
+// isWithdrawal reports whether review is a denial that replaces the approval of principal, as it does from Rules4.
+func (d *Directory) isWithdrawal(principal *Principal, pending *Pending, review *certificate.Request) bool {
+	return d.Rules() >= certificate.Rules4 && !review.Approve && slices.Contains(d.listReviewers(pending, true), principal)
+}
+
+// applyReview replaces the principal's earlier review, which is withdrawn or whose key is no longer active.
 func (e *executor) applyReview(request *certificate.Request) error {
 	previous, ok := e.FindPending(request.Target.Principal, request.Target.ID)
 	if !ok {
@@ -200,6 +249,31 @@ func (d *Directory) listApprovers(pending *Pending) []*Principal {
 	return slices.DeleteFunc(d.listReviewers(pending, true), func(reviewer *Principal) bool { return !d.evaluateReview(reviewer, pending).IsAllowed })
 }
 
+// selectApprovers returns approvers of a pending action who fill as much of requirements as all of them do.
+//
+// From Rules4 it evaluates the forbids on reviews only for an approver who would fill one more role, so that
+// surplus approvals cannot make the next review too costly. Forbidden approvers could still add work without
+// a bound, so it stops at a limit, and starts with the latest reviews, which passed those forbids most recently.
+func (d *Directory) selectApprovers(pending *Pending, requirements []certificate.Requirement) []*Principal {
+	if d.Rules() < certificate.Rules4 || !d.hasReviewRules(pending) {
+		return d.listApprovers(pending)
+	}
+	selected, remainingWork := newRoleMatching(requirements), getReviewWorkLimit(pending)
+	for _, approver := range slices.Backward(d.listReviewers(pending, true)) {
+		extended, ok := selected.withReviewer(approver)
+		if !ok {
+			continue
+		}
+		if remainingWork -= d.estimateReviewRules(approver, pending, remainingWork); remainingWork < 0 {
+			break
+		}
+		if d.evaluateReview(approver, pending).IsAllowed {
+			selected = extended
+		}
+	}
+	return selected.listReviewers()
+}
+
 // addFollowingDecision adds the final decision, if any, that a review or a cancellation causes.
 func (e *executor) addFollowingDecision(request *certificate.Request, decision *certificate.Decision) {
 	// A repeated review counts for nothing, but a policy change may have made the earlier ones enough.
@@ -210,7 +284,7 @@ func (e *executor) addFollowingDecision(request *certificate.Request, decision *
 	pending, _ := e.FindPending(request.Target.Principal, request.Target.ID)
 	if request.Kind == certificate.RequestCancel {
 		e.addFinalDecision(pending, deny(certificate.ReasonCancelled))
-	} else if final, ok := e.decideReviewed(pending); ok {
+	} else if final, ok := e.decideReviewed(pending, request.Approve || e.Rules() < certificate.Rules4); ok {
 		e.addFinalDecision(pending, final)
 	}
 }
@@ -221,23 +295,30 @@ func (e *executor) addFinalDecision(pending *Pending, decision certificate.Decis
 }
 
 // decideReviewed decides pending under the policy and keys in force, if its reviews are enough.
-func (e *executor) decideReviewed(pending *Pending) (decision certificate.Decision, isFinal bool) {
+// If mayApprove is false, its approvals are not considered.
+func (e *executor) decideReviewed(pending *Pending, mayApprove bool) (decision certificate.Decision, isFinal bool) {
+	if e.awaitsResumption(pending) {
+		return e.decideReviewedGovernance(e.getRequester(pending), pending, false)
+	}
 	requester, denial := e.checkSigner(pending.Request.Principal, pending.Request.KeyID)
 	if denial != 0 {
 		return deny(denial), true
 	}
 	if !pending.isAction() {
-		return e.decideReviewedGovernance(requester, pending)
+		return e.decideReviewedGovernance(requester, pending, mayApprove)
 	}
 	if deniers := e.listReviewers(pending, false); len(deniers) > 0 {
 		return denyByReviewers(deniers), true
 	}
-	result := e.evaluateAction(requester, pending.input)
-	reviewers, ok := assignReviewers(result.Requirements, e.listApprovers(pending))
+	if !mayApprove {
+		return decision, false
+	}
+	result := e.evaluatePendingOnce(pending)
+	reviewers, ok := assignReviewers(result.Requirements, e.selectApprovers(pending, result.Requirements))
 	if !ok {
 		return decision, false
 	}
-	decision = e.concludeAction(pending.Request, &result)
+	decision = e.concludeAction(pending.Request, result)
 	if decision.Reviewers = listNames(reviewers); decision.Outcome == certificate.OutcomeApproved && len(reviewers) > 0 {
 		decision.Reason = certificate.ReasonReviewed
 	}
@@ -254,38 +335,4 @@ func listNames(principals []*Principal) (names []string) {
 	}
 	slices.Sort(names)
 	return names[:min(len(names), certificate.MaxReviewerCount)]
-}
-
-// assignReviewers finds a different candidate for each required reviewer. It is
-// a bipartite matching by augmenting paths: a greedy choice could assign the
-// only manager to the engineer's slot.
-func assignReviewers(requirements []certificate.Requirement, candidates []*Principal) (assigned []*Principal, ok bool) {
-	roles := make([]string, len(candidates)) // the role that each candidate fills, or ""
-	var fillRole func(role string, visited []bool) bool
-	fillRole = func(role string, visited []bool) bool {
-		for i, candidate := range candidates {
-			if visited[i] || !candidate.HasRole(role) {
-				continue
-			}
-			visited[i] = true
-			if roles[i] == "" || fillRole(roles[i], visited) {
-				roles[i] = role
-				return true
-			}
-		}
-		return false
-	}
-	for _, requirement := range requirements {
-		for range requirement.Count {
-			if !fillRole(requirement.Role, make([]bool, len(candidates))) {
-				return nil, false
-			}
-		}
-	}
-	for i, role := range roles {
-		if role != "" {
-			assigned = append(assigned, candidates[i])
-		}
-	}
-	return assigned, true
 }

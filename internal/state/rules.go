@@ -105,6 +105,10 @@ func (e *executor) switchRulesIfDue() {
 		e.markChanged(untrackedSubject)
 	}
 	e.registry, e.members, e.layer.seals = next, e.members.withReady(), true
+	if e.Rules() == certificate.Rules4 {
+		e.rules4Index = e.logSize
+		e.recordEarlierRevocations()
+	}
 }
 
 // explainUnknownRules adds the likely cause to an entry that differs from the

@@ -17,7 +17,7 @@ import (
 // is in the notation of docs/formats-entries.md. bytes32 has a u32 length, and
 // list32<T> a u32 count:
 //
-//	snapshot = "bulwark/snapshot/v3\0" ‖ council_id ‖ time ‖ log_size: u64 ‖ next_epoch: u64
+//	snapshot = "bulwark/snapshot/v4\0" ‖ council_id ‖ time ‖ log_size: u64 ‖ next_epoch: u64
 //	           ‖ window_marks: list<expiry: time ‖ index: u64>
 //	           ‖ registry: bytes32 holding a change_set
 //	           ‖ membership: bytes32 ‖ retired: list<membership: bytes32 ‖ expiry: time>
@@ -31,8 +31,9 @@ import (
 //	           ‖ leases: table<holder: bytes8 ‖ index: u64>
 //	           ‖ freezes: table<nothing> ‖ proposers: table<nothing>
 //	           ‖ ready_members: list<id: u8> ‖ last_changes: table<index: u64>
-//	           ‖ fleet_approvals: table<index: u64 ‖ request: bytes16 ‖ reviewers: list<bytes8>>
+//	           ‖ fleet_approvals: table<index: u64 ‖ request: bytes16 ‖ reviewers: list<bytes8> ‖ is_lease_exempt: list<bool>>
 //	           ‖ key_deactivations: table<index: u64> ‖ revocation_proposals: table<index: u64>
+//	           ‖ rules_4_index: u64 ‖ recheck_index: u64 ‖ repeats_recheck: bool
 //	           ‖ only if a row is reserved: owners of the uses, quotas, leases and freezes, in that order
 //	pending  = index: u64 ‖ time ‖ deadline: time ‖ request: bytes16 ‖ change_set: bytes32 ‖ list<requirement>
 //	           ‖ reviews: list32<principal: bytes8 ‖ key_id: u32 ‖ approve: bool>
@@ -45,13 +46,16 @@ import (
 // A snapshot omits the deduplication window; the first mark gives the index from
 // which the log refills it.
 //
-// Before rules version 3 the magic has v2, and the snapshot lacks reviewers and the
+// Before rules version 4 the magic has v3, and the snapshot lacks is_lease_exempt,
+// rules_4_index, recheck_index and repeats_recheck.
+// Before version 3 the magic has v2, and the snapshot also lacks reviewers and the
 // last two tables. Under version 1 with no ready member it has v1, and the snapshot
 // also lacks ready_members, last_changes and fleet_approvals.
 const (
 	snapshotMagicV1 = "bulwark/snapshot/v1\x00"
 	snapshotMagicV2 = "bulwark/snapshot/v2\x00"
 	snapshotMagicV3 = "bulwark/snapshot/v3\x00"
+	snapshotMagicV4 = "bulwark/snapshot/v4\x00"
 )
 
 // getSnapshotMagic keeps an earlier version for every state that a release with
@@ -62,8 +66,10 @@ func (d *Directory) getSnapshotMagic() string {
 		return snapshotMagicV1
 	case d.Rules() < certificate.Rules3:
 		return snapshotMagicV2
+	case d.Rules() < certificate.Rules4:
+		return snapshotMagicV3
 	}
-	return snapshotMagicV3
+	return snapshotMagicV4
 }
 
 func (d *Directory) write(builder *cryptobyte.Builder) {
@@ -102,14 +108,22 @@ func (d *Directory) write(builder *cryptobyte.Builder) {
 		d.fleets.write(builder, func(fleet *fleetApproval) {
 			builder.AddUint64(fleet.index)
 			codec.AddBytes16(builder, fleet.input.encoded)
-			if d.getSnapshotMagic() == snapshotMagicV3 {
+			if d.Rules() >= certificate.Rules3 {
 				codec.AddList(builder, fleet.reviewers, func(name *string, builder *cryptobyte.Builder) { codec.AddString8(builder, *name) })
+			}
+			if d.Rules() >= certificate.Rules4 {
+				codec.AddList(builder, fleet.isLeaseExempt, func(isExempt *bool, builder *cryptobyte.Builder) { codec.AddBool(builder, *isExempt) })
 			}
 		})
 	}
-	if d.getSnapshotMagic() == snapshotMagicV3 {
+	if d.Rules() >= certificate.Rules3 {
 		d.keyDeactivations.write(builder, builder.AddUint64)
 		d.pendingRevocations.write(builder, builder.AddUint64)
+	}
+	if d.Rules() >= certificate.Rules4 {
+		builder.AddUint64(d.rules4Index)
+		builder.AddUint64(d.recheck.nextIndex)
+		codec.AddBool(builder, d.recheck.mustRepeat)
 	}
 	d.writeReservations(builder)
 }
@@ -138,7 +152,8 @@ func (d *Directory) read(input *cryptobyte.String, registryErr *error) bool {
 		d.leases.read(input, func(l *lease) bool { return l.read(input) }) &&
 		d.freezes.read(input, func(*struct{}) bool { return true }) &&
 		d.proposers.read(input, func(*struct{}) bool { return true }) &&
-		(string(magic) == snapshotMagicV1 || d.readVersion2(input)) && (string(magic) != snapshotMagicV3 || d.readVersion3(input)) &&
+		(string(magic) == snapshotMagicV1 || d.readVersion2(input)) && (d.Rules() < certificate.Rules3 || d.readVersion3(input)) &&
+		(d.Rules() < certificate.Rules4 || d.readVersion4(input)) &&
 		d.readReservations(input) && string(magic) == d.getSnapshotMagic()
 }
 
@@ -160,15 +175,22 @@ func (d *Directory) readVersion2(input *cryptobyte.String) bool {
 				return false
 			}
 			*fleet, err = d.newFleetApproval(index, request)
-			return err == nil && (d.getSnapshotMagic() != snapshotMagicV3 ||
+			return err == nil && (d.Rules() < certificate.Rules3 ||
 				codec.ReadList(input, &(*fleet).reviewers, certificate.MaxReviewerCount, func(name *string, input *cryptobyte.String) bool {
 					return codec.ReadString8(input, name)
+				})) && (d.Rules() < certificate.Rules4 ||
+				codec.ReadList(input, &(*fleet).isLeaseExempt, certificate.MaxFleetSize, func(isExempt *bool, input *cryptobyte.String) bool {
+					return codec.ReadBool(input, isExempt)
 				}))
 		})
 }
 
 func (d *Directory) readVersion3(input *cryptobyte.String) bool {
 	return d.keyDeactivations.read(input, input.ReadUint64) && d.pendingRevocations.read(input, input.ReadUint64)
+}
+
+func (d *Directory) readVersion4(input *cryptobyte.String) bool {
+	return input.ReadUint64(&d.rules4Index) && input.ReadUint64(&d.recheck.nextIndex) && codec.ReadBool(input, &d.recheck.mustRepeat)
 }
 
 func (r *registry) getEncoded() []byte {

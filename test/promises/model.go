@@ -206,21 +206,27 @@ func (m *model) decideReview(request *certificate.Request) prediction {
 		return denied
 	}
 	isRequester, isCancellation := request.Principal == pending.request.Principal, request.Kind == certificate.RequestCancel
-	mayReview := !isRequester && hasRole(request.Principal, pending.reviewerRole) && !slices.Contains(pending.approvers, request.Principal)
+	isRepeated := request.Approve && slices.Contains(pending.approvers, request.Principal)
+	mayReview := !isRequester && hasRole(request.Principal, pending.reviewerRole) && !isRepeated
 	if isCancellation && !isRequester || !isCancellation && !mayReview {
 		return denied
 	}
 	pending.approvers = append(pending.approvers, request.Principal)
-	switch {
-	case isCancellation || !request.Approve:
-		pending.final = denied
-	case m.countActiveApprovers(pending, pending.approvers) < pending.requiredCount:
-	case pending.request.Kind == certificate.RequestGovernance:
-		pending.final = m.decideApprovedProposal(pending)
-	default:
-		pending.final = approveFor(pending.request, defaultValidity)
+	if pending.final = denied; !isCancellation && request.Approve {
+		pending.final = m.decideByApprovals(pending)
 	}
 	return accepted
+}
+
+// decideByApprovals returns the zero prediction unless the approvals of pending are enough.
+func (m *model) decideByApprovals(pending *pendingRequest) prediction {
+	switch {
+	case m.countActiveApprovers(pending, pending.approvers) < pending.requiredCount:
+		return prediction{}
+	case pending.request.Kind == certificate.RequestGovernance:
+		return m.decideApprovedProposal(pending)
+	}
+	return approveFor(pending.request, defaultValidity)
 }
 
 // countActiveApprovers counts the principals of names that have approved pending and are not suspended.
@@ -237,6 +243,9 @@ func (m *model) countActiveApprovers(pending *pendingRequest, names []string) (c
 func (m *model) decidePending(entry *certificate.Entry) prediction {
 	pending := m.pending[getKey(entry.Request)]
 	delete(m.pending, getKey(entry.Request))
+	if pending != nil && pending.final == (prediction{}) && m.now < pending.deadline { // a resumption may have restored an approval
+		pending.final = m.decideByApprovals(pending)
+	}
 	switch {
 	case pending == nil, pending.final.Outcome == certificate.OutcomeApproved && m.countActiveApprovers(pending, entry.Decision.Reviewers) < pending.requiredCount:
 		return prediction{}

@@ -52,7 +52,9 @@ func checkStoredCouncil(t *testing.T, source release) {
 		if rules == certificate.Rules1 {
 			current.openGate("eng-0000", exitSuccess, "floodgate/north//0001 ", "ambiguous.cert")
 		}
-		checkResourceCountIsRefused(current)
+		if rules < certificate.Rules3 {
+			checkResourceCountIsRefused(current)
+		}
 		current.approveGovernance(current.proposeChange("set-rules", fmt.Sprint(rules+1)), exitSuccess)
 	}
 	waitUntilSwitched(current)

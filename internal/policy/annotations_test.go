@@ -1,0 +1,28 @@
+package policy
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+func TestMisspelledObligationIsRefusedOnlyInANewPolicy(t *testing.T) {
+	for name, isMisspelled := range map[string]bool{
+		"reviewesr": true, "reveiwer": true, "Reviewrs": true, "qouta": true, "validty": true, "break_glas": true, "review_perod": true, "leese": true, "freze": true,
+		"owner": false, "release": false, "ticket": false, "reviewed_by": false,
+	} {
+		text := fmt.Sprintf(`@%s("x") permit (principal, action, resource);`, name)
+		if _, err := Compile(text); (err != nil) != isMisspelled || err != nil && !strings.Contains(err.Error(), "@"+name) {
+			t.Errorf("Compile returned %v for @%s, expected an error: %t", err, name, isMisspelled)
+		}
+		inForce := require.Value(CompileUnder(certificate.LatestRules, text))
+		for _, warnings := range [][]string{inForce.Warnings(), require.Value(Compare("", text)).Warnings} {
+			if len(warnings) != 1 || !strings.Contains(warnings[0], "@"+name) {
+				t.Errorf("the warnings for @%s are %q, expected one that names it", name, warnings)
+			}
+		}
+	}
+}

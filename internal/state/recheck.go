@@ -1,0 +1,90 @@
+package state
+
+import (
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+// A governance change can make the reviews of a pending request enough: it may resume
+// a reviewer, grant a role, or relax the policy or the threshold. From Rules4, the blocks
+// after such a change visit the pending requests in log order, and decide those requests.
+
+// A block visits no more pending requests once it reaches either limit. No input pays for this work.
+const (
+	maxRecheckCount = 128
+	maxRecheckWork  = 64 * unitWork
+)
+
+// recheckCursor is the progress of a pass over the pending requests.
+type recheckCursor struct {
+	// nextIndex is the log index from which the pass continues, or 0 if no pass is running.
+	nextIndex uint64
+	// mustRepeat records a change during the pass. A restart could starve the newest requests.
+	mustRepeat bool
+}
+
+func (d *Directory) scheduleRecheck() {
+	if d.Rules() >= certificate.Rules4 {
+		d.recheck = recheckCursor{nextIndex: max(d.recheck.nextIndex, 1), mustRepeat: d.recheck.nextIndex > 1}
+	}
+}
+
+// isRecheckable excludes the proposals that must take effect with a review: the reviewer's command checks
+// that a new membership has a quorum at that moment, and a change set in parts needs a precheck.
+func (p *Pending) isRecheckable() bool {
+	if len(p.Reviews) == 0 || len(p.Request.Parts) > 0 {
+		return false
+	}
+	return p.isAction() || !p.input.summarizeChanges(p.Changes).setsMembership
+}
+
+// takeDueRechecks advances the cursor at the start of a block, and returns the requests
+// that the block examines. It evaluates no policy, because ApplyBlock also calls it.
+func (e *executor) takeDueRechecks() (due []*Pending) {
+	if e.recheck.nextIndex == 0 {
+		return nil
+	}
+	visitedCount, work := 0, time.Duration(0)
+	for pending := range e.IteratePending(e.recheck.nextIndex) {
+		if visitedCount == maxRecheckCount || work >= maxRecheckWork {
+			e.recheck.nextIndex = pending.Index
+			return due
+		}
+		if visitedCount++; pending.isRecheckable() {
+			due, work = append(due, pending), work+e.estimateRecheck(pending)
+		}
+	}
+	mustRepeat := e.recheck.mustRepeat
+	if e.recheck = (recheckCursor{}); mustRepeat {
+		e.scheduleRecheck()
+	}
+	return due
+}
+
+func (d *Directory) estimateRecheck(pending *Pending) time.Duration {
+	switch {
+	case !pending.isAction():
+		return maxRecheckWork // it must be the block's last, since it may change the estimates of the others
+	case pending.Request.IsFleet():
+		return time.Duration(getFleetCost(pending.Request.Resources)) * unitWork
+	}
+	// The requester stands in for the approvers.
+	return d.estimateReviewOrCancel(d.getRequester(pending), &certificate.Request{
+		Kind: certificate.RequestReview, Target: certificate.Target{Principal: pending.Request.Principal, ID: pending.Request.ID}, Approve: true,
+	})
+}
+
+// addRecheckedDecision decides pending if it lacks nothing but a decision. A request that is
+// blocked, as by a freeze or a suspension, stays pending, since no reviewer has asked for a decision now.
+func (e *executor) addRecheckedDecision(pending *Pending) {
+	if e.CheckPending(pending) != 0 || len(e.listReviewers(pending, true)) == 0 {
+		return
+	}
+	if pending.isAction() && (!e.canEvaluate(pending) || !e.evaluatePendingOnce(pending).IsAllowed) {
+		return
+	}
+	if decision, isFinal := e.decideReviewed(pending, true); isFinal && decision.Reason != certificate.ReasonReviewerDenied {
+		e.addFinalDecision(pending, decision)
+	}
+}

@@ -1,0 +1,82 @@
+package state
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+func TestResumedReviewerCompletesARequest(t *testing.T) {
+	for _, request := range reviewedRequests {
+		h := newHarness(t)
+		h.approveDuringSuspension(request)
+		h.applyChanges(changeKeys(certificate.ChangeResume, "bob"))
+		h.requireDecisions(reviewed)
+		h.requireDecisions()
+
+		h = newHarnessWithRules(t, certificate.Rules3)
+		h.approveDuringSuspension(request)
+		h.applyChanges(changeKeys(certificate.ChangeResume, "bob"))
+		h.requireDecisions()
+	}
+}
+
+func TestLowerThresholdCompletesEveryProposalButAMembership(t *testing.T) {
+	h := newHarness(t, setThreshold(3))
+	membership, relaxation := h.propose(h.newMembershipChange()), h.propose(setThreshold(2))
+	for _, proposal := range []*result{membership, h.propose(putPrincipal("eve")), h.propose(putPrincipal("fay")), relaxation} {
+		h.review("admin-1", proposal, true, 0)
+	}
+	h.review("admin-2", relaxation, true, reviewed)
+	h.requireDecisions(reviewed)
+	h.requireDecisions(reviewed)
+	h.requireDecisions()
+	h.requireReason(h.submit("admin-1", newReview(membership, true), certificate.ReasonAlreadyReviewed).final, reviewed)
+}
+
+func TestRecheckDeniesNoBlockedRequest(t *testing.T) {
+	for _, block := range []func(*harness){
+		func(h *harness) { h.suspend("ann") },
+		func(h *harness) { h.submit("boss", newAction("freeze.start", pushFirmware.Resource), permitted) },
+	} {
+		h := newHarness(t)
+		h.approveDuringSuspension(pushFirmware)
+		block(h)
+		h.applyChanges(changeKeys(certificate.ChangeResume, "bob"))
+		h.requireDecisions()
+	}
+}
+
+func TestRecheckIsBoundedAndSurvivesASnapshotAndAnotherChange(t *testing.T) {
+	const requestCount = maxRecheckCount + 10
+	h := newHarness(t, requireReviewers("1 engineer, 1 manager"))
+	var reviews []*Input
+	for i, pending := range h.commit(blockInterval, h.signMany(requestCount, pushFirmware)...) {
+		secondReviewer := "cy"
+		if i == 0 {
+			secondReviewer = "dee"
+		}
+		reviews = append(reviews, h.sign("bob", newReview(pending, true)), h.sign(secondReviewer, newReview(pending, true)))
+	}
+	for batch := range slices.Chunk(reviews, 100) {
+		h.commit(blockInterval, batch...)
+	}
+	laterGrant := h.propose(putPrincipal("dee", "manager"))
+	h.applyChanges(putPrincipal("cy", "manager"))
+	// The first request becomes complete after the pass has visited it.
+	h.commit(snapshotPeriod, h.sign("admin-1", newReview(laterGrant, true)))
+	if count := len(h.leader.Directory().ListPending()); count <= 1 || count == requestCount {
+		t.Fatalf("%d of %d requests are pending after one block, expected a part of them", count, requestCount)
+	}
+	h.commit(snapshotPeriod / 2)
+	if h.voter = h.restore(); h.voter == nil {
+		t.Fatal("no snapshot is certified")
+	}
+	for range 20 {
+		h.commit(blockInterval)
+	}
+	if count := len(h.leader.Directory().ListPending()); count > 0 {
+		t.Errorf("%d requests are still pending", count)
+	}
+}
