@@ -10,8 +10,9 @@ func (c *Client) expireAttempts(call *call, now time.Time) {
 	if call.countRunning() == len(call.attempts) {
 		return
 	}
-	// If every member has been asked without a result, the call starts over.
-	isExhausted := now.Sub(c.pool.startedAt) >= minHedgeDelay && c.chooseUnfrozenEndpoint(call, now) == nil
+	// If every member has been asked without a result, the call starts over, unless it is about to reach an agreement.
+	canAgree := call.agreedCount > 0 && call.agreedCount+call.countRunning()-c.countStuckAttempts(call, now) >= c.countRequiredAgreement()
+	isExhausted := !canAgree && now.Sub(c.pool.startedAt) >= minHedgeDelay && c.chooseUnfrozenEndpoint(call, now) == nil
 	if isExhausted {
 		call.agreedCount = 0
 	}
@@ -28,8 +29,8 @@ func (c *Client) chooseUnfrozenEndpoint(call *call, now time.Time) *endpoint {
 	return nil
 }
 
-// countStuckAttempts counts the running attempts that the call must not depend on: those
-// at frozen members, and up to f overdue ones of a read, since f members may withhold it.
+// countStuckAttempts returns how many attempts the call must not depend on: those at frozen members, and up to f of
+// a read, since f members may withhold it. An overdue attempt counts twice, so that three rounds get past ten such members.
 func (c *Client) countStuckAttempts(call *call, now time.Time) int {
 	frozenCount, overdueCount := 0, 0
 	for _, a := range call.attempts {
@@ -38,7 +39,7 @@ func (c *Client) countStuckAttempts(call *call, now time.Time) int {
 		case a.endpoint.isFrozen:
 			frozenCount++
 		case !call.isSubmission() && c.isReadOverdue(a, now):
-			overdueCount = min(overdueCount+1, c.membership.FaultLimit())
+			overdueCount = min(overdueCount+2, c.membership.FaultLimit())
 		}
 	}
 	return frozenCount + overdueCount

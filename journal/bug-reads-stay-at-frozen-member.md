@@ -7,6 +7,8 @@ Two models found it, one that tested the clients and one that recorded histories
 
 **Fix.** `replaceStuckAttempts` is one rule for both kinds of call: attempts at frozen members do not count as running. Nor do up to f attempts of a read that are a round old,
 if their member has answered no read in that time or others have answered this one. That covers members that answer pings and withhold reads.
+Replacing them one for one met the withholding members in sequence, and took over 2 s in 1 of 60 runs, so each gets two replacements.
+A read that had asked every member also discarded its answers at each round. It now keeps them while the running attempts can complete it.
 
 **Cost.** When all members are slow, a read may go to f more members without tokens.
 
