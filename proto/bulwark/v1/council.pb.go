@@ -1062,8 +1062,10 @@ type Progress struct {
 	// If not 0, the reason code with which the state would now deny the redemption
 	// of an unused approval, or the final decision of a pending request.
 	BlockingReason uint32 `protobuf:"varint,7,opt,name=blocking_reason,json=blockingReason,proto3" json:"blocking_reason,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The principals whose accepted review of a pending request does not count now.
+	UncountedReviewers []string `protobuf:"bytes,8,rep,name=uncounted_reviewers,json=uncountedReviewers,proto3" json:"uncounted_reviewers,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1143,6 +1145,13 @@ func (x *Progress) GetBlockingReason() uint32 {
 		return x.BlockingReason
 	}
 	return 0
+}
+
+func (x *Progress) GetUncountedReviewers() []string {
+	if x != nil {
+		return x.UncountedReviewers
+	}
+	return nil
 }
 
 type Requirement struct {
@@ -2842,7 +2851,7 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\x120\n" +
-	"\bprogress\x18\x03 \x03(\v2\x14.bulwark.v1.ProgressR\bprogress\"\xa8\x02\n" +
+	"\bprogress\x18\x03 \x03(\v2\x14.bulwark.v1.ProgressR\bprogress\"\xd9\x02\n" +
 	"\bProgress\x12\x1f\n" +
 	"\vis_readable\x18\x01 \x01(\bR\n" +
 	"isReadable\x12\x1d\n" +
@@ -2852,7 +2861,8 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\tremaining\x18\x04 \x03(\v2\x17.bulwark.v1.RequirementR\tremaining\x12.\n" +
 	"\x13used_resource_count\x18\x05 \x01(\rR\x11usedResourceCount\x12'\n" +
 	"\x0fresource_states\x18\x06 \x01(\fR\x0eresourceStates\x12'\n" +
-	"\x0fblocking_reason\x18\a \x01(\rR\x0eblockingReason\"7\n" +
+	"\x0fblocking_reason\x18\a \x01(\rR\x0eblockingReason\x12/\n" +
+	"\x13uncounted_reviewers\x18\b \x03(\tR\x12uncountedReviewers\"7\n" +
 	"\vRequirement\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\"r\n" +
