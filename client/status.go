@@ -30,7 +30,7 @@ const statusTimeout = 3 * time.Second
 type MemberStatus struct {
 	Member certificate.Member
 	State  string
-	// Reason says why the member or the council is not deciding.
+	// Reason says why the member cannot get a request certified.
 	Reason string
 	// Err is set, and the fields below are zero, if State is StateUnreachable.
 	Err error
@@ -58,6 +58,12 @@ type MemberStatus struct {
 	Convicted                      []certificate.MemberID
 	LivePeerCount                  int
 
+	// The gaps in the member's log: entries that await backfill, and segments that await repair.
+	MissingEntryCount   uint64
+	DamagedSegmentCount int
+	// PublicKeys lists the signing and transport keys that the member has loaded.
+	PublicKeys []certificate.PublicKey
+
 	// The latency from submission to commit of the LatencySampleCount requests
 	// that the member received in the last second.
 	LatencyP50, LatencyP99 time.Duration
@@ -66,26 +72,37 @@ type MemberStatus struct {
 
 // Status asks every member, and returns the answers in the order of member IDs.
 func (c *Client) Status(ctx context.Context, signer Signer) []MemberStatus {
-	council, offset := c.Council(), c.clock.offset.Load()
-	statuses := c.collectStatuses(ctx, signer)
-	expiredCount := 0
-	for _, status := range statuses {
-		if hasReason(status.Err, bulwarkv1.Reason_REASON_EXPIRED) {
-			expiredCount++
+	for maySynchronize := true; ; {
+		council, offset := c.Council(), c.clock.offset.Load()
+		var expiredCount atomic.Int64
+		// A round that must be repeated ends at once, or a silent member would use up ctx.
+		isObsolete := func() bool {
+			return c.Council() != council || maySynchronize && int(expiredCount.Load()) > len(council.Membership().Members())/3
+		}
+		statuses := c.collectStatuses(ctx, signer, func(status MemberStatus) bool {
+			if hasReason(status.Err, bulwarkv1.Reason_REASON_EXPIRED) {
+				expiredCount.Add(1)
+			}
+			return isObsolete()
+		})
+		switch {
+		case ctx.Err() != nil:
+			return statuses
+		case maySynchronize && int(expiredCount.Load()) > len(statuses)/3:
+			synchronizeCtx, cancel := context.WithTimeout(ctx, statusTimeout)
+			_ = c.synchronizeClock(synchronizeCtx) // on failure the next round gets the same errors
+			cancel()
+			maySynchronize = false
+		case maySynchronize && c.clock.offset.Load() != offset:
+			maySynchronize = false
+		case !isObsolete():
+			return statuses
 		}
 	}
-	if expiredCount > len(statuses)/3 {
-		synchronizeCtx, cancel := context.WithTimeout(ctx, statusTimeout)
-		defer cancel()
-		_ = c.synchronizeClock(synchronizeCtx) // on failure the statuses keep their errors
-	}
-	if c.Council() != council || c.clock.offset.Load() != offset {
-		return c.collectStatuses(ctx, signer)
-	}
-	return statuses
 }
 
-func (c *Client) collectStatuses(ctx context.Context, signer Signer) []MemberStatus {
+// collectStatuses cancels the remaining calls once shouldCancel, which gets each status, returns true.
+func (c *Client) collectStatuses(ctx context.Context, signer Signer, shouldCancel func(MemberStatus) bool) []MemberStatus {
 	signErr := c.prepareSession(signer)
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
@@ -108,6 +125,9 @@ func (c *Client) collectStatuses(ctx context.Context, signer Signer) []MemberSta
 			statuses[i].Member = e.member
 			if member, found := membership.Find(e.member.ID); found {
 				statuses[i].Member = *member
+			}
+			if shouldCancel(statuses[i]) {
+				cancel()
 			}
 		})
 	}
@@ -154,6 +174,12 @@ func (c *Client) fetchStatus(ctx context.Context, signer Signer, e *endpoint) (M
 		LatencyP50:         time.Duration(response.GetLatencyP50Us()) * time.Microsecond,
 		LatencyP99:         time.Duration(response.GetLatencyP99Us()) * time.Microsecond,
 		LatencySampleCount: int(response.GetLatencySampleCount()),
+	}
+	status.MissingEntryCount, status.DamagedSegmentCount = response.GetMissingEntryCount(), int(response.GetDamagedSegmentCount())
+	for _, key := range response.GetPublicKeys() {
+		if len(key) == len(certificate.PublicKey{}) {
+			status.PublicKeys = append(status.PublicKeys, certificate.PublicKey(key))
+		}
 	}
 	for _, site := range response.GetLeaderOrder() {
 		status.LeaderOrder = append(status.LeaderOrder, sanitizeMemberText(site))

@@ -1,11 +1,12 @@
 # Prometheus alert rules for one council, whose members are scraped as the job
 # "bulwark". A member may be Byzantine, so alerts about the whole council use the median.
+# Only the count of ready members takes each member's word; BulwarkNoProgress does not.
 groups:
   - name: bulwark-council
     rules:
       - record: bulwark:spare_members
         expr: |
-          (sum(bulwark_state{job="bulwark", state="voting"} == bool 1) or vector(0))
+          (sum(bulwark_ready{job="bulwark"} == bool 1) or vector(0))
             - quantile(0.5, last_over_time(bulwark_quorum_size{job="bulwark"}[1h]))
 
       - alert: BulwarkQuorumLost
@@ -13,7 +14,7 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: Fewer than a quorum of members are voting, so nothing is approved.
+          summary: Fewer than a quorum of members are ready, so nothing is approved.
           runbook: docs/runbooks.md#lost-quorum
 
       - alert: BulwarkNoProgress
@@ -33,6 +34,17 @@ groups:
         annotations:
           summary: Only {{ $value }} more members can stop before the council halts.
           runbook: docs/runbooks.md#lost-site
+
+      - record: bulwark:log_gaps
+        expr: bulwark_log_missing_ranges{job="bulwark"} + bulwark_log_damaged_segments{job="bulwark"}
+
+      - alert: BulwarkLogAtRisk
+        expr: sum(bulwark:log_gaps == bool 0) < quantile(0.5, bulwark_quorum_size{job="bulwark"}) and sum(bulwark:log_gaps > 0)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Only {{ $value }} members have the whole log.
+          runbook: docs/runbooks.md#gaps-in-the-log
 
       - alert: BulwarkMemberConvicted
         expr: quantile(0.5, bulwark_convicted_members{job="bulwark"}) >= 1
@@ -78,15 +90,17 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Member {{ $labels.instance }} cannot be scraped.
-          runbook: docs/runbooks.md#lost-disk
+          runbook: docs/runbooks.md#member-is-not-voting
 
       - alert: BulwarkMemberNotVoting
-        expr: bulwark_state{job="bulwark", state="voting"} == 0
+        expr: |
+          bulwark_state{job="bulwark", state="voting"} == 0
+            or ignoring(state) (bulwark_ready{job="bulwark"} == 0 and on() bulwark:spare_members >= 0)
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: Member {{ $labels.instance }} is syncing or an observer.
-          runbook: docs/runbooks.md#lost-disk
+          summary: Member {{ $labels.instance }} does not count towards the quorum.
+          runbook: docs/runbooks.md#member-is-not-voting
 
       - alert: BulwarkClockStep
         expr: abs(bulwark_clock_step_seconds{job="bulwark"}) > 1
@@ -110,7 +124,15 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Member {{ $labels.instance }} has damaged segments that it has not repaired.
-          runbook: docs/runbooks.md#lost-disk
+          runbook: docs/runbooks.md#gaps-in-the-log
+
+      - alert: BulwarkBackfillStalled
+        expr: bulwark_log_missing_entries{job="bulwark"} > 0 and delta(bulwark_log_missing_entries{job="bulwark"}[30m]) >= 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: Member {{ $labels.instance }} lacks a part of the log and is not fetching it.
+          runbook: docs/runbooks.md#gaps-in-the-log
 
       - alert: BulwarkStorageTaskFailing
         expr: increase(bulwark_storage_task_failures_total{job="bulwark"}[30m]) > 0

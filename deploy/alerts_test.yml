@@ -5,10 +5,10 @@ tests:
   - name: four members lose one at 5 minutes and a second at 10
     interval: 1m
     input_series:
-      - {series: 'bulwark_state{job="bulwark", instance="0", state="voting"}', values: 1x15}
-      - {series: 'bulwark_state{job="bulwark", instance="1", state="voting"}', values: 1x15}
-      - {series: 'bulwark_state{job="bulwark", instance="2", state="voting"}', values: 1x9 stale}
-      - {series: 'bulwark_state{job="bulwark", instance="3", state="voting"}', values: 1x4 0x10}
+      - {series: 'bulwark_ready{job="bulwark", instance="0"}', values: 1x15}
+      - {series: 'bulwark_ready{job="bulwark", instance="1"}', values: 1x15}
+      - {series: 'bulwark_ready{job="bulwark", instance="2"}', values: 1x9 stale}
+      - {series: 'bulwark_ready{job="bulwark", instance="3"}', values: 1x4 0x10}
       - {series: 'bulwark_quorum_size{job="bulwark", instance="0"}', values: 3x15}
       - {series: 'bulwark_members{job="bulwark", instance="0"}', values: 4x15}
       - {series: 'bulwark_block_time_seconds{job="bulwark", instance="0"}', values: 0+60x10 600x4}
@@ -88,3 +88,59 @@ tests:
         exp_samples:
           - {labels: '{alertname="BulwarkNoProgress"}', value: 1}
           - {labels: '{alertname="BulwarkMemberDown"}', value: 1}
+
+  - name: a voting member is not ready, and at 15 minutes another's disk stalls and halts the council
+    interval: 1m
+    input_series:
+      - {series: 'bulwark_state{job="bulwark", instance="0", state="voting"}', values: 1x30}
+      - {series: 'bulwark_state{job="bulwark", instance="1", state="voting"}', values: 1x30}
+      - {series: 'bulwark_state{job="bulwark", instance="2", state="voting"}', values: 1x14 0x15}
+      - {series: 'bulwark_state{job="bulwark", instance="3", state="voting"}', values: 1x30}
+      - {series: 'bulwark_ready{job="bulwark", instance="0"}', values: 1x14 0x15}
+      - {series: 'bulwark_ready{job="bulwark", instance="1"}', values: 1x14 0x15}
+      - {series: 'bulwark_ready{job="bulwark", instance="2"}', values: 1x14 0x15}
+      - {series: 'bulwark_ready{job="bulwark", instance="3"}', values: 0x30}
+      - {series: 'bulwark_quorum_size{job="bulwark", instance="0"}', values: 3x30}
+    promql_expr_test:
+      - expr: &health count by (alertname, instance) (ALERTS{alertstate="firing", alertname=~"BulwarkQuorum.*|BulwarkMemberNotVoting"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="BulwarkQuorumAtRisk"}', value: 1}
+          - {labels: '{alertname="BulwarkMemberNotVoting", instance="3"}', value: 1}
+      - expr: *health
+        eval_time: 28m
+        exp_samples:
+          - {labels: '{alertname="BulwarkQuorumLost"}', value: 1}
+          - {labels: '{alertname="BulwarkMemberNotVoting", instance="2"}', value: 1}
+
+  - name: one member backfills, a second gets a gap at 10 minutes and never fills it, and a third is damaged at 20
+    interval: 1m
+    input_series:
+      - {series: 'bulwark_log_missing_ranges{job="bulwark", instance="0"}', values: 1x60}
+      - {series: 'bulwark_log_missing_ranges{job="bulwark", instance="1"}', values: 0x9 1x50}
+      - {series: 'bulwark_log_missing_ranges{job="bulwark", instance="2"}', values: 0x60}
+      - {series: 'bulwark_log_missing_ranges{job="bulwark", instance="3"}', values: 0x60}
+      - {series: 'bulwark_log_damaged_segments{job="bulwark", instance="0"}', values: 0x60}
+      - {series: 'bulwark_log_damaged_segments{job="bulwark", instance="1"}', values: 0x60}
+      - {series: 'bulwark_log_damaged_segments{job="bulwark", instance="2"}', values: 0x19 1x40}
+      - {series: 'bulwark_log_damaged_segments{job="bulwark", instance="3"}', values: 0x60}
+      - {series: 'bulwark_log_missing_entries{job="bulwark", instance="0"}', values: 900-10x60}
+      - {series: 'bulwark_log_missing_entries{job="bulwark", instance="1"}', values: 0x9 900x50}
+      - {series: 'bulwark_quorum_size{job="bulwark", instance="0"}', values: 3x60}
+    promql_expr_test:
+      - expr: &gaps count by (alertname, instance) (ALERTS{alertstate="firing", alertname=~"BulwarkLogAtRisk|BulwarkBackfillStalled"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: *gaps
+        eval_time: 45m
+        exp_samples:
+          - {labels: '{alertname="BulwarkLogAtRisk"}', value: 1}
+          - {labels: '{alertname="BulwarkBackfillStalled", instance="1"}', value: 1}
+    alert_rule_test:
+      - alertname: BulwarkLogDamaged
+        eval_time: 55m
+        exp_alerts:
+          - exp_labels: {job: bulwark, instance: "2", severity: ticket}
+            exp_annotations:
+              summary: Member 2 has damaged segments that it has not repaired.
+              runbook: docs/runbooks.md#gaps-in-the-log

@@ -126,11 +126,11 @@ func (s service) GetStatus(ctx context.Context, _ *bulwarkv1.GetStatusRequest) (
 	if _, err := s.authenticateReader(ctx, getAuthorization(ctx)); err != nil {
 		return nil, err
 	}
-	status, latency := s.config.Backend.Status(), s.waiters.getLatency()
+	status, health, latency := s.config.Backend.Status(), s.config.Backend.GetHealth(), s.waiters.getLatency()
 	response := &bulwarkv1.GetStatusResponse{
 		MemberId:           uint32(s.config.Self),
-		State:              status.State.String(),
-		Reason:             status.Reason,
+		State:              health.State.String(),
+		Reason:             health.Reason,
 		LeaderId:           uint32(status.Leader),
 		Epoch:              status.Epoch,
 		View:               status.View,
@@ -149,6 +149,10 @@ func (s service) GetStatus(ctx context.Context, _ *bulwarkv1.GetStatusRequest) (
 	directory := s.config.Machine.Directory()
 	response.RulesVersion, response.ProgramVersion = uint32(directory.Rules()), s.config.ProgramVersion
 	response.LeaderOrder, response.RoundTripsUs = directory.LeaderOrder(), map[uint32]uint32{}
+	response.MissingEntryCount, response.DamagedSegmentCount = s.config.Store.CountMissingEntries(), uint32(s.config.Store.CountDamagedSegments())
+	for _, key := range s.config.Backend.ListPublicKeys() {
+		response.PublicKeys = append(response.PublicKeys, key[:])
+	}
 	for id, roundTrip := range status.RoundTrips {
 		response.RoundTripsUs[uint32(id)] = uint32(roundTrip.Microseconds())
 	}

@@ -47,6 +47,9 @@ type Backend interface {
 	// through Server.Resolve or Server.Refuse.
 	Submit([]*state.Input)
 	Status() replica.Status
+	// GetHealth and ListPublicKeys are only reported by GetStatus.
+	GetHealth() replica.Health
+	ListPublicKeys() []certificate.PublicKey
 	// GetVotedHeight returns the height up to which the member's votes may be in a certificate.
 	GetVotedHeight() uint64
 }

@@ -4,13 +4,17 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/cli/doctor"
 	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/wait"
 )
+
+const membershipCheckInterval = 250 * time.Millisecond
 
 func newPutMembersCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -47,7 +51,7 @@ func newRemoveMembersCommand() *cobra.Command {
 // newMembershipCommand completes command, so that it proposes the result of
 // applying edit to a copy of the latest members.
 func newMembershipCommand(command *cobra.Command, edit func(members []certificate.Member, arguments []string) ([]certificate.Member, error)) *cobra.Command {
-	isForced := command.Flags().Bool("force", false, "propose it even if the members that vote now are not a quorum of the new membership")
+	isForced := command.Flags().Bool("force", false, "propose it even if the council could halt or lose a part of its log")
 	return newChangeCommand(command, func(s *session, arguments []string) (certificate.ChangeSet, error) {
 		council, err := s.updateCouncil()
 		if err != nil {
@@ -60,7 +64,7 @@ func newMembershipCommand(command *cobra.Command, edit func(members []certificat
 		}
 		next, err := certificate.NewMembership(current.Sequence()+1, members)
 		if err == nil && !*isForced {
-			err = s.checkQuorumRemains(next)
+			err = s.checkMembershipChange(next)
 		}
 		if err != nil {
 			return nil, err
@@ -70,23 +74,59 @@ func newMembershipCommand(command *cobra.Command, edit func(members []certificat
 	})
 }
 
-// checkQuorumRemains refuses a membership that depends on members that do not
-// vote yet: if they failed to start, no quorum could undo the change. A member
-// that keeps its ID and address is taken to be the same machine.
-func (s *session) checkQuorumRemains(next *certificate.Membership) error {
-	statuses, err := s.fetchStatuses()
-	if err != nil {
-		return err
-	}
-	votingCount := 0
-	for _, status := range statuses {
-		if member, ok := next.Find(status.Member.ID); ok && member.PeerAddress == status.Member.PeerAddress && status.State == client.StateVoting {
-			votingCount++
+// checkMembershipChange refuses a membership that could halt the council or lose its log if it took effect
+// now. It repeats a failed check for a few seconds, in which a running member loads a key from `member rotate`.
+func (s *session) checkMembershipChange(next *certificate.Membership) error {
+	deadline := time.Now().Add(min(s.flags.timeout, defaultTimeout))
+	for {
+		statuses, err := s.fetchStatuses()
+		if err != nil {
+			return err
+		}
+		current := s.client.Council().Membership()
+		if current.Hash() == next.Hash() {
+			return nil
+		} else if current.Sequence() >= next.Sequence() {
+			return fmt.Errorf("membership %d cannot take effect, because another membership change was decided first; propose it again", next.Sequence())
+		}
+		if err = doctor.CheckMembershipChange(current, next, statuses); err == nil {
+			return nil
+		}
+		if time.Now().After(deadline) || wait.Sleep(s.command.Context(), membershipCheckInterval) != nil {
+			return fmt.Errorf("%w (--force overrides this check)", err)
 		}
 	}
-	if votingCount < next.QuorumSize() {
-		return fmt.Errorf("only %d of the %d new members are voting now and the quorum would be %d, so the council could halt; change fewer members at once, or pass --force",
-			votingCount, len(next.Members()), next.QuorumSize())
+}
+
+// findProposedMembership returns the membership that changes would install, or nil.
+func findProposedMembership(changes certificate.ChangeSet) (next *certificate.Membership) {
+	for _, change := range changes {
+		if change.Kind == certificate.ChangeSetMembership {
+			next = change.Membership
+		}
+	}
+	return next
+}
+
+// approveMembership submits review, which approves next. It repeats the proposer's check, which may be days
+// old, and says whether next took effect, since the operator then deletes keys or stops a machine.
+func (f *submitFlags) approveMembership(s *session, review *certificate.Request, next *certificate.Membership, isForced bool) error {
+	if !isForced {
+		if err := s.checkMembershipChange(next); err != nil {
+			return fmt.Errorf("no review was signed: %w", err)
+		}
+	}
+	if err := f.submitRequest(s, review); err != nil {
+		return err
+	}
+	output, target := s.command.ErrOrStderr(), targetFlags{review.Target.Principal, review.Target.ID}
+	switch _, report, err := target.fetchDecision(s); {
+	case err != nil:
+		fmt.Fprintf(output, "Whether membership %d is in force is UNKNOWN; run: bulwark get %s\n", next.Sequence(), formatTargetFlags(target.principal, target.id))
+	case report.Outcome == certificate.OutcomeAccepted:
+		fmt.Fprintf(output, "Membership %d is in force.\n", next.Sequence())
+	default:
+		fmt.Fprintf(output, "The proposed membership is NOT in force: the proposal is %s.\n", report.Outcome)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/cli/doctor"
+	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
 // statusTimeout is short because a paused member uses all of it.
@@ -22,6 +24,9 @@ type statusReport struct {
 	CouncilID   certificate.Hash `json:"council_id"`
 	QuorumSize  int              `json:"quorum_size"`
 	VotingCount int              `json:"voting_count"`
+	// FaultMargin is how many more members can stop. It is negative without a quorum.
+	FaultMargin   int `json:"fault_margin"`
+	WholeLogCount int `json:"whole_log_count"`
 	// Rules is the highest version that f + 1 members report, and 0 if fewer answer.
 	Rules certificate.RulesVersion `json:"rules_version"`
 	// RulesNote says what the switch to the next version waits for.
@@ -44,6 +49,9 @@ type memberReport struct {
 	Rules          certificate.RulesVersion `json:"rules_version,omitempty"`
 	ProgramVersion string                   `json:"program_version,omitempty"`
 	Reason         string                   `json:"reason,omitempty"`
+	// The gaps in the member's log.
+	MissingEntryCount   uint64 `json:"missing_entry_count,omitzero"`
+	DamagedSegmentCount int    `json:"damaged_segment_count,omitzero"`
 }
 
 func newStatusCommand() *cobra.Command {
@@ -88,6 +96,7 @@ func (s *session) fetchStatuses() ([]client.MemberStatus, error) {
 func newStatusReport(council *certificate.Council, statuses []client.MemberStatus) *statusReport {
 	membership := council.Membership()
 	report := &statusReport{CouncilID: council.ID(), QuorumSize: membership.QuorumSize()}
+	report.FaultMargin, report.WholeLogCount = len(client.ListVoters(membership, statuses))-report.QuorumSize, len(doctor.ListWholeLogs(membership, statuses))
 	report.Rules, report.RulesNote = doctor.DescribeRules(membership, statuses)
 	report.LeaderOrder = append([]string{}, doctor.FindLeaderOrder(membership, statuses)...)
 	for _, status := range statuses {
@@ -95,6 +104,7 @@ func newStatusReport(council *certificate.Council, statuses []client.MemberStatu
 			ID: status.Member.ID, Site: status.Member.Site, State: status.State, IsLeader: status.IsLeader,
 			LogSize: status.LogSize, Epoch: status.Epoch, View: status.View, Height: status.Height, Reason: status.Reason,
 			IsConvicted: doctor.IsConvicted(membership, statuses, status.Member.ID), Rules: status.Rules, ProgramVersion: status.ProgramVersion,
+			MissingEntryCount: status.MissingEntryCount, DamagedSegmentCount: status.DamagedSegmentCount,
 		}
 		if member.State == client.StateVoting {
 			report.VotingCount++
@@ -117,6 +127,9 @@ func (r *statusReport) print(output io.Writer) {
 	}
 	rows.flush()
 	fmt.Fprintf(output, "\n%s\n", r.describeQuorum())
+	if slices.ContainsFunc(r.Members, func(member memberReport) bool { return member.describeLogGaps() != "" }) {
+		fmt.Fprintf(output, "%d members have the whole log; the others need them to fill their gaps\n", r.WholeLogCount)
+	}
 	if len(r.LeaderOrder) > 0 {
 		fmt.Fprintf(output, "Leader order: %s\n", strings.Join(r.LeaderOrder, ", "))
 	}
@@ -138,13 +151,20 @@ func (m *memberReport) formatNote() string {
 	if m.Reason != "" {
 		notes = append(notes, m.Reason)
 	}
+	if gaps := m.describeLogGaps(); gaps != "" {
+		notes = append(notes, gaps)
+	}
 	return strings.Join(notes, "; ")
 }
 
+func (m *memberReport) describeLogGaps() string {
+	return describe.FormatLogGaps(m.MissingEntryCount, m.DamagedSegmentCount)
+}
+
 func (r *statusReport) describeQuorum() string {
-	summary := fmt.Sprintf("%d of %d members are voting; the quorum is %d", r.VotingCount, len(r.Members), r.QuorumSize)
-	if r.VotingCount < r.QuorumSize {
+	summary := doctor.DescribeVoters(r.VotingCount, r.QuorumSize+r.FaultMargin, len(r.Members)) + fmt.Sprintf("; the quorum is %d", r.QuorumSize)
+	if r.FaultMargin < 0 {
 		return summary + ", so no request can be certified"
 	}
-	return fmt.Sprintf("%s, so %d more can stop", summary, r.VotingCount-r.QuorumSize)
+	return fmt.Sprintf("%s, so %d more can stop", summary, r.FaultMargin)
 }

@@ -56,6 +56,8 @@ type memberView struct {
 	IsConvicted bool   `json:"is_convicted"`
 	IsLagging   bool   `json:"is_lagging"`
 	LagEntries  uint64 `json:"lag_entries"`
+	// LogGaps says what the member's log lacks, or is empty.
+	LogGaps string `json:"log_gaps"`
 }
 
 func newOverview(council *certificate.Council, observed observation) *overview {
@@ -74,8 +76,9 @@ func newOverview(council *certificate.Council, observed observation) *overview {
 		return view
 	}
 	reference := findReference(observed.statuses, membership.FaultLimit())
+	voters := client.ListVoters(membership, observed.statuses)
 	for _, status := range observed.statuses {
-		member := memberView{ID: int(status.Member.ID), State: status.State, Reason: status.Reason}
+		member := memberView{ID: int(status.Member.ID), State: status.State, Reason: status.Reason, LogGaps: status.DescribeLogGaps()}
 		// Without a quorum nobody replaces a crashed leader, and the others keep naming it.
 		isAlive := status.State == client.StateVoting || observed.header != nil && observed.header.Header.Proposer == status.Member.ID
 		member.IsLeader = isAlive && countSupporters(observed.statuses, status.Member.ID) > membership.FaultLimit()
@@ -86,7 +89,8 @@ func newOverview(council *certificate.Council, observed observation) *overview {
 		}
 		site := view.findSite(codec.EscapeText(status.Member.Site))
 		site.Members = append(site.Members, member)
-		if member.State == client.StateVoting && !member.IsConvicted && !member.IsLagging {
+		isVoter := slices.ContainsFunc(voters, func(voter client.MemberStatus) bool { return voter.Member.ID == status.Member.ID })
+		if isVoter && !member.IsConvicted && !member.IsLagging {
 			site.HealthyCount++
 			view.HealthyCount++
 		}

@@ -87,6 +87,7 @@ func (m *member) runLoop(r *replica.Replica) error {
 		return nil
 	})
 
+	m.startHealthLog()
 	for m.runTurn(l); ; m.runTurn(l) {
 		select {
 		case <-m.busyLoop:
@@ -172,10 +173,9 @@ func (m *member) advanceReplica(l *loop) (hasWork bool) {
 }
 
 func (m *member) publishStatus(status replica.Status) {
-	previous := m.status.Swap(&status)
-	if status.Reason != previous.Reason && status.Reason != "" {
-		m.logger.Info("not deciding", "state", status.State.String(), "reason", status.Reason)
-	}
+	previous := m.status.Load()
+	status.TrackProgress(previous, m.storedHeight.Load())
+	m.status.Store(&status)
 	if status.ClockStep.Abs() > clock.MaxSkew && previous.ClockStep.Abs() <= clock.MaxSkew {
 		m.logger.Error("wall clock stepped and is not followed; restart the member to confirm the new time", "step", status.ClockStep.String())
 	}

@@ -91,13 +91,17 @@ func registerStatusMetrics(factory promauto.Factory, m *member) {
 	for state := replica.StateSyncing; state <= replica.StateObserver; state++ {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "bulwark_state", Help: "1 for this member's state.", ConstLabels: prometheus.Labels{"state": state.String()},
-		}, func() float64 {
-			if m.status.Load().State == state {
-				return 1
-			}
-			return 0
-		})
+		}, func() float64 { return convertToGauge(m.GetHealth().State == state) })
 	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "bulwark_ready", Help: "1 if this member votes and has a recent commit, as /readyz reports."},
+		func() float64 { return convertToGauge(m.GetHealth().IsReady()) })
+}
+
+func convertToGauge(isTrue bool) float64 {
+	if isTrue {
+		return 1
+	}
+	return 0
 }
 
 func registerReviewMetrics(factory promauto.Factory, m *member) {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/bulwark-council/bulwark/internal/replica"
+	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
 // serveOperations serves metrics, health checks and profiles over plain HTTP.
@@ -35,13 +35,13 @@ func (m *member) serveOperations(listener net.Listener) error {
 
 // serveReadiness reports whether this member can get a request certified now.
 func (m *member) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
-	switch status := m.status.Load(); {
-	case status.State != replica.StateVoting || status.Reason != "":
-		http.Error(writer, status.State.String()+": "+status.Reason, http.StatusServiceUnavailable)
-	case status.Height == 0:
-		http.Error(writer, "voting: no block is committed yet", http.StatusServiceUnavailable)
-	default:
+	if health := m.GetHealth(); health.IsReady() {
 		_, _ = fmt.Fprintln(writer, "ready")
+	} else {
+		http.Error(writer, health.State.String()+": "+health.Reason, http.StatusServiceUnavailable)
+	}
+	if gaps := describe.FormatLogGaps(m.ledger.Store.CountMissingEntries(), m.ledger.Store.CountDamagedSegments()); gaps != "" {
+		_, _ = fmt.Fprintln(writer, gaps)
 	}
 }
 

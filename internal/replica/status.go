@@ -47,6 +47,8 @@ type Status struct {
 	CanStop bool
 	// ClockStep is how far the wall clock has stepped without confirmation.
 	ClockStep time.Duration
+
+	signals healthSignals
 }
 
 // Leader returns the leader of the current view.
@@ -58,17 +60,21 @@ func (r *Replica) countLivePeers() int {
 
 // Status returns the status as of the last event.
 func (r *Replica) Status() Status {
-	tip := r.store.Tip().Header
+	tip, membership, reachable := r.store.Tip().Header, r.core.Membership(), r.peers.ListReachablePeers(HealthTimeout)
 	status := Status{
-		State: r.core.State(), Reason: r.explainState(),
+		State: r.core.State(), Reason: r.explainState(reachable),
 		Epoch: r.core.Epoch(), View: r.core.View(), Leader: r.core.Leader(),
 		Successors: pacemaker.OrderLeaders(r.core.Membership(), r.core.Leader())[1:],
 		Height:     tip.Height, LogSize: tip.LogSize, BlockTime: tip.Time,
 		ViewChangeCount: r.installedViewCount, CanStop: r.canStop(),
 		LivePeerCount: r.countLivePeers(), UnorderedCount: r.pool.Len(),
 		QuorumDelay: r.peers.Measurements().PeakDelay, ClockStep: r.clock.UnconfirmedStep(r.reading),
+		signals: healthSignals{
+			reportedAt: r.now, writingSince: r.peers.GetWriteStart(), blockAge: r.getCouncilTime().Sub(tip.Time),
+			isIsolated: len(membership.Members())-1-len(reachable) >= membership.QuorumSize(), hasViewCommitted: r.core.HasViewCommitted(),
+		},
 	}
-	for _, member := range r.core.Membership().Members() {
+	for _, member := range membership.Members() {
 		if r.core.IsConvicted(member.ID) {
 			status.Convicted = append(status.Convicted, member.ID)
 		}
@@ -81,18 +87,13 @@ func (r *Replica) Status() Status {
 	return status
 }
 
-func (r *Replica) explainState() string {
+func (r *Replica) explainState(reachable []*peers.Peer) string {
 	membership, state := r.core.Membership(), r.core.State()
-	observerCount := 0
-	if state == StateObserver {
-		observerCount++
+	stateCounts := map[wire.MemberState]int{state: 1}
+	for _, peer := range reachable {
+		stateCounts[peer.Heartbeat.State]++
 	}
-	for peer := range r.peers.LivePeers {
-		if peer.Heartbeat.State == StateObserver {
-			observerCount++
-		}
-	}
-	reachableCount := r.countLivePeers() + 1
+	reachableCount, votingCount, observerCount := len(reachable)+1, stateCounts[StateVoting], stateCounts[StateObserver]
 	switch {
 	case len(membership.Members())-observerCount < membership.QuorumSize():
 		return fmt.Sprintf("council is halted: %d of %d members are observers, so no quorum of %d can readmit them; start a successor council",
@@ -107,6 +108,8 @@ func (r *Replica) explainState() string {
 		return "waiting to rejoin, because " + r.core.ObserverCause()
 	case state == StateSyncing:
 		return "comparing its disk with what its peers hold"
+	case votingCount < membership.QuorumSize():
+		return fmt.Sprintf("no quorum: %d of the %d reachable members vote, and %d are needed", votingCount, reachableCount, membership.QuorumSize())
 	}
 	return ""
 }

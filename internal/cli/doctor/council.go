@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -38,7 +39,7 @@ func CheckStatuses(membership *certificate.Membership, statuses []client.MemberS
 	if len(reachable) == 0 {
 		return findings
 	}
-	return slices.Concat(findings, checkProgress(reachable, askedAt), checkClocks(reachable), checkRules(membership, reachable),
+	return slices.Concat(findings, checkLogs(membership, reachable), checkProgress(reachable, askedAt), checkClocks(reachable), checkRules(membership, reachable),
 		checkLeaderOrder(membership, reachable), checkConvictions(membership, reachable))
 }
 
@@ -52,14 +53,23 @@ func checkQuorum(membership *certificate.Membership, statuses []client.MemberSta
 			quorum.add(LevelWarning, "member %d is %s: %s", status.Member.ID, status.State, status.Reason)
 		}
 	}
-	level := LevelOK
-	if votingCount < membership.QuorumSize() {
+	level, readyCount := LevelOK, len(client.ListVoters(membership, statuses))
+	if readyCount < membership.QuorumSize() {
 		level = LevelFailure
-	} else if votingCount == membership.QuorumSize() {
+	} else if readyCount == membership.QuorumSize() {
 		level = LevelWarning
 	}
-	quorum.add(level, "%d of %d members are voting, and the quorum is %d", votingCount, len(membership.Members()), membership.QuorumSize())
+	quorum.add(level, "%s, and the quorum is %d", DescribeVoters(votingCount, readyCount, len(membership.Members())), membership.QuorumSize())
 	return quorum.findings
+}
+
+// DescribeVoters says how many members vote, and how many of them are ready if that is fewer.
+func DescribeVoters(votingCount, readyCount, memberCount int) string {
+	description := fmt.Sprintf("%d of %d members are voting", votingCount, memberCount)
+	if readyCount < votingCount {
+		description += fmt.Sprintf(", but only %d are ready", readyCount)
+	}
+	return description
 }
 
 func computeMedian(statuses []client.MemberStatus, measure func(client.MemberStatus) time.Duration) time.Duration {

@@ -40,11 +40,12 @@ function renderHealth(overview) {
 
 function createMember(member) {
   const state = member.is_lagging && member.state === "voting" ? "lagging" : member.state;
-  return createElement("div", { className: "member", title: member.reason },
+  return createElement("div", { className: "member", title: [member.reason, member.log_gaps].filter(Boolean).join("; ") },
     createSpan("member-id", String(member.id).padStart(2, "0")),
     createSpan(`member-state ${state}`, state),
     member.is_leader && createSpan("badge leader", "leader"),
     member.is_convicted && createSpan("badge convicted", "convicted"),
+    member.log_gaps !== "" && createSpan("badge warning", "log gaps"),
     state !== "unreachable" && createSpan("value muted", `lag ${formatNumber(member.lag_entries)}`));
 }
 

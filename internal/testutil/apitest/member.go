@@ -116,6 +116,12 @@ func (m *Member) Status() replica.Status {
 	return status
 }
 
+// GetHealth implements api.Backend.
+func (m *Member) GetHealth() replica.Health { return replica.Health{State: m.Status().State} }
+
+// ListPublicKeys implements api.Backend. The council signs for its members, so they report none.
+func (m *Member) ListPublicKeys() []certificate.PublicKey { return nil }
+
 // GetVotedHeight implements api.Backend.
 func (m *Member) GetVotedHeight() uint64 {
 	height := m.council.store.Tip().Header.Height

@@ -1,0 +1,72 @@
+package doctor
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
+)
+
+// ListDependableVoters is client.ListVoters without the convicted members, which are faults although their votes count.
+func ListDependableVoters(membership *certificate.Membership, statuses []client.MemberStatus) []client.MemberStatus {
+	return slices.DeleteFunc(client.ListVoters(membership, statuses), func(status client.MemberStatus) bool {
+		return IsConvicted(membership, statuses, status.Member.ID)
+	})
+}
+
+// ListWholeLogs returns the members that have caught up and whose logs have no gap. An empty
+// disk has no gap either, so a member that does not vote must be as far as more than f voters.
+func ListWholeLogs(membership *certificate.Membership, statuses []client.MemberStatus) []client.MemberStatus {
+	return slices.DeleteFunc(slices.Clone(statuses), func(status client.MemberStatus) bool {
+		hasCaughtUp := status.State == client.StateVoting || isReportedByHonestMember(membership, statuses, func(other client.MemberStatus) bool {
+			return other.State == client.StateVoting && other.LogSize <= status.LogSize
+		})
+		return status.Err != nil || !hasCaughtUp || status.DescribeLogGaps() != ""
+	})
+}
+
+func checkLogs(membership *certificate.Membership, statuses []client.MemberStatus) []Finding {
+	logs, wholeCount := check{name: "log"}, len(ListWholeLogs(membership, statuses))
+	for _, status := range statuses {
+		if gaps := status.DescribeLogGaps(); gaps != "" {
+			logs.add(LevelWarning, "member %d: %s", status.Member.ID, gaps)
+		}
+	}
+	if len(logs.findings) > 0 && wholeCount < membership.QuorumSize() {
+		logs.add(LevelFailure, "only %d members have the whole log; delete no data and retire no machine until %d have", wholeCount, membership.QuorumSize())
+	}
+	return logs.finish("no member reports a gap in its log")
+}
+
+// CheckMembershipChange returns an error unless the machines that stay when next replaces current are a quorum
+// of next, and more than f of them have the whole log. New members need both from them in order to join.
+func CheckMembershipChange(current, next *certificate.Membership, statuses []client.MemberStatus) error {
+	countStaying := func(candidates []client.MemberStatus) (count int) {
+		for _, status := range candidates {
+			if isStaying(status, next) {
+				count++
+			}
+		}
+		return count
+	}
+	var errs []error
+	if count := countStaying(ListDependableVoters(current, statuses)); count < next.QuorumSize() {
+		errs = append(errs, fmt.Errorf("only %d of the %d new members are voting now and hold the proposed keys, and the quorum would be %d, so the council could halt for good; "+
+			"restore the members that are down, or change fewer at once", count, len(next.Members()), next.QuorumSize()))
+	}
+	if count := countStaying(ListWholeLogs(current, statuses)); count <= next.FaultLimit() && countStaying(statuses) < len(statuses) {
+		errs = append(errs, fmt.Errorf("only %d of the members that stay have the whole log, and %d must, so entries could be lost for good; "+
+			"wait until `bulwark status` shows no gaps", count, next.FaultLimit()+1))
+	}
+	return errors.Join(errs...)
+}
+
+// isStaying reports whether next names the address of the machine that gave status, and keys that it holds.
+func isStaying(status client.MemberStatus, next *certificate.Membership) bool {
+	proposed, found := next.Find(status.Member.ID)
+	heldKeys := append([]certificate.PublicKey{status.Member.SigningKey, status.Member.TransportKey}, status.PublicKeys...)
+	return found && proposed.PeerAddress == status.Member.PeerAddress &&
+		slices.Contains(heldKeys, proposed.SigningKey) && slices.Contains(heldKeys, proposed.TransportKey)
+}

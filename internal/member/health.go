@@ -1,0 +1,27 @@
+package member
+
+import (
+	"time"
+
+	"github.com/bulwark-council/bulwark/internal/replica"
+)
+
+const healthLogInterval = 250 * time.Millisecond
+
+// GetHealth implements api.Backend.
+func (m *member) GetHealth() replica.Health {
+	return m.status.Load().AssessHealth(time.Since(m.startedAt))
+}
+
+// startHealthLog logs each new reason why the member is not ready. It runs beside the consensus loop, which may be blocked.
+func (m *member) startHealthLog() {
+	previous := m.GetHealth()
+	m.runPeriodically(healthLogInterval, func() error {
+		health := m.GetHealth()
+		if health != previous && !health.IsReady() {
+			m.logger.Info("not deciding", "state", health.State.String(), "reason", health.Reason)
+		}
+		previous = health
+		return nil
+	})
+}

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// HealthTimeout is how long a disk, a peer or the next block may take before
+// Health reports it. An idle council commits a block each second.
+const HealthTimeout = 5 * time.Second
+
+// Health is what a member tells its operators. Neither heartbeats nor admission depend on it.
+type Health struct {
+	// State is StateVoting only if the member would contribute to a quorum. It stays so
+	// in a halt that other members cause, which singles out the faulty ones.
+	State wire.MemberState
+	// Reason says why the member cannot get a request certified, or is empty.
+	Reason string
+}
+
+// IsReady reports whether the member votes and has a recent commit.
+func (h Health) IsReady() bool { return h.State == StateVoting && h.Reason == "" }
+
+// healthSignals are the inputs of Status.AssessHealth. All times are monotonic.
+type healthSignals struct {
+	reportedAt time.Duration
+	// writingSince dates the WAL batch in flight, or is 0.
+	writingSince time.Duration
+	blockAge     time.Duration
+	// isIsolated reports that the unreachable members could be a quorum by themselves.
+	isIsolated       bool
+	hasViewCommitted bool
+
+	// TrackProgress sets the remaining fields.
+	storedHeight uint64
+	// committedAt is the last growth of the log, and storedAt the last time at which its durable part grew or was complete.
+	committedAt, storedAt time.Duration
+	// otherViewSince dates the first commit that the current view did not produce, or is 0.
+	otherViewSince time.Duration
+}
+
+// TrackProgress dates what has changed since previous. storedHeight is the highest block that is durable in the log store.
+func (s *Status) TrackProgress(previous *Status, storedHeight uint64) {
+	signals, before := &s.signals, &previous.signals
+	signals.storedHeight, signals.storedAt = storedHeight, before.storedAt
+	if storedHeight != before.storedHeight || storedHeight >= previous.Height {
+		signals.storedAt = signals.reportedAt
+	}
+	signals.committedAt, signals.otherViewSince = before.committedAt, before.otherViewSince
+	if s.Height != previous.Height {
+		signals.committedAt, signals.otherViewSince = signals.reportedAt, cmp.Or(before.otherViewSince, signals.reportedAt)
+	}
+	if signals.hasViewCommitted || s.Epoch != previous.Epoch || s.View != previous.View || s.State != StateVoting {
+		signals.otherViewSince = 0
+	}
+}
+
+// AssessHealth returns the health at the monotonic time now, which may be long after s if the replica is blocked.
+func (s *Status) AssessHealth(now time.Duration) Health {
+	if s.State != StateVoting {
+		return Health{s.State, s.Reason}
+	}
+	timeout := HealthTimeout.String()
+	switch signals := &s.signals; {
+	case signals.writingSince != 0 && now-signals.writingSince > HealthTimeout:
+		return Health{StateSyncing, "its disk has not finished a WAL write in " + timeout}
+	case now-signals.reportedAt > HealthTimeout:
+		return Health{StateSyncing, "its consensus loop has been blocked for over " + timeout}
+	case now-signals.storedAt > HealthTimeout:
+		return Health{StateSyncing, "its disk has not finished a sync of the log in " + timeout}
+	case signals.isIsolated:
+		return Health{StateSyncing, s.Reason}
+	case signals.otherViewSince != 0 && signals.committedAt-signals.otherViewSince > HealthTimeout:
+		return Health{StateSyncing, "the council commits blocks in another view"}
+	case s.Reason != "":
+		return Health{StateVoting, s.Reason}
+	case s.Height == 0:
+		return Health{StateVoting, "no block is committed yet"}
+	case now-signals.committedAt > HealthTimeout:
+		return Health{StateVoting, "no block was committed in the last " + timeout}
+	case signals.blockAge > HealthTimeout:
+		return Health{StateVoting, "no block has a time within " + timeout + " of its clock"}
+	}
+	return Health{State: StateVoting}
+}
