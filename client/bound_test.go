@@ -248,7 +248,7 @@ func TestClientLeavesPoolThatItCannotReach(t *testing.T) {
 			member.Stop()
 		}
 		for range 5 {
-			if member := requestApproval(t, council.Connect(client.Options{})).Member; member != 0 {
+			if member := requestApproval(t, council.Connect(client.Options{Confirmation: newConfirmation(council)})).Member; member != 0 {
 				t.Errorf("member %d answered, expected 0", member)
 			}
 		}

@@ -4,12 +4,18 @@
 // try another, and a refusal counts only when f + 1 members agree on it. A
 // method keeps trying until it has an answer or its context ends, so give the
 // context a deadline.
+//
+// The keys of a retired membership may have leaked. So a Client returns a result only while
+// it has a recent Confirmation that its membership is the latest, and follows a membership
+// change only if f + 1 members of the outgoing membership report it.
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"crypto/ed25519"
+	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -57,12 +63,17 @@ type Options struct {
 	// Site is the site to try first. By default it is the first that answers.
 	Site string
 	// Members restricts the client to these members. If they are fewer than
-	// f + 1, a refusal counts when all of them agree.
+	// f + 1, a refusal or a membership counts when all of them agree.
 	Members []certificate.MemberID
 	// Dial opens a connection to a member's API. The client adds TLS.
 	Dial func(context.Context, certificate.Member) (net.Conn, error)
 	// Clock replaces time.Now as the source of the time in IDs and read tokens.
 	Clock func() time.Time
+	// Confirmation is GetConfirmation of an earlier client. Within ConfirmationLifetime
+	// it lets a request connect to one member instead of f + 1.
+	Confirmation Confirmation
+	// Logger gets a warning for each forged membership change. It defaults to slog.Default.
+	Logger *slog.Logger
 }
 
 // Client is a connection to a council for any number of principals. It is safe
@@ -72,10 +83,8 @@ type Client struct {
 	verifier *certificate.Verifier
 	// pinnedSequence is the membership of the council that New was given.
 	pinnedSequence int
-	// hasFixedEndpoints keeps the client with the members of that council, whatever transitions they send.
-	hasFixedEndpoints bool
-	clock             councilClock
-	sessions          sessionCache
+	clock          councilClock
+	sessions       sessionCache
 
 	// lifetime ends with Close.
 	lifetime context.Context
@@ -93,6 +102,7 @@ type Client struct {
 	endpoints          []*endpoint
 	// streamChanged is closed and replaced when a stream connects, becomes ready or fails.
 	streamChanged chan struct{}
+	confirmer     confirmer
 	pool          pool
 	router        router
 	probe         probe
@@ -110,12 +120,14 @@ func New(council *certificate.Council, options Options) *Client {
 			return new(net.Dialer).DialContext(ctx, "tcp", member.APIAddress)
 		}
 	}
+	options.Logger = cmp.Or(options.Logger, slog.Default())
 	c := &Client{
 		options:        options,
 		verifier:       certificate.NewVerifier(council),
 		pinnedSequence: len(council.Transitions()),
 		clock:          councilClock{readLocal: options.Clock, confirmed: make(chan struct{}), synchronizing: make(chan struct{}, 1)},
 		streamChanged:  make(chan struct{}),
+		confirmer:      confirmer{latest: options.Confirmation},
 		pool:           pool{warmed: make(chan struct{}), roundTrips: map[string]time.Duration{}},
 		router:         router{baseline: minHedgeDelay},
 		budget:         newBudget(),
@@ -134,7 +146,7 @@ func (c *Client) Close() {
 	c.streams.Wait()
 }
 
-// Council returns the trust root with every membership change seen so far.
+// Council returns the trust root with every membership change confirmed so far.
 func (c *Client) Council() *certificate.Council { return c.verifier.Council() }
 
 // Result is a verified entry.

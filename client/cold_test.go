@@ -26,6 +26,26 @@ func (c *writeCountingConn) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
+// newConfirmation returns what an earlier process has just passed on.
+func newConfirmation(council *apitest.Council) client.Confirmation {
+	return client.Confirmation{MembershipHash: council.Pinned.Membership().Hash(), Time: time.Now()}
+}
+
+// Four of the nearest eleven members are 26 ms away, and a new connection takes three round trips.
+func TestConfirmationRunsBesideFirstRequest(t *testing.T) {
+	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
+		expired, future := newConfirmation(council), newConfirmation(council)
+		expired.Time, future.Time = expired.Time.Add(-client.ConfirmationLifetime), future.Time.Add(time.Hour)
+		for _, confirmation := range []client.Confirmation{{}, expired, future, {Time: time.Now()}} {
+			c, startedAt := council.Connect(client.Options{Confirmation: confirmation}), time.Now()
+			requestApproval(t, c)
+			if elapsed, confirmedAt := time.Since(startedAt), c.GetConfirmation().Time; elapsed > 83*time.Millisecond || confirmedAt.Sub(startedAt).Abs() > elapsed {
+				t.Errorf("with %v the request took %s and was confirmed at %s, expected at most 83ms and a new confirmation", confirmation, elapsed, confirmedAt)
+			}
+		}
+	})
+}
+
 func TestOneRequestMakesOneHandshakeAtNearestSite(t *testing.T) {
 	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
 		signed := requestApproval(t, council.Connect(client.Options{})).Entry.Request
@@ -40,7 +60,7 @@ func TestOneRequestMakesOneHandshakeAtNearestSite(t *testing.T) {
 				},
 			} {
 				var count atomic.Int32
-				c := client.New(council.Pinned, client.Options{Site: site, Dial: func(ctx context.Context, member certificate.Member) (net.Conn, error) {
+				c := client.New(council.Pinned, client.Options{Site: site, Confirmation: newConfirmation(council), Dial: func(ctx context.Context, member certificate.Member) (net.Conn, error) {
 					conn, err := council.Dial(ctx, member)
 					return &writeCountingConn{Conn: conn, count: &count}, err
 				}})
@@ -88,7 +108,7 @@ func TestColdHistoryTakesThreeRoundTripsAndAWarmOneTakesOne(t *testing.T) {
 	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
 		pending := apitest.Submit(t, council.Connect(client.Options{}), engineer.Principal(), apitest.NewFirmwarePush(), certificate.OutcomePending)
 		time.Sleep(time.Second)
-		c := council.Connect(client.Options{})
+		c := council.Connect(client.Options{Confirmation: newConfirmation(council)})
 		for _, roundTripCount := range []time.Duration{3, 1} {
 			startedAt := time.Now()
 			result, history, err := c.GetWithHistory(t.Context(), engineer, engineer.Principal(), pending.ID)

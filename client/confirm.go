@@ -2,66 +2,214 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/trustroot"
 )
 
-// ConfirmCouncil returns trusted with the later membership changes, each of
-// which f + 1 members of the outgoing membership report, and has the client
-// follow them. Unlike UpdateCouncil, it is safe against a member that holds a
-// quorum of retired keys and so can sign a transition of its own. If the client
-// has already followed such a transition, it returns the council and an error.
+// This file decides when the client confirms its membership, and confirm_query.go asks the members.
+
+const (
+	// ConfirmationLifetime is the time for which a client relies on a Confirmation.
+	ConfirmationLifetime = 30 * time.Second
+	// renewalAge is the age from which a call renews the confirmation without waiting for that.
+	renewalAge = ConfirmationLifetime - 5*time.Second
+	// confirmationTimeout bounds a confirmationRound. A call that still waits starts another.
+	confirmationTimeout = 15 * time.Second
+)
+
+// Confirmation records that f + 1 members knew of no successor of a membership. A valid
+// signature does not show that, because the keys of a retired membership may have leaked.
+type Confirmation struct {
+	MembershipHash certificate.Hash `json:"membership_hash"`
+	// Time is the local time at which the members were asked.
+	Time time.Time `json:"time"`
+}
+
+// confirmer is guarded by Client.mutex.
+type confirmer struct {
+	latest Confirmation
+	// retiredHash is the last membership of which the client has seen a valid successor.
+	retiredHash certificate.Hash
+	// round is the one in progress, which all calls share, or nil.
+	round *confirmationRound
+}
+
+// confirmationRound follows the membership changes until the members confirm the latest.
+type confirmationRound struct {
+	done chan struct{}
+	// err is nil after a timeout.
+	err error
+}
+
+// GetConfirmation returns the latest confirmation, for Options.Confirmation of a later client.
+func (c *Client) GetConfirmation() Confirmation {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.confirmer.latest
+}
+
+// UpdateCouncil follows the membership changes, each of which f + 1 members of the outgoing
+// membership must report. It returns the trust root once f + 1 members of the latest
+// membership have confirmed it during this call.
+func (c *Client) UpdateCouncil(ctx context.Context) (*certificate.Council, error) {
+	startedAt := time.Now()
+	err := c.confirmUntil(ctx, func() bool { return c.isConfirmed(ConfirmationLifetime) && !c.confirmer.latest.Time.Before(startedAt) })
+	return c.Council(), err
+}
+
+// ConfirmCouncil is Follow and then UpdateCouncil. It returns trusted itself if that has the latest membership.
 func (c *Client) ConfirmCouncil(ctx context.Context, trusted *certificate.Council) (*certificate.Council, error) {
-	var followErr error
-	trusted, err := trustroot.Follow(trusted, func(trusted *certificate.Council) (*certificate.Council, error) {
-		followErr = c.Follow(trusted)
-		return c.confirmNextMembership(ctx, trusted)
-	})
-	switch {
-	case err != nil:
-		return nil, fmt.Errorf("ask the members of membership %d for a successor: %w", trusted.Membership().Sequence(), err)
-	case followErr != nil:
-		return trusted, fmt.Errorf("a member gave a forged transition, which conflicts with membership %d: %w", trusted.Membership().Sequence(), followErr)
+	if err := c.Follow(trusted); err != nil {
+		return nil, err
 	}
-	return trusted, nil
+	latest, err := c.UpdateCouncil(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("ask the members of membership %d for a successor: %w", latest.Membership().Sequence(), err)
+	}
+	if latest.Membership().Hash() == trusted.Membership().Hash() {
+		return trusted, nil
+	}
+	return latest, nil
 }
 
-// confirmNextMembership returns trusted with one more transition, or trusted itself.
-func (c *Client) confirmNextMembership(ctx context.Context, trusted *certificate.Council) (*certificate.Council, error) {
-	// The open connections serve only if they led to the trusted members throughout.
-	if isCurrent := func() bool { return c.Council().Membership().Hash() == trusted.Membership().Hash() }; isCurrent() {
-		queryCtx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		c.mutex.Lock()
-		stop := context.AfterFunc(c.membershipLifetime, cancel)
-		c.mutex.Unlock()
-		defer stop()
-		if isCurrent() {
-			if next, err := c.queryNextMembership(queryCtx, trusted); isCurrent() {
-				return next, err
+// runConfirmed returns the result of operation only under a confirmed membership. A confirmation
+// that is due runs beside it. It repeats operation if the membership has changed meanwhile.
+func runConfirmed[T any](ctx context.Context, c *Client, operation func() (T, error)) (empty T, _ error) {
+	for {
+		membership := c.renewConfirmation(ctx)
+		value, err := operation()
+		if unknown, ok := errors.AsType[*UnknownOutcomeError](err); ok {
+			if latest := c.Council().Membership(); c.isRetired(latest) {
+				unknown.Hint = trustroot.NewUnconfirmedError(latest, true)
 			}
+			return empty, err
+		}
+		if result, _ := any(value).(*Result); result != nil { // a certificate names its membership, which may be a later one
+			membership, _ = c.Council().FindMembership(result.Certificate.Header.MembershipHash)
+		}
+		if err := c.confirmUntil(ctx, func() bool { return c.Council().Membership() != membership || c.isConfirmed(ConfirmationLifetime) }); err != nil {
+			return empty, err
+		}
+		if c.Council().Membership() == membership {
+			return value, err
 		}
 	}
-	trustedClient := New(trusted, c.options)
-	trustedClient.hasFixedEndpoints = true
-	defer trustedClient.Close()
-	return trustedClient.queryNextMembership(ctx, trusted)
 }
 
-// queryNextMembership returns the next membership on which f + 1 of the client's endpoints agree.
-func (c *Client) queryNextMembership(ctx context.Context, trusted *certificate.Council) (*certificate.Council, error) {
-	return takeFirst(runQuery(ctx, c, queryPlan{needsAgreement: true}, func(ctx context.Context, e *endpoint) (*certificate.Council, claim, error) {
-		response, err := c.callGetCouncil(ctx, e, trusted)
-		if err != nil {
-			return nil, claimNothing, err
+// runConfirmedQuery is runQuery under a confirmed membership.
+func runConfirmedQuery[T any](ctx context.Context, c *Client, plan queryPlan, ask func(context.Context, *endpoint) (T, claim, error)) ([]T, error) {
+	return runConfirmed(ctx, c, func() ([]T, error) { return runQuery(ctx, c, plan, ask) })
+}
+
+// renewConfirmation starts a confirmation if one is due and ctx has not ended. It returns the membership of the endpoints.
+func (c *Client) renewConfirmation(ctx context.Context) *certificate.Membership {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isConfirmed(renewalAge) && ctx.Err() == nil {
+		c.startConfirmation()
+	}
+	return c.membership
+}
+
+// isConfirmed needs the mutex. It checks the wall clock too, since the monotonic one stops while a machine is suspended.
+func (c *Client) isConfirmed(maxAge time.Duration) bool {
+	latest, now := c.confirmer.latest, time.Now()
+	wallAge := now.Round(0).Sub(latest.Time)
+	return latest.MembershipHash == c.Council().Membership().Hash() && latest.MembershipHash != c.confirmer.retiredHash &&
+		wallAge >= 0 && max(wallAge, now.Sub(latest.Time)) < maxAge
+}
+
+func (c *Client) isRetired(membership *certificate.Membership) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.confirmer.retiredHash == membership.Hash()
+}
+
+// markRetired records a valid successor of membership. Even a forged one shows that membership is retired.
+func (c *Client) markRetired(membership *certificate.Membership) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.Council().Membership() == membership {
+		c.confirmer.retiredHash = membership.Hash()
+	}
+}
+
+// waitForSuccessor returns when the client's membership is not known to be retired.
+func (c *Client) waitForSuccessor(ctx context.Context) error {
+	return c.confirmUntil(ctx, func() bool { return c.confirmer.retiredHash != c.Council().Membership().Hash() })
+}
+
+// confirmTransitions takes the transitions of one member or certificate as a hint. It returns when
+// the client has followed as many by asking the members, who may have reported other ones.
+func (c *Client) confirmTransitions(ctx context.Context, transitions ...certificate.Transition) error {
+	for _, transition := range transitions {
+		council := c.Council()
+		if transition.Header.MembershipHash != council.Membership().Hash() {
+			continue
 		}
-		response.Transitions = response.GetTransitions()[:min(len(response.GetTransitions()), 1)]
-		next, err := trustroot.ReadResponse(trusted, response)
-		if err != nil {
-			return nil, claimNothing, err
+		if err := transition.Verify(council.ID(), council.Membership()); err != nil {
+			return err
 		}
-		return next, claim(next.Membership().Hash().String()), nil
-	}))
+		c.markRetired(council.Membership())
+		if err := c.waitForSuccessor(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// confirmUntil runs rounds until isDone, which is called with the mutex. Its error is an *UnknownOutcomeError.
+func (c *Client) confirmUntil(ctx context.Context, isDone func() bool) error {
+	for {
+		c.mutex.Lock()
+		if isDone() {
+			c.mutex.Unlock()
+			return nil
+		}
+		round, membership, membershipEnded := c.startConfirmation(), c.membership, c.membershipLifetime.Done()
+		c.mutex.Unlock()
+		if round == nil {
+			return &UnknownOutcomeError{Cause: errClosed}
+		}
+		select {
+		case <-round.done:
+			if round.err != nil {
+				return &UnknownOutcomeError{Cause: round.err}
+			}
+		case <-membershipEnded:
+		case <-ctx.Done():
+			return &UnknownOutcomeError{Cause: context.Cause(ctx), Hint: trustroot.NewUnconfirmedError(membership, c.isRetired(membership))}
+		}
+	}
+}
+
+// startConfirmation returns the round in progress, or nil after Close. It needs the mutex.
+func (c *Client) startConfirmation() *confirmationRound {
+	if c.lifetime.Err() != nil {
+		return nil
+	}
+	if c.confirmer.round != nil {
+		return c.confirmer.round
+	}
+	round := &confirmationRound{done: make(chan struct{})}
+	c.confirmer.round = round
+	c.streams.Go(func() {
+		ctx, cancel := context.WithTimeout(c.lifetime, confirmationTimeout)
+		defer cancel()
+		confirmation, err := c.fetchConfirmation(ctx)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if err == nil {
+			c.confirmer.latest = confirmation
+		} else if ctx.Err() == nil {
+			round.err = err
+		}
+		c.confirmer.round = nil
+		close(round.done)
+	})
+	return round
 }

@@ -13,23 +13,11 @@ import (
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
-// UpdateCouncil follows the membership changes that f + 1 members know, and
-// returns the trust root with them.
-func (c *Client) UpdateCouncil(ctx context.Context) (*certificate.Council, error) {
-	return trustroot.Follow(c.Council(), func(*certificate.Council) (*certificate.Council, error) {
-		_, err := runQuery(ctx, c, queryPlan{needsAgreement: true}, func(ctx context.Context, e *endpoint) (struct{}, claim, error) {
-			_, err := c.fetchCouncil(ctx, e)
-			return struct{}{}, claimAnswered, err
-		})
-		return c.Council(), err
-	})
-}
-
 // GetLatestHeader returns the highest verified header of f + 1 members that have
 // just committed a block. A Byzantine member can replay an old header but cannot
 // forge a later one, and one of them is honest.
 func (c *Client) GetLatestHeader(ctx context.Context) (*certificate.CertifiedHeader, error) {
-	headers, err := runQuery(ctx, c, queryPlan{needsAgreement: true}, func(ctx context.Context, e *endpoint) (*certificate.CertifiedHeader, claim, error) {
+	headers, err := runConfirmedQuery(ctx, c, queryPlan{needsAgreement: true}, func(ctx context.Context, e *endpoint) (*certificate.CertifiedHeader, claim, error) {
 		header, err := c.fetchCouncil(ctx, e)
 		if err != nil {
 			return nil, claimNothing, err
@@ -45,29 +33,28 @@ func (c *Client) GetLatestHeader(ctx context.Context) (*certificate.CertifiedHea
 	return slices.MaxFunc(headers, func(a, b *certificate.CertifiedHeader) int { return cmp.Compare(a.Header.Height, b.Header.Height) }), nil
 }
 
-// fetchCouncil follows a member's transitions. It returns the member's latest
+// fetchCouncil confirms a member's transitions. It returns the member's latest
 // header unverified, or nil if the member is not voting or has seen no recent block.
 func (c *Client) fetchCouncil(ctx context.Context, e *endpoint) (*certificate.CertifiedHeader, error) {
-	council := c.Council()
-	response, err := c.callGetCouncil(ctx, e, council)
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	response, err := c.callGetCouncil(ctx, e, c.Council())
 	if err != nil {
 		return nil, err
 	}
-	next, err := trustroot.ReadResponse(council, response)
-	if err == nil && next != council {
-		err = c.Follow(next)
-	}
-	if err != nil || !response.GetIsVoting() {
+	if err := c.confirmEncodedTransitions(ctx, response.GetTransitions()); err != nil || !response.GetIsVoting() {
 		return nil, err
 	}
 	return c.readCouncil(nil, response.GetCertifiedHeader())
 }
 
-// callGetCouncil asks for the transitions after council. Of a member whose TLS
-// key has changed it returns only those, because they prove themselves.
+// callGetCouncil asks for the transitions after council. Of a member whose TLS key has
+// changed it returns only those: an unauthenticated answer supports nothing else.
 func (c *Client) callGetCouncil(ctx context.Context, e *endpoint, council *certificate.Council) (*bulwarkv1.GetCouncilResponse, error) {
 	response, err := e.getService().GetCouncil(ctx, trustroot.NewRequest(council))
 	if errors.Is(err, auth.ErrKeyMismatch) {
+		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+		defer cancel()
 		// If this fails, the key mismatch is reported.
 		if unpinned, _ := trustroot.FetchUnpinned(ctx, council, e.member, c.options.Dial); len(unpinned.GetTransitions()) > 0 {
 			return &bulwarkv1.GetCouncilResponse{Transitions: unpinned.GetTransitions()}, nil
@@ -76,14 +63,25 @@ func (c *Client) callGetCouncil(ctx context.Context, e *endpoint, council *certi
 	return response, err
 }
 
-// readCouncil verifies and follows transitions, and parses header if it is not empty.
-func (c *Client) readCouncil(transitions [][]byte, header []byte) (*certificate.CertifiedHeader, error) {
-	if len(transitions) > 0 {
-		next, err := trustroot.Extend(c.Council(), transitions)
+func (c *Client) confirmEncodedTransitions(ctx context.Context, transitions [][]byte) error {
+	for _, encoded := range transitions {
+		transition, err := certificate.ParseTransition(encoded)
 		if err == nil {
-			err = c.Follow(next)
+			err = c.confirmTransitions(ctx, transition)
 		}
 		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readCouncil confirms transitions, and parses header if it is not empty.
+func (c *Client) readCouncil(transitions [][]byte, header []byte) (*certificate.CertifiedHeader, error) {
+	if len(transitions) > 0 {
+		ctx, cancel := context.WithTimeout(c.lifetime, confirmationTimeout)
+		defer cancel()
+		if err := c.confirmEncodedTransitions(ctx, transitions); err != nil {
 			return nil, err
 		}
 	}
@@ -114,10 +112,7 @@ func (c *Client) verifyEncoded(ctx context.Context, e *endpoint, encoded []byte)
 // verifyCertificate verifies a certificate under the latest membership, and
 // replaces its transitions with those since the pinned membership.
 func (c *Client) verifyCertificate(e *endpoint, unverified *certificate.Certificate) (*Result, error) {
-	if len(unverified.Transitions) > 0 {
-		defer c.updateEndpoints()
-	}
-	if err := c.verifier.Verify(unverified); err != nil {
+	if err := c.verifyWithoutTransitions(*unverified); err != nil {
 		return nil, err
 	}
 	entry, err := certificate.ParseEntry(unverified.Entry)
@@ -135,6 +130,12 @@ func (c *Client) verifyCertificate(e *endpoint, unverified *certificate.Certific
 	return result, nil
 }
 
+// verifyWithoutTransitions keeps the verifier from following the certificate's transitions, which retired keys could have signed.
+func (c *Client) verifyWithoutTransitions(unverified certificate.Certificate) error {
+	unverified.Transitions = nil
+	return c.verifier.Verify(&unverified)
+}
+
 func (r *Result) checkRequestID(principal string, id certificate.RequestID) error {
 	if r.Entry.Request == nil || r.Entry.Request.Principal != principal || r.ID != id {
 		return fmt.Errorf("entry %d does not hold request %s of %s", r.Certificate.Index, id, principal)
@@ -142,7 +143,8 @@ func (r *Result) checkRequestID(principal string, id certificate.RequestID) erro
 	return nil
 }
 
-// Follow adopts the membership changes of a newer copy of the council file.
+// Follow adopts the membership changes of a newer copy of the council file. It asks no
+// member, so council must be as trustworthy as the one that New was given.
 func (c *Client) Follow(council *certificate.Council) error {
 	if council.ID() != c.Council().ID() {
 		return fmt.Errorf("council ID is %s, expected %s", council.ID(), c.Council().ID())

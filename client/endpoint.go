@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/auth"
 	"github.com/bulwark-council/bulwark/internal/wait"
@@ -74,9 +72,7 @@ func (c *Client) newEndpoint(member certificate.Member, tlsConfig *tls.Config) *
 	}
 	e := &endpoint{member: member, dialer: dialer, transport: transport, close: cancel}
 	e.getService = sync.OnceValue(func() bulwarkv1connect.CouncilServiceClient {
-		// Signatures and hashes do not compress.
-		return bulwarkv1connect.NewCouncilServiceClient(&http.Client{Transport: transport, CheckRedirect: refuseRedirect}, e.getURL(),
-			connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(bulwarkv1.MaxResponseMessageSize))
+		return bulwarkv1connect.NewCouncilServiceClient(bulwarkv1.NewHTTPClient(transport), e.getURL(), bulwarkv1.WithResponseLimits())
 	})
 	return e
 }
@@ -92,7 +88,7 @@ func (c *Client) updateEndpoints() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	membership := c.Council().Membership()
-	if membership == c.membership || c.hasFixedEndpoints {
+	if membership == c.membership {
 		return
 	}
 	if c.membership != nil {

@@ -87,10 +87,12 @@ func (c *Client) fetchProof(ctx context.Context, signer Signer, request *bulwark
 // Refresh returns a verified certificate of the latest known membership for the
 // entry of old. That is old itself unless another membership signed it; then
 // the entry must be in today's log, at the same index. Holding the entry is
-// enough to get its proof.
+// enough to get its proof. To know that the membership is the latest, call UpdateCouncil first.
 func (c *Client) Refresh(ctx context.Context, signer Signer, old *certificate.Certificate) (*certificate.Certificate, error) {
-	err := c.verifier.Verify(old)
-	c.updateEndpoints()
+	if err := c.confirmTransitions(ctx, old.Transitions...); err != nil {
+		return nil, err
+	}
+	err := c.verifyWithoutTransitions(*old)
 	if !errors.Is(err, certificate.ErrSupersededMembership) && !errors.Is(err, certificate.ErrUnknownMembership) {
 		return old, err
 	}

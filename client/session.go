@@ -96,13 +96,13 @@ func (c *Client) prepareSession(signer Signer) error {
 	return err
 }
 
-// runRead is runQuery with read authentication.
+// runRead is runConfirmedQuery with read authentication.
 func runRead[T any](ctx context.Context, c *Client, signer Signer, plan queryPlan, ask func(context.Context, *endpoint) (T, claim, error)) ([]T, error) {
 	return retryWithCouncilTime(ctx, c, func() ([]T, error) {
 		if err := c.prepareSession(signer); err != nil {
 			return nil, err
 		}
-		return runQuery(ctx, c, plan, func(ctx context.Context, e *endpoint) (value T, _ claim, err error) {
+		return runConfirmedQuery(ctx, c, plan, func(ctx context.Context, e *endpoint) (value T, _ claim, err error) {
 			if ctx, err = c.authorizeCall(ctx, signer, e); err != nil {
 				return value, claimNothing, err
 			}
@@ -113,7 +113,8 @@ func runRead[T any](ctx context.Context, c *Client, signer Signer, plan queryPla
 
 // HTTPClient returns a client and the base URL for a member's plain HTTP
 // routes, such as the log's tiles. It pins the member's key, and adds read
-// tokens unless signer is nil. It does not fail over.
+// tokens unless signer is nil. It does not fail over. It refuses a membership that is
+// known to be retired, but confirms none: call UpdateCouncil for that.
 func (c *Client) HTTPClient(signer Signer, member certificate.MemberID) (*http.Client, string, error) {
 	e, err := c.getEndpoint(member)
 	if err != nil {
@@ -138,6 +139,9 @@ type memberTransport struct {
 }
 
 func (t *memberTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if err := t.client.waitForSuccessor(request.Context()); err != nil {
+		return nil, err
+	}
 	e, err := t.client.getEndpoint(t.member)
 	if err != nil {
 		return nil, err

@@ -36,6 +36,17 @@ func (c *Client) runSubmission(ctx context.Context, request *certificate.Request
 	if err := request.Validate(); err != nil {
 		return nil, err
 	}
+	result, err := runConfirmed(ctx, c, func() (*Result, error) {
+		defer func() { startedAt = time.Now() }()
+		return c.runUnconfirmedSubmission(ctx, request, startedAt)
+	})
+	if unknown, ok := errors.AsType[*UnknownOutcomeError](err); ok {
+		unknown.ID = request.ID
+	}
+	return result, err
+}
+
+func (c *Client) runUnconfirmedSubmission(ctx context.Context, request *certificate.Request, startedAt time.Time) (*Result, error) {
 	call := &call{principal: request.Principal, startedAt: startedAt, wakeup: wait.NewSignal(), request: request, encoded: request.Encode(), tag: c.lastTag.Add(1)}
 	defer c.finishCall(call)
 	if !request.Urgent {

@@ -2,11 +2,9 @@ package enforce_test
 
 import (
 	"encoding/base64"
-	"encoding/json"
 	"errors"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -16,6 +14,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/enforce"
+	"github.com/bulwark-council/bulwark/internal/pinfile"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 )
 
@@ -42,8 +41,7 @@ func (f *fixture) newGuard(options client.Options) *enforce.Guard {
 }
 
 func (f *fixture) updatePin() {
-	data, err := json.Marshal(f.Latest())
-	if err := errors.Join(err, os.WriteFile(f.pinPath, data, 0o600), os.Chtimes(f.pinPath, time.Now(), time.Now())); err != nil {
+	if _, err := pinfile.Store(f.pinPath, f.Latest(), time.Now()); err != nil {
 		f.t.Fatal(err)
 	}
 }

@@ -2,23 +2,15 @@ package enforce
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"time"
 
-	"github.com/gofrs/flock"
-
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/pinfile"
 )
 
-const (
-	// pinRenewalAge is the age above which a confirmation renews the file's modification time.
-	pinRenewalAge  = time.Hour
-	pinLockTimeout = time.Second
-)
+// pinRenewalAge is the age above which a confirmation replaces the recorded one.
+const pinRenewalAge = time.Hour
 
 // UpdatePin confirms the council file with the members, and stores any
 // membership change in it. Redeem does the same, so only a guard that may be
@@ -33,16 +25,16 @@ func (g *Guard) UpdatePin(ctx context.Context) error {
 
 // loadPin reads the council file, unless it is older than MaxPinAge.
 func (g *Guard) loadPin() (*certificate.Council, error) {
-	info, err := os.Stat(g.councilPath)
-	if err != nil {
-		return nil, fmt.Errorf("read the pin: %w", err)
-	}
-	if age := time.Since(info.ModTime()); age > g.MaxPinAge {
-		return nil, fmt.Errorf("%w: %s was last confirmed %s ago, and the limit is %s", ErrStalePin, g.councilPath, age.Round(time.Second), g.MaxPinAge)
-	}
+	confirmation := pinfile.LoadConfirmation(g.councilPath) // first, because another process writes it last
 	pinned, err := certificate.LoadCouncil(g.councilPath)
 	if err != nil {
 		return nil, fmt.Errorf("read the pin: %w", err)
+	}
+	switch confirmedAt := g.findConfirmationTime(pinned, confirmation); {
+	case confirmedAt.IsZero():
+		return nil, fmt.Errorf("%w: %s was last confirmed at a time in the future; check the clock", ErrStalePin, g.councilPath)
+	case time.Since(confirmedAt) > g.MaxPinAge:
+		return nil, fmt.Errorf("%w: %s was last confirmed %s ago, and the limit is %s", ErrStalePin, g.councilPath, time.Since(confirmedAt).Round(time.Second), g.MaxPinAge)
 	}
 	if err := g.client.Follow(pinned); err != nil {
 		return nil, fmt.Errorf("follow %s: %w", g.councilPath, err)
@@ -50,48 +42,45 @@ func (g *Guard) loadPin() (*certificate.Council, error) {
 	return pinned, nil
 }
 
+// findConfirmationTime returns the last time at which the pinned membership is known not to have been
+// retired: that of confirmation, or of its own start. A time in the future does not count, so the result may be zero.
+func (g *Guard) findConfirmationTime(pinned *certificate.Council, confirmation pinfile.Confirmation) (latest time.Time) {
+	candidates := []time.Time{pinned.Genesis().Time.Time()}
+	if transitions := pinned.Transitions(); len(transitions) > 0 {
+		candidates[0] = transitions[len(transitions)-1].Header.Time.Time()
+	}
+	if _, found := pinned.FindMembership(confirmation.MembershipHash); found {
+		candidates = append(candidates, confirmation.Time)
+	}
+	for _, candidate := range candidates {
+		if candidate.After(latest) && time.Until(candidate) <= g.getRenewalAge() {
+			latest = candidate
+		}
+	}
+	return latest
+}
+
+// getRenewalAge is also the error of the clock that a confirmation's time may have.
+func (g *Guard) getRenewalAge() time.Duration { return min(pinRenewalAge, g.MaxPinAge/2) }
+
 // confirmPin returns pinned with the latest membership, which it stores. A file
 // that cannot be written does not weaken this call, and MaxPinAge ends its use.
 func (g *Guard) confirmPin(ctx context.Context, pinned *certificate.Council) (*certificate.Council, error) {
+	startedAt := time.Now()
 	latest, err := g.client.ConfirmCouncil(ctx, pinned)
-	if latest != nil && latest != pinned {
-		if err := storePin(g.councilPath, latest); err != nil {
-			g.Logger.Warn("cannot store the new membership; run `bulwark council update`", "file", g.councilPath, "error", err)
-		}
-	}
 	if err != nil {
 		return nil, fmt.Errorf("confirm %s: %w", g.councilPath, err)
 	}
-	if info, err := os.Stat(g.councilPath); err == nil && latest == pinned && time.Since(info.ModTime()) > min(pinRenewalAge, g.MaxPinAge/2) {
-		_ = os.Chtimes(g.councilPath, time.Time{}, time.Now()) // the file's owner renews it with `council update`
+	recordedAt := g.findConfirmationTime(pinned, pinfile.LoadConfirmation(g.councilPath))
+	if latest == pinned && startedAt.Sub(recordedAt) <= g.getRenewalAge() {
+		return latest, nil
+	}
+	if _, err := pinfile.Store(g.councilPath, latest, startedAt); err != nil {
+		message := "cannot store the new membership; run `bulwark council update`"
+		if latest == pinned {
+			message = "cannot renew the pin; run `bulwark council update`"
+		}
+		g.Logger.Warn(message, "file", g.councilPath, "stale_at", recordedAt.Add(g.MaxPinAge), "error", err)
 	}
 	return latest, nil
-}
-
-// storePin adds the transitions of latest to the file at path, durably. Its
-// lock keeps a slow process from replacing a later membership with an earlier one.
-func storePin(path string, latest *certificate.Council) (err error) {
-	if path, err = filepath.EvalSymlinks(path); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), pinLockTimeout)
-	defer cancel()
-	lock := flock.New(path + ".lock")
-	if _, err := lock.TryLockContext(ctx, time.Millisecond); err != nil {
-		return fmt.Errorf("lock %s: %w", lock.Path(), err)
-	}
-	defer func() { err = errors.Join(err, lock.Close()) }()
-	stored, err := certificate.LoadCouncil(path)
-	if err != nil {
-		return err
-	}
-	updated, err := stored.Follow(latest.Transitions()...)
-	if err != nil || updated == stored {
-		return err
-	}
-	data, err := updated.MarshalJSON()
-	if err != nil {
-		return err
-	}
-	return disk.WritePublicFile(path, append(data, '\n'))
 }

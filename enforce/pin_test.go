@@ -16,6 +16,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/enforce"
+	"github.com/bulwark-council/bulwark/internal/pinfile"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
@@ -59,9 +60,53 @@ func TestPinExpiresUnlessConfirmed(t *testing.T) {
 	})
 }
 
+func TestModificationTimeDoesNotRenewPin(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.guard.MaxPinAge = 10 * time.Second
+		time.Sleep(11 * time.Second)
+		for _, modifiedAt := range []time.Time{time.Now(), time.Now().AddDate(1, 0, 0)} {
+			require.NoError(t, os.Chtimes(f.pinPath, modifiedAt, modifiedAt))
+			if err := f.redeem(f.approve()); !errors.Is(err, enforce.ErrStalePin) {
+				t.Errorf("with the modification time %s got %v, expected a stale pin", modifiedAt, err)
+			}
+		}
+		require.Value(pinfile.Store(f.pinPath, f.Pinned, time.Now().AddDate(1, 0, 0)))
+		if err := f.redeem(f.approve()); !errors.Is(err, enforce.ErrStalePin) {
+			t.Errorf("with a confirmation in the future got %v, expected a stale pin", err)
+		}
+	})
+}
+
+// A device that does not own the file may not set its times.
+func TestRenewalLeavesCouncilFileUntouchedAndReportsFailure(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var log strings.Builder
+		f.guard.MaxPinAge, f.guard.Logger = 10*time.Second, newLogger(&log)
+		modifiedAt := time.Now().Truncate(time.Second)
+		require.NoError(t, os.Chtimes(f.pinPath, modifiedAt, modifiedAt))
+		for range 2 {
+			time.Sleep(6 * time.Second)
+			require.NoError(t, f.guard.UpdatePin(apitest.NewContext(t)))
+		}
+		if actual := require.Value(os.Stat(f.pinPath)).ModTime(); !actual.Equal(modifiedAt) {
+			t.Errorf("the file's modification time is %s, expected %s", actual, modifiedAt)
+		}
+		f.breakPinLock()
+		time.Sleep(6 * time.Second)
+		require.NoError(t, f.guard.UpdatePin(apitest.NewContext(t)))
+		if !strings.Contains(log.String(), "cannot renew the pin") {
+			t.Errorf("got the log %q, expected a warning", log.String())
+		}
+	})
+}
+
+func (f *fixture) breakPinLock() {
+	require.NoError(f.t, errors.Join(os.Remove(f.pinPath+".lock"), os.Symlink("missing/lock", f.pinPath+".lock")))
+}
+
 func TestPinThatCannotBeStoredDoesNotStopTheDevice(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		require.NoError(t, os.Symlink("missing/lock", f.pinPath+".lock"))
+		f.breakPinLock()
 		var log strings.Builder
 		f.guard.Logger = newLogger(&log)
 		f.RotateKeys()
@@ -94,8 +139,10 @@ func TestRetiredKeysCertifyNothing(t *testing.T) {
 				for _, member := range f.Members {
 					member.SetFault(apitest.Fault{ResponseDelay: time.Second})
 				}
+				var log strings.Builder
 				connectDevice := func() {
 					deviceClient := client.New(require.Value(certificate.LoadCouncil(f.pinPath)), client.Options{
+						Logger: newLogger(&log),
 						Dial: func(ctx context.Context, member certificate.Member) (net.Conn, error) {
 							if member.ID == 0 || strings.HasPrefix(member.APIAddress, forgedHost) {
 								return forger.Dial(ctx, member)
@@ -111,8 +158,13 @@ func TestRetiredKeysCertifyNothing(t *testing.T) {
 				if err := f.redeem(forged); err == nil {
 					t.Error("the forged approval was accepted")
 				}
-				if forger.LogSize() == forgerLogSize {
+				// The device connects to no address that a forged transition names.
+				if hasCertified := forger.LogSize() > forgerLogSize; !hasCertified && !hasForgedTransition {
 					t.Error("the forger certified no redemption, so the test proves nothing")
+				}
+				require.NoError(t, f.redeem(f.approve()))
+				if isReported := strings.Contains(log.String(), "forged membership change"); isReported != hasForgedTransition {
+					t.Errorf("got the log %q, expected a report of a forged transition: %t", log.String(), hasForgedTransition)
 				}
 				f.checkPinIsLatest()
 				connectDevice()

@@ -2,18 +2,20 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
+	"log/slog"
+	"net"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/changeset"
-	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/pinfile"
+	"github.com/bulwark-council/bulwark/internal/trustroot"
 )
 
 func newCouncilCommand() *cobra.Command {
@@ -85,32 +87,25 @@ func newCouncilUpdateCommand() *cobra.Command {
 council.json. Verifiers then refuse certificates that only retired keys signed.
 
 f + 1 members of each outgoing membership must report its change, so that one member
-with leaked retired keys cannot name other members.`,
+with leaked retired keys cannot name other members. The time of this confirmation goes
+to council.json.confirmed, for the --max-pin-age of exec and proxy.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			pinned, err := flags.loadCouncil()
 			if err != nil {
 				return err
 			}
-			councilClient := client.New(pinned, client.Options{})
-			defer councilClient.Close()
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
-			var latest *certificate.Council
-			if trustsOneMember {
-				latest, err = councilClient.UpdateCouncil(ctx)
-			} else {
-				latest, err = councilClient.ConfirmCouncil(ctx, pinned)
+			startedAt := time.Now()
+			latest, err := fetchLatestCouncil(ctx, pinned, trustsOneMember, newCommandLogger(command))
+			if errors.Is(err, trustroot.ErrConflictingSuccessors) {
+				return err
 			}
 			if err != nil {
 				return &exitError{exitUnknown, fmt.Errorf("%w\nif most of the pinned members have been replaced, copy a current council.json or use --trust-one-member", err)}
 			}
-			// An unchanged file is written too: exec takes its age for the time of the last check.
-			path, err := filepath.EvalSymlinks(flags.councilPath)
-			if err != nil {
-				return err
-			}
-			if err := provision.WriteCouncil(path, latest); err != nil {
+			if latest, err = pinfile.Store(flags.councilPath, latest, startedAt); err != nil {
 				return err
 			}
 			return printCouncil(command, flags.councilPath, latest, fmt.Sprintf("Pinned the latest membership; new changes: %d.", len(latest.Transitions())-len(pinned.Transitions())))
@@ -120,4 +115,21 @@ with leaked retired keys cannot name other members.`,
 	command.Flags().BoolVar(&trustsOneMember, "trust-one-member", false, "accept a change that any member reports; unsafe if a quorum of retired keys has leaked")
 	command.Flags().DurationVar(&timeout, "timeout", defaultTimeout, "how long to wait for the council")
 	return command
+}
+
+// fetchLatestCouncil polls every member of each membership from pinned on.
+func fetchLatestCouncil(ctx context.Context, pinned *certificate.Council, trustsOneMember bool, logger *slog.Logger) (*certificate.Council, error) {
+	dial := func(ctx context.Context, member certificate.Member) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", member.APIAddress)
+	}
+	return trustroot.Follow(pinned, func(council *certificate.Council) (*certificate.Council, error) {
+		poll := trustroot.Poll{
+			Council: council, Members: council.Membership().Members(), Logger: logger,
+			IsTrusted: func(*certificate.Transition) bool { return trustsOneMember },
+			Query: func(ctx context.Context, member certificate.Member) (trustroot.Answer, error) {
+				return trustroot.QueryMember(ctx, council, member, dial)
+			},
+		}
+		return poll.Run(ctx)
+	})
 }

@@ -54,6 +54,7 @@ func (f *actionFlags) buildRequest(command *cobra.Command, labels labelFlags) (r
 
 func newRequestCommand() *cobra.Command {
 	var flags submitFlags
+	flags.cachesConfirmation = true
 	var action actionFlags
 	command := &cobra.Command{
 		Use:     "request --action ACTION (--resource RESOURCE | --resources-file FILE)",

@@ -50,6 +50,8 @@ type sessionFlags struct {
 	principal string
 	site      string
 	timeout   time.Duration
+	// cachesConfirmation has the command use a confirmationCache.
+	cachesConfirmation bool
 }
 
 func (f *sessionFlags) getSite() string { return cmp.Or(f.site, os.Getenv("BULWARK_SITE")) }
@@ -73,6 +75,7 @@ type session struct {
 	timedKey *timedKey
 	// isPrincipalUnverified is true if the signer's principal is the name of the key file.
 	isPrincipalUnverified bool
+	confirmationCache     confirmationCache
 }
 
 // openSession loads the trust root and the key. The caller must close the session.
@@ -101,11 +104,15 @@ func (f *sessionFlags) openSession(command *cobra.Command) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := client.Options{Site: f.getSite()}
+	options := client.Options{Site: f.getSite(), Logger: newCommandLogger(command)}
 	if sites := council.Membership().ListSites(); options.Site != "" && !slices.Contains(sites, options.Site) {
 		fmt.Fprintf(command.ErrOrStderr(), "warning: no member is at the site %.80q, so none is preferred; the sites are %q\n", options.Site, sites)
 	}
-	s := &session{command: command, flags: f, client: client.New(council, options), key: key, timedKey: &timedKey{RequestSigner: key}}
+	s := &session{command: command, flags: f, key: key, timedKey: &timedKey{RequestSigner: key}}
+	if f.cachesConfirmation {
+		s.confirmationCache = findConfirmationCache(f.councilPath, council)
+	}
+	s.client = s.confirmationCache.newClient(council, options)
 	principal, err := s.findPrincipal()
 	if err != nil {
 		s.close()
@@ -159,12 +166,15 @@ func (f *sessionFlags) wrapRun(run func(s *session, arguments []string) error) f
 
 func (s *session) close() {
 	s.client.Close()
+	s.confirmationCache.storeConfirmation(s.client)
 	_ = s.key.Close() // every signature has been received
 }
 
 // newLogger returns a logger that writes to standard error.
-func (s *session) newLogger() *slog.Logger {
-	return slog.New(slog.NewTextHandler(s.command.ErrOrStderr(), nil))
+func (s *session) newLogger() *slog.Logger { return newCommandLogger(s.command) }
+
+func newCommandLogger(command *cobra.Command) *slog.Logger {
+	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 }
 
 // newContext returns the context of one call, which ends after --timeout.

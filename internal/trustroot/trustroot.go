@@ -8,11 +8,11 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/auth"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
 )
@@ -40,12 +40,14 @@ func Follow(council *certificate.Council, queryNext func(*certificate.Council) (
 
 // Extend verifies encoded transitions and returns the council after them, or
 // council itself if none is new.
-func Extend(council *certificate.Council, encoded [][]byte) (_ *certificate.Council, err error) {
-	transitions := make([]certificate.Transition, len(encoded))
-	for i := range encoded {
-		if transitions[i], err = certificate.ParseTransition(encoded[i]); err != nil {
+func Extend(council *certificate.Council, encoded [][]byte) (*certificate.Council, error) {
+	var transitions []certificate.Transition
+	for _, data := range encoded {
+		transition, err := certificate.ParseTransition(data)
+		if err != nil {
 			return nil, err
 		}
+		transitions = append(transitions, transition)
 	}
 	return council.Follow(transitions...)
 }
@@ -65,19 +67,40 @@ func ReadResponse(council *certificate.Council, response *bulwarkv1.GetCouncilRe
 	return next, err
 }
 
+// QueryMember is a Poll.Query for a caller without a client. It keeps no connection.
+func QueryMember(ctx context.Context, council *certificate.Council, member certificate.Member, dial DialFunc) (Answer, error) {
+	var hasOtherKey atomic.Bool
+	config := auth.NewClientConfig(member.TransportKey)
+	verifyPin := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		hasOtherKey.CompareAndSwap(false, verifyPin(state) != nil)
+		return nil
+	}
+	response, err := fetchResponse(ctx, council, member, dial, config)
+	if err != nil {
+		return Answer{}, err
+	}
+	if hasOtherKey.Load() && len(response.GetTransitions()) == 0 {
+		return Answer{}, auth.ErrKeyMismatch
+	}
+	return ReadAnswer(council, response)
+}
+
 // FetchUnpinned calls GetCouncil without authenticating member, whose TLS key may
 // have changed since council. The request holds nothing private.
 func FetchUnpinned(ctx context.Context, council *certificate.Council, member certificate.Member, dial DialFunc) (*bulwarkv1.GetCouncilResponse, error) {
+	return fetchResponse(ctx, council, member, dial, &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true})
+}
+
+func fetchResponse(ctx context.Context, council *certificate.Council, member certificate.Member, dial DialFunc, config *tls.Config) (*bulwarkv1.GetCouncilResponse, error) {
 	transport := &http.Transport{
 		DialContext:         func(context.Context, string, string) (net.Conn, error) { return dial(ctx, member) },
-		TLSClientConfig:     &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true},
+		TLSClientConfig:     config,
 		TLSHandshakeTimeout: handshakeTimeout,
 		DisableKeepAlives:   true,
 		DisableCompression:  true,
 	}
 	defer transport.CloseIdleConnections()
-	httpClient := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	service := bulwarkv1connect.NewCouncilServiceClient(httpClient, "https://"+member.APIAddress,
-		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(bulwarkv1.MaxResponseMessageSize))
+	service := bulwarkv1connect.NewCouncilServiceClient(bulwarkv1.NewHTTPClient(transport), "https://"+member.APIAddress, bulwarkv1.WithResponseLimits())
 	return service.GetCouncil(ctx, NewRequest(council))
 }

@@ -5,7 +5,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/enforce"
+	"github.com/bulwark-council/bulwark/internal/pinfile"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -74,9 +74,9 @@ func TestIdleProxyKeepsItsPinWithinShortMaxAge(t *testing.T) {
 	const maxPinAge = 8 * time.Second
 	c := startCouncil(t, provision.Options{})
 	path, startedAt := provision.GetCouncilPath(c.Directory), time.Now()
-	require.NoError(t, os.Chtimes(path, startedAt, startedAt))
+	require.Value(pinfile.Store(path, c.Pinned, startedAt))
 	c.startProxy("--max-pin-age", maxPinAge.String())
 	require.WaitUntil(t, counciltest.Timeout, "the pin is renewed", func() bool {
-		return require.Value(os.Stat(path)).ModTime().After(startedAt.Add(maxPinAge / 2))
+		return pinfile.LoadConfirmation(path).Time.After(startedAt.Add(maxPinAge / 2))
 	})
 }

@@ -43,7 +43,7 @@ type layer struct{ packages, allowed string }
 const (
 	formatPackages    = "certificate internal/codec internal/merkle "
 	keyPackages       = formatPackages + "keys internal/disk "
-	clientPackages    = keyPackages + "client proto/... internal/auth internal/describe internal/trustroot internal/wait internal/roundrobin "
+	clientPackages    = keyPackages + "client proto/... internal/auth internal/describe internal/pinfile internal/trustroot internal/wait internal/roundrobin "
 	statePackages     = formatPackages + "internal/state internal/policy "
 	signerPackages    = formatPackages + "internal/signer internal/wire internal/wal internal/disk "
 	consensusPackages = statePackages + signerPackages + "internal/consensus/... "
@@ -51,7 +51,7 @@ const (
 	ledgerPackages    = statePackages + storagePackages + "internal/ledger/... internal/wait "
 	replicaPackages   = consensusPackages + storagePackages + "internal/roundrobin internal/peers internal/pacemaker internal/mempool internal/relay internal/replica "
 	serverPackages    = replicaPackages + ledgerPackages + "internal/api/... internal/auth internal/describe internal/transport/nonblock proto/... "
-	memberPackages    = serverPackages + keyPackages + "internal/transport internal/trustroot internal/member/... "
+	memberPackages    = serverPackages + keyPackages + "internal/transport internal/pinfile internal/trustroot internal/member/... "
 	auditPackages     = clientPackages + ledgerPackages + "internal/changeset "
 	provisionPackages = clientPackages + statePackages + signerPackages + "internal/provision/... internal/member/memberdir examples/policy "
 	toolPackages      = memberPackages + auditPackages + provisionPackages + "enforce internal/audit internal/console internal/cli/... "
@@ -62,8 +62,8 @@ var layers = []layer{
 	{"internal/codec internal/merkle internal/disk internal/wait internal/roundrobin internal/transport/nonblock", ""},
 	{"proto/...", "proto/..."},
 	{"certificate internal/auth internal/describe internal/wire internal/policy internal/consensus/clock internal/consensus/evidence", formatPackages},
-	{"internal/trustroot", formatPackages + "proto/..."},
-	{"keys internal/member/memberdir", keyPackages},
+	{"internal/trustroot", formatPackages + "internal/auth internal/wait proto/..."},
+	{"keys internal/member/memberdir internal/pinfile", keyPackages},
 	{"client enforce", clientPackages},
 	{"internal/state", statePackages},
 	{"internal/wal internal/signer", signerPackages},

@@ -1,0 +1,94 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/trustroot"
+)
+
+// nearestQueryTimeout is the time after which a confirmation asks every member. It covers the
+// three round trips of a new connection to the nearest f + 1 members on a national network.
+const nearestQueryTimeout = 180 * time.Millisecond
+
+// fetchConfirmation follows one transition at a time, until the members confirm that there is no other.
+func (c *Client) fetchConfirmation(ctx context.Context) (Confirmation, error) {
+	for {
+		council, startedAt := c.Council(), time.Now()
+		next, err := c.confirmNextMembership(ctx, council)
+		switch {
+		case c.Council() != council: // after Follow, other members may have answered
+		case err != nil:
+			return Confirmation{}, err
+		case next == council:
+			return Confirmation{council.Membership().Hash(), startedAt}, nil
+		default:
+			if err := c.Follow(next); err != nil {
+				return Confirmation{}, err
+			}
+		}
+	}
+}
+
+// confirmNextMembership returns council with one more transition, or council itself.
+// The result counts only if council is still the client's.
+func (c *Client) confirmNextMembership(ctx context.Context, council *certificate.Council) (*certificate.Council, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	poll := trustroot.Poll{Council: council, Logger: c.options.Logger}
+	poll.Query = func(ctx context.Context, member certificate.Member) (trustroot.Answer, error) {
+		e, err := c.getEndpoint(member.ID)
+		if err != nil {
+			return trustroot.Answer{}, err
+		}
+		return c.queryNextMembership(ctx, e, council)
+	}
+	c.updateEndpoints() // a concurrent Follow may not have done so yet
+	c.mutex.Lock()
+	defer context.AfterFunc(c.membershipLifetime, cancel)()
+	for _, e := range c.endpoints {
+		poll.Members = append(poll.Members, e.member)
+	}
+	c.mutex.Unlock()
+	if len(poll.Members) == 0 {
+		return nil, fmt.Errorf("membership %d has none of Options.Members", council.Membership().Sequence())
+	}
+	if !c.isRetired(council.Membership()) && c.queryNearestMembers(ctx, council) {
+		return council, nil
+	}
+	poll.IsRetired = c.isRetired(council.Membership())
+	c.mutex.Lock()
+	c.pool.markWarm() // a cold client delays its handshakes
+	c.mutex.Unlock()
+	return poll.Run(ctx)
+}
+
+// queryNearestMembers reports whether the nearest f + 1 members are current and know of no
+// successor. A trustroot.Poll ends on such answers, so the other members need not be asked.
+func (c *Client) queryNearestMembers(ctx context.Context, council *certificate.Council) bool {
+	ctx, cancel := context.WithTimeout(ctx, nearestQueryTimeout)
+	defer cancel()
+	isCurrent, _ := takeFirst(runQuery(ctx, c, queryPlan{needsAgreement: true}, func(ctx context.Context, e *endpoint) (bool, claim, error) {
+		answer, err := c.queryNextMembership(ctx, e, council)
+		if answer.Next != nil {
+			return false, claimNothing, err
+		}
+		return answer.IsCurrent, claim(fmt.Sprint("current ", answer.IsCurrent)), err
+	}))
+	return isCurrent
+}
+
+// queryNextMembership asks one member for the successor of the membership of council.
+func (c *Client) queryNextMembership(ctx context.Context, e *endpoint, council *certificate.Council) (trustroot.Answer, error) {
+	response, err := c.callGetCouncil(ctx, e, council)
+	if err != nil {
+		return trustroot.Answer{}, err
+	}
+	answer, err := trustroot.ReadAnswer(council, response)
+	if answer.Next != nil {
+		c.markRetired(council.Membership())
+	}
+	return answer, err
+}

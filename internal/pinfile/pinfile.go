@@ -1,0 +1,99 @@
+// Package pinfile updates a council.json that several processes share. The stored membership
+// only moves forward, and a second file records when the members last confirmed it.
+package pinfile
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/disk"
+)
+
+const (
+	// ConfirmationSuffix is added to the path of a council file. Released programs refuse a new key in the file itself.
+	ConfirmationSuffix = ".confirmed"
+	lockSuffix         = ".lock"
+	lockMode           = 0o644
+	lockTimeout        = time.Second
+)
+
+// Confirmation records that a membership was the latest at a time.
+type Confirmation struct {
+	MembershipHash certificate.Hash `json:"membership_hash"`
+	Time           time.Time        `json:"time"`
+}
+
+// LoadConfirmation returns the record beside the council file at path. It is zero if that is missing or damaged.
+func LoadConfirmation(path string) (confirmation Confirmation) {
+	data, err := os.ReadFile(resolvePath(path) + ConfirmationSuffix)
+	if err != nil || json.Unmarshal(data, &confirmation) != nil {
+		return Confirmation{}
+	}
+	return confirmation
+}
+
+// Store durably adds the transitions of latest to the council file at path, or creates it. Unless
+// confirmedAt is zero, it records that as the time at which the members confirmed latest.
+// It returns the stored council, to which another process may have added later transitions.
+func Store(path string, latest *certificate.Council, confirmedAt time.Time) (_ *certificate.Council, err error) {
+	path = resolvePath(path)
+	ctx, cancel := context.WithTimeout(context.Background(), lockTimeout)
+	defer cancel()
+	// A device must be able to open a lock file that root has created, whatever the umask.
+	if created, err := os.OpenFile(path+lockSuffix, os.O_RDONLY|os.O_CREATE|os.O_EXCL, lockMode); err == nil {
+		_, _ = created.Chmod(lockMode), created.Close() // TryLockContext reports a file that is unusable
+	}
+	lock := flock.New(path + lockSuffix)
+	if _, err := lock.TryLockContext(ctx, time.Millisecond); err != nil {
+		return nil, fmt.Errorf("lock %s: %w", lock.Path(), err)
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+
+	updated := latest
+	stored, err := certificate.LoadCouncil(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return nil, err
+	case stored.ID() != latest.ID():
+		return nil, fmt.Errorf("%s has the council ID %s, expected %s", path, stored.ID(), latest.ID())
+	default:
+		if updated, err = stored.Follow(latest.Transitions()...); err != nil {
+			return nil, fmt.Errorf("add the membership changes to %s: %w", path, err)
+		}
+	}
+	if updated != stored {
+		if err := writeJSON(path, updated); err != nil {
+			return nil, err
+		}
+	}
+	if hash := latest.Membership().Hash(); !confirmedAt.IsZero() && hash == updated.Membership().Hash() {
+		return updated, writeJSON(path+ConfirmationSuffix, Confirmation{hash, confirmedAt.UTC()})
+	}
+	return updated, nil
+}
+
+// resolvePath follows symbolic links, so that a write replaces their target.
+func resolvePath(path string) string {
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved
+	}
+	return path
+}
+
+func writeJSON(path string, value any) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return disk.WritePublicFile(path, append(data, '\n'))
+}

@@ -1,0 +1,228 @@
+package trustroot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/wait"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
+)
+
+const (
+	// gracePeriod is how long a poll that has f + 1 equal answers waits for members that could contradict them.
+	gracePeriod = 2 * time.Second
+	// queryTimeout bounds one query of one member.
+	queryTimeout = 10 * time.Second
+)
+
+var queryBackoff = wait.Backoff{Initial: 50 * time.Millisecond, Max: time.Second}
+
+// ErrConflictingSuccessors means that two successors of one membership have f + 1 supporters each.
+var ErrConflictingSuccessors = errors.New("its keys have leaked, so get a current council.json from the council's administrators")
+
+// Answer is one member's report on a membership.
+type Answer struct {
+	// Next is the council with one more valid transition. It is nil if the member knows of
+	// none, and the member must then have authenticated with its key of that membership.
+	Next *certificate.Council
+	// IsCurrent reports that the member votes and has just committed a block.
+	IsCurrent bool
+}
+
+// ReadAnswer verifies the first transition of a response to NewRequest(council).
+func ReadAnswer(council *certificate.Council, response *bulwarkv1.GetCouncilResponse) (Answer, error) {
+	if len(response.GetTransitions()) == 0 {
+		return Answer{IsCurrent: response.GetIsVoting() && len(response.GetCertifiedHeader()) > 0}, nil
+	}
+	next, err := Extend(council, response.GetTransitions()[:1])
+	if next == council {
+		return Answer{}, fmt.Errorf("got a known transition, expected the one to membership %d", council.Membership().Sequence()+1)
+	}
+	return Answer{Next: next}, err
+}
+
+// Poll asks the members of one membership for its successor. It holds the rule by which
+// clients, tools and members trust a membership. A signature cannot decide that, because
+// retired keys may have leaked, and can sign both new blocks and another successor.
+type Poll struct {
+	// Council ends with the membership in question.
+	Council *certificate.Council
+	// Members are asked, all at once. If they are fewer than f + 1, all must agree.
+	Members []certificate.Member
+	// Query must return when its context ends.
+	Query func(context.Context, certificate.Member) (Answer, error)
+	// Logger gets the successors that are ignored.
+	Logger *slog.Logger
+	// IsRetired reports that the caller has already seen a valid successor.
+	IsRetired bool
+	// IsMember reports that the caller is the one member that Members omits.
+	IsMember bool
+	// IsTrusted, if set, reports whether one supporter is enough for a transition.
+	IsTrusted func(*certificate.Transition) bool
+}
+
+// queryResult is the outcome of the latest query of Poll.Members[index].
+type queryResult struct {
+	Answer
+	index     int
+	isTrusted bool
+	err       error
+}
+
+// successor is a transition with the members that report it.
+type successor struct {
+	council    *certificate.Council
+	supporters []certificate.MemberID
+	// addresses is the set of the supporters' API addresses, which alone identify a member whose TLS key has changed.
+	addresses map[string]bool
+	isTrusted bool
+}
+
+// Run returns Council with the next transition, or Council itself if its membership is
+// the latest. It repeats its queries until the answers decide that, or ctx ends.
+func (p *Poll) Run(ctx context.Context) (*certificate.Council, error) {
+	var queries sync.WaitGroup
+	defer queries.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	received, results := make(chan *queryResult), make([]*queryResult, len(p.Members))
+	for index := range p.Members {
+		queries.Go(func() { p.repeatQuery(ctx, index, received) })
+	}
+	graceTimer := time.NewTimer(gracePeriod)
+	defer graceTimer.Stop()
+	for isGraceOver := false; ; {
+		if next, err := p.evaluateResults(results, isGraceOver); next != nil || err != nil {
+			return next, err
+		}
+		select {
+		case result := <-received:
+			results[result.index] = result
+		case <-graceTimer.C:
+			isGraceOver = true
+		case <-ctx.Done():
+			isRetired := p.IsRetired || len(p.listSuccessors(results)) > 0
+			return nil, fmt.Errorf("%w (%w)", NewUnconfirmedError(p.Council.Membership(), isRetired), context.Cause(ctx))
+		}
+	}
+}
+
+// NewUnconfirmedError says why a poll of membership has no result yet.
+func NewUnconfirmedError(membership *certificate.Membership, isRetired bool) error {
+	if isRetired {
+		return fmt.Errorf("membership %d is retired, and fewer than %d of its members report the same successor; if most were replaced, get a current council.json",
+			membership.Sequence(), membership.FaultLimit()+1)
+	}
+	return fmt.Errorf("fewer than %d members confirm that membership %d is the latest", membership.FaultLimit()+1, membership.Sequence())
+}
+
+// repeatQuery asks one member until it reports a successor, since it may be about to learn of one.
+func (p *Poll) repeatQuery(ctx context.Context, index int, results chan<- *queryResult) {
+	for attemptCount := 0; ; attemptCount++ {
+		queryCtx, cancel := context.WithTimeout(ctx, queryTimeout)
+		result := &queryResult{index: index}
+		result.Answer, result.err = p.Query(queryCtx, p.Members[index])
+		cancel()
+		if result.hasSuccessor() && p.IsTrusted != nil {
+			result.isTrusted = p.IsTrusted(&result.Next.Transitions()[len(p.Council.Transitions())])
+		}
+		select {
+		case results <- result:
+		case <-ctx.Done():
+		}
+		if result.hasSuccessor() || wait.Sleep(ctx, queryBackoff.DrawDelay(attemptCount)) != nil {
+			return
+		}
+	}
+}
+
+func (r *queryResult) hasSuccessor() bool { return r != nil && r.err == nil && r.Next != nil }
+
+// evaluateResults returns the result of Run, or nil and no error if that needs more answers.
+func (p *Poll) evaluateResults(results []*queryResult, isGraceOver bool) (*certificate.Council, error) {
+	var pendingCount, unchangedCount, currentCount int
+	for _, result := range results {
+		switch {
+		case result == nil && !isGraceOver:
+			pendingCount++
+		case result != nil && result.err == nil && result.Next == nil:
+			if unchangedCount++; result.IsCurrent {
+				currentCount++
+			}
+		}
+	}
+	successors := p.listSuccessors(results)
+	if slices.ContainsFunc(successors, p.isSupported) {
+		return p.chooseSuccessor(successors, pendingCount)
+	}
+	quorumSize := p.Council.Membership().QuorumSize()
+	hasQuorum := unchangedCount >= quorumSize || p.IsMember && unchangedCount+1 >= quorumSize
+	var isLatest bool
+	switch {
+	case unchangedCount < p.countRequiredAnswers():
+	case p.IsRetired || len(successors) > 0:
+		// A faulty leader may have shown the seal's QC to nobody else. The quorum then needs this member's vote to commit it again.
+		isLatest = p.IsMember && hasQuorum && pendingCount == 0
+	default:
+		// An honest member without a recent block may have missed a change, so the others get time to show it.
+		isLatest = currentCount >= p.countRequiredAnswers() || hasQuorum || pendingCount == 0
+	}
+	if isLatest {
+		return p.Council, nil
+	}
+	return nil, nil
+}
+
+// chooseSuccessor returns the only supported successor, or nil while pendingCount more answers could support another.
+func (p *Poll) chooseSuccessor(successors []*successor, pendingCount int) (*certificate.Council, error) {
+	index, sequence := slices.IndexFunc(successors, p.isSupported), p.Council.Membership().Sequence()
+	chosen := successors[index]
+	rivals, maxRivalCount := slices.Delete(successors, index, index+1), 0
+	for _, rival := range rivals {
+		if p.isSupported(rival) {
+			return nil, fmt.Errorf("members %d and members %d report different successors of membership %d: %w", chosen.supporters, rival.supporters, sequence, ErrConflictingSuccessors)
+		}
+		maxRivalCount = max(maxRivalCount, len(rival.supporters))
+	}
+	if maxRivalCount+pendingCount >= p.countRequiredAnswers() {
+		return nil, nil
+	}
+	for _, rival := range rivals {
+		p.Logger.Warn("ignoring a forged membership change; the keys of the retired membership have leaked", "retired_sequence", sequence, "reported_by", fmt.Sprintf("%d", rival.supporters))
+	}
+	return chosen.council, nil
+}
+
+func (p *Poll) countRequiredAnswers() int {
+	return min(p.Council.Membership().FaultLimit()+1, len(p.Members))
+}
+
+func (p *Poll) isSupported(s *successor) bool {
+	return s.isTrusted || len(s.addresses) >= p.countRequiredAnswers()
+}
+
+// listSuccessors groups the reported transitions by their seal: retired keys can also
+// sign another seal that installs the real successor, and so pin a forged history.
+func (p *Poll) listSuccessors(results []*queryResult) (successors []*successor) {
+	getSeal := func(next *certificate.Council) certificate.Header {
+		return next.Transitions()[len(p.Council.Transitions())].Header
+	}
+	for _, result := range results {
+		if !result.hasSuccessor() {
+			continue
+		}
+		index := slices.IndexFunc(successors, func(s *successor) bool { return getSeal(s.council) == getSeal(result.Next) })
+		if index < 0 {
+			index, successors = len(successors), append(successors, &successor{council: result.Next, addresses: map[string]bool{}, isTrusted: result.isTrusted})
+		}
+		member, found := p.Members[result.index], successors[index]
+		found.supporters, found.addresses[member.APIAddress] = append(found.supporters, member.ID), true
+	}
+	return successors
+}
