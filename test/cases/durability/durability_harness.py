@@ -108,8 +108,11 @@ def find_vdso_address(process_id):
 def set_clock_offset(process, offset_seconds):
     """Adds offset_seconds to CLOCK_REALTIME in the private vDSO page of one child process. It needs Linux on amd64."""
     symbol_offset = ctypes.cast(ctypes.CDLL("linux-vdso.so.1")["__vdso_clock_gettime"], ctypes.c_void_p).value - find_vdso_address("self")
-    # mov eax, 228; syscall; test edi, edi; jnz return; add qword [rsi], offset_seconds; return: ret
-    code = bytes.fromhex("b8e4000000 0f05 85ff 7507 488106") + struct.pack("<i", offset_seconds) + b"\xc3"
+    seconds, nanoseconds = divmod(round(-offset_seconds * 10**9), 10**9)
+    # mov eax, 228; syscall; test edi, edi; jnz return; sub dword [rsi+8], nanoseconds; jnc borrow; add dword [rsi+8], 1000000000;
+    # borrow: sbb qword [rsi], seconds; return: ret
+    code = (bytes.fromhex("b8e4000000 0f05 85ff 7517 816e08") + struct.pack("<i", nanoseconds) + bytes.fromhex("7307 81460800ca9a3b 48811e")
+            + struct.pack("<i", seconds) + b"\xc3")
     with open(f"/proc/{process.pid}/mem", "r+b", buffering=0) as memory:
         memory.seek(find_vdso_address(process.pid) + symbol_offset)
         memory.write(code)
