@@ -24,6 +24,7 @@ import (
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/resolver"
 )
 
 // Signer is a principal with one of its private keys.
@@ -117,7 +118,7 @@ func New(council *certificate.Council, options Options) *Client {
 	}
 	if options.Dial == nil {
 		options.Dial = func(ctx context.Context, member certificate.Member) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", member.APIAddress)
+			return resolver.DialTCP(ctx, member.APIAddress)
 		}
 	}
 	options.Logger = cmp.Or(options.Logger, slog.Default())

@@ -2,9 +2,14 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net"
+	"net/http/httptrace"
 	"sync/atomic"
 	"time"
+
+	"github.com/bulwark-council/bulwark/internal/resolver"
 )
 
 // earlyDialLifetime is the time after which an unused early connection is closed.
@@ -17,6 +22,8 @@ type dialer struct {
 	dial     func(context.Context) (net.Conn, error)
 	// early delivers a connection that was opened before it was needed.
 	early atomic.Pointer[chan dialResult]
+	// isResolving is set while a dial waits for the lookup of the host name.
+	isResolving atomic.Bool
 }
 
 type dialResult struct {
@@ -25,15 +32,41 @@ type dialResult struct {
 	err       error
 }
 
+// openConnection waits for the lookup of a host name even beyond connectTimeout.
 func (d *dialer) openConnection() dialResult {
+	defer d.isResolving.Store(false)
+	for {
+		result := d.dialOnce()
+		if !errors.Is(result.err, resolver.ErrLookupPending) || d.lifetime.Err() != nil {
+			return result
+		}
+	}
+}
+
+// explainTimeout adds a pending lookup to err.
+func (d *dialer) explainTimeout(err error) error {
+	if d.isResolving.Load() {
+		return fmt.Errorf("%w: %w", err, resolver.ErrLookupPending)
+	}
+	return err
+}
+
+func (d *dialer) dialOnce() dialResult {
 	ctx, cancel := context.WithTimeout(d.lifetime, connectTimeout)
 	defer cancel()
-	dialedAt := time.Now()
-	conn, err := d.dial(ctx)
+	var dialedAt atomic.Pointer[time.Time]
+	dialedAt.Store(new(time.Now()))
+	conn, err := d.dial(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		DNSStart: func(httptrace.DNSStartInfo) { d.isResolving.Store(true) },
+		DNSDone: func(httptrace.DNSDoneInfo) {
+			d.isResolving.Store(false)
+			dialedAt.Store(new(time.Now()))
+		},
+	}))
 	if err != nil {
 		return dialResult{err: err}
 	}
-	return dialResult{conn: &ownedConn{conn, context.AfterFunc(d.lifetime, func() { conn.Close() })}, roundTrip: time.Since(dialedAt)}
+	return dialResult{conn: &ownedConn{conn, context.AfterFunc(d.lifetime, func() { conn.Close() })}, roundTrip: time.Since(*dialedAt.Load())}
 }
 
 // dialEarly starts a TCP handshake for the next takeConnection. It must be called at most once.

@@ -104,7 +104,7 @@ func (c *Client) Status(ctx context.Context, signer Signer) []MemberStatus {
 // collectStatuses cancels the remaining calls once shouldCancel, which gets each status, returns true.
 func (c *Client) collectStatuses(ctx context.Context, signer Signer, shouldCancel func(MemberStatus) bool) []MemberStatus {
 	signErr := c.prepareSession(signer)
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c.mutex.Lock()
 	endpoints, membership := slices.Clone(c.endpoints), c.membership
@@ -116,7 +116,7 @@ func (c *Client) collectStatuses(ctx context.Context, signer Signer, shouldCance
 		group.Go(func() {
 			err := signErr
 			if err == nil {
-				statuses[i], err = c.fetchStatus(ctx, signer, e)
+				statuses[i], err = c.fetchStatusWithTimeout(ctx, signer, e)
 			}
 			if err != nil {
 				statuses[i] = MemberStatus{State: StateUnreachable, Err: convertError(err)}
@@ -133,6 +133,22 @@ func (c *Client) collectStatuses(ctx context.Context, signer Signer, shouldCance
 	}
 	group.Wait()
 	return statuses
+}
+
+// fetchStatusWithTimeout asks again if statusTimeout has passed in the lookup of the member's host name.
+func (c *Client) fetchStatusWithTimeout(ctx context.Context, signer Signer, e *endpoint) (MemberStatus, error) {
+	for {
+		callCtx, cancel := context.WithTimeout(ctx, statusTimeout)
+		status, err := c.fetchStatus(callCtx, signer, e)
+		isTimeout := callCtx.Err() != nil
+		cancel()
+		if err == nil || !isTimeout {
+			return status, err
+		}
+		if ctx.Err() != nil || !e.dialer.isResolving.Load() {
+			return status, e.dialer.explainTimeout(err)
+		}
+	}
 }
 
 func (c *Client) fetchStatus(ctx context.Context, signer Signer, e *endpoint) (MemberStatus, error) {

@@ -113,7 +113,7 @@ func (c *Client) closeStream(s *stream, err error) {
 
 // runStream receives until the stream fails.
 func (c *Client) runStream(ctx context.Context, s *stream) error {
-	timeout := time.AfterFunc(connectTimeout, func() { c.failStream(s, errConnectTimeout) })
+	timeout := time.AfterFunc(connectTimeout, func() { c.failStream(s, s.endpoint.dialer.explainTimeout(errConnectTimeout)) })
 	defer timeout.Stop()
 	rpc, err := s.endpoint.getService().SubmitStream(ctx)
 	if err != nil {

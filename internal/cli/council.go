@@ -15,6 +15,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/changeset"
 	"github.com/bulwark-council/bulwark/internal/pinfile"
+	"github.com/bulwark-council/bulwark/internal/resolver"
 	"github.com/bulwark-council/bulwark/internal/trustroot"
 )
 
@@ -120,7 +121,7 @@ to council.json.confirmed, for the --max-pin-age of exec and proxy.`,
 // fetchLatestCouncil polls every member of each membership from pinned on.
 func fetchLatestCouncil(ctx context.Context, pinned *certificate.Council, trustsOneMember bool, logger *slog.Logger) (*certificate.Council, error) {
 	dial := func(ctx context.Context, member certificate.Member) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "tcp", member.APIAddress)
+		return resolver.DialTCP(ctx, member.APIAddress)
 	}
 	return trustroot.Follow(pinned, func(council *certificate.Council) (*certificate.Council, error) {
 		poll := trustroot.Poll{

@@ -8,6 +8,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus/clock"
 	"github.com/bulwark-council/bulwark/internal/replica"
+	"github.com/bulwark-council/bulwark/internal/resolver"
 	"github.com/bulwark-council/bulwark/internal/trustroot"
 )
 
@@ -66,7 +67,7 @@ func (m *member) fetchTransitions() []certificate.Transition {
 
 func (m *member) dialAPI(ctx context.Context, peer certificate.Member) (net.Conn, error) {
 	if m.options.Dial == nil {
-		return new(net.Dialer).DialContext(ctx, "tcp", peer.APIAddress)
+		return resolver.DialTCP(ctx, peer.APIAddress)
 	}
 	peer.PeerAddress = peer.APIAddress
 	return m.options.Dial(ctx, peer)

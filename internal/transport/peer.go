@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/resolver"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -115,7 +116,7 @@ func (p *peer) serveConnection(c *connection) {
 // dialForever dials whenever the peer is a member and has no connection.
 func (p *peer) dialForever(ctx context.Context) {
 	backoff := wait.Backoff{Initial: minRedialDelay, Max: maxRedialDelay}
-	retryCount, lastError := 0, ""
+	retryCount, lastError, hasLookupFailed := 0, "", false
 	for ctx.Err() == nil {
 		if _, isMember := p.transport.findMember(p.id); !isMember || p.hasConnection() {
 			select {
@@ -127,10 +128,13 @@ func (p *peer) dialForever(ctx context.Context) {
 		err := p.dialConnection(ctx)
 		switch {
 		case err == nil:
-			retryCount, lastError = 0, ""
+			retryCount, lastError, hasLookupFailed = 0, "", false
 		case isAuthenticationError(err) && err.Error() != lastError:
 			lastError = err.Error()
 			p.transport.config.Logger.Warn("peer handshake failed", "peer", p.id, "error", err)
+		case resolver.IsLookupError(err) && !hasLookupFailed && ctx.Err() == nil:
+			hasLookupFailed = true
+			p.transport.config.Logger.Warn("looking up a peer's host name failed", "peer", p.id, "error", err)
 		}
 		// The delay also follows a success, or a peer that closes at once would cause a busy loop.
 		_ = wait.Sleep(ctx, backoff.DrawDelay(retryCount))

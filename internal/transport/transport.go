@@ -43,6 +43,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/auth"
+	"github.com/bulwark-council/bulwark/internal/resolver"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -138,8 +139,7 @@ func New(config Config) (*Transport, error) {
 
 // dialTCP is the default of Config.Dial.
 func dialTCP(ctx context.Context, member certificate.Member) (net.Conn, error) {
-	var dialer net.Dialer
-	return dialer.DialContext(ctx, "tcp", member.PeerAddress)
+	return resolver.DialTCP(ctx, member.PeerAddress)
 }
 
 // Run maintains the connections until ctx is canceled, and then returns nil

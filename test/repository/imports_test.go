@@ -43,7 +43,7 @@ type layer struct{ packages, allowed string }
 const (
 	formatPackages    = "certificate internal/codec internal/merkle "
 	keyPackages       = formatPackages + "keys internal/disk "
-	clientPackages    = keyPackages + "client proto/... internal/auth internal/describe internal/pinfile internal/trustroot internal/wait internal/roundrobin "
+	clientPackages    = keyPackages + "client proto/... internal/auth internal/describe internal/pinfile internal/trustroot internal/wait internal/roundrobin internal/resolver "
 	statePackages     = formatPackages + "internal/state internal/policy "
 	signerPackages    = formatPackages + "internal/signer internal/wire internal/wal internal/disk "
 	consensusPackages = statePackages + signerPackages + "internal/consensus/... "
@@ -51,7 +51,7 @@ const (
 	ledgerPackages    = statePackages + storagePackages + "internal/ledger/... internal/wait "
 	replicaPackages   = consensusPackages + storagePackages + "internal/roundrobin internal/peers internal/pacemaker internal/mempool internal/relay internal/replica "
 	serverPackages    = replicaPackages + ledgerPackages + "internal/api/... internal/auth internal/describe internal/transport/nonblock proto/... "
-	memberPackages    = serverPackages + keyPackages + "internal/transport internal/pinfile internal/trustroot internal/member/... "
+	memberPackages    = serverPackages + keyPackages + "internal/resolver internal/transport internal/pinfile internal/trustroot internal/member/... "
 	auditPackages     = clientPackages + ledgerPackages + "internal/changeset "
 	provisionPackages = clientPackages + statePackages + signerPackages + "internal/provision/... internal/member/memberdir examples/policy "
 	toolPackages      = memberPackages + auditPackages + provisionPackages + "enforce internal/audit internal/console internal/cli/... "
@@ -59,7 +59,7 @@ const (
 
 // layers lists every package of the product, lowest first.
 var layers = []layer{
-	{"internal/codec internal/merkle internal/disk internal/wait internal/roundrobin internal/transport/nonblock", ""},
+	{"internal/codec internal/merkle internal/disk internal/wait internal/roundrobin internal/resolver internal/transport/nonblock", ""},
 	{"proto/...", "proto/..."},
 	{"certificate internal/auth internal/describe internal/wire internal/policy internal/consensus/clock internal/consensus/evidence", formatPackages},
 	{"internal/trustroot", formatPackages + "internal/auth internal/wait proto/..."},
@@ -67,7 +67,7 @@ var layers = []layer{
 	{"client enforce", clientPackages},
 	{"internal/state", statePackages},
 	{"internal/wal internal/signer", signerPackages},
-	{"internal/transport", formatPackages + "internal/auth internal/wait internal/transport/nonblock"},
+	{"internal/transport", formatPackages + "internal/auth internal/wait internal/resolver internal/transport/nonblock"},
 	{"internal/consensus internal/peers", consensusPackages},
 	{"internal/pacemaker internal/relay", consensusPackages + "internal/peers"},
 	{"internal/mempool", consensusPackages + "internal/roundrobin"},
