@@ -277,8 +277,12 @@ func (r *Reader) authenticateHeader(ctx context.Context, tip *certificate.Header
 	if !council.NeedsLinkToSeal(header) || *header == *tip {
 		return nil
 	}
-	if seal := council.FindRetiringSeal(header); header.Height < seal.Height && header.LogSize <= min(seal.LogSize, tip.LogSize) {
-		if root, err := r.readPrefixRoot(ctx, newTree(tip.LogSize, tip.Root), header.LogSize); err != nil || root == header.Root {
+	if seal := council.FindRetiringSeal(header); header.Height < seal.Height && header.LogSize <= seal.LogSize {
+		tree := newTree(tip.LogSize, tip.Root)
+		if header.LogSize > tip.LogSize { // the keys were retired after tip was fetched
+			tree = newTree(seal.LogSize, seal.Root)
+		}
+		if root, err := r.readPrefixRoot(ctx, tree, header.LogSize); err != nil || root == header.Root {
 			return err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"time"
 
@@ -36,7 +37,15 @@ type stateEnvelope[T any] struct {
 	Version   int              `json:"version"`
 	CouncilID certificate.Hash `json:"council_id"`
 	Task      string           `json:"task"`
-	State     *T               `json:"state"`
+	// Checksum is absent from the files of earlier releases.
+	Checksum uint32 `json:"checksum,omitzero"`
+	State    *T     `json:"state"`
+}
+
+// computeStateChecksum returns the CRC-32 of the compact JSON of state.
+func computeStateChecksum(state any) uint32 {
+	encoded, _ := json.Marshal(state) // a state has plain values
+	return crc32.ChecksumIEEE(encoded)
 }
 
 // load returns nil if the file does not exist.
@@ -68,11 +77,15 @@ func (f stateFile[T]) parse(data []byte) (*T, error) {
 	case envelope.Task == "" || envelope.State == nil:
 		return nil, errors.New("it has no task or no state")
 	}
+	var stored stateEnvelope[json.RawMessage]
+	if json.Unmarshal(data, &stored) != nil || stored.Checksum != 0 && stored.Checksum != computeStateChecksum(stored.State) {
+		return nil, errors.New("its state does not match its checksum; restore the file, or start again with another")
+	}
 	return envelope.State, nil
 }
 
 func (f stateFile[T]) encode(state *T) []byte {
-	return codec.EncodeJSON(stateEnvelope[T]{stateFileVersion, f.councilID, f.task, state})
+	return codec.EncodeJSON(stateEnvelope[T]{stateFileVersion, f.councilID, f.task, computeStateChecksum(state), state})
 }
 
 func (f stateFile[T]) save(state *T) error {
@@ -109,12 +122,29 @@ func (r *Reader) findRemainder(ctx context.Context, tip *certificate.Header, sel
 	if progress.Next.Height == 0 {
 		return r.findBounds(ctx, tip, selection)
 	}
+	if progress.Next.Height > tip.Height+1 {
+		return start, end, fmt.Errorf("%w: the cursor is at height %d (index %d), and the source ends at height %d (index %d); it is behind, or the log was rolled back",
+			ErrNoSource, progress.Next.Height-1, progress.Next.LogSize, tip.Height, tip.LogSize)
+	}
 	if after := getPositionAfter(tip); progress.Next.Height == after.Height && progress.Next != after {
 		return start, end, fmt.Errorf("%w: the cursor has header %s at height %d, and the source %s", ErrFork, progress.Next.Parent, tip.Height, after.Parent)
 	}
 	selection.FromIndex, selection.Since = 0, time.Time{}
 	_, end, err = r.findBounds(ctx, tip, selection)
 	return progress.Next, end, err
+}
+
+// checkCursorRoot checks that the entries that progress has passed are a prefix of tip's log.
+func (r *Reader) checkCursorRoot(ctx context.Context, tip *certificate.Header, progress *cursor) error {
+	logSize := progress.Next.LogSize
+	if logSize > tip.LogSize {
+		return newBeyondTipError(tip, logSize-1)
+	}
+	root, err := r.readPrefixRoot(ctx, newTree(tip.LogSize, tip.Root), logSize)
+	if err == nil && root != progress.Root {
+		err = fmt.Errorf("%w: the cursor has another log of %d entries than the source", ErrFork, logSize)
+	}
+	return err
 }
 
 // ProgressFunc receives the number of entries passed so far, and the total.

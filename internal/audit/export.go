@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -150,16 +151,18 @@ func (e *exporter) exportToTip(ctx context.Context) (hasEnded bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	start, end, err := e.reader.findRemainder(ctx, tip, e.Filter.Range, e.cursor)
+	remainder := e.Filter
+	remainder.FromIndex = max(remainder.FromIndex, e.cursor.Next.LogSize)
+	start, end, err := e.findBounds(ctx, tip, remainder.Range)
 	if err != nil {
 		return false, err
 	}
 	e.coverage = e.reader.checkCoverage(tip, e.Filter.Range)
 	columnCount := e.countColumns()
 	mode := readMode{selectEntry: e.Filter.newSelector()}
-	return end.Height <= tip.Height, e.linker.scanRecords(ctx, tip, start, end, mode, func(records []Record, next *chunk) func() error {
+	return e.Filter.isEndedBy(tip.LogSize, tip.Time), e.linker.scanRecords(ctx, tip, start, end, mode, func(records []Record, next *chunk) func() error {
 		last := &next.last
-		records = e.Filter.selectRecords(records)
+		records = remainder.selectRecords(records)
 		text, rest, err := e.Format.encodeRecords(records, columnCount)
 		recordCount := uint64(len(records))
 		return func() error {
@@ -168,7 +171,7 @@ func (e *exporter) exportToTip(ctx context.Context) (hasEnded bool, err error) {
 					return err
 				}
 			}
-			if err != nil {
+			if err != nil || last.LogSize < e.cursor.Next.LogSize {
 				return err
 			}
 			e.cursor.advance(last, recordCount)
@@ -176,6 +179,17 @@ func (e *exporter) exportToTip(ctx context.Context) (hasEnded bool, err error) {
 			return e.file.save(e.cursor)
 		}
 	})
+}
+
+// findBounds resumes by the cursor's index if retired keys may have forged its header.
+func (e *exporter) findBounds(ctx context.Context, tip *certificate.Header, remainder Range) (start, end position, err error) {
+	if height := e.cursor.Next.Height; height == 0 || !e.reader.isUnderRetiredKeys(height-1) {
+		return e.reader.findRemainder(ctx, tip, remainder, e.cursor)
+	}
+	if err := e.reader.checkCursorRoot(ctx, tip, e.cursor); err != nil {
+		return start, end, err
+	}
+	return e.reader.findBounds(ctx, tip, remainder)
 }
 
 // writeOutput writes text. The caller then saves the cursor.

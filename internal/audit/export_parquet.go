@@ -131,12 +131,9 @@ func (e *ParquetExport) Update(ctx context.Context, onProgress ProgressFunc) (*E
 // followTip checks that tip's log holds the exported one, and saves the cursor
 // before any file is written.
 func (e *ParquetExport) followTip(ctx context.Context, tip *certificate.Header) error {
-	if e.cursor.LogSize > tip.LogSize {
-		return newBeyondTipError(tip, e.cursor.LogSize-1)
-	}
 	if e.cursor.LogSize > 0 {
-		if root, err := e.reader.readPrefixRoot(ctx, newTree(tip.LogSize, tip.Root), e.cursor.LogSize); err != nil || root != e.cursor.Root {
-			return cmp.Or(err, fmt.Errorf("%w: %s holds another log of %d entries than the source", ErrFork, e.directory, e.cursor.LogSize))
+		if err := e.reader.checkCursorRoot(ctx, tip, &cursor{Next: position{LogSize: e.cursor.LogSize}, Root: e.cursor.Root}); err != nil {
+			return fmt.Errorf("%s: %w", e.directory, err)
 		}
 	}
 	e.cursor.LogSize, e.cursor.Root = tip.LogSize, tip.Root

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -148,9 +149,10 @@ func TestParquetHasARowForEachResourceOfAFleet(t *testing.T) {
 	}
 	check("")
 
-	// The parts of the first Parquet release have no version.
+	// The parts of the first Parquet release have no version, and its cursor no checksum.
 	cursorPath := filepath.Join(directory, parquetCursorName)
 	cursor := bytes.ReplaceAll(require.Value(os.ReadFile(cursorPath)), []byte(`"version": 3,`), nil)
+	cursor = regexp.MustCompile(`"checksum": \d+,`).ReplaceAll(cursor, nil)
 	require.NoError(t, os.WriteFile(cursorPath, cursor, 0o600))
 	check("of an earlier release again")
 	check("")

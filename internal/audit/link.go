@@ -115,7 +115,7 @@ func (l *linker) linkRecords(ctx context.Context, tip *certificate.Header, recor
 	if genesis != nil {
 		records[0].Changes, _ = certificate.ParseChangeSet(genesis) // a full replay reports a malformed genesis
 	}
-	return nil
+	return l.linkTargets(ctx, tip, records)
 }
 
 func (l *linker) linkRecord(ctx context.Context, tip *certificate.Header, record *Record) (err error) {
@@ -132,7 +132,7 @@ func (l *linker) linkRecord(ctx context.Context, tip *certificate.Header, record
 		if subject, err = l.findSubject(ctx, tip, request.Key(), decision.RelatedIndex); subject != nil {
 			record.Changes = subject.Changes
 		}
-	case len(request.Parts) > 0 && !slices.Contains(unreadReasons, decision.Reason):
+	case len(request.Parts) > 0:
 		record.Changes, err = l.assembleChanges(ctx, tip, record)
 	}
 	record.DescribeChanges(l.reader.config.Council())
@@ -177,6 +177,9 @@ func (l *linker) getCachedSubject(key certificate.RequestKey) *describe.Subject 
 // the log for them only if the council found them, so that a governance request with
 // invented parts costs nothing.
 func (l *linker) assembleChanges(ctx context.Context, tip *certificate.Header, record *Record) (certificate.ChangeSet, error) {
+	if slices.Contains(unreadReasons, record.Decision.Reason) {
+		return nil, nil
+	}
 	parts := make(map[certificate.Hash][]byte)
 	for _, hash := range record.Request.Parts {
 		parts[hash], _ = l.uploads.Get(hash)
@@ -185,7 +188,7 @@ func (l *linker) assembleChanges(ctx context.Context, tip *certificate.Header, r
 		return slices.ContainsFunc(record.Request.Parts, func(hash certificate.Hash) bool { return parts[hash] == nil })
 	}
 	for _, age := range []time.Duration{10 * time.Second, uploadLifetime} {
-		if isPartMissing() && record.Decision.Outcome != certificate.OutcomeDenied {
+		if isPartMissing() {
 			if err := l.collectUploads(ctx, tip, Range{Since: record.BlockTime.Add(-age), ToIndex: record.Index}, parts); err != nil {
 				return nil, err
 			}
@@ -204,24 +207,13 @@ func (l *linker) assembleChanges(ctx context.Context, tip *certificate.Header, r
 
 // collectUploads sets the values of those keys of parts that were uploaded in a range.
 func (l *linker) collectUploads(ctx context.Context, tip *certificate.Header, selection Range, parts map[certificate.Hash][]byte) error {
-	start, end, err := l.reader.findBounds(ctx, tip, selection)
-	if err != nil {
-		return err
-	}
-	mode := readMode{selectEntry: func(entry []byte) bool {
-		summary, _ := certificate.PeekEntry(entry) // a malformed entry is no upload
+	return l.reader.visitRecords(ctx, tip, selection, func(summary *certificate.EntrySummary) bool {
 		return summary.RequestKind == certificate.RequestUpload && summary.Outcome == certificate.OutcomeAccepted
-	}}
-	return l.reader.scanBlocks(ctx, tip, start, end, mode, func(_ context.Context, next *chunk) func() error {
-		return func() error {
-			uploads, err := parseRecords(next.entries)
-			for i := 0; i < len(uploads) && err == nil; i++ {
-				hash := certificate.HashPart(uploads[i].Request.Payload)
-				if _, isNeeded := parts[hash]; isNeeded {
-					parts[hash] = uploads[i].Request.Payload
-				}
-			}
-			return err
+	}, func(upload *Record) error {
+		hash := certificate.HashPart(upload.Request.Payload)
+		if _, isNeeded := parts[hash]; isNeeded {
+			parts[hash] = upload.Request.Payload
 		}
+		return nil
 	})
 }

@@ -105,10 +105,6 @@ func isRollback(smaller, larger *Observation) bool {
 // rollback is a *Violation, and leaves the file unchanged.
 func (r *Reader) Monitor(ctx context.Context, statePath string) (newest *Observation, memberCount int, err error) {
 	file := stateFile[Observation]{statePath, r.config.Council().ID(), "monitor"}
-	remembered, err := file.load()
-	if err != nil {
-		return nil, 0, err
-	}
 	observations, err := pollMembers(ctx, r, r.listMembers, func(ctx context.Context, member logSource) (*Observation, error) {
 		checkpoint, err := r.fetchCheckpointFrom(ctx, member)
 		if err != nil {
@@ -116,6 +112,11 @@ func (r *Reader) Monitor(ctx context.Context, statePath string) (newest *Observa
 		}
 		return newObservation(checkpoint), nil
 	})
+	if err != nil {
+		return nil, 0, err
+	}
+	// The poll has brought the trust root up to the membership of the stored note.
+	remembered, err := r.loadObservation(file)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -139,6 +140,22 @@ func (r *Reader) Monitor(ctx context.Context, statePath string) (newest *Observa
 	}
 	newest = observations[len(observations)-1]
 	return newest, memberCount, file.save(newest)
+}
+
+// loadObservation verifies the stored note again, so that a damaged file accuses nobody.
+func (r *Reader) loadObservation(file stateFile[Observation]) (*Observation, error) {
+	stored, err := file.load()
+	if stored == nil {
+		return nil, err
+	}
+	checkpoint, err := verifyPastCheckpoint(r.config.Council(), stored.Note)
+	if err == nil && (checkpoint.LogSize != stored.LogSize || checkpoint.Root != stored.Root || !checkpoint.Time.Equal(stored.Time)) {
+		err = errors.New("it has another log_size, root or time than the file")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("state file %s: signed note: %w; restore the file, or start again with another", file.path, err)
+	}
+	return stored, nil
 }
 
 func (r *Reader) checkPrefix(ctx context.Context, smaller, larger *Observation) error {

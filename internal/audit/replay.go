@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,12 +55,15 @@ func (r *Reader) Replay(ctx context.Context, options ReplayOptions) (*ReplayResu
 	if err != nil {
 		return nil, err
 	}
+	if err := r.resetForgedCursor(ctx, tip, progress); err != nil {
+		return nil, err
+	}
 	startedAt, resumedCount := time.Now(), progress.EntryCount
 	start, end, err := r.findRemainder(ctx, tip, options.Range, progress)
 	if err != nil {
 		return nil, err
 	}
-	if progress.Next.Height == 0 && start.Height >= end.Height {
+	if progress.Next.Height == 0 && !hasBlocksBetween(start, end) {
 		return nil, fmt.Errorf("the range selects nothing in a log of %d entries", tip.LogSize)
 	}
 
@@ -86,7 +90,7 @@ func (r *Reader) Replay(ctx context.Context, options ReplayOptions) (*ReplayResu
 	if err := errors.Join(err, file.save(progress)); err != nil {
 		return nil, err
 	}
-	if transitions := r.config.Council().Transitions(); len(transitions) > 0 && progress.Next.Height <= transitions[len(transitions)-1].Header.Height {
+	if r.isUnderRetiredKeys(progress.Next.Height - 1) {
 		r.config.OnWarning(fmt.Errorf("the range ends under retired keys: its entries are in today's log, but only a replay that continues from index %d proves its block headers", progress.Next.LogSize))
 	}
 	return &ReplayResult{
@@ -98,4 +102,23 @@ func (r *Reader) Replay(ctx context.Context, options ReplayOptions) (*ReplayResu
 		Full:             options.Full,
 		EntriesPerSecond: uint64(float64(progress.EntryCount-resumedCount) / max(time.Since(startedAt), time.Microsecond).Seconds()),
 	}, nil
+}
+
+// resetForgedCursor empties progress if its header is not in the log. The headers that it has passed are
+// then unverified. A source proves that with another chain from that height to a membership change.
+func (r *Reader) resetForgedCursor(ctx context.Context, tip *certificate.Header, progress *cursor) error {
+	next := progress.Next
+	if next.Height == 0 || next.Height > tip.Height || !r.isUnderRetiredKeys(next.Height-1) {
+		return nil
+	}
+	child, err := r.readChunk(ctx, tip, next.Height, next.Height+1, discardBlocks)
+	if err != nil || child.start == next {
+		return err
+	}
+	if err := cmp.Or(r.checkCursorRoot(ctx, tip, progress), r.authenticateChain(ctx, tip, &child.last)); err != nil {
+		return err
+	}
+	r.config.OnWarning(fmt.Errorf("the cursor has a header at height %d that retired keys forged, so the replay starts again", next.Height-1))
+	*progress = cursor{}
+	return nil
 }

@@ -36,7 +36,7 @@ type executor struct {
 // executeBlocks is scanBlocks that also decides every request from start on again.
 func (r *Reader) executeBlocks(ctx context.Context, tip *certificate.Header, start, end position, onVerified func(*chunk) error) error {
 	if start.Height >= end.Height {
-		return nil
+		return r.scanBlocks(ctx, tip, start, end, discardBlocks, nil) // only checks the bounds
 	}
 	e := &executor{stateBuilder{council: r.config.Council()}, make(chan *run, 2*r.config.WorkerCount)}
 	if err := r.buildState(ctx, tip, &e.stateBuilder, start.LogSize, start); err != nil {

@@ -104,6 +104,9 @@ type reporter struct {
 	// the range acts. None of them was logged before earliestTime.
 	earlierKeys  map[certificate.RequestKey]bool
 	earliestTime time.Time
+	// firstIndex is that of the range, and firstTime the time of the first record in it.
+	firstIndex uint64
+	firstTime  time.Time
 	// selectedKeys, if not nil, limits the report to those requests.
 	selectedKeys map[certificate.RequestKey]bool
 }
@@ -114,19 +117,19 @@ type reporter struct {
 // open behind defaultReportBacklog others comes when it is final. Filter.Principal
 // does not match a principal who only used the approval.
 //
-// After those come the requests that were made before Filter.Since, and reviewed,
-// decided or used in the range. A second scan reads them, from the earliest on.
+// After those come the requests that were made before the range, and reviewed,
+// decided or used in it. A second scan reads them, from the earliest on.
 func (r *Reader) Report(ctx context.Context, filter Filter, yield func(*ReportRow) bool) (Coverage, error) {
 	tip, err := r.FetchTip(ctx)
 	if err != nil {
 		return Coverage{}, err
 	}
-	report := &reporter{filter: filter, yield: yield, earlierKeys: make(map[certificate.RequestKey]bool), earliestTime: filter.Since}
+	report := &reporter{filter: filter, yield: yield, earlierKeys: make(map[certificate.RequestKey]bool), earliestTime: tip.Time.Time()}
 	coverage, err := r.scanReport(ctx, tip, report)
 	if err != nil || report.isStopped || len(report.earlierKeys) == 0 {
 		return coverage, err
 	}
-	filter.Since, filter.Until = report.earliestTime, filter.Since
+	filter.Range = Range{Since: report.earliestTime, ToIndex: report.firstIndex}
 	earlierCoverage, err := r.scanReport(ctx, tip, &reporter{filter: filter, yield: yield, selectedKeys: report.earlierKeys})
 	coverage.IsStale = coverage.IsStale || earlierCoverage.IsStale
 	return coverage, err
@@ -135,19 +138,27 @@ func (r *Reader) Report(ctx context.Context, filter Filter, yield func(*ReportRo
 // scanReport emits the rows of the requests that were made in the range of report.filter.
 func (r *Reader) scanReport(ctx context.Context, tip *certificate.Header, report *reporter) (Coverage, error) {
 	filter := report.filter
-	start, _, err := r.findBounds(ctx, tip, Range{FromIndex: filter.FromIndex, Since: filter.Since})
+	start, end, err := r.findBounds(ctx, tip, filter.Range)
 	if err != nil {
 		return Coverage{}, err
 	}
 	report.rows, report.backlogLimit = make(map[certificate.RequestKey]*ReportRow), r.reportBacklog
+	report.firstIndex = max(start.LogSize, filter.FromIndex)
+	var now time.Time // the latest that is authenticated
 	mode := readMode{selectEntry: newReportSelector(filter)}
 	err = r.newLinker().scanRecords(ctx, tip, start, getPositionAfter(tip), mode, func(records []Record, next *chunk) func() error {
 		last := &next.last
 		return func() error {
 			for i := range records {
+				if now = records[i].BlockTime; report.firstTime.IsZero() {
+					report.firstTime = now
+				}
 				report.addRecord(&records[i])
 			}
-			if !report.emitFinalRows(last.Time.Time()) || len(report.queue) == 0 && filter.isEndedBy(last.LogSize, last.Time) {
+			if !r.isUnderRetiredKeys(last.Height) {
+				now = last.Time.Time()
+			}
+			if !report.emitFinalRows(now) || len(report.queue) == 0 && last.LogSize >= end.LogSize && filter.isEndedBy(tip.LogSize, tip.Time) {
 				return errScanStopped
 			}
 			return nil
@@ -218,12 +229,12 @@ func (r *reporter) addRequest(record *Record) {
 	r.queue, r.rows[row.key] = append(r.queue, row), row
 }
 
-// recordEarlierRequest records that record acts on a request which may precede Filter.Since.
+// recordEarlierRequest records that record acts on a request which may precede the range.
 func (r *reporter) recordEarlierRequest(record *Record, key certificate.RequestKey, id certificate.RequestID) {
 	// Only the request itself shows whether the other fields of the filter match.
 	known := Filter{Range: r.filter.Range, Action: r.filter.Action, Resource: r.filter.Resource}
 	earliest := id.Time().Add(-certificate.RequestWindow).Time()
-	if r.earlierKeys != nil && earliest.Before(r.filter.Since) && known.selectsRecord(record) {
+	if r.earlierKeys != nil && r.firstIndex > 0 && !earliest.After(r.firstTime) && known.selectsRecord(record) {
 		if r.earlierKeys[key] = true; earliest.Before(r.earliestTime) {
 			r.earliestTime = earliest
 		}

@@ -43,7 +43,7 @@ func TestReportJoinsReviewsDecisionsAndUses(t *testing.T) {
 		{Resource: "rtu", Outcome: certificate.OutcomeDenied}:      all[2:3],
 		{Resource: "rtu", Outcome: certificate.OutcomePending}:     all[5:],
 		{Resource: "rtu", Range: Range{ToIndex: firstIndex + 1}}:   all[:1],
-		{Resource: "rtu", Range: Range{FromIndex: firstIndex + 1}}: all[1:],
+		{Resource: "rtu", Range: Range{FromIndex: firstIndex + 1}}: slices.Concat(all[1:], all[:1]),
 		{Principal: "eve"}:                                         {"governance accepted bob:approve"},
 		{BreakGlass: true}:                                         nil,
 	} {

@@ -84,6 +84,18 @@ func getPositionAfter(header *certificate.Header) position {
 	return position{header.Height + 1, header.LogSize, header.Hash()}
 }
 
+// hasBlocksBetween does not rely on the heights alone, which retired keys can forge.
+func hasBlocksBetween(start, end position) bool {
+	return start.Height < end.Height || start.LogSize < end.LogSize
+}
+
+// isUnderRetiredKeys reports whether leaked keys could have forged the header at height.
+// Only its log size and root are authenticated then.
+func (r *Reader) isUnderRetiredKeys(height uint64) bool {
+	transitions := r.config.Council().Transitions()
+	return len(transitions) > 0 && height < transitions[len(transitions)-1].Header.Height
+}
+
 // chunkHandler is called for several chunks at once. The function that it
 // returns is then called for one chunk at a time, in log order.
 type chunkHandler func(context.Context, *chunk) (finish func() error)
@@ -92,8 +104,11 @@ type chunkHandler func(context.Context, *chunk) (finish func() error)
 // checks that they form one chain from start to end.
 func (r *Reader) scanBlocks(ctx context.Context, tip *certificate.Header, start, end position, mode readMode, handle chunkHandler) error {
 	s := &scanner{reader: r, tip: tip, mode: mode, handle: handle, next: start}
-	if start.Height >= end.Height {
+	if !hasBlocksBetween(start, end) {
 		return nil
+	}
+	if start.Height >= end.Height {
+		return s.newLinkError(end)
 	}
 	s.adjustChunkSize(end.Height-start.Height, end.LogSize-start.LogSize)
 	group, ctx := errgroup.WithContext(ctx)

@@ -21,16 +21,33 @@ func (r *Reader) ReadState(ctx context.Context, at time.Time) (*state.Directory,
 		}
 		selection.Until = at.Add(time.Nanosecond)
 	}
+	return r.readState(ctx, selection)
+}
+
+// ReadStateBefore returns the state in which the entry at index was decided. A change
+// takes effect within its block, so no time selects that state.
+func (r *Reader) ReadStateBefore(ctx context.Context, index uint64) (*state.Directory, Coverage, error) {
+	return r.readState(ctx, Range{ToIndex: index + 1})
+}
+
+// readState returns the state at selection.Until, or before the last entry below selection.ToIndex.
+func (r *Reader) readState(ctx context.Context, selection Range) (*state.Directory, Coverage, error) {
 	tip, err := r.FetchTip(ctx)
 	if err != nil {
 		return nil, Coverage{}, err
+	}
+	if selection.ToIndex > tip.LogSize {
+		return nil, Coverage{}, newBeyondTipError(tip, selection.ToIndex-1)
 	}
 	_, end, err := r.findBounds(ctx, tip, selection)
 	if err != nil {
 		return nil, Coverage{}, err
 	}
-	builder := &stateBuilder{council: r.config.Council(), options: state.Options{SkipsDeduplication: true}}
-	if err := r.buildState(ctx, tip, builder, end.LogSize, end); err != nil {
+	builder := &stateBuilder{council: r.config.Council(), options: state.Options{SkipsDeduplication: true}, endIndex: end.LogSize}
+	if selection.ToIndex != 0 {
+		builder.endIndex = selection.ToIndex - 1
+	}
+	if err := r.buildState(ctx, tip, builder, builder.endIndex, end); err != nil {
 		return nil, Coverage{}, err
 	}
 	return builder.machine.Directory(), r.checkCoverage(tip, selection), nil
@@ -42,6 +59,8 @@ type stateBuilder struct {
 	options state.Options
 	// machine is nil before genesis.
 	machine *state.Machine
+	// endIndex, if set, is the first entry that is not applied.
+	endIndex uint64
 	// onBlock, if set, is called after each block.
 	onBlock func(*certificate.Block) error
 }
@@ -51,13 +70,22 @@ func (b *stateBuilder) applyBlocks(blocks []*certificate.Block) (err error) {
 		if b.machine == nil {
 			b.machine, err = state.New(b.council, blocks[i].Entries, b.options)
 		} else {
-			err = b.machine.ApplyBlock(blocks[i])
+			err = b.machine.ApplyBlock(b.truncateBlock(blocks[i]))
 		}
 		if err == nil && b.onBlock != nil {
 			err = b.onBlock(blocks[i])
 		}
 	}
 	return err
+}
+
+func (b *stateBuilder) truncateBlock(block *certificate.Block) *certificate.Block {
+	if b.endIndex == 0 || block.LogSize <= b.endIndex {
+		return block
+	}
+	truncated, logSize := *block, max(b.endIndex, block.FirstIndex())
+	truncated.Entries, truncated.LogSize, truncated.Sealed = block.Entries[:logSize-block.FirstIndex()], logSize, false
+	return &truncated
 }
 
 // buildState brings a new builder to end, from the last snapshot that one of the first logSize entries certifies.

@@ -108,9 +108,7 @@ func (f *exportFlags) exportRecords(command *cobra.Command, reader *audit.Reader
 	if options.OutputPath != "" {
 		return f.printExport(command, result)
 	}
-	if f.sourcePath != "" {
-		printCoverage(command, result.Coverage)
-	}
+	printCoverage(command, result.Coverage)
 	return nil
 }
 

@@ -20,9 +20,9 @@ func newAuditReportCommand() *cobra.Command {
 		Long: `List the matching actions and proposals that were made in the range. Each is joined
 with its reviews, its final decision, the policy that decided it and its use, also
 where those come after the range. After them come those that were made before
---since, and reviewed, decided or used in the range. With --json, each is one line.
+the range, and reviewed, decided or used in it. With --json, each is one line.
 
-"bulwark policy show --at TIME" prints the policy of a request's decision_time.`,
+"bulwark policy show --at INDEX" prints the policy of a request's decision_index.`,
 		Args: cobra.NoArgs,
 		RunE: flags.wrapRun(func(command *cobra.Command, reader *audit.Reader) error {
 			header := []any{"INDEX", "TIME", "PRINCIPAL", "ACTION", "RESOURCE", "OUTCOME", "REVIEWS", "USE", "POLICY", "DETAILS"}

@@ -110,7 +110,7 @@ func printListing[T any](command *cobra.Command, flags *listingFlags,
 	} else if matchCount == 0 && err == nil {
 		fmt.Fprintln(command.ErrOrStderr(), "No entry matches.")
 	}
-	if err == nil && flags.sourcePath != "" {
+	if err == nil {
 		printCoverage(command, coverage)
 	}
 	return errors.Join(err, printErr)

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -69,7 +70,7 @@ type pastStateFlags struct {
 func (f *pastStateFlags) addTo(command *cobra.Command) {
 	f.sessionFlags.addTo(command)
 	f.sourceFlag.addTo(command)
-	command.Flags().StringVar(&f.at, "at", "", "rebuild the state at this `time` from the log: RFC 3339, a UTC date, an age such as 7d, or genesis")
+	command.Flags().StringVar(&f.at, "at", "", "rebuild the state at this `time` from the log: RFC 3339, a UTC date, an age such as 7d, genesis, or the index of the entry that was decided in it")
 }
 
 // wrapRun returns a RunE function that calls showPast with --at or --source, and otherwise showCurrent.
@@ -80,12 +81,19 @@ func (f *pastStateFlags) wrapRun(showCurrent func(s *session, arguments []string
 		if !command.Flags().Changed("at") && f.sourcePath == "" {
 			return f.sessionFlags.wrapRun(showCurrent)(command, arguments)
 		}
+		index, indexErr := strconv.ParseUint(f.at, 10, 63)
 		at, err := f.parseTime()
-		if err != nil {
+		if err != nil && indexErr != nil {
 			return err
 		}
+		readState := func(reader *audit.Reader) (*state.Directory, audit.Coverage, error) {
+			if indexErr == nil {
+				return reader.ReadStateBefore(command.Context(), index)
+			}
+			return reader.ReadState(command.Context(), at)
+		}
 		run := func(reader *audit.Reader) error {
-			directory, coverage, err := reader.ReadState(command.Context(), at)
+			directory, coverage, err := readState(reader)
 			if err != nil {
 				return err
 			}

@@ -1,0 +1,91 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/describe"
+)
+
+// typicalLoggingDelay covers the distance between the time in most requests' IDs and that of their entries.
+const typicalLoggingDelay = 10 * time.Second
+
+// linkTargets sets the subjects that linkRecord could not find. A refusal such as not_pending
+// names no related entry, but the ID of its target gives the time near which that was logged.
+func (l *linker) linkTargets(ctx context.Context, tip *certificate.Header, records []Record) error {
+	for _, radius := range []time.Duration{typicalLoggingDelay, certificate.RequestWindow} {
+		unlinked := make(map[certificate.RequestKey][]*Record)
+		var windows []Range
+		for i := range records {
+			if record := &records[i]; record.Request != nil && record.Subject == nil && describe.NeedsLookup(record.Request) {
+				key, idTime := record.Request.Target.Key(), record.Request.Target.ID.Time().Time()
+				unlinked[key] = append(unlinked[key], record)
+				windows = append(windows, Range{Since: idTime.Add(-radius), Until: idTime.Add(radius + time.Microsecond), ToIndex: record.Index})
+			}
+		}
+		for _, window := range mergeWindows(windows) {
+			if window.Since.After(tip.Time.Time()) || window.Until.Before(l.reader.config.Council().Genesis().Time.Time()) {
+				continue
+			}
+			if err := l.linkWindow(ctx, tip, window, unlinked); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// mergeWindows joins the ranges whose times overlap, so that no entry is read twice.
+func mergeWindows(windows []Range) (merged []Range) {
+	slices.SortFunc(windows, func(a, b Range) int { return cmp.Or(a.Since.Compare(b.Since), a.Until.Compare(b.Until)) })
+	for _, window := range windows {
+		if last := len(merged) - 1; last >= 0 && !window.Since.After(merged[last].Until) {
+			merged[last].Until, merged[last].ToIndex = window.Until, max(merged[last].ToIndex, window.ToIndex)
+		} else {
+			merged = append(merged, window)
+		}
+	}
+	return merged
+}
+
+// linkWindow gives the records of unlinked the requests in window that precede them.
+func (l *linker) linkWindow(ctx context.Context, tip *certificate.Header, window Range, unlinked map[certificate.RequestKey][]*Record) error {
+	return l.reader.visitRecords(ctx, tip, window, func(summary *certificate.EntrySummary) bool {
+		isSubject := summary.RequestKind == certificate.RequestAction || summary.RequestKind == certificate.RequestGovernance
+		return summary.Kind == certificate.EntryRequest && isSubject && unlinked[summary.Key()] != nil
+	}, func(target *Record) (err error) {
+		if len(target.Request.Parts) > 0 {
+			target.Changes, err = l.assembleChanges(ctx, tip, target)
+		}
+		for _, record := range unlinked[target.Request.Key()] {
+			if target.Index < record.Index {
+				record.Subject = describe.NewSubject(target.Request, target.Changes)
+			}
+		}
+		return err
+	})
+}
+
+// visitRecords calls visit, in log order, for the selected entries of the blocks of a range.
+func (r *Reader) visitRecords(ctx context.Context, tip *certificate.Header, selection Range, isSelected func(*certificate.EntrySummary) bool, visit func(*Record) error) error {
+	start, end, err := r.findBounds(ctx, tip, selection)
+	if err != nil {
+		return err
+	}
+	mode := readMode{selectEntry: func(entry []byte) bool {
+		summary, err := certificate.PeekEntry(entry)
+		return err == nil && isSelected(&summary)
+	}}
+	return r.scanBlocks(ctx, tip, start, end, mode, func(_ context.Context, next *chunk) func() error {
+		return func() error {
+			records, err := parseRecords(next.entries)
+			for i := 0; i < len(records) && err == nil; i++ {
+				err = visit(&records[i])
+			}
+			return err
+		}
+	})
+}
