@@ -343,3 +343,17 @@ func TestClientThatDoesNotReadIsCutOff(t *testing.T) {
 		apitest.Submit(t, f.Connect(client.Options{Members: []certificate.MemberID{0}}), "eng-0000", apitest.NewOpening(20), certificate.OutcomeApproved)
 	})
 }
+
+func TestRequestWithManyElementsIsRefusedBeforeItIsDecoded(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for contentType, body := range map[string]string{
+			"application/proto":               strings.Repeat("\x12\x00", 50_000),
+			"application/json":                `{"terms":[` + strings.Repeat(`"",`, 50_000) + `""]}`,
+			"application/json; charset=utf-8": `{"terms":[` + strings.Repeat(`"",`, 50_000) + `""]}`,
+		} {
+			if status, text := f.postJSON(bulwarkv1connect.CouncilServiceSearchProcedure, contentType, "", []byte(body)); !strings.Contains(text, "more than 4096 fields") {
+				t.Errorf("%s: status %d and %.200s, expected an error about the number of fields", contentType, status, text)
+			}
+		}
+	})
+}

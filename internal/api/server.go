@@ -118,8 +118,7 @@ func NewServer(config Config) (*Server, error) {
 		scanSlots:          readSlots{newFairSemaphore(1)},
 	}
 	// Signatures and hashes do not compress, and decompression could amplify a request.
-	s.mux.Handle(bulwarkv1connect.NewCouncilServiceHandler(service{s},
-		connect.WithReadMaxBytes(bulwarkv1.MaxRequestMessageSize), connect.WithCompression("gzip", nil, nil)))
+	s.mux.Handle(bulwarkv1connect.NewCouncilServiceHandler(service{s}, bulwarkv1.WithRequestLimits()))
 	return s, nil
 }
 

@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
 
 	"github.com/bulwark-council/bulwark/internal/describe"
+	"github.com/bulwark-council/bulwark/internal/disk"
 )
 
 // serveOperations serves metrics, health checks and profiles over plain HTTP.
@@ -25,9 +27,9 @@ func (m *member) serveOperations(listener net.Listener) error {
 	mux.Handle("/debug/pprof/profile", requireLoopback(pprof.Profile))
 	mux.Handle("/debug/pprof/trace", requireLoopback(pprof.Trace))
 
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute}
+	server := &http.Server{Handler: mux, ReadTimeout: 5 * time.Second, WriteTimeout: time.Minute, IdleTimeout: time.Minute}
 	defer context.AfterFunc(m.ctx, func() { _ = server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(netutil.LimitListener(listener, disk.CountSpareDescriptors()/8)); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve metrics: %w", err)
 	}
 	return nil
