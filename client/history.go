@@ -51,7 +51,7 @@ type History struct {
 	Fleet             *FleetUse
 	UsedResourceCount int
 	// BlockingReason, if not 0, is the reason with which the council would now deny the redemption
-	// of an unused approval, or a pending request. f + 1 members agree on it. It ignores the policy.
+	// of an unused approval, or a pending request. f + 1 members agree on it. For a redemption it ignores the policy.
 	BlockingReason certificate.Reason
 	// Remaining are the reviewers that a pending request still needs, and
 	// AwaitsSigner says that a review by the signer would count. f + 1 members agree on both.
@@ -60,6 +60,8 @@ type History struct {
 
 	// isUseOpen means that the approval has an unused resource, and has not expired.
 	isUseOpen bool
+	// uncountedReviewers are those whose review of a pending request does not count now. f + 1 members agree on them.
+	uncountedReviewers []string
 }
 
 // IsFinal reports whether the history can no longer change.
@@ -70,7 +72,7 @@ func (h *History) FormatRemaining() string {
 	if !h.Current.IsPending() {
 		return ""
 	}
-	// A policy that was relaxed after the last review takes effect with the next one.
+	// The council decides some requests whose reviews are enough only at the next one.
 	return cmp.Or(certificate.FormatRequirements(h.Remaining), "any review")
 }
 
@@ -79,6 +81,19 @@ func (h *History) ListCitations(kinds ...certificate.RequestKind) []*Result {
 	return slices.DeleteFunc(slices.Clone(h.Entries), func(result *Result) bool {
 		return result.Entry.Request.Key() == h.Current.Entry.Request.Key() || !slices.Contains(kinds, result.Entry.Request.Kind)
 	})
+}
+
+// ListCountedReviews returns the latest review of each reviewer. For a pending request it omits
+// those that do not count now, as after the revocation of their key or the loss of a role.
+func (h *History) ListCountedReviews() (counted []*Result) {
+	for _, review := range h.ListCitations(certificate.RequestReview) {
+		reviewer := review.Entry.Request.Principal
+		counted = slices.DeleteFunc(counted, func(earlier *Result) bool { return earlier.Entry.Request.Principal == reviewer })
+		if !slices.Contains(h.uncountedReviewers, reviewer) {
+			counted = append(counted, review)
+		}
+	}
+	return counted
 }
 
 // GetHistory returns the history of the request that known holds.
@@ -173,6 +188,7 @@ func (a historyAnswer) getClaim(includesStates bool) claim {
 	text := []byte("progress")
 	for _, progress := range a.progress {
 		text = fmt.Appendln(text, progress.GetIsReadable(), progress.GetIsExpired(), progress.GetAwaitsReader(), progress.GetBlockingReason())
+		text = fmt.Appendf(text, "%q\n", progress.GetUncountedReviewers())
 		if includesStates {
 			text = fmt.Appendf(text, "%x\n", progress.GetResourceStates())
 		}
@@ -269,7 +285,7 @@ func mergeHistory(known *Result, offset int, answers []historyAnswer) *History {
 	}
 	switch {
 	case history.Current.IsPending():
-		history.AwaitsSigner = progress.GetAwaitsReader()
+		history.AwaitsSigner, history.uncountedReviewers = progress.GetAwaitsReader(), progress.GetUncountedReviewers()
 		for _, requirement := range progress.GetRemaining() {
 			history.Remaining = append(history.Remaining, certificate.Requirement{Role: requirement.GetRole(), Count: uint8(requirement.GetCount())})
 		}

@@ -137,6 +137,19 @@ func (g *Guard) checkUnexpired(ctx context.Context, approval *certificate.Entry)
 	return nil
 }
 
+// isProvedExpired reports whether a certified header is later than the use window of the verified approval.
+func (g *Guard) isProvedExpired(ctx context.Context, approval *certificate.Certificate) (bool, error) {
+	entry, err := certificate.ParseEntry(approval.Entry)
+	if err != nil {
+		return false, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	latest, err := g.client.GetLatestHeader(ctx)
+	if err != nil {
+		return false, fmt.Errorf("check the expiry of the approval at index %d: %w", approval.Index, err)
+	}
+	return latest.Header.Time >= entry.ExpiresAt(), nil
+}
+
 // checkRedeemable fails if a redemption of the verified approval would now be denied. It never uses the approval.
 func (g *Guard) checkRedeemable(ctx context.Context, approval *certificate.Certificate, resource string) error {
 	request, err := certificate.NewUseRequest(certificate.RequestRedeem, approval, resource)
@@ -156,6 +169,12 @@ func (g *Guard) checkRedeemable(ctx context.Context, approval *certificate.Certi
 	}
 	if err != nil {
 		return fmt.Errorf("check the approval at index %d: %w", approval.Index, err)
+	}
+	// A member that has not yet received a fleet approval also reports it as expired. The redemption then decides.
+	if explanation.Decision.Reason == certificate.ReasonApprovalExpired && request.IsFleetUse() {
+		if isExpired, err := g.isProvedExpired(ctx, approval); err != nil || !isExpired {
+			return err
+		}
 	}
 	// These denials are permanent, so the attempt can be logged for auditors at no risk of using the approval.
 	switch explanation.Decision.Reason {

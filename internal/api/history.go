@@ -168,9 +168,10 @@ func (s *Server) describePending(ctx context.Context, caller reader, request *ce
 		return s.reportRefusal(overloadedRefusal)
 	}
 	defer release()
-	progress.BlockingReason = uint32(caller.directory.CheckPending(pending))
+	current := caller.directory.GetProgress(pending)
+	progress.BlockingReason, progress.UncountedReviewers = uint32(current.BlockingReason), current.UncountedReviewers
 	progress.AwaitsReader = caller.directory.AwaitsReview(caller.Principal, pending)
-	for _, requirement := range caller.directory.ListRemainingRequirements(pending) {
+	for _, requirement := range current.Remaining {
 		progress.Remaining = append(progress.Remaining, &bulwarkv1.Requirement{Role: requirement.Role, Count: uint32(requirement.Count)})
 	}
 	return nil

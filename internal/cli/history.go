@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -69,7 +70,7 @@ func newHistoryReport(history *client.History) *decisionReport {
 	if history.Fleet != nil {
 		report.UsedResourceCount = &history.UsedResourceCount
 	}
-	for _, review := range history.ListCitations(certificate.RequestReview) {
+	for _, review := range history.ListCountedReviews() {
 		report.Reviews = append(report.Reviews, reviewReport{newCitationReport(review), review.Entry.Request.Verdict()})
 	}
 	for _, use := range history.ListCitations(certificate.RequestRedeem, certificate.RequestRevoke) {
@@ -101,7 +102,7 @@ func (r *decisionReport) addHistoryFields(fields table) {
 	for _, review := range r.Reviews {
 		fields.addField("review", review.format(review.Verdict))
 	}
-	if r.Outcome == certificate.OutcomePending && len(r.Reviews) > 0 {
+	if r.Outcome == certificate.OutcomePending && (len(r.Reviews) > 0 || !slices.Equal(r.Remaining, r.entry.Decision.Requirements)) {
 		fields.addField("still needs", r.remainingText)
 	}
 	switch {

@@ -50,11 +50,6 @@ func (d *Directory) findRequirements(pending *Pending) (required []certificate.R
 	return result.Requirements, 0
 }
 
-// ListRemainingRequirements returns Progress.Remaining.
-func (d *Directory) ListRemainingRequirements(pending *Pending) []certificate.Requirement {
-	return d.GetProgress(pending).Remaining
-}
-
 // listUnfilledRequirements returns the part of required that the approvers of pending do not fill.
 func (d *Directory) listUnfilledRequirements(pending *Pending, required []certificate.Requirement) (remaining []certificate.Requirement) {
 	approvers := d.selectApprovers(pending, required)
