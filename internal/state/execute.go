@@ -44,6 +44,8 @@ type executor struct {
 	// evaluated is the policy's result for the pending action evaluatedInput. It holds until the next request.
 	evaluatedInput *Input
 	evaluated      *verdict
+	// dueRechecks are the pending requests that the block examines after its inputs.
+	dueRechecks []*Pending
 	// precheck is that of the request being ordered, or nil.
 	precheck *precheck
 	// governanceSizes holds, by administrator, the bytes of the change sets that the block has checked.
@@ -73,24 +75,21 @@ func newExecutor(base *Directory, block BlockContext, inputs []*Input) *executor
 }
 
 func (e *executor) isFull() bool {
-	return e.entrySize >= MaxBlockSize || len(e.entries)+2 > certificate.MaxBlockEntryCount
+	return e.entrySize+e.getRecheckSize() >= MaxBlockSize || len(e.entries)+len(e.dueRechecks)+2 > certificate.MaxBlockEntryCount
 }
 
-// addSystemEntries starts the block with the entries that its time or an earlier governance change makes due.
+// addSystemEntries starts the block with the entries that its time makes due.
 func (e *executor) addSystemEntries() {
-	dueRechecks := e.takeDueRechecks()
+	e.dueRechecks = e.takeDueRechecks()
 	if snapshot := e.findDueSnapshot(); snapshot != nil {
 		e.addEntry(&certificate.Entry{Kind: certificate.EntrySnapshot, Snapshot: certificate.SnapshotDigest{LogSize: snapshot.LogSize, Digest: snapshot.Digest()}})
 	}
 	for count := 0; count < maxExpiryCount && e.entrySize < maxExpirySize; count++ {
 		_, pending, ok := e.pending.findExpired(e.time)
 		if !ok {
-			break
+			return
 		}
 		e.addFinalDecision(pending, deny(certificate.ReasonReviewExpired))
-	}
-	for _, pending := range dueRechecks {
-		e.addRecheckedDecision(pending)
 	}
 }
 
@@ -226,6 +225,9 @@ func (e *executor) recomputeBlock(body *Body) (*Layer, error) {
 		if refusal = e.orderInput(input); refusal != nil {
 			break
 		}
+	}
+	if refusal == nil {
+		e.addRecheckedDecisions()
 	}
 	for offset, expected := range e.entries {
 		index := e.layer.block.FirstIndex + uint64(offset)

@@ -24,11 +24,15 @@ type recheckCursor struct {
 	mustRepeat bool
 }
 
-func (d *Directory) scheduleRecheck() {
-	if d.Rules() >= certificate.Rules4 {
-		d.recheck = recheckCursor{nextIndex: max(d.recheck.nextIndex, 1), mustRepeat: d.recheck.nextIndex > 1}
+// scheduleRecheck leaves the block's own rechecks to the next pass, since a change may raise their cost.
+func (e *executor) scheduleRecheck() {
+	if e.Rules() >= certificate.Rules4 {
+		e.recheck, e.dueRechecks = recheckCursor{nextIndex: max(e.recheck.nextIndex, 1), mustRepeat: e.recheck.nextIndex > 1}, nil
 	}
 }
+
+// getRecheckSize bounds the bytes of the entries that addRecheckedDecisions adds, as maxRecheckWork does.
+func (e *executor) getRecheckSize() int { return min(len(e.dueRechecks), 1) * MaxBlockSize / 4 }
 
 // isRecheckable excludes the proposals that must take effect with a review: the reviewer's command checks
 // that a new membership has a quorum at that moment, and a change set in parts needs a precheck.
@@ -65,7 +69,7 @@ func (e *executor) takeDueRechecks() (due []*Pending) {
 func (d *Directory) estimateRecheck(pending *Pending) time.Duration {
 	switch {
 	case !pending.isAction():
-		return maxRecheckWork // it must be the block's last, since it may change the estimates of the others
+		return maxRecheckWork // its acceptance ends the block's rechecks
 	case pending.Request.IsFleet():
 		return time.Duration(getFleetCost(pending.Request.Resources)) * unitWork
 	}
@@ -73,6 +77,17 @@ func (d *Directory) estimateRecheck(pending *Pending) time.Duration {
 	return d.estimateReviewOrCancel(d.getRequester(pending), &certificate.Request{
 		Kind: certificate.RequestReview, Target: certificate.Target{Principal: pending.Request.Principal, ID: pending.Request.ID}, Approve: true,
 	})
+}
+
+// addRecheckedDecisions follows the block's inputs, so that a denial or a cancellation among them comes first.
+func (e *executor) addRecheckedDecisions() {
+	for len(e.dueRechecks) > 0 {
+		request := e.dueRechecks[0].Request
+		e.dueRechecks = e.dueRechecks[1:]
+		if pending, ok := e.FindPending(request.Principal, request.ID); ok {
+			e.addRecheckedDecision(pending)
+		}
+	}
 }
 
 // addRecheckedDecision decides pending if it lacks nothing but a decision. A request that is

@@ -64,10 +64,11 @@ func TestRecheckIsBoundedAndSurvivesASnapshotAndAnotherChange(t *testing.T) {
 	}
 	laterGrant := h.propose(putPrincipal("dee", "manager"))
 	h.applyChanges(putPrincipal("cy", "manager"))
+	h.commit(blockInterval)
 	// The first request becomes complete after the pass has visited it.
 	h.commit(snapshotPeriod, h.sign("admin-1", newReview(laterGrant, true)))
 	if count := len(h.leader.Directory().ListPending()); count <= 1 || count == requestCount {
-		t.Fatalf("%d of %d requests are pending after one block, expected a part of them", count, requestCount)
+		t.Fatalf("%d of %d requests are pending after two blocks, expected a part of them", count, requestCount)
 	}
 	h.commit(snapshotPeriod / 2)
 	if h.voter = h.restore(); h.voter == nil {

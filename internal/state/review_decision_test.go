@@ -50,9 +50,8 @@ func TestDenialWithdrawsAnApprovalThatHasBecomeEnough(t *testing.T) {
 		for rules, expected := range map[certificate.RulesVersion]certificate.Reason{certificate.Rules2: reviewed, certificate.LatestRules: certificate.ReasonReviewerDenied} {
 			h := newHarnessWithRules(t, rules)
 			pending := h.approveDuringSuspension(request)
-			resumption := h.propose(changeKeys(certificate.ChangeResume, "bob"))
-			results := h.commit(blockInterval, h.sign("admin-1", newReview(resumption, true)), h.sign("bob", newReview(pending, false)))
-			h.requireReason(results[2].final, expected)
+			h.applyChanges(changeKeys(certificate.ChangeResume, "bob"))
+			h.requireReason(h.commit(blockInterval, h.sign("bob", newReview(pending, false)))[0].final, expected)
 		}
 	}
 }
