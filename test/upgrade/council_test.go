@@ -37,6 +37,9 @@ func writeCouncil(source release, released commandLine, basePort int) (council *
 	} else {
 		writeFleet(released)
 	}
+	if source == 3 {
+		writeRules3Decisions(released)
+	}
 
 	memberDirectory := provision.GetMemberPath(released.directory, 1)
 	counciltest.RunCommand(t, released.executable, exitSuccess, "member", "rotate", "--dir", memberDirectory)
@@ -65,7 +68,7 @@ func writeCouncil(source release, released commandLine, basePort int) (council *
 
 // writeFleet leaves a reviewed fleet approval of which only firstUnit is redeemed.
 func writeFleet(released commandLine) {
-	id := released.requestFleet(exitPending, "firmware.push", "units.cert", firstUnit, secondUnit).ID
+	id := released.requestFleet(exitPending, "firmware.push", "units.cert", firstUnit, secondUnit, thirdUnit).ID
 	released.approveRequest("eng-0001", "eng-0000", id)
 	released.approveRequest("eng-0002", "eng-0000", id)
 	released.runAs("eng-0000", exitSuccess, "get", "--id", id, "--out", released.getPath("units.cert"))

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -106,7 +107,8 @@ func (l *load) checkApprovals(council *counciltest.Council) {
 }
 
 // checkEarlyMemberIsRefused restarts one member with the current program while the others run a release.
-func checkEarlyMemberIsRefused(outgoing *counciltest.Council, current commandLine) {
+// The member must report the refusal, unless it shares the third release's protocol and votes.
+func checkEarlyMemberIsRefused(source release, outgoing *counciltest.Council, current commandLine) {
 	const id = memberCount - 1
 	outgoing.Stop(id)
 	early := localcouncil.New(localcouncil.Options{Directory: current.directory, Command: localcouncil.NewMemberCommand(current.executable)})
@@ -114,18 +116,22 @@ func checkEarlyMemberIsRefused(outgoing *counciltest.Council, current commandLin
 	require.NoError(current.t, early.StartMembers(id))
 	waitUntil(current.t, "the upgraded member reports the other release", func() bool {
 		output, _ := os.ReadFile(filepath.Join(provision.GetMemberPath(current.directory, id), localcouncil.LogFile))
-		return bytes.Contains(output, []byte("runs another release"))
+		return bytes.Contains(output, []byte("runs another release")) || source == 3 && bytes.Contains(output, []byte(`"msg":"voting"`))
 	})
 }
 
 // upgradeUnderLoad follows docs/runbooks.md#upgrade, prints the outage, and returns the upgraded council.
-func upgradeUnderLoad(outgoing *counciltest.Council, released, current commandLine) *counciltest.Council {
+func upgradeUnderLoad(source release, outgoing *counciltest.Council, released, current commandLine) *counciltest.Council {
 	t := current.t
-	checkEarlyMemberIsRefused(outgoing, current)
+	checkEarlyMemberIsRefused(source, outgoing, current)
 	policyPath := current.getPath("policy.cedar")
 	policyText := counciltest.RunCommand(t, released.executable, exitSuccess, released.addSessionFlags("auditor-0", "policy", "show")...)
 	require.NoError(t, os.WriteFile(policyPath, policyText, 0o600))
-	current.runOffline(exitSuccess, "policy", "check", policyPath)
+	if source < 3 {
+		current.runOffline(exitSuccess, "policy", "check", policyPath)
+	} else if refusal := current.runOffline(exitError, "policy", "check", policyPath); !strings.Contains(refusal.output, misspelledAnnotation) {
+		t.Errorf("policy check does not name %s:\n%s", misspelledAnnotation, refusal.output)
+	}
 
 	requests := startLoad(released)
 	requests.waitForApprovals()

@@ -107,8 +107,15 @@ func checkStoredReaders(current commandLine) {
 		jsonIndexes = append(jsonIndexes, entry.Index)
 	}
 	rows := require.Value(csv.NewReader(bytes.NewReader(require.Value(os.ReadFile(current.getPath("export.csv"))))).ReadAll())
-	for _, row := range rows[1:] {
-		csvIndexes = append(csvIndexes, require.Value(strconv.ParseUint(row[slices.Index(rows[0], "index")], 10, 64)))
+	indexColumn := slices.Index(rows[0], "index")
+	getResource := func(row []string) string {
+		return row[slices.Index(rows[0], "resource")] + row[slices.Index(rows[0], "target_resource")]
+	}
+	for i, row := range rows[1:] {
+		// From the third release, a fleet or its citation has one row for each resource, in their order.
+		if previous := rows[i]; row[indexColumn] != previous[indexColumn] || getResource(row) <= getResource(previous) {
+			csvIndexes = append(csvIndexes, require.Value(strconv.ParseUint(row[indexColumn], 10, 64)))
+		}
 	}
 	for format, indexes := range map[string][]uint64{"jsonl": jsonIndexes, "csv": csvIndexes} {
 		if !slices.IsSorted(indexes) || len(slices.Compact(slices.Clone(indexes))) != len(indexes) || slices.Max(indexes)+1 != uint64(len(indexes)) || slices.Max(indexes) < storedCount {

@@ -30,6 +30,7 @@ const (
 
 	memberCount           = 4
 	firstUnit, secondUnit = "rtu/east/0001", "rtu/east/0002"
+	thirdUnit             = "rtu/east/0003"
 	leasedResource        = "floodgate/north/0002"
 	// ambiguousResource can be registered only under rules version 1.
 	ambiguousResource = "pump/north/0001 "
@@ -59,7 +60,7 @@ func (r release) String() string { return fmt.Sprintf("release-%d", r) }
 // runForEachRelease runs test in parallel subtests.
 func runForEachRelease(t *testing.T, test func(*testing.T, release)) {
 	t.Parallel()
-	for _, source := range []release{1, 2} {
+	for _, source := range []release{1, 2, 3} {
 		t.Run(source.String(), func(t *testing.T) {
 			t.Parallel()
 			test(t, source)

@@ -76,7 +76,7 @@ func checkFullReplay(current commandLine) {
 	})
 }
 
-// checkReleasedFleet requires that a fleet approval of the second release keeps its uses.
+// checkReleasedFleet requires that a fleet approval of a release keeps its uses.
 func checkReleasedFleet(released commandLine) {
 	released.t.Helper()
 	path := released.getPath("units.cert")
@@ -101,7 +101,7 @@ func checkReleasedCouncil(t *testing.T, source release) {
 	directory := filepath.Join(t.TempDir(), "council")
 	released, current := commandLine{t, buildRelease(t, source), directory}, commandLine{t, counciltest.BuildBinary(t), directory}
 	outgoing, pending := writeCouncil(source, released, require.Value(provision.FindFreeBasePort(memberCount)))
-	council := upgradeUnderLoad(outgoing, released, current)
+	council := upgradeUnderLoad(source, outgoing, released, current)
 
 	checkReleasedCommands(released)
 	if source == 1 {
@@ -116,6 +116,12 @@ func checkReleasedCouncil(t *testing.T, source release) {
 	released.requireReason(released.openGate("eng-0000", exitDenied, leasedResource, "leased.cert"), certificate.ReasonLeaseHeld)
 	released.approveRequest("eng-0002", "eng-0000", pending.Firmware)
 	checkInactiveReviewer(released, current, pending.Firmware)
+	if source > 1 {
+		released.requireReason(released.runAs("device-0", exitDenied, "redeem", "--resource", thirdUnit, released.getPath("units.cert")), certificate.ReasonRequesterInactive)
+	}
+	if source == 3 {
+		checkRules4Decisions(released)
+	}
 	current.approveGovernance(pending.Creation, exitSuccess)
 	current.requireReason(current.approveGovernance(pending.Overwrite, exitDenied), certificate.ReasonStaleProposal)
 
