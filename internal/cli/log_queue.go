@@ -32,6 +32,13 @@ func newQueuedLogger(command *cobra.Command, newHandler func(io.Writer) slog.Han
 
 func newTextHandler(output io.Writer) slog.Handler { return slog.NewTextHandler(output, nil) }
 
+// commandErrorWriter writes to a command's standard error, so through its queue once newQueuedLogger has set one.
+type commandErrorWriter struct{ command *cobra.Command }
+
+func (w commandErrorWriter) Write(line []byte) (int, error) {
+	return w.command.ErrOrStderr().Write(line)
+}
+
 // flushLog waits up to logFlushTimeout for the queue of newQueuedLogger, if command has one.
 func flushLog(command *cobra.Command) {
 	if queue, isQueued := command.ErrOrStderr().(*logQueue); isQueued {

@@ -170,11 +170,11 @@ func (s *session) close() {
 	_ = s.key.Close() // every signature has been received
 }
 
-// newLogger returns a logger that writes to standard error.
-func (s *session) newLogger() *slog.Logger { return newCommandLogger(s.command) }
+// newLogger returns a logger that writes to standard error, and queues all further output to that stream.
+func (s *session) newLogger() *slog.Logger { return newQueuedLogger(s.command, newTextHandler) }
 
 func newCommandLogger(command *cobra.Command) *slog.Logger {
-	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+	return slog.New(newTextHandler(commandErrorWriter{command}))
 }
 
 // newContext returns the context of one call, which ends after --timeout.

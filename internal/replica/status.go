@@ -98,6 +98,8 @@ func (r *Replica) explainState(reachable []*peers.Peer) string {
 	case len(membership.Members())-observerCount < membership.QuorumSize():
 		return fmt.Sprintf("council is halted: %d of %d members are observers, so no quorum of %d can readmit them; start a successor council",
 			observerCount, len(membership.Members()), membership.QuorumSize())
+	case r.diskBacklog.hasSuspendedCore:
+		return "waiting for its disk to finish an fsync"
 	case r.core.IsSuspended():
 		return "catching up from peers"
 	case !r.core.HasKey():

@@ -72,6 +72,7 @@ func TestStalledDiskBoundsTheBlocksInMemory(t *testing.T) {
 	}
 	s.require(s.checker.getTip().LogSize*paddingSize > maxLagBytes, "the other members to commit")
 	s.require(getStatus(member).LogSize*paddingSize < maxLagBytes, "the member to stop committing")
+	s.require(strings.Contains(getStatus(member).Reason, "its disk"), "the member to name the cause")
 	s.runFor(member.storeStalledUntil - s.now)
 	s.requireVoting(s.nodes, 5*time.Second)
 	s.requireCertificate(s.nodes, 5*time.Second)

@@ -1,6 +1,7 @@
 package enforcement
 
 import (
+	"net/http"
 	"os"
 	"os/exec"
 	"syscall"
@@ -29,6 +30,15 @@ func runWithUnreadPipes(t *testing.T, test func(t *testing.T, standardError *os.
 			test(t, writer)
 		})
 	}
+}
+
+func TestProxyForwardsWhileItsStandardErrorIsUnread(t *testing.T) {
+	runWithUnreadPipes(t, func(t *testing.T, standardError *os.File) {
+		c := startCouncil(t, provision.Options{})
+		p := c.startProxyWithLog(standardError)
+		p.checkStatus(t, http.StatusOK, c.approveOpening(), openingPath)
+		require.Equal(t, "the count of upstream requests", p.passedCount.Load(), 1)
+	})
 }
 
 func TestMemberVotesAndStopsWhileItsStandardErrorIsUnread(t *testing.T) {
