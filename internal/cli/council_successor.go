@@ -28,6 +28,7 @@ ID: every client must be given the new council.json, and none follows by itself.
 					return fmt.Errorf("the log in %s ends at height %d, before the certified membership change at height %d; use another member",
 						sourceDirectory, report.Height, transitions[len(transitions)-1].Header.Height)
 				}
+				report.printLosses(command.ErrOrStderr())
 				flags.options.Predecessor, flags.options.Changes = report.Hash, local.Machine.Directory().ExportGenesis()
 				return nil
 			})

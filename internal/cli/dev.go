@@ -65,7 +65,12 @@ func selectMembers(directory string, council *certificate.Council, site string) 
 		return nil, err
 	}
 	ids = slices.DeleteFunc(ids, func(id certificate.MemberID) bool {
-		member, ok := council.Membership().Find(id)
+		membership := council.Membership()
+		// A member reports its own damaged directory when it starts.
+		if stored, err := loadMemberCouncil(provision.GetMemberPath(directory, id)); err == nil && stored.Membership().Sequence() > membership.Sequence() {
+			membership = stored.Membership()
+		}
+		member, ok := membership.Find(id)
 		return site != "" && (!ok || member.Site != site)
 	})
 	if len(ids) == 0 {

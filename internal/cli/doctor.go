@@ -27,11 +27,15 @@ its keys, its disk space and its route to each peer.
 
 Exits 1 if a check fails, and 0 if there are only warnings.`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			var stored *certificate.Council
 			if directory != "" {
+				if stored, err = loadMemberCouncil(directory); err != nil {
+					return printFindings(command, []doctor.Finding{{Check: "directory", Level: doctor.LevelFailure, Message: err.Error()}})
+				}
 				flags.councilPath = cmp.Or(flags.councilPath, provision.GetCouncilPath(directory))
 			}
-			council, findings, err := checkRunningCouncil(command, &flags)
+			council, findings, err := checkRunningCouncil(command, &flags, stored)
 			if err != nil {
 				return err
 			}
@@ -48,10 +52,13 @@ Exits 1 if a check fails, and 0 if there are only warnings.`,
 }
 
 // checkRunningCouncil returns the latest known council and, if there is a key,
-// the findings from the members' reports.
-func checkRunningCouncil(command *cobra.Command, flags *sessionFlags) (*certificate.Council, []doctor.Finding, error) {
+// the findings from the members' reports. stored is a member's own copy, or nil.
+func checkRunningCouncil(command *cobra.Command, flags *sessionFlags, stored *certificate.Council) (*certificate.Council, []doctor.Finding, error) {
 	if flags.keyPath == "" && os.Getenv("BULWARK_KEY") == "" {
 		council, err := flags.loadCouncil()
+		if err == nil && stored != nil {
+			council, err = council.Follow(stored.Transitions()...)
+		}
 		return council, []doctor.Finding{{Check: "quorum", Level: doctor.LevelWarning, Message: "not checked without --key"}}, err
 	}
 	s, err := flags.openSession(command)
@@ -59,6 +66,11 @@ func checkRunningCouncil(command *cobra.Command, flags *sessionFlags) (*certific
 		return nil, nil, err
 	}
 	defer s.close()
+	if stored != nil {
+		if err := s.client.Follow(stored); err != nil {
+			return nil, nil, err
+		}
+	}
 	_, _ = s.updateCouncil() // the statuses explain a failure
 	askedAt := time.Now()
 	statuses, err := s.fetchStatuses()

@@ -14,6 +14,8 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/changeset"
+	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/member"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/provision"
@@ -21,12 +23,21 @@ import (
 
 func newMemberCommand() *cobra.Command {
 	return newParentCommand("member", "Set up and run one member",
-		newMemberRunCommand(), newMemberKeygenCommand(), newMemberInitCommand(), newMemberRotateCommand(), newMemberInspectCommand())
+		newMemberRunCommand(), newMemberKeygenCommand(), newMemberInitCommand(), newMemberRotateCommand(), newMemberPruneKeysCommand(), newMemberInspectCommand())
 }
 
 func addMemberDirectoryFlag(command *cobra.Command, directory *string) {
 	command.Flags().StringVar(directory, "dir", "", "member `directory`")
 	requireFlags(command, "dir")
+}
+
+// loadMemberCouncil returns the trust root of the member directory at path, with the membership changes that the member has stored.
+func loadMemberCouncil(path string) (*certificate.Council, error) {
+	pinned, err := certificate.LoadCouncil(provision.GetCouncilPath(path))
+	if err != nil {
+		return nil, err
+	}
+	return ledger.ReadCouncil(disk.OS{}, filepath.Join(path, memberdir.DataDirectory), pinned)
 }
 
 func newMemberRunCommand() *cobra.Command {
@@ -148,7 +159,8 @@ func newMemberRotateCommand() *cobra.Command {
 		Use:   "rotate --dir DIRECTORY",
 		Short: "Create a member's next keys",
 		Long: `Create a member's next keys and rewrite its member.json. The member keeps running,
-and changes keys when "governance put-members" with that file takes effect.`,
+and changes keys when "governance put-members" with that file takes effect. Run it
+as the user who owns the keys. "member prune-keys" deletes the old ones afterwards.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			descriptor, err := provision.RotateKeys(directory)

@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
+	"github.com/bulwark-council/bulwark/internal/describe"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
@@ -30,6 +32,11 @@ type tipReport struct {
 	CertifiedLogSize uint64 `json:"certified_log_size"`
 	// MissingHeight, if not 0, is a later block that the disk has a QC for, but not every block up to it.
 	MissingHeight uint64 `json:"missing_height,omitzero"`
+	// WALError says why the WAL cannot be read, so that the blocks that only it held are missing.
+	WALError string `json:"wal_error,omitzero"`
+	// The gaps in the log. Damage shows only in the segments that were read.
+	MissingEntryCount   uint64 `json:"missing_entry_count,omitzero"`
+	DamagedSegmentCount int    `json:"damaged_segment_count,omitzero"`
 }
 
 func (r *tipReport) print(output io.Writer) {
@@ -37,6 +44,17 @@ func (r *tipReport) print(output io.Writer) {
 	if r.CertifiedHeight < r.Height {
 		fmt.Fprintf(output, "This disk has a commit QC up to height %d, log size %d. The later blocks are locked: clients may hold certificates for them.\n",
 			r.CertifiedHeight, r.CertifiedLogSize)
+	}
+	r.printLosses(output)
+}
+
+// printLosses says what the disk lacks, if anything.
+func (r *tipReport) printLosses(output io.Writer) {
+	if r.WALError != "" {
+		fmt.Fprintf(output, "This disk's WAL is missing or damaged, so it may lack certified blocks. Prefer another member. The cause: %s\n", codec.EscapeText(r.WALError))
+	}
+	if gaps := describe.FormatLogGaps(r.MissingEntryCount, r.DamagedSegmentCount); gaps != "" {
+		fmt.Fprintf(output, "This disk is not a complete audit log: %s.\n", gaps)
 	}
 	if r.MissingHeight > 0 {
 		fmt.Fprintf(output, "This disk has a QC for height %d, but not every block up to it. Look for another member that has.\n", r.MissingHeight)
@@ -63,7 +81,7 @@ func newMemberInspectCommand() *cobra.Command {
 // readStoppedMember locks the member directory at path, verifies its last
 // header, and calls read. If the ledger has its state, Machine is at that header.
 func readStoppedMember(path string, read func(local *ledger.Ledger, report *tipReport) error) (err error) {
-	directory, err := memberdir.Load(path)
+	directory, err := memberdir.LoadWithoutKeys(path)
 	if err != nil {
 		return err
 	}
@@ -96,6 +114,10 @@ func readStoppedMember(path string, read func(local *ledger.Ledger, report *tipR
 	report := &tipReport{
 		CouncilID: header.CouncilID, Hash: header.Hash(), Epoch: header.Epoch, View: view, Height: header.Height,
 		LogSize: header.LogSize, Time: header.Time.Time(), CertifiedHeight: tip.Height, CertifiedLogSize: tip.LogSize,
+		MissingEntryCount: local.Store.CountMissingEntries(), DamagedSegmentCount: local.Store.CountDamagedSegments(),
+	}
+	if stored.Loss != nil {
+		report.WALError = stored.Loss.Error()
 	}
 	for _, qc := range []*certificate.QC{stored.CommitQC, signerState.Lock} {
 		if qc != nil && qc.Height > header.Height && qc.Rank().Compare(certificate.Rank{Epoch: header.Epoch, View: view, Height: header.Height}) > 0 {

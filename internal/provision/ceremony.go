@@ -14,6 +14,9 @@ import (
 	"github.com/bulwark-council/bulwark/internal/signer"
 )
 
+// getUserID is a variable so that tests need no second user.
+var getUserID = os.Geteuid
+
 // MemberOptions describes a member before it has keys.
 type MemberOptions struct {
 	Config memberdir.Config
@@ -46,6 +49,9 @@ func RotateKeys(path string) (certificate.Member, error) {
 	if err != nil {
 		return member, err
 	}
+	if err := memberdir.CheckKeysOwner(path, getUserID()); err != nil {
+		return member, err
+	}
 	return generateMemberKeys(path, member)
 }
 
@@ -68,7 +74,7 @@ func generateMemberKeys(path string, member certificate.Member) (_ certificate.M
 // whether the member is a founder, which votes from the first block. Any other
 // member starts with an empty disk, and catches up before it votes.
 //
-// It refuses a directory that already has a council: a second fresh signer
+// It refuses a directory or keys on which it has run: a second fresh signer
 // state for one key would let that key vote twice.
 func InstallGenesis(path string, council *certificate.Council, entries [][]byte) (isFounder bool, err error) {
 	if _, err := os.Stat(filepath.Join(path, memberdir.CouncilFile)); !errors.Is(err, os.ErrNotExist) {
@@ -82,6 +88,9 @@ func InstallGenesis(path string, council *certificate.Council, entries [][]byte)
 	if err != nil {
 		return false, err
 	}
+	if err := errors.Join(checkUninitialized(path, council.ID()), memberdir.CheckKeysOwner(path, getUserID())); err != nil {
+		return false, err
+	}
 	if founder, ok := council.Genesis().Membership.Find(config.ID); ok {
 		isFounder = slices.ContainsFunc(signingKeys, func(key ed25519.PrivateKey) bool {
 			return certificate.PublicKeyOf(key) == founder.SigningKey
@@ -92,5 +101,22 @@ func InstallGenesis(path string, council *certificate.Council, entries [][]byte)
 			return false, fmt.Errorf("initialize the signer of member %d: %w", config.ID, err)
 		}
 	}
+	if err := memberdir.RecordInitialization(path, council.ID()); err != nil {
+		return false, err
+	}
 	return isFounder, writeGenesis(path, council, entries)
+}
+
+func checkUninitialized(path string, councilID certificate.Hash) error {
+	isInitialized, err := memberdir.IsInitialized(path, councilID)
+	if err != nil {
+		return err
+	}
+	if _, err := os.Lstat(filepath.Join(path, memberdir.DataDirectory, signer.WALDirectory)); isInitialized || err == nil {
+		return fmt.Errorf("%s is already initialized, and a second voting state would let its keys vote twice; copy %s and %s into it, and run `bulwark member run`",
+			path, memberdir.CouncilFile, memberdir.GenesisEntriesFile)
+	} else if !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
@@ -33,7 +34,7 @@ func WriteCouncil(path string, council *certificate.Council) error {
 // createDirectory calls fill on a directory that is new or empty, and empties
 // it again if fill fails, so that the command can be repeated.
 func createDirectory(path string, fill func() error) error {
-	if files, err := os.ReadDir(path); len(files) > 0 {
+	if files, err := listFiles(path); len(files) > 0 {
 		return fmt.Errorf("directory %s is not empty: it holds %s", path, files[0].Name())
 	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
@@ -43,10 +44,16 @@ func createDirectory(path string, fill func() error) error {
 	}
 	err := fill()
 	if err != nil {
-		files, _ := os.ReadDir(path)
+		files, _ := listFiles(path)
 		for _, file := range files {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(path, file.Name())))
 		}
 	}
 	return err
+}
+
+// listFiles is os.ReadDir without the directory that a new file system has at its root.
+func listFiles(path string) ([]os.DirEntry, error) {
+	files, err := os.ReadDir(path)
+	return slices.DeleteFunc(files, func(file os.DirEntry) bool { return file.IsDir() && file.Name() == "lost+found" }), err
 }

@@ -2,7 +2,6 @@ package doctor
 
 import (
 	"context"
-	"crypto/ed25519"
 	"net"
 	"os"
 	"path/filepath"
@@ -35,11 +34,9 @@ func CheckMember(ctx context.Context, path string, membership *certificate.Membe
 
 func checkKeys(directory *memberdir.Directory, membership *certificate.Membership) []Finding {
 	keys := check{name: "keys"}
-	hasKey := func(keyring []ed25519.PrivateKey, expected certificate.PublicKey) bool {
-		return slices.ContainsFunc(keyring, func(key ed25519.PrivateKey) bool { return certificate.PublicKeyOf(key) == expected })
-	}
 	id := directory.Config.ID
-	if member, ok := membership.Find(id); !ok || !hasKey(directory.SigningKeys, member.SigningKey) || !hasKey(directory.TransportKeys, member.TransportKey) {
+	current, found := memberdir.FindGeneration(directory.KeyGenerations, membership, id)
+	if !found {
 		keys.add(LevelFailure, "membership %d does not have member %d with the keys in %s", membership.Sequence(), id, directory.Path)
 	}
 	keysPath := filepath.Join(directory.Path, memberdir.KeysDirectory)
@@ -47,13 +44,17 @@ func checkKeys(directory *memberdir.Directory, membership *certificate.Membershi
 	if err != nil {
 		keys.add(LevelFailure, "%v", err)
 	}
+	ownerID, _ := disk.FindOwner(keysPath)
 	for _, file := range files {
+		if userID, isKnown := disk.FindOwner(filepath.Join(keysPath, file.Name())); isKnown && ownerID != 0 && userID != ownerID {
+			keys.add(LevelFailure, "%s belongs to user %d, so the member cannot read it; run chown %d on it", filepath.Join(keysPath, file.Name()), userID, ownerID)
+		}
 		// Windows has no permission bits.
 		if info, err := file.Info(); err == nil && info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
 			keys.add(LevelFailure, "%s has mode %#o; run chmod 600 on it", filepath.Join(keysPath, file.Name()), info.Mode().Perm())
 		}
 	}
-	return keys.finish("member %d has the keys that membership %d names", id, membership.Sequence())
+	return keys.finish("member %d has the keys that membership %d names, as generation %d", id, membership.Sequence(), current.Number)
 }
 
 func checkDiskSpace(directory *memberdir.Directory) []Finding {

@@ -19,29 +19,36 @@ const (
 	transportPrefix = "transport-"
 )
 
-// LoadKeys returns every generation of the keys of the member directory at
-// path, oldest first. A running member calls it again to find a rotated key.
+// LoadKeys returns the keys of LoadKeyGenerations by their use.
 func LoadKeys(path string) (signingKeys, transportKeys []ed25519.PrivateKey, err error) {
+	generations, err := LoadKeyGenerations(path)
+	signingKeys, transportKeys = SplitGenerations(generations)
+	return signingKeys, transportKeys, err
+}
+
+// LoadKeyGenerations returns every generation of the keys of the member directory
+// at path, oldest first. A running member calls it again to find a rotated key.
+func LoadKeyGenerations(path string) (generations []KeyGeneration, err error) {
 	keysPath := filepath.Join(path, KeysDirectory)
-	generations, err := listGenerations(keysPath)
+	numbers, err := listGenerations(keysPath)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	if len(generations) == 0 {
-		return nil, nil, fmt.Errorf("%s holds no %sN key", keysPath, signingPrefix)
+	if len(numbers) == 0 {
+		return nil, fmt.Errorf("%s holds no %sN key", keysPath, signingPrefix)
 	}
-	for _, generation := range generations {
-		signingKey, err := keys.ReadEd25519(filepath.Join(keysPath, signingPrefix+strconv.Itoa(generation)))
+	for _, number := range numbers {
+		signingKey, err := keys.ReadEd25519(filepath.Join(keysPath, signingPrefix+strconv.Itoa(number)))
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		transportKey, err := keys.ReadEd25519(filepath.Join(keysPath, transportPrefix+strconv.Itoa(generation)))
+		transportKey, err := keys.ReadEd25519(filepath.Join(keysPath, transportPrefix+strconv.Itoa(number)))
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		signingKeys, transportKeys = append(signingKeys, signingKey), append(transportKeys, transportKey)
+		generations = append(generations, KeyGeneration{number, signingKey, transportKey})
 	}
-	return signingKeys, transportKeys, nil
+	return generations, nil
 }
 
 // GenerateKeys durably adds the next key generation to the member directory at
@@ -72,11 +79,15 @@ func generateKey(keysPath, name string) (certificate.PublicKey, error) {
 	if err != nil {
 		return certificate.PublicKey{}, err
 	}
+	return certificate.PublicKey(publicKey), writeKey(keysPath, name, privateKey)
+}
+
+func writeKey(keysPath, name string, privateKey ed25519.PrivateKey) error {
 	data, err := keys.EncodePrivateKey(privateKey, name, nil)
 	if err != nil {
-		return certificate.PublicKey{}, err
+		return err
 	}
-	return certificate.PublicKey(publicKey), disk.WriteFileAtomically(disk.OS{}, filepath.Join(keysPath, name), data)
+	return disk.WriteFileAtomically(disk.OS{}, filepath.Join(keysPath, name), data)
 }
 
 func listGenerations(keysPath string) ([]int, error) {

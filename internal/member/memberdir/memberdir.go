@@ -5,6 +5,7 @@
 //	genesis-entries.json  the log entries to which the genesis commits
 //	keys/signing-N        OpenSSH Ed25519 key that signs votes and checkpoints
 //	keys/transport-N      OpenSSH Ed25519 key for TLS
+//	keys/initialized-ID   marks the keys as used for the council ID
 //	pid                   process ID, while the member runs
 //	data/                 all mutable state
 //
@@ -40,22 +41,33 @@ type Directory struct {
 	Config         Config
 	Council        *certificate.Council
 	GenesisEntries [][]byte
-	// SigningKeys and TransportKeys hold every generation, oldest first.
-	SigningKeys   []ed25519.PrivateKey
-	TransportKeys []ed25519.PrivateKey
+	// KeyGenerations, SigningKeys and TransportKeys hold every generation, oldest first.
+	KeyGenerations []KeyGeneration
+	SigningKeys    []ed25519.PrivateKey
+	TransportKeys  []ed25519.PrivateKey
 }
 
 // Load reads the member directory at path. It neither locks nor writes it.
 func Load(path string) (*Directory, error) {
+	directory, err := LoadWithoutKeys(path)
+	if err != nil {
+		return nil, err
+	}
+	if directory.KeyGenerations, err = LoadKeyGenerations(path); err != nil {
+		return nil, err
+	}
+	directory.SigningKeys, directory.TransportKeys = SplitGenerations(directory.KeyGenerations)
+	return directory, nil
+}
+
+// LoadWithoutKeys is Load for a caller that only reads the member's log.
+func LoadWithoutKeys(path string) (*Directory, error) {
 	directory := &Directory{Path: path, DataPath: filepath.Join(path, DataDirectory)}
 	var err error
 	if directory.Config, err = LoadConfig(path); err != nil {
 		return nil, err
 	}
 	if directory.Council, directory.GenesisEntries, err = LoadGenesis(path); err != nil {
-		return nil, err
-	}
-	if directory.SigningKeys, directory.TransportKeys, err = LoadKeys(path); err != nil {
 		return nil, err
 	}
 	return directory, nil
