@@ -65,7 +65,7 @@ func (c *Client) recordAnswer(call *call, answer answer) (values []any, err erro
 				values, members = append(values, other.value), append(members, id)
 			}
 		}
-		if len(values) < c.countRequiredAgreement() {
+		if len(values) < c.countRequiredClaims(call) {
 			call.agreedCount = max(call.agreedCount, len(values))
 			return nil, nil
 		}

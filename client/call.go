@@ -108,6 +108,11 @@ func (c *call) wasShed() bool { return !c.shedAt.IsZero() }
 
 func (c *call) needsAgreement() bool { return c.plan.needsAgreement || c.agreedCount > 0 }
 
+// countRequiredClaims returns how many members must make the same claim to end call.
+func (c *Client) countRequiredClaims(call *call) int {
+	return c.countRequiredAgreement() + call.plan.extraAnswerCount
+}
+
 func (c *call) findAttempt(e *endpoint) *attempt {
 	for _, a := range c.attempts {
 		if a.endpoint == e {
@@ -238,7 +243,7 @@ func (c *Client) advanceCall(call *call, isTimeout bool, now time.Time) time.Dur
 		c.expireAttempts(call, now)
 	}
 	if call.needsAgreement() {
-		neededCount = c.countRequiredAgreement() - call.agreedCount
+		neededCount = c.countRequiredClaims(call) - call.agreedCount
 	}
 	missingCount := neededCount - call.countRunning()
 	for !call.wasShed() && missingCount > 0 && c.sendAttempt(call, now) {

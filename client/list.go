@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/wait"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
@@ -24,16 +26,59 @@ type page interface {
 // ListPending returns, in log order, the pending requests that the signer made
 // or can review; for an auditor, all of them. No member can hide one.
 func (c *Client) ListPending(ctx context.Context, signer Signer) ([]*Result, error) {
-	results, listedByAll, err := c.mergeLists(ctx, signer, (*Result).IsPending, func(ctx context.Context, e *endpoint, start uint64) (page, error) {
-		return e.getService().ListPending(ctx, &bulwarkv1.ListPendingRequest{StartIndex: start, IncludesFleets: true})
-	})
+	lists, err := c.fetchPendingLists(ctx, signer, 0)
 	if err != nil {
 		return nil, err
 	}
-	var pending []*Result
-	for _, result := range results {
+	// A faulty member can dispute any number of entries. If their checks are slow,
+	// the lists of 2f + 1 members settle all at once, unless fewer can be reached.
+	checkCtx, cancel := context.WithCancel(ctx)
+	var majority []*Result
+	var hasMajority bool
+	var group sync.WaitGroup
+	group.Go(func() {
+		if wait.Sleep(checkCtx, scanHedgeDelay) != nil {
+			return
+		}
+		if majority, hasMajority = c.listPendingByMajority(checkCtx, signer); hasMajority {
+			cancel()
+		}
+	})
+	pending, err := c.checkPendingLists(checkCtx, signer, lists)
+	cancel()
+	if group.Wait(); hasMajority {
+		return majority, nil
+	}
+	return pending, err
+}
+
+func (c *Client) fetchPendingLists(ctx context.Context, signer Signer, extraCount int) ([][]*Result, error) {
+	return c.fetchLists(ctx, signer, extraCount, (*Result).IsPending, func(ctx context.Context, e *endpoint, start uint64) (page, error) {
+		return e.getService().ListPending(ctx, &bulwarkv1.ListPendingRequest{StartIndex: start, IncludesFleets: true})
+	})
+}
+
+// listPendingByMajority returns the entries that f + 1 of 2f + 1 members list. An honest
+// member lists each of those, and an honest member omits each of the others.
+func (c *Client) listPendingByMajority(ctx context.Context, signer Signer) (pending []*Result, ok bool) {
+	faultLimit := c.Council().Membership().FaultLimit()
+	if count := len(c.options.Members); count > 0 && count <= 2*faultLimit {
+		return nil, false
+	}
+	lists, err := c.fetchPendingLists(ctx, signer, faultLimit)
+	if err != nil || faultLimit != c.Council().Membership().FaultLimit() {
+		return nil, false
+	}
+	union, listCounts := mergeResults(lists)
+	return slices.DeleteFunc(union, func(result *Result) bool { return listCounts[result.Certificate.Index] <= faultLimit }), true
+}
+
+// checkPendingLists returns the entries of f + 1 lists that are in all of them, or that Get shows to be pending.
+func (c *Client) checkPendingLists(ctx context.Context, signer Signer, lists [][]*Result) (pending []*Result, err error) {
+	union, listCounts := mergeResults(lists)
+	for _, result := range union {
 		// A lagging or Byzantine member may list a request that has been decided.
-		if !listedByAll[result.Certificate.Index] {
+		if listCounts[result.Certificate.Index] < len(lists) {
 			result, err = c.Get(ctx, signer, result.Entry.Request.Principal, result.ID)
 			if errors.Is(err, ErrRefused) {
 				continue
@@ -52,9 +97,10 @@ func (c *Client) ListPending(ctx context.Context, signer Signer) ([]*Result, err
 // ListEvidence returns, in log order, the entries that convict member keys.
 func (c *Client) ListEvidence(ctx context.Context, signer Signer) ([]*Result, error) {
 	hasEvidence := func(result *Result) bool { return result.Evidence() != nil }
-	results, _, err := c.mergeLists(ctx, signer, hasEvidence, func(ctx context.Context, e *endpoint, start uint64) (page, error) {
+	lists, err := c.fetchLists(ctx, signer, 0, hasEvidence, func(ctx context.Context, e *endpoint, start uint64) (page, error) {
 		return e.getService().ListEvidence(ctx, &bulwarkv1.ListEvidenceRequest{StartIndex: start})
 	})
+	results, _ := mergeResults(lists)
 	return results, err
 }
 
@@ -69,13 +115,12 @@ func (r *Result) Evidence() *certificate.Evidence {
 	return evidence
 }
 
-// mergeLists returns the union of the lists of f + 1 members, and the indexes
-// that are in all of them.
-func (c *Client) mergeLists(ctx context.Context, signer Signer, isExpected func(*Result) bool,
+// fetchLists returns the lists of f + 1 + extraCount members.
+func (c *Client) fetchLists(ctx context.Context, signer Signer, extraCount int, isExpected func(*Result) bool,
 	fetchPage func(ctx context.Context, e *endpoint, start uint64) (page, error),
-) (union []*Result, listedByAll map[uint64]bool, err error) {
-	plan := queryPlan{needsAgreement: true, hedgeDelay: scanHedgeDelay}
-	lists, err := runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (list []*Result, _ claim, _ error) {
+) ([][]*Result, error) {
+	plan := queryPlan{needsAgreement: true, extraAnswerCount: extraCount, hedgeDelay: scanHedgeDelay}
+	return runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (list []*Result, _ claim, _ error) {
 		for start := uint64(0); ; {
 			response, err := fetchPage(ctx, e, start)
 			if err != nil {
@@ -96,19 +141,15 @@ func (c *Client) mergeLists(ctx context.Context, signer Signer, isExpected func(
 			}
 		}
 	})
-	union, listedByAll = mergeResults(lists)
-	return union, listedByAll, err
 }
 
-// mergeResults returns the union of lists in log order, and the indexes that are in all of them.
-func mergeResults(lists [][]*Result) (union []*Result, listedByAll map[uint64]bool) {
+// mergeResults returns the union of lists in log order, and for each index the number of lists that have it.
+func mergeResults(lists [][]*Result) (union []*Result, listCounts map[uint64]int) {
 	byIndex, counts := map[uint64]*Result{}, map[uint64]int{}
-	listedByAll = map[uint64]bool{}
 	for _, result := range slices.Concat(lists...) {
 		index := result.Certificate.Index
 		byIndex[index] = result
 		counts[index]++
-		listedByAll[index] = counts[index] == len(lists)
 	}
-	return slices.SortedFunc(maps.Values(byIndex), func(a, b *Result) int { return cmp.Compare(a.Certificate.Index, b.Certificate.Index) }), listedByAll
+	return slices.SortedFunc(maps.Values(byIndex), func(a, b *Result) int { return cmp.Compare(a.Certificate.Index, b.Certificate.Index) }), counts
 }

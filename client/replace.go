@@ -11,7 +11,7 @@ func (c *Client) expireAttempts(call *call, now time.Time) {
 		return
 	}
 	// If every member has been asked without a result, the call starts over, unless it is about to reach an agreement.
-	canAgree := call.agreedCount > 0 && call.agreedCount+call.countRunning()-c.countStuckAttempts(call, now) >= c.countRequiredAgreement()
+	canAgree := call.agreedCount > 0 && call.agreedCount+call.countRunning()-c.countStuckAttempts(call, now) >= c.countRequiredClaims(call)
 	isExhausted := !canAgree && now.Sub(c.pool.startedAt) >= minHedgeDelay && c.chooseUnfrozenEndpoint(call, now) == nil
 	if isExhausted {
 		call.agreedCount = 0

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
@@ -198,5 +199,23 @@ func TestAnsweredAttemptIsNotSentAgain(t *testing.T) {
 	}
 	if c.sendAttempt(waiting, c.probe.answeredAt) {
 		t.Error("the attempt was sent again before the call had handled its answer")
+	}
+}
+
+func TestHeaderOfRemovedLeaderClearsLeaderSite(t *testing.T) {
+	c := New(chaintest.New(t, 4).Council, Options{})
+	defer c.Close()
+	c.router.leaderSite = "a"
+	if c.recordLeader(&certificate.Header{Height: 1, Proposer: 4}); c.router.leaderSite != "" {
+		t.Errorf("the leader's site is %q, expected none", c.router.leaderSite)
+	}
+}
+
+func TestClientLeavesSiteOfLaggingMember(t *testing.T) {
+	c := newPooledClient("a", "a", "b")
+	c.endpoints[0].stream.unanswered = map[uint64]*attempt{0: {sentAt: testTime.Add(-time.Second)}}
+	c.updatePreferred(testTime)
+	if c.updatePreferred(testTime); c.router.preferred != c.endpoints[2] {
+		t.Error("the preferred member is at the site of the lagging one")
 	}
 }
