@@ -6,7 +6,10 @@ A model found both by reading the code. Neither was reproduced on a failing devi
 cache, but one that was killed first did not. Its successor could then release votes from a batch that a power loss would erase. `wal.Open` now drops the clean pages
 before it reads. Writing the last batch again was rejected, since a torn write would then damage a batch that was durable. Other systems than Linux have no such protection.
 
-**An unreadable file.** EIO from a read ended the member at every start. It now counts as damage: the files are kept, and the member rejoins as an observer.
-The cost is a rejoin after an error that would have passed by itself. An error of a write or an fsync still stops the member.
+**An unreadable file.** EIO from a read ended the member at every start. The first fix counted it as damage, and was worse: a model that tested durability
+failed one read on two of four members, which discarded their intact WALs and halted the council for good. The member is now an observer only in memory. It replaces the
+files once its rejoin is committed, which proves that a quorum exists without them. Until then it reads them again with each batch, and exits if that works, so that its next
+start votes. It also answers no rollback check, since the watermarks that it should report are in those files. An error of a write or an fsync still stops the member.
 
-**Tests.** `TestOpenIgnoresABatchThatIsOnlyInCleanPages` and `TestOnlyAnIOErrorOfAReadIsDamage` in `internal/wal`.
+**Tests.** `TestOpenIgnoresABatchThatIsOnlyInCleanPages` and `TestFailedReadIsNoDamage` in `internal/wal`, and `TestTransientReadErrorKeepsTheWAL` and
+`TestRejoinReplacesAnUnreadableWAL` in `internal/signer`.

@@ -130,8 +130,9 @@ func (r *Replica) sendRecoveryRequest(id certificate.MemberID) {
 	}
 }
 
+// answerRecoveryRequest gives no answer while the WAL is unreadable, since that may hold the proof of the peer's rollback.
 func (r *Replica) answerRecoveryRequest(from certificate.MemberID, request *wire.RecoveryRequest) {
-	if r.links[from].mayReply(r.now, 0) {
+	if !r.signer.IsWALUnreadable() && r.links[from].mayReply(r.now, 0) {
 		r.host.Send(from, r.core.MakeRecoveryReply(from, request))
 	}
 }

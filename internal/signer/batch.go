@@ -17,7 +17,7 @@ const (
 // Batch is a group of WAL records that share one fsync, with the messages that
 // wait for it.
 type Batch struct {
-	log       *wal.Log
+	log       batchLog
 	records   [][]byte
 	byteCount int
 	maxHeight uint64
@@ -84,7 +84,7 @@ func (b *Batch) Write(storedHeight uint64) error {
 		b.records = append(b.records, encodeWatermarksRecord(b.peerWatermarks))
 	}
 	b.records = append(b.records, encodePositionRecord(&b.state, b.commitQC))
-	err := b.log.Write(wal.Batch{
+	err := b.log.writeBatch(&b.state, wal.Batch{
 		Records:      b.records,
 		State:        func() [][]byte { return encodeState(&b.state, b.commitQC, b.peerWatermarks) },
 		MaxHeight:    b.maxHeight,

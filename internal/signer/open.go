@@ -42,18 +42,28 @@ func createLog(fileSystem disk.FS, dataPath string, state State, options wal.Opt
 	return wal.Create(fileSystem, filepath.Join(dataPath, WALDirectory), encodeState(&state, nil, nil), options)
 }
 
+// replaceLog durably replaces the WAL by an observer's, and opens that.
+func replaceLog(fileSystem disk.FS, dataPath string, storedHeight uint64, options wal.Options) (*wal.Log, [][]byte, error) {
+	if err := createLog(fileSystem, dataPath, State{Observer: true}, options); err != nil {
+		return nil, nil, err
+	}
+	return wal.Open(fileSystem, filepath.Join(dataPath, WALDirectory), storedHeight)
+}
+
 // Open restores the signer of a data directory. storedHeight is the highest
 // block that is durable in the log store. A missing or damaged WAL is durably
 // replaced by one with the given options, which makes the member an observer.
+// An unreadable WAL does that too, but is replaced only after Rejoin.
 func Open(fileSystem disk.FS, dataPath string, keyring *Keyring, storedHeight uint64, options wal.Options) (*Signer, *Stored, error) {
 	directory := filepath.Join(dataPath, WALDirectory)
 	log, records, err := wal.Open(fileSystem, directory, storedHeight)
+	if errors.Is(err, wal.ErrUnreadable) {
+		return newVolatileObserver(keyring, &unreadableLog{fileSystem: fileSystem, dataPath: dataPath, options: options}), &Stored{Loss: err}, nil
+	}
 	var loss error
 	if isLoss(err) {
 		loss = err
-		if err = createLog(fileSystem, dataPath, State{Observer: true}, options); err == nil {
-			log, records, err = wal.Open(fileSystem, directory, storedHeight)
-		}
+		log, records, err = replaceLog(fileSystem, dataPath, storedHeight, options)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("open the WAL in %s: %w", directory, err)
@@ -64,7 +74,7 @@ func Open(fileSystem disk.FS, dataPath string, keyring *Keyring, storedHeight ui
 		return nil, nil, errors.Join(fmt.Errorf("WAL in %s: %w", directory, err), log.Close())
 	}
 	stored.Loss = loss
-	opened := &Signer{keyring: keyring, log: log, current: state, commitQC: stored.CommitQC, peerWatermarks: stored.PeerWatermarks}
+	opened := &Signer{keyring: keyring, log: openLog{log}, current: state, commitQC: stored.CommitQC, peerWatermarks: stored.PeerWatermarks}
 	opened.setReleased(state)
 	return opened, stored, nil
 }

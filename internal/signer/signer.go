@@ -23,7 +23,6 @@ import (
 	"sync/atomic"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/wal"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -34,7 +33,7 @@ var ErrRuleViolation = errors.New("signature refused by the voting rules")
 type Signer struct {
 	keyring *Keyring
 	key     certificate.PublicKey
-	log     *wal.Log
+	log     batchLog
 
 	current  State // including what is not yet durable
 	released State

@@ -16,7 +16,7 @@ import (
 // A torn last batch is dropped. Everything returned is durable.
 //
 // The error matches fs.ErrNotExist if there is no log, and ErrDamaged if a
-// batch that was durable is missing, altered or unreadable.
+// batch that was durable is missing or altered. It matches ErrUnreadable if a read failed.
 func Open(fileSystem disk.FS, directory string, storedHeight uint64) (*Log, [][]byte, error) {
 	log := new(Log)
 	dropCleanPages(fileSystem, directory)
@@ -91,7 +91,7 @@ func readFrames(fileSystem disk.FS, directory string) (header fileHeader, frames
 			return header, frames, fmt.Errorf("%w: file 1 is missing", ErrDamaged)
 		}
 		if disk.IsUnreadable(err) {
-			return header, frames, fmt.Errorf("%w: %w", ErrDamaged, err)
+			return header, frames, fmt.Errorf("%w: %w", ErrUnreadable, err)
 		}
 		if err != nil {
 			return header, frames, err

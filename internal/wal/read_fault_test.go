@@ -60,13 +60,13 @@ func TestOpenIgnoresABatchThatIsOnlyInCleanPages(t *testing.T) {
 	require.Equal(t, "the last height", checkRecords(t, records, 0), 1)
 }
 
-func TestOnlyAnIOErrorOfAReadIsDamage(t *testing.T) {
+func TestFailedReadIsNoDamage(t *testing.T) {
 	memory := memdisk.New(0)
 	createLog(t, memory, 1, 0)
-	for readErr, isDamage := range map[error]bool{syscall.EIO: true, syscall.ENOMEM: false} {
+	for readErr, isUnreadable := range map[error]bool{syscall.EIO: true, syscall.ENOMEM: false} {
 		_, _, err := Open(&faultyReadFS{FS: memory, readErr: readErr}, testDirectory, 0)
-		if !errors.Is(err, readErr) || errors.Is(err, ErrDamaged) != isDamage {
-			t.Errorf("Open gave %v, expected %v with isDamage=%t", err, readErr, isDamage)
+		if !errors.Is(err, readErr) || errors.Is(err, ErrDamaged) || errors.Is(err, ErrUnreadable) != isUnreadable {
+			t.Errorf("Open gave %v, expected %v with isUnreadable=%t", err, readErr, isUnreadable)
 		}
 	}
 }

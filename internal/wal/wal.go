@@ -53,6 +53,9 @@ const (
 // ErrDamaged reports that data which was durable is missing or altered.
 var ErrDamaged = errors.New("WAL is damaged")
 
+// ErrUnreadable reports an I/O error of a read, which may be transient.
+var ErrUnreadable = errors.New("WAL is unreadable")
+
 // Options configures a new log. An existing log keeps its settings.
 type Options struct {
 	// FileSize is the preallocated size of each file. Zero means 8 MiB.

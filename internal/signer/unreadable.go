@@ -1,0 +1,64 @@
+package signer
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/wal"
+)
+
+// batchLog is where a Signer's batches go. state is the one after batch.
+type batchLog interface {
+	writeBatch(state *State, batch wal.Batch) error
+	Close() error
+}
+
+type openLog struct{ *wal.Log }
+
+func (l openLog) writeBatch(_ *State, batch wal.Batch) error { return l.Write(batch) }
+
+// unreadableLog stands in for a WAL whose read failed. The error may be transient and hit more than f members,
+// so the files stay until a committed rejoin proves that a quorum exists without them. An observer signs nothing meanwhile.
+type unreadableLog struct {
+	fileSystem disk.FS
+	dataPath   string
+	options    wal.Options
+	// replacement is nil until the rejoin.
+	replacement *wal.Log
+}
+
+// newVolatileObserver returns a signer whose observer status is not stored.
+func newVolatileObserver(keyring *Keyring, log *unreadableLog) *Signer {
+	state := State{Observer: true}
+	return &Signer{keyring: keyring, log: log, current: state, released: state}
+}
+
+func (l *unreadableLog) writeBatch(state *State, batch wal.Batch) (err error) {
+	if state.Epoch == 0 { // only Rejoin raises it
+		directory := filepath.Join(l.dataPath, WALDirectory)
+		if _, err := wal.Read(l.fileSystem, directory, batch.StoredHeight); err == nil {
+			return fmt.Errorf("%s is readable again; restart the member to vote with it", directory)
+		}
+		return nil
+	}
+	if l.replacement == nil {
+		if l.replacement, _, err = replaceLog(l.fileSystem, l.dataPath, batch.StoredHeight, l.options); err != nil {
+			return err
+		}
+	}
+	return l.replacement.Write(batch)
+}
+
+func (l *unreadableLog) Close() error {
+	if l.replacement == nil {
+		return nil
+	}
+	return l.replacement.Close()
+}
+
+// IsWALUnreadable reports that the member is an observer because a read of its WAL failed.
+func (s *Signer) IsWALUnreadable() bool {
+	_, isUnreadable := s.log.(*unreadableLog)
+	return isUnreadable && s.current.Epoch == 0
+}
