@@ -17,14 +17,17 @@ const (
 	// minSynchronizeInterval keeps a run of expired requests from causing a run
 	// of synchronizations.
 	minSynchronizeInterval = time.Second
+	// missingHeaderTimeout bounds the wait for a header after a member has sent none.
+	// A halted council has none, and the local clock is then the only one.
+	missingHeaderTimeout = time.Second
 )
 
 // councilClock is the local clock, corrected by certified headers.
 type councilClock struct {
 	readLocal func() time.Time
 	offset    atomic.Int64 // a time.Duration
-	// confirmed is closed by a synchronization, or by a member's first message
-	// whose unverified header does not contradict the clock.
+	// confirmed is closed by a synchronization, by a member's first message whose
+	// unverified header agrees with the clock, or after missingHeaderTimeout.
 	confirmed   chan struct{}
 	confirmOnce sync.Once
 
@@ -43,7 +46,9 @@ func (c *Client) NewRequestID() certificate.RequestID { return certificate.NewRe
 func (k *councilClock) read() time.Time { return k.readLocal().Add(time.Duration(k.offset.Load())) }
 
 func (k *councilClock) observeHeader(header *certificate.CertifiedHeader) {
-	if header == nil || header.Header.Time.Time().Sub(k.read()).Abs() <= clockTolerance {
+	if header == nil {
+		time.AfterFunc(missingHeaderTimeout, k.confirm)
+	} else if header.Header.Time.Time().Sub(k.read()).Abs() <= clockTolerance {
 		k.confirm()
 	}
 }

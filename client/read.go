@@ -12,8 +12,11 @@ import (
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
-// longPollTimeout is a little longer than a member holds a Get that waits.
-const longPollTimeout = 30 * time.Second
+// A member holds a Get that waits for between minLongPollTime and longPollTimeout.
+const (
+	minLongPollTime = 20 * time.Second
+	longPollTimeout = 30 * time.Second
+)
 
 // Get returns the decision for a request, or its pending entry if f + 1 members
 // know of no decision. The signer must take part in the request, be able to
@@ -41,6 +44,7 @@ func (c *Client) getDecision(ctx context.Context, signer Signer, principal strin
 	if wait {
 		plan = queryPlan{needsAgreement: true, hedgeDelay: longPollTimeout}
 	}
+	startedAt := time.Now()
 	results, err := runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (*Result, claim, error) {
 		response, err := e.getService().Get(ctx, &bulwarkv1.GetRequest{Principal: principal, Id: id.String(), Wait: wait, OmitTransitions: true})
 		if err != nil {
@@ -50,7 +54,8 @@ func (c *Client) getDecision(ctx context.Context, signer Signer, principal strin
 		if err != nil {
 			return nil, claimNothing, err
 		}
-		if result.IsPending() {
+		// The first long poll that ends makes Wait renew all, since the others may be at faulty members.
+		if isPollEnd := wait && time.Since(startedAt) >= minLongPollTime; result.IsPending() && !isPollEnd {
 			return result, pendingClaim, result.checkRequestID(principal, id)
 		}
 		return result, claimNothing, result.checkRequestID(principal, id)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/auth"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
 const (
@@ -99,15 +100,22 @@ func (c *Client) prepareSession(signer Signer) error {
 // runRead is runConfirmedQuery with read authentication.
 func runRead[T any](ctx context.Context, c *Client, signer Signer, plan queryPlan, ask func(context.Context, *endpoint) (T, claim, error)) ([]T, error) {
 	return retryWithCouncilTime(ctx, c, func() ([]T, error) {
-		if err := c.prepareSession(signer); err != nil {
-			return nil, err
-		}
-		return runConfirmedQuery(ctx, c, plan, func(ctx context.Context, e *endpoint) (value T, _ claim, err error) {
-			if ctx, err = c.authorizeCall(ctx, signer, e); err != nil {
-				return value, claimNothing, err
+		for {
+			startedAt := certificate.TimestampOf(c.Now())
+			if err := c.prepareSession(signer); err != nil {
+				return nil, err
 			}
-			return ask(ctx, e)
-		})
+			values, err := runConfirmedQuery(ctx, c, plan, func(ctx context.Context, e *endpoint) (value T, _ claim, err error) {
+				if ctx, err = c.authorizeCall(ctx, signer, e); err != nil {
+					return value, claimNothing, err
+				}
+				return ask(ctx, e)
+			})
+			// A token can expire while its read waits for a connection, or the machine is suspended.
+			if !hasReason(err, bulwarkv1.Reason_REASON_EXPIRED) || certificate.TimestampOf(c.Now()).Sub(startedAt) < tokenReuseTime {
+				return values, err
+			}
+		}
 	})
 }
 

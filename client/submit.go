@@ -62,15 +62,12 @@ func (c *Client) runUnconfirmedSubmission(ctx context.Context, request *certific
 // Submit is Sign and then SubmitSigned. A new ID takes the council's time if
 // the local clock is wrong.
 func (c *Client) Submit(ctx context.Context, signer Signer, request certificate.Request) (*Result, error) {
-	submit := func() (*Result, error) {
+	if request.ID != (certificate.RequestID{}) {
 		signed, err := c.Sign(signer, request)
 		if err != nil {
 			return nil, err
 		}
 		return c.SubmitSigned(ctx, signed)
-	}
-	if request.ID != (certificate.RequestID{}) {
-		return submit()
 	}
 	// The first connection is set up while the key signs.
 	if !isClosed(c.clock.confirmed) {
@@ -90,13 +87,27 @@ func (c *Client) Submit(ctx context.Context, signer Signer, request certificate.
 		}
 		return nil, err
 	}
-	return retryWithCouncilTime(ctx, c, func() (*Result, error) {
-		// A slow signature is no reason to sign again: the key may need another confirmation.
-		if time.Duration(c.clock.offset.Load()-offset).Abs() > clockTolerance {
-			return submit()
+	var submitErr error
+	return retryWithCouncilTime(ctx, c, func() (result *Result, err error) {
+		// A refused ID from the future becomes valid, so a second ID could give a second approval.
+		if submitErr != nil && !c.hasExpired(signed.ID) {
+			return nil, submitErr
 		}
-		return c.runSubmission(ctx, signed, startedAt)
+		// A slow signature is no reason to sign again: the key may need another confirmation.
+		if submitErr != nil || time.Duration(c.clock.offset.Load()-offset).Abs() > clockTolerance {
+			if signed, err = c.Sign(signer, request); err != nil {
+				return nil, err
+			}
+			startedAt = time.Now()
+		}
+		result, submitErr = c.runSubmission(ctx, signed, startedAt)
+		return result, submitErr
 	})
+}
+
+// hasExpired reports whether it is too late to order a request with id.
+func (c *Client) hasExpired(id certificate.RequestID) bool {
+	return certificate.TimestampOf(c.Now()).Sub(id.Time()) > certificate.RequestWindow
 }
 
 // Review approves or denies the pending request that the reviewer has seen. The

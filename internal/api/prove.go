@@ -100,7 +100,11 @@ func (s *Server) proveCommitted(ctx context.Context, key certificate.RequestKey,
 	if len(indexes) == 0 {
 		return nil, cmp.Or(notCurrent, notFoundRefusal)
 	}
-	return s.proveEntry(ctx, indexes[len(indexes)-1])
+	proved, refusal := s.proveEntry(ctx, indexes[len(indexes)-1])
+	if refusal == nil && notCurrent != nil && isPending(proved) {
+		return nil, notCurrent
+	}
+	return proved, refusal
 }
 
 // proveEntry returns the certificate of the entry at index, without transitions.

@@ -1,0 +1,118 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
+	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
+)
+
+func TestMemberWithoutRecentBlockAnswersNoRetryWithPending(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		c := council.Connect(client.Options{})
+		pending := apitest.Submit(t, c, engineer.Principal(), apitest.NewFirmwarePush(), certificate.OutcomePending)
+		council.IsHalted.Store(true)
+		time.Sleep(10 * time.Second)
+		if _, err := c.SubmitSigned(apitest.NewContext(t), pending.Entry.Request); !errors.Is(err, client.ErrUnknownOutcome) {
+			t.Errorf("got the error %v, expected an unknown outcome", err)
+		}
+	})
+}
+
+// setHomeStreamHandler makes the members of apitest.HomeSite open each stream without a header, and answer with buildResponse.
+func setHomeStreamHandler(council *apitest.Council, buildResponse func(*bulwarkv1.Submission) *bulwarkv1.SubmitStreamResponse) {
+	const path = bulwarkv1connect.CouncilServiceSubmitStreamProcedure
+	handler := connect.NewBidiStreamHandler(path, func(_ context.Context, stream *connect.BidiStream[bulwarkv1.SubmitStreamRequest, bulwarkv1.SubmitStreamResponse]) error {
+		err := stream.Send(&bulwarkv1.SubmitStreamResponse{})
+		for err == nil {
+			var message *bulwarkv1.SubmitStreamRequest
+			message, err = stream.Receive()
+			for _, submission := range message.GetSubmissions() {
+				err = stream.Send(buildResponse(submission))
+			}
+		}
+		return err
+	})
+	for _, member := range council.Members {
+		if member.Site == apitest.HomeSite {
+			member.SetFault(apitest.Fault{Handler: handler, HandlerPath: path})
+		}
+	}
+}
+
+func TestStoppedMemberDoesNotPreventRefusal(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		council.Members[0].Stop()
+		time.Sleep(time.Second)
+		_, err := council.Connect(client.Options{Site: apitest.HomeSite}).Submit(apitest.NewContext(t), apitest.NewSigner("unregistered"), apitest.NewOpening(20))
+		checkRefusal(t, "Submit", err, bulwarkv1.Reason_REASON_UNKNOWN_PRINCIPAL)
+	})
+}
+
+// connectWithClockOffset returns a client whose local clock is ahead by offset, in nanoseconds.
+func connectWithClockOffset(council *apitest.Council) (_ *client.Client, offset *atomic.Int64) {
+	offset = new(atomic.Int64)
+	return council.Connect(client.Options{Site: apitest.HomeSite, Clock: func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }}), offset
+}
+
+func TestSubmitSignsNoSecondRequestAfterFutureID(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		c, offset := connectWithClockOffset(council)
+		requestApproval(t, c)
+		offset.Store(int64(10 * time.Minute))
+		_, err := c.Submit(apitest.NewContext(t), engineer, apitest.NewOpening(20))
+		checkRefusal(t, "Submit with an ID that becomes valid in 5 minutes", err, bulwarkv1.Reason_REASON_EXPIRED)
+		requestApproval(t, c)
+	})
+}
+
+func TestMessageWithoutHeaderDoesNotConfirmClock(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		setHomeStreamHandler(council, func(submission *bulwarkv1.Submission) *bulwarkv1.SubmitStreamResponse {
+			if request, err := certificate.ParseRequest(submission.GetRequest()); err != nil || time.Until(request.ID.Time().Time()) > time.Minute {
+				t.Errorf("the member received a request with a future ID, or the error %v", err)
+			}
+			return &bulwarkv1.SubmitStreamResponse{}
+		})
+		c, offset := connectWithClockOffset(council)
+		offset.Store(int64(10 * time.Minute))
+		requestApproval(t, c)
+	})
+}
+
+func TestWaitReportsDecisionAfterLongPollDespiteWithholdingMember(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		c, ctx := council.Connect(client.Options{Site: apitest.HomeSite}), apitest.NewContext(t)
+		pending := apitest.Submit(t, c, engineer.Principal(), apitest.NewFirmwarePush(), certificate.OutcomePending)
+		council.Members[0].SetFault(apitest.Fault{
+			Handler:     http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }),
+			HandlerPath: bulwarkv1connect.CouncilServiceGetProcedure,
+		})
+		time.AfterFunc(27*time.Second, func() { _, _ = c.Cancel(ctx, engineer, pending.Entry.Request, "") })
+		waitCtx, cancel := context.WithTimeout(ctx, 29*time.Second)
+		defer cancel()
+		requireResult(t, certificate.OutcomeDenied)(c.Wait(waitCtx, engineer, engineer.Principal(), pending.ID))
+	})
+}
+
+func TestReadIsRepeatedIfTokenExpiresInTransit(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		c, offset := connectWithClockOffset(council)
+		approval := requestApproval(t, c)
+		// The client's machine sleeps for 3 minutes, which only its wall clock shows, after it has issued the tokens.
+		offset.Store(int64(-3 * time.Minute))
+		setAllFaults(council, apitest.Fault{ResponseDelay: 100 * time.Millisecond})
+		time.AfterFunc(50*time.Millisecond, func() { offset.Store(0) })
+		requireResult(t, certificate.OutcomeApproved)(c.Wait(apitest.NewContext(t), engineer, engineer.Principal(), approval.ID))
+	})
+}
