@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"net/http"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -16,8 +15,8 @@ import (
 
 const (
 	maxCachedTokenCount = 4096
-	// fleetAccessTimeout is about 50 times what a policy that reads each name takes for a full fleet.
-	fleetAccessTimeout = 500 * time.Millisecond
+	// statePollInterval serves catch-up, which applies blocks without calling Resolve.
+	statePollInterval = 10 * time.Millisecond
 )
 
 // reader is an authenticated principal, with the state that authenticated it.
@@ -50,7 +49,29 @@ func (s *Server) authenticateReader(ctx context.Context, header string) (reader,
 		return reader{}, s.reportRefusal(refusal)
 	}
 	s.tokens.ContainsOrAdd(header, token)
+	current.token = token
 	return caller, s.chargeReader(current, caller.Name)
+}
+
+// reloadReader authenticates the call's token again, in a state that includes every entry that the
+// store holds now. Only such a state may authorize the read of an entry: an earlier one lacks the
+// revocations that precede it. A member that is restoring its state has none, and refuses.
+func (s *Server) reloadReader(ctx context.Context) (reader, error) {
+	tipTime, deadline := s.config.Store.Tip().Header.Time, time.Now().Add(slotTimeout)
+	for s.config.Machine.Directory().Time() < tipTime {
+		if ctx.Err() != nil || time.Now().After(deadline) {
+			return reader{}, s.refuse(bulwarkv1.Reason_REASON_NOT_READY, "member %d is restoring its state; try another member", s.config.Self)
+		}
+		select {
+		case <-s.waiters.watchNextCommit():
+		case <-time.After(statePollInterval):
+		}
+	}
+	caller, refusal := findReader(s.config.Machine.Directory(), getCall(ctx).token)
+	if refusal != nil {
+		return reader{}, s.reportRefusal(refusal)
+	}
+	return caller, nil
 }
 
 func findReader(directory *state.Directory, token *auth.Token) (reader, *bulwarkv1.Refusal) {
@@ -108,98 +129,28 @@ func (s *Server) startRead(ctx context.Context, check func() *bulwarkv1.Refusal)
 
 // RequireAuditor returns a handler that calls next only for a read token of an
 // auditor. It does so even if the member is not voting, because the log of a
-// halted council must stay readable. Auditors verify what they read.
+// halted council must stay readable. Auditors verify what they read. Each write
+// of the response repeats the check.
 func (s *Server) RequireAuditor(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		caller, err := s.authenticateReader(request.Context(), request.Header.Get("Authorization"))
+		_, err := s.authenticateReader(request.Context(), request.Header.Get("Authorization"))
 		if err == nil {
-			isAuditor := func(caller reader) (bool, error) { return caller.HasRole(certificate.RoleAuditor), nil }
-			err = s.authorizeReader(request.Context(), caller, isAuditor, "bulk reads need the role %s, which %s lacks", certificate.RoleAuditor, caller.Name)
+			err = s.authorizeAuditor(request.Context())
 		}
 		if err != nil {
 			writeError(writer, request, err)
 			return
 		}
-		getCall(request.Context()).isBulk = true
+		current := getCall(request.Context())
+		current.isBulk, current.authorizeWrite = true, s.authorizeAuditor
 		next.ServeHTTP(writer, request)
 	})
 }
 
-// mayRead reports whether the entry itself shows that r may read it.
-func (r reader) mayRead(entry *certificate.Entry) bool {
-	if r.HasRole(certificate.RoleAuditor) || entry.Involves(r.Name) || entry.Kind == certificate.EntryEvidence {
-		return true
-	}
-	if entry.Request == nil {
-		return false
-	}
-	switch entry.Request.Kind {
-	case certificate.RequestEvidence:
-		return entry.Decision.Outcome == certificate.OutcomeAccepted
-	case certificate.RequestGovernance, certificate.RequestUpload:
-		return r.HasRole(certificate.RoleAdministrator)
-	}
-	if slices.ContainsFunc(entry.Decision.Requirements, func(required certificate.Requirement) bool { return r.HasRole(required.Role) }) {
-		return true
-	}
-	pending, found := r.directory.FindPending(entry.Request.Principal, entry.Request.ID)
-	return found && r.directory.CanReview(r.Principal, pending)
+func (s *Server) authorizeAuditor(ctx context.Context) error {
+	isAuditor := func(caller reader) (bool, error) { return caller.HasRole(certificate.RoleAuditor), nil }
+	return s.authorizeReader(ctx, isAuditor, "bulk reads need the role %s, which %s lacks", certificate.RoleAuditor, GetReaderName(ctx))
 }
 
-// checkAccess is mayRead with the rules that cost too much for a scan: whoever
-// could review a request may read its decision, and whoever may revoke an
-// approval may fetch it to do so, as may the devices of a fleet.
-func (s *Server) checkAccess(ctx context.Context, caller reader, proved *certificate.Certificate, entry *certificate.Entry) error {
-	mayAccess := func(caller reader) (bool, error) { return s.mayAccess(ctx, caller, proved, entry) }
-	return s.authorizeReader(ctx, caller, mayAccess, "%s takes no part in this entry, and lacks the role %s", caller.Name, certificate.RoleAuditor)
-}
-
-func (s *Server) mayAccess(ctx context.Context, caller reader, proved *certificate.Certificate, entry *certificate.Entry) (bool, error) {
-	if isReadable, _ := s.mayReadEntry(caller, entry); isReadable { // after an error, the caller can ask another member
-		return true, nil
-	}
-	if !entry.IsApproval() || !entry.Request.IsFleet() {
-		return caller.mayRevoke(proved, entry), nil
-	}
-	// This may evaluate the policy for each resource, so the caller pays for a slot.
-	release, hasSlot := s.readSlots.acquire(ctx)
-	if !hasSlot {
-		return false, s.reportRefusal(overloadedRefusal)
-	}
-	defer release()
-	ctx, cancel := context.WithTimeout(ctx, fleetAccessTimeout)
-	defer cancel()
-	if caller.directory.MayRedeemFleet(ctx, caller.Principal, entry.Request) || caller.mayRevoke(proved, entry) {
-		return true, nil
-	}
-	if ctx.Err() != nil {
-		return false, s.reportRefusal(overloadedRefusal)
-	}
-	return false, nil
-}
-
-// mayReadEntry is mayRead for entry or, if that is a decision, for its pending entry.
-func (s *Server) mayReadEntry(caller reader, entry *certificate.Entry) (bool, error) {
-	if isReadable := caller.mayRead(entry); isReadable || entry.Kind != certificate.EntryDecision {
-		return isReadable, nil
-	}
-	entries, err := s.config.Store.ReadEntries(entry.Decision.RelatedIndex, entry.Decision.RelatedIndex+1)
-	if err != nil {
-		return false, err
-	}
-	pending, err := certificate.ParseEntry(entries[0])
-	return err == nil && pending.Request != nil && pending.Request.Key() == entry.Request.Key() && caller.mayRead(pending), err
-}
-
-func (r reader) mayRevoke(proved *certificate.Certificate, approval *certificate.Entry) bool {
-	if !approval.IsApproval() {
-		return false
-	}
-	revocation, err := certificate.NewApprovalRequest(certificate.RequestRevoke, proved)
-	if err != nil {
-		return false
-	}
-	revocation.ID, revocation.Principal = approval.Request.ID, r.Name
-	explanation, err := r.directory.Explain(revocation, r.directory.Time())
-	return err == nil && explanation.Decision.Outcome == certificate.OutcomeAccepted
-}
+// GetReaderName returns the principal whose read token the call of ctx has shown.
+func GetReaderName(ctx context.Context) string { return getCall(ctx).reader.principal }

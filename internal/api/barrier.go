@@ -54,34 +54,36 @@ func (s *Server) confirmUnknownSigner(ctx context.Context, o outcome) outcome {
 		"member %d has only now learned the key of %s; submit the request again", s.config.Self, o.unknownSigner.Principal)}
 }
 
-// authorizeReader refuses caller with the given message if isAllowed is false, also in the state after the voted blocks.
-func (s *Server) authorizeReader(ctx context.Context, caller reader, isAllowed func(reader) (bool, error), format string, arguments ...any) error {
-	if ok, err := isAllowed(caller); ok || err != nil {
-		return err
-	}
-	if refusal := s.waitForVotedBlocks(ctx); refusal != nil {
-		return s.reportRefusal(refusal)
-	}
-	directory := s.config.Machine.Directory()
-	if principal, found := directory.FindPrincipal(caller.Name); found && directory != caller.directory {
-		if ok, err := isAllowed(reader{principal, directory}); ok || err != nil {
+// authorizeReader refuses the call's reader with the given message if isAllowed is false, also in the state after the voted blocks.
+func (s *Server) authorizeReader(ctx context.Context, isAllowed func(reader) (bool, error), format string, arguments ...any) error {
+	for hasWaited := false; ; hasWaited = true {
+		caller, err := s.reloadReader(ctx)
+		if err != nil {
 			return err
 		}
+		if ok, err := isAllowed(caller); ok || err != nil {
+			return err
+		}
+		if hasWaited {
+			return s.refuse(bulwarkv1.Reason_REASON_PERMISSION_DENIED, format, arguments...)
+		}
+		if refusal := s.waitForVotedBlocks(ctx); refusal != nil {
+			return s.reportRefusal(refusal)
+		}
 	}
-	return s.refuse(bulwarkv1.Reason_REASON_PERMISSION_DENIED, format, arguments...)
 }
 
 // startCurrentRead is startRead for an answer that no certificate proves.
-// The later pages of a listing do not wait, since the first one did.
-func (s *Server) startCurrentRead(ctx context.Context, isFirstPage bool) (reader, error) {
-	return s.startSettledRead(ctx, s.checkCurrent, isFirstPage)
+// Every page of a listing needs it: a caller can start at any, and at another member.
+func (s *Server) startCurrentRead(ctx context.Context) (reader, error) {
+	return s.startSettledRead(ctx, s.checkCurrent)
 }
 
 // startSettledRead is startRead, with the state after the blocks that the member has voted for. If check
 // lets through a member that is not current, such as that of a halted council, the caller must handle that.
-func (s *Server) startSettledRead(ctx context.Context, check func() *bulwarkv1.Refusal, isFirstPage bool) (reader, error) {
+func (s *Server) startSettledRead(ctx context.Context, check func() *bulwarkv1.Refusal) (reader, error) {
 	height := s.config.Backend.GetVotedHeight()
-	isSettled := !isFirstPage || s.hasCommitted(height)
+	isSettled := s.hasCommitted(height)
 	caller, err := s.startRead(ctx, check)
 	if err != nil || isSettled {
 		return caller, err

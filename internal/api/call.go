@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/bulwark-council/bulwark/internal/auth"
 )
 
 // call is one HTTP request. As its http.ResponseWriter, it charges for the response.
@@ -20,8 +22,12 @@ type call struct {
 
 	// reader pays for a read once its token is verified. It is nil for other calls.
 	reader *account
+	// token is the verified read token of reader.
+	token *auth.Token
 	// isBulk reports that package logserver limits the response, in place of the reader's budget.
 	isBulk bool
+	// authorizeWrite, unless nil, must succeed before each part of the response.
+	authorizeWrite func(context.Context) error
 	// isAnswering reports that the further responses answer submissions, whose cost includes them.
 	isAnswering atomic.Bool
 	// overhead is what the connection has paid for the call, until a principal takes it over.
@@ -73,6 +79,11 @@ func (c *call) chargeTime(duration time.Duration) {
 }
 
 func (c *call) Write(data []byte) (int, error) {
+	if c.authorizeWrite != nil {
+		if err := c.authorizeWrite(c.ctx); err != nil {
+			return 0, err
+		}
+	}
 	switch {
 	case c.isAnswering.Load():
 		return c.ResponseWriter.Write(data)

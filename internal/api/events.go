@@ -12,8 +12,7 @@ import (
 const maxEventWait = time.Second
 
 func (s service) ListEvents(ctx context.Context, message *bulwarkv1.ListEventsRequest) (*bulwarkv1.ListEventsResponse, error) {
-	caller, err := s.startRead(ctx, s.checkVoting)
-	if err != nil {
+	if _, err := s.startRead(ctx, s.checkVoting); err != nil {
 		return nil, err
 	}
 	start, end := message.GetStartIndex(), message.GetEndIndex()
@@ -23,6 +22,10 @@ func (s service) ListEvents(ctx context.Context, message *bulwarkv1.ListEventsRe
 	end = start + min(end-start, maxScanLength)
 	if !s.waitForLogSize(ctx, end) {
 		return nil, s.refuse(bulwarkv1.Reason_REASON_NOT_READY, "member %d has no entry %d yet; try another member", s.config.Self, end-1)
+	}
+	caller, err := s.reloadReader(ctx)
+	if err != nil {
+		return nil, err
 	}
 	indexes, nextIndex, refusal := s.scanEvents(ctx, caller, start, end, message.GetIncludesSuspensions())
 	if refusal != nil {

@@ -13,7 +13,7 @@ import (
 )
 
 func (s service) GetHistory(ctx context.Context, message *bulwarkv1.GetHistoryRequest) (*bulwarkv1.GetHistoryResponse, error) {
-	caller, err := s.startSettledRead(ctx, s.checkVoting, message.GetStartIndex() == 0)
+	caller, err := s.startSettledRead(ctx, s.checkVoting)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +51,7 @@ func (s *Server) readHistory(ctx context.Context, caller reader, index, fleetEnd
 	if err != nil || entry.Request == nil {
 		return nil, &bulwarkv1.Progress{}, err
 	}
-	if isAllowed, err := s.mayAccess(ctx, caller, proved, entry); !isAllowed {
+	if isAllowed, err := s.mayAccess(ctx, caller, entry); !isAllowed {
 		return nil, &bulwarkv1.Progress{}, err
 	}
 	indexes, latest, err := s.findOwnEntries(ctx, index, entry)

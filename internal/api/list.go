@@ -11,7 +11,7 @@ import (
 const maxPageLength = 64
 
 func (s service) ListPending(ctx context.Context, message *bulwarkv1.ListPendingRequest) (*bulwarkv1.ListPendingResponse, error) {
-	caller, err := s.startCurrentRead(ctx, message.GetStartIndex() == 0)
+	caller, err := s.startCurrentRead(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +46,7 @@ func (s *Server) findPendingPage(ctx context.Context, caller reader, message *bu
 }
 
 func (s service) ListEvidence(ctx context.Context, message *bulwarkv1.ListEvidenceRequest) (*bulwarkv1.ListEvidenceResponse, error) {
-	caller, err := s.startRead(ctx, s.checkVoting)
+	caller, err := s.startCurrentRead(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -61,8 +61,11 @@ func (s service) ListEvidence(ctx context.Context, message *bulwarkv1.ListEviden
 }
 
 // provePage proves the first maxPageLength of indexes. It also returns the one
-// after them, or 0.
+// after them, or 0. It refuses a reader whose key has become inactive while the indexes were found.
 func (s *Server) provePage(ctx context.Context, indexes []uint64) (certificates [][]byte, nextIndex uint64, err error) {
+	if _, err := s.reloadReader(ctx); err != nil {
+		return nil, 0, err
+	}
 	if len(indexes) > maxPageLength {
 		indexes, nextIndex = indexes[:maxPageLength], indexes[maxPageLength]
 	}

@@ -19,8 +19,7 @@ func (s service) GetCouncil(_ context.Context, message *bulwarkv1.GetCouncilRequ
 }
 
 func (s service) Get(ctx context.Context, message *bulwarkv1.GetRequest) (*bulwarkv1.GetResponse, error) {
-	caller, err := s.startRead(ctx, s.checkVoting)
-	if err != nil {
+	if _, err := s.startRead(ctx, s.checkVoting); err != nil {
 		return nil, err
 	}
 	id, err := certificate.ParseRequestID(message.GetId())
@@ -39,7 +38,7 @@ func (s service) Get(ctx context.Context, message *bulwarkv1.GetRequest) (*bulwa
 		}
 		entry, err := s.parseProved(proved)
 		if err == nil {
-			err = s.checkAccess(ctx, caller, proved, entry)
+			err = s.checkAccess(ctx, entry)
 		}
 		if err != nil {
 			return nil, err
@@ -94,8 +93,7 @@ func (s *Server) proveOld(ctx context.Context, index uint64) (*certificate.Certi
 }
 
 func (s service) Prove(ctx context.Context, message *bulwarkv1.ProveRequest) (*bulwarkv1.ProveResponse, error) {
-	caller, err := s.startRead(ctx, s.checkVoting)
-	if err != nil {
+	if _, err := s.startRead(ctx, s.checkVoting); err != nil {
 		return nil, err
 	}
 	if message.GetIndex() >= s.config.Store.Tip().Header.LogSize {
@@ -112,7 +110,7 @@ func (s service) Prove(ctx context.Context, message *bulwarkv1.ProveRequest) (*b
 		return nil, err
 	}
 	if digest := sha256.Sum256(proved.Entry); len(message.GetEntryDigest()) == 0 {
-		err = s.checkAccess(ctx, caller, proved, entry)
+		err = s.checkAccess(ctx, entry)
 	} else if !bytes.Equal(digest[:], message.GetEntryDigest()) {
 		err = s.refuse(bulwarkv1.Reason_REASON_NOT_FOUND, "the log holds another entry at index %d", proved.Index)
 	}
@@ -174,7 +172,7 @@ func (s service) GetIdentity(ctx context.Context, _ *bulwarkv1.GetIdentityReques
 }
 
 func (s service) GetPolicy(ctx context.Context, _ *bulwarkv1.GetPolicyRequest) (*bulwarkv1.GetPolicyResponse, error) {
-	caller, err := s.startCurrentRead(ctx, true)
+	caller, err := s.startCurrentRead(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -190,7 +188,7 @@ func (s service) GetPolicy(ctx context.Context, _ *bulwarkv1.GetPolicyRequest) (
 }
 
 func (s service) DryRun(ctx context.Context, message *bulwarkv1.DryRunRequest) (*bulwarkv1.DryRunResponse, error) {
-	caller, err := s.startCurrentRead(ctx, true)
+	caller, err := s.startCurrentRead(ctx)
 	if err != nil {
 		return nil, err
 	}

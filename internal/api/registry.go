@@ -46,7 +46,7 @@ func (s service) ListResources(ctx context.Context, message *bulwarkv1.ListResou
 func readRegistryPage[T any, M proto.Message](ctx context.Context, s service, request registryPageRequest,
 	iterate func(*state.Directory, string) iter.Seq[T], getName func(T) string, describe func(T) M,
 ) (page []M, nextName string, err error) {
-	caller, err := s.startCurrentRead(ctx, request.GetStartName() == "")
+	caller, err := s.startCurrentRead(ctx)
 	if err != nil {
 		return nil, "", err
 	}

@@ -26,7 +26,7 @@ var (
 )
 
 func (s service) Search(ctx context.Context, message *bulwarkv1.SearchRequest) (*bulwarkv1.SearchResponse, error) {
-	caller, err := s.startCurrentRead(ctx, message.GetEndIndex() == 0)
+	caller, err := s.startCurrentRead(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -64,11 +64,5 @@ func (f *outputFlag) finishReport(command *cobra.Command, result *client.Result,
 	return err
 }
 
-// writeOutputFile replaces a regular file atomically, and writes through a
-// symbolic link or to a device such as /dev/null.
-func writeOutputFile(path string, data []byte) error {
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-		return os.WriteFile(path, data, 0o644)
-	}
-	return disk.WritePublicFile(path, data)
-}
+// writeOutputFile writes the file that an option such as --out names.
+func writeOutputFile(path string, data []byte) error { return disk.WriteOutputFile(path, data) }

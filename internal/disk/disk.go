@@ -3,7 +3,6 @@
 package disk
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -65,18 +64,6 @@ func ReadFile(fileSystem FS, path string) (data []byte, err error) {
 // file has either its old contents or data. One writer at a time may use path.
 func WriteFileAtomically(fileSystem FS, path string, data []byte) error {
 	return replaceFile(fileSystem, path+".tmp", path, data)
-}
-
-// WritePublicFile is WriteFileAtomically for a file of the operating system that
-// all users may read and several processes may write. A reader never finds it
-// incomplete or with other permissions.
-func WritePublicFile(path string, data []byte) error {
-	temporaryPath := filepath.Join(filepath.Dir(path), "."+rand.Text()+".tmp")
-	if err := replaceFile(OS{FileMode: 0o644}, temporaryPath, path, data); err != nil {
-		_ = os.Remove(temporaryPath) // it may not exist
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	return nil
 }
 
 func replaceFile(fileSystem FS, temporaryPath, path string, data []byte) error {

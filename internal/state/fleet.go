@@ -2,7 +2,6 @@ package state
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -187,16 +186,4 @@ func (d *Directory) pruneFleets() {
 
 func (d *Directory) findFleet(target *certificate.Target) (row[*fleetApproval], bool) {
 	return d.fleets.get(makePendingKey(target.Principal, target.ID), d.time)
-}
-
-// MayRedeemFleet reports whether the policy lets principal redeem the approval of the
-// fleet request approved for any of its resources. It returns false once ctx ends.
-func (d *Directory) MayRedeemFleet(ctx context.Context, principal *Principal, approved *certificate.Request) bool {
-	request := d.newUseRequest(principal, certificate.RequestRedeem, approved, "")
-	for _, result := range d.Policy().NewFleet(request, approved.Resources, MaxBlockCost*changeUnitWork).EvaluateEach(request) {
-		if result.IsAllowed || ctx.Err() != nil {
-			return result.IsAllowed
-		}
-	}
-	return false
 }

@@ -92,20 +92,6 @@ func (e *executor) removePending(request *certificate.Request) *Pending {
 	return found.value
 }
 
-// CanReview reports whether principal may review pending: it is not the
-// requester, and has a role that the pending entry or the current policy asks for.
-// Before Rules4, only the entry counts for a fleet. isEligibleReviewer decides a review.
-func (d *Directory) CanReview(principal *Principal, pending *Pending) bool {
-	if principal.Name == pending.Request.Principal {
-		return false
-	}
-	if slices.ContainsFunc(pending.Requirements, principal.meetsRequirement) {
-		return true
-	}
-	// A listing asks this of every pending request, and the scopes rule most of them out.
-	return d.mayRequireRole(principal, pending) && d.canEvaluate(pending) && slices.ContainsFunc(d.evaluatePending(pending).Requirements, principal.meetsRequirement)
-}
-
 func (p *Principal) meetsRequirement(requirement certificate.Requirement) bool {
 	return p.HasRole(requirement.Role)
 }
@@ -124,7 +110,7 @@ func (d *Directory) isPossibleReviewer(principal *Principal, pending *Pending) b
 		(slices.ContainsFunc(pending.Requirements, principal.meetsRequirement) || d.mayRequireRole(principal, pending))
 }
 
-// isEligibleReviewer is CanReview, but from Rules4 the roles of an action's
+// isEligibleReviewer is hasReviewerRole, but from Rules4 the roles of an action's
 // pending entry count only while the policy asks for none.
 func (e *executor) isEligibleReviewer(principal *Principal, pending *Pending) bool {
 	if !e.isPossibleReviewer(principal, pending) {

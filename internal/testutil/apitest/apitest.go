@@ -121,7 +121,7 @@ func Start(t testing.TB, memberCount int) *Council {
 	c.store, err = logstore.Open(memdisk.New(0), "log", c.Pinned, entries, logstore.Options{})
 	c.checkError(err)
 	for _, member := range genesis.Membership.Members() {
-		c.startMember(member)
+		c.Members = append(c.Members, c.startMember(member, c.machine))
 	}
 	c.commitBlock()
 	c.firstHeader = new(c.certifyTip()).Encode()
@@ -174,21 +174,33 @@ func (c *Council) newMembership(sequence uint64, memberCount int) *certificate.M
 	return membership
 }
 
-func (c *Council) startMember(description certificate.Member) {
+// RestartWithGenesisState replaces a member by one that has the whole log and has not restored its state.
+// No client may connect meanwhile.
+func (c *Council) RestartWithGenesisState(id certificate.MemberID) *Member {
+	machine, err := state.New(c.Pinned, c.buildGenesisEntries(), state.Options{})
+	c.checkError(err)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.Members[id].Stop()
+	c.Members[id] = c.startMember(c.Pinned.Membership().Members()[id], machine)
+	return c.Members[id]
+}
+
+func (c *Council) startMember(description certificate.Member, machine *state.Machine) *Member {
 	ctx, cancel := context.WithCancel(c.ctx)
 	member := &Member{ID: description.ID, Site: description.Site, Stop: cancel, council: c, listener: newListener(), registry: prometheus.NewRegistry()}
 	var err error
 	member.Server, err = api.NewServer(api.Config{
-		Self: member.ID, Council: c.latest.Load, Store: c.store, Machine: c.machine, Backend: member,
+		Self: member.ID, Council: c.latest.Load, Store: c.store, Machine: machine, Backend: member,
 		Keys: []ed25519.PrivateKey{c.chain.PrivateKey(description.TransportKey)}, Wrap: member.wrapHandler, Registerer: member.registry,
 	})
 	c.checkError(err)
-	c.Members = append(c.Members, member)
 	c.group.Go(func() {
 		if err := member.Server.Serve(ctx, member.listener); err != nil {
 			c.t.Error(err)
 		}
 	})
+	return member
 }
 
 // Dial is the client.Options.Dial of a client at HomeSite.

@@ -1,0 +1,84 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+// fleetAccessTimeout is about 50 times what a policy that reads each name takes for a full fleet.
+const fleetAccessTimeout = 500 * time.Millisecond
+
+// mayReadWithoutPolicy reports whether r may read entry under any policy.
+func (r reader) mayReadWithoutPolicy(entry *certificate.Entry) bool {
+	if r.HasRole(certificate.RoleAuditor) || entry.Involves(r.Name) || entry.Kind == certificate.EntryEvidence {
+		return true
+	}
+	if entry.Request == nil {
+		return false
+	}
+	switch entry.Request.Kind {
+	case certificate.RequestEvidence:
+		return entry.Decision.Outcome == certificate.OutcomeAccepted
+	case certificate.RequestGovernance, certificate.RequestUpload:
+		return r.HasRole(certificate.RoleAdministrator)
+	}
+	return false
+}
+
+// mayRead reports whether the entry itself shows that r may read it. It may evaluate the policy.
+func (r reader) mayRead(entry *certificate.Entry) bool {
+	return r.mayReadWithoutPolicy(entry) || r.directory.CanReviewEntry(r.Principal, entry)
+}
+
+// checkAccess refuses the call's reader unless mayAccess.
+func (s *Server) checkAccess(ctx context.Context, entry *certificate.Entry) error {
+	mayAccess := func(caller reader) (bool, error) { return s.mayAccess(ctx, caller, entry) }
+	return s.authorizeReader(ctx, mayAccess, "%s takes no part in this entry, and lacks the role %s", GetReaderName(ctx), certificate.RoleAuditor)
+}
+
+// mayAccess is mayRead with the rules that cost too much for a scan: whoever
+// could review a request may read its decision, and whoever may revoke any resource of an
+// approval may fetch it until it expires. So may the devices of a fleet, at any time.
+func (s *Server) mayAccess(ctx context.Context, caller reader, entry *certificate.Entry) (bool, error) {
+	if caller.mayReadWithoutPolicy(entry) {
+		return true, nil
+	}
+	// This may evaluate the policy for each resource, so the caller pays for a slot.
+	release, hasSlot := s.readSlots.acquire(ctx)
+	if !hasSlot {
+		return false, s.reportRefusal(overloadedRefusal)
+	}
+	defer release()
+	isReadable, readErr := s.mayReadEntry(caller, entry)
+	ctx, cancel := context.WithTimeout(ctx, fleetAccessTimeout)
+	defer cancel()
+	switch {
+	case isReadable || entry.IsApproval() && caller.mayUse(ctx, entry):
+		return true, nil
+	case readErr != nil:
+		return false, s.reportRefusal(s.convertStoreError(readErr))
+	case ctx.Err() != nil:
+		return false, s.reportRefusal(overloadedRefusal)
+	}
+	return false, nil
+}
+
+// mayReadEntry is mayRead for entry or, if that is a decision, for its pending entry.
+func (s *Server) mayReadEntry(caller reader, entry *certificate.Entry) (bool, error) {
+	if isReadable := caller.mayRead(entry); isReadable || entry.Kind != certificate.EntryDecision {
+		return isReadable, nil
+	}
+	entries, err := s.config.Store.ReadEntries(entry.Decision.RelatedIndex, entry.Decision.RelatedIndex+1)
+	if err != nil {
+		return false, err
+	}
+	pending, err := certificate.ParseEntry(entries[0])
+	return err == nil && pending.Request != nil && pending.Request.Key() == entry.Request.Key() && caller.mayRead(pending), err
+}
+
+func (r reader) mayUse(ctx context.Context, approval *certificate.Entry) bool {
+	return approval.Request.IsFleet() && r.directory.MayUseAnyResource(ctx, r.Principal, certificate.RequestRedeem, approval.Request) ||
+		r.directory.Time() < approval.ExpiresAt() && r.directory.MayUseAnyResource(ctx, r.Principal, certificate.RequestRevoke, approval.Request)
+}
