@@ -38,13 +38,15 @@ type Context struct {
 
 // NewContext encodes values. It also accepts int, []string, and json.Number
 // and float64 values that are integers.
-func NewContext(values map[string]any) (Context, error) {
+func NewContext(values map[string]any) (Context, error) { return newContext(values, MaxRequestSize) }
+
+func newContext(values map[string]any, maxSize int) (Context, error) {
 	encoded, err := appendFields(nil, values, 1)
 	if err != nil {
 		return Context{}, fmt.Errorf("context: %w", err)
 	}
-	if len(encoded) > MaxRequestSize {
-		return Context{}, fmt.Errorf("%w: the context has %d bytes, the limit is %d", ErrRequestTooLarge, len(encoded), MaxRequestSize)
+	if len(encoded) > maxSize {
+		return Context{}, fmt.Errorf("%w: the context has %d bytes, the limit is %d", ErrRequestTooLarge, len(encoded), maxSize)
 	}
 	return Context{string(encoded)}, nil
 }

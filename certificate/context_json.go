@@ -3,6 +3,7 @@ package certificate
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"strconv"
 
 	"github.com/bulwark-council/bulwark/internal/codec"
@@ -10,12 +11,14 @@ import (
 
 // ParseContextJSON parses a JSON object. Numbers must be 64-bit integers, keys
 // must be unique, and null is not a value.
-func ParseContextJSON(data []byte) (Context, error) {
+func ParseContextJSON(data []byte) (Context, error) { return parseContextJSON(data, MaxRequestSize) }
+
+func parseContextJSON(data []byte, maxSize int) (Context, error) {
 	var values map[string]any
 	if err := codec.DecodeJSON(data, &values); err != nil {
 		return Context{}, fmt.Errorf("context is not a JSON object: %w", err)
 	}
-	return NewContext(values)
+	return newContext(values, maxSize)
 }
 
 // MarshalJSON implements json.Marshaler.
@@ -58,6 +61,6 @@ func needsJSONEscape(text string) bool {
 
 // UnmarshalJSON implements json.Unmarshaler with ParseContextJSON.
 func (c *Context) UnmarshalJSON(data []byte) (err error) {
-	*c, err = ParseContextJSON(data)
+	*c, err = parseContextJSON(data, math.MaxUint16) // attributes that were uploaded in parts can exceed a request
 	return err
 }

@@ -92,7 +92,7 @@ func parsePrincipal(described *bulwarkv1.Principal) (principal Principal, err er
 		Name: described.GetName(), Status: PrincipalStatus(described.GetStatus()),
 		Roles: append([]string{}, described.GetRoles()...), Keys: make([]RegisteredKey, len(described.GetKeys())),
 	}
-	if principal.Attributes, err = certificate.ParseContextJSON([]byte(described.GetAttributes())); err != nil {
+	if err = principal.Attributes.UnmarshalJSON([]byte(described.GetAttributes())); err != nil {
 		return Principal{}, err
 	}
 	for i, key := range described.GetKeys() {
@@ -146,8 +146,8 @@ func (c *Client) fetchResources(ctx context.Context, signer Signer, startName st
 		return nil, "", err
 	}
 	for _, described := range response.GetResources() {
-		attributes, err := certificate.ParseContextJSON([]byte(described.GetAttributes()))
-		if err != nil {
+		var attributes certificate.Context
+		if err := attributes.UnmarshalJSON([]byte(described.GetAttributes())); err != nil {
 			return nil, "", fmt.Errorf("resource %.80q: %w", described.GetName(), err)
 		}
 		page = append(page, Resource{described.GetName(), attributes})

@@ -16,6 +16,8 @@ type Diff struct {
 	// Text is escaped, and has one line for each difference.
 	Text  string `json:"diff"`
 	Gains []Gain `json:"gains,omitempty"`
+	// ReadErr is set if the diff lacks the current state that it needs, and so may not show a gain.
+	ReadErr error `json:"-"`
 }
 
 // NewDiff compares each change with its Previous, and a membership with the one

@@ -2,6 +2,7 @@ package changeset
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -160,8 +161,8 @@ func compareAttributes(previous, next certificate.Context) (differences []string
 func formatAttributes(attributes certificate.Context) map[string]string {
 	texts := map[string]string{}
 	for name, value := range attributes.All() {
-		single, _ := certificate.NewContext(map[string]any{name: value}) // a field of a valid context is valid
-		texts[name] = single.String()
+		single, _ := json.Marshal(map[string]any{name: value}) // a context has plain values
+		texts[name] = string(single)
 	}
 	return texts
 }

@@ -35,7 +35,9 @@ func (r Reader) Describe(entry *certificate.Entry, changes certificate.ChangeSet
 	}
 	current, err := r.FetchCurrent(changes)
 	if err != nil {
-		return NewDiff(changes, r.Client.Council()) // it says which changes it shows whole
+		diff := NewDiff(changes, r.Client.Council())
+		diff.Text, diff.ReadErr = "The current state could not be read, so new privileges may be unmarked.\n"+diff.Text, err
+		return diff
 	}
 	diff := NewDiff(current.fillMissing(changes), r.Client.Council())
 	if slices.ContainsFunc(changes, lacksValue) {
@@ -82,9 +84,9 @@ func (r Reader) FetchCurrent(changes certificate.ChangeSet) (current *Current, e
 
 // Complete returns change with the value that it replaces, and without the keys
 // that its principal holds, so that every key that a reviewer sees is new.
-// isRedundant means that the council would accept it and change nothing.
+// isRedundant means that it equals the current state.
 func (c *Current) Complete(change certificate.Change) (completed certificate.Change, isRedundant bool) {
-	previous, isRevoked := &certificate.Previous{Exists: true}, false
+	previous := &certificate.Previous{Exists: true}
 	switch change.Kind {
 	case certificate.ChangeSetPolicy:
 		previous.Policy = c.Settings.Policy
@@ -97,11 +99,11 @@ func (c *Current) Complete(change certificate.Change) (completed certificate.Cha
 	case certificate.ChangePutPrincipal:
 		principal, exists := c.principals[change.Name]
 		previous = &certificate.Previous{Exists: exists, Roles: principal.Roles, Attributes: principal.Attributes}
-		// The council must see, and refuse, a change that names a revoked principal or key.
-		isRevoked = principal.Status == client.PrincipalRevoked
+		// The council must see, and refuse, a revoked key of a principal that is not revoked itself.
+		isRevoked := principal.Status == client.PrincipalRevoked
 		change.Keys = slices.DeleteFunc(slices.Clone(change.Keys), func(key certificate.PrincipalKey) bool {
 			return slices.ContainsFunc(principal.Keys, func(held client.RegisteredKey) bool {
-				return held.PublicKey == key && held.Status != client.PrincipalRevoked
+				return held.PublicKey == key && (isRevoked || held.Status != client.PrincipalRevoked)
 			})
 		})
 	case certificate.ChangePutResource, certificate.ChangeDeleteResource:
@@ -111,7 +113,7 @@ func (c *Current) Complete(change certificate.Change) (completed certificate.Cha
 		return change, false
 	}
 	change.Previous = previous
-	return change, !isRevoked && isUnchanged(&change)
+	return change, isUnchanged(&change)
 }
 
 // fillMissing returns a copy of changes, for display, in which those without a Previous have the current value.

@@ -44,7 +44,7 @@ func (f *genesisFlags) assembleGenesis(command *cobra.Command, descriptorPaths [
 		return err
 	}
 	printPlacementWarnings(command, council.Membership())
-	advice := fmt.Sprintf("Each site should repeat this command with --time %s and get the same council ID.", formatTime(f.options.Time))
+	advice := fmt.Sprintf("Each site should repeat this command with --time %s and get the same council ID.", f.options.Time.UTC().Format(time.RFC3339Nano))
 	return printCouncil(command, provision.GetCouncilPath(f.outputDirectory), council, advice)
 }
 

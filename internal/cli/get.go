@@ -66,8 +66,6 @@ func printUnusedResources(command *cobra.Command, report *decisionReport) error 
 		fmt.Fprintf(command.ErrOrStderr(), "The approval lasts until %s, so this list can still shrink.\n", formatTime(report.ExpiresAt))
 	}
 	return printResult(command, report, func(output io.Writer) {
-		for _, resource := range report.Unused {
-			fmt.Fprintln(output, formatResourceLine(resource)) // the council approves only names without control or invisible characters
-		}
+		fmt.Fprint(output, formatResourceList(report.Unused)) // the council approves only names without control or invisible characters
 	})
 }

@@ -34,7 +34,7 @@ func parseResourceList(text string) (set certificate.ResourceSet, err error) {
 		if err = cmp.Or(err, certificate.ValidateResource(name), certificate.ValidateCanonicalResource(name)); err != nil {
 			return set, fmt.Errorf("line %d: %w", i+1, err)
 		}
-		if len(names) == 0 && (headerPattern.MatchString(name) || hasPaths && !strings.Contains(name, "/")) {
+		if len(names) == 0 && looksLikeHeader(name, hasPaths) {
 			return set, fmt.Errorf("line %d: %.80q looks like a column header; remove it, or move it to a later line if it is a resource", i+1, name)
 		}
 		if !isListed[name] {
@@ -74,4 +74,21 @@ func formatResourceLine(name string) string {
 		return name
 	}
 	return strings.NewReplacer(",", `\u002c`, ";", `\u003b`).Replace(strings.TrimSpace(string(codec.EncodeJSON(name))))
+}
+
+func looksLikeHeader(name string, hasPaths bool) bool {
+	return headerPattern.MatchString(name) || hasPaths && !strings.Contains(name, "/")
+}
+
+// formatResourceList is the inverse of parseResourceList. It starts with a name that does not look like a header.
+func formatResourceList(names []string) string {
+	hasPaths := slices.ContainsFunc(names, func(name string) bool { return strings.Contains(name, "/") })
+	if index := slices.IndexFunc(names, func(name string) bool { return !looksLikeHeader(name, hasPaths) }); index > 0 {
+		names = slices.Concat(names[index:index+1], names[:index], names[index+1:])
+	}
+	var text strings.Builder
+	for _, name := range names {
+		text.WriteString(formatResourceLine(name) + "\n")
+	}
+	return text.String()
 }

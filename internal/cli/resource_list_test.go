@@ -42,3 +42,11 @@ func TestResourceListRefusesOtherFormats(t *testing.T) {
 		}
 	}
 }
+
+func TestFormattedListNeverStartsWithAHeader(t *testing.T) {
+	for _, names := range [][]string{{"hsm", "rtu/south"}, {"host", "rtu"}} {
+		if set, err := parseResourceList(formatResourceList(names)); err != nil || !slices.Equal(slices.Collect(set.All()), names) {
+			t.Errorf("the list of %q gives %v", names, err)
+		}
+	}
+}

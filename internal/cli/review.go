@@ -69,6 +69,9 @@ certificate in time.`,
 func (s *session) showForReview(report *decisionReport) error {
 	output := &checkedWriter{writer: s.command.ErrOrStderr()}
 	err := s.addChanges(report)
+	if err == nil && report.Diff != nil && report.Diff.ReadErr != nil {
+		err = fmt.Errorf("cannot show what the changes replace: %w", s.explainError(report.Diff.ReadErr))
+	}
 	report.print(output)
 	fmt.Fprintln(output)
 	return errors.Join(err, output.getError())

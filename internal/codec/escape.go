@@ -15,7 +15,7 @@ func EscapeText(text string) string {
 	var escaped strings.Builder
 	for len(text) > 0 {
 		character, size := utf8.DecodeRuneInString(text)
-		if character != utf8.RuneError && strconv.IsPrint(character) {
+		if character != utf8.RuneError && isLegible(character) {
 			escaped.WriteString(text[:size])
 		} else {
 			quoted := strconv.QuoteToASCII(text[:size])
@@ -41,7 +41,7 @@ func EscapeLines(text string) string {
 func EscapeJSON(encoded []byte) []byte {
 	escaped := make([]byte, 0, len(encoded))
 	for _, character := range string(encoded) {
-		if character < 0x7f || strconv.IsPrint(character) {
+		if character < 0x7f || isLegible(character) {
 			escaped = utf8.AppendRune(escaped, character)
 			continue
 		}
@@ -51,3 +51,5 @@ func EscapeJSON(encoded []byte) []byte {
 	}
 	return escaped
 }
+
+func isLegible(character rune) bool { return strconv.IsPrint(character) && !IsInvisible(character) }

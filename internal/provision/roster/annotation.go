@@ -31,6 +31,31 @@ func (t *table) checkNotHeader(cells []string) error {
 	return nil
 }
 
+// checkTitles refuses a line above the header that has a public key or a resource in its column, as after a sort.
+func (t *table) checkTitles(lines [][]byte, delimiter rune) error {
+	for lineIndex, line := range lines {
+		cells, _ := newReader(line, delimiter).Read() // a title need not be valid CSV
+		hasName := false
+		for i := range cells {
+			if cells[i] = strings.TrimSpace(cells[i]); i < len(t.columns) {
+				hasName = hasName || t.identifiesRow(t.columns[i], cells[i])
+			}
+		}
+		if _, err := t.parseRow(cells); err == nil || hasName {
+			return fmt.Errorf("line %d looks like a row, but the header is on line %d; move the header above every row", lineIndex+1, t.headerLine)
+		}
+	}
+	return nil
+}
+
+func (t *table) identifiesRow(c column, cell string) bool {
+	if t.kind == certificate.ChangePutResource {
+		return c.name == resourceColumn && t.checkResourceRow(&certificate.Change{Name: cell}) == nil && (!startsWithCapital(cell) || !t.hasOnlyLowerCasePaths)
+	}
+	_, err := ParseKeys(cell)
+	return c.name == publicKeyColumn && err == nil
+}
+
 // checkResourceRow refuses a row that could be a total, a heading or a footer.
 func (t *table) checkResourceRow(change *certificate.Change) error {
 	firstSegment, _, isPath := strings.Cut(change.Name, "/")

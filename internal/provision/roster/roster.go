@@ -12,6 +12,8 @@ import (
 	"fmt"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/keys"
@@ -122,6 +124,10 @@ func parseCell(change *certificate.Change, attributes map[string]any, column col
 		return err
 	}
 	isPrincipal := change.Kind == certificate.ChangePutPrincipal
+	if isName := !isPrincipal && column.name == resourceColumn || column.valueType == "list"; isName && !norm.NFC.IsNormalString(cell) {
+		return fmt.Errorf("%+.80q is not in Unicode NFC, and names compare byte for byte; save the file in NFC, or use `governance put-resource` or `put-principal` for these bytes", cell)
+	}
+	cell = norm.NFC.String(cell)
 	switch {
 	case isPrincipal && column.name == principalColumn:
 		change.Name, err = cell, cmp.Or(certificate.ValidateName("principal", cell), certificate.ValidateCanonicalName("principal", cell))

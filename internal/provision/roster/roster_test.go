@@ -175,3 +175,19 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestRowIsNeverDroppedOrRenamed(t *testing.T) {
+	lines := strings.Split(readFixture(t, "principals.csv"), "\n")
+	for text, expected := range map[string]string{
+		"breaker/1,true\nresource,critical:bool\nvalve/1,false\n":         "line 1 looks like a row, but the header is on line 2",
+		"Title\nbreaker/1,maybe\nresource,critical:bool\nvalve/1,false\n": "line 2 looks like a row, but the header is on line 3",
+		lines[1] + "\n" + lines[0] + "\n" + lines[2]:                      "line 1 looks like a row",
+		"resource,critical:bool\nbreaker/mu\u0308hle,true\n":              "not in Unicode NFC",
+		"resource,resource_names:list\nbreaker/1,breaker/mu\u0308hle\n":   "not in Unicode NFC",
+		"resource,state\nbreaker/1,critical\ufe0f\n":                      "invisible character",
+	} {
+		if _, err := roster.Parse(policyText, "f.csv", []byte(text)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%q gives %v, expected %q", text, err, expected)
+		}
+	}
+}

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
-	"golang.org/x/text/unicode/norm"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/policy"
@@ -59,7 +58,7 @@ type table struct {
 
 // readTable finds the header, and with it the delimiter, and reads the rows.
 func readTable(data []byte) (*table, error) {
-	text, _, err := transform.Bytes(transform.Chain(unicode.BOMOverride(unicode.UTF8.NewDecoder()), norm.NFC), data)
+	text, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
 	if err != nil {
 		return nil, fmt.Errorf("decode text: %w", err)
 	}
@@ -67,15 +66,20 @@ func readTable(data []byte) (*table, error) {
 		return nil, errors.New(`file is not text in UTF-8, or UTF-16 with a byte order mark; save it as "CSV UTF-8"`)
 	}
 	text = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(bytes.TrimPrefix(text, byteOrderMark))))
+	var titles [][]byte
 	for lineIndex := 0; lineIndex < maxHeaderLine && len(text) > 0; lineIndex++ {
 		line, rest, _ := bytes.Cut(text, []byte("\n"))
 		for _, delimiter := range delimiters {
 			if header, err := newReader(line, delimiter).Read(); err == nil && isHeader(header) {
 				// Empty lines in place of the title rows keep the line numbers.
-				return readRows(newReader(append(bytes.Repeat([]byte("\n"), lineIndex), text...), delimiter))
+				t, err := readRows(newReader(append(bytes.Repeat([]byte("\n"), lineIndex), text...), delimiter))
+				if err != nil {
+					return nil, err
+				}
+				return t, t.checkTitles(titles, delimiter)
 			}
 		}
-		text = rest
+		titles, text = append(titles, line), rest
 	}
 	return nil, fmt.Errorf("no header with a column %q or %q in the first %d lines", principalColumn, resourceColumn, maxHeaderLine)
 }

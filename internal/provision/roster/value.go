@@ -7,6 +7,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 var (
@@ -37,7 +39,9 @@ func checkCellText(cell string) error {
 	switch {
 	case strings.ContainsRune(cell, utf8.RuneError):
 		return fmt.Errorf(`%.40q is not valid UTF-8; save the file as "CSV UTF-8"`, cell)
-	case strings.ContainsFunc(cell, func(c rune) bool { return unicode.In(c, unicode.Cf, unicode.Cc) && !unicode.IsSpace(c) }):
+	case strings.ContainsFunc(cell, func(c rune) bool {
+		return (unicode.In(c, unicode.Cf, unicode.Cc) || codec.IsInvisible(c)) && !unicode.IsSpace(c)
+	}):
 		return fmt.Errorf("%+.40q holds an invisible character", cell)
 	case formulaPattern.MatchString(cell):
 		return fmt.Errorf("%.40q is a formula or a formula error, not a value", cell)
