@@ -158,9 +158,9 @@ func (s *Server) submitAuthentic(current *call, candidates []candidate) {
 		case errs[i] != nil:
 			// A retry of a redemption may carry a certificate that has since been superseded.
 			next.post(outcome{refusal: explainError(errs[i]), needsLookup: errors.Is(errs[i], state.ErrStaleCertificate)})
-		case status == state.StatusRevoked:
+		case status == state.StatusRevoked, status == state.StatusSuspended && directory.CheckSigningKey(inputs[i].Request()) != nil:
 			next.post(outcome{needsLookup: true, refusal: bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_REVOKED,
-				"principal %s or its key is revoked", next.input.Principal())})
+				"principal %s or its key is %s", next.input.Principal(), status)})
 		// A suspension can end while some member still holds the request, so a
 		// refusal would not be final. The request is ordered, and so permanently denied.
 		case status == state.StatusSuspended && !s.suspendedLimiter.Allow():
@@ -270,6 +270,8 @@ func explainError(err error) *bulwarkv1.Refusal {
 		reason = bulwarkv1.Reason_REASON_TOO_LARGE
 	case errors.Is(err, state.ErrUnknownPrincipal):
 		reason = bulwarkv1.Reason_REASON_UNKNOWN_PRINCIPAL
+	case errors.Is(err, state.ErrInactiveKey):
+		reason = bulwarkv1.Reason_REASON_REVOKED
 	case errors.Is(err, state.ErrExpired):
 		reason = bulwarkv1.Reason_REASON_EXPIRED
 	case errors.Is(err, replica.ErrNotReady):

@@ -101,7 +101,7 @@ func (f *policyCheckFlags) checkPolicy(command *cobra.Command, path string) (*po
 		return nil, err
 	}
 	report := &policyReport{PolicyCount: set.Count(), Digest: set.Digest(), Warnings: set.Warnings(), HasRegistry: registry != nil}
-	report.Problems = policy.SummarizeProblems(set.FindProblems(registry))
+	report.Problems = policy.SummarizeProblems(append(set.FindProblems(registry), state.FindPolicyCostProblems(set)...))
 	changes := certificate.ChangeSet{{Kind: certificate.ChangeSetPolicy, Policy: set.Text()}}
 	if err := cmp.Or(policy.CheckNewPolicySize(set.Text()), state.CheckChangeSetCost(changes)); err != nil {
 		report.Warnings = append(report.Warnings, "only a genesis can install this policy: "+err.Error())
@@ -210,7 +210,7 @@ func printPolicyWarnings(output io.Writer, warnings []string) {
 
 // checkRequestAttributes refuses to install a policy with a problem that no registry could repair.
 func checkRequestAttributes(set *policy.Set) error {
-	if problems := policy.SummarizeProblems(set.FindRequestProblems()); len(problems) > 0 {
+	if problems := policy.SummarizeProblems(append(set.FindRequestProblems(), state.FindPolicyCostProblems(set)...)); len(problems) > 0 {
 		return errors.New(strings.Join(problems, "; "))
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -145,7 +146,8 @@ func TestLargeChangeSetWaitsForItsCheck(t *testing.T) {
 	require.Equal(t, "whether the proposal is large", checkTime > 0, true)
 	h.receiveAll(1, wire.ForwardTimedBroadcast, proposal)
 	h.submitAll(other...)
-	requireInputs(t, "the first block", h.takeInputs(0)[:1], other...)
+	// The check that this block starts ends with the bubble, in no time.
+	synctest.Test(t, func(t *testing.T) { requireInputs(t, "the first block", h.takeInputs(0)[:1], other...) })
 	h.commitInputs(other...)
 	h.requireDeadline(lateTimeout + maxCostDelay + checkTime)
 }

@@ -52,8 +52,28 @@ func (p *Pool) getOwnDelay(tracked *item) time.Duration {
 	return getCostDelay(tracked.cost) + tracked.input.GetCheckTime(tracked.cost)
 }
 
+// delayForChangeSet holds the timer of a large change set until this member has checked it, as a leader
+// must before it proposes it. The timer then allows for the time that the check took on this machine.
+func (p *Pool) delayForChangeSet(now time.Duration, tracked *item) {
+	if tracked.input.GetCheckTime(tracked.cost) == 0 {
+		return
+	}
+	if !p.machine.PrepareInput(tracked.input, tracked.cost) {
+		tracked.startedAt = max(tracked.startedAt, now)
+	}
+	tracked.startedAt = max(tracked.startedAt, tracked.timedSince+p.getOwnDelay(tracked))
+}
+
 // HasTimedInputs reports whether the leader is being timed on any input.
 func (p *Pool) HasTimedInputs() bool { return p.timed.Len() > 0 }
+
+// GetCheckTime returns the longest time that a correct leader and its voters need to check the change set of a timed input.
+func (p *Pool) GetCheckTime() (longest time.Duration) {
+	for tracked := range iterateItems(&p.timed) {
+		longest = max(longest, tracked.input.GetCheckTime(tracked.cost))
+	}
+	return longest
+}
 
 // HasInheritedTimers reports that the leader still owes an input on which its predecessor was timed, apart from floods that it is serving.
 func (p *Pool) HasInheritedTimers() bool {
@@ -140,6 +160,7 @@ func (p *Pool) CheckTimers() (longest, longestUnserved time.Duration) {
 		if p.isStarvedFlood(now, tracked.principal) {
 			tracked.startedAt += max(now-max(p.timersCheckedAt, tracked.startedAt), 0) * (trickleRatio - 1) / trickleRatio
 		}
+		p.delayForChangeSet(now, tracked)
 		wait, hasProgress := now-tracked.startedAt, p.hasProgress(now, tracked)
 		// The leader most likely has the input from its sender. So where the deadline allows, thirty copies wait for the proposal.
 		costDelay := getCostDelay(tracked.cost)

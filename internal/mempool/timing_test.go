@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -390,6 +391,32 @@ func TestCostlyInputMayWaitForItsTurn(t *testing.T) {
 	h := startHarness(t)
 	h.timeRequests(1, requestSpec{PaddingSize: largePadding})
 	h.requireDeadline(lateTimeout + (largeCost-cheapCost)*unitDelay)
+}
+
+func TestTimedLargeProposalHasACheckTime(t *testing.T) {
+	h := startHarness(t)
+	h.timeRequests(1, requestSpec{PaddingSize: largePadding})
+	require.Equal(t, "the check time of an action", h.GetCheckTime(), 0)
+	proposal := h.makeLargeProposal(1)
+	h.receiveAll(1, wire.ForwardTimedBroadcast, proposal)
+	require.Equal(t, "the check time", h.GetCheckTime(), time.Duration(h.getCost(proposal))*time.Millisecond)
+	h.commitInputs(proposal)
+	require.Equal(t, "the check time after the commit", h.GetCheckTime(), 0)
+}
+
+func TestLargeChangeSetIsNotTimedBeforeThisMemberHasCheckedIt(t *testing.T) {
+	h := startHarness(t)
+	synctest.Test(t, func(t *testing.T) {
+		h.machine = require.Value(state.New(h.council.Council, h.council.Entries, state.Options{}))
+		h.receiveAll(1, wire.ForwardTimedBroadcast, h.makeLargeProposal(1))
+		h.now += 10 * time.Second
+		wait, _ := h.CheckTimers()
+		require.Equal(t, "the wait before the check has ended", wait, 0)
+		synctest.Wait()
+		h.now += time.Second
+		wait, _ = h.CheckTimers()
+		require.Equal(t, "the wait after the check", wait, time.Second)
+	})
 }
 
 // A leader whose clock is behind this member's would still refuse it.

@@ -42,6 +42,7 @@ func TestEachCauseOfComplaintHasItsTimeout(t *testing.T) {
 		"no commit while busy":         {func(h *harness) { h.isCommitting, h.observed.IsBusy = false, true }, idleCommitTimeout + minLateTimeout},
 		"overdue input":                {func(h *harness) { h.observed.UnservedWait = overdueWait }, 2 * minLateTimeout},
 		"no commit":                    {func(h *harness) { h.isCommitting = false }, idleCommitTimeout},
+		"no commit during a check":     {func(h *harness) { h.isCommitting, h.observed.CheckTime = false, time.Second }, idleCommitTimeout + time.Second},
 		"expired block":                {func(h *harness) { h.isCommitting, h.observed.ExpiredArrivedAt = false, h.now }, peers.HeartbeatInterval},
 		"idle and silent":              {loseLeader, idleCommitTimeout},
 		"silent":                       {func(h *harness) { loseLeader(h); h.observed.HasTimers = true }, peers.HeartbeatInterval + peers.MinDelay},

@@ -11,7 +11,7 @@ import (
 
 func TestMisspelledObligationIsRefusedOnlyInANewPolicy(t *testing.T) {
 	for name, isMisspelled := range map[string]bool{
-		"reviewesr": true, "reveiwer": true, "Reviewrs": true, "qouta": true, "validty": true, "break_glas": true, "review_perod": true, "leese": true, "freze": true,
+		"reviewesr": true, "reviewre": true, "Reviewrs": true, "qouta": true, "validty": true, "break_glas": true, "review_perod": true, "leese": true, "freze": true,
 		"owner": false, "release": false, "ticket": false, "reviewed_by": false,
 	} {
 		text := fmt.Sprintf(`@%s("x") permit (principal, action, resource);`, name)

@@ -52,5 +52,8 @@ func (h *coreHost) Append(blocks []*certificate.Block, qc *certificate.QC) error
 
 func (h *coreHost) StartPreverify(block *certificate.Block) {
 	h.preverifiedSince[block] = h.now
+	if h.machine.Directory().HoldsLargeChangeSet(block.Entries) {
+		h.largeChangeBlock = block
+	}
 	h.host.StartPreverify(block)
 }

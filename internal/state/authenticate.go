@@ -219,6 +219,24 @@ func (d *Directory) checkSigner(name string, keyID certificate.KeyID) (*Principa
 	return principal, 0
 }
 
+// CheckSigningKey returns ErrUnknownPrincipal or ErrInactiveKey if a member must not admit request for its signer.
+func (d *Directory) CheckSigningKey(request *certificate.Request) error {
+	if d.Rules() < certificate.Rules4 { // a block with such a request stays valid, so that old logs replay
+		return d.checkKeyMayUseID(request, StatusRevoked)
+	}
+	return d.checkKeyMayUseID(request, StatusSuspended)
+}
+
+// checkKeyMayUseID refuses a request whose key has minStatus or a less active one, if its principal can sign. The
+// denial would be final for the ID, so the holder of a stolen key could otherwise have the owner's requests denied.
+func (d *Directory) checkKeyMayUseID(request *certificate.Request, minStatus Status) error {
+	principal, key, err := d.findSigner(request)
+	if err == nil && key.Status >= minStatus && principal.canSign() {
+		return fmt.Errorf("%w: %s must use another key than %s", ErrInactiveKey, principal.Name, key.PublicKey.Fingerprint())
+	}
+	return err
+}
+
 func checkRequestTime(id certificate.RequestID, now certificate.Timestamp) error {
 	if idTime := id.Time(); idTime < now.Add(-certificate.RequestWindow) || idTime > now.Add(certificate.RequestWindow) {
 		const layout = "2006-01-02T15:04:05Z"

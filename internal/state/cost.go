@@ -252,6 +252,27 @@ func (d *Directory) checkCost(input *Input) (cost int, err error) {
 	return cost, nil
 }
 
+// FindPolicyCostProblems describes the actions for which a council would refuse
+// even a request without context or attributes, because so many policies match it.
+func FindPolicyCostProblems(set *policy.Set) (problems []policy.Problem) {
+	isReported := map[string]bool{}
+	for _, request := range set.ListTypicalRequests() {
+		if isReported[request.Action] {
+			continue
+		}
+		limit := MaxActionCost
+		if request.Action == policy.ActionRedeem || request.Action == policy.ActionRevoke {
+			limit = MaxInputCost
+		}
+		if cost := divideUp(entryWork+sumEvaluationWork(set.EstimateWork(request, MaxInputCost*unitWork), request.Resource), unitWork); cost > limit {
+			isReported[request.Action] = true
+			problems = append(problems, policy.Problem{Text: fmt.Sprintf("a request for the action %q costs at least %d units, and the council refuses one above %d; "+
+				"move the tests of names from conditions to scopes, or merge policies", request.Action, cost, limit)})
+		}
+	}
+	return problems
+}
+
 // checkRoom returns the cost of input in the state that precedes it, and
 // ErrBlockFull if it does not fit in the block. It runs before input is decided.
 func (e *executor) checkRoom(input *Input) (cost int, err error) {

@@ -42,6 +42,8 @@ type Directory struct {
 	proposers table[struct{}]
 	// changed holds, by the keys of listSubjects, the index of the last governance change.
 	changed table[uint64]
+	// largeChanges holds, by the big-endian index of a large change set, its sorted subjects, which changed then omits.
+	largeChanges table[[]string]
 	// keyDeactivations holds, by makeKeyRowKey, the index at which a key that is inactive
 	// now was suspended or revoked. A row outlives every earlier approval.
 	keyDeactivations table[uint64]
@@ -70,6 +72,7 @@ func (d *Directory) fork(now certificate.Timestamp) *Directory {
 	shareAndPrune(&next.freezes, &next)
 	shareAndPrune(&next.proposers, &next)
 	shareAndPrune(&next.changed, &next)
+	shareAndPrune(&next.largeChanges, &next)
 	shareAndPrune(&next.keyDeactivations, &next)
 	shareAndPrune(&next.pendingRevocations, &next)
 	return &next

@@ -12,6 +12,8 @@ var (
 	ErrExpired = errors.New("request ID is outside the time window")
 	// ErrUnknownPrincipal means that the principal or its key is not registered.
 	ErrUnknownPrincipal = errors.New("unknown principal")
+	// ErrInactiveKey means that a request's key is suspended or revoked, while its principal can sign with another.
+	ErrInactiveKey = errors.New("the signing key is suspended or revoked")
 	// ErrBadSignature means that a signature does not verify for this council.
 	ErrBadSignature = errors.New("invalid signature")
 	// ErrBadCertificate means that a redemption or revocation does not prove its approval.

@@ -116,7 +116,7 @@ func (e *executor) orderInput(input *Input) error {
 	return err
 }
 
-// checkNewRequest refuses a request that is expired, ordered already or not authentic.
+// checkNewRequest refuses a request that is expired, ordered already, signed by a superseded key or not authentic.
 func (e *executor) checkNewRequest(input *Input) error {
 	if err := checkRequestTime(input.request.ID, e.time); err != nil {
 		return err
@@ -126,6 +126,11 @@ func (e *executor) checkNewRequest(input *Input) error {
 	}
 	if index, ok := e.findOrdered(input.key, input.request.ID.Time()); ok {
 		return &OrderedError{index}
+	}
+	if e.Rules() >= certificate.Rules4 {
+		if err := e.checkKeyMayUseID(&input.request, StatusSuspended); err != nil {
+			return err
+		}
 	}
 	return e.authenticateInput(input)
 }

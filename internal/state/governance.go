@@ -61,6 +61,8 @@ type changeResult struct {
 	encoded []byte
 
 	changes certificate.ChangeSet
+	// largeSubjects is the result of listLargeSubjects if a precheck has computed it, or nil.
+	largeSubjects []string
 
 	onlySuspends, setsPolicy, switchesRules bool
 }
@@ -210,7 +212,7 @@ func (e *executor) applyChanges(encoded []byte) error {
 	// The first epoch's leaders follow from the order, which must therefore be the same throughout an epoch.
 	e.layer.seals = e.layer.seals || !slices.Equal(e.registry.leaderOrder, e.checked.registry.leaderOrder)
 	e.switchesRules = e.switchesRules || e.checked.switchesRules
-	e.installRegistry(e.checked.registry, e.checked.changes)
+	e.installRegistry(e.checked)
 	if !e.checked.onlySuspends {
 		e.scheduleRecheck()
 	}

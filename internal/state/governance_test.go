@@ -53,7 +53,8 @@ func TestSuspensionIsImmediateUnlessItWeakensGovernance(t *testing.T) {
 	queued := h.sign("ann", openGate)
 	results := h.commit(blockInterval, h.sign("admin-0", newGovernanceRequest(changeKeys(certificate.ChangeSuspend, "ann", "ann"))), queued)
 	h.requireReason(results[0], permitted)
-	h.requireReason(results[1], certificate.ReasonKeyInactive)
+	require.Equal(t, "the entry count", len(results), 1)
+	h.requireRefusal(queued, ErrInactiveKey)
 	h.submitInput(h.signWith(deriveSigner("ann-2"), "ann", openGate), permitted)
 	h.submit("admin-0", newGovernanceRequest(changeKeys(certificate.ChangeResume, "ann", "ann")), reviewRequired)
 	h.submit("admin-0", newGovernanceRequest(changeKeys(certificate.ChangeSuspend, "bob"), putPrincipal("eve", "admin")), reviewRequired)
@@ -238,7 +239,7 @@ func TestSuccessorKeepsStatuses(t *testing.T) {
 	h.applyChanges(changeKeys(certificate.ChangeRevoke, "ann", "ann"), changeKeys(certificate.ChangeSuspend, "bob"), changeKeys(certificate.ChangeRevoke, "cy"))
 	successor := &harness{t: t, genesisEntries: require.Value(BuildGenesisEntries(GenesisSpec{Time: chaintest.GenesisTime, Changes: h.leader.Directory().ExportGenesis()}))}
 	successor.start(t)
-	successor.submit("ann", openGate, certificate.ReasonKeyInactive)
+	successor.requireRefusal(successor.sign("ann", openGate), ErrInactiveKey)
 	successor.submit("bob", openGate, certificate.ReasonPrincipalInactive)
 	successor.submit("cy", openGate, certificate.ReasonPrincipalInactive)
 	successor.submit("dee", openGate, permitted)

@@ -49,6 +49,8 @@ type Input struct {
 	precheck atomic.Pointer[precheck]
 	// isPrepared records that the work which PrepareInput started has ended.
 	isPrepared atomic.Bool
+	// prepareDuration is the time that this work took.
+	prepareDuration atomic.Int64
 }
 
 // approval is the parsed certificate of a redemption or revocation.

@@ -34,16 +34,16 @@ func (r *registry) isKeyActive(name string, id certificate.KeyID) bool {
 	return r.getKeyStatus(name, id) == StatusActive
 }
 
-// installRegistry replaces the registry by next, which is the result of changes.
-func (e *executor) installRegistry(next *registry, changes certificate.ChangeSet) {
+// installRegistry replaces the registry by that of result.
+func (e *executor) installRegistry(result *changeResult) {
 	previous := e.registry
-	e.registry = next
-	for i := range changes {
-		if e.Rules() >= certificate.Rules2 {
-			e.markChanged(listSubjects(&changes[i])...)
-		}
-		if e.Rules() >= certificate.Rules3 {
-			e.recordDeactivations(previous, &changes[i])
+	e.registry = result.registry
+	if e.Rules() >= certificate.Rules2 {
+		e.markChangeSet(result)
+	}
+	if e.Rules() >= certificate.Rules3 {
+		for i := range result.changes {
+			e.recordDeactivations(previous, &result.changes[i])
 		}
 	}
 }
@@ -133,7 +133,7 @@ func (e *executor) suspendKeysPendingRevocation(changes certificate.ChangeSet) e
 			return err
 		}
 	}
-	e.installRegistry(next, suspensions)
+	e.installRegistry(&changeResult{registry: next, changes: suspensions})
 	return nil
 }
 

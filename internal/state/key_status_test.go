@@ -76,7 +76,7 @@ func TestResumptionNeverReactivatesAKeyWhoseRevocationIsPending(t *testing.T) {
 				h.submit("ann", openGate, expected)
 				h.submitInput(h.signWith(deriveSigner("ann-2"), "ann", openGate), permitted)
 				h.review("admin-1", rotation, true, reviewed)
-				h.submit("ann", openGate, certificate.ReasonKeyInactive)
+				h.requireReason(h.commit(blockInterval, h.sign("ann", openGate))[0], certificate.ReasonKeyInactive)
 				h.submitInput(h.signWith(deriveSigner("ann-3"), "ann", openGate), permitted)
 			})
 		}

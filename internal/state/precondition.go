@@ -1,8 +1,10 @@
 package state
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
 )
@@ -66,15 +68,16 @@ func (d *Directory) findPrevious(change *certificate.Change) (previous certifica
 
 // checkPreconditions checks changes that were proposed at the index proposedAt.
 func (d *Directory) checkPreconditions(changes certificate.ChangeSet, proposedAt uint64) error {
+	newerChangeSets := d.listLargeChangesAfter(proposedAt)
 	for i := range changes {
-		if err := d.checkPrecondition(&changes[i], proposedAt); err != nil {
+		if err := d.checkPrecondition(&changes[i], proposedAt, newerChangeSets); err != nil {
 			return &ChangeError{i, &changes[i], err}
 		}
 	}
 	return nil
 }
 
-func (d *Directory) checkPrecondition(change *certificate.Change, proposedAt uint64) error {
+func (d *Directory) checkPrecondition(change *certificate.Change, proposedAt uint64, newerChangeSets []largeChangeSet) error {
 	if d.Rules() < certificate.Rules2 {
 		if change.Previous != nil {
 			return fmt.Errorf("a previous value needs rules version %d", certificate.Rules2)
@@ -94,10 +97,72 @@ func (d *Directory) checkPrecondition(change *certificate.Change, proposedAt uin
 	}
 	for _, subject := range subjects {
 		if last, ok := d.changed.get(subject, d.time); ok && last.value > proposedAt {
-			return fmt.Errorf("%w: entry %d is newer than the proposal", ErrStaleChange, last.value)
+			return newStaleChangeError(last.value)
+		}
+		for _, newer := range newerChangeSets {
+			if _, ok := slices.BinarySearch(newer.subjects, subject); ok {
+				return newStaleChangeError(newer.index)
+			}
 		}
 	}
 	return nil
+}
+
+func newStaleChangeError(index uint64) error {
+	return fmt.Errorf("%w: entry %d is newer than the proposal", ErrStaleChange, index)
+}
+
+// maxMarkedChangeCount is, from Rules4, the length up to which a change set gets a row of Directory.changed for
+// each subject. The rows hold the entry's index, so only the consensus goroutine can write them, and a leader
+// that wrote thousands would miss its heartbeats. A longer one gets one row of Directory.largeChanges.
+const maxMarkedChangeCount = 256
+
+type largeChangeSet struct {
+	index    uint64
+	subjects []string // sorted
+}
+
+// listLargeSubjects returns the sorted subjects of result if they belong in Directory.largeChanges, or else nil.
+// Suspensions do not, since one administrator could repeat them until that table filled the memory.
+func (d *Directory) listLargeSubjects(result *changeResult) (subjects []string) {
+	if d.Rules() < certificate.Rules4 || len(result.changes) <= maxMarkedChangeCount || result.onlySuspends {
+		return nil
+	}
+	for i := range result.changes {
+		subjects = append(subjects, listSubjects(&result.changes[i])...)
+	}
+	slices.Sort(subjects)
+	return subjects
+}
+
+func (d *Directory) listLargeChangesAfter(proposedAt uint64) (changeSets []largeChangeSet) {
+	for key, found := range d.largeChanges.scan("") {
+		if index := binary.BigEndian.Uint64([]byte(key)); index > proposedAt {
+			changeSets = append(changeSets, largeChangeSet{index, found.value})
+		}
+	}
+	return changeSets
+}
+
+func (d *Directory) countLargeSubjects() (count int) {
+	for _, found := range d.largeChanges.scan("") {
+		count += len(found.value)
+	}
+	return count
+}
+
+// markChangeSet records that the next entry applies the changes of result.
+func (e *executor) markChangeSet(result *changeResult) {
+	if result.largeSubjects == nil {
+		result.largeSubjects = e.listLargeSubjects(result)
+	}
+	if result.largeSubjects != nil {
+		e.largeChanges.put(string(binary.BigEndian.AppendUint64(nil, e.logSize)), result.largeSubjects, e.time.Add(governanceReviewPeriod))
+		return
+	}
+	for i := range result.changes {
+		e.markChanged(listSubjects(&result.changes[i])...)
+	}
 }
 
 // markChanged records that the next entry writes subjects. A row outlives every

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	examplepolicy "github.com/bulwark-council/bulwark/examples/policy"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 const staleChange = certificate.ReasonStaleProposal
@@ -44,7 +45,7 @@ func TestOlderProposalCannotUndoANewerChange(t *testing.T) {
 		"roles and a suspension": {putPrincipal("ann", "manager"), certificate.ChangeSet{resume, suspend}, reviewed},
 		"revocation":             {changeKeys(certificate.ChangeRevoke, "ann"), certificate.ChangeSet{putPrincipal("ann"), suspend}, reviewed},
 	} {
-		for rules, expected := range map[certificate.RulesVersion]certificate.Reason{certificate.Rules1: reviewed, certificate.Rules2: test.expected, certificate.Rules3: test.expected} {
+		for rules, expected := range map[certificate.RulesVersion]certificate.Reason{certificate.Rules1: reviewed, certificate.Rules2: test.expected, certificate.Rules3: test.expected, certificate.Rules4: test.expected} {
 			t.Run(fmt.Sprintf("%s under rules %d", name, rules), func(t *testing.T) {
 				h := newHarnessWithRules(t, rules, registerResource(gate))
 				older := h.submit("admin-2", newGovernanceRequest(test.older), reviewRequired)
@@ -95,4 +96,34 @@ func TestProposalsFromBeforeTheSwitchReplaceNothing(t *testing.T) {
 	h.review("admin-1", creation, true, reviewed)
 	h.review("admin-1", revocation, true, reviewed)
 	h.applyChanges(setPolicy(""))
+}
+
+func TestLargeChangeSetIsRecordedOutsideTheConsensusGoroutine(t *testing.T) {
+	const resourceCount = 5000
+	h := newHarness(t)
+	overlapping, unrelated := h.propose(registerResource("pump/7")), h.propose(registerResource(gate))
+	changes := listNumbered(resourceCount, func(i int) certificate.Change { return registerResource(fmt.Sprint("pump/", i)) })
+	requests := require.Value(certificate.NewGovernanceRequests(changes, ""))
+	for _, upload := range requests[:len(requests)-1] {
+		h.submit("admin-2", *upload, permitted)
+	}
+	proposal := h.submit("admin-2", *requests[len(requests)-1], reviewRequired)
+
+	blockContext := h.getNextContext(blockInterval)
+	_, entries := h.leader.Build(nil, blockContext, []*Input{h.sign("admin-1", newReview(proposal, true))})
+	body := h.voter.Preverify(entries)
+	if count := testing.AllocsPerRun(3, func() { require.Value(h.voter.Execute(nil, blockContext, body)) }); count > resourceCount/2 {
+		t.Errorf("Execute makes %.0f allocations for %d changes, expected none for each change", count, resourceCount)
+	}
+	for i, expected := range map[uint64]bool{overlapping.index: false, proposal.index: true} {
+		require.Equal(t, fmt.Sprint("HoldsLargeChangeSet of entry ", i), h.voter.Directory().HoldsLargeChangeSet(h.chain.Entries[i:i+1]), expected)
+	}
+	require.Equal(t, "HoldsLargeChangeSet of the review", h.voter.Directory().HoldsLargeChangeSet(entries[:1]), true)
+
+	h.review("admin-1", proposal, true, reviewed)
+	h.restoreCurrent()
+	h.voter = h.restore()
+	h.review("admin-1", overlapping, true, staleChange)
+	h.review("admin-1", unrelated, true, reviewed)
+	h.applyChanges(registerResource("pump/7"))
 }

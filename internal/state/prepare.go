@@ -61,6 +61,9 @@ func (d *Directory) runPrecheck(input *Input) {
 		checked.encoded, _ = d.assembleChanges(request) // it has a summary
 	}
 	checked.result, checked.err = d.tryChangeSet(checked.encoded, checked.proposedAt)
+	if checked.err == nil && input.request.Kind == certificate.RequestReview {
+		checked.result.largeSubjects = d.listLargeSubjects(checked.result)
+	}
 	input.precheck.Store(checked)
 }
 
@@ -83,7 +86,8 @@ func (e *executor) tryChangeSetOnce(encoded []byte, proposedAt uint64) (*changeR
 
 // PrepareInput reports whether a leader should pass input, which costs cost and
 // has passed Check, to Build now. For a large change set it first starts a check
-// in the background, one at a time, so that the leader's heartbeats go on.
+// in the background, one at a time, so that the leader's heartbeats go on. A member that times
+// the leader on input makes the same check, to learn how long a correct leader may leave it out.
 func (m *Machine) PrepareInput(input *Input, cost int) (isReady bool) {
 	if m.isSynchronous || cost <= maxInlineCost || input.request.Kind == certificate.RequestAction || input.isPrepared.Load() {
 		return true
@@ -91,7 +95,9 @@ func (m *Machine) PrepareInput(input *Input, cost int) (isReady bool) {
 	if m.isPreparing.CompareAndSwap(false, true) {
 		go func() {
 			defer m.isPreparing.Store(false)
+			startedAt := time.Now()
 			m.Directory().runPrecheck(input)
+			input.prepareDuration.Store(int64(time.Since(startedAt)))
 			input.isPrepared.Store(true)
 		}()
 	}
@@ -105,7 +111,8 @@ func (i *Input) GetCheckTime(cost int) time.Duration {
 	if kind := i.request.Kind; cost <= MaxActionCost || kind != certificate.RequestGovernance && kind != certificate.RequestReview {
 		return 0
 	}
-	return time.Duration(cost) * unitTime
+	const checkCount = 3 // the leader's, the voters', and a margin
+	return max(time.Duration(cost)*unitTime, checkCount*time.Duration(i.prepareDuration.Load()))
 }
 
 // MayHoldChangeSet reports whether Preverify can take long for entries, however few they are.
@@ -113,6 +120,24 @@ func MayHoldChangeSet(entries [][]byte) bool {
 	return slices.ContainsFunc(entries, func(entry []byte) bool {
 		summary, err := certificate.PeekEntry(entry)
 		return err == nil && (summary.RequestKind == certificate.RequestGovernance || summary.RequestKind == certificate.RequestReview)
+	})
+}
+
+// HoldsLargeChangeSet reports whether entries propose or review a change set that was uploaded in parts.
+func (d *Directory) HoldsLargeChangeSet(entries [][]byte) bool {
+	return slices.ContainsFunc(entries, func(entry []byte) bool {
+		summary, err := certificate.PeekEntry(entry)
+		if err != nil || summary.RequestKind != certificate.RequestGovernance && (summary.RequestKind != certificate.RequestReview || d.pendingSizes[governancePool] < certificate.PartSize) {
+			return false
+		}
+		request, err := certificate.ParseRequest(summary.Request)
+		if err != nil {
+			return false
+		}
+		if pending, ok := d.FindPending(request.Target.Principal, request.Target.ID); ok {
+			request = pending.Request
+		}
+		return len(request.Parts) > 0
 	})
 }
 

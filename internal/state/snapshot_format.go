@@ -34,6 +34,7 @@ import (
 //	           ‖ fleet_approvals: table<index: u64 ‖ request: bytes16 ‖ reviewers: list<bytes8> ‖ is_lease_exempt: list<bool>>
 //	           ‖ key_deactivations: table<index: u64> ‖ revocation_proposals: table<index: u64>
 //	           ‖ rules_4_index: u64 ‖ recheck_index: u64 ‖ repeats_recheck: bool
+//	           ‖ large_changes: table<subjects: list32<bytes16>>
 //	           ‖ only if a row is reserved: owners of the uses, quotas, leases and freezes, in that order
 //	pending  = index: u64 ‖ time ‖ deadline: time ‖ request: bytes16 ‖ change_set: bytes32 ‖ list<requirement>
 //	           ‖ reviews: list32<principal: bytes8 ‖ key_id: u32 ‖ approve: bool>
@@ -41,15 +42,15 @@ import (
 //	owners   = list32<key: bytes16 ‖ principal: bytes8>, sorted by key
 //
 // The key of a use is the approval's request_key, followed for one resource of a
-// fleet by its index in resources as a u16. The keys of the last two tables are
+// fleet by its index in resources as a u16. The keys of key_deactivations and revocation_proposals are
 // principal ‖ " " ‖ key_id, and there an index of 0 stands for several proposals.
 // A snapshot omits the deduplication window; the first mark gives the index from
 // which the log refills it.
 //
 // Before rules version 4 the magic has v3, and the snapshot lacks is_lease_exempt,
-// rules_4_index, recheck_index and repeats_recheck.
-// Before version 3 the magic has v2, and the snapshot also lacks reviewers and the
-// last two tables. Under version 1 with no ready member it has v1, and the snapshot
+// rules_4_index, recheck_index, repeats_recheck and large_changes.
+// Before version 3 the magic has v2, and the snapshot also lacks reviewers,
+// key_deactivations and revocation_proposals. Under version 1 with no ready member it has v1, and the snapshot
 // also lacks ready_members, last_changes and fleet_approvals.
 const (
 	snapshotMagicV1 = "bulwark/snapshot/v1\x00"
@@ -124,6 +125,12 @@ func (d *Directory) write(builder *cryptobyte.Builder) {
 		builder.AddUint64(d.rules4Index)
 		builder.AddUint64(d.recheck.nextIndex)
 		codec.AddBool(builder, d.recheck.mustRepeat)
+		d.largeChanges.write(builder, func(subjects []string) {
+			builder.AddUint32(uint32(len(subjects)))
+			for _, subject := range subjects {
+				codec.AddBytes16(builder, []byte(subject))
+			}
+		})
 	}
 	d.writeReservations(builder)
 }
@@ -190,7 +197,15 @@ func (d *Directory) readVersion3(input *cryptobyte.String) bool {
 }
 
 func (d *Directory) readVersion4(input *cryptobyte.String) bool {
-	return input.ReadUint64(&d.rules4Index) && input.ReadUint64(&d.recheck.nextIndex) && codec.ReadBool(input, &d.recheck.mustRepeat)
+	return input.ReadUint64(&d.rules4Index) && input.ReadUint64(&d.recheck.nextIndex) && codec.ReadBool(input, &d.recheck.mustRepeat) &&
+		d.largeChanges.read(input, func(subjects *[]string) bool {
+			return repeatCounted(input, func() bool {
+				var subject []byte
+				ok := codec.ReadBytes16(input, &subject)
+				*subjects = append(*subjects, string(subject))
+				return ok
+			})
+		})
 }
 
 func (r *registry) getEncoded() []byte {
