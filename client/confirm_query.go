@@ -15,9 +15,10 @@ const nearestQueryTimeout = 180 * time.Millisecond
 
 // fetchConfirmation follows one transition at a time, until the members confirm that there is no other.
 func (c *Client) fetchConfirmation(ctx context.Context) (Confirmation, error) {
+	var reports trustroot.Reports
 	for {
 		council, startedAt := c.Council(), time.Now()
-		next, err := c.confirmNextMembership(ctx, council)
+		next, err := c.confirmNextMembership(ctx, council, &reports)
 		switch {
 		case c.Council() != council: // after Follow, other members may have answered
 		case err != nil:
@@ -34,10 +35,10 @@ func (c *Client) fetchConfirmation(ctx context.Context) (Confirmation, error) {
 
 // confirmNextMembership returns council with one more transition, or council itself.
 // The result counts only if council is still the client's.
-func (c *Client) confirmNextMembership(ctx context.Context, council *certificate.Council) (*certificate.Council, error) {
+func (c *Client) confirmNextMembership(ctx context.Context, council *certificate.Council, reports *trustroot.Reports) (*certificate.Council, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	poll := trustroot.Poll{Council: council, Logger: c.options.Logger}
+	poll := trustroot.Poll{Council: council, Logger: c.options.Logger, Reports: reports}
 	poll.Query = func(ctx context.Context, member certificate.Member) (trustroot.Answer, error) {
 		e, err := c.getEndpoint(member.ID)
 		if err != nil {
@@ -55,7 +56,7 @@ func (c *Client) confirmNextMembership(ctx context.Context, council *certificate
 	if len(poll.Members) == 0 {
 		return nil, fmt.Errorf("membership %d has none of Options.Members", council.Membership().Sequence())
 	}
-	if !c.isRetired(council.Membership()) && c.queryNearestMembers(ctx, council) {
+	if !c.isRetired(council.Membership()) && !reports.HasSuccessor(council) && c.queryNearestMembers(ctx, council) {
 		return council, nil
 	}
 	poll.IsRetired = c.isRetired(council.Membership())

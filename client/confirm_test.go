@@ -155,6 +155,22 @@ func TestIdleClientFollowsSeveralRotations(t *testing.T) {
 	})
 }
 
+// One round of queries without the pinned keys takes five round trips of up to 86 ms.
+func TestRunOfRotationsIsConfirmedInOneRound(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		const rotationCount = 12
+		for range rotationCount {
+			council.RotateKeys()
+		}
+		setAllFaults(council, apitest.Fault{ResponseDelay: 50 * time.Millisecond})
+		startedAt := time.Now()
+		latest := require.Value(council.Connect(client.Options{}).ConfirmCouncil(apitest.NewContext(t), council.Pinned))
+		if elapsed, sequence := time.Since(startedAt), latest.Membership().Sequence(); elapsed > time.Second || sequence != rotationCount {
+			t.Errorf("confirmed membership %d after %s, expected %d within 1s", sequence, elapsed, rotationCount)
+		}
+	})
+}
+
 func TestHaltedCouncilIsReadWhileFaultLimitPlusOneMembersAnswer(t *testing.T) {
 	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
 		approval := requestApproval(t, council.Connect(client.Options{}))

@@ -181,8 +181,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (s *Server) getTransportKey() [ed25519.PublicKeySize]byte {
-	member, _ := s.config.Council().Membership().Find(s.config.Self) // no keyring has the zero key of a removed member
-	return member.TransportKey
+	if member, found := s.config.Council().Membership().Find(s.config.Self); found {
+		return member.TransportKey
+	}
+	return [ed25519.PublicKeySize]byte{} // no keyring has this key, so any other is presented
 }
 
 func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {

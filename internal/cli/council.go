@@ -123,9 +123,10 @@ func fetchLatestCouncil(ctx context.Context, pinned *certificate.Council, trusts
 	dial := func(ctx context.Context, member certificate.Member) (net.Conn, error) {
 		return resolver.DialTCP(ctx, member.APIAddress)
 	}
+	var reports trustroot.Reports
 	return trustroot.Follow(pinned, func(council *certificate.Council) (*certificate.Council, error) {
 		poll := trustroot.Poll{
-			Council: council, Members: council.Membership().Members(), Logger: logger,
+			Council: council, Members: council.Membership().Members(), Logger: logger, Reports: &reports,
 			IsTrusted: func(*certificate.Transition) bool { return trustsOneMember },
 			Query: func(ctx context.Context, member certificate.Member) (trustroot.Answer, error) {
 				return trustroot.QueryMember(ctx, council, member, dial)

@@ -17,16 +17,20 @@ func (l *Ledger) loadCouncil(trusted *certificate.Council) error {
 	data, err := disk.ReadFile(l.fileSystem, filepath.Join(l.directory, CouncilName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
+	} else if err != nil && !disk.IsUnreadable(err) {
 		return err
 	}
-	stored, err := certificate.ParseCouncil(data)
+	var stored *certificate.Council
+	if err == nil {
+		stored, err = certificate.ParseCouncil(data)
+	}
 	switch {
 	case err != nil || stored.ID() != trusted.ID():
 		l.options.Logger.Warn("stored membership changes are damaged; they will be fetched again", "error", err)
 	case stored.Membership().Sequence() > trusted.Membership().Sequence():
 		if _, found := stored.FindMembership(trusted.Membership().Hash()); !found {
-			return fmt.Errorf("the stored membership changes conflict with membership %d of the trust root", trusted.Membership().Sequence())
+			return fmt.Errorf("the stored membership changes conflict with membership %d of the trust root; if council.json is right, retired keys have signed them, so move %s away",
+				trusted.Membership().Sequence(), l.directory)
 		}
 		l.council.Store(stored)
 		l.storedCouncil = stored

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -23,7 +24,9 @@ func (l *Ledger) RecoverCertified(blocks []*certificate.Block, commitQC *certifi
 		return nil
 	}
 	certified := certificate.CertifiedHeader{Header: run.Blocks[len(run.Blocks)-1].Header, QC: *run.QC}
-	if err := l.Council().VerifyQC(&certified); err != nil {
+	if err := l.Council().VerifyQC(&certified); errors.Is(err, certificate.ErrUnknownMembership) && !l.HasState() {
+		return nil // the stored membership changes are lost, and catch-up fetches them first
+	} else if err != nil {
 		return fmt.Errorf("recover blocks from the WAL: %w", err)
 	}
 	l.options.Logger.Info("recovering certified blocks from the WAL", "first_height", run.Blocks[0].Height, "last_height", run.QC.Height)

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"path"
 	"slices"
 	"testing"
 
@@ -67,6 +68,23 @@ func TestCertifiedBlocksAreRecoveredFromTheWAL(t *testing.T) {
 				t.Errorf("the durable tip is at height %d, expected it and the state at height %d", tip.Height, expected.Height)
 			}
 		})
+	}
+}
+
+func TestWALRecoveryWaitsForLostMembershipChanges(t *testing.T) {
+	h, fileSystem := ledgertest.NewHistory(t, 4).Grow(100).RotateKeys(4).Grow(300), memdisk.New(1)
+	last := h.Runs[len(h.Runs)-1]
+	require.NoError(t, h.OpenPrefix(fileSystem, len(h.Runs)-1, ledgertest.TestSnapshotLag).Close())
+	require.NoError(t, fileSystem.Remove(path.Join(ledgertest.DataDirectory, ledger.CouncilName)))
+	local := h.OpenLedger(fileSystem, ledgertest.TestSnapshotLag)
+	require.NoError(t, local.RecoverCertified(last.Blocks, last.QC))
+	if height := local.Store.Tip().Header.Height; height >= last.QC.Height {
+		t.Errorf("the tip is at height %d, expected no block of an unknown membership", height)
+	}
+	require.NoError(t, local.Follow(h.Chain.Council.Transitions()...))
+	require.NoError(t, local.RecoverCertified(last.Blocks, last.QC))
+	if height := local.Store.Tip().Header.Height; height != last.QC.Height {
+		t.Errorf("the tip is at height %d, expected %d", height, last.QC.Height)
 	}
 }
 

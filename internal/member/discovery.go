@@ -3,45 +3,90 @@ package member
 import (
 	"context"
 	"net"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus/clock"
+	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
 	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/resolver"
+	"github.com/bulwark-council/bulwark/internal/signer"
 	"github.com/bulwark-council/bulwark/internal/trustroot"
 )
 
+// This file asks the other members for membership changes, and confirmation.go decides when.
+
 const (
-	// A member whose log does not grow asks the public API for membership changes
-	// after minDiscoveryDelay, and then at intervals that double. An idle council commits once a second.
-	minDiscoveryDelay = 1500 * time.Millisecond
-	maxDiscoveryDelay = 4 * time.Second
-	discoveryTimeout  = 3 * time.Second
+	// discoveryTimeout bounds one poll, and so the age of the answers that it counts.
+	discoveryTimeout = 10 * time.Second
+	// discoveryRetryInterval separates the queries of a member that does not answer.
+	discoveryRetryInterval = time.Second
 )
 
-// discoverWhileStalled finds the membership changes that a member cannot learn
-// from its peers, because it does not know their keys or which of its own they
-// expect. Either stops its log from growing, even if peers have connected to it.
-func (m *member) discoverWhileStalled() error {
-	delay := minDiscoveryDelay
-	if !m.isMemberOf(m.ledger.Council().Membership()) {
-		delay = 0
+// pollMembers returns council with its next transition, or council itself if the other members confirm that there is none.
+func (m *member) pollMembers(council *certificate.Council) (*certificate.Council, error) {
+	ctx, cancel := context.WithTimeout(m.ctx, discoveryTimeout)
+	defer cancel()
+	membership := council.Membership()
+	m.transport.SetMembership(membership) // watchCouncil may not have done so yet
+	readCommitVote := sync.OnceValue(m.readCommitVote)
+	poll := trustroot.Poll{
+		Council: council, Logger: m.logger, IsMember: m.isMemberOf(membership),
+		// After a crash of all members, one alone may have the QC of the seal for which the others voted.
+		IsTrusted: func(transition *certificate.Transition) bool { return transition.Header.Hash() == readCommitVote() },
+		Query: func(ctx context.Context, peer certificate.Member) (trustroot.Answer, error) {
+			return m.queryMember(ctx, council, peer)
+		},
 	}
+	poll.Members = slices.DeleteFunc(slices.Clone(membership.Members()), func(peer certificate.Member) bool { return poll.IsMember && peer.ID == m.self })
+	next, err := poll.Run(ctx)
+	if err == nil {
+		err = ctx.Err() // the process was paused after the answers came
+	}
+	return next, err
+}
+
+// readCommitVote returns the block of this member's last commit vote, or zero if the WAL shows none.
+func (m *member) readCommitVote() certificate.Hash {
+	state, _, err := signer.ReadStored(m.options.FS, m.directory.DataPath, m.storedHeight.Load())
+	if err != nil || state.Commit == nil {
+		return certificate.Hash{}
+	}
+	return state.Commit.Hash
+}
+
+// queryMember asks peer until it answers or ctx ends. It tries the peer port first, since a firewall may
+// close the API to members. It needs the API if either side does not know the other's current key.
+func (m *member) queryMember(ctx context.Context, council *certificate.Council, peer certificate.Member) (trustroot.Answer, error) {
+	var queries sync.WaitGroup
+	defer queries.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan trustroot.Answer, 1)
 	for {
-		height := m.ledger.Store.Tip().Header.Height
-		if m.sleep(delay); m.ctx.Err() != nil {
-			return nil
+		queries.Go(func() {
+			next, err := statesync.FetchSuccessor(ctx, m.transport.OpenStream, peer.ID, council)
+			answer := trustroot.Answer{Next: next}
+			if err != nil && ctx.Err() == nil {
+				answer, err = trustroot.QueryMember(ctx, council, peer, m.dialAPI)
+			}
+			if err == nil {
+				select {
+				case answers <- answer:
+				default:
+				}
+			}
+		})
+		select {
+		case answer := <-answers:
+			return answer, nil
+		case <-ctx.Done():
+			return trustroot.Answer{}, context.Cause(ctx)
+		case <-m.confirmation.peerConnected[peer.ID]:
+		case <-time.After(discoveryRetryInterval):
 		}
-		if m.ledger.Store.Tip().Header.Height != height {
-			delay = minDiscoveryDelay
-			continue
-		}
-		if err := m.ledger.Follow(m.fetchTransitions()...); err != nil {
-			return err
-		}
-		m.reportRetirement()
-		delay = min(max(2*delay, minDiscoveryDelay), maxDiscoveryDelay)
 	}
 }
 
@@ -56,13 +101,6 @@ func (m *member) reportRetirement() {
 			r.RequestBulkSync(now)
 		}
 	})
-}
-
-// fetchTransitions returns the verified membership changes that the members' public APIs provide in time.
-func (m *member) fetchTransitions() []certificate.Transition {
-	ctx, cancel := context.WithTimeout(m.ctx, discoveryTimeout)
-	defer cancel()
-	return trustroot.Discover(ctx, m.ledger.Council(), m.dialAPI).Transitions()
 }
 
 func (m *member) dialAPI(ctx context.Context, peer certificate.Member) (net.Conn, error) {

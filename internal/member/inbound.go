@@ -58,7 +58,9 @@ func (m *member) dispatchMessage(from certificate.MemberID, message wire.Message
 		return
 	}
 	receive := func(r *replica.Replica, now clock.Reading) {
-		r.Receive(now, from, message)
+		if m.admitMessage(from, message) {
+			r.Receive(now, from, message)
+		}
 		if r.IsIgnoring(from) {
 			m.readers[from].isPenalized.Store(true)
 		}
@@ -86,6 +88,7 @@ func (m *member) sleep(duration time.Duration) {
 
 // Connected implements transport.Handler.
 func (m *member) Connected(id certificate.MemberID) {
+	m.confirmation.peerConnected[id].Notify()
 	m.postEvent(func(r *replica.Replica, now clock.Reading) { r.SetConnected(now, id, true) })
 	if cosignature, found := m.checkpoints.OwnCosignature(); found {
 		message := &wire.Cosignature{SignedStatement: cosignature}

@@ -47,12 +47,13 @@ type member struct {
 	ledger  *ledger.Ledger
 	keyring *signer.Keyring
 	// signer is nil until runConsensus has opened it. Other goroutines call only its GetVotedHeight.
-	signer      atomic.Pointer[signer.Signer]
-	keys        keyState
-	transport   *transport.Transport
-	server      *api.Server
-	checkpoints *checkpoint.Collector
-	metrics     *metrics
+	signer       atomic.Pointer[signer.Signer]
+	keys         keyState
+	confirmation *confirmation
+	transport    *transport.Transport
+	server       *api.Server
+	checkpoints  *checkpoint.Collector
+	metrics      *metrics
 	// archiver is nil without an archive.
 	archiver *archive.Archiver
 	// repairClient belongs to repairLog, and lasts until the log is whole.
@@ -96,7 +97,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer listeners.close()
 
 	m := &member{
-		options: options, directory: directory, self: directory.Config.ID, startedAt: time.Now(),
+		options: options, directory: directory, self: directory.Config.ID, startedAt: time.Now(), confirmation: newConfirmation(),
 		logger:  options.Logger.With("member", directory.Config.ID),
 		keyring: signer.NewKeyring(directory.Council.ID(), directory.Config.ID, directory.SigningKeys),
 		events:  make(chan event, eventQueueLength), idleLoop: make(chan *loop, 1), busyLoop: make(chan *loop, 1),
@@ -154,6 +155,8 @@ func (m *member) start(listeners *listeners) (err error) {
 	m.startHeapTuning()
 	m.runPeriodically(readinessInterval, m.submitReadiness)
 	m.startMembership()
+	m.startConfirmation()
+	m.group.Go(m.updateCouncilFile)
 	m.group.Go(func() error { return m.transport.Run(m.ctx) })
 	m.group.Go(func() error { return m.server.Serve(m.ctx, listeners.api) })
 	m.group.Go(func() error { return m.serveOperations(listeners.metrics) })

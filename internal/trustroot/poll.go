@@ -33,6 +33,8 @@ type Answer struct {
 	Next *certificate.Council
 	// IsCurrent reports that the member votes and has just committed a block.
 	IsCurrent bool
+	// later holds the encoded transitions after Next, unverified.
+	later [][]byte
 }
 
 // ReadAnswer verifies the first transition of a response to NewRequest(council).
@@ -40,11 +42,8 @@ func ReadAnswer(council *certificate.Council, response *bulwarkv1.GetCouncilResp
 	if len(response.GetTransitions()) == 0 {
 		return Answer{IsCurrent: response.GetIsVoting() && len(response.GetCertifiedHeader()) > 0}, nil
 	}
-	next, err := Extend(council, response.GetTransitions()[:1])
-	if next == council {
-		return Answer{}, fmt.Errorf("got a known transition, expected the one to membership %d", council.Membership().Sequence()+1)
-	}
-	return Answer{Next: next}, err
+	next, err := extendCouncil(council, response.GetTransitions()[0])
+	return Answer{Next: next, later: response.GetTransitions()[1:]}, err
 }
 
 // Poll asks the members of one membership for its successor. It holds the rule by which
@@ -59,20 +58,21 @@ type Poll struct {
 	Query func(context.Context, certificate.Member) (Answer, error)
 	// Logger gets the successors that are ignored.
 	Logger *slog.Logger
+	// Reports, if set, has the answers to the polls of the preceding memberships, and gets those to this one.
+	Reports *Reports
 	// IsRetired reports that the caller has already seen a valid successor.
 	IsRetired bool
 	// IsMember reports that the caller is the one member that Members omits.
 	IsMember bool
-	// IsTrusted, if set, reports whether one supporter is enough for a transition.
+	// IsTrusted, if set, reports whether one supporter is enough for a transition, unless another has f + 1.
 	IsTrusted func(*certificate.Transition) bool
 }
 
 // queryResult is the outcome of the latest query of Poll.Members[index].
 type queryResult struct {
 	Answer
-	index     int
-	isTrusted bool
-	err       error
+	index int
+	err   error
 }
 
 // successor is a transition with the members that report it.
@@ -81,7 +81,6 @@ type successor struct {
 	supporters []certificate.MemberID
 	// addresses is the set of the supporters' API addresses, which alone identify a member whose TLS key has changed.
 	addresses map[string]bool
-	isTrusted bool
 }
 
 // Run returns Council with the next transition, or Council itself if its membership is
@@ -91,16 +90,22 @@ func (p *Poll) Run(ctx context.Context) (*certificate.Council, error) {
 	defer queries.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	received, results := make(chan *queryResult), make([]*queryResult, len(p.Members))
-	for index := range p.Members {
-		queries.Go(func() { p.repeatQuery(ctx, index, received) })
-	}
+	received, results, isGraceOver := make(chan *queryResult), p.Reports.listResults(p.Council, p.Members), false
+	defer func() { p.Reports.addResults(p.Members, results, isGraceOver) }()
+	startQueries := sync.OnceFunc(func() {
+		for index, result := range results {
+			if !result.hasSuccessor() {
+				queries.Go(func() { p.repeatQuery(ctx, index, received) })
+			}
+		}
+	})
 	graceTimer := time.NewTimer(gracePeriod)
 	defer graceTimer.Stop()
-	for isGraceOver := false; ; {
+	for {
 		if next, err := p.evaluateResults(results, isGraceOver); next != nil || err != nil {
 			return next, err
 		}
+		startQueries()
 		select {
 		case result := <-received:
 			results[result.index] = result
@@ -129,9 +134,6 @@ func (p *Poll) repeatQuery(ctx context.Context, index int, results chan<- *query
 		result := &queryResult{index: index}
 		result.Answer, result.err = p.Query(queryCtx, p.Members[index])
 		cancel()
-		if result.hasSuccessor() && p.IsTrusted != nil {
-			result.isTrusted = p.IsTrusted(&result.Next.Transitions()[len(p.Council.Transitions())])
-		}
 		select {
 		case results <- result:
 		case <-ctx.Done():
@@ -159,7 +161,10 @@ func (p *Poll) evaluateResults(results []*queryResult, isGraceOver bool) (*certi
 	}
 	successors := p.listSuccessors(results)
 	if slices.ContainsFunc(successors, p.isSupported) {
-		return p.chooseSuccessor(successors, pendingCount)
+		return p.chooseSuccessor(successors, p.isSupported, pendingCount)
+	}
+	if pendingCount == 0 && slices.ContainsFunc(successors, p.isTrusted) {
+		return p.chooseSuccessor(successors, p.isTrusted, 0)
 	}
 	quorumSize := p.Council.Membership().QuorumSize()
 	hasQuorum := unchangedCount >= quorumSize || p.IsMember && unchangedCount+1 >= quorumSize
@@ -179,13 +184,13 @@ func (p *Poll) evaluateResults(results []*queryResult, isGraceOver bool) (*certi
 	return nil, nil
 }
 
-// chooseSuccessor returns the only supported successor, or nil while pendingCount more answers could support another.
-func (p *Poll) chooseSuccessor(successors []*successor, pendingCount int) (*certificate.Council, error) {
-	index, sequence := slices.IndexFunc(successors, p.isSupported), p.Council.Membership().Sequence()
+// chooseSuccessor returns the only eligible successor, or nil while pendingCount more answers could support another.
+func (p *Poll) chooseSuccessor(successors []*successor, isEligible func(*successor) bool, pendingCount int) (*certificate.Council, error) {
+	index, sequence := slices.IndexFunc(successors, isEligible), p.Council.Membership().Sequence()
 	chosen := successors[index]
 	rivals, maxRivalCount := slices.Delete(successors, index, index+1), 0
 	for _, rival := range rivals {
-		if p.isSupported(rival) {
+		if isEligible(rival) {
 			return nil, fmt.Errorf("members %d and members %d report different successors of membership %d: %w", chosen.supporters, rival.supporters, sequence, ErrConflictingSuccessors)
 		}
 		maxRivalCount = max(maxRivalCount, len(rival.supporters))
@@ -204,7 +209,11 @@ func (p *Poll) countRequiredAnswers() int {
 }
 
 func (p *Poll) isSupported(s *successor) bool {
-	return s.isTrusted || len(s.addresses) >= p.countRequiredAnswers()
+	return len(s.addresses) >= p.countRequiredAnswers()
+}
+
+func (p *Poll) isTrusted(s *successor) bool {
+	return p.IsTrusted != nil && p.IsTrusted(&s.council.Transitions()[len(p.Council.Transitions())])
 }
 
 // listSuccessors groups the reported transitions by their seal: retired keys can also
@@ -219,7 +228,7 @@ func (p *Poll) listSuccessors(results []*queryResult) (successors []*successor) 
 		}
 		index := slices.IndexFunc(successors, func(s *successor) bool { return getSeal(s.council) == getSeal(result.Next) })
 		if index < 0 {
-			index, successors = len(successors), append(successors, &successor{council: result.Next, addresses: map[string]bool{}, isTrusted: result.isTrusted})
+			index, successors = len(successors), append(successors, &successor{council: result.Next, addresses: map[string]bool{}})
 		}
 		member, found := p.Members[result.index], successors[index]
 		found.supporters, found.addresses[member.APIAddress] = append(found.supporters, member.ID), true

@@ -5,7 +5,7 @@ package trustroot
 import (
 	"context"
 	"crypto/tls"
-	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -18,9 +18,6 @@ import (
 )
 
 const handshakeTimeout = 3 * time.Second
-
-// ErrNotVoting means that a member reports no change, but may be behind.
-var ErrNotVoting = errors.New("the member is not voting")
 
 // DialFunc opens a connection to a member's API port.
 type DialFunc func(context.Context, certificate.Member) (net.Conn, error)
@@ -38,33 +35,22 @@ func Follow(council *certificate.Council, queryNext func(*certificate.Council) (
 	}
 }
 
-// Extend verifies encoded transitions and returns the council after them, or
-// council itself if none is new.
-func Extend(council *certificate.Council, encoded [][]byte) (*certificate.Council, error) {
-	var transitions []certificate.Transition
-	for _, data := range encoded {
-		transition, err := certificate.ParseTransition(data)
-		if err != nil {
-			return nil, err
-		}
-		transitions = append(transitions, transition)
+// extendCouncil verifies the encoded successor of council's membership, and returns the council after it.
+func extendCouncil(council *certificate.Council, encoded []byte) (*certificate.Council, error) {
+	transition, err := certificate.ParseTransition(encoded)
+	if err != nil {
+		return nil, err
 	}
-	return council.Follow(transitions...)
+	next, err := council.Follow(transition)
+	if next == council {
+		return nil, fmt.Errorf("got a known transition, expected the one to membership %d", council.Membership().Sequence()+1)
+	}
+	return next, err
 }
 
 // NewRequest asks for the transitions that council lacks.
 func NewRequest(council *certificate.Council) *bulwarkv1.GetCouncilRequest {
 	return &bulwarkv1.GetCouncilRequest{MembershipSequence: council.Membership().Sequence()}
-}
-
-// ReadResponse is Extend for a response. A transition proves itself, but its
-// absence counts only at a voting member, and is otherwise ErrNotVoting.
-func ReadResponse(council *certificate.Council, response *bulwarkv1.GetCouncilResponse) (*certificate.Council, error) {
-	next, err := Extend(council, response.GetTransitions())
-	if next == council && !response.GetIsVoting() {
-		return nil, ErrNotVoting
-	}
-	return next, err
 }
 
 // QueryMember is a Poll.Query for a caller without a client. It keeps no connection.

@@ -20,7 +20,7 @@ func (c *council) openLedger(id certificate.MemberID) *ledger.Ledger {
 // checkWriteOrder checks that no stopped member has stored a membership change of its own before the block.
 func (c *council) checkWriteOrder(ids ...certificate.MemberID) {
 	for _, id := range ids {
-		if transition, found := c.openLedger(id).FindNextTransition(); found && !c.hasAskedPeers.Load() {
+		if transition, found := c.openLedger(id).FindNextTransition(); found && !c.hasFollowedPeers.Load() {
 			c.t.Errorf("member %d stored the membership change at height %d before its block", id, transition.Header.Height)
 		}
 	}

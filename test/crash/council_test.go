@@ -107,8 +107,10 @@ type council struct {
 	network network
 	nodes   []*node
 	client  *client.Client
-	// hasAskedPeers is set by discovery and catch-up, which may bring a membership change before its block.
-	hasAskedPeers atomic.Bool
+	// hasFollowedPeers is set when a member takes a membership change from the others, which may come before its block.
+	hasFollowedPeers atomic.Bool
+	// route, unless nil, opens the members' connections.
+	route atomic.Pointer[routeFunc]
 
 	mutex sync.Mutex
 	// certified holds the entries of the certificates that the client received, by index.
@@ -151,9 +153,8 @@ func (c *council) startMembers(ids ...certificate.MemberID) {
 		ctx, cancel := context.WithCancel(context.Background())
 		n.stop = func() { cancel(); <-exited }
 		options := member.Options{
-			Directory: n.directory.Path, FS: n.fileSystem, Ledger: ledgerOptions, Listen: c.network.listen, Dial: c.dialMember,
-			Logger:     slog.New(slog.NewTextHandler(c.t.Output(), nil)),
-			WrapStream: func(stream net.Conn) net.Conn { c.hasAskedPeers.Store(true); return stream },
+			Directory: n.directory.Path, FS: n.fileSystem, Ledger: ledgerOptions, Listen: c.network.listen, Dial: c.newDialer(id),
+			Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{ReplaceAttr: c.observeLog})),
 		}
 		go func() {
 			defer close(exited)
@@ -164,11 +165,22 @@ func (c *council) startMembers(ids ...certificate.MemberID) {
 	}
 }
 
-func (c *council) dialMember(ctx context.Context, to certificate.Member) (net.Conn, error) {
-	if to.PeerAddress == to.APIAddress {
-		c.hasAskedPeers.Store(true)
+func (c *council) observeLog(_ []string, attribute slog.Attr) slog.Attr {
+	if attribute.Key == slog.MessageKey && attribute.Value.String() == "other members report a membership change" {
+		c.hasFollowedPeers.Store(true)
 	}
-	return c.network.dial(ctx, to.PeerAddress)
+	return attribute
+}
+
+type routeFunc func(ctx context.Context, from certificate.MemberID, to certificate.Member) (net.Conn, error)
+
+func (c *council) newDialer(from certificate.MemberID) func(context.Context, certificate.Member) (net.Conn, error) {
+	return func(ctx context.Context, to certificate.Member) (net.Conn, error) {
+		if route := c.route.Load(); route != nil {
+			return (*route)(ctx, from, to)
+		}
+		return c.network.dial(ctx, to.PeerAddress)
+	}
 }
 
 func (c *council) stopMembers(ids ...certificate.MemberID) {

@@ -40,9 +40,10 @@ func TestDeviceFollowsTheReplacementOfEveryMember(t *testing.T) {
 		c.waitUntilVoting()
 		c.runCommand(exitSuccess, "council", "update", "--council", provision.GetCouncilPath(c.Directory)) // the administrators' file
 		// A joiner that knows only the founders' addresses has no other source.
-		if latest := trustroot.Discover(counciltest.NewContext(t), c.Pinned, dialOnly(founder)); latest.Membership().Sequence() <= uint64(i) {
-			t.Errorf("replaced member %d proves membership %d, expected %d", founder.ID, latest.Membership().Sequence(), i+1)
-		}
+		previous := require.Value(c.Pinned.Follow(c.client.Council().Transitions()[:i]...))
+		require.WaitUntil(t, counciltest.Timeout, "the replaced member proves its replacement", func() bool {
+			return require.Value(trustroot.QueryMember(counciltest.NewContext(t), previous, founder, dialOnly(founder))).Next != nil
+		})
 		c.Stop(founder.ID)
 		if i == 2 { // one founder is left, who alone could forge a change with the retired keys
 			require.NoError(t, provision.WriteCouncil(genesisPath, c.Pinned))

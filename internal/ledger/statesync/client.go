@@ -36,6 +36,10 @@ type Config struct {
 	Throttle logstore.Throttle
 	// CanRepair, if set, reports whether Repair may restore a segment of gap now.
 	CanRepair func(gap logstore.Gap) bool
+	// ConfirmTransitions returns when the membership of Ledger is known to be the latest. It gets
+	// the transitions that one peer reports, if any, which retired keys may have signed. The
+	// default follows them, and is only for callers whose peers are all trusted.
+	ConfirmTransitions func(ctx context.Context, reported ...certificate.Transition) error
 	// Logger defaults to one that discards.
 	Logger *slog.Logger
 	// ResponseTimeout is the wait for a peer that has not failed before. Only tests change the default.
@@ -57,6 +61,11 @@ type Client struct {
 func NewClient(config Config) *Client {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.ResponseTimeout = cmp.Or(config.ResponseTimeout, defaultResponseTimeout)
+	if config.ConfirmTransitions == nil {
+		config.ConfirmTransitions = func(_ context.Context, reported ...certificate.Transition) error {
+			return config.Ledger.Follow(reported...)
+		}
+	}
 	return &Client{config: config, ledger: config.Ledger, snapshotLimit: snapshotLimit{size: initialSnapshotSizeLimit}}
 }
 
@@ -73,6 +82,9 @@ func (c *Client) CatchUp(ctx context.Context) error {
 	defer cancel()
 
 	for {
+		if err := c.config.ConfirmTransitions(ctx); err != nil {
+			return err
+		}
 		target := c.findTarget(ctx, peers, &probes)
 		isNear := target.Height <= c.ledger.Store.Tip().Header.Height+nearBlockCount
 		council := c.ledger.Council()
@@ -132,7 +144,7 @@ func (c *Client) findTarget(ctx context.Context, peers *peerSet, probes *sync.Wa
 	return target
 }
 
-// probePeer follows the membership changes that a peer proves, and returns its
+// probePeer confirms the membership changes that a peer reports, and returns its
 // verified tip, or a zero header if only retired keys certify that.
 func (c *Client) probePeer(ctx context.Context, peers *peerSet, record *peerRecord) (*certificate.Header, error) {
 	if err := record.openStream(ctx); err != nil {
@@ -142,18 +154,18 @@ func (c *Client) probePeer(ctx context.Context, peers *peerSet, record *peerReco
 	var (
 		transitions []certificate.Transition
 		council     = c.ledger.Council()
-		tip         *certificate.Header
+		tipData     []byte
 		isTipNext   bool
 	)
 	for chunk, err := range record.fetchChunks(ctx, request{kind: requestStatus, first: sequence}, maxValueSize) {
 		peers.recordRoundTrip(record, time.Since(start))
 		switch {
 		case err != nil:
-		case tip != nil:
+		case tipData != nil:
 			err = errors.New("status continues after the tip")
 		case isTipNext:
-			if tip, err = parseVerifiedHeader(council, chunk); errors.Is(err, certificate.ErrSupersededMembership) {
-				tip, err = new(certificate.Header), nil // an honest peer may be behind, too
+			if tipData = chunk; len(chunk) == 0 {
+				err = errors.New("status has an empty tip")
 			}
 		case len(chunk) == 0:
 			isTipNext = true
@@ -168,10 +180,20 @@ func (c *Client) probePeer(ctx context.Context, peers *peerSet, record *peerReco
 			return nil, err
 		}
 	}
-	if err := c.ledger.Follow(transitions...); err != nil {
+	if err := c.config.ConfirmTransitions(ctx, transitions...); err != nil {
 		return nil, err
 	}
-	return cmp.Or(tip, new(certificate.Header)), nil
+	if tipData == nil {
+		return new(certificate.Header), nil
+	}
+	switch tip, err := parseVerifiedHeader(c.ledger.Council(), tipData); {
+	case errors.Is(err, certificate.ErrSupersededMembership):
+		return new(certificate.Header), nil // an honest peer may be behind, too
+	case err != nil:
+		return nil, err
+	default:
+		return tip, nil
+	}
 }
 
 // followNext is Council.Follow that refuses repetitions, with which a peer could extend a response for ever.

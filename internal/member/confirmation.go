@@ -1,0 +1,170 @@
+package member
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/consensus/clock"
+	"github.com/bulwark-council/bulwark/internal/replica"
+	"github.com/bulwark-council/bulwark/internal/wait"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// A member that was stopped, paused or cut off may have missed a membership change, and the keys
+// that it knows may have leaked since. So it accepts their signatures only while it has a confirmation:
+// f + 1 other members knew of no change, and since then it has not stopped committing new blocks.
+
+const (
+	confirmationLifetime = 5 * time.Second
+	// confirmationRenewalAge is the age at which the other members are asked. An idle council commits once a second.
+	confirmationRenewalAge = 2 * time.Second
+	// confirmationCheckInterval separates the checks of the log's growth.
+	confirmationCheckInterval = 250 * time.Millisecond
+	// confirmationWaitInterval separates the checks of a catch-up that waits for a confirmation.
+	confirmationWaitInterval = 10 * time.Millisecond
+)
+
+type confirmation struct {
+	// confirmedAt is nil until the first confirmation.
+	confirmedAt atomic.Pointer[time.Time]
+	// pollCount counts the polls that have confirmed the membership.
+	pollCount atomic.Uint64
+	// requested starts a poll before it is due, and polled signals the end of one.
+	requested, polled wait.Signal
+	peerConnected     [certificate.MaxMemberCount]wait.Signal
+	// checkedHeight belongs to extendConfirmation.
+	checkedHeight uint64
+	// deferredReplies belongs to the consensus goroutine.
+	deferredReplies map[certificate.MemberID]*wire.RecoveryReply
+}
+
+func newConfirmation() *confirmation {
+	c := &confirmation{requested: wait.NewSignal(), polled: wait.NewSignal(), deferredReplies: map[certificate.MemberID]*wire.RecoveryReply{}}
+	for id := range c.peerConnected {
+		c.peerConnected[id] = wait.NewSignal()
+	}
+	return c
+}
+
+// isYoungerThan checks the wall clock too, since the monotonic one stops while a machine is suspended.
+func (c *confirmation) isYoungerThan(maxAge time.Duration) bool {
+	confirmedAt, now := c.confirmedAt.Load(), time.Now()
+	return confirmedAt != nil && max(now.Sub(*confirmedAt), now.Round(0).Sub(*confirmedAt)) < maxAge
+}
+
+// startConfirmation starts the tasks that accompany discoverWhileStalled.
+func (m *member) startConfirmation() {
+	m.group.Go(m.reportPolls)
+	m.runPeriodically(confirmationCheckInterval, func() error { m.extendConfirmation(); return nil })
+}
+
+// extendConfirmation renews a valid confirmation if the log has a new block. An old
+// block does not count, or a peer could hide a long absence by sending the log slowly.
+func (m *member) extendConfirmation() {
+	c, tip := m.confirmation, m.ledger.Store.Tip().Header
+	isRecent := m.options.WallClock().Sub(tip.Time.Time()).Abs() < confirmationLifetime
+	if previous, now := c.confirmedAt.Load(), time.Now(); tip.Height != c.checkedHeight && isRecent && c.isYoungerThan(confirmationLifetime) {
+		c.confirmedAt.CompareAndSwap(previous, &now)
+	}
+	c.checkedHeight = tip.Height
+}
+
+// discoverWhileStalled polls the other members whenever the confirmation is due, and follows the changes that they report.
+func (m *member) discoverWhileStalled() error {
+	for c := m.confirmation; ; {
+		council := m.ledger.Council()
+		next, err := m.pollMembers(council)
+		switch {
+		case m.ctx.Err() != nil:
+			return nil
+		case council != m.ledger.Council(): // this member has committed a change meanwhile
+		case err != nil:
+			m.logger.Warn("cannot confirm the membership, and accepts no block until then", "error", err)
+			m.sleep(confirmationCheckInterval)
+		case next != council:
+			m.logger.Info("other members report a membership change", "sequence", next.Membership().Sequence())
+			c.confirmedAt.Store(nil) // next may be retired too
+			if err := m.ledger.Follow(next.Transitions()...); err != nil {
+				return err
+			}
+			c.polled.Notify()
+		default:
+			c.confirmedAt.Store(new(time.Now()))
+			c.pollCount.Add(1)
+			c.polled.Notify()
+			m.waitUntilPollIsDue()
+		}
+	}
+}
+
+func (m *member) waitUntilPollIsDue() {
+	for m.confirmation.isYoungerThan(confirmationRenewalAge) {
+		select {
+		case <-m.ctx.Done():
+			return
+		case <-m.confirmation.requested:
+			return
+		case <-time.After(confirmationCheckInterval):
+		}
+	}
+}
+
+// reportPolls passes the results of polls to the replica. It has its own goroutine, because
+// the queue of events may be full while the catch-up before the replica's start waits for a poll.
+func (m *member) reportPolls() error {
+	for c := m.confirmation; ; {
+		select {
+		case <-m.ctx.Done():
+			return nil
+		case <-c.polled:
+		}
+		m.reportRetirement()
+		m.postEvent(func(r *replica.Replica, now clock.Reading) {
+			if m.isMembershipConfirmed() {
+				for from, reply := range c.deferredReplies {
+					r.Receive(now, from, reply)
+				}
+				clear(c.deferredReplies)
+			}
+		})
+	}
+}
+
+// isMembershipConfirmed reports whether the replica runs under the latest membership.
+func (m *member) isMembershipConfirmed() bool {
+	return m.confirmation.isYoungerThan(confirmationLifetime) && m.ledger.Machine.Directory().Membership().Hash() == m.ledger.Council().Membership().Hash()
+}
+
+// admitMessage reports whether the replica may receive message now. Without a confirmation it gets no
+// vote, QC or block. Peers resend those as after a loss. It runs on the consensus goroutine.
+func (m *member) admitMessage(from certificate.MemberID, message wire.Message) bool {
+	switch message.(type) {
+	case *wire.Proposal, *wire.Votes, *wire.Bundle, *wire.QC, *wire.ViewChange, *wire.NewView, *wire.Blocks, *wire.RecoveryReply:
+	default:
+		return true
+	}
+	isConfirmed := m.isMembershipConfirmed()
+	if reply, isReply := message.(*wire.RecoveryReply); isReply && !isConfirmed {
+		m.confirmation.deferredReplies[from] = reply // another request would delay the first vote
+	}
+	return isConfirmed
+}
+
+// confirmTransitions implements statesync.Config.ConfirmTransitions.
+func (m *member) confirmTransitions(ctx context.Context, reported ...certificate.Transition) error {
+	c, sequence := m.confirmation, m.ledger.Council().Membership().Sequence()
+	var minPollCount uint64
+	if slices.ContainsFunc(reported, func(transition certificate.Transition) bool { return transition.Next.Sequence() > sequence }) {
+		minPollCount = c.pollCount.Load() + 1
+		c.requested.Notify()
+	}
+	for c.pollCount.Load() < minPollCount || !c.isYoungerThan(confirmationLifetime) {
+		if err := wait.Sleep(ctx, confirmationWaitInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
