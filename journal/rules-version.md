@@ -75,3 +75,6 @@ Offline verification uses the local clock, so it now refuses an approval that is
 A stored council ages: its reviews expire within 7 days. Shifting the members' clocks would test a mode that nobody runs. So the
 test builds the first release from an archive of its sources, and has it write a council each time. A stored council covers the
 start, the switch and the replay at any age.
+
+The third release's council also logs decisions that version 4 makes differently, and keeps a misspelled annotation in force. The files
+`bug-*.md` give the reason for each change of version 4.

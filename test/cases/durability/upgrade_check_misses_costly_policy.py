@@ -8,6 +8,12 @@ policy_path = write_text("policy.cedar", "".join(
     f'permit (principal, action == Action::"pump.start", resource) when {{ principal.name == "eng-{index:04}" && resource.path like "pump/*/{index}*" }};\n'
     for index in range(200 if IS_CONTROL else 2000)))
 previous_program = os.environ.get("PREVIOUS_PROGRAM")
+if not previous_program and not IS_CONTROL:
+    refusal = run_bulwark("init", "--dir", "refused", "--members", 4, "--policy", policy_path)
+    if refusal.returncode != 0:
+        check_result("costs at least" in refusal.stderr and run_bulwark("policy", "check", policy_path).returncode == 1,
+                     "`init` fails, but it or `policy check` does not report the cost of a request")
+        exit_with_result()
 start_test_council(program=previous_program or BULWARK, options=["--policy", policy_path])
 check = print_result(run_bulwark("policy", "check", policy_path, "--key", COUNCIL_DIRECTORY + "/keys/admin-0"))
 if previous_program:
