@@ -11,6 +11,7 @@ import (
 func newCouncilSuccessorCommand() *cobra.Command {
 	var flags genesisFlags
 	var sourceDirectory string
+	var isForced bool
 	command := &cobra.Command{
 		Use:   "successor --name NAME --from MEMBER_DIRECTORY --out DIRECTORY DESCRIPTOR...",
 		Short: "Assemble the genesis that succeeds a council whose quorum is lost for good",
@@ -29,6 +30,9 @@ ID: every client must be given the new council.json, and none follows by itself.
 						sourceDirectory, report.Height, transitions[len(transitions)-1].Header.Height)
 				}
 				report.printLosses(command.ErrOrStderr())
+				if !isForced && (report.WALError != "" || report.LogError != "" || report.MissingHeight > 0) {
+					return fmt.Errorf("%s may lack certified decisions, which the successor would undo; use another member, or pass --force if none has a later header", sourceDirectory)
+				}
 				flags.options.Predecessor, flags.options.Changes = report.Hash, local.Machine.Directory().ExportGenesis()
 				return nil
 			})
@@ -40,6 +44,7 @@ ID: every client must be given the new council.json, and none follows by itself.
 	}
 	flags.addTo(command)
 	command.Flags().StringVar(&sourceDirectory, "from", "", "`directory` of the stopped member with the greatest epoch, view and height")
+	command.Flags().BoolVar(&isForced, "force", false, "use --from even if its last blocks may be missing")
 	requireFlags(command, "from")
 	return command
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -11,10 +10,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/describe"
-	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger"
-	"github.com/bulwark-council/bulwark/internal/member/memberdir"
-	"github.com/bulwark-council/bulwark/internal/signer"
 )
 
 // tipReport describes the last header of a stopped member for which a client may hold a certificate.
@@ -32,8 +28,10 @@ type tipReport struct {
 	CertifiedLogSize uint64 `json:"certified_log_size"`
 	// MissingHeight, if not 0, is a later block that the disk has a QC for, but not every block up to it.
 	MissingHeight uint64 `json:"missing_height,omitzero"`
-	// WALError says why the WAL cannot be read, so that the blocks that only it held are missing.
+	// WALError says why the WAL is incomplete, so that blocks that only it held may be missing.
 	WALError string `json:"wal_error,omitzero"`
+	// LogError says why the log's last blocks cannot be read.
+	LogError string `json:"log_error,omitzero"`
 	// The gaps in the log. Damage shows only in the segments that were read.
 	MissingEntryCount   uint64 `json:"missing_entry_count,omitzero"`
 	DamagedSegmentCount int    `json:"damaged_segment_count,omitzero"`
@@ -52,6 +50,9 @@ func (r *tipReport) print(output io.Writer) {
 func (r *tipReport) printLosses(output io.Writer) {
 	if r.WALError != "" {
 		fmt.Fprintf(output, "This disk's WAL is missing or damaged, so it may lack certified blocks. Prefer another member. The cause: %s\n", codec.EscapeText(r.WALError))
+	}
+	if r.LogError != "" {
+		fmt.Fprintf(output, "The end of this disk's log is damaged, so it may lack certified blocks. Prefer another member. The cause: %s\n", codec.EscapeText(r.LogError))
 	}
 	if gaps := describe.FormatLogGaps(r.MissingEntryCount, r.DamagedSegmentCount); gaps != "" {
 		fmt.Fprintf(output, "This disk is not a complete audit log: %s.\n", gaps)
@@ -76,53 +77,4 @@ func newMemberInspectCommand() *cobra.Command {
 	addMemberDirectoryFlag(command, &directory)
 	addJSONFlag(command)
 	return command
-}
-
-// readStoppedMember locks the member directory at path, verifies its last
-// header, and calls read. If the ledger has its state, Machine is at that header.
-func readStoppedMember(path string, read func(local *ledger.Ledger, report *tipReport) error) (err error) {
-	directory, err := memberdir.LoadWithoutKeys(path)
-	if err != nil {
-		return err
-	}
-	release, err := directory.Lock()
-	if err != nil {
-		return fmt.Errorf("%w; stop the member first", err)
-	}
-	defer func() { err = errors.Join(err, release()) }()
-	local, err := ledger.Open(disk.OS{}, directory.DataPath, directory.Council, directory.GenesisEntries, ledger.Options{})
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, local.Close()) }()
-
-	signerState, stored, err := signer.ReadStored(disk.OS{}, directory.DataPath, local.Store.Tip().Header.Height)
-	if err != nil {
-		return err
-	}
-	if err := local.RecoverCertified(stored.Blocks, stored.CommitQC); err != nil {
-		return err
-	}
-	header, view, err := local.ApplyLocked(stored.Blocks, signerState.Lock)
-	if err != nil {
-		return fmt.Errorf("last header of %s: %w", directory.DataPath, err)
-	}
-	if header.Height == 0 {
-		return fmt.Errorf("%s holds no certified block", directory.DataPath)
-	}
-	tip := local.Store.Tip().Header
-	report := &tipReport{
-		CouncilID: header.CouncilID, Hash: header.Hash(), Epoch: header.Epoch, View: view, Height: header.Height,
-		LogSize: header.LogSize, Time: header.Time.Time(), CertifiedHeight: tip.Height, CertifiedLogSize: tip.LogSize,
-		MissingEntryCount: local.Store.CountMissingEntries(), DamagedSegmentCount: local.Store.CountDamagedSegments(),
-	}
-	if stored.Loss != nil {
-		report.WALError = stored.Loss.Error()
-	}
-	for _, qc := range []*certificate.QC{stored.CommitQC, signerState.Lock} {
-		if qc != nil && qc.Height > header.Height && qc.Rank().Compare(certificate.Rank{Epoch: header.Epoch, View: view, Height: header.Height}) > 0 {
-			report.MissingHeight = max(report.MissingHeight, qc.Height)
-		}
-	}
-	return read(local, report)
 }

@@ -99,7 +99,7 @@ func Create(fileSystem disk.FS, directory string, firstRecords [][]byte, options
 	// A log exists while file 0 does, so that is removed first and written last.
 	for index := range 2 {
 		path := getFilePath(directory, index)
-		if err := fileSystem.Rename(path, path+".damaged"); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := fileSystem.Rename(path, path+damagedSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		if err := fileSystem.SyncDirectory(directory); err != nil {
@@ -160,6 +160,8 @@ func (l *Log) Close() error {
 	}
 	return err
 }
+
+const damagedSuffix = ".damaged"
 
 func getFilePath(directory string, index int) string {
 	return filepath.Join(directory, fmt.Sprintf("wal-%d", index))

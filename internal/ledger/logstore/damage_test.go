@@ -88,10 +88,13 @@ func TestOpenKeepsCopyOfDamagedActiveSegment(t *testing.T) {
 	fileSystem := f.newFilledDisk()
 	activePath := filepath.Join(testDirectory, activeName)
 	require.NoError(t, fileSystem.FlipBit(activePath, 2000, 0))
-	damaged := readFile(t, fileSystem, activePath)
+	damaged, tail := readFile(t, fileSystem, activePath), readFile(t, fileSystem, filepath.Join(testDirectory, tailName))
 	f.requirePrefix(f.open(fileSystem))
 	if !bytes.Equal(readFile(t, fileSystem, filepath.Join(testDirectory, damagedName)), damaged) {
 		t.Error("the copy differs from the damaged active segment")
+	}
+	if !bytes.Equal(readFile(t, fileSystem, filepath.Join(testDirectory, damagedTailName)), tail) {
+		t.Error("the copy differs from the tail after the damage")
 	}
 }
 

@@ -151,6 +151,7 @@ func (s *Store) readTail() (*Frame, error) {
 	}
 	if errors.Is(err, ErrDamaged) || disk.IsUnreadable(err) || err == nil && !tail.hasTip() {
 		s.logger.Warn("log store tail is damaged; its blocks will be fetched again", "error", err)
+		s.tipDamage = fmt.Errorf("%s holds no valid frame", s.getPath(tailName))
 		return nil, nil
 	}
 	return tail, err
@@ -177,12 +178,16 @@ func (s *Store) isNextFrame(sealedEnd Position, previous, frame *Frame) bool {
 	return frame.FirstHeight() >= sealedEnd.BlockCount && s.layout.checkBoundaries(previous, frame) == nil
 }
 
-// preserveDamaged keeps a copy of an active file that has lost durable frames.
+// GetTipDamage returns the damage for which Open moved the tip back, or nil.
+func (s *Store) GetTipDamage() error { return s.tipDamage }
+
+// preserveDamaged keeps a copy of an active file that has lost durable frames, and of the tail after it.
 // The frames after the damage may be the last good copies in the council.
 func (s *Store) preserveDamaged(tail *Frame, cause error) {
 	s.logger.Error("active log segment is damaged; the blocks after the damage will be fetched again",
 		"offset", s.writer.index.getDataSize(), "previous_height", tail.Last.Height, "error", cause, "copy", s.getPath(damagedName))
-	if err := s.copyFile(s.getPath(activeName), s.getPath(damagedName)); err != nil {
+	s.tipDamage = fmt.Errorf("%s holds no valid frame at offset %d, although the log reached height %d", s.getPath(activeName), s.writer.index.getDataSize(), tail.Last.Height)
+	if err := errors.Join(s.copyFile(s.getPath(tailName), s.getPath(damagedTailName)), s.copyFile(s.getPath(activeName), s.getPath(damagedName))); err != nil {
 		s.logger.Error("cannot copy the damaged log segment", "error", err)
 	}
 }

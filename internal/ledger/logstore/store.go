@@ -21,6 +21,7 @@ const (
 	tailName          = "tail"
 	activeName        = "active"
 	restoreName       = "restore.tmp"
+	damagedTailName   = "damaged-tail"
 	damagedName       = "damaged"
 	segmentsDirectory = "segments"
 	sealsDirectory    = "seals"
@@ -63,6 +64,9 @@ type Store struct {
 	renameMutex sync.RWMutex
 	// viewMutex serializes updates of view. It is never held during I/O.
 	viewMutex sync.Mutex
+
+	// tipDamage is set only by Open.
+	tipDamage error
 
 	damageMutex sync.Mutex
 	// damaged is keyed by the first height of each segment known to be damaged.

@@ -45,3 +45,16 @@ func (d *Directory) Lock() (release func() error, err error) {
 	}
 	return func() error { return errors.Join(os.Remove(pidPath), lock.Unlock()) }, nil
 }
+
+// LockForReading excludes Lock, and writes nothing.
+func (d *Directory) LockForReading() (release func() error, err error) {
+	lock := flock.New(filepath.Join(d.DataPath, lockFile), flock.SetFlag(os.O_RDONLY))
+	switch isLocked, err := lock.TryRLock(); {
+	case errors.Is(err, os.ErrNotExist): // a running member would have created the file
+	case err != nil:
+		return nil, fmt.Errorf("lock data directory %s: %w", d.DataPath, err)
+	case !isLocked:
+		return nil, fmt.Errorf("data directory %s is %w", d.DataPath, ErrLocked)
+	}
+	return lock.Unlock, nil
+}
