@@ -35,7 +35,7 @@ func applyRandomOperation(fileSystem disk.FS, directory string, random *rand.Ran
 	}
 	data := make([]byte, 1+random.IntN(16))
 	count, readErr := file.ReadAt(data, random.Int64N(16))
-	return fmt.Sprint(err, data[:count], readErr, require.Value(file.Size()))
+	return fmt.Sprint(err, strconv.Quote(string(data[:count])), readErr, require.Value(file.Size()))
 }
 
 func TestOverlayActsLikeAFileSystemAndLeavesItsBase(t *testing.T) {

@@ -40,7 +40,7 @@ func readIntactSectors(fileSystem disk.FS, path string) []byte {
 	if err != nil {
 		return nil
 	}
-	defer file.Close()
+	defer func() { _ = file.Close() }() // nothing was written
 	size, err := file.Size()
 	if err != nil {
 		return nil
