@@ -10,6 +10,9 @@ import (
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
+// maxPendingAge is the age from which a pending entry needs f + 1 members that know of no decision.
+const maxPendingAge = 3 * time.Second
+
 // handleAnswers verifies and records the call's answers. Values or an error end the call.
 func (c *Client) handleAnswers(call *call) ([]any, error) {
 	c.mutex.Lock()
@@ -18,7 +21,11 @@ func (c *Client) handleAnswers(call *call) ([]any, error) {
 	c.mutex.Unlock()
 	for _, answer := range answers {
 		if answer.entry != nil {
-			answer.value, answer.err = c.verifyAnswer(call, answer)
+			result, err := c.verifyAnswer(call, answer)
+			if err == nil && result.IsPending() && c.Now().Sub(result.Entry.Time.Time()).Abs() >= maxPendingAge {
+				answer.claim = claimAnswered
+			}
+			answer.value, answer.err = result, err
 			if errors.Is(answer.err, ErrConflict) {
 				return nil, answer.err
 			}

@@ -44,6 +44,8 @@ type call struct {
 	tag       uint64
 	startRead func(*attempt)
 
+	// unrefusedCount is the number of copies of a submission that were written to a stream and not refused.
+	unrefusedCount int
 	// attempts has at most one element for each member, in the order of sending.
 	attempts []*attempt
 	answers  []answer

@@ -54,15 +54,17 @@ func (e *UnknownOutcomeError) Error() string {
 func (e *UnknownOutcomeError) Unwrap() []error { return []error{ErrUnknownOutcome, e.Cause} }
 
 // RefusalError reports that members refused to handle a request or a read.
-// Nothing was logged.
+// Nothing was logged, and no honest member will have the request approved.
 type RefusalError struct {
 	Reason bulwarkv1.Reason
 	// Message is one member's explanation, without control characters.
 	Message string
+	// ID is zero unless a request was submitted. A faulty member may hold the request, so repeat it under this ID.
+	ID certificate.RequestID
 }
 
 func newRefusalError(refusal *bulwarkv1.Refusal) *RefusalError {
-	return &RefusalError{refusal.GetReason(), sanitizeMemberText(refusal.GetMessage())}
+	return &RefusalError{Reason: refusal.GetReason(), Message: sanitizeMemberText(refusal.GetMessage())}
 }
 
 func (e *RefusalError) Error() string {

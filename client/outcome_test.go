@@ -12,6 +12,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
@@ -26,6 +27,26 @@ func TestMemberWithoutRecentBlockAnswersNoRetryWithPending(t *testing.T) {
 		if _, err := c.SubmitSigned(apitest.NewContext(t), pending.Entry.Request); !errors.Is(err, client.ErrUnknownOutcome) {
 			t.Errorf("got the error %v, expected an unknown outcome", err)
 		}
+	})
+}
+
+func TestOneMemberCannotAnswerRetryWithOldPendingEntry(t *testing.T) {
+	apitest.Run(t, 7, func(t *testing.T, council *apitest.Council) {
+		c, ctx := council.Connect(client.Options{}), apitest.NewContext(t)
+		pending := apitest.Submit(t, c, engineer.Principal(), apitest.NewFirmwarePush(), certificate.OutcomePending)
+		time.Sleep(10 * time.Second)
+		requireResult(t, certificate.OutcomePending)(c.SubmitSigned(ctx, pending.Entry.Request))
+		requireResult(t, certificate.OutcomeAccepted)(c.Cancel(ctx, engineer, pending.Entry.Request, ""))
+		// The header is recent, and only the entry is old.
+		proved := requireResult(t, certificate.OutcomePending)(c.Prove(ctx, engineer, pending.Certificate.Index)).Certificate
+		setHomeStreamHandler(council, func(submission *bulwarkv1.Submission) *bulwarkv1.SubmitStreamResponse {
+			entry := &bulwarkv1.ProvenEntry{Tag: submission.GetTag(), Index: proved.Index, Entry: proved.Entry}
+			for _, hash := range proved.Proof {
+				entry.Proof = append(entry.Proof, hash[:]...)
+			}
+			return &bulwarkv1.SubmitStreamResponse{CertifiedHeader: proved.CertifiedHeader.Encode(), Entries: []*bulwarkv1.ProvenEntry{entry}}
+		})
+		requireResult(t, certificate.OutcomeDenied)(council.Connect(client.Options{Site: apitest.HomeSite}).SubmitSigned(ctx, pending.Entry.Request))
 	})
 }
 
@@ -47,6 +68,23 @@ func setHomeStreamHandler(council *apitest.Council, buildResponse func(*bulwarkv
 		if member.Site == apitest.HomeSite {
 			member.SetFault(apitest.Fault{Handler: handler, HandlerPath: path})
 		}
+	}
+}
+
+func TestRefusalIsUnknownOutcomeWhileMemberHoldsCopy(t *testing.T) {
+	for _, cause := range []error{state.ErrUnknownPrincipal, state.ErrTooCostly} {
+		apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+			setAllFaults(council, apitest.Fault{Refusal: cause})
+			council.Members[0].SetFault(apitest.Fault{ForwardInterval: 20 * time.Second})
+			c, ctx := council.Connect(client.Options{Site: apitest.HomeSite}), apitest.NewContext(t)
+			_, err := c.Submit(ctx, engineer, apitest.NewOpening(20))
+			unknown, ok := errors.AsType[*client.UnknownOutcomeError](err)
+			if !ok || errors.Is(err, client.ErrRefused) || !errors.Is(unknown.Hint, client.ErrRefused) {
+				t.Fatalf("got %v, expected an unknown outcome with the refusal as its hint", err)
+			}
+			time.Sleep(21 * time.Second)
+			requireResult(t, certificate.OutcomeApproved)(c.Get(ctx, engineer, engineer.Principal(), unknown.ID))
+		})
 	}
 }
 

@@ -194,6 +194,7 @@ func (c *Client) takeBatch(s *stream) (batch []*bulwarkv1.Submission, pause time
 		}
 		if a := s.unanswered[s.queue[0]]; a != nil {
 			batch = append(batch, &bulwarkv1.Submission{Tag: a.call.tag, Request: a.call.encoded})
+			a.call.unrefusedCount++
 			size, s.hasSubmitted = size+len(a.call.encoded), true
 			if s.unansweredSince.IsZero() {
 				s.unansweredSince = time.Now()
@@ -229,6 +230,9 @@ func (c *Client) deliverAnswers(s *stream, header *certificate.CertifiedHeader, 
 		deliver(entry.GetTag(), answer{stream: s, header: header, entry: entry})
 	}
 	for _, refusal := range message.GetRefusals() {
+		if a := s.unanswered[refusal.GetTag()]; a != nil && refusal.GetRefusal().GetReason() != bulwarkv1.Reason_REASON_TIMEOUT {
+			a.call.unrefusedCount--
+		}
 		deliver(refusal.GetTag(), answer{err: newRefusalError(refusal.GetRefusal())})
 	}
 	return nil

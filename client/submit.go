@@ -54,7 +54,11 @@ func (c *Client) runUnconfirmedSubmission(ctx context.Context, request *certific
 			return nil, &UnknownOutcomeError{request.ID, err, errBacklog}
 		}
 	}
-	value, err := takeFirst(c.runCall(ctx, call))
+	values, err := c.runCall(ctx, call)
+	if refusal, ok := errors.AsType[*RefusalError](err); ok {
+		values, err = c.confirmRefusal(ctx, call, refusal)
+	}
+	value, err := takeFirst(values, err)
 	result, _ := value.(*Result)
 	return result, err
 }

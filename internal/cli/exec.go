@@ -60,6 +60,7 @@ type execFlags struct {
 
 func newExecCommand() *cobra.Command {
 	var flags execFlags
+	flags.principalUse = principalRequired
 	command := &cobra.Command{
 		Use:   "exec --action ACTION --resource RESOURCE CERTIFICATE -- COMMAND [ARGUMENT...]",
 		Short: "Redeem an approval and run a command once",

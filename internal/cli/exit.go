@@ -3,6 +3,8 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -51,7 +53,7 @@ func newUsageError(format string, arguments ...any) error {
 // reportError prints err to standard error, and returns the exit code for it.
 // With --json it also prints {"error": ...} to standard output, unless the
 // command has printed a JSON value already.
-func reportError(command *cobra.Command, err error) int {
+func reportError(command *cobra.Command, arguments []string, err error) int {
 	if err == nil {
 		return exitSuccess
 	}
@@ -65,8 +67,22 @@ func reportError(command *cobra.Command, err error) int {
 	if code == exitUsage {
 		fmt.Fprintf(command.ErrOrStderr(), "Run '%s --help' for usage.\n", command.CommandPath())
 	}
-	if isJSON(command) && command.Annotations[printedJSONAnnotation] == "" {
+	if (isJSON(command) || code == exitUsage && hasJSONArgument(arguments)) && command.Annotations[printedJSONAnnotation] == "" {
 		_ = printJSON(command, map[string]string{"error": err.Error()}) // standard error has the message
 	}
 	return code
+}
+
+// hasJSONArgument finds --json in arguments that the parser has not reached, since it stops at the first error.
+func hasJSONArgument(arguments []string) (isSet bool) {
+	for _, argument := range arguments {
+		if argument == "--" {
+			break
+		}
+		if name, text, hasValue := strings.Cut(argument, "="); name == "--json" {
+			value, _ := strconv.ParseBool(text) // an invalid value is false
+			isSet = value || !hasValue
+		}
+	}
+	return isSet
 }

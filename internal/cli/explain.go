@@ -36,7 +36,7 @@ func (s *session) explainError(err error) error {
 // describeOwnerMismatch returns the remedy if the council reports that the key belongs to
 // another principal than the one in the signatures, and otherwise "".
 func (s *session) describeOwnerMismatch() string {
-	owner, err := s.fetchKeyOwner()
+	owner, err := s.fetchKeyOwner(min(s.flags.timeout, hintTimeout))
 	if err != nil || owner == s.signer.Principal() {
 		return ""
 	}
@@ -49,6 +49,22 @@ func (s *session) explainRequestError(err error, principal string, id certificat
 	if !errors.Is(err, client.ErrUnknownOutcome) && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, context.Canceled) {
 		return s.explainError(err)
 	}
+	return s.reportUnknownOutcome(err, principal, id)
+}
+
+// explainSubmissionError is explainError, and names the request if one was submitted.
+func (s *session) explainSubmissionError(err error) error {
+	if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok && unknown.ID != (certificate.RequestID{}) {
+		return s.reportUnknownOutcome(err, s.signer.Principal(), unknown.ID)
+	}
+	if refusal, ok := errors.AsType[*client.RefusalError](err); ok && refusal.ID != (certificate.RequestID{}) {
+		return fmt.Errorf("%w\nthe ID of the refused request is %s", s.explainError(err), refusal.ID)
+	}
+	return s.explainError(err)
+}
+
+// reportUnknownOutcome returns err with exitUnknown, and prints the ID with which to ask again.
+func (s *session) reportUnknownOutcome(err error, principal string, id certificate.RequestID) error {
 	if isJSON(s.command) {
 		// Standard error has the same facts if this fails.
 		_ = printJSON(s.command, map[string]any{"principal": principal, "id": id, "index": nil, "outcome": "unknown", "signer_count": 0, "error": err.Error()})

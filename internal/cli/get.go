@@ -10,7 +10,7 @@ import (
 )
 
 func newGetCommand() *cobra.Command {
-	var flags sessionFlags
+	flags := sessionFlags{principalUse: principalRequired}
 	var target targetFlags
 	var output outputFlag
 	var shouldWait, listsUnused bool
@@ -31,7 +31,7 @@ The exit code gives the decision, so it is 0 for an approval that has been used.
 				return err
 			}
 			if shouldWait && result.IsPending() {
-				if result, err = s.waitForDecision(result); err != nil {
+				if result, err = s.waitForDecision(result, output); err != nil {
 					return err
 				}
 				result, report = s.fetchHistory(result)

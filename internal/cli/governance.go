@@ -115,7 +115,7 @@ func newRotateKeyCommand() *cobra.Command {
 		}
 		oldKeys, err := s.resolveKeys(arguments[0], oldReferences)
 		if len(oldReferences) == 0 {
-			oldKeys, err = s.findOnlyKey(arguments[0])
+			oldKeys, err = s.findRotatedKey(arguments[0], getRequestID(command))
 		}
 		if err != nil {
 			return nil, err
@@ -130,6 +130,20 @@ func newRotateKeyCommand() *cobra.Command {
 			{Kind: certificate.ChangeRevoke, Name: arguments[0], Keys: oldKeys},
 		}, nil
 	})
+}
+
+// findRotatedKey is findOnlyKey, but for a retry of id it returns the key that the logged rotation revokes.
+func (s *session) findRotatedKey(name string, id certificate.RequestID) ([]certificate.PrincipalKey, error) {
+	logged, err := s.findLoggedChanges(id)
+	if err != nil {
+		return nil, err
+	}
+	for _, change := range logged {
+		if change.Kind == certificate.ChangeRevoke && change.Name == name && len(change.Keys) == 1 {
+			return change.Keys, nil
+		}
+	}
+	return s.findOnlyKey(name)
 }
 
 // addRegisteredKeyFlag adds a flag whose values are for resolveKeys.

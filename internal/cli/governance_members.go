@@ -53,16 +53,28 @@ func newRemoveMembersCommand() *cobra.Command {
 func newMembershipCommand(command *cobra.Command, edit func(members []certificate.Member, arguments []string) ([]certificate.Member, error)) *cobra.Command {
 	isForced := command.Flags().Bool("force", false, "propose it even if the council could halt or lose a part of its log")
 	return newChangeCommand(command, func(s *session, arguments []string) (certificate.ChangeSet, error) {
+		logged, err := s.findLoggedChanges(getRequestID(command))
+		if err != nil {
+			return nil, err
+		}
 		council, err := s.updateCouncil()
 		if err != nil {
 			return nil, err
 		}
-		current := council.Membership()
-		members, err := edit(slices.Clone(current.Members()), arguments)
-		if err != nil {
-			return nil, err
+		buildSuccessor := func(previous *certificate.Membership) (*certificate.Membership, error) {
+			members, err := edit(slices.Clone(previous.Members()), arguments)
+			if err != nil {
+				return nil, err
+			}
+			return certificate.NewMembership(previous.Sequence()+1, members)
 		}
-		next, err := certificate.NewMembership(current.Sequence()+1, members)
+		// A retry edits the membership that the logged proposal follows. It proposes nothing, so it needs no check.
+		if proposed := findProposedMembership(logged); proposed != nil {
+			if next, err := buildSuccessor(findPredecessor(council, proposed)); err == nil && next.Hash() == proposed.Hash() {
+				return certificate.ChangeSet{{Kind: certificate.ChangeSetMembership, Membership: next}}, nil
+			}
+		}
+		next, err := buildSuccessor(council.Membership())
 		if err == nil && !*isForced {
 			err = s.checkMembershipChange(next)
 		}
@@ -72,6 +84,16 @@ func newMembershipCommand(command *cobra.Command, edit func(members []certificat
 		printPlacementWarnings(command, next)
 		return certificate.ChangeSet{{Kind: certificate.ChangeSetMembership, Membership: next}}, nil
 	})
+}
+
+// findPredecessor returns the latest membership of council with a lower sequence number than next, or else the first.
+func findPredecessor(council *certificate.Council, next *certificate.Membership) *certificate.Membership {
+	for _, transition := range slices.Backward(council.Transitions()) {
+		if transition.Next.Sequence() < next.Sequence() {
+			return transition.Next
+		}
+	}
+	return council.Genesis().Membership
 }
 
 // checkMembershipChange refuses a membership that could halt the council or lose its log if it took effect

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/spf13/cobra"
+
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
@@ -42,7 +44,9 @@ func (s *session) completeChanges(id certificate.RequestID, changes certificate.
 	}
 	// A retry must repeat the logged bytes, although the values that they replace
 	// have changed since. Any other content is left to conflict with them.
-	if logged := s.findLoggedChanges(id); logged != nil && containsChanges(changes, logged) && containsChanges(logged, effective) {
+	if logged, err := s.findLoggedChanges(id); err != nil {
+		return nil, err
+	} else if logged != nil && containsChanges(changes, logged) && containsChanges(logged, effective) {
 		return logged, nil
 	}
 	if len(effective) == 0 {
@@ -60,18 +64,27 @@ func isReadDenied(err error) bool {
 }
 
 // findLoggedChanges returns the change set that the signer proposed under id, or nil.
-func (s *session) findLoggedChanges(id certificate.RequestID) certificate.ChangeSet {
+// It fails only if the council does not answer, since a retry would then conflict with itself.
+func (s *session) findLoggedChanges(id certificate.RequestID) (logged certificate.ChangeSet, _ error) {
 	if id == (certificate.RequestID{}) {
-		return nil
+		return nil, nil
 	}
 	ctx, cancel := s.newContext()
 	defer cancel()
 	result, err := s.client.Get(ctx, s.signer, s.signer.Principal(), id)
-	if err != nil || result.Entry.Request.Kind != certificate.RequestGovernance {
-		return nil
+	if err == nil && result.Entry.Request.Kind == certificate.RequestGovernance {
+		logged, err = s.newChangeSetReader().FetchChanges(result.Entry.Request)
 	}
-	logged, _ := s.newChangeSetReader().FetchChanges(result.Entry.Request) // without them, the council reports a conflict
-	return logged
+	if errors.Is(err, client.ErrUnknownOutcome) {
+		return nil, s.reportUnknownOutcome(err, s.signer.Principal(), id)
+	}
+	return logged, nil
+}
+
+// getRequestID returns the value of command's --id, which may be zero.
+func getRequestID(command *cobra.Command) certificate.RequestID {
+	id, _ := certificate.ParseRequestID(command.Flag("id").Value.String()) // only an unset flag fails
+	return id
 }
 
 func removePrevious(changes certificate.ChangeSet) certificate.ChangeSet {

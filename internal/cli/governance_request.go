@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/changeset"
 	"github.com/bulwark-council/bulwark/internal/policy"
 	"github.com/bulwark-council/bulwark/internal/state"
@@ -92,15 +94,16 @@ func previewChanges(s *session, changes certificate.ChangeSet, request *certific
 	if err != nil {
 		return err
 	}
-	exitCode := exitSuccess
+	exitCode := exitUnknown
 	if report == nil {
 		err = printResult(s.command, struct {
-			IsDryRun    bool `json:"dry_run"`
-			ChangeCount int  `json:"change_count"`
+			IsDryRun    bool   `json:"dry_run"`
+			Outcome     string `json:"outcome"`
+			ChangeCount int    `json:"change_count"`
 			*changeset.Diff
 			Problems []string `json:"problems,omitzero"`
-		}{true, len(changes), diff, problems}, func(output io.Writer) {
-			fmt.Fprintf(output, "DRY RUN: %d changes are well formed. They are too large for a member to evaluate before they are uploaded.\n%s", len(changes), diff.Text)
+		}{true, "unknown", len(changes), diff, problems}, func(output io.Writer) {
+			fmt.Fprintf(output, "DRY RUN, outcome UNKNOWN: %d changes are well formed. They are too large for a member to evaluate before they are uploaded.\n%s", len(changes), diff.Text)
 			printProblems(output, problems)
 		})
 	} else {
@@ -133,8 +136,11 @@ func (s *session) uploadParts(requestID certificate.RequestID, uploads []*certif
 			defer cancel()
 			upload.ID = changeset.DeriveUploadID(requestID, i)
 			result, err := s.client.Submit(ctx, s.signer, *upload)
+			if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok {
+				unknown.ID = certificate.RequestID{} // the outcome of a part is not that of the proposal
+			}
 			if err != nil {
-				return s.explainError(fmt.Errorf("upload part %d of %d: %w", i+1, len(uploads), err))
+				return fmt.Errorf("this command did not submit the proposal: upload part %d of %d: %w", i+1, len(uploads), err)
 			}
 			if decision := result.Entry.Decision; decision.Outcome != certificate.OutcomeAccepted {
 				return &exitError{exitDenied, fmt.Errorf("upload of part %d of %d was denied: %s", i+1, len(uploads), decision.Reason.Description())}
@@ -142,7 +148,7 @@ func (s *session) uploadParts(requestID certificate.RequestID, uploads []*certif
 			return nil
 		})
 	}
-	return group.Wait()
+	return s.explainRequestError(group.Wait(), s.signer.Principal(), requestID)
 }
 
 func (s *session) newChangeSetReader() changeset.Reader {

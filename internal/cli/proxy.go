@@ -27,6 +27,7 @@ const (
 
 func newProxyCommand() *cobra.Command {
 	var flags guardFlags
+	flags.principalUse = principalAwaited
 	var address, upstreamText, routesPath, certificatePath, tlsKeyPath string
 	command := &cobra.Command{
 		Use:   "proxy --listen ADDRESS --upstream URL --routes FILE",

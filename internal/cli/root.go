@@ -50,7 +50,7 @@ func Run(arguments []string) int {
 		}
 		err = errors.Join(writeErr, err)
 	}
-	return reportError(command, err)
+	return reportError(command, arguments, err)
 }
 
 func newRootCommand() *cobra.Command {

@@ -3,13 +3,10 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -52,6 +49,7 @@ type sessionFlags struct {
 	timeout   time.Duration
 	// cachesConfirmation has the command use a confirmationCache.
 	cachesConfirmation bool
+	principalUse       principalUse
 }
 
 func (f *sessionFlags) getSite() string { return cmp.Or(f.site, os.Getenv("BULWARK_SITE")) }
@@ -120,36 +118,6 @@ func (f *sessionFlags) openSession(command *cobra.Command) (*session, error) {
 	}
 	s.signer = client.NewSigner(principal, s.timedKey)
 	return s, nil
-}
-
-// findPrincipal returns the owner of the key. A key file that is named after
-// its comment, as those from init and keygen are, saves asking the council. A
-// wrong name is harmless: the council refuses the signature, and explainError names the owner.
-func (s *session) findPrincipal() (string, error) {
-	fileName := strings.TrimSuffix(filepath.Base(s.flags.keyPath), ".pub")
-	if principal := cmp.Or(s.flags.principal, os.Getenv("BULWARK_PRINCIPAL")); principal != "" {
-		return principal, nil
-	}
-	if s.key.Comment() == fileName {
-		s.isPrincipalUnverified = true
-		return fileName, nil
-	}
-	if owner, err := s.fetchKeyOwner(); err == nil || errors.Is(err, keys.ErrAgent) {
-		return owner, err
-	}
-	// The command's own call reports the outage or the unknown key.
-	if certificate.ValidateName("principal", s.key.Comment()) == nil {
-		return s.key.Comment(), nil
-	}
-	return fileName, nil
-}
-
-// fetchKeyOwner returns the principal to whom the key is registered, as f + 1 members report it.
-func (s *session) fetchKeyOwner() (string, error) {
-	ctx, cancel := s.newContextWithTimeout(min(s.flags.timeout, hintTimeout))
-	defer cancel()
-	identity, err := s.client.GetIdentity(ctx, client.NewSigner("", s.timedKey))
-	return identity.Principal, err
 }
 
 // wrapRun returns a RunE function that calls run with an open session.

@@ -14,7 +14,7 @@ func newSignCommand() *cobra.Command {
 }
 
 func newSignRequestCommand() *cobra.Command {
-	var flags sessionFlags
+	flags := sessionFlags{principalUse: principalRequired}
 	var labels labelFlags
 	var action actionFlags
 	command := &cobra.Command{

@@ -75,6 +75,7 @@ type submitFlags struct {
 }
 
 func (f *submitFlags) addTo(command *cobra.Command) {
+	f.principalUse = principalRequired
 	f.sessionFlags.addTo(command)
 	f.outputFlag.addTo(command)
 }
@@ -118,13 +119,11 @@ func (f *submitFlags) runCall(s *session, submit func(context.Context) (*client.
 	ctx, cancel := s.newContext()
 	defer cancel()
 	result, err := submit(ctx)
-	if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok && unknown.ID != (certificate.RequestID{}) {
-		return s.explainRequestError(err, s.signer.Principal(), unknown.ID)
-	} else if err != nil {
-		return s.explainError(err)
+	if err != nil {
+		return s.explainSubmissionError(err)
 	}
 	if f.shouldWait {
-		if result, err = s.waitForDecision(result); err != nil {
+		if result, err = s.waitForDecision(result, f.outputFlag); err != nil {
 			return err
 		}
 	}
@@ -169,9 +168,9 @@ func (s *session) fetchDiagnostics(entry *certificate.Entry) []string {
 
 const waitFlagUsage = "wait for the decision of a pending request: until its review deadline, or for --timeout if that is given"
 
-// waitForDecision returns the final decision of a pending result. If the wait
-// ends first, it returns the pending result.
-func (s *session) waitForDecision(pending *client.Result) (*client.Result, error) {
+// waitForDecision returns the final decision of a pending result. If the wait ends first, it returns
+// the members' current answer. Without one the outcome is unknown, and it saves the pending certificate.
+func (s *session) waitForDecision(pending *client.Result, output outputFlag) (*client.Result, error) {
 	entry := pending.Entry
 	if entry.Decision.Outcome != certificate.OutcomePending {
 		return pending, nil
@@ -186,11 +185,18 @@ func (s *session) waitForDecision(pending *client.Result) (*client.Result, error
 	defer cancel()
 	result, err := s.client.Wait(ctx, s.signer, entry.Request.Principal, pending.ID)
 	if err != nil && ctx.Err() != nil {
-		return pending, nil
-	} else if err != nil {
-		return nil, s.explainRequestError(err, entry.Request.Principal, pending.ID)
+		getCtx, cancelGet := s.timedKey.newContext(context.WithoutCancel(ctx), hintTimeout) // also after a signal
+		defer cancelGet()
+		result, err = s.client.Get(getCtx, s.signer, entry.Request.Principal, pending.ID)
 	}
-	return result, nil
+	if err == nil {
+		return result, nil
+	}
+	err = fmt.Errorf("request %s is logged, but its current outcome could not be read: %w", pending.ID, err)
+	if output.outputPath != "" {
+		err = errors.Join(err, writeOutputFile(output.outputPath, pending.Certificate.Encode()))
+	}
+	return nil, s.reportUnknownOutcome(err, entry.Request.Principal, pending.ID)
 }
 
 func (s *session) runDryRun(request *certificate.Request) (*decisionReport, error) {
