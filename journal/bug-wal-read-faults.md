@@ -11,5 +11,8 @@ failed one read on two of four members, which discarded their intact WALs and ha
 files once its rejoin is committed, which proves that a quorum exists without them. Until then it reads them again with each batch, and exits if that works, so that its next
 start votes. It also answers no rollback check, since the watermarks that it should report are in those files. An error of a write or an fsync still stops the member.
 
+The same model then found that such a member still exited at every start if it first had to fetch its state, because `ReadStored` returned the error.
+That now reports it as a loss, as `Open` does, and changes no file.
+
 **Tests.** `TestOpenIgnoresABatchThatIsOnlyInCleanPages` and `TestFailedReadIsNoDamage` in `internal/wal`, and `TestTransientReadErrorKeepsTheWAL` and
 `TestRejoinReplacesAnUnreadableWAL` in `internal/signer`.

@@ -11,11 +11,11 @@ import (
 )
 
 // ReadStored returns what Open would restore, but changes no file. If the WAL
-// is missing or damaged, the result is empty apart from Stored.Loss.
+// is missing, damaged or unreadable, the result is empty apart from Stored.Loss.
 func ReadStored(fileSystem disk.FS, dataPath string, storedHeight uint64) (State, *Stored, error) {
 	directory := filepath.Join(dataPath, WALDirectory)
 	records, err := wal.Read(fileSystem, directory, storedHeight)
-	if isLoss(err) {
+	if isLoss(err) || errors.Is(err, wal.ErrUnreadable) {
 		return State{}, &Stored{Loss: err}, nil
 	} else if err != nil {
 		return State{}, nil, err

@@ -48,8 +48,8 @@ func openUnreadableWAL(t *testing.T) (*Signer, *unreadableFS) {
 
 func TestTransientReadErrorKeepsTheWAL(t *testing.T) {
 	signer, fileSystem := openUnreadableWAL(t)
-	if _, _, err := ReadStored(fileSystem, testDataPath, 0); !errors.Is(err, syscall.EIO) {
-		t.Errorf("ReadStored gave %v, expected EIO", err)
+	if _, stored, err := ReadStored(fileSystem, testDataPath, 0); err != nil || !errors.Is(stored.Loss, syscall.EIO) {
+		t.Errorf("ReadStored gave %+v and the error %v, expected EIO as Loss", stored, err)
 	}
 	fileSystem.path = ""
 	signer.StorePeerWatermarks(nil)
