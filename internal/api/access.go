@@ -33,10 +33,7 @@ func (s *Server) authenticateReader(ctx context.Context, header string) (reader,
 	if err != nil {
 		return reader{}, s.refuse(bulwarkv1.Reason_REASON_UNAUTHENTICATED, "%v", err)
 	}
-	// The wall clock serves while the council is halted, and the log's time if
-	// this member's clock is wrong.
-	if err := token.CheckTime(certificate.TimestampOf(time.Now())); err != nil &&
-		(token.CheckTime(directory.Time()) != nil || !s.waiters.hasRecentCommit() || s.checkVoting() != nil) {
+	if err := s.checkTokenTime(token, directory); err != nil {
 		return reader{}, s.refuse(bulwarkv1.Reason_REASON_EXPIRED, "%v", err)
 	}
 	caller, refusal := findReader(directory, token)
@@ -51,6 +48,18 @@ func (s *Server) authenticateReader(ctx context.Context, header string) (reader,
 	s.tokens.ContainsOrAdd(header, token)
 	current.token = token
 	return caller, s.chargeReader(current, caller.Name)
+}
+
+// checkTokenTime uses the member's clock, which serves while the council is halted, or the log's time if that
+// clock is wrong. A step of the wall clock counts only forward, since a step back would renew expired tokens.
+func (s *Server) checkTokenTime(token *auth.Token, directory *state.Directory) error {
+	times := s.config.Backend.GetTimes()
+	err := token.CheckTime(times.Steady)
+	if err == nil || token.CheckTime(max(times.Steady, times.Wall)) == nil ||
+		token.CheckTime(directory.Time()) == nil && s.waiters.hasRecentCommit() && s.checkVoting() == nil {
+		return nil
+	}
+	return err
 }
 
 // reloadReader authenticates the call's token again, in a state that includes every entry that the

@@ -110,7 +110,7 @@ func (s *Server) checkBudgets(conn *connection, next *candidate, earlierCost int
 		return overloadedRefusal
 	}
 	next.isNew = getSignerStatus(s.config.Machine.Directory(), request) == state.StatusActive &&
-		!s.waiters.hasSubmission(next.key) && s.config.Machine.IsNewRequest(next.input, certificate.TimestampOf(now))
+		!s.waiters.hasSubmission(next.key) && s.config.Machine.IsNewRequest(next.input, s.config.Backend.GetTimes().Council)
 	if !next.isNew {
 		if conn.isSigned.Load() && !conn.trySpend(getRetryCost(request)) {
 			return overloadedRefusal
@@ -148,9 +148,12 @@ func (s *Server) submitAuthentic(current *call, candidates []candidate) {
 	accepted := make([]*state.Input, 0, len(inputs))
 	for i := range candidates {
 		next, status := &candidates[i], getSignerStatus(directory, inputs[i].Request())
+		if status != state.StatusActive && !state.IsForged(errs[i]) {
+			next.inactiveSubmission = newInactiveSubmission(inputs[i].Request())
+		}
 		if errors.Is(errs[i], state.ErrStaleCertificate) {
 			current.connection.addCredit(-next.intakeCost - turnCost) // for a proof from the disk, and its verification
-			next.input, errs[i] = s.proveApproval(next.input, errs[i])
+			next.input, errs[i] = s.proveApproval(current.ctx, next.input, errs[i])
 		}
 		switch {
 		case errors.Is(errs[i], state.ErrUnknownPrincipal):
@@ -163,7 +166,7 @@ func (s *Server) submitAuthentic(current *call, candidates []candidate) {
 				"principal %s or its key is %s", next.input.Principal(), status)})
 		// A suspension can end while some member still holds the request, so a
 		// refusal would not be final. The request is ordered, and so permanently denied.
-		case status == state.StatusSuspended && !s.suspendedLimiter.Allow():
+		case status == state.StatusSuspended && !s.suspendedLimiter.admitInput(next.input):
 			next.post(outcome{refusal: overloadedRefusal})
 		case next.isNew && !s.checkFullCost(current.connection, next):
 			next.post(outcome{refusal: overBudgetRefusal})

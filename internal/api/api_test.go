@@ -35,14 +35,17 @@ type fixture struct {
 
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	t.Helper()
-	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
-		f := &fixture{Council: council, t: t, client: council.Connect(client.Options{})}
-		var err error
-		f.httpClient, f.url, err = f.client.HTTPClient(nil, 0)
-		f.checkError(err)
-		f.grpc = bulwarkv1connect.NewCouncilServiceClient(f.httpClient, f.url, connect.WithGRPC())
-		test(t, f)
-	})
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) { test(t, newFixture(t, council)) })
+}
+
+func newFixture(t *testing.T, council *apitest.Council) *fixture {
+	t.Helper()
+	f := &fixture{Council: council, t: t, client: council.Connect(client.Options{})}
+	var err error
+	f.httpClient, f.url, err = f.client.HTTPClient(nil, 0)
+	f.checkError(err)
+	f.grpc = bulwarkv1connect.NewCouncilServiceClient(f.httpClient, f.url, connect.WithGRPC())
+	return f
 }
 
 func (f *fixture) checkError(err error) {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -17,7 +18,7 @@ var errApprovalNotProven = fmt.Errorf("%w: this member cannot prove the approval
 // proveApproval handles a redemption or a revocation whose signature is valid,
 // and whose certificate failed with staleErr because another membership signed
 // it. It returns the input with a current proof from this member's log.
-func (s *Server) proveApproval(input *state.Input, staleErr error) (*state.Input, error) {
+func (s *Server) proveApproval(ctx context.Context, input *state.Input, staleErr error) (*state.Input, error) {
 	if input.CitedCertificate().Header.Height > s.config.Store.Tip().Header.Height {
 		return input, errApprovalNotProven
 	}
@@ -32,7 +33,7 @@ func (s *Server) proveApproval(input *state.Input, staleErr error) (*state.Input
 		return input, mempool.ErrOverloaded
 	}
 	defer s.lookupSlots.release()
-	proof, err := s.config.Store.Prove(index)
+	proof, err := s.getStore(ctx).Prove(index)
 	if err != nil {
 		return input, fmt.Errorf("%w: %s", errApprovalNotProven, s.convertStoreError(err).GetMessage())
 	}

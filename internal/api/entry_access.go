@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
 // fleetAccessTimeout is about 50 times what a policy that reads each name takes for a full fleet.
@@ -46,12 +47,12 @@ func (s *Server) mayAccess(ctx context.Context, caller reader, entry *certificat
 		return true, nil
 	}
 	// This may evaluate the policy for each resource, so the caller pays for a slot.
-	release, hasSlot := s.readSlots.acquire(ctx)
+	ctx, release, hasSlot := s.readSlots.acquire(ctx)
 	if !hasSlot {
 		return false, s.reportRefusal(overloadedRefusal)
 	}
 	defer release()
-	isReadable, readErr := s.mayReadEntry(caller, entry)
+	isReadable, readErr := s.mayReadEntry(ctx, caller, entry)
 	ctx, cancel := context.WithTimeout(ctx, fleetAccessTimeout)
 	defer cancel()
 	switch {
@@ -66,11 +67,11 @@ func (s *Server) mayAccess(ctx context.Context, caller reader, entry *certificat
 }
 
 // mayReadEntry is mayRead for entry or, if that is a decision, for its pending entry.
-func (s *Server) mayReadEntry(caller reader, entry *certificate.Entry) (bool, error) {
+func (s *Server) mayReadEntry(ctx context.Context, caller reader, entry *certificate.Entry) (bool, error) {
 	if isReadable := caller.mayRead(entry); isReadable || entry.Kind != certificate.EntryDecision {
 		return isReadable, nil
 	}
-	entries, err := s.config.Store.ReadEntries(entry.Decision.RelatedIndex, entry.Decision.RelatedIndex+1)
+	entries, err := s.getStore(ctx).ReadEntries(entry.Decision.RelatedIndex, entry.Decision.RelatedIndex+1)
 	if err != nil {
 		return false, err
 	}
@@ -81,4 +82,26 @@ func (s *Server) mayReadEntry(caller reader, entry *certificate.Entry) (bool, er
 func (r reader) mayUse(ctx context.Context, approval *certificate.Entry) bool {
 	return approval.Request.IsFleet() && r.directory.MayUseAnyResource(ctx, r.Principal, certificate.RequestRedeem, approval.Request) ||
 		r.directory.Time() < approval.ExpiresAt() && r.directory.MayUseAnyResource(ctx, r.Principal, certificate.RequestRevoke, approval.Request)
+}
+
+// inactiveSubmission identifies a request of a suspended or revoked signer, which may be answered only
+// with an entry of the same content and key. The digest omits the key, and content can be guessed.
+type inactiveSubmission struct {
+	digest certificate.Hash
+	keyID  certificate.KeyID
+}
+
+func newInactiveSubmission(request *certificate.Request) *inactiveSubmission {
+	return &inactiveSubmission{request.Digest(), request.KeyID}
+}
+
+// checkEntry refuses proved unless it holds the request of i, or i is nil.
+func (i *inactiveSubmission) checkEntry(proved *certificate.Certificate) *bulwarkv1.Refusal {
+	if i == nil {
+		return nil
+	}
+	if entry, err := certificate.ParseEntry(proved.Entry); err == nil && entry.Request != nil && *newInactiveSubmission(entry.Request) == *i {
+		return nil
+	}
+	return bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_REVOKED, "the principal or its key is suspended or revoked")
 }

@@ -53,19 +53,19 @@ func (s *Server) waitForLogSize(ctx context.Context, logSize uint64) bool {
 
 // scanEvents returns the indexes of at most a page of events in [start, end), and the index at which it stopped.
 func (s *Server) scanEvents(ctx context.Context, caller reader, start, end uint64, includesSuspensions bool) (indexes []uint64, nextIndex uint64, _ *bulwarkv1.Refusal) {
-	release, hasSlot := s.readSlots.acquire(ctx)
+	ctx, release, hasSlot := s.readSlots.acquire(ctx)
 	if !hasSlot {
 		return nil, 0, overloadedRefusal
 	}
 	defer release()
 	for startedAt := time.Now(); start < end; {
-		entries, err := s.config.Store.ReadEntries(start, min(end, (start/scanStep+1)*scanStep))
+		entries, err := s.getStore(ctx).ReadEntries(start, min(end, (start/scanStep+1)*scanStep))
 		if err != nil {
 			return nil, 0, s.convertStoreError(err)
 		}
 		for _, encoded := range entries {
 			if event := certificate.FindEvent(encoded); event != "" && (includesSuspensions || event != certificate.EventPrincipalSuspended) {
-				isReadable, err := s.mayReadEvent(caller, encoded)
+				isReadable, err := s.mayReadEvent(ctx, caller, encoded)
 				if err != nil {
 					return nil, 0, s.convertStoreError(err)
 				}
@@ -82,10 +82,10 @@ func (s *Server) scanEvents(ctx context.Context, caller reader, start, end uint6
 }
 
 // mayReadEvent fails if it cannot read the log, since the caller would never learn of an event that is left out.
-func (s *Server) mayReadEvent(caller reader, encoded []byte) (bool, error) {
+func (s *Server) mayReadEvent(ctx context.Context, caller reader, encoded []byte) (bool, error) {
 	entry, err := certificate.ParseEntry(encoded)
 	if err != nil {
 		return false, err
 	}
-	return s.mayReadEntry(caller, entry)
+	return s.mayReadEntry(ctx, caller, entry)
 }

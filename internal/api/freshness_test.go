@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
+	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
 )
 
 func TestMemberWithoutRecentBlockListsNoEvidence(t *testing.T) {
@@ -29,5 +31,40 @@ func TestPageWithStartNameWaitsForVotedBlocks(t *testing.T) {
 		defer time.AfterFunc(500*time.Millisecond, func() { f.IsHalted.Store(false) }).Stop()
 		page := require.Value(f.connectReader("admin-0").ListPrincipals(apitest.NewContext(t), &bulwarkv1.ListPrincipalsRequest{StartName: "eng-0000"}))
 		require.Equal(t, "the status", page.GetPrincipals()[0].GetStatus(), "suspended")
+	})
+}
+
+func TestUnconfirmedClockStepBlocksNoRead(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.ClockStep.Store(int64(10 * time.Second))
+		time.Sleep(15 * time.Second)
+		for _, member := range f.Members {
+			httpClient, url, err := f.client.HTTPClient(engineer, member.ID)
+			f.checkError(err)
+			_, err = bulwarkv1connect.NewCouncilServiceClient(httpClient, url).ListPending(apitest.NewContext(t), &bulwarkv1.ListPendingRequest{})
+			f.checkError(err)
+		}
+	})
+}
+
+func TestClockStepBackRenewsNoToken(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		token := require.Value(f.client.IssueReadToken(engineer, 0))
+		f.ClockStep.Store(int64(-time.Hour))
+		time.Sleep(time.Second)
+		status, _ := f.postJSON(bulwarkv1connect.CouncilServiceListPendingProcedure, "application/json", token, []byte("{}"))
+		require.Equal(t, "the status", status, http.StatusBadRequest)
+	})
+}
+
+func TestSlowLeaderClockBlocksNoReadAtSigners(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.LeaderClockLag.Store(int64(2950 * time.Millisecond))
+		time.Sleep(5 * time.Second)
+		for range 20 {
+			time.Sleep(130 * time.Millisecond)
+			_, err := f.connectReader("eng-0000").ListPending(apitest.NewContext(t), &bulwarkv1.ListPendingRequest{})
+			f.checkError(err)
+		}
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/describe"
@@ -39,7 +38,7 @@ func (s service) GetHistory(ctx context.Context, message *bulwarkv1.GetHistoryRe
 func (s *Server) readHistory(ctx context.Context, caller reader, index, fleetEndIndex uint64) ([]uint64, *bulwarkv1.Progress, error) {
 	// These come first, because the member may catch up during the search.
 	notCurrent, tip := s.checkCurrent(), s.config.Store.Tip().Header
-	now := max(tip.Time, certificate.TimestampOf(time.Now()))
+	now := max(tip.Time, s.config.Backend.GetTimes().Council)
 	if logSize := max(index+1, fleetEndIndex); index >= tip.LogSize || logSize > tip.LogSize {
 		return nil, nil, s.refuse(bulwarkv1.Reason_REASON_NOT_READY, "member %d has no entry %d yet; try another member", s.config.Self, logSize-1)
 	}
@@ -117,12 +116,12 @@ func (s *Server) readStatus(ctx context.Context, approval *certificate.Entry, in
 
 // readEntry holds a read slot, because the entry at index is probably on disk.
 func (s *Server) readEntry(ctx context.Context, index uint64) (*certificate.Entry, error) {
-	release, hasSlot := s.readSlots.acquire(ctx)
+	ctx, release, hasSlot := s.readSlots.acquire(ctx)
 	if !hasSlot {
 		return nil, s.reportRefusal(overloadedRefusal)
 	}
 	defer release()
-	entries, err := s.config.Store.ReadEntries(index, index+1)
+	entries, err := s.getStore(ctx).ReadEntries(index, index+1)
 	if err != nil {
 		return nil, s.reportRefusal(s.convertStoreError(err))
 	}
@@ -163,7 +162,7 @@ func (s *Server) describePending(ctx context.Context, caller reader, request *ce
 	if !found {
 		return nil
 	}
-	release, hasSlot := s.readSlots.acquire(ctx)
+	_, release, hasSlot := s.readSlots.acquire(ctx)
 	if !hasSlot {
 		return s.reportRefusal(overloadedRefusal)
 	}
@@ -181,11 +180,11 @@ func (s *Server) describePending(ctx context.Context, caller reader, request *ce
 // It holds a read slot for one step at a time, so a long search delays no other read.
 func (s *Server) findCitations(ctx context.Context, key certificate.RequestKey, startIndex uint64, isFinal func(logstore.Position) bool) (citations []uint64, _ error) {
 	for {
-		release, hasSlot := s.readSlots.acquire(ctx)
+		ctx, release, hasSlot := s.readSlots.acquire(ctx)
 		if !hasSlot {
 			return nil, s.reportRefusal(overloadedRefusal)
 		}
-		indexes, end, err := s.config.Store.FindCitations(ctx, key, startIndex)
+		indexes, end, err := s.getStore(ctx).FindCitations(key, startIndex)
 		release()
 		if errors.Is(err, logstore.ErrOutOfRange) {
 			return citations, nil

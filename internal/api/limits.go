@@ -49,7 +49,7 @@ const (
 	// of a site send to clients whose round trip is at least remoteRoundTrip.
 	remoteRate      = 4 << 20
 	remoteRoundTrip = 2 * time.Millisecond
-	// These limit the denials that suspended keys, which may be stolen, add to the log through one member.
+	// These limit the cost, in units, of the denials that suspended keys, which may be stolen, add to the log through one member.
 	suspendedPerSecond = 20
 	suspendedBurst     = 100
 )
@@ -114,25 +114,4 @@ func (a *account) waitForBalance(ctx context.Context) bool {
 	case <-ctx.Done():
 		return false
 	}
-}
-
-// readSlots bounds the concurrent reads of one kind, so that they leave cores to consensus.
-type readSlots struct{ semaphore *fairSemaphore }
-
-// acquire waits for the caller's budget and turn. release charges the caller for the time.
-func (s readSlots) acquire(ctx context.Context) (release func(), ok bool) {
-	caller := getCall(ctx)
-	if ctx.Err() != nil || caller.reader != nil && !caller.reader.waitForBalance(ctx) {
-		return nil, false
-	}
-	ctx, cancel := context.WithTimeout(ctx, slotTimeout)
-	defer cancel()
-	if s.semaphore.acquire(ctx, caller.getOwner(), 0) != nil {
-		return nil, false
-	}
-	startedAt := time.Now()
-	return func() {
-		s.semaphore.release()
-		caller.chargeTime(time.Since(startedAt))
-	}, true
 }

@@ -145,7 +145,7 @@ func TestReadSlotsAreFairAndChargeForTime(t *testing.T) {
 		const readTime = 50 * time.Millisecond
 		server, listener, slots := &Server{accounts: newAccountTable()}, newTestListener(), readSlots{newFairSemaphore(1)}
 		read := func(principal string) bool {
-			release, ok := slots.acquire(newReadCall(t, server, listener, principal).ctx)
+			_, release, ok := slots.acquire(newReadCall(t, server, listener, principal).ctx)
 			if ok {
 				time.Sleep(readTime)
 				release()

@@ -26,7 +26,7 @@ func (s service) ListPending(ctx context.Context, message *bulwarkv1.ListPending
 // findPendingPage returns the indexes of a page and of the entry after it. It
 // holds a slot, because finding whether the caller can review may evaluate the policy.
 func (s *Server) findPendingPage(ctx context.Context, caller reader, message *bulwarkv1.ListPendingRequest) (indexes []uint64, ok bool) {
-	release, hasSlot := s.readSlots.acquire(ctx)
+	_, release, hasSlot := s.readSlots.acquire(ctx)
 	if !hasSlot {
 		return nil, false
 	}

@@ -21,6 +21,8 @@ type ticket struct {
 	key        certificate.RequestKey
 	idTime     certificate.Timestamp
 	receivedAt time.Time
+	// inactiveSubmission is nil unless the signer is suspended or revoked.
+	inactiveSubmission *inactiveSubmission
 }
 
 // outcome ends a ticket: with the entry at index unless another field is set.

@@ -46,6 +46,9 @@ func (s *Server) resolveOutcome(ctx context.Context, o outcome) (*certificate.Ce
 		}
 		o.certificate, o.refusal = nil, overloadedRefusal
 	}
+	if o.refusal == nil {
+		o.refusal = o.inactiveSubmission.checkEntry(o.certificate)
+	}
 	if o.refusal != nil {
 		return nil, s.countRefusal(o.refusal)
 	}
@@ -87,13 +90,13 @@ func (s *Server) proveLatest(ctx context.Context, key certificate.RequestKey, id
 }
 
 func (s *Server) proveCommitted(ctx context.Context, key certificate.RequestKey, idTime certificate.Timestamp) (*certificate.Certificate, *bulwarkv1.Refusal) {
-	release, hasSlot := s.readSlots.acquire(ctx)
+	ctx, release, hasSlot := s.readSlots.acquire(ctx)
 	if !hasSlot {
 		return nil, overloadedRefusal
 	}
 	defer release()
 	notCurrent := s.checkCurrent() // first, because the member may catch up during the lookup
-	indexes, err := s.config.Store.Lookup(key, idTime)
+	indexes, err := s.getStore(ctx).Lookup(key, idTime)
 	if err != nil {
 		return nil, s.convertStoreError(err)
 	}
@@ -109,7 +112,7 @@ func (s *Server) proveCommitted(ctx context.Context, key certificate.RequestKey,
 
 // proveEntry returns the certificate of the entry at index, without transitions.
 func (s *Server) proveEntry(ctx context.Context, index uint64) (*certificate.Certificate, *bulwarkv1.Refusal) {
-	proved, err := s.config.Store.Prove(index)
+	proved, err := s.getStore(ctx).Prove(index)
 	if err == nil && !isAcceptable(&proved.Header) {
 		nextCommit := s.waiters.watchNextCommit()
 		if tip := s.config.Store.Tip(); !isAcceptable(&tip.Header) {
@@ -119,7 +122,7 @@ func (s *Server) proveEntry(ctx context.Context, index uint64) (*certificate.Cer
 			case <-ctx.Done():
 			}
 		}
-		proved, err = s.config.Store.Prove(index)
+		proved, err = s.getStore(ctx).Prove(index)
 	}
 	switch {
 	case err != nil:
@@ -145,6 +148,8 @@ func (s *Server) convertStoreError(err error) *bulwarkv1.Refusal {
 	switch {
 	case errors.Is(err, logstore.ErrOutOfRange):
 		return cmp.Or(s.checkCurrent(), notFoundRefusal)
+	case errors.Is(err, errNoSlot):
+		return overloadedRefusal
 	case logstore.IsMissing(err):
 		return bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_NOT_READY, "member %d lacks this part of the log; try another member", s.config.Self)
 	}
@@ -164,9 +169,9 @@ func (s *Server) checkVoting() *bulwarkv1.Refusal {
 
 // checkCurrent is checkVoting for answers that no certificate proves, which a
 // member that is cut off from the quorum could get wrong. So could one that is
-// committing old blocks after a pause, which only the tip's time shows.
+// committing old blocks after a pause, which only the tip shows.
 func (s *Server) checkCurrent() *bulwarkv1.Refusal {
-	if !s.waiters.hasRecentCommit() || time.Since(s.config.Store.Tip().Header.Time.Time()) >= maxCommitAge {
+	if !s.waiters.hasRecentCommit() || !s.isTipRecent() {
 		return bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_NOT_READY, "member %d has no block of the last %s; try another member", s.config.Self, maxCommitAge)
 	}
 	return s.checkVoting()

@@ -58,7 +58,7 @@ func (s *Server) waitForDecision(ctx context.Context, request *certificate.Reque
 	defer watcher.outbox.close()
 	s.waiters.add(watcher) // the first waiter of an outbox is never refused
 	// The decision may have come before the watcher was added.
-	indexes, err := s.config.Store.Lookup(watcher.key, request.ID.Time())
+	indexes, err := s.getStore(ctx).Lookup(watcher.key, request.ID.Time())
 	if err != nil || len(indexes) > 1 {
 		return nil // the caller repeats the lookup, and reports its error
 	}
@@ -80,7 +80,7 @@ func (s *Server) parseProved(proved *certificate.Certificate) (*certificate.Entr
 
 // proveOld is proveEntry for an entry that is probably on disk.
 func (s *Server) proveOld(ctx context.Context, index uint64) (*certificate.Certificate, error) {
-	release, hasSlot := s.readSlots.acquire(ctx)
+	ctx, release, hasSlot := s.readSlots.acquire(ctx)
 	if !hasSlot {
 		return nil, s.reportRefusal(overloadedRefusal)
 	}
@@ -135,7 +135,7 @@ func (s service) GetStatus(ctx context.Context, _ *bulwarkv1.GetStatusRequest) (
 		Height:             status.Height,
 		LogSize:            status.LogSize,
 		BlockTimeUs:        int64(status.BlockTime),
-		ClockTimeUs:        time.Now().UnixMicro(),
+		ClockTimeUs:        int64(s.config.Backend.GetTimes().Steady),
 		ViewChangeCount:    status.ViewChangeCount,
 		EvidenceCount:      status.EvidenceCount,
 		LivePeerCount:      uint32(status.LivePeerCount),
@@ -199,7 +199,7 @@ func (s service) DryRun(ctx context.Context, message *bulwarkv1.DryRunRequest) (
 	if request.Principal != caller.Name {
 		return nil, s.refuse(bulwarkv1.Reason_REASON_PERMISSION_DENIED, "%s cannot evaluate a request of %s", caller.Name, request.Principal)
 	}
-	release, hasSlot := s.readSlots.acquire(ctx)
+	_, release, hasSlot := s.readSlots.acquire(ctx)
 	if !hasSlot {
 		return nil, s.reportRefusal(overloadedRefusal)
 	}

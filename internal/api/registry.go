@@ -53,7 +53,7 @@ func readRegistryPage[T any, M proto.Message](ctx context.Context, s service, re
 	if !caller.HasRole(certificate.RoleAdministrator) && !caller.HasRole(certificate.RoleAuditor) {
 		return nil, "", s.refuse(bulwarkv1.Reason_REASON_PERMISSION_DENIED, "listing principals or resources needs the role %s or %s", certificate.RoleAdministrator, certificate.RoleAuditor)
 	}
-	release, hasSlot := s.readSlots.acquire(ctx)
+	_, release, hasSlot := s.readSlots.acquire(ctx)
 	if !hasSlot {
 		return nil, "", s.reportRefusal(overloadedRefusal)
 	}

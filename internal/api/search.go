@@ -34,7 +34,7 @@ func (s service) Search(ctx context.Context, message *bulwarkv1.SearchRequest) (
 		return nil, s.refuse(bulwarkv1.Reason_REASON_MALFORMED, "search has %d terms, the limit is %d", count, describe.MaxTermCount)
 	}
 	terms := describe.FoldTerms(message.GetTerms())
-	indexes, nextIndex, refusal := s.scanLog(ctx, message, func(index uint64, entry *certificate.Entry) bool {
+	indexes, nextIndex, refusal := s.scanLog(ctx, message, func(ctx context.Context, index uint64, entry *certificate.Entry) bool {
 		if entry.Request == nil || (entry.Request.IsFleet() || entry.Request.IsFleetUse()) && !message.GetIncludesFleets() {
 			return false
 		}
@@ -51,7 +51,7 @@ func (s *Server) matchesSearch(ctx context.Context, caller reader, index uint64,
 	if kind := entry.Request.Kind; len(terms) == 0 || includesCandidates && (kind == certificate.RequestGovernance || kind == certificate.RequestEvidence) {
 		return true
 	}
-	cited, err := s.findCitedRequest(caller, entry.Request)
+	cited, err := s.findCitedRequest(ctx, caller, entry.Request)
 	if includesCandidates && (err != nil || cited != nil && cited.Kind == certificate.RequestGovernance) {
 		return true
 	}
@@ -69,15 +69,15 @@ func (s *Server) matchesSearch(ctx context.Context, caller reader, index uint64,
 
 // findCitedRequest returns the request that citation cites, if that needs a lookup
 // and the caller may read it. A match would otherwise reveal its resource.
-func (s *Server) findCitedRequest(caller reader, citation *certificate.Request) (*certificate.Request, error) {
+func (s *Server) findCitedRequest(ctx context.Context, caller reader, citation *certificate.Request) (*certificate.Request, error) {
 	if !describe.NeedsLookup(citation) {
 		return nil, nil
 	}
-	indexes, err := s.config.Store.Lookup(citation.Target.Key(), citation.Target.ID.Time())
+	indexes, err := s.getStore(ctx).Lookup(citation.Target.Key(), citation.Target.ID.Time())
 	if err != nil || len(indexes) == 0 {
 		return nil, err
 	}
-	entries, err := s.config.Store.ReadEntries(slices.Max(indexes), slices.Max(indexes)+1)
+	entries, err := s.getStore(ctx).ReadEntries(slices.Max(indexes), slices.Max(indexes)+1)
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +85,7 @@ func (s *Server) findCitedRequest(caller reader, citation *certificate.Request) 
 	if err != nil {
 		return nil, err
 	}
-	if isReadable, err := s.mayReadEntry(caller, cited); !isReadable {
+	if isReadable, err := s.mayReadEntry(ctx, caller, cited); !isReadable {
 		return nil, err
 	}
 	return cited.Request, nil
@@ -104,27 +104,27 @@ func (s *Server) findUse(ctx context.Context, caller reader, index uint64, appro
 	if err != nil {
 		return laterUses
 	}
-	if status.IsExpired = !time.Now().Before(approval.ExpiresAt().Time()); status.IsOpen() && findBlockingReason(caller, approval, index) != 0 {
+	if status.IsExpired = s.config.Backend.GetTimes().Council >= approval.ExpiresAt(); status.IsOpen() && findBlockingReason(caller, approval, index) != 0 {
 		return fmt.Sprintln(status.GetUse(), describe.StatusBlocked)
 	}
 	return string(status.GetUse())
 }
 
 // findScanRange returns the entries [first, end) that message selects.
-func (s *Server) findScanRange(message *bulwarkv1.SearchRequest) (first, end uint64, _ error) {
+func (s *Server) findScanRange(ctx context.Context, message *bulwarkv1.SearchRequest) (first, end uint64, _ error) {
 	end = s.config.Store.Tip().Header.LogSize
 	if message.GetEndIndex() != 0 {
 		end = min(end, message.GetEndIndex())
 	}
 	if endTime := message.GetEndTimeUs(); endTime > 0 {
-		position, err := s.config.Store.FindPosition(certificate.Timestamp(endTime))
+		position, err := s.getStore(ctx).FindPosition(certificate.Timestamp(endTime))
 		if err != nil {
 			return 0, 0, err
 		}
 		end = min(end, position.LogSize)
 	}
 	if startTime := message.GetStartTimeUs(); startTime > 0 {
-		position, err := s.config.Store.FindPosition(certificate.Timestamp(startTime))
+		position, err := s.getStore(ctx).FindPosition(certificate.Timestamp(startTime))
 		return min(position.LogSize, end), end, err
 	}
 	return 0, end, nil
@@ -132,26 +132,26 @@ func (s *Server) findScanRange(message *bulwarkv1.SearchRequest) (first, end uin
 
 // scanLog returns the indexes of matching entries in descending order, and the
 // end index that continues the scan, or 0.
-func (s *Server) scanLog(ctx context.Context, message *bulwarkv1.SearchRequest, isMatch func(uint64, *certificate.Entry) bool) (indexes []uint64, nextIndex uint64, _ *bulwarkv1.Refusal) {
-	release, hasSlot := s.scanSlots.acquire(ctx)
+func (s *Server) scanLog(ctx context.Context, message *bulwarkv1.SearchRequest, isMatch func(context.Context, uint64, *certificate.Entry) bool) (indexes []uint64, nextIndex uint64, _ *bulwarkv1.Refusal) {
+	ctx, release, hasSlot := s.scanSlots.acquire(ctx)
 	if !hasSlot {
 		return nil, 0, overloadedRefusal
 	}
 	defer release()
-	first, end, err := s.findScanRange(message)
+	first, end, err := s.findScanRange(ctx, message)
 	if err != nil {
 		return nil, 0, s.convertStoreError(err)
 	}
 	startedAt, isDone := time.Now(), false
 	for limit := end - min(end-first, maxScanLength); end > limit && !isDone; {
 		start := max(limit, (end-1)/scanStep*scanStep)
-		entries, err := s.config.Store.ReadEntries(start, end)
+		entries, err := s.getStore(ctx).ReadEntries(start, end)
 		if err != nil {
 			return nil, 0, s.convertStoreError(err)
 		}
 		for _, encoded := range slices.Backward(entries) {
 			end--
-			if entry, err := certificate.ParseEntry(encoded); err == nil && isMatch(end, entry) {
+			if entry, err := certificate.ParseEntry(encoded); err == nil && isMatch(ctx, end, entry) {
 				indexes = append(indexes, end)
 			}
 			if isDone = len(indexes) == maxPageLength || time.Since(startedAt) > maxScanDuration; isDone {

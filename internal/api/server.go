@@ -21,7 +21,6 @@ import (
 	"connectrpc.com/connect"
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/auth"
@@ -52,6 +51,8 @@ type Backend interface {
 	ListPublicKeys() []certificate.PublicKey
 	// GetVotedHeight returns the height up to which the member's votes may be in a certificate.
 	GetVotedHeight() uint64
+	// GetTimes is the source of every time that is compared with a timestamp.
+	GetTimes() replica.Times
 }
 
 // Config holds what a Server needs. The fields from Logger on are optional.
@@ -82,15 +83,17 @@ type Server struct {
 
 	authenticator *batchAuthenticator
 	waiters       *waiterTable
+	votes         voteHistory
 	// tokens holds the verified read tokens of active keys, by header value.
 	tokens       *lru.Cache[string, *auth.Token]
 	accounts     accountTable
 	remoteBudget *fairBudget
 
 	readSlots, scanSlots readSlots
+	archiveSlots         *fairSemaphore
 	lookupSlots          semaphore
 	unknownSignerSlots   semaphore
-	suspendedLimiter     *rate.Limiter
+	suspendedLimiter     *denialLimiter
 	handlers             sync.RWMutex
 }
 
@@ -108,13 +111,14 @@ func NewServer(config Config) (*Server, error) {
 		config: config, keyring: keyring, mux: http.NewServeMux(), metrics: newMetrics(config.Registerer),
 		authenticator:      newBatchAuthenticator(config.Machine.Authenticate, workerCount),
 		waiters:            newWaiterTable(),
-		suspendedLimiter:   rate.NewLimiter(suspendedPerSecond, suspendedBurst),
+		suspendedLimiter:   newDenialLimiter(),
 		tokens:             newCache[*auth.Token](maxCachedTokenCount),
 		accounts:           newAccountTable(),
 		remoteBudget:       newFairBudget(remoteRate, 4*turnCost),
 		lookupSlots:        make(semaphore, maxLookupCount),
 		unknownSignerSlots: make(semaphore, maxLookupCount),
 		readSlots:          readSlots{newFairSemaphore(workerCount)},
+		archiveSlots:       newFairSemaphore(maxArchiveReadCount),
 		scanSlots:          readSlots{newFairSemaphore(1)},
 	}
 	// Signatures and hashes do not compress, and decompression could amplify a request.
@@ -165,6 +169,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		},
 	}
 	var background sync.WaitGroup
+	background.Go(func() { s.votes.runSampler(ctx, s.config.Backend) })
 	background.Go(func() {
 		s.waiters.runSweeper(ctx)
 		_ = server.Close() // its only errors come from closing the listener

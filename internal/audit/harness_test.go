@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"context"
 	"crypto/ed25519"
 	"fmt"
 	"net/http"
@@ -137,6 +138,7 @@ func (l *testLog) newHandler() http.Handler {
 			defer l.mutex.Unlock()
 			return l.note
 		},
+		GetAuditorName: func(context.Context) string { return "auditor" },
 		RequireAuditor: func(next http.Handler) http.Handler {
 			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				if r.Header.Get("Authorization") == "engineer" {

@@ -2,6 +2,7 @@ package member
 
 import (
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/api"
 	"github.com/bulwark-council/bulwark/internal/api/checkpoint"
 	"github.com/bulwark-council/bulwark/internal/api/logserver"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
@@ -29,6 +30,6 @@ func (m *member) signCheckpoint(header *certificate.Header, membership *certific
 
 func (m *member) registerAuditRoutes() {
 	m.server.Handle(logstore.RoutePrefix, logserver.NewHandler(logserver.Config{
-		Store: m.ledger.Store, LatestNote: m.checkpoints.LatestNote, RequireAuditor: m.server.RequireAuditor,
+		Store: m.ledger.Store, LatestNote: m.checkpoints.LatestNote, RequireAuditor: m.server.RequireAuditor, GetAuditorName: api.GetReaderName,
 	}))
 }

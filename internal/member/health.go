@@ -13,6 +13,9 @@ func (m *member) GetHealth() replica.Health {
 	return m.status.Load().AssessHealth(time.Since(m.startedAt))
 }
 
+// GetTimes implements api.Backend.
+func (m *member) GetTimes() replica.Times { return m.status.Load().GetTimes(m.readClock()) }
+
 // startHealthLog logs each new reason why the member is not ready. It runs beside the consensus loop, which may be blocked.
 func (m *member) startHealthLog() {
 	previous := m.GetHealth()

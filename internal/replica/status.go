@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/consensus/clock"
 	"github.com/bulwark-council/bulwark/internal/pacemaker"
 	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/wire"
@@ -49,6 +50,7 @@ type Status struct {
 	ClockStep time.Duration
 
 	signals healthSignals
+	clock   clock.Clock
 }
 
 // Leader returns the leader of the current view.
@@ -68,7 +70,7 @@ func (r *Replica) Status() Status {
 		Height:     tip.Height, LogSize: tip.LogSize, BlockTime: tip.Time,
 		ViewChangeCount: r.installedViewCount, CanStop: r.canStop(),
 		LivePeerCount: r.countLivePeers(), UnorderedCount: r.pool.Len(),
-		QuorumDelay: r.peers.Measurements().PeakDelay, ClockStep: r.clock.UnconfirmedStep(r.reading),
+		QuorumDelay: r.peers.Measurements().PeakDelay, ClockStep: r.clock.UnconfirmedStep(r.reading), clock: r.clock,
 		signals: healthSignals{
 			reportedAt: r.now, writingSince: r.peers.GetWriteStart(), blockAge: r.getCouncilTime().Sub(tip.Time),
 			isIsolated: len(membership.Members())-1-len(reachable) >= membership.QuorumSize(), hasViewCommitted: r.core.HasViewCommitted(),

@@ -3,8 +3,8 @@
 package logserver
 
 import (
+	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"strconv"
 	"time"
@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// maxStreamCount bounds the frame streams of one member, and so their buffers.
-	maxStreamCount = 128
 	// writeTimeout ends a response whose reader has stalled.
 	writeTimeout = 30 * time.Second
 
@@ -30,19 +28,21 @@ type Config struct {
 	LatestNote func() []byte
 	// RequireAuditor wraps a handler that only auditors may call.
 	RequireAuditor func(http.Handler) http.Handler
+	// GetAuditorName returns the caller that RequireAuditor has admitted.
+	GetAuditorName func(context.Context) string
 }
 
 type server struct {
 	Config
 	// Anonymous readers of hashes cannot use up the auditors' bandwidth.
 	publicThrottle, auditorThrottle *throttle
-	streams                         chan struct{}
+	streams                         *streamTable
 }
 
 // NewHandler returns the handler of every path under logstore.RoutePrefix.
 func NewHandler(config Config) http.Handler {
 	getLogSize := func() uint64 { return config.Store.Tip().Header.LogSize }
-	s := &server{config, newThrottle(getLogSize), newThrottle(getLogSize), make(chan struct{}, maxStreamCount)}
+	s := &server{config, newThrottle(getLogSize), newThrottle(getLogSize), &streamTable{counts: map[string]int{}}}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+logstore.RoutePrefix+"checkpoint", s.serveCheckpoint)
 	mux.HandleFunc("GET "+logstore.RoutePrefix+"tip", s.serveTip)
@@ -84,7 +84,7 @@ func (s *server) serveHashTile(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	start := uint64(tile.N) * logstore.TileWidth
-	hashes, err := s.Store.ReadHashes(tile.L*logstore.TileHeight, start, start+uint64(tile.W))
+	hashes, err := s.Store.NewReader(r.Context(), nil).ReadHashes(tile.L*logstore.TileHeight, start, start+uint64(tile.W))
 	if err != nil {
 		writeStoreError(w, err)
 		return
@@ -102,7 +102,7 @@ func (s *server) serveBundle(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	start := uint64(tile.N) * logstore.TileWidth
-	entries, err := s.Store.ReadEntries(start, start+uint64(tile.W))
+	entries, err := s.Store.NewReader(r.Context(), nil).ReadEntries(start, start+uint64(tile.W))
 	if err != nil {
 		writeStoreError(w, err)
 		return
@@ -120,13 +120,12 @@ func (s *server) serveFrames(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "first and last must be heights with first <= last", http.StatusBadRequest)
 		return
 	}
-	select {
-	case s.streams <- struct{}{}:
-		defer func() { <-s.streams }()
-	default:
-		writeRetryLater(w, http.StatusTooManyRequests, fmt.Sprintf("this member already serves %d streams", maxStreamCount))
+	auditor := s.GetAuditorName(r.Context())
+	if !s.streams.tryAcquire(auditor) {
+		writeRetryLater(w, http.StatusTooManyRequests, "this auditor already has its share of the member's streams")
 		return
 	}
+	defer s.streams.release(auditor)
 	if !admitRequest(w, r, s.auditorThrottle, storedTileCost) {
 		return
 	}
@@ -161,7 +160,7 @@ func admitRequest(w http.ResponseWriter, r *http.Request, limit *throttle, cost 
 
 func writeStoreError(w http.ResponseWriter, err error) {
 	switch {
-	case errors.Is(err, logstore.ErrOutOfRange), errors.Is(err, logstore.ErrUnavailable):
+	case errors.Is(err, logstore.ErrOutOfRange), errors.Is(err, logstore.ErrUnavailable) && !errors.Is(err, logstore.ErrArchiveFailed):
 		http.Error(w, "this member does not hold that part of the log", http.StatusNotFound)
 	default: // The store has logged the cause, which may name local paths.
 		writeRetryLater(w, http.StatusServiceUnavailable, "this member cannot read that part of its log")

@@ -1,7 +1,6 @@
 package logstore
 
 import (
-	"context"
 	"encoding/binary"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -56,8 +55,8 @@ func (s *sealedIndex) findCitations(fingerprint uint32) (offsets []uint64, isInd
 // accepted reviews, cancellation, redemptions and revocation of the request
 // with key. It searches one segment's index or one frame, and returns where the
 // search ended. The error is ErrOutOfRange if the log has no entry at startIndex.
-func (s *Store) FindCitations(ctx context.Context, key certificate.RequestKey, startIndex uint64) (indexes []uint64, end Position, err error) {
-	reader := s.newCursor(ctx)
+func (r Reader) FindCitations(key certificate.RequestKey, startIndex uint64) (indexes []uint64, end Position, err error) {
+	reader := r.newCursor()
 	defer reader.close()
 	candidates, end, err := reader.findCitationCandidates(newIndexTarget(startIndex), computeCitationFingerprint(key))
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 type cursor struct {
 	store *Store
 	ctx   context.Context
+	gate  ArchiveGate
 
 	segment   *Segment
 	file      disk.File
@@ -112,7 +113,14 @@ func (c *cursor) readEncoded(location frameLocation) ([]byte, error) {
 		return nil, fmt.Errorf("height %d is evicted and no archive is configured: %w", height, ErrUnavailable)
 	}
 	archive := c.store.archive.Load()
-	data, err := c.evicted.readFrame(c.ctx, archive, height, c.segment.End.BlockCount-1)
+	var data []byte
+	var err error
+	fetch := func() { data, err = c.evicted.readFrame(c.ctx, archive, height, c.segment.End.BlockCount-1) }
+	if c.gate == nil {
+		fetch()
+	} else if err := c.gate(fetch); err != nil {
+		return nil, err
+	}
 	if err == nil {
 		err = verifyExpectedFrame(data, location.frameRecord, archive.verifyQC)
 	}
@@ -120,7 +128,7 @@ func (c *cursor) readEncoded(location frameLocation) ([]byte, error) {
 		c.store.ReportDamagedCopy(c.segment.SegmentRange, height, err)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w: read height %d from the archive: %w", ErrUnavailable, height, err)
+		return nil, fmt.Errorf("%w: read height %d from the archive: %w", ErrArchiveFailed, height, err)
 	}
 	c.evicted.nextHeight = location.end.BlockCount
 	return data, nil

@@ -1,7 +1,6 @@
 package logstore
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 
@@ -20,8 +19,8 @@ func computeFingerprint(key certificate.RequestKey) uint32 {
 // pending entry and then its decision. idTime is the time in the request's ID.
 // It limits the search to the segments within certificate.RequestWindow of it,
 // and for a pending request to those up to its decision.
-func (s *Store) Lookup(key certificate.RequestKey, idTime certificate.Timestamp) ([]uint64, error) {
-	reader := s.newCursor(context.Background())
+func (r Reader) Lookup(key certificate.RequestKey, idTime certificate.Timestamp) ([]uint64, error) {
+	reader := r.newCursor()
 	defer reader.close()
 	var indexes []uint64
 	fingerprint, lastTime := computeFingerprint(key), idTime.Add(certificate.RequestWindow)

@@ -1,7 +1,6 @@
 package logstore
 
 import (
-	"context"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -22,9 +21,9 @@ type tree struct {
 	frame *Frame
 }
 
-func (s *Store) newTree() *tree {
-	current := s.view.Load()
-	return &tree{cursor: s.newCursor(context.Background()), view: current, frame: current.open}
+func (r Reader) newTree() *tree {
+	current := r.store.view.Load()
+	return &tree{cursor: r.newCursor(), view: current, frame: current.open}
 }
 
 func (t *tree) selectFrame(index uint64) error {
@@ -99,8 +98,8 @@ func (t *tree) proveInclusion(index, logSize uint64) ([]Hash, error) {
 // Prove returns the certificate of the entry at index, under the tip. It has
 // no Transitions, and a zero QC while the tip is genesis. The caller must not
 // modify its entry or QC.
-func (s *Store) Prove(index uint64) (*certificate.Certificate, error) {
-	t := s.newTree()
+func (r Reader) Prove(index uint64) (*certificate.Certificate, error) {
+	t := r.newTree()
 	defer t.close()
 	tip := t.view.getTip()
 	proof, err := t.proveInclusion(index, tip.Header.LogSize)
@@ -112,8 +111,8 @@ func (s *Store) Prove(index uint64) (*certificate.Certificate, error) {
 
 // ReadHashes returns the nodes [start, end) of a tree level, at most 65,536 of
 // them. Level 0 holds the leaf hashes, and tile level L is tree level 8L.
-func (s *Store) ReadHashes(level int, start, end uint64) ([]Hash, error) {
-	t := s.newTree()
+func (r Reader) ReadHashes(level int, start, end uint64) ([]Hash, error) {
+	t := r.newTree()
 	defer t.close()
 	if level < 0 || start > end || end-start > maxHashCount || end > t.view.open.Last.LogSize>>level {
 		return nil, fmt.Errorf("nodes [%d, %d) of level %d: %w", start, end, level, ErrOutOfRange)

@@ -145,11 +145,11 @@ func (c *cursor) readBlocks(height uint64) ([]*certificate.Block, error) {
 
 // ReadEntries returns the entries [start, end), at most 65,536 of them. The
 // caller must not modify them.
-func (s *Store) ReadEntries(start, end uint64) ([][]byte, error) {
-	if start > end || end-start > maxReadEntryCount || end > s.view.Load().open.Last.LogSize {
+func (r Reader) ReadEntries(start, end uint64) ([][]byte, error) {
+	if start > end || end-start > maxReadEntryCount || end > r.store.view.Load().open.Last.LogSize {
 		return nil, fmt.Errorf("entries [%d, %d): %w", start, end, ErrOutOfRange)
 	}
-	reader := s.newCursor(context.Background())
+	reader := r.newCursor()
 	defer reader.close()
 	entries := make([][]byte, 0, end-start)
 	for index := start; index < end; {
@@ -175,12 +175,14 @@ func (s *Store) FindHeight(index uint64) (uint64, error) {
 
 // FindPosition returns the position before the first block at or after
 // timestamp, or the end of the log if there is none.
-func (s *Store) FindPosition(timestamp certificate.Timestamp) (Position, error) {
-	block, end := newTimeTarget(timestamp), s.view.Load().open.End()
+func (r Reader) FindPosition(timestamp certificate.Timestamp) (Position, error) {
+	block, end := newTimeTarget(timestamp), r.store.view.Load().open.End()
 	if !block.isBefore(end) {
 		return end, nil
 	}
-	frame, err := s.loadFrame(block)
+	reader := r.newCursor()
+	defer reader.close()
+	frame, err := reader.loadFrame(block)
 	if err != nil {
 		return Position{}, err
 	}

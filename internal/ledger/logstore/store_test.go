@@ -72,7 +72,7 @@ func TestHashesAndProofsMatchPackageTlog(t *testing.T) {
 		}
 		for range 1000 {
 			logSize := 1 + f.random.Uint64N(f.Tip.LogSize)>>f.random.IntN(8)
-			index, tree := f.random.Uint64N(logSize), store.newTree()
+			index, tree := f.random.Uint64N(logSize), store.newBackgroundReader().newTree()
 			proof, err := tree.proveInclusion(index, logSize)
 			tree.close()
 			require.NoError(t, err)

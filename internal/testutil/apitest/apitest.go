@@ -63,15 +63,21 @@ type Council struct {
 	Capacity atomic.Int64
 	// ExtraCommitDelay is a time.Duration that is added to the latency of each submission.
 	ExtraCommitDelay atomic.Int64
+	// ClockStep is a time.Duration by which the wall clock has stepped ahead of the members' council time.
+	ClockStep atomic.Int64
+	// LeaderClockLag is a time.Duration by which block times are behind the council time.
+	LeaderClockLag atomic.Int64
 	// Leader is the ID of the member that headers name as their proposer.
 	Leader atomic.Int32
 	// ConnectionCount counts the connections that clients have opened.
 	ConnectionCount atomic.Int64
 
-	t     testing.TB
-	ctx   context.Context
-	group sync.WaitGroup
-	store *logstore.Store
+	t      testing.TB
+	ctx    context.Context
+	group  sync.WaitGroup
+	store  *logstore.Store
+	disk   *memdisk.Disk
+	layout logstore.Layout
 	// firstHeader is the encoded certified header of the first block.
 	firstHeader []byte
 	latest      atomic.Pointer[certificate.Council]
@@ -92,17 +98,28 @@ type queuedInput struct {
 // Run calls test with a council under a simulated clock.
 func Run(t *testing.T, memberCount int, test func(*testing.T, *Council)) {
 	t.Helper()
+	RunWithLayout(t, memberCount, logstore.DefaultLayout, test)
+}
+
+// RunWithLayout is Run with the given sizes of the log's frames and segments.
+func RunWithLayout(t *testing.T, memberCount int, layout logstore.Layout, test func(*testing.T, *Council)) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(chaintest.GenesisTime.Time()))
-		test(t, Start(t, memberCount))
+		test(t, startCouncil(t, memberCount, layout))
 	})
 }
 
 // Start returns a council that runs until the test ends.
 func Start(t testing.TB, memberCount int) *Council {
 	t.Helper()
+	return startCouncil(t, memberCount, logstore.DefaultLayout)
+}
+
+func startCouncil(t testing.TB, memberCount int, layout logstore.Layout) *Council {
+	t.Helper()
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &Council{t: t, ctx: ctx}
+	c := &Council{t: t, ctx: ctx, disk: memdisk.New(0), layout: layout}
 	t.Cleanup(func() {
 		cancel()
 		c.group.Wait()
@@ -118,7 +135,7 @@ func Start(t testing.TB, memberCount int) *Council {
 	c.latest.Store(c.Pinned)
 	c.machine, err = state.New(c.Pinned, entries, state.Options{})
 	c.checkError(err)
-	c.store, err = logstore.Open(memdisk.New(0), "log", c.Pinned, entries, logstore.Options{})
+	c.store, err = logstore.Open(c.disk, "log", c.Pinned, entries, logstore.Options{Layout: layout})
 	c.checkError(err)
 	for _, member := range genesis.Membership.Members() {
 		c.Members = append(c.Members, c.startMember(member, c.machine))
@@ -267,7 +284,7 @@ func (c *Council) commitBlock() {
 		inputs = append(inputs, c.queue[0].input)
 	}
 	parent := c.chain.Tip
-	interval := max(time.Since(parent.Time.Time()), time.Microsecond)
+	interval := max(time.Since(parent.Time.Time())-time.Duration(c.ClockStep.Load()+c.LeaderClockLag.Load()), time.Microsecond)
 	if len(inputs) == 0 && !parent.Sealed && interval < time.Second {
 		return
 	}

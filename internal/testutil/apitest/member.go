@@ -116,6 +116,13 @@ func (m *Member) Status() replica.Status {
 	return status
 }
 
+// GetTimes implements api.Backend.
+func (m *Member) GetTimes() replica.Times {
+	wall := certificate.TimestampOf(time.Now())
+	steady := wall.Add(-time.Duration(m.council.ClockStep.Load()))
+	return replica.Times{Wall: wall, Steady: steady, Council: steady}
+}
+
 // GetHealth implements api.Backend.
 func (m *Member) GetHealth() replica.Health { return replica.Health{State: m.Status().State} }
 

@@ -1,0 +1,24 @@
+package replica
+
+import (
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/consensus/clock"
+)
+
+// Times holds one moment by each clock of a member.
+type Times struct {
+	Wall certificate.Timestamp
+	// Steady is Wall without the steps that no certified block has confirmed.
+	Steady certificate.Timestamp
+	// Council is the time by which the member votes. It is Steady unless the log is ahead.
+	Council certificate.Timestamp
+}
+
+// GetTimes returns the times at now, which may be long after s if the replica is blocked.
+func (s *Status) GetTimes(now clock.Reading) Times {
+	steady := now.Wall
+	if s.clock != (clock.Clock{}) { // the replica has started
+		steady = s.clock.CouncilTime(now)
+	}
+	return Times{Wall: now.Wall, Steady: steady, Council: clock.FollowLog(steady, s.BlockTime)}
+}
