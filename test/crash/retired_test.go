@@ -22,6 +22,8 @@ const (
 	victimID, faultyID = 2, 3
 	// exposureTime is how long the victim reaches only the faulty member.
 	exposureTime = 4 * time.Second
+	// partitionTime outlasts a confirmation of 5 s, which the last block can renew for 5 s.
+	partitionTime = 10 * time.Second
 )
 
 func (c *council) rotateKeys(ids ...certificate.MemberID) {
@@ -48,38 +50,74 @@ func (c *council) startForger() *council {
 	return forger
 }
 
-// exposeVictim runs the victim for exposureTime, in which forger answers for the faulty member and nobody else does.
-func (c *council) exposeVictim(forger *council) {
-	var route routeFunc = func(ctx context.Context, from certificate.MemberID, to certificate.Member) (net.Conn, error) {
-		switch {
-		case from == victimID && to.ID == faultyID:
-			return forger.network.dial(ctx, to.PeerAddress)
-		case from == victimID || to.ID == victimID:
-			return nil, os.ErrPermission
+// routeVictim has dialVictim open every connection from and to the victim.
+func (c *council) routeVictim(dialVictim routeFunc) {
+	c.route.Store(new(routeFunc(func(ctx context.Context, from certificate.MemberID, to certificate.Member) (net.Conn, error) {
+		if from == victimID || to.ID == victimID {
+			return dialVictim(ctx, from, to)
 		}
 		return c.network.dial(ctx, to.PeerAddress)
-	}
-	c.route.Store(&route)
+	})))
+}
+
+// isolateVictim leaves the victim running, without a connection. It first restarts it, to own its connections.
+func (c *council) isolateVictim() {
+	connected, disconnect := context.WithCancel(c.ctx)
+	defer disconnect()
+	c.stopMembers(victimID)
+	c.routeVictim(func(ctx context.Context, _ certificate.MemberID, to certificate.Member) (net.Conn, error) {
+		if connected.Err() != nil {
+			return nil, os.ErrPermission
+		}
+		conn, err := c.network.dial(ctx, to.PeerAddress)
+		if err == nil {
+			context.AfterFunc(connected, func() { _ = conn.Close() })
+		}
+		return conn, err
+	})
 	c.startMembers(victimID)
+	require.NoError(c.t, c.waitUntilVoting(allIDs...))
+}
+
+// exposeVictim runs the victim for exposureTime, in which forger answers for the faulty member and nobody else does. It then stops it.
+func (c *council) exposeVictim(forger *council) {
+	c.routeVictim(func(ctx context.Context, from certificate.MemberID, to certificate.Member) (net.Conn, error) {
+		if from != victimID || to.ID != faultyID {
+			return nil, os.ErrPermission
+		}
+		return forger.network.dial(ctx, to.PeerAddress)
+	})
+	if c.nodes[victimID].stop == nil {
+		c.startMembers(victimID)
+	}
 	time.Sleep(exposureTime)
 	forger.stopMembers(allIDs...)
+	c.stopMembers(victimID)
 	c.route.Store(nil)
 }
 
 func TestMemberThatMissedRotationAcceptsNothingFromOnePeer(t *testing.T) {
 	source := newTemplate(t)
-	for name, hasForgedTransition := range map[string]bool{"forged blocks": false, "forged transition": true} {
+	for name, test := range map[string]struct{ isRunning, hasForgedTransition bool }{
+		"forged blocks":                   {},
+		"forged transition":               {hasForgedTransition: true},
+		"forged blocks after a partition": {isRunning: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCouncil(t, source, 0)
-			c.stopMembers(victimID)
+			if test.isRunning {
+				c.isolateVictim()
+				time.Sleep(partitionTime)
+			} else {
+				c.stopMembers(victimID)
+			}
 			forger := c.startForger()
 			c.rotateKeys(0, 1, faultyID)
-			if require.NoError(t, forger.submitActions(3)); hasForgedTransition {
+			if require.NoError(t, forger.submitActions(3)); test.hasForgedTransition {
 				forger.rotateKeys(0)
 			}
 			c.exposeVictim(forger)
-			c.stopMembers(victimID)
 			local := c.openLedger(victimID)
 			if size, sequence := local.Store.Tip().Header.LogSize, local.Council().Membership().Sequence(); size >= forger.getCertifiedSize() || sequence != 0 {
 				t.Fatalf("the victim has %d entries and membership %d, expected fewer than the forger's %d and membership 0", size, sequence, forger.getCertifiedSize())

@@ -1,13 +1,13 @@
 // Package memberdir defines the directory from which one member runs:
 //
 //	config.json           member ID and listen addresses
-//	council.json          the pinned genesis
+//	council.json          the genesis, to which the member adds each membership change
 //	genesis-entries.json  the log entries to which the genesis commits
 //	keys/signing-N        OpenSSH Ed25519 key that signs votes and checkpoints
 //	keys/transport-N      OpenSSH Ed25519 key for TLS
 //	keys/initialized-ID   marks the keys as used for the council ID
 //	pid                   process ID, while the member runs
-//	data/                 all mutable state
+//	data/                 all other mutable state
 //
 // N counts key generations. A member loads every generation and uses the one
 // that the current membership names.
