@@ -111,6 +111,14 @@ func TestTwoSupportedSuccessorsAreAnError(t *testing.T) {
 	})
 }
 
+// The client receives what it would from a council that has never changed, so no protocol can pass this test.
+func TestAdversaryWithRetiredKeysAndEveryConnectionIsDetected(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		result := requestApproval(t, startLeakedCouncil(t, council, false).connectWithFaulty(t, 0, 1, 2, 3))
+		require.ExpectFailure(t, "superseded membership", certificate.NewVerifier(council.Latest()).Verify(result.Certificate))
+	})
+}
+
 // Member 1 is honest, but has been cut off since before the rotation.
 func TestStaleMemberDoesNotConfirmRetiredMembership(t *testing.T) {
 	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,7 +17,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
-// councilUpdateTimeout is short because a halted council cannot confirm its
+// councilUpdateTimeout is short because a council with fewer than f + 1 survivors cannot confirm its
 // membership, and must still be auditable.
 const councilUpdateTimeout = 3 * time.Second
 
@@ -29,10 +30,16 @@ func newAuditCommand() *cobra.Command {
 // newAuditReader completes config with a connection. signer is nil for public reads.
 func newAuditReader(command *cobra.Command, councilClient *client.Client, signer client.Signer, config audit.Config) *audit.Reader {
 	config.Council = councilClient.Council
+	var warnOnce sync.Once
 	config.UpdateCouncil = func(ctx context.Context) {
-		ctx, cancel := context.WithTimeout(ctx, councilUpdateTimeout)
+		updateCtx, cancel := context.WithTimeout(ctx, councilUpdateTimeout)
 		defer cancel()
-		_, _ = councilClient.UpdateCouncil(ctx) // a read that needs the update reports its absence
+		// The client refuses the reads if any member has shown that the membership is retired.
+		if council, err := councilClient.UpdateCouncil(updateCtx); err != nil && ctx.Err() == nil {
+			warnOnce.Do(func() {
+				printAuditWarning(command, fmt.Errorf("too few members confirm that membership %d is the latest; the result holds only if council.json is current", council.Membership().Sequence()))
+			})
+		}
 	}
 	config.Connect = func(id certificate.MemberID) (*http.Client, string, error) {
 		return councilClient.HTTPClient(signer, id)

@@ -44,6 +44,7 @@ func (c *confirmationCache) newClient(pinned *certificate.Council, options clien
 	}
 	if err != nil {
 		_ = os.Remove(c.path) // it may not exist
+		c.loaded = client.Confirmation{}
 	}
 	return councilClient
 }

@@ -2,10 +2,13 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
+	"github.com/bulwark-council/bulwark/internal/provision"
 )
 
 func newCouncilSuccessorCommand() *cobra.Command {
@@ -34,7 +37,7 @@ ID: every client must be given the new council.json, and none follows by itself.
 					return fmt.Errorf("%s may lack certified decisions, which the successor would undo; use another member, or pass --force if none has a later header", sourceDirectory)
 				}
 				flags.options.Predecessor, flags.options.Changes = report.Hash, local.Machine.Directory().ExportGenesis()
-				return nil
+				return checkKeysAreNew(local, descriptorPaths)
 			})
 			if err != nil {
 				return err
@@ -47,4 +50,28 @@ ID: every client must be given the new council.json, and none follows by itself.
 	command.Flags().BoolVar(&isForced, "force", false, "use --from even if its last blocks may be missing")
 	requireFlags(command, "from")
 	return command
+}
+
+// checkKeysAreNew refuses a descriptor with a key of any membership of predecessor. All of those are now retired, and may leak.
+func checkKeysAreNew(predecessor *ledger.Ledger, descriptorPaths []string) error {
+	members, err := provision.LoadDescriptors(descriptorPaths)
+	if err != nil {
+		return err
+	}
+	memberships := []*certificate.Membership{predecessor.Council().Genesis().Membership}
+	for _, transition := range predecessor.Council().Transitions() {
+		memberships = append(memberships, transition.Next)
+	}
+	for _, membership := range append(memberships, predecessor.Machine.Membership()) { // a locked block may install one more
+		for _, former := range membership.Members() {
+			formerKeys := []certificate.PublicKey{former.SigningKey, former.TransportKey}
+			for i, member := range members {
+				if slices.Contains(formerKeys, member.SigningKey) || slices.Contains(formerKeys, member.TransportKey) {
+					return fmt.Errorf("%s has a key of member %d in membership %d of the predecessor; create new keys with `bulwark member keygen`",
+						descriptorPaths[i], former.ID, membership.Sequence())
+				}
+			}
+		}
+	}
+	return nil
 }

@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+func TestCachedConfirmationSavesConnectionsUntilItExpires(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		path := filepath.Join(t.TempDir(), "bulwark", "cache")
+		checkRequest := func(description string, isCached bool) {
+			cache, previousCount := confirmationCache{path: path}, council.ConnectionCount.Load()
+			councilClient := cache.newClient(council.Pinned, client.Options{Site: apitest.HomeSite, Dial: council.Dial})
+			result := apitest.Submit(t, councilClient, "eng-0000", apitest.NewOpening(20), certificate.OutcomeApproved)
+			councilClient.Close()
+			cache.storeConfirmation(councilClient)
+			require.NoError(t, certificate.NewVerifier(council.Pinned).Verify(result.Certificate))
+			if count := council.ConnectionCount.Load() - previousCount; (count == 1) != isCached {
+				t.Errorf("%s: %d connections, expected only one: %t", description, count, isCached)
+			}
+			time.Sleep(time.Second)
+		}
+		council.RotateKeys()
+		checkRequest("no cache", false)
+		checkRequest("recent cache", true)
+		time.Sleep(client.ConfirmationLifetime)
+		checkRequest("expired cache", false)
+		require.NoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
+		checkRequest("damaged cache", false)
+		checkRequest("replaced cache", true)
+	})
+}
