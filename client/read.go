@@ -121,8 +121,18 @@ type Identity struct {
 // GetIdentity returns the principal that holds the signer's key, as f + 1
 // members report it.
 func (c *Client) GetIdentity(ctx context.Context, signer Signer) (Identity, error) {
+	return c.readIdentity(ctx, signer, &bulwarkv1.GetIdentityRequest{})
+}
+
+// GetKeyOwner is GetIdentity without the roles. It also works while the council is halted.
+func (c *Client) GetKeyOwner(ctx context.Context, signer Signer) (string, error) {
+	identity, err := c.readIdentity(ctx, signer, &bulwarkv1.GetIdentityRequest{OmitRoles: true})
+	return identity.Principal, err
+}
+
+func (c *Client) readIdentity(ctx context.Context, signer Signer, request *bulwarkv1.GetIdentityRequest) (Identity, error) {
 	return takeFirst(runRead(ctx, c, signer, queryPlan{needsAgreement: true}, func(ctx context.Context, e *endpoint) (Identity, claim, error) {
-		response, err := e.getService().GetIdentity(ctx, &bulwarkv1.GetIdentityRequest{})
+		response, err := e.getService().GetIdentity(ctx, request)
 		identity := Identity{response.GetPrincipal(), response.GetRoles()}
 		return identity, claim(fmt.Sprintf("%q", identity)), err
 	}))

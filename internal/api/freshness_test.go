@@ -68,3 +68,13 @@ func TestSlowLeaderClockBlocksNoReadAtSigners(t *testing.T) {
 		}
 	})
 }
+
+func TestMemberWithoutRecentBlockReportsKeyOwnerButNoRoles(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.IsHalted.Store(true)
+		time.Sleep(4 * time.Second)
+		_, err := f.connectReader("eng-0000").GetIdentity(apitest.NewContext(t), &bulwarkv1.GetIdentityRequest{})
+		require.Equal(t, "the refusal", getReason(err), bulwarkv1.Reason_REASON_NOT_READY)
+		require.Equal(t, "the owner", require.Value(f.client.GetKeyOwner(apitest.NewContext(t), engineer)), "eng-0000")
+	})
+}

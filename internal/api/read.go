@@ -163,8 +163,15 @@ func (s service) GetStatus(ctx context.Context, _ *bulwarkv1.GetStatusRequest) (
 	return response, nil
 }
 
-func (s service) GetIdentity(ctx context.Context, _ *bulwarkv1.GetIdentityRequest) (*bulwarkv1.GetIdentityResponse, error) {
-	caller, err := s.startRead(ctx, s.checkVoting)
+func (s service) GetIdentity(ctx context.Context, message *bulwarkv1.GetIdentityRequest) (*bulwarkv1.GetIdentityResponse, error) {
+	if message.GetOmitRoles() {
+		caller, err := s.startRead(ctx, s.checkVoting)
+		if err != nil {
+			return nil, err
+		}
+		return &bulwarkv1.GetIdentityResponse{Principal: caller.Name}, nil
+	}
+	caller, err := s.startCurrentRead(ctx)
 	if err != nil {
 		return nil, err
 	}

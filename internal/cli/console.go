@@ -34,7 +34,7 @@ func (s *session) serveConsole(address string) error {
 	// A refused key ends the command. An outage does not, since the page shows it.
 	ctx, cancel := s.newContextWithTimeout(hintTimeout)
 	defer cancel()
-	if _, err := s.client.GetIdentity(ctx, s.signer); err != nil && !errors.Is(err, client.ErrUnknownOutcome) {
+	if _, err := s.client.GetKeyOwner(ctx, s.signer); err != nil && !errors.Is(err, client.ErrUnknownOutcome) {
 		return s.explainError(err)
 	}
 	commandFlags, err := s.flags.listPortableFlags()

@@ -72,6 +72,5 @@ func (s *session) findPrincipal() (string, error) {
 func (s *session) fetchKeyOwner(timeout time.Duration) (string, error) {
 	ctx, cancel := s.newContextWithTimeout(timeout)
 	defer cancel()
-	identity, err := s.client.GetIdentity(ctx, client.NewSigner("", s.timedKey))
-	return identity.Principal, err
+	return s.client.GetKeyOwner(ctx, client.NewSigner("", s.timedKey))
 }

@@ -124,11 +124,13 @@ func (c *cursor) readEncoded(location frameLocation) ([]byte, error) {
 	if err == nil {
 		err = verifyExpectedFrame(data, location.frameRecord, archive.verifyQC)
 	}
+	sentinel := ErrArchiveFailed
 	if IsMissing(err) {
+		sentinel = ErrUnavailable
 		c.store.ReportDamagedCopy(c.segment.SegmentRange, height, err)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w: read height %d from the archive: %w", ErrArchiveFailed, height, err)
+		return nil, fmt.Errorf("%w: read height %d from the archive: %w", sentinel, height, err)
 	}
 	c.evicted.nextHeight = location.end.BlockCount
 	return data, nil

@@ -1611,7 +1611,9 @@ func (x *GetStatusResponse) GetPublicKeys() [][]byte {
 }
 
 type GetIdentityRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Asks only for the key's owner. That never changes, so a member without a recent block also answers.
+	OmitRoles     bool `protobuf:"varint,1,opt,name=omit_roles,json=omitRoles,proto3" json:"omit_roles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1644,6 +1646,13 @@ func (x *GetIdentityRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetIdentityRequest.ProtoReflect.Descriptor instead.
 func (*GetIdentityRequest) Descriptor() ([]byte, []int) {
 	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *GetIdentityRequest) GetOmitRoles() bool {
+	if x != nil {
+		return x.OmitRoles
+	}
+	return false
 }
 
 type GetIdentityResponse struct {
@@ -2905,8 +2914,10 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"publicKeys\x1a?\n" +
 	"\x11RoundTripsUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x14\n" +
-	"\x12GetIdentityRequest\"I\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"3\n" +
+	"\x12GetIdentityRequest\x12\x1d\n" +
+	"\n" +
+	"omit_roles\x18\x01 \x01(\bR\tomitRoles\"I\n" +
 	"\x13GetIdentityResponse\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x14\n" +
 	"\x05roles\x18\x02 \x03(\tR\x05roles\"^\n" +
