@@ -4,6 +4,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/crypto/cryptobyte"
+
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/wal"
@@ -19,7 +21,9 @@ type Salvaged struct {
 // SalvageStored returns the blocks and QCs of a WAL that is damaged, or that Open has replaced. It changes no file.
 func SalvageStored(fileSystem disk.FS, dataPath string) (salvaged Salvaged) {
 	for _, record := range wal.ReadIntactRecords(fileSystem, filepath.Join(dataPath, WALDirectory)) {
-		if state, stored, err := replayRecords([][]byte{record}); err == nil {
+		var state State
+		var stored Stored
+		if input := cryptobyte.String(record); readRecord(&input, &state, &stored) {
 			salvaged.Blocks = append(salvaged.Blocks, stored.Blocks...)
 			salvaged.CommitQCs, salvaged.Locks = append(salvaged.CommitQCs, stored.CommitQC), append(salvaged.Locks, state.Lock)
 		}
