@@ -14,6 +14,7 @@ import (
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
 )
@@ -72,7 +73,7 @@ func setHomeStreamHandler(council *apitest.Council, buildResponse func(*bulwarkv
 }
 
 func TestRefusalIsUnknownOutcomeWhileMemberHoldsCopy(t *testing.T) {
-	for _, cause := range []error{state.ErrUnknownPrincipal, state.ErrTooCostly} {
+	for _, cause := range []error{state.ErrUnknownPrincipal, state.ErrInactiveKey, state.ErrTooCostly} {
 		apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
 			setAllFaults(council, apitest.Fault{Refusal: cause})
 			council.Members[0].SetFault(apitest.Fault{ForwardInterval: 20 * time.Second})
@@ -86,6 +87,25 @@ func TestRefusalIsUnknownOutcomeWhileMemberHoldsCopy(t *testing.T) {
 			requireResult(t, certificate.OutcomeApproved)(c.Get(ctx, engineer, engineer.Principal(), unknown.ID))
 		})
 	}
+}
+
+func TestFaultyMemberCannotOrderRefusedRequest(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		c, ctx, signer := council.Connect(client.Options{}), apitest.NewContext(t), apitest.NewSigner("unregistered")
+		request := require.Value(c.Sign(signer, apitest.NewOpening(20)))
+		_, err := c.SubmitSigned(ctx, request)
+		if refusal, ok := errors.AsType[*client.RefusalError](err); !ok || refusal.ID != request.ID {
+			t.Fatalf("got %v, expected a refusal with the ID %s", err, request.ID)
+		}
+		key := require.Value(certificate.NewPrincipalKey(signer.Public()))
+		council.Govern(certificate.Change{Kind: certificate.ChangePutPrincipal, Name: signer.Principal(), Roles: []string{"engineer"}, Keys: []certificate.PrincipalKey{key}})
+		// A member that has kept the signed bytes submits them as any client would.
+		result, err := council.Connect(client.Options{}).SubmitSigned(ctx, request)
+		if err == nil && result.Entry.IsApproval() {
+			err = errors.New("the refused request was approved")
+		}
+		require.ExpectFailure(t, "the refused request was approved", err)
+	})
 }
 
 func TestStoppedMemberDoesNotPreventRefusal(t *testing.T) {

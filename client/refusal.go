@@ -15,10 +15,10 @@ const refusalTimeout = 5 * time.Second
 var errUnrefusedCopy = errors.New("a member that may hold the request has not refused it")
 
 // isReversibleRefusal reports whether the cause of refusal can end while a request with id can be
-// ordered: by the registration of its key, by a change of the policy, or by time.
+// ordered: by the registration or resumption of its key, by a change of the policy, or by time.
 func (c *Client) isReversibleRefusal(refusal *RefusalError, id certificate.RequestID) bool {
 	switch refusal.Reason {
-	case bulwarkv1.Reason_REASON_UNKNOWN_PRINCIPAL, bulwarkv1.Reason_REASON_TOO_LARGE:
+	case bulwarkv1.Reason_REASON_UNKNOWN_PRINCIPAL, bulwarkv1.Reason_REASON_REVOKED, bulwarkv1.Reason_REASON_TOO_LARGE:
 		return true
 	}
 	return refusal.Reason == bulwarkv1.Reason_REASON_EXPIRED && !c.hasExpired(id)

@@ -121,10 +121,11 @@ func (c *Client) runStream(ctx context.Context, s *stream) error {
 	}
 	defer func() { _, _ = rpc.CloseRequest(), rpc.CloseResponse() }() // the stream has already failed
 	// On io.EOF, Receive has the cause.
-	if err := rpc.Send(&bulwarkv1.SubmitStreamRequest{MembershipSequence: c.Council().Membership().Sequence()}); err != nil && !errors.Is(err, io.EOF) {
+	if err := rpc.Send(&bulwarkv1.SubmitStreamRequest{MembershipSequence: c.Council().Membership().Sequence()}); err == nil {
+		c.streams.Go(func() { c.runSender(ctx, s, rpc) })
+	} else if !errors.Is(err, io.EOF) {
 		return err
 	}
-	c.streams.Go(func() { c.runSender(ctx, s, rpc) })
 	for isFirst := true; ; isFirst = false {
 		message, err := rpc.Receive()
 		if err != nil {

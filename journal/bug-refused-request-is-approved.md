@@ -1,0 +1,10 @@
+# Honest members approved a request that the client had reported as refused
+
+Found by a model that tested the documented limits.
+
+- **Symptom.** One copy of a request from an unregistered key was delayed until after the registration. The command exited 1 without an ID, and the log had an approval.
+- **Cause.** The client took f + 1 refusals as final, although their cause could end while another member held a copy.
+- **Fix.** A call counts the copies that it wrote and that were not refused. For `UNKNOWN_PRINCIPAL`, `REVOKED`, `TOO_LARGE` and an ID from the future, `confirmRefusal` waits up to 5 s for that count to reach zero. Otherwise the outcome is unknown, with the refusal as the hint. A refusal also names the ID.
+- **Test.** `TestRefusalIsUnknownOutcomeWhileMemberHoldsCopy`; `TestStoppedMemberDoesNotPreventRefusal` covers a copy that was never sent.
+- **Cost.** If a member that got a copy hangs, these refusals become exit 4 after 5 s.
+- **Still open.** A faulty member can refuse a request, keep it, and submit it once the cause has ended, within 5 minutes of the ID's time. `TestFaultyMemberCannotOrderRefusedRequest` is an expected failure. A rule that refuses an ID older than its key's registration was considered and not built: it needs that time for every key in the state, and does not cover a fast clock, a future ID or a policy change.
