@@ -206,6 +206,9 @@ func (s service) DryRun(ctx context.Context, message *bulwarkv1.DryRunRequest) (
 	if request.Principal != caller.Name {
 		return nil, s.refuse(bulwarkv1.Reason_REASON_PERMISSION_DENIED, "%s cannot evaluate a request of %s", caller.Name, request.Principal)
 	}
+	if caller, err = s.waitForCitedFleet(ctx, caller, request); err != nil {
+		return nil, err
+	}
 	_, release, hasSlot := s.readSlots.acquire(ctx)
 	if !hasSlot {
 		return nil, s.reportRefusal(overloadedRefusal)

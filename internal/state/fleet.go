@@ -184,6 +184,12 @@ func (d *Directory) pruneFleets() {
 	}
 }
 
+// HasFleetApproval reports whether target is an approved fleet that has not expired.
+func (d *Directory) HasFleetApproval(target *certificate.Target) bool {
+	_, ok := d.findFleet(target)
+	return ok
+}
+
 func (d *Directory) findFleet(target *certificate.Target) (row[*fleetApproval], bool) {
 	return d.fleets.get(makePendingKey(target.Principal, target.ID), d.time)
 }

@@ -1,0 +1,30 @@
+# An import of the documented size replaced correct leaders
+
+A model that tested the documented limits found it. Eight imports of 31,250 scattered names caused 13 to 20 view changes in an idle council on a busy machine.
+
+**Cause.** The members' logs gave three causes.
+
+| Complaint | Why | Fix |
+|---|---|---|
+| The leader is unreachable. | Applying the import wrote a row for each name, to detect stale proposals. The rows hold the entry's index, so the consensus goroutine wrote them, and sent no heartbeat meanwhile. | Under rules version 4 a large change set is one row with a sorted list, which the background check prepares. |
+| No block was committed. | That timeout did not allow for the voters' check. | It adds the check time of a timed proposal. The check also counts as a busy council, within the existing extension. |
+| A timed request is late. | The leader leaves the proposal out until its check ends, but followers allowed a fixed 506 ms for both checks. | A follower makes the same check. Its timer waits for that, and then allows three times as long. |
+
+All runs had 4 members on 2 or 20 cores, at a load average of 60 to 180 on 32.
+
+| Code | View changes in a run |
+|---|---|
+| Without these fixes | 6, 16, 22 |
+| The first two | 2, 8, 8, 9, with late requests as the only cause in the two runs examined. Two more runs stopped at a review that was not accepted, for a reason that was not captured. |
+| All three | 0, 0, 0 |
+
+One more run beside three requesters had no view change, but neither had the third release's beside it.
+
+**Cost.** A follower that times a large proposal checks it twice. On slow machines a faulty leader can delay that one proposal for longer. The names of
+each large change set stay in the state for 7 days, even if a later one repeats them.
+
+**What remains.** Other requests wait behind the voters' check, and their deadline grows by at most T, because a faulty leader could otherwise censor them behind
+repeated checks. A check that takes longer than about 2T can still replace the leader. Only applying a change set over several blocks would end that.
+
+**Tests.** `TestLargeChangeSetIsRecordedOutsideTheConsensusGoroutine`, `TestLargeChangeSetIsNotTimedBeforeThisMemberHasCheckedIt`, `TestEachCauseOfComplaintHasItsTimeout`.
+`TestLargeChangeSetWaitsForItsCheck` expects the same deadline as before, but now lets the check end before its simulated clock runs.
