@@ -11,12 +11,13 @@ import (
 // ListEvents returns, in log order, the entries in [startIndex, endIndex) that
 // are a certificate.Event and that the signer may read. It takes the union of
 // f + 1 scans of the whole range, so no member can hide one. endIndex must not
-// exceed the log size of a verified header.
-func (c *Client) ListEvents(ctx context.Context, signer Signer, startIndex, endIndex uint64) ([]*Result, error) {
+// exceed the log size of a verified header. Members refuse if the signer lacks one of
+// requiredRoles, so that the loss of a role hides no event.
+func (c *Client) ListEvents(ctx context.Context, signer Signer, startIndex, endIndex uint64, requiredRoles ...string) ([]*Result, error) {
 	plan := queryPlan{needsAgreement: true, hedgeDelay: scanHedgeDelay}
 	lists, err := runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (list []*Result, _ claim, _ error) {
 		for start := startIndex; start < endIndex; {
-			response, err := e.getService().ListEvents(ctx, &bulwarkv1.ListEventsRequest{StartIndex: start, EndIndex: endIndex, IncludesSuspensions: true})
+			response, err := e.getService().ListEvents(ctx, &bulwarkv1.ListEventsRequest{StartIndex: start, EndIndex: endIndex, IncludesSuspensions: true, RequiredRoles: requiredRoles})
 			if err != nil {
 				return nil, claimNothing, err
 			}
@@ -41,4 +42,20 @@ func (c *Client) ListEvents(ctx context.Context, signer Signer, startIndex, endI
 	})
 	union, _ := mergeResults(lists)
 	return union, err
+}
+
+// FindOldestPending returns the first result of ListPending, or nil. It reads one page from each member.
+func (c *Client) FindOldestPending(ctx context.Context, signer Signer) (*Result, error) {
+	lists, err := c.fetchLists(ctx, signer, 0, (*Result).IsPending, func(ctx context.Context, e *endpoint, _ uint64) (page, error) {
+		response, err := e.getService().ListPending(ctx, &bulwarkv1.ListPendingRequest{IncludesFleets: true})
+		return &bulwarkv1.ListPendingResponse{Certificates: response.GetCertificates()}, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	pending, err := c.checkPendingLists(ctx, signer, lists)
+	if len(pending) == 0 {
+		return nil, err
+	}
+	return pending[0], err
 }

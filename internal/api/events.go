@@ -27,6 +27,11 @@ func (s service) ListEvents(ctx context.Context, message *bulwarkv1.ListEventsRe
 	if err != nil {
 		return nil, err
 	}
+	for _, role := range message.GetRequiredRoles() {
+		if !caller.HasRole(role) {
+			return nil, s.refuse(bulwarkv1.Reason_REASON_PERMISSION_DENIED, "%s does not have the role %.64q", caller.Name, role)
+		}
+	}
 	indexes, nextIndex, refusal := s.scanEvents(ctx, caller, start, end, message.GetIncludesSuspensions())
 	if refusal != nil {
 		return nil, s.reportRefusal(refusal)

@@ -27,9 +27,11 @@ type cursor struct {
 	Version   int              `json:"version"`
 	CouncilID certificate.Hash `json:"council_id"`
 	NextIndex uint64           `json:"next_index"`
+	// Roles are those that the key has had. The cursor does not advance without them.
+	Roles []string `json:"roles,omitempty"`
 
-	path    string
-	savedAt time.Time
+	path                 string
+	savedAt, rolesReadAt time.Time
 }
 
 // openCursor reads or creates the cursor file. A damaged one is an error, since a new one would skip events.
@@ -42,7 +44,7 @@ func (n *Notifier) openCursor(ctx context.Context) (*cursor, error) {
 		if position.NextIndex, err = retryRead(ctx, n, n.findStartIndex); err != nil {
 			return nil, err
 		}
-		return position, position.save()
+		return position, n.recordRoles(ctx, position)
 	}
 	if err == nil {
 		data, err = codec.DecodeText(data)

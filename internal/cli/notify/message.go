@@ -2,6 +2,7 @@ package notify
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"regexp"
 	"slices"
@@ -31,6 +32,15 @@ type message struct {
 	Timestamp time.Time         `json:"timestamp"`
 	Text      string            `json:"text"`
 	Data      messageData       `json:"data"`
+}
+
+// MarshalJSON adds an attachment with the type. Without one, Mattermost takes Type for the type of its post, and refuses it.
+func (m message) MarshalJSON() ([]byte, error) {
+	type fields message
+	return json.Marshal(struct {
+		fields
+		Attachments []map[string]certificate.Event `json:"attachments"`
+	}{fields(m), []map[string]certificate.Event{{"text": m.Type}}})
 }
 
 type messageData struct {
@@ -111,6 +121,16 @@ func (m message) summarize() *message {
 	data := &m.Data
 	data.Resources, data.Context, data.Justification, data.Reviewers, data.Suspensions = nil, certificate.Context{}, "", nil, nil
 	data.IsSummary = true
+	return &m
+}
+
+// removeNames returns a summary without the action and the resource, which the requester has chosen too.
+func (m message) removeNames() *message {
+	m.Text = fmt.Sprintf("Event %s at index %d. The receiver refused the details.", quoteText(string(m.Type)), m.Data.Index)
+	if m.Data.Kind != 0 {
+		m.Text += "\nRun: " + quoteText(fmt.Sprintf("bulwark get --principal %s --id %s", m.Data.Principal, m.Data.ID))
+	}
+	m.Data.Action, m.Data.Resource = "", ""
 	return &m
 }
 

@@ -6,11 +6,14 @@ package notify
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/wait"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
 const (
@@ -64,6 +67,9 @@ func (n *Notifier) followLog(ctx context.Context, position *cursor) error {
 	for {
 		polledAt := time.Now()
 		logSize, err := retryRead(ctx, n, n.fetchLogSize)
+		if err == nil && time.Since(position.rolesReadAt) >= idleSaveInterval {
+			err = n.recordRoles(ctx, position)
+		}
 		for err == nil && position.NextIndex < logSize {
 			err = n.deliverRange(ctx, position, min(logSize, position.NextIndex+maxRangeLength))
 		}
@@ -81,8 +87,11 @@ func (n *Notifier) deliverRange(ctx context.Context, position *cursor, endIndex 
 	length := endIndex - position.NextIndex
 	events, err := retryRead(ctx, n, func(ctx context.Context) ([]*client.Result, error) {
 		endIndex, length = position.NextIndex+length, (length+1)/2
-		return n.Client.ListEvents(ctx, n.Signer, position.NextIndex, endIndex)
+		return n.Client.ListEvents(ctx, n.Signer, position.NextIndex, endIndex, position.Roles...)
 	})
+	if refusal, ok := errors.AsType[*client.RefusalError](err); ok && refusal.Reason == bulwarkv1.Reason_REASON_PERMISSION_DENIED {
+		return fmt.Errorf("%w; restore the role, or remove it from the roles in the cursor %s to go on without its events", err, position.path)
+	}
 	if err != nil {
 		return err
 	}
@@ -115,11 +124,24 @@ func (n *Notifier) findStartIndex(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	pending, err := n.Client.ListPending(ctx, n.Signer)
-	if len(pending) == 0 {
+	oldest, err := n.Client.FindOldestPending(ctx, n.Signer)
+	if oldest == nil {
 		return logSize, err
 	}
-	return min(logSize, pending[0].Certificate.Index), err
+	return min(logSize, oldest.Certificate.Index), err
+}
+
+// recordRoles saves position with the key's current roles, unless one has been lost.
+func (n *Notifier) recordRoles(ctx context.Context, position *cursor) error {
+	identity, err := retryRead(ctx, n, func(ctx context.Context) (client.Identity, error) { return n.Client.GetIdentity(ctx, n.Signer) })
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(position.Roles, func(role string) bool { return !slices.Contains(identity.Roles, role) }) {
+		position.Roles = identity.Roles
+	}
+	position.rolesReadAt = time.Now()
+	return position.save()
 }
 
 // retryRead repeats read through an outage of the council.

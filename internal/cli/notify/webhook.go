@@ -80,7 +80,10 @@ func NewWebhook(address, secretText string) (*Webhook, error) {
 	}
 	// A redirect would turn the POST into a GET, whose success would lose the event.
 	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &Webhook{address, signer, &http.Client{Timeout: postTimeout, CheckRedirect: refuseRedirect}}, ValidateURL(address)
+	// HTTP/2 would send every retry on a connection that has gone silent.
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, IdleConnTimeout: postTimeout, TLSHandshakeTimeout: postTimeout, Protocols: new(http.Protocols)}
+	transport.Protocols.SetHTTP1(true)
+	return &Webhook{address, signer, &http.Client{Transport: transport, Timeout: postTimeout, CheckRedirect: refuseRedirect}}, ValidateURL(address)
 }
 
 // statusError is an answer other than a success.
@@ -98,7 +101,8 @@ func (e *statusError) Error() string {
 func (w *Webhook) deliver(ctx context.Context, event *message, logger *slog.Logger) error {
 	body, err := json.Marshal(event)
 	summary, summaryErr := json.Marshal(event.summarize())
-	if err = errors.Join(err, summaryErr); err != nil {
+	reference, referenceErr := json.Marshal(event.summarize().removeNames())
+	if err = errors.Join(err, summaryErr, referenceErr); err != nil {
 		return err
 	}
 	backoff := wait.Backoff{Initial: firstRetryDelay, Max: maxRetryDelay}
@@ -106,7 +110,9 @@ func (w *Webhook) deliver(ctx context.Context, event *message, logger *slog.Logg
 		err := w.post(ctx, event.id, body)
 		if err != nil && ctx.Err() == nil && needsSummary(err, len(body), attemptCount) {
 			logger.Warn("cannot deliver an event; trying its summary", "index", event.Data.Index, "size", len(body), "error", err)
-			err = w.post(ctx, event.id, summary)
+			if err = w.post(ctx, event.id, summary); err != nil && needsSummary(err, len(summary), attemptCount) {
+				err = w.post(ctx, event.id, reference)
+			}
 		}
 		if err == nil {
 			logger.Info("delivered an event", "type", event.Type, "index", event.Data.Index)
@@ -161,6 +167,14 @@ func (w *Webhook) post(ctx context.Context, id string, body []byte) error {
 	if response.StatusCode/100 == 2 {
 		return nil
 	}
-	seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16) // otherwise the backoff applies
-	return &statusError{response.StatusCode, min(time.Duration(seconds)*time.Second, maxRetryAfter)}
+	return &statusError{response.StatusCode, min(parseRetryAfter(response.Header.Get("Retry-After")), maxRetryAfter)}
+}
+
+// parseRetryAfter reads seconds or an HTTP date. It returns 0 for anything else.
+func parseRetryAfter(value string) time.Duration {
+	if date, err := http.ParseTime(value); err == nil {
+		return max(time.Until(date), 0)
+	}
+	seconds, _ := strconv.ParseUint(value, 10, 16)
+	return time.Duration(seconds) * time.Second
 }

@@ -1920,8 +1920,10 @@ type ListEventsRequest struct {
 	EndIndex   uint64 `protobuf:"varint,2,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
 	// Also returns the suspensions that needed no review, which a client of the second release refuses.
 	IncludesSuspensions bool `protobuf:"varint,3,opt,name=includes_suspensions,json=includesSuspensions,proto3" json:"includes_suspensions,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The member refuses with REASON_PERMISSION_DENIED if the caller lacks one of these roles.
+	RequiredRoles []string `protobuf:"bytes,4,rep,name=required_roles,json=requiredRoles,proto3" json:"required_roles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListEventsRequest) Reset() {
@@ -1973,6 +1975,13 @@ func (x *ListEventsRequest) GetIncludesSuspensions() bool {
 		return x.IncludesSuspensions
 	}
 	return false
+}
+
+func (x *ListEventsRequest) GetRequiredRoles() []string {
+	if x != nil {
+		return x.RequiredRoles
+	}
+	return nil
 }
 
 // One call scans at most 16,384 entries. A member can leave events out, so take
@@ -2935,12 +2944,13 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x14ListEvidenceResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +
-	"next_index\x18\x02 \x01(\x04R\tnextIndex\"\x84\x01\n" +
+	"next_index\x18\x02 \x01(\x04R\tnextIndex\"\xab\x01\n" +
 	"\x11ListEventsRequest\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\x04R\n" +
 	"startIndex\x12\x1b\n" +
 	"\tend_index\x18\x02 \x01(\x04R\bendIndex\x121\n" +
-	"\x14includes_suspensions\x18\x03 \x01(\bR\x13includesSuspensions\"W\n" +
+	"\x14includes_suspensions\x18\x03 \x01(\bR\x13includesSuspensions\x12%\n" +
+	"\x0erequired_roles\x18\x04 \x03(\tR\rrequiredRoles\"W\n" +
 	"\x12ListEventsResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +
