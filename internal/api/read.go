@@ -28,11 +28,7 @@ func (s service) Get(ctx context.Context, message *bulwarkv1.GetRequest) (*bulwa
 	}
 	key := certificate.NewRequestKey(message.GetPrincipal(), id)
 	for wait := message.GetWait(); ; wait = false {
-		notCurrent := s.checkCurrent()
 		proved, refusal := s.proveLatest(ctx, key, id.Time())
-		if refusal == nil && isPending(proved) {
-			refusal = notCurrent
-		}
 		if refusal != nil {
 			return nil, s.reportRefusal(refusal)
 		}
