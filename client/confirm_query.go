@@ -13,6 +13,10 @@ import (
 // three round trips of a new connection to the nearest f + 1 members on a national network.
 const nearestQueryTimeout = 180 * time.Millisecond
 
+// renewalQueryTimeout replaces nearestQueryTimeout while the last confirmation
+// holds, so that a slow council gets no handshakes from all clients at all members.
+const renewalQueryTimeout = 2 * time.Second
+
 // fetchConfirmation follows one transition at a time, until the members confirm that there is no other.
 func (c *Client) fetchConfirmation(ctx context.Context) (Confirmation, error) {
 	var reports trustroot.Reports
@@ -69,7 +73,13 @@ func (c *Client) confirmNextMembership(ctx context.Context, council *certificate
 // queryNearestMembers reports whether the nearest f + 1 members are current and know of no
 // successor. A trustroot.Poll ends on such answers, so the other members need not be asked.
 func (c *Client) queryNearestMembers(ctx context.Context, council *certificate.Council) bool {
-	ctx, cancel := context.WithTimeout(ctx, nearestQueryTimeout)
+	timeout := nearestQueryTimeout
+	c.mutex.Lock()
+	if c.isConfirmed(ConfirmationLifetime) {
+		timeout = renewalQueryTimeout
+	}
+	c.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	isCurrent, _ := takeFirst(runQuery(ctx, c, queryPlan{needsAgreement: true}, func(ctx context.Context, e *endpoint) (bool, claim, error) {
 		answer, err := c.queryNextMembership(ctx, e, council)

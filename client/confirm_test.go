@@ -163,6 +163,23 @@ func TestIdleClientFollowsSeveralRotations(t *testing.T) {
 	})
 }
 
+// A thousand clients that open further connections would slow such a council down more.
+func TestRenewalOnSlowCouncilDoesNotAskEveryMember(t *testing.T) {
+	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
+		c := council.Connect(client.Options{})
+		requestApproval(t, c)
+		time.Sleep(26 * time.Second)
+		setAllFaults(council, apitest.Fault{ResponseDelay: 160 * time.Millisecond})
+		previousCount, startedAt := council.ConnectionCount.Load(), time.Now()
+		requestApproval(t, c)
+		time.Sleep(time.Second)
+		// The pool and the nearest f + 1 members leave at least 11 without a connection.
+		if count, confirmedAt := council.ConnectionCount.Load()-previousCount, c.GetConfirmation().Time; count >= 11 || confirmedAt.Before(startedAt) {
+			t.Errorf("%d new connections and a confirmation at %s, expected at most 10 and a renewal", count, confirmedAt)
+		}
+	})
+}
+
 // One round of queries without the pinned keys takes five round trips of up to 86 ms.
 func TestRunOfRotationsIsConfirmedInOneRound(t *testing.T) {
 	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {

@@ -38,7 +38,7 @@ Other commands confirm in each run. A cold `get` takes four round trips instead 
 A client now needs f + 1 reachable members for any result, and f + 1 of each outgoing membership at their addresses. Before, one was enough.
 
 **Failed attempts.** At first a client asked the nearest f + 1 members for 300 ms before it asked all, and began only after its clock check. Beside ten frozen members a cold request then took 616 ms, against a bound of 291 ms.
-It now begins with the clock check, and asks all after 180 ms.
+It now begins with the clock check, and asks all after 180 ms. With that timeout for renewals too, every client of a slow council connected to every member, so a renewal waits 2 s.
 
 **What no protocol can fix.** Take a client whose file ends at membership M, and an adversary with a quorum of M's signing keys, f + 1 of its transport keys, and control of the client's connections. It can run
 M's members with the unchanged program, and hide all others. The client then receives exactly the bytes of a world in which M was never replaced and f members are down. It must accept in that world, so it accepts in this one.
