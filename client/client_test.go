@@ -53,7 +53,7 @@ func TestRetryGetsSameEntryAndOtherContentConflicts(t *testing.T) {
 	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
 		first := requestApproval(t, council.Connect(client.Options{}))
 		logSize := council.LogSize()
-		checkRetries := func(phase string) {
+		checkRetries := func(phase string, isRevoked bool) {
 			for _, member := range council.Members {
 				c := council.Connect(client.Options{Members: []certificate.MemberID{member.ID}})
 				same, other := apitest.NewOpening(20), apitest.NewOpening(21)
@@ -61,19 +61,21 @@ func TestRetryGetsSameEntryAndOtherContentConflicts(t *testing.T) {
 				if retry := apitest.Submit(t, c, engineer.Principal(), same, certificate.OutcomeApproved); retry.Certificate.Index != first.Certificate.Index {
 					t.Errorf("%s: retry got entry %d, expected %d", phase, retry.Certificate.Index, first.Certificate.Index)
 				}
-				if _, err := c.Submit(apitest.NewContext(t), engineer, other); !errors.Is(err, client.ErrConflict) {
+				if _, err := c.Submit(apitest.NewContext(t), engineer, other); isRevoked {
+					checkRefusal(t, phase, err, bulwarkv1.Reason_REASON_REVOKED) // the proof of a conflict is the entry itself
+				} else if !errors.Is(err, client.ErrConflict) {
 					t.Errorf("%s: other content got %v, expected a conflict", phase, err)
 				}
 			}
 		}
-		checkRetries("inside the window")
+		checkRetries("inside the window", false)
 		time.Sleep(3 * certificate.RequestWindow)
-		checkRetries("after the window")
+		checkRetries("after the window", false)
 		if council.LogSize() != logSize {
 			t.Errorf("the log grew from %d to %d entries", logSize, council.LogSize())
 		}
 		council.Govern(certificate.Change{Kind: certificate.ChangeRevoke, Name: engineer.Principal()})
-		checkRetries("after revocation")
+		checkRetries("after revocation", true)
 		_, err := council.Connect(client.Options{}).Submit(apitest.NewContext(t), engineer, apitest.NewOpening(20))
 		checkRefusal(t, "new request after revocation", err, bulwarkv1.Reason_REASON_REVOKED)
 	})

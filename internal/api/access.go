@@ -74,6 +74,7 @@ func (s *Server) reloadReader(ctx context.Context) (reader, error) {
 		select {
 		case <-s.waiters.watchNextCommit():
 		case <-time.After(statePollInterval):
+		case <-ctx.Done():
 		}
 	}
 	caller, refusal := findReader(s.config.Machine.Directory(), getCall(ctx).token)
