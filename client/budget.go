@@ -3,6 +3,7 @@ package client
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -40,6 +41,8 @@ type budget struct {
 	limiter   *rate.Limiter
 	// waiting holds the calls that have hedges due.
 	waiting fairQueue
+	// callCount counts the calls in progress, except those that wait for the window.
+	callCount atomic.Int64
 	// drainCredit is the part of a copy that successes have paid for.
 	drainCredit float64
 	// waste counts the copies that did not help, and are not yet forgiven.

@@ -58,6 +58,8 @@ type call struct {
 	// dueHedgeCount hedges wait for the budget.
 	dueHedgeCount int
 	queueElement  *list.Element
+	// isParked reports that the call sleeps beyond its next round, unless it is woken.
+	isParked bool
 
 	hasSlot bool
 	// shedAt is the time of the call's last refusal for overload, or zero.
@@ -163,6 +165,8 @@ func (c *Client) runCall(ctx context.Context, call *call) ([]any, error) {
 	if ctx.Err() != nil {
 		return nil, c.newUnknownOutcome(call, context.Cause(ctx))
 	}
+	c.budget.callCount.Add(1)
+	defer c.budget.callCount.Add(-1)
 	timer := time.NewTimer(c.startCall(call))
 	defer timer.Stop()
 	for {
@@ -235,6 +239,7 @@ func (c *Client) getRoundDelay(call *call, now time.Time) time.Duration {
 // must run again. An attempt that the call cannot finish without is free, unless
 // a member has shed the call. The others are hedges, and draw on the budget.
 func (c *Client) advanceCall(call *call, isTimeout bool, now time.Time) time.Duration {
+	call.isParked = false
 	neededCount := 1
 	if call.needsAgreement() || len(call.attempts) > 0 {
 		c.pool.markWarm()
@@ -263,10 +268,14 @@ func (c *Client) advanceCall(call *call, isTimeout bool, now time.Time) time.Dur
 	if call.streamChanged = nil; needsMember {
 		call.streamChanged = c.streamChanged
 	}
+	delay := c.getRoundDelay(call, now)
 	if call.countRunning() < neededCount {
-		return min(c.getRoundDelay(call, now), computeBackoff(max(now.Sub(call.startedAt), minHedgeDelay), 0))
+		delay = min(delay, computeBackoff(max(now.Sub(call.startedAt), minHedgeDelay), 0))
 	}
-	return c.getRoundDelay(call, now)
+	if c.copyOverdueSubmission(call, now) {
+		delay = min(delay, capacityQueryInterval/2)
+	}
+	return c.parkCall(call, delay, now)
 }
 
 func (c *Client) startRound(call *call, neededCount int, now time.Time) {
@@ -312,6 +321,10 @@ func (c *Client) sendAttemptTo(call *call, e *endpoint, now time.Time) bool {
 		return false
 	}
 	c.monitorEndpoint(e, now)
+	if call.isParked {
+		call.skipMissedRounds(now)
+		call.unpark()
+	}
 	a := call.findAttempt(e)
 	if a == nil {
 		a = &attempt{call: call, endpoint: e}

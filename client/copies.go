@@ -52,8 +52,12 @@ func (c *Client) sendWaitingCopy(isEligible func(next *call, backlogLength int) 
 		if call == nil {
 			break
 		}
+		if call.isParked {
+			c.expireAttempts(call, now)
+		}
 		if call.dueHedgeCount == 0 || !c.sendAttempt(call, now) {
 			call.dueHedgeCount = 0
+			call.unpark()
 			continue
 		}
 		b.limiter.AllowN(now, 1)
@@ -72,9 +76,9 @@ func (c *Client) requestHedges(call *call, count int) {
 	}
 }
 
-// leaveSilentMembers sends a copy of a submission for free, if all its members answer nothing. So an
-// empty budget leaves no call with a frozen member. In a stall, only a call's first copy is free.
+// leaveSilentMembers sends a copy of a submission for free, if all its members answer nothing and none
+// has shed it. In a stall, only a call's first copy is free.
 func (c *Client) leaveSilentMembers(call *call, now time.Time) bool {
 	isFree := len(call.attempts) == 1 || c.probe.answeredAt.Sub(call.lastSentAt) > minHedgeDelay
-	return call.isSubmission() && isFree && c.countSilentAttempts(call, now) == len(call.attempts) && c.sendAttempt(call, now)
+	return call.isSubmission() && !call.wasShed() && isFree && c.countSilentAttempts(call, now) == len(call.attempts) && c.sendAttempt(call, now)
 }

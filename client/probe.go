@@ -56,15 +56,28 @@ func (p *probe) isStalled(now time.Time) bool {
 	return p.isLate(now) && !p.answeredAt.After(p.sentAt)
 }
 
+// endStall resumes the rounds of all submissions, if the council was stalled.
+func (c *Client) endStall(now time.Time) {
+	if !c.probe.isStalled(now) {
+		return
+	}
+	c.probe.resumedAt = now
+	for _, e := range c.endpoints {
+		if e.stream != nil {
+			for _, a := range e.stream.unanswered {
+				a.call.unpark()
+			}
+		}
+	}
+}
+
 // endProbe ends the probe, if it is call. Any answer ends it, since a refusal may be that of the honest member.
 func (c *Client) endProbe(call *call, now time.Time) {
 	p := &c.probe
 	if p.call != call {
 		return
 	}
-	if p.isStalled(now) {
-		p.resumedAt = now
-	}
+	c.endStall(now)
 	delay := now.Sub(p.sentAt)
 	switch p.call = nil; {
 	case delay < minHedgeDelay:
@@ -80,9 +93,7 @@ func (c *Client) endProbe(call *call, now time.Time) {
 // recordCouncilLatency takes a submission that has succeeded after latency.
 func (c *Client) recordCouncilLatency(latency time.Duration, now time.Time) {
 	p := &c.probe
-	if p.isStalled(now) {
-		p.resumedAt = now
-	}
+	c.endStall(now)
 	if p.answeredAt = now; latency < minHedgeDelay && c.isCouncilSlow(now) {
 		if p.getLastDelay(now) > maxRetryDelay { // the calls of a long stall may be with faulty members
 			c.budget.waste = 0

@@ -51,6 +51,7 @@ type stream struct {
 	queue []uint64
 	// unansweredSince is the time of the last answer if others were then due, or else of the first submission after it, or zero.
 	unansweredSince time.Time
+	capacity
 }
 
 func (s *stream) enqueue(a *attempt) {
@@ -171,19 +172,20 @@ func (c *Client) runSender(ctx context.Context, s *stream, rpc *submitStream) {
 		case <-ctx.Done():
 			return
 		}
-		batch, pause := c.takeBatch(s)
+		batch, queriesCapacity, pause := c.takeBatch(s)
 		// The receiver reports the cause of a failed send.
-		if len(batch) > 0 && rpc.Send(&bulwarkv1.SubmitStreamRequest{Submissions: batch}) != nil {
+		if (len(batch) > 0 || queriesCapacity) && rpc.Send(&bulwarkv1.SubmitStreamRequest{Submissions: batch, QueriesCapacity: queriesCapacity}) != nil {
 			return
 		}
 		time.Sleep(pause)
 	}
 }
 
-// takeBatch returns the next message's submissions, and the pause to make after it.
-func (c *Client) takeBatch(s *stream) (batch []*bulwarkv1.Submission, pause time.Duration) {
+// takeBatch returns the next message's fields, and the pause to make after it.
+func (c *Client) takeBatch(s *stream) (batch []*bulwarkv1.Submission, queriesCapacity bool, pause time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	queriesCapacity, s.isQueryDue = s.isQueryDue, false
 	maxCount := bulwarkv1.MaxSubmissionCount
 	if !s.hasSubmitted {
 		maxCount = 1
@@ -191,7 +193,7 @@ func (c *Client) takeBatch(s *stream) (batch []*bulwarkv1.Submission, pause time
 	for size := 0; len(s.queue) > 0; s.queue = s.queue[1:] {
 		if len(batch) == maxCount || size > maxBatchSize {
 			s.queued.Notify()
-			return batch, 0
+			return batch, queriesCapacity, 0
 		}
 		if a := s.unanswered[s.queue[0]]; a != nil {
 			batch = append(batch, &bulwarkv1.Submission{Tag: a.call.tag, Request: a.call.encoded})
@@ -205,7 +207,7 @@ func (c *Client) takeBatch(s *stream) (batch []*bulwarkv1.Submission, pause time
 	if len(s.unanswered) >= busyCallCount {
 		pause = batchInterval
 	}
-	return batch, pause
+	return batch, queriesCapacity, pause
 }
 
 // deliverAnswers passes each answer to its call, which verifies it.
@@ -217,6 +219,9 @@ func (c *Client) deliverAnswers(s *stream, header *certificate.CertifiedHeader, 
 	defer c.mutex.Unlock()
 	now := time.Now()
 	c.recordCallResponse(s.endpoint, now)
+	if message.GetHasSpareCapacity() {
+		s.spareAt = now
+	}
 	deliver := func(tag uint64, answer answer) {
 		if a := s.unanswered[tag]; a != nil {
 			delete(s.unanswered, tag)

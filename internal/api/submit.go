@@ -72,6 +72,8 @@ type streamSession struct {
 	box    *outbox
 	// unansweredCount counts the submissions that have not been answered.
 	unansweredCount atomic.Int64
+	// isReportDue has the sender report spare capacity.
+	isReportDue atomic.Bool
 
 	// sequence is the latest membership that the client knows.
 	sequence uint64
@@ -115,6 +117,10 @@ func (s *streamSession) runReceiver(ctx context.Context, message *bulwarkv1.Subm
 		submissions := message.GetSubmissions()
 		if len(submissions) > bulwarkv1.MaxSubmissionCount {
 			return s.refuse(bulwarkv1.Reason_REASON_MALFORMED, "message has %d submissions, the limit is %d", len(submissions), bulwarkv1.MaxSubmissionCount)
+		}
+		if message.GetQueriesCapacity() && s.hasSpareCapacity() {
+			s.isReportDue.Store(true)
+			s.box.posted.Notify()
 		}
 		s.unansweredCount.Add(int64(len(submissions)))
 		if err := s.admitSubmissions(ctx, s.box, submissions); err != nil {
@@ -171,11 +177,14 @@ func (s *streamSession) sendOutcomes(ctx context.Context, outcomes []outcome) er
 		if proved != nil {
 			s.addEntry(o.tag, proved)
 		} else {
+			if refusal.GetReason() == bulwarkv1.Reason_REASON_OVERLOADED {
+				s.waiters.markCongested()
+			}
 			s.response.Refusals = append(s.response.Refusals, &bulwarkv1.TaggedRefusal{Tag: o.tag, Refusal: refusal})
 			s.size += len(refusal.GetMessage())
 		}
 	}
-	if s.size == 0 {
+	if s.response.HasSpareCapacity = s.isReportDue.Swap(false); s.size == 0 && !s.response.GetHasSpareCapacity() {
 		return nil
 	}
 	return s.flushResponse()

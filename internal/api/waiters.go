@@ -70,6 +70,7 @@ type waiterTable struct {
 	// shedUntil is indexed by principal.
 	shedUntil map[string]time.Time
 
+	congestedAt time.Time
 	committedAt time.Time
 	// nextCommit is closed by the next commit, or nil if nobody waits for it.
 	nextCommit chan struct{}
@@ -142,6 +143,7 @@ func (t *waiterTable) resolve(ordered []state.Ordered) {
 			if !w.isWatcher && len(t.samples) < maxLatencySampleCount {
 				t.samples = append(t.samples, t.committedAt.Sub(w.receivedAt))
 			}
+			t.recordWaitLocked(w, t.committedAt)
 			if w.enqueue(outcome{index: ordered[i].Index}) {
 				filled = append(filled, w.outbox)
 			}
@@ -223,6 +225,7 @@ func (t *waiterTable) expireWaiters(now time.Time) (samples []time.Duration) {
 	defer t.mutex.Unlock()
 	for key := range t.byKey {
 		t.removeLocked(key, func(w waiter) bool {
+			t.recordWaitLocked(w, now)
 			isLate := now.Sub(w.receivedAt) > waitTimeout
 			if isLate {
 				w.post(outcome{refusal: timeoutRefusal})

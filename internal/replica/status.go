@@ -44,6 +44,8 @@ type Status struct {
 	QuorumDelay time.Duration
 	// RoundTrips has the propagation delay to each live peer and back.
 	RoundTrips map[certificate.MemberID]time.Duration
+	// IsBusy reports a recent demand on the council above that of an incident.
+	IsBusy bool
 	// CanStop reports that the member has resigned, and that stopping it now delays no request.
 	CanStop bool
 	// ClockStep is how far the wall clock has stepped without confirmation.
@@ -69,7 +71,7 @@ func (r *Replica) Status() Status {
 		Successors: pacemaker.OrderLeaders(r.core.Membership(), r.core.Leader())[1:],
 		Height:     tip.Height, LogSize: tip.LogSize, BlockTime: tip.Time,
 		ViewChangeCount: r.installedViewCount, CanStop: r.canStop(),
-		LivePeerCount: r.countLivePeers(), UnorderedCount: r.pool.Len(),
+		LivePeerCount: r.countLivePeers(), UnorderedCount: r.pool.Len(), IsBusy: r.pool.IsBusy(),
 		QuorumDelay: r.peers.Measurements().PeakDelay, ClockStep: r.clock.UnconfirmedStep(r.reading), clock: r.clock,
 		signals: healthSignals{
 			reportedAt: r.now, writingSince: r.peers.GetWriteStart(), blockAge: r.getCouncilTime().Sub(tip.Time),

@@ -110,6 +110,7 @@ func (m *Member) forwardInputs(inputs []*state.Input, fault Fault) {
 func (m *Member) Status() replica.Status {
 	tip := m.council.store.Tip().Header
 	status := replica.Status{State: wire.StateVoting, Epoch: tip.Epoch, Height: tip.Height, LogSize: tip.LogSize, BlockTime: tip.Time}
+	status.IsBusy = m.council.isBusy()
 	if m.getFault().IsSyncing {
 		status.State = wire.StateSyncing
 	}
@@ -121,6 +122,13 @@ func (m *Member) GetTimes() replica.Times {
 	wall := certificate.TimestampOf(time.Now())
 	steady := wall.Add(-time.Duration(m.council.ClockStep.Load()))
 	return replica.Times{Wall: wall, Steady: steady, Council: steady}
+}
+
+// isBusy reports whether submissions are queued at Capacity.
+func (c *Council) isBusy() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return time.Now().Before(c.busyUntil)
 }
 
 // GetHealth implements api.Backend.

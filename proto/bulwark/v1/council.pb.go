@@ -387,8 +387,10 @@ type SubmitStreamRequest struct {
 	Submissions []*Submission `protobuf:"bytes,1,rep,name=submissions,proto3" json:"submissions,omitempty"`
 	// The latest membership that the client knows. Read from the first message.
 	MembershipSequence uint64 `protobuf:"varint,2,opt,name=membership_sequence,json=membershipSequence,proto3" json:"membership_sequence,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Asks for a response with has_spare_capacity. A member without any sends none.
+	QueriesCapacity bool `protobuf:"varint,3,opt,name=queries_capacity,json=queriesCapacity,proto3" json:"queries_capacity,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SubmitStreamRequest) Reset() {
@@ -433,6 +435,13 @@ func (x *SubmitStreamRequest) GetMembershipSequence() uint64 {
 		return x.MembershipSequence
 	}
 	return 0
+}
+
+func (x *SubmitStreamRequest) GetQueriesCapacity() bool {
+	if x != nil {
+		return x.QueriesCapacity
+	}
+	return false
 }
 
 type Submission struct {
@@ -498,8 +507,11 @@ type SubmitStreamResponse struct {
 	CertifiedHeader []byte           `protobuf:"bytes,2,opt,name=certified_header,json=certifiedHeader,proto3" json:"certified_header,omitempty"`
 	Entries         []*ProvenEntry   `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
 	Refusals        []*TaggedRefusal `protobuf:"bytes,4,rep,name=refusals,proto3" json:"refusals,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The member has lately refused nothing for overload, and no submission has waited
+	// long at it. It accepts copies of the requests that other members may be withholding.
+	HasSpareCapacity bool `protobuf:"varint,5,opt,name=has_spare_capacity,json=hasSpareCapacity,proto3" json:"has_spare_capacity,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SubmitStreamResponse) Reset() {
@@ -558,6 +570,13 @@ func (x *SubmitStreamResponse) GetRefusals() []*TaggedRefusal {
 		return x.Refusals
 	}
 	return nil
+}
+
+func (x *SubmitStreamResponse) GetHasSpareCapacity() bool {
+	if x != nil {
+		return x.HasSpareCapacity
+	}
+	return false
 }
 
 // ProvenEntry is the entry logged under a submission's principal and ID. If it
@@ -2824,19 +2843,21 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x10omit_transitions\x18\x02 \x01(\bR\x0fomitTransitions\"a\n" +
 	"\x0eSubmitResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12-\n" +
-	"\asummary\x18\x02 \x01(\v2\x13.bulwark.v1.SummaryR\asummary\"\x80\x01\n" +
+	"\asummary\x18\x02 \x01(\v2\x13.bulwark.v1.SummaryR\asummary\"\xab\x01\n" +
 	"\x13SubmitStreamRequest\x128\n" +
 	"\vsubmissions\x18\x01 \x03(\v2\x16.bulwark.v1.SubmissionR\vsubmissions\x12/\n" +
-	"\x13membership_sequence\x18\x02 \x01(\x04R\x12membershipSequence\"8\n" +
+	"\x13membership_sequence\x18\x02 \x01(\x04R\x12membershipSequence\x12)\n" +
+	"\x10queries_capacity\x18\x03 \x01(\bR\x0fqueriesCapacity\"8\n" +
 	"\n" +
 	"Submission\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\"\xcd\x01\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\"\xfb\x01\n" +
 	"\x14SubmitStreamResponse\x12 \n" +
 	"\vtransitions\x18\x01 \x03(\fR\vtransitions\x12)\n" +
 	"\x10certified_header\x18\x02 \x01(\fR\x0fcertifiedHeader\x121\n" +
 	"\aentries\x18\x03 \x03(\v2\x17.bulwark.v1.ProvenEntryR\aentries\x125\n" +
-	"\brefusals\x18\x04 \x03(\v2\x19.bulwark.v1.TaggedRefusalR\brefusals\"a\n" +
+	"\brefusals\x18\x04 \x03(\v2\x19.bulwark.v1.TaggedRefusalR\brefusals\x12,\n" +
+	"\x12has_spare_capacity\x18\x05 \x01(\bR\x10hasSpareCapacity\"a\n" +
 	"\vProvenEntry\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +

@@ -1,0 +1,40 @@
+package client_test
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/mempool"
+	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+func checkLongestWait(latencies []time.Duration, limit time.Duration) error {
+	if longest := slices.Max(latencies); longest > limit {
+		return fmt.Errorf("the longest wait is %s, expected at most %s", longest, limit)
+	}
+	return nil
+}
+
+// The backlog is eight seconds of the council's capacity, and none of it times out.
+func TestRetriesYieldToNewCallsWithoutStarving(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		c := council.Connect(client.Options{Site: apitest.HomeSite})
+		offerLoad(t, c, 20*time.Millisecond, time.Second)
+		council.Capacity.Store(250)
+		setAllFaults(council, apitest.Fault{Refusal: mempool.ErrOverloaded})
+		var backlog sync.WaitGroup
+		defer backlog.Wait()
+		backlog.Go(func() {
+			checkLatencies(t, "backlog", offerLoad(t, c, 500*time.Microsecond, time.Second), 15*time.Second)
+		})
+		time.Sleep(time.Second)
+		setAllFaults(council, apitest.Fault{})
+		fromThirdSecond := offerLoad(t, c, 20*time.Millisecond, 10*time.Second)[150:]
+		require.ExpectFailure(t, "the longest wait is", checkLongestWait(fromThirdSecond, 250*time.Millisecond))
+	})
+}

@@ -1,0 +1,18 @@
+# Members that withheld requests beside a slow leader held them for over 4 s
+
+[client-retries.md](client-retries.md) left this open. With ten such members and a leader that adds 100 ms, light clients waited 3.9 to 4.7 s, against a bound of 1.2 s.
+
+**Cause.** No call is timely under a slow leader, so the budget is empty. A client cannot tell that from an overload, in which it must not send copies.
+
+**Fix.** Members can tell. Once a call is 600 ms old, or twice the council's latency, the client asks its pool who has spare capacity, and copies the call to those members for free.
+A member has none while the council is busy, or for 1.5 s after it has shed a submission or had one wait 500 ms. Older members ignore the question.
+On 31 real members the longest waits were 0.97 and 1.07 s, and 1.78 s in a run whose host was so short of CPU that calls took 1.6 s before the fault.
+
+**What failed.** A member's own queue is not enough: those without clients invited copies in an overload, and light clients sent 1.55 submissions a request.
+Copying shed calls too made a second overload out of the first one's backlog. Offering request IDs was not built, because in an overload other members do not hold a request either.
+
+**Cost.** Two new fields in `SubmitStream`. During the attack, light clients send 1.9 to 2.9 submissions a request instead of 1.6.
+
+**Still open.** The copies stop if faulty members falsely refuse a call for overload, or if colluding principals keep the council busy. `TestFalselyShedCallsMeetBoundBesideSlowLeader` is an expected failure.
+
+**Tests.** `TestWithheldCallsMeetBoundBesideSlowLeader` and `TestLateSubmissionCongestsMemberForLimitedTime`.
