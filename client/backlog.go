@@ -10,7 +10,17 @@ const (
 	maxPollRate = 1000
 	// minParkInterval leaves the calls of a small backlog on their schedule.
 	minParkInterval = 500 * time.Millisecond
+	// queuedLatencyFactor is the multiple of the lowest recent latency, or of minHedgeDelay, above which a submission has queued.
+	queuedLatencyFactor = 1.5
 )
+
+// getPollInterval returns the mean time between the timer events of a parked call, or zero for a small backlog.
+func (c *Client) getPollInterval() time.Duration {
+	if interval := time.Duration(c.budget.callCount.Load()) * time.Second / maxPollRate; interval > minParkInterval {
+		return interval
+	}
+	return 0
+}
 
 // parkCall returns the time for which call sleeps. That exceeds delay in a large backlog, if only the end of a stall or
 // a copy from the budget can advance the call. Both wake it, so the client's CPU time does not grow with its backlog.
@@ -19,8 +29,8 @@ func (c *Client) parkCall(call *call, delay time.Duration, now time.Time) time.D
 	if c.probe.isStalled(now) {
 		isWaiting = call.queueElement != nil || call.countRunning() > 0
 	}
-	interval := time.Duration(c.budget.callCount.Load()) * time.Second / maxPollRate
-	if !call.isSubmission() || !isWaiting || c.probe.call == call || interval <= max(delay, minParkInterval) {
+	interval := c.getPollInterval()
+	if !call.isSubmission() || !isWaiting || c.probe.call == call || interval <= delay {
 		return delay
 	}
 	// The timers of calls drive the budget and the pool, so they must not expire together.
@@ -41,4 +51,29 @@ func (c *call) skipMissedRounds(now time.Time) {
 		c.round = max(c.round, roundRetry)
 	}
 	c.retryAt = selectLaterTime(c.retryAt, now.Add(computeBackoff(maxRetryDelay, 0)))
+}
+
+// hasQueued takes a submission that has succeeded after latency, and reports whether even its newest attempt waited in a queue.
+func (c *Client) hasQueued(call *call, latency time.Duration, now time.Time) bool {
+	newest := call.attempts[len(call.attempts)-1]
+	limit := scaleDuration(max(c.budget.minLatency.addSample(latency, now), minHedgeDelay), queuedLatencyFactor)
+	return now.Sub(newest.sentAt) > limit+c.getRoundTrip(newest.endpoint.member.Site)
+}
+
+// windowedMinimum is the lowest sample of the last one to two periods of scoreMemory.
+type windowedMinimum struct {
+	current, previous time.Duration
+	startedAt         time.Time
+}
+
+// addSample returns the minimum, including sample.
+func (m *windowedMinimum) addSample(sample time.Duration, now time.Time) time.Duration {
+	switch age := now.Sub(m.startedAt); {
+	case age > 2*scoreMemory:
+		*m = windowedMinimum{sample, sample, now}
+	case age > scoreMemory:
+		*m = windowedMinimum{sample, m.current, now}
+	}
+	m.current = min(m.current, sample)
+	return min(m.current, m.previous)
 }

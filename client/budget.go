@@ -41,8 +41,12 @@ type budget struct {
 	limiter   *rate.Limiter
 	// waiting holds the calls that have hedges due.
 	waiting fairQueue
+	// scannedAt is the last time at which tokens were left, and no waiting call could use them.
+	scannedAt time.Time
 	// callCount counts the calls in progress, except those that wait for the window.
 	callCount atomic.Int64
+	// minLatency is that of the council without a queue.
+	minLatency windowedMinimum
 	// drainCredit is the part of a copy that successes have paid for.
 	drainCredit float64
 	// waste counts the copies that did not help, and are not yet forgiven.
@@ -78,11 +82,13 @@ func (b *budget) recordCall(principal string, now time.Time) {
 // recordSuccess takes a call that has succeeded, and adds what it has earned.
 func (c *Client) recordSuccess(call *call, now time.Time) {
 	timelyLatency, latency := c.getRoundInterval(call, now), call.getLatency(now)
+	isQueued := false
 	if call.isSubmission() {
 		timelyLatency, latency = minHedgeDelay, latency-c.getRoundTrip(call.attempts[0].endpoint.member.Site)
 		c.recordServed(call)
 		c.recordWaste(call, now)
 		c.recordCouncilLatency(latency, now)
+		isQueued = c.hasQueued(call, latency, now)
 	}
 	switch b := &c.budget; {
 	case !b.shedAt.Before(call.lastSentAt):
@@ -94,7 +100,7 @@ func (c *Client) recordSuccess(call *call, now time.Time) {
 		// The copies seem to have completed the call. If the first attempt did, the next probe ends these refunds.
 		b.refill(now, float64(len(call.attempts)))
 	}
-	c.drainBacklog(call, latency.Seconds()/timelyLatency.Seconds(), now)
+	c.drainBacklog(call, latency.Seconds()/timelyLatency.Seconds(), isQueued, now)
 }
 
 // hasCopyHelped reports whether a call has succeeded a timely call's latency after one of its hedges.
@@ -111,7 +117,7 @@ func (c *Client) hasCopyHelped(call *call, now time.Time) bool {
 // recordWaste takes a submission that has succeeded. The limit on the waste is about a burst, so that a long overload is soon forgiven.
 func (c *Client) recordWaste(call *call, now time.Time) {
 	b := &c.budget
-	if limit := float64(baseBurst * (c.window.activeCount + 1)); b.waste < limit && !call.wasShed() && (!c.hasCopyHelped(call, now) || c.isCouncilSlow(now)) {
+	if limit := float64(baseBurst * (c.window.countActive() + 1)); b.waste < limit && !call.wasShed() && (!c.hasCopyHelped(call, now) || c.isCouncilSlow(now)) {
 		b.waste += float64(len(call.attempts) - 1)
 	}
 	b.waste = max(b.waste-wastePerSuccess, 0)

@@ -232,7 +232,7 @@ func (c *Client) getRoundDelay(call *call, now time.Time) time.Duration {
 		return minHedgeDelay
 	}
 	// The hedge delay may fall while the call waits.
-	return min(max(roundAt.Sub(now), c.probe.resumedAt.Add(minHedgeDelay).Sub(now)), minHedgeDelay)
+	return min(max(roundAt.Sub(now), c.probe.resumedAt.Add(minHedgeDelay).Sub(now)), max(minHedgeDelay, c.getPollInterval()))
 }
 
 // advanceCall sends the attempts that are due, and returns the time until it
@@ -272,6 +272,9 @@ func (c *Client) advanceCall(call *call, isTimeout bool, now time.Time) time.Dur
 	if call.countRunning() < neededCount {
 		delay = min(delay, computeBackoff(max(now.Sub(call.startedAt), minHedgeDelay), 0))
 	}
+	if c.probe.call == call { // for extendProbe, whatever the backlog
+		delay = min(delay, minHedgeDelay)
+	}
 	if c.copyOverdueSubmission(call, now) {
 		delay = min(delay, capacityQueryInterval/2)
 	}
@@ -284,7 +287,7 @@ func (c *Client) startRound(call *call, neededCount int, now time.Time) {
 	call.retryAt = now.Add(max(interval, computeBackoff(interval, max(call.round-roundWholePool, 0))))
 	// Due copies stay due, so that a few tokens take one call to the whole pool and return. A backlog
 	// whose copies exceed the limiter's burst gets one for each call, which finds an honest member sooner.
-	isBacklogLarge := c.window.activeCount*c.pool.size > maxActiveCallCount
+	isBacklogLarge := c.window.countActive()*c.pool.size > maxActiveCallCount
 	if call.round >= roundRetry && (isBacklogLarge || call.wasShed() || !call.isSubmission() || !c.hasUntriedMember(call)) {
 		call.dueHedgeCount = 0
 	}
@@ -356,6 +359,7 @@ func (c *Client) newUnknownOutcome(call *call, cause error) error {
 
 // finishCall releases what the call holds.
 func (c *Client) finishCall(call *call) {
+	c.window.release(call)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, a := range call.attempts {
@@ -366,7 +370,6 @@ func (c *Client) finishCall(call *call) {
 	now := time.Now()
 	c.endProbe(call, now)
 	c.budget.waiting.remove(call)
-	c.window.release(call)
 	if c.lifetime.Err() == nil {
 		c.updatePreferred(now)
 		c.sendHedges(now)

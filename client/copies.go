@@ -5,13 +5,16 @@ import (
 	"time"
 )
 
+// maxScanLength is the number of waiting principals above which they are scanned for an eligible call only every sweepInterval.
+const maxScanLength = 64
+
 // drainBacklog sends waiting copies without tokens, paced by successes as TCP is by acknowledgments. succeeded pays for one,
-// or for less if lateness, its latency over that of a timely call, exceeds 1. A retry also passes on its own.
-// So retries double with each round trip, and stop growing as they queue at the council.
-func (c *Client) drainBacklog(succeeded *call, lateness float64, now time.Time) {
+// or for less if lateness, its latency over that of a timely call, exceeds 1. A retry also passes on its own, unless it isQueued.
+// So retries double with each round trip, and yield to new calls once they queue at the council.
+func (c *Client) drainBacklog(succeeded *call, lateness float64, isQueued bool, now time.Time) {
 	b := &c.budget
 	b.drainCredit += 1 / max(lateness, 1)
-	if succeeded.wasShed() {
+	if succeeded.wasShed() && !isQueued {
 		b.drainCredit++
 	}
 	// Members shed by principal, and a success says nothing about a refusal that came after its submission.
@@ -35,12 +38,18 @@ func (c *Client) sendHedges(now time.Time) {
 	// A principal with a backlog leaves the others enough for a call to reach the whole pool, and
 	// the hedges leave that to the next probe.
 	needsProbe := c.canProbe(now) && (c.probe.getCouncilDelay(now) > 0 || c.probe.isDue && c.isBusy())
+	if b.waiting.backlogs.Len() > maxScanLength && now.Sub(b.scannedAt) < sweepInterval {
+		return
+	}
 	isEligible := func(next *call, backlogLength int) bool {
 		isReserved := backlogLength > baseBurst && now.Sub(b.sharedAt) < scoreMemory || needsProbe && !next.wasShed()
 		return !isReserved || min(b.tokens, b.limiter.TokensAt(now))-1 >= baseBurst/2
 	}
 	for b.refill(now, 0); b.tokens >= 1 && c.sendWaitingCopy(isEligible, c.probe.getCouncilDelay(now) == 0, now); {
 		b.tokens--
+	}
+	if b.tokens >= 1 {
+		b.scannedAt = now
 	}
 }
 

@@ -150,7 +150,7 @@ func (c *Client) isCouncilSlow(now time.Time) bool {
 }
 
 // isBusy reports whether a probe costs less than one copy of each call in progress.
-func (c *Client) isBusy() bool { return c.window.activeCount > c.pool.size }
+func (c *Client) isBusy() bool { return c.window.countActive() > c.pool.size }
 
 // isAtWholePool reports whether every working member of the pool, and so an honest one, holds the call.
 func (c *Client) isAtWholePool(call *call) bool {

@@ -48,12 +48,12 @@ func (c *Client) runSubmission(ctx context.Context, request *certificate.Request
 
 func (c *Client) runUnconfirmedSubmission(ctx context.Context, request *certificate.Request, startedAt time.Time) (*Result, error) {
 	call := &call{principal: request.Principal, startedAt: startedAt, wakeup: wait.NewSignal(), request: request, encoded: request.Encode(), tag: c.lastTag.Add(1)}
-	defer c.finishCall(call)
 	if !request.Urgent {
-		if err := c.acquireSlot(ctx, call); err != nil {
+		if err := c.window.acquireSlot(ctx, call); err != nil {
 			return nil, &UnknownOutcomeError{request.ID, err, errBacklog}
 		}
 	}
+	defer c.finishCall(call)
 	values, err := c.runCall(ctx, call)
 	if refusal, ok := errors.AsType[*RefusalError](err); ok {
 		values, err = c.confirmRefusal(ctx, call, refusal)

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -13,36 +15,43 @@ const maxActiveCallCount = 2048
 // whole backlog to another member at each failover. The newest call goes first, so
 // that latency is normal as soon as an overload ends, whatever the backlog.
 type window struct {
-	activeCount int
+	// mutex guards the window and the calls' hasSlot. It is not the client's, since the calls of
+	// an overload would queue for that ahead of the goroutines that send and receive.
+	mutex       sync.Mutex
+	activeCount atomic.Int64
 	// activeCounts is indexed by principal, and has no zeros.
 	activeCounts map[string]int
 	waiting      fairQueue
 }
 
+func (w *window) countActive() int { return int(w.activeCount.Load()) }
+
 // hasRoom lets a principal below its equal share into a second window, so that
 // it does not wait for the calls of one that filled the first.
 func (w *window) hasRoom(principal string) bool {
-	return w.activeCount < maxActiveCallCount ||
-		w.activeCount < 2*maxActiveCallCount && w.activeCounts[principal] < maxActiveCallCount/(len(w.activeCounts)+1)
+	return w.countActive() < maxActiveCallCount ||
+		w.countActive() < 2*maxActiveCallCount && w.activeCounts[principal] < maxActiveCallCount/(len(w.activeCounts)+1)
 }
 
 func (w *window) admit(call *call) {
 	call.hasSlot = true
-	w.activeCount++
+	w.activeCount.Add(1)
 	w.activeCounts[call.principal]++
 }
 
 // release frees the call's slot, if it has one.
 func (w *window) release(call *call) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	if !call.hasSlot {
 		return
 	}
 	call.hasSlot = false
-	w.activeCount--
+	w.activeCount.Add(-1)
 	if w.activeCounts[call.principal]--; w.activeCounts[call.principal] == 0 {
 		delete(w.activeCounts, call.principal)
 	}
-	if w.activeCount >= maxActiveCallCount {
+	if w.countActive() >= maxActiveCallCount {
 		return
 	}
 	if next := w.waiting.pop(nil); next != nil {
@@ -52,21 +61,27 @@ func (w *window) release(call *call) {
 	}
 }
 
-// acquireSlot waits until the window admits call. After an error the call may still hold a slot.
-func (c *Client) acquireSlot(ctx context.Context, call *call) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.window.hasRoom(call.principal) {
-		c.window.admit(call)
+// acquireSlot waits until the window admits call. After an error the call holds no slot.
+func (w *window) acquireSlot(ctx context.Context, call *call) error {
+	w.mutex.Lock()
+	if w.hasRoom(call.principal) {
+		w.admit(call)
+		w.mutex.Unlock()
 		return nil
 	}
-	c.window.waiting.push(call, true)
-	c.mutex.Unlock()
+	w.waiting.push(call, true)
+	w.mutex.Unlock()
 	select {
 	case <-call.wakeup:
 	case <-ctx.Done():
 	}
-	c.mutex.Lock()
-	c.window.waiting.remove(call)
-	return context.Cause(ctx)
+	w.mutex.Lock()
+	w.waiting.remove(call)
+	hasSlot := call.hasSlot
+	w.mutex.Unlock()
+	err := context.Cause(ctx)
+	if err != nil && hasSlot {
+		w.release(call)
+	}
+	return err
 }
