@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -35,5 +37,29 @@ func TestLargeBacklogSleepsUntilItCanAdvance(t *testing.T) {
 		if c.sendHedges(now); len(waiting.wakeup) == 0 || waiting.countRunning() != 1 {
 			t.Errorf("isStalled = %t: the newest call has %d wakeups and %d attempts, expected one of each", isStalled, len(waiting.wakeup), waiting.countRunning())
 		}
+	}
+}
+
+// The test holds the mutex, as the thousands of calls ahead of this one would in an overload.
+func TestCallLeavesFullWindowWithoutClientMutex(t *testing.T) {
+	c := newPooledClient("a")
+	c.lifetime, c.budget = t.Context(), newBudget()
+	c.window.activeCount.Store(2 * maxActiveCallCount)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	errs := make(chan error, 1)
+	go func() {
+		_, err := c.runUnconfirmedSubmission(ctx, new(certificate.Request), time.Now())
+		errs <- err
+	}()
+	select {
+	case err := <-errs:
+		if !errors.Is(err, context.Canceled) {
+			t.Errorf("got %v, expected %v", err, context.Canceled)
+		}
+	case <-time.After(20 * time.Second):
+		t.Error("the cancelled call waits for the client's mutex")
 	}
 }
