@@ -100,7 +100,6 @@ func (c *Client) CheckClock(ctx context.Context) error {
 	if isClosed(c.clock.confirmed) {
 		return nil
 	}
-	c.renewConfirmation(ctx) // it must not wait for a slow first member
 	if err := c.WaitReady(ctx); err != nil || isClosed(c.clock.confirmed) {
 		return err
 	}

@@ -163,6 +163,16 @@ func TestIdleClientFollowsSeveralRotations(t *testing.T) {
 	})
 }
 
+func TestWaitReadyStartsConfirmation(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		c := council.Connect(client.Options{})
+		require.NoError(t, c.WaitReady(apitest.NewContext(t)))
+		if time.Sleep(time.Second); c.GetConfirmation().MembershipHash != council.Pinned.Membership().Hash() {
+			t.Error("the client has no confirmation 1 s after WaitReady")
+		}
+	})
+}
+
 // A thousand clients that open further connections would slow such a council down more.
 func TestRenewalOnSlowCouncilDoesNotAskEveryMember(t *testing.T) {
 	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {

@@ -142,7 +142,9 @@ func (c *Client) isAwaitingDistance(e *endpoint, now time.Time) bool {
 }
 
 // WaitReady connects to the council, and returns when a member can take requests.
+// It starts to confirm the membership, and does not wait for that.
 func (c *Client) WaitReady(ctx context.Context) error {
+	c.renewConfirmation(ctx)
 	for {
 		c.mutex.Lock()
 		now := time.Now()

@@ -35,6 +35,9 @@ Those clients add 11 `GetCouncil` calls each in 25 s, which is 440 a second for 
 `request` therefore passes its confirmation and the confirmed changes to its next run, in the user's cache directory. That is not the record beside `council.json`, because a `request` must not renew a device's stale pin.
 Other commands confirm in each run. A cold `get` takes four round trips instead of three.
 
+On real processes, `bulwark-lab run --clients 1000 --rate 300 --duration 35s` on the national WAN used 24 and 28 CPU seconds in the clients, against 16 to 21. The machine was overloaded, so its latencies do not compare.
+When all 1,000 clients of that one process made their first confirmation at once, they ran short of CPU, and the p99 was 10 and 22 s. `WaitReady`, which connects ahead of the first call, now starts the confirmation too; the p99 was then 0.4 and 0.6 s.
+
 A client now needs f + 1 reachable members for any result, and f + 1 of each outgoing membership at their addresses. Before, one was enough.
 
 **Failed attempts.** At first a client asked the nearest f + 1 members for 300 ms before it asked all, and began only after its clock check. Beside ten frozen members a cold request then took 616 ms, against a bound of 291 ms.
