@@ -79,12 +79,13 @@ func Open(fileSystem disk.FS, directory string, council *certificate.Council, ge
 	if l.Machine, err = state.New(council, genesisEntries, options.State); err != nil {
 		return nil, err
 	}
-	if l.Store, err = logstore.Open(fileSystem, filepath.Join(directory, LogDirectory), council, genesisEntries, options.Store); err != nil {
+	if err = l.loadCouncil(council); err != nil {
+		return nil, fmt.Errorf("restore the state in %s: %w", directory, err)
+	}
+	if l.Store, err = logstore.Open(fileSystem, filepath.Join(directory, LogDirectory), l.Council(), genesisEntries, options.Store); err != nil {
 		return nil, err
 	}
-	if err = l.loadCouncil(council); err == nil {
-		err = l.RestoreLocalState(context.Background(), options.SnapshotLag)
-	}
+	err = l.RestoreLocalState(context.Background(), options.SnapshotLag)
 	if isRepairable(err) {
 		options.Logger.Warn("the state cannot be rebuilt from this disk; it will be fetched from peers", "cause", err)
 	} else if err != nil {

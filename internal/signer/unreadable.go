@@ -38,7 +38,7 @@ func (l *unreadableLog) writeBatch(state *State, batch wal.Batch) (err error) {
 	if state.Epoch == 0 { // only Rejoin raises it
 		directory := filepath.Join(l.dataPath, WALDirectory)
 		if _, err := wal.Read(l.fileSystem, directory, batch.StoredHeight); err == nil {
-			return fmt.Errorf("%s is readable again; restart the member to vote with it", directory)
+			return fmt.Errorf("%s: %w", directory, disk.ErrReadableAgain)
 		}
 		return nil
 	}

@@ -71,3 +71,21 @@ func (p *process) copyFrames(source *process) error {
 	}
 	return nil
 }
+
+// errAwaitsRepair postpones a start, as a member without its state waits for a peer.
+var errAwaitsRepair = errors.New("no reachable peer has the damaged frames")
+
+// repairActiveSegment restores the frames that the log store found damaged at start-up.
+func (p *process) repairActiveSegment() error {
+	gaps := p.ledger.Store.Gaps()
+	if len(gaps) == 0 {
+		return nil
+	}
+	for _, source := range p.sim.nodes {
+		if source != p.node && source.isHonest() && p.sim.canExchange(p.node, source) &&
+			p.ledger.Store.Restore(context.Background(), gaps[0], source.process.store, source.process.ledger.VerifyLinkedQC) == nil {
+			return p.ledger.RestoreLocalState(context.Background(), p.ledger.Options().SnapshotLag)
+		}
+	}
+	return errAwaitsRepair
+}

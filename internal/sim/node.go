@@ -79,7 +79,10 @@ func (n *node) start() {
 	}
 	n.sim.tracef("%s starts", n)
 	n.process = &process{node: n, sim: n.sim, startedAt: n.sim.now, nonce: n.sim.drawHash()}
-	if err := n.process.open(); err != nil {
+	if err := n.process.open(); errors.Is(err, errAwaitsRepair) {
+		n.restart(50 * time.Millisecond)
+		return
+	} else if err != nil {
 		n.handleFailure(err)
 		return
 	}

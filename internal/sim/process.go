@@ -75,6 +75,9 @@ func (p *process) open() (err error) {
 	}); err != nil {
 		return err
 	}
+	if err := p.repairActiveSegment(); err != nil {
+		return err
+	}
 	if !p.ledger.HasState() {
 		return errors.New("the ledger cannot rebuild its state, although no sealed segment is damaged")
 	}

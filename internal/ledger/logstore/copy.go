@@ -147,7 +147,7 @@ func OpenCopy(directory string, councilID Hash, layout Layout, tail *Frame) (*Co
 func (c *Copy) scanUpTo(tail *Frame, gap error, activePath string) error {
 	store, cause := c.store, fmt.Errorf("%w: it is missing", ErrDamaged)
 	if c.active != nil && gap == nil && (tail == nil || c.end.BlockCount < tail.FirstHeight()) {
-		scan, err := store.scanActive(c.end)
+		scan, err := store.scanActive(c.end, nil)
 		if index := store.writer.index; index.Start == c.end && !index.isEmpty() {
 			store.updateView(func(v *view) { v.active = index })
 			c.end = index.End

@@ -87,7 +87,8 @@ func TestOpenKeepsCopyOfDamagedActiveSegment(t *testing.T) {
 	f := newFixture(t, smallLayout, 1).grow(100, 3)
 	fileSystem := f.newFilledDisk()
 	activePath := filepath.Join(testDirectory, activeName)
-	require.NoError(t, fileSystem.FlipBit(activePath, 2000, 0))
+	// With its first frame and the previous segment lost, the start of the active segment is unknown.
+	require.NoError(t, errors.Join(fileSystem.FlipBit(activePath, 100, 0), fileSystem.Remove(listFiles(fileSystem, segmentExtension)[0])))
 	damaged, tail := readFile(t, fileSystem, activePath), readFile(t, fileSystem, filepath.Join(testDirectory, tailName))
 	f.requirePrefix(f.open(fileSystem))
 	if !bytes.Equal(readFile(t, fileSystem, filepath.Join(testDirectory, damagedName)), damaged) {

@@ -18,7 +18,7 @@
 //
 //  1. The tip is certified, and is the last block of the open frame.
 //  2. The active segment and the frames in memory are contiguous up to the tip.
-//     Earlier segments may be missing or damaged: see Gaps and Restore.
+//     Earlier segments may be missing, and any may be damaged: see Gaps and Restore.
 //  3. The tail is replaced only after every earlier frame is durable.
 //  4. A sealed file is never modified, so it may be a hard link.
 //  5. No stored byte is returned without passing its checksum.
@@ -98,6 +98,9 @@
 // record, whose fingerprint is bytes 4 to 7 of the key of the request that it cites.
 // One record with the fingerprint 0 marks an index that has these. A segment of the
 // first release has no marker, and a member scans its frames to find a request's history.
+//
+// In a segment that was sealed while frames in it awaited repair, every bucket starts
+// after the last key record, and the nodes of those frames are zero.
 package logstore
 
 import (

@@ -44,6 +44,7 @@ type memoryIndex struct {
 	nodes        []Hash
 	fingerprints []uint32
 	citations    []keyRecord
+	hasHole      bool
 }
 
 // add records a frame that has its nodes and fingerprints.
@@ -67,6 +68,11 @@ func (m *memoryIndex) add(frame *Frame, encodedSize int) {
 
 func (m *memoryIndex) isEmpty() bool { return len(m.frames) == 0 }
 
+// isFollowedBy reports whether the last indexed block is the parent of frame.
+func (m *memoryIndex) isFollowedBy(frame *Frame) bool {
+	return !m.isEmpty() && m.frames[len(m.frames)-1].lastHash == frame.Parent.Hash()
+}
+
 // getDataSize returns the total size of the encoded frames.
 func (m *memoryIndex) getDataSize() int64 {
 	if m.isEmpty() {
@@ -81,10 +87,10 @@ func (m *memoryIndex) readFrameRecord(ordinal int) (frameRecord, error) {
 	return m.frames[ordinal], nil
 }
 
-func (m *memoryIndex) readNode(ordinal uint64) (Hash, error) { return m.nodes[ordinal], nil }
+func (m *memoryIndex) readNode(ordinal uint64) (Hash, error) { return checkNode(m.nodes[ordinal]) }
 
 func (m *memoryIndex) findFingerprint(fingerprint uint32) ([]uint64, error) {
-	return findOffsets(m.fingerprints, fingerprint), nil
+	return findOffsets(m.fingerprints, fingerprint), m.checkKeys()
 }
 
 func findOffsets(fingerprints []uint32, fingerprint uint32) (offsets []uint64) {

@@ -39,6 +39,12 @@ func (m *memoryIndex) encode() []byte {
 // encodeWithRecords encodes the index with extraRecords after those of the request keys.
 func (m *memoryIndex) encodeWithRecords(extraRecords []keyRecord) []byte {
 	bucketStarts, keyRecords := m.encodeKeys(extraRecords)
+	if m.hasHole {
+		// A bucket that starts after the last key record makes each search report damage.
+		for bucket := range bucketCount {
+			bucketStarts[bucket] = bucketStarts[bucketCount] + 1
+		}
+	}
 	arrays := codec.Encode(len(keyRecords)+len(m.frames)*frameRecordSize+len(m.nodes)*len(Hash{})+pageSize, func(builder *cryptobyte.Builder) {
 		for _, record := range m.frames {
 			record.end.write(builder)
@@ -196,7 +202,7 @@ func (s *sealedIndex) readNode(ordinal uint64) (Hash, error) {
 	if err != nil {
 		return Hash{}, err
 	}
-	return Hash(data), nil
+	return checkNode(Hash(data))
 }
 
 func (s *sealedIndex) findFingerprint(fingerprint uint32) ([]uint64, error) {

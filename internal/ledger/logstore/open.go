@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"os"
 	"slices"
@@ -25,7 +24,8 @@ type Options struct {
 
 // Open opens the store in directory, and creates it if it is missing. If the
 // end of the log is torn or damaged, the tip moves back to the last certified
-// block before that. Every block up to the tip is durable when Open returns.
+// block before that. Earlier damage in the active segment makes that a damaged Gap.
+// Every block up to the tip is durable when Open returns.
 // Open reads the active segment, but no sealed one.
 func Open(fileSystem disk.FS, directory string, council *certificate.Council, genesisEntries [][]byte, options Options) (*Store, error) {
 	store := &Store{
@@ -36,7 +36,7 @@ func Open(fileSystem disk.FS, directory string, council *certificate.Council, ge
 		logger:     cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		damaged:    make(map[uint64]damage),
 	}
-	if err := store.open(genesisEntries); err != nil {
+	if err := store.open(genesisEntries, council.VerifyQC); err != nil {
 		if store.writer != nil {
 			err = errors.Join(err, store.writer.file.Close())
 		}
@@ -45,7 +45,7 @@ func Open(fileSystem disk.FS, directory string, council *certificate.Council, ge
 	return store, nil
 }
 
-func (s *Store) open(genesisEntries [][]byte) (err error) {
+func (s *Store) open(genesisEntries [][]byte, verifyQC VerifyQCFunc) (err error) {
 	if err := s.layout.validate(); err != nil {
 		return err
 	}
@@ -65,7 +65,11 @@ func (s *Store) open(genesisEntries [][]byte) (err error) {
 	if initial.sealed, err = s.listSealed(); err != nil {
 		return err
 	}
-	builder, err := s.recoverTip(initial, genesisEntries)
+	tails, err := s.readTails()
+	if err != nil {
+		return err
+	}
+	builder, err := s.recoverTip(initial, tails.latest, genesisEntries, verifyQC)
 	if err != nil {
 		return err
 	}
@@ -73,16 +77,21 @@ func (s *Store) open(genesisEntries [][]byte) (err error) {
 	if err := s.writer.file.Sync(); err != nil {
 		return err
 	}
-	if err := s.writeTail(&builder.open); err != nil {
-		return err
-	}
-	if err := errors.Join(s.writer.file.Truncate(s.writer.index.getDataSize()), s.writer.file.Sync()); err != nil {
+	if err := s.replaceTails(tails, &builder.open); err != nil {
 		return err
 	}
 	initial.active = s.writer.index
 	builder.publish(initial)
 	s.view.Store(initial)
-	return nil
+	if initial.active.hasHole {
+		s.recordDamage(initial.active.SegmentRange, damage{}, errIndexHole)
+	}
+	if s.needsUnreadableTail() {
+		// That tail follows the frames after the tip, so they stay until they are written again.
+		s.tipDamage = fmt.Errorf("%s is unreadable", s.getPath(tailName))
+		return nil
+	}
+	return errors.Join(s.writer.file.Truncate(s.writer.index.getDataSize()), s.writer.file.Sync())
 }
 
 func (s *Store) listSealed() ([]SealedSegment, error) {
@@ -106,20 +115,25 @@ func (s *Store) listSealed() ([]SealedSegment, error) {
 
 // recoverTip sets s.writer and returns the open frame. If the files after the
 // sealed segments hold no certified block, it unseals segments until one does.
-func (s *Store) recoverTip(initial *view, genesisEntries [][]byte) (*frameBuilder, error) {
-	tail, err := s.readTail()
-	if err != nil {
-		return nil, err
-	}
+func (s *Store) recoverTip(initial *view, tail *Frame, genesisEntries [][]byte, verifyQC VerifyQCFunc) (*frameBuilder, error) {
 	for {
-		scan, err := s.scanActive(initial.getSealedEnd())
+		sealedEnd := initial.getSealedEnd()
+		countBlocks := func() uint64 { return max(s.writer.index.End.BlockCount, sealedEnd.BlockCount) }
+		scan, err := s.scanActive(sealedEnd, tail)
 		if err != nil {
 			return nil, err
 		}
-		if tail != nil && s.isNextFrame(initial.getSealedEnd(), scan.last, tail) {
+		// Invalid bytes after the start of the tail's frame are a torn write.
+		if tail == nil || tail.FirstHeight() > countBlocks() && (!s.isNextFrame(sealedEnd, scan.last, tail) || disk.IsUnreadable(scan.stopReason)) {
+			if err := s.scanAfterDamage(&scan, sealedEnd, tail, verifyQC); err != nil {
+				return nil, err
+			}
+		}
+		s.scannedBlockCount = countBlocks()
+		if tail != nil && (s.isNextFrame(sealedEnd, scan.last, tail) || s.writer.index.isFollowedBy(tail)) {
 			return s.reopenFrame(tail)
 		}
-		if tail != nil && tail.FirstHeight() > max(s.writer.index.End.BlockCount, initial.getSealedEnd().BlockCount) {
+		if tail != nil && tail.FirstHeight() > countBlocks() {
 			s.preserveDamaged(tail, scan.stopReason)
 			tail = nil
 		}
@@ -137,24 +151,6 @@ func (s *Store) recoverTip(initial *view, genesisEntries [][]byte) (*frameBuilde
 		}
 		initial.sealed = initial.sealed[:len(initial.sealed)-1]
 	}
-}
-
-// readTail returns nil if the tail file is missing or damaged.
-func (s *Store) readTail() (*Frame, error) {
-	data, err := disk.ReadFile(s.fileSystem, s.getPath(tailName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	var tail *Frame
-	if err == nil {
-		tail, err = s.parseOwnFrame(data)
-	}
-	if errors.Is(err, ErrDamaged) || disk.IsUnreadable(err) || err == nil && !tail.hasTip() {
-		s.logger.Warn("log store tail is damaged; its blocks will be fetched again", "error", err)
-		s.tipDamage = fmt.Errorf("%s holds no valid frame", s.getPath(tailName))
-		return nil, nil
-	}
-	return tail, err
 }
 
 // hasTip reports whether the log can end in f.
@@ -181,8 +177,8 @@ func (s *Store) isNextFrame(sealedEnd Position, previous, frame *Frame) bool {
 // GetTipDamage returns the damage for which Open moved the tip back, or nil.
 func (s *Store) GetTipDamage() error { return s.tipDamage }
 
-// preserveDamaged keeps a copy of an active file that has lost durable frames, and of the tail after it.
-// The frames after the damage may be the last good copies in the council.
+// preserveDamaged keeps a copy of an active file that cannot be indexed up to tail, and of the tail.
+// The start of its segment is unknown if its first frame and the previous segment are both lost.
 func (s *Store) preserveDamaged(tail *Frame, cause error) {
 	s.logger.Error("active log segment is damaged; the blocks after the damage will be fetched again",
 		"offset", s.writer.index.getDataSize(), "previous_height", tail.Last.Height, "error", cause, "copy", s.getPath(damagedName))

@@ -21,8 +21,8 @@ type activeScan struct {
 	stopReason      error
 }
 
-// scanActive opens the active file as s.writer and rebuilds its index.
-func (s *Store) scanActive(sealedEnd Position) (scan activeScan, err error) {
+// scanActive opens the active file as s.writer and rebuilds its index. tail may be nil.
+func (s *Store) scanActive(sealedEnd Position, tail *Frame) (scan activeScan, err error) {
 	file, err := s.fileSystem.OpenFile(s.getPath(activeName), os.O_RDWR|os.O_CREATE)
 	if err != nil {
 		return scan, err
@@ -43,10 +43,18 @@ func (s *Store) scanActive(sealedEnd Position) (scan activeScan, err error) {
 			if next.frame.hasTip() {
 				scan.certified, scan.beforeCertified = next.frame, s.writer.index
 			}
+			if tail != nil && tail.certifiesMoreOf(next.frame) {
+				scan.certified, scan.beforeCertified = tail, s.writer.index
+			}
 			scan.last = next.frame
 			s.writer.index.add(next.frame, next.encodedSize)
 		}
 	}
+}
+
+// certifiesMoreOf reports whether f is a version of other with a later QC.
+func (f *Frame) certifiesMoreOf(other *Frame) bool {
+	return f.Parent == other.Parent && f.Certified != nil && (other.Certified == nil || f.Certified.Header.Height > other.Certified.Header.Height)
 }
 
 type scannedFrame struct {

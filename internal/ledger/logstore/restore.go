@@ -155,6 +155,8 @@ type repairSources struct {
 	stream frameStream
 	// skipsArchive is set once the archive has failed. The next attempt asks it again.
 	skipsArchive bool
+	// holeOffset follows the last frame that was read from within a hole.
+	holeOffset int64
 }
 
 func (r *restoration) addLocalOrFetched(sources *repairSources, segment SegmentRange) error {
@@ -166,7 +168,14 @@ func (r *restoration) addLocalOrFetched(sources *repairSources, segment SegmentR
 		if err == nil && frame.VerifyChain() == nil {
 			return r.addFrame(frame, data)
 		}
-		sources.skipsArchive = r.isEvicted
+		// The read error that made Open record a hole may have been transient.
+		if sources.skipsArchive = r.isEvicted; !r.isEvicted {
+			offset := max(location.offset, sources.holeOffset)
+			if frame, data := r.store.readFrameAt(r.segment.data, offset); frame != nil && frame.FirstHeight() == r.nextHeight && location.canHold(frame) {
+				sources.holeOffset = offset + int64(len(data))
+				return r.addFrame(frame, data)
+			}
+		}
 	}
 	data, err := sources.stream.readFrame(r.ctx, r.source, r.nextHeight, segment.End.BlockCount-1)
 	if err != nil {

@@ -85,7 +85,7 @@ func (s *Store) ScrubSeals(ctx context.Context, throttle Throttle) error {
 	return errors.Join(failures...)
 }
 
-// VerifyIndex verifies the checksum of every index page.
+// VerifyIndex verifies the checksum of every index page, and that the segment was sealed without a hole.
 func (s *Segment) VerifyIndex() error {
 	const chunkSize = 256 * pagePayloadSize
 	index, isSealed := s.index.(*sealedIndex)
@@ -94,7 +94,11 @@ func (s *Segment) VerifyIndex() error {
 			return err
 		}
 	}
-	return nil
+	if !isSealed {
+		return nil
+	}
+	_, err := index.findFingerprint(citationMarker.fingerprint)
+	return err
 }
 
 // getIndexSize returns the number of bytes after the frames of a sealed segment.

@@ -37,6 +37,14 @@ func (w *segmentWriter) add(frame *Frame, encoded []byte) error {
 // seal appends the index and syncs the file.
 func (w *segmentWriter) seal() error {
 	offset := w.index.getDataSize()
+	// Open leaves bytes after the indexed frames while a tail is unreadable.
+	size, err := w.file.Size()
+	if err == nil && size > offset {
+		err = w.file.Truncate(offset)
+	}
+	if err != nil {
+		return err
+	}
 	for part := range slices.Chunk(w.index.encode(), maxUnsyncedBytes) {
 		if _, err := w.file.WriteAt(part, offset); err != nil {
 			return err

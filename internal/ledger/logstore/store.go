@@ -65,8 +65,10 @@ type Store struct {
 	// viewMutex serializes updates of view. It is never held during I/O.
 	viewMutex sync.Mutex
 
-	// tipDamage is set only by Open.
-	tipDamage error
+	// These are set only by Open. scannedBlockCount is the number of blocks up to the end of the active file.
+	tipDamage           error
+	unreadableTailNames []string
+	scannedBlockCount   uint64
 
 	damageMutex sync.Mutex
 	// damaged is keyed by the first height of each segment known to be damaged.
@@ -142,13 +144,17 @@ func (s *Store) AppendAfterGap(firstFrame *Frame, blocks []*certificate.Block, q
 }
 
 // Sync makes the appended blocks durable and returns the durable height. After
-// one failure, including a full disk, it always fails: reopen the store.
+// one failure, including a full disk, it always fails: reopen the store. It also
+// fails once reopening would recover the blocks of a tail that was unreadable.
 func (s *Store) Sync() (durableHeight uint64, err error) {
 	err = s.runWrite(func() error {
 		err := s.flushFrames()
 		durableHeight = s.durableBlockCount - 1
 		return err
 	})
+	if err == nil {
+		err = s.checkUnreadableTails()
+	}
 	return durableHeight, err
 }
 

@@ -1,0 +1,119 @@
+package logstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// scanAfterDamage extends scan and the index with the intact frames after the valid prefix of
+// the active file, up to tail, which may be nil. The blocks between them become holes.
+//
+// An entry may contain the encoding of a frame. So a run of frames after a hole
+// counts only once one of them has a valid QC, or the run leads to tail.
+func (s *Store) scanAfterDamage(scan *activeScan, sealedEnd Position, tail *Frame, verifyQC VerifyQCFunc) error {
+	size, err := s.writer.file.Size()
+	if err != nil {
+		return err
+	}
+	search := frameSearch{store: s, size: size, offset: s.writer.index.getDataSize()}
+	// These include the current run, and s.writer.index and scan only what is authentic.
+	index, last, isAuthentic := s.writer.index, scan.last, true
+	startRun := func(first *Frame, offset int64) bool {
+		start, isKnown := s.findHoleStart(sealedEnd, first.Start())
+		if isKnown {
+			index, isAuthentic = s.writer.index, false
+			index.addHole(start, first, offset)
+		}
+		return isKnown
+	}
+	for frame, offset := search.findFrame(); frame != nil; frame, offset = search.findFrame() {
+		if tail != nil && frame.Last.Height >= tail.FirstHeight() {
+			continue
+		}
+		if isNext := offset == index.getDataSize() && s.isNextFrame(sealedEnd, last, frame); !isNext && !startRun(frame, offset) {
+			continue
+		}
+		if frame.Last == s.genesis || frame.Certified != nil && verifyQC(frame.Certified) == nil {
+			scan.certified, scan.beforeCertified, isAuthentic = frame, index, true
+		}
+		index.add(frame, int(search.offset-offset))
+		if last = frame; isAuthentic || tail != nil && tail.Parent == frame.Last {
+			s.writer.index, scan.last = index, frame
+			search.readError = nil
+		}
+	}
+	if tail == nil && search.readError != nil {
+		return fmt.Errorf("%s is unusable and %s is unreadable after offset %d; if that persists, move the second file away: %w",
+			tailName, activeName, s.writer.index.getDataSize(), search.readError)
+	}
+	if tail != nil && startRun(tail, size) {
+		s.writer.index = index
+	}
+	return nil
+}
+
+// findHoleStart returns the position after the indexed frames. It reports
+// whether there are blocks from there to end, and all of them belong to the active segment.
+func (s *Store) findHoleStart(sealedEnd, end Position) (start Position, isKnown bool) {
+	getSegmentNumber := func(position Position) uint64 { return position.computeWeight() >> s.layout.SegmentBits }
+	number := getSegmentNumber(PositionAfter(&s.genesis))
+	if index := &s.writer.index; !index.isEmpty() {
+		start, number = index.End, getSegmentNumber(index.End)
+	} else if sealedEnd.BlockCount > 0 {
+		start, number = sealedEnd, getSegmentNumber(sealedEnd)+1
+	}
+	return start, end.BlockCount > start.BlockCount && end.LogSize >= start.LogSize && getSegmentNumber(end) == number
+}
+
+// frameSearch finds the frames at any offset of the active file.
+type frameSearch struct {
+	store        *Store
+	size, offset int64
+	// readError is that of the last failed read.
+	readError error
+}
+
+func (f *frameSearch) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.store.writer.file.ReadAt(buffer, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		f.readError = err
+	}
+	return count, err
+}
+
+// findFrame returns the next frame that is consistent with itself and its offset, or nil. It moves f.offset to the frame's end.
+func (f *frameSearch) findFrame() (*Frame, int64) {
+	window := make([]byte, pageSize+len(frameMagic)-1)
+	for f.offset < f.size {
+		// The window ends just after a page boundary, so an unreadable page hides no frame in the next one.
+		distance := pageSize - f.offset%pageSize
+		count, _ := f.ReadAt(window[:int(distance)+len(frameMagic)-1], f.offset)
+		magicIndex := bytes.Index(window[:count], []byte(frameMagic))
+		if magicIndex < 0 {
+			f.offset += distance
+			continue
+		}
+		offset := f.offset + int64(magicIndex)
+		if frame, data := f.store.readFrameAt(f, offset); frame != nil {
+			f.offset = offset + int64(len(data))
+			return frame, offset
+		}
+		f.offset = offset + 1
+	}
+	return nil, 0
+}
+
+// readFrameAt returns the frame at offset and its encoding, or nil unless it is consistent with itself.
+func (s *Store) readFrameAt(file io.ReaderAt, offset int64) (*Frame, []byte) {
+	data, err := ReadFrame(io.NewSectionReader(file, offset, MaxFrameSize))
+	if err != nil {
+		return nil, nil
+	}
+	frame, err := s.parseOwnFrame(data)
+	if err != nil || frame.VerifyChain() != nil {
+		return nil, nil
+	}
+	return frame, data
+}
