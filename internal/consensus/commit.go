@@ -56,9 +56,7 @@ func (c *Core) commit(chain []*blockNode, qc *certificate.QC) {
 		commit.Blocks, commit.ArrivalTimes = append(commit.Blocks, node.block), append(commit.ArrivalTimes, node.arrivedAt)
 		commit.Ordered = append(commit.Ordered, node.layer.Ordered()...)
 	}
-	if c.IsVoting() {
-		c.storeChain(chain) // so that the WAL has no gap above the durable log
-	}
+	c.storeChain(chain) // so that the WAL has no gap above the durable log when the member next votes
 	if err := c.effects.Append(commit.Blocks, qc); err != nil {
 		c.fail(fmt.Errorf("append height %d to the log: %w", qc.Height, err))
 		return

@@ -3,6 +3,7 @@ package signer
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/wal"
@@ -26,6 +27,8 @@ type unreadableLog struct {
 	options    wal.Options
 	// replacement is nil until the rejoin.
 	replacement *wal.Log
+	// pending holds the batches before the rejoin with blocks that are not yet durable in the log store.
+	pending []wal.Batch
 }
 
 // newVolatileObserver returns a signer whose observer status is not stored.
@@ -35,7 +38,12 @@ func newVolatileObserver(keyring *Keyring, log *unreadableLog) *Signer {
 }
 
 func (l *unreadableLog) writeBatch(state *State, batch wal.Batch) (err error) {
+	l.pending = slices.DeleteFunc(l.pending, func(earlier wal.Batch) bool { return earlier.MaxHeight <= batch.StoredHeight })
 	if state.Epoch == 0 { // only Rejoin raises it
+		if batch.MaxHeight > 0 { // a quorum commits without the files
+			l.pending = append(l.pending, batch)
+			return nil
+		}
 		directory := filepath.Join(l.dataPath, WALDirectory)
 		if _, err := wal.Read(l.fileSystem, directory, batch.StoredHeight); err == nil {
 			return fmt.Errorf("%s: %w", directory, disk.ErrReadableAgain)
@@ -47,6 +55,10 @@ func (l *unreadableLog) writeBatch(state *State, batch wal.Batch) (err error) {
 			return err
 		}
 	}
+	for _, earlier := range slices.Backward(l.pending) {
+		batch.Records, batch.MaxHeight = slices.Concat(earlier.Records, batch.Records), max(earlier.MaxHeight, batch.MaxHeight)
+	}
+	l.pending = nil
 	return l.replacement.Write(batch)
 }
 

@@ -71,3 +71,14 @@ func TestRejoinReplacesAnUnreadableWAL(t *testing.T) {
 	require.Equal(t, "Observer after the restart", signer.Current().Observer, false)
 	require.Equal(t, "Epoch", signer.Current().Epoch, 2)
 }
+
+func TestRejoinStoresTheBlocksThatTheLogLacks(t *testing.T) {
+	signer, fileSystem := openUnreadableWAL(t)
+	signer.StoreBlock(&certificate.Block{Header: certificate.Header{Height: 1}})
+	releaseStatements(t, signer)
+	require.NoError(t, signer.Rejoin(2, testSeal))
+	releaseStatements(t, signer)
+	fileSystem.Crash(memdisk.LoseUnsynced)
+	_, stored := openSigner(t, fileSystem.Disk)
+	require.Equal(t, "the number of stored blocks", len(stored.Blocks), 1)
+}

@@ -97,7 +97,8 @@ func (c *Client) CatchUp(ctx context.Context) error {
 		case err != nil && council != c.ledger.Council():
 			// A late probe has retired the membership under which the round began.
 		case isNear && c.ledger.HasState():
-			return nil
+			_, err := c.ledger.Sync() // a failed round may have applied blocks, and no WAL holds them
+			return err
 		case err != nil:
 			c.config.Logger.Warn("catch-up is waiting for peers", "target_height", target.Height, "error", err)
 			_ = wait.Sleep(ctx, roundRetryDelay) // the next round reports a context that has ended
