@@ -128,8 +128,7 @@ verified, so no member can hide a match; narrow a large log with --since and
 		RunE: flags.wrapRun(func(command *cobra.Command, reader *audit.Reader) error {
 			var diffs strings.Builder
 			isListed := map[uint64]bool{}
-			header := []any{"INDEX", "TIME", "PRINCIPAL", "ACTION", "RESOURCE", "OUTCOME", "REASON", "SUBJECT"}
-			err := printListing(command, &flags, reader.Search, header, func(record audit.Record) []any {
+			err := printListing(command, &flags, reader.Search, recordColumns, func(record audit.Record) []any {
 				// A decision repeats the changes of its pending entry.
 				if record.Diff != nil && (record.Kind == certificate.EntryRequest || !isListed[record.Decision.RelatedIndex]) {
 					fmt.Fprintf(&diffs, "\nEntry %d\n%s", record.Index, record.Text)
@@ -144,6 +143,8 @@ verified, so no member can hide a match; narrow a large log with --since and
 	flags.addTo(command, 1000)
 	return command
 }
+
+var recordColumns = []any{"INDEX", "TIME", "PRINCIPAL", "ACTION", "RESOURCE", "OUTCOME", "REASON", "SUBJECT"}
 
 func formatRecordRow(record *audit.Record) []any {
 	if !record.Kind.HasRequest() {

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit"
 	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/describe"
 	"github.com/bulwark-council/bulwark/internal/ledger"
@@ -35,6 +36,8 @@ type tipReport struct {
 	// The gaps in the log. Damage shows only in the segments that were read.
 	MissingEntryCount   uint64 `json:"missing_entry_count,omitzero"`
 	DamagedSegmentCount int    `json:"damaged_segment_count,omitzero"`
+	// WALEntries follow the end of the stored log. Those from CertifiedLogSize on are only locked.
+	WALEntries []audit.Record `json:"wal_entries,omitzero"`
 }
 
 func (r *tipReport) print(output io.Writer) {
@@ -44,6 +47,15 @@ func (r *tipReport) print(output io.Writer) {
 			r.CertifiedHeight, r.CertifiedLogSize)
 	}
 	r.printLosses(output)
+	if len(r.WALEntries) > 0 {
+		fmt.Fprintln(output, "These entries are only in the WAL, so an export may lack them:")
+		rows := newTable(output)
+		rows.addRow(recordColumns...)
+		for i := range r.WALEntries {
+			rows.addRow(formatRecordRow(&r.WALEntries[i])...)
+		}
+		rows.flush()
+	}
 }
 
 // printLosses says what the disk lacks, if anything.

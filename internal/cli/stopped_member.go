@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/audit"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
@@ -63,6 +64,7 @@ func readStoppedMember(path string, read func(local *ledger.Ledger, report *tipR
 
 // applyWAL extends local to the highest commit QC and then the highest lock whose blocks held has. It ignores a nil QC.
 func applyWAL(local *ledger.Ledger, held signer.Salvaged) (*tipReport, error) {
+	storedTip := local.Store.Tip().Header
 	// A nil QC selects a known membership change, or the tip.
 	commitQCs := append(slices.Clone(held.CommitQCs), nil)
 	for i := 0; i < len(commitQCs); i++ {
@@ -95,6 +97,15 @@ func applyWAL(local *ledger.Ledger, held signer.Salvaged) (*tipReport, error) {
 	for _, qc := range slices.Concat(held.CommitQCs, held.Locks) {
 		if qc != nil && qc.Height > header.Height && qc.Rank().Compare(certificate.Rank{Epoch: header.Epoch, View: view, Height: header.Height}) > 0 {
 			report.MissingHeight = max(report.MissingHeight, qc.Height)
+		}
+	}
+	for _, block := range ledger.LinkBlocks(held.Blocks, &storedTip, report.Hash) {
+		for _, entry := range block.Entries {
+			record, err := audit.ParseRecord(storedTip.LogSize+uint64(len(report.WALEntries)), entry)
+			if err != nil {
+				return nil, err
+			}
+			report.WALEntries = append(report.WALEntries, record)
 		}
 	}
 	return report, nil

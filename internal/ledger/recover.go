@@ -72,18 +72,23 @@ func (l *Ledger) ApplyLocked(blocks []*certificate.Block, lock *certificate.QC) 
 
 // findChain returns the blocks of one epoch that lead from the tip to the
 // block of qc, or none if one is missing or qc is nil.
-func (l *Ledger) findChain(blocks []*certificate.Block, qc *certificate.QC) (chain []*certificate.Block) {
+func (l *Ledger) findChain(blocks []*certificate.Block, qc *certificate.QC) []*certificate.Block {
 	tip := l.Store.Tip().Header
 	if qc == nil || qc.Epoch != tip.ChildEpoch() {
 		return nil
 	}
+	return LinkBlocks(blocks, &tip, qc.Hash)
+}
+
+// LinkBlocks returns those of blocks that lead from tip to the block with lastHash, or none if one is missing.
+func LinkBlocks(blocks []*certificate.Block, tip *certificate.Header, lastHash certificate.Hash) (chain []*certificate.Block) {
 	blocksByHash := make(map[certificate.Hash]*certificate.Block)
 	for _, block := range blocks {
 		if block.Height > tip.Height {
 			blocksByHash[block.Hash()] = block
 		}
 	}
-	for hash, tipHash := qc.Hash, tip.Hash(); hash != tipHash; {
+	for hash, tipHash := lastHash, tip.Hash(); hash != tipHash; {
 		block := blocksByHash[hash]
 		if block == nil {
 			return nil

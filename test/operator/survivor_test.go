@@ -91,3 +91,19 @@ func TestSuccessorUsesTheIntactBatchesOfADamagedWAL(t *testing.T) {
 		c.assembleSuccessor(exitSuccess, "--force")
 	}
 }
+
+func TestInspectListsTheEntriesThatOnlyTheWALHolds(t *testing.T) {
+	t.Parallel()
+	c := stopWithDecisionsOnlyInWAL(t)
+	var report struct {
+		LogSize uint64 `json:"log_size"`
+		Entries []struct {
+			Index uint64 `json:"index"`
+		} `json:"wal_entries"`
+	}
+	require.NoError(t, json.Unmarshal(c.runCommand(exitSuccess, "member", "inspect", "--json", "--dir", c.getMemberPath(0)), &report))
+	if expected := int(report.LogSize - c.pinned.Genesis().LogSize); len(report.Entries) != expected || report.Entries[expected-1].Index != report.LogSize-1 {
+		t.Fatalf("wal_entries is %v, expected the %d entries below index %d", report.Entries, expected, report.LogSize)
+	}
+	c.checkMatch(`only in the WAL(?s).*approved.*approved.*approved`, c.runCommand(exitSuccess, "member", "inspect", "--dir", c.getMemberPath(0)))
+}
