@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
@@ -46,6 +47,9 @@ func buildGenesis(options GenesisOptions) (*certificate.Council, [][]byte, error
 		Name: options.Name, Time: genesisTime, Membership: membership,
 		LogSize: uint64(len(entries)), Root: memberdir.ComputeRoot(entries), Predecessor: options.Predecessor,
 	})
+	if err == nil {
+		err = logstore.CheckGenesis(council.Genesis().Header(), entries)
+	}
 	return council, entries, err
 }
 

@@ -53,7 +53,7 @@ const (
 	serverPackages    = replicaPackages + ledgerPackages + "internal/api/... internal/auth internal/describe internal/transport/nonblock proto/... "
 	memberPackages    = serverPackages + keyPackages + "internal/resolver internal/transport internal/pinfile internal/trustroot internal/member/... "
 	auditPackages     = clientPackages + ledgerPackages + "internal/changeset "
-	provisionPackages = clientPackages + statePackages + signerPackages + "internal/provision/... internal/member/memberdir examples/policy "
+	provisionPackages = clientPackages + statePackages + signerPackages + storagePackages + "internal/provision/... internal/member/memberdir examples/policy "
 	toolPackages      = memberPackages + auditPackages + provisionPackages + "enforce internal/audit internal/console internal/cli/... "
 )
 

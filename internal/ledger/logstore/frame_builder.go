@@ -21,12 +21,21 @@ func newFrameBuilder(layout Layout, parent *certificate.Header, frontier *merkle
 	return &frameBuilder{layout: layout, open: Frame{Parent: *parent, Last: *parent, Frontier: *frontier}}
 }
 
+// CheckGenesis returns an error if no store can hold the genesis entries.
+func CheckGenesis(genesis certificate.Header, entries [][]byte) error {
+	_, err := newGenesisBuilder(DefaultLayout, genesis, entries)
+	return err
+}
+
 func newGenesisBuilder(layout Layout, genesis certificate.Header, entries [][]byte) (*frameBuilder, error) {
 	builder := &frameBuilder{layout: layout}
-	if err := checkBlockSize(entries); err != nil {
+	if err := checkBlockSize(entries, maxGenesisBytes); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
 	builder.open.appendBlock(&certificate.Block{Header: genesis, Entries: entries})
+	if size := len(builder.open.Encode()); size > MaxFrameSize {
+		return nil, fmt.Errorf("genesis: %d bytes after compression exceed the limit of %d", size, MaxFrameSize)
+	}
 	if uint64(len(entries)) != genesis.LogSize || builder.open.buildIndex() != nil {
 		return nil, fmt.Errorf("the %d genesis entries do not match the root of council %s", len(entries), genesis.CouncilID)
 	}
@@ -62,7 +71,7 @@ func (b *frameBuilder) appendBlock(block *certificate.Block) error {
 	if block.Header != expected || block.Time < parent.Time {
 		return fmt.Errorf("it is not a child of the block at height %d", parent.Height)
 	}
-	if err := checkBlockSize(block.Entries); err != nil {
+	if err := checkBlockSize(block.Entries, maxBlockBytes); err != nil {
 		return err
 	}
 	if len(b.open.blocks) > 0 && b.layout.startsFrame(b.open.End(), PositionAfter(&block.Header), parent.Sealed, b.open.entryBytes) {
@@ -75,9 +84,9 @@ func (b *frameBuilder) appendBlock(block *certificate.Block) error {
 	return nil
 }
 
-func checkBlockSize(entries [][]byte) error {
-	if byteCount := countBytes(entries); byteCount > maxBlockBytes || len(entries) > maxFrameEntryCount/2 {
-		return fmt.Errorf("%d entries of %d bytes exceed the limit of %d entries or %d bytes", len(entries), byteCount, maxFrameEntryCount/2, maxBlockBytes)
+func checkBlockSize(entries [][]byte, maxByteCount int) error {
+	if byteCount := countBytes(entries); byteCount > maxByteCount || len(entries) > maxFrameEntryCount/2 {
+		return fmt.Errorf("%d entries of %d bytes exceed the limit of %d entries or %d bytes", len(entries), byteCount, maxFrameEntryCount/2, maxByteCount)
 	}
 	if i := slices.IndexFunc(entries, func(entry []byte) bool { return len(entry) > maxEntrySize }); i >= 0 {
 		return fmt.Errorf("entry %d has %d bytes, above the limit of %d", i, len(entries[i]), maxEntrySize)

@@ -17,6 +17,11 @@ import (
 const (
 	// MaxFrameSize bounds an encoded frame, and its payload once decompressed.
 	MaxFrameSize = 32 << 20
+	// maxGenesisPayloadSize applies instead to the payload of the genesis frame, which holds a whole registry.
+	// With maxUncertifiedBytes, it fits the buffer of an auditor.
+	maxGenesisPayloadSize = 80 << 20
+	// maxGenesisBytes leaves room for the sizes of the entries.
+	maxGenesisBytes = maxGenesisPayloadSize - 1<<20
 	// maxBlockBytes leaves room in a frame for the blocks before its last one.
 	maxBlockBytes      = MaxFrameSize - 4<<20
 	maxEntrySize       = math.MaxUint16
@@ -104,11 +109,18 @@ func (f *Frame) Parse(data []byte) error {
 func (f *Frame) decompressPayload(compressed []byte) bool {
 	size, err := s2.DecodedLen(compressed)
 	// The bound on the compressed size keeps a peer from padding stored frames.
-	if err != nil || size > MaxFrameSize || len(compressed) > size+size/6+32 {
+	if err != nil || size > f.getPayloadLimit() || len(compressed) > size+size/6+32 {
 		return false
 	}
 	f.payload, err = s2.Decode(resizeSlice(f.payload, size), compressed)
 	return err == nil
+}
+
+func (f *Frame) getPayloadLimit() int {
+	if f.isGenesis() {
+		return maxGenesisPayloadSize
+	}
+	return MaxFrameSize
 }
 
 // resizeSlice returns a slice of the given length, in the memory of buffer if that is large enough.
