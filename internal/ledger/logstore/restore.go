@@ -15,17 +15,36 @@ import (
 // that leads to the stored block after them, and verifyQC must accept their
 // QCs. On error the log does not change, and the caller may try another source.
 // If a read of source failed, the next call for gap resumes after the frames received.
-func (s *Store) Restore(ctx context.Context, gap Gap, source Source, verifyQC func(*certificate.CertifiedHeader) error) (err error) {
+func (s *Store) Restore(ctx context.Context, gap Gap, source Source, verifyQC func(*certificate.CertifiedHeader) error) error {
 	s.restoreMutex.Lock()
 	defer s.restoreMutex.Unlock()
 	if !slices.ContainsFunc(s.Gaps(), gap.isSameAs) {
 		return nil // another call has restored it
 	}
+	return s.restoreGap(ctx, gap, nil, source, verifyQC)
+}
+
+// RestoreBefore is Restore for the segment before successor, a frame in a
+// missing gap that the caller has authenticated. It divides the gap in two.
+func (s *Store) RestoreBefore(ctx context.Context, successor *Frame, source Source, verifyQC VerifyQCFunc) error {
+	s.restoreMutex.Lock()
+	defer s.restoreMutex.Unlock()
+	height := successor.FirstHeight()
+	for _, gap := range s.Gaps() {
+		if !gap.IsDamaged && gap.FirstHeight < height && height <= gap.LastHeight && s.layout.isFirstOfSegment(successor) {
+			return s.restoreGap(ctx, Gap{FirstHeight: gap.FirstHeight, LastHeight: height - 1}, successor, source, verifyQC)
+		}
+	}
+	return fmt.Errorf("height %d does not start a segment within a gap", height)
+}
+
+func (s *Store) restoreGap(ctx context.Context, gap Gap, successor *Frame, source Source, verifyQC VerifyQCFunc) error {
 	job, err := s.openRestoration(gap)
 	if err != nil {
 		return err
 	}
 	job.cursor, job.source, job.verifyQC, job.canResume = s.newCursor(ctx), source, verifyQC, false
+	job.successor = successor
 	if gap.IsDamaged {
 		err = job.repairSegment(gap.FirstHeight)
 	} else {
@@ -64,6 +83,8 @@ type restoration struct {
 	gap      Gap
 	source   Source
 	verifyQC func(*certificate.CertifiedHeader) error
+	// successor is the authentic frame after gap, or nil if the store holds it.
+	successor *Frame
 	// writer is nil once the store owns it.
 	writer *segmentWriter
 	// fetched is reused for every frame from source.
@@ -214,12 +235,15 @@ func (r *restoration) addFrame(frame *Frame, data []byte) error {
 	return r.writer.file.Sync()
 }
 
-// authenticateFrames checks the written frames against the stored frame after them,
+// authenticateFrames checks the written frames against the frame after them,
 // and then stores the seals among them that are missing.
 func (r *restoration) authenticateFrames() error {
-	successor, err := r.loadFrame(newHeightTarget(r.nextHeight))
-	if err != nil {
-		return fmt.Errorf("restore the segment after height %d first: %w", r.last.Last.Height, err)
+	successor := r.successor
+	if successor == nil {
+		var err error
+		if successor, err = r.loadFrame(newHeightTarget(r.nextHeight)); err != nil {
+			return fmt.Errorf("restore the segment after height %d first: %w", r.last.Last.Height, err)
+		}
 	}
 	if successor.Parent != r.last.Last {
 		return fmt.Errorf("%w: the source's block at height %d is not in this log", ErrDamaged, r.last.Last.Height)

@@ -109,7 +109,7 @@ func (c *Client) fetchRange(ctx context.Context, peers *peerSet, first, last uin
 		var batch []ledger.Run
 		err := peers.tryPeers(ctx, func(source *peer) error {
 			// What a peer delivered before it failed is kept, and the next one continues.
-			_, err := c.fetchRuns(ctx, source, first, last, func(run ledger.Run) {
+			_, err := c.fetchRuns(ctx, source, &c.retired, first, last, func(run ledger.Run) {
 				batch, first = append(batch, run), run.QC.Height+1
 			})
 			return err
@@ -127,8 +127,8 @@ func (c *Client) fetchRange(ctx context.Context, peers *peerSet, first, last uin
 
 // fetchRuns passes collect the runs from height first on, until one reaches
 // last or they fill a batch. It returns the verifier that produced them.
-func (c *Client) fetchRuns(ctx context.Context, source *peer, first, last uint64, collect func(ledger.Run)) (*FrameVerifier, error) {
-	verifier, certifiedHeight := NewFrameVerifier(c.ledger.Council(), &c.retired, first), first-1
+func (c *Client) fetchRuns(ctx context.Context, source *peer, retired *RetiredChain, first, last uint64, collect func(ledger.Run)) (*FrameVerifier, error) {
+	verifier, certifiedHeight := NewFrameVerifier(c.ledger.Council(), retired, first), first-1
 	for certifiedHeight < last {
 		// The QC that covers last may be in a later frame than last itself.
 		start, end := verifier.nextHeight, max(verifier.nextHeight, last)

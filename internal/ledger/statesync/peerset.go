@@ -35,6 +35,8 @@ type peerSet struct {
 	config *Config
 	// archiveRetryTime is when repairs prefer the archive again. One goroutine repairs with a set.
 	archiveRetryTime time.Time
+	// lossCounts counts, by a gap's last height, the times in one Repair that more than f peers lacked its segment.
+	lossCounts map[uint64]int
 
 	mutex   sync.Mutex
 	records []*peerRecord
@@ -51,7 +53,7 @@ type peerRecord struct {
 }
 
 func newPeerSet(config *Config) *peerSet {
-	set := &peerSet{config: config, released: make(chan struct{})}
+	set := &peerSet{config: config, lossCounts: make(map[uint64]int), released: make(chan struct{})}
 	set.updateMembers()
 	return set
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 )
 
@@ -45,6 +46,7 @@ func (c *Client) Repair(ctx context.Context) error {
 	}
 	peers := c.repairPeers
 	defer peers.closeStreams()
+	clear(peers.lossCounts)
 	for {
 		gaps := c.ledger.Store.Gaps()
 		if c.config.CanRepair != nil {
@@ -63,19 +65,36 @@ func (c *Client) Repair(ctx context.Context) error {
 // repairNewestGap restores one segment of the first of gaps for which that is possible.
 func (c *Client) repairNewestGap(ctx context.Context, peers *peerSet, gaps []logstore.Gap) error {
 	var failures []error
+	// Otherwise every older segment would wait for all attempts at a lost one.
+	slices.SortStableFunc(gaps, func(a, b logstore.Gap) int { return peers.lossCounts[a.LastHeight] - peers.lossCounts[b.LastHeight] })
 	for _, gap := range gaps {
 		// A member without a state does not vote, so it must not wait for a stalled archive.
 		isArchiveFirst := c.ledger.HasState() && time.Now().After(peers.archiveRetryTime)
 		if isArchiveFirst && c.restoreFromArchive(ctx, peers, gap) {
 			return nil
 		}
-		err := peers.tryPeers(ctx, func(source *peer) error { return c.ledger.RestoreSegment(ctx, gap, source) })
+		hasRefused := make(map[certificate.MemberID]bool)
+		err := peers.tryPeers(ctx, func(source *peer) error {
+			err := c.ledger.RestoreSegment(ctx, gap, source)
+			if errors.Is(err, errUnavailable) {
+				hasRefused[source.id] = true
+			}
+			return err
+		})
 		if err == nil {
 			c.config.Logger.Info("restored a log segment from a peer", "last_height", gap.LastHeight, "was_damaged", gap.IsDamaged)
 			return nil
 		}
 		if !isArchiveFirst && c.restoreFromArchive(ctx, peers, gap) {
 			return nil
+		}
+		// A member without a state needs the newest gap, and no older one.
+		if len(hasRefused) > c.ledger.Council().Membership().FaultLimit() && c.ledger.HasState() {
+			peers.lossCounts[gap.LastHeight]++
+			if !gap.IsDamaged && c.restoreBelowLostSegment(ctx, peers, gap) {
+				c.config.Logger.Warn("no peer served a log segment; restoring the older ones", "last_height", gap.LastHeight)
+				return nil
+			}
 		}
 		failures = append(failures, fmt.Errorf("restore heights [%d, %d]: %w", gap.FirstHeight, gap.LastHeight, err))
 	}

@@ -184,7 +184,7 @@ func (c *Client) skipToSegment(ctx context.Context, peers *peerSet, anchor *cert
 		if height <= tip.Height || height > anchor.Height {
 			return fmt.Errorf("segment starts at height %d, expected (%d, %d]", height, tip.Height, anchor.Height)
 		}
-		verifier, err := c.fetchRuns(ctx, source, height, height, func(run ledger.Run) { firstRun = run })
+		verifier, err := c.fetchRuns(ctx, source, &c.retired, height, height, func(run ledger.Run) { firstRun = run })
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,13 @@
+# One segment that no peer had blocked the backfill of all older ones
+
+A model that read the log store suspected this, and a test with one flipped bit on every peer confirmed it.
+
+**Cause.** A segment was authenticated only by the stored block after it, so a backfill could not pass a segment that it could not complete.
+
+**Fix.** Once more than f peers have refused a gap's last segment, the member fetches the first frames of the last segment that a peer has, up to a QC of the latest membership.
+Those authenticate the segment before them, and the ordinary backfill continues from there. The rest of that repair tries the lost gap last.
+
+**Remainder.** A QC of a retired membership proves nothing, since its keys may have leaked. Below a loss in such history, or in a segment's first frame, the backfill still stops.
+If a whole segment is missing, the one before it is not fetched, because nothing proves where it ends. In each case the peers keep and serve their copies.
+
+**Tests.** `TestBackfillContinuesBelowALostSegment` and `TestBackfillTrustsNoRetiredKeysBelowALostSegment`.
