@@ -50,9 +50,13 @@ func (r *tipReport) print(output io.Writer) {
 	if len(r.WALEntries) > 0 {
 		fmt.Fprintln(output, "These entries are only in the WAL, so an export may lack them:")
 		rows := newTable(output)
-		rows.addRow(recordColumns...)
-		for i := range r.WALEntries {
-			rows.addRow(formatRecordRow(&r.WALEntries[i])...)
+		rows.addRow(append([]any{"ID"}, recordColumns...)...)
+		for _, record := range r.WALEntries {
+			var id any = "-"
+			if record.Kind.HasRequest() {
+				id = record.Request.ID
+			}
+			rows.addRow(append([]any{id}, formatRecordRow(&record)...)...)
 		}
 		rows.flush()
 	}

@@ -33,11 +33,11 @@ func newGenesisBuilder(layout Layout, genesis certificate.Header, entries [][]by
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
 	builder.open.appendBlock(&certificate.Block{Header: genesis, Entries: entries})
-	if size := len(builder.open.Encode()); size > MaxFrameSize {
-		return nil, fmt.Errorf("genesis: %d bytes after compression exceed the limit of %d", size, MaxFrameSize)
-	}
 	if uint64(len(entries)) != genesis.LogSize || builder.open.buildIndex() != nil {
 		return nil, fmt.Errorf("the %d genesis entries do not match the root of council %s", len(entries), genesis.CouncilID)
+	}
+	if size := len(builder.open.Encode()); size > MaxFrameSize {
+		return nil, fmt.Errorf("genesis: %d bytes after compression exceed the limit of %d", size, MaxFrameSize)
 	}
 	return builder, nil
 }

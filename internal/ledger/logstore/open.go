@@ -134,7 +134,9 @@ func (s *Store) recoverTip(initial *view, tail *Frame, genesisEntries [][]byte, 
 			return s.reopenFrame(tail)
 		}
 		if tail != nil && tail.FirstHeight() > countBlocks() {
-			s.preserveDamaged(tail, scan.stopReason)
+			if err := s.preserveDamaged(tail, scan.stopReason); err != nil {
+				return nil, err
+			}
 			tail = nil
 		}
 		if scan.certified != nil {
@@ -177,15 +179,36 @@ func (s *Store) isNextFrame(sealedEnd Position, previous, frame *Frame) bool {
 // GetTipDamage returns the damage for which Open moved the tip back, or nil.
 func (s *Store) GetTipDamage() error { return s.tipDamage }
 
-// preserveDamaged keeps a copy of an active file that cannot be indexed up to tail, and of the tail.
+// preserveDamaged keeps an active file that cannot be indexed up to tail, and the tail, under unused names.
 // The start of its segment is unknown if its first frame and the previous segment are both lost.
-func (s *Store) preserveDamaged(tail *Frame, cause error) {
-	s.logger.Error("active log segment is damaged; the blocks after the damage will be fetched again",
-		"offset", s.writer.index.getDataSize(), "previous_height", tail.Last.Height, "error", cause, "copy", s.getPath(damagedName))
-	s.tipDamage = fmt.Errorf("%s holds no valid frame at offset %d, although the log reached height %d", s.getPath(activeName), s.writer.index.getDataSize(), tail.Last.Height)
-	if err := errors.Join(s.copyFile(s.getPath(tailName), s.getPath(damagedTailName)), s.copyFile(s.getPath(activeName), s.getPath(damagedName))); err != nil {
-		s.logger.Error("cannot copy the damaged log segment", "error", err)
+func (s *Store) preserveDamaged(tail *Frame, cause error) error {
+	names, err := s.fileSystem.List(s.directory)
+	if err != nil {
+		return err
 	}
+	path := s.getPath(findUnusedName(damagedName, names))
+	s.logger.Error("active log segment is damaged; the blocks after the damage will be fetched again",
+		"offset", s.writer.index.getDataSize(), "previous_height", tail.Last.Height, "error", cause, "copy", path)
+	s.tipDamage = fmt.Errorf("%s holds no valid frame at offset %d, although the log reached height %d", s.getPath(activeName), s.writer.index.getDataSize(), tail.Last.Height)
+	if err := disk.WriteFileAtomically(s.fileSystem, s.getPath(findUnusedName(damagedTailName, names)), tail.Encode()); err != nil {
+		return err
+	}
+	if !s.writer.index.isEmpty() {
+		return s.copyFile(s.getPath(activeName), path)
+	}
+	if err := errors.Join(s.writer.file.Close(), s.fileSystem.Rename(s.getPath(activeName), path)); err != nil {
+		return err
+	}
+	return s.createActive()
+}
+
+// findUnusedName returns base, or base and a number if names has that.
+func findUnusedName(base string, names []string) string {
+	name := base
+	for number := 1; slices.Contains(names, name); number++ {
+		name = fmt.Sprintf("%s-%d", base, number)
+	}
+	return name
 }
 
 // unsealSegment makes the last sealed segment the active one. It copies the file,

@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 	"sync"
+
+	"github.com/bulwark-council/bulwark/internal/disk"
 )
 
 // scanBatchSize frames of the active segment are parsed at a time.
@@ -28,6 +30,7 @@ func (s *Store) scanActive(sealedEnd Position, tail *Frame) (scan activeScan, er
 		return scan, err
 	}
 	s.writer = &segmentWriter{file: file}
+	disk.DropCache(file) // Linux marks the pages of a failed write clean
 	size, err := file.Size()
 	if err != nil {
 		return scan, err

@@ -199,3 +199,47 @@ func TestForgedFrameWithinDamageIsIgnored(t *testing.T) {
 		t.Errorf("a read of the forged frame gives %v, expected ErrDamaged", err)
 	}
 }
+
+func TestEachUnusableActiveSegmentIsKeptWithoutReadingIt(t *testing.T) {
+	f := newFixture(t, smallLayout, 1).grow(100, 3)
+	fileSystem := f.newFilledDisk()
+	for _, name := range []string{damagedName, damagedName + "-1"} {
+		expected := readFile(t, fileSystem, filepath.Join(testDirectory, activeName))
+		require.NoError(t, fileSystem.Remove(listFiles(fileSystem, segmentExtension)[0]))
+		f.fill(f.open(&readFaultFS{fileSystem, []string{activeName}, math.MaxInt}))
+		if !slices.Equal(readFile(t, fileSystem, filepath.Join(testDirectory, name)), expected) {
+			t.Errorf("%s differs from the active segment", name)
+		}
+	}
+}
+
+// staleCacheFS calls onDrop when the cache of the active file is dropped.
+type staleCacheFS struct {
+	disk.FS
+	onDrop func()
+}
+
+type staleCacheFile struct {
+	disk.File
+	onDrop func()
+}
+
+func (s staleCacheFS) OpenFile(path string, flag int) (disk.File, error) {
+	file, err := s.FS.OpenFile(path, flag)
+	if err == nil && filepath.Base(path) == activeName {
+		file = staleCacheFile{file, s.onDrop}
+	}
+	return file, err
+}
+
+func (s staleCacheFile) DropCache() { s.onDrop() }
+
+func TestOpenTrustsNoCachedPageOfAFailedWrite(t *testing.T) {
+	f := newFixture(t, smallLayout, 1).grow(20, 3)
+	fileSystem, activePath, tailPath := f.newFilledDisk(), filepath.Join(testDirectory, activeName), filepath.Join(testDirectory, tailName)
+	durableHeight, durableSize, tail := f.Tip.Height, len(readFile(t, fileSystem, activePath)), readFile(t, fileSystem, tailPath)
+	f.grow(55, 3).fill(f.open(fileSystem))
+	require.NoError(t, disk.WriteFileAtomically(fileSystem, tailPath, tail))
+	store := f.open(staleCacheFS{fileSystem, func() { require.NoError(t, fileSystem.FlipBit(activePath, int64(durableSize), 0)) }})
+	require.Equal(t, "the height of the tip", store.Tip().Header.Height, durableHeight)
+}

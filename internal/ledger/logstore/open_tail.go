@@ -9,9 +9,9 @@ import (
 	"github.com/bulwark-council/bulwark/internal/disk"
 )
 
-// unreadableTailPrefix and a number name a tail file whose read failed. The error may be
+// unreadableTailPrefix starts the name of a tail file whose read failed. The error may be
 // transient and affect every member, so the file is kept, and each Open reads it again.
-const unreadableTailPrefix = tailName + "-unreadable-"
+const unreadableTailPrefix = tailName + "-unreadable"
 
 // tailFiles is the result of reading every tail file.
 type tailFiles struct {
@@ -68,10 +68,7 @@ func (s *Store) readTail(name string) (*Frame, error) {
 func (s *Store) replaceTails(tails tailFiles, open *Frame) error {
 	s.unreadableTailNames = tails.unreadableNames
 	if index := slices.Index(s.unreadableTailNames, tailName); index >= 0 {
-		name := tailName
-		for number := 0; slices.Contains(tails.unreadableNames, name) || slices.Contains(tails.readableNames, name); number++ {
-			name = fmt.Sprint(unreadableTailPrefix, number)
-		}
+		name := findUnusedName(unreadableTailPrefix, slices.Concat(tails.unreadableNames, tails.readableNames))
 		s.unreadableTailNames[index] = name
 		if err := errors.Join(s.fileSystem.Rename(s.getPath(tailName), s.getPath(name)), s.fileSystem.SyncDirectory(s.directory)); err != nil {
 			return err
