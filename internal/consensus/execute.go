@@ -181,9 +181,13 @@ func (c *Core) makeHeader(parent *blockNode, layer *state.Layer, proposer certif
 
 // storeChain puts the blocks of chain in the WAL, ahead of the next signature.
 func (c *Core) storeChain(chain []*blockNode) {
+	storeBlock := c.signer.StoreBlock
+	if !c.IsVoting() {
+		storeBlock = c.signer.DeferBlock
+	}
 	for _, node := range chain {
 		if !node.isStored {
-			c.signer.StoreBlock(node.block)
+			storeBlock(node.block)
 			node.isStored = true
 		}
 	}

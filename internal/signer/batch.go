@@ -12,6 +12,7 @@ const (
 	// maxBatchVoteCount leaves room in one wire.Votes for those that are signed between two calls of IsBatchFull.
 	maxBatchVoteCount = wire.MaxStatementCount / 2
 	maxBatchBytes     = 48 << 20
+	maxDeferredBytes  = 1 << 20
 )
 
 // Batch is a group of WAL records that share one fsync, with the messages that
@@ -53,6 +54,14 @@ func (b *Batch) Votes() []certificate.SignedStatement { return b.votes }
 func (s *Signer) StoreBlock(block *certificate.Block) {
 	s.next.addRecord(encodeBlockRecord(block))
 	s.next.maxHeight = max(s.next.maxHeight, block.Height)
+}
+
+// DeferBlock is StoreBlock for a member that does not vote yet. It causes
+// no fsync of its own until maxDeferredBytes have accumulated.
+func (s *Signer) DeferBlock(block *certificate.Block) {
+	wasDirty := s.next.isDirty
+	s.StoreBlock(block)
+	s.next.isDirty = wasDirty || s.next.byteCount >= maxDeferredBytes
 }
 
 // StoreCommitQC records the highest commit QC with the next batch. It causes no

@@ -40,10 +40,7 @@ func newVolatileObserver(keyring *Keyring, log *unreadableLog) *Signer {
 func (l *unreadableLog) writeBatch(state *State, batch wal.Batch) (err error) {
 	l.pending = slices.DeleteFunc(l.pending, func(earlier wal.Batch) bool { return earlier.MaxHeight <= batch.StoredHeight })
 	if state.Epoch == 0 { // only Rejoin raises it
-		if batch.MaxHeight > 0 { // a quorum commits without the files
-			l.pending = append(l.pending, batch)
-			return nil
-		}
+		l.pending = append(l.pending, batch)
 		directory := filepath.Join(l.dataPath, WALDirectory)
 		if _, err := wal.Read(l.fileSystem, directory, batch.StoredHeight); err == nil {
 			return fmt.Errorf("%s: %w", directory, disk.ErrReadableAgain)
