@@ -8,6 +8,6 @@ The same model found that both commands refused an intact survivor on a full or 
 **Fix.** They take a shared lock without writing, and open the ledger on `disk.Overlay`, which keeps every change in memory. That reuses the member's recovery code,
 where a read-only mode would have needed a second copy of it. Damage at the end of the log is reported as `log_error`. A starting member now keeps the tail beside its copy of a damaged active segment.
 
-**Not done.** Neither command reads the log's frames after the damage; the report sends the operator to another member.
+[A later fix](bug-transient-read-error-truncates-log.md) made both commands read the log's frames after the damage.
 
 **Tests.** `TestInspectChangesNoFileAndReportsADamagedLog`, `TestOverlayActsLikeAFileSystemAndLeavesItsBase` and `TestOpenKeepsCopyOfDamagedActiveSegment`.
