@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -57,7 +56,7 @@ func (c *council) assembleSuccessor(expectedExitCode int, flags ...string) []byt
 	c.t.Helper()
 	arguments := []string{"council", "successor", "--name", "next.example", "--from", c.getMemberPath(0), "--out", c.t.TempDir()}
 	for id := range certificate.MemberID(len(c.faults)) {
-		arguments = append(arguments, c.getMemberPath(id, provision.DescriptorFile))
+		arguments = append(arguments, c.createReplacement(id))
 	}
 	return c.runCommand(expectedExitCode, append(arguments, flags...)...)
 }
