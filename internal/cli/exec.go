@@ -14,11 +14,18 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/enforce"
 )
 
 // approvedPrefix starts the environment variables that hold an approval.
 const approvedPrefix = "BULWARK_APPROVED_"
+
+// exitSignalBase plus the number of a signal is the exit code for a command that the signal ended, as in a shell.
+const exitSignalBase = 128
+
+// maxVariableSize is Linux's limit on NAME=VALUE, in bytes.
+const maxVariableSize = 128<<10 - 1
 
 // exportedFieldPattern has no upper case, so that a field "PERCENT", which the
 // policy ignored, cannot take the variable of the field "percent", which it checked.
@@ -71,11 +78,13 @@ A membership change is verified and stored in council.json.
 The command gets the approved parameters in its environment, with the prefix
 ` + approvedPrefix + `: ID, PRINCIPAL, ACTION, RESOURCE, INDEX, EXPIRES_AT, CONTEXT (as JSON),
 and CONTEXT_NAME for each integer, boolean or string field with a lower-case name.
-FILE_NAME is a private copy of the file of --expect-file name=PATH. Use the copy if
-another user can write PATH, which is checked last just before the command starts.
+FILE_NAME is a private copy of the file of --expect-file name=PATH; in NAME, _ replaces
+all but letters and digits. Use the copy if another user can write PATH, which is
+checked last just before the command starts.
 
-The exit code is the command's. If it did not run: 1 invalid approval, stale pin or
-error, 2 usage, 3 redemption denied, 4 unknown (the approval may be used up).`,
+The exit code is the command's, or 128 plus the number of the signal that ended it.
+If it did not run: 1 invalid approval, stale pin or error, 2 usage, 3 redemption
+denied, 4 unknown (the approval may be used up).`,
 		Example: `  bulwark exec --action floodgate.open --resource floodgate/north/0001 approval.cert -- \
     sh -c 'gatectl open --percent "$BULWARK_APPROVED_CONTEXT_PERCENT"'`,
 		Args: func(command *cobra.Command, arguments []string) error {
@@ -105,15 +114,15 @@ func (f *execFlags) runCommand(s *session, arguments []string) error {
 	if err != nil {
 		return err
 	}
-	// A mistyped command must not use up the approval.
-	if _, err := exec.LookPath(arguments[1]); err != nil {
+	// A command that cannot start must not use up the approval.
+	if err := checkExecutable(arguments[1], 0); err != nil {
 		return err
 	}
 	presented, err := readCertificateArgument(s.command.Context(), arguments[0])
 	if err != nil {
 		return err
 	}
-	checks := []enforce.Check{enforce.ExpectParameters(expected)}
+	checks := []enforce.Check{enforce.ExpectParameters(expected), checkExportable}
 	checkedNames := slices.Sorted(maps.Keys(maps.Collect(expected.All())))
 	for _, file := range files {
 		defer file.removeCopy()
@@ -143,14 +152,15 @@ func runApproved(command *cobra.Command, approval *enforce.Approval, files []*ex
 			return fmt.Errorf("the approval was redeemed at index %d, but %s did not run: %w", approval.RedemptionIndex, commandLine[0], err)
 		}
 	}
-	child := exec.CommandContext(command.Context(), commandLine[0], commandLine[1:]...)
+	child := exec.Command(commandLine[0], commandLine[1:]...)
 	child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr
 	child.Env = buildApprovedEnvironment(os.Environ(), approval, files)
-	// The command decides how to stop safely in the middle of an action.
-	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
-	err := child.Run()
-	if child.ProcessState == nil || child.ProcessState.ExitCode() < 0 {
+	err := runForwardingSignals(command.Context(), child)
+	if child.ProcessState == nil {
 		return fmt.Errorf("the approval was redeemed at index %d, but %s failed: %w", approval.RedemptionIndex, commandLine[0], err)
+	}
+	if status, ok := child.ProcessState.Sys().(syscall.WaitStatus); ok && status.Signaled() {
+		return &exitError{exitSignalBase + int(status.Signal()), fmt.Errorf("the approval was redeemed at index %d, and %s ran until %w", approval.RedemptionIndex, commandLine[0], err)}
 	}
 	return exitWithCode(child.ProcessState.ExitCode())
 }
@@ -160,9 +170,7 @@ func runApproved(command *cobra.Command, approval *enforce.Approval, files []*ex
 func buildApprovedEnvironment(inherited []string, approval *enforce.Approval, files []*expectedFile) []string {
 	environment := slices.DeleteFunc(inherited, func(variable string) bool { return strings.HasPrefix(strings.ToUpper(variable), approvedPrefix) })
 	set := func(name string, value any) {
-		if variable := fmt.Sprintf("%s%s=%v", approvedPrefix, name, value); !strings.ContainsRune(variable, 0) {
-			environment = append(environment, variable)
-		}
+		environment = append(environment, formatVariable(name, value))
 	}
 	request := approval.Request
 	set("ID", request.ID)
@@ -171,19 +179,38 @@ func buildApprovedEnvironment(inherited []string, approval *enforce.Approval, fi
 	set("RESOURCE", request.Resource)
 	set("INDEX", approval.Index)
 	set("EXPIRES_AT", formatTime(approval.ExpiresAt))
-	set("CONTEXT", request.Context)
-	for name, value := range request.Context.All() {
+	for _, file := range files {
+		set(file.variableName, file.copyPath)
+	}
+	return append(environment, buildContextVariables(request.Context)...)
+}
+
+func formatVariable(name string, value any) string {
+	return fmt.Sprintf("%s%s=%v", approvedPrefix, name, value)
+}
+
+func buildContextVariables(approved certificate.Context) []string {
+	variables := []string{formatVariable("CONTEXT", approved)}
+	for name, value := range approved.All() {
 		switch value.(type) {
 		case int64, bool, string:
 			if exportedFieldPattern.MatchString(name) {
-				set("CONTEXT_"+strings.ToUpper(name), value)
+				variables = append(variables, formatVariable("CONTEXT_"+strings.ToUpper(name), value))
 			}
 		}
 	}
-	for _, file := range files {
-		if exportedFieldPattern.MatchString(file.name) {
-			set("FILE_"+strings.ToUpper(file.name), file.copyPath)
+	return variables
+}
+
+// checkExportable is an enforce.Check for parameters that the command's environment cannot hold.
+func checkExportable(approved certificate.Context) error {
+	for _, variable := range buildContextVariables(approved) {
+		switch name, _, _ := strings.Cut(variable, "="); {
+		case strings.ContainsRune(variable, 0):
+			return fmt.Errorf("the environment variable %.120s cannot hold its parameter, which contains NUL", name)
+		case len(variable) > maxVariableSize:
+			return fmt.Errorf("the environment variable %.120s would have %d bytes, and the limit is %d", name, len(variable), maxVariableSize)
 		}
 	}
-	return environment
+	return nil
 }

@@ -8,15 +8,20 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 )
+
+var nonAlphanumericPattern = regexp.MustCompile(`[^A-Za-z0-9]`)
 
 // expectedFile is the file of an --expect-file flag. Its digest is taken while
 // it is copied to a private directory, so the copy has exactly the checked bytes.
 type expectedFile struct {
 	name, path, copyPath string
 	digest               []byte
+	// variableName follows approvedPrefix in the environment variable that holds copyPath.
+	variableName string
 }
 
 func parseExpectedFiles(pairs []string) (files []*expectedFile, _ error) {
@@ -28,7 +33,11 @@ func parseExpectedFiles(pairs []string) (files []*expectedFile, _ error) {
 		if slices.ContainsFunc(files, func(file *expectedFile) bool { return file.name == name }) {
 			return nil, newUsageError("--expect-file key %.80q is given twice", name)
 		}
-		files = append(files, &expectedFile{name: name, path: path})
+		variableName := "FILE_" + strings.ToUpper(nonAlphanumericPattern.ReplaceAllString(name, "_"))
+		if index := slices.IndexFunc(files, func(file *expectedFile) bool { return file.variableName == variableName }); index >= 0 {
+			return nil, newUsageError("--expect-file keys %.80q and %.80q both set %s%.85s", files[index].name, name, approvedPrefix, variableName)
+		}
+		files = append(files, &expectedFile{name: name, path: path, variableName: variableName})
 	}
 	return files, nil
 }
