@@ -148,12 +148,34 @@ func TestSudoApprovalAllowsOnlyTheCommandsOfTheHost(t *testing.T) {
 	}
 }
 
-func TestPasswordReachesNoArgumentOrOutput(t *testing.T) {
-	directory, id := t.TempDir(), certificate.NewRequestID(time.Now()).String()
-	script := strings.NewReplacer("/usr/local/bin", directory, "/etc/bulwark", directory, "/run/", directory+"/").
+// relocateScript returns bulwark-pam with its paths in directory. That gets the resource file, a
+// bulwark that runs bulwarkScript, and a logger that appends to the file syslog and then fails.
+func relocateScript(t *testing.T, directory, resourceText, bulwarkScript string) string {
+	for name, contents := range map[string]string{
+		"resource": resourceText, "syslog": "", "bulwark": "#!/bin/sh\n" + bulwarkScript, "logger": "#!/bin/sh\ncat >>" + directory + "/syslog; exit 1",
+	} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(contents), 0o700))
+	}
+	return strings.NewReplacer("/usr/local/bin", directory, "/etc/bulwark", directory, "/run/", directory+"/").
 		Replace(string(require.Value(os.ReadFile(filepath.Join(recipeDirectory, "bulwark-pam")))))
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "resource"), []byte(hostResource), 0o600))
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "bulwark"), []byte("#!/bin/sh\necho \"$@\" >&2\nexit 1\n"), 0o700))
+}
+
+func TestScriptTrimsResourceAndLogsErrors(t *testing.T) {
+	for _, resourceText := range []string{hostResource + "\n", hostResource + "\r\n", "\ufeff " + hostResource + " \r\n\r\n"} {
+		for _, exitCode := range []int{0, 3} {
+			directory := t.TempDir()
+			script := relocateScript(t, directory, resourceText, fmt.Sprintf(`if [ "$1" = get ]; then touch "$5"; else echo "[$5]" >&2; exit %d; fi`, exitCode))
+			command := exec.CommandContext(t.Context(), "sh", "-c", script, "bulwark-pam", "ssh.login")
+			command.Env, command.Stdin = []string{"PAM_USER=eng-0000"}, strings.NewReader(certificate.NewRequestID(time.Now()).String())
+			_ = command.Run() // the exit code is checked
+			require.Equal(t, "exit code", command.ProcessState.ExitCode(), exitCode)
+			require.Equal(t, "syslog", string(require.Value(os.ReadFile(filepath.Join(directory, "syslog")))), "["+hostResource+"]\n")
+		}
+	}
+}
+
+func TestPasswordReachesNoArgumentOrOutput(t *testing.T) {
+	id, script := certificate.NewRequestID(time.Now()).String(), relocateScript(t, t.TempDir(), hostResource, `echo "$@" >&2; exit 1`)
 	for password, isID := range map[string]bool{
 		id: true, strings.ToUpper(id) + " \r": true,
 		"Example-Passw0rd": false, "Example-Passw0rd\n" + id: false, id + "Example-Passw0rd": false, "6ba7b810-9dad-41d1-80b4-00c04fd430c8": false, "": false,
