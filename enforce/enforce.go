@@ -21,6 +21,9 @@ import (
 // DefaultMaxPinAge is the default of Guard.MaxPinAge.
 const DefaultMaxPinAge = 30 * 24 * time.Hour
 
+// DefaultUpstreamTimeout is the default of Guard.UpstreamTimeout.
+const DefaultUpstreamTimeout = time.Minute
+
 // maxHeaderAge is the age above which an honest member no longer reports a header as its latest.
 const maxHeaderAge = 3 * time.Second
 
@@ -72,6 +75,8 @@ type Guard struct {
 	MaxPinAge time.Duration
 	// RequestTimeout bounds the redemption for an HTTP request.
 	RequestTimeout time.Duration
+	// UpstreamTimeout is how long a proxy's client waits while the upstream server neither reads nor answers.
+	UpstreamTimeout time.Duration
 	// Logger gets the failures to store the pin, and the calls that a proxy forwards.
 	Logger *slog.Logger
 
@@ -84,7 +89,7 @@ type Guard struct {
 // New returns a guard that redeems as signer. It reads the pin from the council
 // file at councilPath for each redemption, and stores membership changes there.
 func New(councilClient *client.Client, signer client.Signer, councilPath string) *Guard {
-	return &Guard{DefaultMaxPinAge, defaultRequestTimeout, slog.Default(), councilClient, signer, councilPath, newUnverifiedQueue()}
+	return &Guard{DefaultMaxPinAge, defaultRequestTimeout, DefaultUpstreamTimeout, slog.Default(), councilClient, signer, councilPath, newUnverifiedQueue()}
 }
 
 // Redeem uses the approval in the contents of a certificate file. It succeeds
@@ -102,6 +107,12 @@ func (g *Guard) Redeem(ctx context.Context, encoded []byte, action, resource str
 	for _, check := range checks {
 		if err := check(entry.Request.Context); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
+	}
+	// One member can pass a redemption on, but acting on it takes a confirmation by f + 1.
+	if time.Since(g.client.GetConfirmation().Time) >= client.ConfirmationLifetime {
+		if pinned, err = g.confirmPin(ctx, pinned); err != nil {
+			return nil, fmt.Errorf("no redemption was sent: %w", err)
 		}
 	}
 	startedAt := time.Now()

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -12,6 +13,10 @@ import (
 
 // CertificateHeader is the HTTP header that carries a certificate file, in base64.
 const CertificateHeader = "Bulwark-Certificate"
+
+// RedemptionHeader is in each response to a request that was passed on, with the log index of its
+// redemption. The approval is then used, whatever the status is.
+const RedemptionHeader = "Bulwark-Redemption-Index"
 
 const defaultRequestTimeout = 10 * time.Second
 
@@ -25,8 +30,8 @@ func FromContext(ctx context.Context) (*Approval, bool) {
 
 // Middleware calls next only after it has redeemed the request's certificate
 // for the action and resource that getTarget names. Otherwise it answers 401
-// without a certificate, 409 for one that has been used, 410 if its redemption
-// was confirmed too late to act, 403 for any other that permits nothing, 429 in a
+// without a certificate, 409 for one that has been used, 410 for an expired one,
+// which may have been used, 403 for any other that permits nothing, 429 in a
 // flood of forged ones, and 503 if the council cannot be asked or the pin is stale.
 func (g *Guard) Middleware(getTarget func(*http.Request) (action, resource string), next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -59,8 +64,10 @@ func (g *Guard) redeemForRequest(ctx context.Context, writer http.ResponseWriter
 	approval, err := g.Redeem(ctx, encoded, action, resource, checks...)
 	if err != nil {
 		writeRefusal(writer, err)
+		return nil, false
 	}
-	return approval, err == nil
+	writer.Header().Set(RedemptionHeader, strconv.FormatUint(approval.RedemptionIndex, 10))
+	return approval, true
 }
 
 // requestError is a fault in the query or the body of an HTTP request.
@@ -83,7 +90,7 @@ func chooseStatus(err error) int {
 		return http.StatusBadRequest
 	case errors.Is(err, errBodyMemoryFull), errors.Is(err, errUnverifiedMemoryFull):
 		return http.StatusTooManyRequests
-	case isDenied && denied.IsLate:
+	case isDenied && denied.Reason == certificate.ReasonApprovalExpired: // the council forgets a use at the expiry
 		return http.StatusGone
 	case isDenied && denied.Reason == certificate.ReasonAlreadyRedeemed:
 		return http.StatusConflict

@@ -120,7 +120,11 @@ func TestPinThatCannotBeStoredDoesNotStopTheDevice(t *testing.T) {
 // The device missed a rotation. Member 0 answers first, from a second council that has the retired keys.
 func TestRetiredKeysCertifyNothing(t *testing.T) {
 	const forgedHost = "forged-"
-	for name, hasForgedTransition := range map[string]bool{"under the retired membership": false, "with a forged transition": true} {
+	for name, test := range map[string]struct{ hasForgedTransition, isRecentlyConfirmed bool }{
+		"under the retired membership": {false, false}, "with a forged transition": {true, false},
+		"under the retired membership, recently confirmed": {false, true}, "with a forged transition, recently confirmed": {true, true},
+	} {
+		hasForgedTransition := test.hasForgedTransition
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				forger := apitest.Start(t, 4)
@@ -135,6 +139,10 @@ func TestRetiredKeysCertifyNothing(t *testing.T) {
 					forger.Govern(certificate.Change{Kind: certificate.ChangeSetMembership, Membership: require.Value(certificate.NewMembership(1, members))})
 				}
 				forged := apitest.Submit(t, forger.Connect(client.Options{}), "eng-0000", apitest.NewOpening(99), certificate.OutcomeApproved).Certificate
+				var confirmation client.Confirmation
+				if test.isRecentlyConfirmed {
+					confirmation = client.Confirmation{MembershipHash: f.Pinned.Membership().Hash(), Time: time.Now()}
+				}
 				f.RotateKeys()
 				for _, member := range f.Members {
 					member.SetFault(apitest.Fault{ResponseDelay: time.Second})
@@ -142,7 +150,7 @@ func TestRetiredKeysCertifyNothing(t *testing.T) {
 				var log strings.Builder
 				connectDevice := func() {
 					deviceClient := client.New(require.Value(certificate.LoadCouncil(f.pinPath)), client.Options{
-						Logger: newLogger(&log),
+						Logger: newLogger(&log), Confirmation: confirmation,
 						Dial: func(ctx context.Context, member certificate.Member) (net.Conn, error) {
 							if member.ID == 0 || strings.HasPrefix(member.APIAddress, forgedHost) {
 								return forger.Dial(ctx, member)
@@ -158,8 +166,8 @@ func TestRetiredKeysCertifyNothing(t *testing.T) {
 				if err := f.redeem(forged); err == nil {
 					t.Error("the forged approval was accepted")
 				}
-				// The device connects to no address that a forged transition names.
-				if hasCertified := forger.LogSize() > forgerLogSize; !hasCertified && !hasForgedTransition {
+				// The device connects to no address that a forged transition names. Without a recent confirmation, it learns of the rotation first.
+				if hasCertified := forger.LogSize() > forgerLogSize; !hasCertified && !hasForgedTransition && test.isRecentlyConfirmed {
 					t.Error("the forger certified no redemption, so the test proves nothing")
 				}
 				require.NoError(t, f.redeem(f.approve()))

@@ -35,6 +35,8 @@ var forwardingHeaderPattern = regexp.MustCompile(`(?i)^(forwarded|x-forwarded-(f
 // has redeemed an approval of exactly its action, resource and parameters. It
 // answers as Middleware does, with 404 for a request that matches no route, and
 // with 429 if other requests hold its memory for bodies throughout RequestTimeout.
+// It answers 503 and redeems nothing if it cannot connect to upstream. After the
+// redemption, a failure of upstream gives 502, and UpstreamTimeout gives 504.
 //
 // The upstream server gets a new request that is built from what was approved,
 // so it cannot read the client's bytes in another way than the proxy did.
@@ -45,17 +47,14 @@ func (g *Guard) NewProxy(upstream *url.URL, routes []Route) (http.Handler, error
 	if err := validateRoutes(routes); err != nil {
 		return nil, err
 	}
-	// Package http repeats a GET that fails on a reused connection, which could act twice.
-	transport := &http.Transport{DisableKeepAlives: true, DisableCompression: true, TLSHandshakeTimeout: defaultRequestTimeout}
-	return &proxy{g, upstream, slices.Clone(routes), transport, newBodyBudgets()}, nil
+	return &proxy{g, upstream, slices.Clone(routes), newBodyBudgets()}, nil
 }
 
 type proxy struct {
-	guard     *Guard
-	upstream  *url.URL
-	routes    []Route
-	transport http.RoundTripper
-	budgets   bodyBudgets
+	guard    *Guard
+	upstream *url.URL
+	routes   []Route
+	budgets  bodyBudgets
 }
 
 func (p *proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -90,25 +89,36 @@ func (p *proxy) serveCall(writer http.ResponseWriter, call *proxyCall, resource 
 		writeRefusal(writer, &requestError{err})
 		return
 	}
+	if err := call.checkParameters(call.approved); err != nil {
+		writeRefusal(writer, fmt.Errorf("%w: %w", ErrInvalid, err))
+		return
+	}
 	if call.request.Context().Err() != nil {
 		writeRefusal(writer, call.request.Context().Err()) // the client has left, and its approval stays unused
 		return
 	}
 	ctx, cancel := detachContext(call.request.Context())
 	defer cancel()
-	approval, ok := p.guard.redeemForRequest(ctx, writer, verified.Encode(), call.route.Action, resource, call.checkParameters)
+	exchange := &upstreamExchange{upstream: p.upstream, timeout: p.guard.UpstreamTimeout}
+	defer exchange.closeConnection()
+	if err := exchange.openConnection(call.request.Context()); err != nil {
+		p.guard.Logger.Error("cannot connect to the upstream server", "error", err)
+		writeRefusal(writer, errors.New("cannot connect to the upstream server; this request did not use the approval"))
+		return
+	}
+	approval, ok := p.guard.redeemForRequest(ctx, writer, verified.Encode(), call.route.Action, resource)
 	if !ok {
 		return
 	}
 	logger := p.guard.Logger.With("principal", approval.Request.Principal, "id", approval.Request.ID, "action", call.route.Action, "resource", resource)
 	logger.Info("redeemed an approval", "redemption_index", approval.RedemptionIndex)
 	(&httputil.ReverseProxy{
-		Transport: p.transport,
-		ErrorLog:  slog.NewLogLogger(logger.Handler(), slog.LevelError),
-		Rewrite:   func(proxied *httputil.ProxyRequest) { call.rewrite(proxied, p.upstream, approval) },
+		Transport:      exchange,
+		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelError),
+		Rewrite:        func(proxied *httputil.ProxyRequest) { call.rewrite(proxied, p.upstream, approval) },
+		ModifyResponse: p.rewriteResponse,
 		ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, err error) {
-			logger.Error("the upstream server did not answer", "error", err)
-			http.Error(writer, "the approval is used, but the upstream server did not answer", http.StatusBadGateway)
+			reportUpstreamError(writer, exchange, logger, err)
 		},
 	}).ServeHTTP(detachedWriter{writer}, call.request.WithContext(ctx))
 }
@@ -121,10 +131,11 @@ func (p *proxy) admitCall(call *proxyCall, encoded []byte, resource string) (*ce
 	}
 	ctx, cancel := context.WithTimeout(call.request.Context(), p.guard.RequestTimeout)
 	defer cancel()
-	verified, _, err := p.guard.verifyApproval(ctx, encoded, call.route.Action, resource)
+	verified, entry, err := p.guard.verifyApproval(ctx, encoded, call.route.Action, resource)
 	if err != nil {
 		return nil, err
 	}
+	call.approved = entry.Request.Context
 	if err := errors.Join(call.readQuery(), call.checkContentLength()); err != nil {
 		return nil, &requestError{err}
 	}
@@ -147,18 +158,6 @@ func detachContext(clientCtx context.Context) (context.Context, context.CancelFu
 	return ctx, func() { stop(); cancel() }
 }
 
-// detachedWriter hides a disconnect from httputil.ReverseProxy, which would close
-// the connection to an upstream server that answers while it still reads or acts.
-type detachedWriter struct{ http.ResponseWriter }
-
-func (w detachedWriter) Write(data []byte) (int, error) {
-	_, _ = w.ResponseWriter.Write(data)
-	return len(data), nil
-}
-
-// Unwrap lets http.ResponseController flush.
-func (w detachedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
-
 // proxyCall is a request that matches a route.
 type proxyCall struct {
 	route   *Route
@@ -168,6 +167,8 @@ type proxyCall struct {
 	values map[string]any
 	query  url.Values
 	body   []byte
+	// approved holds the parameters of the verified approval.
+	approved certificate.Context
 }
 
 func (c *proxyCall) readQuery() (err error) {

@@ -67,7 +67,7 @@ func TestProxyReadsNoBodyForUnusableApproval(t *testing.T) {
 			t.Errorf("got %d log entries, expected the 2 refused attempts", count)
 		}
 		time.Sleep(time.Hour)
-		f.checkUpload(handler, http.StatusForbidden, expired, programPath, maxBodySize, failingBody)
+		f.checkUpload(handler, http.StatusGone, expired, programPath, maxBodySize, failingBody)
 	})
 }
 
@@ -104,7 +104,7 @@ func TestProxyBoundsAllBodiesTogether(t *testing.T) {
 }
 
 func TestStallBeforeRedemptionCountsOnce(t *testing.T) {
-	for stall, expected := range map[time.Duration]int{12 * time.Second: http.StatusOK, 19 * time.Second: http.StatusGone, 21 * time.Second: http.StatusForbidden} {
+	for stall, expected := range map[time.Duration]int{12 * time.Second: http.StatusOK, 19 * time.Second: http.StatusGone, 21 * time.Second: http.StatusGone} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			request := apitest.NewOpening(20)
 			request.ValiditySeconds, f.guard.RequestTimeout = 20, time.Minute

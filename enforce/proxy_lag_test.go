@@ -33,6 +33,6 @@ func TestLaggingMembersDoNotMakeTheProxyUseAFleetApproval(t *testing.T) {
 			t.Errorf("the approval cannot be redeemed after the proxy refused the call: %v", err)
 		}
 		time.Sleep(time.Hour)
-		f.checkUpload(handler, http.StatusForbidden, fleet, programPath, 1, failingBody)
+		f.checkUpload(handler, http.StatusGone, fleet, programPath, 1, failingBody)
 	})
 }

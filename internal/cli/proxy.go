@@ -3,12 +3,14 @@ package cli
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,6 +31,7 @@ func newProxyCommand() *cobra.Command {
 	var flags guardFlags
 	flags.principalUse = principalAwaited
 	var address, upstreamText, routesPath, certificatePath, tlsKeyPath string
+	var upstreamTimeout time.Duration
 	command := &cobra.Command{
 		Use:   "proxy --listen ADDRESS --upstream URL --routes FILE",
 		Short: "Pass HTTP requests to a service only with an approval",
@@ -43,6 +46,9 @@ In place of "query", "json" lists the fields of the body, and "body_sha256" name
 parameter that holds its digest. "headers" lists further headers to forward.`,
 		Args: cobra.NoArgs,
 		RunE: flags.wrapRun(func(s *session, _ []string) error {
+			if upstreamTimeout <= 0 {
+				return newUsageError("--upstream-timeout must be positive, not %v", upstreamTimeout)
+			}
 			routes, err := parseInputFile(routesPath, enforce.ParseRoutes)
 			if err != nil {
 				return err
@@ -52,6 +58,7 @@ parameter that holds its digest. "headers" lists further headers to forward.`,
 				return newUsageError("--upstream: %v", err)
 			}
 			guard := flags.newGuard(s)
+			guard.UpstreamTimeout = upstreamTimeout
 			handler, err := guard.NewProxy(upstream, routes)
 			if err != nil {
 				return newUsageError("%v", err)
@@ -73,6 +80,7 @@ parameter that holds its digest. "headers" lists further headers to forward.`,
 	flags.addTo(command)
 	command.Flags().StringVar(&address, "listen", "", "the `address` and port to serve")
 	command.Flags().StringVar(&upstreamText, "upstream", "", "the `URL` of the service, which only the proxy may reach")
+	command.Flags().DurationVar(&upstreamTimeout, "upstream-timeout", enforce.DefaultUpstreamTimeout, "answer 504 if the service neither reads nor answers for this long")
 	command.Flags().StringVar(&routesPath, "routes", "", "the JSON `file` that maps requests to actions")
 	command.Flags().StringVar(&certificatePath, "tls-certificate", "", "serve HTTPS with the certificate chain in this PEM `file`")
 	command.Flags().StringVar(&tlsKeyPath, "tls-key", "", "the PEM `file` with its private key")
@@ -113,9 +121,16 @@ func (s *session) updatePinPeriodically(guard *enforce.Guard) {
 }
 
 // serveProxy lets the requests in progress finish when ctx ends, since their approvals may be used.
+// proxyShutdownTimeout bounds only the wait for connections whose handlers have returned.
 func serveProxy(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
+	var callCount atomic.Int64
 	server := &http.Server{
-		Handler: handler, ReadHeaderTimeout: proxyHeaderTimeout, ReadTimeout: proxyReadTimeout,
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			callCount.Add(1)
+			defer callCount.Add(-1)
+			handler.ServeHTTP(writer, request)
+		}),
+		ReadHeaderTimeout: proxyHeaderTimeout, ReadTimeout: proxyReadTimeout,
 		DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	trackConnections(server)
@@ -126,7 +141,15 @@ func serveProxy(ctx context.Context, listener net.Listener, handler http.Handler
 		return err
 	case <-ctx.Done():
 	}
-	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), proxyShutdownTimeout)
-	defer cancel()
-	return server.Shutdown(shutdownCtx)
+	for {
+		initialCount := callCount.Load()
+		if initialCount > 0 {
+			logger.Info("waiting for calls in progress; a second signal aborts them", "call_count", initialCount)
+		}
+		shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), proxyShutdownTimeout)
+		err := server.Shutdown(shutdownCtx)
+		if cancel(); !errors.Is(err, context.DeadlineExceeded) || initialCount == 0 && callCount.Load() == 0 {
+			return err
+		}
+	}
 }
