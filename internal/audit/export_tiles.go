@@ -3,7 +3,6 @@ package audit
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -130,10 +129,12 @@ func (r *Reader) fetchCheckpointAndTip(ctx context.Context, minLogSize uint64, e
 // a halted council never get one, so it then returns the largest available.
 func (r *Reader) fetchFinalCheckpoint(ctx context.Context, minLogSize uint64, tip *certificate.Header) (*certificate.Checkpoint, error) {
 	checkpoint, err := r.FetchCheckpoint(ctx, max(minLogSize, tip.LogSize))
-	if !errors.Is(err, ErrNoSource) && !errors.Is(err, logstore.ErrUnavailable) {
+	if !isCheckpointMissing(err) {
 		return checkpoint, err
 	}
-	checkpoints, pollErr := pollMembers(ctx, r, r.listMembers, r.fetchCheckpointFrom)
+	checkpoints, pollErr := pollMembers(ctx, r, r.listMembers, func(ctx context.Context, member logSource) (*certificate.Checkpoint, error) {
+		return r.fetchAndVerifyNote(ctx, member, verifyFinalCheckpoint)
+	})
 	if pollErr != nil {
 		return nil, pollErr
 	}

@@ -167,7 +167,7 @@ func (m *Mirror) saveManifest() error {
 	return m.manifest.save(m.directory, m.reader.config.Council())
 }
 
-// fetchEnd returns a nil checkpoint if no source has one, as after a restart without a quorum.
+// fetchEnd returns a nil checkpoint if no source has one.
 func (m *Mirror) fetchEnd(ctx context.Context) (*certificate.Checkpoint, *certificate.CertifiedHeader, error) {
 	r := m.reader
 	tip, err := r.fetchCertifiedTip(ctx)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -29,11 +30,30 @@ var (
 )
 
 func (r *Reader) fetchCheckpointFrom(ctx context.Context, member logSource) (*certificate.Checkpoint, error) {
+	return r.fetchAndVerifyNote(ctx, member, (*certificate.Council).VerifyCheckpoint)
+}
+
+// verifyFinalCheckpoint is VerifyCheckpoint that also accepts retired keys for the log of the
+// latest membership change, which council pins. A council that halts there has no other checkpoint.
+func verifyFinalCheckpoint(council *certificate.Council, note []byte) (*certificate.Checkpoint, error) {
+	checkpoint, err := council.VerifyCheckpoint(note)
+	if errors.Is(err, certificate.ErrSupersededMembership) {
+		seal := &council.FindLastTransition(math.MaxUint64).Header
+		if past, pastErr := verifyPastCheckpoint(council, string(note)); pastErr == nil && past.LogSize == seal.LogSize && past.Root == seal.Root {
+			return past, nil
+		}
+	}
+	return checkpoint, err
+}
+
+type noteVerifier func(council *certificate.Council, note []byte) (*certificate.Checkpoint, error)
+
+func (r *Reader) fetchAndVerifyNote(ctx context.Context, member logSource, verifyNote noteVerifier) (*certificate.Checkpoint, error) {
 	note, err := member.fetchNote(ctx)
 	if err != nil {
 		return nil, err
 	}
-	checkpoint, err := r.config.Council().VerifyCheckpoint(note)
+	checkpoint, err := verifyNote(r.config.Council(), note)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalidCheckpoint, err)
 	}
@@ -63,7 +83,7 @@ type Inclusion struct {
 	Root        certificate.Hash
 	Time        time.Time
 	SignerCount int
-	// Encoded is a tlog-proof file. It is a certificate if a Source has no checkpoint that covers Index.
+	// Encoded is a tlog-proof file. It is a certificate if no current checkpoint covers Index.
 	Encoded []byte
 }
 
@@ -87,14 +107,14 @@ func (r *Reader) ReadEntry(ctx context.Context, index uint64) ([]byte, error) {
 	return r.readEntry(ctx, tip, index)
 }
 
-// Prove returns a proof that entry is at index under a current checkpoint. It
-// reads only public data. If it is not, the error matches ErrNotInLog.
+// Prove returns a proof that entry is at index under a current checkpoint, or else under the certified
+// tip, as in a halted council. It reads only public data. If entry is not there, the error matches ErrNotInLog.
 func (r *Reader) Prove(ctx context.Context, entry []byte, index uint64) (*Inclusion, error) {
 	if index >= logstore.MaxLogSize {
 		return nil, fmt.Errorf("%w: index %d is out of range", ErrNotInLog, index)
 	}
 	checkpoint, err := r.FetchCheckpoint(ctx, index+1)
-	if r.config.Source != nil && (errors.Is(err, errNoCheckpoint) || errors.Is(err, logstore.ErrUnavailable)) {
+	if isCheckpointMissing(err) {
 		return r.proveUnderTip(ctx, entry, index)
 	}
 	if err != nil {
@@ -105,6 +125,12 @@ func (r *Reader) Prove(ctx context.Context, entry []byte, index uint64) (*Inclus
 		return nil, err
 	}
 	return NewInclusion(&certificate.TlogProof{Entry: entry, Index: index, Proof: path, Checkpoint: checkpoint.Note}, checkpoint), nil
+}
+
+// isCheckpointMissing reports that FetchCheckpoint found none that is current and large enough.
+func isCheckpointMissing(err error) bool {
+	return errors.Is(err, ErrNoSource) || errors.Is(err, errNoCheckpoint) || errors.Is(err, logstore.ErrUnavailable) ||
+		errors.Is(err, certificate.ErrSupersededMembership)
 }
 
 func (r *Reader) proveUnderTip(ctx context.Context, entry []byte, index uint64) (*Inclusion, error) {

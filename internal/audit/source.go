@@ -161,7 +161,7 @@ func (s *Source) ReadFrames(ctx context.Context, firstHeight, lastHeight uint64)
 func (s *Source) fetchNote(context.Context) ([]byte, error) {
 	version := s.current.Load()
 	note := []byte(version.manifest.Checkpoint)
-	if _, err := version.council.VerifyCheckpoint(note); len(note) == 0 || errors.Is(err, certificate.ErrSupersededMembership) {
+	if _, err := verifyFinalCheckpoint(version.council, note); len(note) == 0 || errors.Is(err, certificate.ErrSupersededMembership) {
 		return nil, errNoCheckpoint
 	}
 	return note, nil

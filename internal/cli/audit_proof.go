@@ -77,8 +77,8 @@ func newAuditProveCommand() *cobra.Command {
 		Short: "Fetch one entry with its proof under a cosigned checkpoint",
 		Long: `Fetch one entry, verify it against a checkpoint that a quorum cosigned, and save
 both as a C2SP tlog-proof file. You need the auditor role unless you took part in
-the entry. If --source has no checkpoint that covers the entry, the file is a
-certificate, which "audit verify" also reads.`,
+the entry. If no checkpoint covers the entry, in --source or within --timeout, the
+file is a certificate, which "audit verify" also reads.`,
 		Args: cobra.NoArgs,
 		RunE: flags.wrapRun(func(s *session, _ []string) error {
 			ctx, cancel := s.newContext()

@@ -1,13 +1,20 @@
 package member
 
 import (
+	"math/rand/v2"
+	"time"
+
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/api"
 	"github.com/bulwark-council/bulwark/internal/api/checkpoint"
 	"github.com/bulwark-council/bulwark/internal/api/logserver"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/wait"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
+
+// checkpointSaveInterval bounds the checkpoints that a crash loses. A save verifies one cosignature of each member.
+const checkpointSaveInterval = 5 * time.Second
 
 func (m *member) newCheckpointCollector() *checkpoint.Collector {
 	return checkpoint.NewCollector(checkpoint.Config{
@@ -28,8 +35,30 @@ func (m *member) signCheckpoint(header *certificate.Header, membership *certific
 	return certificate.SignedStatement{}, false
 }
 
-func (m *member) registerAuditRoutes() {
+// loadCheckpoint opens the checkpoint of an earlier run. A member works without one.
+func (m *member) loadCheckpoint() *checkpoint.File {
+	file := checkpoint.NewFile(m.options.FS, m.directory.DataPath)
+	if err := file.Load(m.ledger.Council()); err != nil {
+		m.logger.Warn("ignoring the stored checkpoint", "error", err)
+	}
+	return file
+}
+
+// saveCheckpoints stores the latest checkpoint periodically, and once more when the member stops.
+func (m *member) saveCheckpoints(file *checkpoint.File) {
+	for delay, isRunning := rand.N(checkpointSaveInterval), true; isRunning; delay = checkpointSaveInterval {
+		isRunning = wait.Sleep(m.ctx, delay) == nil
+		if err := file.Save(m.checkpoints.LatestNote()); err != nil {
+			m.logger.Error("cannot store the checkpoint", "error", err)
+		}
+	}
+}
+
+func (m *member) registerAuditRoutes(checkpointFile *checkpoint.File) {
+	getLatestNote := func() []byte {
+		return checkpointFile.SelectNote(m.checkpoints.LatestNote(), m.ledger.Store.Tip().Header.LogSize)
+	}
 	m.server.Handle(logstore.RoutePrefix, logserver.NewHandler(logserver.Config{
-		Store: m.ledger.Store, LatestNote: m.checkpoints.LatestNote, RequireAuditor: m.server.RequireAuditor, GetAuditorName: api.GetReaderName,
+		Store: m.ledger.Store, LatestNote: getLatestNote, RequireAuditor: m.server.RequireAuditor, GetAuditorName: api.GetReaderName,
 	}))
 }

@@ -149,6 +149,7 @@ func crashOnPanic() {
 func (m *member) advanceReplica(l *loop) (hasWork bool) {
 	r, now := l.replica, m.readClock()
 	batch, err := r.Advance(now)
+	m.storeNewProofs(r)
 	if l.failure = err; err != nil {
 		return false
 	}

@@ -143,7 +143,8 @@ func (m *member) start(listeners *listeners) (err error) {
 		return err
 	}
 	m.checkpoints = m.newCheckpointCollector()
-	m.registerAuditRoutes()
+	checkpointFile := m.loadCheckpoint()
+	m.registerAuditRoutes(checkpointFile)
 	if m.options.Interceptor != nil {
 		m.options.Interceptor.Attach(m)
 	}
@@ -161,6 +162,7 @@ func (m *member) start(listeners *listeners) (err error) {
 	m.group.Go(func() error { return m.server.Serve(m.ctx, listeners.api) })
 	m.group.Go(func() error { return m.serveOperations(listeners.metrics) })
 	m.group.Go(func() error { m.checkpoints.Run(m.ctx); return nil })
+	m.group.Go(func() error { m.saveCheckpoints(checkpointFile); return nil })
 	m.startWorkers()
 	m.group.Go(m.runConsensus)
 	m.logger.Info("started", "peer_address", listeners.peer.Addr().String(), "api_address", listeners.api.Addr().String())
@@ -198,6 +200,7 @@ func (m *member) runConsensus() (err error) {
 	if err != nil {
 		return err
 	}
+	m.restoreProofs(r)
 	return m.runLoop(r)
 }
 

@@ -20,12 +20,23 @@ func (r *Replica) flushGossip() {
 	}
 }
 
-// submitEvidence submits each proof until it is logged or proves unusable.
-func (r *Replica) submitEvidence() {
-	detector := r.core.Evidence()
-	for _, member := range r.core.Membership().Members() {
-		if proof := detector.Proof(member.ID); proof != nil && r.pool.Submit(state.NewEvidenceInput(proof)) != nil {
-			detector.DropProof(member.ID)
+// TakeNewProofs returns the evidence found or received since the last call. The caller
+// stores it, and passes it to RestoreProofs after a restart.
+func (r *Replica) TakeNewProofs() []*certificate.Evidence { return r.core.Evidence().TakeNewProofs() }
+
+// RestoreProofs takes the verified evidence of earlier runs, before the first Advance.
+func (r *Replica) RestoreProofs(proofs []*certificate.Evidence) {
+	for _, proof := range proofs {
+		if !r.machine.IsConvicted(proof.Key) {
+			r.core.Evidence().RestoreProof(proof)
 		}
+	}
+}
+
+// submitEvidence submits each proof until it is logged.
+func (r *Replica) submitEvidence() {
+	for _, proof := range r.core.Evidence().ListProofs() {
+		// A refusal is cheap and temporary: the log has yet to reach the key, or rules that take a retired one.
+		_ = r.pool.Submit(state.NewEvidenceInput(proof))
 	}
 }

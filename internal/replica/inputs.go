@@ -28,7 +28,7 @@ func (h *poolHost) Penalize(peer certificate.MemberID, cause string) {
 func (h *poolHost) IsIgnoring(peer certificate.MemberID) bool { return h.peers.IsIgnoring(peer) }
 
 func (h *poolHost) ObserveEvidence(evidence *certificate.Evidence) {
-	if member, found := h.core.Membership().Find(evidence.Member()); found && member.SigningKey == evidence.Key && !h.core.IsAccused(member.ID) {
+	if !h.machine.IsConvicted(evidence.Key) {
 		h.core.Evidence().AddProof(evidence)
 	}
 }

@@ -2,9 +2,9 @@
 // cosignatures of its peers into the C2SP checkpoint that the member serves.
 //
 // Every member cosigns the same blocks: the first of each second of block time,
-// and each one that seals an epoch. Nothing is stored: a cosignature is a pure
-// function of a committed header, and a new checkpoint forms within a second.
-// Cosignatures are verified when a checkpoint is read, since most never are.
+// and each one that seals an epoch. A cosignature is a pure function of a committed
+// header, so only the latest complete checkpoint is stored. Cosignatures are
+// verified when a checkpoint is read or stored, since most never are.
 package checkpoint
 
 import (

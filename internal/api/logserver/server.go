@@ -55,7 +55,7 @@ func NewHandler(config Config) http.Handler {
 func (s *server) serveCheckpoint(w http.ResponseWriter, _ *http.Request) {
 	note := s.LatestNote()
 	if note == nil {
-		writeRetryLater(w, http.StatusServiceUnavailable, "no quorum has cosigned a checkpoint since this member started")
+		writeRetryLater(w, http.StatusServiceUnavailable, "this member has no checkpoint that a quorum has cosigned yet")
 		return
 	}
 	writeBody(w, "text/plain; charset=utf-8", "no-store", note)

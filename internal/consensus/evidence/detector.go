@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -39,6 +40,8 @@ type Detector struct {
 	verify    certificate.VerifyFunc
 	members   [certificate.MaxMemberCount]member
 	store     store
+	// proofs holds one for each key that has none in the log, and newProofs those that await TakeNewProofs.
+	proofs, newProofs []*certificate.Evidence
 
 	// expected holds the hashes of recent proposals, QCs, committed blocks and log roots.
 	expected        *simplelru.LRU[slot, certificate.Hash]
@@ -59,28 +62,18 @@ func New(councilID certificate.Hash, self certificate.MemberID, verify certifica
 func convertToTime(now time.Duration) time.Time { return time.Unix(0, int64(now)) }
 
 // SetMembership sets the keys that statements are verified with, and drops the
-// proofs against keys that are convicted or replaced.
+// proofs against keys that have evidence in the log.
 func (d *Detector) SetMembership(membership *certificate.Membership, isConvicted func(certificate.PublicKey) bool) {
+	d.proofs = slices.DeleteFunc(d.proofs, func(proof *certificate.Evidence) bool { return isConvicted(proof.Key) })
 	for id := range d.members {
 		d.members[id].isMember = false
 	}
 	for _, current := range membership.Members() {
 		state := &d.members[current.ID]
 		state.key, state.isMember, state.isConvicted = current.SigningKey, true, isConvicted(current.SigningKey)
-		if state.proof != nil && (state.isConvicted || state.proof.Key != state.key) {
-			state.proof = nil
-		}
+		state.proof = d.findProof(state.key)
 	}
 }
-
-// Proof returns the evidence against a member that is not yet logged, or nil.
-func (d *Detector) Proof(id certificate.MemberID) *certificate.Evidence { return d.members[id].proof }
-
-// AddProof keeps evidence that the caller has verified.
-func (d *Detector) AddProof(proof *certificate.Evidence) { d.members[proof.Member()].proof = proof }
-
-// DropProof forgets evidence that the log cannot take.
-func (d *Detector) DropProof(id certificate.MemberID) { d.members[id].proof = nil }
 
 // isWatched reports whether statements of signer could still yield new evidence.
 func (d *Detector) isWatched(signer certificate.MemberID) bool {

@@ -1,0 +1,38 @@
+package checkpoint
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
+	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+func TestFileServesTheLargestIntactNoteThatTheLogCovers(t *testing.T) {
+	chain, fileSystem := chaintest.New(t, 4), memdisk.New(1)
+	require.NoError(t, disk.CreateDirectory(fileSystem, "/data"))
+	notes := [][]byte{nil} // by log size
+	for range 3 {
+		chain.Append(time.Second, []byte("entry"))
+		notes = append(notes, chain.Cosign())
+	}
+	file := NewFile(fileSystem, "/data")
+	for _, logSize := range []int{2, 1, 0} {
+		require.NoError(t, file.Save(notes[logSize]))
+	}
+	fileSystem.Crash(memdisk.LoseUnsynced)
+	file = NewFile(fileSystem, "/data")
+	require.NoError(t, file.Load(chain.Council))
+	for _, sizes := range []struct{ collected, log, expected uint64 }{{0, 2, 2}, {1, 2, 2}, {3, 3, 3}, {0, 1, 0}} {
+		if note := file.SelectNote(notes[sizes.collected], sizes.log); !bytes.Equal(note, notes[sizes.expected]) {
+			t.Errorf("sizes %+v: selected %q", sizes, note)
+		}
+	}
+	require.NoError(t, fileSystem.FlipBit("/data/"+FileName, int64(len(notes[2])-20), 0))
+	if file = NewFile(fileSystem, "/data"); file.Load(chain.Council) == nil || file.SelectNote(nil, 3) != nil {
+		t.Error("a damaged note was loaded")
+	}
+}

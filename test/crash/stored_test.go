@@ -1,0 +1,107 @@
+package crash
+
+import (
+	"context"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/api/checkpoint"
+	"github.com/bulwark-council/bulwark/internal/audit"
+	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/member/memberdir"
+	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/signer"
+	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/wait"
+)
+
+func (c *council) waitForCondition(description string, isMet func() bool) {
+	c.t.Helper()
+	for !isMet() {
+		if err := wait.Sleep(c.ctx, pollInterval); err != nil {
+			c.t.Fatalf("expected %s: %v", description, err)
+		}
+	}
+}
+
+// signConflict returns evidence against a member's genesis key.
+func (c *council) signConflict(id certificate.MemberID) *certificate.Evidence {
+	accused, _ := c.council.Membership().Find(id)
+	keyring := signer.NewKeyring(c.council.ID(), id, c.nodes[id].directory.SigningKeys)
+	signRoot := func(root byte) certificate.SignedStatement {
+		return *require.Value(keyring.SignCheckpoint(accused.SigningKey, &certificate.Header{LogSize: 1, Root: certificate.Hash{root}}))
+	}
+	return &certificate.Evidence{Key: accused.SigningKey, First: signRoot(1), Second: signRoot(2)}
+}
+
+func (c *council) waitUntilLogged(proof *certificate.Evidence) {
+	c.t.Helper()
+	c.waitForCondition("the proof in the log", func() bool {
+		results, _ := c.client.ListEvidence(c.ctx, c.signers[provision.AuditorName]) // a failure lists nothing
+		return slices.ContainsFunc(results, func(result *client.Result) bool { return *result.Evidence() == *proof })
+	})
+}
+
+func TestProofFoundWithoutQuorumSurvivesAKill(t *testing.T) {
+	c := startCouncil(t, newTemplate(t), 1)
+	c.stopMembers(2, 3)
+	proof := c.signConflict(3)
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	var submission sync.WaitGroup
+	submission.Go(func() { _, _ = c.client.SubmitEvidence(ctx, c.signers[provision.AuditorName], proof) }) // it gets no quorum
+	c.waitForCondition("a stored proof", func() bool {
+		return slices.ContainsFunc(c.nodes, func(n *node) bool {
+			return len(require.Value(memberdir.LoadProofs(n.disk, n.directory.DataPath, c.council.ID()))) > 0
+		})
+	})
+	cancel()
+	submission.Wait()
+	c.crashMembers(memdisk.KeepUnsynced, 0, 1)
+	c.startMembers(0, 1, 2)
+	c.waitUntilLogged(proof)
+}
+
+func (c *council) waitForCheckpoint(minLogSize uint64) {
+	c.t.Helper()
+	reader := audit.NewReader(audit.Config{Council: c.client.Council, Connect: func(id certificate.MemberID) (*http.Client, string, error) {
+		return c.client.HTTPClient(nil, id)
+	}})
+	c.waitForCondition("a checkpoint that covers the last decision", func() bool {
+		_, err := reader.FetchCheckpoint(c.ctx, minLogSize)
+		return err == nil
+	})
+}
+
+func TestCheckpointSurvivesAStopWithoutQuorum(t *testing.T) {
+	c := startCouncil(t, newTemplate(t), 1)
+	c.stopMembers(3)
+	c.waitForCheckpoint(c.getCertifiedSize())
+	c.stopMembers(allIDs...)
+	index := slices.IndexFunc(c.nodes, c.hasStoredCheckpoint)
+	if index < 0 {
+		t.Fatal("no member has stored the checkpoint that was served")
+	}
+	c.startMembers(allIDs[index])
+	c.waitForCheckpoint(c.getCertifiedSize())
+}
+
+func TestCheckpointSurvivesAKillWithoutQuorum(t *testing.T) {
+	c := startCouncil(t, newTemplate(t), 1)
+	c.waitForCondition("a stored checkpoint", func() bool { return c.hasStoredCheckpoint(c.nodes[0]) })
+	c.crashMembers(memdisk.KeepUnsynced, allIDs...)
+	c.startMembers(0)
+	c.waitForCheckpoint(c.getCertifiedSize())
+}
+
+func (c *council) hasStoredCheckpoint(n *node) bool {
+	note, _ := disk.ReadFile(n.disk, filepath.Join(n.directory.DataPath, checkpoint.FileName)) // a missing note is invalid
+	stored, err := c.council.VerifyCheckpoint(note)
+	return err == nil && stored.LogSize >= c.getCertifiedSize()
+}
