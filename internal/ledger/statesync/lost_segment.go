@@ -13,16 +13,32 @@ import (
 // whether it did. No hash links that segment to the stored log, so a QC of the latest membership must certify it.
 func (c *Client) restoreBelowLostSegment(ctx context.Context, peers *peerSet, gap logstore.Gap) bool {
 	return peers.tryPeers(ctx, func(source *peer) error {
+		successor, err := c.fetchLastSegmentStart(ctx, source, gap)
+		if err != nil {
+			return err
+		}
+		return c.ledger.Store.RestoreBefore(ctx, successor, source, c.ledger.VerifyLinkedQC)
+	}) == nil
+}
+
+// fetchLastSegmentStart returns the last certified frame that source has at the start of a segment in gap.
+func (c *Client) fetchLastSegmentStart(ctx context.Context, source *peer, gap logstore.Gap) (*logstore.Frame, error) {
+	// The limit keeps a faulty source from naming every height in turn.
+	const maxSegmentCount = 4
+	for range maxSegmentCount {
 		height, err := findLastSegment(ctx, source, gap)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		verifier, err := c.fetchRuns(ctx, source, new(RetiredChain), height, height, func(ledger.Run) {})
-		if err != nil {
-			return err
+		if err == nil {
+			return verifier.first, nil
+		} else if !errors.Is(err, errUnavailable) {
+			return nil, err
 		}
-		return c.ledger.Store.RestoreBefore(ctx, verifier.first, source, c.ledger.VerifyLinkedQC)
-	}) == nil
+		gap.LastHeight = height - 1
+	}
+	return nil, errUnavailable
 }
 
 // findLastSegment returns the first height of the last segment that source has in gap, if that is not the gap's first.

@@ -10,16 +10,25 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
+const (
+	lostFile        = "file"
+	lostFirstFrame  = "first frame"
+	lostSecondFrame = "second frame"
+)
+
 // backfillPastLostSegment repairs a member that lacks the log up to a segment that is
 // damaged or missing on every peer. It returns the member and the index of that segment.
-func backfillPastLostSegment(t *testing.T, h *ledgertest.History, isMissing bool) (*ledger.Ledger, int) {
+func backfillPastLostSegment(t *testing.T, h *ledgertest.History, lostPart string) (*ledger.Ledger, int) {
 	t.Helper()
 	const lostIndex = 3
 	peerDisk, localDisk, lastIndex := h.SourceDisk.Clone(1), h.SourceDisk.Clone(2), len(h.Source.Store.ListSealed())-1
 	lostPath := ledgertest.GetSegmentPath(t, peerDisk, lastIndex-lostIndex)
-	if isMissing {
+	switch lostPart {
+	case lostFile:
 		require.NoError(t, peerDisk.Remove(lostPath))
-	} else {
+	case lostFirstFrame:
+		require.NoError(t, peerDisk.FlipBit(lostPath, 100, 0))
+	case lostSecondFrame:
 		firstHeight := h.Source.Store.ListSealed()[lostIndex].Start.BlockCount
 		for data, err := range h.Source.Store.ReadFrames(t.Context(), firstHeight, firstHeight) {
 			require.NoError(t, errors.Join(err, peerDisk.FlipBit(lostPath, int64(len(data))+100, 0))) // in the second frame
@@ -38,20 +47,20 @@ func backfillPastLostSegment(t *testing.T, h *ledgertest.History, isMissing bool
 func TestBackfillContinuesBelowALostSegment(t *testing.T) {
 	t.Parallel()
 	h := ledgertest.NewHistory(t, 4).Grow(500)
-	for _, isMissing := range []bool{false, true} {
-		local, firstIndex := backfillPastLostSegment(t, h, isMissing)
-		if isMissing {
+	for _, lostPart := range []string{lostFile, lostFirstFrame, lostSecondFrame} {
+		local, firstIndex := backfillPastLostSegment(t, h, lostPart)
+		if lostPart != lostSecondFrame {
 			firstIndex-- // no later frame proves where that segment ends
 		}
 		if gaps, expected := local.Store.Gaps(), h.Source.Store.ListSealed()[firstIndex].Start.BlockCount; len(gaps) != 1 || gaps[0].FirstHeight != expected {
-			t.Errorf("with isMissing %t the gaps are %v, expected one from height %d", isMissing, gaps, expected)
+			t.Errorf("with a lost %s the gaps are %v, expected one from height %d", lostPart, gaps, expected)
 		}
 	}
 }
 
 func TestBackfillTrustsNoRetiredKeysBelowALostSegment(t *testing.T) {
 	t.Parallel()
-	local, _ := backfillPastLostSegment(t, ledgertest.NewHistory(t, 4).Grow(500).RotateKeys(4).Grow(10), false)
+	local, _ := backfillPastLostSegment(t, ledgertest.NewHistory(t, 4).Grow(500).RotateKeys(4).Grow(10), lostSecondFrame)
 	if gaps := local.Store.Gaps(); len(gaps) != 1 || gaps[0].FirstHeight != 0 {
 		t.Errorf("the gaps are %v, expected one from height 0", gaps)
 	}
