@@ -127,6 +127,7 @@ func TestSearchForAResourceMatchesAuditSearchInChromium(t *testing.T) {
 	for resource, expectedCount := range map[string]int{"pump/north/0001": 5, "pump/north/0002": 13, "pump/north/0003": 5, "rtu/north/0002": 7} {
 		output := counciltest.RunCommand(t, counciltest.BuildBinary(t), 0, "audit", "search", "--json", "--resource", resource,
 			"--council", provision.GetCouncilPath(council.Directory), "--key", provision.GetKeyPath(council.Directory, "auditor-0"))
+		output, _, _ = bytes.Cut(output, []byte("The source is complete")) // standard error
 		var expected []*client.Result
 		for line := range bytes.Lines(output) {
 			var record struct {
