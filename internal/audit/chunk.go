@@ -21,6 +21,10 @@ const (
 	// source that sends maxChunkBytes without a QC has failed.
 	targetChunkBytes = 24 << 20
 	maxChunkBytes    = 128 << 20
+	// minEntryMemory is what even an empty entry takes once it is decoded and hashed.
+	minEntryMemory = 128
+	// maxSmallBlockCount blocks usually fit a frame or two.
+	maxSmallBlockCount = 32
 	// chunkTimeout bounds a source that sends frames just fast enough not to stall.
 	chunkTimeout = 2 * time.Minute
 	// locateBatchSize is the number of leaf hashes that locateFault reads at once.
@@ -99,7 +103,11 @@ func (r *Reader) readChunk(ctx context.Context, tip *certificate.Header, start, 
 		}
 		isMissingInArchive = !isFault
 	}
-	result, err := tryMembers(ctx, r, r.listBlockSources, func(member logSource) (*chunk, error) {
+	size := bulkRead
+	if end-start <= maxSmallBlockCount {
+		size = smallRead
+	}
+	result, err := tryMembers(ctx, r, size, r.listBlockSources, func(ctx context.Context, member logSource) (*chunk, error) {
 		return r.readChunkFrom(ctx, member.String(), member, tip, &chunkRead{start: start, end: end, mode: mode})
 	})
 	if err == nil && isMissingInArchive && result.last.LogSize+r.archiveLagLimit < tip.LogSize {
@@ -125,12 +133,12 @@ func (r *Reader) readArchivedChunk(ctx context.Context, tip *certificate.Header,
 }
 
 func (r *Reader) readChunkFrom(ctx context.Context, name string, source FrameSource, tip *certificate.Header, read *chunkRead) (*chunk, error) {
-	read.result.source, read.council = name, r.config.Council()
+	read.result.source, read.council, read.layout = name, r.config.Council(), r.layout
 	err := read.fetchFrames(ctx, source)
 	if err == nil {
 		err = r.authenticateHeader(ctx, tip, read.certified)
 	}
-	if errors.Is(err, logstore.ErrDamaged) {
+	if errors.Is(err, logstore.ErrDamaged) && ctx.Err() == nil { // the cause of ctx may be another source's damage
 		fault := r.locateFault(ctx, tip, read.frames)
 		fault.Source, fault.Cause = name, err.Error()
 		if !fault.IsExact {
@@ -160,6 +168,7 @@ type chunkRead struct {
 	start, end uint64
 	mode       readMode
 	council    *certificate.Council
+	layout     logstore.Layout
 
 	// frames are encoded, for locateFault. frame is the last of them.
 	frames [][]byte
@@ -228,6 +237,9 @@ func (c *chunkRead) addFrame(data []byte) error {
 		return err
 	}
 	if c.mode.keepsFrames {
+		if err := c.layout.CheckInterior(frame); err != nil {
+			return err
+		}
 		copied, err := logstore.NewCopiedFrame(frame, data, func(certified *certificate.CertifiedHeader) error { return verifyQC(c.council, certified) })
 		if err != nil {
 			return err
@@ -235,7 +247,7 @@ func (c *chunkRead) addFrame(data []byte) error {
 		c.result.frames = append(c.result.frames, copied)
 	}
 	if c.byteCount > maxChunkBytes {
-		return fmt.Errorf("no QC within %d bytes from height %d", maxChunkBytes, c.start)
+		return fmt.Errorf("%w: no QC within %d bytes from height %d", logstore.ErrDamaged, maxChunkBytes, c.start)
 	}
 	if frame.Certified != nil && frame.Certified.Header.Height >= c.start {
 		c.certified = frame.Certified
@@ -244,7 +256,7 @@ func (c *chunkRead) addFrame(data []byte) error {
 }
 
 func (c *chunkRead) addBlock(block *certificate.Block) {
-	if c.byteCount += block.EncodedSize(); block.Height < c.start || block.Height >= c.end {
+	if c.byteCount += max(block.EncodedSize(), minEntryMemory*len(block.Entries)); block.Height < c.start || block.Height >= c.end {
 		return
 	}
 	if block.Height == c.start {

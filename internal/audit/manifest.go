@@ -28,7 +28,7 @@ var errForeignMirror = errors.New("cannot use the mirror")
 // manifest is the commit point of a mirror. A reader trusts none of it.
 type manifest struct {
 	Version int `json:"version"`
-	// Council is a council.json with the transitions up to Tail.
+	// Council is a council.json with the known transitions, which may go beyond Tail.
 	Council json.RawMessage `json:"council"`
 	// Checkpoint is a signed note that Tail covers, if the source had one.
 	Checkpoint string `json:"checkpoint,omitzero"`

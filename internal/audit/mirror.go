@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -23,7 +22,6 @@ type Mirror struct {
 	directory string
 	lock      *fileLock
 	manifest  *manifest
-	savedAt   time.Time
 	// attemptedInterval is the last snapshot interval for which updateSnapshots has run.
 	attemptedInterval uint64
 	schedule          recheckSchedule
@@ -93,10 +91,11 @@ func (m *Mirror) Update(ctx context.Context, onProgress ProgressFunc) (*MirrorRe
 		if errors.Is(err, errRetiredForgery) {
 			err = errors.Join(err, m.discardUnconfirmed())
 		}
-		// The source that cut its frames wrongly is now the last to be tried.
-		if !errors.Is(err, errWrongBoundary) || attemptCount > m.reader.config.Council().Membership().FaultLimit() {
+		// The faulty source is now among the last to be tried.
+		if !errors.Is(err, errWrongBoundary) && !errors.Is(err, errRetiredForgery) || attemptCount > m.reader.config.Council().Membership().FaultLimit() {
 			return nil, err
 		}
+		m.reader.config.OnWarning(err)
 	}
 }
 
@@ -163,7 +162,6 @@ func (m *Mirror) loadManifest() (err error) {
 }
 
 func (m *Mirror) saveManifest() error {
-	m.savedAt = time.Now()
 	return m.manifest.save(m.directory, m.reader.config.Council())
 }
 
@@ -238,11 +236,7 @@ func (m *Mirror) copyBlocks(ctx context.Context, tip *certificate.CertifiedHeade
 
 func (m *Mirror) recordSegment(segment logstore.SegmentFile) error {
 	m.manifest.Segments[segment.FileName()] = segment.Digest
-	// A segment that an interruption leaves out of the manifest is only slower to check.
-	if time.Since(m.savedAt) < 10*time.Second {
-		return nil
-	}
-	return m.saveManifest()
+	return nil
 }
 
 func (m *Mirror) verifyQC(certified *certificate.CertifiedHeader) error {
@@ -252,12 +246,8 @@ func (m *Mirror) verifyQC(certified *certificate.CertifiedHeader) error {
 // discardUnconfirmed removes what an update has written on the word of retired
 // keys, so that the next one fetches it again.
 func (m *Mirror) discardUnconfirmed() error {
-	segmentsPath := logstore.GetSegmentsPath(m.directory)
-	segments, err := logstore.ListSegmentFiles(segmentsPath)
-	for _, segment := range segments {
-		if m.manifest.tail == nil || segment.End.BlockCount > m.manifest.tail.FirstHeight() {
-			err = errors.Join(err, os.Remove(filepath.Join(segmentsPath, segment.FileName())))
-		}
+	if m.manifest.tail == nil {
+		return logstore.TruncateCopy(m.directory, 0)
 	}
-	return errors.Join(err, logstore.RemoveActiveCopy(m.directory))
+	return logstore.TruncateCopy(m.directory, m.manifest.tail.FirstHeight())
 }

@@ -59,7 +59,7 @@ func (m *Mirror) listIntactSegments(ctx context.Context) (intact []logstore.Segm
 	group.SetLimit(m.reader.config.WorkerCount)
 	for i := 0; i < len(ranges) && ctx.Err() == nil; i++ {
 		group.Go(func() error {
-			segments[i], failures[i] = logstore.VerifySegmentFile(m.directory, ranges[i], m.reader.layout, m.manifest.Segments[ranges[i].FileName()], m.verifyQC)
+			segments[i], failures[i] = logstore.VerifySegmentFile(m.directory, ranges[i], m.reader.layout, m.verifyQC)
 			return nil
 		})
 	}

@@ -268,10 +268,11 @@ func TestMirrorDiscardsHeadersForgedWithRetiredKeys(t *testing.T) {
 	forged.commit(forged.Append(time.Millisecond))
 	forged.growWith(1200, func(index int, _ certificate.Timestamp) []byte { return log.Entries[index] })
 	reader := newTestReader(t, log, Config{Preferred: new(certificate.MemberID)}, routeByPath("frames", forged.newHandler(), log.newHandler()))
-	if _, err := updateMirror(t.Context(), reader, directory, nil); !errors.Is(err, errRetiredForgery) {
-		t.Fatalf("error %v, expected errRetiredForgery", err)
+	var warnings warningRecorder
+	reader.config.OnWarning = warnings.record
+	if _, err := updateMirror(t.Context(), reader, directory, nil); err != nil || !strings.Contains(warnings.takeText(), errRetiredForgery.Error()) {
+		t.Fatalf("error %v, expected a warning of the forgery and a copy from the other members", err)
 	}
-	require.Value(updateMirror(t.Context(), newTestReader(t, log, Config{}), directory, nil))
 	checkWholeReplay(t, require.Value(newSourceReader(t, directory, log.Council, nil)), log, ReplayOptions{})
 }
 

@@ -73,7 +73,7 @@ func (v *Violation) Verify(council *certificate.Council) error {
 func verifyPastCheckpoint(council *certificate.Council, note string) (*certificate.Checkpoint, error) {
 	past, err := certificate.NewCouncil(*council.Genesis())
 	for transitions := council.Transitions(); err == nil; transitions = transitions[1:] {
-		if checkpoint, err := past.VerifyCheckpoint([]byte(note)); err == nil || len(transitions) == 0 {
+		if checkpoint, err := verifyCurrentCheckpoint(past, []byte(note)); err == nil || len(transitions) == 0 {
 			return checkpoint, err
 		}
 		past, err = past.Follow(transitions[0])

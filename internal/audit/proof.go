@@ -30,13 +30,23 @@ var (
 )
 
 func (r *Reader) fetchCheckpointFrom(ctx context.Context, member logSource) (*certificate.Checkpoint, error) {
-	return r.fetchAndVerifyNote(ctx, member, (*certificate.Council).VerifyCheckpoint)
+	return r.fetchAndVerifyNote(ctx, member, verifyCurrentCheckpoint)
+}
+
+// verifyCurrentCheckpoint keeps only the verified lines of note. It is published, and other
+// verifiers refuse one with many unknown lines.
+func verifyCurrentCheckpoint(council *certificate.Council, note []byte) (*certificate.Checkpoint, error) {
+	checkpoint, err := council.VerifyCheckpoint(note)
+	if err == nil {
+		checkpoint.Note = certificate.EncodeCheckpoint(council.ID(), council.Membership(), checkpoint.Cosignatures)
+	}
+	return checkpoint, err
 }
 
 // verifyFinalCheckpoint is VerifyCheckpoint that also accepts retired keys for the log of the
 // latest membership change, which council pins. A council that halts there has no other checkpoint.
 func verifyFinalCheckpoint(council *certificate.Council, note []byte) (*certificate.Checkpoint, error) {
-	checkpoint, err := council.VerifyCheckpoint(note)
+	checkpoint, err := verifyCurrentCheckpoint(council, note)
 	if errors.Is(err, certificate.ErrSupersededMembership) {
 		seal := &council.FindLastTransition(math.MaxUint64).Header
 		if past, pastErr := verifyPastCheckpoint(council, string(note)); pastErr == nil && past.LogSize == seal.LogSize && past.Root == seal.Root {
@@ -63,7 +73,7 @@ func (r *Reader) fetchAndVerifyNote(ctx context.Context, member logSource, verif
 // FetchCheckpoint returns a verified checkpoint of at least minLogSize entries.
 // A new entry takes about a second to reach one.
 func (r *Reader) FetchCheckpoint(ctx context.Context, minLogSize uint64) (*certificate.Checkpoint, error) {
-	return tryMembers(ctx, r, r.listMembers, func(member logSource) (*certificate.Checkpoint, error) {
+	return tryMembers(ctx, r, smallRead, r.listMembers, func(ctx context.Context, member logSource) (*certificate.Checkpoint, error) {
 		checkpoint, err := r.fetchCheckpointFrom(ctx, member)
 		if err == nil && checkpoint.LogSize < minLogSize {
 			err = fmt.Errorf("its checkpoint has %d entries, expected at least %d: %w", checkpoint.LogSize, minLogSize, logstore.ErrUnavailable)
@@ -180,7 +190,7 @@ func (r *Reader) readPrefixRoot(ctx context.Context, tree tlog.Tree, logSize uin
 // readTree runs read on hashes that are authenticated against tree. Each
 // attempt takes all its tiles from one member, so a failure names the faulty member.
 func readTree[T any](ctx context.Context, r *Reader, tree tlog.Tree, read func(tlog.HashReader) (T, error)) (T, error) {
-	return tryMembers(ctx, r, r.listMembers, func(member logSource) (T, error) {
+	return tryMembers(ctx, r, smallRead, r.listMembers, func(ctx context.Context, member logSource) (T, error) {
 		return read(tlog.TileHashReader(tree, &tileReader{ctx, member, r.getTileCache(tree)}))
 	})
 }

@@ -101,6 +101,7 @@ type Reader struct {
 
 	mutex            sync.Mutex
 	failureCounts    map[string]int // by the name of a source
+	hedgeDelays      [len(initialHedgeDelays)]time.Duration
 	turn             int
 	site             string
 	tipFetchedAt     time.Time
@@ -122,7 +123,7 @@ func NewReader(config Config) *Reader {
 		config: config, chunkEntryCount: defaultChunkEntryCount, archiveLagLimit: 2 << logstore.DefaultLayout.SegmentBits,
 		staleWarning: rate.Sometimes{Interval: time.Minute}, readClock: time.Now, reportBacklog: defaultReportBacklog,
 		failureCounts: make(map[string]int), layout: logstore.DefaultLayout, turn: rand.IntN(certificate.MaxMemberCount), site: config.Site,
-		councilUpdatedAt: time.Now(),
+		councilUpdatedAt: time.Now(), hedgeDelays: initialHedgeDelays,
 	}
 }
 
@@ -167,23 +168,8 @@ func (r *Reader) listBlockSources() []logSource {
 }
 
 // tryMembers returns the result of the first member for which read succeeds.
-func tryMembers[T any](ctx context.Context, r *Reader, list func() []logSource, read func(logSource) (T, error)) (T, error) {
-	return retryUntilTimeout(ctx, r, func() (result T, failures []error) {
-		for _, member := range list() {
-			result, err := read(member)
-			if err == nil {
-				return result, nil
-			}
-			failures = append(failures, labelError(member.String(), err))
-			if ctx.Err() != nil {
-				break
-			}
-			if !errors.Is(err, logstore.ErrUnavailable) {
-				r.countFailure(member.String())
-			}
-		}
-		return result, failures
-	})
+func tryMembers[T any](ctx context.Context, r *Reader, size readSize, list func() []logSource, read func(context.Context, logSource) (T, error)) (T, error) {
+	return retryUntilTimeout(ctx, r, func() (T, []error) { return readHedged(ctx, r, size, list(), read) })
 }
 
 func (r *Reader) countFailure(source string) {

@@ -155,6 +155,8 @@ type scanner struct {
 	handle          chunkHandler
 	chunkBlockCount atomic.Uint64
 	next            position
+	// lastSource served the chunk before next.
+	lastSource string
 }
 
 // scanTask reads the heights [start, end). Its results are set when done is closed.
@@ -169,6 +171,7 @@ type scanTask struct {
 
 // newLinkError reports that other differs from the position that the scan has reached.
 func (s *scanner) newLinkError(other position) error {
+	s.reader.countFailure(s.lastSource)
 	cause := ErrFork
 	if transitions := s.reader.config.Council().Transitions(); len(transitions) > 0 && other.Height <= transitions[len(transitions)-1].Header.Height+1 {
 		cause = errRetiredForgery
@@ -196,8 +199,10 @@ func (s *scanner) finishTask(ctx context.Context, task *scanTask) error {
 	<-task.done
 	for task.err == nil {
 		if first := task.chunk.start; first.Height > 0 && first != s.next {
+			s.reader.countFailure(task.chunk.source) // it or the previous source is faulty
 			return s.newLinkError(first)
 		}
+		s.lastSource = task.chunk.source
 		if err := task.finish(); err != nil {
 			return err
 		}

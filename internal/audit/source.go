@@ -103,7 +103,12 @@ func (s *Source) openMirror(version *sourceVersion) (err error) {
 	case manifestErr == nil && loaded.Tail == nil:
 		return fmt.Errorf("the first `bulwark audit mirror` of %s has not finished; run it again", s.path)
 	case manifestErr == nil:
-		version.manifest, version.council, tail = loaded, loaded.council, loaded.tail
+		version.manifest, tail = loaded, loaded.tail
+		// An update records a transition before it has copied the blocks up to it.
+		isBeyondTail := func(transition certificate.Transition) bool { return transition.Header.Height > tail.Last.Height }
+		if version.council, err = s.pinned.Follow(slices.DeleteFunc(slices.Clone(loaded.council.Transitions()), isBeyondTail)...); err != nil {
+			return err
+		}
 	}
 	version.Copy, err = logstore.OpenCopy(s.path, s.pinned.ID(), s.layout, tail)
 	if damage, isDamage := errors.AsType[*logstore.CopyError](err); isDamage && manifestErr != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -60,6 +61,8 @@ type CopyWriter struct {
 	// parent is the header before the first frame of file, and zero before genesis.
 	parent certificate.Header
 	held   CopiedFrame
+	// uncertified covers the frames that this writer has taken.
+	uncertified uncertifiedRun
 	// syncs holds at most one fsync, which runs while the next frames are written.
 	syncs errgroup.Group
 }
@@ -105,7 +108,7 @@ func (w *CopyWriter) LastWritten() certificate.Header {
 }
 
 // Add takes the next frame, or another version of the last one. If its boundaries
-// are not those of the layout, the error matches ErrDamaged and nothing changes.
+// are not those of the layout, or too many frames lack a QC, the error matches ErrDamaged and nothing changes.
 func (w *CopyWriter) Add(frame CopiedFrame) error {
 	previous, previousLast := w.scan.last, w.LastWritten()
 	isNext := w.held.Frame != nil && frame.Parent == w.held.Last
@@ -118,7 +121,7 @@ func (w *CopyWriter) Add(frame CopiedFrame) error {
 	if w.scan.layout.isFirstOfSegment(frame.Frame) {
 		previous = nil
 	}
-	if err := w.scan.layout.checkBoundaries(previous, frame.Frame); err != nil {
+	if err := errors.Join(w.scan.layout.checkBoundaries(previous, frame.Frame), w.uncertified.addFrame(frame.Frame, len(frame.encoded))); err != nil {
 		return err
 	}
 	if isNext {
@@ -190,7 +193,32 @@ func (w *CopyWriter) Close() error {
 	return errors.Join(w.syncs.Wait(), file.Close())
 }
 
-// RemoveActiveCopy removes the frames after the sealed segments of the copy in directory.
-func RemoveActiveCopy(directory string) error {
-	return os.RemoveAll(filepath.Join(directory, activeName))
+// TruncateCopy removes the frames from endHeight on from the copy in directory.
+func TruncateCopy(directory string, endHeight uint64) error {
+	segmentsPath, activePath := GetSegmentsPath(directory), filepath.Join(directory, activeName)
+	segments, err := ListSegmentFiles(segmentsPath)
+	for _, segment := range slices.Backward(segments) {
+		switch path := filepath.Join(segmentsPath, segment.FileName()); {
+		case err != nil || segment.End.BlockCount <= endHeight:
+		case segment.Start.BlockCount < endHeight:
+			err = os.Rename(path, activePath)
+		default:
+			err = os.Remove(path)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(activePath, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	var frame Frame
+	for size := int64(0); ; {
+		data, err := ReadFrame(file)
+		if err != nil || frame.Parse(data) != nil || frame.FirstHeight() >= endHeight {
+			return errors.Join(file.Truncate(size), file.Sync(), file.Close())
+		}
+		size += int64(len(data))
+	}
 }

@@ -28,13 +28,26 @@ func verifyFetchedFrame(frame *Frame, verifyQC VerifyQCFunc) error {
 	return fmt.Errorf("%w: QC at height %d: %w", ErrDamaged, frame.Certified.Header.Height, err)
 }
 
+// uncertifiedRun measures the frames since the last one with a QC.
+type uncertifiedRun struct{ byteCount int }
+
+func (r *uncertifiedRun) addFrame(frame *Frame, encodedSize int) error {
+	if r.byteCount += encodedSize + frame.entryBytes + decodedBlockSize*len(frame.blocks); frame.hasTip() {
+		r.byteCount = 0
+	}
+	if r.byteCount > maxUncertifiedBytes {
+		return fmt.Errorf("%w: no QC in the %d bytes up to height %d", ErrDamaged, r.byteCount, frame.Last.Height)
+	}
+	return nil
+}
+
 // frameSequence checks that frames form the start of a segment that every reader accepts.
 type frameSequence struct {
 	layout     Layout
 	nextHeight uint64
 	// last has what Layout.checkBoundaries needs of the previous frame.
-	last             *Frame
-	uncertifiedBytes int
+	last        *Frame
+	uncertified uncertifiedRun
 }
 
 // addNext also prepares frame for a memoryIndex.
@@ -42,13 +55,7 @@ func (s *frameSequence) addNext(frame *Frame, encodedSize int) error {
 	if frame.FirstHeight() != s.nextHeight {
 		return fmt.Errorf("%w: frame starts at height %d, expected %d", ErrDamaged, frame.FirstHeight(), s.nextHeight)
 	}
-	if s.uncertifiedBytes += encodedSize + frame.entryBytes + decodedBlockSize*len(frame.blocks); frame.hasTip() {
-		s.uncertifiedBytes = 0
-	}
-	if s.uncertifiedBytes > maxUncertifiedBytes {
-		return fmt.Errorf("%w: no QC in the %d bytes up to height %d", ErrDamaged, s.uncertifiedBytes, frame.Last.Height)
-	}
-	if err := errors.Join(s.layout.checkBoundaries(s.last, frame), frame.buildIndex()); err != nil {
+	if err := errors.Join(s.uncertified.addFrame(frame, encodedSize), s.layout.checkBoundaries(s.last, frame), frame.buildIndex()); err != nil {
 		return err
 	}
 	s.last, s.nextHeight = &Frame{Last: frame.Last, entryBytes: frame.entryBytes}, frame.End().BlockCount

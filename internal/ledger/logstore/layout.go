@@ -56,13 +56,20 @@ func (l Layout) checkBoundaries(previous, frame *Frame) error {
 		isValid = isValid && frame.Parent == previous.Last &&
 			l.startsFrame(previous.End(), frame.getBlockEnd(0), previous.Last.Sealed, previous.entryBytes)
 	}
-	entryBytes := 0
-	for i := 1; isValid && i < len(frame.blocks); i++ {
-		entryBytes += countBytes(frame.getBlockEntries(i - 1))
-		isValid = !l.startsFrame(frame.getBlockEnd(i-1), frame.getBlockEnd(i), false, entryBytes)
-	}
 	if !isValid {
 		return fmt.Errorf("%w: frame at height %d does not continue its segment", ErrDamaged, frame.FirstHeight())
+	}
+	return l.CheckInterior(frame)
+}
+
+// CheckInterior checks that no block of frame but the first starts a frame.
+func (l Layout) CheckInterior(frame *Frame) error {
+	entryBytes := 0
+	for i := 1; i < len(frame.blocks); i++ {
+		entryBytes += countBytes(frame.getBlockEntries(i - 1))
+		if l.startsFrame(frame.getBlockEnd(i-1), frame.getBlockEnd(i), false, entryBytes) {
+			return fmt.Errorf("%w: frame at height %d spans the boundary at height %d", ErrDamaged, frame.FirstHeight(), frame.FirstHeight()+uint64(i))
+		}
 	}
 	return nil
 }

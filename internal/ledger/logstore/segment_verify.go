@@ -49,6 +49,7 @@ func (s *frameScan) add(frame CopiedFrame) {
 
 // readFrames adds the frames of reader up to endHeight, and stops with the first error.
 func (s *frameScan) readFrames(reader io.Reader, endHeight uint64, verifyQC VerifyQCFunc) error {
+	var uncertified uncertifiedRun
 	for s.index.End.BlockCount < endHeight {
 		data, err := ReadFrame(reader)
 		if err != nil {
@@ -58,7 +59,7 @@ func (s *frameScan) readFrames(reader io.Reader, endHeight uint64, verifyQC Veri
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(frame.VerifyChain(), s.layout.checkBoundaries(s.last, frame)); err != nil {
+		if err := errors.Join(frame.VerifyChain(), s.layout.checkBoundaries(s.last, frame), uncertified.addFrame(frame, len(data))); err != nil {
 			return err
 		}
 		copied, err := NewCopiedFrame(frame, data, verifyQC)
@@ -77,9 +78,9 @@ func (s *frameScan) finish() (encodedIndex []byte, segment SegmentFile) {
 	return encodedIndex, SegmentFile{s.index.SegmentRange, s.parent, s.last.Last, Hash(s.digest.Sum(nil))}
 }
 
-// VerifySegmentFile checks a segment of the copy in directory. Unless the file has
-// verifiedDigest, it recomputes every hash and the index. Damage is a *CopyError.
-func VerifySegmentFile(directory string, segment SegmentRange, layout Layout, verifiedDigest Hash, verifyQC VerifyQCFunc) (SegmentFile, error) {
+// VerifySegmentFile checks a segment of the copy in directory. It recomputes
+// every hash and the index. Damage is a *CopyError.
+func VerifySegmentFile(directory string, segment SegmentRange, layout Layout, verifyQC VerifyQCFunc) (SegmentFile, error) {
 	path := filepath.Join(GetSegmentsPath(directory), segment.FileName())
 	file, err := disk.OS{}.OpenFile(path, os.O_RDONLY)
 	if err != nil {
@@ -89,10 +90,6 @@ func VerifySegmentFile(directory string, segment SegmentRange, layout Layout, ve
 	reader, err := newFileReader(file)
 	if err != nil {
 		return SegmentFile{}, err
-	}
-	digest := sha256.New()
-	if _, err := io.Copy(digest, io.NewSectionReader(file, 0, reader.Size())); err == nil && Hash(digest.Sum(nil)) == verifiedDigest {
-		return readSegmentEnds(reader, segment, verifiedDigest)
 	}
 	scan := newFrameScan(layout)
 	if err := scan.readFrames(reader, segment.End.BlockCount, verifyQC); err != nil {
@@ -104,26 +101,4 @@ func VerifySegmentFile(directory string, segment SegmentRange, layout Layout, ve
 		return SegmentFile{}, &CopyError{segment.Start.LogSize, path, fmt.Errorf("%w: its index or its name does not match its frames", ErrDamaged)}
 	}
 	return result, nil
-}
-
-func readSegmentEnds(file *io.SectionReader, expected SegmentRange, digest Hash) (SegmentFile, error) {
-	segment, err := OpenSegment(file, file.Size(), expected)
-	if err != nil {
-		return SegmentFile{}, err
-	}
-	var ends [2]*Frame
-	for i, height := range []uint64{expected.Start.BlockCount, expected.End.BlockCount - 1} {
-		location, err := segment.locateFrame(newHeightTarget(height))
-		if err != nil {
-			return SegmentFile{}, err
-		}
-		data, err := segment.readEncoded(location, nil)
-		if err != nil {
-			return SegmentFile{}, err
-		}
-		if ends[i], err = ParseFrame(data); err != nil {
-			return SegmentFile{}, err
-		}
-	}
-	return SegmentFile{expected, ends[0].Parent, ends[1].Last, digest}, nil
 }

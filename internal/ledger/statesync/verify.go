@@ -12,6 +12,8 @@ import (
 const (
 	// blockMemorySize approximates a decoded block without its entries.
 	blockMemorySize = 256
+	// minEntryMemorySize is that of the slice of an empty entry.
+	minEntryMemorySize = 24
 	// maxUncertifiedSize bounds the decoded blocks that wait for a later frame's QC.
 	maxUncertifiedSize = 4 * logstore.MaxFrameSize
 )
@@ -58,7 +60,7 @@ func (v *FrameVerifier) Verify(data []byte) (ledger.Run, error) {
 		return ledger.Run{}, err
 	}
 	for _, block := range blocks {
-		v.decodedSize += blockMemorySize + block.EncodedSize() - certificate.HeaderSize
+		v.decodedSize += blockMemorySize + max(block.EncodedSize()-certificate.HeaderSize, minEntryMemorySize*len(block.Entries))
 	}
 	if size := v.decodedSize - v.certifiedSize; size > maxUncertifiedSize {
 		return ledger.Run{}, fmt.Errorf("no QC in the %d bytes up to height %d", size, frame.Last.Height)

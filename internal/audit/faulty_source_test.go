@@ -1,0 +1,129 @@
+package audit
+
+import (
+	"crypto/sha256"
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+func TestForgedContinuationDeletesNothingThatWasVerified(t *testing.T) {
+	log := newTestLog(t).grow(800)
+	directory, earlierCouncil := newMirror(t, log), log.Council
+	log.grow(2000).rotateKeys()
+	forged := newTestLog(t).grow(800)
+	forged.commit(forged.Append(time.Millisecond))
+	forged.growWith(1700, func(index int, _ certificate.Timestamp) []byte { return log.Entries[index] })
+	reader := serveForgedFrames(t, log, forged)
+	mirror := require.Value(reader.OpenMirror(directory))
+	if _, err := mirror.Update(t.Context(), nil); err == nil {
+		t.Fatal("the forged frames were accepted")
+	}
+	for _, step := range []string{"a failed update after a rotation", "the removal of its frames"} {
+		if result, err := replaySource(t, directory, earlierCouncil); err != nil || result.LogSize != 800 {
+			t.Errorf("after %s: %+v and error %v, expected 800 entries", step, result, err)
+		}
+		require.NoError(t, mirror.discardUnconfirmed())
+	}
+	mirror.Close()
+	require.Value(updateMirror(t.Context(), newTestReader(t, log, Config{OnWarning: func(err error) {
+		if strings.Contains(err.Error(), "damaged") {
+			t.Error(err)
+		}
+	}}), directory, nil))
+}
+
+func TestMirrorRepairsASegmentWhoseDigestWasReplaced(t *testing.T) {
+	log := newTestLog(t).grow(2000)
+	directory, name := newMirror(t, log), log.store.ListSealed()[1].FileName()
+	path := filepath.Join(logstore.GetSegmentsPath(directory), name)
+	require.NoError(t, flipFileBit(path, len(require.Value(os.ReadFile(path)))/2))
+	stored := require.Value(loadManifest(directory, log.Council))
+	stored.Segments[name] = sha256.Sum256(require.Value(os.ReadFile(path)))
+	require.NoError(t, stored.save(directory, log.Council))
+	require.Value(updateMirror(t.Context(), newTestReader(t, log, Config{}), directory, nil))
+	_, err := replaySource(t, directory, log.Council)
+	require.NoError(t, err)
+}
+
+func TestCopyWriterRefusesALongRunWithoutAQC(t *testing.T) {
+	log := newTestLog(t).growWith(1000, func(int, certificate.Timestamp) []byte { return make([]byte, 60_000) })
+	writer := require.Value(logstore.NewCopyWriter(t.TempDir(), testLayout, certificate.Header{}, log.Council.VerifyQC, func(logstore.SegmentFile) error { return nil }))
+	defer writer.Close()
+	for data, err := range log.store.ReadFrames(t.Context(), 0, log.Tip.Height) {
+		frame := require.Value(logstore.ParseFrame(require.Value(data, err)))
+		frame.Certified = nil
+		if err := writer.Add(require.Value(logstore.NewCopiedFrame(frame, frame.Encode(), nil))); errors.Is(err, logstore.ErrDamaged) {
+			return
+		}
+	}
+	t.Error("60 MB without a QC were stored")
+}
+
+func TestMergedFrameIsTheFaultOfItsSource(t *testing.T) {
+	log, merged := newTestLog(t).grow(500), newTestLog(t)
+	merged.store = require.Value(logstore.Open(memdisk.New(1), "/log", log.Council, log.Entries[:1], logstore.Options{Layout: logstore.Layout{FrameBits: 8, SegmentBits: 9}}))
+	_, err := serveForgedFrames(t, log, merged.grow(500)).readChunk(t.Context(), &log.Tip, 1, 20, readMode{keepsFrames: true})
+	if fault, _ := errors.AsType[*Fault](err); fault == nil || fault.Source != "member 0" {
+		t.Errorf("error %v, expected a fault of member 0", err)
+	}
+}
+
+func TestEmptyEntriesCountTowardsAChunksMemory(t *testing.T) {
+	log := newTestLog(t)
+	for range 6 {
+		log.commit(log.Append(time.Second, make([][]byte, 200_000)...))
+	}
+	read := &chunkRead{start: 1, end: 10}
+	var failures []error
+	for data, err := range log.store.ReadFrames(t.Context(), 1, 6) {
+		frame := require.Value(logstore.ParseFrame(require.Value(data, err)))
+		frame.Certified = nil
+		failures = append(failures, read.addFrame(frame.Encode()))
+	}
+	if err := errors.Join(failures...); err == nil || !strings.Contains(err.Error(), "no QC within") {
+		t.Errorf("1.2 million entries without a QC gave %v", err)
+	}
+}
+
+func TestSlowMemberDelaysOneRead(t *testing.T) {
+	for _, path := range []string{"frames", "checkpoint"} {
+		synctest.Test(t, func(t *testing.T) {
+			log := newTestLog(t).grow(1000)
+			slow := routeByPath(path, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				select {
+				case <-time.After(8 * time.Second):
+					log.newHandler().ServeHTTP(writer, request)
+				case <-request.Context().Done():
+					writer.WriteHeader(http.StatusServiceUnavailable)
+				}
+			}), log.newHandler())
+			reader, startedAt := newSmallReader(Config{
+				Council: func() *certificate.Council { return log.Council }, Site: "any", Preferred: new(certificate.MemberID),
+				Connect: func(id certificate.MemberID) (*http.Client, string, error) {
+					return &http.Client{Transport: handlerTransport{[]http.Handler{slow, log.newHandler()}[min(id, 1)]}}, "http://member.invalid", nil
+				},
+			}), time.Now()
+			require.Value(reader.Prove(t.Context(), require.Value(reader.ReadEntry(t.Context(), 100)), 100))
+			require.Equal(t, "the simulated delay for "+path, time.Since(startedAt).Round(time.Second), time.Second)
+		})
+	}
+}
+
+func TestCheckpointKeepsOnlyVerifiedLines(t *testing.T) {
+	log := newTestLog(t).grow(100)
+	expected := log.Cosign()
+	log.setNote(slices.Concat(expected, []byte("— stranger AAAAAAAAAAAA\n")))
+	require.Equal(t, "the note", string(require.Value(newTestReader(t, log, Config{}).FetchCheckpoint(t.Context(), 1)).Note), string(expected))
+}
