@@ -4,7 +4,7 @@ Each entry records one design decision: the problem, the options with their figu
 its time. [The manual](../README.md) describes today's, and its [glossary](../docs/glossary.md) defines the terms.
 
 Models wrote the code and these entries, and did every review, trial and check that they report; no person took part. *The first release* is
-commit `0ca65fc`, and *the second release* `27bbcc9`. P1 to P8 are the [promises](../docs/threat-model.md#promises). A *target* is a figure that was set
+commit `0ca65fc`, *the second release* `27bbcc9`, and *the third* `263f522`. P1 to P8 are the [promises](../docs/threat-model.md#promises). A *target* is a figure that was set
 before the work.
 
 ## Consensus and liveness
@@ -87,3 +87,157 @@ before the work.
 - [replaced-tests](replaced-tests.md): Each test that was changed or deleted, and why
 - [manual](manual.md): What belongs in the manual, and what in a package or in `--help`
 - [layout](layout.md): Packages and their import rules
+
+## Bugs
+
+- [administrator-veto-by-suspension](bug-administrator-veto-by-suspension.md): One administrator vetoed a proposal by suspending its proposer
+- [archive-length-flip-stops-archiver](bug-archive-length-flip-stops-archiver.md): One bad object stopped all uploads and evictions
+- [archive-listing-memory](bug-archive-listing-memory.md): One response of the archive exhausted a member's memory
+- [archive-stall-blocks-reads](bug-archive-stall-blocks-reads.md): A stalled archive blocked reads of recent entries, and its failures were reported as final
+- [archive-stall-delays-vote](bug-archive-stall-delays-vote.md): A stalled archive cost a member 90 s for each missing segment
+- [assemble-prints-truncated-time](bug-assemble-prints-truncated-time.md): `council assemble` printed a `--time` that gave another council ID
+- [auditor-holds-all-streams](bug-auditor-holds-all-streams.md): One auditor could hold all of a member's frame streams
+- [backfill-from-evicted-peers](bug-backfill-from-evicted-peers.md): A backfill from peers that had evicted the segment never ended
+- [backfill-ignores-retention](bug-backfill-ignores-retention.md): A backfill filled a disk that was sized for the retention
+- [backfill-slow-link](bug-backfill-slow-link.md): A backfill below 2 MiB/s never ended
+- [backlog-uses-client-cpu](bug-backlog-uses-client-cpu.md): After a long partition, clients spent their CPU on waiting calls, and thousands timed out
+- [blocked-stderr-freezes-member](bug-blocked-stderr-freezes-member.md): The reader of a log could freeze a member, or end a proxy that had used an approval
+- [break-glass-use-attribute](bug-break-glass-use-attribute.md): `break_glass` was always false in a redemption
+- [call-never-retries-failed-member](bug-call-never-retries-failed-member.md): A call never returned to a member that had once failed it
+- [call-stays-at-frozen-member-after-overload](bug-call-stays-at-frozen-member-after-overload.md): After an overload, a call stayed at a frozen member for over a second
+- [checkpoint-keeps-foreign-lines](bug-checkpoint-keeps-foreign-lines.md): A faulty member made exported checkpoints unreadable for other verifiers
+- [client-stalls-after-member-restart](bug-client-stalls-after-member-restart.md): After the quorum returned, a client got no answer to any call
+- [client-stays-at-lagging-site](bug-client-stays-at-lagging-site.md): A gateway tried each member of a site that forwarded late
+- [clock-step-blocks-reviews](bug-clock-step-blocks-reviews.md): A step of the members' wall clocks blocked every uncertified read
+- [copy-renews-stale-pin](bug-copy-renews-stale-pin.md): The age of a pin is its file's modification time
+- [council-update-rollback](bug-council-update-rollback.md): A slow `council update` replaces a later membership with a retired one
+- [coverage-not-stated](bug-coverage-not-stated.md): Search, report and export from the members did not state their coverage
+- [cursor-beyond-rolled-back-log](bug-cursor-beyond-rolled-back-log.md): A resumed replay verified a log that had been rolled back
+- [cursor-stores-forged-header](bug-cursor-stores-forged-header.md): A forged header in a cursor kept an export or a replay from resuming
+- [damaged-footer-loses-evicted-segment](bug-damaged-footer-loses-evicted-segment.md): An evicted object with a damaged footer was unreadable, although its frames were intact
+- [denial-triggers-approval](bug-denial-triggers-approval.md): `review --deny` made the council approve the request
+- [descriptor-limit-stops-member](bug-descriptor-limit-stops-member.md): Idle connections used up a member's file descriptors
+- [doctor-dir-stale-membership](bug-doctor-dir-stale-membership.md): `doctor --dir` checked a member against the genesis membership
+- [eviction-accepts-invalid-qc](bug-eviction-accepts-invalid-qc.md): Eviction accepted an archived copy whose QCs were invalid
+- [eviction-accepts-wrong-index](bug-eviction-accepts-wrong-index.md): Eviction accepted an archived copy whose index was wrong
+- [exec-drops-parameter](bug-exec-drops-parameter.md): `exec` ran its command without an approved parameter that contained NUL
+- [exec-interrupt-kills-cleanup](bug-exec-interrupt-kills-cleanup.md): One Ctrl-C sent the command of `exec` both SIGINT and SIGTERM
+- [exec-signal-exit-code](bug-exec-signal-exit-code.md): `exec` reported a killed command as one that never ran
+- [exec-unstartable-script](bug-exec-unstartable-script.md): `exec` and `proxy` redeemed approvals for a command or service that could not start
+- [expect-file-forms](bug-expect-file-forms.md): `--expect-file` gave the command no copy for a key such as `image-sha256`
+- [export-resume-omits-entries](bug-export-resume-omits-entries.md): Searches and exports omitted refused reviews and cancellations
+- [fast-clock-two-approvals](bug-fast-clock-two-approvals.md): One `Submit` signed two requests when the local clock was over 5 minutes ahead
+- [faulty-member-delays-every-read](bug-faulty-member-delays-every-read.md): One slow or frozen member delayed every read of an audit
+- [faulty-member-exhausts-memory](bug-faulty-member-exhausts-memory.md): A response of 3 MB made an auditor allocate 7 GiB
+- [filtered-resource-blocks-notifier](bug-filtered-resource-blocks-notifier.md): A resource name that a content filter refused blocked all later events
+- [first-name-server-down](bug-first-name-server-down.md): While the first name server was down, no client reached the council
+- [fleet-from-previous-release](bug-fleet-from-previous-release.md): Approvals from rules version 2 outlived their reviewers' keys
+- [fleet-revoke-says-revoked](bug-fleet-revoke-says-revoked.md): `revoke` of a fleet that had run said that it was revoked
+- [fleet-third-review-refused](bug-fleet-third-review-refused.md): A pending fleet could not get its third review
+- [fleet-unreadable-by-partial-revoker](bug-fleet-unreadable-by-partial-revoker.md): A manager could not fetch a fleet of which they could revoke only a part
+- [forbidden-reviewer-reads](bug-forbidden-reviewer-reads.md): A principal whom a forbid excluded from a review could read the request and its approval
+- [forged-membership-is-stored](bug-forged-membership-is-stored.md): `council update` stores the first transition that f + 1 addresses report
+- [fsync-stall-panics](bug-fsync-stall-panics.md): A member panicked when its disk returned after a long stall
+- [governance-retry](bug-governance-retry.md): A retry of an accepted `rotate-key`, `put-members` or `remove-members` failed
+- [guessed-principal](bug-guessed-principal.md): A command that started in an outage took its key's comment as its principal
+- [halted-council-no-checkpoint](bug-halted-council-no-checkpoint.md): A halted council whose survivors had restarted had no checkpoint
+- [halted-log-lacks-certified-entry](bug-halted-log-lacks-certified-entry.md): No command showed the last certified entries of a halted council
+- [import-normalizes-names](bug-import-normalizes-names.md): An import changed the bytes of a resource's name
+- [import-replaces-leader](bug-import-replaces-leader.md): An import of the documented size replaced correct leaders
+- [import-revoked-row](bug-import-revoked-row.md): The unchanged row of a revoked principal got a whole import denied
+- [import-skips-rows-above-header](bug-import-skips-rows-above-header.md): An import dropped the rows above its header
+- [import-timeout-names-upload](bug-import-timeout-names-upload.md): The timeout of a large proposal named the ID of an uploaded part
+- [inspect-truncates-log](bug-inspect-truncates-log.md): `member inspect` and `council successor` wrote to a survivor's disk
+- [invisible-character-in-diff](bug-invisible-character-in-diff.md): An invisible character disabled a `forbid`, and the reviewer's diff did not show it
+- [keygen-refuses-lost-and-found](bug-keygen-refuses-lost-and-found.md): `member keygen` refused a newly mounted disk
+- [large-dry-run-accepts-denied-change](bug-large-dry-run-accepts-denied-change.md): The dry run of a change set over 30 KiB exited 0 without being evaluated
+- [large-state-file](bug-large-state-file.md): A huge file in place of a state file crashed the commands
+- [lease-blocking-reason](bug-lease-blocking-reason.md): Leases blocked the redemption of a freeze, and `get` missed them for a fleet
+- [long-wal-replay-livelock](bug-long-wal-replay-livelock.md): A council halted for good if the replay of its WALs took over a second
+- [lost-disk-forgets-membership](bug-lost-disk-forgets-membership.md): A member that loses `data/` falls back to the membership of its set-up
+- [lost-object-not-uploaded-again](bug-lost-object-not-uploaded-again.md): An object that a read found missing was not uploaded again
+- [lost-segment-blocks-backfill](bug-lost-segment-blocks-backfill.md): One segment that no peer had blocked the backfill of all older ones
+- [many-transitions-stall-exec](bug-many-transitions-stall-exec.md): After many membership changes, `exec` times out and wastes its approval
+- [member-inspect-hides-losses](bug-member-inspect-hides-losses.md): `member inspect` hid a damaged WAL and gaps, and refused a survivor without keys
+- [message-element-amplification](bug-message-element-amplification.md): Messages of empty elements exhausted members and clients
+- [mirror-blames-honest-member](bug-mirror-blames-honest-member.md): A faulty member stopped a mirror, and an honest one was named
+- [mirror-deletes-verified-entries](bug-mirror-deletes-verified-entries.md): A forged continuation made a mirror delete verified entries
+- [mirror-stores-frames-without-qc](bug-mirror-stores-frames-without-qc.md): A faulty member made a mirror unreadable by leaving out QCs
+- [mirror-trusts-own-digests](bug-mirror-trusts-own-digests.md): `audit mirror` passed a tampered mirror
+- [mirror-unreadable-during-update](bug-mirror-unreadable-during-update.md): After a membership change, an update made the whole mirror unreadable
+- [misspelled-annotation-installed](bug-misspelled-annotation-installed.md): A misspelled `@reviewers` was installed in silence
+- [monitor-state-unverified](bug-monitor-state-unverified.md): A flipped bit in the monitor's state accused an honest council
+- [named-read-skips-voted-blocks](bug-named-read-skips-voted-blocks.md): `principals NAME` showed the state before a certified change
+- [nine-principals-block-break-glass](bug-nine-principals-block-break-glass.md): Nine principals denied break-glass for an hour
+- [notifier-loses-auditor-role](bug-notifier-loses-auditor-role.md): A notifier that lost a role dropped events in silence
+- [notify-dead-connection](bug-notify-dead-connection.md): `notify` retried on a dead HTTP/2 connection
+- [notify-mattermost-type](bug-notify-mattermost-type.md): Mattermost refused every message of `notify`
+- [notify-never-starts](bug-notify-never-starts.md): `notify` never started beside a large backlog of reviews
+- [notify-retry-after-date](bug-notify-retry-after-date.md): `notify` ignored a date in `Retry-After`
+- [null-error-detail-panics-clients](bug-null-error-detail-panics-clients.md): An error of 40 bytes from one member crashed every client
+- [offline-member-stores-forged-log](bug-offline-member-stores-forged-log.md): A member that missed a rotation takes blocks and transitions from one peer
+- [old-pending-entries-stall-listing](bug-old-pending-entries-stall-listing.md): One faulty member made `pending` time out
+- [out-world-readable](bug-out-world-readable.md): `--out` made a certificate readable by all users, and could leave a linked file half written
+- [oversized-attribute-hidden-in-diff](bug-oversized-attribute-hidden-in-diff.md): An attribute of over 32 KiB was shown as `{}`, and then broke the listings
+- [pam-recipe](bug-pam-recipe.md): The PAM recipe refused logins without recording why
+- [partitioned-members-hide-evidence](bug-partitioned-members-hide-evidence.md): Members that were cut off reported no conviction, and old roles
+- [pause-collapses-throughput](bug-pause-collapses-throughput.md): One pause during a verification left the council under 200 requests/s
+- [policy-at-decision-time](bug-policy-at-decision-time.md): The guide's recipe showed the wrong policy for a request in the block of a policy change
+- [policy-check-gaps](bug-policy-check-gaps.md): `policy check` missed a principal in a condition, and its cases disagreed with the council
+- [proof-lost-in-restart](bug-proof-lost-in-restart.md): A restart lost a proof of equivocation that was not yet logged
+- [proxy-403-for-used-approval](bug-proxy-403-for-used-approval.md): The proxy called a used approval unused once it had expired
+- [proxy-403-uses-fleet](bug-proxy-403-uses-fleet.md): The proxy answered 403 for a valid fleet approval, and redeemed it
+- [proxy-early-response-truncates-upload](bug-proxy-early-response-truncates-upload.md): The proxy cut an upload short when the service answered before reading it
+- [proxy-restart-truncates-upload](bug-proxy-restart-truncates-upload.md): SIGTERM ended the proxy in the middle of a redeemed call
+- [proxy-stalled-upstream](bug-proxy-stalled-upstream.md): The proxy waited forever for a silent service
+- [proxy-upstream-redirect](bug-proxy-upstream-redirect.md): The proxy relayed a `Location` with the service's private address
+- [proxy-upstream-status](bug-proxy-upstream-status.md): A service's 404 or 429 looked like the proxy's own, which leave the approval unused
+- [reads-stay-at-frozen-member](bug-reads-stay-at-frozen-member.md): A burst of reads stayed at frozen members, so the proxy used up approvals and forwarded nothing
+- [refused-request-is-approved](bug-refused-request-is-approved.md): Honest members approved a request that the client had reported as refused
+- [rejoin-beside-slow-disk-stalls](bug-rejoin-beside-slow-disk-stalls.md): A member that returned with an empty disk stalled a council that needed a slow voter
+- [removed-leader-panics-client](bug-removed-leader-panics-client.md): Removing the leader could crash a program that uses the client
+- [removed-member-tls-panic](bug-removed-member-tls-panic.md): A removed member panics in a TLS handshake without a server name
+- [removed-role-denies](bug-removed-role-denies.md): A role that the policy no longer named could deny a request
+- [replace-same-address-halts](bug-replace-same-address-halts.md): `put-members` counted a new machine as a voter if it reused an address
+- [replacement-loses-history](bug-replacement-loses-history.md): Replacing members in turn lost the log's history while every check passed
+- [report-index-range](bug-report-index-range.md): `report --from` omitted earlier requests that the range acts on
+- [report-trusts-forged-times](bug-report-trusts-forged-times.md): Forged block times ended a report early
+- [retired-keys-redeem-twice](bug-retired-keys-redeem-twice.md): One member with retired keys decides for a client that has an old council.json
+- [retry-reports-stale-pending](bug-retry-reports-stale-pending.md): A retry reported a decided request as pending
+- [review-membership-halts](bug-review-membership-halts.md): A disk failure between a membership proposal and its review halted the council for good
+- [review-progress-wrong](bug-review-progress-wrong.md): `get` misreported the counted reviews and a fleet's remaining reviewers
+- [reviewed-request-expires](bug-reviewed-request-expires.md): A request with all its reviews was denied as `review_expired`
+- [revoked-auditor-reads-restoring-member](bug-revoked-auditor-reads-restoring-member.md): A read was authorized in a state that was older than its entries
+- [revoked-key-denies-new-requests](bug-revoked-key-denies-new-requests.md): A faulty member with a revoked key had its owner's requests denied
+- [revoked-key-reads-entries](bug-revoked-key-reads-entries.md): A revoked key obtained its principal's certificates by submitting their IDs
+- [rotate-as-root-halts](bug-rotate-as-root-halts.md): `member rotate` as root wrote keys that the member could not read
+- [rotation-deletes-live-keys](bug-rotation-deletes-live-keys.md): The key rotation runbook deleted the keys in force if the proposal had not taken effect
+- [rotation-of-suspended-key-unprotected](bug-rotation-of-suspended-key-unprotected.md): `resume` reactivated a key whose revocation was pending
+- [s3-transient-400](bug-s3-transient-400.md): An audit gave up on transient S3 errors with status 400
+- [scan-accuses-members-after-rotation](bug-scan-accuses-members-after-rotation.md): A scan that outlasted a key rotation accused every member
+- [search-trusts-forged-heights](bug-search-trusts-forged-heights.md): Forged heights hid a whole range from a search
+- [second-member-init-forks](bug-second-member-init-forks.md): A second `member init` on restored keys created a second voting state
+- [second-rejoin](bug-second-rejoin.md): An observer sometimes rejoined twice
+- [slow-leader-clock-blocks-reads](bug-slow-leader-clock-blocks-reads.md): A leader whose clock was almost 3 s slow blocked every uncertified read
+- [slow-recovery-from-overload](bug-slow-recovery-from-overload.md): Latency was not normal 3 s after an overload
+- [snapshot-start-abandoned](bug-snapshot-start-abandoned.md): A member that got no snapshot once never asked again
+- [stalled-disk-reported-voting](bug-stalled-disk-reported-voting.md): Health checks counted members that could not vote, and called a halted council ready
+- [status-false-lost-quorum](bug-status-false-lost-quorum.md): `status` showed every member as unreachable beside one silent member and an old `council.json`
+- [successor-accepts-retired-key](bug-successor-accepts-retired-key.md): `council successor` admits a key of its predecessor
+- [successor-genesis-too-large](bug-successor-genesis-too-large.md): A council with a genesis above 28 MiB was assembled, and could not start
+- [successor-ignores-damaged-wal](bug-successor-ignores-damaged-wal.md): `council successor` ignored a damaged WAL, and undid a certified suspension
+- [suspended-key-starves-active-key](bug-suspended-key-starves-active-key.md): A suspended key used up its owner's share, and other signers' denials
+- [transient-read-error-truncates-log](bug-transient-read-error-truncates-log.md): Start-up discarded the intact frames after damage or a read error in the active segment
+- [unconfirmed-pin-wastes-approval](bug-unconfirmed-pin-wastes-approval.md): A device that could not confirm its membership still redeemed approvals
+- [unorderable-fleet-view-changes](bug-unorderable-fleet-view-changes.md): One fleet request replaced correct leaders for five minutes
+- [unreadable-file-crash-loop](bug-unreadable-file-crash-loop.md): An unreadable sector made a member exit at every start
+- [unused-list-not-accepted](bug-unused-list-not-accepted.md): `--resources-file` refused the output of `get --unused`
+- [upgrade-check-misses-costly-policy](bug-upgrade-check-misses-costly-policy.md): `policy check` passed a policy under which every request was too costly
+- [usage-error-without-json](bug-usage-error-without-json.md): A usage error printed no JSON if the bad flag came before `--json`
+- [wait-expired-token](bug-wait-expired-token.md): A read failed as "expired" after its machine had slept
+- [wait-misses-decision](bug-wait-misses-decision.md): `Wait` asked only a hung member for 5 s of every 30
+- [wait-refused-after-logging](bug-wait-refused-after-logging.md): `--wait` reported the refusal of a read as that of the logged request
+- [wait-stale-pending](bug-wait-stale-pending.md): `--wait` repeated its first answer when it could not reach the council
+- [wal-lacks-unvoted-blocks](bug-wal-lacks-unvoted-blocks.md): A member's WAL could lack the ancestors of a block that it voted for
+- [wal-read-faults](bug-wal-read-faults.md): A restart trusted WAL pages that a failed write had left, and never got past an unreadable WAL
+- [withholding-beside-slow-leader](bug-withholding-beside-slow-leader.md): Members that withheld requests beside a slow leader held them for over 4 s
