@@ -72,6 +72,17 @@ func (e *Evidence) Verify(council *Council) error {
 	return fmt.Errorf("key %s was never the signing key of member %d", e.Key, e.Member())
 }
 
+// ConvictsAt reports whether e, as the entry at index, convicts its member: Key was then in the membership.
+// A key that was already retired may have leaked, so its evidence says nothing about the member.
+func (e *Evidence) ConvictsAt(council *Council, index uint64) bool {
+	sequence := 0
+	for sequence < len(council.transitions) && council.transitions[sequence].Header.LogSize <= index {
+		sequence++
+	}
+	member, found := council.getMembership(sequence).Find(e.Member())
+	return found && member.SigningKey == e.Key
+}
+
 // Write adds the canonical encoding of e, without magic and version.
 func (e *Evidence) Write(builder *cryptobyte.Builder) {
 	builder.AddBytes(e.Key[:])

@@ -20,7 +20,9 @@ type evidenceReport struct {
 	Member certificate.MemberID  `json:"member"`
 	Key    certificate.PublicKey `json:"key"`
 	// IsKeyCurrent says that the latest known membership still has the key.
-	IsKeyCurrent bool      `json:"key_is_current"`
+	IsKeyCurrent bool `json:"key_is_current"`
+	// IsConviction says that the key is current, or was when the evidence was logged.
+	IsConviction bool      `json:"convicts"`
 	Statements   [2]string `json:"statements"`
 	Index        uint64    `json:"index,omitzero"`
 	Path         string    `json:"file,omitzero"`
@@ -31,8 +33,9 @@ func newEvidenceReport(council *certificate.Council, evidence *certificate.Evide
 		return nil, fmt.Errorf("invalid evidence: %w", err)
 	}
 	member, isMember := council.Membership().Find(evidence.Member())
+	isKeyCurrent := isMember && member.SigningKey == evidence.Key
 	return &evidenceReport{
-		Member: evidence.Member(), Key: evidence.Key, IsKeyCurrent: isMember && member.SigningKey == evidence.Key,
+		Member: evidence.Member(), Key: evidence.Key, IsKeyCurrent: isKeyCurrent, IsConviction: isKeyCurrent,
 		Statements: [2]string{formatStatement(evidence.First.Statement), formatStatement(evidence.Second.Statement)},
 	}, nil
 }
@@ -49,7 +52,11 @@ func formatStatement(statement certificate.Statement) string {
 }
 
 func (r *evidenceReport) print(output io.Writer) {
-	fmt.Fprintf(output, "CONVICTED: member %d signed two conflicting statements\n", r.Member)
+	if r.IsConviction {
+		fmt.Fprintf(output, "CONVICTED: member %d signed two conflicting statements\n", r.Member)
+	} else {
+		fmt.Fprintf(output, "RETIRED KEY: a former key of member %d signed two conflicting statements, possibly after its retirement\n", r.Member)
+	}
 	keyState := "retired"
 	if r.IsKeyCurrent {
 		keyState = "still in the membership"
@@ -106,6 +113,7 @@ func (s *session) listEvidence(outputDirectory string) ([]*evidenceReport, error
 			return nil, fmt.Errorf("entry %d: %w", result.Certificate.Index, err)
 		}
 		reports[i].Index = result.Certificate.Index
+		reports[i].IsConviction = evidence.ConvictsAt(s.client.Council(), result.Certificate.Index)
 		if outputDirectory == "" {
 			continue
 		}
@@ -125,7 +133,7 @@ func newEvidenceVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify FILE",
 		Short: "Verify an evidence file offline",
-		Long:  "Verify an evidence file offline. Exits 0 if it convicts a member, and 1 if not.",
+		Long:  "Verify an evidence file offline. Exits 0 if it is valid, and 1 if not.\nEvidence against a retired key convicts its member only if it was logged before the retirement.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			council, err := flags.loadCouncil()

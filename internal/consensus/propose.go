@@ -18,7 +18,7 @@ type Pipeline struct {
 func (c *Core) FindPipeline() (Pipeline, bool) {
 	current := c.signer.Current()
 	head, hasHead := current.Head()
-	if c.view.leader != c.self || !c.IsVoting() || current.Epoch != c.epoch.number || current.View != c.view.number || !hasHead {
+	if c.view.leader != c.self || !c.IsVoting() || current.Epoch != c.epoch.number || current.View != c.view.number || !hasHead || c.mayHaveLostProposal() {
 		return Pipeline{}, false
 	}
 	chain, err := c.executeChain(head)

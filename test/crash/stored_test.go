@@ -50,8 +50,8 @@ func (c *council) waitUntilLogged(proof *certificate.Evidence) {
 
 func TestProofFoundWithoutQuorumSurvivesAKill(t *testing.T) {
 	c := startCouncil(t, newTemplate(t), 1)
-	c.stopMembers(2, 3)
-	proof := c.signConflict(3)
+	c.stopMembers(0, 1) // a running leader would keep the proof in a proposal
+	proof := c.signConflict(0)
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	var submission sync.WaitGroup
@@ -63,9 +63,25 @@ func TestProofFoundWithoutQuorumSurvivesAKill(t *testing.T) {
 	})
 	cancel()
 	submission.Wait()
-	c.crashMembers(memdisk.KeepUnsynced, 0, 1)
-	c.startMembers(0, 1, 2)
+	c.crashMembers(memdisk.KeepUnsynced, 2, 3)
+	c.startMembers(1, 2, 3)
 	c.waitUntilLogged(proof)
+}
+
+func TestProofIsLoggedAfterItsKeyIsRotated(t *testing.T) {
+	c := startCouncil(t, newTemplate(t), 1)
+	pending, _ := c.proposeRotation(3)
+	require.Value(c.approveGovernance(pending))
+	c.stopMembers(1)
+	proof := c.signConflict(3)
+	require.NoError(t, memberdir.SaveProof(c.nodes[1].disk, c.nodes[1].directory.DataPath, proof))
+	c.startMembers(1)
+	c.waitUntilLogged(proof)
+	for _, status := range c.client.Status(c.ctx, c.signers[provision.AuditorName]) {
+		if len(status.Convicted) > 0 {
+			t.Errorf("member %d reports the convictions %v, expected none", status.Member.ID, status.Convicted)
+		}
+	}
 }
 
 func (c *council) waitForCheckpoint(minLogSize uint64) {

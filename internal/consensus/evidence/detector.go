@@ -70,6 +70,9 @@ func (d *Detector) SetMembership(membership *certificate.Membership, isConvicted
 	}
 	for _, current := range membership.Members() {
 		state := &d.members[current.ID]
+		if state.key != current.SigningKey {
+			d.store.discardReplacedKey(current.ID)
+		}
 		state.key, state.isMember, state.isConvicted = current.SigningKey, true, isConvicted(current.SigningKey)
 		state.proof = d.findProof(state.key)
 	}

@@ -32,6 +32,8 @@ type gossipState struct {
 	isDue bool
 	// The cursors continue the round-robin of gossip, of lookups and of view changes.
 	queueCursor, lookupCursor, sweepCursor int
+	// archiveCursor counts the passes over the archives.
+	archiveCursor uint
 	// lookup is the vote whose stored QC the host is reading, or nil.
 	lookup *certificate.SignedStatement
 	// lookupCount is the total length of the members' lookups.
@@ -101,6 +103,7 @@ func (d *Detector) TakeGossip(now time.Duration) []certificate.SignedStatement {
 	}
 	d.store.expire(now)
 	d.sweepViewChanges(now)
+	d.sweepArchives(now)
 	taken := d.takeDueRecords(now)
 	d.gossip.nextPassAt = now + passInterval
 
@@ -168,6 +171,19 @@ func (d *Detector) sweepViewChanges(now time.Duration) {
 			if hitCount++; hitCount == maxSweepHitCount {
 				return
 			}
+		}
+	}
+}
+
+// sweepArchives is sweepViewChanges for one record of each archive.
+func (d *Detector) sweepArchives(now time.Duration) {
+	d.gossip.archiveCursor++
+	for _, archived := range &d.store.archives {
+		if len(archived) == 0 {
+			continue
+		}
+		if held := archived[d.gossip.archiveCursor%uint(len(archived))]; held.statement.Kind == certificate.KindViewChange {
+			d.checkViewChange(now, held)
 		}
 	}
 }

@@ -16,6 +16,8 @@ const (
 	retention = 2 * time.Minute
 	// duplicateWindow is the age from which a repeated statement counts as a new one.
 	duplicateWindow = 15 * time.Second
+	// maxArchivedCount bounds the unsettled statements from one source that outlast retention.
+	maxArchivedCount = 1024
 )
 
 // slot identifies the statements of which an honest member signs at most one.
@@ -41,7 +43,7 @@ type signature struct {
 	value          certificate.Signature
 	signer, source certificate.MemberID
 
-	isVerified, isDiscarded, isQueued, isProposal bool
+	isVerified, isDiscarded, isQueued, isProposal, isArchived bool
 }
 
 // group holds the signatures of one statement that arrived within one duplicateWindow.
@@ -81,7 +83,7 @@ func isCommitBefore(a, b commitKey) bool {
 		cmp.Compare(a.record.sequence, b.record.sequence), cmp.Compare(a.record.index, b.record.index)) < 0
 }
 
-// store retains signed statements for the retention period. It verifies nothing.
+// store retains signed statements for the retention period, and the latest unsettled ones beyond it. It verifies nothing.
 type store struct {
 	slots map[slot][]*group
 	// groups and viewChanges are in order of creation.
@@ -89,6 +91,8 @@ type store struct {
 	viewChanges  []record
 	commits      *btree.BTreeG[commitKey]
 	lastSequence uint64
+	// archives holds, by source and oldest first, the unsettled records that are older than retention.
+	archives [certificate.MaxMemberCount][]record
 }
 
 func newStore() store {
@@ -166,15 +170,52 @@ func (s *store) discard(discarded record) {
 	}
 }
 
-// expire discards what is older than retention.
+// archive keeps an expired record in place of its source's oldest, unless it is settled or repeats an archived one.
+func (s *store) archive(expired record) {
+	held := expired.getSignature()
+	isRepeated := func(other *group) bool {
+		return slices.ContainsFunc(other.signatures, func(kept signature) bool {
+			return kept.isArchived && !kept.isDiscarded && kept.signer == held.signer && kept.source == held.source
+		})
+	}
+	if expired.isSettled || held.isDiscarded || slices.ContainsFunc(s.slots[getSlot(&expired.statement)], isRepeated) {
+		s.discard(expired)
+		return
+	}
+	held.isArchived = true
+	archived := &s.archives[held.source]
+	if *archived = append(*archived, expired); len(*archived) > maxArchivedCount {
+		s.discard(popFront(archived))
+	}
+}
+
+// discardReplacedKey discards the records of signer that are verified or archived, and so not of its new key.
+func (s *store) discardReplacedKey(signer certificate.MemberID) {
+	for _, archived := range &s.archives {
+		for _, held := range archived {
+			if held.getSignature().signer == signer {
+				s.discard(held)
+			}
+		}
+	}
+	for _, recent := range s.groups {
+		for i := 0; !recent.isSettled && i < len(recent.signatures); i++ { // a settled one expires by itself
+			if held := &recent.signatures[i]; held.signer == signer && held.isVerified {
+				s.discard(record{recent, i})
+			}
+		}
+	}
+}
+
+// expire archives or discards what is older than retention.
 func (s *store) expire(now time.Duration) {
 	for len(s.groups) > 0 && now-s.groups[0].createdAt >= retention {
 		for i := len(s.groups[0].signatures) - 1; i >= 0; i-- {
-			s.discard(record{s.groups[0], i})
+			s.archive(record{s.groups[0], i})
 		}
 		popFront(&s.groups)
 	}
-	for len(s.viewChanges) > 0 && s.viewChanges[0].getSignature().isDiscarded {
+	for len(s.viewChanges) > 0 && (s.viewChanges[0].getSignature().isDiscarded || s.viewChanges[0].getSignature().isArchived) {
 		popFront(&s.viewChanges)
 	}
 }
