@@ -71,6 +71,11 @@ func newOverview(council *certificate.Council, observed observation) *overview {
 	}
 	if observed.hasEvidence {
 		view.Evidence = newEntryViews(observed.evidence)
+		for i, result := range observed.evidence {
+			if !result.Evidence().ConvictsAt(council, result.Certificate.Index) {
+				view.Evidence[i].Resource += " (retired key; no conviction)"
+			}
+		}
 	}
 	if view.ReaderError = findReaderError(observed.statuses, membership.FaultLimit()); view.ReaderError != "" {
 		return view

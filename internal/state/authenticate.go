@@ -152,8 +152,9 @@ func (d *Directory) authenticateAttachment(input *Input) error {
 		if !d.members.hasHeldKey(evidence.Member(), evidence.Key) {
 			return fmt.Errorf("%w: %s has never been the key of member %d", ErrBadEvidence, evidence.Key, evidence.Member())
 		}
-		// A retired key may have leaked, and then says nothing about its member.
-		if member, ok := d.Membership().Find(evidence.Member()); d.Rules() >= certificate.Rules2 && (!ok || member.SigningKey != evidence.Key) {
+		// A retired key may have leaked, so its evidence has no effect on the member. Versions 2 and 3 do not even log it.
+		needsCurrentKey := d.Rules() >= certificate.Rules2 && d.Rules() < certificate.Rules4
+		if member, ok := d.Membership().Find(evidence.Member()); needsCurrentKey && (!ok || member.SigningKey != evidence.Key) {
 			return fmt.Errorf("%w: the evidence is against the retired key %s of member %d", ErrObsolete, evidence.Key, evidence.Member())
 		}
 		if !input.isAuthentic.Load() {

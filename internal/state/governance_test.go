@@ -227,8 +227,8 @@ func checkMembershipChange(t *testing.T, rules certificate.RulesVersion) {
 	if len(results) != 6 || !h.chain.Tip.Sealed || h.replayer.Membership().Hash() != change.Membership.Hash() {
 		t.Fatalf("the block has %d entries and sealed=%t, expected 6 entries and the new membership", len(results), h.chain.Tip.Sealed)
 	}
-	if h.commit(blockInterval, NewEvidenceInput(oldEvidence)); h.leader.IsConvicted(oldEvidence.Key) != (rules == certificate.Rules1) {
-		t.Errorf("under rules %d, expected evidence against a retired key to be logged only under rules 1", rules)
+	if h.commit(blockInterval, NewEvidenceInput(oldEvidence)); h.leader.IsConvicted(oldEvidence.Key) != (rules == certificate.Rules1 || rules >= certificate.Rules4) {
+		t.Errorf("under rules %d, expected evidence against a retired key to be logged except under rules 2 and 3", rules)
 	}
 	retiredKeys := require.Value(certificate.NewMembership(2, genesis.Members()))
 	h.submit("admin-0", newGovernanceRequest(certificate.Change{Kind: certificate.ChangeSetMembership, Membership: retiredKeys}), certificate.ReasonInvalidChange)

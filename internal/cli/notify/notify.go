@@ -96,6 +96,9 @@ func (n *Notifier) deliverRange(ctx context.Context, position *cursor, endIndex 
 		return err
 	}
 	for _, event := range events {
+		if evidence := event.Evidence(); evidence != nil && !evidence.ConvictsAt(n.Client.Council(), event.Certificate.Index) {
+			continue
+		}
 		if err := n.Webhook.deliver(ctx, newMessage(position.CouncilID, event), n.Logger); err != nil {
 			return err
 		}
