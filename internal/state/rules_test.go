@@ -196,7 +196,13 @@ func TestAmbiguousNamesAreRefusedAndStayDeletable(t *testing.T) {
 }
 
 func TestRetiredKeysProveNothing(t *testing.T) {
-	h := newHarness(t)
+	for rules := certificate.Rules2; rules <= certificate.LatestRules; rules++ {
+		checkRetiredKeys(t, rules)
+	}
+}
+
+func checkRetiredKeys(t *testing.T, rules certificate.RulesVersion) {
+	h := newHarnessWithRules(t, rules)
 	approval := h.submit("ann", openGate, permitted)
 	genuine, oldEvidence := h.newUse(certificate.RequestRedeem, approval), h.newEvidence(1, 1)
 	// The outgoing quorum signs a log that the council never commits.
@@ -206,8 +212,14 @@ func TestRetiredKeysProveNothing(t *testing.T) {
 	forged := *require.Value(certificate.NewApprovalRequest(certificate.RequestRedeem, fork.Prove(approval.index)))
 	h.applyChanges(h.newMembershipChange())
 
-	h.requireRefusal(NewEvidenceInput(oldEvidence), ErrObsolete)
-	h.requireRefusal(h.sign("ann", certificate.Request{Kind: certificate.RequestEvidence, Payload: oldEvidence.Encode()}), ErrObsolete)
+	if rules < certificate.Rules4 {
+		h.requireRefusal(NewEvidenceInput(oldEvidence), ErrObsolete)
+		h.requireRefusal(h.sign("ann", certificate.Request{Kind: certificate.RequestEvidence, Payload: oldEvidence.Encode()}), ErrObsolete)
+	}
+	h.commit(blockInterval, NewEvidenceInput(oldEvidence))
+	if accused, _ := h.leader.Membership().Find(oldEvidence.Member()); h.leader.IsConvicted(accused.SigningKey) {
+		t.Errorf("under rules %d, evidence against a retired key convicts the current one", rules)
+	}
 	h.requireRefusal(h.sign("device", forged), ErrStaleCertificate)
 	h.requireRefusal(require.Value(h.sign("device", forged).WithProof(forged.Certificate)), ErrStaleCertificate)
 	proof := h.chain.Prove(approval.index).Encode()
