@@ -12,4 +12,5 @@ the signatures. `Evidence.ConvictsAt` tells the two kinds of entry apart for `ev
 **Cost.** Whoever holds a retired key can add one entry. A notifier of an earlier release reports that entry as a conviction.
 
 **Tests.** `TestProofIsLoggedAfterItsKeyIsRotated`, `TestProofOutlastsARotationUntilItIsLogged` and `TestOnlyEvidenceLoggedBeforeTheRotationIsAConviction`.
-The existing `TestMembershipChangeSealsOncePerBlock` now expects the entry under rules 4, and is unchanged for 1 to 3.
+`TestMembershipChangeSealsOncePerBlock` now expects the entry under rules 4. `TestRetiredKeysProveNothing` now runs under rules 2 to 4: it keeps the refusals
+under 2 and 3, and requires under all that the current key is not convicted.

@@ -50,7 +50,7 @@ func (c *council) waitUntilLogged(proof *certificate.Evidence) {
 
 func TestProofFoundWithoutQuorumSurvivesAKill(t *testing.T) {
 	c := startCouncil(t, newTemplate(t), 1)
-	c.stopMembers(0, 1) // a running leader would keep the proof in a proposal
+	c.crashMembers(memdisk.KeepUnsynced, 1, 0) // with no handover, since a running leader would keep the proof in a proposal
 	proof := c.signConflict(0)
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
