@@ -10,4 +10,7 @@ exit 4.
 **Fix.** A read also goes to the next member after 1 s, or 10 s for a bulk chunk, and an overtaken member is ranked down. A copy that did not help
 doubles the delay, up to eightfold, so that a slow link is not flooded.
 
+Hedging alone left a third of the proofs at 10 s: the others lacked the checkpoint at first, and the next pass waited for the frozen member. A member
+that answers is now polled until it has the checkpoint.
+
 **Test.** `TestSlowMemberDelaysOneRead`, in simulated time.

@@ -110,13 +110,17 @@ func TestSlowMemberDelaysOneRead(t *testing.T) {
 				}
 			}), log.newHandler())
 			reader, startedAt := newSmallReader(Config{
-				Council: func() *certificate.Council { return log.Council }, Site: "any", Preferred: new(certificate.MemberID),
+				Council: func() *certificate.Council { return log.Council }, Site: "any", Preferred: new(certificate.MemberID), Timeout: 10 * time.Second,
 				Connect: func(id certificate.MemberID) (*http.Client, string, error) {
 					return &http.Client{Transport: handlerTransport{[]http.Handler{slow, log.newHandler()}[min(id, 1)]}}, "http://member.invalid", nil
 				},
 			}), time.Now()
+			if note := log.Cosign(); path == "checkpoint" { // the others get it only after they were first asked
+				log.setNote(newTestLog(t).grow(50).Cosign())
+				time.AfterFunc(1600*time.Millisecond, func() { log.setNote(note) })
+			}
 			require.Value(reader.Prove(t.Context(), require.Value(reader.ReadEntry(t.Context(), 100)), 100))
-			require.Equal(t, "the simulated delay for "+path, time.Since(startedAt).Round(time.Second), time.Second)
+			require.Equal(t, "the simulated delay for "+path, time.Since(startedAt).Truncate(time.Second), time.Second)
 		})
 	}
 }

@@ -73,14 +73,18 @@ func (r *Reader) fetchAndVerifyNote(ctx context.Context, member logSource, verif
 // FetchCheckpoint returns a verified checkpoint of at least minLogSize entries.
 // A new entry takes about a second to reach one.
 func (r *Reader) FetchCheckpoint(ctx context.Context, minLogSize uint64) (*certificate.Checkpoint, error) {
+	deadline := time.Now().Add(r.config.Timeout)
 	return tryMembers(ctx, r, smallRead, r.listMembers, func(ctx context.Context, member logSource) (*certificate.Checkpoint, error) {
-		checkpoint, err := r.fetchCheckpointFrom(ctx, member)
-		if err == nil && checkpoint.LogSize < minLogSize {
-			err = fmt.Errorf("its checkpoint has %d entries, expected at least %d: %w", checkpoint.LogSize, minLogSize, logstore.ErrUnavailable)
-			// The next member most likely has the same one.
-			return nil, errors.Join(err, wait.Sleep(ctx, retryDelay/2))
+		// A member that answers is asked again, so that none that is frozen delays the retry.
+		for {
+			checkpoint, err := r.fetchCheckpointFrom(ctx, member)
+			if err != nil || checkpoint.LogSize >= minLogSize {
+				return checkpoint, err
+			}
+			if !time.Now().Before(deadline) || wait.Sleep(ctx, retryDelay/2) != nil {
+				return nil, fmt.Errorf("its checkpoint has %d entries, expected at least %d: %w", checkpoint.LogSize, minLogSize, logstore.ErrUnavailable)
+			}
 		}
-		return checkpoint, err
 	})
 }
 
