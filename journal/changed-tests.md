@@ -1,0 +1,40 @@
+# Tests that the fixes changed
+
+A review by a model that wrote none of the changes. It read each test that was modified or deleted from `263f522` to `6c18a8f`, and each adapted or edited
+case in `test/cases`. It ran none. Additions and changes of signatures are left out.
+
+## Weaker than before
+
+| Test | What was lost | What restores it |
+|---|---|---|
+| cli `exec.txtar` | The pin is stale only under `--max-pin-age 1ms`, so the script passes if `council update` renews nothing. The default limit is not exercised. | Backdate the confirmation record, and drop the flag. |
+| membership `TestDeviceFollowsTheReplacementOfEveryMember` | A replaced member proved every change from the genesis. Now it proves only its own, and may be asked repeatedly. | Query from `c.Pinned` until the sequence exceeds `i`. |
+| case `durability/upgrade_check_misses_costly_policy` | Without `PREVIOUS_PROGRAM` it ends when `init` refuses the policy, and accepts exit code 1 of `policy check` for any cause. | Require the cost in that command's output, and run it with the earlier release. |
+| state `TestDecisionUsesThePolicyAndKeysInForce` | Rules 4 require the two new expectations. The old ones, which replay needs, are gone. | Run both subtests under rules 3 too, with the old expectations. |
+| state `TestRedemptionsBeyondTheSharedPoolAreChargedToTheirPrincipal` | It is pinned to rules 3. Under rules 4 the capacity is checked through `hasCapacityFor`, not by a redemption in a full table. | Add rules 4: a full requester is denied, and another is permitted. |
+| enforce `TestRetiredKeysCertifyNothing` | The fix requires the new conditions. But a valid redemption now precedes `checkPinIsLatest`, so the refused one need not store the change. | Call `checkPinIsLatest` first. |
+| state `TestRetiredKeysProveNothing` | Rules 4 log the evidence by design. A client's evidence request has no assertion under them. | Commit that request too, before the check of the current key. |
+| state `TestResumptionNeverReactivatesAKeyWhoseRevocationIsPending` | It bypasses `Check` for the revoked key. | Assert the result of `Check`. |
+| upgrade `checkStoredReaders` | A repeated CSV index passes for any entry if its resource is greater. | Compare those rows with the fleet's resources. |
+| repository `imports_test.go` | `provision` may import all of `storagePackages`. The other additions are specific. | List only the packages that it needs. |
+
+The new row of upgrade `checkEarlyMemberIsRefused` for the third release accepts both a refusal and a vote. The protocol is shared, so it should require the vote.
+
+## As strict, or required by the fix
+
+| Test | Verdict |
+|---|---|
+| client `TestOneRequestMakesOneHandshakeAtNearestSite`, `TestColdHistoryTakesThreeRoundTripsAndAWarmOneTakesOne`, `TestClientLeavesPoolThatItCannotReach` | Required: a result now needs f + 1 members. The limits are unchanged, but apply only after a confirmation. A new test bounds a request without one. |
+| trustroot `TestDiscoveryFollowsTransitionsDespiteFaultyMembers`, deleted | Required. `poll_test.go` covers silent, denying and forging members. The fourth row trusted one member. |
+| client `TestRetryGetsSameEntryAndOtherContentConflicts`; `principals.txtar`; state `TestSuspensionIsImmediateUnlessItWeakensGovernance`, `TestSuccessorKeepsStatuses` | Required: an inactive key gets a refusal, and each asserts its reason. |
+| state `TestFleetIsRevokedSinglyOrWhole`, `checkMembershipChange`; `stale_proposal.txtar`; promises `model.go` | Required by rules 4. The first two keep the old expectation for the old rules. The model predicts one outcome for each entry. |
+| enforce `proxy_body_test.go` | Required: an expired approval gets 410. |
+| enforce's fixture; `TestIdleProxyKeepsItsPinWithinShortMaxAge` | As strict, with the confirmation record for the modification time. |
+| audit `TestReportJoinsReviewsDecisionsAndUses`; consensus `rollback.txt` | Required: the old expectation was the bug. |
+| audit `TestMirrorDiscardsHeadersForgedWithRetiredKeys` | Stricter: one update must report the forgery and succeed. |
+| logstore `TestOpenKeepsCopyOfDamagedActiveSegment` | The damage is heavier, and the tail's copy is checked too. |
+| crash `checkWriteOrder`, `TestProofFoundWithoutQuorumSurvivesAKill` | Stricter: the waiver is narrower, and no proposal can preserve the proof. |
+| `alerts_test.yml`; mempool `TestLargeChangeSetWaitsForItsCheck`; `export_parquet_test.go`; console `process_test.go`; upgrade `stored_test.go`; `apitest` | The same assertions for the old inputs. |
+| case `decisions/denial_triggers_approval` | The recheck requires the new set-up. Both outcomes are now exact. |
+| case `limits/fleet_from_previous_release` | Stricter: it also requires a redemption before the suspension. |
+| case `promises/tool` | As strict: it accepts evidence only against the keys that a new fault makes Byzantine. |
