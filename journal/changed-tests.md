@@ -16,7 +16,6 @@ case in `test/cases`. It ran none. Additions and changes of signatures are left 
 | state `TestRetiredKeysProveNothing` | Rules 4 log the evidence by design. A client's evidence request has no assertion under them. | Commit that request too, before the check of the current key. |
 | state `TestResumptionNeverReactivatesAKeyWhoseRevocationIsPending` | It bypasses `Check` for the revoked key. | Assert the result of `Check`. |
 | upgrade `checkStoredReaders` | A repeated CSV index passes for any entry if its resource is greater. | Compare those rows with the fleet's resources. |
-| repository `imports_test.go` | `provision` may import all of `storagePackages`. The other additions are specific. | List only the packages that it needs. |
 
 The new row of upgrade `checkEarlyMemberIsRefused` for the third release accepts both a refusal and a vote. The protocol is shared, so it should require the vote.
 
@@ -35,6 +34,7 @@ The new row of upgrade `checkEarlyMemberIsRefused` for the third release accepts
 | logstore `TestOpenKeepsCopyOfDamagedActiveSegment` | The damage is heavier, and the tail's copy is checked too. |
 | crash `checkWriteOrder`, `TestProofFoundWithoutQuorumSurvivesAKill` | Stricter: the waiver is narrower, and no proposal can preserve the proof. |
 | `alerts_test.yml`; mempool `TestLargeChangeSetWaitsForItsCheck`; `export_parquet_test.go`; console `process_test.go`; upgrade `stored_test.go`; `apitest` | The same assertions for the old inputs. |
+| repository `imports_test.go` | Required: it allows the packages that the fixes import. |
 | case `decisions/denial_triggers_approval` | The recheck requires the new set-up. Both outcomes are now exact. |
 | case `limits/fleet_from_previous_release` | Stricter: it also requires a redemption before the suspension. |
 | case `promises/tool` | As strict: it accepts evidence only against the keys that a new fault makes Byzantine. |
