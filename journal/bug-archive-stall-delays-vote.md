@@ -11,3 +11,6 @@ download.
 asked when the peers fail. A read from it ends after 30 s without a frame. Eviction downloads without the mutex.
 
 **Test.** `TestStalledArchiveCostsOneTimeoutAfterTheStateIsRestored`, in simulated time.
+
+**Correction.** With peers always first, a snapshot start no longer spared them, and `TestRunningMemberBackfillsFromTheArchive` failed. A member without a
+state now uses the archive if it lists the segment within 3 s.

@@ -157,3 +157,17 @@ func TestParquetHasARowForEachResourceOfAFleet(t *testing.T) {
 	check("of an earlier release again")
 	check("")
 }
+
+func TestParquetRepeatsNoLargeCellForAFleet(t *testing.T) {
+	log, directory := newDecidedLog(t), t.TempDir()
+	log.decideRequests("ada", &certificate.Request{
+		Kind: certificate.RequestAction, Action: "pump.start", Resources: require.Value(certificate.NewResourceSet([]string{"pump/1", "pump/2", "pump/3"})),
+		Context: require.Value(certificate.NewContext(map[string]any{"note": strings.Repeat("x", 2*maxRepeatedCellSize)})),
+	})
+	require.Value(exportParquet(t.Context(), newTestReader(t, log.testLog, Config{}), directory, Filter{Action: "pump.start"}, nil))
+	rows, _ := readParquetRows(t, directory)
+	require.Equal(t, "the number of rows", len(rows), 3)
+	for i, row := range rows {
+		require.Equal(t, "whether a row has the context", len(row.Context) > maxRepeatedCellSize, i == 0)
+	}
+}

@@ -204,6 +204,12 @@ func (f *parquetFile) writeFleetRows(isCited bool) error {
 				return err
 			}
 		}
+		if len(row.Context) > maxRepeatedCellSize {
+			row.Context = []byte(`"` + omittedCell + `"`)
+		}
+		if len(row.Justification) > maxRepeatedCellSize {
+			row.Justification = []byte(omittedCell)
+		}
 	}
 	return f.writeRows()
 }

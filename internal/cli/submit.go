@@ -184,6 +184,12 @@ func (s *session) waitForDecision(pending *client.Result, output outputFlag) (*c
 	ctx, cancel := s.newContextWithTimeout(timeout)
 	defer cancel()
 	result, err := s.client.Wait(ctx, s.signer, entry.Request.Principal, pending.ID)
+	if errors.Is(err, client.ErrRefused) && s.signer.Principal() == entry.Request.Principal {
+		// The decision may have revoked the key, which can still retry its own request.
+		if retried, retryErr := s.client.SubmitSigned(ctx, entry.Request); retryErr == nil && !retried.IsPending() {
+			return retried, nil
+		}
+	}
 	if err != nil && ctx.Err() != nil {
 		getCtx, cancelGet := s.timedKey.newContext(context.WithoutCancel(ctx), hintTimeout) // also after a signal
 		defer cancelGet()

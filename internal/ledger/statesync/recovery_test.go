@@ -88,9 +88,9 @@ func TestStalledArchiveCostsOneTimeoutAfterTheStateIsRestored(t *testing.T) {
 		local, network, startTime := h.OpenLedger(memdisk.New(1), ledgertest.TestSnapshotLag), newNetwork(t, h.Source), time.Now()
 		local.Store.SetArchive(stalledSource{}, local.VerifyLinkedQC)
 		require.NoError(t, network.newClient(local).CatchUp(t.Context()))
-		require.Equal(t, "the simulated time of the catch-up", time.Since(startTime).Round(time.Second), 0)
+		require.Equal(t, "the simulated time of the catch-up", time.Since(startTime).Round(time.Second), 3*time.Second)
 		require.NoError(t, network.newClient(local).Repair(t.Context()))
-		require.Equal(t, "the simulated time of the backfill", time.Since(startTime).Round(time.Second), 30*time.Second)
+		require.Equal(t, "the simulated time of the backfill", time.Since(startTime).Round(time.Second), 33*time.Second)
 		h.CheckEntries(local)
 	})
 }

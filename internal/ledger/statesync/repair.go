@@ -19,6 +19,7 @@ const (
 	// archive for archiveBackoffFactor times that duration.
 	slowArchiveFailure   = time.Second
 	archiveBackoffFactor = 20
+	archiveProbeTimeout  = 3 * time.Second
 
 	// MaxDownloadRate is the bytes a second that a member downloads from all peers
 	// together. It restores six hours of peak load in under four minutes, with half a core.
@@ -68,8 +69,7 @@ func (c *Client) repairNewestGap(ctx context.Context, peers *peerSet, gaps []log
 	// Otherwise every older segment would wait for all attempts at a lost one.
 	slices.SortStableFunc(gaps, func(a, b logstore.Gap) int { return peers.lossCounts[a.LastHeight] - peers.lossCounts[b.LastHeight] })
 	for _, gap := range gaps {
-		// A member without a state does not vote, so it must not wait for a stalled archive.
-		isArchiveFirst := c.ledger.HasState() && time.Now().After(peers.archiveRetryTime)
+		isArchiveFirst := c.prefersArchive(ctx, peers, gap)
 		if isArchiveFirst && c.restoreFromArchive(ctx, peers, gap) {
 			return nil
 		}
@@ -99,6 +99,25 @@ func (c *Client) repairNewestGap(ctx context.Context, peers *peerSet, gaps []log
 		failures = append(failures, fmt.Errorf("restore heights [%d, %d]: %w", gap.FirstHeight, gap.LastHeight, err))
 	}
 	return errors.Join(failures...)
+}
+
+// prefersArchive reports whether the archive comes before the peers. A member without a
+// state does not vote, so it waits only archiveProbeTimeout for an archive that is stalled.
+func (c *Client) prefersArchive(ctx context.Context, peers *peerSet, gap logstore.Gap) bool {
+	archive := c.ledger.Store.Archive()
+	if archive == nil || time.Now().Before(peers.archiveRetryTime) {
+		return false
+	}
+	if c.ledger.HasState() {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, archiveProbeTimeout)
+	defer cancel()
+	_, err := archive.FindSegment(ctx, gap.LastHeight)
+	if ctx.Err() != nil {
+		peers.archiveRetryTime = time.Now().Add(archiveBackoffFactor * archiveProbeTimeout)
+	}
+	return err == nil
 }
 
 // restoreFromArchive spares the peers if the store has an archive that holds the segment.
