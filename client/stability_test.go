@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -86,6 +87,8 @@ func TestOverloadIsNotAmplifiedAndEndsWithin3Seconds(t *testing.T) {
 			checkLatencies(t, "afterwards", latencies, homeLatency)
 		} else {
 			checkLatencies(t, "afterwards", latencies, failoverLimit)
+			slices.Sort(latencies)
+			checkLatencies(t, "afterwards, up to the median", latencies[:len(latencies)/2+1], remoteLatency)
 		}
 	})
 }

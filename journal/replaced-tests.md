@@ -136,12 +136,12 @@ does, and the stability search draws complaints and withheld votes as well.
 
 | Test and draft | Finding | Now |
 |---|---|---|
-| sim `TestReviewOverloadOfCostlyRequests/few_principals`, deleted in a draft of `2b179c7` | It still fails. Twelve principals flood with costly requests, and a request sent 3.29 s after the load waits 264 ms. The limit is 250 ms after 3 s. The leader stays. | **Open.** `TestCostlyFloodsOfTwelvePrincipalsReplaceNoLeader` runs that load, and requires only that the leader stays. |
+| sim `TestReviewOverloadOfCostlyRequests/few_principals`, deleted in a draft of `2b179c7` | It still fails. Twelve principals flood with costly requests, and a request sent 3.29 s after the load waits 264 ms. The limit is 250 ms after 3 s. The leader stays. | **Open.** `TestCostlyFloodsOfTwelvePrincipalsReplaceNoLeader` runs that load, and requires only that the leader stays. `TestRecoveryFromCostlyFloodsOfTwelvePrincipals` restores the limit, as an expected failure. |
 | sim `TestReviewCostlyRequestIsNotOvertakenInTheWindow`, deleted in a draft of `2b179c7` | It passes. | Restored |
 | client `stability_test.go`, a draft of `83cde99` | The limit for light clients rose from 1.3 to 2 submissions a request. In an overload they send 1.40 to 1.43, so 1.3 fails. | Both an overload and a rising latency have 1.3 again. |
 | client `TestFrozenLeaderSiteDelaysNoCallPastViewChange`, a draft of `83cde99` | It lost half of its load's duration, and its limit of 2 submissions a request. | Both restored |
-| client `TestOverloadIsNotAmplifiedAndEndsWithin3Seconds`, a draft of `83cde99` | Afterwards a light client may wait 250 ms instead of 75, and its median is unchecked. The old limits held in three runs. A gateway's limit fell to 35 ms. | Unchanged: the pool is random, and three runs do not show that 75 ms always holds. |
-| sim `TestPrincipalBelowItsShareEarnsTheLeaderNoCredit` | As a known violation in `experiments/` it sent 500 requests a second, and now 250 and 290. At 500 it still fails, with a p99 of 641 ms under a leader that stays. | Unchanged: the share is now 300, so the bound excludes that rate. |
+| client `TestOverloadIsNotAmplifiedAndEndsWithin3Seconds`, a draft of `83cde99` | Afterwards a light client may wait 250 ms instead of 75, and its median is unchecked. The old limits held in three runs. A gateway's limit fell to 35 ms. | The median must be at most 75 ms. The longest wait keeps P8's 250 ms: it was 53 to 58 ms in seven runs and 76 in an eighth, so 75 would fail at random. |
+| sim `TestPrincipalBelowItsShareEarnsTheLeaderNoCredit` | As a known violation in `experiments/` it sent 500 requests a second, and now 250 and 290. At 500 it still fails, with a p99 of 641 ms under a leader that stays. | The share is now 300, so the bound excludes that rate. `TestPrincipalAboveItsShareEarnsTheLeaderNoCredit` restores it, as an expected failure. |
 
 ### Replaced unit tests
 
@@ -189,7 +189,7 @@ A review by a model that wrote none of these changes. It read each commit, and p
 | mempool's two tests of resending: a timed copy goes out at a tick. | As strict. No unit test required that copy on a new connection. | Added: `TestPeersTimedInputIsResentOnANewConnection` |
 | pacemaker's rows "silent" | 140 ms instead of 110, by design, and still exact. A row fails if silence counts without a timed input. | Unchanged |
 | pacemaker `TestConsecutiveLeadersShareTheDeadlineExtension` times its third leader later. | As strict about the shared extension. No test required that the new allowance of T / 4 ends. | Added: `TestLeaderWithoutAnExtensionGetsMoreTimeOnlyForItsFirstDeadline` |
-| sim `padding-leader-beside-a-busy-principal.json` has 1,750 requests a second instead of 2,000. | A lighter workload, in which the busiest principal is within its share. With 2,000 and no skew, one run had a longest wait of 522 ms. | **Open** for the skewed 2,000, which is `principal-above-its-share.json` in the patch |
+| sim `padding-leader-beside-a-busy-principal.json` has 1,750 requests a second instead of 2,000. | A lighter workload, in which the busiest principal is within its share. With 2,000 and no skew, one run had a longest wait of 522 ms. | **Open** for the skewed 2,000, which is the expected failure `TestOpenViolations/principal-above-its-share` |
 
 ## The checker's model of governance
 

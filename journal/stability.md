@@ -147,7 +147,7 @@ Its slow recovery in `overload` was not traced.
 
 ## Open violations
 
-`experiments/open-violations.patch` has simulator runs for the first three rows.
+The simulator's `TestOpenViolations` has expected failures for the first five rows.
 
 | Case | Cause |
 |---|---|

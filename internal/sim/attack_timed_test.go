@@ -44,16 +44,21 @@ func TestCheapInputBehindACostlyOneDoesNotReplaceACorrectLeader(t *testing.T) {
 // its deadline while the principal sends less than its share of 300 a second.
 func TestPrincipalBelowItsShareEarnsTheLeaderNoCredit(t *testing.T) {
 	t.Parallel()
-	const maxDelayMs = 600
 	for _, requestRate := range []int{250, 290} {
 		t.Run(strconv.Itoa(requestRate), func(t *testing.T) {
 			t.Parallel()
 			r := startLivenessRun(t, &Strategy{MemberCount: 7, Byzantine: "first", RequestRate: 100, LinkMegabits: 1000,
 				Tactics: []Tactic{{Action: actionCensor, Count: 1, DelayMs: 1}}})
-			censor := &r.strategy.Tactics[0]
-			r.repeatEvery(20*time.Millisecond, func() { censor.DelayMs = min(censor.DelayMs+2, maxDelayMs) })
-			r.repeatEvery(time.Second/time.Duration(requestRate), func() { r.sendHonestCall(r.clients.engineers[0], requestShape{}) })
+			r.addIncreasinglyDelayedLoad(requestRate)
 			r.requireScoresWithinBounds(t, 17*time.Second)
 		})
 	}
+}
+
+// addIncreasinglyDelayedLoad sends requestRate calls a second of one principal, and raises the delay of the first tactic, which censors it.
+func (r *livenessRun) addIncreasinglyDelayedLoad(requestRate int) {
+	const maxDelayMs = 600
+	censor := &r.strategy.Tactics[0]
+	r.repeatEvery(20*time.Millisecond, func() { censor.DelayMs = min(censor.DelayMs+2, maxDelayMs) })
+	r.repeatEvery(time.Second/time.Duration(requestRate), func() { r.sendHonestCall(r.clients.engineers[0], requestShape{}) })
 }

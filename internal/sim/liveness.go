@@ -100,12 +100,7 @@ func RunStrategy(ctx context.Context, strategy *Strategy, trace Trace) *Outcome 
 			r.runFor(100 * time.Millisecond)
 			r.traceProgress()
 		}
-		if r.stress != nil {
-			r.outcome.addScore(ClassStability, r.stress.scoreRecovery())
-			return
-		}
-		r.scoreWaitingCalls()
-		r.scoreLastTenure()
+		r.addFinalScores()
 	})
 	if violation := r.result.Violation; violation != nil {
 		r.outcome.addScore(ClassSafety, Score{Ratio: haltRatio, Detail: violation.Error()})
@@ -114,6 +109,16 @@ func RunStrategy(ctx context.Context, strategy *Strategy, trace Trace) *Outcome 
 	r.outcome.RequestCount, r.outcome.LeaderCount = len(r.load.calls), len(r.tenures)
 	r.outcome.work = int(r.eventCount) + r.verifiedCount/4 + r.checker.proposedSize*len(r.nodes)/64
 	return &r.outcome
+}
+
+// addFinalScores adds the scores that are known only at the end of a run.
+func (r *livenessRun) addFinalScores() {
+	if r.stress != nil {
+		r.outcome.addScore(ClassStability, r.stress.scoreRecovery())
+		return
+	}
+	r.scoreWaitingCalls()
+	r.scoreLastTenure()
 }
 
 func (r *livenessRun) startCouncil() {

@@ -1,0 +1,31 @@
+package api
+
+import (
+	"crypto/tls"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+// Each connection pays for its handshake, spends initialCredit and closes.
+func TestReconnectionsStayWithinTheUnsignedBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener, totalCost := newTestListener(), 0
+		for startedAt := time.Now(); time.Since(startedAt) < time.Second; totalCost += turnCost + initialCredit {
+			serverSide, _ := connectFrom(listener, "192.0.2.1")
+			_, err := paceHandshake(&tls.ClientHelloInfo{Conn: serverSide})
+			require.NoError(t, err)
+			require.NoError(t, serverSide.spend(t.Context(), initialCredit))
+			require.NoError(t, serverSide.Close())
+		}
+		const maxCost = unsignedRate + unsignedRate/4 + turnCost + initialCredit // one second, the burst and the last connection
+		var err error
+		if totalCost > maxCost {
+			err = fmt.Errorf("unsigned connections spent %d units in 1s, expected at most %d", totalCost/unit, maxCost/unit)
+		}
+		require.ExpectFailure(t, "unsigned connections spent", err)
+	})
+}

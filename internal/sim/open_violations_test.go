@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+// openViolation is the class of a score over its bound, and a substring of its detail.
+type openViolation struct {
+	class  Class
+	reason string
+}
+
+var (
+	replacementByLoad      = openViolation{ClassStability, "was replaced"}
+	replacementByAttackers = openViolation{ClassCorrectLeader, "was replaced"}
+	slowRecovery           = openViolation{ClassStability, "3s later the bound is 250ms"}
+	waitUnderOneLeader     = openViolation{ClassOneLeader, "the bound for 1 Byzantine leaders"}
+	waitUnderTwoLeaders    = openViolation{ClassConsecutiveLeaders, "the bound for 2 Byzantine leaders"}
+)
+
+// expectViolation is an expected failure of strategy, with the extra load of addLoad unless that is nil. Any change
+// to the members' messages changes every run, so it tries consecutive seeds from strategy.Seed until one fails.
+func expectViolation(t *testing.T, expected openViolation, strategy *Strategy, addLoad func(*livenessRun)) {
+	t.Helper()
+	const maxSeedCount = 32
+	var err error
+	for offset := uint64(0); offset < maxSeedCount && err == nil; offset++ {
+		seeded := strategy.clone()
+		seeded.Seed += offset
+		r := startLivenessRun(t, seeded)
+		if addLoad != nil {
+			addLoad(r)
+		}
+		for r.result.Violation == nil && !r.isFinished() && r.outcome.Scores[expected.class].Ratio <= 1 {
+			r.runFor(100 * time.Millisecond)
+		}
+		r.addFinalScores()
+		if score := r.outcome.Scores[expected.class]; score.Ratio > 1 && strings.Contains(score.Detail, expected.reason) {
+			err = fmt.Errorf("seed %d: %s", seeded.Seed, score.Detail)
+		}
+	}
+	require.ExpectFailure(t, expected.reason, err)
+}
+
+// Each file is a strategy that breaks a bound. Once it is fixed, move it to testdata/strategies.
+func TestOpenViolations(t *testing.T) {
+	t.Parallel()
+	for name, expected := range map[string]openViolation{
+		"flood-at-the-leaders-api":                 replacementByLoad,
+		"overload-of-slow-hosts":                   replacementByLoad,
+		"overload-beside-an-urgent-flood":          replacementByLoad,
+		"slow-relays-beside-a-costly-flood":        replacementByAttackers,
+		"costly-blocks-for-some-members":           replacementByAttackers,
+		"costly-flood-under-two-byzantine-leaders": replacementByAttackers,
+		"rejoins-during-a-restart":                 replacementByAttackers,
+		"principal-above-its-share":                waitUnderOneLeader,
+		"mute-leader-after-an-outage":              waitUnderOneLeader,
+		"seals-of-replaced-leaders":                waitUnderTwoLeaders,
+		"slow-recovery-from-padding":               slowRecovery,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			expectViolation(t, expected, must(ParseStrategy(must(os.ReadFile(filepath.Join("testdata/open-violations", name+".json"))))), nil)
+		})
+	}
+}
+
+// The load of TestCostlyFloodsOfTwelvePrincipalsReplaceNoLeader.
+func TestRecoveryFromCostlyFloodsOfTwelvePrincipals(t *testing.T) {
+	t.Parallel()
+	expectViolation(t, slowRecovery, &Strategy{
+		Seed: 1, MemberCount: 7, Byzantine: "last", RequestRate: 300, IsLoadSkewed: true, LinkMegabits: 1000, DurationMs: 4000,
+		Stress: &Stress{CPUPercent: slowHostPercent}, Tactics: []Tactic{complaints, withheldVotes},
+	}, func(r *livenessRun) {
+		stressCase{r.stress, t}.addHonestLoad(300, 12, requestShape{gateCount: 371}, false)
+	})
+}
+
+// TestPrincipalBelowItsShareEarnsTheLeaderNoCredit at 500 requests a second, where the share is 300.
+func TestPrincipalAboveItsShareEarnsTheLeaderNoCredit(t *testing.T) {
+	t.Parallel()
+	expectViolation(t, openViolation{ClassUnreplacedLeader, "the bound is 450ms"}, &Strategy{
+		MemberCount: 7, Byzantine: "first", RequestRate: 100, LinkMegabits: 1000, DurationMs: 17_000,
+		Tactics: []Tactic{{Action: actionCensor, Count: 1, DelayMs: 1}},
+	}, func(r *livenessRun) { r.addIncreasinglyDelayedLoad(500) })
+}
