@@ -105,7 +105,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	for id := range m.readers {
 		m.readers[id].member, m.readers[id].from = m, certificate.MemberID(id)
 	}
-	m.status.Store(&replica.Status{State: replica.StateSyncing, Reason: "starting"})
+	m.status.Store(&replica.Status{State: replica.StateSyncing, Reason: "starting", LeadEnd: m.loadLeadEnd()})
 	m.metrics = newMetrics(m)
 	if err := m.openLedger(); err != nil {
 		return err
@@ -196,11 +196,13 @@ func (m *member) runConsensus() (err error) {
 		Signer: memberSigner, Stored: stored, Logger: m.logger, Verify: certificate.VerifyBatch,
 	}}
 	cryptorand.Read(config.Nonce[:])
+	config.LeadEnd = m.status.Load().LeadEnd
 	r, err := replica.New(config, m.readClock())
 	if err != nil {
 		return err
 	}
 	m.restoreProofs(r)
+	m.group.Go(func() error { m.saveLeadEnds(config.LeadEnd); return nil })
 	return m.runLoop(r)
 }
 

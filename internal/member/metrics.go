@@ -79,7 +79,7 @@ func registerStatusMetrics(factory promauto.Factory, m *member) {
 		func(s *replica.Status) float64 { return float64(len(s.Convicted)) })
 	addGauge("bulwark_quorum_delay_seconds", "Round trip plus processing delay of the nearest quorum.",
 		func(s *replica.Status) float64 { return s.QuorumDelay.Seconds() })
-	addGauge("bulwark_clock_step_seconds", "Step of the wall clock that no certified block has confirmed.",
+	addGauge("bulwark_clock_step_seconds", "Step of the wall clock that neither a certified block nor the peers have confirmed.",
 		func(s *replica.Status) float64 { return s.ClockStep.Seconds() })
 	addGauge("bulwark_members", "Members of the council.",
 		func(*replica.Status) float64 { return float64(len(m.ledger.Council().Membership().Members())) })

@@ -75,4 +75,6 @@ type Config struct {
 	consensus.Config
 	Store *logstore.Store
 	Host  Host
+	// LeadEnd is the last Status.LeadEnd of the member's previous process, or 0.
+	LeadEnd certificate.Timestamp
 }

@@ -20,6 +20,7 @@ func (r *Replica) SetConnected(now clock.Reading, id certificate.MemberID, isCon
 	}
 	r.connectedPeers[id], r.links[id].connectedAt = peer, r.now
 	r.sendRecoveryRequest(id)
+	r.sendClockRequest(id)
 	r.sendHeartbeat(peer)
 	if id == r.core.Leader() {
 		r.pool.ResendAll()
@@ -74,6 +75,7 @@ func (r *Replica) runMaintenance() {
 	if r.core.IsSuspended() {
 		return
 	}
+	r.pollClocks()
 	r.pool.ResendStale()
 	if rejoin := r.core.MakeRejoin(); rejoin != nil {
 		_ = r.pool.Submit(rejoin) // the log limits repeated rejoins; the next call retries

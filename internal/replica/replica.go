@@ -27,9 +27,10 @@ type Replica struct {
 	host    Host
 	logger  *slog.Logger
 
-	clock   clock.Clock
-	reading clock.Reading
-	now     time.Duration // reading.Monotonic
+	clock     clock.Clock
+	clockPoll clock.Poll
+	reading   clock.Reading
+	now       time.Duration // reading.Monotonic
 	// failure is a failure to read the log store. It is final.
 	failure error
 
@@ -70,6 +71,7 @@ func New(config Config, now clock.Reading) (*Replica, error) {
 		self: config.Self, store: config.Store, machine: config.Machine, signer: config.Signer, host: config.Host, logger: config.Logger,
 		clock: clock.New(now), reading: now, now: now.Monotonic, preverifiedSince: make(map[*certificate.Block]time.Duration),
 	}
+	r.clock.RestoreLead(now, r.machine.Directory().Time(), config.LeadEnd)
 	r.core = consensus.New(config.Config, (*coreHost)(r), (*coreHost)(r))
 	r.peers = peers.New(r.self, r.core, r.logger, r.now)
 	r.pacemaker = pacemaker.New(r.self, r.core, r.peers, r.getLeaderOrder, r.logger, r.now)
@@ -86,7 +88,7 @@ func (r *Replica) setTime(now clock.Reading) {
 }
 
 func (r *Replica) getCouncilTime() certificate.Timestamp {
-	return clock.FollowLog(r.clock.CouncilTime(r.reading), r.machine.Directory().Time())
+	return r.clock.FollowLog(r.reading, r.machine.Directory().Time())
 }
 
 func (r *Replica) getFailure() error {
@@ -128,6 +130,10 @@ func (r *Replica) Receive(now clock.Reading, from certificate.MemberID, message 
 		r.answerBlockRequest(from, message)
 	case *wire.Blocks:
 		r.receiveBlocks(from, message)
+	case *wire.ClockRequest:
+		r.answerClockRequest(from, message)
+	case *wire.ClockReply:
+		r.receiveClockReply(from, message)
 	case *mempool.Forward:
 		r.receiveForward(from, message)
 	}

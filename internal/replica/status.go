@@ -50,6 +50,8 @@ type Status struct {
 	CanStop bool
 	// ClockStep is how far the wall clock has stepped without confirmation.
 	ClockStep time.Duration
+	// LeadEnd is the time at which the log is no longer ahead of the member's clock, or 0 if it is not ahead.
+	LeadEnd certificate.Timestamp
 
 	signals healthSignals
 	clock   clock.Clock
@@ -73,6 +75,7 @@ func (r *Replica) Status() Status {
 		ViewChangeCount: r.installedViewCount, CanStop: r.canStop(),
 		LivePeerCount: r.countLivePeers(), UnorderedCount: r.pool.Len(), IsBusy: r.pool.IsBusy(),
 		QuorumDelay: r.peers.Measurements().PeakDelay, ClockStep: r.clock.UnconfirmedStep(r.reading), clock: r.clock,
+		LeadEnd: r.clock.GetLeadEnd(r.reading, tip.Time),
 		signals: healthSignals{
 			reportedAt: r.now, writingSince: r.peers.GetWriteStart(), blockAge: r.getCouncilTime().Sub(tip.Time),
 			isIsolated: len(membership.Members())-1-len(reachable) >= membership.QuorumSize(), hasViewCommitted: r.core.HasViewCommitted(),

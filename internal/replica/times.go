@@ -8,7 +8,7 @@ import (
 // Times holds one moment by each clock of a member.
 type Times struct {
 	Wall certificate.Timestamp
-	// Steady is Wall without the steps that no certified block has confirmed.
+	// Steady is Wall without the steps that neither a certified block nor the peers have confirmed.
 	Steady certificate.Timestamp
 	// Council is the time by which the member votes. It is Steady unless the log is ahead.
 	Council certificate.Timestamp
@@ -16,9 +16,9 @@ type Times struct {
 
 // GetTimes returns the times at now, which may be long after s if the replica is blocked.
 func (s *Status) GetTimes(now clock.Reading) Times {
-	steady := now.Wall
-	if s.clock != (clock.Clock{}) { // the replica has started
-		steady = s.clock.CouncilTime(now)
+	memberClock := s.clock
+	if memberClock == (clock.Clock{}) { // the replica has not started
+		memberClock = clock.New(now)
 	}
-	return Times{Wall: now.Wall, Steady: steady, Council: clock.FollowLog(steady, s.BlockTime)}
+	return Times{Wall: now.Wall, Steady: memberClock.CouncilTime(now), Council: memberClock.FollowLog(now, s.BlockTime)}
 }

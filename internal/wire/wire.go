@@ -55,6 +55,8 @@ const (
 	typeCosignature
 	typeQCRequest
 	typeBundle
+	typeClockRequest
+	typeClockReply
 )
 
 var constructors = map[messageType]func() readableMessage{
@@ -72,6 +74,8 @@ var constructors = map[messageType]func() readableMessage{
 	typeCosignature:     func() readableMessage { return new(Cosignature) },
 	typeBundle:          func() readableMessage { return new(Bundle) },
 	typeQCRequest:       func() readableMessage { return new(QCRequest) },
+	typeClockRequest:    func() readableMessage { return new(ClockRequest) },
+	typeClockReply:      func() readableMessage { return new(ClockReply) },
 }
 
 // Encode returns the frame for message.

@@ -48,6 +48,8 @@ func makeSamples() []Message {
 		&Cosignature{SignedStatement: cosignature},
 		&QCRequest{Epoch: 1},
 		&Bundle{QC: *qc},
+		&ClockRequest{RequestedAt: 1},
+		&ClockReply{RequestedAt: 1, SteadyTime: 2, CouncilTime: 3},
 	}
 }
 

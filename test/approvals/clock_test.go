@@ -21,28 +21,59 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
+// runWithClockOffset runs the members ids in this process, with wall clocks that are offset ahead.
+func (c *council) runWithClockOffset(ids []certificate.MemberID, offset time.Duration) (stopMembers func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var members errgroup.Group
+	for _, id := range ids {
+		members.Go(func() error {
+			return member.Run(ctx, member.Options{
+				Directory: provision.GetMemberPath(c.Directory, id), Logger: slog.New(slog.DiscardHandler), WallClock: func() time.Time { return time.Now().Add(offset) },
+			})
+		})
+	}
+	stopMembers = func() {
+		cancel()
+		require.NoError(c.t, members.Wait())
+	}
+	c.t.Cleanup(stopMembers)
+	return stopMembers
+}
+
+func TestLogThatIsAheadAgesWhileAllMembersAreStopped(t *testing.T) {
+	const lead, outage = time.Hour, 30 * time.Minute
+	c := &council{counciltest.Start(t, provision.Options{}), t}
+	ids := c.ListRunning()
+	c.Stop()
+	var tipTime certificate.Timestamp
+	for _, run := range []struct{ clockOffset, minTipAdvance time.Duration }{{lead, 0}, {0, 0}, {outage, outage * 98 / 100}} {
+		stopMembers := c.runWithClockOffset(ids, run.clockOffset)
+		observer, _ := c.Connect("eng-0000")
+		for _, minAdvance := range []time.Duration{run.minTipAdvance, 2 * time.Second} { // the second wait lets every member commit
+			minTipTime := max(tipTime.Add(minAdvance), certificate.TimestampOf(time.Now().Add(lead/2)))
+			c.WaitUntil("the log's time advances with the clock offset "+run.clockOffset.String(), func() bool {
+				if tip, err := observer.GetLatestHeader(counciltest.NewContext(t)); err == nil {
+					tipTime = tip.Header.Time
+				}
+				return tipTime >= minTipTime
+			})
+		}
+		stopMembers()
+	}
+}
+
 func TestApprovalsExpireAfterAStartWithAllClocksAhead(t *testing.T) {
 	const lead = 400 * 24 * time.Hour
 	c := &council{counciltest.Start(t, provision.Options{}), t}
 	ids := c.ListRunning()
 	c.Stop()
-	ctx, stopMembers := context.WithCancel(t.Context())
-	defer stopMembers()
-	var members errgroup.Group
-	for _, id := range ids {
-		members.Go(func() error {
-			return member.Run(ctx, member.Options{
-				Directory: provision.GetMemberPath(c.Directory, id), Logger: slog.New(slog.DiscardHandler), WallClock: func() time.Time { return time.Now().Add(lead) },
-			})
-		})
-	}
+	stopMembers := c.runWithClockOffset(ids, lead)
 	observer, _ := c.Connect("eng-0000")
 	c.WaitUntil("a block is in the future", func() bool {
 		tip, err := observer.GetLatestHeader(counciltest.NewContext(t))
 		return err == nil && time.Until(tip.Header.Time.Time()) > lead/2
 	})
 	stopMembers()
-	require.NoError(c.t, members.Wait())
 	c.Restart(ids...)
 
 	engineer, engineerSigner := c.Connect("eng-0000")

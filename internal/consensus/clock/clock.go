@@ -1,9 +1,11 @@
 // Package clock derives a member's council time from its clocks.
 //
-// Council time starts at the wall clock and then follows the monotonic clock.
-// A step of the wall clock is followed only once a certified block confirms it,
-// or an operator does by restarting the member. So a bad time source cannot
-// make the council expire every approval or run its log into the future.
+// Steady time starts at the wall clock and then follows the monotonic clock.
+// A step of the wall clock is followed only once a certified block or f + 1
+// peers confirm it, or an operator does by restarting the member. So a bad time
+// source cannot make the council expire every approval or run its log into the future.
+//
+// Council time is steady time, plus the lead of a log that is ahead of it.
 package clock
 
 import (
@@ -16,28 +18,11 @@ import (
 const MaxSkew = 3 * time.Second
 
 const (
-	// MaxLogLead is how far a committed block can be ahead of a correct member's clock.
-	MaxLogLead = 2 * MaxSkew
-	// leadStep rounds the lead of a log, so that members whose clocks and tips
-	// differ by seconds compute the same one.
-	leadStep = 20 * time.Second
-	// The lead shrinks by one second in every slewDivisor.
-	slewDivisor = 100
+	// stepTolerance is how far the wall clock may be from a time that confirms it. It also bounds Clock.netStep.
+	stepTolerance = MaxSkew / 2
+	// Clock.netStep decays by one second in every stepDecayDivisor.
+	stepDecayDivisor = 1000
 )
-
-// FollowLog returns the council time for a clock that reads now, after a
-// committed block with the time tipTime. Block times never decrease, so a log
-// that wrong clocks have taken into the future stays there. Time must then
-// still pass in it, or nothing would expire. It passes a little more slowly
-// than on the clock, until the clock has caught up.
-func FollowLog(now, tipTime certificate.Timestamp) certificate.Timestamp {
-	earliest := tipTime.Add(-MaxLogLead)
-	if earliest <= now {
-		return now
-	}
-	slowNow, step := now-now/slewDivisor, certificate.Timestamp(leadStep.Microseconds())
-	return slowNow + (earliest-slowNow+step-1)/step*step
-}
 
 // Reading is a simultaneous reading of both clocks.
 type Reading struct {
@@ -46,28 +31,56 @@ type Reading struct {
 	Wall      certificate.Timestamp
 }
 
-// Clock converts readings to council time.
+// Clock converts readings to steady time and council time.
 type Clock struct {
 	anchor Reading
+	// netStep is the decayed sum of the adopted steps, as of anchor.
+	netStep time.Duration
+	// leadEnd is the steady time at which the lead of the log has shrunk to 0.
+	leadEnd certificate.Timestamp
 }
 
 // New returns a clock that trusts the wall time of start.
 func New(start Reading) Clock { return Clock{anchor: start} }
 
-// CouncilTime returns the council time at now.
+// CouncilTime returns the steady time at now, which is the council time unless the log is ahead.
 func (c *Clock) CouncilTime(now Reading) certificate.Timestamp {
 	return c.anchor.Wall.Add(now.Monotonic - c.anchor.Monotonic)
 }
 
-// UnconfirmedStep returns how far the wall clock is ahead of council time.
+// UnconfirmedStep returns how far the wall clock is ahead of steady time.
 func (c *Clock) UnconfirmedStep(now Reading) time.Duration {
 	return now.Wall.Sub(c.CouncilTime(now))
 }
 
-// Confirm adopts the wall clock if it agrees with the time of a block that was
-// just certified.
+// Confirm moves steady time towards the wall clock if that agrees with blockTime, the time
+// of a block that was just committed. A block that also fits steady time is no evidence
+// for the step, so such steps are adopted only while netStep is within stepTolerance.
 func (c *Clock) Confirm(now Reading, blockTime certificate.Timestamp) {
-	if now.Wall.Sub(blockTime).Abs() <= MaxSkew/2 {
-		c.anchor = now
+	c.updateLead(now, blockTime)
+	if now.Wall.Sub(blockTime).Abs() > stepTolerance {
+		return
 	}
+	steady, target := c.CouncilTime(now), now.Wall
+	if steady.Sub(blockTime).Abs() <= MaxLogLead {
+		unstepped := steady.Add(-c.getNetStep(now))
+		target = min(max(target, unstepped.Add(-stepTolerance)), unstepped.Add(stepTolerance))
+	}
+	c.setSteadyTime(now, blockTime, target)
+}
+
+func (c *Clock) getNetStep(now Reading) time.Duration {
+	decay := (now.Monotonic - c.anchor.Monotonic) / stepDecayDivisor
+	return c.netStep - min(max(c.netStep, -decay), decay)
+}
+
+// setSteadyTime leaves council time unchanged if tipTime is still ahead of steady.
+func (c *Clock) setSteadyTime(now Reading, tipTime, steady certificate.Timestamp) {
+	councilTime := c.FollowLog(now, tipTime)
+	netStep := steady.Add(c.getNetStep(now)).Sub(c.CouncilTime(now))
+	c.anchor, c.netStep = Reading{now.Monotonic, steady}, min(max(netStep, -stepTolerance), stepTolerance)
+	if c.isLogAhead(now, tipTime) {
+		c.setCouncilTime(now, councilTime)
+	}
+	c.updateLead(now, tipTime)
 }

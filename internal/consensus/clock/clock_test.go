@@ -26,24 +26,31 @@ func TestWallClockStepIsFollowedOnlyWhenConfirmed(t *testing.T) {
 	}
 }
 
+// estimateCouncilTime returns the council time of a member that starts at wallTime with no stored lead.
+func estimateCouncilTime(wallTime, tipTime certificate.Timestamp) certificate.Timestamp {
+	now := clock.Reading{Monotonic: time.Second, Wall: wallTime}
+	councilClock := clock.New(now)
+	return councilClock.FollowLog(now, tipTime)
+}
+
 func TestTimePassesInALogThatIsAhead(t *testing.T) {
 	now := certificate.TimestampOf(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))
 	for _, lead := range []time.Duration{-time.Hour, 0, clock.MaxLogLead} {
-		if actual := clock.FollowLog(now, now.Add(lead)); actual != now {
+		if actual := estimateCouncilTime(now, now.Add(lead)); actual != now {
 			t.Errorf("a lead of %s moves council time by %s", lead, actual.Sub(now))
 		}
 	}
-	tipTime := clock.FollowLog(now, now.Add(400*24*time.Hour+17*time.Second))
+	tipTime := estimateCouncilTime(now, now.Add(400*24*time.Hour+17*time.Second))
 	expected := tipTime
 	// A leader that dates every block as late as it can must not speed time up.
 	for range 100 {
 		now, expected = now.Add(time.Second), expected.Add(990*time.Millisecond)
 		for _, skew := range []time.Duration{-time.Second, 0, time.Second} {
-			if difference := clock.FollowLog(now.Add(skew), tipTime).Sub(expected); difference != skew*99/100 {
+			if difference := estimateCouncilTime(now.Add(skew), tipTime).Sub(expected); difference != skew*99/100 {
 				t.Fatalf("a clock with the skew %s is %s from the expected council time", skew, difference)
 			}
 		}
-		tipTime = clock.FollowLog(now, tipTime).Add(clock.MaxSkew)
+		tipTime = estimateCouncilTime(now, tipTime).Add(clock.MaxSkew)
 	}
 }
 
@@ -52,7 +59,7 @@ func TestShortLeadOfTheLogEnds(t *testing.T) {
 	tipTime := now.Add(10 * time.Second)
 	for range time.Hour / time.Second {
 		now = now.Add(time.Second)
-		tipTime = max(tipTime+1, clock.FollowLog(now, tipTime))
+		tipTime = max(tipTime+1, estimateCouncilTime(now, tipTime))
 	}
 	if tipTime != now {
 		t.Errorf("after an hour the log is %s ahead", tipTime.Sub(now))

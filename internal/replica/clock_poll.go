@@ -1,0 +1,40 @@
+package replica
+
+import (
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/consensus/clock"
+	"github.com/bulwark-council/bulwark/internal/wire"
+)
+
+// pollClocks asks the peers for their times while the wall clock has stepped or the log is ahead.
+func (r *Replica) pollClocks() {
+	if !r.clockPoll.StartRound(&r.clock, r.reading, r.machine.Directory().Time()) {
+		return
+	}
+	for _, peer := range r.connectedPeers {
+		if peer != nil && peer.IsConnected {
+			r.sendClockRequest(peer.ID)
+		}
+	}
+}
+
+func (r *Replica) sendClockRequest(id certificate.MemberID) {
+	if startedAt, isOpen := r.clockPoll.FindRound(r.reading); isOpen {
+		r.host.Send(id, &wire.ClockRequest{RequestedAt: startedAt})
+	}
+}
+
+func (r *Replica) answerClockRequest(from certificate.MemberID, request *wire.ClockRequest) {
+	if r.links[from].mayReply(r.now, 0) {
+		r.host.Send(from, &wire.ClockReply{RequestedAt: request.RequestedAt, SteadyTime: r.clock.CouncilTime(r.reading), CouncilTime: r.getCouncilTime()})
+	}
+}
+
+func (r *Replica) receiveClockReply(from certificate.MemberID, reply *wire.ClockReply) {
+	membership, tipTime := r.core.Membership(), r.machine.Directory().Time()
+	sample := clock.Sample{Peer: from, RequestedAt: reply.RequestedAt, ReceivedAt: r.now, Steady: reply.SteadyTime, Council: reply.CouncilTime}
+	if _, isMember := membership.Find(from); isMember && r.clockPoll.AddSample(r.reading, sample) {
+		r.clockPoll.ConfirmStep(&r.clock, r.reading, tipTime, membership.FaultLimit())
+		r.clockPoll.AlignLead(&r.clock, r.reading, tipTime, membership.FaultLimit(), membership.QuorumSize())
+	}
+}

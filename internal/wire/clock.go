@@ -1,0 +1,42 @@
+package wire
+
+import (
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
+)
+
+// ClockRequest asks for the receiver's times.
+type ClockRequest struct {
+	// RequestedAt is the sender's monotonic time at the start of its round of requests.
+	RequestedAt time.Duration
+}
+
+func (*ClockRequest) messageType() messageType { return typeClockRequest }
+
+func (m *ClockRequest) write(builder *cryptobyte.Builder) { builder.AddUint64(uint64(m.RequestedAt)) }
+
+func (m *ClockRequest) read(input *cryptobyte.String) bool {
+	return codec.ReadInt64(input, &m.RequestedAt)
+}
+
+// ClockReply answers the ClockRequest with the same RequestedAt. Only the connection authenticates it.
+type ClockReply struct {
+	RequestedAt             time.Duration
+	SteadyTime, CouncilTime certificate.Timestamp
+}
+
+func (*ClockReply) messageType() messageType { return typeClockReply }
+
+func (m *ClockReply) write(builder *cryptobyte.Builder) {
+	builder.AddUint64(uint64(m.RequestedAt))
+	builder.AddUint64(uint64(m.SteadyTime))
+	builder.AddUint64(uint64(m.CouncilTime))
+}
+
+func (m *ClockReply) read(input *cryptobyte.String) bool {
+	return codec.ReadInt64(input, &m.RequestedAt) && codec.ReadInt64(input, &m.SteadyTime) && codec.ReadInt64(input, &m.CouncilTime)
+}
