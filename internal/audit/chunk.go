@@ -25,11 +25,13 @@ const (
 	minEntryMemory = 128
 	// maxSmallBlockCount blocks usually fit a frame or two.
 	maxSmallBlockCount = 32
-	// chunkTimeout bounds a source that sends frames just fast enough not to stall.
+	// chunkTimeout ends a chunk at its last QC.
 	chunkTimeout = 2 * time.Minute
 	// locateBatchSize is the number of leaf hashes that locateFault reads at once.
 	locateBatchSize = 16 * logstore.TileWidth
 )
+
+var errChunkTimeout = fmt.Errorf("no QC within %s", chunkTimeout)
 
 // Fault reports that a source served data that is not the council's log.
 type Fault struct {
@@ -187,9 +189,14 @@ func (c *chunkRead) isComplete() bool {
 	return c.certified != nil && (c.certified.Header.Height+1 >= c.end || c.byteCount >= targetChunkBytes)
 }
 
-func (c *chunkRead) fetchFrames(ctx context.Context, source FrameSource) error {
-	ctx, cancel := context.WithTimeout(ctx, chunkTimeout)
+func (c *chunkRead) fetchFrames(ctx context.Context, source FrameSource) (err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, chunkTimeout, errChunkTimeout)
 	defer cancel()
+	defer func() {
+		if errors.Is(context.Cause(ctx), errChunkTimeout) && c.certified != nil && !errors.Is(err, logstore.ErrDamaged) {
+			err = nil // the scan reads the rest as another chunk
+		}
+	}()
 	// The QC that covers the last block may be in a later frame.
 	for height := c.start; !c.isComplete(); height = c.frame.Last.Height + 1 {
 		frameCount := len(c.frames)

@@ -1,8 +1,10 @@
 package audit
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
+	"iter"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -16,6 +18,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
 func TestForgedContinuationDeletesNothingThatWasVerified(t *testing.T) {
@@ -130,4 +133,28 @@ func TestCheckpointKeepsOnlyVerifiedLines(t *testing.T) {
 	expected := log.Cosign()
 	log.setNote(slices.Concat(expected, []byte("— stranger AAAAAAAAAAAA\n")))
 	require.Equal(t, "the note", string(require.Value(newTestReader(t, log, Config{}).FetchCheckpoint(t.Context(), 1)).Note), string(expected))
+}
+
+// pacedSource takes 9 s for each frame.
+type pacedSource struct{ FrameSource }
+
+func (s pacedSource) ReadFrames(ctx context.Context, firstHeight, lastHeight uint64) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for data, err := range s.FrameSource.ReadFrames(ctx, firstHeight, lastHeight) {
+			if !yield(data, errors.Join(err, wait.Sleep(ctx, 9*time.Second))) {
+				return
+			}
+		}
+	}
+}
+
+func TestSlowChunkKeepsItsCertifiedPrefix(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := newTestLog(t).grow(2000)
+		reader := newSmallReader(Config{Council: func() *certificate.Council { return log.Council }})
+		next, err := reader.readChunkFrom(t.Context(), "a slow link", pacedSource{log.store}, &log.Tip, &chunkRead{start: 1, end: log.Tip.Height})
+		if err != nil || next.countEntries() < 500 {
+			t.Errorf("the chunk is %+v with error %v, expected at least 500 entries", next, err)
+		}
+	})
 }

@@ -43,7 +43,8 @@ func readHedged[T any](ctx context.Context, r *Reader, size readSize, members []
 				result, err := read(ctx, members[index])
 				attempts <- readAttempt[T]{index, result, err}
 			})
-			startedCount, hedge = index+1, time.After(r.getHedgeDelay(size))
+			// The attempts in flight may share one slow link.
+			startedCount, hedge = index+1, time.After(r.getHedgeDelay(size)*time.Duration(index+1-len(failures)))
 		}
 		select {
 		case <-hedge:

@@ -366,3 +366,12 @@ func TestBasesFillASecondBudgetAndNoMore(t *testing.T) {
 	require.Equal(t, "the admitted cost", admittedCount*largeCost, 2*maxLocalCost)
 	require.Equal(t, "the admitted evidence", h.submitAll(h.makeEvidence()), 1)
 }
+
+func TestOwnCopyOfEvidenceDoesNotOvertakeItsRequest(t *testing.T) {
+	h := startHarness(t)
+	evidence := h.makeEvidence()
+	request := h.council.SignRequest(0, h.getTime(), &certificate.Request{Kind: certificate.RequestEvidence, Payload: evidence.Evidence().Encode()})
+	h.receiveAll(1, wire.ForwardTimedBroadcast, request)
+	h.submitAll(evidence)
+	requireInputs(t, "the broadcast", h.takeSent(wire.ForwardTimedBroadcast))
+}

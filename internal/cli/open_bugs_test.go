@@ -1,0 +1,51 @@
+package cli_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
+	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+// The TypeScript verifier refuses such a file.
+func TestCouncilFileWithAKeyInAnotherCaseIsRefused(t *testing.T) {
+	data := bytes.Replace(require.Value(chaintest.New(t, 4).Council.MarshalJSON()), []byte("\"genesis\""), []byte("\"Genesis\""), 1)
+	var failure error
+	if _, err := certificate.ParseCouncil(data); err == nil {
+		failure = errors.New("the key Genesis was accepted")
+	}
+	require.ExpectFailure(t, "Genesis was accepted", failure)
+}
+
+func TestRetryOfAnImportSurvivesAChangeOfARowThatItLeftOut(t *testing.T) {
+	council, program, path := counciltest.Start(t, provision.Options{}), counciltest.BuildBinary(t), filepath.Join(t.TempDir(), "resources.csv")
+	addFlags := func(principal string, arguments ...string) []string {
+		return append(arguments, "--council", provision.GetCouncilPath(council.Directory), "--key", provision.GetKeyPath(council.Directory, principal), "--timeout", "2m")
+	}
+	importRows := func(rows string) (arguments []string) {
+		id := strings.TrimSpace(string(counciltest.RunCommand(t, program, 0, "new-id")))
+		require.NoError(t, os.WriteFile(path+id, []byte("resource,owner\n"+rows), 0o600))
+		arguments = addFlags("admin-0", "governance", "import", path+id, "--id", id)
+		counciltest.RunCommand(t, program, 5, arguments...)
+		counciltest.RunCommand(t, program, 0, addFlags("admin-1", "review", "--principal", "admin-0", "--id", id, "--approve", "--yes")...)
+		return arguments
+	}
+	importRows("pump/a,east\n")
+	arguments := importRows("pump/a,east\npump/b,east\n")
+	importRows("pump/a,west\n")
+	output, err := exec.CommandContext(t.Context(), program, arguments...).CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("%w: %s", err, output)
+	}
+	require.ExpectFailure(t, "already used for other content", err)
+}

@@ -1,0 +1,13 @@
+# Parallel chunks made a replay fail on a slow link
+
+**Found by** a model that tested faults reported for comparable systems.
+
+**Symptom.** With four workers on 1.1 Mbit/s, it exited 4 after two minutes.
+
+**Cause.** A chunk had two minutes in all, and a timeout discarded its frames.
+
+**Fix.** At that timeout the chunk ends at its last QC, and the scan continues from there.
+
+**Limit.** One frame must still arrive within 10 s, which needs about 15 kB/s for each worker.
+
+**Test.** `TestSlowChunkKeepsItsCertifiedPrefix`.
