@@ -115,19 +115,37 @@ func (s *Set) MayRequireForAction(action string, isMatch func(certificate.Requir
 	return isPossible
 }
 
-// FindPossibleObligations combines the reviewers and the operations of the policies
+// FindPossibleObligations combines the reviewers of the policies
 // whose scope matches request. It evaluates no condition.
-func (s *Set) FindPossibleObligations(request Request) (requirements []certificate.Requirement, operations Operation) {
+func (s *Set) FindPossibleObligations(request Request) (requirements []certificate.Requirement) {
 	e := startEvaluation(request)
 	defer e.release()
 	s.findCandidates(e)
 	for _, r := range e.candidates {
-		operations |= r.operation
 		for _, requirement := range r.requirements {
 			requirements = mergeRequirement(requirements, requirement)
 		}
 	}
-	return requirements, operations
+	return requirements
+}
+
+// FindPossibleOperations combines the operations of the policies whose scope matches request. If any
+// of those with an operation is in policyIDs, it ignores the others. It evaluates no condition.
+func (s *Set) FindPossibleOperations(request Request, policyIDs []string) Operation {
+	e := startEvaluation(request)
+	defer e.release()
+	s.findCandidates(e)
+	var allOperations, listedOperations Operation
+	for _, r := range e.candidates {
+		allOperations |= r.operation
+		if r.operation != 0 && slices.Contains(policyIDs, r.id) {
+			listedOperations |= r.operation
+		}
+	}
+	if listedOperations != 0 {
+		return listedOperations
+	}
+	return allOperations
 }
 
 // findCandidates sets e.candidates, and returns the number of scopes that it has examined.

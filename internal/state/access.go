@@ -23,10 +23,10 @@ func (d *Directory) CanReviewEntry(principal *Principal, entry *certificate.Entr
 	if pending, found := d.FindPending(request.Principal, request.ID); found {
 		return d.CanReview(principal, pending)
 	}
-	if _, isKnown := d.FindPrincipal(request.Principal); !isKnown || !slices.ContainsFunc(entry.Decision.Requirements, principal.meetsRequirement) {
+	if _, isKnown := d.FindPrincipal(request.Principal); !isKnown || len(entry.Decision.Requirements) == 0 {
 		return false
 	}
-	return d.passesReviewRules(principal, &Pending{Request: request, input: &Input{request: *request}})
+	return d.CanReview(principal, &Pending{Request: request, Requirements: entry.Decision.Requirements, input: &Input{request: *request}})
 }
 
 // hasReviewerRole reports whether principal is not the requester of pending, and has a role that the pending entry

@@ -28,7 +28,7 @@ func (d *Directory) findInactiveCandidate(cited *citedApproval) (name string, ok
 	request := d.newApprovedRequest(cited)
 	result := d.Policy().Evaluate(request)
 	if !result.IsAllowed { // as during a freeze, which does not stop a redemption
-		result.Requirements, _ = d.Policy().FindPossibleObligations(request)
+		result.Requirements = d.Policy().FindPossibleObligations(request)
 	}
 	for _, requirement := range result.Requirements {
 		for _, name := range d.registry.listInactiveHolders(requirement.Role) {

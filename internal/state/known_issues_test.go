@@ -34,3 +34,33 @@ func TestFleetFromRules2NeedsAReviewerWhoHasLostTheRole(t *testing.T) {
 	redemption := h.commit(blockInterval, h.sign("device", newFleetUse(certificate.RequestRedeem, approval, pushFirmware.Resource)))[0]
 	require.ExpectFailure(t, "the reason is permitted", checkReason(redemption, requesterInactive))
 }
+
+func TestUnreviewedFleetFromRules3OutlivesAnUnrelatedSuspension(t *testing.T) {
+	const text = reservationPolicy + `
+@reviewers("1 engineer") permit (principal, action == Action::"push", resource) when { context.percent > %d };
+forbid (principal, action == Action::"push", resource) when { resource.frozen };`
+	for name, trigger := range map[string]func(*harness){
+		"stricter policy": func(h *harness) { h.applyChanges(setPolicy(fmt.Sprintf(text, 10))) },
+		"freeze":          func(h *harness) { h.submit("boss", newAction("freeze", "pump"), permitted) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarnessWithRules(t, certificate.Rules3, setPolicy(fmt.Sprintf(text, 50)))
+			approval := h.submit("ann", newFleet("push", "pump/1", "pump/2"), permitted)
+			h.switchToLatestRules()
+			h.suspend("bob")
+			h.redeemChecked(approval, "pump/1", permitted)
+			trigger(h)
+			redemption := h.commit(blockInterval, h.sign("device", newFleetUse(certificate.RequestRedeem, approval, "pump/2")))[0]
+			require.ExpectFailure(t, "the reason is requester_inactive", checkReason(redemption, permitted))
+		})
+	}
+}
+
+func TestBreakStaysLeaseExemptAfterItsPermitIsRemoved(t *testing.T) {
+	h := newHarness(t, setPolicy(reservationPolicy+`@lease("break") permit (principal, action == Action::"break", resource);`))
+	approval := h.submit("boss", newAction("break", "pump"), permitted)
+	h.applyChanges(setPolicy(reservationPolicy))
+	h.submit("bob", newAction("lease", "pump/1"), permitted)
+	redemption := h.commit(blockInterval, h.sign("device", h.newUse(certificate.RequestRedeem, approval)))[0]
+	require.ExpectFailure(t, "the reason is lease_held", checkReason(redemption, permitted))
+}

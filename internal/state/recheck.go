@@ -91,7 +91,7 @@ func (e *executor) addRecheckedDecisions() {
 }
 
 // addRecheckedDecision decides pending if it lacks nothing but a decision. A request that is
-// blocked, as by a freeze or a suspension, stays pending, since no reviewer has asked for a decision now.
+// blocked, as by a freeze, a lease, a quota or a suspension, stays pending, since no reviewer has asked for a decision now.
 func (e *executor) addRecheckedDecision(pending *Pending) {
 	if e.CheckPending(pending) != 0 || len(e.listReviewers(pending, true)) == 0 {
 		return
@@ -99,7 +99,9 @@ func (e *executor) addRecheckedDecision(pending *Pending) {
 	if pending.isAction() && (!e.canEvaluate(pending) || !e.evaluatePendingOnce(pending).IsAllowed) {
 		return
 	}
-	if decision, isFinal := e.decideReviewed(pending, true); isFinal && decision.Reason != certificate.ReasonReviewerDenied {
+	decision, isFinal := e.decideReviewed(pending, true)
+	isBlocked := pending.isAction() && decision.Outcome == certificate.OutcomeDenied
+	if isFinal && !isBlocked && decision.Reason != certificate.ReasonReviewerDenied {
 		e.addFinalDecision(pending, decision)
 	}
 }

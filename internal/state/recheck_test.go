@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 )
@@ -79,5 +80,27 @@ func TestRecheckIsBoundedAndSurvivesASnapshotAndAnotherChange(t *testing.T) {
 	}
 	if count := len(h.leader.Directory().ListPending()); count > 0 {
 		t.Errorf("%d requests are still pending", count)
+	}
+}
+
+func TestRecheckDeniesNoRequestThatALeaseOrAQuotaBlocks(t *testing.T) {
+	const text = `@id("quota") @quota("2 per 1m by principal") permit (principal, action, resource);
+@reviewers("2 engineer") permit (principal, action == Action::"push", resource);
+@validity("1m") @lease("acquire") permit (principal, action == Action::"lease", resource);`
+	for blockerName, block := range map[string]func(*harness){
+		"lease": func(h *harness) { h.submit("boss", newAction("lease", "pump"), permitted) },
+		"quota": func(h *harness) { h.submit("ann", newFleet("other", "pump", "valve"), permitted) },
+	} {
+		for requestName, request := range map[string]certificate.Request{"one resource": newAction("push", "pump"), "fleet": newFleet("push", "pump", "valve")} {
+			t.Run(blockerName+"/"+requestName, func(t *testing.T) {
+				h := newHarness(t, setPolicy(text))
+				pending := h.approveDuringSuspension(request)
+				block(h)
+				h.applyChanges(changeKeys(certificate.ChangeResume, "bob"))
+				h.requireDecisions()
+				h.commit(time.Minute)
+				h.requireReason(h.submit("cy", newReview(pending, true), certificate.ReasonAlreadyReviewed).final, reviewed)
+			})
+		}
 	}
 }

@@ -34,8 +34,9 @@ type citedApproval struct {
 	resource string
 	// useKey is wholeKey, followed by the index of the resource if it is one of a fleet.
 	useKey, wholeKey string
-	// effects are those of an approval of a single resource. isLeaseExempt replaces them for a resource of a fleet.
+	// effects and policyIDs are those of an approval of a single resource. isLeaseExempt replaces them for a resource of a fleet.
 	effects       []certificate.Effect
+	policyIDs     []string
 	isLeaseExempt bool
 }
 
@@ -44,7 +45,8 @@ func citeApproval(entry *certificate.Entry, index uint64) citedApproval {
 	key := entry.Request.Key()
 	return citedApproval{
 		request: entry.Request, index: index, expiry: entry.ExpiresAt(), reviewers: entry.Decision.Reviewers,
-		resource: entry.Request.Resource, useKey: string(key[:]), wholeKey: string(key[:]), effects: entry.Decision.Effects,
+		resource: entry.Request.Resource, useKey: string(key[:]), wholeKey: string(key[:]),
+		effects: entry.Decision.Effects, policyIDs: entry.Decision.PolicyIDs,
 	}
 }
 
@@ -205,7 +207,7 @@ func (d *Directory) isLeaseExemptUse(cited *citedApproval) bool {
 			return effect.Kind == certificate.EffectFreeze || effect.Kind == certificate.EffectUnfreeze
 		}
 		// A release and a break have the same effect, so only the policy tells them apart.
-		_, operations := d.Policy().FindPossibleObligations(d.newApprovedRequest(cited))
+		operations := d.Policy().FindPossibleOperations(d.newApprovedRequest(cited), cited.policyIDs)
 		return operations&(policy.ReleaseLease|policy.BreakLease) == policy.BreakLease
 	}
 	return d.Rules() >= certificate.Rules4 && (cited.isLeaseExempt || slices.ContainsFunc(cited.effects, isExempt))

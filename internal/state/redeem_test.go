@@ -49,3 +49,15 @@ func TestFleetIsBlockedOnceEveryUnusedResourceIsLeased(t *testing.T) {
 		t.Errorf("CheckRedeemable returned %s, expected lease_held", denial.Reason)
 	}
 }
+
+func TestBreakIsLeaseExemptIfAReleaseSharesItsScope(t *testing.T) {
+	h := newHarness(t, setPolicy(reservationPolicy+`
+@lease("break") permit (principal, action == Action::"end", resource) when { principal == Principal::"boss" };
+@lease("release") permit (principal, action == Action::"end", resource) unless { principal == Principal::"boss" };
+forbid (principal, action == Action::"end", resource) when { resource.frozen };`))
+	breakApproval, releaseApproval := h.submit("boss", newAction("end", "pump"), permitted), h.submit("ann", newAction("end", "pump"), permitted)
+	h.submit("bob", newAction("lease", "pump/1"), permitted)
+	h.submit("bob", newAction("freeze", "pump"), permitted)
+	h.redeemChecked(releaseApproval, "", certificate.ReasonLeaseHeld)
+	h.redeemChecked(breakApproval, "", permitted)
+}
