@@ -6,8 +6,7 @@
 
 **Cause.** A chunk had two minutes in all, and a timeout discarded its frames.
 
-**Fix.** At that timeout the chunk ends at its last QC, and the scan continues from there.
+**Fix.** At that timeout the chunk ends at its last QC, and the scan continues from there. That alone still failed, because one stream waited over 10
+s for a frame behind the others. A stream now stalls only if its member sends no byte on any.
 
-**Limit.** One frame must still arrive within 10 s, which needs about 15 kB/s for each worker.
-
-**Test.** `TestSlowChunkKeepsItsCertifiedPrefix`.
+**Test.** `TestSlowChunkKeepsItsCertifiedPrefix` and `TestFrameMayTakeLongWhileItsMemberSendsBytes`.

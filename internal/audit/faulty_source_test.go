@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"io"
 	"iter"
 	"net/http"
 	"os"
@@ -156,5 +157,38 @@ func TestSlowChunkKeepsItsCertifiedPrefix(t *testing.T) {
 		if err != nil || next.countEntries() < 500 {
 			t.Errorf("the chunk is %+v with error %v, expected at least 500 entries", next, err)
 		}
+	})
+}
+
+// pacedTransport delivers 100 bytes of a body a second.
+type pacedTransport struct{ handlerTransport }
+
+func (p pacedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := p.handlerTransport.RoundTrip(request)
+	data := require.Value(io.ReadAll(response.Body))
+	reader, writer := io.Pipe()
+	go func() {
+		for part := range slices.Chunk(data, 100) {
+			if _, err := writer.Write(part); err != nil || wait.Sleep(request.Context(), time.Second) != nil {
+				break
+			}
+		}
+		writer.CloseWithError(request.Context().Err())
+	}()
+	response.Body = reader
+	return response, err
+}
+
+func TestFrameMayTakeLongWhileItsMemberSendsBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := newTestLog(t).grow(60)
+		reader := newSmallReader(Config{
+			Council: func() *certificate.Council { return log.Council }, Member: new(certificate.MemberID),
+			Connect: func(certificate.MemberID) (*http.Client, string, error) {
+				return &http.Client{Transport: pacedTransport{handlerTransport{log.newHandler()}}}, "http://member.invalid", nil
+			},
+		})
+		_, err := reader.readChunk(t.Context(), &log.Tip, 1, log.Tip.Height, discardBlocks)
+		require.NoError(t, err)
 	})
 }

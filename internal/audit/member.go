@@ -9,15 +9,17 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
-// responseTimeout bounds the wait for a small response or the next frame. It
+// responseTimeout bounds the wait for a small response or for more bytes of frames. It
 // exceeds maxThrottleDelay.
 const responseTimeout = 10 * time.Second
 
@@ -31,6 +33,28 @@ var errStalled = fmt.Errorf("no response within %s", responseTimeout)
 type memberSource struct {
 	id      certificate.MemberID
 	connect ConnectFunc
+	// receivedSize counts the bytes of all of the member's frame streams, which share a connection.
+	receivedSize *atomic.Int64
+}
+
+func (r *Reader) newMemberSource(id certificate.MemberID) memberSource {
+	return memberSource{id, r.config.Connect, &r.receivedSizes[id]}
+}
+
+// Write records received bytes.
+func (m memberSource) Write(data []byte) (int, error) {
+	m.receivedSize.Add(int64(len(data)))
+	return len(data), nil
+}
+
+// cancelOnStall returns when ctx ends, or after a responseTimeout in which the member has sent no byte of a frame.
+func (m memberSource) cancelOnStall(ctx context.Context, cancel context.CancelCauseFunc) {
+	for size := int64(-1); size != m.receivedSize.Load(); {
+		if size = m.receivedSize.Load(); wait.Sleep(ctx, responseTimeout) != nil {
+			return
+		}
+	}
+	cancel(errStalled)
 }
 
 func (m memberSource) String() string { return fmt.Sprintf("member %d", m.id) }
@@ -103,8 +127,7 @@ func (m memberSource) ReadFrames(ctx context.Context, firstHeight, lastHeight ui
 	return func(yield func([]byte, error) bool) {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
-		timer := time.AfterFunc(responseTimeout, func() { cancel(errStalled) })
-		defer timer.Stop()
+		go m.cancelOnStall(ctx, cancel)
 		body, err := m.open(ctx, fmt.Sprintf("frames?first=%d&last=%d", firstHeight, lastHeight))
 		if err != nil {
 			yield(nil, err)
@@ -112,11 +135,10 @@ func (m memberSource) ReadFrames(ctx context.Context, firstHeight, lastHeight ui
 		}
 		defer body.Close()
 		for {
-			frame, err := logstore.ReadFrame(body)
+			frame, err := logstore.ReadFrame(io.TeeReader(body, m))
 			if errors.Is(err, io.EOF) || !yield(frame, err) || err != nil {
 				return
 			}
-			timer.Reset(responseTimeout)
 		}
 	}
 }

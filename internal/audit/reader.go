@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -98,6 +99,7 @@ type Reader struct {
 	staleWarning  rate.Sometimes
 	caveatWarning sync.Once
 	readClock     func() time.Time
+	receivedSizes [certificate.MaxMemberCount]atomic.Int64
 
 	mutex            sync.Mutex
 	failureCounts    map[string]int // by the name of a source
@@ -138,7 +140,7 @@ func (r *Reader) listMembers() []logSource {
 	defer r.mutex.Unlock()
 	var preferred, local, remote []logSource
 	for _, member := range r.config.Council().Membership().Members() {
-		source := memberSource{member.ID, r.config.Connect}
+		source := r.newMemberSource(member.ID)
 		switch {
 		case r.config.Preferred != nil && member.ID == *r.config.Preferred:
 			preferred = append(preferred, source)
@@ -162,7 +164,7 @@ func rotateSources(sources []logSource, offset int) []logSource {
 // listBlockSources is listMembers restricted to Config.Member.
 func (r *Reader) listBlockSources() []logSource {
 	if r.config.Member != nil {
-		return []logSource{memberSource{*r.config.Member, r.config.Connect}}
+		return []logSource{r.newMemberSource(*r.config.Member)}
 	}
 	return r.listMembers()
 }

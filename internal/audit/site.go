@@ -18,7 +18,7 @@ func (r *Reader) selectNearestSite(ctx context.Context) {
 	var group sync.WaitGroup
 	for _, member := range r.config.Council().Membership().Members() {
 		group.Go(func() {
-			source := memberSource{member.ID, r.config.Connect}
+			source := r.newMemberSource(member.ID)
 			for range probeCount {
 				sentAt := time.Now()
 				if _, err := source.fetch(ctx, "tip", maxTipSize); err != nil {
