@@ -9,4 +9,6 @@
 **Fix.** At that timeout the chunk ends at its last QC, and the scan continues from there. That alone still failed, because one stream waited over 10
 s for a frame behind the others. A stream now stalls only if its member sends no byte on any.
 
+A starved stream then reached the two minutes without any QC, so the timeout is two minutes for each worker.
+
 **Test.** `TestSlowChunkKeepsItsCertifiedPrefix` and `TestFrameMayTakeLongWhileItsMemberSendsBytes`.

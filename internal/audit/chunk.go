@@ -25,13 +25,13 @@ const (
 	minEntryMemory = 128
 	// maxSmallBlockCount blocks usually fit a frame or two.
 	maxSmallBlockCount = 32
-	// chunkTimeout ends a chunk at its last QC.
+	// chunkTimeout, for each worker that shares the link, ends a chunk at its last QC.
 	chunkTimeout = 2 * time.Minute
 	// locateBatchSize is the number of leaf hashes that locateFault reads at once.
 	locateBatchSize = 16 * logstore.TileWidth
 )
 
-var errChunkTimeout = fmt.Errorf("no QC within %s", chunkTimeout)
+var errChunkTimeout = errors.New("no QC within the timeout of a chunk")
 
 // Fault reports that a source served data that is not the council's log.
 type Fault struct {
@@ -136,7 +136,7 @@ func (r *Reader) readArchivedChunk(ctx context.Context, tip *certificate.Header,
 
 func (r *Reader) readChunkFrom(ctx context.Context, name string, source FrameSource, tip *certificate.Header, read *chunkRead) (*chunk, error) {
 	read.result.source, read.council, read.layout = name, r.config.Council(), r.layout
-	err := read.fetchFrames(ctx, source)
+	err := read.fetchFrames(ctx, source, chunkTimeout*time.Duration(r.config.WorkerCount))
 	if err == nil {
 		err = r.authenticateHeader(ctx, tip, read.certified)
 	}
@@ -189,8 +189,8 @@ func (c *chunkRead) isComplete() bool {
 	return c.certified != nil && (c.certified.Header.Height+1 >= c.end || c.byteCount >= targetChunkBytes)
 }
 
-func (c *chunkRead) fetchFrames(ctx context.Context, source FrameSource) (err error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, chunkTimeout, errChunkTimeout)
+func (c *chunkRead) fetchFrames(ctx context.Context, source FrameSource, timeout time.Duration) (err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errChunkTimeout)
 	defer cancel()
 	defer func() {
 		if errors.Is(context.Cause(ctx), errChunkTimeout) && c.certified != nil && !errors.Is(err, logstore.ErrDamaged) {

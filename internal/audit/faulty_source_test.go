@@ -152,10 +152,12 @@ func (s pacedSource) ReadFrames(ctx context.Context, firstHeight, lastHeight uin
 func TestSlowChunkKeepsItsCertifiedPrefix(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log := newTestLog(t).grow(2000)
-		reader := newSmallReader(Config{Council: func() *certificate.Council { return log.Council }})
-		next, err := reader.readChunkFrom(t.Context(), "a slow link", pacedSource{log.store}, &log.Tip, &chunkRead{start: 1, end: log.Tip.Height})
-		if err != nil || next.countEntries() < 500 {
-			t.Errorf("the chunk is %+v with error %v, expected at least 500 entries", next, err)
+		for workerCount, expected := range map[int]uint64{1: 500, 4: 1900} {
+			reader := newSmallReader(Config{Council: func() *certificate.Council { return log.Council }, WorkerCount: workerCount})
+			next, err := reader.readChunkFrom(t.Context(), "a slow link", pacedSource{log.store}, &log.Tip, &chunkRead{start: 1, end: log.Tip.Height})
+			if err != nil || next.countEntries() < expected {
+				t.Errorf("%d workers: error %v, or fewer than %d entries", workerCount, err, expected)
+			}
 		}
 	})
 }
