@@ -33,6 +33,9 @@ func (g *Guard) loadPin() (*certificate.Council, error) {
 	switch confirmedAt := g.findConfirmationTime(pinned, confirmation); {
 	case confirmedAt.IsZero():
 		return nil, fmt.Errorf("%w: %s was last confirmed at a time in the future; check the clock", ErrStalePin, g.councilPath)
+	case time.Since(confirmedAt) > g.MaxPinAge && confirmation.Time.IsZero():
+		return nil, fmt.Errorf("%w: %s has no recorded confirmation, as after an upgrade or a copy; its membership is %s old, and the limit is %s",
+			ErrStalePin, g.councilPath, time.Since(confirmedAt).Round(time.Second), g.MaxPinAge)
 	case time.Since(confirmedAt) > g.MaxPinAge:
 		return nil, fmt.Errorf("%w: %s was last confirmed %s ago, and the limit is %s", ErrStalePin, g.councilPath, time.Since(confirmedAt).Round(time.Second), g.MaxPinAge)
 	}

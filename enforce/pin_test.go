@@ -60,6 +60,24 @@ func TestPinExpiresUnlessConfirmed(t *testing.T) {
 	})
 }
 
+// Earlier releases recorded no confirmation.
+func TestPinWithoutRecordNeedsOneUpdate(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.guard.MaxPinAge = 10 * time.Second
+		time.Sleep(11 * time.Second)
+		require.NoError(t, os.RemoveAll(f.pinPath+".confirmed"))
+		approval := f.approve()
+		err := f.redeem(approval)
+		for _, expected := range []string{"`bulwark council update`", "no recorded confirmation", "upgrade"} {
+			if !errors.Is(err, enforce.ErrStalePin) || !strings.Contains(err.Error(), expected) {
+				t.Errorf("got %v, expected a stale pin with %q", err, expected)
+			}
+		}
+		f.updatePin()
+		require.NoError(t, f.redeem(approval))
+	})
+}
+
 func TestModificationTimeDoesNotRenewPin(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.guard.MaxPinAge = 10 * time.Second
