@@ -21,7 +21,7 @@ const (
 	confirmationTimeout = 15 * time.Second
 )
 
-// Confirmation records that f + 1 members knew of no successor of a membership. A valid
+// Confirmation records that f + 1 current members, or a quorum, knew of no successor of a membership. A valid
 // signature does not show that, because the keys of a retired membership may have leaked.
 type Confirmation struct {
 	MembershipHash certificate.Hash `json:"membership_hash"`
@@ -32,6 +32,10 @@ type Confirmation struct {
 // confirmer is guarded by Client.mutex.
 type confirmer struct {
 	latest Confirmation
+	// halted records the last trustroot.Poll.OnHalted. It permits only reads.
+	halted Confirmation
+	// needsWarning is set until a read has relied on halted.
+	needsWarning bool
 	// retiredHash is the last membership of which the client has seen a valid successor.
 	retiredHash certificate.Hash
 	// round is the one in progress, which all calls share, or nil.
@@ -41,6 +45,8 @@ type confirmer struct {
 // confirmationRound follows the membership changes until the members confirm the latest.
 type confirmationRound struct {
 	done chan struct{}
+	// haltedChanged is closed and replaced, under Client.mutex, when confirmer.halted changes.
+	haltedChanged chan struct{}
 	// err is nil after a timeout.
 	err error
 }
@@ -78,7 +84,8 @@ func (c *Client) ConfirmCouncil(ctx context.Context, trusted *certificate.Counci
 
 // runConfirmed returns the result of operation only under a confirmed membership. A confirmation
 // that is due runs beside it. It repeats operation if the membership has changed meanwhile.
-func runConfirmed[T any](ctx context.Context, c *Client, operation func() (T, error)) (empty T, _ error) {
+// With allowsHalted, confirmer.halted is sufficient, and causes a warning.
+func runConfirmed[T any](ctx context.Context, c *Client, allowsHalted bool, operation func() (T, error)) (empty T, _ error) {
 	for {
 		membership := c.renewConfirmation(ctx)
 		value, err := operation()
@@ -91,18 +98,36 @@ func runConfirmed[T any](ctx context.Context, c *Client, operation func() (T, er
 		if result, _ := any(value).(*Result); result != nil { // a certificate names its membership, which may be a later one
 			membership, _ = c.Council().FindMembership(result.Certificate.Header.MembershipHash)
 		}
-		if err := c.confirmUntil(ctx, func() bool { return c.Council().Membership() != membership || c.isConfirmed(ConfirmationLifetime) }); err != nil {
+		if err := c.confirmUntil(ctx, func() bool {
+			return c.Council().Membership() != membership || c.isConfirmed(ConfirmationLifetime) || allowsHalted && c.isConfirmationValid(c.confirmer.halted, ConfirmationLifetime)
+		}); err != nil {
 			return empty, err
 		}
 		if c.Council().Membership() == membership {
+			if allowsHalted {
+				c.warnIfUnconfirmed()
+			}
 			return value, err
 		}
 	}
 }
 
+// warnIfUnconfirmed logs once for each confirmer.halted that a read relies on it.
+func (c *Client) warnIfUnconfirmed() {
+	c.mutex.Lock()
+	isDue := c.confirmer.needsWarning && !c.isConfirmed(ConfirmationLifetime)
+	if isDue {
+		c.confirmer.needsWarning = false
+	}
+	c.mutex.Unlock()
+	if isDue {
+		c.options.Logger.Warn("too few members have a recent block to confirm the membership; the result holds only if council.json is current")
+	}
+}
+
 // runConfirmedQuery is runQuery under a confirmed membership.
 func runConfirmedQuery[T any](ctx context.Context, c *Client, plan queryPlan, ask func(context.Context, *endpoint) (T, claim, error)) ([]T, error) {
-	return runConfirmed(ctx, c, func() ([]T, error) { return runQuery(ctx, c, plan, ask) })
+	return runConfirmed(ctx, c, !plan.needsConfirmation, func() ([]T, error) { return runQuery(ctx, c, plan, ask) })
 }
 
 // renewConfirmation starts a confirmation if one is due and ctx has not ended. It returns the membership of the endpoints.
@@ -115,9 +140,14 @@ func (c *Client) renewConfirmation(ctx context.Context) *certificate.Membership 
 	return c.membership
 }
 
-// isConfirmed needs the mutex. It checks the wall clock too, since the monotonic one stops while a machine is suspended.
+// isConfirmed needs the mutex.
 func (c *Client) isConfirmed(maxAge time.Duration) bool {
-	latest, now := c.confirmer.latest, time.Now()
+	return c.isConfirmationValid(c.confirmer.latest, maxAge)
+}
+
+// isConfirmationValid needs the mutex. It checks the wall clock too, since the monotonic one stops while a machine is suspended.
+func (c *Client) isConfirmationValid(latest Confirmation, maxAge time.Duration) bool {
+	now := time.Now()
 	wallAge := now.Round(0).Sub(latest.Time)
 	return latest.MembershipHash == c.Council().Membership().Hash() && latest.MembershipHash != c.confirmer.retiredHash &&
 		wallAge >= 0 && max(wallAge, now.Sub(latest.Time)) < maxAge
@@ -136,6 +166,15 @@ func (c *Client) markRetired(membership *certificate.Membership) {
 	if c.Council().Membership() == membership {
 		c.confirmer.retiredHash = membership.Hash()
 	}
+}
+
+// markHalted wakes the reads that wait for the round in progress, which is its caller.
+func (c *Client) markHalted(membership *certificate.Membership, askedAt time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.confirmer.halted, c.confirmer.needsWarning = Confirmation{membership.Hash(), askedAt}, true
+	close(c.confirmer.round.haltedChanged)
+	c.confirmer.round.haltedChanged = make(chan struct{})
 }
 
 // waitForSuccessor returns when the client's membership is not known to be retired.
@@ -171,11 +210,14 @@ func (c *Client) confirmUntil(ctx context.Context, isDone func() bool) error {
 			return nil
 		}
 		round, membership, membershipEnded := c.startConfirmation(), c.membership, c.membershipLifetime.Done()
-		c.mutex.Unlock()
 		if round == nil {
+			c.mutex.Unlock()
 			return &UnknownOutcomeError{Cause: errClosed}
 		}
+		haltedChanged := round.haltedChanged
+		c.mutex.Unlock()
 		select {
+		case <-haltedChanged:
 		case <-round.done:
 			if round.err != nil {
 				return &UnknownOutcomeError{Cause: round.err}
@@ -195,7 +237,7 @@ func (c *Client) startConfirmation() *confirmationRound {
 	if c.confirmer.round != nil {
 		return c.confirmer.round
 	}
-	round := &confirmationRound{done: make(chan struct{})}
+	round := &confirmationRound{done: make(chan struct{}), haltedChanged: make(chan struct{})}
 	c.confirmer.round = round
 	c.streams.Go(func() {
 		ctx, cancel := context.WithTimeout(c.lifetime, confirmationTimeout)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -43,6 +44,8 @@ func (c *Client) confirmNextMembership(ctx context.Context, council *certificate
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	poll := trustroot.Poll{Council: council, Logger: c.options.Logger, Reports: reports}
+	startedAt := time.Now()
+	poll.OnHalted = sync.OnceFunc(func() { c.markHalted(council.Membership(), startedAt) })
 	poll.Query = func(ctx context.Context, member certificate.Member) (trustroot.Answer, error) {
 		e, err := c.getEndpoint(member.ID)
 		if err != nil {

@@ -23,6 +23,8 @@ const (
 type queryPlan struct {
 	// needsAgreement starts with f + 1 members instead of one.
 	needsAgreement bool
+	// needsConfirmation makes runConfirmedQuery return no result of a council that seems halted.
+	needsConfirmation bool
 	// extraAnswerCount is the number of members beyond f + 1 that must make the same claim.
 	extraAnswerCount int
 	// hedgeDelay replaces the default for a method that is expected to block.

@@ -25,7 +25,7 @@ func (c *Client) Get(ctx context.Context, signer Signer, principal string, id ce
 	return c.getDecision(ctx, signer, principal, id, false, claimAnswered)
 }
 
-// Wait is Get, but does not return while the request is pending.
+// Wait is Get, but does not return while the request is pending or the membership is unconfirmed.
 func (c *Client) Wait(ctx context.Context, signer Signer, principal string, id certificate.RequestID) (*Result, error) {
 	for {
 		result, err := c.getDecision(ctx, signer, principal, id, true, claimAnswered)
@@ -42,7 +42,7 @@ func (c *Client) getDecision(ctx context.Context, signer Signer, principal strin
 	}
 	var plan queryPlan
 	if wait {
-		plan = queryPlan{needsAgreement: true, hedgeDelay: longPollTimeout}
+		plan = queryPlan{needsAgreement: true, needsConfirmation: true, hedgeDelay: longPollTimeout}
 	}
 	startedAt := time.Now()
 	results, err := runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (*Result, claim, error) {

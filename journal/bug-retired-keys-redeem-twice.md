@@ -13,7 +13,7 @@ on a stream left `proxy` and `notify` unable to follow the real council.
 **Fix.** `trustroot.Poll` has the rule, for clients, `council update` and members:
 
 - A transition needs f + 1 API addresses of the outgoing membership. They must report the same seal, and not just the same successor, because the seal pins the history.
-- A membership is the latest if f + 1 authenticated members know of no successor. Unless they have just committed a block or are a quorum, all others get 2 s to object. Without that, f faulty members and
+- A membership is the latest if f + 1 authenticated members know of no successor. They must have just committed a block, [or be a quorum](bug-stale-member-confirms-retired-keys.md). Without that, f faulty members and
   one honest member that was cut off confirmed a retired membership, also for `exec`.
 - Any valid successor shows that a membership is retired, even a forged one. A client never confirms that membership again. No faulty member can abuse this, since it takes a quorum of keys.
 

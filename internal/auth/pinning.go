@@ -96,6 +96,14 @@ func NewKeyring(keys []ed25519.PrivateKey) (*Keyring, error) {
 	return keyring, nil
 }
 
+// ListCertificates returns the certificate of each key, in any order.
+func (k *Keyring) ListCertificates() (certificates []*tls.Certificate) {
+	for _, certificate := range *k.certificates.Load() {
+		certificates = append(certificates, certificate)
+	}
+	return certificates
+}
+
 // SetKeys replaces the keys for later handshakes. On error the keyring is unchanged.
 func (k *Keyring) SetKeys(keys []ed25519.PrivateKey) error {
 	certificates := make(map[string]*tls.Certificate, len(keys))

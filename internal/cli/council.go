@@ -103,13 +103,16 @@ to council.json.confirmed, for the --max-pin-age of exec and proxy.`,
 			if errors.Is(err, trustroot.ErrConflictingSuccessors) {
 				return err
 			}
-			if err != nil {
+			summary := "Pinned the latest membership"
+			if errors.Is(err, errCouncilHalted) {
+				summary, startedAt = "Pinned a later membership, but "+errCouncilHalted.Error(), time.Time{}
+			} else if err != nil {
 				return &exitError{exitUnknown, fmt.Errorf("%w\nif most of the pinned members have been replaced, copy a current council.json or use --trust-one-member", err)}
 			}
 			if latest, err = pinfile.Store(flags.councilPath, latest, startedAt); err != nil {
 				return err
 			}
-			return printCouncil(command, flags.councilPath, latest, fmt.Sprintf("Pinned the latest membership; new changes: %d.", len(latest.Transitions())-len(pinned.Transitions())))
+			return printCouncil(command, flags.councilPath, latest, fmt.Sprintf("%s; new changes: %d.", summary, len(latest.Transitions())-len(pinned.Transitions())))
 		},
 	}
 	flags.addTo(command)
@@ -118,7 +121,10 @@ to council.json.confirmed, for the --max-pin-age of exec and proxy.`,
 	return command
 }
 
+var errCouncilHalted = errors.New("too few members have a recent block to confirm that it is the latest")
+
 // fetchLatestCouncil polls every member of each membership from pinned on.
+// With errCouncilHalted, it has followed at least one change.
 func fetchLatestCouncil(ctx context.Context, pinned *certificate.Council, trustsOneMember bool, logger *slog.Logger) (*certificate.Council, error) {
 	dial := func(ctx context.Context, member certificate.Member) (net.Conn, error) {
 		return resolver.DialTCP(ctx, member.APIAddress)
@@ -132,6 +138,11 @@ func fetchLatestCouncil(ctx context.Context, pinned *certificate.Council, trusts
 				return trustroot.QueryMember(ctx, council, member, dial)
 			},
 		}
-		return poll.Run(ctx)
+		pollCtx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		if council != pinned {
+			poll.OnHalted = func() { cancel(errCouncilHalted) }
+		}
+		return poll.Run(pollCtx)
 	})
 }

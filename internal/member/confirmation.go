@@ -15,7 +15,7 @@ import (
 
 // A member that was stopped, paused or cut off may have missed a membership change, and the keys
 // that it knows may have leaked since. So it accepts their signatures only while it has a confirmation:
-// f + 1 other members knew of no change, and since then it has not stopped committing new blocks.
+// f + 1 other members with a recent block, or a quorum, knew of no change, and since then it has not stopped committing new blocks.
 
 const (
 	confirmationLifetime = 5 * time.Second
@@ -65,11 +65,15 @@ func (m *member) startConfirmation() {
 // block does not count, or a peer could hide a long absence by sending the log slowly.
 func (m *member) extendConfirmation() {
 	c, tip := m.confirmation, m.ledger.Store.Tip().Header
-	isRecent := m.options.WallClock().Sub(tip.Time.Time()).Abs() < confirmationLifetime
+	isRecent := m.isBlockRecent(tip.Time)
 	if previous, now := c.confirmedAt.Load(), time.Now(); tip.Height != c.checkedHeight && isRecent && c.isYoungerThan(confirmationLifetime) {
 		c.confirmedAt.CompareAndSwap(previous, &now)
 	}
 	c.checkedHeight = tip.Height
+}
+
+func (m *member) isBlockRecent(blockTime certificate.Timestamp) bool {
+	return m.options.WallClock().Sub(blockTime.Time()).Abs() < confirmationLifetime
 }
 
 // discoverWhileStalled polls the other members whenever the confirmation is due, and follows the changes that they report.

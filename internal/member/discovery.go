@@ -13,6 +13,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/resolver"
 	"github.com/bulwark-council/bulwark/internal/signer"
+	"github.com/bulwark-council/bulwark/internal/transport"
 	"github.com/bulwark-council/bulwark/internal/trustroot"
 )
 
@@ -58,7 +59,7 @@ func (m *member) readCommitVote() certificate.Hash {
 }
 
 // queryMember asks peer until it answers or ctx ends. It tries the peer port first, since a firewall may
-// close the API to members. It needs the API if either side does not know the other's current key.
+// close the API to members. It needs the API if the peer's membership has no key of this member.
 func (m *member) queryMember(ctx context.Context, council *certificate.Council, peer certificate.Member) (trustroot.Answer, error) {
 	var queries sync.WaitGroup
 	defer queries.Wait()
@@ -67,8 +68,7 @@ func (m *member) queryMember(ctx context.Context, council *certificate.Council, 
 	answers := make(chan trustroot.Answer, 1)
 	for {
 		queries.Go(func() {
-			next, err := statesync.FetchSuccessor(ctx, m.transport.OpenStream, peer.ID, council)
-			answer := trustroot.Answer{Next: next}
+			answer, err := m.queryPeerPort(ctx, council, peer)
 			if err != nil && ctx.Err() == nil {
 				answer, err = trustroot.QueryMember(ctx, council, peer, m.dialAPI)
 			}
@@ -88,6 +88,26 @@ func (m *member) queryMember(ctx context.Context, council *certificate.Council, 
 		case <-time.After(discoveryRetryInterval):
 		}
 	}
+}
+
+// queryPeerPort asks peer once. After a key mismatch it accepts an unauthenticated answer, but only one with a successor.
+func (m *member) queryPeerPort(ctx context.Context, council *certificate.Council, peer certificate.Member) (trustroot.Answer, error) {
+	next, tipTime, err := statesync.FetchSuccessor(ctx, m.transport.OpenStream, peer.ID, council)
+	if err == nil {
+		return trustroot.Answer{Next: next, IsCurrent: m.isBlockRecent(tipTime)}, nil
+	}
+	// The address alone identifies an unauthenticated peer, so it must not count for two members.
+	isAddressShared := slices.ContainsFunc(council.Membership().Members(), func(other certificate.Member) bool {
+		return other.ID != peer.ID && other.PeerAddress == peer.PeerAddress
+	})
+	if transport.IsKeyRefusal(err) && !isAddressShared {
+		for _, openStream := range m.transport.ListUnpinnedOpeners() {
+			if next, _, err := statesync.FetchSuccessor(ctx, openStream, peer.ID, council); err == nil && next != nil {
+				return trustroot.Answer{Next: next}, nil
+			}
+		}
+	}
+	return trustroot.Answer{}, err
 }
 
 // reportRetirement tells a running replica that its membership has committed its

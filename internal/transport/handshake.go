@@ -98,7 +98,8 @@ func (t *Transport) newServerConfig() *tls.Config {
 }
 
 // dialSession connects to p and authenticates it. The socket is left with the handshake's deadline.
-func (p *peer) dialSession(ctx context.Context, protocol string) (*session, error) {
+// overrides modify the TLS configuration.
+func (p *peer) dialSession(ctx context.Context, protocol string, overrides ...func(*tls.Config)) (*session, error) {
 	t := p.transport
 	member, ok := t.findMember(p.id)
 	if !ok {
@@ -122,6 +123,9 @@ func (p *peer) dialSession(ctx context.Context, protocol string) (*session, erro
 	config.Certificates = []tls.Certificate{*tlsCertificate}
 	config.NextProtos = []string{protocol}
 	config.DynamicRecordSizingDisabled = true
+	for _, override := range overrides {
+		override(config)
+	}
 	s := &session{socket: &socket{Conn: nonblock.Wrap(conn)}, peer: p, remoteKey: member.TransportKey, localKey: localKey}
 	s.tls = tls.Client(s.socket, config)
 	if err := t.runHandshake(ctx, s); err != nil {

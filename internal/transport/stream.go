@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"time"
@@ -39,11 +40,31 @@ func (t *Transport) HandleStream(handler StreamHandler) {
 // OpenStream opens an authenticated connection to a peer's StreamHandler. ctx
 // bounds only the opening. The caller sets deadlines and closes the stream.
 func (t *Transport) OpenStream(ctx context.Context, to certificate.MemberID) (net.Conn, error) {
+	return t.dialStream(ctx, to)
+}
+
+// IsKeyRefusal reports whether a stream failed with err because either side refused the other's key.
+func IsKeyRefusal(err error) bool { return isAuthenticationError(err) }
+
+// ListUnpinnedOpeners returns a variant of OpenStream for each local key, since a membership that this member
+// has missed may name any of them. The variants do not authenticate the peer, so its data must prove itself.
+func (t *Transport) ListUnpinnedOpeners() (openers []func(context.Context, certificate.MemberID) (net.Conn, error)) {
+	for _, local := range t.keyring.ListCertificates() {
+		openers = append(openers, func(ctx context.Context, to certificate.MemberID) (net.Conn, error) {
+			return t.dialStream(ctx, to, func(config *tls.Config) {
+				config.Certificates, config.VerifyConnection = []tls.Certificate{*local}, nil
+			})
+		})
+	}
+	return openers
+}
+
+func (t *Transport) dialStream(ctx context.Context, to certificate.MemberID, overrides ...func(*tls.Config)) (net.Conn, error) {
 	p := t.peers[to].Load()
 	if p == nil {
 		return nil, fmt.Errorf("member %d is not a peer", to)
 	}
-	s, err := p.dialSession(ctx, streamProtocol)
+	s, err := p.dialSession(ctx, streamProtocol, overrides...)
 	if err != nil {
 		return nil, err
 	}

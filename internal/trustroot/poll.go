@@ -66,6 +66,9 @@ type Poll struct {
 	IsMember bool
 	// IsTrusted, if set, reports whether one supporter is enough for a transition, unless another has f + 1.
 	IsTrusted func(*certificate.Transition) bool
+	// OnHalted, if set, is called while f + 1 members know of no successor, but too few are current to confirm that.
+	// Either the council is halted, or f of them are faulty and the others have missed a change. The poll continues.
+	OnHalted func()
 }
 
 // queryResult is the outcome of the latest query of Poll.Members[index].
@@ -124,7 +127,8 @@ func NewUnconfirmedError(membership *certificate.Membership, isRetired bool) err
 		return fmt.Errorf("membership %d is retired, and fewer than %d of its members report the same successor; if most were replaced, get a current council.json",
 			membership.Sequence(), membership.FaultLimit()+1)
 	}
-	return fmt.Errorf("fewer than %d members confirm that membership %d is the latest", membership.FaultLimit()+1, membership.Sequence())
+	return fmt.Errorf("fewer than %d members confirm that membership %d is the latest and have a recent block, and fewer than %d answer",
+		membership.FaultLimit()+1, membership.Sequence(), membership.QuorumSize())
 }
 
 // repeatQuery asks one member until it reports a successor, since it may be about to learn of one.
@@ -175,8 +179,11 @@ func (p *Poll) evaluateResults(results []*queryResult, isGraceOver bool) (*certi
 		// A faulty leader may have shown the seal's QC to nobody else. The quorum then needs this member's vote to commit it again.
 		isLatest = p.IsMember && hasQuorum && pendingCount == 0
 	default:
-		// An honest member without a recent block may have missed a change, so the others get time to show it.
-		isLatest = currentCount >= p.countRequiredAnswers() || hasQuorum || pendingCount == 0
+		// An honest member without a recent block may have missed a change, so it counts only towards a quorum.
+		isLatest = currentCount >= p.countRequiredAnswers() || hasQuorum
+		if !isLatest && pendingCount == 0 && p.OnHalted != nil {
+			p.OnHalted()
+		}
 	}
 	if isLatest {
 		return p.Council, nil
