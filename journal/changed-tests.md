@@ -7,17 +7,24 @@ case in `test/cases`. It ran none. Additions and changes of signatures are left 
 
 | Test | What was lost | What restores it |
 |---|---|---|
-| cli `exec.txtar` | The pin is stale only under `--max-pin-age 1ms`, so the script passes if `council update` renews nothing. The default limit is not exercised. | Backdate the confirmation record, and drop the flag. |
-| membership `TestDeviceFollowsTheReplacementOfEveryMember` | A replaced member proved every change from the genesis. Now it proves only its own, and may be asked repeatedly. | Query from `c.Pinned` until the sequence exceeds `i`. |
-| case `durability/upgrade_check_misses_costly_policy` | Without `PREVIOUS_PROGRAM` it ends when `init` refuses the policy, and accepts exit code 1 of `policy check` for any cause. | Require the cost in that command's output, and run it with the earlier release. |
-| state `TestDecisionUsesThePolicyAndKeysInForce` | Rules 4 require the two new expectations. The old ones, which replay needs, are gone. | Run both subtests under rules 3 too, with the old expectations. |
-| state `TestRedemptionsBeyondTheSharedPoolAreChargedToTheirPrincipal` | It is pinned to rules 3. Under rules 4 the capacity is checked through `hasCapacityFor`, not by a redemption in a full table. | Add rules 4: a full requester is denied, and another is permitted. |
 | enforce `TestRetiredKeysCertifyNothing` | The fix requires the new conditions. But a valid redemption now precedes `checkPinIsLatest`, so the refused one need not store the change. | Call `checkPinIsLatest` first. |
-| state `TestRetiredKeysProveNothing` | Rules 4 log the evidence by design. A client's evidence request has no assertion under them. | Commit that request too, before the check of the current key. |
-| state `TestResumptionNeverReactivatesAKeyWhoseRevocationIsPending` | It bypasses `Check` for the revoked key. | Assert the result of `Check`. |
 | upgrade `checkStoredReaders` | A repeated CSV index passes for any entry if its resource is greater. | Compare those rows with the fleet's resources. |
 
 The new row of upgrade `checkEarlyMemberIsRefused` for the third release accepts both a refusal and a vote. The protocol is shared, so it should require the vote.
+
+## Restored
+
+| Test | Verdict |
+|---|---|
+| cli `exec.txtar` | The genesis is 31 days old, so the default limit applies, and `council update` must renew the pin. Backdating the record would not suffice: a young membership is never stale. |
+| membership `TestDeviceFollowsTheReplacementOfEveryMember` | The replaced member proves every change from the genesis. It may still be asked repeatedly. |
+| case `durability/upgrade_check_misses_costly_policy` | It requires the cost in the output. It also passes with the first release as `PREVIOUS_PROGRAM`. |
+| state `TestDecisionUsesThePolicyAndKeysInForce` | The old expectations run under rules 3. |
+| state `TestRedemptionsBeyondTheSharedPoolAreChargedToTheirPrincipal` | It fills the table under rules 4 too. |
+| state `TestRetiredKeysProveNothing` | A client's evidence is logged, and does not convict the current key. |
+| state `TestResumptionNeverReactivatesAKeyWhoseRevocationIsPending` | `Check` must return `ErrInactiveKey`. |
+
+The lab's `verifyDoubleVote` refused evidence against a retired key, which rules 4 log. It now accepts it: `TestLogCheckAcceptsEvidenceAgainstRetiredKey`.
 
 ## As strict, or required by the fix
 

@@ -78,6 +78,9 @@ func parseInteger(ts *testscript.TestScript, text string) int {
 
 func startCouncil(ts *testscript.TestScript, _ bool, arguments []string) {
 	var options provision.Options
+	if age := ts.Getenv("GENESIS_AGE_DAYS"); age != "" {
+		options.Time = time.Now().AddDate(0, 0, -parseInteger(ts, age))
+	}
 	if len(arguments) > 0 {
 		options.Policy = ts.ReadFile(arguments[0])
 	}

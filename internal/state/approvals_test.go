@@ -154,6 +154,20 @@ func TestDecisionUsesThePolicyAndKeysInForce(t *testing.T) {
 		h.submit("cy", newReview(pending, true), certificate.ReasonNotReviewer)
 		h.review("boss", pending, true, reviewed)
 	})
+	t.Run("policy changes under rules 3", func(t *testing.T) {
+		startWithReviewers := func(reviewers string) (*harness, *result) {
+			h := newHarnessWithRules(t, certificate.Rules3)
+			pending := h.submit("ann", pushFirmware, reviewRequired)
+			h.review("bob", pending, true, 0)
+			h.applyChanges(setPolicy(`@reviewers("` + reviewers + `") permit (principal, action, resource);`))
+			return h, pending
+		}
+		h, pending := startWithReviewers("1 manager")
+		h.review("cy", pending, true, 0)
+		h.review("boss", pending, true, reviewed)
+		h, pending = startWithReviewers("1 engineer")
+		h.requireReason(h.submit("bob", newReview(pending, true), certificate.ReasonAlreadyReviewed).final, reviewed)
+	})
 	t.Run("policy needs fewer reviewers", func(t *testing.T) {
 		h, _ := start(t, setPolicy(`@reviewers("1 engineer") permit (principal, action, resource);`))
 		h.requireDecisions(reviewed)

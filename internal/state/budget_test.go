@@ -74,19 +74,25 @@ func TestRedemptionsBeyondTheSharedPoolAreChargedToTheirPrincipal(t *testing.T) 
 	if testing.Short() {
 		t.Skip("fills a table with 3 million rows")
 	}
+	checkFullUseTable(t, certificate.Rules3, "device", map[[2]string]certificate.Reason{{"device", "ann"}: capacityExceeded, {"other-device", "ann"}: permitted})
+	checkFullUseTable(t, certificate.Rules4, "ann", map[[2]string]certificate.Reason{{"device", "ann"}: capacityExceeded, {"device", "dee"}: permitted})
+}
+
+// checkFullUseTable fills the reserved rows of rowOwner. A key of expectedReasons is a device and a requester.
+func checkFullUseTable(t *testing.T, rules certificate.RulesVersion, rowOwner string, expectedReasons map[[2]string]certificate.Reason) {
 	otherDevice := putPrincipal("other-device", "device")
 	otherDevice.Attributes = examplepolicy.GetTestAttributes(otherDevice.Roles)
-	h := newHarnessWithRules(t, certificate.Rules3, otherDevice)
-	approval := h.submit("ann", openGate, permitted)
+	h := newHarnessWithRules(t, rules, otherDevice)
+	approvals := map[string]*result{"ann": h.submit("ann", openGate, permitted), "dee": h.submit("dee", openGate, permitted)}
 	uses := &h.leader.Directory().uses
 	for i := range sharedUseCount * 3 / 2 {
-		uses.putFor(fmt.Sprintf("filler/%07d", i), "device", sharedUseCount, use{}, approval.ExpiresAt())
+		uses.putFor(fmt.Sprintf("filler/%07d", i), rowOwner, sharedUseCount, use{}, approvals["ann"].ExpiresAt())
 	}
-	redeem := h.newUse(certificate.RequestRedeem, approval)
-	for principal, expected := range map[string]certificate.Reason{"device": capacityExceeded, "other-device": permitted} {
+	for names, expected := range expectedReasons {
+		principal, redeem := names[0], h.newUse(certificate.RequestRedeem, approvals[names[1]])
 		_, entries := h.leader.Build(nil, h.getNextContext(blockInterval), []*Input{h.sign(principal, redeem)})
 		if summary, _ := certificate.PeekEntry(entries[0]); summary.Reason != expected {
-			t.Errorf("the redemption of %s has the reason %s, expected %s", principal, summary.Reason, expected)
+			t.Errorf("the redemption of %s has the reason %s, expected %s", names, summary.Reason, expected)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -76,6 +77,9 @@ func TestResumptionNeverReactivatesAKeyWhoseRevocationIsPending(t *testing.T) {
 				h.submit("ann", openGate, expected)
 				h.submitInput(h.signWith(deriveSigner("ann-2"), "ann", openGate), permitted)
 				h.review("admin-1", rotation, true, reviewed)
+				if _, err := h.leader.Check(h.sign("ann", openGate), h.now()); !errors.Is(err, ErrInactiveKey) {
+					t.Errorf("Check returned %v for the revoked key, expected ErrInactiveKey", err)
+				}
 				h.requireReason(h.commit(blockInterval, h.sign("ann", openGate))[0], certificate.ReasonKeyInactive)
 				h.submitInput(h.signWith(deriveSigner("ann-3"), "ann", openGate), permitted)
 			})

@@ -205,6 +205,7 @@ func checkRetiredKeys(t *testing.T, rules certificate.RulesVersion) {
 	h := newHarnessWithRules(t, rules)
 	approval := h.submit("ann", openGate, permitted)
 	genuine, oldEvidence := h.newUse(certificate.RequestRedeem, approval), h.newEvidence(1, 1)
+	clientEvidence := h.newEvidence(2, 1)
 	// The outgoing quorum signs a log that the council never commits.
 	fork, forgedEntry := chaintest.New(t, 4, h.genesisEntries...), *approval.Entry
 	forgedEntry.Decision.ValiditySeconds = 86400
@@ -215,6 +216,11 @@ func checkRetiredKeys(t *testing.T, rules certificate.RulesVersion) {
 	if rules < certificate.Rules4 {
 		h.requireRefusal(NewEvidenceInput(oldEvidence), ErrObsolete)
 		h.requireRefusal(h.sign("ann", certificate.Request{Kind: certificate.RequestEvidence, Payload: oldEvidence.Encode()}), ErrObsolete)
+	} else {
+		h.submit("ann", certificate.Request{Kind: certificate.RequestEvidence, Payload: clientEvidence.Encode()}, permitted)
+		accused, _ := h.leader.Membership().Find(clientEvidence.Member())
+		require.Equal(t, "IsConvicted of the retired key", h.leader.IsConvicted(clientEvidence.Key), true)
+		require.Equal(t, "IsConvicted of the current key", h.leader.IsConvicted(accused.SigningKey), false)
 	}
 	h.commit(blockInterval, NewEvidenceInput(oldEvidence))
 	if accused, _ := h.leader.Membership().Find(oldEvidence.Member()); h.leader.IsConvicted(accused.SigningKey) {

@@ -40,9 +40,16 @@ func TestDeviceFollowsTheReplacementOfEveryMember(t *testing.T) {
 		c.waitUntilVoting()
 		c.runCommand(exitSuccess, "council", "update", "--council", provision.GetCouncilPath(c.Directory)) // the administrators' file
 		// A joiner that knows only the founders' addresses has no other source.
-		previous := require.Value(c.Pinned.Follow(c.client.Council().Transitions()[:i]...))
-		require.WaitUntil(t, counciltest.Timeout, "the replaced member proves its replacement", func() bool {
-			return require.Value(trustroot.QueryMember(counciltest.NewContext(t), previous, founder, dialOnly(founder))).Next != nil
+		proven := c.Pinned
+		require.WaitUntil(t, counciltest.Timeout, "the replaced member proves every change from the genesis", func() bool {
+			for proven.Membership().Sequence() <= uint64(i) {
+				next := require.Value(trustroot.QueryMember(counciltest.NewContext(t), proven, founder, dialOnly(founder))).Next
+				if next == nil {
+					return false
+				}
+				proven = next
+			}
+			return true
 		})
 		c.Stop(founder.ID)
 		if i == 2 { // one founder is left, who alone could forge a change with the retired keys

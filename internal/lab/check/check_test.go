@@ -220,6 +220,18 @@ func TestLogCheckFindsEachDefect(t *testing.T) {
 	}
 }
 
+func TestLogCheckAcceptsEvidenceAgainstRetiredKey(t *testing.T) {
+	f := newFixture(t)
+	request := require.Value(certificate.NewGovernanceRequests(certificate.ChangeSet{{Kind: certificate.ChangeSetMembership, Membership: f.chain.NewMembership(1, 4)}}, ""))[0]
+	request.Principal, request.ID = "admin-0", f.requests[0].ID
+	decision := certificate.Decision{Outcome: certificate.OutcomeAccepted, Reason: certificate.ReasonPermitted}
+	rotation := certificate.Entry{Kind: certificate.EntryRequest, Time: chaintest.GenesisTime.Add(10 * time.Second), Request: request, Decision: decision}
+	ledger := check.Logs(f.chain.Council, []check.MemberLog{newLog(0, 0, append(f.chain.Entries, rotation.Encode(), f.encodeEvidence(3)))}, &f.report)
+	requireViolation(t, &f.report, "")
+	require.Equal(t, "the membership count", len(ledger.ListMemberships()), 2)
+	require.Equal(t, "the conviction count", len(ledger.Convictions), 1)
+}
+
 func TestReportIsBounded(t *testing.T) {
 	var report check.Report
 	for range 1000 {

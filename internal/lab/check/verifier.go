@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -193,10 +194,13 @@ func verifyCosignatures(membership *certificate.Membership, origin, text, signat
 }
 
 // verifyDoubleVote accepts only the evidence that the lab's equivocators can cause: two votes for one slot.
+// The key may be retired, since rules version 4 logs that evidence too.
 func (v *Verifier) verifyDoubleVote(entry *certificate.Entry) error {
 	key, a, b := entry.Evidence.Key, &entry.Evidence.First, &entry.Evidence.Second
-	membership, _ := v.findMemberships(entry.Time, 0)
-	if member, found := membership.Find(a.Signer); !found || member.SigningKey != key {
+	if !slices.ContainsFunc(v.tenures, func(installed tenure) bool {
+		member, found := installed.membership.Find(a.Signer)
+		return found && member.SigningKey == key
+	}) {
 		return fmt.Errorf("key %s is not the signing key of member %d", key, a.Signer)
 	}
 	if a.Signer != b.Signer || a.Kind != b.Kind || a.Epoch != b.Epoch || a.View != b.View || a.Height != b.Height || a.Hash == b.Hash {

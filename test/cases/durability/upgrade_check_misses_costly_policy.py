@@ -11,7 +11,8 @@ previous_program = os.environ.get("PREVIOUS_PROGRAM")
 if not previous_program and not IS_CONTROL:
     refusal = run_bulwark("init", "--dir", "refused", "--members", 4, "--policy", policy_path)
     if refusal.returncode != 0:
-        check_result("costs at least" in refusal.stderr and run_bulwark("policy", "check", policy_path).returncode == 1,
+        check = run_bulwark("policy", "check", policy_path)
+        check_result("costs at least" in refusal.stderr and check.returncode == 1 and "costs at least" in check.stdout + check.stderr,
                      "`init` fails, but it or `policy check` does not report the cost of a request")
         exit_with_result()
 start_test_council(program=previous_program or BULWARK, options=["--policy", policy_path])
@@ -23,6 +24,6 @@ if previous_program:
     require_condition(wait_until_ready(), "the members are not ready after the upgrade")
 result = print_result(request_pump_start("20s"))
 require_condition(result.returncode in (0, 1), f"the request exits {result.returncode}")
-check_result(result.returncode == 0 or check.returncode != 0 or "warning" in check.stdout + check.stderr,
-             "`policy check` exits 0 without a warning for a policy under which the council refuses every pump.start as too costly")
+check_result(result.returncode == 0 or check.returncode == 1 and "costs at least" in check.stdout + check.stderr,
+             "`policy check` does not report the cost of a policy under which the council refuses every pump.start as too costly")
 exit_with_result()
