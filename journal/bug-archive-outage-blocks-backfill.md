@@ -4,4 +4,4 @@ Found by a model that tested the runbooks. Open: time ran out before a fix was a
 
 **Cause.** The frame that authenticates a download is read only from the archive.
 
-**Test.** `test/cases/runbooks/archive_outage_blocks_backfill.py`.
+**Test.** The expected failure `TestBackfillBelowAnEvictedSegmentNeedsNoArchive`, and `test/cases/runbooks/archive_outage_blocks_backfill.py`.

@@ -1,7 +1,13 @@
-# A member whose bucket or archive.json is gone counts as a whole log
+# A member whose bucket was gone counted as a whole log
 
-Found by a model that tested the runbooks. Open: time ran out before a fix was attempted.
+**Found by** a model that tested the runbooks.
 
-**Cause.** Neither a failed listing nor an absent archive makes an evicted segment a gap.
+**Symptom.** `doctor` passed, and "Lost disk" on the one member without a retention deleted the last copy of a million entries.
 
-**Test.** `test/cases/runbooks/lost_archive_counts_as_whole_log.py`.
+**Cause.** A pass made no request once every segment was archived, and a failed listing reported no damage.
+
+**Fix.** Each pass looks for the oldest evicted object. A missing bucket makes every evicted segment a gap, which peers repair.
+
+**Open.** A member whose `archive.json` was removed, or whose archive is unreachable, still counts as whole. **Cost.** One listing every 20 s.
+
+**Test.** `TestDeletedBucketMakesEveryEvictedSegmentAGap`.

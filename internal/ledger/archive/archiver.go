@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/minio/minio-go/v7"
+
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 )
 
@@ -80,7 +82,7 @@ func (a *Archiver) setArchived(segment logstore.SegmentRange, isArchived bool) {
 func (a *Archiver) Synchronize(ctx context.Context) error {
 	sealed, expired, failures := a.store.ListSealed(), a.listExpired(), a.takeDamageReports()
 	defer func() { a.isEvictionBlocked.Store(len(expired) > 0) }()
-	if err := a.refreshListing(ctx, sealed); err != nil {
+	if err := cmp.Or(a.probeEvicted(ctx, sealed), a.refreshListing(ctx, sealed)); err != nil {
 		return errors.Join(append(failures, err)...)
 	}
 	for _, segment := range slices.SortedStableFunc(slices.Values(sealed), func(left, right logstore.SealedSegment) int {
@@ -106,6 +108,30 @@ func (a *Archiver) Synchronize(ctx context.Context) error {
 		}
 	}
 	return errors.Join(failures...)
+}
+
+// probeEvicted looks for the object of the oldest evicted segment, so that each pass notices a
+// deleted or emptied bucket. The member's log then stops counting as whole.
+func (a *Archiver) probeEvicted(ctx context.Context, sealed []logstore.SealedSegment) (err error) {
+	for _, segment := range sealed {
+		if !segment.IsEvicted {
+			continue
+		}
+		if err == nil {
+			_, err = a.store.Archive().FindSegment(ctx, segment.Start.BlockCount)
+		}
+		response, _ := errors.AsType[minio.ErrorResponse](err)
+		switch {
+		case errors.Is(err, logstore.ErrUnavailable) || errors.Is(err, logstore.ErrOutOfRange):
+			// The next pass takes the report, and lists the bucket for the others.
+			a.store.ReportDamagedCopy(segment.SegmentRange, segment.Start.BlockCount, err)
+			return nil
+		case response.Code != minio.NoSuchBucket:
+			return err
+		}
+		a.store.ReportDamagedCopy(segment.SegmentRange, segment.Start.BlockCount, err)
+	}
+	return err
 }
 
 // takeDamageReports returns the damage in the archive that the store has recorded. After

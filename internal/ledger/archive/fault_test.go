@@ -198,3 +198,20 @@ func TestTransientCodeIsNoRefusal(t *testing.T) {
 		require.Equal(t, "IsRefusal of "+code, IsRefusal(minio.ErrorResponse{StatusCode: http.StatusBadRequest, Code: code}), expected)
 	}
 }
+
+func TestDeletedBucketMakesEveryEvictedSegmentAGap(t *testing.T) {
+	var isDeleted atomic.Bool
+	f := newProxiedFixture(t, func(writer http.ResponseWriter, _ *http.Request) bool {
+		if isDeleted.Load() {
+			writer.WriteHeader(http.StatusNotFound)
+			_, _ = io.WriteString(writer, "<Error><Code>NoSuchBucket</Code></Error>")
+		}
+		return isDeleted.Load()
+	})
+	archiver := f.newArchiver(Config{RetentionDays: 1})
+	require.NoError(t, archiver.Synchronize(t.Context()))
+	isDeleted.Store(true)
+	if err := archiver.Synchronize(t.Context()); err == nil || len(f.store.Gaps()) != 2 {
+		t.Errorf("Synchronize = %v with the gaps %v, expected an error and both evicted segments", err, f.store.Gaps())
+	}
+}

@@ -261,3 +261,14 @@ func TestCopyWithoutItsQCsIsRefused(t *testing.T) {
 		t.Errorf("VerifyCopy = %v, expected an error about missing QCs", err)
 	}
 }
+
+func TestBackfillBelowAnEvictedSegmentNeedsNoArchive(t *testing.T) {
+	f := newFixture(t, smallLayout, 1).grow(600, 3)
+	peer, fileSystem := f.open(f.newFilledDisk()), f.newFilledDisk()
+	require.NoError(t, fileSystem.Remove(listFiles(fileSystem, segmentExtension)[0]))
+	store := f.open(fileSystem)
+	store.SetArchive(peer, f.verifyQC)
+	require.NoError(t, store.Evict(t.Context(), store.ListSealed()[0].SegmentRange, f.newArchivedCopy(peer, peer)))
+	store = f.open(fileSystem)
+	require.ExpectFailure(t, "is evicted", store.Restore(t.Context(), store.Gaps()[0], peer, f.verifyQC))
+}
