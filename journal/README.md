@@ -87,15 +87,21 @@ before the work.
 - [replaced-tests](replaced-tests.md): Each test that was changed or deleted, and why
 - [manual](manual.md): What belongs in the manual, and what in a package or in `--help`
 - [layout](layout.md): Packages and their import rules
+- [changed-tests](changed-tests.md): Tests that the fixes changed
+- [cost-of-fixes](cost-of-fixes.md): What the fixes after the third release cost a request
 
 ## Bugs
 
+- [added-reviewer-misses-decision](bug-added-reviewer-misses-decision.md): A reviewer whose role a later policy added could not read the decision
 - [administrator-veto-by-suspension](bug-administrator-veto-by-suspension.md): One administrator vetoed a proposal by suspending its proposer
+- [approval-outlives-outage](bug-approval-outlives-outage.md): In a log that was ahead, an approval did not age during an outage
 - [archive-length-flip-stops-archiver](bug-archive-length-flip-stops-archiver.md): One bad object stopped all uploads and evictions
 - [archive-listing-memory](bug-archive-listing-memory.md): One response of the archive exhausted a member's memory
+- [archive-outage-blocks-backfill](bug-archive-outage-blocks-backfill.md): An archive outage blocks a backfill below an evicted segment
 - [archive-stall-blocks-reads](bug-archive-stall-blocks-reads.md): A stalled archive blocked reads of recent entries, and its failures were reported as final
 - [archive-stall-delays-vote](bug-archive-stall-delays-vote.md): A stalled archive cost a member 90 s for each missing segment
 - [assemble-prints-truncated-time](bug-assemble-prints-truncated-time.md): `council assemble` printed a `--time` that gave another council ID
+- [attackers-replace-correct-leader](bug-attackers-replace-correct-leader.md): Byzantine members and colluding principals can replace a correct leader
 - [auditor-holds-all-streams](bug-auditor-holds-all-streams.md): One auditor could hold all of a member's frame streams
 - [backfill-from-evicted-peers](bug-backfill-from-evicted-peers.md): A backfill from peers that had evicted the segment never ended
 - [backfill-ignores-retention](bug-backfill-ignores-retention.md): A backfill filled a disk that was sized for the retention
@@ -103,29 +109,37 @@ before the work.
 - [backlog-uses-client-cpu](bug-backlog-uses-client-cpu.md): After a long partition, clients spent their CPU on waiting calls, and thousands timed out
 - [blocked-stderr-freezes-member](bug-blocked-stderr-freezes-member.md): The reader of a log could freeze a member, or end a proxy that had used an approval
 - [break-glass-use-attribute](bug-break-glass-use-attribute.md): `break_glass` was always false in a redemption
+- [break-loses-lease-exemption](bug-break-loses-lease-exemption.md): A lease blocked the redemption of a `break`
+- [byzantine-leaders-exceed-bounds](bug-byzantine-leaders-exceed-bounds.md): Byzantine leaders can delay a request beyond the bounds
 - [call-never-retries-failed-member](bug-call-never-retries-failed-member.md): A call never returned to a member that had once failed it
 - [call-stays-at-frozen-member-after-overload](bug-call-stays-at-frozen-member-after-overload.md): After an overload, a call stayed at a frozen member for over a second
 - [checkpoint-keeps-foreign-lines](bug-checkpoint-keeps-foreign-lines.md): A faulty member made exported checkpoints unreadable for other verifiers
 - [client-stalls-after-member-restart](bug-client-stalls-after-member-restart.md): After the quorum returned, a client got no answer to any call
 - [client-stays-at-lagging-site](bug-client-stays-at-lagging-site.md): A gateway tried each member of a site that forwarded late
 - [clock-step-blocks-reviews](bug-clock-step-blocks-reviews.md): A step of the members' wall clocks blocked every uncertified read
+- [closed-api-blocks-missed-rotation](bug-closed-api-blocks-missed-rotation.md): A member that missed a rotation cannot follow it without its peers' API ports
 - [copy-renews-stale-pin](bug-copy-renews-stale-pin.md): The age of a pin is its file's modification time
+- [corrected-clock-halts-quorum](bug-corrected-clock-halts-quorum.md): A clock that was wrong at a member's start halted a bare quorum after its correction
 - [council-update-rollback](bug-council-update-rollback.md): A slow `council update` replaces a later membership with a retired one
 - [coverage-not-stated](bug-coverage-not-stated.md): Search, report and export from the members did not state their coverage
 - [cursor-beyond-rolled-back-log](bug-cursor-beyond-rolled-back-log.md): A resumed replay verified a log that had been rolled back
 - [cursor-stores-forged-header](bug-cursor-stores-forged-header.md): A forged header in a cursor kept an export or a replay from resuming
 - [damaged-footer-loses-evicted-segment](bug-damaged-footer-loses-evicted-segment.md): An evicted object with a damaged footer was unreadable, although its frames were intact
+- [deleted-keys-not-restored](bug-deleted-keys-not-restored.md): A running member does not restore its keys if their directory is deleted or a rotation reuses their names
 - [denial-triggers-approval](bug-denial-triggers-approval.md): `review --deny` made the council approve the request
 - [descriptor-limit-stops-member](bug-descriptor-limit-stops-member.md): Idle connections used up a member's file descriptors
 - [doctor-dir-stale-membership](bug-doctor-dir-stale-membership.md): `doctor --dir` checked a member against the genesis membership
 - [eviction-accepts-invalid-qc](bug-eviction-accepts-invalid-qc.md): Eviction accepted an archived copy whose QCs were invalid
 - [eviction-accepts-wrong-index](bug-eviction-accepts-wrong-index.md): Eviction accepted an archived copy whose index was wrong
+- [evidence-after-rotation](bug-evidence-after-rotation.md): A key rotation kept a valid proof out of the log
+- [evidence-request-denied-by-own-copy](bug-evidence-request-denied-by-own-copy.md): The first submission of evidence was sometimes denied as a repeat
 - [exec-drops-parameter](bug-exec-drops-parameter.md): `exec` ran its command without an approved parameter that contained NUL
 - [exec-interrupt-kills-cleanup](bug-exec-interrupt-kills-cleanup.md): One Ctrl-C sent the command of `exec` both SIGINT and SIGTERM
 - [exec-signal-exit-code](bug-exec-signal-exit-code.md): `exec` reported a killed command as one that never ran
 - [exec-unstartable-script](bug-exec-unstartable-script.md): `exec` and `proxy` redeemed approvals for a command or service that could not start
 - [expect-file-forms](bug-expect-file-forms.md): `--expect-file` gave the command no copy for a key such as `image-sha256`
 - [export-resume-omits-entries](bug-export-resume-omits-entries.md): Searches and exports omitted refused reviews and cancellations
+- [fast-clock-counts-as-ready](bug-fast-clock-counts-as-ready.md): A member whose clock is 3 to 5 s ahead is ready but cannot vote
 - [fast-clock-two-approvals](bug-fast-clock-two-approvals.md): One `Submit` signed two requests when the local clock was over 5 minutes ahead
 - [faulty-member-delays-every-read](bug-faulty-member-delays-every-read.md): One slow or frozen member delayed every read of an audit
 - [faulty-member-exhausts-memory](bug-faulty-member-exhausts-memory.md): A response of 3 MB made an auditor allocate 7 GiB
@@ -135,6 +149,7 @@ before the work.
 - [fleet-revoke-says-revoked](bug-fleet-revoke-says-revoked.md): `revoke` of a fleet that had run said that it was revoked
 - [fleet-third-review-refused](bug-fleet-third-review-refused.md): A pending fleet could not get its third review
 - [fleet-unreadable-by-partial-revoker](bug-fleet-unreadable-by-partial-revoker.md): A manager could not fetch a fleet of which they could revoke only a part
+- [flooding-members-double-the-p99](bug-flooding-members-double-the-p99.md): Ten flooding members more than double the p99
 - [forbidden-reviewer-reads](bug-forbidden-reviewer-reads.md): A principal whom a forbid excluded from a review could read the request and its approval
 - [forged-membership-is-stored](bug-forged-membership-is-stored.md): `council update` stores the first transition that f + 1 addresses report
 - [fsync-stall-panics](bug-fsync-stall-panics.md): A member panicked when its disk returned after a long stall
@@ -144,6 +159,7 @@ before the work.
 - [halted-log-lacks-certified-entry](bug-halted-log-lacks-certified-entry.md): No command showed the last certified entries of a halted council
 - [import-normalizes-names](bug-import-normalizes-names.md): An import changed the bytes of a resource's name
 - [import-replaces-leader](bug-import-replaces-leader.md): An import of the documented size replaced correct leaders
+- [import-retry-conflicts](bug-import-retry-conflicts.md): The retry of an accepted import conflicts once a row that it left out has changed
 - [import-revoked-row](bug-import-revoked-row.md): The unchanged row of a revoked principal got a whole import denied
 - [import-skips-rows-above-header](bug-import-skips-rows-above-header.md): An import dropped the rows above its header
 - [import-timeout-names-upload](bug-import-timeout-names-upload.md): The timeout of a large proposal named the ID of an uploaded part
@@ -153,12 +169,17 @@ before the work.
 - [large-dry-run-accepts-denied-change](bug-large-dry-run-accepts-denied-change.md): The dry run of a change set over 30 KiB exited 0 without being evaluated
 - [large-state-file](bug-large-state-file.md): A huge file in place of a state file crashed the commands
 - [lease-blocking-reason](bug-lease-blocking-reason.md): Leases blocked the redemption of a freeze, and `get` missed them for a fleet
+- [light-clients-amplify-start-of-overload](bug-light-clients-amplify-start-of-overload.md): Light clients send four submissions a request at the start of an overload
+- [load-replaces-leader-short-of-cpu](bug-load-replaces-leader-short-of-cpu.md): Load replaces a correct leader that is short of CPU
+- [log-time-runbook-halts-council](bug-log-time-runbook-halts-council.md): Restarting members in turn after correcting their clocks halted the council
 - [long-wal-replay-livelock](bug-long-wal-replay-livelock.md): A council halted for good if the replay of its WALs took over a second
+- [lost-archive-counts-as-whole-log](bug-lost-archive-counts-as-whole-log.md): A member whose bucket was gone counted as a whole log
 - [lost-disk-forgets-membership](bug-lost-disk-forgets-membership.md): A member that loses `data/` falls back to the membership of its set-up
 - [lost-object-not-uploaded-again](bug-lost-object-not-uploaded-again.md): An object that a read found missing was not uploaded again
 - [lost-segment-blocks-backfill](bug-lost-segment-blocks-backfill.md): One segment that no peer had blocked the backfill of all older ones
 - [many-transitions-stall-exec](bug-many-transitions-stall-exec.md): After many membership changes, `exec` times out and wastes its approval
 - [member-inspect-hides-losses](bug-member-inspect-hides-losses.md): `member inspect` hid a damaged WAL and gaps, and refused a survivor without keys
+- [members-recover-slowly-from-floods](bug-members-recover-slowly-from-floods.md): On slow hosts, members need over 3 s to recover from a flood
 - [message-element-amplification](bug-message-element-amplification.md): Messages of empty elements exhausted members and clients
 - [mirror-blames-honest-member](bug-mirror-blames-honest-member.md): A faulty member stopped a mirror, and an honest one was named
 - [mirror-deletes-verified-entries](bug-mirror-deletes-verified-entries.md): A forged continuation made a mirror delete verified entries
@@ -179,7 +200,9 @@ before the work.
 - [old-pending-entries-stall-listing](bug-old-pending-entries-stall-listing.md): One faulty member made `pending` time out
 - [out-world-readable](bug-out-world-readable.md): `--out` made a certificate readable by all users, and could leave a linked file half written
 - [oversized-attribute-hidden-in-diff](bug-oversized-attribute-hidden-in-diff.md): An attribute of over 32 KiB was shown as `{}`, and then broke the listings
+- [own-key-rotation-wait-fails](bug-own-key-rotation-wait-fails.md): `rotate-key --wait` of one's own key exited 4 although it was accepted
 - [pam-recipe](bug-pam-recipe.md): The PAM recipe refused logins without recording why
+- [parquet-fleet-amplification](bug-parquet-fleet-amplification.md): One denied request added 9 MB to every Parquet export
 - [partitioned-members-hide-evidence](bug-partitioned-members-hide-evidence.md): Members that were cut off reported no conviction, and old roles
 - [pause-collapses-throughput](bug-pause-collapses-throughput.md): One pause during a verification left the council under 200 requests/s
 - [policy-at-decision-time](bug-policy-at-decision-time.md): The guide's recipe showed the wrong policy for a request in the block of a policy change
@@ -193,6 +216,8 @@ before the work.
 - [proxy-upstream-redirect](bug-proxy-upstream-redirect.md): The proxy relayed a `Location` with the service's private address
 - [proxy-upstream-status](bug-proxy-upstream-status.md): A service's 404 or 429 looked like the proxy's own, which leave the approval unused
 - [reads-stay-at-frozen-member](bug-reads-stay-at-frozen-member.md): A burst of reads stayed at frozen members, so the proxy used up approvals and forwarded nothing
+- [recheck-denies-blocked-request](bug-recheck-denies-blocked-request.md): A governance change denied a fully reviewed request that a lease or a quota blocked
+- [reconnections-exceed-unsigned-budget](bug-reconnections-exceed-unsigned-budget.md): Unauthenticated reconnections can take 1.6 cores of a member
 - [refused-request-is-approved](bug-refused-request-is-approved.md): Honest members approved a request that the client had reported as refused
 - [rejoin-beside-slow-disk-stalls](bug-rejoin-beside-slow-disk-stalls.md): A member that returned with an empty disk stalled a council that needed a slow voter
 - [removed-leader-panics-client](bug-removed-leader-panics-client.md): Removing the leader could crash a program that uses the client
@@ -200,8 +225,11 @@ before the work.
 - [removed-role-denies](bug-removed-role-denies.md): A role that the policy no longer named could deny a request
 - [replace-same-address-halts](bug-replace-same-address-halts.md): `put-members` counted a new machine as a voter if it reused an address
 - [replacement-loses-history](bug-replacement-loses-history.md): Replacing members in turn lost the log's history while every check passed
+- [replay-slow-link](bug-replay-slow-link.md): Parallel chunks made a replay fail on a slow link
 - [report-index-range](bug-report-index-range.md): `report --from` omitted earlier requests that the range acts on
+- [report-memory](bug-report-memory.md): `audit report` holds every unused approval in memory
 - [report-trusts-forged-times](bug-report-trusts-forged-times.md): Forged block times ended a report early
+- [restored-disk-convicts-honest-member](bug-restored-disk-convicts-honest-member.md): A leader that was restored from a recent backup proposed twice and was convicted
 - [retired-keys-redeem-twice](bug-retired-keys-redeem-twice.md): One member with retired keys decides for a client that has an old council.json
 - [retry-reports-stale-pending](bug-retry-reports-stale-pending.md): A retry reported a decided request as pending
 - [review-membership-halts](bug-review-membership-halts.md): A disk failure between a membership proposal and its review halted the council for good
@@ -220,20 +248,28 @@ before the work.
 - [second-rejoin](bug-second-rejoin.md): An observer sometimes rejoined twice
 - [slow-leader-clock-blocks-reads](bug-slow-leader-clock-blocks-reads.md): A leader whose clock was almost 3 s slow blocked every uncertified read
 - [slow-recovery-from-overload](bug-slow-recovery-from-overload.md): Latency was not normal 3 s after an overload
+- [small-clock-steps-move-log-time](bug-small-clock-steps-move-log-time.md): Repeated small steps of the wall clocks moved the log's time without a bound
 - [snapshot-start-abandoned](bug-snapshot-start-abandoned.md): A member that got no snapshot once never asked again
+- [stale-member-confirms-retired-keys](bug-stale-member-confirms-retired-keys.md): f faulty members and one stale member confirm a retired membership
 - [stalled-disk-reported-voting](bug-stalled-disk-reported-voting.md): Health checks counted members that could not vote, and called a halted council ready
 - [status-false-lost-quorum](bug-status-false-lost-quorum.md): `status` showed every member as unreachable beside one silent member and an old `council.json`
 - [successor-accepts-retired-key](bug-successor-accepts-retired-key.md): `council successor` admits a key of its predecessor
 - [successor-genesis-too-large](bug-successor-genesis-too-large.md): A council with a genesis above 28 MiB was assembled, and could not start
 - [successor-ignores-damaged-wal](bug-successor-ignores-damaged-wal.md): `council successor` ignored a damaged WAL, and undid a certified suspension
+- [successor-needs-snapshot](bug-successor-needs-snapshot.md): A successor cannot be built from a long log with a damaged snapshot
 - [suspended-key-starves-active-key](bug-suspended-key-starves-active-key.md): A suspended key used up its owner's share, and other signers' denials
+- [tile-export-does-not-repair](bug-tile-export-does-not-repair.md): A tile export does not repair a bundle and its tile that changed together
 - [transient-read-error-truncates-log](bug-transient-read-error-truncates-log.md): Start-up discarded the intact frames after damage or a read error in the active segment
 - [unconfirmed-pin-wastes-approval](bug-unconfirmed-pin-wastes-approval.md): A device that could not confirm its membership still redeemed approvals
 - [unorderable-fleet-view-changes](bug-unorderable-fleet-view-changes.md): One fleet request replaced correct leaders for five minutes
 - [unreadable-file-crash-loop](bug-unreadable-file-crash-loop.md): An unreadable sector made a member exit at every start
+- [unreviewed-fleet-blocked-after-upgrade](bug-unreviewed-fleet-blocked-after-upgrade.md): An unrelated suspension can block an unreviewed fleet of rules version 3
 - [unused-list-not-accepted](bug-unused-list-not-accepted.md): `--resources-file` refused the output of `get --unused`
 - [upgrade-check-misses-costly-policy](bug-upgrade-check-misses-costly-policy.md): `policy check` passed a policy under which every request was too costly
+- [upgrade-makes-pin-stale](bug-upgrade-makes-pin-stale.md): After an upgrade, `stale pin` gave a wrong reason, and the runbook lacked the remedy
 - [usage-error-without-json](bug-usage-error-without-json.md): A usage error printed no JSON if the bad flag came before `--json`
+- [verifiers-disagree](bug-verifiers-disagree.md): The two verifiers disagree on unusual forms of `council.json`
+- [votes-minutes-apart-not-logged](bug-votes-minutes-apart-not-logged.md): Two conflicting votes more than two minutes apart left no proof
 - [wait-expired-token](bug-wait-expired-token.md): A read failed as "expired" after its machine had slept
 - [wait-misses-decision](bug-wait-misses-decision.md): `Wait` asked only a hung member for 5 s of every 30
 - [wait-refused-after-logging](bug-wait-refused-after-logging.md): `--wait` reported the refusal of a read as that of the logged request
