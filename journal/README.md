@@ -118,6 +118,7 @@ before the work.
 - [client-stays-at-lagging-site](bug-client-stays-at-lagging-site.md): A gateway tried each member of a site that forwarded late
 - [clock-step-blocks-reviews](bug-clock-step-blocks-reviews.md): A step of the members' wall clocks blocked every uncertified read
 - [closed-api-blocks-missed-rotation](bug-closed-api-blocks-missed-rotation.md): A member that missed a rotation cannot follow it without its peers' API ports
+- [console-faults](bug-console-faults.md): The console misstates statuses, and has its secret in the address
 - [copy-renews-stale-pin](bug-copy-renews-stale-pin.md): The age of a pin is its file's modification time
 - [corrected-clock-halts-quorum](bug-corrected-clock-halts-quorum.md): A clock that was wrong at a member's start halted a bare quorum after its correction
 - [council-update-rollback](bug-council-update-rollback.md): A slow `council update` replaces a later membership with a retired one
@@ -134,8 +135,10 @@ before the work.
 - [evidence-after-rotation](bug-evidence-after-rotation.md): A key rotation kept a valid proof out of the log
 - [evidence-request-denied-by-own-copy](bug-evidence-request-denied-by-own-copy.md): The first submission of evidence was sometimes denied as a repeat
 - [exec-drops-parameter](bug-exec-drops-parameter.md): `exec` ran its command without an approved parameter that contained NUL
+- [exec-group-signal-twice](bug-exec-group-signal-twice.md): A signal to the process group reaches the command of `exec` twice
 - [exec-interrupt-kills-cleanup](bug-exec-interrupt-kills-cleanup.md): One Ctrl-C sent the command of `exec` both SIGINT and SIGTERM
 - [exec-signal-exit-code](bug-exec-signal-exit-code.md): `exec` reported a killed command as one that never ran
+- [exec-unstartable-forms](bug-exec-unstartable-forms.md): `exec` still uses an approval for some commands that cannot start
 - [exec-unstartable-script](bug-exec-unstartable-script.md): `exec` and `proxy` redeemed approvals for a command or service that could not start
 - [expect-file-forms](bug-expect-file-forms.md): `--expect-file` gave the command no copy for a key such as `image-sha256`
 - [export-resume-omits-entries](bug-export-resume-omits-entries.md): Searches and exports omitted refused reviews and cancellations
@@ -210,9 +213,12 @@ before the work.
 - [proof-lost-in-restart](bug-proof-lost-in-restart.md): A restart lost a proof of equivocation that was not yet logged
 - [proxy-403-for-used-approval](bug-proxy-403-for-used-approval.md): The proxy called a used approval unused once it had expired
 - [proxy-403-uses-fleet](bug-proxy-403-uses-fleet.md): The proxy answered 403 for a valid fleet approval, and redeemed it
+- [proxy-early-response-loses-tail](bug-proxy-early-response-loses-tail.md): `proxy` reports success while the end of an upload is unsent
 - [proxy-early-response-truncates-upload](bug-proxy-early-response-truncates-upload.md): The proxy cut an upload short when the service answered before reading it
+- [proxy-reconnect-wastes-approval](bug-proxy-reconnect-wastes-approval.md): `proxy` can use an approval and then fail to reconnect
 - [proxy-restart-truncates-upload](bug-proxy-restart-truncates-upload.md): SIGTERM ended the proxy in the middle of a redeemed call
 - [proxy-stalled-upstream](bug-proxy-stalled-upstream.md): The proxy waited forever for a silent service
+- [proxy-timeout-while-reading](bug-proxy-timeout-while-reading.md): `proxy` answers 504 while a slow service still reads
 - [proxy-upstream-redirect](bug-proxy-upstream-redirect.md): The proxy relayed a `Location` with the service's private address
 - [proxy-upstream-status](bug-proxy-upstream-status.md): A service's 404 or 429 looked like the proxy's own, which leave the approval unused
 - [reads-stay-at-frozen-member](bug-reads-stay-at-frozen-member.md): A burst of reads stayed at frozen members, so the proxy used up approvals and forwarded nothing
