@@ -144,6 +144,11 @@ func (r *recorder) callClient(ctx context.Context, o operation, call func(contex
 		r.addOperation(&o, result.Certificate)
 		return result
 	}
+	// While a faulty member may hold a copy, the client ends a refused call early with an unknown
+	// outcome. It is checked as a refusal, so it must be justified and the log must lack the request.
+	if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok && ctx.Err() == nil && unknown.Hint != nil {
+		err = unknown.Hint
+	}
 	if errors.Is(err, client.ErrConflict) {
 		o.Answer = answerConflict
 	} else if refusal, ok := errors.AsType[*client.RefusalError](err); ok {
