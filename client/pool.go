@@ -125,7 +125,8 @@ func (c *Client) recordConnection(ctx context.Context, site string, roundTrip ti
 	warmAt := p.startedAt.Add(minHedgeDelay)
 	c.announceStream()
 	c.mutex.Unlock()
-	if isFirst {
+	// Under testing/synctest, concurrent receives from expired timers can crash the race detector.
+	if isFirst || !time.Now().Before(warmAt) {
 		return
 	}
 	select {
