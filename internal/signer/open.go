@@ -53,7 +53,7 @@ func replaceLog(fileSystem disk.FS, dataPath string, storedHeight uint64, option
 // Open restores the signer of a data directory. storedHeight is the highest
 // block that is durable in the log store. A missing or damaged WAL is durably
 // replaced by one with the given options, which makes the member an observer.
-// An unreadable WAL does that too, but is replaced only after Rejoin.
+// An unreadable WAL, or one of another member, does that too, but is replaced only after Rejoin.
 func Open(fileSystem disk.FS, dataPath string, keyring *Keyring, storedHeight uint64, options wal.Options) (*Signer, *Stored, error) {
 	directory := filepath.Join(dataPath, WALDirectory)
 	log, records, err := wal.Open(fileSystem, directory, storedHeight)
@@ -73,10 +73,29 @@ func Open(fileSystem disk.FS, dataPath string, keyring *Keyring, storedHeight ui
 		// The checksums held, so another release wrote it. Replacing it would lose votes.
 		return nil, nil, errors.Join(fmt.Errorf("WAL in %s: %w", directory, err), log.Close())
 	}
+	if err := checkOwner(&state, stored, keyring); err != nil {
+		foreign := &unreadableLog{fileSystem: fileSystem, dataPath: dataPath, options: options, isForeign: true}
+		return newVolatileObserver(keyring, foreign), &Stored{Loss: err}, log.Close()
+	}
 	stored.Loss = loss
 	opened := &Signer{keyring: keyring, log: openLog{log}, current: state, commitQC: stored.CommitQC, peerWatermarks: stored.PeerWatermarks}
 	opened.setReleased(state)
 	return opened, stored, nil
+}
+
+// checkOwner returns an error if another member wrote the WAL. Its votes would cover this member's
+// forgotten ones in the rollback check. A WAL without a signature covers none in its epoch.
+func checkOwner(state *State, stored *Stored, keyring *Keyring) error {
+	statements := append([]*certificate.SignedStatement{state.Commit}, stored.Prepares...)
+	if state.ViewChange != nil {
+		statements = append(statements, &state.ViewChange.Statement)
+	}
+	for _, statement := range statements {
+		if statement != nil && statement.Signer != keyring.self {
+			return fmt.Errorf("the WAL holds the votes of member %d, not of member %d", statement.Signer, keyring.self)
+		}
+	}
+	return nil
 }
 
 // Close closes the WAL. No batch may be in flight.

@@ -25,6 +25,8 @@ type unreadableLog struct {
 	fileSystem disk.FS
 	dataPath   string
 	options    wal.Options
+	// isForeign means that the files are readable, but another member's. Swapped disks can be swapped back.
+	isForeign bool
 	// replacement is nil until the rejoin.
 	replacement *wal.Log
 	// pending holds the batches before the rejoin with blocks that are not yet durable in the log store.
@@ -41,6 +43,9 @@ func (l *unreadableLog) writeBatch(state *State, batch wal.Batch) (err error) {
 	l.pending = slices.DeleteFunc(l.pending, func(earlier wal.Batch) bool { return earlier.MaxHeight <= batch.StoredHeight })
 	if state.Epoch == 0 { // only Rejoin raises it
 		l.pending = append(l.pending, batch)
+		if l.isForeign {
+			return nil
+		}
 		directory := filepath.Join(l.dataPath, WALDirectory)
 		if _, err := wal.Read(l.fileSystem, directory, batch.StoredHeight); err == nil {
 			return fmt.Errorf("%s: %w", directory, disk.ErrReadableAgain)
