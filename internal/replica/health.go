@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/bulwark-council/bulwark/internal/consensus/clock"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -29,12 +30,16 @@ type healthSignals struct {
 	// writingSince dates the WAL batch in flight, or is 0.
 	writingSince time.Duration
 	blockAge     time.Duration
+	// hasPreparedTip reports a prepare vote at the height of the last committed block, or above.
+	hasPreparedTip bool
 	// isIsolated reports that the unreachable members could be a quorum by themselves.
 	isIsolated       bool
 	hasViewCommitted bool
 
 	// TrackProgress sets the remaining fields.
 	storedHeight uint64
+	// ageAtCommit is blockAge at committedAt.
+	ageAtCommit time.Duration
 	// committedAt is the last growth of the log, and storedAt the last time at which its durable part grew or was complete.
 	committedAt, storedAt time.Duration
 	// otherViewSince dates the first commit that the current view did not produce, or is 0.
@@ -48,8 +53,9 @@ func (s *Status) TrackProgress(previous *Status, storedHeight uint64) {
 	if storedHeight != before.storedHeight || storedHeight >= previous.Height {
 		signals.storedAt = signals.reportedAt
 	}
-	signals.committedAt, signals.otherViewSince = before.committedAt, before.otherViewSince
+	signals.committedAt, signals.otherViewSince, signals.ageAtCommit = before.committedAt, before.otherViewSince, before.ageAtCommit
 	if s.Height != previous.Height {
+		signals.ageAtCommit = signals.blockAge
 		signals.committedAt, signals.otherViewSince = signals.reportedAt, cmp.Or(before.otherViewSince, signals.reportedAt)
 	}
 	if signals.hasViewCommitted || s.Epoch != previous.Epoch || s.View != previous.View || s.State != StateVoting {
@@ -80,8 +86,8 @@ func (s *Status) AssessHealth(now time.Duration) Health {
 		return Health{StateVoting, "no block is committed yet"}
 	case now-signals.committedAt > HealthTimeout:
 		return Health{StateVoting, "no block was committed in the last " + timeout}
-	case signals.blockAge > HealthTimeout:
-		return Health{StateVoting, "no block has a time within " + timeout + " of its clock"}
+	case signals.blockAge > HealthTimeout, signals.ageAtCommit > clock.MaxSkew && !signals.hasPreparedTip:
+		return Health{StateVoting, "no block has a time within " + clock.MaxSkew.String() + " of its clock"}
 	}
 	return Health{State: StateVoting}
 }

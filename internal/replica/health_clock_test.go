@@ -1,19 +1,31 @@
 package replica
 
 import (
-	"errors"
 	"testing"
 	"time"
-
-	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 func TestMemberWithAFastClockIsNotReady(t *testing.T) {
-	status := &Status{State: StateVoting, Height: 1, signals: healthSignals{reportedAt: time.Second, hasViewCommitted: true, blockAge: 3800 * time.Millisecond}}
-	status.TrackProgress(new(Status), 1)
-	var err error
-	if status.AssessHealth(time.Second).IsReady() {
-		err = errors.New("the member is ready with a clock offset of 3.8 s")
+	const ageAboveSkew = 3800 * time.Millisecond
+	for name, test := range map[string]struct {
+		ageAtCommit             time.Duration
+		hasPreparedTip, isReady bool
+	}{
+		"fast clock":           {ageAboveSkew, false, false},
+		"slow commit":          {ageAboveSkew, true, true},
+		"pause after a commit": {time.Second, false, true},
+	} {
+		committed := Status{State: StateVoting, Height: 1, signals: healthSignals{
+			reportedAt: time.Second, hasViewCommitted: true, blockAge: test.ageAtCommit, hasPreparedTip: test.hasPreparedTip,
+		}}
+		later := committed
+		later.signals.blockAge = ageAboveSkew
+		committed.TrackProgress(new(Status), 1)
+		later.TrackProgress(&committed, 1)
+		for _, status := range []Status{committed, later} {
+			if health := status.AssessHealth(time.Second); health.IsReady() != test.isReady {
+				t.Errorf("%s: health is %+v, expected IsReady = %t", name, health, test.isReady)
+			}
+		}
 	}
-	require.ExpectFailure(t, "the member is ready", err)
 }

@@ -79,6 +79,7 @@ func (r *Replica) Status() Status {
 		signals: healthSignals{
 			reportedAt: r.now, writingSince: r.peers.GetWriteStart(), blockAge: r.getCouncilTime().Sub(tip.Time),
 			isIsolated: len(membership.Members())-1-len(reachable) >= membership.QuorumSize(), hasViewCommitted: r.core.HasViewCommitted(),
+			hasPreparedTip: r.core.HasPreparedHeight(tip.Height),
 		},
 	}
 	for _, member := range membership.Members() {
@@ -103,7 +104,8 @@ func (r *Replica) explainState(reachable []*peers.Peer) string {
 	reachableCount, votingCount, observerCount := len(reachable)+1, stateCounts[StateVoting], stateCounts[StateObserver]
 	switch {
 	case len(membership.Members())-observerCount < membership.QuorumSize():
-		return fmt.Sprintf("council is halted: %d of %d members are observers, so no quorum of %d can readmit them; start a successor council",
+		return fmt.Sprintf("council is halted: %d of %d members are observers, so no quorum of %d can readmit them; "+
+			"put back their own data directories and keys, or start a successor council if those are lost",
 			observerCount, len(membership.Members()), membership.QuorumSize())
 	case r.diskBacklog.hasSuspendedCore:
 		return "waiting for its disk to finish an fsync"
