@@ -52,6 +52,9 @@ func RotateKeys(path string) (certificate.Member, error) {
 	if err := memberdir.CheckKeysOwner(path, getUserID()); err != nil {
 		return member, err
 	}
+	if _, err := memberdir.LoadKeyGenerations(path); err != nil {
+		return member, fmt.Errorf("a rotation needs the present keys: %w", err)
+	}
 	return generateMemberKeys(path, member)
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/keys"
 )
 
 // KeyGeneration is the pair of keys in the files that end in Number.
@@ -39,21 +40,32 @@ func FindGeneration(generations []KeyGeneration, membership *certificate.Members
 	return KeyGeneration{}, false
 }
 
-// RestoreFiles writes those files of the generation that are missing from the
-// member directory at path, and returns their names.
+// RestoreFiles writes those files of the generation that are missing from the member directory
+// at path, and returns their names. If other keys have taken Number, it uses the next free one.
 func (g KeyGeneration) RestoreFiles(path string) (restored []string, err error) {
 	keysPath, suffix := filepath.Join(path, KeysDirectory), strconv.Itoa(g.Number)
-	for _, file := range []struct {
-		name string
-		key  ed25519.PrivateKey
-	}{{transportPrefix + suffix, g.TransportKey}, {signingPrefix + suffix, g.SigningKey}} {
-		if _, err := os.Lstat(filepath.Join(keysPath, file.name)); !errors.Is(err, os.ErrNotExist) {
-			continue
+	names, privateKeys := []string{transportPrefix + suffix, signingPrefix + suffix}, []ed25519.PrivateKey{g.TransportKey, g.SigningKey}
+	var missingIndexes []int
+	for index, name := range names {
+		if _, err := os.Lstat(filepath.Join(keysPath, name)); errors.Is(err, os.ErrNotExist) {
+			missingIndexes = append(missingIndexes, index)
+		} else if stored, err := keys.ReadEd25519(filepath.Join(keysPath, name)); err == nil && !stored.Equal(privateKeys[index]) {
+			g.Number++
+			return g.RestoreFiles(path)
 		}
-		if err := writeKey(keysPath, file.name, file.key); err != nil {
-			return restored, fmt.Errorf("restore the deleted key %s: %w", file.name, err)
+	}
+	for _, index := range missingIndexes {
+		// A member directory that is gone as a whole is not created again.
+		if _, err = os.Stat(path); err == nil {
+			err = disk.CreateDirectory(disk.OS{}, keysPath)
 		}
-		restored = append(restored, file.name)
+		if err == nil {
+			err = writeKey(keysPath, names[index], privateKeys[index])
+		}
+		if err != nil {
+			return restored, fmt.Errorf("restore the deleted key %s: %w", names[index], err)
+		}
+		restored = append(restored, names[index])
 	}
 	return restored, nil
 }
