@@ -1,13 +1,15 @@
-# A member whose bucket was gone counted as a whole log
+# A member whose archive was gone counted as a whole log
 
 **Found by** a model that tested the runbooks.
 
 **Symptom.** `doctor` passed, and "Lost disk" on the one member without a retention deleted the last copy of a million entries.
 
-**Cause.** A pass made no request once every segment was archived, and a failed listing reported no damage.
+**Cause.** An evicted segment counted as present until a request proved its object missing. A member without `archive.json` made no request, and a failed one proved nothing.
 
-**Fix.** Each pass looks for the oldest evicted object. A missing bucket makes every evicted segment a gap, which peers repair.
+**Fix.** Each pass looks for the oldest evicted object, and a missing bucket makes every evicted segment a gap, which peers repair. That left the other two cases open.
+Now evicted entries count as missing unless the last read of one byte of that object succeeded. They use the existing field of the status, so earlier commands see them too.
+An outage starts no backfill, since the disk is sized for the retention. `member inspect` reports evicted entries.
 
-**Open.** A member whose `archive.json` was removed, or whose archive is unreachable, still counts as whole. **Cost.** One listing every 20 s.
+**Cost.** Two listings and one read every 20 s. During an outage of the archive, a replacement needs f + 1 members without a retention, or `--force`.
 
-**Test.** `TestDeletedBucketMakesEveryEvictedSegmentAGap`.
+**Tests.** `TestDeletedBucketMakesEveryEvictedSegmentAGap` and `TestEvictedEntriesCountOnlyWhileTheArchiveServesThem`.

@@ -143,7 +143,7 @@ func (s service) GetStatus(ctx context.Context, _ *bulwarkv1.GetStatusRequest) (
 	directory := s.config.Machine.Directory()
 	response.RulesVersion, response.ProgramVersion = uint32(directory.Rules()), s.config.ProgramVersion
 	response.LeaderOrder, response.RoundTripsUs = directory.LeaderOrder(), map[uint32]uint32{}
-	response.MissingEntryCount, response.DamagedSegmentCount = s.config.Store.CountMissingEntries(), uint32(s.config.Store.CountDamagedSegments())
+	response.MissingEntryCount, response.DamagedSegmentCount = s.config.Store.CountUnavailableEntries(), uint32(s.config.Store.CountDamagedSegments())
 	for _, key := range s.config.Backend.ListPublicKeys() {
 		response.PublicKeys = append(response.PublicKeys, key[:])
 	}

@@ -42,7 +42,7 @@ func (m *member) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
 	} else {
 		http.Error(writer, health.State.String()+": "+health.Reason, http.StatusServiceUnavailable)
 	}
-	if gaps := describe.FormatLogGaps(m.ledger.Store.CountMissingEntries(), m.ledger.Store.CountDamagedSegments()); gaps != "" {
+	if gaps := describe.FormatLogGaps(m.ledger.Store.CountUnavailableEntries(), m.ledger.Store.CountDamagedSegments()); gaps != "" {
 		_, _ = fmt.Fprintln(writer, gaps)
 	}
 }

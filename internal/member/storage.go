@@ -55,6 +55,9 @@ func (m *member) startArchiver(factory promauto.Factory) error {
 	}()
 	config, err := archive.LoadConfig(m.directory.Path)
 	if errors.Is(err, fs.ErrNotExist) {
+		if count := m.ledger.Store.CountUnreachableEntries(); count > 0 {
+			m.logger.Error("evicted entries cannot be read; restore archive.json, or stop the member and delete data/log/segments/*.index to backfill them", "entry_count", count)
+		}
 		return nil
 	}
 	if err != nil {
@@ -66,10 +69,20 @@ func (m *member) startArchiver(factory promauto.Factory) error {
 	}
 	archiver := archive.NewArchiver(bucket, m.ledger.Store, config, m.ledger.VerifyLinkedQC, newThrottle(archiveBytesPerSecond), m.logger)
 	countUnarchived, m.archiver = archiver.CountUnarchived, archiver
+	m.group.Go(func() error { m.monitorArchive(); return nil })
 	m.runStorageTask("archive", factory, func() error {
 		return errors.Join(archiver.Synchronize(m.ctx), archiver.Scrub(m.ctx, time.Now()))
 	})
 	return nil
+}
+
+// monitorArchive checks from the start whether the archive serves the evicted segments.
+func (m *member) monitorArchive() {
+	for ; m.ctx.Err() == nil; m.sleep(storageTaskInterval) {
+		if err := m.archiver.CheckReachability(m.ctx); err != nil && m.ctx.Err() == nil {
+			m.logger.Error("the archive serves no evicted entries, so this log does not count as whole", "error", err)
+		}
+	}
 }
 
 // canRepair keeps a backfill within the disk space that the retention needs.
@@ -145,6 +158,8 @@ func (m *member) registerStorageMetrics(factory promauto.Factory) {
 		func() float64 { return readFreeBytes() / store.EstimateGrowth() / (24 * time.Hour).Seconds() })
 	addGauge("bulwark_log_sealed_segments", "Sealed segments, including evicted ones.", func() float64 { return float64(len(store.ListSealed())) })
 	addGauge("bulwark_log_damaged_segments", "Segments that failed verification and await repair.", func() float64 { return countGaps(true) })
-	addGauge("bulwark_log_missing_entries", "Entries that await backfill.", func() float64 { return float64(store.CountMissingEntries()) })
-	addGauge("bulwark_log_missing_ranges", "Ranges of the log that await backfill.", func() float64 { return countGaps(false) })
+	addGauge("bulwark_log_missing_entries", "Entries that await backfill, or are evicted to an unreachable archive.",
+		func() float64 { return float64(store.CountUnavailableEntries()) })
+	addGauge("bulwark_log_missing_ranges", "Ranges of the log that await backfill, plus 1 if evicted entries are unreachable.",
+		func() float64 { return countGaps(false) + float64(min(store.CountUnreachableEntries(), 1)) })
 }

@@ -53,6 +53,8 @@ func NewArchiver(archive *Archive, store *logstore.Store, config Config, verifyQ
 		store.ReportDamagedCopy(segment, segment.Start.BlockCount, cause)
 	}
 	store.SetArchive(&reporting, verifyQC)
+	_, hasEvicted := findOldestEvicted(store)
+	store.SetArchiveReachable(!hasEvicted) // until CheckReachability has run
 	return &Archiver{
 		archive: archive, store: store, config: config, throttle: throttle, verifyQC: verifyQC, logger: logger,
 		archived: make(map[uint64]bool), damaged: make(map[uint64]bool), failureCounts: make(map[uint64]int),

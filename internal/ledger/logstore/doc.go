@@ -10,6 +10,7 @@
 //	segments/*.segment  sealed segments: frames, then an index; immutable
 //	segments/*.index    the index alone, of a segment evicted to an archive
 //	seals/EPOCH         the certified header that sealed an epoch
+//	known-damage        the segments that await repair; a hint, absent if there is none
 //
 // The name of a segment file gives its range, so the directory listing is the
 // only catalog, and a rename is the only commit point.

@@ -83,6 +83,7 @@ func (s *Store) open(genesisEntries [][]byte, verifyQC VerifyQCFunc) (err error)
 	initial.active = s.writer.index
 	builder.publish(initial)
 	s.view.Store(initial)
+	s.loadDamage()
 	if initial.active.hasHole {
 		s.recordDamage(initial.active.SegmentRange, damage{}, errIndexHole)
 	}

@@ -39,15 +39,28 @@ func (s *Store) RestoreBefore(ctx context.Context, successor *Frame, source Sour
 }
 
 func (s *Store) restoreGap(ctx context.Context, gap Gap, successor *Frame, source Source, verifyQC VerifyQCFunc) error {
+	isResumed := s.interrupted != nil && s.interrupted.gap.isSameAs(gap)
+	err := s.runRestoration(ctx, gap, successor, source, verifyQC)
+	if err != nil && isResumed && s.interrupted == nil {
+		// The discarded frames of an earlier source may have been the wrong ones.
+		return s.runRestoration(ctx, gap, successor, source, verifyQC)
+	}
+	return err
+}
+
+func (s *Store) runRestoration(ctx context.Context, gap Gap, successor *Frame, source Source, verifyQC VerifyQCFunc) error {
 	job, err := s.openRestoration(gap)
 	if err != nil {
 		return err
 	}
 	job.cursor, job.source, job.verifyQC, job.canResume = s.newCursor(ctx), source, verifyQC, false
 	job.successor = successor
-	if gap.IsDamaged {
+	switch err = job.fetchEvictedSuccessor(gap.LastHeight + 1); {
+	case err != nil:
+		job.canResume = true
+	case gap.IsDamaged:
 		err = job.repairSegment(gap.FirstHeight)
-	} else {
+	default:
 		err = job.backfillSegment(gap)
 	}
 	if job.close(); job.writer == nil {
@@ -99,6 +112,29 @@ type restoration struct {
 // recordSourceFailure keeps the frames so far for the next source, and returns err.
 func (r *restoration) recordSourceFailure(err error) error {
 	r.canResume = true
+	return err
+}
+
+// fetchEvictedSuccessor sets r.successor if an evicted segment starts at height. The local
+// index authenticates the source's frame, so the archive is needed only if the source lacks it.
+func (r *restoration) fetchEvictedSuccessor(height uint64) error {
+	block := newHeightTarget(height)
+	if next, _ := r.store.view.Load().findSealed(block); !next.IsEvicted || next.Start.BlockCount != height {
+		return nil
+	}
+	location, err := r.locateFrame(block)
+	if err != nil {
+		return err
+	}
+	data, sourceErr := fetchFrame(r.ctx, r.source, height)
+	if sourceErr == nil {
+		sourceErr = verifyExpectedFrame(data, location.frameRecord, r.verifyQC)
+	}
+	if sourceErr == nil {
+		r.successor, err = ParseFrame(data)
+	} else if r.successor, err = r.loadFrame(block); err != nil {
+		return fmt.Errorf("fetch the evicted frame at height %d: %w", height, errors.Join(sourceErr, err))
+	}
 	return err
 }
 

@@ -270,5 +270,10 @@ func TestBackfillBelowAnEvictedSegmentNeedsNoArchive(t *testing.T) {
 	store.SetArchive(peer, f.verifyQC)
 	require.NoError(t, store.Evict(t.Context(), store.ListSealed()[0].SegmentRange, f.newArchivedCopy(peer, peer)))
 	store = f.open(fileSystem)
-	require.ExpectFailure(t, "is evicted", store.Restore(t.Context(), store.Gaps()[0], peer, f.verifyQC))
+	if err := store.Restore(t.Context(), store.Gaps()[0], newForkedStore(f), f.verifyQC); err == nil {
+		t.Fatal("Restore accepted a fork that supplied its own next frame")
+	}
+	require.NoError(t, f.restoreAll(store, peer))
+	store.SetArchive(peer, f.verifyQC)
+	f.requirePrefix(store)
 }

@@ -44,6 +44,8 @@ type Store struct {
 
 	view    atomic.Pointer[view]
 	archive atomic.Pointer[archiveSource]
+	// isArchiveUnreachable is set by SetArchiveReachable.
+	isArchiveUnreachable atomic.Bool
 	// cache is keyed by the hash of a frame's last header.
 	cache *lru.Cache[Hash, *Frame]
 
@@ -53,11 +55,13 @@ type Store struct {
 	restoreMutex sync.Mutex
 	// interrupted is the last restoration, if its source failed. Its file is closed.
 	interrupted *restoration
-	// writeMutex guards the three fields below, and all changes to files.
+	// writeMutex guards the four fields below, and all changes to files.
 	writeMutex sync.Mutex
 	writer     *segmentWriter
 	// durableBlockCount is the number of blocks up to the tip in the tail file.
 	durableBlockCount uint64
+	// storedDamage is the value of damaged that the next Open would load.
+	storedDamage map[uint64]damage
 	// writeError is permanent: after a failed fsync the file's state is unknown.
 	writeError error
 	// renameMutex makes a change of a file's name and of the view atomic to readers.
@@ -143,14 +147,16 @@ func (s *Store) AppendAfterGap(firstFrame *Frame, blocks []*certificate.Block, q
 	})
 }
 
-// Sync makes the appended blocks durable and returns the durable height. After
+// Sync makes the appended blocks and the known damage durable, and returns the durable height. After
 // one failure, including a full disk, it always fails: reopen the store. It also
 // fails once reopening would recover the blocks of a tail that was unreadable.
 func (s *Store) Sync() (durableHeight uint64, err error) {
 	err = s.runWrite(func() error {
 		err := s.flushFrames()
-		durableHeight = s.durableBlockCount - 1
-		return err
+		if durableHeight = s.durableBlockCount - 1; err != nil {
+			return err
+		}
+		return s.storeDamage()
 	})
 	if err == nil {
 		err = s.checkUnreadableTails()
