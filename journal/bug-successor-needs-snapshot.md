@@ -1,7 +1,11 @@
-# A successor cannot be built from a long log with a damaged snapshot
+# A successor could not be built from a long log with a damaged snapshot
 
-Found by a model that tested the runbooks. Open: time ran out before a fix was attempted.
+**Found by** a model that tested the runbooks.
 
-**Cause.** The command replays at most SnapshotLag entries.
+**Symptom.** `council successor` refused a whole log of 4.3 million entries, for which `member inspect` reported no loss.
 
-**Test.** `test/cases/runbooks/successor_needs_snapshot.py`.
+**Cause.** The command replayed at most `SnapshotLag` entries, a limit meant for a member that has peers.
+
+**Fix.** It replays a log of any length. `member inspect` keeps the limit, and reports `state_missing`.
+
+**Test.** `TestSuccessorReplaysALongLogWithoutASnapshot`, and `test/cases/runbooks/successor_needs_snapshot.py`.

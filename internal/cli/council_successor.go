@@ -24,7 +24,7 @@ leases, quotas and freezes are not carried over. The successor has a new council
 ID: every client must be given the new council.json, and none follows by itself.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, descriptorPaths []string) error {
-			err := readStoppedMember(sourceDirectory, func(local *ledger.Ledger, report *tipReport) error {
+			err := readStoppedMember(sourceDirectory, true, func(local *ledger.Ledger, report *tipReport) error {
 				if !local.HasState() {
 					return fmt.Errorf("the state cannot be rebuilt from %s; use another member", sourceDirectory)
 				}

@@ -33,9 +33,13 @@ type tipReport struct {
 	WALError string `json:"wal_error,omitzero"`
 	// LogError says why the log's last blocks cannot be read.
 	LogError string `json:"log_error,omitzero"`
-	// The gaps in the log. Damage shows only in the segments that were read.
+	// The gaps in the log. Damage shows only in the segments that the member or this command has read.
 	MissingEntryCount   uint64 `json:"missing_entry_count,omitzero"`
 	DamagedSegmentCount int    `json:"damaged_segment_count,omitzero"`
+	// EvictedEntryCount entries are only in the member's archive.
+	EvictedEntryCount uint64 `json:"evicted_entry_count,omitzero"`
+	// IsStateMissing means that the snapshot and the recent log do not give the state.
+	IsStateMissing bool `json:"state_missing,omitzero"`
 	// WALEntries follow the end of the stored log. Those from CertifiedLogSize on are only locked.
 	WALEntries []audit.Record `json:"wal_entries,omitzero"`
 }
@@ -73,6 +77,12 @@ func (r *tipReport) printLosses(output io.Writer) {
 	if gaps := describe.FormatLogGaps(r.MissingEntryCount, r.DamagedSegmentCount); gaps != "" {
 		fmt.Fprintf(output, "This disk is not a complete audit log: %s.\n", gaps)
 	}
+	if r.EvictedEntryCount > 0 {
+		fmt.Fprintf(output, "This disk is not a complete audit log: %d entries are evicted. Keep its archive too.\n", r.EvictedEntryCount)
+	}
+	if r.IsStateMissing {
+		fmt.Fprintln(output, "This disk's snapshot and recent log do not give the state. Without a snapshot, `council successor` replays the whole log.")
+	}
 	if r.MissingHeight > 0 {
 		fmt.Fprintf(output, "This disk has a QC for height %d, but not every block up to it. Look for another member that has.\n", r.MissingHeight)
 	}
@@ -85,7 +95,7 @@ func newMemberInspectCommand() *cobra.Command {
 		Short: "Verify and show the last certified or locked header of a stopped member",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return readStoppedMember(directory, func(_ *ledger.Ledger, report *tipReport) error {
+			return readStoppedMember(directory, false, func(_ *ledger.Ledger, report *tipReport) error {
 				return printResult(command, report, report.print)
 			})
 		},

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -13,10 +14,14 @@ import (
 	"github.com/bulwark-council/bulwark/internal/signer"
 )
 
+// stoppedLedgerOptions is a variable so that tests need no log of millions of entries.
+var stoppedLedgerOptions ledger.Options
+
 // readStoppedMember locks the member directory at path, verifies its last
 // header, and calls read. If the ledger has its state, Machine is at that header.
 // The directory may be a last copy or evidence, so every repair stays in memory.
-func readStoppedMember(path string, read func(local *ledger.Ledger, report *tipReport) error) (err error) {
+// If needsState is set, a log of any length is replayed in place of an unusable snapshot.
+func readStoppedMember(path string, needsState bool, read func(local *ledger.Ledger, report *tipReport) error) (err error) {
 	directory, err := memberdir.LoadWithoutKeys(path)
 	if err != nil {
 		return err
@@ -29,7 +34,11 @@ func readStoppedMember(path string, read func(local *ledger.Ledger, report *tipR
 	}
 	overlay := disk.NewOverlay(disk.OS{})
 	defer func() { err = errors.Join(err, overlay.Close(), release()) }()
-	local, err := ledger.Open(overlay, directory.DataPath, directory.Council, directory.GenesisEntries, ledger.Options{})
+	options := stoppedLedgerOptions
+	if needsState {
+		options.SnapshotLag = math.MaxUint64
+	}
+	local, err := ledger.Open(overlay, directory.DataPath, directory.Council, directory.GenesisEntries, options)
 	if err != nil {
 		return err
 	}
@@ -93,6 +102,7 @@ func applyWAL(local *ledger.Ledger, held signer.Salvaged) (*tipReport, error) {
 		CouncilID: header.CouncilID, Hash: header.Hash(), Epoch: header.Epoch, View: view, Height: header.Height,
 		LogSize: header.LogSize, Time: header.Time.Time(), CertifiedHeight: tip.Height, CertifiedLogSize: tip.LogSize,
 		MissingEntryCount: local.Store.CountMissingEntries(), DamagedSegmentCount: local.Store.CountDamagedSegments(),
+		EvictedEntryCount: local.Store.CountUnreachableEntries(), IsStateMissing: !local.HasState(),
 	}
 	for _, qc := range slices.Concat(held.CommitQCs, held.Locks) {
 		if qc != nil && qc.Height > header.Height && qc.Rank().Compare(certificate.Rank{Epoch: header.Epoch, View: view, Height: header.Height}) > 0 {
