@@ -100,6 +100,7 @@ func (p *proxy) serveCall(writer http.ResponseWriter, call *proxyCall, resource 
 	ctx, cancel := detachContext(call.request.Context())
 	defer cancel()
 	exchange := &upstreamExchange{upstream: p.upstream, timeout: p.guard.UpstreamTimeout}
+	exchange.closeTimeout = max(exchange.timeout, exchange.timeout+disconnectTimeout) // the sum may overflow
 	defer exchange.closeConnection()
 	if err := exchange.openConnection(call.request.Context()); err != nil {
 		p.guard.Logger.Error("cannot connect to the upstream server", "error", err)

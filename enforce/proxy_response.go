@@ -48,7 +48,9 @@ func rewriteLocation(location string, upstream *url.URL) string {
 	target = upstream.ResolveReference(target)
 	path, hasPrefix := strings.CutPrefix(target.EscapedPath(), strings.TrimSuffix(upstream.EscapedPath(), "/"))
 	isUpstream := strings.EqualFold(target.Host, upstream.Host) || strings.EqualFold(getAddress(target), getAddress(upstream))
-	if path = cmp.Or(path, "/"); !isUpstream || !hasPrefix || path[0] != '/' {
+	// The proxy would send a redirect to HTTPS back over HTTP. A service behind a TLS terminator may name itself with http.
+	isUpgrade := target.Scheme != upstream.Scheme && target.Scheme != "http"
+	if path = cmp.Or(path, "/"); !isUpstream || isUpgrade || !hasPrefix || path[0] != '/' {
 		return location
 	}
 	if strings.HasPrefix(path, "//") {

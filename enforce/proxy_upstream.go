@@ -2,7 +2,6 @@ package enforce
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -13,17 +12,22 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
 const (
 	// maxConnectionIdleTime is below the time after which servers close a connection that has sent no request.
 	maxConnectionIdleTime = time.Second
+	reconnectInterval     = 100 * time.Millisecond
+	writeChunkSize        = 32 << 10
 	// sendBufferSize is small, so that the writes to a socket show the progress of its reader.
 	sendBufferSize        = 256 << 10
 	maxResponseHeaderSize = 10 << 20
-	// maxEarlyResponseSize bounds the part of a response that is buffered until the request has been written.
+	// maxEarlyResponseSize bounds the part of a response that is buffered until the request has been delivered.
 	maxEarlyResponseSize = 64 << 10
 )
 
@@ -33,18 +37,19 @@ var errUpstreamTimeout = errors.New("upstream timeout")
 // http.Transport would close the connection at the end of the response, even in the middle of the request's body.
 type upstreamExchange struct {
 	upstream *url.URL
-	// timeout bounds the time without progress until RoundTrip returns.
-	timeout time.Duration
+	// timeout bounds the time without progress until RoundTrip returns, and closeTimeout that until the connection is closed.
+	timeout, closeTimeout time.Duration
+	timer, closeTimer     *time.Timer
 
 	socket net.Conn
 	// conn is socket, or TLS on it.
 	conn        net.Conn
 	connectedAt time.Time
-	// written is closed once writeErr is set, and answered once response or responseErr is.
-	written, answered     chan struct{}
-	writeErr, responseErr error
-	response              *http.Response
-	group                 sync.WaitGroup
+	// written is closed once writeErr is set, delivered once deliveryErr is, and answered once response or responseErr is.
+	written, delivered, answered       chan struct{}
+	writeErr, deliveryErr, responseErr error
+	response                           *http.Response
+	group                              sync.WaitGroup
 }
 
 // getAddress returns the host and port of an http or https URL.
@@ -74,34 +79,46 @@ func (e *upstreamExchange) openConnection(ctx context.Context) (err error) {
 	return err
 }
 
+// reopenConnection retries for defaultRequestTimeout, because the approval is used and no request has been sent.
+// A server may refuse a connection until it has released the previous one.
+func (e *upstreamExchange) reopenConnection(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, defaultRequestTimeout)
+	defer cancel()
+	for {
+		e.closeConnection()
+		if err := e.openConnection(ctx); err == nil || wait.Sleep(ctx, reconnectInterval) != nil {
+			return err
+		}
+	}
+}
+
 // closeConnection returns when the request's body is no longer in use.
 func (e *upstreamExchange) closeConnection() {
 	if e.socket != nil {
 		e.conn.Close()
 	}
-	e.group.Wait()
+	if e.group.Wait(); e.closeTimer != nil {
+		e.closeTimer.Stop()
+	}
 }
 
 // RoundTrip leaves the call running after errUpstreamTimeout, for discardResponse.
 func (e *upstreamExchange) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx := request.Context()
 	if time.Since(e.connectedAt) > maxConnectionIdleTime {
-		e.closeConnection()
-		if err := e.openConnection(ctx); err != nil {
+		if err := e.reopenConnection(ctx); err != nil {
 			return nil, err
 		}
 	}
 	context.AfterFunc(ctx, func() { e.socket.Close() })
-	timer := time.NewTimer(e.timeout)
-	defer timer.Stop()
+	e.timer, e.closeTimer = time.NewTimer(e.timeout), time.AfterFunc(e.closeTimeout, func() { e.socket.Close() })
 	request = request.WithContext(ctx) // a shallow copy
-	if request.Close = true; request.Body != nil {
-		request.Body = progressReader{request.Body, func() { timer.Reset(e.timeout) }}
-	}
-	e.written, e.answered = make(chan struct{}), make(chan struct{})
+	request.Close = true
+	e.written, e.delivered, e.answered = make(chan struct{}), make(chan struct{}), make(chan struct{})
 	e.group.Go(func() {
 		defer close(e.written)
-		if err := request.Write(e.conn); err != nil {
+		writer := bufio.NewWriterSize(progressConn{e}, writeChunkSize)
+		if err := cmp.Or(request.Write(writer), writer.Flush()); err != nil {
 			e.writeErr = fmt.Errorf("write the request: %w", err)
 		}
 	})
@@ -109,17 +126,26 @@ func (e *upstreamExchange) RoundTrip(request *http.Request) (*http.Response, err
 		defer close(e.answered)
 		e.responseErr = e.readResponse(request)
 	})
+	e.group.Go(func() {
+		defer close(e.delivered)
+		e.deliveryErr = e.watchDelivery()
+	})
 	select {
 	case <-e.answered:
 		return e.response, e.responseErr
-	case <-timer.C:
+	case <-e.timer.C:
 		return nil, fmt.Errorf("%w: no progress for %s", errUpstreamTimeout, e.timeout)
 	}
 }
 
-// readResponse sets response. The body of one without an error status ends only once the whole request has been written.
+func (e *upstreamExchange) resetTimers() {
+	e.timer.Reset(e.timeout)
+	e.closeTimer.Reset(e.closeTimeout)
+}
+
+// readResponse sets response. The body of one without an error status ends only once the whole request has been delivered.
 func (e *upstreamExchange) readResponse(request *http.Request) (err error) {
-	limited := &io.LimitedReader{R: e.conn, N: maxResponseHeaderSize}
+	limited := &io.LimitedReader{R: progressConn{e}, N: maxResponseHeaderSize}
 	var response *http.Response
 	for reader := bufio.NewReader(limited); response == nil || response.StatusCode < http.StatusOK; {
 		if response, err = http.ReadResponse(reader, request); err != nil { //nolint:bodyclose // closeConnection releases it
@@ -137,29 +163,10 @@ func (e *upstreamExchange) readResponse(request *http.Request) (err error) {
 	return nil
 }
 
-// bufferEarlyResponse reads ahead in body while the request is being written, so that a failed write can
-// still decide the status. It does not just wait, because a server may read more only after it has written.
-func (e *upstreamExchange) bufferEarlyResponse(body io.Reader) (io.Reader, error) {
-	var buffer bytes.Buffer
-	for chunk := make([]byte, bytes.MinRead); buffer.Len() < maxEarlyResponseSize; {
-		select {
-		case <-e.written:
-			return io.MultiReader(&buffer, body), e.writeErr
-		default:
-		}
-		size, err := body.Read(chunk)
-		if buffer.Write(chunk[:size]); errors.Is(err, io.EOF) {
-			return &buffer, nil
-		} else if err != nil {
-			return nil, err
-		}
-	}
-	return io.MultiReader(&buffer, body), nil
-}
-
 // discardResponse lets the server finish a call that has timed out, for up to disconnectTimeout.
 func (e *upstreamExchange) discardResponse() (status int, _ error) {
-	_ = e.socket.SetDeadline(time.Now().Add(disconnectTimeout)) // it fails only on a closed socket
+	timer := time.AfterFunc(disconnectTimeout, func() { e.socket.Close() })
+	defer timer.Stop()
 	if <-e.answered; e.responseErr != nil {
 		return 0, e.responseErr
 	}
@@ -167,28 +174,21 @@ func (e *upstreamExchange) discardResponse() (status int, _ error) {
 	return e.response.StatusCode, err
 }
 
-// successBody withholds the end of a response until the request has been written, and fails if that does.
-type successBody struct {
-	io.Reader
-	exchange *upstreamExchange
+// progressConn resets the timers of its exchange after each read and write.
+type progressConn struct{ exchange *upstreamExchange }
+
+func (c progressConn) Read(data []byte) (int, error) {
+	defer c.exchange.resetTimers()
+	return c.exchange.conn.Read(data)
 }
 
-func (b successBody) Read(data []byte) (int, error) {
-	size, err := b.Reader.Read(data)
-	if errors.Is(err, io.EOF) {
-		if <-b.exchange.written; b.exchange.writeErr != nil {
-			return 0, b.exchange.writeErr
+func (c progressConn) Write(data []byte) (total int, _ error) {
+	for chunk := range slices.Chunk(data, writeChunkSize) {
+		size, err := c.exchange.conn.Write(chunk)
+		if total += size; err != nil {
+			return total, err
 		}
+		c.exchange.resetTimers()
 	}
-	return size, err
-}
-
-type progressReader struct {
-	io.ReadCloser
-	reportProgress func()
-}
-
-func (r progressReader) Read(data []byte) (int, error) {
-	r.reportProgress()
-	return r.ReadCloser.Read(data)
+	return total, nil
 }

@@ -109,6 +109,15 @@ func TestLocationOfServiceBecomesPathOfProxy(t *testing.T) {
 	}
 }
 
+func TestRedirectToHTTPSIsNotRewritten(t *testing.T) {
+	f := startProxy(t)
+	upstream := startRawServer(t, func(conn net.Conn, request *http.Request) {
+		fmt.Fprintf(conn, "HTTP/1.1 308 Permanent Redirect\r\nLocation: https://%s/jobs\r\n\r\n", request.Host)
+	})
+	location := f.recordUpload(f.newProxy(upstream), f.approveProgram(nil)).Header().Get("Location")
+	require.Equal(t, "Location", location, strings.Replace(upstream, "http", "https", 1)+"/jobs")
+}
+
 func TestRetryAfterExpiryIsNotReportedAsUnused(t *testing.T) {
 	runWithFixture(t, func(_ *testing.T, f *fixture) {
 		handler, approval := f.guard.Middleware(func(*http.Request) (string, string) { return apitest.OpenAction, apitest.GateResource },

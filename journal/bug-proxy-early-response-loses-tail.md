@@ -6,6 +6,8 @@
 
 **Cause.** The proxy counts the body as delivered once it is in the socket's send buffer.
 
-**Fix.** Open. [experiments](../experiments/README.md#unfinished-fixes) has an unverified draft.
+**Fix.** A success ends only once the service's host has acknowledged every byte, which `SIOCOUTQ` shows.
 
-**Test.** `test/cases/enforcement/proxy_early_response_loses_tail.py`. It has no Go test.
+**Limits.** Only Linux reads the send queue. TCP cannot show that the service read what its host acknowledged.
+
+**Test.** `TestUnacknowledgedBodyIsNoSuccess` in `enforce`.

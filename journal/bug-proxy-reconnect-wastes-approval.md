@@ -6,6 +6,6 @@
 
 **Cause.** The proxy closes its first connection and dials only once.
 
-**Fix.** Open. [experiments](../experiments/README.md#unfinished-fixes) has an unverified draft.
+**Fix.** `reopenConnection` retries for 10 s. No request has been sent by then, so none is repeated. A service that stays down gives 502 that much later.
 
-**Test.** `test/cases/enforcement/proxy_reconnect_wastes_approval.py`. It has no Go test.
+**Test.** `TestRefusedReconnectionIsRetried` in `enforce`.

@@ -6,6 +6,8 @@
 
 **Cause.** The timeout does not count a shrinking send queue as progress.
 
-**Fix.** Open. [experiments](../experiments/README.md#unfinished-fixes) has an unverified draft.
+**Fix.** Progress is measured at the connection: a write, a read, and on Linux a change of the send queue. So a response 102 counts too, and a small
+body is again sent in one write with its header. A call that stalled after its response header had no bound; it is now closed 5 minutes after the timeout.
 
-**Test.** `test/cases/enforcement/proxy_timeout_while_reading.py`. It has no Go test.
+**Test.** `TestDrainingSendQueueResetsUpstreamTimeout`, `TestInterimResponseResetsUpstreamTimeout`, `TestSmallRequestIsSentInOneWrite` and
+`TestCallThatStallsAfterResponseHeaderIsClosed` in `enforce`.

@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"os/exec"
+	"os/signal"
 	"regexp"
 	"slices"
 	"strings"
@@ -122,6 +124,11 @@ func (f *execFlags) runCommand(s *session, arguments []string) error {
 	if err != nil {
 		return err
 	}
+	// From here on, every signal must let this process remove its copies and report what became of the approval.
+	signalCtx, stop := signal.NotifyContext(s.command.Context(), listHandledSignals()...)
+	defer stop()
+	context.AfterFunc(signalCtx, stop)
+	s.command.SetContext(signalCtx)
 	checks := []enforce.Check{enforce.ExpectParameters(expected), checkExportable}
 	checkedNames := slices.Sorted(maps.Keys(maps.Collect(expected.All())))
 	for _, file := range files {

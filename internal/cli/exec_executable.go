@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"debug/elf"
 	"errors"
 	"fmt"
@@ -10,8 +11,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strings"
+	"syscall"
 )
 
 const (
@@ -21,7 +24,24 @@ const (
 	maxInterpreterDepth = 5
 )
 
-// checkExecutable fails if the system could not start the command name. It runs nothing.
+// handlerMatch says whether the system has an additional handler for a file's format.
+type handlerMatch int
+
+const (
+	handlerAbsent handlerMatch = iota
+	handlerFound
+	handlerUnknown
+)
+
+var (
+	errNoInterpreterLine = errors.New("it is a script with no #! line")
+	// shellPattern matches the interpreters that reject an option that ends in CR.
+	shellPattern = regexp.MustCompile(`/(a|ba|da|k|z)?sh$`)
+	// machineFamilies maps a 32-bit architecture to the one whose kernel may also run it.
+	machineFamilies = map[elf.Machine]elf.Machine{elf.EM_386: elf.EM_X86_64, elf.EM_ARM: elf.EM_AARCH64, elf.EM_PPC: elf.EM_PPC64}
+)
+
+// checkExecutable fails if the system could not start the command name. It runs nothing, and accepts what it cannot decide.
 // depth is the number of scripts that led to name.
 func checkExecutable(name string, depth int) error {
 	path, err := exec.LookPath(name)
@@ -36,16 +56,8 @@ func checkExecutable(name string, depth int) error {
 	}
 	defer func() { _ = file.Close() }() // only read
 	header, err := io.ReadAll(io.LimitReader(file, executableHeaderSize))
-	switch line, _, _ := strings.Cut(string(header), "\n"); {
-	case err != nil:
-	case strings.HasPrefix(line, "#!"):
-		err = checkInterpreter(line[len("#!"):], depth)
-	case strings.HasPrefix(line, elf.ELFMAG):
-		err = checkDynamicLoader(file)
-	case strings.HasPrefix(line, "\ufeff"), strings.HasPrefix(line, "\xff\xfe"), strings.HasPrefix(line, "\xfe\xff"):
-		err = errors.New("it starts with a byte order mark, expected a #! line")
-	case !bytes.ContainsRune(header, 0):
-		err = errors.New("it is a script with no #! line")
+	if err == nil {
+		err = cmp.Or(checkFormat(file, header, findFormatHandler(path, header), depth), checkNoWriter(path))
 	}
 	if err != nil {
 		return fmt.Errorf("cannot start %s: %w", path, err)
@@ -53,36 +65,92 @@ func checkExecutable(name string, depth int) error {
 	return nil
 }
 
-// checkInterpreter checks the first line of a script, after "#!".
-func checkInterpreter(line string, depth int) error {
-	fields := strings.Fields(line)
-	switch {
-	case strings.HasSuffix(line, "\r"):
-		return errors.New("its #! line ends in CRLF, expected LF")
-	case len(fields) == 0:
-		return errors.New("its #! line names no interpreter")
-	case depth >= maxInterpreterDepth:
-		return fmt.Errorf("it has more than %d nested interpreters", maxInterpreterDepth)
+func checkFormat(file io.ReaderAt, header []byte, handler handlerMatch, depth int) error {
+	switch line, _, _ := strings.Cut(string(header), "\n"); {
+	case handler == handlerFound:
+	case strings.HasPrefix(line, "#!"):
+		return checkInterpreter(line[len("#!"):], depth)
+	case strings.HasPrefix(line, elf.ELFMAG):
+		if executable, err := elf.NewFile(file); err != nil {
+			return fmt.Errorf("invalid ELF file: %w", err)
+		} else if isNativeMachine(executable.Machine) {
+			return checkDynamicLoader(executable)
+		}
+	case strings.HasPrefix(line, "\ufeff"), strings.HasPrefix(line, "\xff\xfe"), strings.HasPrefix(line, "\xfe\xff"):
+		return fmt.Errorf("%w: it starts with a byte order mark", errNoInterpreterLine)
+	case !bytes.ContainsRune(header, 0):
+		return errNoInterpreterLine
 	}
-	interpreter := fields[0]
-	if !filepath.IsAbs(interpreter) {
-		interpreter = "./" + interpreter // the kernel does not search $PATH
-	}
-	if err := checkExecutable(interpreter, depth+1); err != nil {
-		return err
-	}
-	if filepath.Base(interpreter) == "env" && len(fields) > 1 && !strings.HasPrefix(fields[1], "-") && !strings.Contains(fields[1], "=") {
-		return checkExecutable(fields[1], depth+1)
+	if handler == handlerAbsent {
+		return fmt.Errorf("it is not a program for this system and architecture: %w", syscall.ENOEXEC)
 	}
 	return nil
 }
 
-// checkDynamicLoader finds a truncated ELF file, and one that was linked for another architecture or C library.
-func checkDynamicLoader(file io.ReaderAt) error {
-	executable, err := elf.NewFile(file)
-	if err != nil {
-		return fmt.Errorf("invalid ELF file: %w", err)
+// checkInterpreter checks the first line of a script, after "#!".
+func checkInterpreter(line string, depth int) error {
+	interpreter, argument := strings.Trim(line, " \t"), ""
+	if index := strings.IndexAny(interpreter, " \t"); index >= 0 {
+		interpreter, argument = interpreter[:index], strings.TrimLeft(interpreter[index:], " \t")
 	}
+	var envCommand string
+	if filepath.Base(interpreter) == "env" {
+		envCommand = parseEnvCommand(argument)
+	}
+	switch {
+	case strings.HasSuffix(envCommand, "\r"), strings.HasSuffix(line, "\r") && (argument == "" || shellPattern.MatchString(interpreter)):
+		return errors.New("its #! line ends in CRLF, expected LF")
+	case interpreter == "":
+		return errors.New("its #! line names no interpreter")
+	case depth >= maxInterpreterDepth:
+		return fmt.Errorf("it has more than %d nested interpreters", maxInterpreterDepth)
+	}
+	if !filepath.IsAbs(interpreter) {
+		interpreter = "./" + interpreter // the kernel does not search $PATH
+	}
+	if err := checkExecutable(interpreter, depth+1); err != nil || envCommand == "" {
+		return err
+	}
+	// env passes a script with no #! line to the shell, and accepts a relative directory in $PATH.
+	if err := checkExecutable(envCommand, depth+1); !errors.Is(err, errNoInterpreterLine) && !errors.Is(err, exec.ErrDot) {
+		return err
+	}
+	return nil
+}
+
+// parseEnvCommand returns the command that env runs for the rest of a #! line,
+// or "" if that depends on options, $PATH or quoting.
+func parseEnvCommand(argument string) string {
+	argument, isSplit := strings.CutPrefix(argument, "-S")
+	words := []string{argument} // Linux passes the rest of the line as one argument
+	if isSplit || runtime.GOOS != "linux" {
+		words = strings.Fields(argument)
+	}
+	for _, word := range words {
+		if strings.HasPrefix(word, "-") || strings.HasPrefix(word, "PATH=") || strings.ContainsAny(word, `"'\$#`) {
+			break
+		} else if !strings.Contains(word, "=") {
+			return word
+		}
+	}
+	return ""
+}
+
+// isNativeMachine compares machine with that of this program and, since this program may be emulated, of the shell.
+func isNativeMachine(machine elf.Machine) bool {
+	for _, path := range []string{"/proc/self/exe", "/bin/sh"} {
+		if native, err := elf.Open(path); err == nil {
+			_ = native.Close() // only read
+			if cmp.Or(machineFamilies[machine], machine) == cmp.Or(machineFamilies[native.Machine], native.Machine) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// checkDynamicLoader finds a file that was linked for another C library.
+func checkDynamicLoader(executable *elf.File) error {
 	for _, segment := range executable.Progs {
 		if segment.Type == elf.PT_INTERP {
 			contents, err := io.ReadAll(segment.Open())

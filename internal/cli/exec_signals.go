@@ -5,39 +5,63 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"slices"
 	"syscall"
+	"time"
 )
+
+// forwardDelay lets a sender that signals this process first, such as timeout or systemd, signal the rest of its group.
+const forwardDelay = 100 * time.Millisecond
 
 // forwardedSignals would otherwise end this process while its child runs.
 var forwardedSignals = []os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM}
+
+// listHandledSignals omits the ignored forwardedSignals. Under nohup, the child must ignore SIGHUP too.
+func listHandledSignals() []os.Signal {
+	return slices.DeleteFunc(slices.Clone(forwardedSignals), signal.Ignored)
+}
 
 // runForwardingSignals runs child unless ctx has ended. The child gets each signal once,
 // and decides how to stop safely in the middle of an action.
 func runForwardingSignals(ctx context.Context, child *exec.Cmd) error {
 	signals := make(chan os.Signal, len(forwardedSignals))
-	for _, forwarded := range forwardedSignals {
-		if !signal.Ignored(forwarded) { // under nohup, the child must ignore it too
-			signal.Notify(signals, forwarded)
-		}
-	}
+	signal.Notify(signals, listHandledSignals()...)
 	defer signal.Stop(signals)
+	monitor := startGroupMonitor()
+	defer monitor.stopShell()
 	if err := context.Cause(ctx); err != nil {
 		return err
 	}
 	if err := child.Start(); err != nil {
 		return err
 	}
+	for len(signals) > 0 { // these may have reached the group before the child joined it
+		_ = child.Process.Signal(<-signals) // it may have exited
+	}
 	exited := make(chan error, 1)
 	go func() { exited <- child.Wait() }()
+	var pending []os.Signal
+	var receivedAt time.Time
+	var delay <-chan time.Time
 	for {
 		select {
 		case err := <-exited:
 			return err
 		case received := <-signals:
 			// A terminal sends the signals of its keys to the whole foreground process group.
-			if isFromKeyboard := received == syscall.SIGINT || received == syscall.SIGQUIT; !isFromKeyboard || !isInForeground(child.Process) {
-				_ = child.Process.Signal(received) // it may have exited
+			isFromKeyboard := (received == syscall.SIGINT || received == syscall.SIGQUIT) && isInForeground(child.Process)
+			if !isFromKeyboard && !slices.Contains(pending, received) {
+				if pending = append(pending, received); len(pending) == 1 {
+					receivedAt, delay = time.Now(), time.After(forwardDelay)
+				}
 			}
+		case <-delay:
+			for _, received := range pending {
+				if !monitor.consumeReport(received, receivedAt) || !sharesProcessGroup(child.Process) {
+					_ = child.Process.Signal(received) // it may have exited
+				}
+			}
+			pending = nil
 		}
 	}
 }

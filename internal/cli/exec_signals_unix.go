@@ -22,3 +22,8 @@ func isInForeground(process *os.Process) bool {
 	groupID, err := unix.Getpgid(process.Pid)
 	return err == nil && groupID == foregroundGroupID
 }
+
+func sharesProcessGroup(process *os.Process) bool {
+	groupID, err := unix.Getpgid(process.Pid)
+	return err == nil && groupID == unix.Getpgrp()
+}

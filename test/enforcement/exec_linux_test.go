@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -132,4 +134,103 @@ i=0; while [ $((i += 1)) -lt 1200 ]; do sleep 0.05 & wait; done`
 		_ = command.Wait() // the exit code is checked
 		require.Equal(t, "exit code", command.ProcessState.ExitCode(), 7)
 	}
+}
+
+// checkGroupSignals fails if the command gets one of groupSignals, which are SIGINT or SIGTERM, twice.
+func checkGroupSignals(t *testing.T, groupSignals ...syscall.Signal) error {
+	const script = `trap 'echo SIGINT' INT; trap 'echo SIGQUIT' QUIT; trap 'echo SIGTERM' TERM; echo started
+i=0; while [ $((i += 1)) -lt 1200 ]; do sleep 0.05 >/dev/null & wait; done`
+	c := startCouncil(t, provision.Options{})
+	command := c.newExecCommand(c.approvePumpStart(`{}`), "--", "sh", "-c", script)
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	output := bufio.NewScanner(require.Value(command.StdoutPipe()))
+	require.NoError(t, command.Start())
+	pid := command.Process.Pid
+	defer func() {
+		_ = syscall.Kill(-pid, syscall.SIGKILL) // the group may have exited
+		_ = command.Wait()                      // it reports SIGKILL
+	}()
+	checkSignal := func(target int, sent syscall.Signal) error {
+		require.NoError(t, syscall.Kill(target, sent))
+		require.Equal(t, "command has output", output.Scan(), true)
+		if output.Text() != unix.SignalName(sent) {
+			return fmt.Errorf("the command got a second %s", output.Text())
+		}
+		return nil
+	}
+	output.Scan()
+	require.NoError(t, checkSignal(pid, syscall.SIGQUIT))
+	// While exec is stopped, the kernel cannot merge a forwarded signal with the original.
+	require.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
+	require.Value(syscall.Wait4(pid, nil, syscall.WUNTRACED, nil))
+	for _, groupSignal := range groupSignals {
+		require.NoError(t, checkSignal(-pid, groupSignal))
+	}
+	require.NoError(t, syscall.Kill(pid, syscall.SIGCONT))
+	if err := checkSignal(pid, syscall.SIGQUIT); err != nil {
+		return err
+	}
+	return checkSignal(pid, syscall.SIGQUIT) // the first may precede a repeated signal
+}
+
+func TestExecDoesNotRepeatProcessGroupSignal(t *testing.T) {
+	require.NoError(t, checkGroupSignals(t, syscall.SIGTERM))
+}
+
+func TestExecDoesNotRepeatSimultaneousProcessGroupSignals(t *testing.T) {
+	require.NoError(t, checkGroupSignals(t, syscall.SIGTERM, syscall.SIGINT))
+}
+
+func TestExecLeavesApprovalUnusedForInvalidInterpreterArgument(t *testing.T) {
+	c := startCouncil(t, provision.Options{})
+	approvalPath, commandPath := c.approvePumpStart(`{}`), filepath.Join(t.TempDir(), "start-pump")
+	for contents, expected := range map[string]string{
+		"#!/usr/bin/env sh -e\n":                      `"sh -e"`,
+		"#!/usr/bin/env -S missing-shell -e\n":        "missing-shell",
+		"#!/usr/bin/env -S MODE=test missing-shell\n": "missing-shell",
+		"#!/bin/sh -e\r\n":                            "CRLF",
+	} {
+		require.NoError(t, os.WriteFile(commandPath, []byte(contents), 0o700))
+		c.checkExec(1, expected, approvalPath, "--", commandPath)
+	}
+	c.checkExec(0, "", approvalPath, "--", "true")
+}
+
+func TestExecRunsUnusualScriptsThatCanStart(t *testing.T) {
+	c := startCouncil(t, provision.Options{})
+	wrapperPath, commandPath := filepath.Join(t.TempDir(), "wrapper"), filepath.Join(t.TempDir(), "start-pump")
+	require.NoError(t, os.WriteFile(wrapperPath, []byte("echo started\n"), 0o700))
+	for _, contents := range []string{"#!/usr/bin/env -S 'sh' -e\necho started\n", "#!/bin/echo started\r\n", "#!/usr/bin/env " + wrapperPath + "\n"} {
+		require.NoError(t, os.WriteFile(commandPath, []byte(contents), 0o700))
+		c.checkExec(0, "started", c.approvePumpStart(`{}`), "--", commandPath)
+	}
+}
+
+func TestExecLeavesApprovalUnusedForCommandOpenForWriting(t *testing.T) {
+	writer := require.Value(os.OpenFile(filepath.Join(t.TempDir(), "start-pump"), os.O_WRONLY|os.O_CREATE, 0o700))
+	defer writer.Close()
+	require.Value(writer.WriteString("#!/bin/sh\n"))
+	if err := exec.CommandContext(t.Context(), writer.Name(), strings.Repeat("x", 8<<20)).Run(); !errors.Is(err, syscall.ETXTBSY) {
+		t.Skipf("this kernel reads the arguments of execve before it opens the file: %v", err)
+	}
+	c := startCouncil(t, provision.Options{})
+	approvalPath := c.approvePumpStart(`{}`)
+	c.checkExec(1, "text file busy", approvalPath, "--", writer.Name())
+	c.checkExec(0, "", approvalPath, "--", "true")
+}
+
+func TestExecRemovesCopiesAfterSignalDuringRedemption(t *testing.T) {
+	c := startCouncil(t, provision.Options{})
+	path := filepath.Join(t.TempDir(), "image.bin")
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	approvalPath, copyDirectory := c.approvePumpStart(fmt.Sprintf(`{"sum": "%x"}`, sha256.Sum256(nil))), t.TempDir()
+	c.Kill(c.ListRunning()...)
+	command := c.newExecCommand("--as", "device-0", "--expect-file", "sum="+path, approvalPath, "--", "true")
+	command.Env = append(os.Environ(), "TMPDIR="+copyDirectory)
+	require.NoError(t, command.Start())
+	countCopies := func() int { return len(require.Value(os.ReadDir(copyDirectory))) }
+	require.WaitUntil(t, counciltest.Timeout, "the copy exists", func() bool { return countCopies() > 0 })
+	require.NoError(t, command.Process.Signal(syscall.SIGQUIT))
+	require.Equal(t, "exec failed", command.Wait() != nil, true)
+	require.Equal(t, "copy count", countCopies(), 0)
 }

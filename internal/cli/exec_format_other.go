@@ -1,0 +1,8 @@
+//go:build !linux
+
+package cli
+
+// findFormatHandler cannot list the binary formats of this system.
+func findFormatHandler(string, []byte) handlerMatch { return handlerUnknown }
+
+func checkNoWriter(string) error { return nil }
