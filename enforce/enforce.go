@@ -65,6 +65,8 @@ type Approval struct {
 	// Index is the log index of the approval, and RedemptionIndex that of its use.
 	Index, RedemptionIndex uint64
 	ExpiresAt              time.Time
+	// earliestExpiry is a lower bound on ExpiresAt by this process's monotonic clock.
+	earliestExpiry time.Time
 }
 
 // Guard redeems approvals for one device. It is safe for concurrent use.
@@ -126,23 +128,27 @@ func (g *Guard) Redeem(ctx context.Context, encoded []byte, action, resource str
 	// A member could have held the certificate back. The council's time now is at
 	// most the redemption's plus the duration of the call. That bound counts a stall
 	// before the redemption twice, so a refusal needs a current header too.
-	if redemption.Entry.Time.Add(time.Since(startedAt)) >= entry.ExpiresAt() {
-		if err := g.checkUnexpired(ctx, entry); err != nil {
-			return nil, err
-		}
-	}
+	earliestExpiry := startedAt.Add(entry.ExpiresAt().Sub(redemption.Entry.Time))
 	entry.Request.Resource, entry.Request.Resources = resource, certificate.ResourceSet{}
-	return &Approval{entry.Request, approval.Index, redemption.Certificate.Index, entry.ExpiresAt().Time()}, nil
+	redeemed := &Approval{entry.Request, approval.Index, redemption.Certificate.Index, entry.ExpiresAt().Time(), earliestExpiry}
+	if err := g.CheckUnexpired(ctx, redeemed); err != nil {
+		return nil, err
+	}
+	return redeemed, nil
 }
 
-// checkUnexpired compares the expiry of a redeemed approval with an upper bound on the council's time.
-func (g *Guard) checkUnexpired(ctx context.Context, approval *certificate.Entry) error {
+// CheckUnexpired compares the expiry of a redeemed approval with an upper bound on the council's time.
+// Call it after any slow step between Redeem and the action. It asks the council only near the expiry.
+func (g *Guard) CheckUnexpired(ctx context.Context, approval *Approval) error {
+	if time.Now().Before(approval.earliestExpiry) {
+		return nil
+	}
 	startedAt := time.Now()
 	latest, err := g.client.GetLatestHeader(ctx)
 	if err != nil {
 		return fmt.Errorf("the approval is used, but its expiry could not be checked: %w", err)
 	}
-	if latest.Header.Time.Add(maxHeaderAge+time.Since(startedAt)) >= approval.ExpiresAt() {
+	if latest.Header.Time.Add(maxHeaderAge+time.Since(startedAt)) >= certificate.TimestampOf(approval.ExpiresAt) {
 		return &DeniedError{Reason: certificate.ReasonApprovalExpired, IsLate: true}
 	}
 	return nil

@@ -113,6 +113,7 @@ func (p *proxy) serveCall(writer http.ResponseWriter, call *proxyCall, resource 
 	}
 	logger := p.guard.Logger.With("principal", approval.Request.Principal, "id", approval.Request.ID, "action", call.route.Action, "resource", resource)
 	logger.Info("redeemed an approval", "redemption_index", approval.RedemptionIndex)
+	exchange.checkUnexpired = func(ctx context.Context) error { return p.guard.CheckUnexpired(ctx, approval) }
 	(&httputil.ReverseProxy{
 		Transport:      exchange,
 		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelError),

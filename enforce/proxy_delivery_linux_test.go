@@ -29,6 +29,7 @@ func openExchange(t *testing.T) (*upstreamExchange, net.Listener) {
 	listener := require.Value((&net.ListenConfig{Control: limitReceiveBuffer}).Listen(t.Context(), "tcp", "127.0.52.1:0"))
 	t.Cleanup(func() { listener.Close() })
 	exchange := &upstreamExchange{upstream: &url.URL{Scheme: "http", Host: listener.Addr().String()}, timeout: time.Minute, closeTimeout: time.Minute}
+	exchange.checkUnexpired = func(context.Context) error { return nil }
 	t.Cleanup(exchange.closeConnection)
 	require.NoError(t, exchange.openConnection(t.Context()))
 	return exchange, listener
@@ -135,6 +136,13 @@ func TestRefusedReconnectionIsRetried(t *testing.T) {
 		serveRequests(restarted, func(conn net.Conn, _ *http.Request) { fmt.Fprint(conn, acceptedHeader+"ok") })
 	})
 	require.NoError(t, sendUpload(t, exchange, 0))
+}
+
+func TestExpiryDuringReconnectionSendsNoRequest(t *testing.T) {
+	exchange, listener := openExchange(t)
+	exchange.connectedAt, exchange.checkUnexpired = time.Time{}, func(context.Context) error { return ErrDenied }
+	go serveRequests(listener, func(conn net.Conn, _ *http.Request) { fmt.Fprint(conn, acceptedHeader+"ok") })
+	require.Equal(t, "the call is denied", errors.Is(sendUpload(t, exchange, 0), ErrDenied), true)
 }
 
 type writeCountingConn struct {

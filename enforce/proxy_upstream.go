@@ -40,6 +40,8 @@ type upstreamExchange struct {
 	// timeout bounds the time without progress until RoundTrip returns, and closeTimeout that until the connection is closed.
 	timeout, closeTimeout time.Duration
 	timer, closeTimer     *time.Timer
+	// checkUnexpired runs after a reconnection, which may take seconds.
+	checkUnexpired func(context.Context) error
 
 	socket net.Conn
 	// conn is socket, or TLS on it.
@@ -86,7 +88,9 @@ func (e *upstreamExchange) reopenConnection(ctx context.Context) error {
 	defer cancel()
 	for {
 		e.closeConnection()
-		if err := e.openConnection(ctx); err == nil || wait.Sleep(ctx, reconnectInterval) != nil {
+		if err := e.openConnection(ctx); err == nil {
+			return e.checkUnexpired(ctx)
+		} else if wait.Sleep(ctx, reconnectInterval) != nil {
 			return err
 		}
 	}

@@ -191,7 +191,7 @@ func EncodePrivateKey(privateKey crypto.Signer, comment string, passphrase []byt
 }
 
 // WriteKeyPair stores privateKey at path and its public key at path + ".pub",
-// as ssh-keygen does. It fails if either file exists.
+// as ssh-keygen does. It fails if either file exists, and leaves no incomplete pair.
 func WriteKeyPair(path string, privateKey crypto.Signer, comment string, passphrase []byte) error {
 	privateText, err := EncodePrivateKey(privateKey, comment, passphrase)
 	if err != nil {
@@ -205,7 +205,7 @@ func WriteKeyPair(path string, privateKey crypto.Signer, comment string, passphr
 		return err
 	}
 	if err := writeNewFile(path+".pub", []byte(publicText+" "+comment+"\n"), 0o644); err != nil {
-		return err
+		return errors.Join(err, os.Remove(path))
 	}
 	// fsync of a new file does not make its directory entry durable.
 	return disk.OS{}.SyncDirectory(filepath.Dir(path))
@@ -219,5 +219,8 @@ func writeNewFile(path string, data []byte, mode os.FileMode) error {
 	if _, err = file.Write(data); err == nil {
 		err = file.Sync()
 	}
-	return errors.Join(err, file.Close())
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
 }

@@ -30,7 +30,7 @@ func reportInclusion(command *cobra.Command, council *certificate.Council, proof
 		return err
 	}
 	if outputPath != "" {
-		if err := writeOutputFile(outputPath, proof.Encoded); err != nil {
+		if err := saveOutput(command, outputPath, proof.Encoded); err != nil {
 			return err
 		}
 	}

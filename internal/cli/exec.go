@@ -143,7 +143,13 @@ func (f *execFlags) runCommand(s *session, arguments []string) error {
 	}
 	ctx, cancel := s.newContext()
 	defer cancel()
-	approval, err := f.newGuard(s).Redeem(ctx, presented.Encode(), f.action, f.resource, checks...)
+	guard := f.newGuard(s)
+	approval, err := guard.Redeem(ctx, presented.Encode(), f.action, f.resource, checks...)
+	if err == nil && len(files) > 0 {
+		if err = s.recheckFiles(guard, approval, files); err != nil {
+			err = fmt.Errorf("the approval was redeemed at index %d, but %s did not run: %w", approval.RedemptionIndex, arguments[1], err)
+		}
+	}
 	if errors.Is(err, enforce.ErrDenied) {
 		return &exitError{exitDenied, err}
 	} else if err != nil {
@@ -153,12 +159,19 @@ func (f *execFlags) runCommand(s *session, arguments []string) error {
 	return runApproved(s.command, approval, files, arguments[1:])
 }
 
-func runApproved(command *cobra.Command, approval *enforce.Approval, files []*expectedFile, commandLine []string) error {
+// recheckFiles fails if a file has changed, or if approval has expired while they were hashed.
+func (s *session) recheckFiles(guard *enforce.Guard, approval *enforce.Approval, files []*expectedFile) error {
 	for _, file := range files {
 		if err := file.checkUnchanged(); err != nil {
-			return fmt.Errorf("the approval was redeemed at index %d, but %s did not run: %w", approval.RedemptionIndex, commandLine[0], err)
+			return err
 		}
 	}
+	ctx, cancel := s.newContext()
+	defer cancel()
+	return guard.CheckUnexpired(ctx, approval)
+}
+
+func runApproved(command *cobra.Command, approval *enforce.Approval, files []*expectedFile, commandLine []string) error {
 	child := exec.Command(commandLine[0], commandLine[1:]...)
 	child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr
 	child.Env = buildApprovedEnvironment(os.Environ(), approval, files)

@@ -52,7 +52,7 @@ func checkFilePath(flag, path string) error {
 func (f *outputFlag) finishReport(command *cobra.Command, result *client.Result, report *decisionReport) error {
 	var saveErr error
 	if f.outputPath != "" {
-		saveErr = writeOutputFile(f.outputPath, result.Certificate.Encode())
+		saveErr = saveOutput(command, f.outputPath, result.Certificate.Encode())
 	}
 	if report.Outcome == certificate.OutcomePending {
 		report.Notes = append(report.Notes, "This is not an approval. Reviewers run: bulwark review "+formatTargetFlags(report.Principal, report.ID))
@@ -62,6 +62,23 @@ func (f *outputFlag) finishReport(command *cobra.Command, result *client.Result,
 		return fmt.Errorf("save the certificate: %w", saveErr)
 	}
 	return err
+}
+
+// saveOutput writes data to path, the value of --out. If that is standard output, command's report goes to standard error.
+func saveOutput(command *cobra.Command, path string, data []byte) error {
+	if !isStandardOutput(path) {
+		return writeOutputFile(path, data)
+	}
+	_, err := command.OutOrStdout().Write(data)
+	command.SetOut(command.ErrOrStderr())
+	return err
+}
+
+// isStandardOutput reports whether path is "-", or names the file or pipe of standard output.
+func isStandardOutput(path string) bool {
+	info, err := os.Stat(path)
+	outputInfo, outputErr := os.Stdout.Stat()
+	return path == "-" || err == nil && outputErr == nil && info.Mode()&os.ModeDevice == 0 && os.SameFile(info, outputInfo)
 }
 
 // writeOutputFile writes the file that an option such as --out names.

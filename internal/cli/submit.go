@@ -11,6 +11,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/codec"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
 // requestIDValue is a flag that holds a request ID.
@@ -102,7 +103,10 @@ func (f *submitFlags) addReviewFlags(command *cobra.Command) {
 func (f *submitFlags) submitRequest(s *session, request *certificate.Request) error {
 	request.ID, request.Justification = f.id, f.justification
 	if f.isDryRun {
-		report, err := s.runDryRun(request)
+		report, err := s.predictRetry(*request)
+		if err == nil && report == nil {
+			report, err = s.runDryRun(request)
+		}
 		if err != nil {
 			return err
 		}
@@ -200,9 +204,32 @@ func (s *session) waitForDecision(pending *client.Result, output outputFlag) (*c
 	}
 	err = fmt.Errorf("request %s is logged, but its current outcome could not be read: %w", pending.ID, err)
 	if output.outputPath != "" {
-		err = errors.Join(err, writeOutputFile(output.outputPath, pending.Certificate.Encode()))
+		err = errors.Join(err, saveOutput(s.command, output.outputPath, pending.Certificate.Encode()))
 	}
 	return nil, s.reportUnknownOutcome(err, entry.Request.Principal, pending.ID)
+}
+
+// predictRetry returns the answer to a request whose ID is already in the log, and otherwise nil.
+func (s *session) predictRetry(request certificate.Request) (*decisionReport, error) {
+	if request.Principal = s.signer.Principal(); request.ID == (certificate.RequestID{}) {
+		return nil, nil
+	}
+	ctx, cancel := s.newContext()
+	defer cancel()
+	logged, err := s.client.Get(ctx, s.signer, request.Principal, request.ID)
+	if refusal, ok := errors.AsType[*client.RefusalError](err); ok && refusal.Reason == bulwarkv1.Reason_REASON_NOT_FOUND {
+		return nil, nil
+	} else if err != nil {
+		return nil, s.explainError(err)
+	}
+	if err := request.Validate(); err != nil {
+		return nil, err
+	} else if logged.Entry.Request.Digest() != request.Digest() {
+		return nil, fmt.Errorf("%w: see request %s at index %d", client.ErrConflict, request.ID, logged.Certificate.Index)
+	}
+	report := newDecisionReport(logged.Entry, nil)
+	report.Notes = append(report.Notes, fmt.Sprintf("This decision is already logged at index %d.", logged.Certificate.Index))
+	return report, nil
 }
 
 func (s *session) runDryRun(request *certificate.Request) (*decisionReport, error) {

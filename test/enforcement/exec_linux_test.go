@@ -15,6 +15,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -233,4 +234,37 @@ func TestExecRemovesCopiesAfterSignalDuringRedemption(t *testing.T) {
 	require.NoError(t, command.Process.Signal(syscall.SIGQUIT))
 	require.Equal(t, "exec failed", command.Wait() != nil, true)
 	require.Equal(t, "copy count", countCopies(), 0)
+}
+
+func TestExecRefusesApprovalThatExpiresWhileFileIsHashed(t *testing.T) {
+	c := startCouncil(t, provision.Options{})
+	path, contents, copyDirectory := filepath.Join(t.TempDir(), "image"), []byte("image"), t.TempDir()
+	require.NoError(t, os.WriteFile(path, contents, 0o600))
+	parameters := require.Value(certificate.NewContext(map[string]any{"sum": fmt.Sprintf("%x", sha256.Sum256(contents))}))
+	approval := c.submit("eng-0000", certificate.Request{Action: "pump.start", Resource: "pump/east/0001", Context: parameters, ValiditySeconds: 4}, certificate.OutcomeApproved)
+	signalMembers := func(sent os.Signal) {
+		for _, id := range c.ListRunning() {
+			require.NoError(t, c.Signal(id, sent))
+		}
+	}
+	signalMembers(syscall.SIGSTOP)
+	defer signalMembers(syscall.SIGCONT)
+	command := c.newExecCommand("--as", "device-0", "--expect-file", "sum="+path, "-", "--", "true")
+	command.Env, command.Stdin, command.Stderr = append(os.Environ(), "TMPDIR="+copyDirectory), bytes.NewReader(approval.Certificate.Encode()), t.Output()
+	require.NoError(t, command.Start())
+	// A write lease blocks the second open of path.
+	file := require.Value(os.Open(path))
+	require.WaitUntil(t, counciltest.Timeout, "the file is copied and leased", func() bool {
+		copies := require.Value(filepath.Glob(copyDirectory + "/*/file"))
+		if len(copies) == 0 || require.Value(os.Stat(copies[0])).Size() == 0 {
+			return false
+		}
+		_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
+		return err == nil
+	})
+	signalMembers(syscall.SIGCONT)
+	time.Sleep(time.Until(approval.Entry.ExpiresAt().Time()) + time.Second)
+	require.NoError(t, file.Close())
+	_ = command.Wait() // the exit code is checked
+	require.Equal(t, "exit code", command.ProcessState.ExitCode(), 3)
 }

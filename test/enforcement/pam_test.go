@@ -190,3 +190,12 @@ func TestPasswordReachesNoArgumentOrOutput(t *testing.T) {
 		}
 	}
 }
+
+func TestStalledLoggerDoesNotBlockScript(t *testing.T) {
+	directory := t.TempDir()
+	script := relocateScript(t, directory, hostResource, `if [ "$1" = get ]; then touch "$5"; fi`)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "logger"), []byte("#!/bin/sh\nsleep 30; echo the logger was not stopped"), 0o700))
+	command := exec.CommandContext(t.Context(), "sh", "-c", script, "bulwark-pam", "ssh.login")
+	command.Env, command.Stdin = []string{"PAM_USER=eng-0000"}, strings.NewReader(certificate.NewRequestID(time.Now()).String())
+	require.Equal(t, "output", string(require.Value(command.Output())), "")
+}

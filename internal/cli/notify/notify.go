@@ -8,11 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/wait"
+	"github.com/bulwark-council/bulwark/keys"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
@@ -22,6 +25,9 @@ const (
 	maxRangeLength = 16384
 	// idleSaveInterval spaces the writes of a cursor that has passed no event.
 	idleSaveInterval = 10 * time.Second
+	// After maxAgentRetryCount retries of a signature, the notifier posts that it has stopped.
+	maxAgentRetryCount = 60
+	agentRetryInterval = 5 * time.Second
 )
 
 // Notifier follows the log for one receiver.
@@ -46,17 +52,26 @@ func (n *Notifier) Run(ctx context.Context, onStart func(index uint64) error) er
 	defer func() { _ = lock.Close() }() // the lock also ends with the process
 	position, err := n.openCursor(ctx)
 	if err != nil {
+		if _, statErr := os.Lstat(n.CursorPath); statErr == nil { // a receiver has relied on an earlier run
+			postCtx, cancel := context.WithTimeout(ctx, n.Timeout)
+			defer cancel()
+			n.postStop(postCtx, &cursor{CouncilID: n.Client.Council().ID()}, err)
+		}
 		return err
 	}
 	if err := onStart(position.NextIndex); err != nil {
 		return err
 	}
 	err = n.followLog(ctx, position)
-	if ctx.Err() == nil {
-		n.Logger.Error("cannot continue; posting that", "error", err)
-		_ = n.Webhook.deliver(ctx, newStopMessage(position, n.Signer.Principal(), err), n.Logger) // it fails only when ctx ends
-	}
+	n.postStop(ctx, position, err)
 	return err
+}
+
+func (n *Notifier) postStop(ctx context.Context, position *cursor, cause error) {
+	if ctx.Err() == nil {
+		n.Logger.Error("cannot continue; posting that", "error", cause)
+		_ = n.Webhook.deliver(ctx, newStopMessage(position, n.Signer.Principal(), cause), n.Logger) // it fails only when ctx ends
+	}
 }
 
 // followLog returns only with an error.
@@ -140,19 +155,28 @@ func (n *Notifier) recordRoles(ctx context.Context, position *cursor) error {
 	if err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(position.Roles, func(role string) bool { return !slices.Contains(identity.Roles, role) }) {
+	if slices.Contains(identity.Roles, certificate.RoleAuditor) {
+		position.Roles = []string{certificate.RoleAuditor} // it reads every event without the others
+	} else if !slices.ContainsFunc(position.Roles, func(role string) bool { return !slices.Contains(identity.Roles, role) }) {
 		position.Roles = identity.Roles
 	}
 	position.rolesReadAt = time.Now()
 	return position.save()
 }
 
-// retryRead repeats read through an outage of the council.
+// retryRead repeats read through an outage of the council, and a short one of ssh-agent.
 func retryRead[T any](ctx context.Context, n *Notifier, read func(context.Context) (T, error)) (T, error) {
-	for {
+	for agentRetryCount := 0; ; {
 		attemptCtx, cancel := context.WithTimeout(ctx, n.Timeout)
 		value, err := read(attemptCtx)
 		cancel()
+		if errors.Is(err, keys.ErrAgent) && agentRetryCount < maxAgentRetryCount {
+			agentRetryCount++
+			n.Logger.Warn("cannot sign; retrying", "error", err)
+			if err = wait.Sleep(ctx, agentRetryInterval); err == nil {
+				continue
+			}
+		}
 		if ctx.Err() != nil || !errors.Is(err, client.ErrUnknownOutcome) {
 			return value, err
 		}

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -19,6 +20,7 @@ import (
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/keys"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
 )
@@ -113,4 +115,53 @@ func TestTimeoutEndsItsConnection(t *testing.T) {
 		t.Fatal("the unanswered attempt succeeded")
 	}
 	require.NoError(t, webhook.post(t.Context(), "1", nil))
+}
+
+func TestAuditorContinuesAfterLosingAnotherRole(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		transport := &receiver{}
+		council.Govern(certificate.Change{Kind: certificate.ChangePutPrincipal, Name: "auditor-0", Roles: []string{certificate.RoleAuditor, "device"}})
+		startNotifier(t, newNotifier(t, council, "auditor-0", transport))
+		council.Govern(certificate.Change{Kind: certificate.ChangePutPrincipal, Name: "auditor-0", Roles: []string{certificate.RoleAuditor}})
+		time.Sleep(5 * time.Second)
+		transport.checkEvents(t, reviewEvents...)
+	})
+}
+
+type agentSigner struct {
+	client.Signer
+	isUnavailable atomic.Bool
+}
+
+func (s *agentSigner) Sign(message []byte) ([64]byte, error) {
+	if s.isUnavailable.Load() {
+		return [64]byte{}, keys.ErrAgent
+	}
+	return s.Signer.Sign(message)
+}
+
+func TestNotifierRetriesWhileAgentIsUnavailable(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		transport, signer := &receiver{}, &agentSigner{Signer: apitest.NewSigner("auditor-0")}
+		notifier := newNotifier(t, council, "auditor-0", transport)
+		startNotifier(t, notifier)()
+		signer.isUnavailable.Store(true)
+		notifier.Client, notifier.Signer = council.Connect(client.Options{}), signer // a new client needs a new grant
+		startNotifier(t, notifier)
+		createReview(t, council.Connect(client.Options{}))
+		time.Sleep(time.Second)
+		signer.isUnavailable.Store(false)
+		time.Sleep(10 * time.Second)
+		transport.checkEvents(t, reviewEvents...)
+	})
+}
+
+func TestDamagedCursorIsPosted(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		transport := &receiver{}
+		notifier := newNotifier(t, council, "auditor-0", transport)
+		require.NoError(t, os.WriteFile(notifier.CursorPath, nil, 0o600))
+		require.Equal(t, "the notifier failed", runNotifier(t, notifier) != nil, true)
+		transport.checkEvents(t, eventNotifierStopped)
+	})
 }

@@ -1,0 +1,11 @@
+# `request --dry-run --id` ignored the request that the ID already named
+
+**Found by** a model that tested the connectors.
+
+**Symptom.** It said "would be approved" where the real call fails with a conflict.
+
+**Cause.** A member evaluates a dry run as a new request.
+
+**Fix.** With `--id`, the command first reads that ID, and reports its decision or the conflict.
+
+**Test.** `TestDryRunWithLoggedIDPredictsTheRetry`.
