@@ -92,12 +92,13 @@ before the work.
 
 ## Bugs
 
+- [action-starts-after-expiry](bug-action-starts-after-expiry.md): `exec` and `proxy` could start an action after its approval had expired
 - [added-reviewer-misses-decision](bug-added-reviewer-misses-decision.md): A reviewer whose role a later policy added could not read the decision
 - [administrator-veto-by-suspension](bug-administrator-veto-by-suspension.md): One administrator vetoed a proposal by suspending its proposer
 - [approval-outlives-outage](bug-approval-outlives-outage.md): In a log that was ahead, an approval did not age during an outage
 - [archive-length-flip-stops-archiver](bug-archive-length-flip-stops-archiver.md): One bad object stopped all uploads and evictions
 - [archive-listing-memory](bug-archive-listing-memory.md): One response of the archive exhausted a member's memory
-- [archive-outage-blocks-backfill](bug-archive-outage-blocks-backfill.md): An archive outage blocks a backfill below an evicted segment
+- [archive-outage-blocks-backfill](bug-archive-outage-blocks-backfill.md): An archive outage blocked a backfill below an evicted segment
 - [archive-stall-blocks-reads](bug-archive-stall-blocks-reads.md): A stalled archive blocked reads of recent entries, and its failures were reported as final
 - [archive-stall-delays-vote](bug-archive-stall-delays-vote.md): A stalled archive cost a member 90 s for each missing segment
 - [assemble-prints-truncated-time](bug-assemble-prints-truncated-time.md): `council assemble` printed a `--time` that gave another council ID
@@ -126,10 +127,11 @@ before the work.
 - [cursor-beyond-rolled-back-log](bug-cursor-beyond-rolled-back-log.md): A resumed replay verified a log that had been rolled back
 - [cursor-stores-forged-header](bug-cursor-stores-forged-header.md): A forged header in a cursor kept an export or a replay from resuming
 - [damaged-footer-loses-evicted-segment](bug-damaged-footer-loses-evicted-segment.md): An evicted object with a damaged footer was unreadable, although its frames were intact
-- [deleted-keys-not-restored](bug-deleted-keys-not-restored.md): A running member does not restore its keys if their directory is deleted or a rotation reuses their names
+- [deleted-keys-not-restored](bug-deleted-keys-not-restored.md): A running member did not restore its keys if their directory was deleted or a rotation reused their names
 - [denial-triggers-approval](bug-denial-triggers-approval.md): `review --deny` made the council approve the request
 - [descriptor-limit-stops-member](bug-descriptor-limit-stops-member.md): Idle connections used up a member's file descriptors
 - [doctor-dir-stale-membership](bug-doctor-dir-stale-membership.md): `doctor --dir` checked a member against the genesis membership
+- [dry-run-ignores-logged-id](bug-dry-run-ignores-logged-id.md): `request --dry-run --id` ignored the request that the ID already named
 - [eviction-accepts-invalid-qc](bug-eviction-accepts-invalid-qc.md): Eviction accepted an archived copy whose QCs were invalid
 - [eviction-accepts-wrong-index](bug-eviction-accepts-wrong-index.md): Eviction accepted an archived copy whose index was wrong
 - [evidence-after-rotation](bug-evidence-after-rotation.md): A key rotation kept a valid proof out of the log
@@ -138,11 +140,12 @@ before the work.
 - [exec-group-signal-twice](bug-exec-group-signal-twice.md): A signal to the process group reaches the command of `exec` twice
 - [exec-interrupt-kills-cleanup](bug-exec-interrupt-kills-cleanup.md): One Ctrl-C sent the command of `exec` both SIGINT and SIGTERM
 - [exec-signal-exit-code](bug-exec-signal-exit-code.md): `exec` reported a killed command as one that never ran
+- [exec-signal-leaves-copies](bug-exec-signal-leaves-copies.md): SIGHUP or SIGQUIT during the redemption left the file copies of `exec`
 - [exec-unstartable-forms](bug-exec-unstartable-forms.md): `exec` still uses an approval for some commands that cannot start
 - [exec-unstartable-script](bug-exec-unstartable-script.md): `exec` and `proxy` redeemed approvals for a command or service that could not start
 - [expect-file-forms](bug-expect-file-forms.md): `--expect-file` gave the command no copy for a key such as `image-sha256`
 - [export-resume-omits-entries](bug-export-resume-omits-entries.md): Searches and exports omitted refused reviews and cancellations
-- [fast-clock-counts-as-ready](bug-fast-clock-counts-as-ready.md): A member whose clock is 3 to 5 s ahead is ready but cannot vote
+- [fast-clock-counts-as-ready](bug-fast-clock-counts-as-ready.md): A member whose clock was 3 to 5 s ahead was ready but could not vote
 - [fast-clock-two-approvals](bug-fast-clock-two-approvals.md): One `Submit` signed two requests when the local clock was over 5 minutes ahead
 - [faulty-member-delays-every-read](bug-faulty-member-delays-every-read.md): One slow or frozen member delayed every read of an audit
 - [faulty-member-exhausts-memory](bug-faulty-member-exhausts-memory.md): A response of 3 MB made an auditor allocate 7 GiB
@@ -154,6 +157,7 @@ before the work.
 - [fleet-unreadable-by-partial-revoker](bug-fleet-unreadable-by-partial-revoker.md): A manager could not fetch a fleet of which they could revoke only a part
 - [flooding-members-double-the-p99](bug-flooding-members-double-the-p99.md): Ten flooding members more than double the p99
 - [forbidden-reviewer-reads](bug-forbidden-reviewer-reads.md): A principal whom a forbid excluded from a review could read the request and its approval
+- [foreign-wal-votes](bug-foreign-wal-votes.md): A member voted from a copy of another member's WAL
 - [forged-membership-is-stored](bug-forged-membership-is-stored.md): `council update` stores the first transition that f + 1 addresses report
 - [fsync-stall-panics](bug-fsync-stall-panics.md): A member panicked when its disk returned after a long stall
 - [governance-retry](bug-governance-retry.md): A retry of an accepted `rotate-key`, `put-members` or `remove-members` failed
@@ -168,6 +172,7 @@ before the work.
 - [import-timeout-names-upload](bug-import-timeout-names-upload.md): The timeout of a large proposal named the ID of an uploaded part
 - [inspect-truncates-log](bug-inspect-truncates-log.md): `member inspect` and `council successor` wrote to a survivor's disk
 - [invisible-character-in-diff](bug-invisible-character-in-diff.md): An invisible character disabled a `forbid`, and the reviewer's diff did not show it
+- [keygen-leaves-incomplete-pair](bug-keygen-leaves-incomplete-pair.md): A failed `keygen` left a file that blocked the next run
 - [keygen-refuses-lost-and-found](bug-keygen-refuses-lost-and-found.md): `member keygen` refused a newly mounted disk
 - [large-dry-run-accepts-denied-change](bug-large-dry-run-accepts-denied-change.md): The dry run of a change set over 30 KiB exited 0 without being evaluated
 - [large-state-file](bug-large-state-file.md): A huge file in place of a state file crashed the commands
@@ -176,7 +181,7 @@ before the work.
 - [load-replaces-leader-short-of-cpu](bug-load-replaces-leader-short-of-cpu.md): Load replaces a correct leader that is short of CPU
 - [log-time-runbook-halts-council](bug-log-time-runbook-halts-council.md): Restarting members in turn after correcting their clocks halted the council
 - [long-wal-replay-livelock](bug-long-wal-replay-livelock.md): A council halted for good if the replay of its WALs took over a second
-- [lost-archive-counts-as-whole-log](bug-lost-archive-counts-as-whole-log.md): A member whose bucket was gone counted as a whole log
+- [lost-archive-counts-as-whole-log](bug-lost-archive-counts-as-whole-log.md): A member whose archive was gone counted as a whole log
 - [lost-disk-forgets-membership](bug-lost-disk-forgets-membership.md): A member that loses `data/` falls back to the membership of its set-up
 - [lost-object-not-uploaded-again](bug-lost-object-not-uploaded-again.md): An object that a read found missing was not uploaded again
 - [lost-segment-blocks-backfill](bug-lost-segment-blocks-backfill.md): One segment that no peer had blocked the backfill of all older ones
@@ -198,13 +203,16 @@ before the work.
 - [notify-mattermost-type](bug-notify-mattermost-type.md): Mattermost refused every message of `notify`
 - [notify-never-starts](bug-notify-never-starts.md): `notify` never started beside a large backlog of reviews
 - [notify-retry-after-date](bug-notify-retry-after-date.md): `notify` ignored a date in `Retry-After`
+- [notify-stop-conditions](bug-notify-stop-conditions.md): `notify` stopped without need, or without posting it
 - [null-error-detail-panics-clients](bug-null-error-detail-panics-clients.md): An error of 40 bytes from one member crashed every client
 - [offline-member-stores-forged-log](bug-offline-member-stores-forged-log.md): A member that missed a rotation takes blocks and transitions from one peer
 - [old-pending-entries-stall-listing](bug-old-pending-entries-stall-listing.md): One faulty member made `pending` time out
+- [out-standard-output](bug-out-standard-output.md): The report overwrote a certificate on standard output
 - [out-world-readable](bug-out-world-readable.md): `--out` made a certificate readable by all users, and could leave a linked file half written
 - [oversized-attribute-hidden-in-diff](bug-oversized-attribute-hidden-in-diff.md): An attribute of over 32 KiB was shown as `{}`, and then broke the listings
 - [own-key-rotation-wait-fails](bug-own-key-rotation-wait-fails.md): `rotate-key --wait` of one's own key exited 4 although it was accepted
 - [pam-recipe](bug-pam-recipe.md): The PAM recipe refused logins without recording why
+- [pam-stalled-syslog](bug-pam-stalled-syslog.md): A stalled syslog blocked a login whose approval was used
 - [parquet-fleet-amplification](bug-parquet-fleet-amplification.md): One denied request added 9 MB to every Parquet export
 - [partitioned-members-hide-evidence](bug-partitioned-members-hide-evidence.md): Members that were cut off reported no conviction, and old roles
 - [pause-collapses-throughput](bug-pause-collapses-throughput.md): One pause during a verification left the council under 200 requests/s
@@ -217,10 +225,12 @@ before the work.
 - [proxy-early-response-truncates-upload](bug-proxy-early-response-truncates-upload.md): The proxy cut an upload short when the service answered before reading it
 - [proxy-reconnect-wastes-approval](bug-proxy-reconnect-wastes-approval.md): `proxy` can use an approval and then fail to reconnect
 - [proxy-restart-truncates-upload](bug-proxy-restart-truncates-upload.md): SIGTERM ended the proxy in the middle of a redeemed call
+- [proxy-rewrites-https-redirect](bug-proxy-rewrites-https-redirect.md): `proxy` turned a redirect to HTTPS into a redirect to itself
 - [proxy-stalled-upstream](bug-proxy-stalled-upstream.md): The proxy waited forever for a silent service
 - [proxy-timeout-while-reading](bug-proxy-timeout-while-reading.md): `proxy` answers 504 while a slow service still reads
 - [proxy-upstream-redirect](bug-proxy-upstream-redirect.md): The proxy relayed a `Location` with the service's private address
 - [proxy-upstream-status](bug-proxy-upstream-status.md): A service's 404 or 429 looked like the proxy's own, which leave the approval unused
+- [race-detector-crash](bug-race-detector-crash.md): The client's tests crashed under the race detector
 - [reads-stay-at-frozen-member](bug-reads-stay-at-frozen-member.md): A burst of reads stayed at frozen members, so the proxy used up approvals and forwarded nothing
 - [recheck-denies-blocked-request](bug-recheck-denies-blocked-request.md): A governance change denied a fully reviewed request that a lease or a quota blocked
 - [reconnections-exceed-unsigned-budget](bug-reconnections-exceed-unsigned-budget.md): Unauthenticated reconnections can take 1.6 cores of a member
@@ -235,6 +245,7 @@ before the work.
 - [report-index-range](bug-report-index-range.md): `report --from` omitted earlier requests that the range acts on
 - [report-memory](bug-report-memory.md): `audit report` holds every unused approval in memory
 - [report-trusts-forged-times](bug-report-trusts-forged-times.md): Forged block times ended a report early
+- [restart-forgets-damage](bug-restart-forgets-damage.md): A restart made a damaged log count as whole
 - [restored-disk-convicts-honest-member](bug-restored-disk-convicts-honest-member.md): A leader that was restored from a recent backup proposed twice and was convicted
 - [retired-keys-redeem-twice](bug-retired-keys-redeem-twice.md): One member with retired keys decides for a client that has an old council.json
 - [retry-reports-stale-pending](bug-retry-reports-stale-pending.md): A retry reported a decided request as pending
@@ -262,7 +273,8 @@ before the work.
 - [successor-accepts-retired-key](bug-successor-accepts-retired-key.md): `council successor` admits a key of its predecessor
 - [successor-genesis-too-large](bug-successor-genesis-too-large.md): A council with a genesis above 28 MiB was assembled, and could not start
 - [successor-ignores-damaged-wal](bug-successor-ignores-damaged-wal.md): `council successor` ignored a damaged WAL, and undid a certified suspension
-- [successor-needs-snapshot](bug-successor-needs-snapshot.md): A successor cannot be built from a long log with a damaged snapshot
+- [successor-needs-snapshot](bug-successor-needs-snapshot.md): A successor could not be built from a long log with a damaged snapshot
+- [sudo-timestamp-overridden](bug-sudo-timestamp-overridden.md): One approval could serve several calls of `sudo`
 - [suspended-key-starves-active-key](bug-suspended-key-starves-active-key.md): A suspended key used up its owner's share, and other signers' denials
 - [tile-export-does-not-repair](bug-tile-export-does-not-repair.md): A tile export does not repair a bundle and its tile that changed together
 - [transient-read-error-truncates-log](bug-transient-read-error-truncates-log.md): Start-up discarded the intact frames after damage or a read error in the active segment
@@ -283,3 +295,4 @@ before the work.
 - [wal-lacks-unvoted-blocks](bug-wal-lacks-unvoted-blocks.md): A member's WAL could lack the ancestors of a block that it voted for
 - [wal-read-faults](bug-wal-read-faults.md): A restart trusted WAL pages that a failed write had left, and never got past an unreadable WAL
 - [withholding-beside-slow-leader](bug-withholding-beside-slow-leader.md): Members that withheld requests beside a slow leader held them for over 4 s
+- [wrong-frame-fails-next-source](bug-wrong-frame-fails-next-source.md): A wrong frame from a failed peer made the next peer's backfill fail
