@@ -96,6 +96,7 @@ func (b *Batch) Write(storedHeight uint64) error {
 	err := b.log.writeBatch(&b.state, wal.Batch{
 		Records:      b.records,
 		State:        func() [][]byte { return encodeState(&b.state, b.commitQC, b.peerWatermarks) },
+		IsBlock:      func(record []byte) bool { return record[0] == recordBlock },
 		MaxHeight:    b.maxHeight,
 		StoredHeight: storedHeight,
 	})

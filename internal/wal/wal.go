@@ -25,7 +25,7 @@
 //
 //  1. At most one batch is not yet durable. So an invalid batch before a valid
 //     one is damage, and an invalid last batch may be a torn write.
-//  2. A file is overwritten only when the log store holds all its heights.
+//  2. A file is overwritten only when the log store or the other file holds all its blocks.
 //  3. After a failed write or fsync, every later Write fails.
 //
 // A corrupted last batch is indistinguishable from a torn one and is dropped.
@@ -68,6 +68,8 @@ type Batch struct {
 	// State returns records that restore the caller's whole state after
 	// Records, except blocks. It is called only when the log switches files.
 	State func() [][]byte
+	// IsBlock reports whether a stored record is a block. If it is nil, no block is moved between the files.
+	IsBlock func(record []byte) bool
 	// MaxHeight is the height of the highest block in Records, or zero.
 	MaxHeight uint64
 	// StoredHeight is the highest block that is durable in the log store.
@@ -83,6 +85,9 @@ type Log struct {
 	previous   extent
 	buffer     []byte
 	failure    error
+	// idleBytes is the size of the batches without a block since the log store reached storedHeight.
+	idleBytes    int64
+	storedHeight uint64
 }
 
 // Create durably replaces any log in directory with one that holds
@@ -118,7 +123,7 @@ func Create(fileSystem disk.FS, directory string, firstRecords [][]byte, options
 
 // Write makes batch durable. When the current file is full it switches to the
 // other one, unless that still holds a block above batch.StoredHeight, in
-// which case the current file grows.
+// which case the current file grows. In a halt, those blocks are moved to the current file.
 func (l *Log) Write(batch Batch) error {
 	if l.failure == nil {
 		l.failure = l.writeBatch(batch)
@@ -127,6 +132,9 @@ func (l *Log) Write(batch Batch) error {
 }
 
 func (l *Log) writeBatch(batch Batch) error {
+	if err := l.moveBlocksIfHalted(batch); err != nil {
+		return err
+	}
 	records := batch.Records
 	isFull := l.current.end+computeFrameSize(records) > l.header.fileSize
 	if isFull && batch.State != nil && l.previous.maxHeight <= batch.StoredHeight {
@@ -134,10 +142,50 @@ func (l *Log) writeBatch(batch Batch) error {
 		l.generation++
 		l.previous, l.current = l.current, extent{end: sectorSize}
 	}
+	return l.appendFrame(records, batch.MaxHeight)
+}
+
+// moveBlocksIfHalted frees the previous file once batches without a block have filled a file's size. Its
+// blocks may stay uncommitted for days, and the current file would grow meanwhile.
+func (l *Log) moveBlocksIfHalted(batch Batch) error {
+	if batch.StoredHeight != l.storedHeight || l.previous.maxHeight <= batch.StoredHeight {
+		l.idleBytes, l.storedHeight = 0, batch.StoredHeight
+	} else if batch.MaxHeight == 0 {
+		l.idleBytes += computeFrameSize(batch.Records)
+	}
+	if l.idleBytes <= l.header.fileSize || batch.IsBlock == nil {
+		return nil
+	}
+	l.idleBytes = 0
+	blocks, isComplete := l.readPreviousBlocks(batch.IsBlock)
+	if !isComplete || computeFrameSize(blocks) > maxBatchSize {
+		return nil // the file stays in use
+	}
+	// One frame holds the blocks and stops naming the previous file, so a crash keeps both changes or neither.
+	maxHeight := l.previous.maxHeight
+	l.previous = extent{}
+	return l.appendFrame(blocks, maxHeight)
+}
+
+func (l *Log) readPreviousBlocks(isBlock func([]byte) bool) (blocks [][]byte, isComplete bool) {
+	data := make([]byte, l.previous.end)
+	count, _ := l.files[(l.generation-1)%2].ReadAt(data, 0)
+	for offset := int64(sectorSize); offset < l.previous.end; {
+		found, ok := parseFrame(data, offset, l.header.salt)
+		if !ok || count < len(data) || found.generation != l.generation-1 {
+			return nil, false
+		}
+		offset += computeFrameSize(found.records)
+		blocks = append(blocks, slices.DeleteFunc(found.records, func(record []byte) bool { return !isBlock(record) })...)
+	}
+	return blocks, true
+}
+
+func (l *Log) appendFrame(records [][]byte, maxHeight uint64) error {
 	if size := computeFrameSize(records); size > maxBatchSize {
 		return fmt.Errorf("WAL batch of %d bytes exceeds the limit of %d", size, maxBatchSize)
 	}
-	next := frame{generation: l.generation, offset: l.current.end, maxHeight: batch.MaxHeight, previous: l.previous, records: records}
+	next := frame{generation: l.generation, offset: l.current.end, maxHeight: maxHeight, previous: l.previous, records: records}
 	l.buffer = next.encode(l.buffer, l.header.salt)
 	file := l.files[l.generation%2]
 	if _, err := file.WriteAt(l.buffer, next.offset); err != nil {
@@ -146,7 +194,7 @@ func (l *Log) writeBatch(batch Batch) error {
 	if err := file.Sync(); err != nil {
 		return fmt.Errorf("sync WAL: %w", err)
 	}
-	l.current = extent{end: next.offset + int64(len(l.buffer)), maxHeight: max(l.current.maxHeight, batch.MaxHeight)}
+	l.current = extent{end: next.offset + int64(len(l.buffer)), maxHeight: max(l.current.maxHeight, maxHeight)}
 	return nil
 }
 

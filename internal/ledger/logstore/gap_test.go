@@ -2,11 +2,16 @@ package logstore
 
 import (
 	"context"
+	"errors"
 	"io"
 	"iter"
+	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
+	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -57,4 +62,24 @@ func TestWrongFrameOfAFailedSourceDoesNotFailTheNextSource(t *testing.T) {
 	}
 	require.NoError(t, store.Restore(t.Context(), store.Gaps()[0], peer, f.verifyQC))
 	f.requirePrefix(store)
+}
+
+func TestFailedCopyOfADamagedSegmentTakesNoSpace(t *testing.T) {
+	f := newFixture(t, smallLayout, 1).grow(50, 3)
+	fileSystem := f.newFilledDisk()
+	// A tail from a later segment cannot be linked to the active file.
+	tailPath := filepath.Join(testDirectory, tailName)
+	require.NoError(t, disk.WriteFileAtomically(fileSystem, tailPath, readFile(t, f.grow(300, 3).newFilledDisk(), tailPath)))
+	expected := fileSystem.ListFiles()
+	fileSystem.SetHook(func(operation memdisk.Operation, path string) error {
+		if operation == memdisk.OpSync && filepath.Base(path) == damagedName {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	if _, err := f.tryOpen(fileSystem); !errors.Is(err, syscall.ENOSPC) || !slices.Equal(fileSystem.ListFiles(), expected) {
+		t.Fatalf("Open = %v with the files %v, expected ENOSPC and %v", err, fileSystem.ListFiles(), expected)
+	}
+	fileSystem.SetHook(nil)
+	f.requirePrefix(f.open(fileSystem))
 }

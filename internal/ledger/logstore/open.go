@@ -191,11 +191,16 @@ func (s *Store) preserveDamaged(tail *Frame, cause error) error {
 	s.logger.Error("active log segment is damaged; the blocks after the damage will be fetched again",
 		"offset", s.writer.index.getDataSize(), "previous_height", tail.Last.Height, "error", cause, "copy", path)
 	s.tipDamage = fmt.Errorf("%s holds no valid frame at offset %d, although the log reached height %d", s.getPath(activeName), s.writer.index.getDataSize(), tail.Last.Height)
-	if err := disk.WriteFileAtomically(s.fileSystem, s.getPath(findUnusedName(damagedTailName, names)), tail.Encode()); err != nil {
+	tailPath := s.getPath(findUnusedName(damagedTailName, names))
+	if err := disk.WriteFileAtomically(s.fileSystem, tailPath, tail.Encode()); err != nil {
 		return err
 	}
 	if !s.writer.index.isEmpty() {
-		return s.copyFile(s.getPath(activeName), path)
+		if err := s.copyFile(s.getPath(activeName), path); err != nil {
+			// Both originals remain. A partial copy would take the space that the next start needs.
+			return errors.Join(fmt.Errorf("copy the damaged %s: %w", s.getPath(activeName), err), s.removeIfPresent(path), s.removeIfPresent(tailPath))
+		}
+		return nil
 	}
 	if err := errors.Join(s.writer.file.Close(), s.fileSystem.Rename(s.getPath(activeName), path)); err != nil {
 		return err

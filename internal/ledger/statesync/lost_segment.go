@@ -5,15 +5,16 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 )
 
 // restoreBelowLostSegment restores an older segment of a gap whose last segment the peers have lost, and reports
-// whether it did. No hash links that segment to the stored log, so a QC of the latest membership must certify it.
+// whether it did. No hash links that segment to the stored log, so the latest membership must certify or confirm it.
 func (c *Client) restoreBelowLostSegment(ctx context.Context, peers *peerSet, gap logstore.Gap) bool {
 	return peers.tryPeers(ctx, func(source *peer) error {
-		successor, err := c.fetchLastSegmentStart(ctx, source, gap)
+		successor, err := c.fetchLastSegmentStart(ctx, peers, source, gap)
 		if err != nil {
 			return err
 		}
@@ -21,8 +22,8 @@ func (c *Client) restoreBelowLostSegment(ctx context.Context, peers *peerSet, ga
 	}) == nil
 }
 
-// fetchLastSegmentStart returns the last certified frame that source has at the start of a segment in gap.
-func (c *Client) fetchLastSegmentStart(ctx context.Context, source *peer, gap logstore.Gap) (*logstore.Frame, error) {
+// fetchLastSegmentStart returns the last authentic frame that source has at the start of a segment in gap.
+func (c *Client) fetchLastSegmentStart(ctx context.Context, peers *peerSet, source *peer, gap logstore.Gap) (*logstore.Frame, error) {
 	// The limit keeps a faulty source from naming every height in turn.
 	const maxSegmentCount = 4
 	for range maxSegmentCount {
@@ -33,12 +34,56 @@ func (c *Client) fetchLastSegmentStart(ctx context.Context, source *peer, gap lo
 		verifier, err := c.fetchRuns(ctx, source, new(RetiredChain), height, height, func(ledger.Run) {})
 		if err == nil {
 			return verifier.first, nil
+		} else if errors.Is(err, certificate.ErrSupersededMembership) {
+			return c.fetchConfirmedFrame(ctx, peers, source, height)
 		} else if !errors.Is(err, errUnavailable) {
 			return nil, err
 		}
 		gap.LastHeight = height - 1
 	}
 	return nil, errUnavailable
+}
+
+// fetchConfirmedFrame returns source's frame at height if more than f members serve the same one. A QC
+// of retired keys proves nothing, but one of those members is honest, and has the frame in its log.
+func (c *Client) fetchConfirmedFrame(ctx context.Context, peers *peerSet, source *peer, height uint64) (*logstore.Frame, error) {
+	frame, err := fetchConsistentFrame(ctx, source, height)
+	if err != nil {
+		return nil, err
+	}
+	memberCount, faultLimit := 1, c.ledger.Council().Membership().FaultLimit()
+	for _, record := range peers.leaseAll() {
+		var err error
+		if memberCount <= faultLimit {
+			var other *logstore.Frame
+			if other, err = fetchConsistentFrame(ctx, &record.peer, height); err == nil && other.Last == frame.Last {
+				memberCount++
+			}
+		}
+		peers.releaseLease(ctx, record, err)
+	}
+	if memberCount <= faultLimit {
+		return nil, fmt.Errorf("%d members serve the frame at height %d of a retired membership, and %d must", memberCount, height, faultLimit+1)
+	}
+	return frame, nil
+}
+
+// fetchConsistentFrame returns the frame that starts at height, with hashes that lead from its parent to its last header.
+func fetchConsistentFrame(ctx context.Context, source *peer, height uint64) (*logstore.Frame, error) {
+	for data, err := range source.ReadFrames(ctx, height, height) {
+		if err != nil {
+			return nil, err
+		}
+		frame, err := logstore.ParseFrame(data)
+		if err != nil {
+			return nil, err
+		}
+		if frame.FirstHeight() != height {
+			break
+		}
+		return frame, frame.VerifyChain()
+	}
+	return nil, fmt.Errorf("member %d sent no frame that starts at height %d", source.id, height)
 }
 
 // findLastSegment returns the first height of the last segment that source has in gap, if that is not the gap's first.

@@ -2,9 +2,11 @@ package statesync
 
 import (
 	"errors"
+	"net"
 	"path"
 	"testing"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -18,7 +20,7 @@ const (
 
 // backfillPastLostSegment repairs a member that lacks the log up to a segment that is
 // damaged or missing on every peer. It returns the member and the index of that segment.
-func backfillPastLostSegment(t *testing.T, h *ledgertest.History, lostPart string) (*ledger.Ledger, int) {
+func backfillPastLostSegment(t *testing.T, h *ledgertest.History, lostPart string, emptyPeerIDs ...certificate.MemberID) (*ledger.Ledger, int) {
 	t.Helper()
 	const lostIndex = 3
 	peerDisk, localDisk, lastIndex := h.SourceDisk.Clone(1), h.SourceDisk.Clone(2), len(h.Source.Store.ListSealed())-1
@@ -38,6 +40,9 @@ func backfillPastLostSegment(t *testing.T, h *ledgertest.History, lostPart strin
 		require.NoError(t, localDisk.Remove(path.Join(path.Dir(lostPath), segment.FileName())))
 	}
 	local, network := h.OpenLedger(localDisk, ledgertest.TestSnapshotLag), newNetwork(t, h.OpenLedger(peerDisk, ledgertest.TestSnapshotLag))
+	for _, id := range emptyPeerIDs {
+		network.behaviors[id] = func(stream net.Conn, _ request, _ [][]byte) { _ = writeChunk(stream, chunkUnavailable, nil) }
+	}
 	if err := network.newClient(local).Repair(newTestContext(t)); !errors.Is(err, errNoSource) {
 		t.Fatalf("Repair() = %v, expected errNoSource for the lost segment", err)
 	}
@@ -58,9 +63,19 @@ func TestBackfillContinuesBelowALostSegment(t *testing.T) {
 	}
 }
 
+func TestBackfillContinuesBelowALostSegmentOfARetiredMembership(t *testing.T) {
+	t.Parallel()
+	h := ledgertest.NewHistory(t, 4).Grow(500).RotateKeys(4).Grow(10)
+	local, lostIndex := backfillPastLostSegment(t, h, lostSecondFrame, 1)
+	if gaps, expected := local.Store.Gaps(), h.Source.Store.ListSealed()[lostIndex].Start.BlockCount; len(gaps) != 1 || gaps[0].FirstHeight != expected {
+		t.Errorf("the gaps are %v, expected one from height %d", gaps, expected)
+	}
+}
+
+// Only f peers serve the older segments, so they may have forged them.
 func TestBackfillTrustsNoRetiredKeysBelowALostSegment(t *testing.T) {
 	t.Parallel()
-	local, _ := backfillPastLostSegment(t, ledgertest.NewHistory(t, 4).Grow(500).RotateKeys(4).Grow(10), lostSecondFrame)
+	local, _ := backfillPastLostSegment(t, ledgertest.NewHistory(t, 4).Grow(500).RotateKeys(4).Grow(10), lostSecondFrame, 1, 3)
 	if gaps := local.Store.Gaps(); len(gaps) != 1 || gaps[0].FirstHeight != 0 {
 		t.Errorf("the gaps are %v, expected one from height 0", gaps)
 	}

@@ -1,0 +1,37 @@
+package provision
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/bulwark-council/bulwark/internal/member/memberdir"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+func TestMemberInitRefusesKeysCopiedBeforeItsFirstRun(t *testing.T) {
+	directory := t.TempDir()
+	require.Value(Init(Options{Directory: directory, MemberCount: 4}))
+	path := GetMemberPath(directory, 0)
+	founder := require.Value(memberdir.Load(path))
+	markerName := filepath.Join(memberdir.KeysDirectory, "initialized-"+founder.Council.ID().String())
+	for _, name := range []string{memberdir.DataDirectory, memberdir.CouncilFile, memberdir.GenesisEntriesFile, markerName} {
+		require.NoError(t, os.RemoveAll(filepath.Join(path, name)))
+	}
+	var violation error
+	if isFounder, err := InstallGenesis(path, founder.Council, founder.GenesisEntries); err == nil && isFounder {
+		violation = errors.New("the keys have a second voting state")
+	}
+	require.ExpectFailure(t, "a second voting state", violation)
+}
+
+func TestRotationRefusesAnEmptyKeysDirectory(t *testing.T) {
+	path, config := t.TempDir(), memberdir.Config{PeerListen: ":1", APIListen: ":2", MetricsListen: ":3"}
+	require.Value(CreateMember(path, MemberOptions{Config: config, Site: "north", PeerAddress: "a:1", APIAddress: "a:2"}))
+	keysPath := filepath.Join(path, memberdir.KeysDirectory)
+	require.NoError(t, errors.Join(os.RemoveAll(keysPath), os.Mkdir(keysPath, 0o700)))
+	if _, err := RotateKeys(path); err == nil || len(require.Value(os.ReadDir(keysPath))) > 0 {
+		t.Errorf("RotateKeys = %v, expected an error and no new key", err)
+	}
+}
