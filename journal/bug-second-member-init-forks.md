@@ -10,4 +10,4 @@ the member starts as an observer. A member from an earlier release writes the fi
 
 **Remainder.** A copy of `keys/` from before that file existed is byte for byte a new founder's, so no local check can refuse it. A fork still takes a quorum of lost disks.
 
-**Test.** `TestSecondMemberInitIsRefused`.
+**Test.** `TestSecondMemberInitIsRefused`. `TestMemberInitRefusesKeysCopiedBeforeItsFirstRun` is the expected failure.

@@ -10,5 +10,6 @@ A model that tested the operator's tools grew a registry to 310,000 resources an
 
 **Still open.** A larger registry has no successor: `TestGenesisHoldsARegistryOfAnySize` is an expected failure. A higher limit would exceed an auditor's buffer, which bounds what a faulty member can send.
 Splitting the genesis needs a new format, since frames hold whole blocks and are addressed by height, and the council ID fixes the genesis at height 0.
+Importing the excess resources after the start was rejected: until then each would have its ancestor's attributes, so the successor could approve what its predecessor denied.
 
 **Tests.** `TestGenesisMayExceedTheSizeOfABlock` and `TestOnlyAGenesisFrameMayExceedMaxFrameSize`.
