@@ -20,13 +20,15 @@ func TestWALOfAHaltedMemberIsBoundedAndKeepsItsLock(t *testing.T) {
 			require.NoError(t, signer.SignCommit(makePrepareQC(0, id)))
 			releaseStatements(t, signer)
 			fileSystem.FailAfter(operationCount)
-			for writtenCount = 0; writtenCount < batchCount; writtenCount++ {
+			writtenCount = 0
+			for range batchCount {
 				signer.StorePeerWatermarks(nil)
 				batch := signer.TakeBatch()
 				if batch.Write(0) != nil {
 					break
 				}
 				signer.Release(batch)
+				writtenCount++
 			}
 			if used, limit := fileSystem.UsedBytes(), 4*testWALOptions.FileSize; used > limit {
 				t.Fatalf("the WAL uses %d bytes after %d batches without a block, expected at most %d", used, writtenCount, limit)
