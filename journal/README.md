@@ -114,6 +114,7 @@ before the work.
 - [byzantine-leaders-exceed-bounds](bug-byzantine-leaders-exceed-bounds.md): Byzantine leaders can delay a request beyond the bounds
 - [call-never-retries-failed-member](bug-call-never-retries-failed-member.md): A call never returned to a member that had once failed it
 - [call-stays-at-frozen-member-after-overload](bug-call-stays-at-frozen-member-after-overload.md): After an overload, a call stayed at a frozen member for over a second
+- [checkpoint-ahead-of-log](bug-checkpoint-ahead-of-log.md): A crash could leave a stored checkpoint that was ahead of the log
 - [checkpoint-keeps-foreign-lines](bug-checkpoint-keeps-foreign-lines.md): A faulty member made exported checkpoints unreadable for other verifiers
 - [client-stalls-after-member-restart](bug-client-stalls-after-member-restart.md): After the quorum returned, a client got no answer to any call
 - [client-stays-at-lagging-site](bug-client-stays-at-lagging-site.md): A gateway tried each member of a site that forwarded late
@@ -160,10 +161,12 @@ before the work.
 - [foreign-wal-votes](bug-foreign-wal-votes.md): A member voted from a copy of another member's WAL
 - [forged-membership-is-stored](bug-forged-membership-is-stored.md): `council update` stores the first transition that f + 1 addresses report
 - [fsync-stall-panics](bug-fsync-stall-panics.md): A member panicked when its disk returned after a long stall
+- [full-disk-leaves-partial-files](bug-full-disk-leaves-partial-files.md): A partial copy of a damaged segment filled the disk
 - [governance-retry](bug-governance-retry.md): A retry of an accepted `rotate-key`, `put-members` or `remove-members` failed
 - [guessed-principal](bug-guessed-principal.md): A command that started in an outage took its key's comment as its principal
 - [halted-council-no-checkpoint](bug-halted-council-no-checkpoint.md): A halted council whose survivors had restarted had no checkpoint
 - [halted-log-lacks-certified-entry](bug-halted-log-lacks-certified-entry.md): No command showed the last certified entries of a halted council
+- [halted-wal-grows](bug-halted-wal-grows.md): The WAL of a halted member grew without bound
 - [import-normalizes-names](bug-import-normalizes-names.md): An import changed the bytes of a resource's name
 - [import-replaces-leader](bug-import-replaces-leader.md): An import of the documented size replaced correct leaders
 - [import-retry-conflicts](bug-import-retry-conflicts.md): The retry of an accepted import conflicts once a row that it left out has changed
@@ -269,6 +272,7 @@ before the work.
 - [snapshot-start-abandoned](bug-snapshot-start-abandoned.md): A member that got no snapshot once never asked again
 - [stale-member-confirms-retired-keys](bug-stale-member-confirms-retired-keys.md): f faulty members and one stale member confirm a retired membership
 - [stalled-disk-reported-voting](bug-stalled-disk-reported-voting.md): Health checks counted members that could not vote, and called a halted council ready
+- [status-advises-needless-successor](bug-status-advises-needless-successor.md): `status` advised a successor for a council that could resume
 - [status-false-lost-quorum](bug-status-false-lost-quorum.md): `status` showed every member as unreachable beside one silent member and an old `council.json`
 - [successor-accepts-retired-key](bug-successor-accepts-retired-key.md): `council successor` admits a key of its predecessor
 - [successor-genesis-too-large](bug-successor-genesis-too-large.md): A council with a genesis above 28 MiB was assembled, and could not start

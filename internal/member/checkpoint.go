@@ -48,7 +48,7 @@ func (m *member) loadCheckpoint() *checkpoint.File {
 func (m *member) saveCheckpoints(file *checkpoint.File) {
 	for delay, isRunning := rand.N(checkpointSaveInterval), true; isRunning; delay = checkpointSaveInterval {
 		isRunning = wait.Sleep(m.ctx, delay) == nil
-		if err := file.Save(m.checkpoints.LatestNote()); err != nil {
+		if err := file.Save(m.checkpoints.LatestNote(), m.syncStore); err != nil {
 			m.logger.Error("cannot store the checkpoint", "error", err)
 		}
 	}

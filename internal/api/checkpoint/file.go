@@ -48,9 +48,13 @@ func (f *File) Load(council *certificate.Council) error {
 }
 
 // Save durably replaces the stored note, unless note is nil, unchanged or of a smaller log.
-func (f *File) Save(note []byte) error {
+// It calls syncLog first, because a member that restarts serves no note that is ahead of its log.
+func (f *File) Save(note []byte, syncLog func() error) error {
 	if stored := *f.note.Load(); bytes.Equal(note, stored) || parseLogSize(note) < parseLogSize(stored) {
 		return nil
+	}
+	if err := syncLog(); err != nil {
+		return err
 	}
 	if err := disk.WriteFileAtomically(f.fileSystem, f.path, note); err != nil {
 		return err

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
@@ -21,7 +22,7 @@ func TestFileServesTheLargestIntactNoteThatTheLogCovers(t *testing.T) {
 	}
 	file := NewFile(fileSystem, "/data")
 	for _, logSize := range []int{2, 1, 0} {
-		require.NoError(t, file.Save(notes[logSize]))
+		require.NoError(t, file.Save(notes[logSize], func() error { return nil }))
 	}
 	fileSystem.Crash(memdisk.LoseUnsynced)
 	file = NewFile(fileSystem, "/data")
@@ -34,5 +35,24 @@ func TestFileServesTheLargestIntactNoteThatTheLogCovers(t *testing.T) {
 	require.NoError(t, fileSystem.FlipBit("/data/"+FileName, int64(len(notes[2])-20), 0))
 	if file = NewFile(fileSystem, "/data"); file.Load(chain.Council) == nil || file.SelectNote(nil, 3) != nil {
 		t.Error("a damaged note was loaded")
+	}
+}
+
+func TestFileKeepsItsNoteUntilTheLogOfTheNextIsDurable(t *testing.T) {
+	chain, fileSystem := chaintest.New(t, 4), memdisk.New(1)
+	require.NoError(t, disk.CreateDirectory(fileSystem, "/data"))
+	file := NewFile(fileSystem, "/data")
+	chain.Append(time.Second, []byte("durable entry"))
+	durableNote := chain.Cosign()
+	require.NoError(t, file.Save(durableNote, func() error { return nil }))
+	chain.Append(time.Second, []byte("lost entry"))
+	errCrash := errors.New("crash before the log is durable")
+	if err := file.Save(chain.Cosign(), func() error { return errCrash }); !errors.Is(err, errCrash) {
+		t.Errorf("Save returned %v, expected %v", err, errCrash)
+	}
+	file = NewFile(fileSystem, "/data")
+	require.NoError(t, file.Load(chain.Council))
+	if note := file.SelectNote(nil, 1); !bytes.Equal(note, durableNote) {
+		t.Errorf("selected %q, expected the note of the durable log", note)
 	}
 }
