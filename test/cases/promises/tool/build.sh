@@ -18,5 +18,6 @@ package=$checkout/internal/lab/byzantine
 sed -e 's#^\tb.key = .*#&\n\tmemberPath = directory.Path#' \
   -e '/) FilterOutgoing(/a if fault := b.findFault("mutation"); fault != nil { return b.filterMutation(to, message, fault.Count) }' \
   -e '/) FilterIncoming(/a if b.findFault("mutation") != nil { recordFrame(message) }' "$package/byzantine.go" >hooks.txt
-echo "{\"Replace\": {\"$package/byzantine.go\": \"$PWD/hooks.txt\", \"$package/mutation.go\": \"$source_directory/mutation.go.txt\"}}" >overlay.json
+sed 's#Sign(b.key,#Sign(loadLatestKey(),#' "$package/equivocation.go" >equivocation.txt
+echo "{\"Replace\": {\"$package/equivocation.go\": \"$PWD/equivocation.txt\", \"$package/byzantine.go\": \"$PWD/hooks.txt\", \"$package/mutation.go\": \"$source_directory/mutation.go.txt\"}}" >overlay.json
 go build -C "$checkout" -overlay "$PWD/overlay.json" -o "$output_file-agent" ./cmd/bulwark-lab

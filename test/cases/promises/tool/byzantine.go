@@ -29,6 +29,10 @@ var (
 	createNetworkFile = sync.OnceFunc(func() { requireSuccess(os.WriteFile("network", make([]byte, networkFileSize), 0o600)) })
 	// faultyKeys holds the signing keys that may have signed conflicting statements.
 	faultyKeys = map[cert.PublicKey]bool{}
+	// corruptingMembers holds the IDs that have had the fault corrupt_responses.
+	corruptingMembers = map[int]bool{}
+	// listedConvictions is the result of the previous ListEvidence.
+	listedConvictions []cert.PublicKey
 	// expectedConvictions holds the keys that equivocated in the current round.
 	expectedConvictions []cert.PublicKey
 )
@@ -43,6 +47,17 @@ func (m *Machine) getSigningKey() cert.PublicKey {
 	return member.SigningKey
 }
 
+// markFaultyKeys adds the keys that Byzantine members have after a membership change.
+func markFaultyKeys() {
+	for _, m := range machines {
+		if slices.ContainsFunc(m.agentFaults, func(fault map[string]any) bool {
+			return slices.Contains([]any{"equivocation", "flood", "mutation"}, fault["kind"])
+		}) {
+			faultyKeys[m.getSigningKey()] = true
+		}
+	}
+}
+
 func runInSession(flow func(*Session)) {
 	s := drawItem(sessions)
 	if rand.Float64() < *coldShare {
@@ -55,7 +70,7 @@ func runInSession(flow func(*Session)) {
 func (r *Round) applyByzantineFault(kind string, targets []*Machine, crashAtReview func()) {
 	switch kind {
 	case "equivocation", "mute_leader", "slow_leader", "censorship", "flood", "corrupt_responses", "slow_responses",
-		"withhold_requests", "drop_relayed", "corrupt_relayed", "slow_relayed", "clock_skew", "mutation":
+		"withhold_requests", "drop_relayed", "corrupt_relayed", "slow_relayed", "clock_skew", "mutation", "slow_fsync", "stalled_fsync":
 		fault := map[string]any{"kind": kind}
 		switch kind {
 		case "censorship":
@@ -69,16 +84,17 @@ func (r *Round) applyByzantineFault(kind string, targets []*Machine, crashAtRevi
 		for _, m := range targets {
 			m.agentFaults = append(m.agentFaults, fault)
 			m.sendAgentCommand()
+			corruptingMembers[m.id] = corruptingMembers[m.id] || kind == "corrupt_responses"
 			r.repairs = append(r.repairs, func() { m.agentFaults = nil; m.sendAgentCommand() })
 			if key := m.getSigningKey(); kind == "equivocation" {
 				faultyKeys[key] = true
-				// An agent equivocates with its first key, so after a rotation it sends invalid signatures.
-				if _, err := os.Stat(m.directory + "/keys/signing-1"); err != nil {
-					expectedConvictions = append(expectedConvictions, key)
-				}
+				expectedConvictions = append(expectedConvictions, key)
 			} else if kind == "flood" || kind == "mutation" {
 				faultyKeys[key] = true
 			}
+		}
+		if kind == "equivocation" { // each target signs before a later step stops it
+			time.Sleep(200 * time.Millisecond)
 		}
 	case "clone", "emptyclone": // a second process with the target's keys, at another address
 		for _, m := range targets {
@@ -146,5 +162,14 @@ func (r *Round) checkConvictions() {
 	for _, key := range expectedConvictions {
 		checkCase("B5,E5 an equivocating member is convicted", slices.Contains(convicted, key), "%s at %.1f: key %s", r.name, r.start, key)
 	}
-	expectedConvictions = nil
+	for _, key := range listedConvictions {
+		checkCase("A3,E6 evidence stays listed", slices.Contains(convicted, key), "%s at %.1f: key %s", r.name, r.start, key)
+	}
+	expectedConvictions, listedConvictions = nil, convicted
+	currentCount := len(slices.DeleteFunc(slices.Clone(operator.Council().Membership().Members()), func(member cert.Member) bool { return !slices.Contains(convicted, member.SigningKey) }))
+	for _, m := range machines {
+		if count, found := m.fetchMetrics()["bulwark_convicted_members"]; found {
+			checkCase("E6 each member counts the convicted current keys", int(count) == currentCount, "%s at %.1f: member %d counts %v, expected %d", r.name, r.start, m.id, count, currentCount)
+		}
+	}
 }

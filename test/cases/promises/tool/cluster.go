@@ -32,6 +32,7 @@ type Machine struct {
 	exited              chan struct{}
 	isStopExpected      *atomic.Bool
 	hasBackup           bool
+	clockOffset         time.Duration
 	agentInput          io.Writer
 	agentFaults         []map[string]any
 }
@@ -125,7 +126,7 @@ func startMachines(targets ...*Machine) {
 			m.agentInput = requireValue(command.StdinPipe())
 			m.sendAgentCommand()
 		}
-		requireSuccess(command.Start())
+		requireSuccess(startWithClockOffset(command, m.clockOffset))
 		logFile.Close()
 		exited, isStopExpected := make(chan struct{}), new(atomic.Bool)
 		m.process, m.exited, m.isStopExpected = command.Process, exited, isStopExpected

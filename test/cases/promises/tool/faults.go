@@ -112,7 +112,11 @@ func listClientAddresses() (addresses []string) {
 
 // changeMembership runs a governance command and reviews it. atReview runs concurrently with the deciding review.
 func changeMembership(atReview func(), arguments ...string) bool {
-	output, code := runBulwark(slices.Concat([]string{"governance"}, arguments, []string{"--key", "admin-0", "--json", "--timeout", "30s"})...)
+	arguments = slices.Concat([]string{"governance"}, arguments, []string{"--key", "admin-0", "--json", "--timeout", "30s"})
+	output, code := runBulwark(arguments...)
+	for deadline := getTime() + 10; code == 1 && getTime() < deadline; time.Sleep(200 * time.Millisecond) { // members may not be ready yet
+		output, code = runBulwark(arguments...)
+	}
 	if !checkCase("G16 a membership change is proposed", code == 5, "at %.1f: exit code %d: %s", getTime(), code, output) {
 		return false
 	}
@@ -122,7 +126,9 @@ func changeMembership(atReview func(), arguments ...string) bool {
 	}
 	runConcurrently(func() { operator.submitReview(administrators[1], pending.Entry.Request, true) }, atReview)
 	decision := operator.readDecision("Get", pending.Entry.Request)
+	coldCouncil.Store(requireValue(cert.LoadCouncil("genesis/council.json")))
 	output, code = runBulwark("council", "update")
+	markFaultyKeys()
 	checkCase("G19 council update", code == 0, "at %.1f: exit code %d: %s", getTime(), code, output)
 	return checkCase("G16,G20,S15,C13 a reviewed membership change takes effect", decision != nil && decision.Entry.Decision.Outcome == cert.OutcomeAccepted, "at %.1f: %v", getTime(), decision)
 }
@@ -150,6 +156,11 @@ func (r *Round) applyFault(name string) {
 	case "none":
 	case "sleep":
 		time.Sleep(r.duration)
+	case "clockstep": // by the step's duration; without a target, of every member, which counts as no fault
+		if targets == nil {
+			targets = machines
+		}
+		r.stepClocks(targets, r.duration)
 	case "kill":
 		stopMachines(syscall.SIGKILL, targets...)
 	case "term":
@@ -384,6 +395,9 @@ func runRounds() {
 		} else if r.duration == 0 {
 			r.duration = time.Duration(300+random.IntN(7700)) * time.Millisecond
 		}
+		if r.name == "random" {
+			r.name = drawRoundName()
+		}
 		rounds = append(rounds, r)
 		for name := range strings.SplitSeq(r.name, "+") {
 			r.applyFault(name)
@@ -429,7 +443,7 @@ func checkRounds() {
 					firstAnswer = min(firstAnswer, o.End-r.repairedAt)
 				}
 			}
-			if o.Start < r.start || o.Start >= r.end || o.Method == "Wait" {
+			if o.Start < r.start || o.Start >= r.end || o.Method == "Wait" || o.isEarlyUnknownOutcome() {
 				continue
 			}
 			// wait leaves out the time during which the call could not be answered.

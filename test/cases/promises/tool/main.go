@@ -29,6 +29,7 @@ var (
 	plainRate       = flag.Float64("rate", 200, "plain requests a second")
 	flowRate        = flag.Float64("flow-rate", 20, "other flows a second; a flow is 1 to 12 calls")
 	readRate        = flag.Float64("read-rate", 0, "list reads a second of one more client, which submits nothing")
+	auditInterval   = flag.Duration("audit-interval", time.Second, "delay between the runs of each audit command")
 	burstSize       = flag.Int("burst-size", 200, "requests of each client in the step burst")
 	overloadRate    = flag.Float64("overload-rate", 20000, "plain requests a second during the fault overload")
 	duration        = flag.Duration("duration", time.Minute, "no round starts after this time")

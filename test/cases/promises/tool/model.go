@@ -2,7 +2,7 @@
 
 package main
 
-// A model of docs/policy.md and docs/governance.md for policyTemplate. It predicts each decision from the log before it.
+// A model of docs/policy.md and docs/governance.md for policyTemplate under rules version 4. It predicts each decision from the log before it.
 
 import (
 	"cmp"
@@ -67,6 +67,8 @@ type Model struct {
 	percentLimit       int64
 	now                cert.Timestamp
 	index              uint64
+	// changeIndex is the index of the latest governance change.
+	changeIndex uint64
 	// dueKey names the pending request that the next entry must decide, with dueReason if that is not 0.
 	dueKey    string
 	dueReason cert.Reason
@@ -229,8 +231,10 @@ func (m *Model) applyCitation(entry *cert.Entry) {
 	} else if pending != nil {
 		reasons[cert.ReasonSelfReview] = request.Principal == request.Target.Principal
 		reasons[cert.ReasonNotReviewer] = m.hasRole(request.Principal, "device")
-		isRepeated := slices.ContainsFunc(pending.reviews, func(review *cert.Request) bool { return review.Principal == request.Principal })
-		reasons[cert.ReasonAlreadyReviewed] = isRepeated && entry.Decision.Reason == cert.ReasonAlreadyReviewed
+		isRepeated := slices.ContainsFunc(pending.reviews, func(review *cert.Request) bool {
+			return review.Principal == request.Principal && m.findInactiveReason(review) == 0
+		})
+		reasons[cert.ReasonAlreadyReviewed] = isRepeated && request.Approve
 	}
 	m.checkDecision("D10,D13 review or cancellation", entry, reasons)
 	isAccepted := entry.Decision.Outcome == cert.OutcomeAccepted
@@ -326,6 +330,7 @@ func describeChange(change cert.Change) (name, value string) {
 }
 
 func (m *Model) applyChanges(changes cert.ChangeSet) {
+	m.changeIndex = m.index
 	for _, change := range changes {
 		if name, value := describeChange(change); name != "" {
 			m.versions[name] = append(m.versions[name], Version{m.index, value})
@@ -411,6 +416,7 @@ func (m *Model) replayLog(log [][]byte) {
 		pending := m.pending[key]
 		if entry.Kind == cert.EntryRequest {
 			checkCase("B1,D3 a request is ordered once", len(m.indexes[key]) == 0, "indexes %v and %d", m.indexes[key], index)
+			checkCase("A16 an inactive key of an active principal is refused", m.findInactiveReason(request) != cert.ReasonKeyInactive || m.entries[m.changeIndex].Time == m.now, "index %d", index)
 			checkCase("D4 a request is ordered within 5 minutes of its ID", entry.Time.Sub(request.ID.Time()).Abs() <= 5*time.Minute, "index %d", index)
 		} else if !checkCase("B1,D3 a pending request is decided once", pending != nil, "index %d", index) {
 			continue
@@ -438,7 +444,8 @@ func (m *Model) replayLog(log [][]byte) {
 		case m.now >= pending.entry.ExpiresAt():
 			m.applyAction(key, entry, cert.ReasonReviewExpired)
 		default:
-			m.applyAction(key, entry, cert.ReasonReviewRequired)
+			checkCase("D11 a decision without a review is an approval after a governance change", entry.IsApproval() && m.changeIndex > pending.index, "index %d", index)
+			m.applyAction(key, entry, m.decideAction(request, m.hasEnoughReviews(pending)))
 		}
 	}
 }

@@ -94,7 +94,7 @@ func (s *Session) readHistory(approval *client.Result) {
 func checkVersion(check string, o *Operation, name, value string) {
 	versions := model.versions[name]
 	for position, version := range slices.Backward(versions) {
-		if version.value == value && model.entries[version.index].Time.Time().Sub(startTime).Seconds() < o.End {
+		if version.value == value && earliestTimes[version.index] < o.End {
 			next := versions[min(position+1, len(versions)-1)]
 			checkFreshness(check, o, next.index, next == version)
 			return
@@ -115,7 +115,7 @@ func (s *Session) runListRead() {
 					indexes := model.indexes[key]
 					if isListed := slices.Contains(listed, indexes[0]); isListed && len(indexes) > 1 {
 						checkFreshness("A3,A13 ListPending", o, indexes[1], false)
-					} else if getEntryTime(indexes[0]) < o.Start && (len(indexes) == 1 || getEntryTime(indexes[1]) > o.End) {
+					} else if earliestTimes[indexes[0]] < o.Start && (len(indexes) == 1 || earliestTimes[indexes[1]] > o.End) {
 						checkFreshness("A3,A13 ListPending", o, indexes[0], isListed)
 					}
 				}

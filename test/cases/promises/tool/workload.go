@@ -6,6 +6,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -88,8 +89,10 @@ var (
 	administrators []client.Signer
 	keyGenerations sync.Map
 	latestHeader   atomic.Pointer[cert.CertifiedHeader]
-	extraRate      atomic.Int64
-	activeCount    atomic.Int64
+	// coldCouncil is the trust root of new clients. It lacks the latest membership change.
+	coldCouncil atomic.Pointer[cert.Council]
+	extraRate   atomic.Int64
+	activeCount atomic.Int64
 )
 
 func deriveKey(name string, generation int) ed25519.PrivateKey {
@@ -123,7 +126,7 @@ func drawItem[T any](items []T) T { return items[rand.IntN(len(items))] }
 
 func createSession(index, siteIndex int) *Session {
 	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(getClientAddress(siteIndex))}}
-	return &Session{client.New(council, client.Options{Site: siteNames[siteIndex%5], Dial: func(ctx context.Context, member cert.Member) (net.Conn, error) {
+	return &Session{client.New(cmp.Or(coldCouncil.Load(), council), client.Options{Site: siteNames[siteIndex%5], Dial: func(ctx context.Context, member cert.Member) (net.Conn, error) {
 		return dialer.DialContext(ctx, "tcp", member.APIAddress)
 	}}), index}
 }
@@ -324,6 +327,12 @@ func runReviewFlow(s *Session, request cert.Request) {
 		})
 	case 1:
 		calls = append(calls, func() { s.submitReview(signer, target, true) })
+	case 3: // a denial that replaces an approval
+		calls = append(calls, func() {
+			reviewer := drawSigner("eng", "mgr", "victim").Principal()
+			s.submitReview(getSigner(reviewer), target, true)
+			s.submitReview(getSigner(reviewer), target, rand.IntN(2) == 0)
+		})
 	case 2:
 		calls = append(calls, func() { drawItem(sessions).readDecision("Wait", target) })
 	}
@@ -476,10 +485,16 @@ func startWorkload() (stop func()) {
 	flows.Go(func() { generateLoad(func() float64 { return *flowRate }, runFlow) })
 	reader := createSession(2000, 0)
 	flows.Go(func() { generateLoad(func() float64 { return *readRate }, func(*Session) { reader.runListRead() }) })
+	startAudits(&isStopped)
 	return func() { isStopped.Store(true); flows.Wait() }
 }
 
 func (o *Operation) isUnanswered() bool { return errors.Is(o.err, client.ErrUnknownOutcome) }
+
+// isEarlyUnknownOutcome reports a refusal that a member with the request has not confirmed.
+func (o *Operation) isEarlyUnknownOutcome() bool {
+	return strings.Contains(o.Error, "a member that may hold the request has not refused it")
+}
 
 func (o *Operation) String() string { return strings.TrimSpace(string(requireValue(json.Marshal(o)))) }
 
