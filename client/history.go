@@ -67,9 +67,10 @@ type History struct {
 // IsFinal reports whether the history can no longer change.
 func (h *History) IsFinal() bool { return !h.Current.IsPending() && !h.isUseOpen }
 
-// FormatRemaining names the reviewers that a pending request still needs, and is empty for any other.
+// FormatRemaining names the reviewers that a pending request still needs. It is empty for any other request,
+// and for a blocked one that no review would decide.
 func (h *History) FormatRemaining() string {
-	if !h.Current.IsPending() {
+	if !h.Current.IsPending() || h.BlockingReason != 0 && len(h.Remaining) == 0 {
 		return ""
 	}
 	// The council decides some requests whose reviews are enough only at the next one.

@@ -97,7 +97,7 @@ func formatFields(change *certificate.Change) string {
 		text += fmt.Sprintf(" roles %q", change.Roles)
 	}
 	if change.Kind == certificate.ChangePutPrincipal || change.Kind == certificate.ChangePutResource {
-		text += " attributes " + change.Attributes.String()
+		text += " attributes " + codec.FormatJSONForDisplay(change.Attributes.String())
 	}
 	for _, key := range change.Keys {
 		text += " key " + key.Fingerprint()
@@ -162,7 +162,7 @@ func formatAttributes(attributes certificate.Context) map[string]string {
 	texts := map[string]string{}
 	for name, value := range attributes.All() {
 		single, _ := json.Marshal(map[string]any{name: value}) // a context has plain values
-		texts[name] = string(single)
+		texts[name] = codec.FormatJSONForDisplay(string(single))
 	}
 	return texts
 }

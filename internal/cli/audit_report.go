@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/internal/audit"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
@@ -46,7 +47,7 @@ func formatReportRow(row *audit.ReportRow) []any {
 		use += " (" + row.FormatCounts() + ")"
 	}
 	if !row.Context.IsZero() {
-		details = append(details, row.Context.String())
+		details = append(details, codec.FormatJSONForDisplay(row.Context.String()))
 	}
 	if row.Changes != nil {
 		details = append(details, audit.FormatChanges(row.Changes, maxListedChangesSize))

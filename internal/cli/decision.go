@@ -148,7 +148,7 @@ func addRequestFields(fields table, request *certificate.Request, uses map[strin
 		}
 	}
 	if !request.Context.IsZero() {
-		fields.addField("context", request.Context)
+		fields.addField("context", codec.FormatJSONForDisplay(request.Context.String()))
 	}
 	if request.ValiditySeconds != 0 {
 		fields.addField("requested validity", time.Duration(request.ValiditySeconds)*time.Second)

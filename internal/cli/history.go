@@ -11,13 +11,6 @@ import (
 	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
-// useDescriptions replace the description of an approval that permits nothing any more.
-var useDescriptions = map[client.Use]string{
-	client.UseRedeemed: "the request was approved, and the approval has been used",
-	client.UseRevoked:  "the request was approved, and the approval has been revoked",
-	client.UseExpired:  "the request was approved, and the approval expired unused",
-}
-
 // historyReport is the JSON form of a client.History.
 type historyReport struct {
 	Reviews []reviewReport `json:"reviews"`
@@ -127,10 +120,8 @@ func (r *decisionReport) formatStatus() (headline, description string) {
 	case r.historyReport == nil:
 	case r.BlockingReason != 0:
 		headline, description = describe.FormatBlockingReason(r.entry, r.BlockingReason)
-	case r.FleetUse != nil && r.Use != client.UseUnused:
-		headline, description = strings.ReplaceAll(string(r.Use), "_", " "), "the request was approved; of its resources, "+r.FormatCounts()
-	case useDescriptions[r.Use] != "":
-		headline, description = string(r.Use), useDescriptions[r.Use]
+	case r.Use != "" && r.Use != client.UseUnused:
+		headline, description = strings.ReplaceAll(string(r.Use), "_", " "), describe.FormatUse(r.Use, r.FleetUse)
 	}
 	return strings.ToUpper(headline), description
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -59,7 +60,7 @@ func printPending(output io.Writer, reports []*decisionReport) {
 		remaining, waitsForSigner := report.remainingText, map[bool]string{true: "yes", false: "no"}[report.AwaitsSigner]
 		if report.BlockingReason != 0 {
 			word, _ := describe.FormatBlockingReason(report.entry, report.BlockingReason)
-			remaining += " (" + word + ")"
+			remaining = strings.TrimSpace(remaining + " (" + word + ")")
 		}
 		action, subject := report.Action, report.DescribeResources()
 		if report.Kind == certificate.RequestGovernance {

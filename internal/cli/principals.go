@@ -11,6 +11,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
@@ -105,7 +106,7 @@ func printPrincipals(output io.Writer, principals []client.Principal) {
 			if principal.Status == client.PrincipalSuspended && key.Status == client.PrincipalActive {
 				key.Status = "blocked until resume"
 			}
-			rows.addRow(principal.Name, principal.Status, cmp.Or(strings.Join(principal.Roles, ","), "-"), key.Fingerprint, key.Status, principal.Attributes)
+			rows.addRow(principal.Name, principal.Status, cmp.Or(strings.Join(principal.Roles, ","), "-"), key.Fingerprint, key.Status, codec.FormatJSONForDisplay(principal.Attributes.String()))
 		}
 	}
 	rows.flush()

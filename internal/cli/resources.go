@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
@@ -47,7 +48,7 @@ func printResources(command *cobra.Command, resources []client.Resource) error {
 		rows := newTable(output)
 		rows.addRow("RESOURCE", "ATTRIBUTES")
 		for _, resource := range resources {
-			rows.addRow(resource.Name, resource.Attributes)
+			rows.addRow(resource.Name, codec.FormatJSONForDisplay(resource.Attributes.String()))
 		}
 		rows.flush()
 	})

@@ -89,15 +89,57 @@ func (b browser) waitForText(selector string, expected ...string) string {
 func (b browser) search(query string) {
 	b.t.Helper()
 	b.evaluate(fmt.Sprintf("document.getElementById('query').value = %q", query))
-	b.pressButton("#search-form button")
+	b.clickElement("#search-form button")
 	b.waitUntil("document.getElementById('decisions').ariaBusy === 'false'")
 }
 
-// pressButton presses a button with the keyboard. A click goes to coordinates, and
-// misses if an update of the overview moves the button first.
-func (b browser) pressButton(selector string) {
+// aimScript returns the centre of the element that a selector matches, and records in window.clickResult what the
+// next press hits. If an update has moved the element by then, the page does not get that click.
+const aimScript = `((selector) => {
+	const findCentre = () => {
+		const box = document.querySelector(selector).getClientRects()[0];
+		return (box.x + box.width / 2) + " " + (box.y + box.height / 2);
+	};
+	document.querySelector(selector).scrollIntoView({ block: "center" });
+	const centre = findCentre(), options = { capture: true, once: true };
+	window.clickResult = "no event";
+	addEventListener("pointerdown", ({ target }) => {
+		window.clickResult = target.closest(selector) ? "hit" : findCentre() === centre ? "covered by " + target.tagName : "moved";
+	}, options);
+	addEventListener("click", (event) => {
+		if (window.clickResult === "hit") return;
+		event.preventDefault();
+		event.stopPropagation();
+	}, options);
+	return centre;
+})(%q)`
+
+// clickElement clicks the first element that selector matches with the mouse, and fails if another covers it.
+func (b browser) clickElement(selector string) {
 	b.t.Helper()
-	b.runActions(chromedp.Focus(selector), chromedp.KeyEvent("\r"))
+	b.pressMouse(selector)()
+}
+
+// pressMouse is the first half of clickElement, and returns the second.
+func (b browser) pressMouse(selector string) (release func()) {
+	b.t.Helper()
+	b.waitUntil(fmt.Sprintf("document.querySelector(%q)?.checkVisibility()", selector))
+	for {
+		var x, y float64
+		require.Value(fmt.Sscan(b.evaluate(fmt.Sprintf(aimScript, selector)), &x, &y))
+		b.runActions(chromedp.MouseEvent("mousePressed", x, y, chromedp.ButtonLeft, chromedp.ClickCount(1)))
+		release = func() {
+			b.runActions(chromedp.MouseEvent("mouseReleased", x, y, chromedp.ButtonLeft, chromedp.ClickCount(1)))
+		}
+		switch result := b.evaluate("window.clickResult"); result {
+		case "hit":
+			return release
+		case "moved":
+			release()
+		default:
+			b.t.Fatalf("a click on %s: %s", selector, result)
+		}
+	}
 }
 
 // waitUntil waits until the JavaScript expression is true.
@@ -111,7 +153,7 @@ func (b browser) downloadFile(selector, name string) (data []byte) {
 	b.t.Helper()
 	directory := b.t.TempDir()
 	require.Value(chromedp.CallBrowser(b.ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: directory}))
-	b.runActions(chromedp.Click(selector))
+	b.clickElement(selector)
 	require.WaitUntil(b.t, time.Minute, "the browser has saved "+name, func() bool {
 		data, _ = os.ReadFile(filepath.Join(directory, name))
 		return len(data) > 0
@@ -187,9 +229,9 @@ func TestPageInChromium(t *testing.T) {
 	b.waitForText("#decisions", "No entry that you may read matches")
 	b.search("eng-0000 " + approval.ID.String())
 	b.waitForText("#decisions", apitest.GateResource)
-	b.pressButton("#decisions tbody button")
+	b.clickElement("#decisions tbody button")
 	b.waitForText("#details", approval.ID.String(), "7 members: 0, 1, 2, 3, 4, 5, 6", "floodgate-open", approval.Certificate.Proof[0].String())
-	b.runActions(chromedp.Click("#details-close"))
+	b.clickElement("#details-close")
 
 	if _, err := c.SubmitEvidence(apitest.NewContext(t), apitest.NewSigner("eng-0000"), council.Equivocate(4)); err != nil {
 		t.Fatal(err)
@@ -205,7 +247,7 @@ func TestPageInChromium(t *testing.T) {
 	council.IsHalted.Store(true)
 	b.waitForText("#summary", "Not deciding", "No quorum", "no live member has enough support")
 
-	const listOthers = "performance.getEntriesByType('resource').map((entry) => entry.name).filter((name) => !name.startsWith(location.origin + location.pathname))"
+	const listOthers = "performance.getEntriesByType('resource').map((entry) => entry.name).filter((name) => !name.startsWith(location.origin + '/'))"
 	if others := b.evaluate(listOthers); others != "" {
 		t.Errorf("the page loaded %s", others)
 	}
@@ -235,9 +277,9 @@ func TestProposalsInChromium(t *testing.T) {
 		b.runActions(chromedp.Navigate(url))
 		b.waitForText("#decisions", `put-principal "ada" roles ["manager"]`)
 		b.waitForText("#pending", "changes in 2 uploaded parts")
-		b.pressButton("#pending tbody button")
+		b.clickElement("#pending tbody button")
 		b.waitForText("#details", "set-policy", "+"+lastLine, `- rule "floodgate-open"`)
-		b.runActions(chromedp.Click("#details-close"))
+		b.clickElement("#details-close")
 		b.search("<B>LAST</b>")
 		b.waitForText("#decisions", "changes in 2 uploaded parts")
 	}

@@ -41,8 +41,8 @@ type Console struct {
 	client   *client.Client
 	signer   client.Signer
 	listener net.Listener
-	// secret starts every path. Unlike a cookie, it is not sent to the other
-	// ports of this host.
+	// secret starts every path that has data. Unlike a cookie, it is not sent to the other
+	// ports of this host. The page moves it from its address to the storage of its origin.
 	secret  string
 	monitor *monitor
 	// commandFlags give the commands that the page offers this console's council and key.
@@ -80,14 +80,16 @@ func (c *Console) Serve(ctx context.Context) error {
 		return err
 	}
 	mux := http.NewServeMux()
-	mux.Handle("GET /", http.FileServerFS(static))
+	files := http.NewServeMux()
+	files.Handle("GET /", http.FileServerFS(static))
+	mux.Handle("GET /", files)
 	mux.Handle("GET /api/overview", serveJSON(func(*http.Request) (any, error) { return c.monitor.getOverview(), nil }))
 	mux.Handle("GET /api/pending", serveJSON(c.listPending))
 	mux.Handle("GET /api/search", serveJSON(c.searchEntries))
 	mux.Handle("GET /api/entries/{index}", serveJSON(c.describeEntry))
 
 	ctx, cancel := context.WithCancel(ctx)
-	server := &http.Server{Handler: c.requireSecret(mux), ReadHeaderTimeout: readTimeout, BaseContext: func(net.Listener) context.Context { return ctx }}
+	server := &http.Server{Handler: c.requireSecret(mux, files), ReadHeaderTimeout: readTimeout, BaseContext: func(net.Listener) context.Context { return ctx }}
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer cancel()
@@ -102,8 +104,9 @@ func (c *Console) Serve(ctx context.Context) error {
 }
 
 // requireSecret keeps out other web sites, including those that rebind their own name
-// to a loopback address, and the other users of this machine.
-func (c *Console) requireSecret(next http.Handler) http.Handler {
+// to a loopback address, and the other users of this machine. Without the secret only files answers,
+// with the page's own code.
+func (c *Console) requireSecret(next, files http.Handler) http.Handler {
 	next = http.StripPrefix("/"+c.secret, next)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		header := writer.Header()
@@ -116,9 +119,13 @@ func (c *Console) requireSecret(next http.Handler) http.Handler {
 
 		secret, _, hasSlash := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
 		site := request.Header.Get("Sec-Fetch-Site")
-		if !hasSlash || subtle.ConstantTimeCompare([]byte(secret), []byte(c.secret)) != 1 ||
+		if hasSlash && subtle.ConstantTimeCompare([]byte(secret), []byte(c.secret)) != 1 ||
 			request.Host != c.listener.Addr().String() || site != "" && site != "none" && site != "same-origin" {
 			http.Error(writer, "Open the exact URL that `bulwark console` printed.", http.StatusForbidden)
+			return
+		}
+		if !hasSlash {
+			files.ServeHTTP(writer, request)
 			return
 		}
 		ctx, cancel := context.WithTimeout(request.Context(), readTimeout)

@@ -19,6 +19,10 @@ import (
 type entryView struct {
 	describe.Text
 	Use client.Use `json:"use"`
+	// UseDescription replaces Reason once an approval is no longer unused.
+	UseDescription string `json:"use_description"`
+	// HasTakenEffect means that the approval itself changed a lease or a freeze, so it is not shown as unused.
+	HasTakenEffect bool `json:"has_taken_effect"`
 	// FleetUse counts the resources of a fleet approval by their use, and says if only the unused ones have expired.
 	FleetUse string `json:"fleet_use"`
 	// Blocked is a word for an approval or a pending request that the council would now deny. Reason then says why.
@@ -33,6 +37,18 @@ type entryView struct {
 	// cited is the request that the entry cites, if that needs a lookup. citedErr is a failure that a retry may not have.
 	cited    *client.Result
 	citedErr error
+	// decision is the later entry that decided this pending one, or nil.
+	decision *client.Result
+}
+
+// formatStatusWords returns the words that the page adds to the outcome in a row.
+func (v *entryView) formatStatusWords() string {
+	words := []string{v.Blocked}
+	if !v.HasTakenEffect || v.Use != client.UseUnused {
+		counts := slices.DeleteFunc(strings.Split(v.FleetUse, ", "), func(count string) bool { return strings.HasPrefix(count, "0 ") })
+		words = append(append(words, string(v.Use)), counts...)
+	}
+	return strings.Join(words, "\n")
 }
 
 // hasHistory reports whether later entries can change what entry means.
@@ -100,7 +116,11 @@ func (c *Console) newCurrentView(result *client.Result, history *client.History)
 	current := describe.NewText(history.Current.Certificate.Index, history.Current.Entry, nil)
 	view.Outcome, view.Reason, view.Requirements, view.Reviewers = current.Outcome, current.Reason, current.Requirements, current.Reviewers
 	view.Effects, view.ExpiresAt, view.Use, view.IsHistoryUnknown = current.Effects, current.ExpiresAt, history.Use, false
-	view.Remaining = history.FormatRemaining()
+	view.Policies, view.Remaining, view.UseDescription = current.Policies, history.FormatRemaining(), describe.FormatUse(history.Use, history.Fleet)
+	view.HasTakenEffect = slices.ContainsFunc(history.Current.Entry.Decision.Effects, func(effect certificate.Effect) bool { return effect.Kind != certificate.EffectQuota })
+	if history.Current.Certificate.Index > result.Certificate.Index {
+		view.decision = history.Current
+	}
 	if history.Fleet != nil {
 		view.FleetUse = history.Fleet.FormatCounts()
 		if history.Use == client.UsePartlyRedeemed && history.IsFinal() && history.Fleet.UnusedCount > 0 {

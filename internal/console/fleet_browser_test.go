@@ -29,7 +29,7 @@ func TestFleetInChromium(t *testing.T) {
 		b.search("PUMP/north/1234")
 		b.waitForRows(fleet)
 		b.waitForText("#decisions", "2000 resources", "partly redeemed", "1 redeemed", "1999 unused")
-		b.pressButton(selectButton("decisions", fleet))
+		b.clickElement(selectButton("decisions", fleet))
 		b.waitForText("#details", "Redeemed\n"+names[7], "Unused\npump/east/<b>1\npump/north/0000\n", "pump/north/1234", "1 redeemed, 0 revoked, 1999 unused")
 		b.checkLayout("fleet")
 	})

@@ -66,7 +66,7 @@ func TestRequestHistoryInChromium(t *testing.T) {
 		b.waitForText("#details", "approved: the required reviewers approved", "not used yet")
 		approval := require.Value(c.Get(ctx, apitest.NewSigner("eng-0000"), "eng-0000", pending.ID))
 		require.Value(c.Redeem(ctx, apitest.NewSigner("device-0"), approval.Certificate, certificate.RequestID{}))
-		b.waitForText("#details", "redeemed: the required", "device-0 redeemed")
+		b.waitForText("#details", "redeemed: the request was approved, and the approval has been used", "device-0 redeemed")
 		b.checkLayout("redeemed")
 
 		// The signers are those of the file.
@@ -185,7 +185,7 @@ func TestSearchInChromium(t *testing.T) {
 		for _, member := range council.Members {
 			member.SetFault(apitest.Fault{IsFrozen: true})
 		}
-		b.pressButton("#search-form button")
+		b.clickElement("#search-form button")
 		b.waitForText("#search-status", "Searching")
 		for _, member := range council.Members {
 			member.SetFault(apitest.Fault{})
@@ -204,9 +204,9 @@ func TestOlderPagesInChromium(t *testing.T) {
 	pageURL, _ := startConsole(t, council, "auditor-0")
 	b.runActions(chromedp.Navigate(pageURL))
 	b.waitForRows(newestFirst[:pageLength]...)
-	b.pressButton("#older")
+	b.clickElement("#older")
 	b.waitForRows(newestFirst[pageLength:]...)
-	b.pressButton("#newest")
+	b.clickElement("#newest")
 	b.waitForRows(newestFirst[:pageLength]...)
 }
 
@@ -223,7 +223,7 @@ func TestUserTextStaysInItsFieldInChromium(t *testing.T) {
 		b.runActions(chromedp.Navigate(pageURL))
 		b.waitForRows(result)
 		b.checkLayout("table")
-		b.pressButton(selectButton("decisions", result))
+		b.clickElement(selectButton("decisions", result))
 		b.waitForText("#details", "שער צפון")
 		b.checkLayout("details")
 
@@ -258,12 +258,12 @@ func TestPastMembershipChangeAndSuspendedReaderInChromium(t *testing.T) {
 		pageURL, _ := startConsole(t, council, "auditor-0")
 		b.runActions(chromedp.Navigate(pageURL + "?query=gains+admin"))
 		b.waitForText("#decisions", "2 changes [GAINS admin], starting with set-membership")
-		b.pressButton("#decisions button")
+		b.clickElement("#decisions button")
 		if diff := b.waitForText("#details pre", "- member 6", `GAINS admin: "eng-0002"`); strings.Contains(diff, "+ member") {
 			t.Errorf("the removal of one member is shown as %s", diff)
 		}
 		b.checkLayout("diff")
-		b.runActions(chromedp.Click("#details-close"))
+		b.clickElement("#details-close")
 
 		suspension := require.Value(certificate.NewGovernanceRequests(certificate.ChangeSet{{Kind: certificate.ChangeSuspend, Name: "auditor-0"}}, ""))[0]
 		apitest.Submit(t, council.Connect(client.Options{}), "admin-0", *suspension, certificate.OutcomeAccepted)

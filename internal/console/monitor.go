@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -18,6 +19,8 @@ const (
 	evidencePeriod  = 5
 	sampleCount     = 300
 	busySampleCount = 10
+	// maxBlocksInFlight bounds the blocks that a member can still learn of after the quorum is lost.
+	maxBlocksInFlight = 2
 )
 
 // sample is one point of the plots. A nil field is a gap.
@@ -39,6 +42,21 @@ type observation struct {
 	evidence []*client.Result
 	// hasEvidence means that evidence has been listed at least once.
 	hasEvidence bool
+	// quorumLossHeight is the first height seen since fewer than a quorum vote, or nil.
+	quorumLossHeight *uint64
+}
+
+// dropHeaderFromBeforeQuorumLoss clears header while fewer than a quorum vote, unless blocks have followed since.
+// The last header of a halted council stays recent for some seconds.
+func (o *observation) dropHeaderFromBeforeQuorumLoss(membership *certificate.Membership) {
+	if len(client.ListVoters(membership, o.statuses)) >= membership.QuorumSize() || findReaderError(o.statuses, membership.FaultLimit()) != "" {
+		o.quorumLossHeight = nil
+	} else if o.header != nil {
+		o.quorumLossHeight = cmp.Or(o.quorumLossHeight, &o.header.Header.Height)
+		if o.header.Header.Height <= *o.quorumLossHeight+maxBlocksInFlight {
+			o.header = nil
+		}
+	}
 }
 
 // monitor polls the council, and keeps the recent history.
@@ -83,6 +101,7 @@ func (m *monitor) poll(ctx context.Context, current *observation, listsEvidence 
 		}
 	}
 	group.Wait()
+	current.dropHeaderFromBeforeQuorumLoss(m.client.Council().Membership())
 }
 
 func newSample(previous *certificate.CertifiedHeader, current observation) sample {

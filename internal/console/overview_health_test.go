@@ -2,6 +2,7 @@ package console
 
 import (
 	"testing"
+	"time"
 
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
@@ -18,4 +19,27 @@ func TestOverviewCountsOnlyReadyMembersAndShowsGaps(t *testing.T) {
 	view := newOverview(council, observation{statuses: statuses})
 	require.Equal(t, "FaultMargin", view.FaultMargin, 0)
 	require.Equal(t, "LogGaps", view.Sites[0].Members[0].LogGaps, "its log lacks 7 entries")
+}
+
+func TestHeaderFromBeforeQuorumLossIsNotDeciding(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		m := &monitor{client: council.Connect(client.Options{}), signer: apitest.NewSigner("auditor-0")}
+		checkOverview := func(expectedMargin int, isDeciding bool) {
+			t.Helper()
+			m.poll(t.Context(), &m.latest, false)
+			require.Equal(t, "FaultMargin", m.getOverview().FaultMargin, expectedMargin)
+			require.Equal(t, "IsDeciding", m.getOverview().IsDeciding, isDeciding)
+		}
+		checkOverview(1, true)
+		council.IsHalted.Store(true)
+		for _, member := range council.Members[2:] {
+			member.SetFault(apitest.Fault{IsSyncing: true})
+		}
+		checkOverview(-1, false)
+
+		// New blocks disprove the members' claims.
+		council.IsHalted.Store(false)
+		time.Sleep(10 * time.Second)
+		checkOverview(-1, true)
+	})
 }

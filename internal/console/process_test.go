@@ -45,7 +45,7 @@ func TestCopiedCommandAndFrozenProcessInChromium(t *testing.T) {
 	b.runActions(chromedp.Navigate(printed.URL))
 
 	b.waitForText("#pending code", pending.ID.String())
-	b.runActions(chromedp.Click("#pending .command button"))
+	b.clickElement("#pending .command button")
 	b.waitUntil("document.querySelector('#pending .command button').textContent !== 'Copy'")
 	review := exec.CommandContext(t.Context(), "sh", "-c", b.evaluate("getSelection()")+" --yes")
 	review.Env = []string{"PATH=" + filepath.Dir(binary) + ":" + os.Getenv("PATH")}

@@ -45,17 +45,26 @@ type detailsView struct {
 type stepView struct {
 	describe.Text
 	Step string `json:"step"`
+	// IsUnreadable means that the reader may not open the entry by itself.
+	IsUnreadable bool `json:"is_unreadable"`
 }
 
 // newStepViews describes history and shown, which the history lacks if it was denied or uses one resource of a fleet.
-func newStepViews(history *client.History, shown *client.Result) (steps []stepView) {
+func (c *Console) newStepViews(ctx context.Context, history *client.History, shown *client.Result) (steps []stepView) {
 	compareIndexes := func(a, b *client.Result) int { return cmp.Compare(a.Certificate.Index, b.Certificate.Index) }
 	results := history.Entries
 	if position, isListed := slices.BinarySearchFunc(results, shown, compareIndexes); !isListed {
 		results = slices.Insert(slices.Clone(results), position, shown)
 	}
-	for _, result := range results {
-		steps = append(steps, stepView{describe.NewText(result.Certificate.Index, result.Entry, nil), describe.FormatStep(result.Entry)})
+	// The members decide what the reader may open. If they do not answer, each step keeps its link.
+	histories, err := c.client.GetHistories(ctx, c.signer, results)
+	reviews, countedReviews := history.ListCitations(certificate.RequestReview), history.ListCountedReviews()
+	for i, result := range results {
+		step := describe.FormatStep(result.Entry)
+		if slices.Contains(reviews, result) && !slices.Contains(countedReviews, result) {
+			step += "; not counted: the reviewer has reviewed again, is inactive, or has lost the key or the role"
+		}
+		steps = append(steps, stepView{describe.NewText(result.Certificate.Index, result.Entry, nil), step, err == nil && histories[i] == nil})
 	}
 	return steps
 }
@@ -101,8 +110,10 @@ func (c *Console) describeEntry(request *http.Request) (any, error) {
 	history, err := c.fetchHistory(historyCtx, result)
 	if err != nil {
 		view.Errors = append(view.Errors, "The history is unknown. "+explainError(err))
-	} else if view.History = newStepViews(history, result); history.Current.Entry.Request.Key() == result.Entry.Request.Key() {
+	} else if view.History = c.newStepViews(historyCtx, history, result); history.Current.Entry.Request.Key() == result.Entry.Request.Key() {
 		view.entryView, view.Fleet = c.newCurrentView(result, history), history.Fleet
+	} else if view.Resources != "" { // the entry cites a whole fleet, and may have affected only a part
+		view.Fleet = history.Fleet
 	}
 	if result.Entry.Request.Kind == certificate.RequestGovernance {
 		if view.Diff, err = c.fetchDiff(ctx, result, view.Outcome == certificate.OutcomePending.String()); err != nil {

@@ -95,6 +95,16 @@ func parseTimeRange(since, until string) (filter client.SearchFilter, err error)
 
 func (c *Console) scanEntries(ctx context.Context, filter client.SearchFilter, foldedTerms []string, endIndex uint64) (*searchView, error) {
 	found, isDecisionListed := &searchView{Entries: []entryView{}}, map[certificate.RequestKey]bool{}
+	pageEndIndex := endIndex
+	isOnNewerPage := func(view entryView) bool {
+		decision := view.decision
+		if decision == nil || pageEndIndex == 0 || decision.Certificate.Index < pageEndIndex {
+			return false
+		}
+		text := describe.NewText(decision.Certificate.Index, decision.Entry, nil)
+		view.Index, view.Time = text.Index, text.Time
+		return (filter.Until.IsZero() || decision.Entry.Time.Time().Before(filter.Until)) && c.matchesTerms(ctx, decision, view, foldedTerms)
+	}
 	for scanCount, startedAt := 0, time.Now(); scanCount < maxScanCount && time.Since(startedAt) < scanDuration; scanCount++ {
 		page, err := c.client.SearchWithFilter(ctx, c.signer, filter, endIndex)
 		if err != nil {
@@ -103,7 +113,7 @@ func (c *Console) scanEntries(ctx context.Context, filter client.SearchFilter, f
 		for batch := range slices.Chunk(page.Results, pageLength) {
 			for i, view := range c.describeResults(ctx, batch) {
 				// A decision's row stands for its pending entry too.
-				if key := batch[i].Entry.Request.Key(); !isDecisionListed[key] && c.matchesTerms(ctx, batch[i], view, foldedTerms) {
+				if key := batch[i].Entry.Request.Key(); !isDecisionListed[key] && !isOnNewerPage(view) && c.matchesTerms(ctx, batch[i], view, foldedTerms) {
 					isDecisionListed[key], found.Entries = true, append(found.Entries, view)
 				}
 				if len(found.Entries) == pageLength {
@@ -122,7 +132,7 @@ func (c *Console) scanEntries(ctx context.Context, filter client.SearchFilter, f
 // matchesTerms decides on a member's candidate by the text that the page shows for it.
 // It keeps an entry whose subject or changes it cannot fetch, because they may match.
 func (c *Console) matchesTerms(ctx context.Context, result *client.Result, view entryView, foldedTerms []string) bool {
-	if view.citedErr != nil || view.MatchesAll(foldedTerms, string(view.Use)+"\n"+view.Blocked) {
+	if view.citedErr != nil || view.MatchesAll(foldedTerms, view.formatStatusWords()) {
 		return true
 	}
 	isOpen := view.Outcome == certificate.OutcomePending.String()

@@ -156,6 +156,21 @@ func (f *FleetUse) FormatCounts() string {
 	return fmt.Sprintf("%d redeemed, %d revoked, %d unused", f.RedeemedCount, f.RevokedCount, f.UnusedCount)
 }
 
+var useDescriptions = map[Use]string{
+	UseRedeemed: "the request was approved, and the approval has been used",
+	UseRevoked:  "the request was approved, and the approval has been revoked",
+	UseExpired:  "the request was approved, and the approval expired unused",
+}
+
+// FormatUse returns the sentence that replaces the reason of an approval, or "" while it is unused.
+// fleet is nil unless the approval is a fleet's.
+func FormatUse(use Use, fleet *FleetUse) string {
+	if fleet != nil && use != UseUnused {
+		return "the request was approved; of its resources, " + fleet.FormatCounts()
+	}
+	return useDescriptions[use]
+}
+
 // The words that FormatBlockingReason returns.
 const (
 	StatusBlocked = "blocked"

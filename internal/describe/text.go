@@ -85,7 +85,7 @@ func (t *Text) setRequest(request *certificate.Request, cited *Subject) {
 	case request.Kind == certificate.RequestAction:
 		t.Action = codec.EscapeText(request.Action)
 		if t.setResources(NewSubject(request, nil)); !request.Context.IsZero() {
-			t.Parameters = codec.EscapeText(request.Context.String())
+			t.Parameters = codec.EscapeText(codec.FormatJSONForDisplay(request.Context.String()))
 		}
 	case request.Kind.HasTarget():
 		t.Target = request.Target.Principal + " " + request.Target.ID.String()

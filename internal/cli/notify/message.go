@@ -189,7 +189,7 @@ func describeRequestEvent(event certificate.Event, entry *certificate.Entry, sus
 		}
 	}
 	if !request.Context.IsZero() {
-		addLine("Parameters", request.Context.String())
+		addLine("Parameters", codec.FormatJSONForDisplay(request.Context.String()))
 	}
 	addLine("Suspends", formatSuspensions(suspensions))
 	addLine("Justification", request.Justification)

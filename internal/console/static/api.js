@@ -3,25 +3,60 @@ const DEFAULT_TIMEOUT_MILLISECONDS = 12000;
 
 export const NO_CONSOLE_MESSAGE = "bulwark console does not answer, so this page is out of date.";
 
+const MAX_CLICK_MILLISECONDS = 1000;
+
+const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
+
+// Returns the path that holds the secret, and removes it from the address, which users copy and show.
+// The storage belongs to this host and port, and lets the address work in this browser only.
+function takeSecretPath() {
+  const path = location.pathname;
+  history.replaceState(null, "", `/${location.search}`);
+  try {
+    if (path !== "/") localStorage.setItem("secretPath", path);
+    return localStorage.getItem("secretPath") ?? path;
+  } catch {
+    return path; // storage is disabled, so a reload needs the printed URL
+  }
+}
+
+const baseURL = location.origin + takeSecretPath();
+
+// A browser drops a click whose element is replaced or moved between the press and the release, so responses wait for its end.
+let clickEnd;
+addEventListener("pointerdown", () => {
+  clickEnd = Promise.race([sleep(MAX_CLICK_MILLISECONDS), new Promise((resolve) => addEventListener("click", resolve, { once: true }))]);
+}, { capture: true });
+
 export async function fetchJSON(path, timeoutMilliseconds = DEFAULT_TIMEOUT_MILLISECONDS) {
   let response, body;
   try {
-    response = await fetch(path, { signal: AbortSignal.timeout(timeoutMilliseconds) });
+    response = await fetch(baseURL + path, { signal: AbortSignal.timeout(timeoutMilliseconds) });
     body = await response.text();
   } catch {
     throw new Error(NO_CONSOLE_MESSAGE);
+  } finally {
+    await clickEnd;
   }
-  if (!response.ok) throw new Error(body.trim());
+  if (!response.ok) throw Object.assign(new Error(body.trim()), { status: response.status });
   return JSON.parse(body);
 }
 
-// Calls update while the page is visible. After a slow call it waits longer, so that
-// an expensive search takes at most a quarter of a member's time.
+let lastOutageAt = -Infinity;
+
+// Records that the council or the console does not answer now.
+export function recordOutage() {
+  lastOutageAt = performance.now();
+}
+
+// Calls update while the page is visible. After two slow calls it waits longer, so that an expensive
+// search takes at most a quarter of a member's time. The duration of a call in an outage is not its cost.
 export async function repeatWhileVisible(intervalMilliseconds, update, slowdownFactor = 3) {
-  for (;;) {
+  for (let previousDuration = 0; ;) {
     const startedAt = performance.now();
     if (!document.hidden) await update().catch(reportError);
-    const delay = Math.max(intervalMilliseconds, slowdownFactor * (performance.now() - startedAt));
-    await new Promise((resolve) => setTimeout(resolve, delay));
+    const duration = lastOutageAt >= startedAt ? 0 : performance.now() - startedAt;
+    await sleep(Math.max(intervalMilliseconds, slowdownFactor * Math.min(duration, previousDuration)));
+    previousDuration = duration;
   }
 }

@@ -1,6 +1,6 @@
 import { fetchJSON, repeatWhileVisible } from "./api.js";
 import { createElement, createField, createProse, createSpan, findElement, formatNumber, renderIfChanged, setFocusKey, setText } from "./dom.js";
-import { createCommand, createEntryButton, createStatus } from "./entries.js";
+import { createCommand, createEntryButton, createStatus, getShownUse } from "./entries.js";
 import { getParameter, setParameters, watchParameters } from "./location.js";
 
 const dialog = findElement("details");
@@ -15,10 +15,11 @@ function createHistory(entry) {
   const steps = entry.history.map((step, stepIndex) => {
     // A decision repeats its request's justification, and the fields above show the entry's own.
     const isRepetition = [entry, ...entry.history.slice(0, stepIndex)].some((other) => other.id === step.id && other.principal === step.principal);
-    return createElement("li", {}, createEntryButton(step), createSpan("muted", ` ${step.time} `), step.step,
+    return createElement("li", {}, step.is_unreadable ? step.index : createEntryButton(step), createSpan("muted", ` ${step.time} `), step.step,
       !isRepetition && createProse(step.justification));
   });
-  const next = entry.blocked ? entry.reason : entry.remaining ? `still needs ${entry.remaining}` : entry.fleet_use || { unused: "not used yet", expired: "expired unused" }[entry.use];
+  const [use, fleetUse] = getShownUse(entry);
+  const next = entry.blocked ? entry.reason : entry.remaining ? `still needs ${entry.remaining}` : fleetUse || { unused: "not used yet", expired: "expired unused" }[use];
   return createElement("ol", {}, ...steps, next && createElement("li", { className: "muted" }, next));
 }
 
@@ -37,7 +38,8 @@ function createResourceList(names, focusKey) {
 
 function createFields(entry) {
   return createTerms({
-    "Status": entry.outcome && createElement("span", {}, createStatus(entry), `: ${entry.reason}`),
+    "Status": entry.outcome && createElement("span", {}, createStatus(entry), `: ${!entry.blocked && entry.use_description || entry.reason}`,
+      entry.has_taken_effect && "; its lease or freeze operation took effect with the approval"),
     "Time (UTC)": entry.time,
     "Principal": entry.principal,
     "Request ID": entry.id,

@@ -33,16 +33,19 @@ export const createProse = (text) => text && createElement("span", { className: 
 
 const renderedKeys = new WeakMap();
 
-// Replaces the children of element only if key changed, which keeps the selection. The focus moves to
-// the new element with the same data-focus, or else to the nearest focusable ancestor.
+// Replaces the children of element only if key changed, which keeps the selection. The focus and scroll positions
+// move to the new element with the same data-focus. Without one, the nearest focusable ancestor gets the focus.
 export function renderIfChanged(element, key, createChildren) {
   const serialized = JSON.stringify(key);
   if (renderedKeys.get(element) === serialized) return;
   renderedKeys.set(element, serialized);
   const focused = element.contains(document.activeElement) && document.activeElement;
+  const listKeyedElements = () => [...element.querySelectorAll("[data-focus]")];
+  const scrollPositions = new Map(listKeyedElements().map((child) => [child.dataset.focus, child.scrollTop]));
   element.replaceChildren(...createChildren());
+  for (const child of listKeyedElements()) child.scrollTop = scrollPositions.get(child.dataset.focus) ?? 0;
   if (!focused) return;
-  const successor = [...element.querySelectorAll("[data-focus]")].find((other) => other.dataset.focus === focused.dataset.focus);
+  const successor = listKeyedElements().find((other) => other.dataset.focus === focused.dataset.focus);
   (successor ?? element.closest("[tabindex]"))?.focus({ preventScroll: true });
 }
 

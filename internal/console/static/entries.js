@@ -21,13 +21,17 @@ export function createEntryButton(entry) {
   return setFocusKey(createElement("button", { className: "link", onclick: () => openEntry(entry) }, entry.index), entry.index);
 }
 
+// Returns the use and a fleet's counts. A lease or freeze operation needs no redemption, and so is not called unused.
+export const getShownUse = (entry) => entry.has_taken_effect && entry.use === "unused" ? ["", ""] : [entry.use, entry.fleet_use];
+
 // An approval that permits nothing any more is shown by its use or as blocked, and never as approved.
 export function createStatus(entry) {
-  const isSpent = entry.use && entry.use !== "unused";
-  const status = entry.blocked || (isSpent ? entry.use : entry.outcome);
+  const [use, fleetUse] = getShownUse(entry);
+  const isSpent = use && use !== "unused";
+  const status = entry.blocked || (isSpent ? use : entry.outcome);
   return createElement("span", {}, createSpan(entry.is_history_unknown ? "muted" : status, status.replace("_", " ")),
-    entry.use === "unused" && !entry.fleet_use && createSpan("badge muted", "unused"),
-    ...entry.fleet_use.split(", ").filter((count) => count && !count.startsWith("0 ")).map((count) => createSpan("badge muted", count)),
+    use === "unused" && !fleetUse && createSpan("badge muted", "unused"),
+    ...fleetUse.split(", ").filter((count) => count && !count.startsWith("0 ")).map((count) => createSpan("badge muted", count)),
     entry.is_history_unknown && createSpan("badge warning", "may have changed"),
     entry.flags && createSpan("badge bad", entry.flags));
 }

@@ -1,4 +1,4 @@
-import { NO_CONSOLE_MESSAGE, fetchJSON, repeatWhileVisible } from "./api.js";
+import { NO_CONSOLE_MESSAGE, fetchJSON, recordOutage, repeatWhileVisible } from "./api.js";
 import { startDetails } from "./details.js";
 import { findElement, setText } from "./dom.js";
 import { renderTable } from "./entries.js";
@@ -12,21 +12,26 @@ const PENDING_COLUMNS = ["Index", "Time (UTC)", "Principal", "Action", "Resource
 // observedAt is when the poll that overview describes began.
 let latest = { overview: null, observedAt: Date.now() };
 
+// The console's answer if the page lacks the secret.
+let refusal = "";
+
 // Runs on its own timer, because a frozen process leaves a fetch waiting and fails none.
 function renderFreshness() {
-  const isStale = Math.abs(Date.now() - latest.observedAt) > MAX_AGE_MILLISECONDS;
-  const message = isStale ? NO_CONSOLE_MESSAGE : latest.overview?.reader_error ?? "";
+  const isStale = refusal !== "" || Math.abs(Date.now() - latest.observedAt) > MAX_AGE_MILLISECONDS;
+  const message = isStale ? refusal || NO_CONSOLE_MESSAGE : latest.overview?.reader_error ?? "";
   document.body.classList.toggle("is-stale", isStale);
   findElement("alert").hidden = !message;
   setText("alert", message);
   if (isStale) renderUnknown();
+  if (isStale || !latest.overview?.is_deciding) recordOutage();
   return !isStale;
 }
 
 async function updateOverview() {
   const requestedAt = Date.now();
-  const overview = await fetchJSON("api/overview", MAX_AGE_MILLISECONDS).catch(() => null);
-  if (!overview || overview.samples.length === 0) return;
+  const overview = await fetchJSON("api/overview", MAX_AGE_MILLISECONDS).catch((error) => error);
+  refusal = overview.status === 403 ? overview.message : "";
+  if (overview instanceof Error || overview.samples.length === 0) return;
   latest = { overview, observedAt: requestedAt - overview.age_ms };
   if (renderFreshness()) renderOverview(overview);
 }

@@ -26,7 +26,7 @@ function renderHealth(overview) {
 
   const criticalSites = overview.sites.filter((site) => site.healthy_count > margin).map((site) => site.name);
   if (margin < 0) {
-    setText("margin", "No quorum", "bad");
+    setText("margin", overview.is_deciding ? "No margin" : "No quorum", "bad");
     setText("margin-note", `needs ${countNoun(-margin, "more healthy member")}`);
   } else {
     setText("margin", countNoun(margin, "more fault"), margin === 0 ? "bad" : criticalSites.length ? "warning" : "good");
