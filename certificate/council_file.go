@@ -2,7 +2,11 @@ package certificate
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"maps"
+	"reflect"
+	"slices"
 
 	"github.com/bulwark-council/bulwark/internal/codec"
 )
@@ -57,6 +61,13 @@ func ParseCouncil(data []byte) (*Council, error) {
 	if err != nil {
 		return nil, err
 	}
+	var actual, expected any
+	if err := errors.Join(json.Unmarshal(data, &actual), json.Unmarshal(codec.EncodeJSON(file), &expected)); err != nil {
+		return nil, err
+	}
+	if err := compareJSONForms("", actual, expected); err != nil {
+		return nil, err
+	}
 	if council.id != file.CouncilID {
 		return nil, fmt.Errorf("council_id is %s but the genesis hashes to %s: the file was altered", file.CouncilID, council.id)
 	}
@@ -67,4 +78,40 @@ func ParseCouncil(data []byte) (*Council, error) {
 		}
 	}
 	return council.Follow(transitions...)
+}
+
+// compareJSONForms checks that actual, the value at path of a council file, has the keys and types of its encoding
+// expected. Package json also accepts keys in another case, missing keys, null and line breaks in base64.
+func compareJSONForms(path string, actual, expected any) error {
+	if expected == nil {
+		if path == ".transitions" || path == ".genesis.predecessor" { // the encoding omits their empty values
+			return nil
+		}
+		return fmt.Errorf("key %.80q is unknown; keys are case-sensitive", path)
+	}
+	if reflect.TypeOf(actual) != reflect.TypeOf(expected) {
+		return fmt.Errorf("key %q is missing or has the wrong type", path)
+	}
+	if path == ".transitions" && !reflect.DeepEqual(actual, expected) {
+		return errors.New("a transition is not canonical base64")
+	}
+	switch expected := expected.(type) {
+	case map[string]any:
+		fields, _ := actual.(map[string]any)
+		union := maps.Clone(expected)
+		maps.Copy(union, fields)
+		for _, key := range slices.Sorted(maps.Keys(union)) {
+			if err := compareJSONForms(path+"."+key, fields[key], expected[key]); err != nil {
+				return err
+			}
+		}
+	case []any:
+		elements, _ := actual.([]any)
+		for i := range min(len(elements), len(expected)) {
+			if err := compareJSONForms(path+"[]", elements[i], expected[i]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

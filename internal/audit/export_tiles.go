@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -89,7 +90,7 @@ func (e *TileExport) Update(ctx context.Context, onProgress ProgressFunc) (*cert
 		return nil, err
 	}
 	if len(missing) > 0 && min(missing[0].FromIndex+logstore.TileWidth, checkpoint.LogSize) <= old.LogSize && intactSize == 0 {
-		r.config.OnWarning(fmt.Errorf("%s has missing or changed files, first at index %d; writing them again", directory, missing[0].FromIndex))
+		e.warnOfChange(missing[0].FromIndex)
 	}
 	for _, selection := range missing {
 		if err := r.writeLeafTiles(ctx, tip, directory, selection, onProgress); err != nil {
@@ -98,8 +99,10 @@ func (e *TileExport) Update(ctx context.Context, onProgress ProgressFunc) (*cert
 		}
 	}
 	for _, tile := range tlog.NewTiles(logstore.TileHeight, int64(intactSize), tree.N) { // lowest level first
-		if tile.L > 0 {
-			if err := directory.writeParentTile(tile); err != nil {
+		// A partial tile has no parent that would reveal a change.
+		if isPartial := tile.W < logstore.TileWidth; tile.L > 0 || isPartial {
+			if err := e.updateTile(ctx, tip, tree, tile, isPartial); err != nil {
+				e.schedule = recheckSchedule{}
 				return nil, err
 			}
 		}
@@ -109,6 +112,39 @@ func (e *TileExport) Update(ctx context.Context, onProgress ProgressFunc) (*cert
 	}
 	r.checkCoverage(tip, Range{})
 	return checkpoint, directory.writeFile("checkpoint", checkpoint.Note)
+}
+
+func (e *TileExport) warnOfChange(index uint64) {
+	e.reader.config.OnWarning(fmt.Errorf("%s has missing or changed files, first at index %d; writing them again", e.directory, index))
+}
+
+// updateTile makes tile and the files below it match tree. It writes only hashes that are authenticated against
+// tree. Unless needsAuthentication is set, it accepts a file that matches the tiles below it.
+func (e *TileExport) updateTile(ctx context.Context, tip *certificate.Header, tree tlog.Tree, tile tlog.Tile, needsAuthentication bool) error {
+	computed, err := e.directory.computeTile(tile)
+	stored, _ := e.directory.readTile(tile) // an unreadable file is written again
+	if err != nil || !needsAuthentication && bytes.Equal(stored, computed) {
+		return err
+	}
+	expected, err := readTree(ctx, e.reader, tree, func(hashes tlog.HashReader) ([]byte, error) { return tlog.ReadTileData(tile, hashes) })
+	if err != nil {
+		return err
+	}
+	if first := uint64(tile.N) * logstore.TileWidth; tile.L == 0 && !bytes.Equal(computed, expected) {
+		e.warnOfChange(first)
+		return e.reader.writeLeafTiles(ctx, tip, e.directory, Range{FromIndex: first, ToIndex: first + uint64(tile.W)}, nil)
+	}
+	for i := range tile.W {
+		if offset := i * tlog.HashSize; tlog.Hash(computed[offset:]) != tlog.Hash(expected[offset:]) {
+			if err := e.updateTile(ctx, tip, tree, getChildTile(tile, i), true); err != nil {
+				return err
+			}
+		}
+	}
+	if bytes.Equal(stored, expected) {
+		return nil
+	}
+	return e.directory.writeTile(tile, expected)
 }
 
 // fetchCheckpointAndTip returns the newest checkpoint, and a tip that covers it.

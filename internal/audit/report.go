@@ -10,7 +10,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
-// defaultReportBacklog is the number of rows that wait behind an open request.
+// defaultReportBacklog bounds the rows in memory.
 const defaultReportBacklog = 1 << 18
 
 // ReportRow joins an action or a governance request with its reviews, decision and use.
@@ -47,6 +47,8 @@ type ReportRow struct {
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 
 	key certificate.RequestKey
+	// lastIndex is that of the latest entry applied, which a later pass may read again.
+	lastIndex uint64
 	// status is nil unless the request was approved.
 	status *describe.Status
 }
@@ -73,7 +75,7 @@ type ReportUse struct {
 func (r *ReportRow) setDecision(record *Record, resourcePattern string) {
 	decision := &record.Decision
 	r.Outcome, r.Reason, r.PolicyDigest, r.PolicyIDs = decision.Outcome, decision.Reason, decision.PolicyDigest, decision.PolicyIDs
-	r.DecisionIndex, r.DecisionTime = record.Index, record.BlockTime
+	r.DecisionIndex, r.DecisionTime, r.lastIndex = record.Index, record.BlockTime, record.Index
 	if record.IsApproval() {
 		r.status = describe.NewStatus(record.Request, func(resource string) bool { return matchesResource(resourcePattern, resource) })
 		r.ExpiresAt = record.ExpiresAt().Time()
@@ -95,8 +97,11 @@ type reporter struct {
 	yield  func(*ReportRow) bool
 	queue  []*ReportRow
 	rows   map[certificate.RequestKey]*ReportRow
-	// backlogLimit is the length of queue at which final rows pass the open ones.
+	// backlogLimit is the length of queue at which final rows pass the open ones, and new requests are deferred.
 	backlogLimit int
+	// isDeferring means that the requests from resumeIndex on are left to another pass. Earlier ones have had their row.
+	isDeferring bool
+	resumeIndex uint64
 	// isStopped means that yield has returned false.
 	isStopped bool
 
@@ -114,7 +119,8 @@ type reporter struct {
 // Report calls yield for each matching request that was made in the filter's
 // range, until it returns false. It reads beyond the range while one of them can
 // still be reviewed or used. Rows come in log order, except that one which stays
-// open behind defaultReportBacklog others comes when it is final. Filter.Principal
+// open while defaultReportBacklog rows wait comes when it is final. If that many are open,
+// later requests are read again once half of them are final. Filter.Principal
 // does not match a principal who only used the approval.
 //
 // After those come the requests that were made before the range, and reviewed,
@@ -144,9 +150,24 @@ func (r *Reader) scanReport(ctx context.Context, tip *certificate.Header, report
 	}
 	report.rows, report.backlogLimit = make(map[certificate.RequestKey]*ReportRow), r.reportBacklog
 	report.firstIndex = max(start.LogSize, filter.FromIndex)
+	for {
+		coverage, err := r.scanReportPass(ctx, tip, report, start, end)
+		if err != nil || report.isStopped || !report.isDeferring {
+			return coverage, err
+		}
+		report.isDeferring = false
+		if start, _, err = r.findBounds(ctx, tip, Range{FromIndex: report.resumeIndex}); err != nil {
+			return Coverage{}, err
+		}
+	}
+}
+
+// scanReportPass reads from start until every row before end is emitted, or the queue has room for deferred requests.
+func (r *Reader) scanReportPass(ctx context.Context, tip *certificate.Header, report *reporter, start, end position) (Coverage, error) {
+	filter := report.filter
 	var now time.Time // the latest that is authenticated
 	mode := readMode{selectEntry: newReportSelector(filter)}
-	err = r.newLinker().scanRecords(ctx, tip, start, getPositionAfter(tip), mode, func(records []Record, next *chunk) func() error {
+	err := r.newLinker().scanRecords(ctx, tip, start, getPositionAfter(tip), mode, func(records []Record, next *chunk) func() error {
 		last := &next.last
 		return func() error {
 			for i := range records {
@@ -158,7 +179,8 @@ func (r *Reader) scanReport(ctx context.Context, tip *certificate.Header, report
 			if !r.isUnderRetiredKeys(last.Height) {
 				now = last.Time.Time()
 			}
-			if !report.emitFinalRows(now) || len(report.queue) == 0 && last.LogSize >= end.LogSize && filter.isEndedBy(tip.LogSize, tip.Time) {
+			if !report.emitFinalRows(now) || report.isDeferring && len(report.queue) <= report.backlogLimit/2 ||
+				len(report.queue) == 0 && last.LogSize >= end.LogSize && filter.isEndedBy(tip.LogSize, tip.Time) {
 				return errScanStopped
 			}
 			return nil
@@ -195,18 +217,18 @@ func (r *reporter) addRecord(record *Record) {
 	switch {
 	case request == nil:
 	case record.Kind == certificate.EntryDecision:
-		if row := r.rows[request.Key()]; row != nil {
-			row.setDecision(record, r.filter.Resource)
-		} else {
+		if row := r.rows[request.Key()]; row == nil {
 			r.recordEarlierRequest(record, request.Key(), request.ID)
+		} else if record.Index > row.lastIndex {
+			row.setDecision(record, r.filter.Resource)
 		}
 	case request.Kind == certificate.RequestAction || request.Kind == certificate.RequestGovernance:
 		r.addRequest(record)
 	case request.Kind.HasTarget() && record.Decision.Outcome == certificate.OutcomeAccepted:
-		if row := r.rows[request.Target.Key()]; row != nil {
-			row.addCitation(record)
-		} else {
+		if row := r.rows[request.Target.Key()]; row == nil {
 			r.recordEarlierRequest(record, request.Target.Key(), request.Target.ID)
+		} else if record.Index > row.lastIndex {
+			row.addCitation(record)
 		}
 	}
 }
@@ -217,7 +239,11 @@ func (r *reporter) addRequest(record *Record) {
 	if record.Decision.Outcome == certificate.OutcomePending {
 		known.Principal, known.Outcome = "", 0
 	}
-	if r.selectedKeys != nil && !r.selectedKeys[request.Key()] || !known.selectsRecord(record) {
+	if r.isDeferring || record.Index < r.resumeIndex || r.selectedKeys != nil && !r.selectedKeys[request.Key()] || !known.selectsRecord(record) {
+		return
+	}
+	if len(r.queue) >= r.backlogLimit {
+		r.isDeferring, r.resumeIndex = true, record.Index
 		return
 	}
 	row := &ReportRow{
@@ -234,7 +260,7 @@ func (r *reporter) recordEarlierRequest(record *Record, key certificate.RequestK
 	// Only the request itself shows whether the other fields of the filter match.
 	known := Filter{Range: r.filter.Range, Action: r.filter.Action, Resource: r.filter.Resource}
 	earliest := id.Time().Add(-certificate.RequestWindow).Time()
-	if r.earlierKeys != nil && r.firstIndex > 0 && !earliest.After(r.firstTime) && known.selectsRecord(record) {
+	if r.earlierKeys != nil && !r.isDeferring && r.firstIndex > 0 && !earliest.After(r.firstTime) && known.selectsRecord(record) {
 		if r.earlierKeys[key] = true; earliest.Before(r.earliestTime) {
 			r.earliestTime = earliest
 		}
@@ -242,6 +268,7 @@ func (r *reporter) recordEarlierRequest(record *Record, key certificate.RequestK
 }
 
 func (r *ReportRow) addCitation(record *Record) {
+	r.lastIndex = record.Index
 	if request := record.Request; request.Kind == certificate.RequestReview {
 		r.Reviews = append(r.Reviews, ReportReview{request.Principal, record.Verdict, request.Justification, record.Index, record.BlockTime})
 	} else if r.status != nil && r.status.Apply(request) {
@@ -257,7 +284,7 @@ func (r *reporter) emitFinalRows(now time.Time) bool {
 		}
 		r.queue[0], r.queue = nil, r.queue[1:]
 	}
-	if len(r.queue) <= r.backlogLimit {
+	if !r.isDeferring {
 		return true
 	}
 	var open []*ReportRow
@@ -268,7 +295,7 @@ func (r *reporter) emitFinalRows(now time.Time) bool {
 			return false
 		}
 	}
-	r.queue, r.backlogLimit = open, max(r.backlogLimit, 2*len(open))
+	r.queue = open
 	return true
 }
 

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -161,14 +160,16 @@ func (d tileDirectory) writeLeafTile(number int64, entries [][]byte) error {
 	return d.writeTile(tlog.Tile{H: logstore.TileHeight, N: number, W: len(entries)}, logstore.EncodeHashTile(hashes))
 }
 
-// writeParentTile computes a tile from the full tiles below it, and writes it if its file differs.
-func (d tileDirectory) writeParentTile(tile tlog.Tile) error {
+// computeTile returns the hashes of the full tiles below tile or, at level 0, its own.
+func (d tileDirectory) computeTile(tile tlog.Tile) ([]byte, error) {
+	if tile.L == 0 {
+		return d.readTile(tile)
+	}
 	hashes := make([]certificate.Hash, tile.W)
 	for i := range hashes {
-		child := tlog.Tile{H: logstore.TileHeight, L: tile.L - 1, N: tile.N*logstore.TileWidth + int64(i), W: logstore.TileWidth}
-		data, err := d.readTile(child)
+		data, err := d.readTile(getChildTile(tile, i))
 		if err != nil {
-			return err
+			return nil, err
 		}
 		var frontier merkle.Frontier
 		for ; len(data) > 0; data = data[tlog.HashSize:] {
@@ -176,11 +177,11 @@ func (d tileDirectory) writeParentTile(tile tlog.Tile) error {
 		}
 		hashes[i] = frontier.Root()
 	}
-	data := logstore.EncodeHashTile(hashes)
-	if stored, err := codec.ReadFile(d.getPath(logstore.FormatTilePath(tile)), codec.MaxInputSize); err == nil && bytes.Equal(stored, data) {
-		return nil
-	}
-	return d.writeTile(tile, data)
+	return logstore.EncodeHashTile(hashes), nil
+}
+
+func getChildTile(tile tlog.Tile, offset int) tlog.Tile {
+	return tlog.Tile{H: logstore.TileHeight, L: tile.L - 1, N: tile.N*logstore.TileWidth + int64(offset), W: logstore.TileWidth}
 }
 
 // readTile falls back from a partial tile to the full one.

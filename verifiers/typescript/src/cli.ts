@@ -10,7 +10,11 @@ const exitCodes = { approved: 0, invalid: 1, accepted: 1, usage: 2, denied: 3, p
 
 function parseCommand(args: string[]) {
   const options = { action: { type: "string" }, resource: { type: "string" } } as const;
-  const { values, positionals } = parseArgs({ args, options, allowPositionals: true });
+  const { values, positionals, tokens } = parseArgs({ args, options, allowPositionals: true, tokens: true });
+  for (const [name, value] of Object.entries(values)) {
+    if (tokens.filter((token) => token.kind === "option" && token.name === name).length > 1) throw new Error(`--${name} is given twice`);
+    if (value === "") throw new Error(`--${name} is empty`);
+  }
   const [command, councilPath, certificatePath, ...rest] = positionals;
   if (command !== "verify" || !councilPath || !certificatePath || rest.length > 0) throw new Error("expected verify and two files");
   return { ...values, councilPath, certificatePath };

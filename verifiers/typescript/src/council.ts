@@ -26,10 +26,33 @@ export function followTransition(council: Council, { certifiedHeader, next }: Re
   return { id: council.id, latestMembership: next, membershipHashes: [...council.membershipHashes, next.hash] };
 }
 
+/** Decodes UTF-8 with an optional byte order mark, or UTF-16 with one. */
+function decodeFile(file: Buffer): string {
+  const mark = file.toString("hex", 0, 2);
+  if (mark !== "fffe" && mark !== "feff") return decodeText(file).replace(/^\uFEFF/, "");
+  return new TextDecoder("utf-16le", { fatal: true }).decode(mark === "fffe" ? file : Buffer.from(file).swap16());
+}
+
+/** Refuses a repeated key in valid JSON. The parser accepts one whose values are equal. */
+function checkUniqueKeys(json: string): void {
+  const openObjects: Set<string>[] = [];
+  for (const [token, literal, colon] of json.matchAll(/("[^"\\]*(?:\\.[^"\\]*)*")\s*(:)?|[{}]/g)) {
+    if (token === "{") openObjects.push(new Set());
+    if (token === "}") openObjects.pop();
+    if (!literal || !colon) continue;
+    const key: string = JSON.parse(literal);
+    ensure(!openObjects.at(-1)?.has(key), `key ${JSON.stringify(key)} is given twice`);
+    openObjects.at(-1)?.add(key);
+  }
+}
+
 /** Parses a JSON file whose numbers are all integers, as bigint. */
 function parseJson(file: Buffer): unknown {
   try {
-    return parse(decodeText(file).replace(/^\uFEFF/, ""), null, BigInt);
+    const json = decodeFile(file);
+    const value = parse(json, null, BigInt);
+    checkUniqueKeys(json);
+    return value;
   } catch (error) {
     throw new InvalidError(`council file is not valid JSON: ${String(error)}`);
   }

@@ -67,6 +67,29 @@ test("approval", () => {
   assertVerifiersAgree(concatBytes(approval, "\0"), 1);
 });
 
+test("forms of the council file and of the flags", (context) => {
+  const approval = obtainCertificate("eng-0000", "request", ...floodgateFlags, "--context", "percent=20");
+  assertVerifiersAgree(approval, 2, ...floodgateFlags, "--action", "floodgate.open");
+  assertVerifiersAgree(approval, 2, "--action", "");
+  const original = readFileSync(councilPath, "utf8");
+  context.after(() => writeFileSync(councilPath, original));
+  const utf16 = Buffer.from(`\uFEFF${original}`, "utf16le");
+  const forms: [string | Buffer, number][] = [
+    [utf16, 0],
+    [Buffer.from(utf16).swap16(), 0],
+    [original.replace("{", '{"transitions": null,'), 0],
+    [original.replace("{", '{"Transitions": [],'), 1],
+    [original.replace("{", '{"version": 1,'), 1],
+    [original.replace('"site"', '"Site"'), 1],
+    [original.replace('"id": 0,', ""), 1],
+    [original.replace('"sequence": 0', '"sequence": null'), 1],
+  ];
+  for (const [contents, expectedCode] of forms) {
+    writeFileSync(councilPath, contents);
+    assertVerifiersAgree(approval, expectedCode);
+  }
+});
+
 test("denial", () => {
   const denial = obtainCertificate("eng-0000", "request", ...floodgateFlags, "--context", "percent=120");
   assertVerifiersAgree(denial, 3);
