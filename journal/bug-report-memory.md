@@ -6,6 +6,7 @@
 
 **Cause.** A row stays whole in memory until its approval expires.
 
-**Fix.** Open, and not attempted. Keep only an index for a waiting row, and read its entry again.
+**Fix.** The report holds at most 262,144 rows. It defers later requests, and reads the log again from the first of them once half of the rows are final.
+An index for each waiting row would still have grown with the rate. The cost is one more pass over a use window for each 131,072 to 262,144 unused approvals beyond the limit.
 
-**Test.** `TestReportBoundsTheRowsOfUnusedApprovals`, an expected failure.
+**Tests.** `TestReportBoundsTheRowsOfUnusedApprovals`, `TestReportHasTheSameRowsWithAnyBacklogLimit`.

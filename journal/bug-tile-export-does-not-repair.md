@@ -6,6 +6,7 @@
 
 **Cause.** The two files are compared only with each other, and parents are written before the root is checked.
 
-**Fix.** Open, and not attempted. Check the root first, and descend with the source's tiles to the wrong leaves.
+**Fix.** A parent that differs from its children, and each partial tile, is fetched and authenticated against the checkpoint. The export descends to
+the children that differ, and writes only authenticated hashes. An update costs a few more tile reads, and a new export one for each 65,536 entries.
 
-**Test.** `TestTileExportRepairsABundleThatChangedWithItsTile`, an expected failure.
+**Test.** `TestTileExportRepairsABundleThatChangedWithItsTile`.

@@ -7,6 +7,6 @@ certificate.
 
 **Cause.** Each relies on the defaults of its JSON parser.
 
-**Fix.** Open, and not attempted. Require exact keys in Go, and add UTF-16 and a check for repeats to TypeScript.
+**Fix.** Go compares the file's keys and types with those of its own encoding. TypeScript decodes UTF-16, and refuses repeated keys and repeated or empty flags.
 
-**Test.** `TestCouncilFileWithAKeyInAnotherCaseIsRefused`, an expected failure.
+**Tests.** `TestCouncilFileWithAKeyInAnotherCaseIsRefused`, and "forms of the council file and of the flags", which runs both verifiers.

@@ -197,6 +197,7 @@ func (r *Reader) scanReportPass(ctx context.Context, tip *certificate.Header, re
 			break
 		}
 	}
+	report.queue = nil
 	return r.checkCoverage(tip, Range{}), nil
 }
 

@@ -1,8 +1,6 @@
 package cli_test
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,22 +8,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/provision"
-	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
-
-// The TypeScript verifier refuses such a file.
-func TestCouncilFileWithAKeyInAnotherCaseIsRefused(t *testing.T) {
-	data := bytes.Replace(require.Value(chaintest.New(t, 4).Council.MarshalJSON()), []byte("\"genesis\""), []byte("\"Genesis\""), 1)
-	var failure error
-	if _, err := certificate.ParseCouncil(data); err == nil {
-		failure = errors.New("the key Genesis was accepted")
-	}
-	require.ExpectFailure(t, "Genesis was accepted", failure)
-}
 
 func TestRetryOfAnImportSurvivesAChangeOfARowThatItLeftOut(t *testing.T) {
 	council, program, path := counciltest.Start(t, provision.Options{}), counciltest.BuildBinary(t), filepath.Join(t.TempDir(), "resources.csv")

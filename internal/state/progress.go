@@ -14,7 +14,7 @@ type Progress struct {
 	Remaining []certificate.Requirement
 	// UncountedReviewers are the principals whose accepted review does not count now.
 	UncountedReviewers []string
-	// BlockingReason is the result of CheckPending, or else the policy's reason to deny the request, or 0.
+	// BlockingReason is the result of CheckPending, or else the reason of the policy or of a lease to deny the request, or 0.
 	BlockingReason certificate.Reason
 }
 
@@ -25,6 +25,9 @@ func (d *Directory) GetProgress(pending *Pending) Progress {
 	}
 	required, denial := d.findRequirements(pending)
 	progress := Progress{Remaining: d.listUnfilledRequirements(pending, required), BlockingReason: cmp.Or(d.CheckPending(pending), denial)}
+	if progress.BlockingReason == 0 && pending.isAction() && d.isPendingLeased(pending) {
+		progress.BlockingReason = certificate.ReasonLeaseHeld
+	}
 	if len(required) == 0 {
 		required = pending.Requirements // as in isEligibleReviewer
 	}
@@ -36,6 +39,16 @@ func (d *Directory) GetProgress(pending *Pending) Progress {
 		}
 	}
 	return progress
+}
+
+// isPendingLeased reports whether another principal's lease would deny the action of pending now.
+func (d *Directory) isPendingLeased(pending *Pending) (isLeased bool) {
+	if result := d.evaluatePending(pending); result.fleet != nil {
+		_, _, isLeased = d.findFleetLeaseConflict(pending.Request.Principal, result.fleet)
+	} else {
+		_, isLeased = d.findLeaseConflict(pending.Request.Principal, pending.Request.Resource, result.Operation)
+	}
+	return isLeased
 }
 
 // findRequirements returns the reviewers that pending needs now, or the policy's reason to deny it.
