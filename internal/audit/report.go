@@ -49,6 +49,8 @@ type ReportRow struct {
 	key certificate.RequestKey
 	// lastIndex is that of the latest entry applied, which a later pass may read again.
 	lastIndex uint64
+	// isOutOfOrder means that later rows may have been emitted.
+	isOutOfOrder bool
 	// status is nil unless the request was approved.
 	status *describe.Status
 }
@@ -192,8 +194,16 @@ func (r *Reader) scanReportPass(ctx context.Context, tip *certificate.Header, re
 	if err != nil {
 		return Coverage{}, err
 	}
+	var ordered, stillOpen []*ReportRow
 	for _, row := range report.queue {
-		if row.settle(tip.Time.Time()); !report.emitRow(row) {
+		if !row.settle(tip.Time.Time()) && row.isOutOfOrder {
+			stillOpen = append(stillOpen, row)
+		} else {
+			ordered = append(ordered, row)
+		}
+	}
+	for _, row := range append(ordered, stillOpen...) {
+		if !report.emitRow(row) {
 			break
 		}
 	}
@@ -291,7 +301,7 @@ func (r *reporter) emitFinalRows(now time.Time) bool {
 	var open []*ReportRow
 	for _, row := range r.queue {
 		if !row.settle(now) {
-			open = append(open, row)
+			open, row.isOutOfOrder = append(open, row), true
 		} else if !r.emitRow(row) {
 			return false
 		}

@@ -12,7 +12,7 @@ function parseCommand(args: string[]) {
   const options = { action: { type: "string" }, resource: { type: "string" } } as const;
   const { values, positionals, tokens } = parseArgs({ args, options, allowPositionals: true, tokens: true });
   for (const [name, value] of Object.entries(values)) {
-    if (tokens.filter((token) => token.kind === "option" && token.name === name).length > 1) throw new Error(`--${name} is given twice`);
+    if (tokens.some((token) => token.kind === "option" && token.name === name && token.value !== value)) throw new Error(`--${name} has two values`);
     if (value === "") throw new Error(`--${name} is empty`);
   }
   const [command, councilPath, certificatePath, ...rest] = positionals;

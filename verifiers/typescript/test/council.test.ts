@@ -69,7 +69,8 @@ test("approval", () => {
 
 test("forms of the council file and of the flags", (context) => {
   const approval = obtainCertificate("eng-0000", "request", ...floodgateFlags, "--context", "percent=20");
-  assertVerifiersAgree(approval, 2, ...floodgateFlags, "--action", "floodgate.open");
+  assertVerifiersAgree(approval, 0, ...floodgateFlags, "--action", "floodgate.open");
+  assertVerifiersAgree(approval, 2, "--action", "floodgate.close", ...floodgateFlags);
   assertVerifiersAgree(approval, 2, "--action", "");
   const original = readFileSync(councilPath, "utf8");
   context.after(() => writeFileSync(councilPath, original));
