@@ -122,6 +122,23 @@ func (c *Council) VerifyCheckpoint(note []byte) (*Checkpoint, error) {
 	return &Checkpoint{LogSize: parsed.logSize, Root: parsed.root, Time: honestTime, Cosignatures: cosignatures, Note: note}, nil
 }
 
+// CheckCheckpointIntegrity checks that note has only valid lines, by a quorum of one membership.
+// That membership may be retired, so this detects damage, and only VerifyCheckpoint establishes trust.
+func (c *Council) CheckCheckpointIntegrity(note []byte) error {
+	parsed, err := parseCheckpointNote(c.id, note)
+	if err != nil {
+		return fmt.Errorf("malformed checkpoint: %w", err)
+	}
+	for sequence := len(c.transitions); sequence >= 0; sequence-- {
+		membership := c.getMembership(sequence)
+		if count := parsed.countSigners(c.id, membership); count == len(parsed.signatures) && count >= membership.QuorumSize() {
+			_, err := parsed.verifyLines(c.id, membership)
+			return err
+		}
+	}
+	return fmt.Errorf("the %d lines of the checkpoint are not a quorum of one membership", len(parsed.signatures))
+}
+
 // checkpointNote is a parsed note that has not been verified.
 type checkpointNote struct {
 	logSize    uint64

@@ -127,6 +127,7 @@ before the work.
 - [coverage-not-stated](bug-coverage-not-stated.md): Search, report and export from the members did not state their coverage
 - [cursor-beyond-rolled-back-log](bug-cursor-beyond-rolled-back-log.md): A resumed replay verified a log that had been rolled back
 - [cursor-stores-forged-header](bug-cursor-stores-forged-header.md): A forged header in a cursor kept an export or a replay from resuming
+- [damaged-checkpoint-served](bug-damaged-checkpoint-served.md): A member served a stored checkpoint with a damaged line
 - [damaged-footer-loses-evicted-segment](bug-damaged-footer-loses-evicted-segment.md): An evicted object with a damaged footer was unreadable, although its frames were intact
 - [deleted-keys-not-restored](bug-deleted-keys-not-restored.md): A running member did not restore its keys if their directory was deleted or a rotation reused their names
 - [denial-triggers-approval](bug-denial-triggers-approval.md): `review --deny` made the council approve the request

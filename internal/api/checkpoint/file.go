@@ -37,10 +37,10 @@ func (f *File) Load(council *certificate.Council) error {
 		return nil
 	}
 	if err == nil {
-		_, err = council.VerifyCheckpoint(note)
+		// A council that halts at a membership change has only the outgoing membership's checkpoint.
+		err = council.CheckCheckpointIntegrity(note)
 	}
-	// A council that halts at a membership change has only the outgoing membership's checkpoint.
-	if err != nil && !errors.Is(err, certificate.ErrSupersededMembership) {
+	if err != nil {
 		return fmt.Errorf("load %s: %w", f.path, err)
 	}
 	f.note.Store(&note)

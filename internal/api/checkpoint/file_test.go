@@ -56,3 +56,16 @@ func TestFileKeepsItsNoteUntilTheLogOfTheNextIsDurable(t *testing.T) {
 		t.Errorf("selected %q, expected the note of the durable log", note)
 	}
 }
+
+func TestFileLoadsNoNoteWithDamageInALineThatTheQuorumDoesNotNeed(t *testing.T) {
+	chain, fileSystem := chaintest.New(t, 4), memdisk.New(1)
+	require.NoError(t, disk.CreateDirectory(fileSystem, "/data"))
+	chain.Append(time.Second, []byte("entry"))
+	note := chain.Cosign()
+	lines := bytes.SplitAfter(note, []byte("\n"))
+	damagedLine := bytes.Replace(lines[len(lines)-2], []byte("bulwark"), []byte("culwark"), 1)
+	require.NoError(t, disk.WriteFileAtomically(fileSystem, "/data/"+FileName, append(note, damagedLine...)))
+	if file := NewFile(fileSystem, "/data"); file.Load(chain.Council) == nil || file.SelectNote(nil, 1) != nil {
+		t.Error("a note with a damaged line was loaded")
+	}
+}
