@@ -126,6 +126,10 @@ func (r *Round) applyByzantineFault(kind string, targets []*Machine, crashAtRevi
 		if len(arguments) > 1 {
 			changeMembership(func() {}, arguments...)
 		}
+	case "replacefaulty": // the runbooks "Lost site" and "Convicted member"; the old machines return, and stay up
+		r.replaceFaultyMachines(slices.Clone(r.faulty))
+	case "upgrade":
+		r.upgradeMachines(targets)
 	case "readmit": // removes the targets, and adds them again with new keys and their old data
 		removal, addition := []string{"remove-members"}, []string{"put-members"}
 		for _, m := range targets {
@@ -141,6 +145,23 @@ func (r *Round) applyByzantineFault(kind string, targets []*Machine, crashAtRevi
 	default:
 		panic(fmt.Errorf("unknown fault %q", kind))
 	}
+}
+
+// replaceFaultyMachines replaces the round's faulty members in one proposal.
+func (r *Round) replaceFaultyMachines(replaced []*Machine) {
+	arguments, added := []string{"put-members"}, []*Machine{}
+	for _, old := range replaced {
+		m := createMachine(old.id)
+		requireBulwark("member", "init", "--dir", m.directory, "--genesis", "genesis", "--council-id", council.ID().String())
+		added, arguments = append(added, m), append(arguments, m.directory+"/member.json")
+	}
+	startMachines(added...)
+	if !changeMembership(func() {}, arguments...) {
+		stopMachines(syscall.SIGKILL, added...)
+		return
+	}
+	machines, r.faulty = append(excludeMachines(machines, replaced), added...), nil
+	r.repairs = append(r.repairs, func() { startMachines(replaced...) })
 }
 
 func listConvictedKeys() (keys []cert.PublicKey) {

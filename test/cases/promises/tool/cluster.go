@@ -32,6 +32,7 @@ type Machine struct {
 	exited              chan struct{}
 	isStopExpected      *atomic.Bool
 	hasBackup           bool
+	isUpgraded          bool
 	clockOffset         time.Duration
 	agentInput          io.Writer
 	agentFaults         []map[string]any
@@ -64,7 +65,6 @@ func requireCommand(input string, arguments ...string) string {
 	return output
 }
 
-func getBinary() string { return filepath.Join(*binaryDirectory, "bulwark") }
 func runBulwark(arguments ...string) (string, int) {
 	return runCommand("", append([]string{getBinary()}, arguments...)...)
 }
@@ -87,7 +87,7 @@ func createNetwork() {
 }
 
 func createMachine(id int) *Machine {
-	m := &Machine{id: id, slot: slotCount, siteIndex: id % 5, directory: fmt.Sprintf("m%02d-slot%d", id, slotCount), address: fmt.Sprintf("10.0.%d.2", slotCount)}
+	m := &Machine{isUpgraded: len(sessions) > 0, id: id, slot: slotCount, siteIndex: id % 5, directory: fmt.Sprintf("m%02d-slot%d", id, slotCount), address: fmt.Sprintf("10.0.%d.2", slotCount)}
 	slotCount++
 	m.configureLink(0, 0)
 	requireCommand("", "ip", "netns", "add", fmt.Sprint("m", m.slot))
@@ -113,7 +113,7 @@ func startMachines(targets ...*Machine) {
 			}
 		}
 		logFile := requireValue(os.OpenFile(filepath.Join(*outputDirectory, m.directory+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
-		command := exec.Command("nsenter", fmt.Sprint("--net=/run/netns/m", m.slot), getBinary(), "member", "run", "--dir", m.directory, "--log-level", *logLevel)
+		command := exec.Command("nsenter", fmt.Sprint("--net=/run/netns/m", m.slot), m.getProgram(), "member", "run", "--dir", m.directory, "--log-level", *logLevel)
 		if *usesAgents {
 			command = exec.Command("nsenter", fmt.Sprint("--net=/run/netns/m", m.slot), requireValue(os.Executable())+"-agent", "agent")
 		}

@@ -116,6 +116,7 @@ func main() {
 	requireSuccess(pprof.StartCPUProfile(requireValue(os.Create(filepath.Join(*outputDirectory, "clients.pprof")))))
 	stopWorkload := startWorkload()
 	runRounds()
+	checkRulesSwitch()
 	pprof.StopCPUProfile()
 	stopWorkload()
 	if *checksLog {
