@@ -32,10 +32,8 @@ type Confirmation struct {
 // confirmer is guarded by Client.mutex.
 type confirmer struct {
 	latest Confirmation
-	// halted records the last trustroot.Poll.OnHalted. It permits only reads.
+	// halted records the last trustroot.Poll.OnHalted. It permits only reads whose entries f + 1 members report.
 	halted Confirmation
-	// needsWarning is set until a read has relied on halted.
-	needsWarning bool
 	// retiredHash is the last membership of which the client has seen a valid successor.
 	retiredHash certificate.Hash
 	// round is the one in progress, which all calls share, or nil.
@@ -84,8 +82,8 @@ func (c *Client) ConfirmCouncil(ctx context.Context, trusted *certificate.Counci
 
 // runConfirmed returns the result of operation only under a confirmed membership. A confirmation
 // that is due runs beside it. It repeats operation if the membership has changed meanwhile.
-// With allowsHalted, confirmer.halted is sufficient, and causes a warning.
-func runConfirmed[T any](ctx context.Context, c *Client, allowsHalted bool, operation func() (T, error)) (empty T, _ error) {
+// If only confirmer.halted holds, it returns the result of haltedOperation, unless that is nil.
+func runConfirmed[T any](ctx context.Context, c *Client, haltedOperation func(context.Context) (T, error), operation func() (T, error)) (empty T, _ error) {
 	for {
 		membership := c.renewConfirmation(ctx)
 		value, err := operation()
@@ -98,36 +96,45 @@ func runConfirmed[T any](ctx context.Context, c *Client, allowsHalted bool, oper
 		if result, _ := any(value).(*Result); result != nil { // a certificate names its membership, which may be a later one
 			membership, _ = c.Council().FindMembership(result.Certificate.Header.MembershipHash)
 		}
+		isResolved := func() bool { return c.Council().Membership() != membership || c.isConfirmed(ConfirmationLifetime) }
+		isHalted := false
 		if err := c.confirmUntil(ctx, func() bool {
-			return c.Council().Membership() != membership || c.isConfirmed(ConfirmationLifetime) || allowsHalted && c.isConfirmationValid(c.confirmer.halted, ConfirmationLifetime)
+			if isResolved() {
+				return true
+			}
+			isHalted = haltedOperation != nil && c.isConfirmationValid(c.confirmer.halted, ConfirmationLifetime)
+			return isHalted
 		}); err != nil {
 			return empty, err
 		}
-		if c.Council().Membership() == membership {
-			if allowsHalted {
-				c.warnIfUnconfirmed()
+		if isHalted {
+			haltedCtx, cancel := context.WithCancel(ctx)
+			confirmationErr := make(chan error, 1)
+			go func() {
+				defer cancel()
+				confirmationErr <- c.confirmUntil(haltedCtx, isResolved)
+			}()
+			haltedValue, haltedErr := haltedOperation(haltedCtx)
+			cancel()
+			if err := <-confirmationErr; err != nil && errors.Is(haltedErr, ErrUnknownOutcome) {
+				return empty, err
+			} else if err != nil {
+				return haltedValue, haltedErr
 			}
+		}
+		if c.Council().Membership() == membership {
 			return value, err
 		}
 	}
 }
 
-// warnIfUnconfirmed logs once for each confirmer.halted that a read relies on it.
-func (c *Client) warnIfUnconfirmed() {
-	c.mutex.Lock()
-	isDue := c.confirmer.needsWarning && !c.isConfirmed(ConfirmationLifetime)
-	if isDue {
-		c.confirmer.needsWarning = false
-	}
-	c.mutex.Unlock()
-	if isDue {
-		c.options.Logger.Warn("too few members have a recent block to confirm the membership; the result holds only if council.json is current")
-	}
-}
-
-// runConfirmedQuery is runQuery under a confirmed membership.
+// runConfirmedQuery is runQuery under a confirmed membership, or runCorroboratedQuery if the council seems halted.
 func runConfirmedQuery[T any](ctx context.Context, c *Client, plan queryPlan, ask func(context.Context, *endpoint) (T, claim, error)) ([]T, error) {
-	return runConfirmed(ctx, c, !plan.needsConfirmation, func() ([]T, error) { return runQuery(ctx, c, plan, ask) })
+	var haltedOperation func(context.Context) ([]T, error)
+	if !plan.needsConfirmation {
+		haltedOperation = func(ctx context.Context) ([]T, error) { return runCorroboratedQuery(ctx, c, plan, ask) }
+	}
+	return runConfirmed(ctx, c, haltedOperation, func() ([]T, error) { return runQuery(ctx, c, plan, ask) })
 }
 
 // renewConfirmation starts a confirmation if one is due and ctx has not ended. It returns the membership of the endpoints.
@@ -172,7 +179,7 @@ func (c *Client) markRetired(membership *certificate.Membership) {
 func (c *Client) markHalted(membership *certificate.Membership, askedAt time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.confirmer.halted, c.confirmer.needsWarning = Confirmation{membership.Hash(), askedAt}, true
+	c.confirmer.halted = Confirmation{membership.Hash(), askedAt}
 	close(c.confirmer.round.haltedChanged)
 	c.confirmer.round.haltedChanged = make(chan struct{})
 }

@@ -4,10 +4,8 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
-	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
@@ -39,14 +37,23 @@ func TestFaultyAndStaleMemberConfirmNoDecision(t *testing.T) {
 	})
 }
 
-// The client receives what it would from a halted council with two survivors.
 func TestReadFromFaultyAndStaleMemberIsRefused(t *testing.T) {
 	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
-		c, forged := connectToFaultyAndStale(t, council)
-		var failure error
-		if result, err := c.Get(newShortContext(t), engineer, engineer.Principal(), forged.ID); err == nil {
-			failure = certificate.NewVerifier(council.Latest()).Verify(result.Certificate)
+		// Both have the keys of the genesis. The log of stale lacks the forged entry.
+		forger, stale := apitest.Start(t, 4), council
+		forged := requestApproval(t, forger.Connect(client.Options{}))
+		requestApproval(t, stale.Connect(client.Options{}))
+		stale.Members[1].SetFault(newCouncilFault(&bulwarkv1.GetCouncilResponse{IsVoting: true}))
+		stale.Members[2].Stop()
+		stale.Members[3].Stop()
+		c := (&leakedCouncil{stale, forger}).connectWithFaulty(t, 0)
+		_, getErr := c.Get(newShortContext(t), engineer, engineer.Principal(), forged.ID)
+		_, proveErr := c.Prove(newShortContext(t), engineer, forged.Certificate.Index)
+		_, _, historyErr := c.GetWithHistory(newShortContext(t), engineer, engineer.Principal(), forged.ID)
+		for method, err := range map[string]error{"Get": getErr, "Prove": proveErr, "GetWithHistory": historyErr} {
+			if !errors.Is(err, client.ErrUnknownOutcome) {
+				t.Errorf("%s returned %v, expected %v", method, err, client.ErrUnknownOutcome)
+			}
 		}
-		require.ExpectFailure(t, "superseded membership", failure)
 	})
 }

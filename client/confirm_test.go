@@ -214,6 +214,10 @@ func TestHaltedCouncilIsReadWhileFaultLimitPlusOneMembersAnswer(t *testing.T) {
 		council.Members[2].SetFault(apitest.Fault{})
 		council.Members[3].SetFault(apitest.Fault{IsSyncing: true})
 		time.Sleep(5 * time.Second)
+		if _, err := council.Connect(client.Options{}).Get(newShortContext(t), engineer, engineer.Principal(), approval.ID); !errors.Is(err, client.ErrUnknownOutcome) {
+			t.Fatalf("Get of an entry that only one member returns gave %v, expected %v", err, client.ErrUnknownOutcome)
+		}
+		council.Members[3].SetFault(apitest.Fault{})
 		require.Value(council.Connect(client.Options{}).Get(newShortContext(t), engineer, engineer.Principal(), approval.ID))
 	})
 }

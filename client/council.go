@@ -99,6 +99,7 @@ func (c *Client) verifyEncoded(ctx context.Context, e *endpoint, encoded []byte)
 	if err != nil {
 		return nil, err
 	}
+	addEntryToClaim(ctx, parsed.Index, parsed.Entry)
 	result, err := c.verifyCertificate(e, parsed)
 	if errors.Is(err, certificate.ErrUnknownMembership) {
 		if _, err := c.fetchCouncil(ctx, e); err != nil {

@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
+	"hash"
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/auth"
@@ -66,4 +69,25 @@ func runQuery[T any](ctx context.Context, c *Client, plan queryPlan, ask func(co
 		values = append(values, value)
 	}
 	return values, err
+}
+
+// entryHashKey is the context key of the hash.Hash over the entries of one member's answer.
+type entryHashKey struct{}
+
+// runCorroboratedQuery is runQuery for a membership whose keys may have leaked. A certificate
+// then proves nothing, so f + 1 members must also return the same entries at the same indexes.
+func runCorroboratedQuery[T any](ctx context.Context, c *Client, plan queryPlan, ask func(context.Context, *endpoint) (T, claim, error)) ([]T, error) {
+	plan.needsAgreement = true
+	return runQuery(ctx, c, plan, func(ctx context.Context, e *endpoint) (T, claim, error) {
+		entryHash := sha256.New()
+		value, uncertified, err := ask(context.WithValue(ctx, entryHashKey{}, entryHash), e)
+		return value, claim(entryHash.Sum(nil)) + uncertified, err
+	})
+}
+
+// addEntryToClaim does nothing unless ctx is from runCorroboratedQuery.
+func addEntryToClaim(ctx context.Context, index uint64, entry []byte) {
+	if entryHash, ok := ctx.Value(entryHashKey{}).(hash.Hash); ok {
+		fmt.Fprintf(entryHash, "%d %d %s", index, len(entry), entry)
+	}
 }

@@ -36,7 +36,7 @@ func (c *Client) runSubmission(ctx context.Context, request *certificate.Request
 	if err := request.Validate(); err != nil {
 		return nil, err
 	}
-	result, err := runConfirmed(ctx, c, false, func() (*Result, error) {
+	result, err := runConfirmed(ctx, c, nil, func() (*Result, error) {
 		defer func() { startedAt = time.Now() }()
 		return c.runUnconfirmedSubmission(ctx, request, startedAt)
 	})
