@@ -153,7 +153,8 @@ const (
 	EffectQuota EffectKind = iota + 1
 	// EffectLease gives the requester the lease on the resource Key for Seconds.
 	EffectLease
-	// EffectRelease ends the lease on the resource Key.
+	// EffectRelease ends the lease on the resource Key. From Rules4, the break of a single
+	// resource has the approval's validity as Seconds, and no lease blocks its redemption.
 	EffectRelease
 	// EffectFreeze freezes the resource Key for at least Seconds.
 	EffectFreeze

@@ -129,25 +129,6 @@ func (s *Set) FindPossibleObligations(request Request) (requirements []certifica
 	return requirements
 }
 
-// FindPossibleOperations combines the operations of the policies whose scope matches request. If any
-// of those with an operation is in policyIDs, it ignores the others. It evaluates no condition.
-func (s *Set) FindPossibleOperations(request Request, policyIDs []string) Operation {
-	e := startEvaluation(request)
-	defer e.release()
-	s.findCandidates(e)
-	var allOperations, listedOperations Operation
-	for _, r := range e.candidates {
-		allOperations |= r.operation
-		if r.operation != 0 && slices.Contains(policyIDs, r.id) {
-			listedOperations |= r.operation
-		}
-	}
-	if listedOperations != 0 {
-		return listedOperations
-	}
-	return allOperations
-}
-
 // findCandidates sets e.candidates, and returns the number of scopes that it has examined.
 func (s *Set) findCandidates(e *evaluation) (scopeCount int) {
 	if e.request.Requester != nil {

@@ -119,7 +119,12 @@ func (e *executor) concludeAction(request *certificate.Request, result *verdict)
 		decision.Effects = append(decision.Effects, certificate.Effect{Kind: certificate.EffectQuota, Key: quota.Key, Seconds: quota.Seconds})
 	}
 	if result.Operation != 0 {
-		decision.Effects = append(decision.Effects, newOperationEffect(result.Operation, request.Resource, decision.ValiditySeconds))
+		effect := newOperationEffect(result.Operation, request.Resource, decision.ValiditySeconds)
+		// Seconds marks a break, because released programs refuse an entry with an unknown kind of effect.
+		if result.Operation == policy.BreakLease && e.Rules() >= certificate.Rules4 {
+			effect.Seconds = decision.ValiditySeconds
+		}
+		decision.Effects = append(decision.Effects, effect)
 	}
 	for _, effect := range decision.Effects {
 		if !e.hasCapacityForEffect(request.Principal, effect.Kind, effect.Key) {

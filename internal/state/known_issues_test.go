@@ -15,17 +15,6 @@ func checkReason(actual *result, expected certificate.Reason) error {
 	return nil
 }
 
-func TestRequestCompletedDuringAFreezeIsDecidedAfterIt(t *testing.T) {
-	h := newHarness(t)
-	h.approveDuringSuspension(pushFirmware)
-	h.submit("boss", newAction("freeze.start", pushFirmware.Resource), permitted)
-	h.applyChanges(changeKeys(certificate.ChangeResume, "bob"))
-	h.requireDecisions()
-	h.submit("boss", newAction("freeze.end", pushFirmware.Resource), permitted)
-	decisions := append(h.commit(blockInterval), h.commit(certificate.MaxReviewPeriod)...)
-	require.ExpectFailure(t, "the reason is review_expired", checkReason(decisions[0], reviewed))
-}
-
 func TestFleetFromRules2NeedsAReviewerWhoHasLostTheRole(t *testing.T) {
 	h := newHarnessWithRules(t, certificate.Rules2)
 	approval := h.approveFirmware(newFleet(pushFirmware.Action, pushFirmware.Resource))
@@ -54,13 +43,4 @@ forbid (principal, action == Action::"push", resource) when { resource.frozen };
 			require.ExpectFailure(t, "the reason is requester_inactive", checkReason(redemption, permitted))
 		})
 	}
-}
-
-func TestBreakStaysLeaseExemptAfterItsPermitIsRemoved(t *testing.T) {
-	h := newHarness(t, setPolicy(reservationPolicy+`@lease("break") permit (principal, action == Action::"break", resource);`))
-	approval := h.submit("boss", newAction("break", "pump"), permitted)
-	h.applyChanges(setPolicy(reservationPolicy))
-	h.submit("bob", newAction("lease", "pump/1"), permitted)
-	redemption := h.commit(blockInterval, h.sign("device", h.newUse(certificate.RequestRedeem, approval)))[0]
-	require.ExpectFailure(t, "the reason is lease_held", checkReason(redemption, permitted))
 }

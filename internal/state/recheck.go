@@ -8,7 +8,7 @@ import (
 
 // A governance change can make the reviews of a pending request enough: it may resume
 // a reviewer, grant a role, or relax the policy or the threshold. From Rules4, the blocks
-// after such a change visit the pending requests in log order, and decide those requests.
+// after such a change, or after the end of a freeze, visit the pending requests in log order, and decide those requests.
 
 // A block visits no more pending requests once it reaches either limit. No input pays for this work.
 const (
@@ -26,8 +26,14 @@ type recheckCursor struct {
 
 // scheduleRecheck leaves the block's own rechecks to the next pass, since a change may raise their cost.
 func (e *executor) scheduleRecheck() {
+	e.requestRecheckPass()
+	e.dueRechecks = nil
+}
+
+// requestRecheckPass makes the cursor visit every pending request once more.
+func (e *executor) requestRecheckPass() {
 	if e.Rules() >= certificate.Rules4 {
-		e.recheck, e.dueRechecks = recheckCursor{nextIndex: max(e.recheck.nextIndex, 1), mustRepeat: e.recheck.nextIndex > 1}, nil
+		e.recheck = recheckCursor{nextIndex: max(e.recheck.nextIndex, 1), mustRepeat: e.recheck.nextIndex > 1}
 	}
 }
 
@@ -46,6 +52,9 @@ func (p *Pending) isRecheckable() bool {
 // takeDueRechecks advances the cursor at the start of a block, and returns the requests
 // that the block examines. It evaluates no policy, because ApplyBlock also calls it.
 func (e *executor) takeDueRechecks() (due []*Pending) {
+	if _, _, hasFreezeExpired := e.base.freezes.findExpired(e.time); hasFreezeExpired {
+		e.requestRecheckPass()
+	}
 	if e.recheck.nextIndex == 0 {
 		return nil
 	}

@@ -34,9 +34,8 @@ type citedApproval struct {
 	resource string
 	// useKey is wholeKey, followed by the index of the resource if it is one of a fleet.
 	useKey, wholeKey string
-	// effects and policyIDs are those of an approval of a single resource. isLeaseExempt replaces them for a resource of a fleet.
+	// effects are those of an approval of a single resource. isLeaseExempt replaces them for a resource of a fleet.
 	effects       []certificate.Effect
-	policyIDs     []string
 	isLeaseExempt bool
 }
 
@@ -46,7 +45,7 @@ func citeApproval(entry *certificate.Entry, index uint64) citedApproval {
 	return citedApproval{
 		request: entry.Request, index: index, expiry: entry.ExpiresAt(), reviewers: entry.Decision.Reviewers,
 		resource: entry.Request.Resource, useKey: string(key[:]), wholeKey: string(key[:]),
-		effects: entry.Decision.Effects, policyIDs: entry.Decision.PolicyIDs,
+		effects: entry.Decision.Effects,
 	}
 }
 
@@ -203,12 +202,8 @@ func (d *Directory) newApprovedRequest(cited *citedApproval) policy.Request {
 // isLeaseExemptUse reports whether cited approves an operation that leases do not limit. From Rules4, they do not limit its redemption either.
 func (d *Directory) isLeaseExemptUse(cited *citedApproval) bool {
 	isExempt := func(effect certificate.Effect) bool {
-		if effect.Kind != certificate.EffectRelease {
-			return effect.Kind == certificate.EffectFreeze || effect.Kind == certificate.EffectUnfreeze
-		}
-		// A release and a break have the same effect, so only the policy tells them apart.
-		operations := d.Policy().FindPossibleOperations(d.newApprovedRequest(cited), cited.policyIDs)
-		return operations&(policy.ReleaseLease|policy.BreakLease) == policy.BreakLease
+		isBreak := effect.Kind == certificate.EffectRelease && effect.Seconds > 0
+		return isBreak || effect.Kind == certificate.EffectFreeze || effect.Kind == certificate.EffectUnfreeze
 	}
 	return d.Rules() >= certificate.Rules4 && (cited.isLeaseExempt || slices.ContainsFunc(cited.effects, isExempt))
 }
