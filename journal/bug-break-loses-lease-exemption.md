@@ -4,8 +4,9 @@ A model that tested rules version 4 found it by reading, and a Go test confirmed
 
 **Cause.** Both operations log the same effect. The redemption told them apart by the scopes alone, and took an ambiguous one for a release. Fleets store the exemption, and were not affected.
 
-**Fix.** The policy IDs in the approval select among the permits in scope. Evaluating the conditions again would cost more, and would give another result after a freeze or at another time.
+**A failed attempt.** The approval's policy IDs selected among the permits in force. A later policy could then take the exemption from a `break`, or give it to a `release`.
 
-**Still open.** The permits are those of the policy in force. A single `break` loses its exemption if a later policy removes its permit, and is then blocked until the other lease ends. An exact answer needs the operation in the entry, which is a change of format.
+**Fix.** Under version 4, the effect of a `break` has the approval's validity in its seconds, which were always 0. Released programs would refuse a new kind of effect.
+A `break` from before the switch has no exemption, as when it was approved.
 
-**Tests.** `TestBreakIsLeaseExemptIfAReleaseSharesItsScope`; the expected failure `TestBreakStaysLeaseExemptAfterItsPermitIsRemoved`.
+**Tests.** `TestBreakIsLeaseExemptIfAReleaseSharesItsScope`, `TestBreakStaysLeaseExemptAfterItsPermitIsRemoved`, `TestReleaseGainsNoLeaseExemptionFromALaterPolicy`.

@@ -10,14 +10,13 @@
 **Fix.** A confirmation needs f + 1 members with a recent block, or a quorum. That holds for submissions, `Wait`, `UpdateCouncil`, pins and members. A member judges a peer by the time of the tip in its status.
 The weaker condition only calls `Poll.OnHalted`, for two users:
 
-- Other reads return their result and log a warning. The client neither exports nor caches that state on disk.
+- Other reads are repeated, and need the same entries from f + 1 members, or a confirmation meanwhile. The client neither exports nor caches that state on disk.
 - `council update` stores the changes that it has followed, says that it could not confirm the last, and records no confirmation. With no change to store, it exits 4.
 
-**Still open.** A read such as `get` can report a forged entry in this partition. The client receives the same bytes from a halted council with one voting and one syncing survivor, which
-`TestHaltedCouncilIsReadWhileFaultLimitPlusOneMembersAnswer` requires to be readable. Requiring f + 1 equal entries would close the hole and break that; it was not tried.
-`TestReadFromFaultyAndStaleMemberIsRefused` is the expected failure.
+**A failed attempt.** Those reads first returned one member's entry with a warning, and so a forged one. `TestHaltedCouncilIsReadWhileFaultLimitPlusOneMembersAnswer` required that
+of one voting and one syncing survivor, which no client can tell from the attack. It now requires an unknown outcome there, and a result from two voting survivors.
 
-**Costs.** They arise only while the council is halted and fewer than a quorum answer. Pins are not renewed, `Wait` blocks, and a lagging member takes no blocks from the other survivors.
+**Costs.** They arise only while the council is halted and fewer than a quorum answer. A read times out unless f + 1 voting members return the same entries. Pins are not renewed, `Wait` blocks, and a lagging member takes no blocks from the other survivors.
 An audit waits 3 s and warns, `doctor` waits for its `--timeout`, and a client keeps polling the members for 15 s after a read.
 
-**Tests.** `TestFaultyAndStaleMemberConfirmNoDecision`, and `TestPollDecision`, which has the members' rule. Its row for three stale members of seven required a confirmation, and now requires none.
+**Tests.** `TestReadFromFaultyAndStaleMemberIsRefused`, whose stale member now has its own log instead of the forged one, `TestFaultyAndStaleMemberConfirmNoDecision`, and `TestPollDecision`, which has the members' rule. Its row for three stale members of seven required a confirmation, and now requires none.
