@@ -112,9 +112,6 @@ func (e *executor) applyEffects(principal string, effects []certificate.Effect) 
 			current, _ := e.freezes.get(effect.Key, e.time)
 			e.freezes.putFor(effect.Key, principal, sharedEffectRowCount, struct{}{}, max(expiry, current.expiry))
 		case certificate.EffectUnfreeze:
-			if _, isFrozen := e.freezes.get(effect.Key, e.time); isFrozen {
-				e.requestRecheckPass()
-			}
 			e.freezes.remove(effect.Key)
 		}
 	}

@@ -8,7 +8,11 @@ import (
 
 // A governance change can make the reviews of a pending request enough: it may resume
 // a reviewer, grant a role, or relax the policy or the threshold. From Rules4, the blocks
-// after such a change, or after the end of a freeze, visit the pending requests in log order, and decide those requests.
+// after such a change visit the pending requests in log order, and decide those requests.
+//
+// An action can also become approvable without such a change: a freeze, a lease or a quota
+// period ends, or a condition on the time changes its value. Requesters control those events, so
+// they start no pass. A second cursor visits the pending actions, in one block of each recheckInterval.
 
 // A block visits no more pending requests once it reaches either limit. No input pays for this work.
 const (
@@ -16,24 +20,23 @@ const (
 	maxRecheckWork  = 64 * unitWork
 )
 
+// recheckInterval is the log time between two steps of recheckCursor.periodicIndex.
+const recheckInterval = 5 * time.Second
+
 // recheckCursor is the progress of a pass over the pending requests.
 type recheckCursor struct {
 	// nextIndex is the log index from which the pass continues, or 0 if no pass is running.
 	nextIndex uint64
 	// mustRepeat records a change during the pass. A restart could starve the newest requests.
 	mustRepeat bool
+	// periodicIndex is the log index from which the next periodic step continues.
+	periodicIndex uint64
 }
 
 // scheduleRecheck leaves the block's own rechecks to the next pass, since a change may raise their cost.
 func (e *executor) scheduleRecheck() {
-	e.requestRecheckPass()
-	e.dueRechecks = nil
-}
-
-// requestRecheckPass makes the cursor visit every pending request once more.
-func (e *executor) requestRecheckPass() {
 	if e.Rules() >= certificate.Rules4 {
-		e.recheck = recheckCursor{nextIndex: max(e.recheck.nextIndex, 1), mustRepeat: e.recheck.nextIndex > 1}
+		e.recheck.nextIndex, e.recheck.mustRepeat, e.dueRechecks = max(e.recheck.nextIndex, 1), e.recheck.nextIndex > 1, nil
 	}
 }
 
@@ -52,27 +55,30 @@ func (p *Pending) isRecheckable() bool {
 // takeDueRechecks advances the cursor at the start of a block, and returns the requests
 // that the block examines. It evaluates no policy, because ApplyBlock also calls it.
 func (e *executor) takeDueRechecks() (due []*Pending) {
-	if _, _, hasFreezeExpired := e.base.freezes.findExpired(e.time); hasFreezeExpired {
-		e.requestRecheckPass()
-	}
-	if e.recheck.nextIndex == 0 {
-		return nil
-	}
-	visitedCount, work := 0, time.Duration(0)
-	for pending := range e.IteratePending(e.recheck.nextIndex) {
-		if visitedCount == maxRecheckCount || work >= maxRecheckWork {
-			e.recheck.nextIndex = pending.Index
-			return due
+	const interval = certificate.Timestamp(recheckInterval / time.Microsecond)
+	switch cursor := &e.recheck; {
+	case cursor.nextIndex != 0:
+		if due, cursor.nextIndex = e.listRechecks(cursor.nextIndex, true); cursor.nextIndex == 0 && cursor.mustRepeat {
+			e.scheduleRecheck()
 		}
-		if visitedCount++; pending.isRecheckable() {
-			due, work = append(due, pending), work+e.estimateRecheck(pending)
-		}
-	}
-	mustRepeat := e.recheck.mustRepeat
-	if e.recheck = (recheckCursor{}); mustRepeat {
-		e.scheduleRecheck()
+	case e.Rules() >= certificate.Rules4 && e.time/interval != e.base.time/interval:
+		due, cursor.periodicIndex = e.listRechecks(cursor.periodicIndex, false)
 	}
 	return due
+}
+
+// listRechecks returns the requests from startIndex on that one block examines. nextIndex is 0 if it has visited the last.
+func (d *Directory) listRechecks(startIndex uint64, includesProposals bool) (due []*Pending, nextIndex uint64) {
+	visitedCount, work := 0, time.Duration(0)
+	for pending := range d.IteratePending(startIndex) {
+		if visitedCount == maxRecheckCount || work >= maxRecheckWork {
+			return due, pending.Index
+		}
+		if visitedCount++; (includesProposals || pending.isAction()) && pending.isRecheckable() {
+			due, work = append(due, pending), work+d.estimateRecheck(pending)
+		}
+	}
+	return due, 0
 }
 
 func (d *Directory) estimateRecheck(pending *Pending) time.Duration {
@@ -105,12 +111,10 @@ func (e *executor) addRecheckedDecision(pending *Pending) {
 	if e.CheckPending(pending) != 0 || len(e.listReviewers(pending, true)) == 0 {
 		return
 	}
-	if pending.isAction() && (!e.canEvaluate(pending) || !e.evaluatePendingOnce(pending).IsAllowed) {
+	if pending.isAction() && (!e.canEvaluate(pending) || e.concludeAction(pending.Request, e.evaluatePendingOnce(pending)).Outcome != certificate.OutcomeApproved) {
 		return
 	}
-	decision, isFinal := e.decideReviewed(pending, true)
-	isBlocked := pending.isAction() && decision.Outcome == certificate.OutcomeDenied
-	if isFinal && !isBlocked && decision.Reason != certificate.ReasonReviewerDenied {
+	if decision, isFinal := e.decideReviewed(pending, true); isFinal && decision.Reason != certificate.ReasonReviewerDenied {
 		e.addFinalDecision(pending, decision)
 	}
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -94,13 +95,78 @@ func TestRecheckDeniesNoRequestThatALeaseOrAQuotaBlocks(t *testing.T) {
 		for requestName, request := range map[string]certificate.Request{"one resource": newAction("push", "pump"), "fleet": newFleet("push", "pump", "valve")} {
 			t.Run(blockerName+"/"+requestName, func(t *testing.T) {
 				h := newHarness(t, setPolicy(text))
-				pending := h.approveDuringSuspension(request)
+				h.approveDuringSuspension(request)
 				block(h)
 				h.applyChanges(changeKeys(certificate.ChangeResume, "bob"))
 				h.requireDecisions()
-				h.commit(time.Minute)
-				h.requireReason(h.submit("cy", newReview(pending, true), certificate.ReasonAlreadyReviewed).final, reviewed)
+				h.requireDecisionsAfter(recheckInterval)
+				h.requireDecisionsAfter(time.Minute, reviewed)
 			})
 		}
+	}
+}
+
+func TestRequestCompletedDuringAFreezeIsDecidedAfterIt(t *testing.T) {
+	for _, endsEarly := range []bool{true, false} {
+		h := newHarness(t)
+		h.approveDuringSuspension(pushFirmware)
+		freeze := newAction("freeze.start", pushFirmware.Resource)
+		freeze.ValiditySeconds = 60
+		h.submit("boss", freeze, permitted)
+		h.applyChanges(changeKeys(certificate.ChangeResume, "bob"))
+		h.requireDecisions()
+		if endsEarly {
+			h.submit("boss", newAction("freeze.end", pushFirmware.Resource), permitted)
+			h.requireDecisionsAfter(recheckInterval, reviewed)
+		} else {
+			h.requireDecisionsAfter(time.Minute, reviewed)
+		}
+	}
+}
+
+func TestPeriodicRecheckReachesEveryRequestAfterATimeCondition(t *testing.T) {
+	const requestCount = maxRecheckCount + 10
+	h := newHarness(t, requireReviewers("2 engineer"))
+	var reviews []*Input
+	for _, pending := range h.commit(blockInterval, h.signMany(requestCount, pushFirmware)...) {
+		reviews = append(reviews, h.sign("bob", newReview(pending, true)))
+	}
+	h.commit(blockInterval, reviews...)
+	h.applyChanges(setPolicy(fmt.Sprintf(`@reviewers("1 engineer") permit (principal, action, resource) when { Request::"current".time > datetime(%q) };`,
+		h.now().Add(time.Minute).Time().UTC().Format(time.RFC3339))))
+	for range 10 {
+		h.requireDecisions()
+	}
+	if count := len(h.commit(2 * time.Minute)); count == 0 || count > maxRecheckCount {
+		t.Fatalf("one step decided %d requests, expected 1 to %d", count, maxRecheckCount)
+	}
+	h.requireDecisions()
+	h.commit(recheckInterval)
+	if h.voter = h.restore(); h.voter == nil {
+		t.Fatal("no snapshot is certified")
+	}
+	for range 10 {
+		h.commit(recheckInterval)
+	}
+	if count := len(h.leader.Directory().ListPending()); count > 0 {
+		t.Errorf("%d requests are still pending", count)
+	}
+}
+
+func TestSwitchToRules4DecidesReviewedRequests(t *testing.T) {
+	h := newHarnessWithRules(t, certificate.Rules3, setThreshold(3))
+	proposal, relaxation := h.propose(putPrincipal("eve")), h.propose(setThreshold(2))
+	h.review("admin-1", proposal, true, 0)
+	h.review("admin-1", relaxation, true, 0)
+	h.review("admin-2", relaxation, true, reviewed)
+	h.approveDuringSuspension(pushFirmware)
+	h.applyChanges(changeKeys(certificate.ChangeResume, "bob"))
+	h.requireDecisionsAfter(recheckInterval)
+	h.switchRules()
+	for range 3 {
+		h.commit(blockInterval)
+	}
+	if count := len(h.leader.Directory().ListPending()); count > 0 {
+		t.Errorf("%d requests are still pending", count)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -21,8 +22,13 @@ func requireReviewers(reviewers string) certificate.Change {
 // requireDecisions commits a block without inputs, and requires its entries to have the expected reasons.
 func (h *harness) requireDecisions(expected ...certificate.Reason) {
 	h.t.Helper()
+	h.requireDecisionsAfter(blockInterval, expected...)
+}
+
+func (h *harness) requireDecisionsAfter(interval time.Duration, expected ...certificate.Reason) {
+	h.t.Helper()
 	var actual []certificate.Reason
-	for _, decided := range h.commit(blockInterval) {
+	for _, decided := range h.commit(interval) {
 		actual = append(actual, decided.Decision.Reason)
 	}
 	if !slices.Equal(actual, expected) {

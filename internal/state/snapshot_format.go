@@ -33,7 +33,7 @@ import (
 //	           ‖ ready_members: list<id: u8> ‖ last_changes: table<index: u64>
 //	           ‖ fleet_approvals: table<index: u64 ‖ request: bytes16 ‖ reviewers: list<bytes8> ‖ is_lease_exempt: list<bool>>
 //	           ‖ key_deactivations: table<index: u64> ‖ revocation_proposals: table<index: u64>
-//	           ‖ rules_4_index: u64 ‖ recheck_index: u64 ‖ repeats_recheck: bool
+//	           ‖ rules_4_index: u64 ‖ recheck_index: u64 ‖ repeats_recheck: bool ‖ periodic_recheck_index: u64
 //	           ‖ large_changes: table<subjects: list32<bytes16>>
 //	           ‖ only if a row is reserved: owners of the uses, quotas, leases and freezes, in that order
 //	pending  = index: u64 ‖ time ‖ deadline: time ‖ request: bytes16 ‖ change_set: bytes32 ‖ list<requirement>
@@ -48,7 +48,7 @@ import (
 // which the log refills it.
 //
 // Before rules version 4 the magic has v3, and the snapshot lacks is_lease_exempt,
-// rules_4_index, recheck_index, repeats_recheck and large_changes.
+// rules_4_index, recheck_index, repeats_recheck, periodic_recheck_index and large_changes.
 // Before version 3 the magic has v2, and the snapshot also lacks reviewers,
 // key_deactivations and revocation_proposals. Under version 1 with no ready member it has v1, and the snapshot
 // also lacks ready_members, last_changes and fleet_approvals.
@@ -125,6 +125,7 @@ func (d *Directory) write(builder *cryptobyte.Builder) {
 		builder.AddUint64(d.rules4Index)
 		builder.AddUint64(d.recheck.nextIndex)
 		codec.AddBool(builder, d.recheck.mustRepeat)
+		builder.AddUint64(d.recheck.periodicIndex)
 		d.largeChanges.write(builder, func(subjects []string) {
 			builder.AddUint32(uint32(len(subjects)))
 			for _, subject := range subjects {
@@ -198,7 +199,7 @@ func (d *Directory) readVersion3(input *cryptobyte.String) bool {
 
 func (d *Directory) readVersion4(input *cryptobyte.String) bool {
 	return input.ReadUint64(&d.rules4Index) && input.ReadUint64(&d.recheck.nextIndex) && codec.ReadBool(input, &d.recheck.mustRepeat) &&
-		d.largeChanges.read(input, func(subjects *[]string) bool {
+		input.ReadUint64(&d.recheck.periodicIndex) && d.largeChanges.read(input, func(subjects *[]string) bool {
 			return repeatCounted(input, func() bool {
 				var subject []byte
 				ok := codec.ReadBytes16(input, &subject)
