@@ -123,8 +123,7 @@ func (s *Set) runCase(file *CaseFile, example *Case) CaseResult {
 	if example.Action == ActionRedeem || example.Action == ActionRevoke || example.Action == ActionReview {
 		request.Approved = &certificate.Request{Action: example.ApprovedAction, Principal: example.Requester, Justification: example.Justification, BreakGlass: example.BreakGlass}
 		request.BreakGlass = false // the use of an approval needs no @break_glass permit
-	}
-	if requester := file.Principals[example.Requester]; example.Action == ActionReview {
+		requester := file.Principals[example.Requester]
 		request.Requester = &Principal{Name: example.Requester, Roles: requester.Roles, Attributes: requester.Attributes}
 	}
 	evaluated := s.evaluateCase(request)

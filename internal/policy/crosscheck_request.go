@@ -2,25 +2,47 @@ package policy
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/cedar-policy/cedar-go/types"
 	"github.com/cedar-policy/cedar-go/x/exp/ast"
 	"github.com/cedar-policy/cedar-go/x/exp/eval"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/bulwark-council/bulwark/certificate"
 )
 
 // FindRequestProblems returns the problems that make a policy fail or never match whatever the registry holds.
 // For Request::"current" they are an attribute that the policy's actions lack, a comparison with another
-// type, and another name of the entity. A forbid must also name nothing that no request can have.
+// type, and another name of the entity. A forbid must also name nothing that no request can have, and a string must be in NFC.
 func (s *Set) FindRequestProblems() (problems []Problem) {
 	for _, r := range s.rules {
 		for _, text := range append(s.listRequestProblems(r), r.listNameProblems()...) {
 			if problem := (Problem{Text: fmt.Sprintf("policy %q %s", r.id, text)}); !slices.Contains(problems, problem) {
 				problems = append(problems, problem)
 			}
+		}
+	}
+	return append(problems, s.findNormalizationProblems()...)
+}
+
+// tokenPattern matches a comment, an annotation or, as its only group, any other string literal.
+var tokenPattern = regexp.MustCompile(`//.*|(?s:/\*.*?\*/)|@\s*\w+\s*\(\s*"(?:[^"\\]|\\.)*"|("(?:[^"\\]|\\.)*")`)
+
+// findNormalizationProblems describes the string literals that are not in NFC, as after an editor has saved the
+// text in NFD. They look like the composed names in requests, and never equal them. An escape shows that the bytes are meant.
+func (s *Set) findNormalizationProblems() (problems []Problem) {
+	if norm.NFC.IsNormalString(s.text) {
+		return nil
+	}
+	line, lineOffset := 1, 0
+	for _, match := range tokenPattern.FindAllStringSubmatchIndex(s.text, -1) {
+		if start, end := match[2], match[3]; start >= 0 && !norm.NFC.IsNormalString(s.text[start:end]) {
+			line, lineOffset = line+strings.Count(s.text[lineOffset:start], "\n"), start
+			problems = append(problems, Problem{Text: fmt.Sprintf("the string %+.80q on line %d is not in Unicode NFC, and strings compare byte for byte; "+
+				`save the file in NFC, or write the characters as escapes such as \u{301}`, s.text[start+1:end-1], line)})
 		}
 	}
 	return problems
@@ -85,7 +107,7 @@ func (s *Set) buildExampleAttributes(action string) types.Record {
 	example := entities{hasResourceCount: s.hasResourceCount}
 	switch action {
 	case ActionReview:
-		example.request = Request{Approved: &certificate.Request{}, Requester: &Principal{}}
+		example.request = Request{Action: action, Approved: &certificate.Request{}, Requester: &Principal{}}
 	case ActionRedeem, ActionRevoke:
 		example.request = Request{Approved: &certificate.Request{}}
 	}

@@ -68,3 +68,18 @@ func TestForbidOfBreakGlassRequestersWarnsUnlessItNamesActions(t *testing.T) {
 		}
 	}
 }
+
+func TestDecomposedStringIsAProblemUnlessItIsEscaped(t *testing.T) {
+	const decomposed = "Zu\u0308rich"
+	for text, expectedCount := range map[string]int{
+		`forbid (principal, action, resource in Resource::"NAME");`:                                                             1,
+		`forbid (principal, action, resource) when { resource.path like "NAME*" || context.a == "NAME" };`:                      2,
+		`forbid (principal, action, resource in Resource::"Zu\u{308}rich");`:                                                    0,
+		"// \"NAME\"\n/* \"NAME\" */ @description(\"NAME\") forbid (principal, action, resource in Resource::\"Z\u00fcrich\");": 0,
+	} {
+		set := require.Value(Compile("\n" + strings.ReplaceAll(text, "NAME", decomposed)))
+		if problems := set.FindRequestProblems(); len(problems) != expectedCount || expectedCount > 0 && !strings.Contains(problems[0].Text, "line 2 is not in Unicode NFC") {
+			t.Errorf("%s\nhas the problems %q, expected %d", text, problems, expectedCount)
+		}
+	}
+}

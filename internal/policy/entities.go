@@ -26,6 +26,7 @@ const (
 	timeAttribute          = "time"
 	breakGlassAttribute    = "break_glass"
 	resourceCountAttribute = "resource_count"
+	requesterAttribute     = "requester"
 )
 
 // currentUID is the entity that describes the request.
@@ -82,11 +83,13 @@ type Request struct {
 	FleetSize int
 	// Approved is the approved request, for ActionRedeem and ActionRevoke, or the pending one.
 	Approved *certificate.Request
-	// Requester is the principal of Approved. It is set only for EvaluateReview.
+	// Requester is the principal of Approved. EvaluateReview needs it.
 	Requester *Principal
 	// Environment may be nil: then no resource is registered or frozen.
 	Environment Environment
 }
+
+func (r *Request) isReview() bool { return r.Requester != nil && r.Action == ActionReview }
 
 // findResource returns the nearest registration in the resource's lineage.
 func (r *Request) findResource() *Resource {
@@ -185,12 +188,12 @@ func (e *entities) buildCurrent(uid types.EntityUID) types.Entity {
 	}
 	if approved := e.request.Approved; approved != nil {
 		attributes["approved_action"] = types.String(approved.Action)
-		attributes["requester"] = newUID(principalType, approved.Principal)
+		attributes[requesterAttribute] = newUID(principalType, approved.Principal)
 		if e.inheritsBreakGlass {
 			attributes[breakGlassAttribute] = types.Boolean(approved.BreakGlass)
 		}
 	}
-	if e.request.Requester != nil {
+	if e.request.isReview() {
 		attributes["justification"] = types.String(e.request.Approved.Justification)
 	}
 	return types.Entity{UID: uid, Attributes: types.NewRecord(attributes)}

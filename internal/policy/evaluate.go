@@ -38,6 +38,24 @@ type Result struct {
 	Requirements                   []certificate.Requirement
 	Quotas                         []Quota
 	Operation                      Operation
+
+	// deniedRequirements combines the reviewers of the satisfied permits, unless IsAllowed.
+	deniedRequirements []certificate.Requirement
+}
+
+// GetPermitRequirements returns the reviewers that the satisfied permits ask for, also if a forbid or an error denies the request.
+func (r *Result) GetPermitRequirements() []certificate.Requirement {
+	if r.IsAllowed {
+		return r.Requirements
+	}
+	return r.deniedRequirements
+}
+
+func mergeRequirements(merged, added []certificate.Requirement) []certificate.Requirement {
+	for _, requirement := range added {
+		merged = mergeRequirement(merged, requirement)
+	}
+	return merged
 }
 
 // evaluation is the reusable working memory of one call to Evaluate.
@@ -122,17 +140,21 @@ func (s *Set) FindPossibleObligations(request Request) (requirements []certifica
 	defer e.release()
 	s.findCandidates(e)
 	for _, r := range e.candidates {
-		for _, requirement := range r.requirements {
-			requirements = mergeRequirement(requirements, requirement)
-		}
+		requirements = mergeRequirements(requirements, r.requirements)
 	}
 	return requirements
 }
 
-// findCandidates sets e.candidates, and returns the number of scopes that it has examined.
+// IsReviewerRole reports whether any policy asks for a reviewer with role.
+func (s *Set) IsReviewerRole(role string) bool { return s.reviewerRoles[role] }
+
+// findCandidates sets e.candidates, hides a requester whom no policy may read, and returns the number of scopes that it has examined.
 func (s *Set) findCandidates(e *evaluation) (scopeCount int) {
-	if e.request.Requester != nil {
+	if e.request.isReview() {
 		return e.addCandidates(s.reviewForbids)
+	}
+	if !s.hasRequesterInUse {
+		e.request.Requester = nil
 	}
 	scopeCount = s.visitActionRules(e.request.Action, e.addCandidates)
 	slices.SortFunc(e.candidates, func(a, b *rule) int { return a.number - b.number })
@@ -208,9 +230,6 @@ func (e *evaluation) computeResult() (result Result) {
 	for _, failure := range diagnostic.Errors {
 		result.addError(string(failure.PolicyID), explainGuardError(failure.Message))
 	}
-	if len(result.Errors) > 0 {
-		return result
-	}
 	permits, trueConditions, hasBreakGlass := e.candidates[:0], diagnostic.Reasons, false
 	for _, r := range e.candidates {
 		if r.conditions != nil {
@@ -219,13 +238,14 @@ func (e *evaluation) computeResult() (result Result) {
 			}
 			trueConditions = trueConditions[1:]
 		}
-		if r.isForbid {
-			result.PolicyIDs = append(result.PolicyIDs, r.id)
-		} else {
+		if !r.isForbid {
 			permits, hasBreakGlass = append(permits, r), hasBreakGlass || r.isBreakGlass
+		} else if len(result.Errors) == 0 {
+			result.PolicyIDs = append(result.PolicyIDs, r.id)
 		}
 	}
 	switch {
+	case len(result.Errors) > 0:
 	case len(result.PolicyIDs) > 0:
 		result.Reason = certificate.ReasonForbidden
 	case e.request.BreakGlass && !hasBreakGlass:
@@ -233,7 +253,12 @@ func (e *evaluation) computeResult() (result Result) {
 	case len(permits) == 0:
 		result.Reason = certificate.ReasonNoPermit
 	default:
-		return combinePermits(permits, &e.request)
+		if result = combinePermits(permits, &e.request); result.IsAllowed {
+			return result
+		}
+	}
+	for _, permit := range permits {
+		result.deniedRequirements = mergeRequirements(result.deniedRequirements, permit.requirements)
 	}
 	return result
 }
@@ -271,9 +296,7 @@ func (r *Result) addPermit(permit *rule, request *Request) error {
 	r.ValiditySeconds = MinSeconds(r.ValiditySeconds, permit.validitySeconds)
 	r.ReviewSeconds = MinSeconds(r.ReviewSeconds, permit.reviewSeconds)
 	r.Operation |= permit.operation
-	for _, requirement := range permit.requirements {
-		r.Requirements = mergeRequirement(r.Requirements, requirement)
-	}
+	r.Requirements = mergeRequirements(r.Requirements, permit.requirements)
 	if quota := &permit.quota; quota.limit > 0 {
 		key, err := quota.findKey(permit.id, request)
 		if err != nil {

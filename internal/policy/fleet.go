@@ -194,9 +194,7 @@ func (f *Fleet) addRequirements(r *rule) {
 		return
 	}
 	f.isMerged[r.number] = true
-	for _, requirement := range r.requirements {
-		f.MaxRequirements = mergeRequirement(f.MaxRequirements, requirement)
-	}
+	f.MaxRequirements = mergeRequirements(f.MaxRequirements, r.requirements)
 }
 
 // EstimateWork bounds EvaluateEach(request). It returns early once the result exceeds limit.
@@ -223,7 +221,7 @@ type fixedFreeze struct {
 func (e fixedFreeze) IsFrozen(string, certificate.Timestamp) bool { return e.isFrozen }
 
 // EvaluateEach yields each resource with the result of Evaluate for it, or of
-// EvaluateReview if request.Requester is set. Resources share results, whose
+// EvaluateReview if request is a review. Resources share results, whose
 // quota keys hold for only one of them: see Quota.FindKey.
 func (f *Fleet) EvaluateEach(request Request) iter.Seq2[string, *Result] {
 	return func(yield func(string, *Result) bool) {
@@ -237,7 +235,7 @@ func (f *Fleet) EvaluateEach(request Request) iter.Seq2[string, *Result] {
 			if *result == nil {
 				single := request
 				single.Resource, single.Environment = f.groups[index].first, fixedFreeze{request.Environment, isFrozen}
-				if *result = new(f.set.Evaluate(single)); request.Requester != nil {
+				if *result = new(f.set.Evaluate(single)); request.isReview() {
 					**result = permitUnlessForbidden(**result)
 				}
 			}
@@ -262,21 +260,32 @@ func (f *Fleet) Evaluate(request Request, visit func(resource string, result *Re
 		return Result{Reason: certificate.ReasonPolicyError, Errors: []string{"the resources cost too much to evaluate"}}
 	}
 	combined, merged := Result{IsAllowed: true}, map[*Result]bool{}
+	var requirements []certificate.Requirement
 	for resource, result := range f.EvaluateEach(request) {
-		if !merged[result] {
-			if merged[result] = true; result.IsAllowed {
+		isNew := !merged[result]
+		if isNew {
+			merged[result] = true
+			requirements = mergeRequirements(requirements, result.GetPermitRequirements())
+		}
+		if isNew && combined.IsAllowed {
+			if result.IsAllowed {
 				combined.merge(result)
 			} else {
 				combined = *result
 			}
 			if !combined.IsAllowed {
 				combined.Errors = append(combined.Errors, fmt.Sprintf("resource %q is denied: %s", resource, combined.Reason.Description()))
-				return combined
 			}
 		}
-		if visit != nil {
+		if !combined.IsAllowed && (request.Approved != nil || len(f.MaxRequirements) == 0) {
+			break // the other resources add no reviewers
+		}
+		if visit != nil && combined.IsAllowed {
 			visit(resource, result)
 		}
+	}
+	if !combined.IsAllowed {
+		combined.deniedRequirements = requirements
 	}
 	return combined
 }
@@ -290,9 +299,7 @@ func (r *Result) merge(other *Result) {
 			r.PolicyIDs = slices.Insert(r.PolicyIDs, i, id)[:min(len(r.PolicyIDs)+1, certificate.MaxPolicyIDCount)]
 		}
 	}
-	for _, requirement := range other.Requirements {
-		r.Requirements = mergeRequirement(r.Requirements, requirement)
-	}
+	r.Requirements = mergeRequirements(r.Requirements, other.Requirements)
 	if err := checkReviewerCount(r.Requirements); err != nil {
 		*r = Result{Reason: certificate.ReasonPolicyError, PolicyIDs: r.PolicyIDs, Errors: []string{err.Error()}}
 	}

@@ -52,6 +52,10 @@ type Set struct {
 	chargesLongNames bool
 	// inheritsBreakGlass is true from Rules4, which gives a redemption or a revocation its approval's break_glass attribute.
 	inheritsBreakGlass bool
+	// hasRequesterInUse gives a redemption or a revocation the roles and attributes of its approval's
+	// requester. It is true from Rules4 if a condition reads the requester, since they add to the cost.
+	hasRequesterInUse bool
+	reviewerRoles     map[string]bool
 
 	rules     []*rule
 	anyAction []*rule
@@ -82,12 +86,13 @@ type rule struct {
 
 // usage lists the inputs that conditions read, so that no others are built.
 type usage struct {
-	contextFields []string
-	wholeContext  bool
-	principalName bool
-	resourcePath  bool
-	hierarchy     bool
-	time          bool
+	contextFields  []string
+	wholeContext   bool
+	principalName  bool
+	resourcePath   bool
+	hierarchy      bool
+	time           bool
+	readsRequester bool
 }
 
 // Compile parses and checks a new policy text under the latest rules version.
@@ -117,7 +122,7 @@ func CompileUnder(rules certificate.RulesVersion, text string) (*Set, error) {
 	if err != nil {
 		return nil, explainSyntaxError(text, err)
 	}
-	set := &Set{text: text, digest: sha256.Sum256([]byte(text)), byAction: map[string][]*rule{}, byGroup: map[string][]*rule{}}
+	set := &Set{text: text, digest: sha256.Sum256([]byte(text)), byAction: map[string][]*rule{}, byGroup: map[string][]*rule{}, reviewerRoles: map[string]bool{}}
 	set.hasResourceCount = rules >= certificate.Rules3
 	set.chargesLongNames = rules >= certificate.Rules3
 	set.inheritsBreakGlass = rules >= certificate.Rules4
@@ -136,6 +141,7 @@ func CompileUnder(rules certificate.RulesVersion, text string) (*Set, error) {
 			return nil, fmt.Errorf("invalid policy %.80q on line %d: %w", id, line, err)
 		}
 	}
+	set.hasRequesterInUse = rules >= certificate.Rules4 && slices.ContainsFunc(set.rules, func(r *rule) bool { return r.readsRequester })
 	return set, nil
 }
 
@@ -199,6 +205,9 @@ func (s *Set) addRule(id string, policy *ast.Policy) error {
 		compiled.plainWork = compiled.estimatePlainWork()
 	}
 	s.rules = append(s.rules, compiled)
+	for _, requirement := range compiled.requirements {
+		s.reviewerRoles[requirement.Role] = true
+	}
 	s.indexByAction(compiled, policy.Action)
 	if compiled.mayForbidBreakGlassUse() {
 		s.warnings = append(s.warnings, fmt.Sprintf("policy %q tests break_glass and the principal for every action, "+
@@ -264,7 +273,7 @@ func (u *usage) recordUsage(node ast.IsNode) (visitChildren bool) {
 	if !isContext(access.Arg) {
 		u.principalName = u.principalName || access.Value == nameAttribute
 		u.resourcePath = u.resourcePath || access.Value == pathAttribute
-		u.time = u.time || access.Value == timeAttribute
+		u.time, u.readsRequester = u.time || access.Value == timeAttribute, u.readsRequester || access.Value == requesterAttribute
 		return true
 	}
 	u.contextFields = append(u.contextFields, string(access.Value))

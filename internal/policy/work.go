@@ -113,7 +113,7 @@ func estimateScan(context certificate.Context) time.Duration {
 type estimator struct {
 	request             *Request
 	principal, resource *attributeRecord
-	requester           *attributeRecord // nil except in a review
+	requester           *attributeRecord // nil unless request.Requester is set
 	// entity bounds the name of each of the request's entities.
 	entity shape
 	// actionDepth is the action's part of ancestorCount.

@@ -11,44 +11,34 @@ import (
 
 // CanReview reports whether principal has a role to review pending, and no forbid excludes it.
 func (d *Directory) CanReview(principal *Principal, pending *Pending) bool {
-	return d.hasReviewerRole(principal, pending) && d.passesReviewRules(principal, pending)
+	return d.isEligibleReviewer(principal, pending, d.evaluateWithinLimit) && d.passesReviewRules(principal, pending)
 }
 
-// CanReviewEntry is CanReview for the action in entry, which may have been decided since.
+// evaluateWithinLimit returns an empty verdict unless canEvaluate.
+func (d *Directory) evaluateWithinLimit(pending *Pending) *verdict {
+	if !d.canEvaluate(pending) {
+		return new(verdict)
+	}
+	return d.evaluatePending(pending)
+}
+
+// CanReviewEntry reports whether principal can review the action in entry, or could when it became pending. It may have been decided since.
 func (d *Directory) CanReviewEntry(principal *Principal, entry *certificate.Entry) bool {
 	request := entry.Request
 	if request == nil || request.Kind != certificate.RequestAction {
 		return false
 	}
-	if pending, found := d.FindPending(request.Principal, request.ID); found {
-		return d.CanReview(principal, pending)
+	pending, found := d.FindPending(request.Principal, request.ID)
+	if !found {
+		if _, isKnown := d.FindPrincipal(request.Principal); !isKnown || len(entry.Decision.Requirements) == 0 {
+			return false
+		}
+		pending = &Pending{Request: request, Requirements: entry.Decision.Requirements, input: &Input{request: *request}}
 	}
-	if _, isKnown := d.FindPrincipal(request.Principal); !isKnown || len(entry.Decision.Requirements) == 0 {
-		return false
+	if principal.Name != request.Principal && slices.ContainsFunc(pending.Requirements, principal.meetsRequirement) {
+		return d.passesReviewRules(principal, pending)
 	}
-	return d.CanReview(principal, &Pending{Request: request, Requirements: entry.Decision.Requirements, input: &Input{request: *request}})
-}
-
-// hasReviewerRole reports whether principal is not the requester of pending, and has a role that the pending entry
-// or the current policy asks for. Before Rules4, only the entry counts for a fleet. isEligibleReviewer decides a review.
-func (d *Directory) hasReviewerRole(principal *Principal, pending *Pending) bool {
-	if principal.Name == pending.Request.Principal {
-		return false
-	}
-	if slices.ContainsFunc(pending.Requirements, principal.meetsRequirement) {
-		return true
-	}
-	// A listing asks this of every pending request, and the scopes rule most of them out.
-	return d.mayRequireRole(principal, pending) && d.canEvaluate(pending) && slices.ContainsFunc(d.evaluatePending(pending).Requirements, principal.meetsRequirement)
-}
-
-// passesReviewRules is also false if the evaluation would exceed the limit of a review.
-func (d *Directory) passesReviewRules(principal *Principal, pending *Pending) bool {
-	if !d.hasReviewRules(pending) {
-		return true
-	}
-	limit := getReviewWorkLimit(pending)
-	return d.estimateReviewRules(principal, pending, limit) <= limit && d.evaluateReview(principal, pending).IsAllowed
+	return d.CanReview(principal, pending)
 }
 
 // MayUseAnyResource reports whether the policy lets principal redeem or revoke, as kind says, the

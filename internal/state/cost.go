@@ -151,8 +151,8 @@ func (d *Directory) estimateUse(principal *Principal, input *Input) time.Duratio
 		return 2 * rowWork
 	}
 	work := rowWork + d.estimateEvaluation(d.newUseRequest(principal, input.request.Kind, cited.request, cited.resource)) + d.estimateLeaseSearch(cited.resource)
-	if d.hasUnknownReviewers(&cited) {
-		work += d.estimateEvaluation(d.newApprovedRequest(&cited))
+	if record, ok := d.findSwitchRecord(&cited); ok {
+		work += sumEvaluationWork(record.policy.EstimateWork(d.newApprovedRequest(&cited), MaxInputCost*unitWork), cited.resource)
 	}
 	return work
 }

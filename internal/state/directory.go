@@ -51,7 +51,9 @@ type Directory struct {
 	pendingRevocations table[uint64]
 	// rules4Index is the index of the first entry after the switch to Rules4, or 0 if there was no such switch.
 	rules4Index uint64
-	recheck     recheckCursor
+	// switchRecords has at most one row.
+	switchRecords table[*switchRecord]
+	recheck       recheckCursor
 
 	marks    []windowMark
 	schedule snapshotSchedule
@@ -75,6 +77,7 @@ func (d *Directory) fork(now certificate.Timestamp) *Directory {
 	shareAndPrune(&next.largeChanges, &next)
 	shareAndPrune(&next.keyDeactivations, &next)
 	shareAndPrune(&next.pendingRevocations, &next)
+	shareAndPrune(&next.switchRecords, &next)
 	return &next
 }
 

@@ -186,13 +186,18 @@ func (e *executor) decideChanges(encoded []byte, proposedAt uint64) certificate.
 		return accept(0)
 	}
 	e.details = append(e.details, err.Error())
-	if errors.Is(err, ErrLockout) {
-		return deny(certificate.ReasonGovernanceLockout)
+	return deny(getChangeDenial(err))
+}
+
+// getChangeDenial returns the reason to deny a change set that fails with err.
+func getChangeDenial(err error) certificate.Reason {
+	switch {
+	case errors.Is(err, ErrLockout):
+		return certificate.ReasonGovernanceLockout
+	case errors.Is(err, ErrStaleChange):
+		return certificate.ReasonStaleProposal
 	}
-	if errors.Is(err, ErrStaleChange) {
-		return deny(certificate.ReasonStaleProposal)
-	}
-	return deny(certificate.ReasonInvalidChange)
+	return certificate.ReasonInvalidChange
 }
 
 func (e *executor) applyChanges(encoded []byte) error {

@@ -47,6 +47,7 @@ type Input struct {
 	// changes caches the summary of a governance request, whose parts are named by their hashes.
 	changes  atomic.Pointer[changeSummary]
 	precheck atomic.Pointer[precheck]
+	denial   atomic.Pointer[denialRecord]
 	// isPrepared records that the work which PrepareInput started has ended.
 	isPrepared atomic.Bool
 	// prepareDuration is the time that this work took.

@@ -133,7 +133,7 @@ func (e *executor) suspendKeysPendingRevocation(changes certificate.ChangeSet) e
 			return err
 		}
 	}
-	e.installRegistry(&changeResult{registry: next, changes: suspensions})
+	e.installRegistry(&changeResult{registry: next, changes: suspensions, onlySuspends: true})
 	return nil
 }
 

@@ -192,3 +192,17 @@ func TestCancellingOneOfTwoRevocationsKeepsTheOtherInEffect(t *testing.T) {
 		h.submit("bob", openGate, certificate.ReasonKeyInactive)
 	}
 }
+
+func TestLargeChangeSetThatSuspendsManyKeysMakesProposalsStale(t *testing.T) {
+	var principals, suspensions, revocations []certificate.Change
+	for i := range maxMarkedChangeCount + 1 {
+		name := fmt.Sprint("p", i)
+		principals, suspensions = append(principals, putPrincipal(name)), append(suspensions, changeKeys(certificate.ChangeSuspend, name))
+		revocations = append(revocations, changeKeys(certificate.ChangeRevoke, name, name))
+	}
+	h := newHarness(t, principals...)
+	h.propose(revocations...)
+	older := h.propose(putPrincipal("bob", "manager"))
+	h.applyChanges(append(suspensions, putPrincipal("bob"))...)
+	h.review("admin-1", older, true, certificate.ReasonStaleProposal)
+}

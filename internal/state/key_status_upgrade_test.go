@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -65,5 +66,44 @@ func TestPendingRevocationOfASuspendedKeyIsRecorded(t *testing.T) {
 		h.suspend("bob")
 		h.applyChanges(changeKeys(certificate.ChangeResume, "bob"))
 		h.submit("bob", openGate, certificate.ReasonKeyInactive)
+	}
+}
+
+// requireReviewAbove asks for a review of the action "push" above percent, and forbids it during a freeze.
+func requireReviewAbove(percent int) certificate.Change {
+	return setPolicy(reservationPolicy + fmt.Sprintf(`
+@reviewers("1 engineer") permit (principal, action == Action::"push", resource) when { context.percent > %d };
+forbid (principal, action == Action::"push", resource) when { resource.frozen };`, percent))
+}
+
+func TestFleetFromRules2NeedsAReviewerWhoHasLostTheRole(t *testing.T) {
+	for name, change := range map[string]certificate.Change{"role removed": putPrincipal("bob"), "relaxed policy": requireReviewAbove(50)} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarnessWithRules(t, certificate.Rules2, requireReviewAbove(10))
+			approval := h.review("bob", h.submit("ann", newFleet("push", "pump/1"), reviewRequired), true, reviewed)
+			h.switchToLatestRules()
+			h.applyChanges(change, changeKeys(certificate.ChangeSuspend, "bob"))
+			h.redeemChecked(approval, "pump/1", requesterInactive)
+			if h.commit(certificate.MaxValidity); h.leader.Directory().switchRecords.countRows() > 0 {
+				t.Error("the switch record outlives the fleet")
+			}
+		})
+	}
+}
+
+func TestUnreviewedFleetFromRules3OutlivesAnUnrelatedSuspension(t *testing.T) {
+	for name, trigger := range map[string]func(*harness){
+		"stricter policy": func(h *harness) { h.applyChanges(requireReviewAbove(10)) },
+		"freeze":          func(h *harness) { h.submit("boss", newAction("freeze", "pump"), permitted) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarnessWithRules(t, certificate.Rules3, requireReviewAbove(50))
+			approval := h.submit("ann", newFleet("push", "pump/1", "pump/2"), permitted)
+			h.switchToLatestRules()
+			h.suspend("bob")
+			h.redeemChecked(approval, "pump/1", permitted)
+			trigger(h)
+			h.redeemChecked(approval, "pump/2", permitted)
+		})
 	}
 }

@@ -15,32 +15,23 @@ func checkReason(actual *result, expected certificate.Reason) error {
 	return nil
 }
 
-func TestFleetFromRules2NeedsAReviewerWhoHasLostTheRole(t *testing.T) {
+// The state at the switch is the same as if bob had never held the role.
+func TestFleetFromRules2NeedsAReviewerWhoLostTheRoleBeforeTheSwitch(t *testing.T) {
 	h := newHarnessWithRules(t, certificate.Rules2)
 	approval := h.approveFirmware(newFleet(pushFirmware.Action, pushFirmware.Resource))
-	h.switchToLatestRules()
 	h.applyChanges(putPrincipal("bob"), changeKeys(certificate.ChangeSuspend, "bob"))
+	h.switchToLatestRules()
 	redemption := h.commit(blockInterval, h.sign("device", newFleetUse(certificate.RequestRedeem, approval, pushFirmware.Resource)))[0]
 	require.ExpectFailure(t, "the reason is permitted", checkReason(redemption, requesterInactive))
 }
 
-func TestUnreviewedFleetFromRules3OutlivesAnUnrelatedSuspension(t *testing.T) {
-	const text = reservationPolicy + `
-@reviewers("1 engineer") permit (principal, action == Action::"push", resource) when { context.percent > %d };
-forbid (principal, action == Action::"push", resource) when { resource.frozen };`
-	for name, trigger := range map[string]func(*harness){
-		"stricter policy": func(h *harness) { h.applyChanges(setPolicy(fmt.Sprintf(text, 10))) },
-		"freeze":          func(h *harness) { h.submit("boss", newAction("freeze", "pump"), permitted) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			h := newHarnessWithRules(t, certificate.Rules3, setPolicy(fmt.Sprintf(text, 50)))
-			approval := h.submit("ann", newFleet("push", "pump/1", "pump/2"), permitted)
-			h.switchToLatestRules()
-			h.suspend("bob")
-			h.redeemChecked(approval, "pump/1", permitted)
-			trigger(h)
-			redemption := h.commit(blockInterval, h.sign("device", newFleetUse(certificate.RequestRedeem, approval, "pump/2")))[0]
-			require.ExpectFailure(t, "the reason is requester_inactive", checkReason(redemption, permitted))
-		})
-	}
+// The state at the switch is the same as if bob had reviewed the fleet under Rules2 and the stricter policy.
+func TestUnreviewedFleetFromRules3OutlivesAStricterPolicyBeforeTheSwitch(t *testing.T) {
+	h := newHarnessWithRules(t, certificate.Rules3, requireReviewAbove(50))
+	approval := h.submit("ann", newFleet("push", "pump/1"), permitted)
+	h.applyChanges(requireReviewAbove(10))
+	h.switchToLatestRules()
+	h.suspend("bob")
+	redemption := h.commit(blockInterval, h.sign("device", newFleetUse(certificate.RequestRedeem, approval, "pump/1")))[0]
+	require.ExpectFailure(t, "the reason is requester_inactive", checkReason(redemption, permitted))
 }

@@ -14,7 +14,7 @@ type Progress struct {
 	Remaining []certificate.Requirement
 	// UncountedReviewers are the principals whose accepted review does not count now.
 	UncountedReviewers []string
-	// BlockingReason is the result of CheckPending, or else the reason of the policy or of a lease to deny the request, or 0.
+	// BlockingReason is the reason with which the request would be denied now if its reviews were enough, or 0.
 	BlockingReason certificate.Reason
 }
 
@@ -23,44 +23,50 @@ func (d *Directory) GetProgress(pending *Pending) Progress {
 	if pending.isAction() && !d.canEvaluate(pending) { // every review is refused for its cost
 		return Progress{Remaining: pending.Requirements, BlockingReason: cmp.Or(d.CheckPending(pending), certificate.ReasonCapacityExceeded)}
 	}
-	required, denial := d.findRequirements(pending)
+	required, eligible, denial := d.predictDecision(pending)
 	progress := Progress{Remaining: d.listUnfilledRequirements(pending, required), BlockingReason: cmp.Or(d.CheckPending(pending), denial)}
-	if progress.BlockingReason == 0 && pending.isAction() && d.isPendingLeased(pending) {
-		progress.BlockingReason = certificate.ReasonLeaseHeld
-	}
-	if len(required) == 0 {
-		required = pending.Requirements // as in isEligibleReviewer
-	}
 	counted := append(d.listApprovers(pending), d.listReviewers(pending, false)...)
 	for _, review := range pending.Reviews {
 		reviewer, _ := d.FindPrincipal(review.Principal) // a principal is never removed
-		if !slices.Contains(counted, reviewer) || !slices.ContainsFunc(required, reviewer.meetsRequirement) {
+		if !slices.Contains(counted, reviewer) || !slices.ContainsFunc(eligible, reviewer.meetsRequirement) {
 			progress.UncountedReviewers = append(progress.UncountedReviewers, review.Principal)
 		}
 	}
 	return progress
 }
 
-// isPendingLeased reports whether another principal's lease would deny the action of pending now.
-func (d *Directory) isPendingLeased(pending *Pending) (isLeased bool) {
-	if result := d.evaluatePending(pending); result.fleet != nil {
-		_, _, isLeased = d.findFleetLeaseConflict(pending.Request.Principal, result.fleet)
-	} else {
-		_, isLeased = d.findLeaseConflict(pending.Request.Principal, pending.Request.Resource, result.Operation)
-	}
-	return isLeased
-}
-
-// findRequirements returns the reviewers that pending needs now, or the policy's reason to deny it.
-func (d *Directory) findRequirements(pending *Pending) (required []certificate.Requirement, denial certificate.Reason) {
+// predictDecision returns the reviewers that pending needs now, the roles that may review it, and the reason to deny it after those reviews, or 0.
+func (d *Directory) predictDecision(pending *Pending) (required, eligible []certificate.Requirement, denial certificate.Reason) {
 	if !pending.isAction() {
-		return d.listGovernanceRequirements(), 0
+		required = d.listGovernanceRequirements()
+		return required, required, d.checkPendingChanges(pending)
 	}
 	result := d.evaluatePending(pending)
-	if !result.IsAllowed {
-		return nil, result.Reason
+	reader := executor{Directory: d} // concludeAction does not modify it
+	if decision := reader.concludeAction(pending.Request, result); decision.Outcome == certificate.OutcomeDenied {
+		denial = decision.Reason
 	}
-	return result.Requirements, 0
+	return result.Requirements, d.listEligibleRoles(pending, result), denial
+}
+
+// denialRecord caches the result of checkPendingChanges, which holds for the same states as a precheck.
+type denialRecord struct {
+	registry *registry
+	members  *memberState
+	denial   certificate.Reason
+}
+
+// checkPendingChanges returns the reason for which the changes of the proposal pending do not apply, or 0.
+func (d *Directory) checkPendingChanges(pending *Pending) certificate.Reason {
+	record := pending.input.denial.Load()
+	if record == nil || record.registry != d.registry || record.members != d.members {
+		record = &denialRecord{registry: d.registry, members: d.members}
+		if _, err := d.tryChangeSet(pending.Changes, pending.Index); err != nil {
+			record.denial = getChangeDenial(err)
+		}
+		pending.input.denial.Store(record)
+	}
+	return record.denial
 }
 
 // listUnfilledRequirements returns the part of required that the approvers of pending do not fill.

@@ -113,10 +113,14 @@ func (d *Directory) newUseRequest(principal *Principal, kind certificate.Request
 	if kind == certificate.RequestRedeem {
 		action = policy.ActionRedeem
 	}
-	return policy.Request{
+	request := policy.Request{
 		Principal: principal.Principal, Action: action, Resource: resource, Context: approved.Context,
 		Time: d.time, FleetSize: approved.Resources.Len(), Approved: approved, Environment: d,
 	}
+	if requester, ok := d.FindPrincipal(approved.Principal); ok {
+		request.Requester = requester.Principal
+	}
+	return request
 }
 
 func (d *Directory) evaluateUse(principal *Principal, input *Input, cited *citedApproval) policy.Result {
@@ -191,11 +195,11 @@ func (d *Directory) checkUnused(cited *citedApproval) (denial certificate.Decisi
 	return denyBecauseOf(certificate.ReasonAlreadyRedeemed, earlier.index), isUsed
 }
 
-// newApprovedRequest returns the action that cited approves, for the cited resource.
+// newApprovedRequest returns the action that cited approves, for the cited resource and the time of its ID.
 func (d *Directory) newApprovedRequest(cited *citedApproval) policy.Request {
 	requester, _ := d.FindPrincipal(cited.request.Principal) // a principal is never removed
 	request := d.newActionRequest(requester, cited.request)
-	request.Resource = cited.resource
+	request.Resource, request.Time = cited.resource, cited.request.ID.Time()
 	return request
 }
 
@@ -220,8 +224,8 @@ func (d *Directory) checkUnblocked(cited *citedApproval) (denial certificate.Dec
 			denial.Reviewers = append(denial.Reviewers, name)
 		}
 	}
-	if d.hasUnknownReviewers(cited) {
-		if name, ok := d.findInactiveCandidate(cited); ok {
+	if record, isUnknown := d.findSwitchRecord(cited); isUnknown {
+		if name, ok := d.findInactiveCandidate(cited, record); ok {
 			denial.Reviewers = []string{name}
 		}
 	}

@@ -61,3 +61,17 @@ forbid (principal, action == Action::"end", resource) when { resource.frozen };`
 	h.redeemChecked(releaseApproval, "", certificate.ReasonLeaseHeld)
 	h.redeemChecked(breakApproval, "", permitted)
 }
+
+func TestPolicyReadsTheRolesOfAnApprovalsRequester(t *testing.T) {
+	const text = `permit (principal, action, resource);
+forbid (principal, action in Action::"approval", resource) when { Request::"current".requester in Role::"manager" };`
+	for rules, expected := range map[certificate.RulesVersion]certificate.Reason{certificate.Rules3: permitted, certificate.LatestRules: certificate.ReasonForbidden} {
+		h := newHarnessWithRules(t, rules, setPolicy(text))
+		for requester, expected := range map[string]certificate.Reason{"ann": permitted, "boss": expected} {
+			single, fleet := h.submit(requester, openGate, permitted), h.submit(requester, newFleet("push", "pump", "valve"), permitted)
+			h.submit("device", h.newUse(certificate.RequestRedeem, single), expected)
+			h.submit("device", newFleetUse(certificate.RequestRedeem, fleet, "pump"), expected)
+			h.submit("bob", newFleetUse(certificate.RequestRevoke, fleet, ""), expected)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/policy"
@@ -110,18 +111,28 @@ func (d *Directory) isPossibleReviewer(principal *Principal, pending *Pending) b
 		(slices.ContainsFunc(pending.Requirements, principal.meetsRequirement) || d.mayRequireRole(principal, pending))
 }
 
-// isEligibleReviewer is hasReviewerRole, but from Rules4 the roles of an action's
-// pending entry count only while the policy asks for none.
-func (e *executor) isEligibleReviewer(principal *Principal, pending *Pending) bool {
-	if !e.isPossibleReviewer(principal, pending) {
+// isEligibleReviewer reports whether principal has a role to review pending. It calls evaluate only if that depends on the policy.
+func (d *Directory) isEligibleReviewer(principal *Principal, pending *Pending, evaluate func(*Pending) *verdict) bool {
+	if !d.isPossibleReviewer(principal, pending) {
 		return false
 	}
-	hasEntryRole := slices.ContainsFunc(pending.Requirements, principal.meetsRequirement)
-	if hasEntryRole && (e.Rules() < certificate.Rules4 || !pending.isAction()) {
+	if (d.Rules() < certificate.Rules4 || !pending.isAction()) && slices.ContainsFunc(pending.Requirements, principal.meetsRequirement) {
 		return true
 	}
-	required := e.evaluatePendingOnce(pending).Requirements
-	return slices.ContainsFunc(required, principal.meetsRequirement) || hasEntryRole && len(required) == 0
+	return slices.ContainsFunc(d.listEligibleRoles(pending, evaluate(pending)), principal.meetsRequirement)
+}
+
+// listEligibleRoles returns the reviewers that result asks for or, if it asks for none, those of the
+// entry of the pending action. From Rules4 a forbid, as during a freeze, does not change them.
+func (d *Directory) listEligibleRoles(pending *Pending, result *verdict) []certificate.Requirement {
+	required := result.Requirements
+	if d.Rules() >= certificate.Rules4 {
+		required = result.GetPermitRequirements()
+	}
+	if len(required) == 0 {
+		return pending.Requirements
+	}
+	return required
 }
 
 func (d *Directory) getRequester(pending *Pending) *Principal {
@@ -157,7 +168,7 @@ func (e *executor) decideReviewOrCancel(principal *Principal, request *certifica
 		denial = certificate.ReasonNotRequester
 	case isRequester:
 		denial = certificate.ReasonSelfReview
-	case !e.isEligibleReviewer(principal, pending):
+	case !e.isEligibleReviewer(principal, pending, e.evaluatePendingOnce):
 		denial = certificate.ReasonNotReviewer
 	case e.hasValidReview(principal, pending) && !e.isWithdrawal(principal, pending, request):
 		denial = certificate.ReasonAlreadyReviewed
@@ -198,6 +209,15 @@ func (d *Directory) evaluateReview(reviewer *Principal, pending *Pending) policy
 	return d.Policy().EvaluateReview(d.newReviewRequest(reviewer, pending))
 }
 
+// passesReviewRules is evaluateReview, and is also false if the evaluation would exceed the limit of a review.
+func (d *Directory) passesReviewRules(principal *Principal, pending *Pending) bool {
+	if !d.hasReviewRules(pending) {
+		return true
+	}
+	limit := getReviewWorkLimit(pending)
+	return d.estimateReviewRules(principal, pending, limit) <= limit && d.evaluateReview(principal, pending).IsAllowed
+}
+
 func (d *Directory) hasValidReview(principal *Principal, pending *Pending) bool {
 	return slices.Contains(d.listReviewers(pending, true), principal) || slices.Contains(d.listReviewers(pending, false), principal)
 }
@@ -232,29 +252,33 @@ func (d *Directory) listReviewers(pending *Pending, approve bool) (reviewers []*
 
 // listApprovers returns those whose approval counts under the policy in force.
 func (d *Directory) listApprovers(pending *Pending) []*Principal {
-	return slices.DeleteFunc(d.listReviewers(pending, true), func(reviewer *Principal) bool { return !d.evaluateReview(reviewer, pending).IsAllowed })
+	return slices.DeleteFunc(d.listReviewers(pending, true), func(reviewer *Principal) bool {
+		if d.Rules() >= certificate.Rules4 {
+			return !d.passesReviewRules(reviewer, pending)
+		}
+		return !d.evaluateReview(reviewer, pending).IsAllowed
+	})
 }
 
 // selectApprovers returns approvers of a pending action who fill as much of requirements as all of them do.
 //
 // From Rules4 it evaluates the forbids on reviews only for an approver who would fill one more role, so that
 // surplus approvals cannot make the next review too costly. Forbidden approvers could still add work without
-// a bound, so it stops at a limit, and starts with the latest reviews, which passed those forbids most recently.
+// a bound, so it stops once theirs exceeds a limit, and starts with the latest reviews, which passed those forbids most recently.
 func (d *Directory) selectApprovers(pending *Pending, requirements []certificate.Requirement) []*Principal {
 	if d.Rules() < certificate.Rules4 || !d.hasReviewRules(pending) {
 		return d.listApprovers(pending)
 	}
-	selected, remainingWork := newRoleMatching(requirements), getReviewWorkLimit(pending)
+	selected, limit, forbiddenWork := newRoleMatching(requirements), getReviewWorkLimit(pending), time.Duration(0)
 	for _, approver := range slices.Backward(d.listReviewers(pending, true)) {
 		extended, ok := selected.withReviewer(approver)
 		if !ok {
 			continue
 		}
-		if remainingWork -= d.estimateReviewRules(approver, pending, remainingWork); remainingWork < 0 {
-			break
-		}
-		if d.evaluateReview(approver, pending).IsAllowed {
+		if d.passesReviewRules(approver, pending) {
 			selected = extended
+		} else if forbiddenWork += min(d.estimateReviewRules(approver, pending, limit), limit); forbiddenWork > limit {
+			break
 		}
 	}
 	return selected.listReviewers()
@@ -300,6 +324,10 @@ func (e *executor) decideReviewed(pending *Pending, mayApprove bool) (decision c
 		return decision, false
 	}
 	result := e.evaluatePendingOnce(pending)
+	// Each review is charged for one evaluation of its forbids, so only the last one may evaluate them for the others.
+	if _, ok := assignReviewers(result.Requirements, e.listReviewers(pending, true)); !ok {
+		return decision, false
+	}
 	reviewers, ok := assignReviewers(result.Requirements, e.selectApprovers(pending, result.Requirements))
 	if !ok {
 		return decision, false

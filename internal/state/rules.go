@@ -108,6 +108,7 @@ func (e *executor) switchRulesIfDue() {
 	if e.Rules() == certificate.Rules4 {
 		e.rules4Index = e.logSize
 		e.recordEarlierRevocations()
+		e.recordPossibleReviewers()
 		e.scheduleRecheck()
 	}
 }

@@ -35,6 +35,7 @@ import (
 //	           ‖ key_deactivations: table<index: u64> ‖ revocation_proposals: table<index: u64>
 //	           ‖ rules_4_index: u64 ‖ recheck_index: u64 ‖ repeats_recheck: bool ‖ periodic_recheck_index: u64
 //	           ‖ large_changes: table<subjects: list32<bytes16>>
+//	           ‖ switch_records: table<policy: bytes32 ‖ holders: list32<bytes16>>
 //	           ‖ only if a row is reserved: owners of the uses, quotas, leases and freezes, in that order
 //	pending  = index: u64 ‖ time ‖ deadline: time ‖ request: bytes16 ‖ change_set: bytes32 ‖ list<requirement>
 //	           ‖ reviews: list32<principal: bytes8 ‖ key_id: u32 ‖ approve: bool>
@@ -48,7 +49,7 @@ import (
 // which the log refills it.
 //
 // Before rules version 4 the magic has v3, and the snapshot lacks is_lease_exempt,
-// rules_4_index, recheck_index, repeats_recheck, periodic_recheck_index and large_changes.
+// rules_4_index, recheck_index, repeats_recheck, periodic_recheck_index, large_changes and switch_records.
 // Before version 3 the magic has v2, and the snapshot also lacks reviewers,
 // key_deactivations and revocation_proposals. Under version 1 with no ready member it has v1, and the snapshot
 // also lacks ready_members, last_changes and fleet_approvals.
@@ -126,11 +127,10 @@ func (d *Directory) write(builder *cryptobyte.Builder) {
 		builder.AddUint64(d.recheck.nextIndex)
 		codec.AddBool(builder, d.recheck.mustRepeat)
 		builder.AddUint64(d.recheck.periodicIndex)
-		d.largeChanges.write(builder, func(subjects []string) {
-			builder.AddUint32(uint32(len(subjects)))
-			for _, subject := range subjects {
-				codec.AddBytes16(builder, []byte(subject))
-			}
+		d.largeChanges.write(builder, func(subjects []string) { addStrings(builder, subjects) })
+		d.switchRecords.write(builder, func(record *switchRecord) {
+			addBytes32(builder, []byte(record.policy.Text()))
+			addStrings(builder, record.holders)
 		})
 	}
 	d.writeReservations(builder)
@@ -199,14 +199,32 @@ func (d *Directory) readVersion3(input *cryptobyte.String) bool {
 
 func (d *Directory) readVersion4(input *cryptobyte.String) bool {
 	return input.ReadUint64(&d.rules4Index) && input.ReadUint64(&d.recheck.nextIndex) && codec.ReadBool(input, &d.recheck.mustRepeat) &&
-		input.ReadUint64(&d.recheck.periodicIndex) && d.largeChanges.read(input, func(subjects *[]string) bool {
-			return repeatCounted(input, func() bool {
-				var subject []byte
-				ok := codec.ReadBytes16(input, &subject)
-				*subjects = append(*subjects, string(subject))
-				return ok
-			})
+		input.ReadUint64(&d.recheck.periodicIndex) && d.largeChanges.read(input, func(subjects *[]string) bool { return readStrings(input, subjects) }) &&
+		d.switchRecords.read(input, func(record **switchRecord) bool {
+			var text []byte
+			if *record = new(switchRecord); !readBytes32(input, &text) || !readStrings(input, &(*record).holders) {
+				return false
+			}
+			var err error
+			(*record).policy, err = compilePolicy(string(text), certificate.Rules4)
+			return err == nil
 		})
+}
+
+func addStrings(builder *cryptobyte.Builder, values []string) {
+	builder.AddUint32(uint32(len(values)))
+	for _, value := range values {
+		codec.AddBytes16(builder, []byte(value))
+	}
+}
+
+func readStrings(input *cryptobyte.String, values *[]string) bool {
+	return repeatCounted(input, func() bool {
+		var value []byte
+		ok := codec.ReadBytes16(input, &value)
+		*values = append(*values, string(value))
+		return ok
+	})
 }
 
 func (r *registry) getEncoded() []byte {

@@ -32,3 +32,15 @@ func (d *Directory) checkDenialIsSafe(input *Input) error {
 	return fmt.Errorf("%w: its approvals are enough, and rules version %d cannot withdraw one; have %s cancel it, or deny it under version %d",
 		ErrUnsafeDenial, d.Rules(), pending.Request.Principal, certificate.Rules4)
 }
+
+// findRequirements returns the reviewers that pending needs now, or the policy's reason to deny it.
+func (d *Directory) findRequirements(pending *Pending) (required []certificate.Requirement, denial certificate.Reason) {
+	if !pending.isAction() {
+		return d.listGovernanceRequirements(), 0
+	}
+	result := d.evaluatePending(pending)
+	if !result.IsAllowed {
+		return nil, result.Reason
+	}
+	return result.Requirements, 0
+}
