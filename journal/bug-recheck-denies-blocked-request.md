@@ -4,6 +4,6 @@ A model that tested rules version 4 found it by reading, and a Go test confirmed
 
 **Cause.** The [recheck](bug-reviewed-request-expires.md) skipped only what the policy forbade. Leases, quotas and capacity are checked after the policy.
 
-**Fix.** The recheck never denies an action. The end of a lease or of a quota period triggers no decision: that takes a repeated approval or another governance change.
+**Fix.** The recheck never denies an action. A [periodic check](bug-reviewed-request-expires-after-freeze.md) approves it once the obstacle has ended.
 
 **Test.** `TestRecheckDeniesNoRequestThatALeaseOrAQuotaBlocks`.

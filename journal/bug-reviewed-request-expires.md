@@ -8,7 +8,7 @@ A model that tested the documented limits found it. One reviewer approved and wa
 
 Deciding at the deadline needs no cursor, but an approval would appear up to 7 days late, when nobody expects it.
 
-Three kinds of request still need one more approval: a membership proposal, because the reviewer's command checks the quorum; a proposal in parts, whose check would stall the consensus goroutine; and an action that the policy, a lease or a quota blocked during the pass.
+Two kinds of request still need one more approval: a membership proposal, because the reviewer's command checks the quorum, and a proposal in parts, whose check would stall the consensus goroutine.
 
 The model of `test/promises` now accepts a decision without a review before it if the active approvals are enough, and a denial after an approval.
 

@@ -1,11 +1,17 @@
-# An unrelated suspension can block an unreviewed fleet of rules version 3
+# An unrelated suspension could block an unreviewed fleet of rules version 3
 
-This bug is open. A model that tested rules version 4 found it by reading, and a Go test confirmed it. A fleet approved without reviews under version 3 gets `requester_inactive` after the upgrade if a holder of a reviewer role is inactive, and either the policy now asks for that role, or a freeze forbids the action and a conditional `@reviewers` permit is in scope.
+This bug is partly fixed. A model that tested rules version 4 found it by reading, and a Go test confirmed it. A fleet approved without reviews under version 3 got `requester_inactive` after the upgrade if a holder of a reviewer role was inactive, and either the policy now asked for that role, or a freeze forbade the action and a conditional `@reviewers` permit was in scope.
+Conversely, a reviewed [fleet of version 2](bug-fleet-from-previous-release.md) outlived a suspended reviewer who had lost the role, or whose role the policy had dropped.
 
-**Cause.** In the state, that fleet equals a reviewed [fleet of version 2](bug-fleet-from-previous-release.md): neither has reviewers, and no snapshot says when version 3 began.
+**Cause.** In the state the two fleets are equal: neither has reviewers, and no snapshot says when version 3 began. The possible reviewers were derived from the policy and the roles in force at the redemption.
 
-**Fixes considered, none implemented.** A member that starts from a snapshot may lack the approval's entry, so reading the log would make members disagree. Accepting every fleet without reviewers would let a fleet of version 2 outlive its reviewers' keys, which is worse. An older row that only version 3 writes would date some fleets, but not all.
+**Fix.** If such a fleet exists, the switch records the policy and the holders of its reviewer roles, until the last such fleet expires. The redemption evaluates that policy at the time of the request's ID, and a forbid does not change the result.
 
-The denial consumes nothing, and affects only approvals from before the switch, for at most 30 days. A new request for the remaining resources is not affected.
+**What stays open.** A change of the policy or of a role between the approval and the switch has the old effects. Two histories that need different answers then reach the switch with the same state.
+A member that starts from a snapshot may lack the approval's entry, so reading the log would make members disagree. Accepting every fleet without reviewers would let a fleet of version 2 outlive its reviewers' keys, which is worse.
+An exact fix needs the approval's certificate in each redemption, and so a new kind of proof entry. The window is at most 30 days, and a denial consumes nothing.
 
-**Test.** The expected failure `TestUnreviewedFleetFromRules3OutlivesAnUnrelatedSuspension`.
+**Costs.** The switch scans the principals once, and snapshots hold a second policy text meanwhile.
+
+**Tests.** `TestUnreviewedFleetFromRules3OutlivesAnUnrelatedSuspension` and `TestFleetFromRules2NeedsAReviewerWhoHasLostTheRole`. The expected failures are
+`TestUnreviewedFleetFromRules3OutlivesAStricterPolicyBeforeTheSwitch` and `TestFleetFromRules2NeedsAReviewerWhoLostTheRoleBeforeTheSwitch`.
