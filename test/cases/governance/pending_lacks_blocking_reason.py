@@ -31,6 +31,6 @@ if not IS_CONTROL:
     require_governance("revoke", "admin-2")
 for request_id in request_ids:
     check_prediction(request_id, "eng-0000", "eng-0001")
-for proposal_id in proposal_ids:
+for proposal_id in reversed(proposal_ids):  # a threshold of 3 would make the other proposal need two approvals
     check_prediction(proposal_id, "admin-0", "admin-1")
 exit_with_result()
