@@ -47,6 +47,11 @@ func TestEachCauseOfComplaintHasItsTimeout(t *testing.T) {
 		"idle and silent":              {loseLeader, idleCommitTimeout},
 		"silent":                       {func(h *harness) { loseLeader(h); h.observed.HasTimers = true }, peers.HeartbeatInterval + peers.MinDelay},
 		"silent while busy":            {func(h *harness) { loseLeader(h); h.observed.HasTimers, h.observed.IsBusy = true, true }, 2*peers.HeartbeatInterval + peers.MinDelay},
+		"silent on slow machines": {func(h *harness) {
+			slowQuorum(h, 90*time.Millisecond)
+			loseLeader(h)
+			h.observed.HasTimers = true
+		}, peers.HeartbeatInterval + 100*time.Millisecond + 3*60*time.Millisecond},
 		"disconnected": {func(h *harness) {
 			loseLeader(h)
 			h.observed.HasTimers, h.peers.GetPeer(0).IsConnected = true, false

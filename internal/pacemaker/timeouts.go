@@ -11,6 +11,10 @@ const (
 	// minLateTimeout is the least value of T.
 	minLateTimeout = 250 * time.Millisecond
 
+	// A heartbeat waits for the leader's consensus turn. A shortage of CPU delays that turn by
+	// up to leaderLoadRatio times more than a voter's, since the leader verifies every forward.
+	leaderLoadRatio = 3
+
 	// fullServiceRate is the cost per second that a leader owes one principal, if
 	// a quorum can verify capacityRatio times that. On slower members it owes less.
 	fullServiceRate = 300
@@ -40,6 +44,8 @@ type Timeouts struct {
 	UsualLate time.Duration
 	// WorstDelay is PeakDelay, or d with this member's own processing if that is longer. Extension is what it adds to Overdue and Late.
 	WorstDelay, Extension time.Duration
+	// LeaderSilence is how long a connected leader may send neither a heartbeat nor a block.
+	LeaderSilence time.Duration
 	// MaxDeadlineExtension bounds the extensions of Late over consecutive leaders.
 	MaxDeadlineExtension time.Duration
 
@@ -67,6 +73,7 @@ func (p *Pacemaker) updateTimeouts() {
 		Overdue:      5*peers.TickInterval + 3*measured.Delay,
 		Late:         late, BaseLate: late, UsualLate: usualLate,
 		WorstDelay: worstDelay, Extension: computeExtension(worstDelay, late),
+		LeaderSilence:  peers.HeartbeatInterval + worstDelay + leaderLoadRatio*max(worstDelay-max(measured.UsualDelay, peers.MinDelay), 0),
 		MinServiceRate: max(int(time.Duration(computeServiceRate(measured.Capacity))*usualLate/late), 1),
 		MaxServiceRate: computeServiceRate(measured.PeakCapacity),
 	}
