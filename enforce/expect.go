@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
-	"strings"
 
 	"github.com/bulwark-council/bulwark/certificate"
 )
@@ -40,12 +39,12 @@ func ExpectNoOtherParameters(names ...string) Check {
 	}
 }
 
-// ExpectDigest requires that the parameter name is digest in hexadecimal, in either case.
+// ExpectDigest requires that the parameter name is digest in lower-case hexadecimal.
+// A policy compares strings exactly, so a second spelling would evade a forbid on the digest.
 func ExpectDigest(name string, digest []byte) Check {
 	return func(approved certificate.Context) error {
-		value, _ := approved.Get(name)
-		if text, _ := value.(string); !strings.EqualFold(text, hex.EncodeToString(digest)) {
-			return newParameterError(approved, name, fmt.Sprintf(`the digest "%x"`, digest))
+		if value, _ := approved.Get(name); value != hex.EncodeToString(digest) {
+			return newParameterError(approved, name, fmt.Sprintf(`the digest "%x", in lower case`, digest))
 		}
 		return nil
 	}

@@ -138,6 +138,16 @@ func TestRefusedReconnectionIsRetried(t *testing.T) {
 	require.NoError(t, sendUpload(t, exchange, 0))
 }
 
+func TestConnectionThatTheServerHasClosedIsReplaced(t *testing.T) {
+	exchange, listener := openExchange(t)
+	require.NoError(t, require.Value(listener.Accept()).Close())
+	_, err := exchange.socket.Read(make([]byte, 1))
+	require.Equal(t, "the close has arrived", errors.Is(err, io.EOF), true)
+	exchange.connectedAt = time.Now().Add(time.Hour) // its age must not be the cause of the reconnection
+	go serveRequests(listener, func(conn net.Conn, _ *http.Request) { fmt.Fprint(conn, acceptedHeader+"ok") })
+	require.NoError(t, sendUpload(t, exchange, 0))
+}
+
 func TestExpiryDuringReconnectionSendsNoRequest(t *testing.T) {
 	exchange, listener := openExchange(t)
 	exchange.connectedAt, exchange.checkUnexpired = time.Time{}, func(context.Context) error { return ErrDenied }

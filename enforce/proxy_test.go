@@ -145,6 +145,8 @@ func TestProxyPassesOnlyTheApprovedBody(t *testing.T) {
 	checkReceived(t, received, approval, "PUT /api/gates/north/0001", "Content-Length: 28\nContent-Type: application/json\n\n"+`{"percent":20,"steps":[1,2]}`)
 
 	approval = f.approveAction("pump.start", fmt.Sprintf(`{"slot": 3, "sha256": "%X"}`, sha256.Sum256([]byte("program"))), "pump/east/0001")
+	f.checkStatus(403, approval, "PUT /pumps/0001/program/3", "program") // a policy that names the digest did not match it
+	approval = f.approveAction("pump.start", fmt.Sprintf(`{"slot": 3, "sha256": "%x"}`, sha256.Sum256([]byte("program"))), "pump/east/0001")
 	f.checkStatus(403, approval, "PUT /pumps/0001/program/3", "Program")
 	f.checkStatus(403, approval, "PUT /pumps/0001/program/4", "program")
 	f.checkStatus(413, approval, "PUT /pumps/0001/program/3", "", "Content-Length: 33554433")

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -22,8 +23,10 @@ import (
 const (
 	// maxConnectionIdleTime is below the time after which servers close a connection that has sent no request.
 	maxConnectionIdleTime = time.Second
-	reconnectInterval     = 100 * time.Millisecond
-	writeChunkSize        = 32 << 10
+	// closeCheckTimeout delays each request. A read whose deadline has passed would not look at the socket.
+	closeCheckTimeout = 2 * time.Millisecond
+	reconnectInterval = 100 * time.Millisecond
+	writeChunkSize    = 32 << 10
 	// sendBufferSize is small, so that the writes to a socket show the progress of its reader.
 	sendBufferSize        = 256 << 10
 	maxResponseHeaderSize = 10 << 20
@@ -96,6 +99,13 @@ func (e *upstreamExchange) reopenConnection(ctx context.Context) error {
 	}
 }
 
+// hasServerClosed reports that the server has closed or answered the connection before any request, as in a graceful reload.
+func (e *upstreamExchange) hasServerClosed() bool {
+	_ = e.conn.SetReadDeadline(time.Now().Add(closeCheckTimeout)) // Read reports a closed connection
+	_, err := e.conn.Read(make([]byte, 1))
+	return !errors.Is(err, os.ErrDeadlineExceeded) || e.conn.SetReadDeadline(time.Time{}) != nil
+}
+
 // closeConnection returns when the request's body is no longer in use.
 func (e *upstreamExchange) closeConnection() {
 	if e.socket != nil {
@@ -109,7 +119,7 @@ func (e *upstreamExchange) closeConnection() {
 // RoundTrip leaves the call running after errUpstreamTimeout, for discardResponse.
 func (e *upstreamExchange) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx := request.Context()
-	if time.Since(e.connectedAt) > maxConnectionIdleTime {
+	if time.Since(e.connectedAt) > maxConnectionIdleTime || e.hasServerClosed() {
 		if err := e.reopenConnection(ctx); err != nil {
 			return nil, err
 		}

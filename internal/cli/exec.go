@@ -108,6 +108,7 @@ denied, 4 unknown (the approval may be used up).`,
 }
 
 func (f *execFlags) runCommand(s *session, arguments []string) error {
+	restoreIgnoredInterrupt()
 	expected, err := f.expected.parse()
 	if err != nil {
 		return err
@@ -129,7 +130,7 @@ func (f *execFlags) runCommand(s *session, arguments []string) error {
 	defer stop()
 	context.AfterFunc(signalCtx, stop)
 	s.command.SetContext(signalCtx)
-	checks := []enforce.Check{enforce.ExpectParameters(expected), checkExportable}
+	checks := []enforce.Check{enforce.ExpectParameters(expected), checkExportable, expectUnambiguousStrings(expected)}
 	checkedNames := slices.Sorted(maps.Keys(maps.Collect(expected.All())))
 	for _, file := range files {
 		defer file.removeCopy()
@@ -233,4 +234,18 @@ func checkExportable(approved certificate.Context) error {
 		}
 	}
 	return nil
+}
+
+// expectUnambiguousStrings refuses a string whose variable would equal that of an integer or a boolean, unless expected names
+// the parameter. A policy's comparison with true is false for "true", and the command could not tell the two apart.
+func expectUnambiguousStrings(expected certificate.Context) enforce.Check {
+	return func(approved certificate.Context) error {
+		for name, value := range approved.All() {
+			text, isString := value.(string)
+			if _, isExpected := expected.Get(name); isString && !isExpected && exportedFieldPattern.MatchString(name) && certificate.ParseContextValue(text) != value {
+				return fmt.Errorf("its parameter %.80q is the string %q, which the command could not tell from %s; request it without quotes, or name it in --expect-json", name, text, text)
+			}
+		}
+		return nil
+	}
 }

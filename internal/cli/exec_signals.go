@@ -16,6 +16,16 @@ const forwardDelay = 100 * time.Millisecond
 // forwardedSignals would otherwise end this process while its child runs.
 var forwardedSignals = []os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM}
 
+// wasInterruptIgnored is the disposition that this process inherited, before Run installed a handler.
+var wasInterruptIgnored = signal.Ignored(os.Interrupt)
+
+// restoreIgnoredInterrupt lets a child inherit an ignored SIGINT, as in a background job of a script.
+func restoreIgnoredInterrupt() {
+	if wasInterruptIgnored {
+		signal.Ignore(os.Interrupt)
+	}
+}
+
 // listHandledSignals omits the ignored forwardedSignals. Under nohup, the child must ignore SIGHUP too.
 func listHandledSignals() []os.Signal {
 	return slices.DeleteFunc(slices.Clone(forwardedSignals), signal.Ignored)

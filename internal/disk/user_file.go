@@ -99,3 +99,24 @@ func (r replacementFS) OpenFile(path string, flag int) (File, error) {
 	}
 	return osFile{file}, nil
 }
+
+// CreateLockFile creates an empty file that only the users who can replace the files of its directory can open,
+// whoever creates it. Any reader could hold its lock. It fails if path exists.
+func CreateLockFile(path string) error {
+	directory, err := os.Stat(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_RDONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	writeBits := directory.Mode() & 0o022
+	if !copyOwner(file, directory) {
+		writeBits = directory.Mode() & 0o002 * 0o011 // another group gets only the rights of all users
+	}
+	if directory.Mode()&fs.ModeSticky != 0 {
+		writeBits = 0
+	}
+	return errors.Join(file.Chmod(0o600|writeBits|writeBits<<1), file.Close())
+}

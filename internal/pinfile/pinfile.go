@@ -22,7 +22,6 @@ const (
 	// ConfirmationSuffix is added to the path of a council file. Released programs refuse a new key in the file itself.
 	ConfirmationSuffix = ".confirmed"
 	lockSuffix         = ".lock"
-	lockMode           = 0o644
 	lockTimeout        = time.Second
 )
 
@@ -48,10 +47,7 @@ func Store(path string, latest *certificate.Council, confirmedAt time.Time) (_ *
 	path = resolvePath(path)
 	ctx, cancel := context.WithTimeout(context.Background(), lockTimeout)
 	defer cancel()
-	// A device must be able to open a lock file that root has created, whatever the umask.
-	if created, err := os.OpenFile(path+lockSuffix, os.O_RDONLY|os.O_CREATE|os.O_EXCL, lockMode); err == nil {
-		_, _ = created.Chmod(lockMode), created.Close() // TryLockContext reports a file that is unusable
-	}
+	_ = disk.CreateLockFile(path + lockSuffix) // it may exist, and TryLockContext reports one that is unusable
 	lock := flock.New(path + lockSuffix)
 	if _, err := lock.TryLockContext(ctx, time.Millisecond); err != nil {
 		return nil, fmt.Errorf("lock %s: %w", lock.Path(), err)

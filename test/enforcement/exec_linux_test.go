@@ -268,3 +268,19 @@ func TestExecRefusesApprovalThatExpiresWhileFileIsHashed(t *testing.T) {
 	_ = command.Wait() // the exit code is checked
 	require.Equal(t, "exit code", command.ProcessState.ExitCode(), 3)
 }
+
+func TestExecRefusesStringThatReadsAsAnotherType(t *testing.T) {
+	c := startCouncil(t, provision.Options{})
+	c.checkExec(1, `its parameter "level" is the string "7"`, c.approvePumpStart(`{"level": "7"}`), "--", "true")
+	path := c.approvePumpStart(`{"force": "true"}`)
+	c.checkExec(1, `its parameter "force" is the string "true"`, path, "--", "true")
+	c.checkExec(0, "true", "--expect-json", `{"force": "true"}`, path, "--", "printenv", "BULWARK_APPROVED_CONTEXT_FORCE")
+	c.checkExec(0, "007", c.approvePumpStart(`{"force": true, "level": "007", "Count": "7"}`), "--", "printenv", "BULWARK_APPROVED_CONTEXT_LEVEL")
+}
+
+func TestExecCommandInheritsIgnoredInterrupt(t *testing.T) {
+	c := startCouncil(t, provision.Options{})
+	command := c.newExecCommand(c.approvePumpStart(`{}`), "--", "sh", "-c", "kill -INT $$; echo finished")
+	command.Path, command.Args = "/bin/sh", append([]string{"sh", "-c", `trap '' INT; exec "$0" "$@"`}, command.Args...)
+	require.Equal(t, "output", string(require.Value(command.Output())), "finished\n")
+}

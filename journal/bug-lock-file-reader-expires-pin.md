@@ -1,0 +1,13 @@
+# Any local user could make a device's `council.json` expire
+
+**Found by** a model that tested the connectors.
+
+**Symptom.** A user who held `flock` on `council.json.lock` kept every confirmation from being stored, until `--max-pin-age` refused all approvals.
+
+**Cause.** An earlier fix gave the lock file mode 0644, so that a device could open one that root had created. `flock` needs only read access.
+
+**Fix.** `disk.CreateLockFile` gives the file the owner and group of its directory, and access only for those who can replace files there.
+
+**Cost.** A user who can write the directory only through an ACL needs a default ACL there too.
+
+**Test.** `TestOnlyWritersOfTheDirectoryCanOpenTheLockFile`.
