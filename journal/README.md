@@ -132,6 +132,7 @@ before the work.
 - [deleted-keys-not-restored](bug-deleted-keys-not-restored.md): A running member did not restore its keys if their directory was deleted or a rotation reused their names
 - [denial-triggers-approval](bug-denial-triggers-approval.md): `review --deny` made the council approve the request
 - [descriptor-limit-stops-member](bug-descriptor-limit-stops-member.md): Idle connections used up a member's file descriptors
+- [digest-case-evades-policy](bug-digest-case-evades-policy.md): A digest in upper case evaded a `forbid` on that file
 - [doctor-dir-stale-membership](bug-doctor-dir-stale-membership.md): `doctor --dir` checked a member against the genesis membership
 - [dry-run-ignores-logged-id](bug-dry-run-ignores-logged-id.md): `request --dry-run --id` ignored the request that the ID already named
 - [eviction-accepts-invalid-qc](bug-eviction-accepts-invalid-qc.md): Eviction accepted an archived copy whose QCs were invalid
@@ -139,8 +140,10 @@ before the work.
 - [evidence-after-rotation](bug-evidence-after-rotation.md): A key rotation kept a valid proof out of the log
 - [evidence-request-denied-by-own-copy](bug-evidence-request-denied-by-own-copy.md): The first submission of evidence was sometimes denied as a repeat
 - [exec-drops-parameter](bug-exec-drops-parameter.md): `exec` ran its command without an approved parameter that contained NUL
+- [exec-erases-parameter-type](bug-exec-erases-parameter-type.md): A string evaded a rule on a boolean or an integer
 - [exec-group-signal-twice](bug-exec-group-signal-twice.md): A signal to the process group reaches the command of `exec` twice
 - [exec-interrupt-kills-cleanup](bug-exec-interrupt-kills-cleanup.md): One Ctrl-C sent the command of `exec` both SIGINT and SIGTERM
+- [exec-resets-ignored-sigint](bug-exec-resets-ignored-sigint.md): `exec` let an ignored SIGINT end its command
 - [exec-signal-exit-code](bug-exec-signal-exit-code.md): `exec` reported a killed command as one that never ran
 - [exec-signal-leaves-copies](bug-exec-signal-leaves-copies.md): SIGHUP or SIGQUIT during the redemption left the file copies of `exec`
 - [exec-unstartable-forms](bug-exec-unstartable-forms.md): `exec` still uses an approval for some commands that cannot start
@@ -183,6 +186,7 @@ before the work.
 - [lease-blocking-reason](bug-lease-blocking-reason.md): Leases blocked the redemption of a freeze, and `get` missed them for a fleet
 - [light-clients-amplify-start-of-overload](bug-light-clients-amplify-start-of-overload.md): Light clients send four submissions a request at the start of an overload
 - [load-replaces-leader-short-of-cpu](bug-load-replaces-leader-short-of-cpu.md): Load replaces a correct leader that is short of CPU
+- [lock-file-reader-expires-pin](bug-lock-file-reader-expires-pin.md): Any local user could make a device's `council.json` expire
 - [log-time-runbook-halts-council](bug-log-time-runbook-halts-council.md): Restarting members in turn after correcting their clocks halted the council
 - [long-wal-replay-livelock](bug-long-wal-replay-livelock.md): A council halted for good if the replay of its WALs took over a second
 - [lost-archive-counts-as-whole-log](bug-lost-archive-counts-as-whole-log.md): A member whose archive was gone counted as a whole log
@@ -234,6 +238,7 @@ before the work.
 - [proxy-timeout-while-reading](bug-proxy-timeout-while-reading.md): `proxy` answers 504 while a slow service still reads
 - [proxy-upstream-redirect](bug-proxy-upstream-redirect.md): The proxy relayed a `Location` with the service's private address
 - [proxy-upstream-status](bug-proxy-upstream-status.md): A service's 404 or 429 looked like the proxy's own, which leave the approval unused
+- [proxy-writes-to-closed-connection](bug-proxy-writes-to-closed-connection.md): The proxy wrote to a connection that the service had closed
 - [race-detector-crash](bug-race-detector-crash.md): The client's tests crashed under the race detector
 - [reads-stay-at-frozen-member](bug-reads-stay-at-frozen-member.md): A burst of reads stayed at frozen members, so the proxy used up approvals and forwarded nothing
 - [recheck-denies-blocked-request](bug-recheck-denies-blocked-request.md): A governance change denied a fully reviewed request that a lease or a quota blocked
@@ -268,6 +273,7 @@ before the work.
 - [second-member-init-forks](bug-second-member-init-forks.md): A second `member init` on restored keys created a second voting state
 - [second-rejoin](bug-second-rejoin.md): An observer sometimes rejoined twice
 - [slow-leader-clock-blocks-reads](bug-slow-leader-clock-blocks-reads.md): A leader whose clock was almost 3 s slow blocked every uncertified read
+- [slow-leader-counts-as-unreachable](bug-slow-leader-counts-as-unreachable.md): A leader that was short of CPU counted as unreachable
 - [slow-recovery-from-overload](bug-slow-recovery-from-overload.md): Latency was not normal 3 s after an overload
 - [small-clock-steps-move-log-time](bug-small-clock-steps-move-log-time.md): Repeated small steps of the wall clocks moved the log's time without a bound
 - [snapshot-start-abandoned](bug-snapshot-start-abandoned.md): A member that got no snapshot once never asked again
