@@ -107,16 +107,21 @@ func (l *load) checkApprovals(council *counciltest.Council) {
 }
 
 // checkEarlyMemberIsRefused restarts one member with the current program while the others run a release.
-// The member must report the refusal, unless it shares the third release's protocol and votes.
+// The member must vote with the third release, whose protocol it shares, and report the refusal of an earlier one.
 func checkEarlyMemberIsRefused(source release, outgoing *counciltest.Council, current commandLine) {
 	const id = memberCount - 1
 	outgoing.Stop(id)
+	logPath := filepath.Join(provision.GetMemberPath(current.directory, id), localcouncil.LogFile)
+	logOffset := len(require.Value(os.ReadFile(logPath))) // the released program has logged "voting" too
+	expected := "runs another release"
+	if source == 3 {
+		expected = `"msg":"voting"`
+	}
 	early := localcouncil.New(localcouncil.Options{Directory: current.directory, Command: localcouncil.NewMemberCommand(current.executable)})
 	defer early.Close()
 	require.NoError(current.t, early.StartMembers(id))
-	waitUntil(current.t, "the upgraded member reports the other release", func() bool {
-		output, _ := os.ReadFile(filepath.Join(provision.GetMemberPath(current.directory, id), localcouncil.LogFile))
-		return bytes.Contains(output, []byte("runs another release")) || source == 3 && bytes.Contains(output, []byte(`"msg":"voting"`))
+	waitUntil(current.t, "the upgraded member logs "+expected, func() bool {
+		return bytes.Contains(require.Value(os.ReadFile(logPath))[logOffset:], []byte(expected))
 	})
 }
 

@@ -101,10 +101,15 @@ func checkStoredReaders(current commandLine) {
 	}
 
 	var jsonIndexes, csvIndexes []uint64
+	fleetResources, rowResources := map[uint64][]string{}, map[uint64][]string{}
 	for line := range bytes.Lines(require.Value(os.ReadFile(current.getPath("export.jsonl")))) {
-		var entry report
+		var entry struct {
+			Index            uint64
+			Request, Subject struct{ Resources []string }
+		}
 		require.NoError(t, json.Unmarshal(line, &entry))
 		jsonIndexes = append(jsonIndexes, entry.Index)
+		fleetResources[entry.Index] = slices.Concat(entry.Request.Resources, entry.Subject.Resources)
 	}
 	rows := require.Value(csv.NewReader(bytes.NewReader(require.Value(os.ReadFile(current.getPath("export.csv"))))).ReadAll())
 	indexColumn := slices.Index(rows[0], "index")
@@ -113,8 +118,16 @@ func checkStoredReaders(current commandLine) {
 	}
 	for i, row := range rows[1:] {
 		// From the third release, a fleet or its citation has one row for each resource, in their order.
-		if previous := rows[i]; row[indexColumn] != previous[indexColumn] || getResource(row) <= getResource(previous) {
-			csvIndexes = append(csvIndexes, require.Value(strconv.ParseUint(row[indexColumn], 10, 64)))
+		index := require.Value(strconv.ParseUint(row[indexColumn], 10, 64))
+		rowResources[index] = append(rowResources[index], getResource(row))
+		if row[indexColumn] != rows[i][indexColumn] {
+			csvIndexes = append(csvIndexes, index)
+		}
+	}
+	for index, resources := range rowResources {
+		// The JSON export runs first, and only members' entries can follow it.
+		if len(resources) > 1 && !slices.Equal(resources, fleetResources[index]) {
+			t.Errorf("the CSV rows of index %d have the resources %q, expected %q", index, resources, fleetResources[index])
 		}
 	}
 	for format, indexes := range map[string][]uint64{"jsonl": jsonIndexes, "csv": csvIndexes} {
