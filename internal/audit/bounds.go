@@ -114,7 +114,12 @@ func (r *Reader) authenticateChain(ctx context.Context, tip, header *certificate
 	if seal == nil {
 		return nil
 	}
-	return r.scanBlocks(ctx, tip, getPositionAfter(header), getPositionAfter(seal), discardBlocks, func(context.Context, *chunk) func() error {
+	return r.verifyChain(ctx, tip, getPositionAfter(header), getPositionAfter(seal))
+}
+
+// verifyChain checks that parent hashes link start to end.
+func (r *Reader) verifyChain(ctx context.Context, tip *certificate.Header, start, end position) error {
+	return r.scanBlocks(ctx, tip, start, end, discardBlocks, func(context.Context, *chunk) func() error {
 		return func() error { return nil }
 	})
 }

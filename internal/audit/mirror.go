@@ -89,7 +89,7 @@ func (m *Mirror) Update(ctx context.Context, onProgress ProgressFunc) (*MirrorRe
 		}
 		m.closeWriter()
 		if errors.Is(err, errRetiredForgery) {
-			err = errors.Join(err, m.discardUnconfirmed())
+			err = errors.Join(err, m.discardForgedFiles(ctx))
 		}
 		// The faulty source is now among the last to be tried.
 		if !errors.Is(err, errWrongBoundary) && !errors.Is(err, errRetiredForgery) || attemptCount > m.reader.config.Council().Membership().FaultLimit() {
@@ -241,13 +241,4 @@ func (m *Mirror) recordSegment(segment logstore.SegmentFile) error {
 
 func (m *Mirror) verifyQC(certified *certificate.CertifiedHeader) error {
 	return verifyQC(m.reader.config.Council(), certified)
-}
-
-// discardUnconfirmed removes what an update has written on the word of retired
-// keys, so that the next one fetches it again.
-func (m *Mirror) discardUnconfirmed() error {
-	if m.manifest.tail == nil {
-		return logstore.TruncateCopy(m.directory, 0)
-	}
-	return logstore.TruncateCopy(m.directory, m.manifest.tail.FirstHeight())
 }

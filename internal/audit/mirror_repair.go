@@ -48,13 +48,12 @@ func (m *Mirror) repairFiles(ctx context.Context, tip *certificate.Header) error
 	return nil
 }
 
-// listIntactSegments leaves a damaged file in place until its replacement is complete.
-func (m *Mirror) listIntactSegments(ctx context.Context) (intact []logstore.SegmentFile, err error) {
-	ranges, err := logstore.ListSegmentFiles(logstore.GetSegmentsPath(m.directory))
-	if err != nil {
-		return nil, err
+// verifySegments returns the range of each segment file, and at the same index its description or its failure.
+func (m *Mirror) verifySegments(ctx context.Context) (ranges []logstore.SegmentRange, segments []logstore.SegmentFile, failures []error, err error) {
+	if ranges, err = logstore.ListSegmentFiles(logstore.GetSegmentsPath(m.directory)); err != nil {
+		return nil, nil, nil, err
 	}
-	segments, failures := make([]logstore.SegmentFile, len(ranges)), make([]error, len(ranges))
+	segments, failures = make([]logstore.SegmentFile, len(ranges)), make([]error, len(ranges))
 	var group errgroup.Group
 	group.SetLimit(m.reader.config.WorkerCount)
 	for i := 0; i < len(ranges) && ctx.Err() == nil; i++ {
@@ -63,13 +62,20 @@ func (m *Mirror) listIntactSegments(ctx context.Context) (intact []logstore.Segm
 			return nil
 		})
 	}
-	if err := errors.Join(group.Wait(), context.Cause(ctx)); err != nil {
+	return ranges, segments, failures, errors.Join(group.Wait(), context.Cause(ctx))
+}
+
+// listIntactSegments leaves a damaged file in place until its replacement is complete.
+func (m *Mirror) listIntactSegments(ctx context.Context) (intact []logstore.SegmentFile, err error) {
+	ranges, segments, failures, err := m.verifySegments(ctx)
+	if err != nil {
 		return nil, err
 	}
 	var end logstore.Position
 	for i, segment := range segments {
 		if ranges[i].Start.BlockCount < end.BlockCount {
-			return nil, fmt.Errorf("%s overlaps the segment before it; remove the one that does not belong to this mirror", ranges[i].FileName())
+			return nil, m.explainConflict(ranges[i].Start.BlockCount,
+				fmt.Errorf("%s overlaps the segment before it; remove the one that does not belong to this mirror", ranges[i].FileName()))
 		}
 		if ranges[i].Start != end {
 			m.warnOfDamage(end.LogSize, errors.New("a segment is missing"))
@@ -90,7 +96,8 @@ func (m *Mirror) listIntactSegments(ctx context.Context) (intact []logstore.Segm
 func (m *Mirror) fillGap(ctx context.Context, tip, previous, last *certificate.Header) error {
 	start, end := getPositionAfterCopy(previous), getPositionAfter(last)
 	if start.Height >= end.Height {
-		return fmt.Errorf("the segments before and after index %d are of different logs; keep them as evidence, and remove both from the mirror", end.LogSize)
+		return m.explainConflict(last.Height,
+			fmt.Errorf("the segments before and after index %d are of different logs; keep them as evidence, and remove both from the mirror", end.LogSize))
 	}
 	writer, err := logstore.NewCopyWriter(m.directory, m.reader.layout, *previous, nil, m.recordSegment)
 	if err != nil {

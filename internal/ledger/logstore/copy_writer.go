@@ -51,6 +51,28 @@ func (f CopiedFrame) CutAfter(tip *certificate.CertifiedHeader) (CopiedFrame, er
 // GetSegmentsPath returns the directory of the sealed segments of the copy in directory.
 func GetSegmentsPath(directory string) string { return filepath.Join(directory, segmentsDirectory) }
 
+// GetActivePath returns the active file of the copy in directory.
+func GetActivePath(directory string) string { return filepath.Join(directory, activeName) }
+
+// ReadActiveBounds returns the header before the valid frames of the active file of the
+// copy in directory, and their last header. Both are zero if it has no valid frame.
+func ReadActiveBounds(directory string, layout Layout, verifyQC VerifyQCFunc) (parent, last certificate.Header, err error) {
+	file, err := disk.OS{}.OpenFile(GetActivePath(directory), os.O_RDWR|os.O_CREATE)
+	if err != nil {
+		return parent, last, err
+	}
+	defer file.Close()
+	reader, err := newFileReader(file)
+	if err != nil {
+		return parent, last, err
+	}
+	scan := newFrameScan(layout)
+	if _ = scan.readFrames(reader, maxLogSize, verifyQC); scan.last == nil { // a CopyWriter drops whatever follows the valid frames
+		return parent, last, nil
+	}
+	return scan.parent, scan.last.Last, nil
+}
+
 // CopyWriter writes verified frames to segment files that are the same as a
 // member's. It holds back the last frame, of which a longer version may follow.
 type CopyWriter struct {
@@ -74,7 +96,7 @@ func NewCopyWriter(directory string, layout Layout, parent certificate.Header, v
 	w := &CopyWriter{directory: directory, path: filepath.Join(directory, restoreName), onSealed: onSealed, scan: newFrameScan(layout), parent: parent}
 	w.syncs.SetLimit(1)
 	if verifyQC != nil {
-		w.path = filepath.Join(directory, activeName)
+		w.path = GetActivePath(directory)
 	}
 	err := disk.CreateDirectory(disk.OS{}, GetSegmentsPath(directory))
 	if err == nil {
@@ -195,7 +217,7 @@ func (w *CopyWriter) Close() error {
 
 // TruncateCopy removes the frames from endHeight on from the copy in directory.
 func TruncateCopy(directory string, endHeight uint64) error {
-	segmentsPath, activePath := GetSegmentsPath(directory), filepath.Join(directory, activeName)
+	segmentsPath, activePath := GetSegmentsPath(directory), GetActivePath(directory)
 	segments, err := ListSegmentFiles(segmentsPath)
 	for _, segment := range slices.Backward(segments) {
 		switch path := filepath.Join(segmentsPath, segment.FileName()); {
