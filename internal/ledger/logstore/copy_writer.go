@@ -61,7 +61,7 @@ func ReadActiveBounds(directory string, layout Layout, verifyQC VerifyQCFunc) (p
 	if err != nil {
 		return parent, last, err
 	}
-	defer file.Close()
+	defer func() { _ = file.Close() }() // nothing is written
 	reader, err := newFileReader(file)
 	if err != nil {
 		return parent, last, err
