@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -60,11 +61,19 @@ func (s *Server) matchesSearch(ctx context.Context, caller reader, index uint64,
 	case !includesCandidates:
 	case entry.Decision.Outcome == certificate.OutcomePending:
 		return text.MatchesAll(terms, laterOutcomes)
+	case entry.IsApproval() && entry.Request.IsFleet():
+		// Fleets are few enough to be candidates for any use, and any count of resources by use.
+		return text.MatchesAll(slices.DeleteFunc(slices.Clone(terms), isResourceCount), laterUses)
 	case entry.IsApproval():
 		// Most entries are approvals, so as mere candidates they would fill every page.
 		return text.MatchesAll(terms, laterUses) && (text.MatchesAll(terms, "") || text.MatchesAll(terms, s.findUse(ctx, caller, index, entry)))
 	}
 	return text.MatchesAll(terms, "")
+}
+
+func isResourceCount(term string) bool {
+	count, err := strconv.ParseUint(term, 10, 64)
+	return err == nil && count <= certificate.MaxFleetSize
 }
 
 // findCitedRequest returns the request that citation cites, if that needs a lookup
@@ -93,9 +102,6 @@ func (s *Server) findCitedRequest(ctx context.Context, caller reader, citation *
 
 // findUse returns the words of laterUses for the approval at index, or all of them after an error.
 func (s *Server) findUse(ctx context.Context, caller reader, index uint64, approval *certificate.Entry) string {
-	if approval.Request.IsFleet() { // fleets are few enough to be candidates
-		return laterUses
-	}
 	citations, err := s.findCitations(ctx, approval.Request.Key(), index, func(end logstore.Position) bool { return end.Time >= approval.ExpiresAt() })
 	if err != nil {
 		return laterUses

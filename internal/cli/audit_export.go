@@ -35,6 +35,11 @@ entry is lost or repeated; on standard output with --cursor, a crash can repeat 
 last chunk. --format parquet writes a directory with typed columns, partitioned by
 day. --format tiles writes the whole log as a C2SP tlog-tiles directory.`,
 		Args: cobra.NoArgs,
+		PreRun: func(*cobra.Command, []string) {
+			if isStandardOutput(flags.options.OutputPath) {
+				flags.options.OutputPath = ""
+			}
+		},
 		RunE: flags.wrapRun(func(command *cobra.Command, reader *audit.Reader) (err error) {
 			options := &flags.options
 			if options.Filter, err = flags.buildFilter(); err != nil {
@@ -120,7 +125,7 @@ func (f *exportFlags) printExport(command *cobra.Command, result *audit.ExportRe
 
 func (f *exportFlags) exportParquet(command *cobra.Command, reader *audit.Reader) error {
 	if f.options.OutputPath == "" || f.options.CursorPath != "" {
-		return newUsageError("--format parquet needs --out, and keeps its cursor there")
+		return newUsageError("--format parquet needs --out with a directory, and keeps its cursor there")
 	}
 	export, err := reader.OpenParquetExport(f.options.OutputPath, f.options.Filter)
 	if err != nil {
@@ -134,7 +139,7 @@ func (f *exportFlags) exportParquet(command *cobra.Command, reader *audit.Reader
 
 func (f *exportFlags) exportTiles(command *cobra.Command, reader *audit.Reader) error {
 	if f.options.OutputPath == "" || f.options.CursorPath != "" || f.options.Filter != (audit.Filter{}) {
-		return newUsageError("--format tiles needs --out, and takes no range, filter or cursor")
+		return newUsageError("--format tiles needs --out with a directory, and takes no range, filter or cursor")
 	}
 	export, err := reader.OpenTileExport(f.options.OutputPath)
 	if err != nil {

@@ -45,7 +45,7 @@ directory with --source, also while it is being updated.`,
 		return func() {}
 	}
 	flags.addTo(command)
-	command.Flags().StringVar(&outputPath, "out", "", "the `directory` of the mirror")
+	command.Flags().Var((*filePathValue)(&outputPath), "out", "the `directory` of the mirror")
 	command.Flags().BoolVar(&shouldFollow, "follow", false, "keep copying new entries until interrupted")
 	requireFlags(command, "out")
 	return command

@@ -23,7 +23,7 @@ func (f *genesisFlags) addTo(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.options.Name, "name", "", "`name` of the council, such as council.utility.example")
 	flags.TimeVar(&f.options.Time, "time", time.Time{}, []string{time.RFC3339}, "genesis `time` in RFC 3339, to reproduce a genesis (default: now)")
-	flags.StringVar(&f.outputDirectory, "out", "", "new `directory` for council.json and genesis-entries.json")
+	flags.Var((*filePathValue)(&f.outputDirectory), "out", "new `directory` for council.json and genesis-entries.json")
 	addLeaderOrderFlag(flags, &f.options.LeaderOrder)
 	requireFlags(command, "name", "out")
 	addJSONFlag(command)

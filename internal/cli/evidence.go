@@ -95,7 +95,7 @@ func newEvidenceListCommand() *cobra.Command {
 		}),
 	}
 	flags.addTo(command)
-	command.Flags().StringVar(&outputDirectory, "out", "", "write each proof to a file in this `directory`")
+	command.Flags().Var((*filePathValue)(&outputDirectory), "out", "write each proof to a file in this `directory`")
 	return command
 }
 

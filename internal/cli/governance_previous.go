@@ -9,6 +9,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/changeset"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
@@ -25,29 +26,29 @@ func (s *session) completeChanges(id certificate.RequestID, changes certificate.
 	} else if err != nil {
 		return nil, s.explainError(err)
 	}
-	attached := slices.Clone(changes)
-	var effective certificate.ChangeSet
-	// A name that an earlier change writes no longer has its previous value.
-	isWritten := map[string]bool{}
-	for i := range attached {
-		if err := checkPolicyUnder(current.Settings.Rules, &attached[i]); err != nil {
+	for i := range changes {
+		if err := checkPolicyUnder(current.Settings.Rules, &changes[i]); err != nil {
 			return nil, err
 		}
-		change, isUnchanged := current.Complete(attached[i])
-		if current.Settings.Rules < certificate.Rules2 {
-			change.Previous = nil
-		}
-		attached[i] = change
-		if !isUnchanged || isWritten[change.Name] {
-			effective, isWritten[change.Name] = append(effective, change), true
-		}
 	}
+	attached, effective := attachPrevious(current, changes)
 	// A retry must repeat the logged bytes, although the values that they replace
 	// have changed since. Any other content is left to conflict with them.
-	if logged, err := s.findLoggedChanges(id); err != nil {
+	logged, err := s.findLoggedChanges(id)
+	if err != nil {
 		return nil, err
-	} else if logged != nil && containsChanges(changes, logged) && containsChanges(logged, effective) {
-		return logged, nil
+	}
+	if logged != nil && containsChanges(changes, logged) {
+		if containsChanges(logged, effective) {
+			return logged, nil
+		}
+		// The log does not hold the changes that were left out. They were in force when the request was logged.
+		if err := s.rollBackState(current, id); err != nil {
+			return nil, s.reportUnknownOutcome(fmt.Errorf("compare the changes with those of request %s: %w", id, err), s.signer.Principal(), id)
+		}
+		if _, formerlyEffective := attachPrevious(current, changes); containsChanges(logged, formerlyEffective) {
+			return logged, nil
+		}
 	}
 	if len(effective) == 0 {
 		effective = attached[:1]
@@ -56,6 +57,33 @@ func (s *session) completeChanges(id certificate.RequestID, changes certificate.
 		fmt.Fprintf(s.command.ErrOrStderr(), "Left out %d of %d changes, which equal the current state.\n", omittedCount, len(changes))
 	}
 	return effective, nil
+}
+
+// attachPrevious returns changes with the values that they replace in current, and those of them that change something.
+func attachPrevious(current *changeset.Current, changes certificate.ChangeSet) (attached, effective certificate.ChangeSet) {
+	// A name that an earlier change writes no longer has its previous value.
+	isWritten := map[string]bool{}
+	for _, change := range changes {
+		change, isUnchanged := current.Complete(change)
+		if current.Settings.Rules < certificate.Rules2 {
+			change.Previous = nil
+		}
+		if attached = append(attached, change); !isUnchanged || isWritten[change.Name] {
+			effective, isWritten[change.Name] = append(effective, change), true
+		}
+	}
+	return attached, effective
+}
+
+// rollBackState sets current to the state in which the signer's request id was first logged.
+func (s *session) rollBackState(current *changeset.Current, id certificate.RequestID) error {
+	ctx, cancel := s.newContext()
+	defer cancel()
+	_, history, err := s.client.GetWithHistory(ctx, s.signer, s.signer.Principal(), id)
+	if err != nil {
+		return err
+	}
+	return s.newChangeSetReader().RollBack(ctx, current, history.Entries[0])
 }
 
 func isReadDenied(err error) bool {
@@ -96,7 +124,7 @@ func removePrevious(changes certificate.ChangeSet) certificate.ChangeSet {
 }
 
 // containsChanges reports whether every change of subset is in changes, apart
-// from its Previous, and with perhaps fewer keys.
+// from its Previous, and with perhaps fewer keys. Order does not matter, since an import names each subject once.
 func containsChanges(changes, subset certificate.ChangeSet) bool {
 	encode := func(change certificate.Change) string {
 		change.Previous, change.Keys = nil, nil

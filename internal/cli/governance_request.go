@@ -40,14 +40,12 @@ func newChangeCommand(command *cobra.Command, build changeBuilder) *cobra.Comman
 		if err == nil {
 			err = state.CheckChangeSetCost(changes)
 		}
-		if err == nil && flags.isDryRun && len(requests) > 1 { // the changes alone may fit the one request of a dry run
-			requests, err = certificate.NewGovernanceRequests(removePrevious(changes), flags.justification)
-		}
 		if err != nil {
 			return err
 		}
 		uploads, request := requests[:len(requests)-1], requests[len(requests)-1]
 		if flags.isDryRun {
+			request.ID = flags.id
 			return previewChanges(s, changes, request)
 		}
 		if flags.id == (certificate.RequestID{}) && len(uploads) > 0 {
@@ -77,11 +75,25 @@ func checkAttributeNames(changes certificate.ChangeSet) error {
 	return nil
 }
 
-// previewChanges prints changes, evaluates them if they fit one request, and
-// exits 1 if they would make the policy and the registry disagree.
-func previewChanges(s *session, changes certificate.ChangeSet, request *certificate.Request) (err error) {
+// previewChanges prints changes, evaluates them if they fit one request, and exits 1 if they would
+// make the policy and the registry disagree. If the ID of request is logged, it reports that decision.
+func previewChanges(s *session, changes certificate.ChangeSet, request *certificate.Request) error {
+	report, err := s.predictRetry(*request)
+	if err != nil {
+		return err
+	} else if report != nil {
+		report.Changes = changes
+		report.addErrorNote(s.addChanges(report))
+		return report.printWithExitCode(s.command)
+	}
+	if len(request.Parts) > 0 { // the changes alone may fit the one request of a dry run
+		changesAlone, err := certificate.NewGovernanceRequests(removePrevious(changes), request.Justification)
+		if err != nil {
+			return err
+		}
+		request.Payload, request.Parts = changesAlone[len(changesAlone)-1].Payload, changesAlone[len(changesAlone)-1].Parts
+	}
 	diff := s.newChangeSetReader().Describe(&certificate.Entry{}, changes, true)
-	var report *decisionReport
 	if len(request.Parts) == 0 {
 		if report, err = s.runDryRun(request); err != nil {
 			return err

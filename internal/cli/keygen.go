@@ -35,7 +35,7 @@ commands sign with it; for a second key of the same principal, add --out.`,
 			return generatePrincipalKey(command, cmp.Or(path, principal), principal, passphrase)
 		},
 	}
-	command.Flags().StringVar(&path, "out", "", "private key `file`; the public key gets the suffix .pub (default: the principal's name)")
+	command.Flags().Var((*filePathValue)(&path), "out", "private key `file`; the public key gets the suffix .pub (default: the principal's name)")
 	command.Flags().BoolVar(&isUnencrypted, "no-passphrase", false, "store the private key unencrypted, for a device or a service")
 	addJSONFlag(command)
 	return command

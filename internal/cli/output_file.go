@@ -20,6 +20,21 @@ func (f *outputFlag) addTo(command *cobra.Command) {
 	command.Flags().StringVar(&f.outputPath, "out", "", "write the certificate to this `file`")
 }
 
+// filePathValue is the --out flag of a command that writes several files, which standard output cannot hold.
+type filePathValue string
+
+func (v *filePathValue) Set(path string) error {
+	if path == "-" {
+		return errors.New(`this command cannot write its files to standard output; give a path, or "./-" for that name`)
+	}
+	*v = filePathValue(path)
+	return nil
+}
+
+func (v *filePathValue) Type() string { return "string" }
+
+func (v *filePathValue) String() string { return string(*v) }
+
 // checkOutputPath finds a mistyped path before the request is logged.
 func (f *outputFlag) checkOutputPath() error {
 	return checkFilePath("--out", f.outputPath)

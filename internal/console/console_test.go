@@ -159,3 +159,23 @@ func TestPartlyRedeemedFleetShowsItsExpiry(t *testing.T) {
 		}
 	})
 }
+
+func TestSearchFindsAFleetByTheCountsInItsRow(t *testing.T) {
+	council, names := apitest.Start(t, 4), []string(nil)
+	for i := range 1501 {
+		names = append(names, "pump/"+strings.Map(func(digit rune) rune { return digit - '0' + 'g' }, strconv.Itoa(i)))
+	}
+	c := council.Connect(client.Options{})
+	// The request's ID and time could contain a count too, so the test searches for two.
+	fleet := apitest.Submit(t, c, "eng-0000", certificate.Request{Action: "pump.start", Resources: require.Value(certificate.NewResourceSet(names))}, certificate.OutcomeApproved)
+	url, _ := startConsole(t, council, "auditor-0")
+	for i, query := range []string{"1500+unused", "1499+unused+2+redeemed"} {
+		require.Value(c.RedeemResource(apitest.NewContext(t), apitest.NewSigner("device-0"), fleet.Certificate, names[i], certificate.RequestID{}))
+		_, body := fetchPage(t, url+"api/search?query="+query, func(*http.Request) {})
+		var found searchView
+		require.NoError(t, json.Unmarshal(body, &found))
+		if len(found.Entries) != 1 || found.Entries[0].ID != fleet.ID.String() {
+			t.Errorf("the search for %q returns %d entries, expected only the fleet", query, len(found.Entries))
+		}
+	}
+}

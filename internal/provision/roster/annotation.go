@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"bytes"
 	"fmt"
 	"regexp"
 	"slices"
@@ -31,10 +32,14 @@ func (t *table) checkNotHeader(cells []string) error {
 	return nil
 }
 
-// checkTitles refuses a line above the header that has a public key or a resource in its column, as after a sort.
+// checkTitles refuses a record above the header that has a public key or a resource in its column, as after a sort.
+// A record may start on any of lines, and continue on the next ones in a quoted cell.
 func (t *table) checkTitles(lines [][]byte, delimiter rune) error {
 	for lineIndex, line := range lines {
-		cells, _ := newReader(line, delimiter).Read() // a title need not be valid CSV
+		if len(line) == 0 { // the reader would skip it
+			continue
+		}
+		cells, _ := newReader(bytes.Join(lines[lineIndex:], []byte("\n")), delimiter).Read() // a title need not be valid CSV
 		hasName := false
 		for i := range cells {
 			if cells[i] = strings.TrimSpace(cells[i]); i < len(t.columns) {

@@ -179,6 +179,9 @@ func FuzzParse(f *testing.F) {
 func TestRowIsNeverDroppedOrRenamed(t *testing.T) {
 	lines := strings.Split(readFixture(t, "principals.csv"), "\n")
 	for text, expected := range map[string]string{
+		"breaker/1,\"a\nb\"\nresource,note\nvalve/1,c\n":                  "line 1 looks like a row, but the header is on line 3",
+		"\"Title\n\nbreaker/1,\"a\nb\"\nresource,note\nvalve/1,c\n":       "line 3 looks like a row, but the header is on line 5",
+		"\"a\nb\",breaker/1\nnote,resource\nc,valve/1\n":                  "line 1 looks like a row, but the header is on line 3",
 		"breaker/1,true\nresource,critical:bool\nvalve/1,false\n":         "line 1 looks like a row, but the header is on line 2",
 		"Title\nbreaker/1,maybe\nresource,critical:bool\nvalve/1,false\n": "line 2 looks like a row, but the header is on line 3",
 		lines[1] + "\n" + lines[0] + "\n" + lines[2]:                      "line 1 looks like a row",

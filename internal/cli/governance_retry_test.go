@@ -1,9 +1,7 @@
 package cli_test
 
 import (
-	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -29,9 +27,5 @@ func TestRetryOfAnImportSurvivesAChangeOfARowThatItLeftOut(t *testing.T) {
 	importRows("pump/a,east\n")
 	arguments := importRows("pump/a,east\npump/b,east\n")
 	importRows("pump/a,west\n")
-	output, err := exec.CommandContext(t.Context(), program, arguments...).CombinedOutput()
-	if err != nil {
-		err = fmt.Errorf("%w: %s", err, output)
-	}
-	require.ExpectFailure(t, "already used for other content", err)
+	counciltest.RunCommand(t, program, 0, arguments...)
 }
