@@ -102,8 +102,12 @@ func (g *Guard) Redeem(ctx context.Context, encoded []byte, action, resource str
 	if err != nil {
 		return nil, err
 	}
+	membership := g.client.Council().Membership()
 	approval, entry, err := g.verifyApproval(ctx, encoded, action, resource)
 	if err != nil {
+		if g.client.Council().Membership() != membership { // an invalid approval can reveal a membership change too
+			_, _ = g.confirmPin(ctx, pinned) // after a failure the next call stores it
+		}
 		return nil, err
 	}
 	for _, check := range checks {

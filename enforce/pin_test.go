@@ -188,6 +188,7 @@ func TestRetiredKeysCertifyNothing(t *testing.T) {
 				if hasCertified := forger.LogSize() > forgerLogSize; !hasCertified && !hasForgedTransition && test.isRecentlyConfirmed {
 					t.Error("the forger certified no redemption, so the test proves nothing")
 				}
+				f.checkPinIsLatest()
 				require.NoError(t, f.redeem(f.approve()))
 				if isReported := strings.Contains(log.String(), "forged membership change"); isReported != hasForgedTransition {
 					t.Errorf("got the log %q, expected a report of a forged transition: %t", log.String(), hasForgedTransition)

@@ -175,7 +175,8 @@ func TestScriptTrimsResourceAndLogsErrors(t *testing.T) {
 }
 
 func TestPasswordReachesNoArgumentOrOutput(t *testing.T) {
-	id, script := certificate.NewRequestID(time.Now()).String(), relocateScript(t, t.TempDir(), hostResource, `echo "$@" >&2; exit 1`)
+	directory := t.TempDir()
+	id, script := certificate.NewRequestID(time.Now()).String(), relocateScript(t, directory, hostResource, `echo "$@" >&2; exit 1`)
 	for password, isID := range map[string]bool{
 		id: true, strings.ToUpper(id) + " \r": true,
 		"Example-Passw0rd": false, "Example-Passw0rd\n" + id: false, id + "Example-Passw0rd": false, "6ba7b810-9dad-41d1-80b4-00c04fd430c8": false, "": false,
@@ -184,9 +185,10 @@ func TestPasswordReachesNoArgumentOrOutput(t *testing.T) {
 		command := exec.CommandContext(t.Context(), "sh", "-xc", script, "bulwark-pam", "ssh.login")
 		command.Env, command.Stdin = []string{"PAM_USER=eng-0000"}, strings.NewReader(password+"\x00")
 		output, _ := command.CombinedOutput() // it always fails
-		hasPassword := strings.Contains(string(output), "Passw0rd") || strings.Contains(string(output), "6ba7b810")
+		printed := string(output) + string(require.Value(os.ReadFile(filepath.Join(directory, "syslog"))))
+		hasPassword := strings.Contains(printed, "Passw0rd") || strings.Contains(printed, "6ba7b810")
 		if hasPassword || strings.Contains(string(output), "get --principal") != isID {
-			t.Errorf("password %q: got the output %q, expected a call of bulwark: %t", password, output, isID)
+			t.Errorf("password %q: got the output %q, expected a call of bulwark: %t", password, printed, isID)
 		}
 	}
 }
