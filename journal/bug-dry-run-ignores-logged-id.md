@@ -6,6 +6,7 @@
 
 **Cause.** A member evaluates a dry run as a new request.
 
-**Fix.** With `--id`, the command first reads that ID, and reports its decision or the conflict.
+**Fix.** With `--id`, the command first reads that ID, and reports its decision or the conflict. The governance commands do the same: they
+had predicted a denial for the retry of an accepted membership change.
 
-**Test.** `TestDryRunWithLoggedIDPredictsTheRetry`.
+**Test.** `TestDryRunWithLoggedIDPredictsTheRetry`, and `governance_retry.txtar` in `internal/cli`.

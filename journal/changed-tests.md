@@ -7,7 +7,6 @@ case in `test/cases`. It ran none. Additions and changes of signatures are left 
 
 | Test | What was lost | What restores it |
 |---|---|---|
-| enforce `TestRetiredKeysCertifyNothing` | The fix requires the new conditions. But a valid redemption now precedes `checkPinIsLatest`, so the refused one need not store the change. | Call `checkPinIsLatest` first. |
 | upgrade `checkStoredReaders` | A repeated CSV index passes for any entry if its resource is greater. | Compare those rows with the fleet's resources. |
 
 The new row of upgrade `checkEarlyMemberIsRefused` for the third release accepts both a refusal and a vote. The protocol is shared, so it should require the vote.
@@ -45,3 +44,20 @@ The lab's `verifyDoubleVote` refused evidence against a retired key, which rules
 | case `decisions/denial_triggers_approval` | The recheck requires the new set-up. Both outcomes are now exact. |
 | case `limits/fleet_from_previous_release` | Stricter: it also requires a redemption before the suspension. |
 | case `promises/tool` | As strict: it accepts evidence only against the keys that a new fault makes Byzantine. |
+
+## Second review
+
+By another model that wrote none of these changes, against `263f522` or the test's first form.
+
+| Test | Verdict |
+|---|---|
+| enforce `TestRetiredKeysCertifyNothing` | Weaker, and restored. A valid redemption preceded `checkPinIsLatest`, which hid [a regression](bug-invalid-approval-leaves-pin.md). |
+| enforcement `TestPasswordReachesNoArgumentOrOutput` | The same assertions, but the script now also writes to syslog. The test searches that too. |
+| statesync `TestBackfillTrustsNoRetiredKeysBelowALostSegment` | Required: f + 1 peers now suffice, so only f serve the segments. A second test has exactly f + 1, so the limit is checked from both sides. |
+| case `runbooks/archive_outage_blocks_backfill` | Required: `/readyz` now counts evicted entries during an outage. The count must equal theirs exactly, so a missing backfill still fails. The control is unchanged. |
+| console `TestPageInChromium` | As strict. The page's path is now `/`, so the filter of foreign resources has the same value as the old expression. |
+| console `TestRequestHistoryInChromium` | Required: the old text was the bug, and the new one is matched in full. It still opens a row with the keyboard. |
+| console `clickElement` | Stricter than the key press: it fails for a covered element. It aims again only if the element moved before the press, and the page then gets no click. |
+| enforcement `testdata/host.sh` | Stricter: a later sudoers file tries to extend the timestamp. |
+| approvals `TestApprovalsExpireAfterAStartWithAllClocksAhead` | As strict: its set-up moved to a helper, which still checks the members' errors. |
+| enforcement `TestExecLeavesApprovalUnusedForCommandOpenForWriting` | New. Its skip asks the kernel and not the product, so it hides no regression, and it ran on Linux 7.3. On a kernel that skips it, `exec` has [this limit](bug-exec-unstartable-forms.md). |
