@@ -30,6 +30,7 @@ The lab's `verifyDoubleVote` refused evidence against a retired key, which rules
 | Test | Verdict |
 |---|---|
 | client `TestOneRequestMakesOneHandshakeAtNearestSite`, `TestColdHistoryTakesThreeRoundTripsAndAWarmOneTakesOne`, `TestClientLeavesPoolThatItCannotReach` | Required: a result now needs f + 1 members. The limits are unchanged, but apply only after a confirmation. A new test bounds a request without one. |
+| client `TestHaltedCouncilIsReadWhileFaultLimitPlusOneMembersAnswer`, `TestReadFromFaultyAndStaleMemberIsRefused` | Required. The first accepted an entry that only one member returned, which is the bug. It now requires an unknown outcome there, and a result from f + 1 members within the same timeout. In the second, the stale member served the forged log, which is f + 1 faulty members; it now has its own, and three methods are checked. Both fail without the fix. |
 | trustroot `TestDiscoveryFollowsTransitionsDespiteFaultyMembers`, deleted | Required. `poll_test.go` covers silent, denying and forging members. The fourth row trusted one member. |
 | client `TestRetryGetsSameEntryAndOtherContentConflicts`; `principals.txtar`; state `TestSuspensionIsImmediateUnlessItWeakensGovernance`, `TestSuccessorKeepsStatuses` | Required: an inactive key gets a refusal, and each asserts its reason. |
 | state `TestFleetIsRevokedSinglyOrWhole`, `checkMembershipChange`; `stale_proposal.txtar`; promises `model.go` | Required by rules 4. The first two keep the old expectation for the old rules. The model predicts one outcome for each entry. |
