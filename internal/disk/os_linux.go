@@ -27,3 +27,6 @@ func (f osFile) Sync() error {
 
 // DropCache is advice, so its failure does no harm.
 func (f osFile) DropCache() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
+
+// isCorruptionError reports whether err is that of ext4 or XFS for damaged metadata.
+func isCorruptionError(err error) bool { return errors.Is(err, syscall.EUCLEAN) }

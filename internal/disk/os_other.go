@@ -6,3 +6,5 @@ import "runtime"
 
 // Windows cannot flush a directory handle.
 const canSyncDirectory = runtime.GOOS != "windows"
+
+func isCorruptionError(error) bool { return false }

@@ -22,6 +22,8 @@ const (
 	// scrubBytesPerSecond covers the 10 TB of seven years in two weeks.
 	scrubBytesPerSecond   = 8 << 20
 	archiveBytesPerSecond = 32 << 20
+	// maxScrubFailureCount ends a pass in which errors other than damage are frequent.
+	maxScrubFailureCount = 8
 	// storageTaskInterval separates the passes of the scrub and of the archiver.
 	storageTaskInterval = 20 * time.Second
 )
@@ -118,7 +120,9 @@ func scrubLog(ctx context.Context, store *logstore.Store, throttle logstore.Thro
 		for _, segment := range slices.Concat(segments[last:], segments[split:last], segments[:split]) {
 			// The store reports damage as a gap, which the repair loop fills.
 			if err := store.Scrub(ctx, segment.Start.BlockCount, throttle); err != nil && !logstore.IsMissing(err) {
-				return errors.Join(append(failures, err)...)
+				if failures = append(failures, err); ctx.Err() != nil || len(failures) > maxScrubFailureCount {
+					break
+				}
 			}
 		}
 	}

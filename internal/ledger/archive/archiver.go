@@ -38,6 +38,8 @@ type Archiver struct {
 	failureCounts map[uint64]int
 	// isEvictionBlocked means that the last pass could not evict an expired segment.
 	isEvictionBlocked atomic.Bool
+	// probeOrdinal counts the turns of CheckReachability.
+	probeOrdinal atomic.Uint64
 
 	// scrubbedAt is when the scrub of the segment before scrubOrdinal was due.
 	scrubbedAt   time.Time

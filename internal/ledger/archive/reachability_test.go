@@ -1,11 +1,14 @@
 package archive
 
 import (
+	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -38,4 +41,37 @@ func TestEvictedEntriesCountOnlyWhileTheArchiveServesThem(t *testing.T) {
 		}
 		requireUnavailable("after a check", expected)
 	}
+}
+
+func TestOneRefusedObjectMakesTheArchiveUnreachable(t *testing.T) {
+	var refusedName atomic.Value
+	refusedName.Store("none")
+	f := newProxiedFixture(t, func(writer http.ResponseWriter, request *http.Request) bool {
+		isRefused := strings.HasSuffix(request.URL.Path, refusedName.Load().(string))
+		if isRefused {
+			writer.WriteHeader(http.StatusForbidden)
+		}
+		return isRefused
+	})
+	archiver := f.newArchiver(Config{RetentionDays: 1})
+	require.NoError(t, archiver.Synchronize(t.Context()))
+	segment := f.store.ListSealed()[1]
+	requireWhole := func(step string, expected bool) {
+		t.Helper()
+		err := archiver.CheckReachability(t.Context())
+		if (err == nil) != expected || (f.store.CountUnavailableEntries() == 0) != expected {
+			t.Errorf("%s: CheckReachability = %v with %d unavailable entries, expected a whole log: %t", step, err, f.store.CountUnavailableEntries(), expected)
+		}
+	}
+	refusedName.Store(segment.FileName())
+	requireWhole("in its turn", false)
+	requireWhole("at the next check", false)
+	refusedName.Store("none")
+	requireWhole("after the refusal has ended", true)
+
+	refusedName.Store(segment.FileName())
+	for _, err := range f.store.ReadFrames(t.Context(), segment.Start.BlockCount, segment.Start.BlockCount) {
+		require.Equal(t, "the read has failed", errors.Is(err, logstore.ErrArchiveFailed), true)
+	}
+	require.Equal(t, "the segment is checked out of turn", slices.Contains(f.store.ListFailedCopies(), segment.SegmentRange), true)
 }

@@ -57,6 +57,7 @@ func (a *Archiver) Scrub(ctx context.Context, now time.Time) error {
 	err = fmt.Errorf("scrub the archived copy of %s: %w", due.segment.FileName(), err)
 	if !logstore.IsMissing(err) && !errors.Is(err, logstore.ErrOutOfRange) {
 		// A failed request says nothing about the object.
+		a.store.SetCopyFailed(due.segment, true)
 		due.dueAt = now.Add(now.Sub(due.firstFailedAt))
 		a.scrubRetries = append(a.scrubRetries, due)
 		return err

@@ -66,7 +66,7 @@ func (c *cursor) seek(block target) error {
 
 func (c *cursor) openFile(path string) error {
 	file, err := c.store.fileSystem.OpenFile(path, os.O_RDONLY)
-	if errors.Is(err, fs.ErrNotExist) || disk.IsUnreadable(err) {
+	if errors.Is(err, fs.ErrNotExist) || disk.IsPersistentFailure(err) {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	if err == nil {
@@ -128,6 +128,8 @@ func (c *cursor) readEncoded(location frameLocation) ([]byte, error) {
 	if IsMissing(err) {
 		sentinel = ErrUnavailable
 		c.store.ReportDamagedCopy(c.segment.SegmentRange, height, err)
+	} else if err != nil {
+		c.store.SetCopyFailed(c.segment.SegmentRange, true)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: read height %d from the archive: %w", sentinel, height, err)

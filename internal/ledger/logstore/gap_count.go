@@ -30,3 +30,22 @@ func (s *Store) CountUnreachableEntries() (count uint64) {
 func (s *Store) CountUnavailableEntries() uint64 {
 	return s.CountMissingEntries() + s.CountUnreachableEntries()
 }
+
+// SetCopyFailed records whether the last request for the archive's copy of segment has failed.
+func (s *Store) SetCopyFailed(segment SegmentRange, hasFailed bool) {
+	if hasFailed {
+		s.failedCopies.Store(segment, true)
+	} else {
+		s.failedCopies.Delete(segment)
+	}
+}
+
+// ListFailedCopies returns the evicted segments for which SetCopyFailed has recorded a failure.
+func (s *Store) ListFailedCopies() (segments []SegmentRange) {
+	for _, segment := range s.ListSealed() {
+		if _, hasFailed := s.failedCopies.Load(segment.SegmentRange); hasFailed && segment.IsEvicted {
+			segments = append(segments, segment.SegmentRange)
+		}
+	}
+	return segments
+}

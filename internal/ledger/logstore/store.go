@@ -46,6 +46,8 @@ type Store struct {
 	archive atomic.Pointer[archiveSource]
 	// isArchiveUnreachable is set by SetArchiveReachable.
 	isArchiveUnreachable atomic.Bool
+	// failedCopies has a SegmentRange as key for each failure from SetCopyFailed.
+	failedCopies sync.Map
 	// cache is keyed by the hash of a frame's last header.
 	cache *lru.Cache[Hash, *Frame]
 

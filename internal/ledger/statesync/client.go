@@ -53,6 +53,8 @@ type Client struct {
 	// retired and snapshotLimit belong to CatchUp.
 	retired       RetiredChain
 	snapshotLimit snapshotLimit
+	// stalledHeight is the last height that a round could get from no peer, or 0. It belongs to CatchUp.
+	stalledHeight uint64
 	// repairPeers belongs to Repair.
 	repairPeers *peerSet
 }
@@ -100,6 +102,7 @@ func (c *Client) CatchUp(ctx context.Context) error {
 			_, err := c.ledger.Sync() // a failed round may have applied blocks, and no WAL holds them
 			return err
 		case err != nil:
+			c.stalledHeight = c.ledger.Store.Tip().Header.Height + 1
 			c.config.Logger.Warn("catch-up is waiting for peers", "target_height", target.Height, "error", err)
 			_ = wait.Sleep(ctx, roundRetryDelay) // the next round reports a context that has ended
 		}
@@ -108,12 +111,19 @@ func (c *Client) CatchUp(ctx context.Context) error {
 
 // runRound brings the ledger to target, or to a later snapshot.
 func (c *Client) runRound(ctx context.Context, peers *peerSet, target *certificate.Header) error {
-	if !c.ledger.HasState() || target.LogSize > c.ledger.Store.Tip().Header.LogSize+c.ledger.Options().SnapshotLag {
+	if !c.ledger.HasState() || c.shouldSkipTo(target, c.ledger.Options().SnapshotLag) {
 		if err := c.restoreFromPeers(ctx, peers, target); err != nil {
 			return err
 		}
 	}
 	return c.downloadBlocks(ctx, peers, target, c.ledger.Apply)
+}
+
+// shouldSkipTo reports that header is over maxLag entries ahead, or in a later segment than a block that no peer has served.
+func (c *Client) shouldSkipTo(header *certificate.Header, maxLag uint64) bool {
+	tip := c.ledger.Store.Tip().Header
+	return header.LogSize > tip.LogSize+maxLag || c.stalledHeight == tip.Height+1 && header.Height > tip.Height &&
+		c.ledger.Options().Store.Layout.StartsSegment(logstore.PositionAfter(&tip), logstore.PositionAfter(header))
 }
 
 // findTarget asks every peer for its tip, and returns the highest that is

@@ -2,13 +2,17 @@ package statesync
 
 import (
 	"errors"
+	"io/fs"
 	"net"
 	"path"
+	"syscall"
 	"testing"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
+	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -78,5 +82,44 @@ func TestBackfillTrustsNoRetiredKeysBelowALostSegment(t *testing.T) {
 	local, _ := backfillPastLostSegment(t, ledgertest.NewHistory(t, 4).Grow(500).RotateKeys(4).Grow(10), lostSecondFrame, 1, 3)
 	if gaps := local.Store.Gaps(); len(gaps) != 1 || gaps[0].FirstHeight != 0 {
 		t.Errorf("the gaps are %v, expected one from height 0", gaps)
+	}
+}
+
+func TestShortCatchUpSkipsASegmentThatNoPeerServes(t *testing.T) {
+	t.Parallel()
+	h := ledgertest.NewHistory(t, 4).Grow(500)
+	peerDisk := h.SourceDisk.Clone(1)
+	require.NoError(t, peerDisk.FlipBit(ledgertest.GetSegmentPath(t, peerDisk, len(h.Source.Store.ListSealed())-2), 100, 0))
+	local := h.OpenLedger(memdisk.New(1), ledgertest.NoSnapshotLag)
+	require.NoError(t, newNetwork(t, h.OpenLedger(peerDisk, ledgertest.TestSnapshotLag)).newClient(local).CatchUp(newTestContext(t)))
+	h.CheckState(local)
+	require.Equal(t, "gap count", len(local.Store.Gaps()), 1)
+}
+
+// forbiddenFS refuses to open the file at path once that is set.
+type forbiddenFS struct {
+	disk.FS
+	path string
+	err  error
+}
+
+func (f *forbiddenFS) OpenFile(path string, flag int) (disk.File, error) {
+	if path == f.path {
+		return nil, &fs.PathError{Op: "open", Path: path, Err: f.err}
+	}
+	return f.FS.OpenFile(path, flag)
+}
+
+func TestSegmentThatCannotBeOpenedIsAGap(t *testing.T) {
+	t.Parallel()
+	h := ledgertest.NewHistory(t, 4).Grow(300)
+	for cause, expectedCount := range map[syscall.Errno]int{syscall.EACCES: 1, syscall.EISDIR: 1, syscall.EMFILE: 0, syscall.ENOMEM: 0} {
+		localDisk := h.SourceDisk.Clone(1)
+		fileSystem := &forbiddenFS{FS: localDisk, err: cause}
+		store := require.Value(h.TryOpenLedger(fileSystem, ledgertest.TestSnapshotLag)).Store
+		fileSystem.path = ledgertest.GetSegmentPath(t, localDisk, len(store.ListSealed())-1)
+		if err := store.Scrub(t.Context(), 0, nil); !errors.Is(err, cause) || store.CountDamagedSegments() != expectedCount {
+			t.Errorf("Scrub() = %v with %d damaged segments, expected %q and %d", err, store.CountDamagedSegments(), cause, expectedCount)
+		}
 	}
 }

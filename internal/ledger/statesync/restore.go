@@ -69,6 +69,9 @@ func (c *Client) restoreFromPeers(ctx context.Context, peers *peerSet, target *c
 		}
 	}
 
+	if lag := c.ledger.Options().SnapshotLag; c.ledger.HasState() && target.LogSize <= c.ledger.Store.Tip().Header.LogSize+lag && !c.shouldSkipTo(anchor, lag/2) {
+		return nil // this snapshot needs the unavailable block too
+	}
 	c.config.Logger.Info("restoring the state from a peer's snapshot", "digest_index", snapshot.DigestIndex)
 	c.ledger.DiscardState()
 	if err := c.skipToSegment(ctx, peers, anchor); err != nil {
@@ -161,10 +164,10 @@ func (c *Client) parseDigestProof(data []byte) (*certificate.Certificate, error)
 	return proof, errors.Join(proof.VerifyInclusion(), council.AuthenticateHeader(&proof.CertifiedHeader))
 }
 
-// skipToSegment moves the tip into the segment that holds anchor, if that is far ahead.
+// skipToSegment moves the tip into the segment that holds anchor, if that is far ahead or the next block is unavailable.
 func (c *Client) skipToSegment(ctx context.Context, peers *peerSet, anchor *certificate.Header) error {
 	tip, layout, end := c.ledger.Store.Tip().Header, c.ledger.Options().Store.Layout, logstore.PositionAfter(anchor)
-	if anchor.LogSize <= tip.LogSize+c.ledger.Options().SnapshotLag/2 || !layout.StartsSegment(logstore.PositionAfter(&tip), end) {
+	if !c.shouldSkipTo(anchor, c.ledger.Options().SnapshotLag/2) || !layout.StartsSegment(logstore.PositionAfter(&tip), end) {
 		return nil
 	}
 	if err := c.authenticateRetired(ctx, peers, anchor, func(header *certificate.Header) bool {
