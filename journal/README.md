@@ -157,6 +157,7 @@ before the work.
 - [filtered-resource-blocks-notifier](bug-filtered-resource-blocks-notifier.md): A resource name that a content filter refused blocked all later events
 - [first-name-server-down](bug-first-name-server-down.md): While the first name server was down, no client reached the council
 - [fleet-from-previous-release](bug-fleet-from-previous-release.md): Approvals from rules version 2 outlived their reviewers' keys
+- [fleet-reviews-never-count](bug-fleet-reviews-never-count.md): A fleet with all its approvals stayed pending
 - [fleet-revoke-says-revoked](bug-fleet-revoke-says-revoked.md): `revoke` of a fleet that had run said that it was revoked
 - [fleet-third-review-refused](bug-fleet-third-review-refused.md): A pending fleet could not get its third review
 - [fleet-unreadable-by-partial-revoker](bug-fleet-unreadable-by-partial-revoker.md): A manager could not fetch a fleet of which they could revoke only a part
@@ -164,6 +165,7 @@ before the work.
 - [forbidden-reviewer-reads](bug-forbidden-reviewer-reads.md): A principal whom a forbid excluded from a review could read the request and its approval
 - [foreign-wal-votes](bug-foreign-wal-votes.md): A member voted from a copy of another member's WAL
 - [forged-membership-is-stored](bug-forged-membership-is-stored.md): `council update` stores the first transition that f + 1 addresses report
+- [freeze-restores-removed-role](bug-freeze-restores-removed-role.md): During a freeze, a removed role reviewed and the required one could not
 - [fsync-stall-panics](bug-fsync-stall-panics.md): A member panicked when its disk returned after a long stall
 - [full-disk-leaves-partial-files](bug-full-disk-leaves-partial-files.md): A partial copy of a damaged segment filled the disk
 - [governance-retry](bug-governance-retry.md): A retry of an accepted `rotate-key`, `put-members` or `remove-members` failed
@@ -173,14 +175,17 @@ before the work.
 - [halted-wal-grows](bug-halted-wal-grows.md): The WAL of a halted member grew without bound
 - [import-normalizes-names](bug-import-normalizes-names.md): An import changed the bytes of a resource's name
 - [import-replaces-leader](bug-import-replaces-leader.md): An import of the documented size replaced correct leaders
-- [import-retry-conflicts](bug-import-retry-conflicts.md): The retry of an accepted import conflicts once a row that it left out has changed
+- [import-retry-conflicts](bug-import-retry-conflicts.md): The retry of an accepted import conflicted once a row that it left out had changed
 - [import-revoked-row](bug-import-revoked-row.md): The unchanged row of a revoked principal got a whole import denied
+- [import-skips-multiline-row](bug-import-skips-multiline-row.md): An import dropped a row above its header that had a multi-line cell
 - [import-skips-rows-above-header](bug-import-skips-rows-above-header.md): An import dropped the rows above its header
 - [import-timeout-names-upload](bug-import-timeout-names-upload.md): The timeout of a large proposal named the ID of an uploaded part
 - [inspect-truncates-log](bug-inspect-truncates-log.md): `member inspect` and `council successor` wrote to a survivor's disk
+- [invalid-approval-leaves-pin](bug-invalid-approval-leaves-pin.md): A device did not store a membership change that an invalid approval revealed
 - [invisible-character-in-diff](bug-invisible-character-in-diff.md): An invisible character disabled a `forbid`, and the reviewer's diff did not show it
 - [keygen-leaves-incomplete-pair](bug-keygen-leaves-incomplete-pair.md): A failed `keygen` left a file that blocked the next run
 - [keygen-refuses-lost-and-found](bug-keygen-refuses-lost-and-found.md): `member keygen` refused a newly mounted disk
+- [large-change-record-overwritten](bug-large-change-record-overwritten.md): A large change set could leave an older proposal valid
 - [large-dry-run-accepts-denied-change](bug-large-dry-run-accepts-denied-change.md): The dry run of a change set over 30 KiB exited 0 without being evaluated
 - [large-state-file](bug-large-state-file.md): A huge file in place of a state file crashed the commands
 - [lease-blocking-reason](bug-lease-blocking-reason.md): Leases blocked the redemption of a freeze, and `get` missed them for a fleet
@@ -199,6 +204,7 @@ before the work.
 - [message-element-amplification](bug-message-element-amplification.md): Messages of empty elements exhausted members and clients
 - [mirror-blames-honest-member](bug-mirror-blames-honest-member.md): A faulty member stopped a mirror, and an honest one was named
 - [mirror-deletes-verified-entries](bug-mirror-deletes-verified-entries.md): A forged continuation made a mirror delete verified entries
+- [mirror-repair-keeps-forged-frames](bug-mirror-repair-keeps-forged-frames.md): One forged answer during a repair left a mirror unrepairable
 - [mirror-stores-frames-without-qc](bug-mirror-stores-frames-without-qc.md): A faulty member made a mirror unreadable by leaving out QCs
 - [mirror-trusts-own-digests](bug-mirror-trusts-own-digests.md): `audit mirror` passed a tampered mirror
 - [mirror-unreadable-during-update](bug-mirror-unreadable-during-update.md): After a membership change, an update made the whole mirror unreadable
@@ -224,8 +230,10 @@ before the work.
 - [parquet-fleet-amplification](bug-parquet-fleet-amplification.md): One denied request added 9 MB to every Parquet export
 - [partitioned-members-hide-evidence](bug-partitioned-members-hide-evidence.md): Members that were cut off reported no conviction, and old roles
 - [pause-collapses-throughput](bug-pause-collapses-throughput.md): One pause during a verification left the council under 200 requests/s
+- [pending-lacks-blocking-reason](bug-pending-lacks-blocking-reason.md): `get` had no `blocking_reason` for a request that the next approval denied
 - [policy-at-decision-time](bug-policy-at-decision-time.md): The guide's recipe showed the wrong policy for a request in the block of a policy change
 - [policy-check-gaps](bug-policy-check-gaps.md): `policy check` missed a principal in a condition, and its cases disagreed with the council
+- [policy-saved-in-nfd](bug-policy-saved-in-nfd.md): A policy saved in NFD forbade nothing
 - [proof-lost-in-restart](bug-proof-lost-in-restart.md): A restart lost a proof of equivocation that was not yet logged
 - [proxy-403-for-used-approval](bug-proxy-403-for-used-approval.md): The proxy called a used approval unused once it had expired
 - [proxy-403-uses-fleet](bug-proxy-403-uses-fleet.md): The proxy answered 403 for a valid fleet approval, and redeemed it
@@ -243,6 +251,7 @@ before the work.
 - [reads-stay-at-frozen-member](bug-reads-stay-at-frozen-member.md): A burst of reads stayed at frozen members, so the proxy used up approvals and forwarded nothing
 - [recheck-denies-blocked-request](bug-recheck-denies-blocked-request.md): A governance change denied a fully reviewed request that a lease or a quota blocked
 - [reconnections-exceed-unsigned-budget](bug-reconnections-exceed-unsigned-budget.md): Unauthenticated reconnections can take 1.6 cores of a member
+- [refused-object-counts-as-whole](bug-refused-object-counts-as-whole.md): An evicted segment whose object was refused counted as part of a whole log
 - [refused-request-is-approved](bug-refused-request-is-approved.md): Honest members approved a request that the client had reported as refused
 - [rejoin-beside-slow-disk-stalls](bug-rejoin-beside-slow-disk-stalls.md): A member that returned with an empty disk stalled a council that needed a slow voter
 - [removed-leader-panics-client](bug-removed-leader-panics-client.md): Removing the leader could crash a program that uses the client
@@ -254,6 +263,7 @@ before the work.
 - [report-index-range](bug-report-index-range.md): `report --from` omitted earlier requests that the range acts on
 - [report-memory](bug-report-memory.md): `audit report` holds every unused approval in memory
 - [report-trusts-forged-times](bug-report-trusts-forged-times.md): Forged block times ended a report early
+- [requester-role-forbid-never-applies](bug-requester-role-forbid-never-applies.md): A forbid on redemptions that tested the requester's role never applied
 - [restart-forgets-damage](bug-restart-forgets-damage.md): A restart made a damaged log count as whole
 - [restored-disk-convicts-honest-member](bug-restored-disk-convicts-honest-member.md): A leader that was restored from a recent backup proposed twice and was convicted
 - [retired-keys-redeem-twice](bug-retired-keys-redeem-twice.md): One member with retired keys decides for a client that has an old council.json
@@ -261,6 +271,7 @@ before the work.
 - [review-membership-halts](bug-review-membership-halts.md): A disk failure between a membership proposal and its review halted the council for good
 - [review-progress-wrong](bug-review-progress-wrong.md): `get` misreported the counted reviews and a fleet's remaining reviewers
 - [reviewed-request-expires](bug-reviewed-request-expires.md): A request with all its reviews was denied as `review_expired`
+- [reviewed-request-expires-after-freeze](bug-reviewed-request-expires-after-freeze.md): A request with enough reviews was never examined again
 - [revoked-auditor-reads-restoring-member](bug-revoked-auditor-reads-restoring-member.md): A read was authorized in a state that was older than its entries
 - [revoked-key-denies-new-requests](bug-revoked-key-denies-new-requests.md): A faulty member with a revoked key had its owner's requests denied
 - [revoked-key-reads-entries](bug-revoked-key-reads-entries.md): A revoked key obtained its principal's certificates by submitting their IDs
@@ -269,9 +280,11 @@ before the work.
 - [rotation-of-suspended-key-unprotected](bug-rotation-of-suspended-key-unprotected.md): `resume` reactivated a key whose revocation was pending
 - [s3-transient-400](bug-s3-transient-400.md): An audit gave up on transient S3 errors with status 400
 - [scan-accuses-members-after-rotation](bug-scan-accuses-members-after-rotation.md): A scan that outlasted a key rotation accused every member
+- [search-misses-fleet-counts](bug-search-misses-fleet-counts.md): The console's search missed a fleet by the counts in its row
 - [search-trusts-forged-heights](bug-search-trusts-forged-heights.md): Forged heights hid a whole range from a search
 - [second-member-init-forks](bug-second-member-init-forks.md): A second `member init` on restored keys created a second voting state
 - [second-rejoin](bug-second-rejoin.md): An observer sometimes rejoined twice
+- [short-catch-up-blocked-by-gap](bug-short-catch-up-blocked-by-gap.md): A member stayed `syncing` while one old segment was unavailable
 - [slow-leader-clock-blocks-reads](bug-slow-leader-clock-blocks-reads.md): A leader whose clock was almost 3 s slow blocked every uncertified read
 - [slow-leader-counts-as-unreachable](bug-slow-leader-counts-as-unreachable.md): A leader that was short of CPU counted as unreachable
 - [slow-recovery-from-overload](bug-slow-recovery-from-overload.md): Latency was not normal 3 s after an overload
@@ -290,9 +303,10 @@ before the work.
 - [tile-export-does-not-repair](bug-tile-export-does-not-repair.md): A tile export does not repair a bundle and its tile that changed together
 - [transient-read-error-truncates-log](bug-transient-read-error-truncates-log.md): Start-up discarded the intact frames after damage or a read error in the active segment
 - [unconfirmed-pin-wastes-approval](bug-unconfirmed-pin-wastes-approval.md): A device that could not confirm its membership still redeemed approvals
+- [unopenable-segment-counts-as-whole](bug-unopenable-segment-counts-as-whole.md): A segment that could not be opened counted as part of a whole log
 - [unorderable-fleet-view-changes](bug-unorderable-fleet-view-changes.md): One fleet request replaced correct leaders for five minutes
 - [unreadable-file-crash-loop](bug-unreadable-file-crash-loop.md): An unreadable sector made a member exit at every start
-- [unreviewed-fleet-blocked-after-upgrade](bug-unreviewed-fleet-blocked-after-upgrade.md): An unrelated suspension can block an unreviewed fleet of rules version 3
+- [unreviewed-fleet-blocked-after-upgrade](bug-unreviewed-fleet-blocked-after-upgrade.md): An unrelated suspension could block an unreviewed fleet of rules version 3
 - [unused-list-not-accepted](bug-unused-list-not-accepted.md): `--resources-file` refused the output of `get --unused`
 - [upgrade-check-misses-costly-policy](bug-upgrade-check-misses-costly-policy.md): `policy check` passed a policy under which every request was too costly
 - [upgrade-makes-pin-stale](bug-upgrade-makes-pin-stale.md): After an upgrade, `stale pin` gave a wrong reason, and the runbook lacked the remedy
