@@ -15,20 +15,28 @@ const maxTipAge = 30 * time.Second
 type Coverage struct {
 	// TipTime is the time of the newest block that the source had. Nothing is known of later entries.
 	TipTime time.Time `json:"tip_time"`
-	// IsStale means that the range reaches beyond a tip that is older than maxTipAge.
+	// IsStale means that the range reaches beyond a tip that is older than maxTipAge, or whose age is unknown.
 	IsStale bool `json:"stale"`
 }
 
 // checkCoverage also warns if tip was stale when it was fetched.
-func (r *Reader) checkCoverage(tip *certificate.Header, selection Range) Coverage {
+func (r *Reader) checkCoverage(ctx context.Context, tip *certificate.Header, selection Range) Coverage {
+	coverage := Coverage{TipTime: tip.Time.Time()}
+	if selection.isEndedBy(tip.LogSize, tip.Time) {
+		return coverage
+	}
 	r.mutex.Lock()
-	age := r.tipFetchedAt.Sub(tip.Time.Time())
+	fetchedAt := r.tipFetchedAt
 	r.mutex.Unlock()
-	coverage := Coverage{tip.Time.Time(), age > maxTipAge && !selection.isEndedBy(tip.LogSize, tip.Time)}
-	if coverage.IsStale {
+	age, err := r.MeasureAge(ctx, coverage.TipTime, fetchedAt)
+	if coverage.IsStale = err != nil || age > maxTipAge; coverage.IsStale && ctx.Err() == nil {
+		description := fmt.Sprintf(", %s ago", age.Round(time.Second))
+		if err != nil {
+			description = fmt.Sprintf(" (%v)", err)
+		}
 		r.staleWarning.Do(func() {
-			r.config.OnWarning(fmt.Errorf("the source is stale: it ends before index %d at %s, %s ago, and any later entries are missing from this result",
-				tip.LogSize, coverage.TipTime.Format(time.RFC3339), age.Round(time.Second)))
+			r.config.OnWarning(fmt.Errorf("the source is stale: it ends before index %d at %s%s, and any later entries are missing from this result",
+				tip.LogSize, coverage.TipTime.Format(time.RFC3339), description))
 		})
 	}
 	return coverage

@@ -65,7 +65,7 @@ func (r *Reader) Export(ctx context.Context, options ExportOptions) (*ExportResu
 		defer lock.Close()
 	}
 	task := describeTask("export "+string(options.Format), options.Filter)
-	e := &exporter{ExportOptions: options, reader: r, linker: r.newLinker(), file: stateFile[cursor]{options.CursorPath, r.config.Council().ID(), task}}
+	e := &exporter{ExportOptions: options, reader: r, linker: r.newLinker(&options.Filter), file: stateFile[cursor]{options.CursorPath, r.config.Council().ID(), task}}
 	err := e.open()
 	if e.output != nil {
 		defer e.output.file.Close() //nolint:errcheck // every write has been synced
@@ -157,7 +157,7 @@ func (e *exporter) exportToTip(ctx context.Context) (hasEnded bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	e.coverage = e.reader.checkCoverage(tip, e.Filter.Range)
+	e.coverage = e.reader.checkCoverage(ctx, tip, e.Filter.Range)
 	columnCount := e.countColumns()
 	mode := readMode{selectEntry: e.Filter.newSelector()}
 	return e.Filter.isEndedBy(tip.LogSize, tip.Time), e.linker.scanRecords(ctx, tip, start, end, mode, func(records []Record, next *chunk) func() error {

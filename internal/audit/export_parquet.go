@@ -121,7 +121,7 @@ func (e *ParquetExport) Update(ctx context.Context, onProgress ProgressFunc) (*E
 	if err := errors.Join(e.writeParts(ctx, tip, parts, totalCount, onProgress), e.file.save(e.cursor)); err != nil {
 		return nil, err
 	}
-	result := &ExportResult{Coverage: r.checkCoverage(tip, e.filter.Range)}
+	result := &ExportResult{Coverage: r.checkCoverage(ctx, tip, e.filter.Range)}
 	for _, part := range e.cursor.Parts {
 		result.EntryCount += part.RowCount
 	}
@@ -228,7 +228,7 @@ func (e *ParquetExport) writePart(ctx context.Context, tip *certificate.Header, 
 	writer := &partWriter{directory: e.directory, filter: e.filter, number: selection.FromIndex >> e.reader.layout.SegmentBits}
 	writer.filter.FromIndex, writer.filter.ToIndex = max(e.filter.FromIndex, selection.FromIndex), min(cmp.Or(e.filter.ToIndex, logstore.MaxLogSize), selection.ToIndex)
 	writer.part = parquetPart{ToIndex: selection.ToIndex, Version: parquetVersion, Files: make(map[string]certificate.Hash)}
-	err = e.reader.newLinker().scanRecords(ctx, tip, start, end, mode, func(records []Record, next *chunk) func() error {
+	err = e.reader.newLinker(&e.filter).scanRecords(ctx, tip, start, end, mode, func(records []Record, next *chunk) func() error {
 		return func() error { return writer.addChunk(records, next.entries) }
 	})
 	if err == nil {

@@ -110,7 +110,7 @@ func (e *TileExport) Update(ctx context.Context, onProgress ProgressFunc) (*cert
 	if _, err := tlog.TileHashReader(tree, directory).ReadHashes([]int64{tlog.StoredHashIndex(0, tree.N-1)}); err != nil {
 		return nil, fmt.Errorf("the tiles in %s do not match the checkpoint; export to an empty directory: %w", directory, err)
 	}
-	r.checkCoverage(tip, Range{})
+	r.checkCoverage(ctx, tip, Range{})
 	return checkpoint, directory.writeFile("checkpoint", checkpoint.Note)
 }
 

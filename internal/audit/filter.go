@@ -22,10 +22,11 @@ type Filter struct {
 	// Action and Resource are patterns of path.Match, for a request or the one that
 	// it cites. As in a policy, a resource also matches through its ancestors. It
 	// also matches a fleet that includes it, and a governance request that changes it.
-	Action     string              `json:"action,omitzero"`
-	Resource   string              `json:"resource,omitzero"`
-	Outcome    certificate.Outcome `json:"outcome,omitzero"`
-	BreakGlass bool                `json:"break_glass,omitzero"`
+	Action   string              `json:"action,omitzero"`
+	Resource string              `json:"resource,omitzero"`
+	Outcome  certificate.Outcome `json:"outcome,omitzero"`
+	// BreakGlass matches a break-glass request, and one that cites it.
+	BreakGlass bool `json:"break_glass,omitzero"`
 }
 
 // Validate checks the patterns.
@@ -59,7 +60,7 @@ func (f *Filter) matches(record *Record) bool {
 		subject = describe.NewSubject(record.Request, record.Changes)
 	}
 	return (f.Principal == "" || record.Involves(f.Principal) || f.isPrincipalChanged(subject.Changes)) && f.matchesSubject(subject) &&
-		(f.Outcome == 0 || f.Outcome == record.Decision.Outcome) && (!f.BreakGlass || record.Request.BreakGlass)
+		(f.Outcome == 0 || f.Outcome == record.Decision.Outcome) && (!f.BreakGlass || subject.BreakGlass)
 }
 
 func (f *Filter) matchesSubject(subject *describe.Subject) bool {

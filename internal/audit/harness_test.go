@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -176,7 +177,7 @@ func newTestReader(t testing.TB, log *testLog, config Config, handlers ...http.H
 func newSmallReader(config Config) *Reader {
 	reader := NewReader(config)
 	reader.layout, reader.chunkEntryCount = testLayout, 200
-	reader.readClock = chaintest.GenesisTime.Time // so that no tip is stale
+	reader.readClock, reader.maxLogLead = chaintest.GenesisTime.Time, math.MaxInt64 // so that no tip is stale
 	return reader
 }
 

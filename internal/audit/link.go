@@ -38,13 +38,16 @@ type linker struct {
 	// subjects holds the requests that were pending, and fleets the recent fleet approvals, which are large.
 	subjects, fleets *lru.Cache[certificate.RequestKey, *describe.Subject]
 	uploads          *lru.Cache[certificate.Hash, []byte]
+	// needsBreakGlass makes it look up the approval of each fleet use, which does not repeat that flag.
+	needsBreakGlass bool
 }
 
-func (r *Reader) newLinker() *linker {
+// newLinker returns a linker of the records that filter will test.
+func (r *Reader) newLinker(filter *Filter) *linker {
 	subjects, _ := lru.New[certificate.RequestKey, *describe.Subject](cachedSubjectCount) // the sizes are positive
 	fleets, _ := lru.New[certificate.RequestKey, *describe.Subject](cachedFleetCount)
 	uploads, _ := lru.New[certificate.Hash, []byte](cachedUploadCount)
-	return &linker{r, subjects, fleets, uploads}
+	return &linker{r, subjects, fleets, uploads, filter.BreakGlass}
 }
 
 // scanRecords is scanBlocks for the linked records of the selected entries. It
@@ -125,8 +128,10 @@ func (l *linker) linkRecord(ctx context.Context, tip *certificate.Header, record
 		return nil
 	case request.Kind == certificate.RequestUpload && decision.Outcome == certificate.OutcomeAccepted:
 		l.uploads.Add(certificate.HashPart(request.Payload), bytes.Clone(request.Payload))
-	case describe.NeedsLookup(request):
-		record.Subject, err = l.findSubject(ctx, tip, request.Target.Key(), decision.RelatedIndex)
+	case describe.NeedsLookup(request) || l.needsBreakGlass && request.IsFleetUse() && record.Subject != nil:
+		var target *describe.Subject
+		target, err = l.findSubject(ctx, tip, request.Target.Key(), decision.RelatedIndex)
+		record.setTarget(target)
 	case len(request.Parts) > 0 && record.Kind == certificate.EntryDecision:
 		var subject *describe.Subject
 		if subject, err = l.findSubject(ctx, tip, request.Key(), decision.RelatedIndex); subject != nil {

@@ -20,7 +20,7 @@ func (l *linker) linkTargets(ctx context.Context, tip *certificate.Header, recor
 		unlinked := make(map[certificate.RequestKey][]*Record)
 		var windows []Range
 		for i := range records {
-			if record := &records[i]; record.Request != nil && record.Subject == nil && describe.NeedsLookup(record.Request) {
+			if record := &records[i]; record.isUnlinked {
 				key, idTime := record.Request.Target.Key(), record.Request.Target.ID.Time().Time()
 				unlinked[key] = append(unlinked[key], record)
 				windows = append(windows, Range{Since: idTime.Add(-radius), Until: idTime.Add(radius + time.Microsecond), ToIndex: record.Index})
@@ -62,7 +62,7 @@ func (l *linker) linkWindow(ctx context.Context, tip *certificate.Header, window
 		}
 		for _, record := range unlinked[target.Request.Key()] {
 			if target.Index < record.Index {
-				record.Subject = describe.NewSubject(target.Request, target.Changes)
+				record.setTarget(describe.NewSubject(target.Request, target.Changes))
 			}
 		}
 		return err

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -135,6 +136,46 @@ func TestExportShowsVerdictsAndChanges(t *testing.T) {
 	} {
 		if text := export(test.format, test.filter).String(); !regexp.MustCompile(test.expected).MatchString(text) {
 			t.Errorf("the %s export of %+v does not match %s", test.format, test.filter, test.expected)
+		}
+	}
+}
+
+func TestBreakGlassFilterMatchesTheUsesOfItsApprovals(t *testing.T) {
+	log := newDecidedLog(t)
+	log.applyChanges(certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: reviewPolicy + `
+@id("emergency") @break_glass("true") permit (principal, action == Action::"rtu.reset", resource);
+@id("routine") permit (principal, action == Action::"rtu.read", resource);`})
+	var expected []uint64
+	for _, action := range []string{"rtu.reset", "rtu.read"} {
+		isBreakGlass := action == "rtu.reset"
+		firstIndex, single := log.Tip.LogSize, certificate.Request{Kind: certificate.RequestAction, Action: action, BreakGlass: isBreakGlass, Justification: "fire"}
+		single.Context = require.Value(certificate.NewContext(map[string]any{"percent": int64(99)}))
+		fleet := single
+		single.Resource, fleet.Resources = "rtu/0", require.Value(certificate.NewResourceSet([]string{"rtu/1", "rtu/2"}))
+		log.requireDecision(certificate.OutcomeApproved, "ada", &single)
+		log.useApproval(certificate.RequestRedeem, log.Tip.LogSize-1)
+		log.requireDecision(certificate.OutcomeApproved, "ada", &fleet)
+		approval := log.Prove(log.Tip.LogSize - 1)
+		for _, outcome := range []certificate.Outcome{certificate.OutcomeAccepted, certificate.OutcomeDenied} {
+			log.requireDecision(outcome, "bob", require.Value(certificate.NewUseRequest(certificate.RequestRedeem, approval, "rtu/1")))
+		}
+		// The council has forgotten the approval by then, so this denial names no related entry.
+		log.commit(log.Append(48 * time.Hour))
+		log.requireDecision(certificate.OutcomeDenied, "bob", require.Value(certificate.NewUseRequest(certificate.RequestRedeem, approval, "rtu/2")))
+		for index := firstIndex; isBreakGlass && index < log.Tip.LogSize; index++ {
+			if require.Value(certificate.ParseEntry(log.Entries[index])).Kind.HasRequest() {
+				expected = append(expected, index)
+			}
+		}
+	}
+	reader := newTestReader(t, log.testLog, Config{})
+	for i, fromIndex := range expected {
+		var actual []uint64
+		for _, record := range searchRecords(t, reader, Filter{Range: Range{FromIndex: fromIndex}, BreakGlass: true}) {
+			actual = append(actual, record.Index)
+		}
+		if !slices.Equal(actual, expected[i:]) {
+			t.Errorf("the search from index %d finds %d, expected %d", fromIndex, actual, expected[i:])
 		}
 	}
 }

@@ -132,7 +132,7 @@ func (m *Mirror) runPass(ctx context.Context, onProgress ProgressFunc) (*MirrorR
 	}
 	copiedCount := tip.Header.LogSize - written.LogSize
 	rate := uint64(float64(copiedCount) / max(time.Since(startedAt), time.Microsecond).Seconds())
-	return &MirrorResult{tip.Header.LogSize, tip.Header.Root, copiedCount, rate, r.checkCoverage(&tip.Header, Range{})}, m.saveManifest()
+	return &MirrorResult{tip.Header.LogSize, tip.Header.Root, copiedCount, rate, r.checkCoverage(ctx, &tip.Header, Range{})}, m.saveManifest()
 }
 
 // getPositionAfterCopy is getPositionAfter, where a zero header precedes genesis.
@@ -183,7 +183,7 @@ func (m *Mirror) fetchEnd(ctx context.Context) (*certificate.Checkpoint, *certif
 // checkExtension checks that tip's log holds the mirror's, before any file changes.
 func (m *Mirror) checkExtension(ctx context.Context, tip *certificate.Header) error {
 	if m.manifest.tail == nil {
-		return nil
+		return m.checkOrigin()
 	}
 	last := &m.manifest.tail.Last
 	if tip.Height < last.Height {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -86,5 +88,20 @@ func TestForgeryDeletesNoVerifiedSegmentOfAMirrorWithoutManifest(t *testing.T) {
 	for _, path := range verifiedPaths {
 		_, err := os.Stat(filepath.Join(directory, path))
 		require.NoError(t, err)
+	}
+}
+
+func TestMirrorWithoutManifestIsNotRepairedFromAnotherLog(t *testing.T) {
+	for name, test := range map[string]struct{ mirrored, served *testLog }{
+		"another council's active file": {newTestLog(t, newTestEntry(1, chaintest.GenesisTime)).grow(400), newTestLog(t).grow(500)},
+		"another council's segments":    {newTestLog(t, newTestEntry(1, chaintest.GenesisTime)).grow(1200), newTestLog(t).grow(1500)},
+		"an unknown membership":         {newTestLog(t).grow(100).rotateKeys().grow(400), newTestLog(t).grow(100).grow(500)},
+	} {
+		directory := newMirror(t, test.mirrored)
+		require.NoError(t, flipFileBit(filepath.Join(directory, manifestName), 1000))
+		expected := readFiles(t, directory)
+		if _, err := updateMirror(t.Context(), newTestReader(t, test.served, Config{}), directory, nil); !errors.Is(err, errForeignMirror) || !maps.Equal(readFiles(t, directory), expected) {
+			t.Errorf("%s: error %v, expected errForeignMirror and unchanged files", name, err)
+		}
 	}
 }

@@ -4,6 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
 
@@ -107,4 +111,42 @@ func (m *Mirror) fillGap(ctx context.Context, tip, previous, last *certificate.H
 		err = writer.FinishGap()
 	}
 	return errors.Join(err, writer.Close())
+}
+
+// checkOrigin refuses the files of another council or of an unknown membership, which a repair would take
+// for damaged. It is for a mirror without a manifest, and reads the active file and the start of each segment.
+func (m *Mirror) checkOrigin() error {
+	segmentsPath := logstore.GetSegmentsPath(m.directory)
+	ranges, err := logstore.ListSegmentFiles(segmentsPath)
+	for i := 0; i < len(ranges) && err == nil; i++ {
+		err = m.checkFrameOrigins(filepath.Join(segmentsPath, ranges[i].FileName()), 1)
+	}
+	if err == nil {
+		err = m.checkFrameOrigins(logstore.GetActivePath(m.directory), math.MaxInt)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (m *Mirror) checkFrameOrigins(path string, maxFrameCount int) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }() // nothing is written
+	council := m.reader.config.Council()
+	for range maxFrameCount {
+		var frame logstore.Frame
+		if data, readErr := logstore.ReadFrame(file); readErr != nil || frame.Parse(data) != nil {
+			break // the repair replaces what follows
+		}
+		if last := &frame.Last; last.CouncilID != council.ID() {
+			return fmt.Errorf("%w in %s: it is of council %s, expected %s", errForeignMirror, m.directory, last.CouncilID, council.ID())
+		} else if _, isKnown := council.FindMembership(last.MembershipHash); !isKnown && last.Height > 0 {
+			return fmt.Errorf("%w in %s: height %d is of membership %s, which the source does not know", errForeignMirror, m.directory, last.Height, last.MembershipHash)
+		}
+	}
+	return nil
 }

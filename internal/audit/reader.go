@@ -99,7 +99,11 @@ type Reader struct {
 	staleWarning  rate.Sometimes
 	caveatWarning sync.Once
 	readClock     func() time.Time
-	receivedSizes [certificate.MaxMemberCount]atomic.Int64
+	// maxLogLead is the lead of the log's time over readClock that counts as none.
+	maxLogLead time.Duration
+	// progressTimeout bounds the wait for a new block.
+	progressTimeout time.Duration
+	receivedSizes   [certificate.MaxMemberCount]atomic.Int64
 
 	mutex            sync.Mutex
 	failureCounts    map[string]int // by the name of a source
@@ -107,6 +111,7 @@ type Reader struct {
 	turn             int
 	site             string
 	tipFetchedAt     time.Time
+	lead             logLead
 	councilUpdatedAt time.Time
 	cachedTree       tlog.Tree
 	tileCache        *lru.Cache[tlog.Tile, []byte]
@@ -125,7 +130,7 @@ func NewReader(config Config) *Reader {
 		config: config, chunkEntryCount: defaultChunkEntryCount, archiveLagLimit: 2 << logstore.DefaultLayout.SegmentBits,
 		staleWarning: rate.Sometimes{Interval: time.Minute}, readClock: time.Now, reportBacklog: defaultReportBacklog,
 		failureCounts: make(map[string]int), layout: logstore.DefaultLayout, turn: rand.IntN(certificate.MaxMemberCount), site: config.Site,
-		councilUpdatedAt: time.Now(), hedgeDelays: initialHedgeDelays,
+		councilUpdatedAt: time.Now(), hedgeDelays: initialHedgeDelays, maxLogLead: defaultMaxLogLead, progressTimeout: defaultProgressTimeout,
 	}
 }
 

@@ -25,6 +25,17 @@ type Record struct {
 	Changes certificate.ChangeSet `json:"changes,omitzero"`
 	// Diff is set by DescribeChanges.
 	*changeset.Diff
+	// isUnlinked means that the linker has not found the request that the entry cites.
+	isUnlinked bool
+}
+
+// setTarget records the cited request, or nil if it was not found. The use of one resource of a fleet keeps that as its subject.
+func (r *Record) setTarget(target *describe.Subject) {
+	if r.isUnlinked = target == nil; describe.NeedsLookup(r.Request) {
+		r.Subject = target
+	} else if target != nil {
+		r.Subject.BreakGlass = target.BreakGlass
+	}
 }
 
 // ParseRecord returns the record of the entry at index, with what the entry alone tells.
@@ -76,8 +87,8 @@ func (r *Reader) Search(ctx context.Context, filter Filter, yield func(Record) b
 	if err != nil {
 		return Coverage{}, err
 	}
-	coverage := r.checkCoverage(tip, filter.Range)
-	err = r.newLinker().scanRecords(ctx, tip, start, end, readMode{selectEntry: filter.newSelector()}, func(records []Record, _ *chunk) func() error {
+	coverage := r.checkCoverage(ctx, tip, filter.Range)
+	err = r.newLinker(&filter).scanRecords(ctx, tip, start, end, readMode{selectEntry: filter.newSelector()}, func(records []Record, _ *chunk) func() error {
 		records = filter.selectRecords(records)
 		return func() error {
 			for _, record := range records {

@@ -98,7 +98,7 @@ func (r *Reader) Replay(ctx context.Context, options ReplayOptions) (*ReplayResu
 		FirstIndex:       progress.Next.LogSize - progress.EntryCount,
 		LogSize:          progress.Next.LogSize,
 		Root:             progress.Root,
-		Coverage:         r.checkCoverage(tip, options.Range),
+		Coverage:         r.checkCoverage(ctx, tip, options.Range),
 		Full:             options.Full,
 		EntriesPerSecond: uint64(float64(progress.EntryCount-resumedCount) / max(time.Since(startedAt), time.Microsecond).Seconds()),
 	}, nil

@@ -169,7 +169,7 @@ func (r *Reader) scanReportPass(ctx context.Context, tip *certificate.Header, re
 	filter := report.filter
 	var now time.Time // the latest that is authenticated
 	mode := readMode{selectEntry: newReportSelector(filter)}
-	err := r.newLinker().scanRecords(ctx, tip, start, getPositionAfter(tip), mode, func(records []Record, next *chunk) func() error {
+	err := r.newLinker(&Filter{}).scanRecords(ctx, tip, start, getPositionAfter(tip), mode, func(records []Record, next *chunk) func() error {
 		last := &next.last
 		return func() error {
 			for i := range records {
@@ -208,7 +208,7 @@ func (r *Reader) scanReportPass(ctx context.Context, tip *certificate.Header, re
 		}
 	}
 	report.queue = nil
-	return r.checkCoverage(tip, Range{}), nil
+	return r.checkCoverage(ctx, tip, Range{}), nil
 }
 
 // newReportSelector also passes the uses of an approval that Filter.Principal has only reviewed.

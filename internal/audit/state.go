@@ -50,7 +50,7 @@ func (r *Reader) readState(ctx context.Context, selection Range) (*state.Directo
 	if err := r.buildState(ctx, tip, builder, builder.endIndex, end); err != nil {
 		return nil, Coverage{}, err
 	}
-	return builder.machine.Directory(), r.checkCoverage(tip, selection), nil
+	return builder.machine.Directory(), r.checkCoverage(ctx, tip, selection), nil
 }
 
 // stateBuilder applies certified blocks, and trusts their outcomes.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -68,7 +69,11 @@ func (f *monitorFlags) checkOnce(command *cobra.Command, reader *audit.Reader) e
 	if err != nil {
 		return err
 	}
-	if time.Since(newest.Time) > f.maxAge {
+	if age, err := reader.MeasureAge(command.Context(), newest.Time, time.Now()); command.Context().Err() != nil {
+		return context.Cause(command.Context())
+	} else if err != nil {
+		return fmt.Errorf("%w: the newest checkpoint is from %s; %w, so the council has halted", audit.ErrNoSource, formatTime(newest.Time), err)
+	} else if age > f.maxAge {
 		return fmt.Errorf("%w: the newest checkpoint is from %s, so the council has halted or was restored from a backup",
 			audit.ErrNoSource, formatTime(newest.Time))
 	}

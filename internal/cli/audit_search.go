@@ -27,7 +27,7 @@ func (f *filterFlags) addTo(command *cobra.Command) {
 	flags.StringVar(&f.filter.Action, "action", "", "only actions that match this `pattern`, such as 'floodgate.*'")
 	flags.StringVar(&f.filter.Resource, "resource", "", "only resources that match this `pattern`, and their descendants")
 	flags.StringVar(&f.outcome, "outcome", "", "only this `outcome`: approved, denied, pending or accepted")
-	flags.BoolVar(&f.filter.BreakGlass, "break-glass", false, "only break-glass requests")
+	flags.BoolVar(&f.filter.BreakGlass, "break-glass", false, "only break-glass requests, and the entries that cite one")
 }
 
 // wrapRun warns of a filter, such as one with a final slash or space, that only a name of rules version 1 can match.

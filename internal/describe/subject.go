@@ -11,11 +11,13 @@ type Subject struct {
 	Resources certificate.ResourceSet `json:"resources,omitzero"`
 	// Changes are those of a governance request, if they are known.
 	Changes certificate.ChangeSet `json:"-"`
+	// BreakGlass is unknown, and false, where ReadCitedSubject describes the use of a fleet.
+	BreakGlass bool `json:"-"`
 }
 
 // NewSubject describes request, which proposes changes.
 func NewSubject(request *certificate.Request, changes certificate.ChangeSet) *Subject {
-	return &Subject{request.Kind, request.Action, request.Resource, request.Resources, changes}
+	return &Subject{request.Kind, request.Action, request.Resource, request.Resources, changes, request.BreakGlass}
 }
 
 // DescribeResources is certificate.Request.DescribeResources.

@@ -1,0 +1,68 @@
+package audit
+
+import (
+	"net/http"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+// setClockBehind makes the tip of log an hour ahead of the reader's clock, which advances by the result.
+func setClockBehind(reader *Reader, log *testLog) (elapsed *atomic.Int64) {
+	startedAt, elapsed := log.Tip.Time.Time().Add(-time.Hour), new(atomic.Int64)
+	reader.maxLogLead, reader.readClock = defaultMaxLogLead, func() time.Time { return startedAt.Add(time.Duration(elapsed.Load())) }
+	return elapsed
+}
+
+func checkStaleness(t *testing.T, reader *Reader, expected bool) {
+	t.Helper()
+	require.Equal(t, "IsStale", require.Value(reader.Search(t.Context(), Filter{}, func(Record) bool { return true })).IsStale, expected)
+}
+
+func TestHaltedLogThatIsAheadIsStale(t *testing.T) {
+	var warnings warningRecorder
+	log := newTestLog(t).grow(100)
+	reader := newTestReader(t, log, Config{OnWarning: warnings.record})
+	reader.progressTimeout = retryDelay
+	setClockBehind(reader, log)
+	if checkStaleness(t, reader, true); !strings.Contains(warnings.takeText(), "no later block") {
+		t.Error("no warning says that the log does not grow")
+	}
+}
+
+func TestBlocksAgeByTheMeasuredLead(t *testing.T) {
+	log, laterLog := newTestLog(t).grow(100), newTestLog(t).grow(100).grow(101)
+	var tipCount atomic.Int64
+	tips := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if tipCount.Add(1) <= 2 { // for the search, and for the start of the measurement
+			log.newHandler().ServeHTTP(w, r)
+		} else {
+			laterLog.newHandler().ServeHTTP(w, r)
+		}
+	})
+	reader := newTestReader(t, laterLog, Config{Member: new(laterLog.Council.Membership().Members()[0].ID)}, routeByPath("tip", tips, laterLog.newHandler()))
+	elapsed := setClockBehind(reader, log)
+	checkStaleness(t, reader, false)
+	reader.progressTimeout = 0
+	// After an hour the clock has reached the last block, and alone would take it for a new one.
+	for _, haltDuration := range []time.Duration{2 * maxTipAge, time.Hour} {
+		elapsed.Store(int64(haltDuration))
+		checkStaleness(t, reader, true)
+	}
+}
+
+func TestMirrorThatIsAheadAgesWithItsFiles(t *testing.T) {
+	log := newTestLog(t).grow(100)
+	directory := newMirror(t, log)
+	modifiedAt := log.Tip.Time.Time().Add(-time.Hour)
+	require.NoError(t, os.Chtimes(directory, modifiedAt, modifiedAt))
+	reader := require.Value(newSourceReader(t, directory, log.Council, nil))
+	elapsed := setClockBehind(reader, log)
+	checkStaleness(t, reader, false)
+	elapsed.Store(int64(2 * maxTipAge))
+	checkStaleness(t, reader, true)
+}
