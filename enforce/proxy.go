@@ -114,6 +114,8 @@ func (p *proxy) serveCall(writer http.ResponseWriter, call *proxyCall, resource 
 	logger := p.guard.Logger.With("principal", approval.Request.Principal, "id", approval.Request.ID, "action", call.route.Action, "resource", resource)
 	logger.Info("redeemed an approval", "redemption_index", approval.RedemptionIndex)
 	exchange.checkUnexpired = func(ctx context.Context) error { return p.guard.CheckUnexpired(ctx, approval) }
+	forwarded := call.request.Clone(ctx)
+	forwarded.Header.Del("Upgrade") // it is never passed on, and ReverseProxy would refuse an invalid one after the redemption
 	(&httputil.ReverseProxy{
 		Transport:      exchange,
 		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelError),
@@ -122,7 +124,7 @@ func (p *proxy) serveCall(writer http.ResponseWriter, call *proxyCall, resource 
 		ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, err error) {
 			reportUpstreamError(writer, exchange, logger, err)
 		},
-	}).ServeHTTP(detachedWriter{writer}, call.request.WithContext(ctx))
+	}).ServeHTTP(detachedWriter{writer}, forwarded)
 }
 
 // admitCall makes every check that needs no body, and returns the verified approval. Only

@@ -127,6 +127,8 @@ func TestProxyPassesOnlyTheApprovedQuery(t *testing.T) {
 		"Bulwark-Principal: admin-0", "Connection: Upgrade, Bulwark-Principal, Authorization", "Upgrade: websocket", "Authorization: hop", "X-Trace: 7", "X-Forwarded-Proto: https")
 	checkReceived(t, received, approval, "POST /api"+path+"?note=a+b&percent=20", "Content-Length: 0\nX-Forwarded-Proto: https\nX-Trace: 7\n\n")
 	f.checkStatus(409, approval, "POST "+path+query, "")
+	approval = f.approveAction(apitest.OpenAction, `{"percent": 20, "note": "a b"}`, apitest.GateResource)
+	f.checkStatus(200, approval, "POST "+path+query, "", "Connection: Upgrade", "Upgrade: protocol-\u00e9")
 }
 
 func TestProxyPassesOnlyTheApprovedBody(t *testing.T) {

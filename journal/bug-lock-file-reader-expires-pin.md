@@ -8,6 +8,7 @@
 
 **Fix.** `disk.CreateLockFile` gives the file the owner and group of its directory, and access only for those who can replace files there.
 
-**Cost.** A user who can write the directory only through an ACL needs a default ACL there too.
+The same model then showed that this blocked a device whose directory changed its owner after root had run `council update`. A writer of the directory
+now replaces a lock file that it may not open. If root holds that lock at the same moment, the two writes are not serialized.
 
-**Test.** `TestOnlyWritersOfTheDirectoryCanOpenTheLockFile`.
+**Test.** `TestOnlyWritersOfTheDirectoryCanOpenTheLockFile`, `TestLockFileOfAnEarlierOwnerIsReplaced`.

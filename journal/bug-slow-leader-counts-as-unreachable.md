@@ -20,6 +20,8 @@ timeout that f + 1 members reached together, in the two worst runs.
 | A timed request, unchanged | 1.11, 0.87 |
 | A timed request, always with the full extension (not taken) | 1.10, 0.83 |
 
+On a separate idle machine, with the test's load in `bulwark-lab`, a leader was replaced in 2 of 32 runs before the fix and in 0 of 32 after it.
+
 **Cost.** A leader that freezes during a shortage of CPU is replaced later, at the latest at the deadline of a timed request.
 
 **What remains.** In one of those runs the leader needed over 2T for a timed request. No extension within the bound of P7 covers that.

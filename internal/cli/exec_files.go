@@ -44,7 +44,11 @@ func parseExpectedFiles(pairs []string) (files []*expectedFile, _ error) {
 
 // createCopy sets copyPath and digest. The caller must call removeCopy, also after an error.
 func (f *expectedFile) createCopy() error {
-	directory, err := os.MkdirTemp("", "bulwark-exec-")
+	temporaryDirectory, err := filepath.Abs(os.TempDir()) // the command may change its working directory
+	if err != nil {
+		return err
+	}
+	directory, err := os.MkdirTemp(temporaryDirectory, "bulwark-exec-")
 	if err != nil {
 		return err
 	}

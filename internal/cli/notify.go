@@ -43,7 +43,7 @@ file records the progress; a new one starts at the oldest review that still wait
 			}
 			if secretPath == "" {
 				secretPath = cursorPath + ".secret"
-				if err := createWebhookSecret(secretPath); err != nil {
+				if err := createWebhookSecret(secretPath, cursorPath); err != nil {
 					return err
 				}
 			}
@@ -67,15 +67,18 @@ file records the progress; a new one starts at the oldest review that still wait
 	flags.addTo(command)
 	command.Flags().StringVar(&address, "webhook", "", "the `URL` of the receiver (default $BULWARK_WEBHOOK, which other users cannot see)")
 	command.Flags().StringVar(&cursorPath, "cursor", "", "the `file` that records the progress")
-	command.Flags().StringVar(&secretPath, "secret-file", "", "the `file` with the whsec_ signing secret of 24 to 64 bytes (default: the cursor's path and .secret, created if missing)")
+	command.Flags().StringVar(&secretPath, "secret-file", "", "the `file` with the whsec_ signing secret of 24 to 64 bytes (default: the cursor's path and .secret, created with a new cursor)")
 	requireFlags(command, "cursor")
 	return command
 }
 
-// createWebhookSecret does nothing if path exists.
-func createWebhookSecret(path string) error {
+// createWebhookSecret does nothing if path exists. It fails if cursorPath exists, since the receiver then has another secret.
+func createWebhookSecret(path, cursorPath string) error {
 	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
 		return err
+	}
+	if _, err := os.Stat(cursorPath); err == nil {
+		return fmt.Errorf("%s is missing although the cursor exists; restore it, give --secret-file, or write the output of `openssl rand -base64 32` there and give that to the receiver", path)
 	}
 	secret := make([]byte, webhookSecretSize)
 	rand.Read(secret)

@@ -47,7 +47,7 @@ func Store(path string, latest *certificate.Council, confirmedAt time.Time) (_ *
 	path = resolvePath(path)
 	ctx, cancel := context.WithTimeout(context.Background(), lockTimeout)
 	defer cancel()
-	_ = disk.CreateLockFile(path + lockSuffix) // it may exist, and TryLockContext reports one that is unusable
+	prepareLockFile(path + lockSuffix)
 	lock := flock.New(path + lockSuffix)
 	if _, err := lock.TryLockContext(ctx, time.Millisecond); err != nil {
 		return nil, fmt.Errorf("lock %s: %w", lock.Path(), err)
@@ -76,6 +76,20 @@ func Store(path string, latest *certificate.Council, confirmedAt time.Time) (_ *
 		return updated, writeJSON(path+ConfirmationSuffix, Confirmation{hash, confirmedAt.UTC()})
 	}
 	return updated, nil
+}
+
+// prepareLockFile creates the file, and replaces one from before the directory became writable
+// for this user. It ignores errors, since locking reports a file that is unusable.
+func prepareLockFile(path string) {
+	file, err := os.Open(path)
+	if err == nil {
+		_ = file.Close()
+		return
+	}
+	if errors.Is(err, fs.ErrPermission) {
+		_ = os.Remove(path)
+	}
+	_ = disk.CreateLockFile(path)
 }
 
 // resolvePath follows symbolic links, so that a write replaces their target.

@@ -284,3 +284,12 @@ func TestExecCommandInheritsIgnoredInterrupt(t *testing.T) {
 	command.Path, command.Args = "/bin/sh", append([]string{"sh", "-c", `trap '' INT; exec "$0" "$@"`}, command.Args...)
 	require.Equal(t, "output", string(require.Value(command.Output())), "finished\n")
 }
+
+func TestExecCopyIsFoundFromAnyDirectory(t *testing.T) {
+	c, directory := startCouncil(t, provision.Options{}), t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "image.bin"), []byte("image"), 0o600))
+	approvalPath := c.approvePumpStart(fmt.Sprintf(`{"sum": "%x"}`, sha256.Sum256([]byte("image"))))
+	command := c.newExecCommand("--expect-file", "sum=image.bin", approvalPath, "--", "sh", "-c", `cd / && cat "$BULWARK_APPROVED_FILE_SUM"`)
+	command.Dir, command.Env = directory, append(os.Environ(), "TMPDIR=.")
+	require.Equal(t, "output", string(require.Value(command.Output())), "image")
+}
