@@ -109,6 +109,7 @@ before the work.
 - [backfill-slow-link](bug-backfill-slow-link.md): A backfill below 2 MiB/s never ended
 - [backlog-uses-client-cpu](bug-backlog-uses-client-cpu.md): After a long partition, clients spent their CPU on waiting calls, and thousands timed out
 - [blocked-stderr-freezes-member](bug-blocked-stderr-freezes-member.md): The reader of a log could freeze a member, or end a proxy that had used an approval
+- [break-glass-filter-misses-uses](bug-break-glass-filter-misses-uses.md): `--break-glass` omitted the uses of a break-glass approval
 - [break-glass-use-attribute](bug-break-glass-use-attribute.md): `break_glass` was always false in a redemption
 - [break-loses-lease-exemption](bug-break-loses-lease-exemption.md): A lease blocked the redemption of a `break`
 - [byzantine-leaders-exceed-bounds](bug-byzantine-leaders-exceed-bounds.md): Byzantine leaders can delay a request beyond the bounds
@@ -143,6 +144,7 @@ before the work.
 - [exec-erases-parameter-type](bug-exec-erases-parameter-type.md): A string evaded a rule on a boolean or an integer
 - [exec-group-signal-twice](bug-exec-group-signal-twice.md): A signal to the process group reaches the command of `exec` twice
 - [exec-interrupt-kills-cleanup](bug-exec-interrupt-kills-cleanup.md): One Ctrl-C sent the command of `exec` both SIGINT and SIGTERM
+- [exec-relative-copy-path](bug-exec-relative-copy-path.md): `exec` named the copy of a file by a relative path
 - [exec-resets-ignored-sigint](bug-exec-resets-ignored-sigint.md): `exec` let an ignored SIGINT end its command
 - [exec-signal-exit-code](bug-exec-signal-exit-code.md): `exec` reported a killed command as one that never ran
 - [exec-signal-leaves-copies](bug-exec-signal-leaves-copies.md): SIGHUP or SIGQUIT during the redemption left the file copies of `exec`
@@ -208,6 +210,7 @@ before the work.
 - [mirror-stores-frames-without-qc](bug-mirror-stores-frames-without-qc.md): A faulty member made a mirror unreadable by leaving out QCs
 - [mirror-trusts-own-digests](bug-mirror-trusts-own-digests.md): `audit mirror` passed a tampered mirror
 - [mirror-unreadable-during-update](bug-mirror-unreadable-during-update.md): After a membership change, an update made the whole mirror unreadable
+- [mirror-without-manifest-overwritten](bug-mirror-without-manifest-overwritten.md): `audit mirror` truncated another council's mirror whose manifest was damaged
 - [misspelled-annotation-installed](bug-misspelled-annotation-installed.md): A misspelled `@reviewers` was installed in silence
 - [monitor-state-unverified](bug-monitor-state-unverified.md): A flipped bit in the monitor's state accused an honest council
 - [named-read-skips-voted-blocks](bug-named-read-skips-voted-blocks.md): `principals NAME` showed the state before a certified change
@@ -216,6 +219,7 @@ before the work.
 - [notify-dead-connection](bug-notify-dead-connection.md): `notify` retried on a dead HTTP/2 connection
 - [notify-mattermost-type](bug-notify-mattermost-type.md): Mattermost refused every message of `notify`
 - [notify-never-starts](bug-notify-never-starts.md): `notify` never started beside a large backlog of reviews
+- [notify-replaces-lost-secret](bug-notify-replaces-lost-secret.md): `notify` replaced a lost secret in silence
 - [notify-retry-after-date](bug-notify-retry-after-date.md): `notify` ignored a date in `Retry-After`
 - [notify-stop-conditions](bug-notify-stop-conditions.md): `notify` stopped without need, or without posting it
 - [null-error-detail-panics-clients](bug-null-error-detail-panics-clients.md): An error of 40 bytes from one member crashed every client
@@ -244,6 +248,7 @@ before the work.
 - [proxy-rewrites-https-redirect](bug-proxy-rewrites-https-redirect.md): `proxy` turned a redirect to HTTPS into a redirect to itself
 - [proxy-stalled-upstream](bug-proxy-stalled-upstream.md): The proxy waited forever for a silent service
 - [proxy-timeout-while-reading](bug-proxy-timeout-while-reading.md): `proxy` answers 504 while a slow service still reads
+- [proxy-upgrade-header-wastes-approval](bug-proxy-upgrade-header-wastes-approval.md): An invalid `Upgrade` header used up an approval
 - [proxy-upstream-redirect](bug-proxy-upstream-redirect.md): The proxy relayed a `Location` with the service's private address
 - [proxy-upstream-status](bug-proxy-upstream-status.md): A service's 404 or 429 looked like the proxy's own, which leave the approval unused
 - [proxy-writes-to-closed-connection](bug-proxy-writes-to-closed-connection.md): The proxy wrote to a connection that the service had closed
