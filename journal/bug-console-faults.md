@@ -26,4 +26,4 @@ status. Searches miss escaped values and a fleet's use. Lists report a lost quor
 
 **Tests.** `status_browser_test.go`, `page_browser_test.go` and `TestHeaderFromBeforeQuorumLossIsNotDeciding` in `internal/console`.
 
-**Unexplained.** `TestCopiedCommandAndFrozenProcessInChromium` once did not return to "Deciding" after `SIGCONT`. Forty consoles that were frozen without a browser all recovered.
+[Random failures of the browser tests](bug-browser-tests-share-deadlines.md) have their own entry.

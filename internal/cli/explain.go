@@ -36,7 +36,7 @@ func (s *session) explainError(err error) error {
 // describeOwnerMismatch returns the remedy if the council reports that the key belongs to
 // another principal than the one in the signatures, and otherwise "".
 func (s *session) describeOwnerMismatch() string {
-	owner, err := s.fetchKeyOwner(min(s.flags.timeout, hintTimeout))
+	owner, err := s.fetchKeyOwner(s.flags.timeout)
 	if err != nil || owner == s.signer.Principal() {
 		return ""
 	}

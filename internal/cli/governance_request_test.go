@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -11,15 +12,37 @@ import (
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/changeset"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
+
+func newAdminSession(t *testing.T, council *apitest.Council) *session {
+	s := &session{
+		command: &cobra.Command{}, flags: &sessionFlags{timeout: defaultTimeout}, timedKey: &timedKey{},
+		client: council.Connect(client.Options{}), signer: apitest.NewSigner("admin-0"),
+	}
+	s.command.SetContext(t.Context())
+	return s
+}
+
+func TestCauseOfADenialIsAwaitedUntilTheTimeout(t *testing.T) {
+	for responseDelay, expected := range map[time.Duration]string{4 * time.Second: "nobody", time.Minute: "cannot read the cause"} {
+		apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+			s := newAdminSession(t, council)
+			request := require.Value(certificate.NewGovernanceRequests(certificate.ChangeSet{{Kind: certificate.ChangeResume, Name: "nobody"}}, ""))[0]
+			denial := apitest.Submit(t, s.client, "admin-0", *request, certificate.OutcomeDenied)
+			for _, member := range council.Members {
+				member.SetFault(apitest.Fault{ResponseDelay: responseDelay})
+			}
+			if notes := s.fetchDiagnostics(denial.Entry); !strings.Contains(strings.Join(notes, "\n"), expected) {
+				t.Errorf("with a response delay of %s the notes are %q, expected %q", responseDelay, notes, expected)
+			}
+		})
+	}
+}
 
 func TestUploadTimeoutNamesOnlyProposal(t *testing.T) {
 	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
-		s := &session{
-			command: &cobra.Command{}, flags: &sessionFlags{timeout: defaultTimeout}, timedKey: &timedKey{},
-			client: council.Connect(client.Options{}), signer: apitest.NewSigner("admin-0"),
-		}
-		s.command.SetContext(t.Context())
+		s := newAdminSession(t, council)
 		council.IsHalted.Store(true)
 		id := s.client.NewRequestID()
 		err := s.uploadParts(id, []*certificate.Request{{Kind: certificate.RequestUpload, Payload: []byte("part")}})

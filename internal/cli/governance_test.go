@@ -38,7 +38,7 @@ func TestImportOf4000EngineersIsAtomic(t *testing.T) {
 	usedKey, err := os.ReadFile(provision.GetKeyPath(council.Directory, "eng-0001") + ".pub")
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, "%salias;engineer;%s;1\r\n", file.String(), strings.TrimSpace(string(usedKey))), 0o600))
-	if denial := runBulwark(t, council, "admin-0", 3, "governance", "import", path); !strings.Contains(strings.Join(denial.Notes, "\n"), `put-principal "alias"`) {
+	if denial := runBulwark(t, council, "admin-0", 3, "governance", "import", path, "--timeout="+counciltest.Timeout.String()); !strings.Contains(strings.Join(denial.Notes, "\n"), `put-principal "alias"`) {
 		t.Errorf("notes of the denial are %q, expected the name of the bad row", denial.Notes)
 	}
 	councilClient, _ := council.Connect("eng-0000")

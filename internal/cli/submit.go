@@ -164,9 +164,12 @@ func (s *session) fetchDiagnostics(entry *certificate.Entry) []string {
 	default:
 		return nil
 	}
-	ctx, cancel := s.newContextWithTimeout(min(s.flags.timeout, hintTimeout))
+	ctx, cancel := s.newContext()
 	defer cancel()
-	diagnostics, _ := s.client.GetDiagnostics(ctx, s.signer, entry) // the decision stands without them
+	diagnostics, err := s.client.GetDiagnostics(ctx, s.signer, entry)
+	if errors.Is(err, client.ErrUnknownOutcome) { // the decision stands without them
+		return []string{"Note: cannot read the cause of the denial: " + err.Error()}
+	}
 	return diagnostics
 }
 

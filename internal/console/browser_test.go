@@ -24,6 +24,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
+// browserTimeout bounds one command to the browser. A limit on the whole test would include the build and the council's start.
 const browserTimeout = 3 * time.Minute
 
 type browser struct {
@@ -47,25 +48,39 @@ func startBrowser(t *testing.T) browser {
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox)
 	}
-	ctx, cancelTimeout := context.WithTimeout(context.Background(), browserTimeout)
-	t.Cleanup(cancelTimeout)
-	ctx, cancelAllocator := chromedp.NewExecAllocator(ctx, options...)
+	ctx, cancelAllocator := chromedp.NewExecAllocator(context.Background(), options...)
 	t.Cleanup(cancelAllocator)
 	ctx, cancelTab := chromedp.NewContext(ctx)
 	t.Cleanup(cancelTab)
-	return browser{t, ctx}
+	// The browser lives as long as the context of its first command.
+	defer time.AfterFunc(browserTimeout, cancelAllocator).Stop()
+	require.NoError(t, chromedp.Do(ctx))
+	b := browser{t, ctx}
+	t.Cleanup(func() {
+		if t.Failed() {
+			text, err := runAction(b, chromedp.Evaluate[string]("document.visibilityState + '\\n' + document.body.innerText"))
+			t.Logf("the page (error: %v) is %.5000s", err, text)
+		}
+	})
+	return b
+}
+
+func runAction[T any](b browser, action chromedp.Action[T]) (T, error) {
+	ctx, cancel := context.WithTimeout(b.ctx, browserTimeout)
+	defer cancel()
+	return chromedp.Run(ctx, action)
 }
 
 func (b browser) runActions(steps ...chromedp.Action[chromedp.Void]) {
 	b.t.Helper()
-	if err := chromedp.Do(b.ctx, steps...); err != nil {
+	if _, err := runAction(b, chromedp.Steps(steps...)); err != nil {
 		b.t.Fatal(err)
 	}
 }
 
 func (b browser) evaluate(expression string) string {
 	b.t.Helper()
-	text, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("Promise.resolve("+expression+").then(String)", chromedp.EvalAwaitPromise))
+	text, err := runAction(b, chromedp.Evaluate[string]("Promise.resolve("+expression+").then(String)", chromedp.EvalAwaitPromise))
 	if err != nil {
 		b.t.Fatalf("%s: %v", expression, err)
 	}
@@ -124,17 +139,17 @@ func (b browser) clickElement(selector string) {
 func (b browser) pressMouse(selector string) (release func()) {
 	b.t.Helper()
 	b.waitUntil(fmt.Sprintf("document.querySelector(%q)?.checkVisibility()", selector))
-	for {
+	for deadline := time.Now().Add(browserTimeout); ; {
 		var x, y float64
 		require.Value(fmt.Sscan(b.evaluate(fmt.Sprintf(aimScript, selector)), &x, &y))
 		b.runActions(chromedp.MouseEvent("mousePressed", x, y, chromedp.ButtonLeft, chromedp.ClickCount(1)))
 		release = func() {
 			b.runActions(chromedp.MouseEvent("mouseReleased", x, y, chromedp.ButtonLeft, chromedp.ClickCount(1)))
 		}
-		switch result := b.evaluate("window.clickResult"); result {
-		case "hit":
+		switch result := b.evaluate("window.clickResult"); {
+		case result == "hit":
 			return release
-		case "moved":
+		case result == "moved" && time.Now().Before(deadline):
 			release()
 		default:
 			b.t.Fatalf("a click on %s: %s", selector, result)
@@ -152,7 +167,9 @@ func (b browser) waitUntil(expression string) {
 func (b browser) downloadFile(selector, name string) (data []byte) {
 	b.t.Helper()
 	directory := b.t.TempDir()
-	require.Value(chromedp.CallBrowser(b.ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: directory}))
+	ctx, cancel := context.WithTimeout(b.ctx, browserTimeout)
+	defer cancel()
+	require.Value(chromedp.CallBrowser(ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: directory}))
 	b.clickElement(selector)
 	require.WaitUntil(b.t, time.Minute, "the browser has saved "+name, func() bool {
 		data, _ = os.ReadFile(filepath.Join(directory, name))
@@ -176,7 +193,7 @@ func (b browser) checkLayout(name string) {
 			capture = chromedp.CaptureScreenshot()
 		}
 		path := filepath.Join(directory, strings.ReplaceAll(b.t.Name(), "/", "-")+"-"+name+".png")
-		require.NoError(b.t, os.WriteFile(path, require.Value(chromedp.Run(b.ctx, capture)), 0o600))
+		require.NoError(b.t, os.WriteFile(path, require.Value(runAction(b, capture)), 0o600))
 	}
 }
 

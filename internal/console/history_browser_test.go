@@ -37,7 +37,7 @@ func (b browser) waitForRows(expected ...*client.Result) {
 
 func TestRequestHistoryInChromium(t *testing.T) {
 	runAtBothWidths(t, func(t *testing.T, b browser) {
-		council, ctx := apitest.Start(t, 4), apitest.NewContext(t)
+		council := apitest.Start(t, 4)
 		c, push := council.Connect(client.Options{}), apitest.NewFirmwarePush()
 		push.Justification = "fixes the watchdog"
 		pending := apitest.Submit(t, c, "eng-0000", push, certificate.OutcomePending)
@@ -55,17 +55,17 @@ func TestRequestHistoryInChromium(t *testing.T) {
 
 		// The table refreshes by itself, and keeps the focus.
 		b.runActions(chromedp.Focus(selectButton("pending", pending)))
-		require.Value(c.Review(ctx, apitest.NewSigner("eng-0002"), pending.Entry.Request, true, "read the release notes"))
+		require.Value(c.Review(apitest.NewContext(t), apitest.NewSigner("eng-0002"), pending.Entry.Request, true, "read the release notes"))
 		b.waitForText("#pending", "1 engineer")
 		b.runActions(chromedp.KeyEvent(kb.Enter))
 		b.waitForText("#details", "eng-0000 requested; needs 2 engineer", "eng-0002 reviewed: approve", "read the release notes", "still needs 1 engineer", "--deny")
 		b.checkLayout("pending")
 
 		// So does the open request, up to its use.
-		require.Value(c.Review(ctx, apitest.NewSigner("eng-0001"), pending.Entry.Request, true, ""))
+		require.Value(c.Review(apitest.NewContext(t), apitest.NewSigner("eng-0001"), pending.Entry.Request, true, ""))
 		b.waitForText("#details", "approved: the required reviewers approved", "not used yet")
-		approval := require.Value(c.Get(ctx, apitest.NewSigner("eng-0000"), "eng-0000", pending.ID))
-		require.Value(c.Redeem(ctx, apitest.NewSigner("device-0"), approval.Certificate, certificate.RequestID{}))
+		approval := require.Value(c.Get(apitest.NewContext(t), apitest.NewSigner("eng-0000"), "eng-0000", pending.ID))
+		require.Value(c.Redeem(apitest.NewContext(t), apitest.NewSigner("device-0"), approval.Certificate, certificate.RequestID{}))
 		b.waitForText("#details", "redeemed: the request was approved, and the approval has been used", "device-0 redeemed")
 		b.checkLayout("redeemed")
 
@@ -88,17 +88,17 @@ func TestRequestHistoryInChromium(t *testing.T) {
 
 func TestDeniedAttemptsAndBlockedRequestsInChromium(t *testing.T) {
 	runAtBothWidths(t, func(t *testing.T, b browser) {
-		council, ctx := apitest.Start(t, 4), apitest.NewContext(t)
+		council := apitest.Start(t, 4)
 		c := council.Connect(client.Options{})
 		propose := func(expected certificate.Outcome, change certificate.Change) *client.Result {
 			return apitest.Submit(t, c, "admin-0", *require.Value(certificate.NewGovernanceRequests(certificate.ChangeSet{change}, ""))[0], expected)
 		}
 		pending := apitest.Submit(t, c, "eng-0000", apitest.NewFirmwarePush(), certificate.OutcomePending)
-		review := require.Value(c.Review(ctx, apitest.NewSigner("eng-0000"), pending.Entry.Request, true, ""))
+		review := require.Value(c.Review(apitest.NewContext(t), apitest.NewSigner("eng-0000"), pending.Entry.Request, true, ""))
 		approval := apitest.Submit(t, c, "eng-0001", apitest.NewOpening(20), certificate.OutcomeApproved)
-		revocation := require.Value(c.Revoke(ctx, apitest.NewSigner("admin-0"), approval.Certificate, ""))
+		revocation := require.Value(c.Revoke(apitest.NewContext(t), apitest.NewSigner("admin-0"), approval.Certificate, ""))
 		propose(certificate.OutcomeAccepted, certificate.Change{Kind: certificate.ChangeSuspend, Name: "eng-0001"})
-		redemption := require.Value(c.Redeem(ctx, apitest.NewSigner("device-0"), approval.Certificate, certificate.RequestID{}))
+		redemption := require.Value(c.Redeem(apitest.NewContext(t), apitest.NewSigner("device-0"), approval.Certificate, certificate.RequestID{}))
 		proposal := propose(certificate.OutcomePending, certificate.Change{Kind: certificate.ChangePutResource, Name: "valve/1"})
 		council.Govern(certificate.Change{Kind: certificate.ChangePutResource, Name: "valve/1"})
 		pageURL, _ := startConsole(t, council, "auditor-0")
@@ -132,17 +132,17 @@ func TestDeniedAttemptsAndBlockedRequestsInChromium(t *testing.T) {
 
 func TestSearchInChromium(t *testing.T) {
 	runAtBothWidths(t, func(t *testing.T, b browser) {
-		council, ctx := apitest.Start(t, 4), apitest.NewContext(t)
+		council := apitest.Start(t, 4)
 		c := council.Connect(client.Options{})
 		submit := func(percent int64, justification string) *client.Result {
 			request := apitest.NewOpening(percent)
 			request.Justification = justification
-			return require.Value(c.Submit(ctx, apitest.NewSigner("eng-0000"), request))
+			return require.Value(c.Submit(apitest.NewContext(t), apitest.NewSigner("eng-0000"), request))
 		}
 		early := submit(37, "Hochwasser in Zürich")
 		time.Sleep(time.Until(early.Entry.Time.Time().Truncate(time.Second).Add(time.Second))) // the range has whole seconds
 		denied, revoked := submit(120, ""), submit(20, "")
-		revocation := require.Value(c.Revoke(ctx, apitest.NewSigner("eng-0000"), revoked.Certificate, ""))
+		revocation := require.Value(c.Revoke(apitest.NewContext(t), apitest.NewSigner("eng-0000"), revoked.Certificate, ""))
 		pageURL, _ := startConsole(t, council, "auditor-0")
 		b.runActions(chromedp.Navigate(pageURL))
 		b.waitForRows(revocation, revoked, denied, early)

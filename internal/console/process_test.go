@@ -42,6 +42,12 @@ func TestCopiedCommandAndFrozenProcessInChromium(t *testing.T) {
 	t.Cleanup(func() { _ = process.Wait() }) // the context has killed it
 	var printed struct{ URL string }
 	require.NoError(t, json.NewDecoder(output).Decode(&printed))
+	defer func() {
+		if t.Failed() { // the console prints its goroutines, and exits
+			_, _ = process.Process.Signal(syscall.SIGCONT), process.Process.Signal(syscall.SIGQUIT)
+			_ = process.Wait()
+		}
+	}()
 	b.runActions(chromedp.Navigate(printed.URL))
 
 	b.waitForText("#pending code", pending.ID.String())
@@ -65,7 +71,7 @@ func TestCopiedCommandAndFrozenProcessInChromium(t *testing.T) {
 }
 
 func TestSearchForAResourceMatchesAuditSearchInChromium(t *testing.T) {
-	b, council, ctx := startBrowser(t), counciltest.Start(t, provision.Options{}), counciltest.NewContext(t)
+	b, council := startBrowser(t), counciltest.Start(t, provision.Options{})
 	var c *client.Client
 	signers := map[string]client.Signer{}
 	for _, principal := range []string{"eng-0000", "eng-0001", "eng-0002", "device-0", "admin-0", "admin-1", "auditor-0"} {
@@ -73,7 +79,7 @@ func TestSearchForAResourceMatchesAuditSearchInChromium(t *testing.T) {
 	}
 	submit := func(principal string, request *certificate.Request, expected certificate.Outcome) *client.Result {
 		t.Helper()
-		result := require.Value(c.Submit(ctx, signers[principal], *request))
+		result := require.Value(c.Submit(counciltest.NewContext(t), signers[principal], *request))
 		if decision := result.Entry.Decision; decision.Outcome != expected {
 			t.Fatalf("the %s of %s is %s (%s), expected %s", request.Kind, principal, decision.Outcome, decision.Reason, expected)
 		}
