@@ -10,7 +10,6 @@ So each vote follows a durable copy of all ancestors of its block. Waiting for a
 
 **Cost.** An observer now writes blocks to its WAL, with one fsync for each MiB. A voter does no more than before.
 
-**First attempt.** It synced each block of a member that did not vote. That changed the simulator's random delays, and `TestFloodingPeerIsPassedOverAsLeader` failed for a cause of its own, which this fix leaves open:
-if the distrusted member is among the first f + 1 to complain, the others echo its target view, and it leads. `TestEchoedComplaintSkipsAFloodingLeader` is its expected failure.
+**First attempt.** It synced each block of a member that did not vote. That changed the simulator's random delays, and `TestFloodingPeerIsPassedOverAsLeader` failed for [a cause of its own](bug-echo-names-flooding-leader.md).
 
 **Tests.** `TestWALHoldsTheBlocksCommittedBeforeTheFirstVote`, `TestCatchUpEndsWithADurableLog` and `TestRejoinStoresTheBlocksThatTheLogLacks`.

@@ -41,6 +41,9 @@ func (p *Pacemaker) FollowComplaints() (hasNews bool) {
 		if p.core.CanChangeView() {
 			target = max(p.ownTarget, findHighest(append(accusing, p.ownTarget), membership.FaultLimit()+1))
 		}
+		if target > p.ownTarget {
+			target = p.skipUnusableLeaders(target)
+		}
 		hasNews, p.target = hasNews || target != p.target, target
 		if next := findHighest(append(requested, target), membership.QuorumSize()); next > view {
 			p.core.EnterView(next)
@@ -60,13 +63,18 @@ func findHighest(values []uint64, rank int) uint64 {
 }
 
 // chooseTargetView returns the next view whose leader looks usable, so that a
-// run of dead leaders costs one view change. A member that cannot reach a
-// quorum cannot determine that, and asks for the next view.
+// run of dead leaders costs one view change.
 func (p *Pacemaker) chooseTargetView() uint64 {
 	leaders, first := p.core.Leaders(), p.core.View()+1
 	if p.tenure.isReplaced {
 		first = max(first, uint64(max(slices.Index(leaders, p.tenure.successor), 0)))
 	}
+	return p.skipUnusableLeaders(first)
+}
+
+// skipUnusableLeaders returns the lowest view from first whose leader satisfies canLead.
+// A member that cannot reach a quorum cannot determine that, and gets first.
+func (p *Pacemaker) skipUnusableLeaders(first uint64) uint64 {
 	if p.peers.CountLivePeers(func(*peers.Peer) bool { return true })+1 < p.core.Membership().QuorumSize() {
 		return first
 	}

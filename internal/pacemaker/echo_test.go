@@ -1,7 +1,6 @@
 package pacemaker
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/bulwark-council/bulwark/internal/peers"
@@ -16,9 +15,5 @@ func TestEchoedComplaintSkipsAFloodingLeader(t *testing.T) {
 	h.peers.Distrust(flooder)
 	h.fakePeers[flooder].TargetView, h.fakePeers[3].TargetView, h.fakePeers[4].TargetView = 2, 3, 3
 	h.runFor(2 * peers.TickInterval)
-	var err error
-	if h.Target() != 3 {
-		err = fmt.Errorf("the target is view %d, expected 3", h.Target())
-	}
-	require.ExpectFailure(t, "the target is view 2", err)
+	require.Equal(t, "Target", h.Target(), uint64(3))
 }
