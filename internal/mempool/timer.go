@@ -67,8 +67,9 @@ func (p *Pool) delayForChangeSet(now time.Duration, tracked *item) {
 // HasTimedInputs reports whether the leader is being timed on any input.
 func (p *Pool) HasTimedInputs() bool { return p.timed.Len() > 0 }
 
-// GetCheckTime returns the longest time that a correct leader and its voters need to check the change set of a timed input.
+// GetCheckTime returns the longest time that a correct leader and its voters need to check the change set of a timed input, or of a block.
 func (p *Pool) GetCheckTime() (longest time.Duration) {
+	longest = p.checks.getLongestDuration(p.getNow())
 	for tracked := range iterateItems(&p.timed) {
 		longest = max(longest, tracked.input.GetCheckTime(tracked.cost))
 	}
@@ -112,6 +113,7 @@ func (p *Pool) startTiming(tracked *item) {
 	author := tracked.principal
 	tracked.timed, tracked.firstSentAt, tracked.sentAt = p.timed.PushBack(tracked), 0, 0
 	author.timedItems, author.timedCost = append(author.timedItems, tracked), author.timedCost+tracked.cost
+	tracked.lastCheckIndex = p.checks.nextIndex
 	p.restartTimer(tracked, p.getNow())
 	if tracked.startedAt = max(tracked.startedAt, author.debtUntil); tracked.isHeld {
 		p.enterWindow(tracked)
@@ -156,12 +158,16 @@ func (p *Pool) hasProgress(now time.Duration, tracked *item) bool {
 // and the longest of those without hasProgress. The caller runs it at each tick.
 func (p *Pool) CheckTimers() (longest, longestUnserved time.Duration) {
 	now, isDelayed := p.getNow(), p.limits.CopyDelay > 0 && p.IsBusy()
+	p.checks.dropExpired(now)
 	for tracked := range iterateItems(&p.timed) {
-		if p.isStarvedFlood(now, tracked.principal) {
-			tracked.startedAt += max(now-max(p.timersCheckedAt, tracked.startedAt), 0) * (trickleRatio - 1) / trickleRatio
+		elapsed, isPaused := max(now-max(p.timersCheckedAt, tracked.startedAt), 0), p.isTimerPaused(now, tracked)
+		if isPaused {
+			tracked.startedAt += elapsed
+		} else if p.isStarvedFlood(now, tracked.principal) {
+			tracked.startedAt += elapsed * (trickleRatio - 1) / trickleRatio
 		}
 		p.delayForChangeSet(now, tracked)
-		wait, hasProgress := now-tracked.startedAt, p.hasProgress(now, tracked)
+		wait, hasProgress := now-tracked.startedAt, isPaused || p.hasProgress(now, tracked)
 		// The leader most likely has the input from its sender. So where the deadline allows, thirty copies wait for the proposal.
 		costDelay := getCostDelay(tracked.cost)
 		if tracked.sentAt == 0 && (costDelay == 0 || now >= tracked.timedSince+costDelay) && (!isDelayed || wait+p.getOwnDelay(tracked) >= costDelay+p.limits.CopyDelay) {

@@ -53,7 +53,7 @@ func (h *coreHost) Append(blocks []*certificate.Block, qc *certificate.QC) error
 func (h *coreHost) StartPreverify(block *certificate.Block) {
 	h.preverifiedSince[block] = h.now
 	if h.machine.Directory().HoldsLargeChangeSet(block.Entries) {
-		h.largeChangeBlock = block
+		h.pool.StartBlockCheck(block)
 	}
 	h.host.StartPreverify(block)
 }

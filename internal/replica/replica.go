@@ -49,10 +49,8 @@ type Replica struct {
 	diskBacklog    diskBacklog
 	// preverifiedSince has the start of each preverification in flight.
 	preverifiedSince map[*certificate.Block]time.Duration
-	// largeChangeBlock is the latest block in preverification that holds a large change set, or nil.
-	// Such a change set makes the council busy until largeCheckUntil.
-	largeChangeBlock *certificate.Block
-	largeCheckUntil  time.Duration
+	// The check of a large change set makes the council busy until largeCheckUntil.
+	largeCheckUntil time.Duration
 	// isVoteDelayed reports that the last Advance withheld a vote that only time can allow.
 	isVoteDelayed bool
 	// announced is the position in the last round of heartbeats.
@@ -144,9 +142,7 @@ func (r *Replica) FinishPreverify(now clock.Reading, block *certificate.Block, b
 	r.setTime(now)
 	if startedAt, found := r.preverifiedSince[block]; found {
 		delete(r.preverifiedSince, block)
-		if r.largeChangeBlock == block {
-			r.largeChangeBlock = nil
-		}
+		r.pool.FinishBlockCheck(block)
 		cost := body.VerifiedCost()
 		if body.HasCheckedChangeSet() {
 			cost = 0 // it says nothing about the capacity for requests

@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+// uploadLargeChangeSet has the parts of a change set ordered, and returns its signed proposal.
+func (s scenario) uploadLargeChangeSet() *certificate.Request {
+	var changes certificate.ChangeSet
+	for i := range 4000 {
+		changes = append(changes, certificate.Change{Kind: certificate.ChangeDeleteResource, Name: fmt.Sprintf("rtu/%04d", i)})
+	}
+	requests := must(certificate.NewGovernanceRequests(changes, ""))
+	for _, upload := range requests[:len(requests)-1] {
+		signed := s.signRequest(upload, s.clients.proposer)
+		s.submit(signed, s.nodes[0])
+		s.require(s.runUntil(time.Second, func() bool { return s.isOrdered(signed) }), "a part to be ordered")
+	}
+	return s.signRequest(requests[len(requests)-1], s.clients.proposer)
+}
+
+// The voters check the block of an import at different speeds, while other requests wait behind it.
+func TestSlowChangeSetCheckReplacesNoLeader(t *testing.T) {
+	for _, checkDuration := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond, 1500 * time.Millisecond} {
+		for _, isLoaded := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s,load=%t", checkDuration, isLoaded), func(t *testing.T) {
+				s := startWithDelay(t, localDelay)
+				proposal := s.uploadLargeChangeSet()
+				s.runFor(time.Second)
+				for index, member := range s.nodes[1:] {
+					member.entryDelay = checkDuration + checkDuration*time.Duration(index)/4
+				}
+				previousCount := s.result.Coverage[CounterPreverifiedBlock]
+				s.submit(proposal, s.nodes[0])
+				s.require(s.runUntil(time.Second, func() bool { return s.result.Coverage[CounterPreverifiedBlock] == previousCount+3 }), "3 checks to start")
+				for _, member := range s.nodes {
+					member.entryDelay = 0
+				}
+				if isLoaded {
+					defer s.offerLoad(10*time.Millisecond, s.nodes)()
+				}
+				s.runFor(2*checkDuration + time.Second)
+				s.require(s.isOrdered(proposal), "the proposal to be ordered")
+				for _, member := range s.nodes {
+					s.require(getStatus(member).View == 0, "no view change")
+				}
+			})
+		}
+	}
+}
