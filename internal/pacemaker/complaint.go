@@ -65,11 +65,16 @@ func findHighest(values []uint64, rank int) uint64 {
 // chooseTargetView returns the next view whose leader looks usable, so that a
 // run of dead leaders costs one view change.
 func (p *Pacemaker) chooseTargetView() uint64 {
-	leaders, first := p.core.Leaders(), p.core.View()+1
+	first := p.core.View() + 1
 	if p.tenure.isReplaced {
-		first = max(first, uint64(max(slices.Index(leaders, p.tenure.successor), 0)))
+		first = max(first, p.findSuccessorView(&p.tenure))
 	}
 	return p.skipUnusableLeaders(first)
+}
+
+// findSuccessorView returns the first view of replaced.successor in this epoch, or 0 if it is no member.
+func (p *Pacemaker) findSuccessorView(replaced *tenure) uint64 {
+	return uint64(max(slices.Index(p.core.Leaders(), replaced.successor), 0))
 }
 
 // skipUnusableLeaders returns the lowest view from first whose leader satisfies canLead.

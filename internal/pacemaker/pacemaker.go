@@ -59,6 +59,8 @@ type Pacemaker struct {
 	tenure, previousTenure tenure
 	// failedViewCount counts the views that were left since a leader last proved itself.
 	failedViewCount int
+	// absences has the peers that were absent when one of those views failed.
+	absences map[certificate.MemberID]*absence
 	// usedExtension is for how long consecutive leaders kept a timed input beyond Timeouts.Late.
 	usedExtension time.Duration
 
@@ -90,9 +92,10 @@ type tenure struct {
 	claimedTotal time.Duration
 	// lateness is by how much the oldest timer has now passed Timeouts.Late.
 	lateness time.Duration
-	// If isReplaced, this member had gone on to successor before the leader's seal was committed.
+	// If isReplaced, this member had gone on to successor before the leader's seal was committed, at sealedAt.
 	isReplaced bool
 	successor  certificate.MemberID
+	sealedAt   time.Duration
 }
 
 // New returns a pacemaker whose timers start at now.
@@ -100,6 +103,7 @@ func New(self certificate.MemberID, core Core, tracker *peers.Tracker, getLeader
 	return &Pacemaker{
 		self: self, core: core, peers: tracker, getLeaderOrder: getLeaderOrder, logger: logger,
 		now: now, tickedAt: now, watchingSince: now, sites: make(map[string]siteRecord),
+		absences: make(map[certificate.MemberID]*absence),
 	}
 }
 
@@ -142,6 +146,7 @@ func (p *Pacemaker) ObserveView(cause ViewCause) (isNewTenure bool) {
 	previous, leader := p.tenure, p.core.Leader()
 	p.ownTarget, p.target, p.hasNewComplaints = 0, 0, true
 	if cause == ViewChanged && !previous.isHandingOver {
+		p.recordAbsences()
 		p.failedViewCount++
 		p.usedExtension += previous.lateness
 		p.recordFailure(previous.leader)
@@ -156,7 +161,11 @@ func (p *Pacemaker) ObserveView(cause ViewCause) (isNewTenure bool) {
 			if leader == p.previousTenure.leader {
 				p.tenure = p.previousTenure
 			}
-			p.tenure.isReplaced, p.tenure.successor = true, previous.leader
+			p.tenure.isReplaced, p.tenure.successor, p.tenure.sealedAt = true, previous.leader, p.now
+		}
+		// A quorum with Byzantine members can enter a view below the one that the honest members ask for.
+		if cause == ViewChanged && previous.isReplaced && p.now < previous.sealedAt+peers.ProvenPeriod && p.core.View() < p.findSuccessorView(&previous) {
+			p.tenure.isReplaced, p.tenure.successor, p.tenure.sealedAt = true, previous.successor, previous.sealedAt
 		}
 		p.previousTenure = previous
 	}
@@ -208,6 +217,7 @@ func (p *Pacemaker) Tick() Watch {
 	}
 	p.updateCatchUp()
 	p.lowerBackoff()
+	p.discountAbsences()
 	p.updateSites()
 	watch.HasLaggingVoter = p.hasLaggingVoter()
 	watch.Since, watch.Until = p.watchingSince, p.caughtUpAt
@@ -256,6 +266,7 @@ func (p *Pacemaker) getBackoffShift() int {
 func (p *Pacemaker) lowerBackoff() {
 	if p.tenure.hasCommitted && p.now-max(p.tenure.provenAt, p.watchingSince) >= max(peers.ProvenPeriod, p.timeouts.Late+2*p.timeouts.MaxDeadlineExtension) {
 		p.tenure.provenAt, p.tenure.isProven = p.now, true
+		clear(p.absences)
 		p.failedViewCount = max(p.getBackoffShift()*(p.core.Membership().FaultLimit()+1)-1, 0)
 	}
 }

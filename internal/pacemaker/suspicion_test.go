@@ -284,6 +284,26 @@ func TestReplacedLeaderDoesNotReturnThroughItsSeal(t *testing.T) {
 	h.requireComplaint(0, 2)
 }
 
+// A quorum with Byzantine members enters view 1, although the honest ones ask for view 3.
+func TestReplacedLeadersDoNotReturnThroughALowerView(t *testing.T) {
+	h := startSettled(t)
+	h.EnterView(3)
+	h.commitSeal()
+	h.EnterView(1)
+	h.requireComplaint(0, 3)
+	h.EnterView(3)
+	h.requireNoComplaint(time.Second)
+}
+
+func TestReplacementBeforeAnOldSealDoesNotAffectTheNextLeader(t *testing.T) {
+	h := startSettled(t)
+	h.EnterView(3)
+	h.commitSeal()
+	h.runFor(peers.ProvenPeriod)
+	h.EnterView(1)
+	h.requireNoComplaint(time.Second)
+}
+
 // The member alone left the view. It must agree with the others on the tenure, which decides when it votes for a rejoin.
 func TestLeaderKeepsItsTenureAtAMemberThatLeftAlone(t *testing.T) {
 	h := startSettled(t)

@@ -104,6 +104,19 @@ func TestTimeoutsDoubleAfterMoreThanFaultLimitFailedViews(t *testing.T) {
 	require.Equal(t, "Late under a lasting leader", h.Timeouts().Late, minLateTimeout)
 }
 
+func TestViewsThatFailedWithoutAPeerAreDiscountedOnce(t *testing.T) {
+	h := startSettled(t)
+	absent := h.peers.GetPeer(5)
+	for _, expected := range []time.Duration{minLateTimeout, 2 * minLateTimeout} {
+		absent.IsConnected = false
+		h.failViews(3)
+		require.Equal(t, "Late while the peer is absent", h.Timeouts().Late, 2*minLateTimeout)
+		absent.IsConnected = true
+		h.runFor(2 * peers.TickInterval)
+		require.Equal(t, "Late after its return", h.Timeouts().Late, expected)
+	}
+}
+
 func TestBlockedViewHasNoBackoff(t *testing.T) {
 	for name, test := range map[string]struct {
 		change   func(*harness)

@@ -81,7 +81,8 @@ func (r *Replica) fetchMissingBlocks() {
 		}
 	}
 	if r.now >= fetcher.nextRequestAt {
-		fetcher.nextRequestAt = r.now + min(r.peers.Measurements().Reply, r.pacemaker.Timeouts().Late/2) // a leader can raise the first
+		// A leader's costly blocks raise Reply and Late at this member, but not the deadlines of the peers that wait for it.
+		fetcher.nextRequestAt = r.now + min(r.peers.Measurements().Reply, r.pacemaker.Timeouts().UsualLate/2)
 		r.requestBlock(missing, qc)
 		fetcher.fanOut = min(2*fetcher.fanOut, r.core.Membership().FaultLimit()+1)
 	}

@@ -22,7 +22,6 @@ var (
 	replacementByAttackers = openViolation{ClassCorrectLeader, "was replaced"}
 	slowRecovery           = openViolation{ClassStability, "3s later the bound is 250ms"}
 	waitUnderOneLeader     = openViolation{ClassOneLeader, "the bound for 1 Byzantine leaders"}
-	waitUnderTwoLeaders    = openViolation{ClassConsecutiveLeaders, "the bound for 2 Byzantine leaders"}
 )
 
 // expectViolation is an expected failure of strategy, with the extra load of addLoad unless that is nil. Any change
@@ -57,12 +56,9 @@ func TestOpenViolations(t *testing.T) {
 		"overload-of-slow-hosts":                   replacementByLoad,
 		"overload-beside-an-urgent-flood":          replacementByLoad,
 		"slow-relays-beside-a-costly-flood":        replacementByAttackers,
-		"costly-blocks-for-some-members":           replacementByAttackers,
 		"costly-flood-under-two-byzantine-leaders": replacementByAttackers,
 		"rejoins-during-a-restart":                 replacementByAttackers,
 		"principal-above-its-share":                waitUnderOneLeader,
-		"mute-leader-after-an-outage":              waitUnderOneLeader,
-		"seals-of-replaced-leaders":                waitUnderTwoLeaders,
 		"slow-recovery-from-padding":               slowRecovery,
 	} {
 		t.Run(name, func(t *testing.T) {
