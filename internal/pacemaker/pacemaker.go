@@ -238,19 +238,21 @@ func (p *Pacemaker) hasLaggingVoter() bool {
 }
 
 // updateCatchUp samples the peers' height again only once the member has reached the last
-// sample. So a leader that keeps it just behind delays its judgment by one catch-up, not for ever.
+// sample. So a leader that keeps it just behind delays its judgment by one catch-up, not for ever. A sample holds only
+// while f + 1 peers still report its height: they may have lost it, or the reports may have come under retired keys.
 func (p *Pacemaker) updateCatchUp() {
-	height := p.core.Tip().Height
-	if height < p.sampledHeight {
-		return
-	}
 	var buffer [64]uint64
 	heights := buffer[:0]
 	for peer := range p.peers.LivePeers {
 		heights = append(heights, peer.Heartbeat.CommittedHeight)
 	}
+	height, reportedHeight := p.core.Tip().Height, findHighest(heights, p.core.Membership().FaultLimit()+1)
+	if height < min(p.sampledHeight, reportedHeight) {
+		p.sampledHeight = min(p.sampledHeight, reportedHeight)
+		return
+	}
 	p.caughtUpAt = p.sampledAt
-	p.sampledAt, p.sampledHeight = p.now, findHighest(heights, p.core.Membership().FaultLimit()+1)
+	p.sampledAt, p.sampledHeight = p.now, reportedHeight
 	if height >= p.sampledHeight {
 		p.caughtUpAt = p.now
 	}

@@ -256,6 +256,20 @@ func TestLaggingMemberDoesNotBlameTheLeader(t *testing.T) {
 	h.requireComplaint(idleCommitTimeout, 1)
 }
 
+// The first reports came under retired keys, or their senders have lost their disks.
+func TestHeightThatPeersNoLongerReportStopsNoTimer(t *testing.T) {
+	for _, laterHeight := range []uint64{0, 10} {
+		h := startSettled(t)
+		h.fakePeers.Edit(3, func(peer *fakepeers.Peer) { peer.CommittedHeight = 1 << 40 })
+		h.runTick()
+		h.fakePeers.Edit(3, func(peer *fakepeers.Peer) { peer.CommittedHeight = laterHeight })
+		h.runTick()
+		h.tip.Height = laterHeight
+		startTimer(h)
+		h.requireComplaint(minLateTimeout, 1)
+	}
+}
+
 func TestMemberThatStaysJustBehindStillJudges(t *testing.T) {
 	h := startSettled(t)
 	for range 100 {

@@ -1,9 +1,13 @@
 package peers
 
 import (
+	"bytes"
+	"crypto/ed25519"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/testutil/fakepeers"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	"github.com/bulwark-council/bulwark/internal/wire"
@@ -66,4 +70,17 @@ func TestSlowDiskMustRecoverClearly(t *testing.T) {
 		}
 		require.Equal(t, "Availability after writes of "+test.duration.String(), h.Availability(), test.expected)
 	}
+}
+
+// The shorter round trips were forged under the retired keys, or the peers have moved.
+func TestRoundTripsUnderRetiredKeysMakeNoMemberSlow(t *testing.T) {
+	h := startHarness(t)
+	members := slices.Clone(h.membership.Members())
+	for index := range self {
+		members[index].TransportKey = certificate.PublicKeyOf(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(index)}, ed25519.SeedSize)))
+		h.fakePeers[index].RoundTrip += 2 * slowMargin
+	}
+	h.membership = require.Value(certificate.NewMembership(h.membership.Sequence()+1, members))
+	h.runFor(2 * ProvenPeriod)
+	require.Equal(t, "Availability", h.Availability(), wire.AvailabilityAvailable)
 }

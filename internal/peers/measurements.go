@@ -102,6 +102,9 @@ func (t *Tracker) UpdateMeasurements() {
 	localCount, blockCost, hasVotingQuorum := 1, t.processing.getBlockCost(), t.hasVotingQuorum()
 	for _, member := range membership.Members() {
 		peer := t.GetPeer(member.ID)
+		if peer.transportKey != member.TransportKey {
+			peer.transportKey, peer.hasBaseline = member.TransportKey, false
+		}
 		if member.ID == t.self || peer.roundTripCount == 0 || t.now-peer.HeardAt >= 2*MaxDelay || hasVotingQuorum && !t.hasVotedRecently(peer) {
 			continue
 		}

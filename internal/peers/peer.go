@@ -33,6 +33,10 @@ type Peer struct {
 	minRoundTrip time.Duration
 	// usualRoundTrip drifts up by only 4 ms an hour. usualRoundTripAt is the last sample within slowMargin of it.
 	usualRoundTrip, usualRoundTripAt time.Duration
+	// transportKey is the peer's in the membership. hasBaseline reports that minRoundTrip and usualRoundTrip
+	// began under it: a retired key may have leaked, and the holder of a new one may be at another distance.
+	transportKey certificate.PublicKey
+	hasBaseline  bool
 }
 
 // GetPeer returns the record of a member, which it creates if needed.
@@ -74,8 +78,8 @@ func (t *Tracker) FillHeartbeat(recipient *Peer, heartbeat *wire.Heartbeat) {
 func (p *Peer) MinRoundTrip() time.Duration { return p.minRoundTrip }
 
 func (p *Peer) observeRoundTrip(now, sample time.Duration) {
-	if p.roundTripCount == 0 {
-		p.minRoundTrip, p.usualRoundTrip = sample, sample
+	if !p.hasBaseline {
+		p.minRoundTrip, p.usualRoundTrip, p.hasBaseline = sample, sample, true
 	}
 	if p.usualRoundTrip = min(sample, p.usualRoundTrip+100*time.Nanosecond); sample < p.usualRoundTrip+slowMargin {
 		p.usualRoundTripAt = now
