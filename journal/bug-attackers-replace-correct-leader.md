@@ -5,7 +5,6 @@
 | Expected failure in `TestOpenViolations` | Cause |
 |---|---|
 | `slow-relays-beside-a-costly-flood` | The delays of Byzantine relays add up, although each is within its timeout. |
-| `costly-blocks-for-some-members` | A Byzantine leader keeps its costly blocks from its successor. That member commits the last of them 300 ms after the others, when its deadline has passed. |
 | `costly-flood-under-two-byzantine-leaders` | The two use up the deadline extension that consecutive leaders share. Their successor inherits the backlog, and gets complaints after 300 ms. |
 | `rejoins-during-a-restart` | Rejoins seal one epoch after another while a member of a bare quorum restarts beside a costly flood. The timers keep running. |
 

@@ -23,8 +23,13 @@ One more run beside three requesters had no view change, but neither had the thi
 **Cost.** A follower that times a large proposal checks it twice. On slow machines a faulty leader can delay that one proposal for longer. The names of
 each large change set stay in the state for 7 days, even if a later one repeats them.
 
-**What remains.** Other requests wait behind the voters' check, and their deadline grows by at most T, because a faulty leader could otherwise censor them behind
-repeated checks. A check that takes longer than about 2T can still replace the leader. Only applying a change set over several blocks would end that.
+**Requests behind the check.** Their deadline grew by at most T, so a check that took longer than about 2T still replaced the leader. Timers now pause once the member's own check of
+a block has taken T, until it has ended and for as long again, up to 3 s in all. A timer pauses only for the checks that had begun when it started and for one more, under all leaders together.
+So a faulty leader cannot censor behind repeated checks. With a colluding administrator it gains about twice each of those checks, less T, which is nothing if a check takes under 125 ms.
+
+**What remains.** A block whose check takes over 3 s is too old for votes. Requests wait for the check under any leader. Only applying a change set over several blocks would end both.
 
 **Tests.** `TestLargeChangeSetIsRecordedOutsideTheConsensusGoroutine`, `TestLargeChangeSetIsNotTimedBeforeThisMemberHasCheckedIt`, `TestEachCauseOfComplaintHasItsTimeout`.
 `TestLargeChangeSetWaitsForItsCheck` expects the same deadline as before, but now lets the check end before its simulated clock runs.
+`TestSlowChangeSetCheckReplacesNoLeader` runs whole members, and failed with checks of 0.6 and 1.5 s. `TestRequestBehindASlowChangeSetCheckIsNotLate` now starts the check of a block, as a member does,
+and allows a wait of T. As an expected failure it marked the block as executed before its check, which cannot happen, and allowed 2T. `TestRepeatedChangeSetChecksCannotPauseATimer` covers the limit.
