@@ -1,6 +1,6 @@
 # Byzantine members and colluding principals can replace a correct leader
 
-**Open.** The simulator's [search](stability.md#the-search-of-the-final-code) found it 46 times. It breaks P8. No fix has been tried.
+**Open.** The simulator's [search](stability.md#the-search-of-the-final-code) found it 46 times. It breaks P8. [One cause](bug-fetch-waits-for-inflated-timeout.md) is fixed.
 
 | Expected failure in `TestOpenViolations` | Cause |
 |---|---|
