@@ -39,6 +39,8 @@ type MemberStatus struct {
 	Leader                       certificate.MemberID
 	Epoch, View, Height, LogSize uint64
 	BlockTime                    certificate.Timestamp
+	// BlockAge is the age of the last block in the council's time. It is 0 from earlier releases.
+	BlockAge time.Duration
 	// ClockOffset is the member's clock minus the local clock.
 	ClockOffset time.Duration
 	// RoundTrip is the duration of the call, without connection set-up.
@@ -53,6 +55,9 @@ type MemberStatus struct {
 	LeaderOrder []string
 	// PeerRoundTrips holds the member's measured round trip to each connected peer.
 	PeerRoundTrips map[certificate.MemberID]time.Duration
+
+	// AbsentPeerEpochs holds the last epoch that the member heard from each peer that has gone silent.
+	AbsentPeerEpochs map[certificate.MemberID]uint64
 
 	ViewChangeCount, EvidenceCount uint64
 	Convicted                      []certificate.MemberID
@@ -203,6 +208,10 @@ func (c *Client) fetchStatus(ctx context.Context, signer Signer, e *endpoint) (M
 	status.PeerRoundTrips = map[certificate.MemberID]time.Duration{}
 	for id, microseconds := range response.GetRoundTripsUs() {
 		status.PeerRoundTrips[certificate.MemberID(id)] = time.Duration(microseconds) * time.Microsecond
+	}
+	status.BlockAge, status.AbsentPeerEpochs = time.Duration(response.GetBlockAgeUs())*time.Microsecond, map[certificate.MemberID]uint64{}
+	for id, epoch := range response.GetAbsentPeerEpochs() {
+		status.AbsentPeerEpochs[certificate.MemberID(id)] = epoch
 	}
 	for _, id := range response.GetReadyIds() {
 		status.Ready = append(status.Ready, certificate.MemberID(id))

@@ -15,7 +15,8 @@ A stopped member cannot tell elapsed time from a correction of its clock. So two
 - The outage ends with the log under a minute ahead, or under 6 s for members that kept running. That reads like a restart after slow clocks were corrected.
   Keeping the lead there would move the log decades ahead, irreversibly, after one start with clocks at 1970. Running members must drop it too, to agree with those that restarted.
 
-Telling these apart needs a time source that outlives the process and is independent of the wall clock.
+Telling these apart needs a time source that outlives the process and is independent of the wall clock. `CLOCK_BOOTTIME` is none, since the outage of a whole council is usually a power cut.
+No cautious estimate exists either: the readings fit an outage of any length with a correction that is as much larger.
 
 Tests: `TestLogThatIsAheadAgesWhileAllMembersAreStopped`, `TestLogThatIsAheadAgesWithoutAQuorum`, `TestCorrectionOfASlowClockIsNotAddedToCouncilTime`.
 Expected failure: `TestOutageThatHidesAClockCorrectionIsCounted`.

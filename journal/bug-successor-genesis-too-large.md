@@ -9,6 +9,8 @@ A model that tested the operator's tools grew a registry to 310,000 resources an
 **Costs.** A frame that claims to be the genesis can make its reader allocate 80 MiB instead of 32. Auditors of earlier releases cannot read a genesis above 32 MiB.
 
 **Still open.** A larger registry has no successor: `TestGenesisHoldsARegistryOfAnySize` is an expected failure. A higher limit would exceed an auditor's buffer, which bounds what a faulty member can send.
+A build with a limit of 1 GiB gained little: at 76 MiB for a million resources with a random serial number, two million compressed to 48 MiB, and exceeded the 32 MiB of an encoded frame.
+And 329 compressed bytes that claim to be the genesis would make any reader allocate 1 GiB.
 Splitting the genesis needs a new format, since frames hold whole blocks and are addressed by height, and the council ID fixes the genesis at height 0.
 Importing the excess resources after the start was rejected: until then each would have its ancestor's attributes, so the successor could approve what its predecessor denied.
 

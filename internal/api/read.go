@@ -121,6 +121,7 @@ func (s service) GetStatus(ctx context.Context, _ *bulwarkv1.GetStatusRequest) (
 		return nil, err
 	}
 	status, health, latency := s.config.Backend.Status(), s.config.Backend.GetHealth(), s.waiters.getLatency()
+	times := s.config.Backend.GetTimes()
 	response := &bulwarkv1.GetStatusResponse{
 		MemberId:           uint32(s.config.Self),
 		State:              health.State.String(),
@@ -131,7 +132,9 @@ func (s service) GetStatus(ctx context.Context, _ *bulwarkv1.GetStatusRequest) (
 		Height:             status.Height,
 		LogSize:            status.LogSize,
 		BlockTimeUs:        int64(status.BlockTime),
-		ClockTimeUs:        int64(s.config.Backend.GetTimes().Steady),
+		ClockTimeUs:        int64(times.Steady),
+		BlockAgeUs:         times.Council.Sub(status.BlockTime).Microseconds(),
+		AbsentPeerEpochs:   map[uint32]uint64{},
 		ViewChangeCount:    status.ViewChangeCount,
 		EvidenceCount:      status.EvidenceCount,
 		LivePeerCount:      uint32(status.LivePeerCount),
@@ -149,6 +152,9 @@ func (s service) GetStatus(ctx context.Context, _ *bulwarkv1.GetStatusRequest) (
 	}
 	for id, roundTrip := range status.RoundTrips {
 		response.RoundTripsUs[uint32(id)] = uint32(roundTrip.Microseconds())
+	}
+	for id, epoch := range status.AbsentPeerEpochs {
+		response.AbsentPeerEpochs[uint32(id)] = epoch
 	}
 	for _, id := range directory.ListReadyMembers() {
 		response.ReadyIds = append(response.ReadyIds, uint32(id))

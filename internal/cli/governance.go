@@ -9,8 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/cli/doctor"
 	"github.com/bulwark-council/bulwark/internal/policy"
 	"github.com/bulwark-council/bulwark/internal/provision/roster"
+	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
 func newGovernanceCommand() *cobra.Command {
@@ -222,14 +224,27 @@ func newSetRulesCommand() *cobra.Command {
 		Use:   "set-rules VERSION",
 		Short: "Switch to the next rules version before every member is ready",
 		Long: `The council switches by itself once every member is ready. This switches once a
-quorum is. A member whose program lacks the version stops until it is upgraded.`,
+quorum is, and waits up to --timeout for that. A member whose program lacks the
+version stops until it is upgraded.`,
 		Args: cobra.ExactArgs(1),
 	}
-	return newChangeCommand(command, func(_ *session, arguments []string) (certificate.ChangeSet, error) {
+	return newChangeCommand(command, func(s *session, arguments []string) (certificate.ChangeSet, error) {
 		version, err := strconv.ParseUint(arguments[0], 10, 32)
 		if err != nil {
 			return nil, newUsageError("rules version %q is not a positive integer", arguments[0])
 		}
+		s.waitForReadiness(certificate.RulesVersion(version))
 		return certificate.ChangeSet{{Kind: certificate.ChangeSetRules, Value: uint32(version)}}, nil
 	})
+}
+
+// waitForReadiness waits up to --timeout until a quorum is ready for version. A member
+// logs its readiness only about a second after its start, or after the last switch.
+func (s *session) waitForReadiness(version certificate.RulesVersion) {
+	for deadline := time.Now().Add(s.flags.timeout); time.Now().Before(deadline); {
+		statuses, err := s.fetchStatuses()
+		if err != nil || !doctor.IsReadinessMissing(s.client.Council().Membership(), statuses, version) || wait.Sleep(s.command.Context(), membershipCheckInterval) != nil {
+			return
+		}
+	}
 }

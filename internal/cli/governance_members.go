@@ -1,16 +1,23 @@
 package cli
 
 import (
+	"cmp"
+	"context"
+	"crypto/tls"
 	"fmt"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/auth"
 	"github.com/bulwark-council/bulwark/internal/cli/doctor"
 	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/resolver"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -105,18 +112,45 @@ func (s *session) checkMembershipChange(next *certificate.Membership) error {
 		if err != nil {
 			return err
 		}
-		current := s.client.Council().Membership()
+		council := s.client.Council()
+		current := council.Membership()
 		if current.Hash() == next.Hash() {
 			return nil
 		} else if current.Sequence() >= next.Sequence() {
 			return fmt.Errorf("membership %d cannot take effect, because another membership change was decided first; propose it again", next.Sequence())
 		}
-		if err = doctor.CheckMembershipChange(current, next, statuses); err == nil {
+		s.probeUnlistedKeys(next, statuses)
+		if err = cmp.Or(doctor.CheckMembershipChange(current, next, statuses), doctor.CheckAbsentMembers(council, next, statuses)); err == nil {
 			return nil
 		}
 		if time.Now().After(deadline) || wait.Sleep(s.command.Context(), membershipCheckInterval) != nil {
 			return fmt.Errorf("%w (--force overrides this check)", err)
 		}
+	}
+}
+
+// probeUnlistedKeys completes the statuses of members of earlier releases, which list no keys. A member loads
+// its two keys together, so a handshake under the transport key that next proposes shows that it has both.
+func (s *session) probeUnlistedKeys(next *certificate.Membership, statuses []client.MemberStatus) {
+	ctx, cancel := context.WithTimeout(s.command.Context(), statusTimeout)
+	defer cancel()
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	for i, status := range statuses {
+		proposed, found := next.Find(status.Member.ID)
+		if !found || status.Err != nil || len(status.PublicKeys) > 0 || proposed.TransportKey == status.Member.TransportKey {
+			continue
+		}
+		probes.Go(func() {
+			conn, err := resolver.DialTCP(ctx, status.Member.APIAddress)
+			if err != nil {
+				return
+			}
+			defer conn.Close()
+			if tls.Client(conn, auth.NewClientConfig(proposed.TransportKey)).HandshakeContext(ctx) == nil {
+				statuses[i].PublicKeys = []certificate.PublicKey{proposed.SigningKey, proposed.TransportKey}
+			}
+		})
 	}
 }
 

@@ -30,6 +30,8 @@ const (
 type confirmation struct {
 	// confirmedAt is nil until the first confirmation.
 	confirmedAt atomic.Pointer[time.Time]
+	// unsupported is the membership of the last poll, if that ended with too few reports of a valid successor.
+	unsupported atomic.Pointer[certificate.Membership]
 	// pollCount counts the polls that have confirmed the membership.
 	pollCount atomic.Uint64
 	// requested starts a poll before it is due, and polled signals the end of one.

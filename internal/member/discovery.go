@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -33,16 +34,24 @@ func (m *member) pollMembers(council *certificate.Council) (*certificate.Council
 	membership := council.Membership()
 	m.transport.SetMembership(membership) // watchCouncil may not have done so yet
 	readCommitVote := sync.OnceValue(m.readCommitVote)
+	var hasSuccessor atomic.Bool
 	poll := trustroot.Poll{
 		Council: council, Logger: m.logger, IsMember: m.isMemberOf(membership),
 		// After a crash of all members, one alone may have the QC of the seal for which the others voted.
 		IsTrusted: func(transition *certificate.Transition) bool { return transition.Header.Hash() == readCommitVote() },
 		Query: func(ctx context.Context, peer certificate.Member) (trustroot.Answer, error) {
-			return m.queryMember(ctx, council, peer)
+			answer, err := m.queryMember(ctx, council, peer)
+			hasSuccessor.CompareAndSwap(false, answer.Next != nil)
+			return answer, err
 		},
 	}
 	poll.Members = slices.DeleteFunc(slices.Clone(membership.Members()), func(peer certificate.Member) bool { return poll.IsMember && peer.ID == m.self })
 	next, err := poll.Run(ctx)
+	if err != nil && hasSuccessor.Load() {
+		m.confirmation.unsupported.Store(membership)
+	} else {
+		m.confirmation.unsupported.Store(nil)
+	}
 	if err == nil {
 		err = ctx.Err() // the process was paused after the answers came
 	}

@@ -4,13 +4,18 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/replica"
+	"github.com/bulwark-council/bulwark/internal/trustroot"
 )
 
 const healthLogInterval = 250 * time.Millisecond
 
 // GetHealth implements api.Backend.
 func (m *member) GetHealth() replica.Health {
-	return m.status.Load().AssessHealth(time.Since(m.startedAt))
+	health := m.status.Load().AssessHealth(time.Since(m.startedAt))
+	if retired := m.confirmation.unsupported.Load(); retired != nil && !health.IsReady() && retired.Hash() == m.ledger.Council().Membership().Hash() {
+		health.Reason = trustroot.NewUnconfirmedError(retired, true).Error()
+	}
+	return health
 }
 
 // GetTimes implements api.Backend.

@@ -44,6 +44,8 @@ type Status struct {
 	QuorumDelay time.Duration
 	// RoundTrips has the propagation delay to each live peer and back.
 	RoundTrips map[certificate.MemberID]time.Duration
+	// AbsentPeerEpochs has the epoch of the last heartbeat of each peer that is no longer live.
+	AbsentPeerEpochs map[certificate.MemberID]uint64
 	// IsBusy reports a recent demand on the council above that of an incident.
 	IsBusy bool
 	// CanStop reports that the member has resigned, and that stopping it now delays no request.
@@ -75,7 +77,7 @@ func (r *Replica) Status() Status {
 		ViewChangeCount: r.installedViewCount, CanStop: r.canStop(),
 		LivePeerCount: r.countLivePeers(), UnorderedCount: r.pool.Len(), IsBusy: r.pool.IsBusy(),
 		QuorumDelay: r.peers.Measurements().PeakDelay, ClockStep: r.clock.UnconfirmedStep(r.reading), clock: r.clock,
-		LeadEnd: r.clock.GetLeadEnd(r.reading, tip.Time),
+		LeadEnd: r.clock.GetLeadEnd(r.reading, tip.Time), AbsentPeerEpochs: map[certificate.MemberID]uint64{},
 		signals: healthSignals{
 			reportedAt: r.now, writingSince: r.peers.GetWriteStart(), blockAge: r.getCouncilTime().Sub(tip.Time),
 			isIsolated: len(membership.Members())-1-len(reachable) >= membership.QuorumSize(), hasViewCommitted: r.core.HasViewCommitted(),
@@ -85,6 +87,9 @@ func (r *Replica) Status() Status {
 	for _, member := range membership.Members() {
 		if r.core.IsConvicted(member.ID) {
 			status.Convicted = append(status.Convicted, member.ID)
+		}
+		if peer := r.peers.GetPeer(member.ID); peer.HeardAt != 0 && !r.peers.IsLive(peer) {
+			status.AbsentPeerEpochs[member.ID] = peer.Heartbeat.Epoch
 		}
 	}
 	status.RoundTrips = make(map[certificate.MemberID]time.Duration, status.LivePeerCount)

@@ -62,11 +62,22 @@ func (c *council) runAs(principal string, expectedExitCode int, arguments ...str
 // changeMembership proposes a governance command and approves it as a second administrator.
 func (c *council) changeMembership(arguments ...string) {
 	c.t.Helper()
+	c.approveProposal(c.proposeChange(arguments...))
+}
+
+// proposeChange returns the ID of a pending governance request of admin-0.
+func (c *council) proposeChange(arguments ...string) string {
+	c.t.Helper()
 	var proposal struct{ ID string }
 	output := c.runAs("admin-0", exitPending, append([]string{"governance", "--timeout", "1m"}, arguments...)...)
 	require.NoError(c.t, json.NewDecoder(bytes.NewReader(output)).Decode(&proposal))
-	c.runAs("admin-1", exitSuccess, "review", "--principal", "admin-0", "--id", proposal.ID, "--approve", "--yes", "--timeout", "1m")
-	c.runAs("admin-0", exitSuccess, "get", "--principal", "admin-0", "--id", proposal.ID, "--timeout", "1m")
+	return proposal.ID
+}
+
+func (c *council) approveProposal(id string, flags ...string) {
+	c.t.Helper()
+	c.runAs("admin-1", exitSuccess, append([]string{"review", "--principal", "admin-0", "--id", id, "--approve", "--yes", "--timeout", "1m"}, flags...)...)
+	c.runAs("admin-0", exitSuccess, "get", "--principal", "admin-0", "--id", id, "--timeout", "1m")
 }
 
 // startJoiner creates and starts a member with new keys and ports, and returns its descriptor's path.

@@ -58,7 +58,11 @@ func TestRotateAllKeysAndReplaceMembersUnderLoad(t *testing.T) {
 		for _, founder := range batch {
 			arguments, replaced = append(arguments, c.startJoiner(founder.ID, founder.Site)), append(replaced, founder.ID)
 		}
-		c.changeMembership(arguments...)
+		if batch[0].ID == founders[0].ID {
+			c.changeMembership(arguments...)
+		} else { // after f replacements, the offline member could not return beside f crashes
+			c.approveProposal(c.proposeChange(append(arguments, "--force")...), "--force")
+		}
 		c.waitUntilVoting(offline)
 		c.Stop(replaced...)
 		t.Logf("%v: members %v are replaced", time.Since(start), replaced)

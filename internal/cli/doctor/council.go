@@ -84,7 +84,8 @@ func computeMedian(statuses []client.MemberStatus, measure func(client.MemberSta
 func checkProgress(statuses []client.MemberStatus, askedAt time.Time) []Finding {
 	progress := check{name: "progress"}
 	measureAge := func(status client.MemberStatus) time.Duration {
-		return askedAt.Add(status.ClockOffset).Sub(status.BlockTime.Time()).Round(time.Millisecond)
+		// BlockAge also grows in a log that is ahead of the clocks. Earlier releases do not report it.
+		return max(status.BlockAge, askedAt.Add(status.ClockOffset).Sub(status.BlockTime.Time())).Round(time.Millisecond)
 	}
 	medianAge := computeMedian(statuses, measureAge)
 	if medianAge > maxBlockAge {

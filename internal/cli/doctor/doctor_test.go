@@ -70,6 +70,7 @@ func TestCheckStatuses(t *testing.T) {
 		{"missing link", 1, func(s *client.MemberStatus) { s.LivePeerCount = 2 }, []string{"reachability warning"}},
 		{"one lags", 1, func(s *client.MemberStatus) { s.BlockTime = s.BlockTime.Add(-time.Minute) }, []string{"progress warning"}},
 		{"halted", 4, func(s *client.MemberStatus) { s.BlockTime = s.BlockTime.Add(-time.Minute) }, []string{"progress failure"}},
+		{"halted with the log ahead", 4, func(s *client.MemberStatus) { s.BlockTime, s.BlockAge = s.BlockTime.Add(time.Hour), time.Minute }, []string{"progress failure", "clocks failure"}},
 		{"one clock is wrong", 1, func(s *client.MemberStatus) { s.ClockOffset = -time.Second }, []string{"clocks failure"}},
 		{"offset within the round trip", 1, func(s *client.MemberStatus) { s.ClockOffset, s.RoundTrip = time.Second, 2*time.Second }, nil},
 		{"local clock is wrong", 4, func(s *client.MemberStatus) { s.ClockOffset, s.BlockTime = time.Hour, s.BlockTime.Add(time.Hour) }, []string{"clocks warning"}},

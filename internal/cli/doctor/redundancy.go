@@ -65,8 +65,7 @@ func CheckMembershipChange(current, next *certificate.Membership, statuses []cli
 
 // isStaying reports whether next names the address of the machine that gave status, and keys that it holds.
 func isStaying(status client.MemberStatus, next *certificate.Membership) bool {
-	proposed, found := next.Find(status.Member.ID)
+	proposed, _ := next.Find(status.Member.ID)
 	heldKeys := append([]certificate.PublicKey{status.Member.SigningKey, status.Member.TransportKey}, status.PublicKeys...)
-	return found && proposed.PeerAddress == status.Member.PeerAddress &&
-		slices.Contains(heldKeys, proposed.SigningKey) && slices.Contains(heldKeys, proposed.TransportKey)
+	return hasAddress(next, status.Member) && slices.Contains(heldKeys, proposed.SigningKey) && slices.Contains(heldKeys, proposed.TransportKey)
 }

@@ -21,14 +21,7 @@ func DescribeRules(membership *certificate.Membership, statuses []client.MemberS
 	}
 	slices.Sort(versions)
 	rules = versions[len(versions)-1-membership.FaultLimit()]
-	var unready []int
-	for _, member := range membership.Members() {
-		if !isReportedByHonestMember(membership, statuses, func(status client.MemberStatus) bool {
-			return status.Rules == rules && slices.Contains(status.Ready, member.ID)
-		}) {
-			unready = append(unready, int(member.ID))
-		}
-	}
+	unready := listUnreadyMembers(membership, statuses, rules)
 	switch {
 	case rules == 0 || rules >= certificate.LatestRules && len(unready) == len(membership.Members()):
 		return rules, ""
@@ -36,6 +29,24 @@ func DescribeRules(membership *certificate.Membership, statuses []client.MemberS
 		return rules, fmt.Sprintf("every member is ready for version %d, but the policy does not compile under it; run `bulwark policy check`", rules+1)
 	}
 	return rules, fmt.Sprintf("version %d waits for the members %v to run a release that implements it", rules+1, unready)
+}
+
+// IsReadinessMissing reports whether statuses show neither that version is in force, nor that a quorum is ready for it.
+func IsReadinessMissing(membership *certificate.Membership, statuses []client.MemberStatus, version certificate.RulesVersion) bool {
+	rules, _ := DescribeRules(membership, statuses)
+	return version > rules && len(membership.Members())-len(listUnreadyMembers(membership, statuses, version-1)) < membership.QuorumSize()
+}
+
+// listUnreadyMembers returns the members whose readiness for the version after rules at most f members report.
+func listUnreadyMembers(membership *certificate.Membership, statuses []client.MemberStatus, rules certificate.RulesVersion) (unready []int) {
+	for _, member := range membership.Members() {
+		if !isReportedByHonestMember(membership, statuses, func(status client.MemberStatus) bool {
+			return status.Rules == rules && slices.Contains(status.Ready, member.ID)
+		}) {
+			unready = append(unready, int(member.ID))
+		}
+	}
+	return unready
 }
 
 func isReportedByHonestMember(membership *certificate.Membership, statuses []client.MemberStatus, isReported func(client.MemberStatus) bool) bool {

@@ -1412,7 +1412,11 @@ type GetStatusResponse struct {
 	MissingEntryCount   uint64 `protobuf:"varint,40,opt,name=missing_entry_count,json=missingEntryCount,proto3" json:"missing_entry_count,omitempty"`
 	DamagedSegmentCount uint32 `protobuf:"varint,41,opt,name=damaged_segment_count,json=damagedSegmentCount,proto3" json:"damaged_segment_count,omitempty"`
 	// The public signing and transport keys that the member has loaded.
-	PublicKeys    [][]byte `protobuf:"bytes,42,rep,name=public_keys,json=publicKeys,proto3" json:"public_keys,omitempty"`
+	PublicKeys [][]byte `protobuf:"bytes,42,rep,name=public_keys,json=publicKeys,proto3" json:"public_keys,omitempty"`
+	// The epoch of the last heartbeat of each peer that is no longer live, by member ID.
+	AbsentPeerEpochs map[uint32]uint64 `protobuf:"bytes,43,rep,name=absent_peer_epochs,json=absentPeerEpochs,proto3" json:"absent_peer_epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The age of the last block in the council's time, which differs from the clock's if the log is ahead.
+	BlockAgeUs    int64 `protobuf:"varint,44,opt,name=block_age_us,json=blockAgeUs,proto3" json:"block_age_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1627,6 +1631,20 @@ func (x *GetStatusResponse) GetPublicKeys() [][]byte {
 		return x.PublicKeys
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetAbsentPeerEpochs() map[uint32]uint64 {
+	if x != nil {
+		return x.AbsentPeerEpochs
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetBlockAgeUs() int64 {
+	if x != nil {
+		return x.BlockAgeUs
+	}
+	return 0
 }
 
 type GetIdentityRequest struct {
@@ -2912,7 +2930,7 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\rProveResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12-\n" +
 	"\asummary\x18\x02 \x01(\v2\x13.bulwark.v1.SummaryR\asummary\"\x12\n" +
-	"\x10GetStatusRequest\"\x9a\b\n" +
+	"\x10GetStatusRequest\"\xe4\t\n" +
 	"\x11GetStatusResponse\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\rR\bmemberId\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -2941,10 +2959,16 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x13missing_entry_count\x18( \x01(\x04R\x11missingEntryCount\x122\n" +
 	"\x15damaged_segment_count\x18) \x01(\rR\x13damagedSegmentCount\x12\x1f\n" +
 	"\vpublic_keys\x18* \x03(\fR\n" +
-	"publicKeys\x1a?\n" +
+	"publicKeys\x12a\n" +
+	"\x12absent_peer_epochs\x18+ \x03(\v23.bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntryR\x10absentPeerEpochs\x12 \n" +
+	"\fblock_age_us\x18, \x01(\x03R\n" +
+	"blockAgeUs\x1a?\n" +
 	"\x11RoundTripsUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"3\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aC\n" +
+	"\x15AbsentPeerEpochsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"3\n" +
 	"\x12GetIdentityRequest\x12\x1d\n" +
 	"\n" +
 	"omit_roles\x18\x01 \x01(\bR\tomitRoles\"I\n" +
@@ -3083,7 +3107,7 @@ func file_bulwark_v1_council_proto_rawDescGZIP() []byte {
 }
 
 var file_bulwark_v1_council_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_bulwark_v1_council_proto_goTypes = []any{
 	(Reason)(0),                    // 0: bulwark.v1.Reason
 	(*Refusal)(nil),                // 1: bulwark.v1.Refusal
@@ -3129,6 +3153,7 @@ var file_bulwark_v1_council_proto_goTypes = []any{
 	(*SearchRequest)(nil),          // 41: bulwark.v1.SearchRequest
 	(*SearchResponse)(nil),         // 42: bulwark.v1.SearchResponse
 	nil,                            // 43: bulwark.v1.GetStatusResponse.RoundTripsUsEntry
+	nil,                            // 44: bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
 }
 var file_bulwark_v1_council_proto_depIdxs = []int32{
 	0,  // 0: bulwark.v1.Refusal.reason:type_name -> bulwark.v1.Reason
@@ -3142,46 +3167,47 @@ var file_bulwark_v1_council_proto_depIdxs = []int32{
 	17, // 8: bulwark.v1.Progress.remaining:type_name -> bulwark.v1.Requirement
 	2,  // 9: bulwark.v1.ProveResponse.summary:type_name -> bulwark.v1.Summary
 	43, // 10: bulwark.v1.GetStatusResponse.round_trips_us:type_name -> bulwark.v1.GetStatusResponse.RoundTripsUsEntry
-	36, // 11: bulwark.v1.ListPrincipalsResponse.principals:type_name -> bulwark.v1.Principal
-	37, // 12: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
-	40, // 13: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
-	3,  // 14: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
-	5,  // 15: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
-	10, // 16: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
-	12, // 17: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
-	14, // 18: bulwark.v1.CouncilService.GetHistory:input_type -> bulwark.v1.GetHistoryRequest
-	18, // 19: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
-	20, // 20: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
-	22, // 21: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
-	24, // 22: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
-	26, // 23: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
-	28, // 24: bulwark.v1.CouncilService.ListEvents:input_type -> bulwark.v1.ListEventsRequest
-	30, // 25: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
-	32, // 26: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
-	34, // 27: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
-	38, // 28: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
-	41, // 29: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
-	4,  // 30: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
-	7,  // 31: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
-	11, // 32: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
-	13, // 33: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
-	15, // 34: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
-	19, // 35: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
-	21, // 36: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
-	23, // 37: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
-	25, // 38: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
-	27, // 39: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
-	29, // 40: bulwark.v1.CouncilService.ListEvents:output_type -> bulwark.v1.ListEventsResponse
-	31, // 41: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
-	33, // 42: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
-	35, // 43: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
-	39, // 44: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
-	42, // 45: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
-	30, // [30:46] is the sub-list for method output_type
-	14, // [14:30] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	44, // 11: bulwark.v1.GetStatusResponse.absent_peer_epochs:type_name -> bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
+	36, // 12: bulwark.v1.ListPrincipalsResponse.principals:type_name -> bulwark.v1.Principal
+	37, // 13: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
+	40, // 14: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
+	3,  // 15: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
+	5,  // 16: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
+	10, // 17: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
+	12, // 18: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
+	14, // 19: bulwark.v1.CouncilService.GetHistory:input_type -> bulwark.v1.GetHistoryRequest
+	18, // 20: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
+	20, // 21: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
+	22, // 22: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
+	24, // 23: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
+	26, // 24: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
+	28, // 25: bulwark.v1.CouncilService.ListEvents:input_type -> bulwark.v1.ListEventsRequest
+	30, // 26: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
+	32, // 27: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
+	34, // 28: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
+	38, // 29: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
+	41, // 30: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
+	4,  // 31: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
+	7,  // 32: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
+	11, // 33: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
+	13, // 34: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
+	15, // 35: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
+	19, // 36: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
+	21, // 37: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
+	23, // 38: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
+	25, // 39: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
+	27, // 40: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
+	29, // 41: bulwark.v1.CouncilService.ListEvents:output_type -> bulwark.v1.ListEventsResponse
+	31, // 42: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
+	33, // 43: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
+	35, // 44: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
+	39, // 45: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
+	42, // 46: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
+	31, // [31:47] is the sub-list for method output_type
+	15, // [15:31] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_bulwark_v1_council_proto_init() }
@@ -3195,7 +3221,7 @@ func file_bulwark_v1_council_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulwark_v1_council_proto_rawDesc), len(file_bulwark_v1_council_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

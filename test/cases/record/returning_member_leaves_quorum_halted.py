@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A quorum with intact disks must decide, although one member missed two replacements. The control restarts that member before the outage."""
+"""A quorum with intact disks must decide, although one member was down for two replacements, unless the second is refused. The control restarts that member before the outage."""
 import os
 import shutil
 import sys
@@ -14,6 +14,10 @@ for member_id, port_index in (5, 7), (4, 8):
     descriptor_path = generate_member(name, member_id, port_index, "east")
     initialize_member(name)
     start_member(name)
+    if member_id == 4 and print_result(run_bulwark("governance", "put-members", descriptor_path, "--dry-run", key="admin-0")).returncode == 1:
+        start_member(6)  # as the refusal advises
+        require_condition(wait_until_ready([6]), "member 6 is not ready")
+        stop_member(6)
     review = approve_proposal(propose_members(descriptor_path))
     require_condition(review.returncode == 0, f"review exited {review.returncode}: {review.stderr}")
     stop_member(member_id)
