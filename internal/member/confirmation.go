@@ -15,7 +15,7 @@ import (
 
 // A member that was stopped, paused or cut off may have missed a membership change, and the keys
 // that it knows may have leaked since. So it accepts their signatures only while it has a confirmation:
-// f + 1 other members with a recent block, or a quorum, knew of no change, and since then it has not stopped committing new blocks.
+// f + 1 other members that are current, or a quorum, knew of no change, and since then it has not stopped committing new blocks.
 
 const (
 	confirmationLifetime = 5 * time.Second
@@ -37,7 +37,9 @@ type confirmation struct {
 	// requested starts a poll before it is due, and polled signals the end of one.
 	requested, polled wait.Signal
 	peerConnected     [certificate.MaxMemberCount]wait.Signal
-	// checkedHeight belongs to extendConfirmation.
+	// isTipRecent is the result of the last check by extendConfirmation, to which tipClock and checkedHeight belong.
+	isTipRecent   atomic.Bool
+	tipClock      *tipClock
 	checkedHeight uint64
 	// deferredReplies belongs to the consensus goroutine.
 	deferredReplies map[certificate.MemberID]*wire.RecoveryReply
@@ -59,6 +61,7 @@ func (c *confirmation) isYoungerThan(maxAge time.Duration) bool {
 
 // startConfirmation starts the tasks that accompany discoverWhileStalled.
 func (m *member) startConfirmation() {
+	m.confirmation.tipClock = newTipClock(m.readClock())
 	m.group.Go(m.reportPolls)
 	m.runPeriodically(confirmationCheckInterval, func() error { m.extendConfirmation(); return nil })
 }
@@ -66,16 +69,20 @@ func (m *member) startConfirmation() {
 // extendConfirmation renews a valid confirmation if the log has a new block. An old
 // block does not count, or a peer could hide a long absence by sending the log slowly.
 func (m *member) extendConfirmation() {
-	c, tip := m.confirmation, m.ledger.Store.Tip().Header
-	isRecent := m.isBlockRecent(tip.Time)
+	c, tip, reading := m.confirmation, m.ledger.Store.Tip().Header, m.readClock()
+	c.tipClock.advance(reading, max(tip.Time, m.status.Load().GetTimes(reading).Council))
+	isRecent := c.tipClock.isRecent(reading, tip.Time, confirmationLifetime)
+	c.isTipRecent.Store(isRecent)
 	if previous, now := c.confirmedAt.Load(), time.Now(); tip.Height != c.checkedHeight && isRecent && c.isYoungerThan(confirmationLifetime) {
 		c.confirmedAt.CompareAndSwap(previous, &now)
 	}
 	c.checkedHeight = tip.Height
 }
 
-func (m *member) isBlockRecent(blockTime certificate.Timestamp) bool {
-	return m.options.WallClock().Sub(blockTime.Time()).Abs() < confirmationLifetime
+// isCurrent reports whether a peer's poll may count this member among the f + 1. A member that
+// has just started can take an old tip for recent, but then has no confirmation.
+func (c *confirmation) isCurrent() bool {
+	return c.isTipRecent.Load() && c.isYoungerThan(confirmationLifetime)
 }
 
 // discoverWhileStalled polls the other members whenever the confirmation is due, and follows the changes that they report.

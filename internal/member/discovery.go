@@ -80,6 +80,7 @@ func (m *member) queryMember(ctx context.Context, council *certificate.Council, 
 			answer, err := m.queryPeerPort(ctx, council, peer)
 			if err != nil && ctx.Err() == nil {
 				answer, err = trustroot.QueryMember(ctx, council, peer, m.dialAPI)
+				answer.IsCurrent = false // the API's test is weaker than isCurrent, so two stale members could renew each other
 			}
 			if err == nil {
 				select {
@@ -101,9 +102,9 @@ func (m *member) queryMember(ctx context.Context, council *certificate.Council, 
 
 // queryPeerPort asks peer once. After a key mismatch it accepts an unauthenticated answer, but only one with a successor.
 func (m *member) queryPeerPort(ctx context.Context, council *certificate.Council, peer certificate.Member) (trustroot.Answer, error) {
-	next, tipTime, err := statesync.FetchSuccessor(ctx, m.transport.OpenStream, peer.ID, council)
+	next, isCurrent, err := statesync.FetchSuccessor(ctx, m.transport.OpenStream, peer.ID, council)
 	if err == nil {
-		return trustroot.Answer{Next: next, IsCurrent: m.isBlockRecent(tipTime)}, nil
+		return trustroot.Answer{Next: next, IsCurrent: isCurrent}, nil
 	}
 	// The address alone identifies an unauthenticated peer, so it must not count for two members.
 	isAddressShared := slices.ContainsFunc(council.Membership().Members(), func(other certificate.Member) bool {

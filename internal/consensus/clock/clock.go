@@ -1,8 +1,8 @@
 // Package clock derives a member's council time from its clocks.
 //
 // Steady time starts at the wall clock and then follows the monotonic clock.
-// A step of the wall clock is followed only once a certified block or f + 1
-// peers confirm it, or an operator does by restarting the member. So a bad time
+// A step of the wall clock is followed only once f + 1 peers or, for a step forward,
+// a certified block confirm it, or an operator does by restarting the member. So a bad time
 // source cannot make the council expire every approval or run its log into the future.
 //
 // Council time is steady time, plus the lead of a log that is ahead of it.
@@ -56,12 +56,13 @@ func (c *Clock) UnconfirmedStep(now Reading) time.Duration {
 // Confirm moves steady time towards the wall clock if that agrees with blockTime, the time
 // of a block that was just committed. A block that also fits steady time is no evidence
 // for the step, so such steps are adopted only while netStep is within stepTolerance.
+// Nor is an earlier block, which may have been delayed: only a Poll confirms a larger step back.
 func (c *Clock) Confirm(now Reading, blockTime certificate.Timestamp) {
 	c.updateLead(now, blockTime)
-	if now.Wall.Sub(blockTime).Abs() > stepTolerance {
+	steady, target := c.CouncilTime(now), now.Wall
+	if now.Wall.Sub(blockTime).Abs() > stepTolerance || steady.Sub(blockTime) > MaxLogLead {
 		return
 	}
-	steady, target := c.CouncilTime(now), now.Wall
 	if steady.Sub(blockTime).Abs() <= MaxLogLead {
 		unstepped := steady.Add(-c.getNetStep(now))
 		target = min(max(target, unstepped.Add(-stepTolerance)), unstepped.Add(stepTolerance))

@@ -20,8 +20,9 @@ func TestWallClockStepIsFollowedOnlyWhenConfirmed(t *testing.T) {
 			t.Errorf("step %s: council time is %s before a block confirms the step, expected %s", step, actual.Time(), trueTime.Time())
 		}
 		councilClock.Confirm(now, now.Wall.Add(-time.Second))
-		if actual := councilClock.CouncilTime(now); actual != now.Wall || councilClock.UnconfirmedStep(now) != 0 {
-			t.Errorf("step %s: council time is %s after a block confirms the step, expected %s", step, actual.Time(), now.Wall.Time())
+		expected := max(trueTime, now.Wall) // an earlier block may only have been delayed
+		if actual := councilClock.CouncilTime(now); actual != expected || councilClock.UnconfirmedStep(now) != min(step, 0) {
+			t.Errorf("step %s: council time is %s after a block that fits the step, expected %s", step, actual.Time(), expected.Time())
 		}
 	}
 }
@@ -63,5 +64,17 @@ func TestShortLeadOfTheLogEnds(t *testing.T) {
 	}
 	if tipTime != now {
 		t.Errorf("after an hour the log is %s ahead", tipTime.Sub(now))
+	}
+}
+
+// The blocks arrive 2.5 times slower than they were made, and the wall clock is stepped back to each.
+func TestDelayedBlocksConfirmNoStepBack(t *testing.T) {
+	councilClock := clock.New(makeReading(0, 0))
+	for elapsed := time.Second; elapsed <= time.Minute; elapsed += time.Second {
+		now := makeReading(elapsed, -elapsed*3/5)
+		councilClock.Confirm(now, now.Wall)
+		if lag := startTime.Add(elapsed).Sub(councilClock.CouncilTime(now)); lag > clock.MaxSkew {
+			t.Fatalf("after %s the council time is %s behind, expected at most %s", elapsed, lag, clock.MaxSkew)
+		}
 	}
 }

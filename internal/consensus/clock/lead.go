@@ -32,6 +32,9 @@ func (c *Clock) FollowLog(now Reading, tipTime certificate.Timestamp) certificat
 	return steady + (c.GetLeadEnd(now, tipTime)-steady)/slewDivisor
 }
 
+// SlewDuration returns how much time passes in a log that is ahead while elapsed does on the clock.
+func SlewDuration(elapsed time.Duration) time.Duration { return elapsed - elapsed/slewDivisor }
+
 // GetLeadEnd returns the steady time at which the lead ends, or 0 if tipTime is not ahead.
 // A lead that is too small for tipTime grows by a multiple of leadStep.
 func (c *Clock) GetLeadEnd(now Reading, tipTime certificate.Timestamp) certificate.Timestamp {

@@ -12,7 +12,8 @@
 // A chunk's kind is 1 for data, 2 for the end of the response, or 3 for its end
 // because the data is unavailable. The data chunks for each kind of request are:
 //
-//	1, status    the transitions after membership first, an empty chunk, and the certified tip unless it is genesis
+//	1, status    the transitions after membership first, an empty chunk, and the certified tip unless it is genesis;
+//	             with last = 1, a peer that has a recent block and a confirmed membership sends "current" in place of the tip
 //	2, frames    the stored frames that hold the heights first to last
 //	3, segment   the first height of the segment that holds the height first (8 bytes)
 //	4, seal      the certified header that sealed the epoch first

@@ -39,6 +39,13 @@ const (
 	requestKindLimit
 )
 
+const (
+	// statusAsksCurrent, as last of a requestStatus, asks a peer that is current for currentMarker in place of its tip.
+	// Earlier releases ignore it, and so are never current.
+	statusAsksCurrent = 1
+	currentMarker     = "current"
+)
+
 type request struct {
 	kind        requestKind
 	first, last uint64

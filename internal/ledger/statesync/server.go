@@ -33,6 +33,9 @@ const (
 
 // A Server serves a Ledger to peers. It is safe for concurrent use.
 type Server struct {
+	// IsCurrent, if set before the first stream, is what FetchSuccessor tells a peer.
+	IsCurrent func() bool
+
 	ledger  *ledger.Ledger
 	limiter *rate.Limiter
 	// turns lets only one stream of each peer wait for the limiter, so that peers share the rate equally.
@@ -68,7 +71,7 @@ func (s *Server) answerRequest(ctx context.Context, r request, output io.Writer)
 	store := s.ledger.Store
 	switch r.kind {
 	case requestStatus:
-		return s.writeStatus(r.first, output)
+		return s.writeStatus(r.first, r.last == statusAsksCurrent, output)
 	case requestFrames:
 		for frame, err := range store.ScanFrames(ctx, r.first, r.last) {
 			if err == nil {
@@ -96,8 +99,9 @@ func (s *Server) answerRequest(ctx context.Context, r request, output io.Writer)
 	}
 }
 
-func (s *Server) writeStatus(knownSequence uint64, output io.Writer) error {
-	// The tip is read first, so that the transitions lead at least to its membership.
+func (s *Server) writeStatus(knownSequence uint64, asksCurrent bool, output io.Writer) error {
+	// The transitions are read last, so that they lead at least to the membership of the tip and of IsCurrent.
+	isCurrent := asksCurrent && s.IsCurrent != nil && s.IsCurrent()
 	tip, transitions := s.ledger.Store.Tip(), s.ledger.Council().Transitions()
 	for _, transition := range transitions[min(knownSequence, uint64(len(transitions))):] {
 		if err := writeChunk(output, chunkData, transition.Encode()); err != nil {
@@ -106,6 +110,9 @@ func (s *Server) writeStatus(knownSequence uint64, output io.Writer) error {
 	}
 	if err := writeChunk(output, chunkData, nil); err != nil || tip.Header.Height == 0 {
 		return err
+	}
+	if isCurrent {
+		return writeChunk(output, chunkData, []byte(currentMarker))
 	}
 	return writeChunk(output, chunkData, tip.Encode())
 }

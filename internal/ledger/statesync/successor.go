@@ -6,8 +6,6 @@ import (
 	"net"
 	"time"
 
-	"golang.org/x/crypto/cryptobyte"
-
 	"github.com/bulwark-council/bulwark/certificate"
 )
 
@@ -15,24 +13,20 @@ import (
 const successorResponseTimeout = 2 * time.Second
 
 // FetchSuccessor asks the peer with the given id for the transition after council. It returns
-// council with that transition, or else the time that the peer claims for its last block, if it has one.
+// council with that transition, or else whether the peer claims to be current, as in Server.IsCurrent.
 // openStream is as in Config.
 func FetchSuccessor(ctx context.Context, openStream func(context.Context, certificate.MemberID) (net.Conn, error),
 	id certificate.MemberID, council *certificate.Council,
-) (next *certificate.Council, tipTime certificate.Timestamp, _ error) {
+) (next *certificate.Council, isCurrent bool, _ error) {
 	source, sequence := peer{id: id, config: &Config{OpenStream: openStream, ResponseTimeout: successorResponseTimeout}}, council.Membership().Sequence()
 	defer source.closeStream()
 	isTipNext := false
-	for chunk, err := range source.fetchChunks(ctx, request{kind: requestStatus, first: sequence}, maxValueSize) {
+	for chunk, err := range source.fetchChunks(ctx, request{kind: requestStatus, first: sequence, last: statusAsksCurrent}, maxValueSize) {
 		switch {
 		case err != nil:
-			return nil, 0, err
+			return nil, false, err
 		case isTipNext:
-			var tip certificate.CertifiedHeader
-			if !tip.Read(new(cryptobyte.String(chunk))) {
-				return nil, 0, errors.New("status has a malformed tip")
-			}
-			return nil, tip.Header.Time, nil
+			return nil, string(chunk) == currentMarker, nil
 		case len(chunk) == 0:
 			isTipNext = true
 		default:
@@ -40,11 +34,11 @@ func FetchSuccessor(ctx context.Context, openStream func(context.Context, certif
 			if err == nil {
 				next, err = followNext(council, sequence+1, transition)
 			}
-			return next, 0, err
+			return next, false, err
 		}
 	}
 	if !isTipNext {
-		return nil, 0, errors.New("status is empty")
+		return nil, false, errors.New("status is empty")
 	}
-	return nil, 0, nil
+	return nil, false, nil
 }
