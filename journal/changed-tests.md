@@ -62,5 +62,5 @@ By another model that wrote none of these changes, against `263f522` or the test
 | enforcement `testdata/host.sh` | Stricter: a later sudoers file tries to extend the timestamp. |
 | approvals `TestApprovalsExpireAfterAStartWithAllClocksAhead` | As strict: its set-up moved to a helper, which still checks the members' errors. |
 | enforcement `TestExecLeavesApprovalUnusedForCommandOpenForWriting` | New. Its skip asks the kernel and not the product, so it hides no regression, and it ran on Linux 7.3. On a kernel that skips it, `exec` has [this limit](bug-exec-unstartable-forms.md). |
-| membership `TestRotateAllKeysAndReplaceMembersUnderLoad` | The same workload and checks. Its second batch needs `--force`, because it is the change that [is now refused](bug-returning-member-leaves-quorum-halted.md). |
+| membership `TestRotateAllKeysAndReplaceMembersUnderLoad`, cli `TestMembershipChangesUnderLoad` | The same workload and checks. The last change of each needs `--force`, because it is the change that [is now refused](bug-returning-member-leaves-quorum-halted.md). |
 | clock `TestWallClockStepIsFollowedOnlyWhenConfirmed` | Required: it had a block that was an hour old confirm a step back, which was [the bug](bug-delayed-member-confirms-retired-keys.md). `TestPeersConfirmAStepOnlyUpToAnHonestClock` has that step. |

@@ -104,7 +104,11 @@ func TestMembershipChangesUnderLoad(t *testing.T) {
 		approveChange(t, council, "put-members", descriptorPath)
 		council.WaitUntilReady()
 	}
-	approveChange(t, council, "remove-members", "3")
+	// With a second machine gone, the offline member could not return beside f crashes.
+	timeout := "--timeout=" + counciltest.Timeout.String()
+	removal := runBulwark(t, council, "admin-0", 5, "governance", "remove-members", "3", "--force", timeout)
+	runBulwark(t, council, "admin-1", 0, "review", "--principal", "admin-0", "--id", removal.ID, "--approve", "--yes", "--force", timeout)
+	runBulwark(t, council, "admin-0", 0, "get", "--id", removal.ID, "--wait", timeout)
 	council.Stop(3)
 	council.Restart(offlineID)
 	requests.waitForResults(t, 50)
