@@ -62,5 +62,9 @@ By another model that wrote none of these changes, against `263f522` or the test
 | enforcement `testdata/host.sh` | Stricter: a later sudoers file tries to extend the timestamp. |
 | approvals `TestApprovalsExpireAfterAStartWithAllClocksAhead` | As strict: its set-up moved to a helper, which still checks the members' errors. |
 | enforcement `TestExecLeavesApprovalUnusedForCommandOpenForWriting` | New. Its skip asks the kernel and not the product, so it hides no regression, and it ran on Linux 7.3. On a kernel that skips it, `exec` has [this limit](bug-exec-unstartable-forms.md). |
+| state `TestRequestCompletedDuringAFreezeIsDecidedAfterIt` | Stricter: no longer an expected failure. It requires the decision within one recheck, and also after a freeze that expires. |
+| state `TestRecheckDeniesNoRequestThatALeaseOrAQuotaBlocks` | Required: the request is now approved without another review. It also requires no decision in a recheck during the block. Other tests cover a repeated review. |
+| case `governance/pending_lacks_blocking_reason` | As strict: only the order of two checks changed, and with the trigger both proposals are denied. |
+| enforce `TestProxyPassesOnlyTheApprovedBody` | Required: a digest in upper case is now refused, and the test asserts that. Every old assertion runs with the digest in lower case. |
 | membership `TestRotateAllKeysAndReplaceMembersUnderLoad`, cli `TestMembershipChangesUnderLoad` | The same workload and checks. The last change of each needs `--force`, because it is the change that [is now refused](bug-returning-member-leaves-quorum-halted.md). |
 | clock `TestWallClockStepIsFollowedOnlyWhenConfirmed` | Required: it had a block that was an hour old confirm a step back, which was [the bug](bug-delayed-member-confirms-retired-keys.md). `TestPeersConfirmAStepOnlyUpToAnHonestClock` has that step. |
