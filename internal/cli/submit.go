@@ -11,6 +11,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/codec"
+	"github.com/bulwark-council/bulwark/internal/state"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
@@ -213,6 +214,7 @@ func (s *session) waitForDecision(pending *client.Result, output outputFlag) (*c
 }
 
 // predictRetry returns the answer to a request whose ID is already in the log, and otherwise nil.
+// It fails for any other ID that the council would refuse as expired, which a member's dry run does not check.
 func (s *session) predictRetry(request certificate.Request) (*decisionReport, error) {
 	if request.Principal = s.signer.Principal(); request.ID == (certificate.RequestID{}) {
 		return nil, nil
@@ -221,7 +223,11 @@ func (s *session) predictRetry(request certificate.Request) (*decisionReport, er
 	defer cancel()
 	logged, err := s.client.Get(ctx, s.signer, request.Principal, request.ID)
 	if refusal, ok := errors.AsType[*client.RefusalError](err); ok && refusal.Reason == bulwarkv1.Reason_REASON_NOT_FOUND {
-		return nil, nil
+		header, err := s.client.GetLatestHeader(ctx)
+		if err != nil {
+			return nil, s.explainError(err)
+		}
+		return nil, state.CheckRequestTime(request.ID, header.Header.Time)
 	} else if err != nil {
 		return nil, s.explainError(err)
 	}

@@ -1,8 +1,10 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -34,4 +36,22 @@ func TestUnreviewedFleetFromRules3OutlivesAStricterPolicyBeforeTheSwitch(t *test
 	h.suspend("bob")
 	redemption := h.commit(blockInterval, h.sign("device", newFleetUse(certificate.RequestRedeem, approval, "pump/1")))[0]
 	require.ExpectFailure(t, "the reason is requester_inactive", checkReason(redemption, permitted))
+}
+
+// Only an evaluation tells whether a request has enough reviews, and no input pays for it.
+func TestReviewedFleetsDoNotDelayThePeriodicRecheck(t *testing.T) {
+	h, pending := newFrozenRequestHarness(t)
+	for range 32 {
+		h.addPartlyReviewedFleet()
+	}
+	h.commit(recheckInterval)
+	h.submit("boss", newAction("freeze.end", gate), permitted)
+	for range time.Minute / recheckInterval {
+		h.commit(recheckInterval)
+	}
+	var err error
+	if h.isPending(pending) {
+		err = errors.New("the request is pending 1m after the freeze")
+	}
+	require.ExpectFailure(t, "the request is pending 1m after the freeze", err)
 }

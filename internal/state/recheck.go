@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -20,23 +21,28 @@ const (
 	maxRecheckWork  = 64 * unitWork
 )
 
-// recheckInterval is the log time between two steps of recheckCursor.periodicIndex.
+// recheckInterval is the log time between two steps of recheckCursor.periodic.
 const recheckInterval = 5 * time.Second
 
-// recheckCursor is the progress of a pass over the pending requests.
-type recheckCursor struct {
-	// nextIndex is the log index from which the pass continues, or 0 if no pass is running.
+// recheckPass holds the log indexes that a pass over the pending requests has yet to visit. It is zero if no pass is running.
+type recheckPass struct {
 	nextIndex uint64
-	// mustRepeat records a change during the pass. A restart could starve the newest requests.
+	// endIndex is the log size at the first step, or 0 before it. New requests could otherwise prolong the pass without end.
+	endIndex uint64
+}
+
+// recheckCursor is the progress of both passes.
+type recheckCursor struct {
+	afterChange, periodic recheckPass
+	// mustRepeat records a change during afterChange. A restart could starve the newest requests.
 	mustRepeat bool
-	// periodicIndex is the log index from which the next periodic step continues.
-	periodicIndex uint64
 }
 
 // scheduleRecheck leaves the block's own rechecks to the next pass, since a change may raise their cost.
 func (e *executor) scheduleRecheck() {
 	if e.Rules() >= certificate.Rules4 {
-		e.recheck.nextIndex, e.recheck.mustRepeat, e.dueRechecks = max(e.recheck.nextIndex, 1), e.recheck.nextIndex > 1, nil
+		pass := &e.recheck.afterChange
+		pass.nextIndex, e.recheck.mustRepeat, e.dueRechecks = max(pass.nextIndex, 1), pass.endIndex != 0, nil
 	}
 }
 
@@ -57,28 +63,31 @@ func (p *Pending) isRecheckable() bool {
 func (e *executor) takeDueRechecks() (due []*Pending) {
 	const interval = certificate.Timestamp(recheckInterval / time.Microsecond)
 	switch cursor := &e.recheck; {
-	case cursor.nextIndex != 0:
-		if due, cursor.nextIndex = e.listRechecks(cursor.nextIndex, true); cursor.nextIndex == 0 && cursor.mustRepeat {
+	case cursor.afterChange.nextIndex != 0:
+		if due, cursor.afterChange = e.listRechecks(cursor.afterChange, true); cursor.afterChange.nextIndex == 0 && cursor.mustRepeat {
 			e.scheduleRecheck()
 		}
 	case e.Rules() >= certificate.Rules4 && e.time/interval != e.base.time/interval:
-		due, cursor.periodicIndex = e.listRechecks(cursor.periodicIndex, false)
+		due, cursor.periodic = e.listRechecks(cursor.periodic, false)
 	}
 	return due
 }
 
-// listRechecks returns the requests from startIndex on that one block examines. nextIndex is 0 if it has visited the last.
-func (d *Directory) listRechecks(startIndex uint64, includesProposals bool) (due []*Pending, nextIndex uint64) {
-	visitedCount, work := 0, time.Duration(0)
-	for pending := range d.IteratePending(startIndex) {
+// listRechecks returns the requests of pass that one block examines, and what remains of pass.
+func (d *Directory) listRechecks(pass recheckPass, includesProposals bool) (due []*Pending, remaining recheckPass) {
+	endIndex, visitedCount, work := cmp.Or(pass.endIndex, d.logSize), 0, time.Duration(0)
+	for pending := range d.IteratePending(pass.nextIndex) {
+		if pending.Index >= endIndex {
+			break
+		}
 		if visitedCount == maxRecheckCount || work >= maxRecheckWork {
-			return due, pending.Index
+			return due, recheckPass{pending.Index, endIndex}
 		}
 		if visitedCount++; (includesProposals || pending.isAction()) && pending.isRecheckable() {
 			due, work = append(due, pending), work+d.estimateRecheck(pending)
 		}
 	}
-	return due, 0
+	return due, recheckPass{}
 }
 
 func (d *Directory) estimateRecheck(pending *Pending) time.Duration {

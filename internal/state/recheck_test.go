@@ -170,3 +170,65 @@ func TestSwitchToRules4DecidesReviewedRequests(t *testing.T) {
 		t.Errorf("%d requests are still pending", count)
 	}
 }
+
+// addPartlyReviewedFleet adds a pending fleet that takes a whole step of a recheck.
+func (h *harness) addPartlyReviewedFleet() {
+	h.t.Helper()
+	h.review("bob", h.submit("lead", newFleet("push", listUnits(16)...), reviewRequired), true, 0)
+}
+
+// newFrozenRequestHarness returns a harness with a request that has enough reviews once a freeze ends.
+func newFrozenRequestHarness(t *testing.T) (*harness, *result) {
+	h := newHarness(t, setPolicy(`@reviewers("2 engineer") permit (principal, action == Action::"push", resource);
+@reviewers("1 engineer") permit (principal, action == Action::"open", resource);
+@reviewers("2 engineer") permit (principal, action == Action::"open", resource) when { resource.frozen };
+@validity("1h") @freeze("start") permit (principal, action == Action::"freeze.start", resource);
+@freeze("end") permit (principal, action == Action::"freeze.end", resource);`))
+	h.submit("boss", newAction("freeze.start", gate), permitted)
+	pending := h.submit("ann", newAction("open", gate), reviewRequired)
+	h.review("bob", pending, true, 0)
+	return h, pending
+}
+
+func (h *harness) isPending(target *result) bool {
+	_, ok := h.leader.Directory().FindPending(target.Request.Principal, target.Request.ID)
+	return ok
+}
+
+func TestNewRequestsDoNotProlongAPeriodicPass(t *testing.T) {
+	h, pending := newFrozenRequestHarness(t)
+	addFleetsAndStep := func() {
+		for range 4 {
+			h.addPartlyReviewedFleet()
+		}
+		h.restoreCurrent() // two steps
+	}
+	addFleetsAndStep()
+	h.submit("boss", newAction("freeze.end", gate), permitted)
+	for range 4 {
+		addFleetsAndStep()
+	}
+	if h.isPending(pending) {
+		t.Error("the request is still pending")
+	}
+}
+
+func TestNewRequestsDoNotProlongThePassAfterAChange(t *testing.T) {
+	h, _ := newFrozenRequestHarness(t)
+	for range 4 {
+		h.addPartlyReviewedFleet()
+	}
+	h.applyChanges(putPrincipal("eve"))
+	var reviews []*Input
+	for range 6 {
+		fleet := newFleet("push", listUnits(16)...)
+		results := h.commit(blockInterval, append(reviews, h.sign("lead", fleet), h.sign("lead", fleet))...)
+		reviews = nil
+		for _, pending := range results[len(results)-2:] {
+			reviews = append(reviews, h.sign("bob", newReview(pending, true)))
+		}
+	}
+	if cursor := h.leader.Directory().recheck; cursor.afterChange.nextIndex != 0 {
+		t.Errorf("the pass still runs after 6 blocks: %+v", cursor)
+	}
+}

@@ -33,12 +33,13 @@ import (
 //	           ‖ ready_members: list<id: u8> ‖ last_changes: table<index: u64>
 //	           ‖ fleet_approvals: table<index: u64 ‖ request: bytes16 ‖ reviewers: list<bytes8> ‖ is_lease_exempt: list<bool>>
 //	           ‖ key_deactivations: table<index: u64> ‖ revocation_proposals: table<index: u64>
-//	           ‖ rules_4_index: u64 ‖ recheck_index: u64 ‖ repeats_recheck: bool ‖ periodic_recheck_index: u64
+//	           ‖ rules_4_index: u64 ‖ recheck: pass ‖ repeats_recheck: bool ‖ periodic_recheck: pass
 //	           ‖ large_changes: table<subjects: list32<bytes16>>
 //	           ‖ switch_records: table<policy: bytes32 ‖ holders: list32<bytes16>>
 //	           ‖ only if a row is reserved: owners of the uses, quotas, leases and freezes, in that order
 //	pending  = index: u64 ‖ time ‖ deadline: time ‖ request: bytes16 ‖ change_set: bytes32 ‖ list<requirement>
 //	           ‖ reviews: list32<principal: bytes8 ‖ key_id: u32 ‖ approve: bool>
+//	pass     = next_index: u64 ‖ end_index: u64
 //	table<V> = list32<key: bytes16 ‖ expiry: time ‖ V>, sorted by key
 //	owners   = list32<key: bytes16 ‖ principal: bytes8>, sorted by key
 //
@@ -49,7 +50,7 @@ import (
 // which the log refills it.
 //
 // Before rules version 4 the magic has v3, and the snapshot lacks is_lease_exempt,
-// rules_4_index, recheck_index, repeats_recheck, periodic_recheck_index, large_changes and switch_records.
+// rules_4_index, recheck, repeats_recheck, periodic_recheck, large_changes and switch_records.
 // Before version 3 the magic has v2, and the snapshot also lacks reviewers,
 // key_deactivations and revocation_proposals. Under version 1 with no ready member it has v1, and the snapshot
 // also lacks ready_members, last_changes and fleet_approvals.
@@ -124,9 +125,9 @@ func (d *Directory) write(builder *cryptobyte.Builder) {
 	}
 	if d.Rules() >= certificate.Rules4 {
 		builder.AddUint64(d.rules4Index)
-		builder.AddUint64(d.recheck.nextIndex)
+		d.recheck.afterChange.write(builder)
 		codec.AddBool(builder, d.recheck.mustRepeat)
-		builder.AddUint64(d.recheck.periodicIndex)
+		d.recheck.periodic.write(builder)
 		d.largeChanges.write(builder, func(subjects []string) { addStrings(builder, subjects) })
 		d.switchRecords.write(builder, func(record *switchRecord) {
 			addBytes32(builder, []byte(record.policy.Text()))
@@ -198,8 +199,8 @@ func (d *Directory) readVersion3(input *cryptobyte.String) bool {
 }
 
 func (d *Directory) readVersion4(input *cryptobyte.String) bool {
-	return input.ReadUint64(&d.rules4Index) && input.ReadUint64(&d.recheck.nextIndex) && codec.ReadBool(input, &d.recheck.mustRepeat) &&
-		input.ReadUint64(&d.recheck.periodicIndex) && d.largeChanges.read(input, func(subjects *[]string) bool { return readStrings(input, subjects) }) &&
+	return input.ReadUint64(&d.rules4Index) && d.recheck.afterChange.read(input) && codec.ReadBool(input, &d.recheck.mustRepeat) &&
+		d.recheck.periodic.read(input) && d.largeChanges.read(input, func(subjects *[]string) bool { return readStrings(input, subjects) }) &&
 		d.switchRecords.read(input, func(record **switchRecord) bool {
 			var text []byte
 			if *record = new(switchRecord); !readBytes32(input, &text) || !readStrings(input, &(*record).holders) {
@@ -209,6 +210,15 @@ func (d *Directory) readVersion4(input *cryptobyte.String) bool {
 			(*record).policy, err = compilePolicy(string(text), certificate.Rules4)
 			return err == nil
 		})
+}
+
+func (p *recheckPass) write(builder *cryptobyte.Builder) {
+	builder.AddUint64(p.nextIndex)
+	builder.AddUint64(p.endIndex)
+}
+
+func (p *recheckPass) read(input *cryptobyte.String) bool {
+	return input.ReadUint64(&p.nextIndex) && input.ReadUint64(&p.endIndex)
 }
 
 func addStrings(builder *cryptobyte.Builder, values []string) {

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/provision"
@@ -41,6 +42,8 @@ func TestDryRunWithLoggedIDPredictsTheRetry(t *testing.T) {
 		{id, "pump/east/0002", "already used for other content", 1},
 		{id, "pump/east/0001", "already logged", 0},
 		{c.client.NewRequestID(), "pump/east/0002", "Nothing was logged", 0},
+		{certificate.NewRequestID(time.Now().Add(-time.Hour)), "pump/east/0002", "outside the time window", 1},
+		{certificate.NewRequestID(time.Now().Add(time.Hour)), "pump/east/0002", "outside the time window", 1},
 	} {
 		command := c.newPumpRequestCommand(test.resource, "--dry-run", "--id", test.id.String())
 		if output, err := command.CombinedOutput(); command.ProcessState.ExitCode() != test.exitCode || !strings.Contains(string(output), test.expected) {
