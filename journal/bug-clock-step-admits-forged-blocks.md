@@ -16,6 +16,6 @@ A log that was 45 s ahead had the same effect without a step, once the clocks re
 
 **Costs.** A member of 263f522 never says that it is current, so beside those a poll needs a quorum. So does a new member's poll. A member that started with a clock over 5 s fast polls every 2 s until it restarts, as all do in a log that is ahead.
 
-**Remainder.** A member that restarts far behind a log that is ahead, without a stored lead of a minute or more, can be fed blocks that are as old as the lead. It has no record of a later time. So can one that starts with a slow clock.
+**A start in the past.** That left [members whose clock starts slow](bug-slow-start-clock-admits-forged-blocks.md).
 
 **Tests.** `TestClockStepsMakeNoStaleMemberCurrent` and `TestBlocksThatAreHeldBackAreNotRecent`.

@@ -37,16 +37,17 @@ type confirmation struct {
 	// requested starts a poll before it is due, and polled signals the end of one.
 	requested, polled wait.Signal
 	peerConnected     [certificate.MaxMemberCount]wait.Signal
-	// isTipRecent is the result of the last check by extendConfirmation, to which tipClock and checkedHeight belong.
-	isTipRecent   atomic.Bool
-	tipClock      *tipClock
+	// hasLatestTip means that the last confirming poll gave tipClock the time of the council's latest block.
+	hasLatestTip atomic.Bool
+	tipClock     *tipClock
+	// checkedHeight belongs to extendConfirmation.
 	checkedHeight uint64
 	// deferredReplies belongs to the consensus goroutine.
 	deferredReplies map[certificate.MemberID]*wire.RecoveryReply
 }
 
-func newConfirmation() *confirmation {
-	c := &confirmation{requested: wait.NewSignal(), polled: wait.NewSignal(), deferredReplies: map[certificate.MemberID]*wire.RecoveryReply{}}
+func newConfirmation(start clock.Reading) *confirmation {
+	c := &confirmation{tipClock: newTipClock(start), requested: wait.NewSignal(), polled: wait.NewSignal(), deferredReplies: map[certificate.MemberID]*wire.RecoveryReply{}}
 	for id := range c.peerConnected {
 		c.peerConnected[id] = wait.NewSignal()
 	}
@@ -61,7 +62,6 @@ func (c *confirmation) isYoungerThan(maxAge time.Duration) bool {
 
 // startConfirmation starts the tasks that accompany discoverWhileStalled.
 func (m *member) startConfirmation() {
-	m.confirmation.tipClock = newTipClock(m.readClock())
 	m.group.Go(m.reportPolls)
 	m.runPeriodically(confirmationCheckInterval, func() error { m.extendConfirmation(); return nil })
 }
@@ -71,18 +71,16 @@ func (m *member) startConfirmation() {
 func (m *member) extendConfirmation() {
 	c, tip, reading := m.confirmation, m.ledger.Store.Tip().Header, m.readClock()
 	c.tipClock.advance(reading, max(tip.Time, m.status.Load().GetTimes(reading).Council))
-	isRecent := c.tipClock.isRecent(reading, tip.Time, confirmationLifetime)
-	c.isTipRecent.Store(isRecent)
-	if previous, now := c.confirmedAt.Load(), time.Now(); tip.Height != c.checkedHeight && isRecent && c.isYoungerThan(confirmationLifetime) {
+	if previous, now := c.confirmedAt.Load(), time.Now(); tip.Height != c.checkedHeight && c.isCurrent(reading, tip.Time) {
 		c.confirmedAt.CompareAndSwap(previous, &now)
 	}
 	c.checkedHeight = tip.Height
 }
 
-// isCurrent reports whether a peer's poll may count this member among the f + 1. A member that
-// has just started can take an old tip for recent, but then has no confirmation.
-func (c *confirmation) isCurrent() bool {
-	return c.isTipRecent.Load() && c.isYoungerThan(confirmationLifetime)
+// isCurrent reports whether the member has a valid confirmation and a recent tip. Its own clocks
+// cannot date the tip before a poll has shown a later time, since they may have started slow.
+func (c *confirmation) isCurrent(now clock.Reading, tipTime certificate.Timestamp) bool {
+	return c.hasLatestTip.Load() && c.tipClock.isRecent(now, tipTime, confirmationLifetime) && c.isYoungerThan(confirmationLifetime)
 }
 
 // discoverWhileStalled polls the other members whenever the confirmation is due, and follows the changes that they report.

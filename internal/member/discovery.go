@@ -35,12 +35,13 @@ func (m *member) pollMembers(council *certificate.Council) (*certificate.Council
 	m.transport.SetMembership(membership) // watchCouncil may not have done so yet
 	readCommitVote := sync.OnceValue(m.readCommitVote)
 	var hasSuccessor atomic.Bool
+	tips := &tipReports{isCurrent: map[certificate.MemberID]bool{}}
 	poll := trustroot.Poll{
 		Council: council, Logger: m.logger, IsMember: m.isMemberOf(membership),
 		// After a crash of all members, one alone may have the QC of the seal for which the others voted.
 		IsTrusted: func(transition *certificate.Transition) bool { return transition.Header.Hash() == readCommitVote() },
 		Query: func(ctx context.Context, peer certificate.Member) (trustroot.Answer, error) {
-			answer, err := m.queryMember(ctx, council, peer)
+			answer, err := m.queryMember(ctx, council, peer, tips)
 			hasSuccessor.CompareAndSwap(false, answer.Next != nil)
 			return answer, err
 		},
@@ -54,6 +55,9 @@ func (m *member) pollMembers(council *certificate.Council) (*certificate.Council
 	}
 	if err == nil {
 		err = ctx.Err() // the process was paused after the answers came
+	}
+	if err == nil {
+		m.confirmation.hasLatestTip.Store(next == council && tips.hasLatestTip(membership, poll.IsMember))
 	}
 	return next, err
 }
@@ -69,7 +73,7 @@ func (m *member) readCommitVote() certificate.Hash {
 
 // queryMember asks peer until it answers or ctx ends. It tries the peer port first, since a firewall may
 // close the API to members. It needs the API if the peer's membership has no key of this member.
-func (m *member) queryMember(ctx context.Context, council *certificate.Council, peer certificate.Member) (trustroot.Answer, error) {
+func (m *member) queryMember(ctx context.Context, council *certificate.Council, peer certificate.Member, tips *tipReports) (trustroot.Answer, error) {
 	var queries sync.WaitGroup
 	defer queries.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -77,7 +81,7 @@ func (m *member) queryMember(ctx context.Context, council *certificate.Council, 
 	answers := make(chan trustroot.Answer, 1)
 	for {
 		queries.Go(func() {
-			answer, err := m.queryPeerPort(ctx, council, peer)
+			answer, err := m.queryPeerPort(ctx, council, peer, tips)
 			if err != nil && ctx.Err() == nil {
 				answer, err = trustroot.QueryMember(ctx, council, peer, m.dialAPI)
 				answer.IsCurrent = false // the API's test is weaker than isCurrent, so two stale members could renew each other
@@ -101,10 +105,14 @@ func (m *member) queryMember(ctx context.Context, council *certificate.Council, 
 }
 
 // queryPeerPort asks peer once. After a key mismatch it accepts an unauthenticated answer, but only one with a successor.
-func (m *member) queryPeerPort(ctx context.Context, council *certificate.Council, peer certificate.Member) (trustroot.Answer, error) {
-	next, isCurrent, err := statesync.FetchSuccessor(ctx, m.transport.OpenStream, peer.ID, council)
+func (m *member) queryPeerPort(ctx context.Context, council *certificate.Council, peer certificate.Member, tips *tipReports) (trustroot.Answer, error) {
+	status, err := statesync.FetchSuccessor(ctx, m.transport.OpenStream, peer.ID, council)
 	if err == nil {
-		return trustroot.Answer{Next: next, IsCurrent: isCurrent}, nil
+		if status.Next == nil {
+			m.confirmation.tipClock.advance(m.readClock(), status.TipTime)
+			tips.addPeer(peer.ID, status.IsCurrent)
+		}
+		return trustroot.Answer{Next: status.Next, IsCurrent: status.IsCurrent}, nil
 	}
 	// The address alone identifies an unauthenticated peer, so it must not count for two members.
 	isAddressShared := slices.ContainsFunc(council.Membership().Members(), func(other certificate.Member) bool {
@@ -112,8 +120,8 @@ func (m *member) queryPeerPort(ctx context.Context, council *certificate.Council
 	})
 	if transport.IsKeyRefusal(err) && !isAddressShared {
 		for _, openStream := range m.transport.ListUnpinnedOpeners() {
-			if next, _, err := statesync.FetchSuccessor(ctx, openStream, peer.ID, council); err == nil && next != nil {
-				return trustroot.Answer{Next: next}, nil
+			if status, err := statesync.FetchSuccessor(ctx, openStream, peer.ID, council); err == nil && status.Next != nil {
+				return trustroot.Answer{Next: status.Next}, nil
 			}
 		}
 	}

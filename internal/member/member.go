@@ -97,11 +97,12 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer listeners.close()
 
 	m := &member{
-		options: options, directory: directory, self: directory.Config.ID, startedAt: time.Now(), confirmation: newConfirmation(),
+		options: options, directory: directory, self: directory.Config.ID, startedAt: time.Now(),
 		logger:  options.Logger.With("member", directory.Config.ID),
 		keyring: signer.NewKeyring(directory.Council.ID(), directory.Config.ID, directory.SigningKeys),
 		events:  make(chan event, eventQueueLength), idleLoop: make(chan *loop, 1), busyLoop: make(chan *loop, 1),
 	}
+	m.confirmation = newConfirmation(m.readClock())
 	for id := range m.readers {
 		m.readers[id].member, m.readers[id].from = m, certificate.MemberID(id)
 	}

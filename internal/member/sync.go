@@ -38,7 +38,7 @@ func (m *member) newSyncClient(bytesPerSecond int) *statesync.Client {
 // startSync starts to serve the log to peers, and to keep it durable and whole.
 func (m *member) startSync() {
 	server := statesync.NewServer(m.ledger, statesync.DefaultServeRate)
-	server.IsCurrent = m.confirmation.isCurrent
+	server.IsCurrent = func() bool { return m.confirmation.isCurrent(m.readClock(), m.ledger.Store.Tip().Header.Time) }
 	m.transport.HandleStream(func(ctx context.Context, from certificate.MemberID, stream net.Conn) {
 		if m.options.WrapStream != nil {
 			stream = m.options.WrapStream(stream)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus/clock"
+	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 )
 
 // A member gets one block a second for an hour. The functions give times since its start.
@@ -35,6 +36,29 @@ func TestBlocksThatAreHeldBackAreNotRecent(t *testing.T) {
 		}
 		if isRecent != test.isRecent {
 			t.Errorf("%s: the last block is recent: %t, expected %t", name, isRecent, test.isRecent)
+		}
+	}
+}
+
+// The member's clock and its tip are both 40 s behind the council. Each character of peers is a tip
+// from the peer port: c of a current peer, and u of another. Answers over the API have none.
+func TestMemberThatStartsWithASlowClockIsNotCurrent(t *testing.T) {
+	const delay = 40 * time.Second
+	membership, now := chaintest.New(t, 7).Council.Membership(), clock.Reading{Monotonic: time.Second, Wall: chaintest.GenesisTime}
+	for _, test := range []struct {
+		peers     string
+		peerLead  time.Duration
+		isCurrent bool
+	}{{"", 0, false}, {"ccu", 0, false}, {"ccc", 0, true}, {"uuuu", 0, true}, {"ccc", delay, false}, {"uuuu", delay, false}} {
+		c, tips := newConfirmation(now), tipReports{isCurrent: map[certificate.MemberID]bool{}}
+		for id, kind := range test.peers {
+			tips.addPeer(certificate.MemberID(id), kind == 'c')
+			c.tipClock.advance(now, now.Wall.Add(test.peerLead))
+		}
+		c.confirmedAt.Store(new(time.Now().Add(time.Hour))) // so that it cannot expire in the test
+		c.hasLatestTip.Store(tips.hasLatestTip(membership, true))
+		if actual := c.isCurrent(now, now.Wall); actual != test.isCurrent {
+			t.Errorf("peers %q that are %s ahead: isCurrent is %t, expected %t", test.peers, test.peerLead, actual, test.isCurrent)
 		}
 	}
 }

@@ -13,7 +13,7 @@
 // because the data is unavailable. The data chunks for each kind of request are:
 //
 //	1, status    the transitions after membership first, an empty chunk, and the certified tip unless it is genesis;
-//	             with last = 1, a peer that has a recent block and a confirmed membership sends "current" in place of the tip
+//	             with last = 1, a peer that has a recent block and a confirmed membership sends "current" after the tip
 //	2, frames    the stored frames that hold the heights first to last
 //	3, segment   the first height of the segment that holds the height first (8 bytes)
 //	4, seal      the certified header that sealed the epoch first

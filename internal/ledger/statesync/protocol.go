@@ -40,7 +40,7 @@ const (
 )
 
 const (
-	// statusAsksCurrent, as last of a requestStatus, asks a peer that is current for currentMarker in place of its tip.
+	// statusAsksCurrent, as last of a requestStatus, asks a peer that is current for currentMarker after its tip.
 	// Earlier releases ignore it, and so are never current.
 	statusAsksCurrent = 1
 	currentMarker     = "current"

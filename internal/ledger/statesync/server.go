@@ -111,10 +111,10 @@ func (s *Server) writeStatus(knownSequence uint64, asksCurrent bool, output io.W
 	if err := writeChunk(output, chunkData, nil); err != nil || tip.Header.Height == 0 {
 		return err
 	}
-	if isCurrent {
-		return writeChunk(output, chunkData, []byte(currentMarker))
+	if err := writeChunk(output, chunkData, tip.Encode()); err != nil || !isCurrent {
+		return err
 	}
-	return writeChunk(output, chunkData, tip.Encode())
+	return writeChunk(output, chunkData, []byte(currentMarker))
 }
 
 func (s *Server) writeSnapshot(output io.Writer) error {

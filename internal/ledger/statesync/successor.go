@@ -12,33 +12,47 @@ import (
 // successorResponseTimeout does not adapt to a slow network, and so is longer than defaultResponseTimeout.
 const successorResponseTimeout = 2 * time.Second
 
-// FetchSuccessor asks the peer with the given id for the transition after council. It returns
-// council with that transition, or else whether the peer claims to be current, as in Server.IsCurrent.
-// openStream is as in Config.
+// PeerStatus is a peer's answer to FetchSuccessor.
+type PeerStatus struct {
+	// Next is the council with one more transition. If it is not nil, the other fields are zero.
+	Next *certificate.Council
+	// TipTime is that of the peer's last block, or 0 unless the latest membership has certified it.
+	TipTime certificate.Timestamp
+	// IsCurrent is the peer's own claim, as in Server.IsCurrent.
+	IsCurrent bool
+}
+
+// FetchSuccessor asks the peer with the given id for the transition after council. openStream is as in Config.
 func FetchSuccessor(ctx context.Context, openStream func(context.Context, certificate.MemberID) (net.Conn, error),
 	id certificate.MemberID, council *certificate.Council,
-) (next *certificate.Council, isCurrent bool, _ error) {
+) (status PeerStatus, _ error) {
 	source, sequence := peer{id: id, config: &Config{OpenStream: openStream, ResponseTimeout: successorResponseTimeout}}, council.Membership().Sequence()
 	defer source.closeStream()
-	isTipNext := false
+	isTipNext, hasTip := false, false
 	for chunk, err := range source.fetchChunks(ctx, request{kind: requestStatus, first: sequence, last: statusAsksCurrent}, maxValueSize) {
 		switch {
 		case err != nil:
-			return nil, false, err
+			return PeerStatus{}, err
+		case hasTip:
+			status.IsCurrent = string(chunk) == currentMarker
+			return status, nil
 		case isTipNext:
-			return nil, string(chunk) == currentMarker, nil
+			if tip, err := parseVerifiedHeader(council, chunk); err == nil { // an honest peer's may be of an earlier membership
+				status.TipTime = tip.Time
+			}
+			hasTip = true
 		case len(chunk) == 0:
 			isTipNext = true
 		default:
 			transition, err := certificate.ParseTransition(chunk)
 			if err == nil {
-				next, err = followNext(council, sequence+1, transition)
+				status.Next, err = followNext(council, sequence+1, transition)
 			}
-			return next, false, err
+			return status, err
 		}
 	}
 	if !isTipNext {
-		return nil, false, errors.New("status is empty")
+		return status, errors.New("status is empty")
 	}
-	return nil, false, nil
+	return status, nil
 }
