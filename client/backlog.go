@@ -12,6 +12,8 @@ const (
 	minParkInterval = 500 * time.Millisecond
 	// queuedLatencyFactor is the multiple of the lowest recent latency, or of minHedgeDelay, above which a submission has queued.
 	queuedLatencyFactor = 1.5
+	// maxGrowthFactor lets a backlog double its rate with each round trip.
+	maxGrowthFactor = 2
 )
 
 // getPollInterval returns the mean time between the timer events of a parked call, or zero for a small backlog.
@@ -53,11 +55,10 @@ func (c *call) skipMissedRounds(now time.Time) {
 	c.retryAt = selectLaterTime(c.retryAt, now.Add(computeBackoff(maxRetryDelay, 0)))
 }
 
-// hasQueued takes a submission that has succeeded after latency, and reports whether even its newest attempt waited in a queue.
-func (c *Client) hasQueued(call *call, latency time.Duration, now time.Time) bool {
-	newest := call.attempts[len(call.attempts)-1]
-	limit := scaleDuration(max(c.budget.minLatency.addSample(latency, now), minHedgeDelay), queuedLatencyFactor)
-	return now.Sub(newest.sentAt) > limit+c.getRoundTrip(newest.endpoint.member.Site)
+// computeGrowthFactor returns how many calls of a backlog may follow one that has succeeded after latency. A queue's
+// latency is in proportion to its length, so this factor brings it to queuedLatencyFactor times minLatency in one round trip.
+func computeGrowthFactor(latency, minLatency time.Duration) float64 {
+	return min(queuedLatencyFactor*max(minLatency, minHedgeDelay).Seconds()/max(latency, 1).Seconds(), maxGrowthFactor)
 }
 
 // windowedMinimum is the lowest sample of the last one to two periods of scoreMemory.
@@ -75,5 +76,7 @@ func (m *windowedMinimum) addSample(sample time.Duration, now time.Time) time.Du
 		*m = windowedMinimum{sample, m.current, now}
 	}
 	m.current = min(m.current, sample)
-	return min(m.current, m.previous)
+	return m.getMinimum()
 }
+
+func (m *windowedMinimum) getMinimum() time.Duration { return min(m.current, m.previous) }

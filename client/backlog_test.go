@@ -35,6 +35,6 @@ func TestRetriesYieldToNewCallsWithoutStarving(t *testing.T) {
 		time.Sleep(time.Second)
 		setAllFaults(council, apitest.Fault{})
 		fromThirdSecond := offerLoad(t, c, 20*time.Millisecond, 10*time.Second)[150:]
-		require.ExpectFailure(t, "the longest wait is", checkLongestWait(fromThirdSecond, 250*time.Millisecond))
+		require.NoError(t, checkLongestWait(fromThirdSecond, 250*time.Millisecond))
 	})
 }

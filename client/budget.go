@@ -82,13 +82,12 @@ func (b *budget) recordCall(principal string, now time.Time) {
 // recordSuccess takes a call that has succeeded, and adds what it has earned.
 func (c *Client) recordSuccess(call *call, now time.Time) {
 	timelyLatency, latency := c.getRoundInterval(call, now), call.getLatency(now)
-	isQueued := false
 	if call.isSubmission() {
 		timelyLatency, latency = minHedgeDelay, latency-c.getRoundTrip(call.attempts[0].endpoint.member.Site)
 		c.recordServed(call)
 		c.recordWaste(call, now)
 		c.recordCouncilLatency(latency, now)
-		isQueued = c.hasQueued(call, latency, now)
+		call.growthFactor = computeGrowthFactor(latency, c.budget.minLatency.addSample(latency, now))
 	}
 	switch b := &c.budget; {
 	case !b.shedAt.Before(call.lastSentAt):
@@ -100,7 +99,7 @@ func (c *Client) recordSuccess(call *call, now time.Time) {
 		// The copies seem to have completed the call. If the first attempt did, the next probe ends these refunds.
 		b.refill(now, float64(len(call.attempts)))
 	}
-	c.drainBacklog(call, latency.Seconds()/timelyLatency.Seconds(), isQueued, now)
+	c.drainBacklog(call, latency.Seconds()/timelyLatency.Seconds(), now)
 }
 
 // hasCopyHelped reports whether a call has succeeded a timely call's latency after one of its hedges.

@@ -61,7 +61,12 @@ type call struct {
 	// isParked reports that the call sleeps beyond its next round, unless it is woken.
 	isParked bool
 
-	hasSlot bool
+	// hasWaited reports that the call found the window full.
+	hasSlot, hasWaited bool
+	// growthFactor is that of computeGrowthFactor once a submission has succeeded, and zero until then.
+	growthFactor float64
+	// overdueCopyAt is the time of the first copy that a report of spare capacity has allowed, or zero.
+	overdueCopyAt time.Time
 	// shedAt is the time of the call's last refusal for overload, or zero.
 	shedAt time.Time
 	hint   error

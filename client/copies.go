@@ -9,13 +9,15 @@ import (
 const maxScanLength = 64
 
 // drainBacklog sends waiting copies without tokens, paced by successes as TCP is by acknowledgments. succeeded pays for one,
-// or for less if lateness, its latency over that of a timely call, exceeds 1. A retry also passes on its own, unless it isQueued.
+// or for less if lateness, its latency over that of a timely call, exceeds 1. A retry pays for its growth factor instead.
 // So retries double with each round trip, and yield to new calls once they queue at the council.
-func (c *Client) drainBacklog(succeeded *call, lateness float64, isQueued bool, now time.Time) {
+func (c *Client) drainBacklog(succeeded *call, lateness float64, now time.Time) {
 	b := &c.budget
-	b.drainCredit += 1 / max(lateness, 1)
-	if succeeded.wasShed() && !isQueued {
-		b.drainCredit++
+	if succeeded.isSubmission() && succeeded.wasShed() {
+		newest := succeeded.attempts[len(succeeded.attempts)-1]
+		b.drainCredit += computeGrowthFactor(now.Sub(newest.sentAt)-c.getRoundTrip(newest.endpoint.member.Site), b.minLatency.getMinimum())
+	} else {
+		b.drainCredit += 1 / max(lateness, 1)
 	}
 	// Members shed by principal, and a success says nothing about a refusal that came after its submission.
 	isEligible := func(next *call, _ int) bool {
@@ -81,7 +83,7 @@ func (c *Client) sendWaitingCopy(isEligible func(next *call, backlogLength int) 
 // requestHedges makes at least count hedges of call due.
 func (c *Client) requestHedges(call *call, count int) {
 	if call.dueHedgeCount = max(call.dueHedgeCount, count); count > 0 {
-		c.budget.waiting.push(call, call.wasShed()) // as in the window
+		c.budget.waiting.push(call, call.wasShed()) // the first call has the latest refusal of its principal
 	}
 }
 

@@ -34,10 +34,25 @@ func (q *fairQueue) remove(call *call) {
 	}
 }
 
-// pop returns the next call that is its principal's first and that isEligible accepts, or nil. A nil isEligible accepts all.
+// popEnd returns the first or the last call of the next principal, or nil.
+func (q *fairQueue) popEnd(isFirst bool) *call {
+	for principal, calls := range q.backlogs.All() {
+		element := calls.Back()
+		if isFirst {
+			element = calls.Front()
+		}
+		next, _ := element.Value.(*call)
+		q.backlogs.EndTurn(principal)
+		q.remove(next)
+		return next
+	}
+	return nil
+}
+
+// pop returns the next call that is its principal's first and that isEligible accepts, or nil.
 func (q *fairQueue) pop(isEligible func(next *call, backlogLength int) bool) *call {
 	for principal, calls := range q.backlogs.All() {
-		if next, _ := calls.Front().Value.(*call); isEligible == nil || isEligible(next, calls.Len()) {
+		if next, _ := calls.Front().Value.(*call); isEligible(next, calls.Len()) {
 			q.backlogs.EndTurn(principal)
 			q.remove(next)
 			return next

@@ -1,6 +1,9 @@
 package client
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// overdueAge exceeds the wait for an honest member under a leader that is slow, or that has crashed.
@@ -27,12 +30,17 @@ type capacity struct {
 
 // copyOverdueSubmission sends an overdue submission, whatever the budget, to the members of the pool
 // that report spare capacity. A faulty member's report brings copies only to itself.
+// A refusal for overload may be false, so it does not stop the copies. One then goes ahead, and the others need
+// reports from after its arrival, which a backlog that overloads the council again does not get.
 // It reports whether the call awaits a report.
 func (c *Client) copyOverdueSubmission(call *call, now time.Time) (isAwaitingReport bool) {
-	isOverdue := now.Sub(call.startedAt) >= max(overdueAge, lagFactor*c.probe.getCouncilDelay(now))
 	// A busy client's overload may so far have reached only its preferred member.
 	isOverloading := call.wasShed() || c.isBusy() && now.Sub(c.budget.shedAt) < maxRetryDelay
-	if !call.isSubmission() || !isOverdue || c.probe.isStalled(now) || isOverloading {
+	dueAt := call.startedAt.Add(max(overdueAge, lagFactor*c.probe.getCouncilDelay(now)))
+	if isOverloading && call.overdueCopyAt.IsZero() {
+		dueAt = dueAt.Add(-capacityLifetime)
+	}
+	if !call.isSubmission() || now.Before(dueAt) || c.probe.isStalled(now) {
 		return false
 	}
 	for _, e := range c.endpoints {
@@ -47,11 +55,14 @@ func (c *Client) copyOverdueSubmission(call *call, now time.Time) (isAwaitingRep
 			s.isQueryDue, s.queriedAt, s.copyCount = true, now, 0
 			s.queued.Notify()
 		}
-		if now.Sub(s.spareAt) >= capacityLifetime || s.copyCount == maxCopiesPerQuery {
+		isOutdated := now.Sub(s.spareAt) >= capacityLifetime || !s.spareAt.After(e.shedAt) ||
+			isOverloading && s.spareAt.Sub(call.overdueCopyAt) < minHedgeDelay
+		if isOutdated || s.copyCount == maxCopiesPerQuery {
 			isAwaitingReport = isAwaitingReport || now.Sub(s.queriedAt) < capacityQueryInterval
 		} else if c.budget.limiter.AllowN(now, 1) {
 			s.copyCount++
 			c.sendAttemptTo(call, e, now)
+			call.overdueCopyAt = cmp.Or(call.overdueCopyAt, now)
 		}
 	}
 	return isAwaitingReport

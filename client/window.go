@@ -11,17 +11,24 @@ import (
 // It carries 30,000 requests/s at a latency of 60 ms.
 const maxActiveCallCount = 2048
 
+// minBacklogCallCount calls that have waited may be active at any latency, so that new calls do not starve them.
+const minBacklogCallCount = 64
+
 // window admits submissions. Without it, an overloaded client would copy its
-// whole backlog to another member at each failover. The newest call goes first, so
-// that latency is normal as soon as an overload ends, whatever the backlog.
+// whole backlog to another member at each failover. A new call takes any free slot. The calls
+// that wait get only as many as keep the council's queue short, so that latency is normal soon after an overload, whatever the backlog.
 type window struct {
-	// mutex guards the window and the calls' hasSlot. It is not the client's, since the calls of
+	// mutex guards the window and the calls' hasSlot and hasWaited. It is not the client's, since the calls of
 	// an overload would queue for that ahead of the goroutines that send and receive.
 	mutex       sync.Mutex
 	activeCount atomic.Int64
 	// activeCounts is indexed by principal, and has no zeros.
 	activeCounts map[string]int
 	waiting      fairQueue
+	// backlogCount counts the active calls that have waited.
+	backlogCount int
+	// reservedCount is the number of slots that only new calls may take.
+	reservedCount float64
 }
 
 func (w *window) countActive() int { return int(w.activeCount.Load()) }
@@ -51,14 +58,29 @@ func (w *window) release(call *call) {
 	if w.activeCounts[call.principal]--; w.activeCounts[call.principal] == 0 {
 		delete(w.activeCounts, call.principal)
 	}
-	if w.countActive() >= maxActiveCallCount {
-		return
+	if call.hasWaited {
+		w.backlogCount--
 	}
-	if next := w.waiting.pop(nil); next != nil {
+	hasSucceeded := call.growthFactor > 0
+	if hasSucceeded {
+		w.reservedCount = min(max(w.reservedCount+1-call.growthFactor, 0), maxActiveCallCount)
+	}
+	for w.hasRoomForBacklog() {
+		// The oldest calls may be about to time out. If each passed its slot to the next, the window would limit nothing.
+		next := w.waiting.popEnd(hasSucceeded)
+		if next == nil {
+			return
+		}
 		w.admit(next)
-		next.startedAt = time.Now()
+		w.backlogCount++
+		next.startedAt, next.hasWaited = time.Now(), true
 		next.wakeup.Notify()
 	}
+}
+
+func (w *window) hasRoomForBacklog() bool {
+	freeCount := maxActiveCallCount - w.countActive()
+	return freeCount > int(w.reservedCount) || freeCount > 0 && w.backlogCount < minBacklogCallCount
 }
 
 // acquireSlot waits until the window admits call. After an error the call holds no slot.
@@ -69,7 +91,7 @@ func (w *window) acquireSlot(ctx context.Context, call *call) error {
 		w.mutex.Unlock()
 		return nil
 	}
-	w.waiting.push(call, true)
+	w.waiting.push(call, false)
 	w.mutex.Unlock()
 	select {
 	case <-call.wakeup:

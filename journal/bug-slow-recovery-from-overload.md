@@ -11,7 +11,10 @@ certificates a second during the overload, instead of 400 to 6,000, and were nor
 
 **What failed.** Judging a retry by its oldest attempt slowed the recovery from a short congestion beyond that test's limit, in 2 of 40 runs.
 
-**Still open.** The promise is 3 s. A backlog competes with new calls until it has drained or timed out, because retries still double until they see a queue.
-`TestRetriesYieldToNewCallsWithoutStarving` is an expected failure for that, and checks that the backlog drains.
+**Second fix.** A trace showed every window full until the backlog had timed out, which is a second of queue at the council. Waiting calls and retries now grow or shrink by the target latency over the measured one,
+and a success admits the oldest waiting call. On 32 idle cores the p99 in the fourth second after the overload was 119 and 103 ms, against 1,348 ms in one run before, whose host was noisier.
 
-**Tests.** `TestCallLeavesFullWindowWithoutClientMutex`, and `TestShedBacklogCausesNoSecondOverload`, which fails with parked calls unless retries yield.
+**Still open.** With a timeout of 12 s, the p99 of one run stayed at 0.2 to 0.4 s, and then rose to 3.6 s. That was not traced.
+After a partition of 60 s, 4,545 calls timed out on 21 cores with a load average of 88. That run has no control, and was not repeated on idle cores.
+
+**Tests.** `TestRetriesYieldToNewCallsWithoutStarving`, `TestWindowBacklogYieldsWhileCouncilHasQueue`, `TestCallLeavesFullWindowWithoutClientMutex`, and `TestShedBacklogCausesNoSecondOverload`, which fails with parked calls unless retries yield.

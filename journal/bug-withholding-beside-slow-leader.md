@@ -13,6 +13,11 @@ Copying shed calls too made a second overload out of the first one's backlog. Of
 
 **Cost.** Two new fields in `SubmitStream`. During the attack, light clients send 1.9 to 2.9 submissions a request instead of 1.6.
 
-**Still open.** The copies stop if faulty members falsely refuse a call for overload, or if colluding principals keep the council busy. `TestFalselyShedCallsMeetBoundBesideSlowLeader` is an expected failure.
+**False refusals** for overload used to stop the copies. Now one copy goes ahead, and the others need reports from 100 ms after it. A member's refusal withdraws its report:
+without that, `TestOverloadCausesNoRetryStorm` failed. One run of the withholding on 32 idle cores had a longest wait of 0.95 s.
 
-**Tests.** `TestWithheldCallsMeetBoundBesideSlowLeader` and `TestLateSubmissionCongestsMemberForLimitedTime`.
+**Still open.** The copies stop if colluding principals keep the council busy, and for 1.5 s after a stall, whose waits count as congestion. In simulated time, ten withholding members
+and a stall of 640 ms cost a gateway 2.8 s in 10 of 12 runs, which is too random for an expected failure. With 1,000 light clients on 32 idle cores, an intermediate version had waits of 1.9 s in `ten-members-lie`,
+and 8.0 s in `ten-leaders-mute`. The slowest calls of the latter were at the whole pool after 200 ms, so they waited at the members.
+
+**Tests.** `TestFalselyShedCallsMeetBoundBesideSlowLeader`, `TestWithheldCallsMeetBoundBesideSlowLeader` and `TestLateSubmissionCongestsMemberForLimitedTime`.
