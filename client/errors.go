@@ -14,6 +14,8 @@ var (
 	// ErrUnknownOutcome means that no certificate came in time. A submitted
 	// request may still be decided: ask again with its ID.
 	ErrUnknownOutcome = errors.New("no certificate in time; the outcome is unknown")
+	// ErrUnrefusedCopy is the Cause of an unknown outcome whose Hint is the refusal of f + 1 members.
+	ErrUnrefusedCopy = errors.New("a member that may hold the request has not refused it")
 	// ErrConflict means that the log holds other content under the request's ID.
 	ErrConflict = errors.New("request ID was already used for other content")
 	// ErrRefused matches every *RefusalError.
@@ -32,7 +34,7 @@ const maxMessageLength = 400
 type UnknownOutcomeError struct {
 	// ID is zero unless a request was submitted.
 	ID certificate.RequestID
-	// Cause is the error of the context.
+	// Cause is the error of the context, or ErrUnrefusedCopy.
 	Cause error
 	// Hint is the last failure of a member, or nil. It is not verified.
 	Hint error

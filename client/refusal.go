@@ -12,8 +12,6 @@ import (
 // refusalTimeout bounds the wait for the other copies of a request that f + 1 members have refused.
 const refusalTimeout = 5 * time.Second
 
-var errUnrefusedCopy = errors.New("a member that may hold the request has not refused it")
-
 // isReversibleRefusal reports whether the cause of refusal can end while a request with id can be
 // ordered: by the registration or resumption of its key, by a change of the policy, or by time.
 func (c *Client) isReversibleRefusal(refusal *RefusalError, id certificate.RequestID) bool {
@@ -42,7 +40,7 @@ func (c *Client) confirmRefusal(ctx context.Context, call *call, refusal *Refusa
 		select {
 		case <-call.wakeup:
 		case <-ctx.Done():
-			return nil, &UnknownOutcomeError{call.request.ID, errUnrefusedCopy, refusal}
+			return nil, &UnknownOutcomeError{call.request.ID, ErrUnrefusedCopy, refusal}
 		case <-c.lifetime.Done():
 			return nil, c.newUnknownOutcome(call, errClosed)
 		}

@@ -97,6 +97,9 @@ func (c *checker) checkAnswer(o *observation, times timeline) {
 	if o.Member == viaClient {
 		c.Expect(checkAnswered, o.Answer != answerUnknown, "%v got no answer", o)
 	}
+	if o.HasUnrefusedCopy {
+		c.Expect(checkAnswered, c.canLoseRefusal(period{o.SentAt, o.EndedAt}), "%v got an unknown outcome instead of its refusal, without a fault", o)
+	}
 	// wasCertified reports whether a client held the entry more than margin before o began.
 	wasCertified := func(index uint64, margin time.Duration) bool { return times.certifiedAt[index] < o.SentAt.Add(-margin) }
 	switch {
@@ -120,6 +123,18 @@ func (c *checker) checkAnswer(o *observation, times timeline) {
 		isSuspended := o.Refusal == bulwarkv1.Reason_REASON_REVOKED && strings.HasPrefix(o.key.principal, contractorPrefix)
 		c.Expect(checkRefusal, isSuspended && !o.isLogged, "%v was refused with %v; logged: %t", o, o.Refusal, o.isLogged)
 	}
+}
+
+// canLoseRefusal reports whether a member's refusal may fail to reach a client within during. That takes a faulty
+// member, an overload, or a membership change, which closes the streams to the members whose keys it replaces.
+func (c *checker) canLoseRefusal(during period) bool {
+	disruptions := slices.Concat(c.faultyPeriods...)
+	for _, overload := range c.listOverloads() {
+		disruptions = append(disruptions, period{overload.start, overload.end.Add(overloadRecoveryTime)})
+	}
+	return slices.ContainsFunc(disruptions, during.overlaps) || slices.ContainsFunc(c.entries, func(entry *certificate.Entry) bool {
+		return during.overlaps(period{entry.Time.Add(-maxBlockSkew), entry.Time.Add(maxBlockSkew + tenLeaderBound)}) && isMembershipDecision(entry)
+	})
 }
 
 // checkTimeline requires that each request was ordered between its submission and its certificate.

@@ -117,6 +117,10 @@ func (r *recorder) changeMemberships(ctx context.Context, administrators []clien
 	}
 }
 
+func isMembershipDecision(entry *certificate.Entry) bool {
+	return entry.Kind == certificate.EntryDecision && entry.Request.Kind == certificate.RequestGovernance && getChanges(entry.Request)[0].Membership != nil
+}
+
 // checkMemberships requires that the membership changes which the log accepted are those of the schedule.
 func (c *checker) checkMemberships(changes []membershipChange) {
 	accepted := c.ledger.ListMemberships()[1:]

@@ -39,9 +39,7 @@ var plantedViolations = []struct {
 	{"votes of retired keys", check.ValidCertificate, func(m *mutator) { m.signLastHeaderAsGenesis(false) }},
 	{"header of a retired membership", check.ValidCertificate, func(m *mutator) { m.signLastHeaderAsGenesis(true) }},
 	{"lost membership change", checkMembership, func(m *mutator) {
-		m.Log = m.Log[:m.findEntry(func(entry *certificate.Entry) bool {
-			return entry.Kind == certificate.EntryDecision && entry.Request.Kind == certificate.RequestGovernance && getChanges(entry.Request)[0].Membership != nil
-		})]
+		m.Log = m.Log[:m.findEntry(isMembershipDecision)]
 	}},
 	{"membership that nobody approved", checkMembership, func(m *mutator) {
 		changes := mustSucceed(parseChanges(m.ChangesFile))

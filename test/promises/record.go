@@ -48,6 +48,8 @@ type operation struct {
 
 	Answer  answer
 	Refusal bulwarkv1.Reason
+	// HasUnrefusedCopy marks a refusal that the client reported as the hint of client.ErrUnrefusedCopy.
+	HasUnrefusedCopy bool
 	// The certificate, whose certified header is record.Headers[HeaderIndex].
 	Entry       []byte
 	Index       uint64

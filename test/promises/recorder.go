@@ -146,8 +146,8 @@ func (r *recorder) callClient(ctx context.Context, o operation, call func(contex
 	}
 	// While a faulty member may hold a copy, the client ends a refused call early with an unknown
 	// outcome. It is checked as a refusal, so it must be justified and the log must lack the request.
-	if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok && ctx.Err() == nil && unknown.Hint != nil {
-		err = unknown.Hint
+	if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok && ctx.Err() == nil && errors.Is(err, client.ErrUnrefusedCopy) {
+		err, o.HasUnrefusedCopy = unknown.Hint, true
 	}
 	if errors.Is(err, client.ErrConflict) {
 		o.Answer = answerConflict
