@@ -38,3 +38,14 @@ func TestRetriesYieldToNewCallsWithoutStarving(t *testing.T) {
 		require.NoError(t, checkLongestWait(fromThirdSecond, 250*time.Millisecond))
 	})
 }
+
+// At the 500 copies a second that other hedges get, this backlog would take 12 s beyond the limiter's burst.
+func TestShedBacklogDrainsAtCouncilCapacity(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		c := council.Connect(client.Options{Site: apitest.HomeSite})
+		offerLoad(t, c, 20*time.Millisecond, time.Second)
+		setAllFaults(council, apitest.Fault{Refusal: mempool.ErrOverloaded})
+		time.AfterFunc(2*time.Second, func() { setAllFaults(council, apitest.Fault{}) })
+		checkLatencies(t, "backlog", offerLoad(t, c, 250*time.Microsecond, 2*time.Second), 8*time.Second)
+	})
+}

@@ -11,9 +11,11 @@ const maxScanLength = 64
 // drainBacklog sends waiting copies without tokens, paced by successes as TCP is by acknowledgments. succeeded pays for one,
 // or for less if lateness, its latency over that of a timely call, exceeds 1. A retry pays for its growth factor instead.
 // So retries double with each round trip, and yield to new calls once they queue at the council.
+// The copies that a retry pays for are exempt from maxCopyRate, so that a backlog drains at the council's capacity.
 func (c *Client) drainBacklog(succeeded *call, lateness float64, now time.Time) {
-	b := &c.budget
+	b, sendCopy := &c.budget, c.sendRateLimitedCopy
 	if succeeded.isSubmission() && succeeded.wasShed() {
+		sendCopy = c.sendWaitingCopy
 		newest := succeeded.attempts[len(succeeded.attempts)-1]
 		b.drainCredit += computeGrowthFactor(now.Sub(newest.sentAt)-c.getRoundTrip(newest.endpoint.member.Site), b.minLatency.getMinimum())
 	} else {
@@ -25,7 +27,7 @@ func (c *Client) drainBacklog(succeeded *call, lateness float64, now time.Time) 
 		lead := succeeded.startedAt.Sub(next.lastSentAt)
 		return next.shedAt.Before(succeeded.lastSentAt) && (next.wasShed() || lead > maxRetryDelay || lead > 0 && lateness < 1)
 	}
-	for b.drainCredit >= 1 && c.sendWaitingCopy(isEligible, false, now) {
+	for b.drainCredit >= 1 && sendCopy(isEligible, false, now) {
 		b.drainCredit--
 	}
 	b.drainCredit = math.Mod(b.drainCredit, 1)
@@ -47,7 +49,7 @@ func (c *Client) sendHedges(now time.Time) {
 		isReserved := backlogLength > baseBurst && now.Sub(b.sharedAt) < scoreMemory || needsProbe && !next.wasShed()
 		return !isReserved || min(b.tokens, b.limiter.TokensAt(now))-1 >= baseBurst/2
 	}
-	for b.refill(now, 0); b.tokens >= 1 && c.sendWaitingCopy(isEligible, c.probe.getCouncilDelay(now) == 0, now); {
+	for b.refill(now, 0); b.tokens >= 1 && c.sendRateLimitedCopy(isEligible, c.probe.getCouncilDelay(now) == 0, now); {
 		b.tokens--
 	}
 	if b.tokens >= 1 {
@@ -55,14 +57,17 @@ func (c *Client) sendHedges(now time.Time) {
 	}
 }
 
+// sendRateLimitedCopy is sendWaitingCopy within maxCopyRate.
+func (c *Client) sendRateLimitedCopy(isEligible func(next *call, backlogLength int) bool, keepsTurn bool, now time.Time) bool {
+	limiter := c.budget.limiter
+	return limiter.TokensAt(now) >= 1 && c.sendWaitingCopy(isEligible, keepsTurn, now) && limiter.AllowN(now, 1)
+}
+
 // sendWaitingCopy reports whether it has sent a copy of a call that isEligible accepts. With keepsTurn
 // a call gets all its copies before the next of its principal gets any, which takes a few tokens to an honest member.
 func (c *Client) sendWaitingCopy(isEligible func(next *call, backlogLength int) bool, keepsTurn bool, now time.Time) bool {
-	for b := &c.budget; b.limiter.TokensAt(now) >= 1; {
-		call := b.waiting.pop(isEligible)
-		if call == nil {
-			break
-		}
+	b := &c.budget
+	for call := b.waiting.pop(isEligible); call != nil; call = b.waiting.pop(isEligible) {
 		if call.isParked {
 			c.expireAttempts(call, now)
 		}
@@ -71,7 +76,6 @@ func (c *Client) sendWaitingCopy(isEligible func(next *call, backlogLength int) 
 			call.unpark()
 			continue
 		}
-		b.limiter.AllowN(now, 1)
 		if call.dueHedgeCount--; call.dueHedgeCount > 0 {
 			b.waiting.push(call, keepsTurn || call.wasShed())
 		}
