@@ -49,3 +49,15 @@ func TestShedBacklogDrainsAtCouncilCapacity(t *testing.T) {
 		checkLatencies(t, "backlog", offerLoad(t, c, 250*time.Microsecond, 2*time.Second), 8*time.Second)
 	})
 }
+
+// The backlog is eight seconds of the council's capacity. Newest first, its oldest calls would end last.
+func TestShedBacklogDrainsOldestFirst(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		c := council.Connect(client.Options{Site: apitest.HomeSite})
+		offerLoad(t, c, 20*time.Millisecond, time.Second)
+		council.Capacity.Store(250)
+		setAllFaults(council, apitest.Fault{Refusal: mempool.ErrOverloaded})
+		time.AfterFunc(10*time.Second, func() { setAllFaults(council, apitest.Fault{}) })
+		checkLatencies(t, "backlog", offerLoad(t, c, 5*time.Millisecond, 10*time.Second), 15*time.Second)
+	})
+}

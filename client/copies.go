@@ -1,6 +1,7 @@
 package client
 
 import (
+	"container/list"
 	"math"
 	"time"
 )
@@ -11,26 +12,37 @@ const maxScanLength = 64
 // drainBacklog sends waiting copies without tokens, paced by successes as TCP is by acknowledgments. succeeded pays for one,
 // or for less if lateness, its latency over that of a timely call, exceeds 1. A retry pays for its growth factor instead.
 // So retries double with each round trip, and yield to new calls once they queue at the council.
-// The copies that a retry pays for are exempt from maxCopyRate, so that a backlog drains at the council's capacity.
 func (c *Client) drainBacklog(succeeded *call, lateness float64, now time.Time) {
-	b, sendCopy := &c.budget, c.sendRateLimitedCopy
-	if succeeded.isSubmission() && succeeded.wasShed() {
-		sendCopy = c.sendWaitingCopy
-		newest := succeeded.attempts[len(succeeded.attempts)-1]
-		b.drainCredit += computeGrowthFactor(now.Sub(newest.sentAt)-c.getRoundTrip(newest.endpoint.member.Site), b.minLatency.getMinimum())
-	} else {
-		b.drainCredit += 1 / max(lateness, 1)
-	}
+	b := &c.budget
 	// Members shed by principal, and a success says nothing about a refusal that came after its submission.
 	isEligible := func(next *call, _ int) bool {
 		// An honest member keeps no call while a newer one is timely, nor for maxRetryDelay while newer ones succeed.
 		lead := succeeded.startedAt.Sub(next.lastSentAt)
 		return next.shedAt.Before(succeeded.lastSentAt) && (next.wasShed() || lead > maxRetryDelay || lead > 0 && lateness < 1)
 	}
-	for b.drainCredit >= 1 && sendCopy(isEligible, false, now) {
+	credit, sendCopy := 1/max(lateness, 1), func() bool { return c.sendRateLimitedCopy(isEligible, false, now) }
+	if succeeded.isSubmission() && succeeded.wasShed() {
+		newest := succeeded.attempts[len(succeeded.attempts)-1]
+		credit = computeGrowthFactor(now.Sub(newest.sentAt)-c.getRoundTrip(newest.endpoint.member.Site), b.minLatency.getMinimum())
+		// The council serves retries, so maxCopyRate does not apply, and the calls that are nearest to their timeout go first.
+		sendCopy = func() bool { return c.sendWaitingCopy(isEligible, findOldestShedCall, false, now) }
+	}
+	for b.drainCredit += credit; b.drainCredit >= 1 && sendCopy(); {
 		b.drainCredit--
 	}
 	b.drainCredit = math.Mod(b.drainCredit, 1)
+}
+
+// findOldestShedCall returns the call with the earliest refusal in one principal's waiting calls, or the first call if that was not shed.
+func findOldestShedCall(calls *list.List) *call {
+	if first := getFirstCall(calls); !first.wasShed() {
+		return first
+	}
+	element := calls.Back()
+	for !getCall(element).wasShed() {
+		element = element.Prev()
+	}
+	return getCall(element)
 }
 
 // sendHedges sends as many of the waiting copies as the tokens allow.
@@ -57,17 +69,17 @@ func (c *Client) sendHedges(now time.Time) {
 	}
 }
 
-// sendRateLimitedCopy is sendWaitingCopy within maxCopyRate.
+// sendRateLimitedCopy is sendWaitingCopy for the first call of a principal, within maxCopyRate.
 func (c *Client) sendRateLimitedCopy(isEligible func(next *call, backlogLength int) bool, keepsTurn bool, now time.Time) bool {
 	limiter := c.budget.limiter
-	return limiter.TokensAt(now) >= 1 && c.sendWaitingCopy(isEligible, keepsTurn, now) && limiter.AllowN(now, 1)
+	return limiter.TokensAt(now) >= 1 && c.sendWaitingCopy(isEligible, getFirstCall, keepsTurn, now) && limiter.AllowN(now, 1)
 }
 
-// sendWaitingCopy reports whether it has sent a copy of a call that isEligible accepts. With keepsTurn
+// sendWaitingCopy reports whether it has sent a copy of a call, which it chooses as fairQueue.pop does. With keepsTurn
 // a call gets all its copies before the next of its principal gets any, which takes a few tokens to an honest member.
-func (c *Client) sendWaitingCopy(isEligible func(next *call, backlogLength int) bool, keepsTurn bool, now time.Time) bool {
+func (c *Client) sendWaitingCopy(isEligible func(next *call, backlogLength int) bool, selectCall func(*list.List) *call, keepsTurn bool, now time.Time) bool {
 	b := &c.budget
-	for call := b.waiting.pop(isEligible); call != nil; call = b.waiting.pop(isEligible) {
+	for call := b.waiting.pop(isEligible, selectCall); call != nil; call = b.waiting.pop(isEligible, selectCall) {
 		if call.isParked {
 			c.expireAttempts(call, now)
 		}

@@ -34,25 +34,12 @@ func (q *fairQueue) remove(call *call) {
 	}
 }
 
-// popEnd returns the first or the last call of the next principal, or nil.
-func (q *fairQueue) popEnd(isFirst bool) *call {
+// pop finds the next principal whose first call isEligible accepts, and returns the one of its calls that
+// selectCall chooses, or nil. A nil isEligible accepts all.
+func (q *fairQueue) pop(isEligible func(next *call, backlogLength int) bool, selectCall func(*list.List) *call) *call {
 	for principal, calls := range q.backlogs.All() {
-		element := calls.Back()
-		if isFirst {
-			element = calls.Front()
-		}
-		next, _ := element.Value.(*call)
-		q.backlogs.EndTurn(principal)
-		q.remove(next)
-		return next
-	}
-	return nil
-}
-
-// pop returns the next call that is its principal's first and that isEligible accepts, or nil.
-func (q *fairQueue) pop(isEligible func(next *call, backlogLength int) bool) *call {
-	for principal, calls := range q.backlogs.All() {
-		if next, _ := calls.Front().Value.(*call); isEligible(next, calls.Len()) {
+		if isEligible == nil || isEligible(getFirstCall(calls), calls.Len()) {
+			next := selectCall(calls)
 			q.backlogs.EndTurn(principal)
 			q.remove(next)
 			return next
@@ -60,3 +47,12 @@ func (q *fairQueue) pop(isEligible func(next *call, backlogLength int) bool) *ca
 	}
 	return nil
 }
+
+func getCall(element *list.Element) *call {
+	value, _ := element.Value.(*call)
+	return value
+}
+
+func getFirstCall(calls *list.List) *call { return getCall(calls.Front()) }
+
+func getLastCall(calls *list.List) *call { return getCall(calls.Back()) }

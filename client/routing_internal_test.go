@@ -82,7 +82,7 @@ func TestQueueAlternatesPrincipals(t *testing.T) {
 		q.push(&call{principal: principal, tag: uint64(tag)}, true)
 	}
 	for _, expected := range []uint64{2, 4, 1, 3, 0} {
-		if tag := q.popEnd(true).tag; tag != expected {
+		if tag := q.pop(nil, getFirstCall).tag; tag != expected {
 			t.Errorf("got call %d, expected %d", tag, expected)
 		}
 	}

@@ -61,13 +61,14 @@ func (w *window) release(call *call) {
 	if call.hasWaited {
 		w.backlogCount--
 	}
-	hasSucceeded := call.growthFactor > 0
-	if hasSucceeded {
+	// The oldest calls may be about to time out. If each passed its slot to the next, the window would limit nothing.
+	selectCall := getLastCall
+	if hasSucceeded := call.growthFactor > 0; hasSucceeded {
+		selectCall = getFirstCall
 		w.reservedCount = min(max(w.reservedCount+1-call.growthFactor, 0), maxActiveCallCount)
 	}
 	for w.hasRoomForBacklog() {
-		// The oldest calls may be about to time out. If each passed its slot to the next, the window would limit nothing.
-		next := w.waiting.popEnd(hasSucceeded)
+		next := w.waiting.pop(nil, selectCall)
 		if next == nil {
 			return
 		}
