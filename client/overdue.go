@@ -40,7 +40,9 @@ func (c *Client) copyOverdueSubmission(call *call, now time.Time) (isAwaitingRep
 	if isOverloading && call.overdueCopyAt.IsZero() {
 		dueAt = dueAt.Add(-capacityLifetime)
 	}
-	if !call.isSubmission() || now.Before(dueAt) || c.probe.isStalled(now) {
+	// On a fast council the successes pace the retries. Copies of that backlog would be a second overload.
+	isPaced := isOverloading && now.Sub(c.probe.timelyAt) < overdueAge
+	if !call.isSubmission() || now.Before(dueAt) || c.probe.isStalled(now) || isPaced {
 		return false
 	}
 	for _, e := range c.endpoints {

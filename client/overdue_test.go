@@ -4,8 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 // byzantineLeaderBound is the longest wait under one Byzantine leader.
@@ -44,4 +47,30 @@ func TestFalselyShedCallsMeetBoundBesideSlowLeader(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The only honest member of the pool sheds a colluding principal, so it reports no spare capacity. The leader is slow
+// first, which empties the budgets. Nine of ten clients exceed the bound, so the longest wait of clientCount always does.
+func TestWithheldCallsMeetBoundBesideSlowLeaderAndFlood(t *testing.T) {
+	const honestID, clientCount, requestRate = 4, 10, 200
+	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
+		pool := []certificate.MemberID{honestID}
+		for _, id := range nearestMembers {
+			pool = append(pool, council.Members[id].ID)
+		}
+		g := &clientGroup{council: council}
+		for range clientCount {
+			g.clients = append(g.clients, council.Connect(client.Options{Site: apitest.HomeSite, Members: pool}))
+		}
+		council.Members[honestID].SetFault(apitest.Fault{ShedPrincipal: reviewer.Principal()})
+		defer startBackgroundLoad(t, council.Connect(client.Options{Members: pool[:1]}), 250*time.Millisecond)()
+		council.ExtraCommitDelay.Store(int64(130 * time.Millisecond))
+		g.startCalls(requestRate, 2*time.Second)
+		for _, id := range nearestMembers {
+			council.Members[id].SetFault(apitest.Fault{DropsRequests: true})
+		}
+		latencies := g.startCalls(requestRate, 3*time.Second)
+		g.calls.Wait()
+		require.ExpectFailure(t, "the longest wait is", checkLongestWait(latencies, byzantineLeaderBound))
+	})
 }

@@ -29,6 +29,8 @@ type probe struct {
 	measuredAt, expiresAt time.Time
 	// answeredAt is the time of the last successful submission, and resumedAt that of the first after a stall.
 	answeredAt, resumedAt time.Time
+	// timelyAt is the time of the last submission that succeeded within minHedgeDelay.
+	timelyAt time.Time
 }
 
 // getCouncilDelay returns the council's latency if that is over minHedgeDelay, or else zero.
@@ -94,6 +96,9 @@ func (c *Client) endProbe(call *call, now time.Time) {
 func (c *Client) recordCouncilLatency(latency time.Duration, now time.Time) {
 	p := &c.probe
 	c.endStall(now)
+	if latency < minHedgeDelay {
+		p.timelyAt = now
+	}
 	if p.answeredAt = now; latency < minHedgeDelay && c.isCouncilSlow(now) {
 		if p.getLastDelay(now) > maxRetryDelay { // the calls of a long stall may be with faulty members
 			c.budget.waste = 0
