@@ -41,6 +41,9 @@ func TestRetriesYieldToNewCallsWithoutStarving(t *testing.T) {
 
 // At the 500 copies a second that other hedges get, this backlog would take 12 s beyond the limiter's burst.
 func TestShedBacklogDrainsAtCouncilCapacity(t *testing.T) {
+	if testing.Short() {
+		t.Skip("signs thousands of requests")
+	}
 	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
 		c := council.Connect(client.Options{Site: apitest.HomeSite})
 		offerLoad(t, c, 20*time.Millisecond, time.Second)
@@ -52,6 +55,9 @@ func TestShedBacklogDrainsAtCouncilCapacity(t *testing.T) {
 
 // The backlog is eight seconds of the council's capacity. Newest first, its oldest calls would end last.
 func TestShedBacklogDrainsOldestFirst(t *testing.T) {
+	if testing.Short() {
+		t.Skip("signs thousands of requests")
+	}
 	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
 		c := council.Connect(client.Options{Site: apitest.HomeSite})
 		offerLoad(t, c, 20*time.Millisecond, time.Second)

@@ -52,6 +52,9 @@ func TestFalselyShedCallsMeetBoundBesideSlowLeader(t *testing.T) {
 // The only honest member of the pool sheds a colluding principal, so it reports no spare capacity. The leader is slow
 // first, which empties the budgets. Nine of ten clients exceed the bound, so the longest wait of clientCount always does.
 func TestWithheldCallsMeetBoundBesideSlowLeaderAndFlood(t *testing.T) {
+	if testing.Short() {
+		t.Skip("signs thousands of requests")
+	}
 	const honestID, clientCount, requestRate = 4, 10, 200
 	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
 		pool := []certificate.MemberID{honestID}
