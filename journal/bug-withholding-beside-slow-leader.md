@@ -15,9 +15,15 @@ Copying shed calls too made a second overload out of the first one's backlog. Of
 
 **False refusals** for overload used to stop the copies. Now one copy goes ahead, and the others need reports from 100 ms after it. A member's refusal withdraws its report:
 without that, `TestOverloadCausesNoRetryStorm` failed. One run of the withholding on 32 idle cores had a longest wait of 0.95 s.
+Shed calls get no such copies while other calls are timely. Otherwise a draining backlog went to the whole pool as soon as the members reported spare capacity again, and
+`TestOverloadIsNotAmplifiedAndEndsWithin3Seconds` failed in 7 of 160 runs. Discarding the latencies of that period only reduced it, to 4 of 320.
 
 **Still open.** The copies stop if colluding principals keep the council busy, and for 1.5 s after a stall, whose waits count as congestion. In simulated time, ten withholding members
 and a stall of 640 ms cost a gateway 2.8 s in 10 of 12 runs, which is too random for an expected failure. With 1,000 light clients on 32 idle cores, an intermediate version had waits of 1.9 s in `ten-members-lie`,
 and 8.0 s in `ten-leaders-mute`. The slowest calls of the latter were at the whole pool after 200 ms, so they waited at the members.
+
+One colluding principal that an honest member sheds withdraws that member's report: `TestWithheldCallsMeetBoundBesideSlowLeaderAndFlood` is an expected failure, with waits of 1.3 to 2.3 s.
+Without the flood, a leader that adds 300 ms instead of 130 costs up to 1.4 s. The ten mute leaders have no expected failure, because simulated members do not show it:
+after a stall of 4.1 s beside ten withholding members, no call waited over 4.5 s. Light clients sent 2.4 to 3.7 submissions a request there, and gateways mostly 1.2 to 1.4, so the members' CPU time is the likely cause.
 
 **Tests.** `TestFalselyShedCallsMeetBoundBesideSlowLeader`, `TestWithheldCallsMeetBoundBesideSlowLeader` and `TestLateSubmissionCongestsMemberForLimitedTime`.
