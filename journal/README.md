@@ -103,15 +103,19 @@ before the work.
 - [archive-stall-delays-vote](bug-archive-stall-delays-vote.md): A stalled archive cost a member 90 s for each missing segment
 - [assemble-prints-truncated-time](bug-assemble-prints-truncated-time.md): `council assemble` printed a `--time` that gave another council ID
 - [attackers-replace-correct-leader](bug-attackers-replace-correct-leader.md): Byzantine members and colluding principals can replace a correct leader
+- [audit-under-unconfirmed-membership](bug-audit-under-unconfirmed-membership.md): An audit reports a result under an unconfirmed membership
 - [auditor-holds-all-streams](bug-auditor-holds-all-streams.md): One auditor could hold all of a member's frame streams
 - [backfill-from-evicted-peers](bug-backfill-from-evicted-peers.md): A backfill from peers that had evicted the segment never ended
 - [backfill-ignores-retention](bug-backfill-ignores-retention.md): A backfill filled a disk that was sized for the retention
 - [backfill-slow-link](bug-backfill-slow-link.md): A backfill below 2 MiB/s never ended
+- [backlog-delays-recheck](bug-backlog-delays-recheck.md): A backlog of reviewed fleets delays the periodic recheck
+- [backlog-drains-at-500-a-second](bug-backlog-drains-at-500-a-second.md): After a long partition, calls timed out beside an idle council
 - [backlog-uses-client-cpu](bug-backlog-uses-client-cpu.md): After a long partition, clients spent their CPU on waiting calls, and thousands timed out
 - [blocked-stderr-freezes-member](bug-blocked-stderr-freezes-member.md): The reader of a log could freeze a member, or end a proxy that had used an approval
 - [break-glass-filter-misses-uses](bug-break-glass-filter-misses-uses.md): `--break-glass` omitted the uses of a break-glass approval
 - [break-glass-use-attribute](bug-break-glass-use-attribute.md): `break_glass` was always false in a redemption
 - [break-loses-lease-exemption](bug-break-loses-lease-exemption.md): A lease blocked the redemption of a `break`
+- [browser-tests-share-deadlines](bug-browser-tests-share-deadlines.md): Browser tests failed on a busy machine
 - [byzantine-leaders-exceed-bounds](bug-byzantine-leaders-exceed-bounds.md): Byzantine leaders can delay a request beyond the bounds
 - [call-never-retries-failed-member](bug-call-never-retries-failed-member.md): A call never returned to a member that had once failed it
 - [call-stays-at-frozen-member-after-overload](bug-call-stays-at-frozen-member-after-overload.md): After an overload, a call stayed at a frozen member for over a second
@@ -119,6 +123,7 @@ before the work.
 - [checkpoint-keeps-foreign-lines](bug-checkpoint-keeps-foreign-lines.md): A faulty member made exported checkpoints unreadable for other verifiers
 - [client-stalls-after-member-restart](bug-client-stalls-after-member-restart.md): After the quorum returned, a client got no answer to any call
 - [client-stays-at-lagging-site](bug-client-stays-at-lagging-site.md): A gateway tried each member of a site that forwarded late
+- [clock-step-admits-forged-blocks](bug-clock-step-admits-forged-blocks.md): A clock step made members that had missed a rotation store forged blocks
 - [clock-step-blocks-reviews](bug-clock-step-blocks-reviews.md): A step of the members' wall clocks blocked every uncertified read
 - [closed-api-blocks-missed-rotation](bug-closed-api-blocks-missed-rotation.md): A member that missed a rotation cannot follow it without its peers' API ports
 - [console-faults](bug-console-faults.md): The console misstates statuses, and has its secret in the address
@@ -130,12 +135,16 @@ before the work.
 - [cursor-stores-forged-header](bug-cursor-stores-forged-header.md): A forged header in a cursor kept an export or a replay from resuming
 - [damaged-checkpoint-served](bug-damaged-checkpoint-served.md): A member served a stored checkpoint with a damaged line
 - [damaged-footer-loses-evicted-segment](bug-damaged-footer-loses-evicted-segment.md): An evicted object with a damaged footer was unreadable, although its frames were intact
+- [delayed-member-confirms-retired-keys](bug-delayed-member-confirms-retired-keys.md): A delayed member with a stepped clock confirmed a retired membership
 - [deleted-keys-not-restored](bug-deleted-keys-not-restored.md): A running member did not restore its keys if their directory was deleted or a rotation reused their names
+- [denial-cause-dropped](bug-denial-cause-dropped.md): The cause of a denial was dropped after 3 s
 - [denial-triggers-approval](bug-denial-triggers-approval.md): `review --deny` made the council approve the request
 - [descriptor-limit-stops-member](bug-descriptor-limit-stops-member.md): Idle connections used up a member's file descriptors
 - [digest-case-evades-policy](bug-digest-case-evades-policy.md): A digest in upper case evaded a `forbid` on that file
 - [doctor-dir-stale-membership](bug-doctor-dir-stale-membership.md): `doctor --dir` checked a member against the genesis membership
+- [dry-run-accepts-expired-id](bug-dry-run-accepts-expired-id.md): A dry run predicted a decision for an ID that the council refuses
 - [dry-run-ignores-logged-id](bug-dry-run-ignores-logged-id.md): `request --dry-run --id` ignored the request that the ID already named
+- [echo-names-flooding-leader](bug-echo-names-flooding-leader.md): Honest members echoed a complaint that named a flooding member as the next leader
 - [eviction-accepts-invalid-qc](bug-eviction-accepts-invalid-qc.md): Eviction accepted an archived copy whose QCs were invalid
 - [eviction-accepts-wrong-index](bug-eviction-accepts-wrong-index.md): Eviction accepted an archived copy whose index was wrong
 - [evidence-after-rotation](bug-evidence-after-rotation.md): A key rotation kept a valid proof out of the log
@@ -156,6 +165,7 @@ before the work.
 - [fast-clock-two-approvals](bug-fast-clock-two-approvals.md): One `Submit` signed two requests when the local clock was over 5 minutes ahead
 - [faulty-member-delays-every-read](bug-faulty-member-delays-every-read.md): One slow or frozen member delayed every read of an audit
 - [faulty-member-exhausts-memory](bug-faulty-member-exhausts-memory.md): A response of 3 MB made an auditor allocate 7 GiB
+- [fetch-waits-for-inflated-timeout](bug-fetch-waits-for-inflated-timeout.md): A new leader waited too long for a withheld block
 - [filtered-resource-blocks-notifier](bug-filtered-resource-blocks-notifier.md): A resource name that a content filter refused blocked all later events
 - [first-name-server-down](bug-first-name-server-down.md): While the first name server was down, no client reached the council
 - [fleet-from-previous-release](bug-fleet-from-previous-release.md): Approvals from rules version 2 outlived their reviewers' keys
@@ -170,6 +180,7 @@ before the work.
 - [freeze-restores-removed-role](bug-freeze-restores-removed-role.md): During a freeze, a removed role reviewed and the required one could not
 - [fsync-stall-panics](bug-fsync-stall-panics.md): A member panicked when its disk returned after a long stall
 - [full-disk-leaves-partial-files](bug-full-disk-leaves-partial-files.md): A partial copy of a damaged segment filled the disk
+- [future-log-hides-halt](bug-future-log-hides-halt.md): A log that was ahead of the clocks hid a halt and a stale source
 - [governance-retry](bug-governance-retry.md): A retry of an accepted `rotate-key`, `put-members` or `remove-members` failed
 - [guessed-principal](bug-guessed-principal.md): A command that started in an outage took its key's comment as its principal
 - [halted-council-no-checkpoint](bug-halted-council-no-checkpoint.md): A halted council whose survivors had restarted had no checkpoint
@@ -214,6 +225,7 @@ before the work.
 - [misspelled-annotation-installed](bug-misspelled-annotation-installed.md): A misspelled `@reviewers` was installed in silence
 - [monitor-state-unverified](bug-monitor-state-unverified.md): A flipped bit in the monitor's state accused an honest council
 - [named-read-skips-voted-blocks](bug-named-read-skips-voted-blocks.md): `principals NAME` showed the state before a certified change
+- [new-requests-starve-recheck](bug-new-requests-starve-recheck.md): New requests kept the periodic recheck from returning to older ones
 - [nine-principals-block-break-glass](bug-nine-principals-block-break-glass.md): Nine principals denied break-glass for an hour
 - [notifier-loses-auditor-role](bug-notifier-loses-auditor-role.md): A notifier that lost a role dropped events in silence
 - [notify-dead-connection](bug-notify-dead-connection.md): `notify` retried on a dead HTTP/2 connection
@@ -227,6 +239,7 @@ before the work.
 - [old-pending-entries-stall-listing](bug-old-pending-entries-stall-listing.md): One faulty member made `pending` time out
 - [out-standard-output](bug-out-standard-output.md): The report overwrote a certificate on standard output
 - [out-world-readable](bug-out-world-readable.md): `--out` made a certificate readable by all users, and could leave a linked file half written
+- [outage-doubles-timeouts](bug-outage-doubles-timeouts.md): Views that failed during an outage doubled a Byzantine leader's deadline
 - [oversized-attribute-hidden-in-diff](bug-oversized-attribute-hidden-in-diff.md): An attribute of over 32 KiB was shown as `{}`, and then broke the listings
 - [own-key-rotation-wait-fails](bug-own-key-rotation-wait-fails.md): `rotate-key --wait` of one's own key exited 4 although it was accepted
 - [pam-recipe](bug-pam-recipe.md): The PAM recipe refused logins without recording why
@@ -252,6 +265,7 @@ before the work.
 - [proxy-upstream-redirect](bug-proxy-upstream-redirect.md): The proxy relayed a `Location` with the service's private address
 - [proxy-upstream-status](bug-proxy-upstream-status.md): A service's 404 or 429 looked like the proxy's own, which leave the approval unused
 - [proxy-writes-to-closed-connection](bug-proxy-writes-to-closed-connection.md): The proxy wrote to a connection that the service had closed
+- [put-members-refuses-earlier-rotation](bug-put-members-refuses-earlier-rotation.md): `put-members` refused a key rotation of members of an earlier release
 - [race-detector-crash](bug-race-detector-crash.md): The client's tests crashed under the race detector
 - [reads-stay-at-frozen-member](bug-reads-stay-at-frozen-member.md): A burst of reads stayed at frozen members, so the proxy used up approvals and forwarded nothing
 - [recheck-denies-blocked-request](bug-recheck-denies-blocked-request.md): A governance change denied a fully reviewed request that a lease or a quota blocked
@@ -263,6 +277,7 @@ before the work.
 - [removed-member-tls-panic](bug-removed-member-tls-panic.md): A removed member panics in a TLS handshake without a server name
 - [removed-role-denies](bug-removed-role-denies.md): A role that the policy no longer named could deny a request
 - [replace-same-address-halts](bug-replace-same-address-halts.md): `put-members` counted a new machine as a voter if it reused an address
+- [replaced-leader-returns-through-lower-view](bug-replaced-leader-returns-through-lower-view.md): A replaced leader returned through a lower view after a seal
 - [replacement-loses-history](bug-replacement-loses-history.md): Replacing members in turn lost the log's history while every check passed
 - [replay-slow-link](bug-replay-slow-link.md): Parallel chunks made a replay fail on a slow link
 - [report-index-range](bug-report-index-range.md): `report --from` omitted earlier requests that the range acts on
@@ -271,8 +286,11 @@ before the work.
 - [requester-role-forbid-never-applies](bug-requester-role-forbid-never-applies.md): A forbid on redemptions that tested the requester's role never applied
 - [restart-forgets-damage](bug-restart-forgets-damage.md): A restart made a damaged log count as whole
 - [restored-disk-convicts-honest-member](bug-restored-disk-convicts-honest-member.md): A leader that was restored from a recent backup proposed twice and was convicted
+- [retired-keys-hide-rollback](bug-retired-keys-hide-rollback.md): Recovery replies under retired transport keys hid a rollback
 - [retired-keys-redeem-twice](bug-retired-keys-redeem-twice.md): One member with retired keys decides for a client that has an old council.json
+- [retired-keys-stop-complaints](bug-retired-keys-stop-complaints.md): Heartbeats under retired transport keys stopped a member's complaints until its restart
 - [retry-reports-stale-pending](bug-retry-reports-stale-pending.md): A retry reported a decided request as pending
+- [returning-member-leaves-quorum-halted](bug-returning-member-leaves-quorum-halted.md): A member that missed two replacements left a connected quorum halted
 - [review-membership-halts](bug-review-membership-halts.md): A disk failure between a membership proposal and its review halted the council for good
 - [review-progress-wrong](bug-review-progress-wrong.md): `get` misreported the counted reviews and a fleet's remaining reviewers
 - [reviewed-request-expires](bug-reviewed-request-expires.md): A request with all its reviews was denied as `review_expired`
@@ -289,10 +307,12 @@ before the work.
 - [search-trusts-forged-heights](bug-search-trusts-forged-heights.md): Forged heights hid a whole range from a search
 - [second-member-init-forks](bug-second-member-init-forks.md): A second `member init` on restored keys created a second voting state
 - [second-rejoin](bug-second-rejoin.md): An observer sometimes rejoined twice
+- [set-rules-after-upgrade](bug-set-rules-after-upgrade.md): `set-rules` was denied just after an upgrade
 - [short-catch-up-blocked-by-gap](bug-short-catch-up-blocked-by-gap.md): A member stayed `syncing` while one old segment was unavailable
 - [slow-leader-clock-blocks-reads](bug-slow-leader-clock-blocks-reads.md): A leader whose clock was almost 3 s slow blocked every uncertified read
 - [slow-leader-counts-as-unreachable](bug-slow-leader-counts-as-unreachable.md): A leader that was short of CPU counted as unreachable
 - [slow-recovery-from-overload](bug-slow-recovery-from-overload.md): Latency was not normal 3 s after an overload
+- [slow-start-clock-admits-forged-blocks](bug-slow-start-clock-admits-forged-blocks.md): A member that started with a slow clock stored forged blocks
 - [small-clock-steps-move-log-time](bug-small-clock-steps-move-log-time.md): Repeated small steps of the wall clocks moved the log's time without a bound
 - [snapshot-start-abandoned](bug-snapshot-start-abandoned.md): A member that got no snapshot once never asked again
 - [stale-member-confirms-retired-keys](bug-stale-member-confirms-retired-keys.md): f faulty members and one stale member confirm a retired membership

@@ -15,6 +15,6 @@ A member that had missed a rotation took heartbeats with the height 2^40 under t
 | The last heartbeat; the claimed height of a QC request; penalties | Replaced by the next heartbeat, or expire within 3 s. |
 | The highest watermark | `DropUnusableStatements` verifies it in each epoch. |
 | Clock samples | They last for one round of 1 s. |
-| A recovery reply that waits for the confirmation of the membership | It was delivered as the reply of the ID's next holder. |
+| A recovery reply that waits for the confirmation of the membership | It counted for the ID's next holder, and is now [bound to its key](bug-retired-keys-hide-rollback.md). |
 
 **Tests.** `TestHeightThatPeersNoLongerReportStopsNoTimer` and `TestRoundTripsUnderRetiredKeysMakeNoMemberSlow`. The case and its control pass.

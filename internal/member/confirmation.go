@@ -8,7 +8,6 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus/clock"
-	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/wait"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -43,11 +42,11 @@ type confirmation struct {
 	// checkedHeight belongs to extendConfirmation.
 	checkedHeight uint64
 	// deferredReplies belongs to the consensus goroutine.
-	deferredReplies map[certificate.MemberID]*wire.RecoveryReply
+	deferredReplies map[certificate.MemberID]keyedReply
 }
 
 func newConfirmation(start clock.Reading) *confirmation {
-	c := &confirmation{tipClock: newTipClock(start), requested: wait.NewSignal(), polled: wait.NewSignal(), deferredReplies: map[certificate.MemberID]*wire.RecoveryReply{}}
+	c := &confirmation{tipClock: newTipClock(start), requested: wait.NewSignal(), polled: wait.NewSignal(), deferredReplies: map[certificate.MemberID]keyedReply{}}
 	for id := range c.peerConnected {
 		c.peerConnected[id] = wait.NewSignal()
 	}
@@ -133,14 +132,7 @@ func (m *member) reportPolls() error {
 		case <-c.polled:
 		}
 		m.reportRetirement()
-		m.postEvent(func(r *replica.Replica, now clock.Reading) {
-			if m.isMembershipConfirmed() {
-				for from, reply := range c.deferredReplies {
-					r.Receive(now, from, reply)
-				}
-				clear(c.deferredReplies)
-			}
-		})
+		m.postEvent(m.deliverRecoveryReplies)
 	}
 }
 
@@ -151,17 +143,13 @@ func (m *member) isMembershipConfirmed() bool {
 
 // admitMessage reports whether the replica may receive message now. Without a confirmation it gets no
 // vote, QC or block. Peers resend those as after a loss. It runs on the consensus goroutine.
-func (m *member) admitMessage(from certificate.MemberID, message wire.Message) bool {
+func (m *member) admitMessage(message wire.Message) bool {
 	switch message.(type) {
-	case *wire.Proposal, *wire.Votes, *wire.Bundle, *wire.QC, *wire.ViewChange, *wire.NewView, *wire.Blocks, *wire.RecoveryReply:
+	case *wire.Proposal, *wire.Votes, *wire.Bundle, *wire.QC, *wire.ViewChange, *wire.NewView, *wire.Blocks:
+		return m.isMembershipConfirmed()
 	default:
 		return true
 	}
-	isConfirmed := m.isMembershipConfirmed()
-	if reply, isReply := message.(*wire.RecoveryReply); isReply && !isConfirmed {
-		m.confirmation.deferredReplies[from] = reply // another request would delay the first vote
-	}
-	return isConfirmed
 }
 
 // confirmTransitions implements statesync.Config.ConfirmTransitions.

@@ -57,8 +57,14 @@ func (m *member) dispatchMessage(from certificate.MemberID, message wire.Message
 	if action == replica.DiscardFrame {
 		return
 	}
+	var deliverReply event
+	if reply, isReply := message.(*wire.RecoveryReply); isReply {
+		deliverReply = m.newRecoveryEvent(from, reply)
+	}
 	receive := func(r *replica.Replica, now clock.Reading) {
-		if m.admitMessage(from, message) {
+		if deliverReply != nil {
+			deliverReply(r, now)
+		} else if m.admitMessage(message) {
 			r.Receive(now, from, message)
 		}
 		if r.IsIgnoring(from) {

@@ -209,6 +209,16 @@ func (t *Transport) SetMembership(membership *certificate.Membership) {
 	t.refreshPeers()
 }
 
+// GetProvenKey returns the latest transport key that the peer has proved on its present connection, or the zero key.
+func (t *Transport) GetProvenKey(id certificate.MemberID) certificate.PublicKey {
+	if p := t.peers[id].Load(); p != nil {
+		if c := p.current.Load(); c != nil {
+			return *c.provenKey.Load()
+		}
+	}
+	return certificate.PublicKey{}
+}
+
 // SetKeys replaces the transport keyring.
 func (t *Transport) SetKeys(keys []ed25519.PrivateKey) error {
 	if err := t.keyring.SetKeys(keys); err != nil {
