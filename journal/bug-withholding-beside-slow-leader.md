@@ -25,5 +25,6 @@ and 8.0 s in `ten-leaders-mute`. The slowest calls of the latter were at the who
 One colluding principal that an honest member sheds withdraws that member's report: `TestWithheldCallsMeetBoundBesideSlowLeaderAndFlood` is an expected failure, with waits of 1.3 to 2.3 s.
 Without the flood, a leader that adds 300 ms instead of 130 costs up to 1.4 s. The ten mute leaders have no expected failure, because simulated members do not show it:
 after a stall of 4.1 s beside ten withholding members, no call waited over 4.5 s. Light clients sent 2.4 to 3.7 submissions a request there, and gateways mostly 1.2 to 1.4, so the members' CPU time is the likely cause.
+One run each of 13 real members agrees. At 400 requests a second on 8 cores, a stall of 3.2 s cost light clients 3.9 s, and four lying members 0.8 s. At 1,000 a second on 6 cores of a busy host, they cost 9.8 and 3.1 s.
 
 **Tests.** `TestFalselyShedCallsMeetBoundBesideSlowLeader`, `TestWithheldCallsMeetBoundBesideSlowLeader` and `TestLateSubmissionCongestsMemberForLimitedTime`.
