@@ -45,7 +45,7 @@ func runForwardingSignals(ctx context.Context, child *exec.Cmd) error {
 	if err := child.Start(); err != nil {
 		return err
 	}
-	for len(signals) > 0 { // these may have reached the group before the child joined it
+	for range len(signals) { // these may have reached the group before the child joined it
 		_ = child.Process.Signal(<-signals) // it may have exited
 	}
 	exited := make(chan error, 1)

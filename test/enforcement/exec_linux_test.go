@@ -102,7 +102,7 @@ func openTerminal(t *testing.T) (controller, terminal *os.File) {
 }
 
 func TestExecCommandGetsEachSignalOnce(t *testing.T) {
-	const script = `trap 'echo INT' INT; trap 'echo HUP' HUP; trap 'echo TERM; exit 7' TERM; echo started
+	const script = `trap 'echo INT' INT; trap 'echo HUP' HUP; trap 'trap "echo TERM; exit 7" TERM; echo forwarding' TERM; echo started
 i=0; while [ $((i += 1)) -lt 1200 ]; do sleep 0.05 & wait; done`
 	c := startCouncil(t, provision.Options{})
 	for _, hasTerminal := range []bool{true, false} {
@@ -118,6 +118,9 @@ i=0; while [ $((i += 1)) -lt 1200 ]; do sleep 0.05 & wait; done`
 		}
 		require.NoError(t, command.Start())
 		checkLine("started")
+		// exec forwards every signal that it finds right after the start, since the command may have missed it.
+		require.NoError(t, command.Process.Signal(syscall.SIGTERM))
+		checkLine("forwarding")
 		for range 2 {
 			if hasTerminal {
 				require.Value(io.WriteString(controller, "\x03"))
