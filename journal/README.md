@@ -157,6 +157,7 @@ before the work.
 - [exec-resets-ignored-sigint](bug-exec-resets-ignored-sigint.md): `exec` let an ignored SIGINT end its command
 - [exec-signal-exit-code](bug-exec-signal-exit-code.md): `exec` reported a killed command as one that never ran
 - [exec-signal-leaves-copies](bug-exec-signal-leaves-copies.md): SIGHUP or SIGQUIT during the redemption left the file copies of `exec`
+- [exec-signal-test-races-start](bug-exec-signal-test-races-start.md): A test of `exec`'s signals failed at random
 - [exec-unstartable-forms](bug-exec-unstartable-forms.md): `exec` still uses an approval for some commands that cannot start
 - [exec-unstartable-script](bug-exec-unstartable-script.md): `exec` and `proxy` redeemed approvals for a command or service that could not start
 - [expect-file-forms](bug-expect-file-forms.md): `--expect-file` gave the command no copy for a key such as `image-sha256`
