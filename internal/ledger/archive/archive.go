@@ -46,6 +46,7 @@ type Archive struct {
 // the same with http. It makes no request. An empty region means us-east-1.
 // Credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or else
 // from the AWS shared credentials file; without them requests are anonymous.
+// If the environment names unusable credentials, each request fails with the reason.
 func Open(rawURL, region string, councilID certificate.Hash) (*Archive, error) {
 	return openArchive(rawURL, region, councilID, defaultStallTimeout)
 }
@@ -64,11 +65,12 @@ func openArchive(rawURL, region string, councilID certificate.Hash, stallTimeout
 	if err != nil {
 		return nil, err
 	}
+	provider := new(credentialProvider)
 	client, err := minio.New(location.Host, &minio.Options{
-		Creds:      credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
+		Creds:      credentials.New(provider),
 		Secure:     location.Scheme == "https",
 		Region:     cmp.Or(region, defaultRegion),
-		Transport:  transport,
+		Transport:  anonymousRefusalTransport{transport, provider},
 		MaxRetries: maxAttemptCount,
 	})
 	if err != nil {

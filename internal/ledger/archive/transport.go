@@ -85,9 +85,12 @@ var transientCodes = []string{
 	"Throttling", "ThrottlingException", "RequestThrottled", "RequestLimitExceeded",
 }
 
-// IsRefusal reports whether err is a response that a retry does not change,
-// such as one to wrong credentials or a missing bucket.
+// IsRefusal reports whether err is a failure that a retry does not change,
+// such as unusable credentials or a missing bucket.
 func IsRefusal(err error) bool {
+	if errors.Is(err, errCredentials) {
+		return true
+	}
 	status := getStatus(err)
 	isTransient := status == http.StatusRequestTimeout || status == http.StatusTooManyRequests || status >= http.StatusInternalServerError
 	response, _ := errors.AsType[minio.ErrorResponse](err)

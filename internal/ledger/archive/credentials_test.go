@@ -1,0 +1,83 @@
+package archive
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+const (
+	credentialsFileVariable = "AWS_SHARED_CREDENTIALS_FILE"
+	validProfile            = "[default]\naws_access_key_id=a\naws_secret_access_key=b\n"
+)
+
+// clearCredentials also enters an empty home directory.
+func clearCredentials(t *testing.T) {
+	t.Helper()
+	for _, name := range []string{"AWS_ACCESS_KEY_ID", "AWS_ACCESS_KEY", "AWS_SECRET_ACCESS_KEY", "AWS_SECRET_KEY", "AWS_PROFILE", "AWS_CONFIG_FILE", credentialsFileVariable} {
+		t.Setenv(name, "")
+	}
+	home := t.TempDir()
+	t.Setenv("HOME", home)
+	t.Chdir(home)
+}
+
+func TestUnusableCredentialsAreReported(t *testing.T) {
+	for _, test := range []struct {
+		name, variable, value, path, text, expected string
+		isSent                                      bool
+	}{
+		{name: "key ID only", variable: "AWS_ACCESS_KEY_ID", value: "a", expected: "only one of"},
+		{name: "secret only", variable: "AWS_SECRET_ACCESS_KEY", value: "SECRET-VALUE", expected: "only one of"},
+		{name: "missing file", variable: credentialsFileVariable, value: "missing", expected: "missing: no such file"},
+		{name: "malformed file", variable: credentialsFileVariable, value: "file", path: "file", text: "[default]\nSECRET-VALUE\n", expected: "delimiter not found"},
+		{name: "open quote", variable: credentialsFileVariable, value: "file", path: "file", text: "[default]\nkey=`SECRET-VALUE\n", expected: "missing closing"},
+		{name: "empty profile", variable: credentialsFileVariable, value: "file", path: "file", text: "[default]\n", expected: "no aws_access_key_id"},
+		{name: "unknown profile", variable: "AWS_PROFILE", value: "unknown", path: ".aws/credentials", text: validProfile, expected: "no such profile"},
+		{name: "malformed default file", path: ".aws/credentials", text: "[default\n", expected: "unclosed section", isSent: true},
+		{name: "none", expected: "anonymous request", isSent: true},
+		{name: "valid", path: ".aws/credentials", text: validProfile, expected: "Access Denied", isSent: true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			var isSent atomic.Bool
+			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+				isSent.Store(true)
+				writer.WriteHeader(http.StatusForbidden)
+			}))
+			defer server.Close()
+			clearCredentials(t)
+			if test.variable != "" {
+				t.Setenv(test.variable, test.value)
+			}
+			if test.path != "" {
+				require.NoError(t, os.Mkdir(".aws", 0o700))
+				require.NoError(t, os.WriteFile(test.path, []byte(test.text), 0o600))
+			}
+			_, err := newFixture(t, server.URL+"/bucket", 1).archive.FindSegment(t.Context(), 0)
+			if !IsRefusal(err) || !strings.Contains(err.Error(), test.expected) || strings.Contains(err.Error(), "SECRET-VALUE") || isSent.Load() != test.isSent {
+				t.Errorf("got %v with isSent %t, expected a refusal with %q, without the secret, and isSent %t", err, isSent.Load(), test.expected, test.isSent)
+			}
+		})
+	}
+}
+
+func TestArchiverReportsCredentialsBeforeFirstUpload(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	clearCredentials(t)
+	t.Setenv(credentialsFileVariable, "file")
+	f := newFixture(t, server.URL+"/bucket", 1)
+	f.store = f.openStore(memdisk.New(2)) // it has no segment
+	archiver := f.newArchiver(Config{})
+	if err := archiver.Synchronize(t.Context()); err == nil || !strings.Contains(err.Error(), "credentials") {
+		t.Errorf("Synchronize = %v, expected an error about the credentials", err)
+	}
+	require.NoError(t, os.WriteFile("file", []byte(validProfile), 0o600))
+	require.NoError(t, archiver.Synchronize(t.Context()))
+}
