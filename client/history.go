@@ -10,6 +10,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/describe"
+	"github.com/bulwark-council/bulwark/internal/wait"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
@@ -132,6 +133,7 @@ func (c *Client) GetHistories(ctx context.Context, signer Signer, known []*Resul
 		return nil, errors.New("an entry without a request has no history")
 	}
 	for batch := range slices.Chunk(known, maxHistoryBatchSize) {
+		wait.ReportProgress(ctx)
 		answers, err := c.queryHistories(ctx, signer, batch)
 		if err != nil {
 			return nil, err
@@ -150,7 +152,7 @@ func (c *Client) queryHistories(ctx context.Context, signer Signer, batch []*Res
 	query := func(fleetEndIndex uint64, needsEqualStates bool) ([]historyAnswer, error) {
 		plan := queryPlan{needsAgreement: true, hedgeDelay: scanHedgeDelay}
 		return runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (historyAnswer, claim, error) {
-			answer, err := c.fetchHistories(ctx, e, batch, fleetEndIndex)
+			answer, err := c.fetchHistories(ctx, signer, e, batch, fleetEndIndex)
 			return answer, answer.getClaim(needsEqualStates), err
 		})
 	}
@@ -200,14 +202,14 @@ func (a historyAnswer) getClaim(includesStates bool) claim {
 	return claim(text)
 }
 
-func (c *Client) fetchHistories(ctx context.Context, e *endpoint, batch []*Result, fleetEndIndex uint64) (historyAnswer, error) {
+func (c *Client) fetchHistories(ctx context.Context, signer Signer, e *endpoint, batch []*Result, fleetEndIndex uint64) (historyAnswer, error) {
 	answer, message := historyAnswer{entries: map[certificate.RequestKey][]*Result{}}, &bulwarkv1.GetHistoryRequest{FleetEndIndex: fleetEndIndex}
 	for _, result := range batch {
 		message.Indexes = append(message.Indexes, result.Certificate.Index)
 		answer.entries[result.Entry.Request.Key()] = nil
 	}
-	for {
-		response, err := e.getService().GetHistory(ctx, message)
+	for pageCtx, pageCount := ctx, 1; ; pageCount++ {
+		response, err := e.getService().GetHistory(pageCtx, message)
 		if err != nil {
 			return answer, err
 		}
@@ -226,6 +228,9 @@ func (c *Client) fetchHistories(ctx context.Context, e *endpoint, batch []*Resul
 		}
 		if response.GetNextIndex() == 0 || len(response.GetCertificates()) == 0 {
 			return answer, answer.checkResourceStates(batch)
+		}
+		if pageCtx, err = c.startNextPage(ctx, signer, e, pageCount); err != nil {
+			return answer, err
 		}
 	}
 }

@@ -30,6 +30,7 @@ func (c *Client) ListPending(ctx context.Context, signer Signer) ([]*Result, err
 	if err != nil {
 		return nil, err
 	}
+	wait.ReportProgress(ctx)
 	// A faulty member can dispute any number of entries. If their checks are slow,
 	// the lists of 2f + 1 members settle all at once, unless fewer can be reached.
 	checkCtx, cancel := context.WithCancel(ctx)
@@ -121,8 +122,10 @@ func (c *Client) fetchLists(ctx context.Context, signer Signer, extraCount int, 
 ) ([][]*Result, error) {
 	plan := queryPlan{needsAgreement: true, extraAnswerCount: extraCount, hedgeDelay: scanHedgeDelay}
 	return runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (list []*Result, _ claim, _ error) {
-		for start := uint64(0); ; {
-			response, err := fetchPage(ctx, e, start)
+		// The list ends at the log size of its first page, since principals can add entries faster than a client reads.
+		var start, logSize uint64
+		for pageCtx, pageCount := ctx, 1; ; pageCount++ {
+			response, err := fetchPage(pageCtx, e, start)
 			if err != nil {
 				return nil, claimNothing, err
 			}
@@ -135,9 +138,15 @@ func (c *Client) fetchLists(ctx context.Context, signer Signer, extraCount int, 
 					return nil, claimNothing, fmt.Errorf("entry %d is out of order or does not belong in the list", result.Certificate.Index)
 				}
 				list, start = append(list, result), result.Certificate.Index+1
+				if pageCount == 1 {
+					logSize = max(logSize, result.Certificate.Header.LogSize)
+				}
 			}
-			if response.GetNextIndex() == 0 || len(response.GetCertificates()) == 0 {
+			if next := response.GetNextIndex(); next == 0 || next >= logSize || len(response.GetCertificates()) == 0 {
 				return list, claimAnswered, nil
+			}
+			if pageCtx, err = c.startNextPage(ctx, signer, e, pageCount); err != nil {
+				return nil, claimNothing, err
 			}
 		}
 	})

@@ -37,7 +37,7 @@ type queryPlan struct {
 // runQuery calls ask on members, best first and with hedging. It returns the
 // first self-proving value, or the values or the refusal on which f + 1 agree.
 func runQuery[T any](ctx context.Context, c *Client, plan queryPlan, ask func(context.Context, *endpoint) (T, claim, error)) ([]T, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(context.WithValue(ctx, pageCounterKey{}, new(pageCounter)))
 	defer cancel()
 	if plan.needsAgreement {
 		c.prepareAgreement()

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/wait"
 	"github.com/bulwark-council/bulwark/keys"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
@@ -49,6 +50,7 @@ func (c *Client) ListPrincipals(ctx context.Context, signer Signer) (principals 
 		if err != nil {
 			return nil, err
 		}
+		wait.ReportProgress(ctx)
 		if principals, startName = append(principals, page...), nextName; startName == "" {
 			return principals, nil
 		}
@@ -125,6 +127,7 @@ func (c *Client) ListResources(ctx context.Context, signer Signer, prefix string
 		if err != nil {
 			return nil, err
 		}
+		wait.ReportProgress(ctx)
 		for _, resource := range page {
 			if !strings.HasPrefix(resource.Name, prefix) {
 				return resources, nil

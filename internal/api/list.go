@@ -2,13 +2,19 @@ package api
 
 import (
 	"context"
+	"math"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
-// maxPageLength bounds the certificates in one response.
-const maxPageLength = 64
+const (
+	// maxPageLength bounds the certificates in one response.
+	maxPageLength = 64
+	// maxPendingPageSize ends a page of ListPending, in bytes. A client's timeout applies to
+	// each page, and a client at another site gets only this member's part of remoteRate.
+	maxPendingPageSize = 256 << 10
+)
 
 func (s service) ListPending(ctx context.Context, message *bulwarkv1.ListPendingRequest) (*bulwarkv1.ListPendingResponse, error) {
 	caller, err := s.startCurrentRead(ctx)
@@ -19,7 +25,7 @@ func (s service) ListPending(ctx context.Context, message *bulwarkv1.ListPending
 	if !ok {
 		return nil, s.reportRefusal(overloadedRefusal)
 	}
-	certificates, nextIndex, err := s.provePage(ctx, indexes)
+	certificates, nextIndex, err := s.provePageUpToSize(ctx, indexes, maxPendingPageSize)
 	return &bulwarkv1.ListPendingResponse{Certificates: certificates, NextIndex: nextIndex}, err
 }
 
@@ -63,18 +69,25 @@ func (s service) ListEvidence(ctx context.Context, message *bulwarkv1.ListEviden
 // provePage proves the first maxPageLength of indexes. It also returns the one
 // after them, or 0. It refuses a reader whose key has become inactive while the indexes were found.
 func (s *Server) provePage(ctx context.Context, indexes []uint64) (certificates [][]byte, nextIndex uint64, err error) {
+	return s.provePageUpToSize(ctx, indexes, math.MaxInt)
+}
+
+// provePageUpToSize is provePage, but ends the page with the certificate that reaches maxSize bytes.
+func (s *Server) provePageUpToSize(ctx context.Context, indexes []uint64, maxSize int) (certificates [][]byte, nextIndex uint64, err error) {
 	if _, err := s.reloadReader(ctx); err != nil {
 		return nil, 0, err
 	}
-	if len(indexes) > maxPageLength {
-		indexes, nextIndex = indexes[:maxPageLength], indexes[maxPageLength]
-	}
+	size := 0
 	for _, index := range indexes {
+		if len(certificates) == maxPageLength || size >= maxSize {
+			return certificates, index, nil
+		}
 		proved, err := s.proveOld(ctx, index)
 		if err != nil {
 			return nil, 0, err
 		}
-		certificates = append(certificates, proved.Encode())
+		encoded := proved.Encode()
+		certificates, size = append(certificates, encoded), size+len(encoded)
 	}
-	return certificates, nextIndex, nil
+	return certificates, 0, nil
 }

@@ -100,7 +100,7 @@ func newEvidenceListCommand() *cobra.Command {
 }
 
 func (s *session) listEvidence(outputDirectory string) ([]*evidenceReport, error) {
-	ctx, cancel := s.newContext()
+	ctx, cancel := s.newListingContext()
 	defer cancel()
 	results, err := s.client.ListEvidence(ctx, s.signer)
 	if err != nil {

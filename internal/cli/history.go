@@ -85,7 +85,7 @@ func describeResult(result *client.Result, history *client.History, historyErr e
 
 // fetchHistory is describeResult with the history of result.
 func (s *session) fetchHistory(result *client.Result) (*client.Result, *decisionReport) {
-	ctx, cancel := s.newContext()
+	ctx, cancel := s.newListingContext()
 	defer cancel()
 	history, err := s.client.GetHistory(ctx, s.signer, result)
 	return describeResult(result, history, err)

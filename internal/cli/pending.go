@@ -39,7 +39,7 @@ an auditor. Each is verified against its certificate.`,
 }
 
 func (s *session) listPending() ([]*decisionReport, error) {
-	ctx, cancel := s.newContext()
+	ctx, cancel := s.newListingContext()
 	defer cancel()
 	reports := []*decisionReport{}
 	histories, err := s.client.ListPendingHistories(ctx, s.signer)

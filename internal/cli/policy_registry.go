@@ -18,7 +18,7 @@ func newEmptyRegistry() *policy.Registry {
 
 // fetchRegistry returns the council's registry. It lists the resources only if one of sets reads their attributes.
 func (s *session) fetchRegistry(sets ...*policy.Set) (*policy.Registry, error) {
-	ctx, cancel := s.newContext()
+	ctx, cancel := s.newListingContext()
 	defer cancel()
 	principals, err := s.client.ListPrincipals(ctx, s.signer)
 	var resources []client.Resource

@@ -80,7 +80,7 @@ func (s *session) listPrincipals(names []string) ([]client.Principal, error) {
 		}
 		return []client.Principal{*principal}, nil
 	}
-	ctx, cancel := s.newContext()
+	ctx, cancel := s.newListingContext()
 	defer cancel()
 	principals, err := s.client.ListPrincipals(ctx, s.signer)
 	return principals, s.explainError(err)

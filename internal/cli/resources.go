@@ -22,7 +22,7 @@ the answer of f + 1 members, of which one at least is honest. With --at or
 --source it is rebuilt from the verified log.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: flags.wrapRun(func(s *session, arguments []string) error {
-			ctx, cancel := s.newContext()
+			ctx, cancel := s.newListingContext()
 			defer cancel()
 			resources, err := s.client.ListResources(ctx, s.signer, strings.Join(arguments, ""))
 			if err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/codec"
+	"github.com/bulwark-council/bulwark/internal/wait"
 	"github.com/bulwark-council/bulwark/keys"
 )
 
@@ -148,6 +149,11 @@ func newCommandLogger(command *cobra.Command) *slog.Logger {
 // newContext returns the context of one call, which ends after --timeout.
 func (s *session) newContext() (context.Context, context.CancelFunc) {
 	return s.newContextWithTimeout(s.flags.timeout)
+}
+
+// newListingContext returns the context of a read of several pages, in which --timeout applies to each page.
+func (s *session) newListingContext() (context.Context, context.CancelFunc) {
+	return wait.WithProgressTimeout(s.command.Context(), s.newContext)
 }
 
 // newContextWithTimeout returns a context that ends after timeout, not counting the time of signatures.

@@ -21,6 +21,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
 //go:embed static
@@ -79,14 +80,10 @@ func (c *Console) Serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	mux := http.NewServeMux()
+	mux := c.newAPIRoutes()
 	files := http.NewServeMux()
 	files.Handle("GET /", http.FileServerFS(static))
 	mux.Handle("GET /", files)
-	mux.Handle("GET /api/overview", serveJSON(func(*http.Request) (any, error) { return c.monitor.getOverview(), nil }))
-	mux.Handle("GET /api/pending", serveJSON(c.listPending))
-	mux.Handle("GET /api/search", serveJSON(c.searchEntries))
-	mux.Handle("GET /api/entries/{index}", serveJSON(c.describeEntry))
 
 	ctx, cancel := context.WithCancel(ctx)
 	server := &http.Server{Handler: c.requireSecret(mux, files), ReadHeaderTimeout: readTimeout, BaseContext: func(net.Listener) context.Context { return ctx }}
@@ -101,6 +98,15 @@ func (c *Console) Serve(ctx context.Context) error {
 		return err
 	}
 	return nil
+}
+
+func (c *Console) newAPIRoutes() *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle("GET /api/overview", serveJSON(newReadContext, func(*http.Request) (any, error) { return c.monitor.getOverview(), nil }))
+	mux.Handle("GET /api/pending", serveJSON(newListingContext, c.listPending))
+	mux.Handle("GET /api/search", serveJSON(newReadContext, c.searchEntries))
+	mux.Handle("GET /api/entries/{index}", serveJSON(newReadContext, c.describeEntry))
+	return mux
 }
 
 // requireSecret keeps out other web sites, including those that rebind their own name
@@ -128,8 +134,15 @@ func (c *Console) requireSecret(next, files http.Handler) http.Handler {
 			files.ServeHTTP(writer, request)
 			return
 		}
-		ctx, cancel := context.WithTimeout(request.Context(), readTimeout)
-		defer cancel()
-		next.ServeHTTP(writer, request.WithContext(ctx))
+		next.ServeHTTP(writer, request)
 	})
+}
+
+func newReadContext(parent context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(parent, readTimeout)
+}
+
+// newListingContext applies readTimeout to each page of a listing.
+func newListingContext(parent context.Context) (context.Context, context.CancelFunc) {
+	return wait.WithProgressTimeout(parent, func() (context.Context, context.CancelFunc) { return newReadContext(parent) })
 }

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,9 +14,11 @@ import (
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
-func serveJSON(read func(*http.Request) (any, error)) http.Handler {
+func serveJSON(newContext func(context.Context) (context.Context, context.CancelFunc), read func(*http.Request) (any, error)) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		value, err := read(request)
+		ctx, cancel := newContext(request.Context())
+		defer cancel()
+		value, err := read(request.WithContext(ctx))
 		if err != nil {
 			status := http.StatusBadRequest
 			if errors.Is(err, client.ErrUnknownOutcome) {

@@ -28,10 +28,11 @@ addEventListener("pointerdown", () => {
   clickEnd = Promise.race([sleep(MAX_CLICK_MILLISECONDS), new Promise((resolve) => addEventListener("click", resolve, { once: true }))]);
 }, { capture: true });
 
+// A timeoutMilliseconds of null means no timeout.
 export async function fetchJSON(path, timeoutMilliseconds = DEFAULT_TIMEOUT_MILLISECONDS) {
   let response, body;
   try {
-    response = await fetch(baseURL + path, { signal: AbortSignal.timeout(timeoutMilliseconds) });
+    response = await fetch(baseURL + path, { signal: timeoutMilliseconds === null ? null : AbortSignal.timeout(timeoutMilliseconds) });
     body = await response.text();
   } catch {
     throw new Error(NO_CONSOLE_MESSAGE);

@@ -37,7 +37,8 @@ async function updateOverview() {
 }
 
 async function updatePending() {
-  const entries = await fetchJSON("api/pending").catch((error) => error);
+  // bulwark console times each page of a long listing. The overview shows whether the process is stuck.
+  const entries = await fetchJSON("api/pending", null).catch((error) => error);
   const hasError = entries instanceof Error;
   findElement("pending").classList.toggle("has-error", hasError);
   setText("pending-status", hasError ? entries.message : "");
