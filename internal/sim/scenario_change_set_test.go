@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/mempool"
+	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
 // uploadLargeChangeSet has the parts of a change set ordered, and returns its signed proposal.
@@ -51,4 +53,18 @@ func TestSlowChangeSetCheckReplacesNoLeader(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The timers pause during the check of a change set, and must run again after it.
+func TestCensoringLeaderIsReplacedAfterAChangeSetCheck(t *testing.T) {
+	s := startWithDelay(t, localDelay, 0)
+	proposal := s.uploadLargeChangeSet()
+	s.submit(proposal, s.nodes[0])
+	s.require(s.runUntil(5*time.Second, func() bool { return s.isOrdered(proposal) }), "the proposal to be ordered")
+	s.runFor(time.Second)
+	s.require(getStatus(s.nodes[1]).View == 0, "no view change")
+	s.dropMessages(func(from, to *node, message wire.Message) bool {
+		return to.isByzantine && isMessageOfType[*mempool.Forward](from, to, message)
+	})
+	s.requireCertificate(s.nodes[1:], 1200*time.Millisecond)
 }
