@@ -3,18 +3,12 @@
 A review by a model that wrote none of the changes. It read each test that was modified or deleted from `263f522` to `6c18a8f`, and each adapted or edited
 case in `test/cases`. It ran none. Additions and changes of signatures are left out.
 
-## Weaker than before
-
-| Test | What was lost | What restores it |
-|---|---|---|
-| upgrade `checkStoredReaders` | A repeated CSV index passes for any entry if its resource is greater. | Compare those rows with the fleet's resources. |
-
-The new row of upgrade `checkEarlyMemberIsRefused` for the third release accepts both a refusal and a vote. The protocol is shared, so it should require the vote.
-
 ## Restored
 
 | Test | Verdict |
 |---|---|
+| upgrade `checkStoredReaders` | The CSV rows of a repeated index must equal the fleet's resources. |
+| upgrade `checkEarlyMemberIsRefused` | It requires a vote with the third release and a refusal with earlier ones, in the log since the restart. |
 | cli `exec.txtar` | The genesis is 31 days old, so the default limit applies, and `council update` must renew the pin. Backdating the record would not suffice: a young membership is never stale. |
 | membership `TestDeviceFollowsTheReplacementOfEveryMember` | The replaced member proves every change from the genesis. It may still be asked repeatedly. |
 | case `durability/upgrade_check_misses_costly_policy` | It requires the cost in the output. It also passes with the first release as `PREVIOUS_PROGRAM`. |
@@ -66,5 +60,24 @@ By another model that wrote none of these changes, against `263f522` or the test
 | state `TestRecheckDeniesNoRequestThatALeaseOrAQuotaBlocks` | Required: the request is now approved without another review. It also requires no decision in a recheck during the block. Other tests cover a repeated review. |
 | case `governance/pending_lacks_blocking_reason` | As strict: only the order of two checks changed, and with the trigger both proposals are denied. |
 | enforce `TestProxyPassesOnlyTheApprovedBody` | Required: a digest in upper case is now refused, and the test asserts that. Every old assertion runs with the digest in lower case. |
-| membership `TestRotateAllKeysAndReplaceMembersUnderLoad`, cli `TestMembershipChangesUnderLoad` | The same workload and checks. The last change of each needs `--force`, because it is the change that [is now refused](bug-returning-member-leaves-quorum-halted.md). |
-| clock `TestWallClockStepIsFollowedOnlyWhenConfirmed` | Required: it had a block that was an hour old confirm a step back, which was [the bug](bug-delayed-member-confirms-retired-keys.md). `TestPeersConfirmAStepOnlyUpToAnHonestClock` has that step. |
+
+## Third review
+
+By a third model that wrote none of these changes, against `4013a85`.
+
+| Test | Verdict |
+|---|---|
+| mempool `TestRequestBehindASlowChangeSetCheckIsNotLate` | Stricter: exact waits replace an expected failure, and it fails without the pause. It calls the pool's hooks itself, and the simulator's tests of change sets passed if the replica never ended a check. The new `TestCensoringLeaderIsReplacedAfterAChangeSetCheck` fails then. |
+| enforcement `TestExecCommandGetsEachSignalOnce` | Weaker only at the command's start, where [a signal can arrive twice](bug-exec-signal-test-races-start.md). It still fails if `exec` forwards a Ctrl-C. |
+| membership `TestRotateAllKeysAndReplaceMembersUnderLoad`, cli `TestMembershipChangesUnderLoad` | Required: the last change of each [is now refused](bug-returning-member-leaves-quorum-halted.md) without `--force`. That flag also skips the quorum check, which their earlier changes and `TestAddAndRemoveMembersUnderLoad` still pass. The workload and assertions are the same. |
+| case `record/returning_member_leaves_quorum_halted` | Required: it follows the refusal's advice. The change must then succeed, and the outage is the same. |
+| clock `TestWallClockStepIsFollowedOnlyWhenConfirmed` | Required: a block that was an hour old confirmed a step back, which was [the bug](bug-delayed-member-confirms-retired-keys.md). Both results are exact, and `TestPeersConfirmAStepOnlyUpToAnHonestClock` has that step. |
+| cli `TestImportOf4000EngineersIsAtomic` | The same assertions. The denial's cause may take 2 min instead of 3 s, a limit that was [the bug](bug-denial-cause-dropped.md). |
+| console's browser tests | The same assertions, and still 1 min for each wait for the page. Only the limits on a whole test are gone, which [included the build](bug-browser-tests-share-deadlines.md). The loop of `pressMouse` has its own. |
+| client `TestRetriesYieldToNewCallsWithoutStarving` | Stricter: no longer an expected failure, with the same load and limits. It fails with a constant growth factor. |
+| client `TestFalselyShedCallsMeetBoundBesideSlowLeader` | Stricter: the old load must meet the bound, as must three more. It fails if shed calls get no copies. It is now out of `-short`, and so of the race detector, like the other tests of `runClientGroups`. |
+| client `TestShedBacklogDrainsAtCouncilCapacity`, `TestShedBacklogDrainsOldestFirst`, `TestWithheldCallsMeetBoundBesideSlowLeaderAndFlood` | New, and out of `-short`. CI runs them without the race detector. |
+| promises `callClient`, `checkAnswer` | Stricter: only `ErrUnrefusedCopy` counts as a refusal, and only during a fault, an overload or a membership change. |
+| audit `newSmallReader` | Required: its clock stays at the genesis, so every log would count as ahead. `log_time_test.go` uses the default `maxLogLead`. |
+| cli `TestRetryOfAnImportSurvivesAChangeOfARowThatItLeftOut`; pacemaker `TestEchoedComplaintSkipsAFloodingLeader`; three strategies of `TestOpenViolations`; state's tests of old fleets and of a break's exemption | Stricter: no longer expected failures. Two new ones cover the fleets whose change preceded the switch. |
+| `.ci/run` | The race detector and `TestPlantedBugs` have 20 min instead of 10. No limit within a test changed. |
