@@ -8,7 +8,7 @@ A model that tested the documented limits found it. A fleet that the second rele
 
 Denying every such fleet, or denying it after any suspension, would have stopped fleets that need no review. Attaching the approval's certificate to each redemption would be exact, but needs a new kind of proof entry for a window of at most 30 days.
 
-Cost: no snapshot says when version 3 began, and a key's record lasts 30 days. So a reviewed approval that is unused at the upgrade is also denied if its reviewer rotated a key over 30 days earlier. A reviewer who [lost the role before the switch](bug-unreviewed-fleet-blocked-after-upgrade.md) is not found for a fleet of version 2.
+Cost: no snapshot says when version 3 began, and a key's record lasts 30 days. So a reviewed approval that is unused at the upgrade is also denied if its reviewer rotated a key over 30 days earlier. [Some cases](bug-unreviewed-fleet-blocked-after-upgrade.md) stay open.
 
 The tester's script waits for version 3, which now lasts a second. The copy in `test/cases/limits/` waits for the latest version, and also requires that the fleet works before the suspension.
 

@@ -5,13 +5,12 @@ Conversely, a reviewed [fleet of version 2](bug-fleet-from-previous-release.md) 
 
 **Cause.** In the state the two fleets are equal: neither has reviewers, and no snapshot says when version 3 began. The possible reviewers were derived from the policy and the roles in force at the redemption.
 
-**Fix.** If such a fleet exists, the switch records the policy and the holders of its reviewer roles, until the last such fleet expires. The redemption evaluates that policy at the time of the request's ID, and a forbid does not change the result.
+**Fix.** If such a fleet exists, the switch records the policy and the holders of its reviewer roles, until the last such fleet expires. The redemption evaluates that policy at the time of the request's ID, and a forbid does not change the result. [A second fix](bug-later-change-alters-old-fleet.md) widened the record.
 
-**What stays open.** A change of the policy or of a role between the approval and the switch has the old effects. Two histories that need different answers then reach the switch with the same state.
+**What stays open.** Two histories that need different answers can reach the switch with the same state. After a governance change the answer is the denial, which is wrong for an unreviewed fleet.
+A freeze that ended before the switch leaves no record, so a fleet of version 2 outlives a reviewer whom only the freeze required. Assuming a freeze would instead block unreviewed fleets of version 3 that no freeze touched.
 A member that starts from a snapshot may lack the approval's entry, so reading the log would make members disagree. Accepting every fleet without reviewers would let a fleet of version 2 outlive its reviewers' keys, which is worse.
 An exact fix needs the approval's certificate in each redemption, and so a new kind of proof entry. The window is at most 30 days, and a denial consumes nothing.
 
-**Costs.** The switch scans the principals once, and snapshots hold a second policy text meanwhile.
-
 **Tests.** `TestUnreviewedFleetFromRules3OutlivesAnUnrelatedSuspension` and `TestFleetFromRules2NeedsAReviewerWhoHasLostTheRole`. The expected failures are
-`TestUnreviewedFleetFromRules3OutlivesAStricterPolicyBeforeTheSwitch` and `TestFleetFromRules2NeedsAReviewerWhoLostTheRoleBeforeTheSwitch`.
+`TestUnreviewedFleetFromRules3OutlivesAStricterPolicyBeforeTheSwitch` and `TestFleetFromRules2NeedsTheReviewerOfAFreezeThatEndedBeforeTheSwitch`.

@@ -145,9 +145,6 @@ func (s *Set) FindPossibleObligations(request Request) (requirements []certifica
 	return requirements
 }
 
-// IsReviewerRole reports whether any policy asks for a reviewer with role.
-func (s *Set) IsReviewerRole(role string) bool { return s.reviewerRoles[role] }
-
 // findCandidates sets e.candidates, hides a requester whom no policy may read, and returns the number of scopes that it has examined.
 func (s *Set) findCandidates(e *evaluation) (scopeCount int) {
 	if e.request.isReview() {

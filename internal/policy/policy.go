@@ -55,7 +55,6 @@ type Set struct {
 	// hasRequesterInUse gives a redemption or a revocation the roles and attributes of its approval's
 	// requester. It is true from Rules4 if a condition reads the requester, since they add to the cost.
 	hasRequesterInUse bool
-	reviewerRoles     map[string]bool
 
 	rules     []*rule
 	anyAction []*rule
@@ -122,7 +121,7 @@ func CompileUnder(rules certificate.RulesVersion, text string) (*Set, error) {
 	if err != nil {
 		return nil, explainSyntaxError(text, err)
 	}
-	set := &Set{text: text, digest: sha256.Sum256([]byte(text)), byAction: map[string][]*rule{}, byGroup: map[string][]*rule{}, reviewerRoles: map[string]bool{}}
+	set := &Set{text: text, digest: sha256.Sum256([]byte(text)), byAction: map[string][]*rule{}, byGroup: map[string][]*rule{}}
 	set.hasResourceCount = rules >= certificate.Rules3
 	set.chargesLongNames = rules >= certificate.Rules3
 	set.inheritsBreakGlass = rules >= certificate.Rules4
@@ -205,9 +204,6 @@ func (s *Set) addRule(id string, policy *ast.Policy) error {
 		compiled.plainWork = compiled.estimatePlainWork()
 	}
 	s.rules = append(s.rules, compiled)
-	for _, requirement := range compiled.requirements {
-		s.reviewerRoles[requirement.Role] = true
-	}
 	s.indexByAction(compiled, policy.Action)
 	if compiled.mayForbidBreakGlassUse() {
 		s.warnings = append(s.warnings, fmt.Sprintf("policy %q tests break_glass and the principal for every action, "+

@@ -152,7 +152,7 @@ func (d *Directory) estimateUse(principal *Principal, input *Input) time.Duratio
 	}
 	work := rowWork + d.estimateEvaluation(d.newUseRequest(principal, input.request.Kind, cited.request, cited.resource)) + d.estimateLeaseSearch(cited.resource)
 	if record, ok := d.findSwitchRecord(&cited); ok {
-		work += sumEvaluationWork(record.policy.EstimateWork(d.newApprovedRequest(&cited), MaxInputCost*unitWork), cited.resource)
+		work += sumEvaluationWork(record.Policy().EstimateWork(record.newApprovedRequest(&cited), MaxInputCost*unitWork), cited.resource)
 	}
 	return work
 }

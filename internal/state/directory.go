@@ -52,7 +52,7 @@ type Directory struct {
 	// rules4Index is the index of the first entry after the switch to Rules4, or 0 if there was no such switch.
 	rules4Index uint64
 	// switchRecords has at most one row.
-	switchRecords table[*switchRecord]
+	switchRecords table[switchRecord]
 	recheck       recheckCursor
 
 	marks    []windowMark

@@ -2,7 +2,6 @@ package state
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/policy"
@@ -23,18 +22,16 @@ func (d *Directory) hasUndatedDeactivation(principal *Principal) bool {
 	return inactiveCount > 0 && inactiveCount > d.keyDeactivations.countPrefix(principal.Name+" ")
 }
 
-// switchRecord holds who could review at the switch to Rules4, so that no later change of the
-// policy or of a role alters who may have reviewed a fleet whose reviewers are not in the state.
-type switchRecord struct {
-	policy *policy.Set
-	// holders has, sorted, makeHolderKey of each principal and each of their roles that policy asks for.
-	holders []string
-}
+// switchRecord is the part of the state at the switch to Rules4 that decides who may have reviewed a fleet
+// whose reviewers are not in the state, so that nothing later alters the answer. Its Directory has only
+// time, registry, freezes and changed. A value that may have changed since the approval excludes nobody.
+type switchRecord struct{ *Directory }
 
 // switchRecordKey is the only key of Directory.switchRecords.
 const switchRecordKey = ""
 
-func makeHolderKey(name, role string) string { return name + " " + role }
+// anyRole is held by every principal, and anyChangedRole by those whom switchRecord.changed names. No role has a space.
+const anyRole, anyChangedRole = " any", " changed"
 
 func hasUnknownReviewers(request *certificate.Request, reviewers []string) bool {
 	return request.IsFleet() && !request.BreakGlass && len(reviewers) == 0
@@ -48,42 +45,58 @@ func (e *executor) recordPossibleReviewers() {
 			expiry = max(expiry, found.expiry)
 		}
 	}
-	if expiry <= e.time {
-		return
+	if expiry > e.time {
+		e.freezes.share()
+		e.changed.share()
+		e.switchRecords.put(switchRecordKey, switchRecord{&Directory{time: e.time, registry: e.registry, freezes: e.freezes, changed: e.changed}}, expiry)
 	}
-	record := &switchRecord{policy: e.Policy()}
-	for principal := range e.IteratePrincipals("") {
-		for _, role := range principal.Roles {
-			if record.policy.IsReviewerRole(role) {
-				record.holders = append(record.holders, makeHolderKey(principal.Name, role))
-			}
-		}
-	}
-	slices.Sort(record.holders)
-	e.switchRecords.put(switchRecordKey, record, expiry)
 }
 
 // findSwitchRecord fails unless cited is a resource of a fleet whose reviewers, if it had any, are not in the state.
-func (d *Directory) findSwitchRecord(cited *citedApproval) (record *switchRecord, ok bool) {
+func (d *Directory) findSwitchRecord(cited *citedApproval) (record switchRecord, ok bool) {
 	if cited.index >= d.rules4Index || !hasUnknownReviewers(cited.request, cited.reviewers) {
-		return nil, false
+		return record, false
 	}
 	found, ok := d.switchRecords.get(switchRecordKey, d.time)
 	return found.value, ok
 }
 
-// findInactiveCandidate returns an inactive principal who could have reviewed cited,
-// because the policy of record asks for a role that they had then.
-func (d *Directory) findInactiveCandidate(cited *citedApproval, record *switchRecord) (name string, ok bool) {
-	request := d.newApprovedRequest(cited)
-	result := record.policy.Evaluate(request)
-	required := result.GetPermitRequirements() // a forbid, as during a freeze, does not stop a redemption
-	if !result.IsAllowed && result.Reason != certificate.ReasonForbidden {
-		required = record.policy.FindPossibleObligations(request)
+// isChangedAfter reports whether r shows that a change of kind wrote the value name after index.
+func (r switchRecord) isChangedAfter(index uint64, kind certificate.ChangeKind, name string) bool {
+	last, ok := r.changed.get(listSubjects(&certificate.Change{Kind: kind, Name: name})[0], r.time)
+	return ok && last.value > index
+}
+
+// listPossibleRequirements returns the reviewers that the policy may have asked for when it approved cited.
+func (r switchRecord) listPossibleRequirements(cited *citedApproval) []certificate.Requirement {
+	hasExpiredChanges := cited.request.ID.Time().Add(governanceReviewPeriod-certificate.RequestWindow) <= r.time
+	if hasExpiredChanges || r.isChangedAfter(cited.index, certificate.ChangeSetPolicy, "") ||
+		r.isChangedAfter(cited.index, certificate.ChangePutPrincipal, cited.request.Principal) {
+		return []certificate.Requirement{{Role: anyRole}}
 	}
-	for _, requirement := range required {
+	request := r.newApprovedRequest(cited)
+	for name := range policy.ResourceLineage(cited.resource) {
+		if r.isChangedAfter(cited.index, certificate.ChangePutResource, name) {
+			return r.Policy().FindPossibleObligations(request)
+		}
+	}
+	result := r.Policy().Evaluate(request)
+	if !result.IsAllowed && result.Reason != certificate.ReasonForbidden {
+		return r.Policy().FindPossibleObligations(request)
+	}
+	return result.GetPermitRequirements() // a forbid, as during a freeze, does not stop a redemption
+}
+
+// findInactiveCandidate returns an inactive principal who could have reviewed cited.
+func (d *Directory) findInactiveCandidate(cited *citedApproval, record switchRecord) (name string, ok bool) {
+	required := record.listPossibleRequirements(cited)
+	if len(required) == 0 {
+		return "", false
+	}
+	for _, requirement := range append(slices.Clip(required), certificate.Requirement{Role: anyChangedRole}) {
 		for _, name := range d.registry.listInactiveHolders(requirement.Role, record) {
-			if name != cited.request.Principal && d.isReviewerInactive(name, cited.index) {
+			mayHaveHeldRole := requirement.Role != anyChangedRole || record.isChangedAfter(cited.index, certificate.ChangePutPrincipal, name)
+			if mayHaveHeldRole && name != cited.request.Principal && d.isReviewerInactive(name, cited.index) {
 				return name, true
 			}
 		}
@@ -92,20 +105,22 @@ func (d *Directory) findInactiveCandidate(cited *citedApproval, record *switchRe
 }
 
 // listInactiveHolders returns, sorted, the holders of role in record who are inactive or have an inactive key. A council has only one record.
-func (r *registry) listInactiveHolders(role string, record *switchRecord) []string {
+func (r *registry) listInactiveHolders(role string, record switchRecord) []string {
 	r.inactiveHoldersOnce.Do(func() {
 		r.inactiveHolders = map[string][]string{}
 		for principal := range r.principals.iterateFrom("") {
 			if principal.Status == StatusActive && !slices.ContainsFunc(principal.Keys, func(key Key) bool { return key.Status != StatusActive }) {
 				continue
 			}
-			prefix := makeHolderKey(principal.Name, "")
-			offset, _ := slices.BinarySearch(record.holders, prefix)
-			for _, holder := range record.holders[offset:] {
-				held, ok := strings.CutPrefix(holder, prefix)
-				if !ok {
-					break
-				}
+			recorded, ok := record.registry.principals.Get(principal.Name)
+			if !ok {
+				continue
+			}
+			roles := append(slices.Clip(recorded.Roles), anyRole)
+			if record.isChangedAfter(0, certificate.ChangePutPrincipal, principal.Name) {
+				roles = append(roles, anyChangedRole)
+			}
+			for _, held := range roles {
 				r.inactiveHolders[held] = append(r.inactiveHolders[held], principal.Name)
 			}
 		}

@@ -3,8 +3,10 @@ package state
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 func (h *harness) switchToLatestRules() {
@@ -106,4 +108,70 @@ func TestUnreviewedFleetFromRules3OutlivesAnUnrelatedSuspension(t *testing.T) {
 			h.redeemChecked(approval, "pump/2", permitted)
 		})
 	}
+}
+
+// requireReviewWhen asks for a review of an engineer's action "push" if condition holds.
+func requireReviewWhen(condition string) certificate.Change {
+	return setPolicy(fmt.Sprintf(`@validity("720h") permit (principal, action, resource);
+@freeze("start") permit (principal, action == Action::"freeze.start", resource);
+@freeze("end") permit (principal, action == Action::"freeze.end", resource);
+@reviewers("1 engineer") permit (principal in Role::"engineer", action == Action::"push", resource) when { %s };`, condition))
+}
+
+func markPumpsCritical(isCritical bool) certificate.Change {
+	return certificate.Change{Kind: certificate.ChangePutResource, Name: "pump", Attributes: require.Value(certificate.NewContext(map[string]any{"is_critical": isCritical}))}
+}
+
+func (h *harness) approvePumpFleet() *result {
+	h.t.Helper()
+	return h.review("bob", h.submit("ann", newFleet("push", "pump/1"), reviewRequired), true, reviewed)
+}
+
+func TestNoChangeHidesTheReviewerOfAFleetFromRules2(t *testing.T) {
+	for changeName, change := range map[string]certificate.Change{
+		"reviewer's role": putPrincipal("bob"), "requester's role": putPrincipal("ann", "manager"),
+		"policy": requireReviewWhen("false"), "attribute": markPumpsCritical(false),
+	} {
+		for orderName, changeAndSwitch := range map[string]func(*harness){
+			"after the switch":       func(h *harness) { h.switchToLatestRules(); h.applyChanges(change) },
+			"before the switch":      func(h *harness) { h.applyChanges(change); h.switchToLatestRules() },
+			"long before the switch": func(h *harness) { h.applyChanges(change); h.commit(governanceReviewPeriod); h.switchToLatestRules() },
+		} {
+			t.Run(changeName+" "+orderName, func(t *testing.T) {
+				h := newHarnessWithRules(t, certificate.Rules2, requireReviewWhen("resource.is_critical"), markPumpsCritical(true))
+				approval := h.approvePumpFleet()
+				changeAndSwitch(h)
+				h.suspend("bob")
+				h.redeemChecked(approval, "pump/1", requesterInactive)
+				h.applyChanges(changeKeys(certificate.ChangeResume, "bob"))
+				h.redeemChecked(approval, "pump/1", permitted)
+			})
+		}
+	}
+}
+
+func TestFreezeAtTheSwitchNamesTheReviewersOfAFleetFromRules2(t *testing.T) {
+	h := newHarnessWithRules(t, certificate.Rules2, requireReviewWhen("resource.frozen"))
+	h.submit("boss", newAction("freeze.start", "pump"), permitted)
+	approval := h.approvePumpFleet()
+	h.switchToLatestRules()
+	h.submit("boss", newAction("freeze.end", "pump"), permitted)
+	h.suspend("bob")
+	h.redeemChecked(approval, "pump/1", requesterInactive)
+}
+
+func TestUnreviewedFleetFromRules3OutlivesLaterAndUnrelatedChanges(t *testing.T) {
+	h := newHarnessWithRules(t, certificate.Rules3, requireReviewWhen("false"))
+	h.applyChanges(requireReviewWhen("resource.frozen || resource.is_critical"), markPumpsCritical(false), putPrincipal("ann", "engineer", "manager"))
+	approval := h.submit("ann", newFleet("push", "pump/1"), permitted)
+	h.applyChanges(putPrincipal("bob", "engineer", "manager"), certificate.Change{Kind: certificate.ChangePutResource, Name: "valve"})
+	h.commit(governanceReviewPeriod - time.Hour)
+	h.switchToLatestRules()
+	h.suspend("bob")
+	h.submit("boss", newAction("freeze.start", "pump"), permitted)
+	h.applyChanges(markPumpsCritical(true), putPrincipal("ann", "engineer"))
+	h.commit(governanceReviewPeriod)
+	h.restoreCurrent()
+	h.voter = h.restore()
+	h.redeemChecked(approval, "pump/1", permitted)
 }

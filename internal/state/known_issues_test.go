@@ -17,13 +17,15 @@ func checkReason(actual *result, expected certificate.Reason) error {
 	return nil
 }
 
-// The state at the switch is the same as if bob had never held the role.
-func TestFleetFromRules2NeedsAReviewerWhoLostTheRoleBeforeTheSwitch(t *testing.T) {
-	h := newHarnessWithRules(t, certificate.Rules2)
-	approval := h.approveFirmware(newFleet(pushFirmware.Action, pushFirmware.Resource))
-	h.applyChanges(putPrincipal("bob"), changeKeys(certificate.ChangeSuspend, "bob"))
+// The state at the switch is the same as if the fleet had needed no review, because there had been no freeze.
+func TestFleetFromRules2NeedsTheReviewerOfAFreezeThatEndedBeforeTheSwitch(t *testing.T) {
+	h := newHarnessWithRules(t, certificate.Rules2, requireReviewWhen("resource.frozen"))
+	h.submit("boss", newAction("freeze.start", "pump"), permitted)
+	approval := h.approvePumpFleet()
+	h.submit("boss", newAction("freeze.end", "pump"), permitted)
 	h.switchToLatestRules()
-	redemption := h.commit(blockInterval, h.sign("device", newFleetUse(certificate.RequestRedeem, approval, pushFirmware.Resource)))[0]
+	h.suspend("bob")
+	redemption := h.commit(blockInterval, h.sign("device", newFleetUse(certificate.RequestRedeem, approval, "pump/1")))[0]
 	require.ExpectFailure(t, "the reason is permitted", checkReason(redemption, requesterInactive))
 }
 

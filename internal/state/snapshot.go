@@ -133,7 +133,11 @@ func (d *Directory) estimateDigestTime() time.Duration {
 		d.pending.countRows() + d.uses.countRows() + d.quotas.countRows() + d.leases.countRows() + d.freezes.countRows() + d.changed.countRows() +
 		d.keyDeactivations.countRows() + d.pendingRevocations.countRows() + d.countLargeSubjects()
 	byteCount := d.registry.attributeSize + len(d.Policy().Text()) + d.getHeldRequestSize() + d.uploads.countRows()*certificate.PartSize
-	return time.Duration(rowCount)*rowTime + time.Duration(byteCount)*byteTime
+	duration := time.Duration(rowCount)*rowTime + time.Duration(byteCount)*byteTime
+	for _, found := range d.switchRecords.scan("") {
+		duration += found.value.estimateDigestTime()
+	}
+	return duration
 }
 
 func (e *executor) applySnapshotDigest(logged certificate.SnapshotDigest) error {

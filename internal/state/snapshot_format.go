@@ -35,7 +35,7 @@ import (
 //	           ‖ key_deactivations: table<index: u64> ‖ revocation_proposals: table<index: u64>
 //	           ‖ rules_4_index: u64 ‖ recheck: pass ‖ repeats_recheck: bool ‖ periodic_recheck: pass
 //	           ‖ large_changes: table<subjects: list32<bytes16>>
-//	           ‖ switch_records: table<policy: bytes32 ‖ holders: list32<bytes16>>
+//	           ‖ switch_records: table<time ‖ registry ‖ freezes ‖ last_changes>
 //	           ‖ only if a row is reserved: owners of the uses, quotas, leases and freezes, in that order
 //	pending  = index: u64 ‖ time ‖ deadline: time ‖ request: bytes16 ‖ change_set: bytes32 ‖ list<requirement>
 //	           ‖ reviews: list32<principal: bytes8 ‖ key_id: u32 ‖ approve: bool>
@@ -129,9 +129,11 @@ func (d *Directory) write(builder *cryptobyte.Builder) {
 		codec.AddBool(builder, d.recheck.mustRepeat)
 		d.recheck.periodic.write(builder)
 		d.largeChanges.write(builder, func(subjects []string) { addStrings(builder, subjects) })
-		d.switchRecords.write(builder, func(record *switchRecord) {
-			addBytes32(builder, []byte(record.policy.Text()))
-			addStrings(builder, record.holders)
+		d.switchRecords.write(builder, func(record switchRecord) {
+			builder.AddUint64(uint64(record.time))
+			addBytes32(builder, record.registry.getEncoded())
+			record.freezes.write(builder, func(struct{}) {})
+			record.changed.write(builder, builder.AddUint64)
 		})
 	}
 	d.writeReservations(builder)
@@ -162,7 +164,7 @@ func (d *Directory) read(input *cryptobyte.String, registryErr *error) bool {
 		d.freezes.read(input, func(*struct{}) bool { return true }) &&
 		d.proposers.read(input, func(*struct{}) bool { return true }) &&
 		(string(magic) == snapshotMagicV1 || d.readVersion2(input)) && (d.Rules() < certificate.Rules3 || d.readVersion3(input)) &&
-		(d.Rules() < certificate.Rules4 || d.readVersion4(input)) &&
+		(d.Rules() < certificate.Rules4 || d.readVersion4(input, registryErr)) &&
 		d.readReservations(input) && string(magic) == d.getSnapshotMagic()
 }
 
@@ -198,17 +200,13 @@ func (d *Directory) readVersion3(input *cryptobyte.String) bool {
 	return d.keyDeactivations.read(input, input.ReadUint64) && d.pendingRevocations.read(input, input.ReadUint64)
 }
 
-func (d *Directory) readVersion4(input *cryptobyte.String) bool {
+func (d *Directory) readVersion4(input *cryptobyte.String, registryErr *error) bool {
 	return input.ReadUint64(&d.rules4Index) && d.recheck.afterChange.read(input) && codec.ReadBool(input, &d.recheck.mustRepeat) &&
 		d.recheck.periodic.read(input) && d.largeChanges.read(input, func(subjects *[]string) bool { return readStrings(input, subjects) }) &&
-		d.switchRecords.read(input, func(record **switchRecord) bool {
-			var text []byte
-			if *record = new(switchRecord); !readBytes32(input, &text) || !readStrings(input, &(*record).holders) {
-				return false
-			}
-			var err error
-			(*record).policy, err = compilePolicy(string(text), certificate.Rules4)
-			return err == nil
+		d.switchRecords.read(input, func(record *switchRecord) bool {
+			record.Directory = new(Directory)
+			return codec.ReadInt64(input, &record.time) && record.readRegistry(input, registryErr) &&
+				record.freezes.read(input, func(*struct{}) bool { return true }) && record.changed.read(input, input.ReadUint64)
 		})
 }
 
