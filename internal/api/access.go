@@ -50,12 +50,12 @@ func (s *Server) authenticateReader(ctx context.Context, header string) (reader,
 	return caller, s.chargeReader(current, caller.Name)
 }
 
-// checkTokenTime uses the member's clock, which serves while the council is halted, or the log's time if that
-// clock is wrong. A step of the wall clock counts only forward, since a step back would renew expired tokens.
+// checkTokenTime uses the member's clock and its council time, which serve while the council is halted, or the log's
+// time if that clock is wrong. A step of the wall clock counts only forward, since a step back would renew expired tokens.
 func (s *Server) checkTokenTime(token *auth.Token, directory *state.Directory) error {
 	times := s.config.Backend.GetTimes()
 	err := token.CheckTime(times.Steady)
-	if err == nil || token.CheckTime(max(times.Steady, times.Wall)) == nil ||
+	if err == nil || token.CheckTime(max(times.Steady, times.Wall)) == nil || token.CheckTime(times.Council) == nil ||
 		token.CheckTime(directory.Time()) == nil && s.waiters.hasRecentCommit() && s.checkVoting() == nil {
 		return nil
 	}

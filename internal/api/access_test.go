@@ -3,6 +3,7 @@ package api_test
 import (
 	"io"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -150,5 +151,43 @@ func TestRevokerReadsApprovalUntilItExpires(t *testing.T) {
 		f.checkError(f.getRequest("regional", single, false))
 		time.Sleep(time.Until(single.Entry.ExpiresAt().Time()) + 2*time.Second)
 		require.Equal(t, "the refusal after the expiry", getReason(f.getRequest("regional", single, false)), denied)
+	})
+}
+
+func TestSearchReturnsEveryEntryThatProveReturns(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.Govern(newRegistration("regional", "regional"), newRegistration("employee", "engineer"), certificate.Change{
+			Kind:   certificate.ChangeSetPolicy,
+			Policy: examplepolicy.Text + `@id("regional") permit (principal in Role::"regional", action == Action::"approval.revoke", resource in Resource::"pump/north");`,
+		})
+		firstIndex := f.LogSize()
+		f.approveRequest(apitest.Submit(t, f.client, "eng-0000", apitest.NewFirmwarePush(), certificate.OutcomePending), "eng-0001", "eng-0002")
+		fleet := require.Value(certificate.NewResourceSet([]string{"pump/east/0001", "pump/north/0001"}))
+		var last *client.Result
+		for _, request := range []certificate.Request{{Resources: fleet}, {Resource: "pump/east/0002"}, {Resource: "pump/north/0002"}} {
+			request.Action = "pump.start"
+			last = apitest.Submit(t, f.client, "eng-0000", request, certificate.OutcomeApproved)
+		}
+		checkSearch := func(principal string, expectedCount int) {
+			t.Helper()
+			var expected, found []uint64
+			ctx, member := apitest.NewContext(t), f.connectReader(principal)
+			for index := f.LogSize() - 1; index >= firstIndex; index-- {
+				if _, err := member.Prove(ctx, &bulwarkv1.ProveRequest{Index: index}); err == nil {
+					expected = append(expected, index)
+				}
+			}
+			for _, encoded := range require.Value(member.Search(ctx, &bulwarkv1.SearchRequest{IncludesFleets: true})).GetCertificates() {
+				found = append(found, require.Value(certificate.ParseCertificate(encoded)).Index)
+			}
+			if !slices.Equal(found, expected) || len(expected) != expectedCount {
+				t.Errorf("%s: Search returns %v and Prove %v, expected the same %d indexes", principal, found, expected, expectedCount)
+			}
+		}
+		checkSearch("regional", 2)
+		checkSearch("employee", 2)
+		checkSearch("device-0", 1)
+		time.Sleep(time.Until(last.Entry.ExpiresAt().Time()) + 2*time.Second)
+		checkSearch("regional", 0)
 	})
 }

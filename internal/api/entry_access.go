@@ -39,9 +39,7 @@ func (s *Server) checkAccess(ctx context.Context, entry *certificate.Entry) erro
 	return s.authorizeReader(ctx, mayAccess, "%s takes no part in this entry, and lacks the role %s", GetReaderName(ctx), certificate.RoleAuditor)
 }
 
-// mayAccess is mayRead with the rules that cost too much for a scan: whoever
-// could review a request may read its decision, and whoever may revoke any resource of an
-// approval may fetch it until it expires. So may the devices of a fleet, at any time.
+// mayAccess is mayAccessInSlot for a caller that holds no slot. Its error is an RPC error.
 func (s *Server) mayAccess(ctx context.Context, caller reader, entry *certificate.Entry) (bool, error) {
 	if caller.mayReadWithoutPolicy(entry) {
 		return true, nil
@@ -52,16 +50,30 @@ func (s *Server) mayAccess(ctx context.Context, caller reader, entry *certificat
 		return false, s.reportRefusal(overloadedRefusal)
 	}
 	defer release()
+	isAllowed, refusal := s.mayAccessInSlot(ctx, caller, entry)
+	if refusal != nil {
+		return false, s.reportRefusal(refusal)
+	}
+	return isAllowed, nil
+}
+
+// mayAccessInSlot is mayRead with the rules that cost more: whoever
+// could review a request may read its decision, and whoever may revoke any resource of an
+// approval may fetch it until it expires. So may the devices of a fleet, at any time.
+func (s *Server) mayAccessInSlot(ctx context.Context, caller reader, entry *certificate.Entry) (bool, *bulwarkv1.Refusal) {
 	isReadable, readErr := s.mayReadEntry(ctx, caller, entry)
+	if isReadable {
+		return true, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, fleetAccessTimeout)
 	defer cancel()
 	switch {
-	case isReadable || entry.IsApproval() && caller.mayUse(ctx, entry):
+	case entry.IsApproval() && caller.mayUse(ctx, entry):
 		return true, nil
 	case readErr != nil:
-		return false, s.reportRefusal(s.convertStoreError(readErr))
-	case ctx.Err() != nil:
-		return false, s.reportRefusal(overloadedRefusal)
+		return false, s.convertStoreError(readErr)
+	case entry.IsApproval() && entry.Request.IsFleet() && ctx.Err() != nil:
+		return false, overloadedRefusal
 	}
 	return false, nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -76,5 +77,25 @@ func TestMemberWithoutRecentBlockReportsKeyOwnerButNoRoles(t *testing.T) {
 		_, err := f.connectReader("eng-0000").GetIdentity(apitest.NewContext(t), &bulwarkv1.GetIdentityRequest{})
 		require.Equal(t, "the refusal", getReason(err), bulwarkv1.Reason_REASON_NOT_READY)
 		require.Equal(t, "the owner", require.Value(f.client.GetKeyOwner(apitest.NewContext(t), engineer)), "eng-0000")
+	})
+}
+
+func TestTokenDatedByLogThatIsAheadIsValidDuringHalt(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.LogLead.Store(int64(10 * time.Minute))
+		time.Sleep(2 * time.Second)
+		councilClient := f.Connect(client.Options{})
+		f.checkError(councilClient.CheckClock(apitest.NewContext(t)))
+		require.Equal(t, "the lead of the client's clock", time.Until(councilClient.Now()).Round(time.Minute), 10*time.Minute)
+		token := require.Value(councilClient.IssueReadToken(engineer, 0))
+		fetchStatusCode := func() int {
+			status, _ := f.postJSON(bulwarkv1connect.CouncilServiceGetStatusProcedure, "application/json", token, []byte("{}"))
+			return status
+		}
+		f.IsHalted.Store(true)
+		time.Sleep(45 * time.Second)
+		require.Equal(t, "the status within the token's window", fetchStatusCode(), http.StatusOK)
+		time.Sleep(2 * time.Minute)
+		require.Equal(t, "the status after the token's window", fetchStatusCode(), http.StatusBadRequest)
 	})
 }

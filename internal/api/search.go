@@ -35,11 +35,12 @@ func (s service) Search(ctx context.Context, message *bulwarkv1.SearchRequest) (
 		return nil, s.refuse(bulwarkv1.Reason_REASON_MALFORMED, "search has %d terms, the limit is %d", count, describe.MaxTermCount)
 	}
 	terms := describe.FoldTerms(message.GetTerms())
-	indexes, nextIndex, refusal := s.scanLog(ctx, message, func(ctx context.Context, index uint64, entry *certificate.Entry) bool {
+	indexes, nextIndex, refusal := s.scanLog(ctx, message, func(ctx context.Context, index uint64, entry *certificate.Entry) (bool, *bulwarkv1.Refusal) {
 		if entry.Request == nil || (entry.Request.IsFleet() || entry.Request.IsFleetUse()) && !message.GetIncludesFleets() {
-			return false
+			return false, nil
 		}
-		return caller.mayRead(entry) && s.matchesSearch(ctx, caller, index, entry, terms, message.GetIncludesCandidates())
+		isAllowed, refusal := s.mayAccessInSlot(ctx, caller, entry)
+		return isAllowed && s.matchesSearch(ctx, caller, index, entry, terms, message.GetIncludesCandidates()), refusal
 	})
 	if refusal != nil {
 		return nil, s.reportRefusal(refusal)
@@ -94,8 +95,10 @@ func (s *Server) findCitedRequest(ctx context.Context, caller reader, citation *
 	if err != nil {
 		return nil, err
 	}
-	if isReadable, err := s.mayReadEntry(ctx, caller, cited); !isReadable {
-		return nil, err
+	if isAllowed, refusal := s.mayAccessInSlot(ctx, caller, cited); refusal != nil {
+		return nil, refusal.AsError()
+	} else if !isAllowed {
+		return nil, nil
 	}
 	return cited.Request, nil
 }
@@ -138,7 +141,7 @@ func (s *Server) findScanRange(ctx context.Context, message *bulwarkv1.SearchReq
 
 // scanLog returns the indexes of matching entries in descending order, and the
 // end index that continues the scan, or 0.
-func (s *Server) scanLog(ctx context.Context, message *bulwarkv1.SearchRequest, isMatch func(context.Context, uint64, *certificate.Entry) bool) (indexes []uint64, nextIndex uint64, _ *bulwarkv1.Refusal) {
+func (s *Server) scanLog(ctx context.Context, message *bulwarkv1.SearchRequest, isMatch func(context.Context, uint64, *certificate.Entry) (bool, *bulwarkv1.Refusal)) (indexes []uint64, nextIndex uint64, _ *bulwarkv1.Refusal) {
 	ctx, release, hasSlot := s.scanSlots.acquire(ctx)
 	if !hasSlot {
 		return nil, 0, overloadedRefusal
@@ -157,8 +160,12 @@ func (s *Server) scanLog(ctx context.Context, message *bulwarkv1.SearchRequest, 
 		}
 		for _, encoded := range slices.Backward(entries) {
 			end--
-			if entry, err := certificate.ParseEntry(encoded); err == nil && isMatch(ctx, end, entry) {
-				indexes = append(indexes, end)
+			if entry, err := certificate.ParseEntry(encoded); err == nil {
+				if isFound, refusal := isMatch(ctx, end, entry); refusal != nil {
+					return nil, 0, refusal
+				} else if isFound {
+					indexes = append(indexes, end)
+				}
 			}
 			if isDone = len(indexes) == maxPageLength || time.Since(startedAt) > maxScanDuration; isDone {
 				break

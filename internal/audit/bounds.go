@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -78,26 +79,6 @@ func (r *Reader) confirmBoundary(ctx context.Context, tip *certificate.Header, i
 	return err
 }
 
-// searchBlocks returns the position before the first block at or above height
-// low that satisfies a monotonic predicate. It bisects verified blocks: a
-// member's answer would be faster, but could hide entries from a search.
-func (r *Reader) searchBlocks(ctx context.Context, tip *certificate.Header, low uint64, predicate func(*certificate.Block) bool) (position, error) {
-	found := getPositionAfter(tip)
-	for low < found.Height {
-		middle := low + (found.Height-low)/2
-		probe, err := r.readChunk(ctx, tip, middle, middle+1, keepBlocks)
-		if err != nil {
-			return position{}, err
-		}
-		if predicate(probe.blocks[0]) {
-			found = probe.start
-		} else {
-			low = middle + 1
-		}
-	}
-	return found, nil
-}
-
 // readEntry returns the verified entry at index.
 func (r *Reader) readEntry(ctx context.Context, tip *certificate.Header, index uint64) (entry []byte, err error) {
 	if index >= tip.LogSize {
@@ -109,10 +90,10 @@ func (r *Reader) readEntry(ctx context.Context, tip *certificate.Header, index u
 		}
 		return index < block.LogSize
 	})
-	if err == nil && entry == nil {
-		err = fmt.Errorf("%w: they hide the entry at index %d", errRetiredForgery, index)
+	if entry != nil {
+		return entry, nil // the block before it may be unreadable
 	}
-	return entry, err
+	return nil, cmp.Or(err, fmt.Errorf("%w: they hide the entry at index %d", errRetiredForgery, index))
 }
 
 // authenticateChain checks that header, if retired keys certified it, is an

@@ -51,6 +51,12 @@ func (f *Fault) Error() string {
 	return fmt.Sprintf("%s served damaged data at or after index %d: %s", f.Source, f.Index, f.Cause)
 }
 
+// isUnreadable reports whether err means that no source has served some blocks intact. Other blocks may be readable.
+func isUnreadable(err error) bool {
+	_, isFault := errors.AsType[*Fault](err)
+	return isFault || errors.Is(err, ErrNoSource)
+}
+
 // chunk is a verified run of one or more blocks.
 type chunk struct {
 	start  position
@@ -82,6 +88,8 @@ type readMode struct {
 	workerCount int
 	// leavesActions makes scanRecords leave the settled actions unparsed, in chunk.entries.
 	leavesActions bool
+	// skipsRetries asks each source once, without waiting for Config.Timeout.
+	skipsRetries bool
 	// selectEntry, if set, chooses the entries to copy. It sees them before they are verified.
 	selectEntry func(entry []byte) bool
 }
@@ -109,8 +117,10 @@ func (r *Reader) readChunk(ctx context.Context, tip *certificate.Header, start, 
 	if end-start <= maxSmallBlockCount {
 		size = smallRead
 	}
-	result, err := tryMembers(ctx, r, size, r.listBlockSources, func(ctx context.Context, member logSource) (*chunk, error) {
-		return r.readChunkFrom(ctx, member.String(), member, tip, &chunkRead{start: start, end: end, mode: mode})
+	result, err := retryUntilTimeout(ctx, r, r.getReadTimeout(mode), func() (*chunk, []error) {
+		return readHedged(ctx, r, size, r.listBlockSources(), func(ctx context.Context, member logSource) (*chunk, error) {
+			return r.readChunkFrom(ctx, member.String(), member, tip, &chunkRead{start: start, end: end, mode: mode})
+		})
 	})
 	if err == nil && isMissingInArchive && result.last.LogSize+r.archiveLagLimit < tip.LogSize {
 		r.archiveWarning.Do(func() {
@@ -120,10 +130,17 @@ func (r *Reader) readChunk(ctx context.Context, tip *certificate.Header, start, 
 	return result, err
 }
 
-// readArchivedChunk repeats a read that failed for a transient cause, until Config.Timeout.
+func (r *Reader) getReadTimeout(mode readMode) time.Duration {
+	if mode.skipsRetries {
+		return 0
+	}
+	return r.config.Timeout
+}
+
+// readArchivedChunk repeats a read that failed for a transient cause, until its timeout.
 func (r *Reader) readArchivedChunk(ctx context.Context, tip *certificate.Header, start, end uint64, mode readMode) (*chunk, error) {
 	var finalErr error
-	result, err := retryUntilTimeout(ctx, r, func() (*chunk, []error) {
+	result, err := retryUntilTimeout(ctx, r, r.getReadTimeout(mode), func() (*chunk, []error) {
 		result, err := r.readChunkFrom(ctx, "the archive", r.config.Archive, tip, &chunkRead{start: start, end: end, mode: mode})
 		if _, isFault := errors.AsType[*Fault](err); err == nil || isFault || errors.Is(err, logstore.ErrUnavailable) || archive.IsRefusal(err) {
 			finalErr = err

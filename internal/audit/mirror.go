@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -114,7 +115,16 @@ func (m *Mirror) runPass(ctx context.Context, onProgress ProgressFunc) (*MirrorR
 	if m.writer == nil {
 		m.schedule = recheckSchedule{}
 	}
-	if err := m.schedule.runIfDue(func() error { return m.repairFiles(ctx, &tip.Header) }); err != nil {
+	// A gap that no source can fill fails the pass only after it has copied the new entries.
+	var gapErr error
+	deferUnreadable := func(err error) error {
+		if !isUnreadable(err) {
+			return err
+		}
+		gapErr = cmp.Or(gapErr, err)
+		return nil
+	}
+	if err := m.schedule.runIfDue(func() error { return m.repairFiles(ctx, &tip.Header, deferUnreadable) }); err != nil {
 		return nil, err
 	}
 	startedAt, written := time.Now(), m.writer.LastWritten()
@@ -130,9 +140,15 @@ func (m *Mirror) runPass(ctx context.Context, onProgress ProgressFunc) (*MirrorR
 	if checkpoint != nil {
 		m.manifest.Checkpoint = string(checkpoint.Note)
 	}
+	if err := m.saveManifest(); err != nil {
+		return nil, err
+	}
+	if gapErr != nil {
+		return nil, fmt.Errorf("the mirror now ends before index %d, but a damaged segment is not repaired: %w", tip.Header.LogSize, gapErr)
+	}
 	copiedCount := tip.Header.LogSize - written.LogSize
 	rate := uint64(float64(copiedCount) / max(time.Since(startedAt), time.Microsecond).Seconds())
-	return &MirrorResult{tip.Header.LogSize, tip.Header.Root, copiedCount, rate, r.checkCoverage(ctx, &tip.Header, Range{})}, m.saveManifest()
+	return &MirrorResult{tip.Header.LogSize, tip.Header.Root, copiedCount, rate, r.checkCoverage(ctx, &tip.Header, Range{})}, nil
 }
 
 // getPositionAfterCopy is getPositionAfter, where a zero header precedes genesis.

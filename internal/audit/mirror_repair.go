@@ -19,8 +19,9 @@ func (m *Mirror) warnOfDamage(index uint64, cause error) {
 	m.reader.config.OnWarning(fmt.Errorf("the mirror is damaged from index %d, and is being repaired: %w", index, cause))
 }
 
-// repairFiles checks every file, fills the gaps between the intact segments, and opens m.writer.
-func (m *Mirror) repairFiles(ctx context.Context, tip *certificate.Header) error {
+// repairFiles checks every file, fills the gaps before the intact segments and the active file, and opens m.writer.
+// It passes the error of each gap to onGap, which returns nil to leave that gap open.
+func (m *Mirror) repairFiles(ctx context.Context, tip *certificate.Header, onGap func(error) error) error {
 	m.closeWriter()
 	intact, err := m.listIntactSegments(ctx)
 	if err != nil {
@@ -37,11 +38,14 @@ func (m *Mirror) repairFiles(ctx context.Context, tip *certificate.Header) error
 	var last certificate.Header
 	for _, segment := range intact {
 		if segment.Parent != last {
-			if err := m.fillGap(ctx, tip, &last, &segment.Parent); err != nil {
+			if err := onGap(m.fillGap(ctx, tip, &last, &segment.Parent)); err != nil {
 				return err
 			}
 		}
 		last = segment.Last
+	}
+	if last, err = m.fillGapBeforeActive(ctx, tip, &last); onGap(err) != nil {
+		return err
 	}
 	if m.writer, err = logstore.NewCopyWriter(m.directory, m.reader.layout, last, m.verifyQC, m.recordSegment); err != nil {
 		return err
@@ -94,6 +98,25 @@ func (m *Mirror) listIntactSegments(ctx context.Context) (intact []logstore.Segm
 		}
 	}
 	return intact, nil
+}
+
+// fillGapBeforeActive writes the segments between the header previous and the active file, and returns the
+// header that the active file must follow, also if the gap is unreadable. A CopyWriter truncates any other active file.
+func (m *Mirror) fillGapBeforeActive(ctx context.Context, tip, previous *certificate.Header) (certificate.Header, error) {
+	parent, _, err := logstore.ReadActiveBounds(m.directory, m.reader.layout, m.verifyQC)
+	if err != nil || getPositionAfterCopy(&parent).Height <= getPositionAfterCopy(previous).Height {
+		return *previous, err
+	}
+	// Under retired keys the source may be the one with the forged header, which discardForgedFiles determines.
+	if !m.reader.isUnderRetiredKeys(parent.Height) {
+		if found, err := m.reader.readChunk(ctx, tip, parent.Height, parent.Height+1, discardBlocks); err != nil {
+			return parent, err
+		} else if found.last != parent {
+			return *previous, nil
+		}
+	}
+	m.warnOfDamage(previous.LogSize, fmt.Errorf("its intact segments end there, expected index %d", parent.LogSize))
+	return parent, m.fillGap(ctx, tip, previous, &parent)
 }
 
 // fillGap writes the segments after the header previous, up to the header last.

@@ -176,7 +176,7 @@ func (r *Reader) listBlockSources() []logSource {
 
 // tryMembers returns the result of the first member for which read succeeds.
 func tryMembers[T any](ctx context.Context, r *Reader, size readSize, list func() []logSource, read func(context.Context, logSource) (T, error)) (T, error) {
-	return retryUntilTimeout(ctx, r, func() (T, []error) { return readHedged(ctx, r, size, list(), read) })
+	return retryUntilTimeout(ctx, r, r.config.Timeout, func() (T, []error) { return readHedged(ctx, r, size, list(), read) })
 }
 
 func (r *Reader) countFailure(source string) {
@@ -194,10 +194,10 @@ func labelError(source string, err error) error {
 }
 
 // retryUntilTimeout repeats attempt, which returns one error per source if all
-// of them failed, until Config.Timeout. It stops early if most sources fail
+// of them failed, until timeout has passed. It stops early if most sources fail
 // permanently.
-func retryUntilTimeout[T any](ctx context.Context, r *Reader, attempt func() (T, []error)) (T, error) {
-	deadline := time.Now().Add(r.config.Timeout)
+func retryUntilTimeout[T any](ctx context.Context, r *Reader, timeout time.Duration, attempt func() (T, []error)) (T, error) {
+	deadline := time.Now().Add(timeout)
 	for {
 		result, failures := attempt()
 		if len(failures) == 0 {
@@ -250,7 +250,7 @@ func isMembershipError(err error) bool {
 
 // pollMembers calls read for all members of the latest membership at once, and returns at least one result.
 func pollMembers[T any](ctx context.Context, r *Reader, list func() []logSource, read func(context.Context, logSource) (T, error)) ([]T, error) {
-	return retryUntilTimeout(ctx, r, func() ([]T, []error) {
+	return retryUntilTimeout(ctx, r, r.config.Timeout, func() ([]T, []error) {
 		for {
 			results, failures := readAll(ctx, list(), read)
 			if len(results) == 0 {

@@ -67,8 +67,11 @@ func (r *Reader) Replay(ctx context.Context, options ReplayOptions) (*ReplayResu
 		return nil, fmt.Errorf("the range selects nothing in a log of %d entries", tip.LogSize)
 	}
 
-	savedAt := startedAt
+	savedAt, verifyFiles := startedAt, r.config.Source.newFileVerifier()
 	onVerified := func(verified *chunk) error {
+		if err := verifyFiles(ctx, verified); err != nil {
+			return err
+		}
 		progress.advance(&verified.last, verified.countEntries())
 		options.OnProgress.report(start, end, &verified.last)
 		if time.Since(savedAt) < cursorSaveInterval {
@@ -83,9 +86,6 @@ func (r *Reader) Replay(ctx context.Context, options ReplayOptions) (*ReplayResu
 		err = r.scanBlocks(ctx, tip, start, end, discardBlocks, func(_ context.Context, next *chunk) func() error {
 			return func() error { return onVerified(next) }
 		})
-	}
-	if err == nil && r.config.Source != nil {
-		err = r.config.Source.verifyFiles(ctx, start, end)
 	}
 	if err := errors.Join(err, file.save(progress)); err != nil {
 		return nil, err

@@ -178,19 +178,28 @@ func (s *Source) fetchTile(_ context.Context, tile tlog.Tile) ([]byte, error) {
 	return logstore.EncodeHashTile(hashes), s.convertError(err)
 }
 
-// verifyFiles checks the bytes that a scan of the blocks between two positions does not read.
-func (s *Source) verifyFiles(ctx context.Context, start, end position) error {
+// newFileVerifier returns a function that checks the bytes that a scan of a chunk does not read: the indexes
+// of its segments, and its snapshots. It must get consecutive chunks. For a nil source it checks nothing.
+func (s *Source) newFileVerifier() func(context.Context, *chunk) error {
+	if s == nil {
+		return func(context.Context, *chunk) error { return nil }
+	}
 	version := s.current.Load()
-	if err := version.VerifyIndexes(ctx, start.Height, end.Height); err != nil {
-		return s.convertError(err)
-	}
-	for _, index := range slices.Sorted(maps.Keys(version.manifest.Snapshots)) {
-		if start.LogSize > index || index >= end.LogSize {
-			continue
+	snapshotIndexes := slices.Sorted(maps.Keys(version.manifest.Snapshots))
+	var verifiedHeight uint64
+	return func(ctx context.Context, next *chunk) (err error) {
+		if next.last.Height >= verifiedHeight {
+			if verifiedHeight, err = version.VerifyIndexes(ctx, max(next.start.Height, verifiedHeight), next.last.Height+1); err != nil {
+				return s.convertError(err)
+			}
 		}
-		if _, err := readSnapshot(s.path, index, version.manifest.Snapshots[index]); err != nil {
-			return s.convertError(err)
+		for ; len(snapshotIndexes) > 0 && snapshotIndexes[0] < next.last.LogSize; snapshotIndexes = snapshotIndexes[1:] {
+			if index := snapshotIndexes[0]; index >= next.start.LogSize {
+				if _, err := readSnapshot(s.path, index, version.manifest.Snapshots[index]); err != nil {
+					return s.convertError(err)
+				}
+			}
 		}
+		return nil
 	}
-	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/audit"
 )
 
@@ -67,6 +68,14 @@ func proveEntry(command *cobra.Command, reader *audit.Reader, entry []byte, inde
 	return reportInclusion(command, reader.Council(), proof, outputPath)
 }
 
+func readAndProveEntry(command *cobra.Command, reader *audit.Reader, index uint64, outputPath string) error {
+	entry, err := reader.ReadEntry(command.Context(), index)
+	if err != nil {
+		return err
+	}
+	return proveEntry(command, reader, entry, index, outputPath)
+}
+
 func newAuditProveCommand() *cobra.Command {
 	var flags sessionFlags
 	var source sourceFlag
@@ -84,11 +93,20 @@ file is a certificate, which "audit verify" also reads.`,
 			ctx, cancel := s.newContext()
 			defer cancel()
 			result, err := s.client.Prove(ctx, s.signer, index)
+			config := audit.Config{Timeout: flags.timeout, Site: flags.getSite()}
+			if errors.Is(err, client.ErrUnknownOutcome) && s.command.Context().Err() == nil {
+				// A member that does not vote serves only the auditors' routes.
+				readErr := readAndProveEntry(s.command, newAuditReader(s.command, s.client, s.signer, config), index, outputPath)
+				if !errors.Is(readErr, audit.ErrPermission) {
+					return explainAuditError(readErr)
+				}
+				err = fmt.Errorf("%w\nuntil a member votes, only the role %s can read the entry", err, certificate.RoleAuditor)
+			}
 			if err != nil {
 				return s.explainError(err)
 			}
-			reader := newAuditReader(s.command, s.client, nil, audit.Config{Timeout: flags.timeout, Preferred: &result.Member, Site: flags.getSite()})
-			return explainAuditError(proveEntry(s.command, reader, result.Certificate.Entry, index, outputPath))
+			config.Preferred = &result.Member
+			return explainAuditError(proveEntry(s.command, newAuditReader(s.command, s.client, nil, config), result.Certificate.Entry, index, outputPath))
 		}),
 	}
 	runOnCouncil := command.RunE
@@ -97,11 +115,7 @@ file is a certificate, which "audit verify" also reads.`,
 			return runOnCouncil(command, arguments)
 		}
 		return source.runOnSource(command, &flags.councilFlags, 0, func(reader *audit.Reader) error {
-			entry, err := reader.ReadEntry(command.Context(), index)
-			if err != nil {
-				return err
-			}
-			return proveEntry(command, reader, entry, index, outputPath)
+			return readAndProveEntry(command, reader, index, outputPath)
 		})
 	}
 	flags.addTo(command)

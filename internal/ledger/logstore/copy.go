@@ -225,7 +225,8 @@ func (c *Copy) ReadHashes(level int, start, end uint64) ([]Hash, error) {
 }
 
 // VerifyIndexes checks the index of every sealed segment with a block in [firstHeight, endHeight).
-func (c *Copy) VerifyIndexes(ctx context.Context, firstHeight, endHeight uint64) error {
+// It returns the height at which the last of them ends, or 0.
+func (c *Copy) VerifyIndexes(ctx context.Context, firstHeight, endHeight uint64) (verifiedHeight uint64, _ error) {
 	reader := c.store.newCursor(ctx)
 	defer reader.close()
 	for _, segment := range c.store.ListSealed() {
@@ -237,10 +238,11 @@ func (c *Copy) VerifyIndexes(ctx context.Context, firstHeight, endHeight uint64)
 			err = reader.segment.VerifyIndex()
 		}
 		if err != nil {
-			return &CopyError{segment.Start.LogSize, segment.FileName(), err}
+			return 0, &CopyError{segment.Start.LogSize, segment.FileName(), err}
 		}
+		verifiedHeight = segment.End.BlockCount
 	}
-	return ctx.Err()
+	return verifiedHeight, ctx.Err()
 }
 
 func (c *Copy) getFileName(height uint64) string {

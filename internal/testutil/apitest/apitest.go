@@ -67,6 +67,8 @@ type Council struct {
 	ClockStep atomic.Int64
 	// LeaderClockLag is a time.Duration by which block times are behind the council time.
 	LeaderClockLag atomic.Int64
+	// LogLead is a time.Duration by which block times and the council time are ahead of the clocks.
+	LogLead atomic.Int64
 	// Leader is the ID of the member that headers name as their proposer.
 	Leader atomic.Int32
 	// ConnectionCount counts the connections that clients have opened.
@@ -284,7 +286,7 @@ func (c *Council) commitBlock() {
 		inputs = append(inputs, c.queue[0].input)
 	}
 	parent := c.chain.Tip
-	interval := max(time.Since(parent.Time.Time())-time.Duration(c.ClockStep.Load()+c.LeaderClockLag.Load()), time.Microsecond)
+	interval := max(time.Since(parent.Time.Time())-time.Duration(c.ClockStep.Load()+c.LeaderClockLag.Load()-c.LogLead.Load()), time.Microsecond)
 	if len(inputs) == 0 && !parent.Sealed && interval < time.Second {
 		return
 	}

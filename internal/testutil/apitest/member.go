@@ -121,7 +121,7 @@ func (m *Member) Status() replica.Status {
 func (m *Member) GetTimes() replica.Times {
 	wall := certificate.TimestampOf(time.Now())
 	steady := wall.Add(-time.Duration(m.council.ClockStep.Load()))
-	return replica.Times{Wall: wall, Steady: steady, Council: steady}
+	return replica.Times{Wall: wall, Steady: steady, Council: steady.Add(time.Duration(m.council.LogLead.Load()))}
 }
 
 // isBusy reports whether submissions are queued at Capacity.

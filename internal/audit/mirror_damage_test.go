@@ -1,0 +1,100 @@
+package audit
+
+import (
+	"errors"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+func TestFailedRepairOfLastSegmentKeepsActiveFile(t *testing.T) {
+	log := newTestLog(t).grow(2500)
+	sealed, paths := log.store.ListSealed(), listLogFiles(log)
+	last, segmentPath := sealed[len(sealed)-1], paths[len(sealed)-1]
+	isInLastSegment := func(height uint64) bool { return height == last.Start.BlockCount }
+	for kind, damage := range fileDamage {
+		directory := newMirror(t, log)
+		expected := readLogFiles(t, directory)
+		require.NoError(t, damage(filepath.Join(directory, segmentPath), len(expected[segmentPath])))
+		if _, err := updateMirror(t.Context(), newReaderWithOutage(t, log, isInLastSegment), directory, nil); !errors.Is(err, ErrNoSource) {
+			t.Fatalf("%s: error %v, expected ErrNoSource", kind, err)
+		}
+		if actual := readLogFiles(t, directory)["active"]; actual != expected["active"] {
+			t.Errorf("%s: the active file has %d bytes, expected the original %d", kind, len(actual), len(expected["active"]))
+		}
+		require.Value(updateMirror(t.Context(), newTestReader(t, log, Config{}), directory, nil))
+		if !maps.Equal(readLogFiles(t, directory), expected) {
+			t.Errorf("%s: the second update has not restored the original files", kind)
+		}
+	}
+}
+
+func TestRepairReplacesActiveFileOfAnotherLog(t *testing.T) {
+	log := newTestLog(t).grow(2500)
+	directory, paths := newMirror(t, log), listLogFiles(log)
+	expected := readLogFiles(t, directory)
+	require.NoError(t, os.Remove(filepath.Join(directory, paths[len(paths)-2])))
+	require.NoError(t, os.Rename(logstore.GetActivePath(newMirror(t, newTestLog(t).growAltered(2500, 1800))), logstore.GetActivePath(directory)))
+	if _, err := updateMirror(t.Context(), newTestReader(t, log, Config{}), directory, nil); err != nil || !maps.Equal(readLogFiles(t, directory), expected) {
+		t.Errorf("error %v, expected the original files", err)
+	}
+}
+
+func TestReplayCursorPassesNoDamagedFile(t *testing.T) {
+	log := newSwitchedLog(t).testLog
+	directory := newMirror(t, log)
+	original := readFiles(t, directory)
+	names := []string{listLogFiles(log)[1]}
+	for index := range require.Value(loadManifest(directory, log.Council)).Snapshots {
+		names = append(names, getSnapshotPath("", index))
+	}
+	for _, name := range names {
+		for _, isFull := range []bool{false, true} {
+			path, options := filepath.Join(directory, name), ReplayOptions{Full: isFull, CursorPath: filepath.Join(t.TempDir(), "cursor")}
+			require.NoError(t, flipFileBit(path, len(original[name])-100))
+			for attempt := range 2 {
+				_, err := require.Value(newSourceReader(t, directory, log.Council, nil)).Replay(t.Context(), options)
+				if _, isFault := errors.AsType[*Fault](err); !isFault {
+					t.Errorf("%s, full %t, attempt %d: error %v, expected a fault", name, isFull, attempt, err)
+				}
+			}
+			require.NoError(t, os.WriteFile(path, []byte(original[name]), 0o600))
+			checkWholeReplay(t, require.Value(newSourceReader(t, directory, log.Council, nil)), log, options)
+		}
+	}
+}
+
+// newReaderWithOutage returns a reader whose members answer 503 to a read of frames from a height for which isUnavailable is true.
+func newReaderWithOutage(t *testing.T, log *testLog, isUnavailable func(height uint64) bool) *Reader {
+	healthy := log.newHandler()
+	handler := routeByPath("frames", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if first, _ := parseHeights(r); isUnavailable(first) {
+			http.Error(w, "the archive is unavailable", http.StatusServiceUnavailable)
+		} else {
+			healthy.ServeHTTP(w, r)
+		}
+	}), healthy)
+	return newTestReader(t, log, Config{}, handler, handler, handler, handler)
+}
+
+func TestMirrorGrowsWhileNoSourceHasItsDamagedSegment(t *testing.T) {
+	for _, i := range []int{0, 1, 3} { // the last is before the active file
+		log := newTestLog(t).grow(2500)
+		directory, segment := newMirror(t, log), log.store.ListSealed()[i]
+		require.NoError(t, flipFileBit(filepath.Join(directory, listLogFiles(log)[i]), 100))
+		reader := newReaderWithOutage(t, log.grow(3500), func(height uint64) bool { return segment.Start.BlockCount <= height && height < segment.End.BlockCount })
+		if _, err := updateMirror(t.Context(), reader, directory, nil); !errors.Is(err, ErrNoSource) {
+			t.Errorf("segment %d: error %v, expected ErrNoSource", i, err)
+		}
+		checkRangeIsReadable(t, require.Value(newSourceReader(t, directory, log.Council, nil)), log, 3490)
+		require.Value(updateMirror(t.Context(), newTestReader(t, log, Config{}), directory, nil))
+		if !maps.Equal(readLogFiles(t, directory), readLogFiles(t, newMirror(t, log))) {
+			t.Errorf("segment %d: the repaired files differ from those of a new mirror", i)
+		}
+	}
+}
