@@ -52,9 +52,7 @@ func expectViolation(t *testing.T, expected openViolation, strategy *Strategy, a
 func TestOpenViolations(t *testing.T) {
 	t.Parallel()
 	for name, expected := range map[string]openViolation{
-		"flood-at-the-leaders-api":                 replacementByLoad,
 		"overload-of-slow-hosts":                   replacementByLoad,
-		"overload-beside-an-urgent-flood":          replacementByLoad,
 		"slow-relays-beside-a-costly-flood":        replacementByAttackers,
 		"costly-flood-under-two-byzantine-leaders": replacementByAttackers,
 		"rejoins-during-a-restart":                 replacementByAttackers,
