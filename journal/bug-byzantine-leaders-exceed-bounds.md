@@ -10,4 +10,7 @@ Two causes are fixed: [timeouts that an outage doubled](bug-outage-doubles-timeo
 
 They restore workloads that [had been reduced](replaced-tests.md).
 
+**Attempt.** With a share of 600 units a second, the load of 500 met its bound. But `overload-beside-an-urgent-flood` replaced a correct leader again, and a principal above 600 would wait as before.
+Whatever a leader owes one principal, ten floods can demand too. So no share covers every rate, and the bounds exclude a principal above its own.
+
 `TestTargets` also missed 13 of its 47 targets on real processes. It has no expected failure, because its results depend on the speed of the machine.
