@@ -79,5 +79,5 @@ By a third model that wrote none of these changes, against `4013a85`.
 | client `TestShedBacklogDrainsAtCouncilCapacity`, `TestShedBacklogDrainsOldestFirst`, `TestWithheldCallsMeetBoundBesideSlowLeaderAndFlood` | New, and out of `-short`. CI runs them without the race detector. |
 | promises `callClient`, `checkAnswer` | Stricter: only `ErrUnrefusedCopy` counts as a refusal, and only during a fault, an overload or a membership change. |
 | audit `newSmallReader` | Required: its clock stays at the genesis, so every log would count as ahead. `log_time_test.go` uses the default `maxLogLead`. |
-| cli `TestRetryOfAnImportSurvivesAChangeOfARowThatItLeftOut`; pacemaker `TestEchoedComplaintSkipsAFloodingLeader`; three strategies of `TestOpenViolations`; state's tests of old fleets and of a break's exemption | Stricter: no longer expected failures. Two new ones cover the fleets whose change preceded the switch. |
+| cli `TestRetryOfAnImportSurvivesAChangeOfARowThatItLeftOut`; pacemaker `TestEchoedComplaintSkipsAFloodingLeader`; five strategies of `TestOpenViolations`; state's tests of old fleets and of a break's exemption | Stricter: no longer expected failures. A role lost before the switch is now in `TestNoChangeHidesTheReviewerOfAFleetFromRules2`. |
 | `.ci/run` | The race detector and `TestPlantedBugs` have 20 min instead of 10. No limit within a test changed. |
