@@ -96,9 +96,11 @@ before the work.
 - [added-reviewer-misses-decision](bug-added-reviewer-misses-decision.md): A reviewer whose role a later policy added could not read the decision
 - [administrator-veto-by-suspension](bug-administrator-veto-by-suspension.md): One administrator vetoed a proposal by suspending its proposer
 - [approval-outlives-outage](bug-approval-outlives-outage.md): In a log that was ahead, an approval did not age during an outage
+- [archive-credentials-ignored](bug-archive-credentials-ignored.md): Unusable archive credentials became anonymous requests
 - [archive-length-flip-stops-archiver](bug-archive-length-flip-stops-archiver.md): One bad object stopped all uploads and evictions
 - [archive-listing-memory](bug-archive-listing-memory.md): One response of the archive exhausted a member's memory
 - [archive-outage-blocks-backfill](bug-archive-outage-blocks-backfill.md): An archive outage blocked a backfill below an evicted segment
+- [archive-outage-blocks-recent-search](bug-archive-outage-blocks-recent-search.md): An unreadable old block failed every search of recent entries
 - [archive-stall-blocks-reads](bug-archive-stall-blocks-reads.md): A stalled archive blocked reads of recent entries, and its failures were reported as final
 - [archive-stall-delays-vote](bug-archive-stall-delays-vote.md): A stalled archive cost a member 90 s for each missing segment
 - [assemble-prints-truncated-time](bug-assemble-prints-truncated-time.md): `council assemble` printed a `--time` that gave another council ID
@@ -108,6 +110,7 @@ before the work.
 - [backfill-from-evicted-peers](bug-backfill-from-evicted-peers.md): A backfill from peers that had evicted the segment never ended
 - [backfill-ignores-retention](bug-backfill-ignores-retention.md): A backfill filled a disk that was sized for the retention
 - [backfill-slow-link](bug-backfill-slow-link.md): A backfill below 2 MiB/s never ended
+- [backlog-blocks-pending](bug-backlog-blocks-pending.md): A backlog within the budgets made `pending` time out
 - [backlog-delays-recheck](bug-backlog-delays-recheck.md): A backlog of reviewed fleets delays the periodic recheck
 - [backlog-drains-at-500-a-second](bug-backlog-drains-at-500-a-second.md): After a long partition, calls timed out beside an idle council
 - [backlog-uses-client-cpu](bug-backlog-uses-client-cpu.md): After a long partition, clients spent their CPU on waiting calls, and thousands timed out
@@ -178,6 +181,7 @@ before the work.
 - [forbidden-reviewer-reads](bug-forbidden-reviewer-reads.md): A principal whom a forbid excluded from a review could read the request and its approval
 - [foreign-wal-votes](bug-foreign-wal-votes.md): A member voted from a copy of another member's WAL
 - [forged-membership-is-stored](bug-forged-membership-is-stored.md): `council update` stores the first transition that f + 1 addresses report
+- [forwards-delay-votes-at-leader](bug-forwards-delay-votes-at-leader.md): Small forwards delayed the votes at a leader that was short of CPU
 - [freeze-restores-removed-role](bug-freeze-restores-removed-role.md): During a freeze, a removed role reviewed and the required one could not
 - [fsync-stall-panics](bug-fsync-stall-panics.md): A member panicked when its disk returned after a long stall
 - [full-disk-leaves-partial-files](bug-full-disk-leaves-partial-files.md): A partial copy of a damaged segment filled the disk
@@ -202,10 +206,12 @@ before the work.
 - [large-change-record-overwritten](bug-large-change-record-overwritten.md): A large change set could leave an older proposal valid
 - [large-dry-run-accepts-denied-change](bug-large-dry-run-accepts-denied-change.md): The dry run of a change set over 30 KiB exited 0 without being evaluated
 - [large-state-file](bug-large-state-file.md): A huge file in place of a state file crashed the commands
+- [later-change-alters-old-fleet](bug-later-change-alters-old-fleet.md): A later change altered who counted as a reviewer of an old fleet
 - [lease-blocking-reason](bug-lease-blocking-reason.md): Leases blocked the redemption of a freeze, and `get` missed them for a fleet
 - [light-clients-amplify-start-of-overload](bug-light-clients-amplify-start-of-overload.md): Light clients send four submissions a request at the start of an overload
 - [load-replaces-leader-short-of-cpu](bug-load-replaces-leader-short-of-cpu.md): Load replaces a correct leader that is short of CPU
 - [lock-file-reader-expires-pin](bug-lock-file-reader-expires-pin.md): Any local user could make a device's `council.json` expire
+- [log-lead-ends-wait-in-outage](bug-log-lead-ends-wait-in-outage.md): In a log that was ahead, an outage ended `--wait`
 - [log-time-runbook-halts-council](bug-log-time-runbook-halts-council.md): Restarting members in turn after correcting their clocks halted the council
 - [long-wal-replay-livelock](bug-long-wal-replay-livelock.md): A council halted for good if the replay of its WALs took over a second
 - [lost-archive-counts-as-whole-log](bug-lost-archive-counts-as-whole-log.md): A member whose archive was gone counted as a whole log
@@ -218,6 +224,7 @@ before the work.
 - [message-element-amplification](bug-message-element-amplification.md): Messages of empty elements exhausted members and clients
 - [mirror-blames-honest-member](bug-mirror-blames-honest-member.md): A faulty member stopped a mirror, and an honest one was named
 - [mirror-deletes-verified-entries](bug-mirror-deletes-verified-entries.md): A forged continuation made a mirror delete verified entries
+- [mirror-repair-discards-active](bug-mirror-repair-discards-active.md): The repair of a mirror's last sealed segment discarded its intact `active`
 - [mirror-repair-keeps-forged-frames](bug-mirror-repair-keeps-forged-frames.md): One forged answer during a repair left a mirror unrepairable
 - [mirror-stores-frames-without-qc](bug-mirror-stores-frames-without-qc.md): A faulty member made a mirror unreadable by leaving out QCs
 - [mirror-trusts-own-digests](bug-mirror-trusts-own-digests.md): `audit mirror` passed a tampered mirror
@@ -253,6 +260,7 @@ before the work.
 - [policy-check-gaps](bug-policy-check-gaps.md): `policy check` missed a principal in a condition, and its cases disagreed with the council
 - [policy-saved-in-nfd](bug-policy-saved-in-nfd.md): A policy saved in NFD forbade nothing
 - [proof-lost-in-restart](bug-proof-lost-in-restart.md): A restart lost a proof of equivocation that was not yet logged
+- [prove-fails-on-restarted-survivors](bug-prove-fails-on-restarted-survivors.md): `audit prove` exited 4 once the survivors of a halted council had restarted
 - [proxy-403-for-used-approval](bug-proxy-403-for-used-approval.md): The proxy called a used approval unused once it had expired
 - [proxy-403-uses-fleet](bug-proxy-403-uses-fleet.md): The proxy answered 403 for a valid fleet approval, and redeemed it
 - [proxy-early-response-loses-tail](bug-proxy-early-response-loses-tail.md): `proxy` reports success while the end of an upload is unsent
@@ -280,6 +288,7 @@ before the work.
 - [replace-same-address-halts](bug-replace-same-address-halts.md): `put-members` counted a new machine as a voter if it reused an address
 - [replaced-leader-returns-through-lower-view](bug-replaced-leader-returns-through-lower-view.md): A replaced leader returned through a lower view after a seal
 - [replacement-loses-history](bug-replacement-loses-history.md): Replacing members in turn lost the log's history while every check passed
+- [replay-retry-passes-damaged-mirror](bug-replay-retry-passes-damaged-mirror.md): A replay that had failed on a damaged mirror passed when it was repeated
 - [replay-slow-link](bug-replay-slow-link.md): Parallel chunks made a replay fail on a slow link
 - [report-index-range](bug-report-index-range.md): `report --from` omitted earlier requests that the range acts on
 - [report-memory](bug-report-memory.md): `audit report` holds every unused approval in memory
@@ -304,7 +313,9 @@ before the work.
 - [rotation-of-suspended-key-unprotected](bug-rotation-of-suspended-key-unprotected.md): `resume` reactivated a key whose revocation was pending
 - [s3-transient-400](bug-s3-transient-400.md): An audit gave up on transient S3 errors with status 400
 - [scan-accuses-members-after-rotation](bug-scan-accuses-members-after-rotation.md): A scan that outlasted a key rotation accused every member
+- [scrub-documented-for-all-files](bug-scrub-documented-for-all-files.md): The manual said that the scrub reads all local files
 - [search-misses-fleet-counts](bug-search-misses-fleet-counts.md): The console's search missed a fleet by the counts in its row
+- [search-omits-readable-entries](bug-search-omits-readable-entries.md): `Search` omitted entries that its reader could fetch
 - [search-trusts-forged-heights](bug-search-trusts-forged-heights.md): Forged heights hid a whole range from a search
 - [second-member-init-forks](bug-second-member-init-forks.md): A second `member init` on restored keys created a second voting state
 - [second-rejoin](bug-second-rejoin.md): An observer sometimes rejoined twice
