@@ -132,6 +132,7 @@ before the work.
 - [console-faults](bug-console-faults.md): The console misstates statuses, and has its secret in the address
 - [copy-renews-stale-pin](bug-copy-renews-stale-pin.md): The age of a pin is its file's modification time
 - [corrected-clock-halts-quorum](bug-corrected-clock-halts-quorum.md): A clock that was wrong at a member's start halted a bare quorum after its correction
+- [corrected-clock-ignored-in-upgrade](bug-corrected-clock-ignored-in-upgrade.md): An upgraded member ignores the correction of a fast clock
 - [council-update-rollback](bug-council-update-rollback.md): A slow `council update` replaces a later membership with a retired one
 - [coverage-not-stated](bug-coverage-not-stated.md): Search, report and export from the members did not state their coverage
 - [cursor-beyond-rolled-back-log](bug-cursor-beyond-rolled-back-log.md): A resumed replay verified a log that had been rolled back
@@ -188,6 +189,7 @@ before the work.
 - [future-log-hides-halt](bug-future-log-hides-halt.md): A log that was ahead of the clocks hid a halt and a stale source
 - [governance-retry](bug-governance-retry.md): A retry of an accepted `rotate-key`, `put-members` or `remove-members` failed
 - [guessed-principal](bug-guessed-principal.md): A command that started in an outage took its key's comment as its principal
+- [halt-fills-accept-queues](bug-halt-fills-accept-queues.md): A long halt filled the accept queues of paused members
 - [halted-council-no-checkpoint](bug-halted-council-no-checkpoint.md): A halted council whose survivors had restarted had no checkpoint
 - [halted-log-lacks-certified-entry](bug-halted-log-lacks-certified-entry.md): No command showed the last certified entries of a halted council
 - [halted-wal-grows](bug-halted-wal-grows.md): The WAL of a halted member grew without bound

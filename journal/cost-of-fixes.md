@@ -15,3 +15,21 @@ Commits `263f522` and `999fdb7` ran alternately, three times each, on an otherwi
 
 No request failed. The host withheld CPU time during the first pair, most of all from `263f522`. Latency is unchanged, and members use about 3% more CPU time.
 The total is 10% higher. That was not traced; each new client's confirmation of the membership is the likely cause.
+
+## After the pacing of backlogs
+
+The same commands ran for `263f522` and `e15e99c`, alternately. The host withheld 374 to 640 CPU seconds from the runs marked with a star, and at most 15 from the others.
+
+| | `263f522` | `e15e99c` |
+|---|---|---|
+| Gateways, p50 in ms | 54.6, 94.5\*, 52.5 | 85.4\*, 65.6\*, 53.0 |
+| Gateways, p99 in ms | 77.5, 176\*, 71.3 | 256\*, 97.9\*, 72.0 |
+| Gateways, members' CPU seconds | 200, 186\*, 165 | 181\*, 196\*, 182 |
+| 1,000 light clients, p99 in ms | 78.5, 97.7\*, 71.6 | 5,167\*, 168\*, 73.1 |
+| 1,000 light clients, members' CPU seconds | 213, 200\*, 183 | 225\*, 205\*, 210 |
+| p99 in ms from 3 s after an overload of 30,000/s | Over 1% fail in each run | 360\*, 900\*, 91 |
+| Longest wait in ms of ten withholding members beside a slow leader | 4,238, 4,054\*, 3,692 | 948\*, 1,377\*, 917 |
+| Timeouts of 170,423 calls after a partition of 60 s | Not run | 0\*, 0\*, 0 |
+
+Only the last pair is comparable. In it, latency is unchanged, and members use 11 to 15% more CPU time, which is within the spread of `263f522`'s own runs.
+The later limit on forward frames, which applies only while a leader is timed, is not in these runs.

@@ -31,6 +31,8 @@ type confirmation struct {
 	confirmedAt atomic.Pointer[time.Time]
 	// unsupported is the membership of the last poll, if that ended with too few reports of a valid successor.
 	unsupported atomic.Pointer[certificate.Membership]
+	// hasPollFailed means that the last poll ended without a result.
+	hasPollFailed atomic.Bool
 	// pollCount counts the polls that have confirmed the membership.
 	pollCount atomic.Uint64
 	// requested starts a poll before it is due, and polled signals the end of one.

@@ -48,6 +48,7 @@ func (m *member) pollMembers(council *certificate.Council) (*certificate.Council
 	}
 	poll.Members = slices.DeleteFunc(slices.Clone(membership.Members()), func(peer certificate.Member) bool { return poll.IsMember && peer.ID == m.self })
 	next, err := poll.Run(ctx)
+	m.confirmation.hasPollFailed.Store(err != nil)
 	if err != nil && hasSuccessor.Load() {
 		m.confirmation.unsupported.Store(membership)
 	} else {
@@ -79,8 +80,11 @@ func (m *member) queryMember(ctx context.Context, council *certificate.Council, 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan trustroot.Answer, 1)
-	for {
+	var openCount atomic.Int64
+	startQuery := func() {
+		openCount.Add(1)
 		queries.Go(func() {
+			defer openCount.Add(-1)
 			answer, err := m.queryPeerPort(ctx, council, peer, tips)
 			if err != nil && ctx.Err() == nil {
 				answer, err = trustroot.QueryMember(ctx, council, peer, m.dialAPI)
@@ -93,13 +97,20 @@ func (m *member) queryMember(ctx context.Context, council *certificate.Council, 
 				}
 			}
 		})
+	}
+	for startQuery(); ; {
 		select {
 		case answer := <-answers:
 			return answer, nil
 		case <-ctx.Done():
 			return trustroot.Answer{}, context.Cause(ctx)
 		case <-m.confirmation.peerConnected[peer.ID]:
+			startQuery()
 		case <-time.After(discoveryRetryInterval):
+			// In a long halt, overlapping queries would fill the accept queue of a paused peer.
+			if openCount.Load() == 0 || !m.confirmation.hasPollFailed.Load() {
+				startQuery()
+			}
 		}
 	}
 }

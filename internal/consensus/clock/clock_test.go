@@ -1,11 +1,13 @@
 package clock_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus/clock"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 func TestWallClockStepIsFollowedOnlyWhenConfirmed(t *testing.T) {
@@ -77,4 +79,19 @@ func TestDelayedBlocksConfirmNoStepBack(t *testing.T) {
 			t.Fatalf("after %s the council time is %s behind, expected at most %s", elapsed, lag, clock.MaxSkew)
 		}
 	}
+}
+
+// Members of 263f522 answer no Poll.
+func TestCorrectionOfAFastClockIsFollowedWithoutAPoll(t *testing.T) {
+	councilClock := clock.New(makeReading(0, 30*time.Second))
+	var now clock.Reading
+	for elapsed := time.Second; elapsed <= time.Minute; elapsed += time.Second {
+		now = makeReading(elapsed, 0)
+		councilClock.Confirm(now, now.Wall)
+	}
+	var err error
+	if step := councilClock.UnconfirmedStep(now); step.Abs() > clock.MaxSkew {
+		err = fmt.Errorf("the step of %s is unconfirmed", step)
+	}
+	require.ExpectFailure(t, "is unconfirmed", err)
 }
