@@ -173,7 +173,9 @@ def check_log(entries):
             if request["kind"] == "cancel" and actual == "accepted":
                 following_decision = "cancelled"
             elif request["kind"] == "review" and actual in ("accepted", "already_reviewed"):
-                following_decision = model.predict_decision(model.pending[request["target"]["id"]]) if request.get("approve") else "reviewer_denied"
+                following_decision = model.predict_decision(model.pending[request["target"]["id"]])
+                if not request.get("approve") and following_decision != "principal_inactive":
+                    following_decision = "reviewer_denied"
         for request_id, pending in model.pending.items():
             if model.predict_decision(pending) != "approved":
                 pending.pop("approvable_since", None)
