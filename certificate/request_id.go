@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"time"
 
@@ -14,6 +15,10 @@ import (
 // RequestWindow is the largest distance between the time in a request's ID and
 // the time of the block that orders the request.
 const RequestWindow = 5 * time.Minute
+
+// ErrIDExpired means that the time in a request's ID is more than RequestWindow
+// from the council's time, in either direction.
+var ErrIDExpired = errors.New("request ID is outside the time window")
 
 const requestKeyDomain = "bulwark/key/v1\x00"
 
@@ -56,6 +61,16 @@ func (id RequestID) Validate() error {
 // Time returns the time in the ID, which has millisecond resolution.
 func (id RequestID) Time() Timestamp {
 	return Timestamp(binary.BigEndian.Uint64(id[:])>>16) * 1000
+}
+
+// CheckTime returns ErrIDExpired if a block with the time now cannot order a request with id.
+func (id RequestID) CheckTime(now Timestamp) error {
+	if idTime := id.Time(); idTime < now.Add(-RequestWindow) || idTime > now.Add(RequestWindow) {
+		const layout = "2006-01-02T15:04:05Z"
+		return fmt.Errorf("%w: ID %s has the time %s, which is more than %s from the council's time %s",
+			ErrIDExpired, id, idTime.Time().Format(layout), RequestWindow, now.Time().Format(layout))
+	}
+	return nil
 }
 
 func (id RequestID) String() string { return uuid.UUID(id).String() }

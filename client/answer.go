@@ -109,7 +109,7 @@ func (c *Client) verifyAnswer(call *call, answer answer) (*Result, error) {
 		return nil, err
 	}
 	if result.Entry.Request.Digest() != call.request.Digest() {
-		return nil, fmt.Errorf("%w: see request %s at index %d", ErrConflict, call.request.ID, result.Certificate.Index)
+		return nil, newConflictError(result)
 	}
 	return result, nil
 }

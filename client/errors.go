@@ -113,3 +113,7 @@ func wrapMemberError(id certificate.MemberID, err error) error {
 func sanitizeMemberText(text string) string {
 	return codec.EscapeText(fmt.Sprintf("%.*s", maxMessageLength, text))
 }
+
+func newConflictError(logged *Result) error {
+	return fmt.Errorf("%w: see request %s at index %d", ErrConflict, logged.Entry.Request.ID, logged.Certificate.Index)
+}

@@ -152,12 +152,49 @@ type Explanation struct {
 	Decision certificate.Decision `json:"decision"`
 	// Diagnostics are one member's account of the errors in the evaluation.
 	Diagnostics []string `json:"diagnostics,omitzero"`
+	// Logged is the entry that has Decision, if the request is a retry.
+	Logged *Result `json:"-"`
 }
 
 // DryRun returns the decision on which f + 1 members agree, and logs nothing.
 // The request is sent without a signature, so that no member can order it.
+// If it has an ID, CheckRequestID comes first.
 func (c *Client) DryRun(ctx context.Context, signer Signer, request certificate.Request) (*Explanation, error) {
+	if logged, err := c.CheckRequestID(ctx, signer, request); err != nil {
+		return nil, err
+	} else if logged != nil {
+		return &Explanation{Decision: logged.Entry.Decision, Logged: logged}, nil
+	}
 	return c.runDryRun(ctx, signer, request, true)
+}
+
+// CheckRequestID returns what Submit would return because of the ID of request alone: the logged
+// entry of a retry, ErrConflict, or a refusal as expired. For a zero or usable new ID it returns nil, nil.
+func (c *Client) CheckRequestID(ctx context.Context, signer Signer, request certificate.Request) (*Result, error) {
+	if request.ID == (certificate.RequestID{}) {
+		return nil, nil
+	}
+	unsigned, err := c.completeUnsigned(signer, request)
+	if err != nil {
+		return nil, err
+	}
+	logged, err := c.Get(ctx, signer, unsigned.Principal, request.ID)
+	if errors.Is(err, ErrNotFound) {
+		latest, err := c.GetLatestHeader(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if err := request.ID.CheckTime(latest.Header.Time); err != nil {
+			return nil, &RefusalError{Reason: bulwarkv1.Reason_REASON_EXPIRED, Message: err.Error()}
+		}
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if logged.Entry.Request.Digest() != unsigned.Digest() {
+		return nil, newConflictError(logged)
+	}
+	return logged, nil
 }
 
 // GetDiagnostics returns one member's account of the errors behind a certified
@@ -175,7 +212,7 @@ func (c *Client) GetDiagnostics(ctx context.Context, signer Signer, entry *certi
 }
 
 func (c *Client) runDryRun(ctx context.Context, signer Signer, request certificate.Request, needsAgreement bool) (*Explanation, error) {
-	unsigned, err := c.Sign(NewSigner(signer.Principal(), blankSigner{signer}), request)
+	unsigned, err := c.completeUnsigned(signer, request)
 	if err != nil {
 		return nil, err
 	}
@@ -198,6 +235,11 @@ func (c *Client) runDryRun(ctx context.Context, signer Signer, request certifica
 		}
 		return explanation, claim(fmt.Sprintf("%#v", entry.Decision)), nil
 	}))
+}
+
+// completeUnsigned is Sign with a zero signature.
+func (c *Client) completeUnsigned(signer Signer, request certificate.Request) (*certificate.Request, error) {
+	return c.Sign(NewSigner(signer.Principal(), blankSigner{signer}), request)
 }
 
 // blankSigner gives a zero signature.

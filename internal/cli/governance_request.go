@@ -78,10 +78,13 @@ func checkAttributeNames(changes certificate.ChangeSet) error {
 // previewChanges prints changes, evaluates them if they fit one request, and exits 1 if they would
 // make the policy and the registry disagree. If the ID of request is logged, it reports that decision.
 func previewChanges(s *session, changes certificate.ChangeSet, request *certificate.Request) error {
-	report, err := s.predictRetry(*request)
+	ctx, cancel := s.newContext()
+	logged, err := s.client.CheckRequestID(ctx, s.signer, *request)
+	cancel()
 	if err != nil {
-		return err
-	} else if report != nil {
+		return s.explainError(err)
+	} else if logged != nil {
+		report := newRetryReport(logged)
 		report.Changes = changes
 		report.addErrorNote(s.addChanges(report))
 		return report.printWithExitCode(s.command)
@@ -94,6 +97,7 @@ func previewChanges(s *session, changes certificate.ChangeSet, request *certific
 		request.Payload, request.Parts = changesAlone[len(changesAlone)-1].Payload, changesAlone[len(changesAlone)-1].Parts
 	}
 	diff := s.newChangeSetReader().Describe(&certificate.Entry{}, changes, true)
+	var report *decisionReport
 	if len(request.Parts) == 0 {
 		if report, err = s.runDryRun(request); err != nil {
 			return err

@@ -11,8 +11,6 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/codec"
-	"github.com/bulwark-council/bulwark/internal/state"
-	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
 // requestIDValue is a flag that holds a request ID.
@@ -104,10 +102,7 @@ func (f *submitFlags) addReviewFlags(command *cobra.Command) {
 func (f *submitFlags) submitRequest(s *session, request *certificate.Request) error {
 	request.ID, request.Justification = f.id, f.justification
 	if f.isDryRun {
-		report, err := s.predictRetry(*request)
-		if err == nil && report == nil {
-			report, err = s.runDryRun(request)
-		}
+		report, err := s.runDryRun(request)
 		if err != nil {
 			return err
 		}
@@ -213,32 +208,11 @@ func (s *session) waitForDecision(pending *client.Result, output outputFlag) (*c
 	return nil, s.reportUnknownOutcome(err, entry.Request.Principal, pending.ID)
 }
 
-// predictRetry returns the answer to a request whose ID is already in the log, and otherwise nil.
-// It fails for any other ID that the council would refuse as expired, which a member's dry run does not check.
-func (s *session) predictRetry(request certificate.Request) (*decisionReport, error) {
-	if request.Principal = s.signer.Principal(); request.ID == (certificate.RequestID{}) {
-		return nil, nil
-	}
-	ctx, cancel := s.newContext()
-	defer cancel()
-	logged, err := s.client.Get(ctx, s.signer, request.Principal, request.ID)
-	if refusal, ok := errors.AsType[*client.RefusalError](err); ok && refusal.Reason == bulwarkv1.Reason_REASON_NOT_FOUND {
-		header, err := s.client.GetLatestHeader(ctx)
-		if err != nil {
-			return nil, s.explainError(err)
-		}
-		return nil, state.CheckRequestTime(request.ID, header.Header.Time)
-	} else if err != nil {
-		return nil, s.explainError(err)
-	}
-	if err := request.Validate(); err != nil {
-		return nil, err
-	} else if logged.Entry.Request.Digest() != request.Digest() {
-		return nil, fmt.Errorf("%w: see request %s at index %d", client.ErrConflict, request.ID, logged.Certificate.Index)
-	}
+// newRetryReport returns the report of a dry run whose request is already logged.
+func newRetryReport(logged *client.Result) *decisionReport {
 	report := newDecisionReport(logged.Entry, nil)
 	report.Notes = append(report.Notes, fmt.Sprintf("This decision is already logged at index %d.", logged.Certificate.Index))
-	return report, nil
+	return report
 }
 
 func (s *session) runDryRun(request *certificate.Request) (*decisionReport, error) {
@@ -247,6 +221,9 @@ func (s *session) runDryRun(request *certificate.Request) (*decisionReport, erro
 	explanation, err := s.client.DryRun(ctx, s.signer, *request)
 	if err != nil {
 		return nil, s.explainError(err)
+	}
+	if explanation.Logged != nil {
+		return newRetryReport(explanation.Logged), nil
 	}
 	request.Principal = s.signer.Principal()
 	entry := &certificate.Entry{Kind: certificate.EntryRequest, Time: certificate.TimestampOf(s.client.Now()), Request: request, Decision: explanation.Decision}

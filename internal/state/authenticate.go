@@ -237,13 +237,3 @@ func (d *Directory) checkKeyMayUseID(request *certificate.Request, minStatus Sta
 	}
 	return err
 }
-
-// CheckRequestTime returns ErrExpired if a block with the time now cannot order a request with id.
-func CheckRequestTime(id certificate.RequestID, now certificate.Timestamp) error {
-	if idTime := id.Time(); idTime < now.Add(-certificate.RequestWindow) || idTime > now.Add(certificate.RequestWindow) {
-		const layout = "2006-01-02T15:04:05Z"
-		return fmt.Errorf("%w: ID %s has the time %s, which is more than %s from the council's time %s",
-			ErrExpired, id, idTime.Time().Format(layout), certificate.RequestWindow, now.Time().Format(layout))
-	}
-	return nil
-}

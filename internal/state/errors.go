@@ -3,13 +3,15 @@ package state
 import (
 	"errors"
 	"fmt"
+
+	"github.com/bulwark-council/bulwark/certificate"
 )
 
 // The reasons for which an input cannot be ordered. Such a refusal is never logged.
 var (
 	// ErrExpired means that the time in a request's ID is more than
 	// certificate.RequestWindow from the council's time, in either direction.
-	ErrExpired = errors.New("request ID is outside the time window")
+	ErrExpired = certificate.ErrIDExpired
 	// ErrUnknownPrincipal means that the principal or its key is not registered.
 	ErrUnknownPrincipal = errors.New("unknown principal")
 	// ErrInactiveKey means that a request's key is suspended or revoked, while its principal can sign with another.

@@ -118,7 +118,7 @@ func (e *executor) orderInput(input *Input) error {
 
 // checkNewRequest refuses a request that is expired, ordered already, signed by a superseded key or not authentic.
 func (e *executor) checkNewRequest(input *Input) error {
-	if err := CheckRequestTime(input.request.ID, e.time); err != nil {
+	if err := input.request.ID.CheckTime(e.time); err != nil {
 		return err
 	}
 	if offset, ok := e.layer.requestOffsets[input.key]; ok {

@@ -16,5 +16,5 @@ func (m *Machine) checkRequest(input *Input, now certificate.Timestamp) error {
 	if isOrdered {
 		return &OrderedError{index}
 	}
-	return CheckRequestTime(input.request.ID, now)
+	return input.request.ID.CheckTime(now)
 }

@@ -126,7 +126,7 @@ func (g *generator) replaceVoter() {
 		return
 	}
 	for _, input := range g.inputs {
-		if request := input.Request(); request != nil && CheckRequestTime(request.ID, g.now()) == nil {
+		if request := input.Request(); request != nil && request.ID.CheckTime(g.now()) == nil {
 			_, expected := g.leader.Check(input, g.now())
 			if _, actual := restored.Check(input, g.now()); fmt.Sprint(actual) != fmt.Sprint(expected) {
 				g.t.Fatalf("after Restore, Check returns %v, expected %v", actual, expected)

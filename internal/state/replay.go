@@ -73,7 +73,7 @@ func (e *executor) replayEntry(encoded []byte, window *window) error {
 		return fmt.Errorf("the entry has the time %d, expected its block's time %d", summary.Time, e.time)
 	}
 	if summary.Kind == certificate.EntryRequest {
-		if err := CheckRequestTime(summary.ID, e.time); err != nil {
+		if err := summary.ID.CheckTime(e.time); err != nil {
 			return err
 		}
 		if window != nil && !window.add(summary.Key(), summary.ID.Time(), e.logSize) {
