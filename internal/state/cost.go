@@ -150,11 +150,7 @@ func (d *Directory) estimateUse(principal *Principal, input *Input) time.Duratio
 	if cited.resource == "" { // it finds no approval, or counts the uses of a fleet
 		return 2 * rowWork
 	}
-	work := rowWork + d.estimateEvaluation(d.newUseRequest(principal, input.request.Kind, cited.request, cited.resource)) + d.estimateLeaseSearch(cited.resource)
-	if record, ok := d.findSwitchRecord(&cited); ok {
-		work += sumEvaluationWork(record.Policy().EstimateWork(record.newApprovedRequest(&cited), MaxInputCost*unitWork), cited.resource)
-	}
-	return work
+	return rowWork + d.estimateEvaluation(d.newUseRequest(principal, input.request.Kind, cited.request, cited.resource)) + d.estimateLeaseSearch(cited.resource)
 }
 
 // estimateEvaluation bounds an evaluation of the policy, and the rows that its result changes.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/policy"
@@ -25,6 +26,8 @@ type fleetApproval struct {
 	reviewers []string
 	// isLeaseExempt is indexed as resources. It is empty if no resource is exempt, and for an approval from before Rules4.
 	isLeaseExempt []bool
+
+	possibleRequirements atomic.Pointer[requirementsRecord]
 }
 
 // fleetEffects is what the policy asks for each resource of a fleet. An entry has

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -67,29 +68,65 @@ func (r switchRecord) isChangedAfter(index uint64, kind certificate.ChangeKind, 
 	return ok && last.value > index
 }
 
-// listPossibleRequirements returns the reviewers that the policy may have asked for when it approved cited.
-func (r switchRecord) listPossibleRequirements(cited *citedApproval) []certificate.Requirement {
-	hasExpiredChanges := cited.request.ID.Time().Add(governanceReviewPeriod-certificate.RequestWindow) <= r.time
-	if hasExpiredChanges || r.isChangedAfter(cited.index, certificate.ChangeSetPolicy, "") ||
-		r.isChangedAfter(cited.index, certificate.ChangePutPrincipal, cited.request.Principal) {
+// listPossibleRequirements returns the reviewers that the policy may have asked for, for any resource of approval.
+func (r switchRecord) listPossibleRequirements(approval *fleetApproval) (required []certificate.Requirement) {
+	approved := &approval.input.request
+	hasExpiredChanges := approved.ID.Time().Add(governanceReviewPeriod-certificate.RequestWindow) <= r.time
+	if hasExpiredChanges || r.isChangedAfter(approval.index, certificate.ChangeSetPolicy, "") ||
+		r.isChangedAfter(approval.index, certificate.ChangePutPrincipal, approved.Principal) {
 		return []certificate.Requirement{{Role: anyRole}}
 	}
-	request := r.newApprovedRequest(cited)
-	for name := range policy.ResourceLineage(cited.resource) {
-		if r.isChangedAfter(cited.index, certificate.ChangePutResource, name) {
-			return r.Policy().FindPossibleObligations(request)
+	requester, _ := r.FindPrincipal(approved.Principal) // a principal is never removed
+	request := r.newActionRequest(requester, approved)
+	request.Time = approved.ID.Time()
+	// The policy is the one under which the approval met its work limit.
+	fleet := r.Policy().NewFleet(request, approved.Resources, math.MaxInt64)
+	if len(fleet.MaxRequirements) == 0 || r.hasChangedResource(approval) {
+		return fleet.MaxRequirements
+	}
+	for _, result := range fleet.EvaluateEach(request) {
+		if !result.IsAllowed && result.Reason != certificate.ReasonForbidden {
+			return fleet.MaxRequirements
+		}
+		for _, requirement := range result.GetPermitRequirements() { // a forbid, as during a freeze, does not stop a redemption
+			if !slices.Contains(required, requirement) {
+				required = append(required, requirement)
+			}
 		}
 	}
-	result := r.Policy().Evaluate(request)
-	if !result.IsAllowed && result.Reason != certificate.ReasonForbidden {
-		return r.Policy().FindPossibleObligations(request)
+	return required
+}
+
+// hasChangedResource reports whether a resource of approval, or an ancestor of one, has changed since.
+func (r switchRecord) hasChangedResource(approval *fleetApproval) bool {
+	for _, resource := range approval.resources {
+		for name := range policy.ResourceLineage(resource) {
+			if r.isChangedAfter(approval.index, certificate.ChangePutResource, name) {
+				return true
+			}
+		}
 	}
-	return result.GetPermitRequirements() // a forbid, as during a freeze, does not stop a redemption
+	return false
+}
+
+// requirementsRecord caches listPossibleRequirements, since a redemption is not charged for the whole fleet.
+type requirementsRecord struct {
+	source   switchRecord
+	required []certificate.Requirement
+}
+
+func (r switchRecord) listPossibleRequirementsOnce(approval *fleetApproval) []certificate.Requirement {
+	cached := approval.possibleRequirements.Load()
+	if cached == nil || cached.source != r {
+		cached = &requirementsRecord{r, r.listPossibleRequirements(approval)}
+		approval.possibleRequirements.Store(cached)
+	}
+	return cached.required
 }
 
 // findInactiveCandidate returns an inactive principal who could have reviewed cited.
 func (d *Directory) findInactiveCandidate(cited *citedApproval, record switchRecord) (name string, ok bool) {
-	required := record.listPossibleRequirements(cited)
+	required := record.listPossibleRequirementsOnce(cited.fleet)
 	if len(required) == 0 {
 		return "", false
 	}

@@ -175,3 +175,20 @@ func TestUnreviewedFleetFromRules3OutlivesLaterAndUnrelatedChanges(t *testing.T)
 	h.voter = h.restore()
 	h.redeemChecked(approval, "pump/1", permitted)
 }
+
+func TestFleetFromRules2NeedsTheReviewersOfAllItsResources(t *testing.T) {
+	for _, isCriticalAtSwitch := range []bool{true, false} {
+		valve := markPumpsCritical(false)
+		valve.Name = "valve"
+		h := newHarnessWithRules(t, certificate.Rules2, requireReviewWhen("resource.is_critical"), markPumpsCritical(true), valve)
+		approval := h.review("bob", h.submit("ann", newFleet("push", "pump/1", "valve/1"), reviewRequired), true, reviewed)
+		if !isCriticalAtSwitch {
+			h.applyChanges(markPumpsCritical(false))
+		}
+		h.switchToLatestRules()
+		h.suspend("bob")
+		h.redeemChecked(approval, "valve/1", requesterInactive)
+		h.applyChanges(changeKeys(certificate.ChangeResume, "bob"))
+		h.redeemChecked(approval, "valve/1", permitted)
+	}
+}

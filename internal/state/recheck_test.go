@@ -232,3 +232,26 @@ func TestNewRequestsDoNotProlongThePassAfterAChange(t *testing.T) {
 		t.Errorf("the pass still runs after 6 blocks: %+v", cursor)
 	}
 }
+
+func TestRequestWithoutACountedApprovalWaitsForOne(t *testing.T) {
+	const permitAll = `permit (principal, action, resource);`
+	for changeName, changes := range map[string][]certificate.Change{
+		"role removed": {putPrincipal("bob"), setPolicy(permitAll)},
+		"forbidden":    {setPolicy(permitAll + `forbid (principal == Principal::"bob", action == Action::"approval.review", resource);`)},
+	} {
+		for requestName, request := range reviewedRequests {
+			t.Run(changeName+"/"+requestName, func(t *testing.T) {
+				h := newHarness(t, requireReviewers("2 engineer"))
+				pending := h.submit("ann", request, reviewRequired)
+				h.review("bob", pending, true, 0)
+				h.applyChanges(changes...)
+				h.requireDecisions()
+				h.requireDecisionsAfter(recheckInterval)
+				if repeated := h.commit(blockInterval, h.sign("bob", newReview(pending, true)))[0]; repeated.final != nil {
+					t.Fatal("the repetition of an uncounted approval decided the request")
+				}
+				h.review("cy", pending, true, permitted)
+			})
+		}
+	}
+}

@@ -30,6 +30,8 @@ type citedApproval struct {
 	index     uint64
 	expiry    certificate.Timestamp
 	reviewers []string
+	// fleet is nil for the approval of a single resource.
+	fleet *fleetApproval
 	// resource is "" for the whole of a fleet.
 	resource string
 	// useKey is wholeKey, followed by the index of the resource if it is one of a fleet.
@@ -61,7 +63,7 @@ func (d *Directory) citeFleet(target *certificate.Target, action, resource strin
 		return cited, certificate.ReasonDigestMismatch
 	}
 	cited = citedApproval{
-		request: &fleet.input.request, index: fleet.index, expiry: found.expiry, reviewers: fleet.reviewers,
+		fleet: fleet, request: &fleet.input.request, index: fleet.index, expiry: found.expiry, reviewers: fleet.reviewers,
 		resource: resource, useKey: string(key[:]), wholeKey: string(key[:]),
 	}
 	if resource != "" {
@@ -193,14 +195,6 @@ func (d *Directory) checkUnused(cited *citedApproval) (denial certificate.Decisi
 		return denyBecauseOf(certificate.ReasonApprovalRevoked, earlier.index), isUsed
 	}
 	return denyBecauseOf(certificate.ReasonAlreadyRedeemed, earlier.index), isUsed
-}
-
-// newApprovedRequest returns the action that cited approves, for the cited resource and the time of its ID.
-func (d *Directory) newApprovedRequest(cited *citedApproval) policy.Request {
-	requester, _ := d.FindPrincipal(cited.request.Principal) // a principal is never removed
-	request := d.newActionRequest(requester, cited.request)
-	request.Resource, request.Time = cited.resource, cited.request.ID.Time()
-	return request
 }
 
 // isLeaseExemptUse reports whether cited approves an operation that leases do not limit. From Rules4, they do not limit its redemption either.

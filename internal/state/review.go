@@ -284,6 +284,14 @@ func (d *Directory) selectApprovers(pending *Pending, requirements []certificate
 	return selected.listReviewers()
 }
 
+// hasCountedApproval reports whether an approver of the pending action may review it under result.
+func (d *Directory) hasCountedApproval(pending *Pending, result *verdict) bool {
+	eligible := d.listEligibleRoles(pending, result)
+	return slices.ContainsFunc(d.selectApprovers(pending, eligible), func(approver *Principal) bool {
+		return slices.ContainsFunc(eligible, approver.meetsRequirement)
+	})
+}
+
 // addFollowingDecision adds the final decision, if any, that a review or a cancellation causes.
 func (e *executor) addFollowingDecision(request *certificate.Request, decision *certificate.Decision) {
 	// A repeated review counts for nothing, but a policy change may have made the earlier ones enough.
@@ -324,6 +332,9 @@ func (e *executor) decideReviewed(pending *Pending, mayApprove bool) (decision c
 		return decision, false
 	}
 	result := e.evaluatePendingOnce(pending)
+	if e.Rules() >= certificate.Rules4 && result.IsAllowed && len(result.Requirements) == 0 && !e.hasCountedApproval(pending, result) {
+		return decision, false // a policy that drops its @reviewers by mistake must not approve the backlog
+	}
 	// Each review is charged for one evaluation of its forbids, so only the last one may evaluate them for the others.
 	if _, ok := assignReviewers(result.Requirements, e.listReviewers(pending, true)); !ok {
 		return decision, false

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -86,6 +87,8 @@ func TestMemberRefusesADenialThatWouldApproveUnderRules3(t *testing.T) {
 	h.applyChanges(changeKeys(certificate.ChangeResume, "bob"))
 	if _, err := h.leader.Check(h.sign("bob", newReview(pending, false)), h.now()); !errors.Is(err, ErrUnsafeDenial) {
 		t.Errorf("Check returned %v, expected ErrUnsafeDenial", err)
+	} else if !strings.Contains(err.Error(), "before the switch to version 4, which may approve it") {
+		t.Errorf("the refusal %q does not say that the switch may approve the request", err)
 	}
 	h.review("dee", pending, false, certificate.ReasonReviewerDenied)
 }

@@ -29,7 +29,7 @@ func (d *Directory) checkDenialIsSafe(input *Input) error {
 	if required, denial := d.findRequirements(pending); denial != 0 || len(d.listUnfilledRequirements(pending, required)) > 0 {
 		return nil
 	}
-	return fmt.Errorf("%w: its approvals are enough, and rules version %d cannot withdraw one; have %s cancel it, or deny it under version %d",
+	return fmt.Errorf("%w: its approvals are enough, and rules version %d cannot withdraw one; have %s cancel it before the switch to version %d, which may approve it",
 		ErrUnsafeDenial, d.Rules(), pending.Request.Principal, certificate.Rules4)
 }
 
