@@ -54,6 +54,8 @@ type testLog struct {
 
 	mutex sync.Mutex
 	note  []byte
+	// logTime is what the members report as the current time.
+	logTime time.Time
 }
 
 func newTestLog(t testing.TB, genesisEntries ...[]byte) *testLog {
@@ -139,6 +141,7 @@ func (l *testLog) newHandler() http.Handler {
 			defer l.mutex.Unlock()
 			return l.note
 		},
+		GetLogTime: func() time.Time { return l.logTime },
 		GetAuditorName: func(context.Context) string { return "auditor" },
 		RequireAuditor: func(next http.Handler) http.Handler {
 			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -3,13 +3,17 @@ package audit
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
 // The log's time can be ahead of the local clock, which then cannot date a block. A
-// block that the reader sees being committed gives the lead.
+// block that the reader sees being committed gives the lead. In a halt there is none, and
+// the clock eventually reaches the last block. Only the members' unsigned times then show the
+// lead, so those count if no block comes. They can make a block older, and never newer.
 
 const (
 	// defaultMaxLogLead is how far a block can be ahead of a correct clock in a log that has no lead.
@@ -26,14 +30,20 @@ type logLead struct {
 	measuredAt time.Time
 }
 
+func (r *Reader) recordLogTime(id certificate.MemberID, logTime time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.reportedLeads[id] = logTime.Sub(r.readClock())
+}
+
 // MeasureAge returns how old a block or checkpoint with blockTime was at the local time seenAt. In a log that
 // is ahead it may wait for the next block. An error means that none came, so the age is unknown.
 func (r *Reader) MeasureAge(ctx context.Context, blockTime, seenAt time.Time) (time.Duration, error) {
 	age := seenAt.Sub(blockTime)
 	r.mutex.Lock()
-	lead := r.lead
+	lead, reportedLead := r.lead, slices.Max(r.reportedLeads[:])
 	r.mutex.Unlock()
-	if lead.duration == 0 && age >= -r.maxLogLead {
+	if lead.duration == 0 && age >= -r.maxLogLead && reportedLead <= r.maxLogLead {
 		return age, nil
 	}
 	if source := r.config.Source; source != nil { // its last block is at least as old as its files
@@ -44,11 +54,13 @@ func (r *Reader) MeasureAge(ctx context.Context, blockTime, seenAt time.Time) (t
 			r.mutex.Lock()
 			lead, r.lead = measured, measured
 			r.mutex.Unlock()
-		} else if lead.duration == 0 {
+		} else if lead.duration == 0 && age < -r.maxLogLead {
 			return 0, fmt.Errorf("that is ahead of this machine's clock, and no later block came within %s", r.progressTimeout)
+		} else {
+			lead.duration = max(lead.duration, reportedLead)
 		}
 	}
-	return age + lead.duration, nil
+	return seenAt.Add(lead.duration).Sub(blockTime), nil // Sub saturates, unlike a sum of durations
 }
 
 // measureLead waits for a block after the current tip.

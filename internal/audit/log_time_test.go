@@ -34,8 +34,10 @@ func TestHaltedLogThatIsAheadIsStale(t *testing.T) {
 	}
 }
 
-func TestBlocksAgeByTheMeasuredLead(t *testing.T) {
-	log, laterLog := newTestLog(t).grow(100), newTestLog(t).grow(100).grow(101)
+// newGrowingLogReader returns a reader of log, which has 100 entries and gains a block while the reader measures its lead.
+func newGrowingLogReader(t *testing.T, log *testLog) *Reader {
+	laterLog := newTestLog(t).grow(100).grow(101)
+	laterLog.logTime = log.logTime
 	var tipCount atomic.Int64
 	tips := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if tipCount.Add(1) <= 2 { // for the search, and for the start of the measurement
@@ -44,7 +46,12 @@ func TestBlocksAgeByTheMeasuredLead(t *testing.T) {
 			laterLog.newHandler().ServeHTTP(w, r)
 		}
 	})
-	reader := newTestReader(t, laterLog, Config{Member: new(laterLog.Council.Membership().Members()[0].ID)}, routeByPath("tip", tips, laterLog.newHandler()))
+	return newTestReader(t, laterLog, Config{Member: new(laterLog.Council.Membership().Members()[0].ID)}, routeByPath("tip", tips, laterLog.newHandler()))
+}
+
+func TestBlocksAgeByTheMeasuredLead(t *testing.T) {
+	log := newTestLog(t).grow(100)
+	reader := newGrowingLogReader(t, log)
 	elapsed := setClockBehind(reader, log)
 	checkStaleness(t, reader, false)
 	reader.progressTimeout = 0
@@ -65,4 +72,31 @@ func TestMirrorThatIsAheadAgesWithItsFiles(t *testing.T) {
 	checkStaleness(t, reader, false)
 	elapsed.Store(int64(2 * maxTipAge))
 	checkStaleness(t, reader, true)
+}
+
+func TestNewReaderDetectsAHaltOnceItsClockHasReachedTheLastBlock(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	log := newTestLog(t).grow(100)
+	tipTime := log.Tip.Time.Time()
+	for logTime, isStale := range map[time.Time]bool{
+		tipTime.Add(maxTipAge / 2):              false,
+		tipTime.Add(time.Hour):                  true,
+		tipTime.Add(200 * year).Add(200 * year): true, // beyond the range of time.Duration
+	} {
+		t.Run(logTime.String(), func(t *testing.T) {
+			log.logTime = logTime
+			reader := newTestReader(t, log, Config{})
+			reader.progressTimeout = 0
+			setClockBehind(reader, log).Store(int64(time.Hour + time.Second))
+			checkStaleness(t, reader, isStale)
+		})
+	}
+}
+
+func TestReportedTimeIsIgnoredWhileTheLogGrows(t *testing.T) {
+	log := newTestLog(t).grow(100)
+	log.logTime = log.Tip.Time.Time().Add(time.Hour)
+	reader := newGrowingLogReader(t, log)
+	setClockBehind(reader, log).Store(int64(time.Hour))
+	checkStaleness(t, reader, false)
 }

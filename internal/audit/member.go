@@ -34,11 +34,12 @@ type memberSource struct {
 	id      certificate.MemberID
 	connect ConnectFunc
 	// receivedSize counts the bytes of all of the member's frame streams, which share a connection.
-	receivedSize *atomic.Int64
+	receivedSize  *atomic.Int64
+	onLogTime func(certificate.MemberID, time.Time)
 }
 
 func (r *Reader) newMemberSource(id certificate.MemberID) memberSource {
-	return memberSource{id, r.config.Connect, &r.receivedSizes[id]}
+	return memberSource{id, r.config.Connect, &r.receivedSizes[id], r.recordLogTime}
 }
 
 // Write records received bytes.
@@ -74,6 +75,9 @@ func (m memberSource) open(ctx context.Context, path string) (io.ReadCloser, err
 		return nil, err
 	}
 	if response.StatusCode == http.StatusOK {
+		if logTime, err := time.Parse(time.RFC3339, response.Header.Get(logstore.LogTimeHeader)); err == nil {
+			m.onLogTime(m.id, logTime)
+		}
 		return response.Body, nil
 	}
 	defer response.Body.Close()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -87,10 +88,12 @@ type Observation struct {
 	Root    certificate.Hash `json:"root"`
 	Time    time.Time        `json:"time"`
 	Note    string           `json:"note"`
+	// SavedAt is the modification time of the state file, if an earlier pass stored this checkpoint.
+	SavedAt time.Time `json:"-"`
 }
 
 func newObservation(checkpoint *certificate.Checkpoint) *Observation {
-	return &Observation{checkpoint.LogSize, checkpoint.Root, checkpoint.Time, string(checkpoint.Note)}
+	return &Observation{LogSize: checkpoint.LogSize, Root: checkpoint.Root, Time: checkpoint.Time, Note: string(checkpoint.Note)}
 }
 
 // isRollback relies on block times increasing with the log. A lagging or
@@ -139,7 +142,15 @@ func (r *Reader) Monitor(ctx context.Context, statePath string) (newest *Observa
 		}
 	}
 	newest = observations[len(observations)-1]
-	return newest, memberCount, file.save(newest)
+	if remembered == nil || newest.LogSize != remembered.LogSize || !newest.Time.Equal(remembered.Time) {
+		return newest, memberCount, file.save(newest)
+	}
+	info, err := os.Stat(statePath)
+	if err != nil {
+		return nil, 0, err
+	}
+	newest.SavedAt = info.ModTime()
+	return newest, memberCount, nil
 }
 
 // loadObservation verifies the stored note again, so that a damaged file accuses nobody.

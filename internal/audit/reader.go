@@ -112,6 +112,7 @@ type Reader struct {
 	site             string
 	tipFetchedAt     time.Time
 	lead             logLead
+	reportedLeads    [certificate.MaxMemberCount]time.Duration
 	councilUpdatedAt time.Time
 	cachedTree       tlog.Tree
 	tileCache        *lru.Cache[tlog.Tile, []byte]

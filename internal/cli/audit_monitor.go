@@ -73,7 +73,7 @@ func (f *monitorFlags) checkOnce(command *cobra.Command, reader *audit.Reader) e
 		return context.Cause(command.Context())
 	} else if err != nil {
 		return fmt.Errorf("%w: the newest checkpoint is from %s; %w, so the council has halted", audit.ErrNoSource, formatTime(newest.Time), err)
-	} else if age > f.maxAge {
+	} else if age > f.maxAge || !newest.SavedAt.IsZero() && time.Since(newest.SavedAt) > f.maxAge {
 		return fmt.Errorf("%w: the newest checkpoint is from %s, so the council has halted or was restored from a backup",
 			audit.ErrNoSource, formatTime(newest.Time))
 	}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/consensus/clock"
 )
@@ -21,4 +23,10 @@ func (s *Status) GetTimes(now clock.Reading) Times {
 		memberClock = clock.New(now)
 	}
 	return Times{Wall: now.Wall, Steady: memberClock.CouncilTime(now), Council: memberClock.FollowLog(now, s.BlockTime)}
+}
+
+// ExtrapolateLogTime returns BlockTime plus the time from that commit, or from the start of the process, to the monotonic
+// time now. Unlike Times.Council, it keeps the lead of a halted log after the clock has reached the last block.
+func (s *Status) ExtrapolateLogTime(now time.Duration) certificate.Timestamp {
+	return s.BlockTime.Add(now - s.signals.committedAt)
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -15,4 +16,27 @@ func TestTimesIgnoreUnconfirmedClockStep(t *testing.T) {
 	status := Status{BlockTime: start, clock: clock.New(clock.Reading{Monotonic: time.Second, Wall: start})}
 	require.Equal(t, "the times of a running replica", status.GetTimes(now), Times{now.Wall, steady, steady})
 	require.Equal(t, "the times before the start", new(Status).GetTimes(now), Times{now.Wall, now.Wall, now.Wall})
+}
+
+func TestLogTimeIsExtrapolatedFromTheLastCommit(t *testing.T) {
+	committed := Status{Height: 1, BlockTime: 1_000_000, signals: healthSignals{reportedAt: time.Minute}}
+	committed.TrackProgress(&Status{}, 1)
+	halted := committed
+	halted.signals.reportedAt = 2 * time.Minute
+	halted.TrackProgress(&committed, 1)
+	if age := halted.ExtrapolateLogTime(time.Hour).Sub(halted.BlockTime); age != 59*time.Minute {
+		t.Errorf("the last block has the age %s, expected 59m", age)
+	}
+}
+
+func TestLogTimeIncludesAHaltBeforeARestart(t *testing.T) {
+	// The log was an hour ahead and has been halted for an hour, so the clock equals its time.
+	blockTime := certificate.TimestampOf(time.Unix(1_800_000_000, 0))
+	restarted := Status{Height: 1, BlockTime: blockTime, clock: clock.New(clock.Reading{Monotonic: 1, Wall: blockTime})}
+	restarted.TrackProgress(&Status{}, 1)
+	var err error
+	if age := restarted.ExtrapolateLogTime(time.Second).Sub(blockTime); age < time.Hour {
+		err = fmt.Errorf("the last block has the age %s, expected an hour", age)
+	}
+	require.ExpectFailure(t, "a member does not store when it committed its last block", err)
 }

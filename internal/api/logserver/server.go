@@ -26,6 +26,8 @@ type Config struct {
 	Store *logstore.Store
 	// LatestNote returns the checkpoint to serve, or nil if there is none yet.
 	LatestNote func() []byte
+	// GetLogTime returns the value of logstore.LogTimeHeader.
+	GetLogTime func() time.Time
 	// RequireAuditor wraps a handler that only auditors may call.
 	RequireAuditor func(http.Handler) http.Handler
 	// GetAuditorName returns the caller that RequireAuditor has admitted.
@@ -58,6 +60,7 @@ func (s *server) serveCheckpoint(w http.ResponseWriter, _ *http.Request) {
 		writeRetryLater(w, http.StatusServiceUnavailable, "this member has no checkpoint that a quorum has cosigned yet")
 		return
 	}
+	s.setLogTime(w)
 	writeBody(w, "text/plain; charset=utf-8", "no-store", note)
 }
 
@@ -67,7 +70,12 @@ func (s *server) serveTip(w http.ResponseWriter, _ *http.Request) {
 		writeRetryLater(w, http.StatusServiceUnavailable, "this member has committed no block yet")
 		return
 	}
+	s.setLogTime(w)
 	writeBody(w, binaryContentType, "no-store", tip.Encode())
+}
+
+func (s *server) setLogTime(w http.ResponseWriter) {
+	w.Header().Set(logstore.LogTimeHeader, s.GetLogTime().UTC().Format(time.RFC3339Nano))
 }
 
 func (s *server) serveHashTile(w http.ResponseWriter, r *http.Request) {

@@ -13,6 +13,10 @@ import (
 // RoutePrefix is the C2SP tlog-tiles prefix of the log on a member's API address.
 const RoutePrefix = "/log/"
 
+// LogTimeHeader accompanies a tip or a checkpoint. It holds the time of the member's last block
+// plus the time since the member committed it, in RFC 3339.
+const LogTimeHeader = "Bulwark-Log-Time"
+
 const (
 	// TileHeight is the number of tree levels that a tile spans.
 	TileHeight = 8
