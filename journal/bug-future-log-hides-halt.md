@@ -11,6 +11,6 @@ Members report the age of their last block in council time, and `doctor` takes t
 
 **Cost.** In such a log an audit waits up to a second for a block, once a minute, and 10 s in a halt.
 
-**Remainder.** Once the clock has reached the last block of a halted log, a new process takes that block for recent during one `--max-age`. Nothing signed tells the two apart. A running monitor keeps its lead.
+**Remainder.** Once the clock had reached the last block of a halted log, a new process took that block for recent, until [a later fix](bug-new-monitor-misses-halt.md).
 
 **Tests.** `TestHaltedLogThatIsAheadIsStale`, `TestBlocksAgeByTheMeasuredLead`, `TestMirrorThatIsAheadAgesWithItsFiles` and a row of `TestCheckStatuses`.
