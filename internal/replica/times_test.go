@@ -38,5 +38,5 @@ func TestLogTimeIncludesAHaltBeforeARestart(t *testing.T) {
 	if age := restarted.ExtrapolateLogTime(time.Second).Sub(blockTime); age < time.Hour {
 		err = fmt.Errorf("the last block has the age %s, expected an hour", age)
 	}
-	require.ExpectFailure(t, "a member does not store when it committed its last block", err)
+	require.ExpectFailure(t, "expected an hour", err)
 }
