@@ -122,7 +122,8 @@ func NewServer(config Config) (*Server, error) {
 		scanSlots:          readSlots{newFairSemaphore(1)},
 	}
 	// Signatures and hashes do not compress, and decompression could amplify a request.
-	s.mux.Handle(bulwarkv1connect.NewCouncilServiceHandler(service{s}, bulwarkv1.WithRequestLimits()))
+	path, handler := bulwarkv1connect.NewCouncilServiceHandler(service{s}, bulwarkv1.WithRequestLimits())
+	s.mux.Handle(path, refuseCompression(handler))
 	return s, nil
 }
 
