@@ -34,8 +34,9 @@ const (
 // Archive is one council's segments in a bucket. It implements logstore.Source
 // and is safe for concurrent use.
 type Archive struct {
-	client minio.Core
-	bucket string
+	client      minio.Core
+	credentials *credentialProvider
+	bucket      string
 	// prefix ends with a slash.
 	prefix string
 	// onDamagedIndex, if set, is told of an object whose frames were read without its index.
@@ -65,7 +66,7 @@ func openArchive(rawURL, region string, councilID certificate.Hash, stallTimeout
 	if err != nil {
 		return nil, err
 	}
-	provider := new(credentialProvider)
+	provider := &credentialProvider{timeout: stallTimeout}
 	client, err := minio.New(location.Host, &minio.Options{
 		Creds:      credentials.New(provider),
 		Secure:     location.Scheme == "https",
@@ -76,7 +77,8 @@ func openArchive(rawURL, region string, councilID certificate.Hash, stallTimeout
 	if err != nil {
 		return nil, fmt.Errorf("archive URL %s: %w", location, err)
 	}
-	return &Archive{client: minio.Core{Client: client}, bucket: bucket, prefix: path.Join(prefix, councilID.String()) + "/"}, nil
+	provider.credentialContext = client.CredContext()
+	return &Archive{client: minio.Core{Client: client}, credentials: provider, bucket: bucket, prefix: path.Join(prefix, councilID.String()) + "/"}, nil
 }
 
 // Object is an archived segment.
@@ -92,6 +94,10 @@ func (a *Archive) List(ctx context.Context, height uint64) iter.Seq2[Object, err
 
 func (a *Archive) listObjects(ctx context.Context, height uint64, pageSize int) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
+		if err := a.credentials.refresh(ctx); err != nil {
+			yield(Object{}, err)
+			return
+		}
 		options := minio.ListObjectsOptions{Prefix: a.prefix, StartAfter: a.prefix + logstore.FormatNameBound(height), MaxKeys: pageSize}
 		for info := range a.client.ListObjectsIter(ctx, a.bucket, options) {
 			if info.Err != nil {

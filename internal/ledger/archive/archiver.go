@@ -86,7 +86,7 @@ func (a *Archiver) setArchived(segment logstore.SegmentRange, isArchived bool) {
 func (a *Archiver) Synchronize(ctx context.Context) error {
 	sealed, expired, failures := a.store.ListSealed(), a.listExpired(), a.takeDamageReports()
 	defer func() { a.isEvictionBlocked.Store(len(expired) > 0) }()
-	if err := cmp.Or(a.archive.checkCredentials(ctx), a.probeEvicted(ctx, sealed), a.refreshListing(ctx, sealed)); err != nil {
+	if err := cmp.Or(a.archive.credentials.refresh(ctx), a.probeEvicted(ctx, sealed), a.refreshListing(ctx, sealed)); err != nil {
 		return errors.Join(append(failures, err)...)
 	}
 	for _, segment := range slices.SortedStableFunc(slices.Values(sealed), func(left, right logstore.SealedSegment) int {

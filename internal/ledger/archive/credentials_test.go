@@ -1,13 +1,17 @@
 package archive
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -80,4 +84,56 @@ func TestArchiverReportsCredentialsBeforeFirstUpload(t *testing.T) {
 	}
 	require.NoError(t, os.WriteFile("file", []byte(validProfile), 0o600))
 	require.NoError(t, archiver.Synchronize(t.Context()))
+}
+
+func TestBlockedCredentialProcessBlocksNoRequest(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	clearCredentials(t)
+	t.Setenv(credentialsFileVariable, "file")
+	require.NoError(t, os.WriteFile("file", []byte("[default]\ncredential_process=sh blocked.sh\n"), 0o600))
+	// The process ends when the test's directory is removed.
+	require.NoError(t, os.WriteFile("blocked.sh", []byte("while [ -e blocked.sh ]; do sleep 1; done\n"), 0o600))
+	archive := require.Value(openArchive(server.URL+"/bucket", "", certificate.Hash{}, time.Hour))
+	for name, sendRequest := range map[string]func(context.Context) error{
+		"list": func(ctx context.Context) error { _, err := archive.FindSegment(ctx, 0); return err },
+		"get": func(ctx context.Context) error {
+			_, err := (&objectReader{archive: archive, ctx: ctx, object: Object{Size: 1}}).ReadAt(make([]byte, 1), 0)
+			return err
+		},
+		"put": func(ctx context.Context) error {
+			return archive.putObject(ctx, "name", strings.NewReader("a"), 1, false)
+		},
+	} {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+		if err := sendRequest(ctx); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("%s = %v, expected the error of its context", name, err)
+		}
+		cancel()
+	}
+
+	archive = require.Value(openArchive(server.URL+"/bucket", "", certificate.Hash{}, 100*time.Millisecond))
+	_, err := archive.FindSegment(t.Context(), 0)
+	if err == nil || !strings.Contains(err.Error(), "credential_process") {
+		t.Fatalf("FindSegment = %v, expected a timeout that names credential_process", err)
+	}
+	// A corrected file is used although the first process never ends.
+	require.NoError(t, os.WriteFile("file", []byte(validProfile), 0o600))
+	require.WaitUntil(t, time.Minute, "a request reaches the server", func() bool {
+		_, err := archive.FindSegment(t.Context(), 0)
+		return getStatus(err) == http.StatusNotFound
+	})
+}
+
+func TestProcessCredentialsAreCachedUntilExpiration(t *testing.T) {
+	clearCredentials(t)
+	t.Setenv(credentialsFileVariable, "file")
+	require.NoError(t, os.WriteFile("file", []byte("[default]\ncredential_process=cat output\n"), 0o600))
+	provider := &credentialProvider{timeout: time.Hour}
+	for _, step := range []struct{ keyID, year, expected string }{{"a", "2000", "a"}, {"b", "2200", "b"}, {"c", "2200", "b"}} {
+		output := `{"AccessKeyId":"` + step.keyID + `","SecretAccessKey":"s","Expiration":"` + step.year + `-01-01T00:00:00Z"}`
+		require.NoError(t, os.WriteFile("output", []byte(output), 0o600))
+		require.NoError(t, provider.refresh(t.Context()))
+		require.Equal(t, "key ID", require.Value(provider.Retrieve()).AccessKeyID, step.expected)
+	}
 }

@@ -65,6 +65,9 @@ func (r *objectReader) openRange(offset, endOffset int64) (io.ReadCloser, error)
 	if endOffset > r.object.Size || options.SetRange(offset, endOffset-1) != nil {
 		return nil, fmt.Errorf("%w: bytes [%d, %d) are outside an object of %d bytes", logstore.ErrDamaged, offset, endOffset, r.object.Size)
 	}
+	if err := r.archive.credentials.refresh(r.ctx); err != nil {
+		return nil, err
+	}
 	body, _, _, err := r.archive.client.GetObject(r.ctx, r.archive.bucket, r.archive.prefix+r.object.FileName(), options)
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		err = fmt.Errorf("%w: %w", logstore.ErrUnavailable, err)

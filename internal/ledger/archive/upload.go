@@ -26,6 +26,9 @@ var errObjectExists = errors.New("the object already exists")
 // keeps an existing object, and the error is errObjectExists. The client's own
 // PutObject leaves that condition out of the request that completes an upload.
 func (a *Archive) putObject(ctx context.Context, name string, body io.Reader, size int64, canReplace bool) (err error) {
+	if err := a.credentials.refresh(ctx); err != nil {
+		return err
+	}
 	key := a.prefix + name
 	uploadID, err := a.client.NewMultipartUpload(ctx, a.bucket, key, minio.PutObjectOptions{ContentType: "application/octet-stream"})
 	if err != nil {
@@ -40,6 +43,9 @@ func (a *Archive) putObject(ctx context.Context, name string, body io.Reader, si
 	}()
 	parts, err := a.putParts(ctx, key, uploadID, body, size)
 	if err != nil {
+		return err
+	}
+	if err := a.credentials.refresh(ctx); err != nil {
 		return err
 	}
 	var options minio.PutObjectOptions
@@ -65,6 +71,9 @@ func (a *Archive) putParts(ctx context.Context, key, uploadID string, body io.Re
 		}
 		checksum := md5.Sum(data) //nolint:gosec // see the import
 		options := minio.PutObjectPartOptions{Md5Base64: base64.StdEncoding.EncodeToString(checksum[:])}
+		if err := a.credentials.refresh(ctx); err != nil {
+			return nil, err
+		}
 		part, err := a.client.PutObjectPart(ctx, a.bucket, key, uploadID, len(parts)+1, bytes.NewReader(data), int64(len(data)), options)
 		if err != nil {
 			return nil, err
