@@ -11,3 +11,5 @@
 **Cost.** Tools that print upper case need a conversion. The test had expected status 200 for upper case; it now expects 403, and makes its other checks in lower case.
 
 **Test.** `TestProxyPassesOnlyTheApprovedBody`.
+
+**Case.** `commands/expect_file_forms` expected a digest in upper case to be accepted. The copy in `test/cases` gives that file a digest in lower case, and requires that upper case is refused with its cause and leaves the approval unused.

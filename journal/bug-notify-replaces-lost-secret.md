@@ -9,3 +9,5 @@
 **Fix.** It creates the file only with a new cursor, and otherwise exits 1 with the remedies.
 
 **Test.** The script `bad_input` of `internal/cli`.
+
+**Case.** `commands/report_memory` writes a cursor by hand, so its notifier now exits. The copy in `test/cases` also writes a secret, and requires the delivery that the original only printed.
