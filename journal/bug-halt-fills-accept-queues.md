@@ -6,13 +6,22 @@
 
 **Cause.** A member without a confirmation started another query of each silent peer every second. The paused peer's kernel queued every connection, and a member accepts 200 a second.
 
-**Fix.** Once a poll has failed, a member starts no query of a peer while one is open, unless that peer reconnects.
+**First fix.** Once a poll has failed, a member starts no query of a peer while one is open, unless that peer reconnects.
 
 | 31 members on 4 cores, paused for 120 s; two runs | Queue of a paused member | First decision |
 |---|---|---|
 | Before | 2,530 | 6.2 and 10.4 s |
 | After | 900 | 2.7 and 3.2 s |
 
-**What remains.** The queues still grow by 7 connections a second. By calculation they are full after nine minutes, and then take 19 s to drain. Such a pause has not been run.
+**Second fix.** Redials and queries still add 6 or 7 connections a second, and no slower rate helps in a pause that is long enough. But their dialers have closed nearly all of them.
+On Linux the member now asks the kernel for that, and closes such a connection without a handshake, for a twentieth of its cost. So a full queue fits in the burst.
+The API port had the same fault, by reading, with 500 handshakes a second, and has the same fix.
 
-**Test.** `TestLongHaltKeepsOneQueryOpenToASilentMember`, and the case `trust/halt_fills_accept_queues`.
+| 31 members on 3 cores, paused for 580 s; one run | Queue of a paused member | First decision |
+|---|---|---|
+| Before | 3,540 | 31.1 s |
+| After | 3,520 | 2.8 s |
+
+**Cost.** One system call for each new connection.
+
+**Tests.** `TestLongHaltKeepsOneQueryOpenToASilentMember`, `TestOnlyOpenConnectionsWaitForTheHandshakeRate`, `TestClosedConnectionGetsNoHandshake`, and the case `trust/halt_fills_accept_queues`.

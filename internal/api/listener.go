@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/transport/nonblock"
 )
 
 // meteredListener accepts every connection, and serves TLS. When connections or calls reach
@@ -46,12 +47,19 @@ func newMeteredListener(listener net.Listener, tlsConfig *tls.Config, gauge prom
 	}
 }
 
+// Accept skips the connections that their clients have closed. After a long pause the
+// kernel holds thousands, whose handshakes would use unsignedBudget ahead of new clients.
 func (l *meteredListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if !nonblock.IsClosedByPeer(conn) {
+			return newPlaintextConn(l.addConnection(conn), l.tlsConfig), nil
+		}
+		_ = conn.Close() // nothing was sent
 	}
-	return newPlaintextConn(l.addConnection(conn), l.tlsConfig), nil
 }
 
 // getAddressOwner counts an IPv6 /64 network as one address, and so all networks other than IP.

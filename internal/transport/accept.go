@@ -20,6 +20,8 @@ const (
 	maxOpenHandshakes = 256
 	// handshakeRate bounds their CPU time to about a tenth of a core.
 	handshakeRate = 200
+	// handshakeCost is the CPU time of a handshake, in connections that are only accepted and closed.
+	handshakeCost = 20
 	// acceptRetryDelay follows a transient failure, such as the limit on open files.
 	acceptRetryDelay = 50 * time.Millisecond
 )
@@ -63,8 +65,9 @@ func (s *handshakeSet) remove(conn net.Conn) {
 }
 
 // acceptConnections serves the listener until ctx is canceled, with goroutines in group.
+// A connection that its dialer has closed gets no handshake: after a long pause the kernel holds thousands.
 func (t *Transport) acceptConnections(ctx context.Context, group *sync.WaitGroup) error {
-	limiter := rate.NewLimiter(handshakeRate, maxOpenHandshakes)
+	limiter := rate.NewLimiter(handshakeRate*handshakeCost, maxOpenHandshakes*handshakeCost)
 	for limiter.Wait(context.WithoutCancel(ctx)) == nil {
 		conn, err := t.config.Listener.Accept()
 		switch {
@@ -78,7 +81,11 @@ func (t *Transport) acceptConnections(ctx context.Context, group *sync.WaitGroup
 		case err != nil:
 			t.config.Logger.Warn("accepting a peer failed", "error", err)
 			_ = wait.Sleep(ctx, acceptRetryDelay)
+		case nonblock.IsClosedByPeer(conn):
+			_ = conn.Close()
+			t.counters.failedHandshakeCount.Add(1)
 		default:
+			_ = limiter.WaitN(ctx, handshakeCost-1) // If ctx ends, so does the handshake.
 			accepted := &socket{Conn: nonblock.Wrap(conn)}
 			t.handshakes.add(accepted)
 			group.Go(func() { t.serveInbound(ctx, accepted) })

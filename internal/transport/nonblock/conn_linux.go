@@ -7,6 +7,8 @@ import (
 	"sync"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // maxTransferSize bounds the duration of one system call, which the garbage collector must wait for.
@@ -98,4 +100,22 @@ func (s *socket) write(data []byte, mayWait bool) (writtenSize int, err error) {
 		count, err = s.writer.run(data[writtenSize:], mayWait)
 	}
 	return writtenSize, err
+}
+
+// IsClosedByPeer reports whether conn is a socket that has received a FIN or a reset, even behind unread data.
+func IsClosedByPeer(conn net.Conn) (isClosed bool) {
+	tcpConn, isTCP := conn.(*net.TCPConn)
+	if !isTCP {
+		return false
+	}
+	raw, err := tcpConn.SyscallConn()
+	if err != nil {
+		return false
+	}
+	_ = raw.Control(func(descriptor uintptr) { // fails only after Close
+		descriptors := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}
+		_, err := unix.Poll(descriptors, 0)
+		isClosed = err == nil && descriptors[0].Revents&unix.POLLRDHUP != 0
+	})
+	return isClosed
 }
