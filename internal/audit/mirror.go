@@ -143,6 +143,9 @@ func (m *Mirror) runPass(ctx context.Context, onProgress ProgressFunc) (*MirrorR
 	if err := m.saveManifest(); err != nil {
 		return nil, err
 	}
+	if err := logstore.RemoveDamagedSuffixes(m.directory); err != nil {
+		return nil, err
+	}
 	if gapErr != nil {
 		return nil, fmt.Errorf("the mirror now ends before index %d, but a damaged segment is not repaired: %w", tip.Header.LogSize, gapErr)
 	}

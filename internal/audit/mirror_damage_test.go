@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
@@ -96,5 +98,27 @@ func TestMirrorGrowsWhileNoSourceHasItsDamagedSegment(t *testing.T) {
 		if !maps.Equal(readLogFiles(t, directory), readLogFiles(t, newMirror(t, log))) {
 			t.Errorf("segment %d: the repaired files differ from those of a new mirror", i)
 		}
+	}
+}
+
+func TestFailedRepairOfActiveFileKeepsItsIntactFrames(t *testing.T) {
+	log := newTestLog(t).grow(2500)
+	sealed, directory := log.store.ListSealed(), newMirror(t, log)
+	expected, fileCount := readLogFiles(t, directory), len(readFiles(t, directory))
+	const damagedOffset = 100
+	require.NoError(t, flipFileBit(logstore.GetActivePath(directory), damagedOffset))
+	isDamaged := func(height uint64) bool { return height == sealed[len(sealed)-1].End.BlockCount }
+	hasIntactFrames := func(data string) bool { return strings.HasSuffix(data, expected["active"][damagedOffset+1:]) }
+	for attempt := range 2 {
+		if _, err := updateMirror(t.Context(), newReaderWithOutage(t, log, isDamaged), directory, nil); !errors.Is(err, ErrNoSource) {
+			t.Fatalf("attempt %d: error %v, expected ErrNoSource", attempt, err)
+		}
+		if !slices.ContainsFunc(slices.Collect(maps.Values(readFiles(t, directory))), hasIntactFrames) {
+			t.Fatalf("attempt %d: no file holds the frames after the damage", attempt)
+		}
+	}
+	require.Value(updateMirror(t.Context(), newTestReader(t, log, Config{}), directory, nil))
+	if !maps.Equal(readLogFiles(t, directory), expected) || len(readFiles(t, directory)) != fileCount {
+		t.Error("the last update has not restored exactly the original files")
 	}
 }

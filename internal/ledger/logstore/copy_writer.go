@@ -62,13 +62,9 @@ func ReadActiveBounds(directory string, layout Layout, verifyQC VerifyQCFunc) (p
 		return parent, last, err
 	}
 	defer func() { _ = file.Close() }() // nothing is written
-	reader, err := newFileReader(file)
-	if err != nil {
-		return parent, last, err
-	}
 	scan := newFrameScan(layout)
-	if _ = scan.readFrames(reader, maxLogSize, verifyQC); scan.last == nil { // a CopyWriter drops whatever follows the valid frames
-		return parent, last, nil
+	if err := scan.readValidFrames(file, verifyQC); err != nil || scan.last == nil {
+		return parent, last, err
 	}
 	return scan.parent, scan.last.Last, nil
 }
@@ -90,7 +86,7 @@ type CopyWriter struct {
 }
 
 // NewCopyWriter returns a writer of the frames after parent, which ends a segment
-// or is zero. With verifyQC it continues the valid frames of the active file.
+// or is zero. With verifyQC it continues the valid frames of the active file, and moves the rest to another.
 // Without, it fills a gap, and leaves that file alone.
 func NewCopyWriter(directory string, layout Layout, parent certificate.Header, verifyQC VerifyQCFunc, onSealed func(SegmentFile) error) (*CopyWriter, error) {
 	w := &CopyWriter{directory: directory, path: filepath.Join(directory, restoreName), onSealed: onSealed, scan: newFrameScan(layout), parent: parent}
@@ -105,11 +101,12 @@ func NewCopyWriter(directory string, layout Layout, parent certificate.Header, v
 	if err != nil {
 		return nil, err
 	}
-	reader, err := newFileReader(w.file)
-	if err == nil && verifyQC != nil {
-		_ = w.scan.readFrames(reader, maxLogSize, verifyQC) // whatever follows the valid frames is fetched again
-		if w.scan.parent != parent {
+	if verifyQC != nil {
+		if err = w.scan.readValidFrames(w.file, verifyQC); w.scan.parent != parent {
 			w.scan = newFrameScan(layout)
+		}
+		if err == nil {
+			err = w.preserveSuffix()
 		}
 	}
 	if err == nil {
@@ -216,6 +213,7 @@ func (w *CopyWriter) Close() error {
 }
 
 // TruncateCopy removes the frames from endHeight on from the copy in directory.
+// It leaves an active file with earlier damage to NewCopyWriter.
 func TruncateCopy(directory string, endHeight uint64) error {
 	segmentsPath, activePath := GetSegmentsPath(directory), GetActivePath(directory)
 	segments, err := ListSegmentFiles(segmentsPath)
@@ -238,7 +236,10 @@ func TruncateCopy(directory string, endHeight uint64) error {
 	var frame Frame
 	for size := int64(0); ; {
 		data, err := ReadFrame(file)
-		if err != nil || frame.Parse(data) != nil || frame.FirstHeight() >= endHeight {
+		if err != nil || frame.Parse(data) != nil {
+			return errors.Join(checkReadable(err), file.Close())
+		}
+		if frame.FirstHeight() >= endHeight {
 			return errors.Join(file.Truncate(size), file.Sync(), file.Close())
 		}
 		size += int64(len(data))
