@@ -299,7 +299,7 @@ func (r *restoration) installSealed() error {
 		return err
 	}
 	store, segment := r.store, SealedSegment{SegmentRange: r.writer.index.SegmentRange}
-	return store.runWrite(func() error {
+	err := store.runWrite(func() error {
 		if err := store.renameFile(store.getPath(restoreName), store.getPath(segmentsDirectory, segment.FileName()), func(v *view) {
 			v.putSealed(segment)
 			store.clearDamage(segment.SegmentRange)
@@ -309,6 +309,10 @@ func (r *restoration) installSealed() error {
 		segment.IsEvicted = true
 		return store.removeIfPresent(store.getPath(segmentsDirectory, segment.getLocalName()))
 	})
+	if err != nil {
+		return err
+	}
+	return store.removePartials(segment.SegmentRange)
 }
 
 // installActive replaces the active segment, unless that has changed since it was copied.

@@ -118,7 +118,7 @@ func (s *Store) Append(blocks []*certificate.Block, qc *certificate.QC) error {
 // AppendAfterGap is Append for blocks that lie beyond the tip, and then Sync.
 // They must start with the first block of firstFrame, which must start a
 // segment. The skipped blocks become a Gap, together with those of the
-// incomplete segment that held the tip.
+// incomplete segment that held the tip, which stay on disk until Restore replaces them.
 func (s *Store) AppendAfterGap(firstFrame *Frame, blocks []*certificate.Block, qc *certificate.QC) error {
 	if tip := s.Tip().Header; firstFrame.Parent.CouncilID != s.genesis.CouncilID || firstFrame.FirstHeight() <= tip.Height {
 		return fmt.Errorf("frame at height %d is not beyond the tip %d of council %s", firstFrame.FirstHeight(), tip.Height, s.genesis.CouncilID)
@@ -131,6 +131,10 @@ func (s *Store) AppendAfterGap(firstFrame *Frame, blocks []*certificate.Block, q
 		return err
 	}
 	return s.runWrite(func() error {
+		if err := s.flushFrames(); err != nil {
+			return err
+		}
+		previous := s.view.Load().open
 		s.renameMutex.Lock()
 		s.updateView(func(v *view) {
 			s.clearDamage(v.active.SegmentRange)
@@ -138,8 +142,7 @@ func (s *Store) AppendAfterGap(firstFrame *Frame, blocks []*certificate.Block, q
 			builder.publish(v)
 		})
 		s.renameMutex.Unlock()
-		// Unlinking instead of truncating leaves the file intact for current readers.
-		if err := errors.Join(s.writer.file.Close(), s.fileSystem.Remove(s.getPath(activeName))); err != nil {
+		if err := s.preservePartial(previous); err != nil {
 			return err
 		}
 		if err := s.createActive(); err != nil {

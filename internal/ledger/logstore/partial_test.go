@@ -1,0 +1,85 @@
+package logstore
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+// listPartialHeights returns the heights in the partial segments of fileSystem.
+func listPartialHeights(t *testing.T, fileSystem *memdisk.Disk) map[uint64]bool {
+	heights := map[uint64]bool{}
+	for _, path := range listFiles(fileSystem, "partial-") {
+		for reader := bytes.NewReader(readFile(t, fileSystem, path)); reader.Len() > 0; {
+			for _, block := range require.Value(require.Value(ParseFrame(require.Value(ReadFrame(reader)))).Blocks()) {
+				heights[block.Height] = true
+			}
+		}
+	}
+	return heights
+}
+
+// openLagging returns a store with a sealed segment and two frames in its active file.
+func (f *fixture) openLagging(fileSystem *memdisk.Disk) *Store {
+	store := f.open(fileSystem)
+	for i := 0; len(store.ListSealed()) == 0 || store.writer.index.countFrames() < 2; i++ {
+		require.NoError(f.t, store.Append(f.commits[i].blocks, &f.commits[i].qc))
+		require.Value(store.Sync())
+	}
+	return store
+}
+
+func TestSnapshotStartDeletesNoBlock(t *testing.T) {
+	f := newFixture(t, smallLayout, 1).grow(400, 3)
+	peer := f.open(f.newFilledDisk())
+	for _, mode := range crashModes {
+		for operationCount, isComplete := 0, false; !isComplete; operationCount++ {
+			fileSystem := memdisk.New(uint64(operationCount))
+			store := f.openLagging(fileSystem)
+			tipHeight := store.Tip().Header.Height
+			fileSystem.FailAfter(operationCount)
+			err := f.skipTo(store, peer, f.Tip.Height)
+			if isComplete = err == nil; !isComplete && !errors.Is(err, memdisk.ErrInjected) {
+				t.Fatal(err)
+			}
+			fileSystem.Crash(mode)
+			store = f.open(fileSystem)
+			partialHeights := listPartialHeights(t, fileSystem)
+			for height := range tipHeight + 1 {
+				if _, err := fetchFrame(t.Context(), store, height); err != nil && !partialHeights[height] {
+					t.Fatalf("no file holds height %d after %d operations: %v", height, operationCount, err)
+				}
+			}
+			require.NoError(t, f.restoreAll(store, peer))
+			f.requirePrefix(f.fill(store))
+		}
+	}
+}
+
+func TestPartialSegmentStaysUntilItsOwnIsRestored(t *testing.T) {
+	f, fileSystem := newFixture(t, smallLayout, 1).grow(400, 3), memdisk.New(1)
+	peer, store := f.open(f.newFilledDisk()), f.openLagging(fileSystem)
+	require.NoError(t, f.skipTo(store, peer, f.Tip.Height))
+	for {
+		gaps := store.Gaps()
+		if paths := listFiles(fileSystem, "partial-"); len(paths) != len(gaps) {
+			t.Fatalf("the partial segments are %v with the gaps %v, expected one for each", paths, gaps)
+		}
+		if len(gaps) == 0 {
+			return
+		}
+		require.NoError(t, store.Restore(t.Context(), gaps[0], peer, f.verifyQC))
+	}
+}
+
+func TestPartialSegmentIsServed(t *testing.T) {
+	f := newFixture(t, smallLayout, 1).grow(400, 3)
+	store := f.openLagging(memdisk.New(1))
+	tipHeight := store.Tip().Header.Height
+	require.NoError(t, f.skipTo(store, f.open(f.newFilledDisk()), f.Tip.Height))
+	_, err := fetchFrame(t.Context(), store, tipHeight)
+	require.ExpectFailure(t, ErrUnavailable.Error(), err)
+}
