@@ -26,6 +26,8 @@ type group struct {
 	Count      int
 	// JustificationSize is in bytes.
 	JustificationSize int
+	// ID is that of all requests, unless it is empty.
+	ID string
 	// Interval separates the starts of the calls, and Age is that of a request's ID at the start of its call.
 	Interval, Timeout, Age float64
 }
@@ -56,6 +58,9 @@ func runCall(c *client.Client, signer client.Signer, calls group, totals *statis
 	request := certificate.Request{Action: "pump.start", Resource: "pump/east/0001", Justification: strings.Repeat("x", calls.JustificationSize)}
 	if calls.Age != 0 {
 		request.ID = certificate.NewRequestID(startedAt.Add(-convertSeconds(calls.Age)))
+	}
+	if calls.ID != "" {
+		request.ID = requireValue(certificate.ParseRequestID(calls.ID))
 	}
 	result, err := c.Submit(ctx, signer, request)
 	mutex.Lock()
