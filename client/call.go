@@ -115,6 +115,11 @@ func (c *call) isSubmission() bool { return c.request != nil }
 
 func (c *call) wasShed() bool { return !c.shedAt.IsZero() }
 
+// isPaced reports whether the call's needed attempts draw on the budget: it was shed, and no later attempt has got a claim.
+func (c *call) isPaced() bool {
+	return c.wasShed() && !slices.ContainsFunc(c.attempts, func(a *attempt) bool { return a.claim != claimNothing && !a.sentAt.Before(c.shedAt) })
+}
+
 func (c *call) needsAgreement() bool { return c.plan.needsAgreement || c.agreedCount > 0 }
 
 // countRequiredClaims returns how many members must make the same claim to end call.
@@ -179,6 +184,9 @@ func (c *Client) runCall(ctx context.Context, call *call) ([]any, error) {
 		select {
 		case <-call.wakeup:
 			if values, err := c.handleAnswers(call); values != nil || err != nil {
+				if err != nil {
+					c.recordFailure(call)
+				}
 				return values, err
 			}
 		case <-call.streamChanged:
@@ -242,7 +250,7 @@ func (c *Client) getRoundDelay(call *call, now time.Time) time.Duration {
 
 // advanceCall sends the attempts that are due, and returns the time until it
 // must run again. An attempt that the call cannot finish without is free, unless
-// a member has shed the call. The others are hedges, and draw on the budget.
+// the call is paced. The others are hedges, and draw on the budget.
 func (c *Client) advanceCall(call *call, isTimeout bool, now time.Time) time.Duration {
 	call.isParked = false
 	neededCount := 1
@@ -258,10 +266,10 @@ func (c *Client) advanceCall(call *call, isTimeout bool, now time.Time) time.Dur
 		neededCount = c.countRequiredClaims(call) - call.agreedCount
 	}
 	missingCount := neededCount - call.countRunning()
-	for !call.wasShed() && missingCount > 0 && c.sendAttempt(call, now) {
+	for !call.isPaced() && missingCount > 0 && c.sendAttempt(call, now) {
 		missingCount--
 	}
-	needsMember := !c.replaceStuckAttempts(call, neededCount, now) || missingCount > 0 && !call.wasShed()
+	needsMember := !c.replaceStuckAttempts(call, neededCount, now) || missingCount > 0 && !call.isPaced()
 	c.extendProbe(call, now)
 	for c.getRoundDelay(call, now) <= 0 {
 		c.startRound(call, neededCount, now)

@@ -33,6 +33,17 @@ func (c *Client) drainBacklog(succeeded *call, lateness float64, now time.Time) 
 	b.drainCredit = math.Mod(b.drainCredit, 1)
 }
 
+// recordFailure takes a call that ends with a conflict or an agreed refusal. The
+// council has served such a retry, so it pays for waiting copies as a successful one does.
+func (c *Client) recordFailure(call *call) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if call.isSubmission() && call.wasShed() {
+		c.budget.waiting.remove(call)
+		c.drainBacklog(call, 1, time.Now())
+	}
+}
+
 // findOldestShedCall returns the call with the earliest refusal in one principal's waiting calls, or the first call if that was not shed.
 func findOldestShedCall(calls *list.List) *call {
 	if first := getFirstCall(calls); !first.wasShed() {
