@@ -113,9 +113,10 @@ func (r *rule) findResourceProblems(registry *Registry, names []string, permits 
 			err = check(name)
 			failures[attributes] = err
 		}
-		if err == nil {
+		if _, hasAttribute := errors.AsType[typeMismatchError](err); err == nil || hasAttribute {
 			passingKinds[getKind(name)] = true
-		} else {
+		}
+		if err != nil {
 			problems = append(problems, Problem{fmt.Sprintf("policy %q can fail (%v) for these resources", r.id, err), name})
 		}
 	}
@@ -135,12 +136,14 @@ func (r *rule) findResourceProblems(registry *Registry, names []string, permits 
 // in which variable is the entity in request.
 func (r *rule) findFailure(variable types.String, request Request) error {
 	known := &entities{request: request, usage: r.usage}
-	evaluator := partialEvaluator{variable, eval.Env{
+	evaluator := partialEvaluator{variable, r.bodies, eval.Env{
 		Entities: known, Principal: newUID(principalType, request.Principal.Name), Resource: newUID(resourceType, request.Resource),
 	}}
 	for _, condition := range r.bodies {
 		value, err := evaluator.evaluateAs(condition.Body, types.True)
-		if err != nil {
+		if _, isMismatch := errors.AsType[typeMismatchError](err); isMismatch {
+			return err
+		} else if err != nil {
 			// Every entity with the same fault gives the same text.
 			name := map[types.String]types.Value{principalVariable: evaluator.env.Principal, resourceVariable: evaluator.env.Resource}[variable]
 			return errors.New(strings.ReplaceAll(explainGuardError(err.Error()), "`"+name.String()+"`", "the "+string(variable)))
@@ -159,8 +162,9 @@ func (r *rule) findFailure(variable types.String, request Request) error {
 // partialEvaluator evaluates what depends on one variable alone. Every other
 // value is unknown, which is nil, and an unknown condition takes both branches.
 type partialEvaluator struct {
-	variable types.String
-	env      eval.Env
+	variable   types.String
+	conditions []ast.ConditionType
+	env        eval.Env
 }
 
 func (p *partialEvaluator) isKnown(root ast.IsNode) bool {
@@ -184,16 +188,13 @@ func (p *partialEvaluator) isKnown(root ast.IsNode) bool {
 // evaluateAs is evaluate, and fails if the value has the type of none of examples.
 func (p *partialEvaluator) evaluateAs(node ast.IsNode, examples ...types.Value) (types.Value, error) {
 	value, err := p.evaluate(node)
-	if value == nil || len(examples) == 0 || slices.ContainsFunc(examples, func(example types.Value) bool { return eval.TypeName(example) == eval.TypeName(value) }) {
+	if value == nil || len(examples) == 0 || slices.ContainsFunc(examples, func(example types.Value) bool { return getTypeName(example) == getTypeName(value) }) {
 		return value, err
 	}
-	return nil, fmt.Errorf("type error: expected %s, got %s", eval.TypeName(examples[0]), eval.TypeName(value))
+	return nil, fmt.Errorf("type error: expected %s, got %s", getTypeName(examples[0]), getTypeName(value))
 }
 
 func (p *partialEvaluator) evaluate(node ast.IsNode) (types.Value, error) {
-	if p.isKnown(node) {
-		return eval.Eval(node, p.env)
-	}
 	switch node := node.(type) {
 	case ast.NodeTypeAnd:
 		return p.evaluateBranches(node.Left, node.Right, ast.False().AsIsNode(), types.True)
@@ -204,12 +205,59 @@ func (p *partialEvaluator) evaluate(node ast.IsNode) (types.Value, error) {
 	case ast.NodeTypeNot:
 		return p.evaluateBranches(node.Arg, ast.False().AsIsNode(), ast.True().AsIsNode())
 	}
+	if err := p.checkEqualityTypes(node); err != nil {
+		return nil, err
+	}
+	if p.isKnown(node) {
+		return eval.Eval(node, p.env)
+	}
 	for i, operand := range listOperands(node) {
 		if _, err := p.evaluateAs(operand, listOperandExamples(node, i)...); err != nil {
 			return nil, err
 		}
 	}
 	return nil, nil
+}
+
+// typeMismatchError describes an equality that no value of the attribute's type satisfies. Cedar gives no error for it.
+type typeMismatchError struct{ error }
+
+// findAttributeEquality recognizes == or != between an attribute of p.variable and a literal.
+func (p *partialEvaluator) findAttributeEquality(node ast.IsNode) (access ast.NodeTypeAccess, literalType string, ok bool) {
+	switch node.(type) {
+	case ast.NodeTypeEquals, ast.NodeTypeNotEquals:
+		operands := listOperands(node)
+		for i, operand := range operands {
+			access, _ = operand.(ast.NodeTypeAccess)
+			if literalType, ok = findLiteralType(operands[1-i]); ok && isVariable(access.Arg, p.variable) {
+				return access, literalType, true
+			}
+		}
+	}
+	return access, "", false
+}
+
+// checkEqualityTypes fails if node compares an attribute with a literal, and no condition compares it with one of its own type.
+func (p *partialEvaluator) checkEqualityTypes(node ast.IsNode) error {
+	access, literalType, ok := p.findAttributeEquality(node)
+	if !ok {
+		return nil
+	}
+	value, err := p.evaluate(access)
+	if err != nil || value == nil {
+		return err
+	}
+	actualType := getTypeName(value)
+	isExpected := actualType == literalType
+	inspectConditions(&ast.Policy{Conditions: p.conditions}, func(node ast.IsNode) bool {
+		other, otherType, ok := p.findAttributeEquality(node)
+		isExpected = isExpected || ok && other.Value == access.Value && otherType == actualType
+		return !isExpected
+	})
+	if isExpected {
+		return nil
+	}
+	return typeMismatchError{fmt.Errorf("the attribute %s, of type %s, is compared with a value of type %s", access.Value.MarshalCedar(), actualType, literalType)}
 }
 
 func (p *partialEvaluator) evaluateBranches(condition, ifTrue, ifFalse ast.IsNode, examples ...types.Value) (types.Value, error) {

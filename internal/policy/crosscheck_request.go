@@ -165,13 +165,43 @@ func (s *Set) findComparisonProblem(node ast.IsNode) string {
 	for i, operand := range operands {
 		read, _ := operand.(ast.NodeTypeAccess)
 		_, isRequestRead := findRequestAccess(read)
-		literal, isLiteral := operands[1-i].(ast.NodeValue)
+		literalType, isLiteral := findLiteralType(operands[1-i])
 		if !isRequestRead || !isLiteral {
 			continue
 		}
-		if example, ok := s.buildExampleAttributes(ActionReview).Get(read.Value); ok && eval.TypeName(example) != eval.TypeName(literal.Value) {
-			return fmt.Sprintf("compares %s.%s, of type %s, with a value of type %s", currentUID, string(read.Value), eval.TypeName(example), eval.TypeName(literal.Value))
+		if example, ok := s.buildExampleAttributes(ActionReview).Get(read.Value); ok && getTypeName(example) != literalType {
+			return fmt.Sprintf("compares %s.%s, of type %s, with a value of type %s", currentUID, string(read.Value), getTypeName(example), literalType)
 		}
 	}
 	return ""
+}
+
+// constructorExamples holds a result of each function that writes a literal of an extension type.
+var constructorExamples = map[types.Path]types.Value{"datetime": types.Datetime{}, "duration": types.Duration{}, "decimal": types.Decimal{}, "ip": types.IPAddr{}}
+
+// findLiteralType returns the type name of a value, a set, a record or a constructor's call.
+func findLiteralType(node ast.IsNode) (typeName string, isLiteral bool) {
+	var example types.Value
+	switch node := node.(type) {
+	case ast.NodeValue:
+		example = node.Value
+	case ast.NodeTypeSet:
+		example = types.Set{}
+	case ast.NodeTypeRecord:
+		example = types.Record{}
+	case ast.NodeTypeExtensionCall:
+		example = constructorExamples[node.Name]
+	}
+	if example == nil {
+		return "", false
+	}
+	return getTypeName(example), true
+}
+
+// getTypeName is eval.TypeName, which lacks durations.
+func getTypeName(value types.Value) string {
+	if _, isDuration := value.(types.Duration); isDuration {
+		return "duration"
+	}
+	return eval.TypeName(value)
 }
