@@ -194,3 +194,12 @@ func TestRowIsNeverDroppedOrRenamed(t *testing.T) {
 		}
 	}
 }
+
+func TestTypedFirstColumnDoesNotHideTheDelimiter(t *testing.T) {
+	for _, delimiter := range ",;\t" {
+		text := changeDelimiter(t, "resource:string,critical:bool\npump/1,true\n", delimiter)
+		if _, err := roster.Parse(policyText, "pumps", []byte(text)); err != nil {
+			t.Errorf("delimiter %q: %v", delimiter, err)
+		}
+	}
+}

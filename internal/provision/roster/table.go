@@ -93,8 +93,9 @@ func newReader(text []byte, delimiter rune) *csv.Reader {
 
 func isHeader(cells []string) bool {
 	return slices.ContainsFunc(cells, func(cell string) bool {
-		name := parseColumn(cell).name
-		return name == principalColumn || name == resourceColumn
+		// Under the wrong delimiter, the other columns become part of the first one's type.
+		c := parseColumn(cell)
+		return (c.name == principalColumn || c.name == resourceColumn) && !strings.ContainsAny(c.valueType, delimiters)
 	})
 }
 
