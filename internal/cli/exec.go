@@ -176,7 +176,7 @@ func runApproved(command *cobra.Command, approval *enforce.Approval, files []*ex
 	child := exec.Command(commandLine[0], commandLine[1:]...)
 	child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr
 	child.Env = buildApprovedEnvironment(os.Environ(), approval, files)
-	err := runForwardingSignals(command.Context(), child)
+	err := runForwardingSignals(command.Context(), child, child.Start)
 	if child.ProcessState == nil {
 		return fmt.Errorf("the approval was redeemed at index %d, but %s failed: %w", approval.RedemptionIndex, commandLine[0], err)
 	}

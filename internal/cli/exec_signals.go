@@ -33,7 +33,7 @@ func listHandledSignals() []os.Signal {
 
 // runForwardingSignals runs child unless ctx has ended. The child gets each signal once,
 // and decides how to stop safely in the middle of an action.
-func runForwardingSignals(ctx context.Context, child *exec.Cmd) error {
+func runForwardingSignals(ctx context.Context, child *exec.Cmd, startChild func() error) error {
 	signals := make(chan os.Signal, len(forwardedSignals))
 	signal.Notify(signals, listHandledSignals()...)
 	defer signal.Stop(signals)
@@ -42,7 +42,7 @@ func runForwardingSignals(ctx context.Context, child *exec.Cmd) error {
 	if err := context.Cause(ctx); err != nil {
 		return err
 	}
-	if err := child.Start(); err != nil {
+	if err := startChild(); err != nil {
 		return err
 	}
 	for range len(signals) { // these may have reached the group before the child joined it
