@@ -69,7 +69,7 @@ func (e *Evidence) Verify(council *Council) error {
 			return e.VerifyConflict(council.ID())
 		}
 	}
-	return fmt.Errorf("key %s was never the signing key of member %d", e.Key, e.Member())
+	return fmt.Errorf("key %s is not the signing key of member %d in memberships 0 to %d; if there is a later one, run `bulwark council update`", e.Key, e.Member(), len(council.transitions))
 }
 
 // ConvictsAt reports whether e, as the entry at index, convicts its member: Key was then in the membership.

@@ -88,8 +88,8 @@ func runConfirmed[T any](ctx context.Context, c *Client, haltedOperation func(co
 		membership := c.renewConfirmation(ctx)
 		value, err := operation()
 		if unknown, ok := errors.AsType[*UnknownOutcomeError](err); ok {
-			if latest := c.Council().Membership(); c.isRetired(latest) {
-				unknown.Hint = trustroot.NewUnconfirmedError(latest, true)
+			if retirement := c.CheckRetirement(); retirement != nil {
+				unknown.Hint = retirement
 			}
 			return empty, err
 		}
@@ -158,6 +158,14 @@ func (c *Client) isConfirmationValid(latest Confirmation, maxAge time.Duration) 
 	wallAge := now.Round(0).Sub(latest.Time)
 	return latest.MembershipHash == c.Council().Membership().Hash() && latest.MembershipHash != c.confirmer.retiredHash &&
 		wallAge >= 0 && max(wallAge, now.Sub(latest.Time)) < maxAge
+}
+
+// CheckRetirement fails if the client has seen a valid successor of its latest membership, and could not confirm it. It asks no member.
+func (c *Client) CheckRetirement() error {
+	if latest := c.Council().Membership(); c.isRetired(latest) {
+		return trustroot.NewUnconfirmedError(latest, true)
+	}
+	return nil
 }
 
 func (c *Client) isRetired(membership *certificate.Membership) bool {

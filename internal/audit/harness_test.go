@@ -141,7 +141,7 @@ func (l *testLog) newHandler() http.Handler {
 			defer l.mutex.Unlock()
 			return l.note
 		},
-		GetLogTime: func() time.Time { return l.logTime },
+		GetLogTime:     func() time.Time { return l.logTime },
 		GetAuditorName: func(context.Context) string { return "auditor" },
 		RequireAuditor: func(next http.Handler) http.Handler {
 			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -34,8 +34,8 @@ type memberSource struct {
 	id      certificate.MemberID
 	connect ConnectFunc
 	// receivedSize counts the bytes of all of the member's frame streams, which share a connection.
-	receivedSize  *atomic.Int64
-	onLogTime func(certificate.MemberID, time.Time)
+	receivedSize *atomic.Int64
+	onLogTime    func(certificate.MemberID, time.Time)
 }
 
 func (r *Reader) newMemberSource(id certificate.MemberID) memberSource {

@@ -75,6 +75,9 @@ func checkRunningCouncil(command *cobra.Command, flags *sessionFlags, stored *ce
 	askedAt := time.Now()
 	statuses, err := s.fetchStatuses()
 	council := s.client.Council()
+	if retirement := s.client.CheckRetirement(); retirement != nil { // the statuses are those of former members
+		return council, []doctor.Finding{{Check: "quorum", Level: doctor.LevelFailure, Message: "not checked: " + retirement.Error()}}, err
+	}
 	return council, doctor.CheckStatuses(council.Membership(), statuses, askedAt), err
 }
 

@@ -30,7 +30,7 @@ type evidenceReport struct {
 
 func newEvidenceReport(council *certificate.Council, evidence *certificate.Evidence) (*evidenceReport, error) {
 	if err := evidence.Verify(council); err != nil {
-		return nil, fmt.Errorf("invalid evidence: %w", err)
+		return nil, fmt.Errorf("the evidence does not verify: %w", err)
 	}
 	member, isMember := council.Membership().Find(evidence.Member())
 	isKeyCurrent := isMember && member.SigningKey == evidence.Key

@@ -31,6 +31,8 @@ type statusReport struct {
 	Rules certificate.RulesVersion `json:"rules_version"`
 	// RulesNote says what the switch to the next version waits for.
 	RulesNote string `json:"rules_note,omitempty"`
+	// MembershipNote is set if Members are those of a retired membership, whose quorum says nothing about the council.
+	MembershipNote string `json:"membership_note,omitempty"`
 	// LeaderOrder is the order that f + 1 members report.
 	LeaderOrder []string       `json:"leader_order"`
 	Members     []memberReport `json:"members"`
@@ -68,6 +70,9 @@ The exit code is 0 whatever the members' states; use "doctor" for a health check
 				return err
 			}
 			report := newStatusReport(s.client.Council(), statuses)
+			if err := s.client.CheckRetirement(); err != nil {
+				report.MembershipNote = err.Error()
+			}
 			return printResult(s.command, report, report.print)
 		}),
 	}
@@ -163,6 +168,9 @@ func (m *memberReport) describeLogGaps() string {
 
 func (r *statusReport) describeQuorum() string {
 	summary := doctor.DescribeVoters(r.VotingCount, r.QuorumSize+r.FaultMargin, len(r.Members)) + fmt.Sprintf("; the quorum is %d", r.QuorumSize)
+	if r.MembershipNote != "" {
+		return summary + ", but " + r.MembershipNote
+	}
 	if r.FaultMargin < 0 {
 		return summary + ", so no request can be certified"
 	}

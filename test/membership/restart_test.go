@@ -51,6 +51,13 @@ func TestToolsResumeAfterTheReplacementOfEveryMember(t *testing.T) {
 		c.runCommand(exitSuccess, "council", "update", "--council", provision.GetCouncilPath(c.Directory)) // the administrators' file
 		if c.Stop(founder.ID); i%2 == 1 {
 			runTools()
+		} else if i == 2 { // the last founder alone cannot confirm a transition
+			for command, exitCode := range map[string]int{"status": exitSuccess, "doctor": exitError} {
+				require.WaitUntil(t, counciltest.Timeout, command+" reports the retired membership", func() bool {
+					output := c.runCommand(exitCode, command, "--council", getPath("genesis.json"), "--key", provision.GetKeyPath(c.Directory, "auditor-0"))
+					return bytes.Contains(output, []byte("membership 0 is retired")) && !bytes.Contains(output, []byte("no request can be certified"))
+				})
+			}
 		}
 	}
 
