@@ -8,3 +8,9 @@ On a busy machine the command had already printed its first line, and the test h
 **Fix.** `exec` counts those signals once, and the test waits for one forwarded signal before it begins. Its checks are the same, and it passes with the delay.
 
 **What remains.** A signal in the instant of the start can reach the command twice. `exec` cannot tell on which side of the fork it came, and losing it would be worse.
+`TestGroupSignalDuringTheStartReachesTheCommandOnce` holds that instant open, as an expected failure.
+
+**Attempts.** A fix needs a child that joins the process group, and waits before it executes the command. Go has no hook between the fork and the exec.
+A wrapper shell was tried: dash drops variables such as `A-B`, dash and bash rewrite `IFS` and add `PWD`, and a waiting bash discards SIGQUIT.
+Two other ways were rejected without being built. A stop by ptrace disables setuid commands such as `sudo`. A second copy of `bulwark` would need
+a mode that runs any command unchecked, and raw system calls on Linux, since Go's signal handlers could lose a signal during the exec.
