@@ -75,10 +75,15 @@ func checkRunningCouncil(command *cobra.Command, flags *sessionFlags, stored *ce
 	askedAt := time.Now()
 	statuses, err := s.fetchStatuses()
 	council := s.client.Council()
-	if retirement := s.client.CheckRetirement(); retirement != nil { // the statuses are those of former members
-		return council, []doctor.Finding{{Check: "quorum", Level: doctor.LevelFailure, Message: "not checked: " + retirement.Error()}}, err
+	findings := doctor.CheckStatuses(council.Membership(), statuses, askedAt)
+	if retirement := s.client.CheckRetirement(); retirement != nil {
+		// The other findings stay, because a council that halts at a membership change also gets here.
+		findings = slices.DeleteFunc(findings, func(finding doctor.Finding) bool {
+			return finding.Check == "quorum" && finding.Level != doctor.LevelWarning
+		})
+		findings = slices.Insert(findings, 0, doctor.Finding{Check: "quorum", Level: doctor.LevelFailure, Message: retirement.Error()})
 	}
-	return council, doctor.CheckStatuses(council.Membership(), statuses, askedAt), err
+	return council, findings, err
 }
 
 func printFindings(command *cobra.Command, findings []doctor.Finding) error {

@@ -55,7 +55,8 @@ func TestToolsResumeAfterTheReplacementOfEveryMember(t *testing.T) {
 			for command, exitCode := range map[string]int{"status": exitSuccess, "doctor": exitError} {
 				require.WaitUntil(t, counciltest.Timeout, command+" reports the retired membership", func() bool {
 					output := c.runCommand(exitCode, command, "--council", getPath("genesis.json"), "--key", provision.GetKeyPath(c.Directory, "auditor-0"))
-					return bytes.Contains(output, []byte("membership 0 is retired")) && !bytes.Contains(output, []byte("no request can be certified"))
+					return bytes.Contains(output, []byte("membership 0 is retired")) && bytes.Contains(output, []byte("unreachable")) &&
+						!bytes.Contains(output, []byte("no request can be certified"))
 				})
 			}
 		}
