@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -143,8 +145,12 @@ func (m *Mirror) runPass(ctx context.Context, onProgress ProgressFunc) (*MirrorR
 	if err := m.saveManifest(); err != nil {
 		return nil, err
 	}
-	if err := logstore.RemoveDamagedSuffixes(m.directory); err != nil {
+	keptPaths, err := logstore.RemoveDamagedSuffixes(m.directory, tip.Header.Height)
+	if err != nil {
 		return nil, err
+	}
+	for _, path := range keptPaths {
+		r.config.OnWarning(fmt.Errorf("%s stays, because it has blocks beyond the source's end at height %d", path, tip.Header.Height))
 	}
 	if gapErr != nil {
 		return nil, fmt.Errorf("the mirror now ends before index %d, but a damaged segment is not repaired: %w", tip.Header.LogSize, gapErr)
@@ -162,10 +168,10 @@ func getPositionAfterCopy(header *certificate.Header) position {
 	return getPositionAfter(header)
 }
 
-// loadManifest starts with an empty manifest if the stored one is missing or damaged.
+// loadManifest starts with an empty manifest if the stored one is missing or damaged. A failed read may be transient, so it is an error.
 func (m *Mirror) loadManifest() (err error) {
 	m.manifest, err = loadManifest(m.directory, m.reader.config.Council())
-	if errors.Is(err, errForeignMirror) {
+	if _, isErrno := errors.AsType[syscall.Errno](err); errors.Is(err, errForeignMirror) || isErrno && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if err != nil {

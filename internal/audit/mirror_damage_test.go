@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
@@ -120,5 +121,31 @@ func TestFailedRepairOfActiveFileKeepsItsIntactFrames(t *testing.T) {
 	require.Value(updateMirror(t.Context(), newTestReader(t, log, Config{}), directory, nil))
 	if !maps.Equal(readLogFiles(t, directory), expected) || len(readFiles(t, directory)) != fileCount {
 		t.Error("the last update has not restored exactly the original files")
+	}
+}
+
+func TestUnreadableManifestIsNotReplaced(t *testing.T) {
+	log := newTestLog(t).grow(100)
+	directory := newMirror(t, log)
+	path := filepath.Join(directory, manifestName)
+	require.NoError(t, errors.Join(os.Remove(path), os.Symlink(manifestName, path)))
+	if _, err := updateMirror(t.Context(), newTestReader(t, log, Config{}), directory, nil); !errors.Is(err, syscall.ELOOP) {
+		t.Errorf("error %v, expected that of the read", err)
+	}
+	_, err := os.Readlink(path)
+	require.NoError(t, err)
+}
+
+func TestOlderSourceDeletesNoPreservedFrames(t *testing.T) {
+	log := newTestLog(t).grow(2500)
+	sealed := log.store.ListSealed()
+	older := newMirror(t, newTestLog(t).grow(int(sealed[len(sealed)-1].End.LogSize)+20))
+	directory := newMirror(t, log)
+	active := readLogFiles(t, directory)["active"]
+	require.NoError(t, errors.Join(flipFileBit(logstore.GetActivePath(directory), 100), flipFileBit(filepath.Join(directory, manifestName), 100)))
+	require.Value(updateMirror(t.Context(), require.Value(newSourceReader(t, older, log.Council, nil)), directory, nil))
+	hasIntactFrames := func(data string) bool { return strings.HasSuffix(data, active[101:]) }
+	if !slices.ContainsFunc(slices.Collect(maps.Values(readFiles(t, directory))), hasIntactFrames) {
+		t.Error("no file holds the frames beyond the source's end")
 	}
 }

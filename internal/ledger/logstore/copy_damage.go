@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -48,14 +49,57 @@ func (w *CopyWriter) preserveSuffix() error {
 	return nil
 }
 
-// RemoveDamagedSuffixes deletes what NewCopyWriter has preserved of the active
-// file of the copy in directory. The caller has stored those frames again.
-func RemoveDamagedSuffixes(directory string) error {
+// ListDamagedSuffixes returns the paths of what NewCopyWriter has preserved of the active file of the copy in directory.
+func ListDamagedSuffixes(directory string) (paths []string, err error) {
 	names, err := disk.OS{}.List(directory)
 	for _, name := range names {
 		if number, found := strings.CutPrefix(name, damagedName+"-"); found && strings.Trim(number, "0123456789") == "" {
-			err = errors.Join(err, os.Remove(filepath.Join(directory, name)))
+			paths = append(paths, filepath.Join(directory, name))
 		}
 	}
-	return err
+	return paths, err
+}
+
+// RemoveDamagedSuffixes deletes the files of ListDamagedSuffixes that have no intact
+// frame beyond lastHeight, up to which the caller has stored the log again. It returns the others.
+func RemoveDamagedSuffixes(directory string, lastHeight uint64) (keptPaths []string, err error) {
+	paths, err := ListDamagedSuffixes(directory)
+	for _, path := range paths {
+		switch frames, readErr := FindIntactFrames(path); {
+		case readErr != nil:
+			err = errors.Join(err, readErr)
+		case slices.ContainsFunc(frames, func(frame IntactFrame) bool { return frame.LastHeight > lastHeight }):
+			keptPaths = append(keptPaths, path)
+		default:
+			err = errors.Join(err, os.Remove(path))
+		}
+	}
+	return keptPaths, err
+}
+
+// IntactFrame locates a frame that is consistent with itself. It need not be authentic.
+type IntactFrame struct {
+	Path                    string
+	Offset                  int64
+	FirstHeight, LastHeight uint64
+	HasQC                   bool
+}
+
+// FindIntactFrames searches the damaged file at path.
+func FindIntactFrames(path string) (frames []IntactFrame, err error) {
+	file, err := disk.OS{}.OpenFile(path, os.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }() // nothing is written
+	search := frameSearch{file: file, readFrameAt: func(file io.ReaderAt, offset int64) (*Frame, []byte) {
+		return readConsistentFrame(file, offset, ParseFrame)
+	}}
+	if search.size, err = file.Size(); err != nil {
+		return nil, err
+	}
+	for frame, offset := search.findFrame(); frame != nil; frame, offset = search.findFrame() {
+		frames = append(frames, IntactFrame{path, offset, frame.FirstHeight(), frame.Last.Height, frame.Certified != nil})
+	}
+	return frames, checkReadable(search.readError)
 }

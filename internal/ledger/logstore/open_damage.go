@@ -17,7 +17,7 @@ func (s *Store) scanAfterDamage(scan *activeScan, sealedEnd Position, tail *Fram
 	if err != nil {
 		return err
 	}
-	search := frameSearch{store: s, size: size, offset: s.writer.index.getDataSize()}
+	search := frameSearch{file: s.writer.file, readFrameAt: s.readFrameAt, size: size, offset: s.writer.index.getDataSize()}
 	// These include the current run, and s.writer.index and scan only what is authentic.
 	index, last, isAuthentic := s.writer.index, scan.last, true
 	startRun := func(first *Frame, offset int64) bool {
@@ -67,16 +67,17 @@ func (s *Store) findHoleStart(sealedEnd, end Position) (start Position, isKnown 
 	return start, end.BlockCount > start.BlockCount && end.LogSize >= start.LogSize && getSegmentNumber(end) == number
 }
 
-// frameSearch finds the frames at any offset of the active file.
+// frameSearch finds the frames at any offset of a file.
 type frameSearch struct {
-	store        *Store
+	file         io.ReaderAt
+	readFrameAt  func(file io.ReaderAt, offset int64) (*Frame, []byte)
 	size, offset int64
 	// readError is that of the last failed read.
 	readError error
 }
 
 func (f *frameSearch) ReadAt(buffer []byte, offset int64) (int, error) {
-	count, err := f.store.writer.file.ReadAt(buffer, offset)
+	count, err := f.file.ReadAt(buffer, offset)
 	if err != nil && !errors.Is(err, io.EOF) {
 		f.readError = err
 	}
@@ -96,7 +97,7 @@ func (f *frameSearch) findFrame() (*Frame, int64) {
 			continue
 		}
 		offset := f.offset + int64(magicIndex)
-		if frame, data := f.store.readFrameAt(f, offset); frame != nil {
+		if frame, data := f.readFrameAt(f, offset); frame != nil {
 			f.offset = offset + int64(len(data))
 			return frame, offset
 		}
@@ -107,11 +108,15 @@ func (f *frameSearch) findFrame() (*Frame, int64) {
 
 // readFrameAt returns the frame at offset and its encoding, or nil unless it is consistent with itself.
 func (s *Store) readFrameAt(file io.ReaderAt, offset int64) (*Frame, []byte) {
+	return readConsistentFrame(file, offset, s.parseOwnFrame)
+}
+
+func readConsistentFrame(file io.ReaderAt, offset int64, parseFrame func([]byte) (*Frame, error)) (*Frame, []byte) {
 	data, err := ReadFrame(io.NewSectionReader(file, offset, MaxFrameSize))
 	if err != nil {
 		return nil, nil
 	}
-	frame, err := s.parseOwnFrame(data)
+	frame, err := parseFrame(data)
 	if err != nil || frame.VerifyChain() != nil {
 		return nil, nil
 	}
