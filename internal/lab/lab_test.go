@@ -133,6 +133,14 @@ func TestCouncilSurvivesEachFault(t *testing.T) {
 	}
 }
 
+// The kill is due before the copy is complete, as on a slow machine, and the load may end before it too.
+func TestOverdueStaleDiskLosesASignature(t *testing.T) {
+	t.Parallel()
+	options := newOptions(t, `{"kind": "stale_disk", "target": [2], "start_s": 0.002, "end_s": 0.004}`)
+	options.Phases[0].Rate, options.RetryCount, options.Duration = 1000, 0, 20*time.Millisecond
+	require.Equal(t, "rejoin count", labtest.RunWithoutViolation(t, options).RejoinCount, 1)
+}
+
 func TestFloodSendsCopiesOfPaddedRequests(t *testing.T) {
 	t.Parallel()
 	const copyCount = 3

@@ -32,6 +32,7 @@ const (
 	// DiskWipe is Kill, and data/ is deleted.
 	DiskWipe Kind = "disk_wipe"
 	// StaleDisk is Kill, and data/ is replaced by a copy taken at start_s / 2.
+	// Unless another fault is active, the kill waits until the peers on its machine hold a signature that the copy lacks.
 	StaleDisk Kind = "stale_disk"
 	// BitFlip is Kill, and one bit is flipped in every file of data/.
 	BitFlip Kind = "bit_flip"

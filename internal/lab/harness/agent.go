@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"os"
 	"slices"
@@ -49,6 +50,9 @@ type command struct {
 // viewID identifies a view.
 type viewID struct{ Epoch, View uint64 }
 
+// watermark is the number of signatures that a member has released.
+type watermark struct{ Epoch, SignatureCount uint64 }
+
 // report is the state of a member process.
 type report struct {
 	State, Reason string
@@ -62,6 +66,8 @@ type report struct {
 	HasEquivocated bool
 	CPUSeconds     float64
 	PeakRSSBytes   int64
+	// PeerWatermarks holds the watermark of each peer's last heartbeat.
+	PeerWatermarks map[certificate.MemberID]watermark
 }
 
 // agent adds observation to a member's behavior.
@@ -69,10 +75,11 @@ type agent struct {
 	*byzantine.Behavior
 	directory string
 
-	mutex       sync.Mutex
-	network     member.Network
-	newViews    []viewID
-	stopProfile func() error
+	mutex          sync.Mutex
+	network        member.Network
+	newViews       []viewID
+	stopProfile    func() error
+	peerWatermarks map[certificate.MemberID]watermark
 }
 
 // RunAgent runs one member until ctx or input ends.
@@ -90,7 +97,7 @@ func RunAgent(ctx context.Context, input io.Reader, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	a := &agent{Behavior: behavior, directory: first.Directory}
+	a := &agent{Behavior: behavior, directory: first.Directory, peerWatermarks: map[certificate.MemberID]watermark{}}
 	options := member.Options{
 		Directory: first.Directory, Logger: slog.New(slog.NewJSONHandler(os.Stderr, nil)),
 		Interceptor: a, WallClock: a.ReadWallClock, WrapAPI: a.WrapAPI, WrapStream: a.WrapStream,
@@ -180,6 +187,11 @@ func (a *agent) FilterIncoming(from certificate.MemberID, message wire.Message) 
 		a.newViews = append(a.newViews, viewID{newView.Statement.Epoch, newView.Statement.View})
 		a.mutex.Unlock()
 	}
+	if heartbeat, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat && heartbeat.Watermark != nil {
+		a.mutex.Lock()
+		a.peerWatermarks[from] = watermark{heartbeat.Watermark.Epoch, heartbeat.Watermark.Height}
+		a.mutex.Unlock()
+	}
 	return a.Behavior.FilterIncoming(from, message)
 }
 
@@ -200,6 +212,7 @@ func (a *agent) buildReport() report {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	result.NewViews, a.newViews = a.newViews, nil
+	result.PeerWatermarks = maps.Clone(a.peerWatermarks)
 	if a.network != nil {
 		status := a.network.Status()
 		result.State, result.Reason, result.viewID = status.State.String(), status.Reason, viewID{status.Epoch, status.View}

@@ -7,17 +7,23 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/signer"
 )
 
 // stopDelay lets the threads of a process that got SIGSTOP leave their system calls.
 const stopDelay = 5 * time.Millisecond
+
+// staleCopyTimeout bounds waitUntilCopiesAreStale, since the members of a halted council sign nothing.
+const staleCopyTimeout = 20 * time.Second
 
 func (i *injector) getDataPath(id certificate.MemberID) string {
 	return filepath.Join(provision.GetMemberPath(i.options.Directory, id), memberdir.DataDirectory)
@@ -44,8 +50,42 @@ func (i *injector) backUpDisks(current *injection) error {
 		if err = errors.Join(err, i.reconcileMembers([]certificate.MemberID{id})); err != nil {
 			return fmt.Errorf("back up the disk of member %d: %w", id, err)
 		}
+		state, stored, err := signer.ReadStored(disk.OS{}, i.getBackupPath(current, id), 0)
+		if err != nil {
+			return fmt.Errorf("read the backup of member %d: %w", id, err)
+		}
+		if stored.Loss == nil && !state.Observer {
+			current.copiedStates[id] = &state
+		}
 	}
 	return nil
+}
+
+// waitUntilCopiesAreStale delays a StaleDisk, whose copy a slow machine may have finished only just now.
+// It does not while another fault is active, since that may prevent signatures and must end on time.
+func (i *injector) waitUntilCopiesAreStale(current *injection) {
+	if slices.ContainsFunc(i.injections, func(other *injection) bool { return other.isActive }) {
+		return
+	}
+	deadline := time.Now().Add(staleCopyTimeout)
+	for id, copied := range current.copiedStates {
+		for !i.isCopyStale(id, copied) && time.Now().Before(deadline) {
+			time.Sleep(reportInterval / 2)
+		}
+	}
+}
+
+// isCopyStale reports whether every local peer of member id has received a watermark that copied does not cover.
+func (m *Members) isCopyStale(id certificate.MemberID, copied *signer.State) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for peerID, peer := range m.states {
+		received := peer.latest.PeerWatermarks[id]
+		if peerID != id && copied.Covers(&certificate.Statement{Kind: certificate.KindWatermark, Epoch: received.Epoch, Height: received.SignatureCount}) {
+			return false
+		}
+	}
+	return true
 }
 
 // damageDisks applies a disk fault to its members, which are down.

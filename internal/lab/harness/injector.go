@@ -13,6 +13,8 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/lab/wan"
+	"github.com/bulwark-council/bulwark/internal/signer"
+	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
 // step is one action of a schedule, at an offset from the start of the load.
@@ -27,6 +29,8 @@ type injection struct {
 	index    int
 	isActive bool
 	heal     func()
+	// copiedStates holds the signer's state in each copy of a StaleDisk, unless its WAL was already lost.
+	copiedStates map[certificate.MemberID]*signer.State
 }
 
 // injector carries out one schedule. Faults may overlap: a member's state is
@@ -39,13 +43,13 @@ type injector struct {
 }
 
 // InjectFaults carries out schedule from the time origin until it is complete or
-// ctx ends, and then ends every fault. It returns the faults that it started,
+// ctx has ended and no step is overdue, and then ends every fault. It returns the faults that it started,
 // by their index in schedule, with nil for the others.
 func (m *Members) InjectFaults(ctx context.Context, schedule []faults.Fault, origin time.Time, seed uint64) ([]*faults.Injection, error) {
 	i := &injector{Members: m, random: rand.New(rand.NewPCG(seed, 1)), isDown: map[certificate.MemberID]bool{}}
 	var steps []step
 	for index, fault := range schedule {
-		current := &injection{Injection: faults.Injection{Fault: fault}, index: index}
+		current := &injection{Injection: faults.Injection{Fault: fault}, index: index, copiedStates: map[certificate.MemberID]*signer.State{}}
 		i.injections = append(i.injections, current)
 		// After a restart, a fault in progress begins again unless it would hit other members or damage a disk twice.
 		resumeOffset := m.options.ResumeOffset
@@ -63,12 +67,11 @@ func (m *Members) InjectFaults(ctx context.Context, schedule []faults.Fault, ori
 
 	var err error
 	for _, step := range steps {
-		select {
-		case <-time.After(time.Until(origin.Add(step.offset))):
-			err = step.run(step.injection)
-		case <-ctx.Done():
+		dueTime := origin.Add(step.offset)
+		if wait.Sleep(ctx, time.Until(dueTime)) != nil && time.Now().Before(dueTime) {
+			break
 		}
-		if err != nil || ctx.Err() != nil {
+		if err = step.run(step.injection); err != nil {
 			break
 		}
 	}
@@ -121,6 +124,7 @@ func (i *injector) beginFault(current *injection) error {
 	} else if err != nil {
 		return err
 	}
+	i.waitUntilCopiesAreStale(current)
 	current.isActive = true
 	i.addEvent(faults.EventInjecting, current.Kind, current, current.Members...)
 	if current.Kind == faults.Partition {
