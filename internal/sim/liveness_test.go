@@ -13,7 +13,7 @@ func startLivenessRun(t *testing.T, strategy *Strategy) *livenessRun {
 	r := newLivenessRun(strategy, Trace{})
 	r.startCouncil()
 	r.startAttack()
-	t.Cleanup(func() {
+	addCleanup(t, func() {
 		if r.result.Violation != nil {
 			t.Error(r.result.Violation)
 		}

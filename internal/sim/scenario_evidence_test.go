@@ -23,7 +23,7 @@ func startEquivocation(t *testing.T, memberCount int) equivocation {
 	honest := s.nodes[:memberCount-1]
 	s.useNationalWAN()
 	s.adversary.rewrites = []rewrite{sendOnlyHeartbeats}
-	t.Cleanup(s.offerLoad(5*time.Millisecond, honest))
+	addCleanup(t, s.offerLoad(5*time.Millisecond, honest))
 	s.runFor(4 * time.Second)
 	firstHalf := honest[:2*len(honest)/5]
 	return equivocation{s, s.nodes[memberCount-1], [2][]*node{firstHalf, excludeNodes(honest, firstHalf...)}}

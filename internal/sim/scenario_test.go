@@ -33,7 +33,7 @@ func startScenarioWith(t *testing.T, config Config, byzantineIDs ...int) scenari
 		config.Trace = t.Output()
 	}
 	s := scenario{newSimulation(config), t}
-	t.Cleanup(func() {
+	addCleanup(t, func() {
 		if s.result.Violation != nil {
 			t.Error(s.result.Violation)
 		}

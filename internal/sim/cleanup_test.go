@@ -1,0 +1,27 @@
+package sim
+
+import (
+	"runtime"
+	"testing"
+	"weak"
+)
+
+// addCleanup is t.Cleanup for a function that refers to a simulation. Package testing keeps the cleanup
+// functions of a parallel test until the last test has ended, which would keep every simulation in memory.
+func addCleanup(t *testing.T, cleanup func()) {
+	t.Cleanup(func() {
+		cleanup()
+		cleanup = nil
+	})
+}
+
+func TestFinishedScenarioIsGarbageCollected(t *testing.T) {
+	var subtest *testing.T
+	var finished weak.Pointer[simulation]
+	t.Run("scenario", func(t *testing.T) { subtest, finished = t, weak.Make(startScenario(t, 4).simulation) })
+	runtime.GC()
+	if finished.Value() != nil {
+		t.Error("the simulation is still reachable from its finished test")
+	}
+	runtime.KeepAlive(subtest) // as the parent of a parallel test does
+}
