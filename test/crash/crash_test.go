@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -203,10 +204,18 @@ func (r *runner) runScenario(t *testing.T, s *scenario) {
 	}
 }
 
+// getTrialsPerCore returns 1 under the race detector, where one trial keeps a core busy.
+func getTrialsPerCore() int {
+	if info, found := debug.ReadBuildInfo(); found && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return 1
+	}
+	return trialsPerCore
+}
+
 // TestCrashPoints records the target member's disk operations in each scenario. It then repeats the
 // scenario for each of them twice: the target member crashes there alone, and together with all others.
 func TestCrashPoints(t *testing.T) {
-	r := &runner{template: newTemplate(t), slots: make(chan struct{}, min(maxConcurrentTrialCount, trialsPerCore*runtime.GOMAXPROCS(0)))}
+	r := &runner{template: newTemplate(t), slots: make(chan struct{}, min(maxConcurrentTrialCount, getTrialsPerCore()*runtime.GOMAXPROCS(0)))}
 	var group sync.WaitGroup
 	for _, s := range scenarios {
 		group.Go(func() { t.Run(s.name, func(t *testing.T) { r.runScenario(t, &s) }) })
