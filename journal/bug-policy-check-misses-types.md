@@ -11,6 +11,9 @@
 
 **Rejected.** Refusing `yes`, `no`, `y` and `n` in untyped columns would break files with `NO` for Norway or `N` for north, and miss `critical:int`.
 
+**What failed.** The first fix stopped at a mismatch, which hid a later evaluation error from a dry run, as a model that tested it found
+(`rules/type_mismatch_hides_new_failure`, `TestTypeMismatchHidesNoOtherProblem`). The check now reports both.
+
 **Cost.** `policy check` and `--dry-run` exit 1 in these cases. No decision changes.
 
 **Tests.** Rows of `TestFindRequestProblems` and `TestFindProblems`.

@@ -80,7 +80,7 @@ func (s *Set) findAttributeProblems(registry *Registry) (problems []Problem) {
 				if !isInScope(r) || !slices.ContainsFunc(permits, isInScope) {
 					continue
 				}
-				if err := r.findFailure(principalVariable, Request{Principal: principal}); err != nil {
+				for _, err := range r.listFailures(principalVariable, Request{Principal: principal}) {
 					problems = append(problems, Problem{fmt.Sprintf("policy %q can fail (%v) for these principals", r.id, err), name})
 				}
 			}
@@ -97,32 +97,32 @@ func (r *rule) findResourceProblems(registry *Registry, names []string, permits 
 		kind, _, _ := strings.Cut(name, string(resourceSeparator))
 		return kind
 	}
-	check := func(name string) error {
-		return r.findFailure(resourceVariable, Request{Principal: &Principal{}, Resource: name, Environment: registry})
+	check := func(name string) []error {
+		return r.listFailures(resourceVariable, Request{Principal: &Principal{}, Resource: name, Environment: registry})
 	}
 	readsName := r.resourcePath || r.hierarchy || len(r.listLiteralNames(resourceType)) > 0
-	failures, passingKinds := map[certificate.Context]error{}, map[string]bool{}
+	failures, passingKinds := map[certificate.Context][]error{}, map[string]bool{}
 	for _, name := range names {
 		isInScope := func(r *rule) bool { return r.resource.matchesResource(name) }
 		if !isInScope(r) || !slices.ContainsFunc(permits, isInScope) {
 			continue
 		}
 		attributes := registry.Resources[name].Attributes
-		err, isCached := failures[attributes]
+		errs, isCached := failures[attributes]
 		if !isCached || readsName {
-			err = check(name)
-			failures[attributes] = err
+			errs = check(name)
+			failures[attributes] = errs
 		}
-		if _, hasAttribute := errors.AsType[typeMismatchError](err); err == nil || hasAttribute {
+		if _, hasAttribute := errors.AsType[typeMismatchError](errors.Join(errs...)); len(errs) == 0 || hasAttribute {
 			passingKinds[getKind(name)] = true
 		}
-		if err != nil {
+		for _, err := range errs {
 			problems = append(problems, Problem{fmt.Sprintf("policy %q can fail (%v) for these resources", r.id, err), name})
 		}
 	}
 	if len(failures) == 0 {
-		if err := check(string(r.resource.entity.ID)); err != nil {
-			return []Problem{{Text: fmt.Sprintf("policy %q can fail (%v), and no resource in its scope is registered", r.id, err)}}
+		if errs := check(string(r.resource.entity.ID)); len(errs) > 0 {
+			return []Problem{{Text: fmt.Sprintf("policy %q can fail (%v), and no resource in its scope is registered", r.id, errs[len(errs)-1])}}
 		}
 	}
 	if r.resource.entity.IsZero() && r.actions != nil && len(passingKinds) > 0 {
@@ -132,31 +132,30 @@ func (r *rule) findResourceProblems(registry *Registry, names []string, permits 
 	return problems
 }
 
-// findFailure returns an error that r gives for some request
+// listFailures returns the type mismatches, and then at most one error, that r gives for some request
 // in which variable is the entity in request.
-func (r *rule) findFailure(variable types.String, request Request) error {
+func (r *rule) listFailures(variable types.String, request Request) []error {
 	known := &entities{request: request, usage: r.usage}
-	evaluator := partialEvaluator{variable, r.bodies, eval.Env{
+	evaluator := partialEvaluator{variable: variable, conditions: r.bodies, env: eval.Env{
 		Entities: known, Principal: newUID(principalType, request.Principal.Name), Resource: newUID(resourceType, request.Resource),
 	}}
 	for _, condition := range r.bodies {
 		value, err := evaluator.evaluateAs(condition.Body, types.True)
-		if _, isMismatch := errors.AsType[typeMismatchError](err); isMismatch {
-			return err
-		} else if err != nil {
+		if err != nil {
 			// Every entity with the same fault gives the same text.
 			name := map[types.String]types.Value{principalVariable: evaluator.env.Principal, resourceVariable: evaluator.env.Resource}[variable]
-			return errors.New(strings.ReplaceAll(explainGuardError(err.Error()), "`"+name.String()+"`", "the "+string(variable)))
+			return append(evaluator.mismatches, errors.New(strings.ReplaceAll(explainGuardError(err.Error()), "`"+name.String()+"`", "the "+string(variable))))
 		}
 		if value == types.Boolean(condition.Condition == ast.ConditionUnless) {
-			return nil
+			return evaluator.mismatches
 		}
 	}
 	if variable == resourceVariable {
-		_, err := r.quota.findGroup(&request)
-		return err
+		if _, err := r.quota.findGroup(&request); err != nil {
+			return append(evaluator.mismatches, err)
+		}
 	}
-	return nil
+	return evaluator.mismatches
 }
 
 // partialEvaluator evaluates what depends on one variable alone. Every other
@@ -165,6 +164,8 @@ type partialEvaluator struct {
 	variable   types.String
 	conditions []ast.ConditionType
 	env        eval.Env
+	// mismatches holds distinct values of typeMismatchError.
+	mismatches []error
 }
 
 func (p *partialEvaluator) isKnown(root ast.IsNode) bool {
@@ -205,8 +206,8 @@ func (p *partialEvaluator) evaluate(node ast.IsNode) (types.Value, error) {
 	case ast.NodeTypeNot:
 		return p.evaluateBranches(node.Arg, ast.False().AsIsNode(), ast.True().AsIsNode())
 	}
-	if err := p.checkEqualityTypes(node); err != nil {
-		return nil, err
+	if err := p.checkEqualityTypes(node); err != nil && !slices.Contains(p.mismatches, err) {
+		p.mismatches = append(p.mismatches, err)
 	}
 	if p.isKnown(node) {
 		return eval.Eval(node, p.env)
@@ -220,7 +221,9 @@ func (p *partialEvaluator) evaluate(node ast.IsNode) (types.Value, error) {
 }
 
 // typeMismatchError describes an equality that no value of the attribute's type satisfies. Cedar gives no error for it.
-type typeMismatchError struct{ error }
+type typeMismatchError string
+
+func (e typeMismatchError) Error() string { return string(e) }
 
 // findAttributeEquality recognizes == or != between an attribute of p.variable and a literal.
 func (p *partialEvaluator) findAttributeEquality(node ast.IsNode) (access ast.NodeTypeAccess, literalType string, ok bool) {
@@ -243,9 +246,9 @@ func (p *partialEvaluator) checkEqualityTypes(node ast.IsNode) error {
 	if !ok {
 		return nil
 	}
-	value, err := p.evaluate(access)
-	if err != nil || value == nil {
-		return err
+	value, _ := p.evaluate(access) // the evaluation of node reports an error
+	if value == nil {
+		return nil
 	}
 	actualType := getTypeName(value)
 	isExpected := actualType == literalType
@@ -257,7 +260,7 @@ func (p *partialEvaluator) checkEqualityTypes(node ast.IsNode) error {
 	if isExpected {
 		return nil
 	}
-	return typeMismatchError{fmt.Errorf("the attribute %s, of type %s, is compared with a value of type %s", access.Value.MarshalCedar(), actualType, literalType)}
+	return typeMismatchError(fmt.Sprintf("the attribute %s, of type %s, is compared with a value of type %s", access.Value.MarshalCedar(), actualType, literalType))
 }
 
 func (p *partialEvaluator) evaluateBranches(condition, ifTrue, ifFalse ast.IsNode, examples ...types.Value) (types.Value, error) {

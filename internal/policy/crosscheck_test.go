@@ -75,3 +75,11 @@ func TestMisspelledRoleOfAPrincipalOrAForbidIsFound(t *testing.T) {
 		t.Errorf("the problems are %q, expected the role in the forbid", problems)
 	}
 }
+
+func TestTypeMismatchHidesNoOtherProblem(t *testing.T) {
+	const text = `permit (principal, action, resource in Resource::"dam") when { resource.kind == 1 || resource.kind == 2 || resource.height > 3 };`
+	lines := SummarizeProblems(require.Value(Compile(text)).FindProblems(newTestRegistry()))
+	if joined := strings.Join(lines, "\n"); len(lines) != 2 || !strings.Contains(joined, "`height`") || strings.Count(joined, "dam/1") != 2 {
+		t.Errorf("the problems are %q, expected one mismatch and the missing attribute", lines)
+	}
+}

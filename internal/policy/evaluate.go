@@ -133,6 +133,18 @@ func (s *Set) MayRequireForAction(action string, isMatch func(certificate.Requir
 	return isPossible
 }
 
+// FindPossibleObligations combines the reviewers of the policies
+// whose scope matches request. It evaluates no condition.
+func (s *Set) FindPossibleObligations(request Request) (requirements []certificate.Requirement) {
+	e := startEvaluation(request)
+	defer e.release()
+	s.findCandidates(e)
+	for _, r := range e.candidates {
+		requirements = mergeRequirements(requirements, r.requirements)
+	}
+	return requirements
+}
+
 // findCandidates sets e.candidates, hides a requester whom no policy may read, and returns the number of scopes that it has examined.
 func (s *Set) findCandidates(e *evaluation) (scopeCount int) {
 	if e.request.isReview() {

@@ -81,14 +81,16 @@ func (r switchRecord) listPossibleRequirements(approval *fleetApproval) (require
 	request.Time = approved.ID.Time()
 	// The policy is the one under which the approval met its work limit.
 	fleet := r.Policy().NewFleet(request, approved.Resources, math.MaxInt64)
-	if len(fleet.MaxRequirements) == 0 || r.hasChangedResource(approval) {
-		return fleet.MaxRequirements
+	if len(fleet.MaxRequirements) == 0 {
+		return nil
 	}
-	for _, result := range fleet.EvaluateEach(request) {
-		if !result.IsAllowed && result.Reason != certificate.ReasonForbidden {
-			return fleet.MaxRequirements
+	for resource, result := range fleet.EvaluateEach(request) {
+		possible := result.GetPermitRequirements() // a forbid, as during a freeze, does not stop a redemption
+		if r.isResourceChangedAfter(approval.index, resource) || !result.IsAllowed && result.Reason != certificate.ReasonForbidden {
+			request.Resource = resource
+			possible = r.Policy().FindPossibleObligations(request)
 		}
-		for _, requirement := range result.GetPermitRequirements() { // a forbid, as during a freeze, does not stop a redemption
+		for _, requirement := range possible {
 			if !slices.Contains(required, requirement) {
 				required = append(required, requirement)
 			}
@@ -97,13 +99,11 @@ func (r switchRecord) listPossibleRequirements(approval *fleetApproval) (require
 	return required
 }
 
-// hasChangedResource reports whether a resource of approval, or an ancestor of one, has changed since.
-func (r switchRecord) hasChangedResource(approval *fleetApproval) bool {
-	for _, resource := range approval.resources {
-		for name := range policy.ResourceLineage(resource) {
-			if r.isChangedAfter(approval.index, certificate.ChangePutResource, name) {
-				return true
-			}
+// isResourceChangedAfter is isChangedAfter for resource and its ancestors.
+func (r switchRecord) isResourceChangedAfter(index uint64, resource string) bool {
+	for name := range policy.ResourceLineage(resource) {
+		if r.isChangedAfter(index, certificate.ChangePutResource, name) {
+			return true
 		}
 	}
 	return false

@@ -192,3 +192,13 @@ func TestFleetFromRules2NeedsTheReviewersOfAllItsResources(t *testing.T) {
 		h.redeemChecked(approval, "valve/1", permitted)
 	}
 }
+
+func TestPermitForAnotherRoleDoesNotBlockAnUnreviewedFleetFromRules3(t *testing.T) {
+	h := newHarnessWithRules(t, certificate.Rules3, setPolicy(`@validity("720h") permit (principal, action, resource);
+@reviewers("1 engineer") permit (principal in Role::"contractor", action == Action::"push", resource);`))
+	approval := h.submit("ann", newFleet("push", "pump/1", "valve/1"), permitted)
+	h.applyChanges(markPumpsCritical(true))
+	h.switchToLatestRules()
+	h.suspend("bob")
+	h.redeemChecked(approval, "pump/1", permitted)
+}
