@@ -90,6 +90,8 @@ type readMode struct {
 	leavesActions bool
 	// skipsRetries asks each source once, without waiting for Config.Timeout.
 	skipsRetries bool
+	// salvaged supplies the blocks that it has, before any other source.
+	salvaged salvagedFrames
 	// selectEntry, if set, chooses the entries to copy. It sees them before they are verified.
 	selectEntry func(entry []byte) bool
 }
@@ -102,6 +104,13 @@ var (
 // readChunk returns the blocks from height start, and below end. It may return
 // fewer, but at least one. They are ancestors of tip, or tip itself.
 func (r *Reader) readChunk(ctx context.Context, tip *certificate.Header, start, end uint64, mode readMode) (*chunk, error) {
+	if certifiedEnd := mode.salvaged.findCertifiedEnd(start, end); certifiedEnd > start {
+		if result, err := r.readChunkFrom(ctx, "a damaged file of the mirror", mode.salvaged, tip, &chunkRead{start: start, end: certifiedEnd, mode: mode}); err == nil {
+			return result, nil
+		}
+	}
+	_, nextSalvagedHeight := mode.salvaged.findFrame(start)
+	end = min(end, nextSalvagedHeight)
 	isMissingInArchive := false
 	if r.config.Archive != nil {
 		result, err := r.readArchivedChunk(ctx, tip, start, end, mode)

@@ -30,6 +30,10 @@ type Mirror struct {
 	schedule          recheckSchedule
 	// writer continues the active segment. It is nil until the files have been checked.
 	writer *logstore.CopyWriter
+	// damagedPaths has the segments that failed the last check.
+	damagedPaths []string
+	// salvaged is nil unless a pass is being repeated.
+	salvaged salvagedFrames
 }
 
 // MirrorResult describes a mirror after an update.
@@ -82,7 +86,7 @@ func (m *Mirror) closeWriter() {
 // time to time, check every file and fetch the missing or changed ones again.
 func (m *Mirror) Update(ctx context.Context, onProgress ProgressFunc) (*MirrorResult, error) {
 	for attemptCount := 1; ; attemptCount++ {
-		result, err := m.runPass(ctx, onProgress)
+		result, err := m.runPassWithSalvage(ctx, onProgress)
 		if err == nil {
 			// Snapshots only save time, and a log that does not apply is worth keeping.
 			if err := m.updateSnapshots(ctx, result.EntryCount); err != nil && ctx.Err() == nil {
@@ -226,7 +230,7 @@ var errWrongBoundary = errors.New("wrong frame boundaries")
 
 // copyBlocks gives writer the frames between two positions. The last of the log ends at tip.
 func (m *Mirror) copyBlocks(ctx context.Context, tip *certificate.CertifiedHeader, writer *logstore.CopyWriter, start, end position, onProgress ProgressFunc) (err error) {
-	mode, addBlocks := readMode{keepsFrames: true}, func([]*certificate.Block) {}
+	mode, addBlocks := readMode{keepsFrames: true, salvaged: m.salvaged}, func([]*certificate.Block) {}
 	if start.Height == 0 && m.manifest.SnapshotLogSize == 0 {
 		var finish func() error
 		addBlocks, finish = m.startSnapshots()

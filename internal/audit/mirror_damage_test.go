@@ -23,6 +23,7 @@ func TestFailedRepairOfLastSegmentKeepsActiveFile(t *testing.T) {
 	for kind, damage := range fileDamage {
 		directory := newMirror(t, log)
 		expected := readLogFiles(t, directory)
+		require.NoError(t, flipFileBit(filepath.Join(directory, segmentPath), 123)) // no copy has the first frame
 		require.NoError(t, damage(filepath.Join(directory, segmentPath), len(expected[segmentPath])))
 		if _, err := updateMirror(t.Context(), newReaderWithOutage(t, log, isInLastSegment), directory, nil); !errors.Is(err, ErrNoSource) {
 			t.Fatalf("%s: error %v, expected ErrNoSource", kind, err)
@@ -147,5 +148,29 @@ func TestOlderSourceDeletesNoPreservedFrames(t *testing.T) {
 	hasIntactFrames := func(data string) bool { return strings.HasSuffix(data, active[101:]) }
 	if !slices.ContainsFunc(slices.Collect(maps.Values(readFiles(t, directory))), hasIntactFrames) {
 		t.Error("no file holds the frames beyond the source's end")
+	}
+}
+
+func TestRepairUsesIntactFramesThatNoSourceHas(t *testing.T) {
+	log := newTestLog(t).grow(2500)
+	sealed := log.store.ListSealed()
+	for name, heights := range map[string][2]uint64{
+		"active":             {sealed[len(sealed)-1].End.BlockCount, log.store.Tip().Header.Height},
+		listLogFiles(log)[1]: {sealed[1].Start.BlockCount, sealed[1].End.BlockCount},
+	} {
+		directory, lostHeight, healthy := newMirror(t, log), (heights[0]+heights[1])/2, log.newHandler()
+		expected, fileCount := readLogFiles(t, directory), len(readFiles(t, directory))
+		require.NoError(t, flipFileBit(filepath.Join(directory, name), 100))
+		handler := routeByPath("frames", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if first, last := parseHeights(r); first <= lostHeight && lostHeight <= last {
+				http.Error(w, "the frame is damaged", http.StatusServiceUnavailable)
+			} else {
+				healthy.ServeHTTP(w, r)
+			}
+		}), healthy)
+		_, err := updateMirror(t.Context(), newTestReader(t, log, Config{}, handler, handler, handler, handler), directory, nil)
+		if err != nil || !maps.Equal(readLogFiles(t, directory), expected) || len(readFiles(t, directory)) != fileCount {
+			t.Errorf("%s: error %v, expected exactly the original files", name, err)
+		}
 	}
 }

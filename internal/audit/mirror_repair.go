@@ -80,6 +80,7 @@ func (m *Mirror) listIntactSegments(ctx context.Context) (intact []logstore.Segm
 		return nil, err
 	}
 	var end logstore.Position
+	m.damagedPaths = nil
 	for i, segment := range segments {
 		if ranges[i].Start.BlockCount < end.BlockCount {
 			return nil, m.explainConflict(ranges[i].Start.BlockCount,
@@ -91,6 +92,7 @@ func (m *Mirror) listIntactSegments(ctx context.Context) (intact []logstore.Segm
 		end = ranges[i].End
 		if damage, isDamage := errors.AsType[*logstore.CopyError](failures[i]); isDamage {
 			m.warnOfDamage(damage.Index, damage)
+			m.damagedPaths = append(m.damagedPaths, filepath.Join(logstore.GetSegmentsPath(m.directory), ranges[i].FileName()))
 		} else if failures[i] != nil {
 			return nil, failures[i]
 		} else {
