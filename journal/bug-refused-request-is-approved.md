@@ -10,3 +10,5 @@ Found by a model that tested the documented limits.
 - **Still open.** A faulty member can refuse a request, keep it, and submit it once the cause has ended, within 5 minutes of the ID's time. `TestFaultyMemberCannotOrderRefusedRequest` is an expected failure. A rule that refuses an ID older than its key's registration was considered and not built: it needs that time for every key in the state, and does not cover a fast clock, a future ID or a policy change.
 - **Failed attempt.** Reporting every such refusal as an unknown outcome closes the gap, and was built in `confirmRefusal`. An unregistered or revoked key then gets exit 4 instead of the documented exit 1, with or without a fault, so a script that retries on 4 never ends. It failed `TestBadRequestIsRefusedOnceEnoughMembersAgree`, `TestClockStepIsCorrected`, the scripts `principals` and `bad_input` and others, and was undone. No definite refusal can be safe in the client alone: to a member, the kept bytes are the principal's own retry.
 - **Changed test.** `TestPromises` counted that outcome as a missing answer, and failed at random. Its recorder now checks a submission that ends with `ErrUnrefusedCopy` as its refusal, and requires a fault, an overload or a membership change during the call (`TestUnknownOutcomeOfRefusedRequestNeedsFault`).
+
+**Case.** The original delays the copy for member 0, which the client no longer always asks, so about half of its runs end in a set-up error. The copy in `test/cases/trust` delays the first submission to any member, with the same check. It failed 3 of 3 runs on 263f522, and passes 8 of 8.
