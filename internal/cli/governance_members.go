@@ -120,10 +120,11 @@ func (s *session) checkMembershipChange(next *certificate.Membership) error {
 			return fmt.Errorf("membership %d cannot take effect, because another membership change was decided first; propose it again", next.Sequence())
 		}
 		s.probeUnlistedKeys(next, statuses)
-		if err = cmp.Or(doctor.CheckMembershipChange(current, next, statuses), doctor.CheckAbsentMembers(council, next, statuses)); err == nil {
+		addressErr := provision.CheckDistinctAddresses(current.Members(), next.Members())
+		if err = cmp.Or(addressErr, doctor.CheckMembershipChange(current, next, statuses), doctor.CheckAbsentMembers(council, next, statuses)); err == nil {
 			return nil
 		}
-		if time.Now().After(deadline) || wait.Sleep(s.command.Context(), membershipCheckInterval) != nil {
+		if addressErr != nil || time.Now().After(deadline) || wait.Sleep(s.command.Context(), membershipCheckInterval) != nil {
 			return fmt.Errorf("%w (--force overrides this check)", err)
 		}
 	}

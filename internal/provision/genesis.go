@@ -32,6 +32,9 @@ func buildGenesis(options GenesisOptions) (*certificate.Council, [][]byte, error
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := CheckDistinctAddresses(nil, membership.Members()); err != nil {
+		return nil, nil, err
+	}
 	if err := certificate.ValidateLeaderOrder(options.LeaderOrder, membership.ListSites()); err != nil {
 		return nil, nil, err
 	}

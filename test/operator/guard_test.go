@@ -83,3 +83,14 @@ func TestReplacementAtTheSameAddressIsNotAVoter(t *testing.T) {
 	c.approveProposal(c.proposeChange("put-members", c.rotateKeys(2), c.rotateKeys(3)), exitSuccess)
 	c.submitRequests(1)
 }
+
+func TestMembershipChangeRefusesAddressOfAnotherMember(t *testing.T) {
+	t.Parallel()
+	c, directory := startCouncil(t), t.TempDir()
+	other := c.pinned.Membership().Members()[1]
+	c.runCommand(exitSuccess, "member", "keygen", "--dir", directory, "--id", "3", "--site", other.Site, "--peer-address", other.PeerAddress, "--api-address", other.APIAddress)
+	descriptor := filepath.Join(directory, provision.DescriptorFile)
+	const expected = `appears 2 times, for the members \[1 3\]`
+	c.checkMatch(expected, c.runAs("admin-0", exitFailure, "governance", "put-members", descriptor))
+	c.checkMatch(expected, c.approveProposal(c.proposeChange("put-members", descriptor, "--force"), exitFailure))
+}
