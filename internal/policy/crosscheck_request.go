@@ -15,8 +15,8 @@ import (
 )
 
 // FindRequestProblems returns the problems that make a policy fail or never match whatever the registry holds.
-// For Request::"current" they are an attribute that the policy's actions lack, a comparison with another
-// type, and another name of the entity. A forbid must also name nothing that no request can have, and a string must be in NFC.
+// They are a comparison of a built-in attribute with another type and, for Request::"current", an attribute that the policy's
+// actions lack and another name of the entity. A forbid must also name nothing that no request can have, and a string must be in NFC.
 func (s *Set) FindRequestProblems() (problems []Problem) {
 	for _, r := range s.rules {
 		for _, text := range append(s.listRequestProblems(r), r.listNameProblems()...) {
@@ -154,7 +154,20 @@ func (s *Set) findAccessProblem(r *rule, name types.String, isGuarded bool) stri
 	return fmt.Sprintf("reads %s.%s for actions that lack it; only %s have it", currentUID, string(name), owners)
 }
 
-// findComparisonProblem describes a comparison of a request's attribute with a literal of another type.
+// findBuiltInAttributes returns the name of the entity that read accesses, and a value of each of its attributes that have a fixed type.
+func (s *Set) findBuiltInAttributes(read ast.NodeTypeAccess) (entityName string, examples types.Record) {
+	switch _, isRequestRead := findRequestAccess(read); {
+	case isRequestRead:
+		return currentUID.String(), s.buildExampleAttributes(ActionReview)
+	case isVariable(read.Arg, principalVariable):
+		return string(principalVariable), types.NewRecord(types.RecordMap{nameAttribute: types.String("")})
+	case isVariable(read.Arg, resourceVariable):
+		return string(resourceVariable), types.NewRecord(types.RecordMap{pathAttribute: types.String(""), frozenAttribute: types.False})
+	}
+	return "", types.Record{}
+}
+
+// findComparisonProblem describes a comparison of a built-in attribute with a literal of another type.
 func (s *Set) findComparisonProblem(node ast.IsNode) string {
 	switch node.(type) {
 	case ast.NodeTypeEquals, ast.NodeTypeNotEquals, ast.NodeTypeLessThan, ast.NodeTypeLessThanOrEqual, ast.NodeTypeGreaterThan, ast.NodeTypeGreaterThanOrEqual:
@@ -164,13 +177,10 @@ func (s *Set) findComparisonProblem(node ast.IsNode) string {
 	operands := listOperands(node)
 	for i, operand := range operands {
 		read, _ := operand.(ast.NodeTypeAccess)
-		_, isRequestRead := findRequestAccess(read)
+		entityName, examples := s.findBuiltInAttributes(read)
 		literalType, isLiteral := findLiteralType(operands[1-i])
-		if !isRequestRead || !isLiteral {
-			continue
-		}
-		if example, ok := s.buildExampleAttributes(ActionReview).Get(read.Value); ok && getTypeName(example) != literalType {
-			return fmt.Sprintf("compares %s.%s, of type %s, with a value of type %s", currentUID, string(read.Value), getTypeName(example), literalType)
+		if example, ok := examples.Get(read.Value); ok && isLiteral && getTypeName(example) != literalType {
+			return fmt.Sprintf("compares %s.%s, of type %s, with a value of type %s", entityName, string(read.Value), getTypeName(example), literalType)
 		}
 	}
 	return ""

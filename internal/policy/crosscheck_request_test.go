@@ -39,6 +39,10 @@ func TestFindRequestProblems(t *testing.T) {
 		{breaker, `R.break_glass == [true]`, "with a value of type set"},
 		{redeem, `R.requester == "ada"`, "with a value of type string"},
 		{redeem, `R.break_glass`, ""},
+		{breaker, `resource.frozen == "true"`, "compares resource.frozen, of type bool, with a value of type string"},
+		{breaker, `5 != resource.path`, "compares resource.path, of type string, with a value of type long"},
+		{breaker, `principal.name == Principal::"ada"`, "compares principal.name, of type string"},
+		{breaker, `resource.frozen == true && resource.path != "hsm" && principal.name == "ada"`, ""},
 		{breaker, `resource in Resource::"hsm/"`, `names Resource::"hsm/", which matches no request`},
 		{`action in Action::"breaker."`, `true`, `names Action::"breaker.", which matches no request`},
 	} {
