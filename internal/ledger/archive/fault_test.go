@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -213,5 +214,18 @@ func TestDeletedBucketMakesEveryEvictedSegmentAGap(t *testing.T) {
 	isDeleted.Store(true)
 	if err := archiver.Synchronize(t.Context()); err == nil || len(f.store.Gaps()) != 2 {
 		t.Errorf("Synchronize = %v with the gaps %v, expected an error and both evicted segments", err, f.store.Gaps())
+	}
+}
+
+func TestEmptyObjectIsDamage(t *testing.T) {
+	archive := openMockArchive(t, func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusRequestedRangeNotSatisfiable)
+	})
+	var err error
+	for _, err = range archive.streamFrames(t.Context(), Object{}, 0, 0) {
+		break
+	}
+	if !errors.Is(err, logstore.ErrDamaged) {
+		t.Errorf("streamFrames = %v, expected ErrDamaged", err)
 	}
 }

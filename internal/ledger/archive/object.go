@@ -62,7 +62,7 @@ func (r *objectReader) findBytes(firstHeight, lastHeight uint64) (offset, endOff
 
 func (r *objectReader) openRange(offset, endOffset int64) (io.ReadCloser, error) {
 	var options minio.GetObjectOptions
-	if endOffset > r.object.Size || options.SetRange(offset, endOffset-1) != nil {
+	if offset >= endOffset || endOffset > r.object.Size || options.SetRange(offset, endOffset-1) != nil {
 		return nil, fmt.Errorf("%w: bytes [%d, %d) are outside an object of %d bytes", logstore.ErrDamaged, offset, endOffset, r.object.Size)
 	}
 	if err := r.archive.credentials.refresh(r.ctx); err != nil {
