@@ -27,4 +27,6 @@ Without the flood, a leader that adds 300 ms instead of 130 costs up to 1.4 s. T
 after a stall of 4.1 s beside ten withholding members, no call waited over 4.5 s. Light clients sent 2.4 to 3.7 submissions a request there, and gateways mostly 1.2 to 1.4, so the members' CPU time is the likely cause.
 One run each of 13 real members agrees. At 400 requests a second on 8 cores, a stall of 3.2 s cost light clients 3.9 s, and four lying members 0.8 s. At 1,000 a second on 6 cores of a busy host, they cost 9.8 and 3.1 s.
 
+A [later trace](bug-light-clients-wait-after-mute-leaders.md) found the delay after the ordering, and gave the short stall an expected failure.
+
 **Tests.** `TestFalselyShedCallsMeetBoundBesideSlowLeader`, `TestWithheldCallsMeetBoundBesideSlowLeader` and `TestLateSubmissionCongestsMemberForLimitedTime`.
