@@ -179,7 +179,7 @@ func (p *Pool) acceptEntry(verified entry) {
 		return
 	}
 	tracked := p.trackInput(input, isReserved)
-	p.rebroadcastAt[verified.origin] = p.getNow()
+	tracked.sender, p.rebroadcastAt[verified.origin] = verified.origin, p.getNow()
 	if p.startTiming(tracked); p.host.IsLeader() {
 		p.forward(tracked)
 	}

@@ -14,7 +14,7 @@ const openQuotaCount = 5
 
 // rebroadcaster is the state of this member's own rebroadcasts.
 type rebroadcaster struct {
-	// rebroadcastAt has the time of each peer's last one.
+	// rebroadcastAt has the time of each peer's last one, or the last time at which one had outlasted Limits.Late or a leader.
 	rebroadcastAt [certificate.MaxMemberCount]time.Duration
 	// The window is open until openUntil. served is the cost that the leader has promptly committed of it.
 	openUntil time.Duration
@@ -22,7 +22,13 @@ type rebroadcaster struct {
 	// isProbeDue reports that the next submitted input is to be rebroadcast at once. probedAt is when the last one was.
 	isProbeDue bool
 	probedAt   time.Duration
+	// watchingSince is the value of SetWatchingSince.
+	watchingSince time.Duration
 }
+
+// SetWatchingSince sets the time since which the member has run, voted and heard a quorum. A wait
+// before that does not show that the leader skips an input, and no peer has sent a sample in it.
+func (p *Pool) SetWatchingSince(since time.Duration) { p.watchingSince = since }
 
 // rebroadcastItem has every member time the leader on a local item, if the limits allow it.
 func (p *Pool) rebroadcastItem(tracked *item) bool {
@@ -63,15 +69,26 @@ func (s *samples) choose(hasProgress bool) *bool {
 	return &s.hasUnserved
 }
 
-// surveyRebroadcasts returns the cost that the window has left, and this member's samples.
-func (p *Pool) surveyRebroadcasts(now time.Duration) (room int, sampled samples) {
+// updateSenders returns the number of members that share the window. In a stall each sends only
+// its sample, and must still count afterwards, or each would take the whole window at the first commit.
+func (p *Pool) updateSenders(now time.Duration) int {
+	for tracked := range iterateItems(&p.timed) {
+		if !tracked.isOwn && (tracked.isInherited || now-tracked.timedSince >= p.limits.Late) {
+			p.rebroadcastAt[tracked.sender] = now
+		}
+	}
 	senderCount := 1
 	for _, at := range p.rebroadcastAt {
 		if at != 0 && now-at < p.limits.Late {
 			senderCount++
 		}
 	}
-	room = openQuotaCount*p.limits.Quota/senderCount + p.served.get()
+	return senderCount
+}
+
+// surveyRebroadcasts returns the cost that the window has left, and this member's samples.
+func (p *Pool) surveyRebroadcasts(now time.Duration) (room int, sampled samples) {
+	room = openQuotaCount*p.limits.Quota/p.updateSenders(now) + p.served.get()
 	for tracked := range iterateItems(&p.timed) {
 		if !tracked.isOwn || p.isInBacklog(now, tracked) || p.getOwnDelay(tracked) > maxCostDelay {
 			continue
@@ -100,7 +117,7 @@ func (p *Pool) isBacklogSampleDue(now time.Duration, tracked *item) bool {
 
 // isSkipped reports that the leader has left out an item for long enough for it to use the window.
 func (p *Pool) isSkipped(now time.Duration, tracked *item) bool {
-	author, isOpen, lateAt := tracked.principal, now < p.openUntil, tracked.waitingSince+p.limits.Late
+	author, isOpen, lateAt := tracked.principal, now < p.openUntil, max(tracked.waitingSince, p.watchingSince)+p.limits.Late
 	// A leader that is serving a flood gets longer to reach its quota. That quota and a margin are enough to enforce the share.
 	isReaching := author.proposedAt > max(tracked.waitingSince, now-p.limits.Late) && now < lateAt+p.limits.Late
 	if tracked.isProposed || p.mayFlood(now, author) && (isReaching || author.timedCost >= addMargin(p.limits.Quota)) {

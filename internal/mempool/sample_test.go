@@ -3,6 +3,7 @@ package mempool
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -34,4 +35,28 @@ func TestPeersTimedInputIsResentOnANewConnection(t *testing.T) {
 		require.Equal(t, "the count of timed copies", len(h.takeSent(wire.ForwardTimed)), 1)
 		h.ResendAll()
 	}
+}
+
+func TestWaitWithoutAQuorumOpensNoRebroadcastWindow(t *testing.T) {
+	h := startHarness(t)
+	h.submitAll(h.makeBroadLoad(principalCount, 10)...)
+	h.now += 10 * time.Second
+	h.SetWatchingSince(h.now)
+	h.commitInputs()
+	require.Equal(t, "the count of rebroadcasts after the first commit", len(h.takeRebroadcasts()), 1)
+	h.now += lateTimeout + peers.TickInterval
+	h.commitInputs()
+	require.Equal(t, "the count of rebroadcasts after lateTimeout", len(h.takeRebroadcasts()), openQuotaCount*quota-1)
+}
+
+func TestPeersWithOldSamplesShareTheRebroadcastWindow(t *testing.T) {
+	h := startHarness(t)
+	h.submitAll(h.makeBroadLoad(principalCount, 10)...)
+	samples := h.makeRequests(2, requestSpec{})
+	h.receiveAll(1, wire.ForwardTimedBroadcast, samples[0])
+	h.receiveAll(2, wire.ForwardTimedBroadcast, samples[1])
+	h.now += 3 * time.Second
+	count := len(h.takeRebroadcasts())
+	h.commitInputs(samples...)
+	require.Equal(t, "the count of rebroadcasts", count+len(h.takeRebroadcasts()), openQuotaCount*quota/3)
 }

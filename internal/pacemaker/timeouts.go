@@ -79,6 +79,7 @@ func (p *Pacemaker) updateTimeouts() {
 	}
 	if !p.isViewBlocked() {
 		p.timeouts.Late <<= p.getBackoffShift()
+		p.timeouts.LeaderSilence <<= p.getBackoffShift() // the inputs that a new leader inherits can delay its heartbeats
 	}
 	p.timeouts.MaxDeadlineExtension = 2 * p.timeouts.Late
 }

@@ -151,3 +151,12 @@ func TestBusyHostsAreOwedLess(t *testing.T) {
 	require.Equal(t, "MinServiceRate at three times the usual T", h.Timeouts().MinServiceRate, fullServiceRate/3)
 	require.Equal(t, "UsualLate", h.Timeouts().UsualLate, minLateTimeout)
 }
+
+func TestLeaderSilenceDoublesWithTheBackoff(t *testing.T) {
+	h := startSettled(t)
+	initial := h.Timeouts().LeaderSilence
+	h.failViews(2)
+	require.Equal(t, "LeaderSilence after f views", h.Timeouts().LeaderSilence, initial)
+	h.failViews(1)
+	require.Equal(t, "LeaderSilence after f + 1 views", h.Timeouts().LeaderSilence, 2*initial)
+}

@@ -96,6 +96,7 @@ func (r *Replica) updatePoolLimits() {
 
 // observeInputs rebroadcasts slow inputs, and returns the state of their timers.
 func (r *Replica) observeInputs(watch pacemaker.Watch) pacemaker.Observation {
+	r.pool.SetWatchingSince(watch.Since)
 	if watch.IsQuorumHeard {
 		timeout := r.pacemaker.Timeouts().Rebroadcast
 		if !r.isLeader() && !r.peers.IsLive(r.peers.GetPeer(r.core.Leader())) {

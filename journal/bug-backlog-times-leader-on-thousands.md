@@ -1,0 +1,25 @@
+# After a split, a backlog replaced leader after leader
+
+**Found by** a model that recorded histories (`record/backlog_times_leader_on_thousands`).
+
+**Symptom.** After a split of 10 s with 7,500 waiting requests, 31 members on 8 cores decided almost nothing for 40 to 65 s, under 39 to 52 leaders. They timed each on up to 4,096 requests.
+
+**Causes and fixes.** The simulator showed three.
+
+1. Without a quorum nobody sends a sample. At the first commit every request had waited for T, and each member took the whole rebroadcast window, since it knew of no other sender. That wait now starts when the member hears a quorum again.
+2. A peer counted as a sender for only T after its sample. It now counts while that sample is timed.
+3. The copies of the inherited requests delayed each new leader's heartbeats, and the timeout for its silence had no backoff. It now doubles with T.
+
+| Simulated members; CPU time | Before | Fix 2 | Fixes 1 and 2 | All |
+|---|---|---|---|---|
+| 31; 700% | 4,187 timed, and no progress in 10 s | The same | 321 timed; drained in 7 s | 309 timed; 7 s |
+| 31; 550% | Not finished | Not run | 61 leaders and no end in 15 s | 12 leaders; 7.5 s |
+| 13; 700% | 1,545 timed; 10 leaders; 7.5 s | Not run | 325 timed; 1 leader; 4.5 s | The same |
+
+With fix 1 alone, the last row had 1,366 timed requests and 8 leaders.
+
+**Cost.** After more than f failed views, a frozen leader is found later. After a partition or its own pause, a member can rebroadcast skipped requests T later.
+
+**Still open.** Machines that are this short of CPU can still replace f + 1 correct leaders before the backoff starts, as [under other loads](bug-load-replaces-leader-short-of-cpu.md).
+
+**Tests.** `TestWaitWithoutAQuorumOpensNoRebroadcastWindow`, `TestPeersWithOldSamplesShareTheRebroadcastWindow` and `TestLeaderSilenceDoublesWithTheBackoff`.
