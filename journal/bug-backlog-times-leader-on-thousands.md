@@ -1,6 +1,6 @@
 # After a split, a backlog replaced leader after leader
 
-**Found by** a model that recorded histories (`record/backlog_times_leader_on_thousands`).
+**Partly fixed. Found by** a model that recorded histories (`record/backlog_times_leader_on_thousands`).
 
 **Symptom.** After a split of 10 s with 7,500 waiting requests, 31 members on 8 cores decided almost nothing for 40 to 65 s, under 39 to 52 leaders. They timed each on up to 4,096 requests.
 
@@ -20,6 +20,13 @@ With fix 1 alone, the last row had 1,366 timed requests and 8 leaders.
 
 **Cost.** After more than f failed views, a frozen leader is found later. After a partition or its own pause, a member can rebroadcast skipped requests T later.
 
-**Still open.** Machines that are this short of CPU can still replace f + 1 correct leaders before the backoff starts, as [under other loads](bug-load-replaces-leader-short-of-cpu.md).
+| The case, with 31 real members on 6 cores | Views | Longest wait | Unanswered calls |
+|---|---|---|---|
+| 263f522, one run | 30 | 39 s | 0 |
+| Before, one run | 51 | The timeout of 60 s | 7,283 |
+| After, two runs | 19 and 35 | 49 and 41 s | 118 and 0 |
+
+**Still open.** The case still fails, and `TestBacklogOfASplitReplacesNoLeaderOnSlowHosts` is an expected failure. In the first run after the fixes, 474 of 513 complaints were of a late request,
+as [under other loads](bug-load-replaces-leader-short-of-cpu.md), and the view changes ended after 18 s. The rest of its wait was not traced. Letting committed timed requests move the inherited timers is untried, and would weaken the bound for ten leaders.
 
 **Tests.** `TestWaitWithoutAQuorumOpensNoRebroadcastWindow`, `TestPeersWithOldSamplesShareTheRebroadcastWindow` and `TestLeaderSilenceDoublesWithTheBackoff`.
