@@ -113,7 +113,9 @@ before the work.
 - [backlog-blocks-pending](bug-backlog-blocks-pending.md): A backlog within the budgets made `pending` time out
 - [backlog-delays-recheck](bug-backlog-delays-recheck.md): A backlog of reviewed fleets delays the periodic recheck
 - [backlog-drains-at-500-a-second](bug-backlog-drains-at-500-a-second.md): After a long partition, calls timed out beside an idle council
+- [backlog-times-leader-on-thousands](bug-backlog-times-leader-on-thousands.md): After a split, a backlog replaced leader after leader
 - [backlog-uses-client-cpu](bug-backlog-uses-client-cpu.md): After a long partition, clients spent their CPU on waiting calls, and thousands timed out
+- [blocked-credentials-stall-member](bug-blocked-credentials-stall-member.md): A credential process that hung stopped a member's probes and backfill
 - [blocked-stderr-freezes-member](bug-blocked-stderr-freezes-member.md): The reader of a log could freeze a member, or end a proxy that had used an approval
 - [break-glass-filter-misses-uses](bug-break-glass-filter-misses-uses.md): `--break-glass` omitted the uses of a break-glass approval
 - [break-glass-use-attribute](bug-break-glass-use-attribute.md): `break_glass` was always false in a redemption
@@ -122,19 +124,23 @@ before the work.
 - [byzantine-leaders-exceed-bounds](bug-byzantine-leaders-exceed-bounds.md): Byzantine leaders can delay a request beyond the bounds
 - [call-never-retries-failed-member](bug-call-never-retries-failed-member.md): A call never returned to a member that had once failed it
 - [call-stays-at-frozen-member-after-overload](bug-call-stays-at-frozen-member-after-overload.md): After an overload, a call stayed at a frozen member for over a second
+- [catch-up-deletes-last-copy](bug-catch-up-deletes-last-copy.md): A snapshot start deleted the member's incomplete segment
 - [checkpoint-ahead-of-log](bug-checkpoint-ahead-of-log.md): A crash could leave a stored checkpoint that was ahead of the log
 - [checkpoint-keeps-foreign-lines](bug-checkpoint-keeps-foreign-lines.md): A faulty member made exported checkpoints unreadable for other verifiers
+- [client-dry-run-ignores-id](bug-client-dry-run-ignores-id.md): The Go client's `DryRun` ignored the request's ID
 - [client-stalls-after-member-restart](bug-client-stalls-after-member-restart.md): After the quorum returned, a client got no answer to any call
 - [client-stays-at-lagging-site](bug-client-stays-at-lagging-site.md): A gateway tried each member of a site that forwarded late
 - [clock-step-admits-forged-blocks](bug-clock-step-admits-forged-blocks.md): A clock step made members that had missed a rotation store forged blocks
 - [clock-step-blocks-reviews](bug-clock-step-blocks-reviews.md): A step of the members' wall clocks blocked every uncertified read
 - [closed-api-blocks-missed-rotation](bug-closed-api-blocks-missed-rotation.md): A member that missed a rotation cannot follow it without its peers' API ports
+- [compressed-grpc-call-gets-invalid-header](bug-compressed-grpc-call-gets-invalid-header.md): A compressed gRPC call got an invalid response header
 - [console-faults](bug-console-faults.md): The console misstates statuses, and has its secret in the address
 - [copy-renews-stale-pin](bug-copy-renews-stale-pin.md): The age of a pin is its file's modification time
 - [corrected-clock-halts-quorum](bug-corrected-clock-halts-quorum.md): A clock that was wrong at a member's start halted a bare quorum after its correction
 - [corrected-clock-ignored-in-upgrade](bug-corrected-clock-ignored-in-upgrade.md): An upgraded member ignores the correction of a fast clock
 - [council-update-rollback](bug-council-update-rollback.md): A slow `council update` replaces a later membership with a retired one
 - [coverage-not-stated](bug-coverage-not-stated.md): Search, report and export from the members did not state their coverage
+- [crash-trials-overload-race-detector](bug-crash-trials-overload-race-detector.md): `TestCrashPoints` timed out under the race detector on 2 cores
 - [cursor-beyond-rolled-back-log](bug-cursor-beyond-rolled-back-log.md): A resumed replay verified a log that had been rolled back
 - [cursor-stores-forged-header](bug-cursor-stores-forged-header.md): A forged header in a cursor kept an export or a replay from resuming
 - [damaged-checkpoint-served](bug-damaged-checkpoint-served.md): A member served a stored checkpoint with a damaged line
@@ -148,7 +154,9 @@ before the work.
 - [doctor-dir-stale-membership](bug-doctor-dir-stale-membership.md): `doctor --dir` checked a member against the genesis membership
 - [dry-run-accepts-expired-id](bug-dry-run-accepts-expired-id.md): A dry run predicted a decision for an ID that the council refuses
 - [dry-run-ignores-logged-id](bug-dry-run-ignores-logged-id.md): `request --dry-run --id` ignored the request that the ID already named
+- [duplicate-member-address](bug-duplicate-member-address.md): Two members can be given one address
 - [echo-names-flooding-leader](bug-echo-names-flooding-leader.md): Honest members echoed a complaint that named a flooding member as the next leader
+- [empty-object-is-never-replaced](bug-empty-object-is-never-replaced.md): An archived object of 0 bytes was never replaced
 - [eviction-accepts-invalid-qc](bug-eviction-accepts-invalid-qc.md): Eviction accepted an archived copy whose QCs were invalid
 - [eviction-accepts-wrong-index](bug-eviction-accepts-wrong-index.md): Eviction accepted an archived copy whose index was wrong
 - [evidence-after-rotation](bug-evidence-after-rotation.md): A key rotation kept a valid proof out of the log
@@ -205,12 +213,14 @@ before the work.
 - [invisible-character-in-diff](bug-invisible-character-in-diff.md): An invisible character disabled a `forbid`, and the reviewer's diff did not show it
 - [keygen-leaves-incomplete-pair](bug-keygen-leaves-incomplete-pair.md): A failed `keygen` left a file that blocked the next run
 - [keygen-refuses-lost-and-found](bug-keygen-refuses-lost-and-found.md): `member keygen` refused a newly mounted disk
+- [lab-stale-disk-not-stale](bug-lab-stale-disk-not-stale.md): On a slow machine, the lab's `stale_disk` restored a disk that was not stale
 - [large-change-record-overwritten](bug-large-change-record-overwritten.md): A large change set could leave an older proposal valid
 - [large-dry-run-accepts-denied-change](bug-large-dry-run-accepts-denied-change.md): The dry run of a change set over 30 KiB exited 0 without being evaluated
 - [large-state-file](bug-large-state-file.md): A huge file in place of a state file crashed the commands
 - [later-change-alters-old-fleet](bug-later-change-alters-old-fleet.md): A later change altered who counted as a reviewer of an old fleet
 - [lease-blocking-reason](bug-lease-blocking-reason.md): Leases blocked the redemption of a freeze, and `get` missed them for a fleet
 - [light-clients-amplify-start-of-overload](bug-light-clients-amplify-start-of-overload.md): Light clients send four submissions a request at the start of an overload
+- [light-clients-wait-after-mute-leaders](bug-light-clients-wait-after-mute-leaders.md): After ten mute leaders, light clients wait beyond the bound
 - [load-replaces-leader-short-of-cpu](bug-load-replaces-leader-short-of-cpu.md): Load replaces a correct leader that is short of CPU
 - [lock-file-reader-expires-pin](bug-lock-file-reader-expires-pin.md): Any local user could make a device's `council.json` expire
 - [log-lead-ends-wait-in-outage](bug-log-lead-ends-wait-in-outage.md): In a log that was ahead, an outage ended `--wait`
@@ -220,12 +230,15 @@ before the work.
 - [lost-disk-forgets-membership](bug-lost-disk-forgets-membership.md): A member that loses `data/` falls back to the membership of its set-up
 - [lost-object-not-uploaded-again](bug-lost-object-not-uploaded-again.md): An object that a read found missing was not uploaded again
 - [lost-segment-blocks-backfill](bug-lost-segment-blocks-backfill.md): One segment that no peer had blocked the backfill of all older ones
+- [manifest-read-error-discards-tail](bug-manifest-read-error-discards-tail.md): A failed read of `mirror.json` discarded the mirror's last frame
 - [many-transitions-stall-exec](bug-many-transitions-stall-exec.md): After many membership changes, `exec` times out and wastes its approval
 - [member-inspect-hides-losses](bug-member-inspect-hides-losses.md): `member inspect` hid a damaged WAL and gaps, and refused a survivor without keys
 - [members-recover-slowly-from-floods](bug-members-recover-slowly-from-floods.md): On slow hosts, members need over 3 s to recover from a flood
 - [message-element-amplification](bug-message-element-amplification.md): Messages of empty elements exhausted members and clients
 - [mirror-blames-honest-member](bug-mirror-blames-honest-member.md): A faulty member stopped a mirror, and an honest one was named
 - [mirror-deletes-verified-entries](bug-mirror-deletes-verified-entries.md): A forged continuation made a mirror delete verified entries
+- [mirror-never-reuses-kept-frames](bug-mirror-never-reuses-kept-frames.md): A mirror's repair did not use its own intact frames
+- [mirror-read-error-truncates-active](bug-mirror-read-error-truncates-active.md): A read error made `audit mirror` truncate its active file
 - [mirror-repair-discards-active](bug-mirror-repair-discards-active.md): The repair of a mirror's last sealed segment discarded its intact `active`
 - [mirror-repair-keeps-forged-frames](bug-mirror-repair-keeps-forged-frames.md): One forged answer during a repair left a mirror unrepairable
 - [mirror-stores-frames-without-qc](bug-mirror-stores-frames-without-qc.md): A faulty member made a mirror unreadable by leaving out QCs
@@ -233,8 +246,10 @@ before the work.
 - [mirror-unreadable-during-update](bug-mirror-unreadable-during-update.md): After a membership change, an update made the whole mirror unreadable
 - [mirror-without-manifest-overwritten](bug-mirror-without-manifest-overwritten.md): `audit mirror` truncated another council's mirror whose manifest was damaged
 - [misspelled-annotation-installed](bug-misspelled-annotation-installed.md): A misspelled `@reviewers` was installed in silence
+- [mixed-old-fleet-ignores-reviewer](bug-mixed-old-fleet-ignores-reviewer.md): Part of a fleet of rules version 2 outlived its suspended reviewer
 - [monitor-state-unverified](bug-monitor-state-unverified.md): A flipped bit in the monitor's state accused an honest council
 - [named-read-skips-voted-blocks](bug-named-read-skips-voted-blocks.md): `principals NAME` showed the state before a certified change
+- [new-monitor-misses-halt](bug-new-monitor-misses-halt.md): A new audit missed a halt once the clock had reached the last block
 - [new-requests-starve-recheck](bug-new-requests-starve-recheck.md): New requests kept the periodic recheck from returning to older ones
 - [nine-principals-block-break-glass](bug-nine-principals-block-break-glass.md): Nine principals denied break-glass for an hour
 - [notifier-loses-auditor-role](bug-notifier-loses-auditor-role.md): A notifier that lost a role dropped events in silence
@@ -247,6 +262,8 @@ before the work.
 - [null-error-detail-panics-clients](bug-null-error-detail-panics-clients.md): An error of 40 bytes from one member crashed every client
 - [offline-member-stores-forged-log](bug-offline-member-stores-forged-log.md): A member that missed a rotation takes blocks and transitions from one peer
 - [old-pending-entries-stall-listing](bug-old-pending-entries-stall-listing.md): One faulty member made `pending` time out
+- [old-pin-misleads-tools](bug-old-pin-misleads-tools.md): With an old `council.json`, three commands blamed the council or a proof
+- [older-source-deletes-kept-frames](bug-older-source-deletes-kept-frames.md): An update from an older source deleted a mirror's preserved frames
 - [out-standard-output](bug-out-standard-output.md): The report overwrote a certificate on standard output
 - [out-world-readable](bug-out-world-readable.md): `--out` made a certificate readable by all users, and could leave a linked file half written
 - [outage-doubles-timeouts](bug-outage-doubles-timeouts.md): Views that failed during an outage doubled a Byzantine leader's deadline
@@ -260,6 +277,8 @@ before the work.
 - [pending-lacks-blocking-reason](bug-pending-lacks-blocking-reason.md): `get` had no `blocking_reason` for a request that the next approval denied
 - [policy-at-decision-time](bug-policy-at-decision-time.md): The guide's recipe showed the wrong policy for a request in the block of a policy change
 - [policy-check-gaps](bug-policy-check-gaps.md): `policy check` missed a principal in a condition, and its cases disagreed with the council
+- [policy-check-misses-frozen-type](bug-policy-check-misses-frozen-type.md): `policy check` accepts `resource.frozen == "true"`
+- [policy-check-misses-types](bug-policy-check-misses-types.md): `policy check` missed comparisons of different types
 - [policy-saved-in-nfd](bug-policy-saved-in-nfd.md): A policy saved in NFD forbade nothing
 - [proof-lost-in-restart](bug-proof-lost-in-restart.md): A restart lost a proof of equivocation that was not yet logged
 - [prove-fails-on-restarted-survivors](bug-prove-fails-on-restarted-survivors.md): `audit prove` exited 4 once the survivors of a halted council had restarted
@@ -279,6 +298,7 @@ before the work.
 - [put-members-refuses-earlier-rotation](bug-put-members-refuses-earlier-rotation.md): `put-members` refused a key rotation of members of an earlier release
 - [race-detector-crash](bug-race-detector-crash.md): The client's tests crashed under the race detector
 - [reads-stay-at-frozen-member](bug-reads-stay-at-frozen-member.md): A burst of reads stayed at frozen members, so the proxy used up approvals and forwarded nothing
+- [recheck-counts-former-reviewer](bug-recheck-counts-former-reviewer.md): A request was approved although its only approval no longer counted
 - [recheck-denies-blocked-request](bug-recheck-denies-blocked-request.md): A governance change denied a fully reviewed request that a lease or a quota blocked
 - [reconnections-exceed-unsigned-budget](bug-reconnections-exceed-unsigned-budget.md): Unauthenticated reconnections can take 1.6 cores of a member
 - [refused-object-counts-as-whole](bug-refused-object-counts-as-whole.md): An evicted segment whose object was refused counted as part of a whole log
@@ -322,7 +342,9 @@ before the work.
 - [second-member-init-forks](bug-second-member-init-forks.md): A second `member init` on restored keys created a second voting state
 - [second-rejoin](bug-second-rejoin.md): An observer sometimes rejoined twice
 - [set-rules-after-upgrade](bug-set-rules-after-upgrade.md): `set-rules` was denied just after an upgrade
+- [shed-backlog-stalls-on-refusals](bug-shed-backlog-stalls-on-refusals.md): A shed backlog stalled once the council refused its requests
 - [short-catch-up-blocked-by-gap](bug-short-catch-up-blocked-by-gap.md): A member stayed `syncing` while one old segment was unavailable
+- [simulator-tests-retain-memory](bug-simulator-tests-retain-memory.md): The simulator's tests needed over 11 GB of memory
 - [slow-leader-clock-blocks-reads](bug-slow-leader-clock-blocks-reads.md): A leader whose clock was almost 3 s slow blocked every uncertified read
 - [slow-leader-counts-as-unreachable](bug-slow-leader-counts-as-unreachable.md): A leader that was short of CPU counted as unreachable
 - [slow-recovery-from-overload](bug-slow-recovery-from-overload.md): Latency was not normal 3 s after an overload
@@ -331,6 +353,7 @@ before the work.
 - [snapshot-start-abandoned](bug-snapshot-start-abandoned.md): A member that got no snapshot once never asked again
 - [stale-member-confirms-retired-keys](bug-stale-member-confirms-retired-keys.md): f faulty members and one stale member confirm a retired membership
 - [stalled-disk-reported-voting](bug-stalled-disk-reported-voting.md): Health checks counted members that could not vote, and called a halted council ready
+- [starting-member-reports-observer](bug-starting-member-reports-observer.md): A healthy council could say at its start that it was halted
 - [status-advises-needless-successor](bug-status-advises-needless-successor.md): `status` advised a successor for a council that could resume
 - [status-false-lost-quorum](bug-status-false-lost-quorum.md): `status` showed every member as unreachable beside one silent member and an old `council.json`
 - [successor-accepts-retired-key](bug-successor-accepts-retired-key.md): `council successor` admits a key of its predecessor
@@ -339,8 +362,11 @@ before the work.
 - [successor-needs-snapshot](bug-successor-needs-snapshot.md): A successor could not be built from a long log with a damaged snapshot
 - [sudo-timestamp-overridden](bug-sudo-timestamp-overridden.md): One approval could serve several calls of `sudo`
 - [suspended-key-starves-active-key](bug-suspended-key-starves-active-key.md): A suspended key used up its owner's share, and other signers' denials
+- [sweeps-block-client](bug-sweeps-block-client.md): A client's scans of its calls block it beyond their timeouts
+- [switch-approves-denied-request](bug-switch-approves-denied-request.md): A refusal advised a denial after the switch that approves the request
 - [tile-export-does-not-repair](bug-tile-export-does-not-repair.md): A tile export does not repair a bundle and its tile that changed together
 - [transient-read-error-truncates-log](bug-transient-read-error-truncates-log.md): Start-up discarded the intact frames after damage or a read error in the active segment
+- [typed-column-hides-delimiter](bug-typed-column-hides-delimiter.md): A typed first column hid a CSV file's delimiter
 - [unconfirmed-pin-wastes-approval](bug-unconfirmed-pin-wastes-approval.md): A device that could not confirm its membership still redeemed approvals
 - [unopenable-segment-counts-as-whole](bug-unopenable-segment-counts-as-whole.md): A segment that could not be opened counted as part of a whole log
 - [unorderable-fleet-view-changes](bug-unorderable-fleet-view-changes.md): One fleet request replaced correct leaders for five minutes
