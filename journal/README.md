@@ -94,6 +94,7 @@ before the work.
 
 - [action-starts-after-expiry](bug-action-starts-after-expiry.md): `exec` and `proxy` could start an action after its approval had expired
 - [added-reviewer-misses-decision](bug-added-reviewer-misses-decision.md): A reviewer whose role a later policy added could not read the decision
+- [adjacent-damage-blocks-mirror-repair](bug-adjacent-damage-blocks-mirror-repair.md): A mirror was not repaired if its source lacked the frame after the damaged one
 - [administrator-veto-by-suspension](bug-administrator-veto-by-suspension.md): One administrator vetoed a proposal by suspending its proposer
 - [approval-outlives-outage](bug-approval-outlives-outage.md): In a log that was ahead, an approval did not age during an outage
 - [archive-credentials-ignored](bug-archive-credentials-ignored.md): Unusable archive credentials became anonymous requests

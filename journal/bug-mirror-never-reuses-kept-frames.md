@@ -9,4 +9,4 @@ They are not used in the first pass, because a damaged file may be of another lo
 
 **Test.** `TestRepairUsesIntactFramesThatNoSourceHas`. `TestFailedRepairOfLastSegmentKeepsActiveFile` needs a repair that fails, so it now also damages the mirror's copy of the frame that its source lacks. Its assertions are unchanged.
 
-**Cost.** While damage remains that no copy can repair, each update makes two passes. By reading, a block and the next QC must still be intact in the same copy.
+**Cost.** While damage remains that no copy can repair, each update makes two passes.

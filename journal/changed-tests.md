@@ -81,3 +81,15 @@ By a third model that wrote none of these changes, against `4013a85`.
 | audit `newSmallReader` | Required: its clock stays at the genesis, so every log would count as ahead. `log_time_test.go` uses the default `maxLogLead`. |
 | cli `TestRetryOfAnImportSurvivesAChangeOfARowThatItLeftOut`; pacemaker `TestEchoedComplaintSkipsAFloodingLeader`; five strategies of `TestOpenViolations`; state's tests of old fleets and of a break's exemption | Stricter: no longer expected failures. A role lost before the switch is now in `TestNoChangeHidesTheReviewerOfAFleetFromRules2`. |
 | `.ci/run` | The race detector and `TestPlantedBugs` have 20 min instead of 10. No limit within a test changed. |
+
+## Fourth review
+
+By a model that wrote none of these changes, against `3b080ef`.
+
+| Test | Verdict |
+|---|---|
+| audit `TestFailedRepairOfLastSegmentKeepsActiveFile` | Required: its repair must fail, and [now succeeds](bug-mirror-never-reuses-kept-frames.md) unless both copies lack a frame. The assertions are the same. |
+| crash `TestCrashPoints` | The same trials and deadlines. Under the race detector, fewer run at once on a machine with under 24 cores. |
+| case `commands/expect_file_forms` | Required: it expects [the refusal](bug-digest-case-evades-policy.md) of a digest in upper case, and an unused approval. |
+| case `commands/report_memory` | Stricter: it writes the cursor's secret, and requires the delivery that it only printed. |
+| case `trust/refused_request_is_approved` | The same assertions. It delays the first submission at any member, and not only at member 0. |

@@ -90,7 +90,7 @@ type readMode struct {
 	leavesActions bool
 	// skipsRetries asks each source once, without waiting for Config.Timeout.
 	skipsRetries bool
-	// salvaged supplies the blocks that it has, before any other source.
+	// salvaged supplies the frames that it has, before any other source.
 	salvaged salvagedFrames
 	// selectEntry, if set, chooses the entries to copy. It sees them before they are verified.
 	selectEntry func(entry []byte) bool
@@ -104,13 +104,6 @@ var (
 // readChunk returns the blocks from height start, and below end. It may return
 // fewer, but at least one. They are ancestors of tip, or tip itself.
 func (r *Reader) readChunk(ctx context.Context, tip *certificate.Header, start, end uint64, mode readMode) (*chunk, error) {
-	if certifiedEnd := mode.salvaged.findCertifiedEnd(start, end); certifiedEnd > start {
-		if result, err := r.readChunkFrom(ctx, "a damaged file of the mirror", mode.salvaged, tip, &chunkRead{start: start, end: certifiedEnd, mode: mode}); err == nil {
-			return result, nil
-		}
-	}
-	_, nextSalvagedHeight := mode.salvaged.findFrame(start)
-	end = min(end, nextSalvagedHeight)
 	isMissingInArchive := false
 	if r.config.Archive != nil {
 		result, err := r.readArchivedChunk(ctx, tip, start, end, mode)
@@ -128,7 +121,7 @@ func (r *Reader) readChunk(ctx context.Context, tip *certificate.Header, start, 
 	}
 	result, err := retryUntilTimeout(ctx, r, r.getReadTimeout(mode), func() (*chunk, []error) {
 		return readHedged(ctx, r, size, r.listBlockSources(), func(ctx context.Context, member logSource) (*chunk, error) {
-			return r.readChunkFrom(ctx, member.String(), member, tip, &chunkRead{start: start, end: end, mode: mode})
+			return r.readChunkWithSalvage(ctx, member.String(), member, tip, chunkRead{start: start, end: end, mode: mode})
 		})
 	})
 	if err == nil && isMissingInArchive && result.last.LogSize+r.archiveLagLimit < tip.LogSize {
@@ -150,7 +143,7 @@ func (r *Reader) getReadTimeout(mode readMode) time.Duration {
 func (r *Reader) readArchivedChunk(ctx context.Context, tip *certificate.Header, start, end uint64, mode readMode) (*chunk, error) {
 	var finalErr error
 	result, err := retryUntilTimeout(ctx, r, r.getReadTimeout(mode), func() (*chunk, []error) {
-		result, err := r.readChunkFrom(ctx, "the archive", r.config.Archive, tip, &chunkRead{start: start, end: end, mode: mode})
+		result, err := r.readChunkWithSalvage(ctx, "the archive", r.config.Archive, tip, chunkRead{start: start, end: end, mode: mode})
 		if _, isFault := errors.AsType[*Fault](err); err == nil || isFault || errors.Is(err, logstore.ErrUnavailable) || archive.IsRefusal(err) {
 			finalErr = err
 			return result, nil

@@ -151,6 +151,26 @@ func TestOlderSourceDeletesNoPreservedFrames(t *testing.T) {
 	}
 }
 
+func TestRepairJoinsAFrameOfTheSourceToASalvagedQC(t *testing.T) {
+	log := newTestLog(t).grow(2500)
+	directory, name, healthy := newMirror(t, log), listLogFiles(log)[1], log.newHandler()
+	expected, frames := readLogFiles(t, directory), require.Value(logstore.FindIntactFrames(filepath.Join(directory, name)))
+	for i, lost := range frames[1:] {
+		require.NoError(t, flipFileBit(filepath.Join(directory, name), int(frames[i].Offset)+100))
+		handler := routeByPath("frames", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if first, last := parseHeights(r); first <= lost.LastHeight && lost.FirstHeight <= last {
+				http.Error(w, "the frame is damaged", http.StatusServiceUnavailable)
+			} else {
+				healthy.ServeHTTP(w, r)
+			}
+		}), healthy)
+		_, err := updateMirror(t.Context(), newTestReader(t, log, Config{}, handler, handler, handler, handler), directory, nil)
+		if err != nil || !maps.Equal(readLogFiles(t, directory), expected) {
+			t.Fatalf("frame %d is damaged in the mirror, and the next in the source: error %v, expected the original files", i, err)
+		}
+	}
+}
+
 func TestRepairUsesIntactFramesThatNoSourceHas(t *testing.T) {
 	log := newTestLog(t).grow(2500)
 	sealed := log.store.ListSealed()

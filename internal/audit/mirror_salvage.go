@@ -10,10 +10,11 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 )
 
-// salvagedFrames is a FrameSource of the intact frames in a mirror's damaged
+// salvagedFrames has the intact frames in a mirror's damaged
 // files, in order of height. They are verified like those of any source.
 type salvagedFrames []logstore.IntactFrame
 
@@ -61,22 +62,32 @@ func (s salvagedFrames) findFrame(height uint64) (frame *logstore.IntactFrame, n
 	return frame, s[index].FirstHeight
 }
 
-// findCertifiedEnd returns the height, from start to end, up to which consecutive frames have a QC.
-func (s salvagedFrames) findCertifiedEnd(start, end uint64) uint64 {
-	certifiedEnd := start
-	for frame, _ := s.findFrame(start); frame != nil && certifiedEnd < end; frame, _ = s.findFrame(frame.LastHeight + 1) {
-		certifiedEnd = max(certifiedEnd, frame.CertifiedEnd)
+// readChunkWithSalvage asks source only for the frames that read.mode.salvaged lacks, since a block
+// and its QC may be in different copies. If that fails, source alone replaces the first salvaged frame.
+func (r *Reader) readChunkWithSalvage(ctx context.Context, name string, source FrameSource, tip *certificate.Header, read chunkRead) (*chunk, error) {
+	if salvaged := read.mode.salvaged; len(salvaged) > 0 {
+		if result, err := r.readChunkFrom(ctx, "a damaged file of the mirror, or "+name, mergedSource{salvaged, source}, tip, new(read)); err == nil {
+			return result, nil
+		}
+		_, nextHeight := salvaged.findFrame(read.start)
+		read.end = min(read.end, nextHeight)
 	}
-	return min(certifiedEnd, end)
+	return r.readChunkFrom(ctx, name, source, tip, &read)
 }
 
-// ReadFrames yields only the frame that holds firstHeight. Its caller asks again for the rest.
-func (s salvagedFrames) ReadFrames(_ context.Context, firstHeight, _ uint64) iter.Seq2[[]byte, error] {
+// mergedSource fills the gaps of salvaged from source.
+type mergedSource struct {
+	salvaged salvagedFrames
+	source   FrameSource
+}
+
+// ReadFrames yields one salvaged frame, or the frames of one gap. Its caller asks again for the rest.
+func (m mergedSource) ReadFrames(ctx context.Context, firstHeight, lastHeight uint64) iter.Seq2[[]byte, error] {
+	frame, nextHeight := m.salvaged.findFrame(firstHeight)
+	if frame == nil {
+		return m.source.ReadFrames(ctx, firstHeight, min(lastHeight, nextHeight-1))
+	}
 	return func(yield func([]byte, error) bool) {
-		frame, _ := s.findFrame(firstHeight)
-		if frame == nil {
-			return
-		}
 		file, err := os.Open(frame.Path)
 		if err != nil {
 			yield(nil, err)

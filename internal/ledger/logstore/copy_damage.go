@@ -82,8 +82,6 @@ type IntactFrame struct {
 	Path                    string
 	Offset                  int64
 	FirstHeight, LastHeight uint64
-	// CertifiedEnd is the height after that of the frame's QC, or 0 if it has none.
-	CertifiedEnd uint64
 }
 
 // FindIntactFrames searches the damaged file at path.
@@ -100,11 +98,7 @@ func FindIntactFrames(path string) (frames []IntactFrame, err error) {
 		return nil, err
 	}
 	for frame, offset := search.findFrame(); frame != nil; frame, offset = search.findFrame() {
-		intact := IntactFrame{Path: path, Offset: offset, FirstHeight: frame.FirstHeight(), LastHeight: frame.Last.Height}
-		if frame.Certified != nil {
-			intact.CertifiedEnd = frame.Certified.Header.Height + 1
-		}
-		frames = append(frames, intact)
+		frames = append(frames, IntactFrame{path, offset, frame.FirstHeight(), frame.Last.Height})
 	}
 	return frames, checkReadable(search.readError)
 }
