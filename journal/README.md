@@ -342,6 +342,7 @@ before the work.
 - [search-trusts-forged-heights](bug-search-trusts-forged-heights.md): Forged heights hid a whole range from a search
 - [second-member-init-forks](bug-second-member-init-forks.md): A second `member init` on restored keys created a second voting state
 - [second-rejoin](bug-second-rejoin.md): An observer sometimes rejoined twice
+- [seeds-miss-planted-recovery-bug](bug-seeds-miss-planted-recovery-bug.md): The default seeds caught a planted bug only by luck
 - [set-rules-after-upgrade](bug-set-rules-after-upgrade.md): `set-rules` was denied just after an upgrade
 - [shed-backlog-stalls-on-refusals](bug-shed-backlog-stalls-on-refusals.md): A shed backlog stalled once the council refused its requests
 - [short-catch-up-blocked-by-gap](bug-short-catch-up-blocked-by-gap.md): A member stayed `syncing` while one old segment was unavailable

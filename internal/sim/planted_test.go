@@ -31,8 +31,9 @@ type plantedBug struct {
 
 // scenariosByBug names the scenario test that must fail for each bug which random seeds rarely or never expose.
 var scenariosByBug = map[string]string{
-	"two new views in one view": "TestSecondNewViewOfAViewIsIgnored",
-	"no retransmission":         "TestLostVotesAndProposalsAreResent",
+	"two new views in one view":    "TestSecondNewViewOfAViewIsIgnored",
+	"no retransmission":            "TestLostVotesAndProposalsAreResent",
+	"no wait for recovery replies": "TestRolledBackMemberWaitsForRecoveryReplies",
 }
 
 var plantedBugs = []plantedBug{

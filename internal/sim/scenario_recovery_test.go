@@ -124,6 +124,21 @@ func TestRollbackShorterThanHeartbeatIsDetected(t *testing.T) {
 	s.require(s.result.Coverage[CounterRejoin] == 1 && member.isAccountable(), "a rejoin before any vote")
 }
 
+func TestRolledBackMemberWaitsForRecoveryReplies(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, 4)
+	member := s.nodes[1]
+	backup := member.disk.Clone(0)
+	s.requireCertificate(s.nodes, time.Second)
+	restoreNetwork := s.dropMessages(isMessageOfType[*wire.RecoveryReply])
+	replaceDisk(member, backup)
+	s.runFor(3 * time.Second)
+	s.requireCertificate(s.nodes[2:], time.Second)
+	restoreNetwork()
+	s.requireVoting(s.nodes, 5*time.Second)
+	s.require(s.result.Coverage[CounterRejoin] == 1 && member.isAccountable(), "a rejoin before any vote")
+}
+
 func TestRollbackIsDetectedAfterFullRestart(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, 7)
