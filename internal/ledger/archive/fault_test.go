@@ -78,7 +78,8 @@ func newProxiedFixture(t *testing.T, intercept func(http.ResponseWriter, *http.R
 		}
 	}))
 	t.Cleanup(server.Close)
-	f.archive.client = require.Value(Open(server.URL+bucket.Path, "", f.Council.ID())).client
+	proxied := require.Value(Open(server.URL+bucket.Path, "", f.Council.ID()))
+	f.archive.client, f.archive.credentials = proxied.client, proxied.credentials
 	return f
 }
 
