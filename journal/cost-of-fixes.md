@@ -33,3 +33,16 @@ The same commands ran for `263f522` and `e15e99c`, alternately. The host withhel
 
 Only the last pair is comparable. In it, latency is unchanged, and members use 11 to 15% more CPU time, which is within the spread of `263f522`'s own runs.
 The later limit on forward frames, which applies only while a leader is timed, is not in these runs.
+
+## After the shared rebroadcast window and the paced sweeps
+
+The first command ran for `263f522` and `07c26bc`, alternately. The host withheld 38 CPU seconds from the first run of `263f522`, and under 2 from each other.
+
+| | `263f522` | `07c26bc` |
+|---|---|---|
+| Gateways, p50 in ms | 53.6, 52.5, 52.3 | 52.7, 52.2, 52.4 |
+| Gateways, p99 in ms | 73.4, 71.7, 70.9 | 71.3, 70.9, 71.9 |
+| Gateways, members' CPU seconds | 181, 171, 165 | 172, 170, 177 |
+| 1,000 light clients, members' CPU seconds | 215, 190, 183 | 201, 196, 203 |
+
+Latency is unchanged. The median of all CPU time, with set-up and clients, is 11% higher.
