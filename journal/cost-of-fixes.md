@@ -46,3 +46,10 @@ The first command ran for `263f522` and `07c26bc`, alternately. The host withhel
 | 1,000 light clients, members' CPU seconds | 215, 190, 183 | 201, 196, 203 |
 
 Latency is unchanged. The median of all CPU time, with set-up and clients, is 11% higher.
+
+The overload and the withholding members ran separately. There the host withheld over 100 CPU seconds from each run of the first pair, about 28 from the second, and 2 from the third.
+
+| | `263f522` | `07c26bc` |
+|---|---|---|
+| Highest p99 in ms of any one second, from 3 s after the overload | 1,712; over 1% fail in the others | 252, 287, 97 |
+| Longest wait in ms of ten withholding members beside a slow leader | 2,739, 3,224, 4,069 | 952, 1,030, 938 |
