@@ -93,3 +93,4 @@ By a model that wrote none of these changes, against `3b080ef`.
 | case `commands/expect_file_forms` | Required: it expects [the refusal](bug-digest-case-evades-policy.md) of a digest in upper case, and an unused approval. |
 | case `commands/report_memory` | Stricter: it writes the cursor's secret, and requires the delivery that it only printed. |
 | case `trust/refused_request_is_approved` | The same assertions. It delays the first submission at any member, and not only at member 0. |
+| sim `TestPlantedBugs/no_wait_for_recovery_replies` | By another model: the same edit must give the same violation, now [in a scenario](bug-seeds-miss-planted-recovery-bug.md). It no longer shows that random seeds find this bug. |

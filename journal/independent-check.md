@@ -254,3 +254,19 @@ was an earlier state of the client and the rules in [stability.md](stability.md#
 
 The scenarios offer about 4,000 honest units a second beside the colluders. That is more than the bounds assume, and more than six or seven members
 on one machine can order while ten of the 31 lie. The next run needs a machine for each member, and `bulwark-lab members` can only start a whole site.
+
+### Twenty minutes on one machine
+
+Seed 18148 ran once at each rate on `6b59d59`, with `--round-duration 30s`. The first run had 29 of the 32 cores, while other tests used the rest and the same disk.
+
+| | `--rounds 40`, `--rate 2000` | `--rounds 6`, `--rate 300` |
+|---|---|---|
+| Operations; log entries | 4,467,089; 1,662,745 | 126,386; 102,910 |
+| Membership changes, all of which took effect | 55 | 9 |
+| P1 to P5, P6's reads and recovery, decisions, refusals | No violation | No violation |
+| `P6 clients answered` | 1,288,195 of 2,780,529 calls got no answer. | All 76,743 were answered. |
+| `P7 bounded wait` | 577,743 violations. Only 3% of the waits had at most f faults, so the check of coverage failed too. | None; 52% had at most f faults. |
+| P8 | 15 correct leaders were replaced. | None was, and the p99 after the overload was 47 ms. |
+
+At 2,000 a second the council decided about 1,350 entries a second, so the backlog of the faults hardly drained. Waits exceeded 1.2 s from the second second on.
+The run at 300 a second was too short to stand for the 20 minutes.
