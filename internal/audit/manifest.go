@@ -87,9 +87,7 @@ func loadManifest(directory string, pinned *certificate.Council) (*manifest, err
 	if m.Tail == nil {
 		return m, nil
 	}
-	if m.tail, err = logstore.ParseFrame(m.Tail); err == nil && m.tail.Certified == nil {
-		err = errors.New("its last frame has no QC")
-	}
+	m.tail, err = parseTail(m.Tail)
 	return m, err
 }
 

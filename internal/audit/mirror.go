@@ -55,11 +55,10 @@ func (r *Reader) OpenMirror(path string) (*Mirror, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A member's log directory also has segments, and a tail.
 	isOwn := func(name string) bool {
 		return strings.HasPrefix(name, ".") || strings.HasPrefix(name, manifestName) || name == "lost+found"
 	}
-	if slices.Contains(names, "tail") || !isMirror(path) && len(slices.DeleteFunc(names, isOwn)) > 0 {
+	if isMemberLog(path) || !isMirror(path) && len(slices.DeleteFunc(names, isOwn)) > 0 {
 		return nil, fmt.Errorf("%s is neither empty nor a mirror", path)
 	}
 	lock, err := lockFile(filepath.Join(path, lockExtension))
@@ -149,15 +148,15 @@ func (m *Mirror) runPass(ctx context.Context, onProgress ProgressFunc) (*MirrorR
 	if err := m.saveManifest(); err != nil {
 		return nil, err
 	}
+	if gapErr != nil { // a damaged suffix may have frames of the gap
+		return nil, fmt.Errorf("the mirror now ends before index %d, but a damaged segment is not repaired: %w", tip.Header.LogSize, gapErr)
+	}
 	keptPaths, err := logstore.RemoveDamagedSuffixes(m.directory, tip.Header.Height)
 	if err != nil {
 		return nil, err
 	}
 	for _, path := range keptPaths {
 		r.config.OnWarning(fmt.Errorf("%s stays, because it has blocks beyond the source's end at height %d", path, tip.Header.Height))
-	}
-	if gapErr != nil {
-		return nil, fmt.Errorf("the mirror now ends before index %d, but a damaged segment is not repaired: %w", tip.Header.LogSize, gapErr)
 	}
 	copiedCount := tip.Header.LogSize - written.LogSize
 	rate := uint64(float64(copiedCount) / max(time.Since(startedAt), time.Microsecond).Seconds())

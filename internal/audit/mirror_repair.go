@@ -106,12 +106,16 @@ func (m *Mirror) listIntactSegments(ctx context.Context) (intact []logstore.Segm
 // header that the active file must follow, also if the gap is unreadable. A CopyWriter truncates any other active file.
 func (m *Mirror) fillGapBeforeActive(ctx context.Context, tip, previous *certificate.Header) (certificate.Header, error) {
 	parent, _, err := logstore.ReadActiveBounds(m.directory, m.reader.layout, m.verifyQC)
-	if err != nil || getPositionAfterCopy(&parent).Height <= getPositionAfterCopy(previous).Height {
+	intactHeight := getPositionAfterCopy(previous).Height
+	if err == nil && getPositionAfterCopy(&parent).Height <= intactHeight {
+		parent, err = m.fetchActiveParent(ctx, tip, intactHeight)
+	}
+	if err != nil || getPositionAfterCopy(&parent).Height <= intactHeight {
 		return *previous, err
 	}
 	// Under retired keys the source may be the one with the forged header, which discardForgedFiles determines.
 	if !m.reader.isUnderRetiredKeys(parent.Height) {
-		if found, err := m.reader.readChunk(ctx, tip, parent.Height, parent.Height+1, discardBlocks); err != nil {
+		if found, err := m.reader.readChunk(ctx, tip, parent.Height, parent.Height+1, readMode{salvaged: m.salvaged}); err != nil {
 			return parent, err
 		} else if found.last != parent {
 			return *previous, nil
@@ -119,6 +123,28 @@ func (m *Mirror) fillGapBeforeActive(ctx context.Context, tip, previous *certifi
 	}
 	m.warnOfDamage(previous.LogSize, fmt.Errorf("its intact segments end there, expected index %d", parent.LogSize))
 	return parent, m.fillGap(ctx, tip, previous, &parent)
+}
+
+// fetchActiveParent returns the header before the active segment, for an active file that does not give it.
+// The result is zero unless a segment's name or the manifest's tail shows that the segment starts above intactHeight.
+func (m *Mirror) fetchActiveParent(ctx context.Context, tip *certificate.Header, intactHeight uint64) (parent certificate.Header, err error) {
+	layout := m.reader.layout
+	var height uint64
+	ranges, err := logstore.ListSegmentFiles(logstore.GetSegmentsPath(m.directory))
+	if len(ranges) > 0 {
+		height = ranges[len(ranges)-1].End.BlockCount
+	}
+	if tail := m.manifest.tail; tail != nil && layout.IsFirstOfSegment(tail) {
+		height = max(height, tail.FirstHeight())
+	}
+	if err != nil || height <= intactHeight || height > tip.Height {
+		return parent, err
+	}
+	first, err := m.reader.readChunk(ctx, tip, height, height+1, readMode{keepsFrames: true, salvaged: m.salvaged})
+	if err == nil && first.frames[0].FirstHeight() == height && layout.IsFirstOfSegment(first.frames[0].Frame) {
+		parent = first.frames[0].Parent
+	}
+	return parent, err
 }
 
 // fillGap writes the segments after the header previous, up to the header last.

@@ -15,14 +15,15 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 )
 
 // errNoCheckpoint means that a Source has only QCs, or a checkpoint of retired keys.
 var errNoCheckpoint = errors.New("it has no checkpoint of the latest membership")
 
-// Source is a mirror or a copy of the archive, in a local directory. A Reader
-// trusts it no more than a member.
+// Source is a mirror, a copy of the archive or a member's log, in a local directory.
+// A Reader trusts it no more than a member.
 type Source struct {
 	path   string
 	pinned *certificate.Council
@@ -35,7 +36,7 @@ type Source struct {
 type sourceVersion struct {
 	*logstore.Copy
 	council *certificate.Council
-	// manifest is empty for a copy of the archive.
+	// manifest is empty unless the source is a mirror.
 	manifest *manifest
 	tip      certificate.CertifiedHeader
 	// caveat, if not nil, says why tip is before the end of the files.
@@ -76,9 +77,12 @@ func (s *Source) refresh() error {
 		return nil
 	}
 	next := &sourceVersion{council: s.pinned, manifest: new(manifest), modifiedAt: info.ModTime()}
-	if isMirror(s.path) {
+	switch {
+	case isMemberLog(s.path):
+		err = s.openMemberLog(next)
+	case isMirror(s.path):
 		err = s.openMirror(next)
-	} else {
+	default:
 		next.Copy, err = logstore.OpenArchiveCopy(s.path, s.pinned.ID())
 	}
 	if err != nil {
@@ -110,9 +114,43 @@ func (s *Source) openMirror(version *sourceVersion) (err error) {
 			return err
 		}
 	}
-	version.Copy, err = logstore.OpenCopy(s.path, s.pinned.ID(), s.layout, tail)
-	if damage, isDamage := errors.AsType[*logstore.CopyError](err); isDamage && manifestErr != nil {
-		damage.Name, damage.Err = manifestName, manifestErr
+	return s.openCopy(version, tail, manifestName, manifestErr)
+}
+
+// isMemberLog reports whether directory is a member's log. That has segments too.
+func isMemberLog(directory string) bool {
+	_, err := os.Lstat(logstore.GetTailPath(directory))
+	return err == nil
+}
+
+// openMemberLog needs no state, so it also reads a member that can authorize no auditor.
+func (s *Source) openMemberLog(version *sourceVersion) error {
+	var tail *logstore.Frame
+	path := logstore.GetTailPath(s.path)
+	data, err := codec.ReadFile(path, logstore.MaxFrameSize)
+	if err == nil {
+		tail, err = parseTail(data)
+	}
+	return s.openCopy(version, tail, path, err)
+}
+
+// parseTail returns a frame with a QC, or nil.
+func parseTail(data []byte) (*logstore.Frame, error) {
+	tail, err := logstore.ParseFrame(data)
+	if err != nil {
+		return nil, err
+	}
+	if tail.Certified == nil {
+		return nil, errors.New("its last frame has no QC")
+	}
+	return tail, nil
+}
+
+// openCopy opens the files before tail. If tail is nil, it reports tailErr for the file tailName.
+func (s *Source) openCopy(version *sourceVersion, tail *logstore.Frame, tailName string, tailErr error) (err error) {
+	version.Copy, err = logstore.OpenCopy(s.path, s.pinned.ID(), s.layout, tail, version.council.VerifyQC)
+	if damage, isDamage := errors.AsType[*logstore.CopyError](err); isDamage && tailErr != nil {
+		damage.Name, damage.Err = tailName, tailErr
 	}
 	return err
 }

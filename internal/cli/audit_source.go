@@ -17,7 +17,7 @@ import (
 type sourceFlag struct{ sourcePath string }
 
 func (f *sourceFlag) addTo(command *cobra.Command) {
-	command.Flags().StringVar(&f.sourcePath, "source", "", "read this `directory`, a mirror or a copy of the archive; needs no key and no network")
+	command.Flags().StringVar(&f.sourcePath, "source", "", "read this `directory`, a mirror, a copy of the archive or a member's data/log; needs no key and no network")
 }
 
 // openSource opens --source. The caller must close the result.

@@ -16,6 +16,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/merkle"
 )
 
 // CopyError reports a changed, missing or truncated file of a copy.
@@ -31,13 +32,25 @@ func (e *CopyError) Error() string { return fmt.Sprintf("%s: %v", e.Name, e.Err)
 
 func (e *CopyError) Unwrap() error { return e.Err }
 
-// Copy reads the files of a log that is not a member's, and writes nothing. It
-// checks their checksums; the caller authenticates what it reads.
+// Copy reads the files of a log, and writes nothing. It checks their checksums; the caller
+// authenticates what it reads. A missing or damaged frame fails only the reads that need it.
 type Copy struct {
 	store  *Store
 	active disk.File
 	// end is where the frames in files end and the last frame starts.
 	end Position
+	// gaps are the ranges before end that no file supplies, in order.
+	gaps []copyGap
+}
+
+type copyGap struct {
+	SegmentRange
+	err *CopyError
+}
+
+// addGap moves c.end to end. name and cause describe why the blocks before it are missing.
+func (c *Copy) addGap(end Position, name string, cause error) {
+	c.gaps, c.end = append(c.gaps, copyGap{SegmentRange{c.end, end}, &CopyError{c.end.LogSize, name, cause}}), end
 }
 
 // copyFS opens the files of a Copy for reading. It keeps the active file open,
@@ -73,9 +86,9 @@ func ListSegmentFiles(directory string) (segments []SegmentRange, err error) {
 	return segments, err
 }
 
-// openSegments returns a copy of the segments that follow each other from genesis,
-// and the error that describes the first gap after them, if more follow.
-func openSegments(fileSystem *copyFS, councilID Hash, layout Layout) (result *Copy, gap, err error) {
+// openSegments returns a copy of the sealed segments up to the first that overlaps
+// another, and the error that describes that overlap, if there is one.
+func openSegments(fileSystem *copyFS, councilID Hash, layout Layout) (result *Copy, overlap, err error) {
 	segments, err := ListSegmentFiles(fileSystem.segmentsPath)
 	if err != nil {
 		return nil, nil, err
@@ -86,19 +99,23 @@ func openSegments(fileSystem *copyFS, councilID Hash, layout Layout) (result *Co
 	result, current := &Copy{store: store, active: fileSystem.active}, new(view)
 	for _, segment := range segments {
 		if segment.Start != result.end {
-			gap = &CopyError{result.end.LogSize, fileSystem.segmentsPath, fmt.Errorf("%w: no segment starts at height %d", ErrDamaged, result.end.BlockCount)}
-			break
+			cause := fmt.Errorf("%w: no segment starts at height %d", ErrDamaged, result.end.BlockCount)
+			if segment.Start.BlockCount <= result.end.BlockCount || segment.Start.LogSize < result.end.LogSize {
+				overlap = &CopyError{result.end.LogSize, fileSystem.segmentsPath, cause}
+				break
+			}
+			result.addGap(segment.Start, fileSystem.segmentsPath, cause)
 		}
 		current.sealed, result.end = append(current.sealed, SealedSegment{SegmentRange: segment}), segment.End
 	}
 	store.view.Store(current)
-	return result, gap, nil
+	return result, overlap, nil
 }
 
 // OpenArchiveCopy opens a directory of sealed segments. It ends at their last frame with a QC.
 func OpenArchiveCopy(directory string, councilID Hash) (*Copy, error) {
-	result, gap, err := openSegments(&copyFS{segmentsPath: directory}, councilID, Layout{})
-	if err := cmp.Or(err, gap); err != nil {
+	result, overlap, err := openSegments(&copyFS{segmentsPath: directory}, councilID, Layout{})
+	if err := cmp.Or(err, overlap); err != nil {
 		return nil, err
 	}
 	reader := result.store.newCursor(context.Background())
@@ -120,9 +137,12 @@ func OpenArchiveCopy(directory string, councilID Hash) (*Copy, error) {
 	return nil, fmt.Errorf("%s holds no certified block of council %s", directory, councilID)
 }
 
-// OpenCopy opens the directory of a CopyWriter, whose log ends with the frame tail.
+// GetTailPath returns the tail file in the directory of a Store. A CopyWriter has none.
+func GetTailPath(directory string) string { return filepath.Join(directory, tailName) }
+
+// OpenCopy opens the directory of a CopyWriter or a Store, whose log ends with the frame tail.
 // If tail is nil, the error is a *CopyError that says where the files end.
-func OpenCopy(directory string, councilID Hash, layout Layout, tail *Frame) (*Copy, error) {
+func OpenCopy(directory string, councilID Hash, layout Layout, tail *Frame, verifyQC VerifyQCFunc) (*Copy, error) {
 	// The active file is opened first, so a segment that is sealed meanwhile is listed.
 	activePath := filepath.Join(directory, activeName)
 	active, err := disk.OS{}.OpenFile(activePath, os.O_RDONLY)
@@ -133,9 +153,9 @@ func OpenCopy(directory string, councilID Hash, layout Layout, tail *Frame) (*Co
 	if err == nil {
 		fileSystem.active = active
 	}
-	result, gap, err := openSegments(fileSystem, councilID, layout)
+	result, overlap, err := openSegments(fileSystem, councilID, layout)
 	if err == nil {
-		err = result.scanUpTo(tail, gap, activePath)
+		err = result.scanUpTo(tail, overlap, activePath, verifyQC)
 	}
 	if err != nil {
 		(&Copy{active: fileSystem.active}).Close()
@@ -144,23 +164,40 @@ func OpenCopy(directory string, councilID Hash, layout Layout, tail *Frame) (*Co
 	return result, nil
 }
 
-func (c *Copy) scanUpTo(tail *Frame, gap error, activePath string) error {
-	store, cause := c.store, fmt.Errorf("%w: it is missing", ErrDamaged)
-	if c.active != nil && gap == nil && (tail == nil || c.end.BlockCount < tail.FirstHeight()) {
-		scan, err := store.scanActive(c.end, nil)
-		if index := store.writer.index; index.Start == c.end && !index.isEmpty() {
-			store.updateView(func(v *view) { v.active = index })
-			c.end = index.End
-		} else if !index.isEmpty() {
-			scan.stopReason = fmt.Errorf("%w: the segment before it, from height %d, is missing", ErrDamaged, c.end.BlockCount)
-		}
-		cause = cmp.Or(err, scan.stopReason, fmt.Errorf("%w: its frames do not follow each other", ErrDamaged))
+func (c *Copy) scanUpTo(tail *Frame, overlap error, activePath string, verifyQC VerifyQCFunc) error {
+	cause := fmt.Errorf("%w: it is missing", ErrDamaged)
+	isBeforeTail := func() bool { return tail == nil || c.end.BlockCount < tail.FirstHeight() }
+	if overlap != nil && isBeforeTail() {
+		return overlap
 	}
-	if tail == nil || c.end.BlockCount < tail.FirstHeight() {
-		return cmp.Or(gap, error(&CopyError{c.end.LogSize, activePath, cause}))
+	if c.active != nil && isBeforeTail() {
+		cause = c.indexActive(tail, activePath, verifyQC)
+	}
+	if tail == nil {
+		return &CopyError{c.end.LogSize, activePath, cause}
+	}
+	if isBeforeTail() {
+		c.addGap(tail.Start(), activePath, cause)
 	}
 	c.end = tail.Start()
 	return c.setLast(tail, activePath)
+}
+
+// indexActive adds the intact frames of the active file, and returns the reason for which its valid prefix ends.
+func (c *Copy) indexActive(tail *Frame, activePath string, verifyQC VerifyQCFunc) (stopReason error) {
+	store := c.store
+	scan, err := store.scanActive(c.end, nil)
+	if err == nil && tail != nil && store.writer.index.End.BlockCount < tail.FirstHeight() {
+		err = store.scanAfterDamage(&scan, c.end, tail, verifyQC)
+	}
+	if index := store.writer.index; !index.isEmpty() {
+		if index.Start != c.end {
+			c.addGap(index.Start, activePath, fmt.Errorf("%w: the segment before it, from height %d, is missing", ErrDamaged, c.end.BlockCount))
+		}
+		store.updateView(func(v *view) { v.active = index })
+		c.end = index.End
+	}
+	return cmp.Or(err, scan.stopReason, fmt.Errorf("%w: its frames do not follow each other", ErrDamaged))
 }
 
 func (c *Copy) setLast(last *Frame, name string) error {
@@ -204,6 +241,11 @@ func (c *Copy) ReadFrames(ctx context.Context, firstHeight, lastHeight uint64) i
 // ReadHashes is Store.ReadHashes. It reports damage as a *CopyError.
 func (c *Copy) ReadHashes(level int, start, end uint64) ([]Hash, error) {
 	hashes, cause := c.store.ReadHashes(level, start, end)
+	for _, gap := range c.gaps {
+		if errors.Is(cause, ErrUnavailable) && merkle.LastLeaf(level, start) < gap.End.LogSize {
+			return nil, gap.err
+		}
+	}
 	if !errors.Is(cause, ErrDamaged) {
 		return hashes, cause
 	}
@@ -254,6 +296,11 @@ func (c *Copy) getFileName(height uint64) string {
 
 // describeDamage finds where the frame that holds height starts, or else its file.
 func (c *Copy) describeDamage(height uint64, cause error) error {
+	for _, gap := range c.gaps {
+		if errors.Is(cause, ErrUnavailable) && height < gap.End.BlockCount {
+			return gap.err
+		}
+	}
 	if !errors.Is(cause, ErrDamaged) {
 		return cause
 	}

@@ -137,7 +137,7 @@ func (w *CopyWriter) Add(frame CopiedFrame) error {
 	if frame.Parent != previousLast {
 		return fmt.Errorf("%w: the frame at height %d does not follow the one before", ErrDamaged, frame.FirstHeight())
 	}
-	if w.scan.layout.isFirstOfSegment(frame.Frame) {
+	if w.scan.layout.IsFirstOfSegment(frame.Frame) {
 		previous = nil
 	}
 	if err := errors.Join(w.scan.layout.checkBoundaries(previous, frame.Frame), w.uncertified.addFrame(frame.Frame, len(frame.encoded))); err != nil {

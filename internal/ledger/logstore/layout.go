@@ -44,14 +44,15 @@ func (l Layout) startsFrame(parent, child Position, isParentSealed bool, entryBy
 	return isParentSealed || entryBytes >= frameEntryBytes || parent.computeWeight()>>l.FrameBits != child.computeWeight()>>l.FrameBits
 }
 
-func (l Layout) isFirstOfSegment(frame *Frame) bool {
+// IsFirstOfSegment reports whether frame starts a segment.
+func (l Layout) IsFirstOfSegment(frame *Frame) bool {
 	return l.StartsSegment(frame.Start(), frame.getBlockEnd(0))
 }
 
 // checkBoundaries checks that frame is the one that follows previous in a
 // segment, or the first of a segment if previous is nil.
 func (l Layout) checkBoundaries(previous, frame *Frame) error {
-	isValid := l.isFirstOfSegment(frame) == (previous == nil)
+	isValid := l.IsFirstOfSegment(frame) == (previous == nil)
 	if previous != nil {
 		isValid = isValid && frame.Parent == previous.Last &&
 			l.startsFrame(previous.End(), frame.getBlockEnd(0), previous.Last.Sealed, previous.entryBytes)

@@ -47,7 +47,7 @@ func (s *Store) FindSegment(_ context.Context, height uint64) (firstHeight uint6
 	}
 	firstHeight = current.active.Start.BlockCount
 	for _, frame := range unwritten {
-		if frame.FirstHeight() <= height && s.layout.isFirstOfSegment(frame) {
+		if frame.FirstHeight() <= height && s.layout.IsFirstOfSegment(frame) {
 			firstHeight = frame.FirstHeight()
 		}
 	}

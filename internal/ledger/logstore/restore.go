@@ -31,7 +31,7 @@ func (s *Store) RestoreBefore(ctx context.Context, successor *Frame, source Sour
 	defer s.restoreMutex.Unlock()
 	height := successor.FirstHeight()
 	for _, gap := range s.Gaps() {
-		if !gap.IsDamaged && gap.FirstHeight < height && height <= gap.LastHeight && s.layout.isFirstOfSegment(successor) {
+		if !gap.IsDamaged && gap.FirstHeight < height && height <= gap.LastHeight && s.layout.IsFirstOfSegment(successor) {
 			return s.restoreGap(ctx, Gap{FirstHeight: gap.FirstHeight, LastHeight: height - 1}, successor, source, verifyQC)
 		}
 	}

@@ -218,7 +218,7 @@ func (s *Store) writeFrame(frame *Frame, isOpen bool) error {
 			return err
 		}
 	}
-	if !s.writer.index.isEmpty() && s.layout.isFirstOfSegment(frame) {
+	if !s.writer.index.isEmpty() && s.layout.IsFirstOfSegment(frame) {
 		if err := s.sealActive(); err != nil {
 			return err
 		}
