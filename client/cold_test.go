@@ -122,3 +122,23 @@ func TestColdHistoryTakesThreeRoundTripsAndAWarmOneTakesOne(t *testing.T) {
 		}
 	})
 }
+
+// The confirmation connects to every site, and another one than Options.Site completes its handshakes first.
+func TestFirstRequestGoesToConfiguredSite(t *testing.T) {
+	apitest.Run(t, 10, func(t *testing.T, council *apitest.Council) {
+		site := apitest.Sites[1]
+		for _, member := range council.Members {
+			if member.Site == site {
+				member.SetFault(apitest.Fault{ResponseDelay: 5 * time.Millisecond})
+			}
+		}
+		c := client.New(council.Pinned, client.Options{Site: site, Dial: func(ctx context.Context, member certificate.Member) (net.Conn, error) {
+			member.Site = apitest.HomeSite // for equal round trips
+			return council.Dial(ctx, member)
+		}})
+		defer c.Close()
+		if member := council.Members[requestApproval(t, c).Member]; member.Site != site {
+			t.Errorf("member %d at site %q answered, expected one at %q", member.ID, member.Site, site)
+		}
+	})
+}

@@ -142,6 +142,11 @@ func (c *Client) isAwaitingDistance(e *endpoint, now time.Time) bool {
 	return now.Sub(c.pool.startedAt) < minHedgeDelay && e.member.Site != c.options.Site && c.pool.roundTrips[e.member.Site] == 0
 }
 
+// isAwaitingOwnSite reports whether a new client prefers a handshake at Options.Site to e, even if e is ready first.
+func (c *Client) isAwaitingOwnSite(e *endpoint, now time.Time) bool {
+	return c.options.Site != "" && e.member.Site != c.options.Site && now.Sub(c.pool.startedAt) < minHedgeDelay
+}
+
 // WaitReady connects to the council, and returns when a member can take requests.
 // It starts to confirm the membership, and does not wait for that.
 func (c *Client) WaitReady(ctx context.Context) error {
