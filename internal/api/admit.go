@@ -106,9 +106,6 @@ func getRetryCost(request *certificate.Request) int { return getSignatureCost(re
 // the principal nothing, since the signature may be forged.
 func (s *Server) checkBudgets(conn *connection, next *candidate, earlierCost int, now time.Time) *bulwarkv1.Refusal {
 	request := next.input.Request()
-	if isSheddable(request) && s.waiters.isShed(request.Principal, now) {
-		return overloadedRefusal
-	}
 	next.isNew = getSignerStatus(s.config.Machine.Directory(), request) == state.StatusActive &&
 		!s.waiters.hasSubmission(next.key) && s.config.Machine.IsNewRequest(next.input, s.config.Backend.GetTimes().Council)
 	if !next.isNew {
@@ -116,6 +113,9 @@ func (s *Server) checkBudgets(conn *connection, next *candidate, earlierCost int
 			return overloadedRefusal
 		}
 		return nil
+	}
+	if isSheddable(request) && s.waiters.isShed(request.Principal, now) {
+		return overloadedRefusal
 	}
 	next.totalCost = next.input.GetMinCost() * unit
 	if !s.canAfford(request, earlierCost+next.totalCost, now) {
