@@ -8,6 +8,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/trustroot"
+	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
 // This file decides when the client confirms its membership, and confirm_query.go asks the members.
@@ -238,6 +239,7 @@ func (c *Client) confirmUntil(ctx context.Context, isDone func() bool) error {
 				return &UnknownOutcomeError{Cause: round.err}
 			}
 		case <-membershipEnded:
+			wait.ReportProgress(ctx)
 		case <-ctx.Done():
 			return &UnknownOutcomeError{Cause: context.Cause(ctx), Hint: trustroot.NewUnconfirmedError(membership, c.isRetired(membership))}
 		}

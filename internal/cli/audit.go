@@ -17,8 +17,8 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
-// councilUpdateTimeout is short because a council with fewer than f + 1 survivors cannot confirm its
-// membership, and must still be auditable.
+// councilUpdateTimeout applies to each membership. It is short because a council with fewer than
+// f + 1 survivors cannot confirm its membership, and must still be auditable.
 const councilUpdateTimeout = 3 * time.Second
 
 func newAuditCommand() *cobra.Command {
@@ -32,7 +32,7 @@ func newAuditReader(command *cobra.Command, councilClient *client.Client, signer
 	config.Council = councilClient.Council
 	var warnOnce sync.Once
 	config.UpdateCouncil = func(ctx context.Context) {
-		updateCtx, cancel := context.WithTimeout(ctx, councilUpdateTimeout)
+		updateCtx, cancel := wait.WithProgressTimeout(ctx, func() (context.Context, context.CancelFunc) { return context.WithTimeout(ctx, councilUpdateTimeout) })
 		defer cancel()
 		// The client refuses the reads if any member has shown that the membership is retired.
 		if council, err := councilClient.UpdateCouncil(updateCtx); err != nil && ctx.Err() == nil {
