@@ -9,9 +9,9 @@ import (
 
 // These queries tell the API who may read a request. No decision depends on them.
 
-// CanReview reports whether principal has a role to review pending, and no forbid excludes it.
+// CanReview reports whether principal has a role to review pending, and no forbid excludes it, or has an approval to withdraw.
 func (d *Directory) CanReview(principal *Principal, pending *Pending) bool {
-	return d.isEligibleReviewer(principal, pending, d.evaluateWithinLimit) && d.passesReviewRules(principal, pending)
+	return d.canWithdraw(principal, pending) || d.isEligibleReviewer(principal, pending, d.evaluateWithinLimit) && d.passesReviewRules(principal, pending)
 }
 
 // evaluateWithinLimit returns an empty verdict unless canEvaluate.
@@ -23,12 +23,19 @@ func (d *Directory) evaluateWithinLimit(pending *Pending) *verdict {
 }
 
 // CanReviewEntry reports whether principal can review the action in entry, or could when it became pending. It may have been decided since.
+// It is also true for a pending action or proposal from which principal can withdraw an approval.
 func (d *Directory) CanReviewEntry(principal *Principal, entry *certificate.Entry) bool {
 	request := entry.Request
-	if request == nil || request.Kind != certificate.RequestAction {
+	if request == nil {
 		return false
 	}
 	pending, found := d.FindPending(request.Principal, request.ID)
+	if found && d.canWithdraw(principal, pending) {
+		return true
+	}
+	if request.Kind != certificate.RequestAction {
+		return false
+	}
 	if !found {
 		if _, isKnown := d.FindPrincipal(request.Principal); !isKnown || len(entry.Decision.Requirements) == 0 {
 			return false

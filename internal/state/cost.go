@@ -178,10 +178,14 @@ func (d *Directory) estimateReviewOrCancel(principal *Principal, request *certif
 		return 0
 	}
 	work := 2*rowWork + time.Duration(len(pending.input.encoded))*unitWork/unitSize
-	if request.Kind == certificate.RequestCancel || pending.Request.IsFleet() { // the principal is no reviewer of the fleet
+	isWithdrawal := d.isWithdrawal(principal, pending, request)
+	if request.Kind == certificate.RequestCancel || pending.Request.IsFleet() && !isWithdrawal { // the principal is no reviewer of the fleet
 		return work
 	}
 	work += time.Duration(len(pending.Reviews)) * reviewWork
+	if isWithdrawal && pending.isAction() { // it evaluates no policy, so no policy can make it too costly
+		return work
+	}
 	if !pending.isAction() {
 		// Anyone else is refused as a reviewer before the change set is read.
 		if principal.HasRole(certificate.RoleAdministrator) {

@@ -75,7 +75,8 @@ func (d *Directory) findEvaluatedFleet(principal *Principal, request *certificat
 	case request.IsFleet():
 		return request
 	case request.Kind == certificate.RequestReview:
-		if pending, ok := d.FindPending(request.Target.Principal, request.Target.ID); ok && pending.Request.IsFleet() && d.isPossibleReviewer(principal, pending) {
+		if pending, ok := d.FindPending(request.Target.Principal, request.Target.ID); ok && pending.Request.IsFleet() &&
+			d.isPossibleReviewer(principal, pending) && !d.isWithdrawal(principal, pending, request) {
 			return pending.Request
 		}
 	case request.IsFleetUse() && request.Resource == "" && !isOwnRevocation(request):

@@ -168,9 +168,10 @@ func (e *executor) decideReviewOrCancel(principal *Principal, request *certifica
 		denial = certificate.ReasonNotRequester
 	case isRequester:
 		denial = certificate.ReasonSelfReview
+	case e.isWithdrawal(principal, pending, request):
 	case !e.isEligibleReviewer(principal, pending, e.evaluatePendingOnce):
 		denial = certificate.ReasonNotReviewer
-	case e.hasValidReview(principal, pending) && !e.isWithdrawal(principal, pending, request):
+	case e.hasValidReview(principal, pending):
 		denial = certificate.ReasonAlreadyReviewed
 	default:
 		if result := e.evaluateReview(principal, pending); !result.IsAllowed {
@@ -222,9 +223,16 @@ func (d *Directory) hasValidReview(principal *Principal, pending *Pending) bool 
 	return slices.Contains(d.listReviewers(pending, true), principal) || slices.Contains(d.listReviewers(pending, false), principal)
 }
 
-// isWithdrawal reports whether review is a denial that replaces the approval of principal, as it does from Rules4.
+// isWithdrawal reports whether review is a denial that replaces the approval of principal.
 func (d *Directory) isWithdrawal(principal *Principal, pending *Pending, review *certificate.Request) bool {
-	return d.Rules() >= certificate.Rules4 && !review.Approve && slices.Contains(d.listReviewers(pending, true), principal)
+	return !review.Approve && d.canWithdraw(principal, pending)
+}
+
+// canWithdraw reports whether principal has approved pending and may replace that, as from Rules4. It depends
+// on no role or policy, because an approval that does not count now may count at a later recheck.
+func (d *Directory) canWithdraw(principal *Principal, pending *Pending) bool {
+	return d.Rules() >= certificate.Rules4 &&
+		slices.ContainsFunc(pending.Reviews, func(review Review) bool { return review.Approve && review.Principal == principal.Name })
 }
 
 // applyReview replaces the principal's earlier review, which is withdrawn or whose key is no longer active.
