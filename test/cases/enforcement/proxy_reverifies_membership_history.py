@@ -5,7 +5,7 @@ from http_mocks import *
 import http_mocks
 from concurrent.futures import ThreadPoolExecutor
 
-MEMBER_COUNT, REQUEST_COUNT = 10, 250
+MEMBER_COUNT, REQUEST_COUNT = 10, 400
 # 60 changes of 10 members have about as many signatures as 21 changes of 31.
 CHANGE_COUNT = 1 if os.environ.get("CONTROL") == "1" else 60
 http_mocks.SERVER_PORT, http_mocks.PROXY_PORT = BASE_PORT + 100, BASE_PORT + 101
