@@ -48,9 +48,14 @@ func (r *Reader) searchBlocks(ctx context.Context, tip *certificate.Header, low 
 				mode.skipsRetries, deadline = true, time.Now().Add(probeTimeout)
 			}
 		}
-		search.failedHeights = slices.DeleteFunc(search.failedHeights, func(failed uint64) bool { return failed < search.low || failed >= search.high })
+		search.pruneFailures()
 	}
 	return found, nil
+}
+
+// pruneFailures follows a change of low or high.
+func (s *blockSearch) pruneFailures() {
+	s.failedHeights = slices.DeleteFunc(s.failedHeights, func(failed uint64) bool { return failed < s.low || failed >= s.high })
 }
 
 // selectHeight returns the next height to probe. isLast means that the search fails if that probe does.

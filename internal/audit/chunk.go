@@ -320,7 +320,7 @@ func (r *Reader) authenticateHeader(ctx context.Context, tip *certificate.Header
 		if header.LogSize > tip.LogSize { // the keys were retired after tip was fetched
 			tree = newTree(seal.LogSize, seal.Root)
 		}
-		if root, err := r.readPrefixRoot(ctx, tree, header.LogSize); err != nil || root == header.Root {
+		if isPrefix, err := r.isPrefix(ctx, tree, seal, header); err != nil || isPrefix {
 			return err
 		}
 	}

@@ -195,8 +195,12 @@ func (r *Reader) readPrefixRoot(ctx context.Context, tree tlog.Tree, logSize uin
 // attempt takes all its tiles from one member, so a failure names the faulty member.
 func readTree[T any](ctx context.Context, r *Reader, tree tlog.Tree, read func(tlog.HashReader) (T, error)) (T, error) {
 	return tryMembers(ctx, r, smallRead, r.listMembers, func(ctx context.Context, member logSource) (T, error) {
-		return read(tlog.TileHashReader(tree, &tileReader{ctx, member, r.getTileCache(tree)}))
+		return read(r.newTileHashReader(ctx, member, tree))
 	})
+}
+
+func (r *Reader) newTileHashReader(ctx context.Context, member logSource, tree tlog.Tree) tlog.HashReader {
+	return tlog.TileHashReader(tree, &tileReader{ctx, member, r.getTileCache(tree)})
 }
 
 // getTileCache returns the cache of tree, which replaces that of another tree.

@@ -141,6 +141,9 @@ func (f *Frame) VerifyEntries() error {
 	return nil
 }
 
+// FindNode returns a Merkle node that Entries complete or Frontier has. VerifyEntries must have run.
+func (f *Frame) FindNode(level int, index uint64) (Hash, bool) { return f.tree.FindNode(level, index) }
+
 // VerifyChain is VerifyEntries that also recomputes every header, and checks
 // that the chain from Parent passes through Certified and ends at Last.
 func (f *Frame) VerifyChain() error { return f.WalkChain(func(*certificate.Block) {}) }

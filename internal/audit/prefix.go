@@ -1,0 +1,135 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/merkle"
+)
+
+// isPrefix reports whether the log of header is a prefix of tree. seal is an authentic header of
+// that log, above header. A tile has nodes of many frames, and one lost frame makes a source refuse
+// all of it. So if no source serves the tiles, the proof is taken from the frames.
+func (r *Reader) isPrefix(ctx context.Context, tree tlog.Tree, seal, header *certificate.Header) (bool, error) {
+	if int64(header.LogSize) == tree.N {
+		return header.Root == certificate.Hash(tree.Hash), nil
+	}
+	return retryUntilTimeout(ctx, r, r.config.Timeout, func() (bool, []error) {
+		var stalledNames sync.Map
+		members := r.listMembers()
+		root, failures := readHedged(ctx, r, smallRead, members, func(ctx context.Context, member logSource) (tlog.Hash, error) {
+			root, err := tlog.TreeHash(int64(header.LogSize), r.newTileHashReader(ctx, member, tree))
+			if errors.Is(err, errStalled) {
+				stalledNames.Store(member.String(), true)
+			}
+			return root, err
+		})
+		members = slices.DeleteFunc(members, func(member logSource) bool {
+			_, isStalled := stalledNames.Load(member.String())
+			return isStalled
+		})
+		if len(failures) == 0 || len(members) == 0 || ctx.Err() != nil {
+			return certificate.Hash(root) == header.Root, failures
+		}
+		if isProved, _ := readHedged(ctx, r, bulkRead, members, func(ctx context.Context, member logSource) (bool, error) {
+			err := verifyPrefixWithFrames(ctx, member, seal, header)
+			return err == nil, err
+		}); isProved {
+			return true, nil
+		}
+		return false, failures
+	})
+}
+
+// verifyPrefixWithFrames checks a consistency proof from header to seal, whose nodes are from the frames of source.
+func verifyPrefixWithFrames(ctx context.Context, source FrameSource, seal, header *certificate.Header) error {
+	ctx, cancel := context.WithTimeout(ctx, chunkTimeout)
+	defer cancel()
+	proof, err := tlog.ProveTree(int64(seal.LogSize), int64(header.LogSize), tlog.HashReaderFunc(func(indexes []int64) ([]tlog.Hash, error) {
+		search := nodeSearch{source: source, indexes: indexes, hashes: make([]tlog.Hash, len(indexes))}
+		return search.hashes, search.findNodes(ctx, header.Height, seal.Height)
+	}))
+	if err != nil {
+		return err
+	}
+	return tlog.CheckTree(proof, int64(seal.LogSize), tlog.Hash(seal.Root), int64(header.LogSize), tlog.Hash(header.Root))
+}
+
+// nodeSearch collects unauthenticated Merkle nodes from frames. A frame has the nodes whose last leaf it holds, and its frontier.
+type nodeSearch struct {
+	source FrameSource
+	// hashes has the node of each stored hash index of indexes, or zero.
+	indexes []int64
+	hashes  []tlog.Hash
+	// ranges are those of the frames read so far.
+	ranges []logstore.SegmentRange
+}
+
+// findNodes fills s.hashes from the frames that hold firstHeight to lastHeight.
+func (s *nodeSearch) findNodes(ctx context.Context, firstHeight, lastHeight uint64) error {
+	if err := s.readFrame(ctx, firstHeight); err != nil {
+		return err
+	}
+	_ = s.readFrame(ctx, lastHeight) // its frontier may have nodes of lost frames, and a proof may need none of it
+	for i, storedIndex := range s.indexes {
+		level, index := tlog.SplitStoredHashIndex(storedIndex)
+		leaf := merkle.LastLeaf(level, uint64(index))
+		// A distant tip makes every step a bisection.
+		search := blockSearch{low: firstHeight, high: lastHeight + 1, tipHeight: 2 * lastHeight}
+		for s.hashes[i] == (tlog.Hash{}) {
+			for _, known := range s.ranges {
+				if known.End.LogSize <= leaf {
+					search.low = max(search.low, known.End.BlockCount)
+				} else {
+					search.high = min(search.high, known.Start.BlockCount)
+				}
+			}
+			if search.pruneFailures(); search.low >= search.high {
+				return fmt.Errorf("no frame holds index %d: %w", leaf, logstore.ErrUnavailable)
+			}
+			height, isLast := search.selectHeight()
+			if err := s.readFrame(ctx, height); err != nil {
+				if isLast || ctx.Err() != nil || errors.Is(err, errStalled) {
+					return err
+				}
+				search.failedHeights = append(search.failedHeights, height)
+			}
+		}
+	}
+	return nil
+}
+
+// readFrame records the range and the nodes of the frame that holds height.
+func (s *nodeSearch) readFrame(ctx context.Context, height uint64) error {
+	for data, err := range s.source.ReadFrames(ctx, height, height) {
+		var frame logstore.Frame
+		if err == nil {
+			err = frame.Parse(data)
+		}
+		if err == nil {
+			err = frame.VerifyEntries()
+		}
+		if err != nil {
+			return err
+		}
+		if frame.FirstHeight() > height || frame.Last.Height < height {
+			break
+		}
+		s.ranges = append(s.ranges, logstore.SegmentRange{Start: frame.Start(), End: frame.End()})
+		for i, storedIndex := range s.indexes {
+			level, index := tlog.SplitStoredHashIndex(storedIndex)
+			if hash, found := frame.FindNode(level, uint64(index)); found {
+				s.hashes[i] = tlog.Hash(hash)
+			}
+		}
+		return nil
+	}
+	return fmt.Errorf("height %d: %w", height, logstore.ErrUnavailable)
+}

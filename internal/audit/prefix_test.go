@@ -1,0 +1,41 @@
+package audit
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+func TestLostFrameBlocksNoDistantSearchUnderRetiredKeys(t *testing.T) {
+	directory := t.TempDir()
+	log := newTestLog(t).openOnDisk(directory).grow(1200).rotateKeys().grow(2480).rotateKeys().grow(2500)
+	const tileEnd = 8 * logstore.TileWidth
+	height := require.Value(log.store.FindHeight(tileEnd - 1))
+	for _, frame := range require.Value(logstore.FindIntactFrames(logstore.GetActivePath(directory))) {
+		if frame.FirstHeight <= height && height <= frame.LastHeight {
+			require.NoError(t, flipFileBit(frame.Path, int(frame.Offset)+100))
+		}
+	}
+	if _, err := log.openOnDisk(directory).store.ReadHashes(logstore.TileHeight, 0, tileEnd/logstore.TileWidth); err == nil {
+		t.Fatal("the store serves the tile of level 1, expected a lost node")
+	}
+	for _, reader := range []*Reader{newTestReader(t, log, Config{}), require.Value(newSourceReader(t, directory, log.Council, nil))} {
+		for _, index := range []uint64{100, 1100, 2420} {
+			checkRangeIsReadable(t, reader, log, index)
+		}
+	}
+}
+
+func TestFramesWithoutTilesProveNoForgedEntry(t *testing.T) {
+	log, forged := newTestLog(t).grow(1200).rotateKeys().grow(1300), newTestLog(t).growAltered(1200, 500).rotateKeys()
+	for source, isAuthentic := range map[*testLog]bool{log: true, forged: false} {
+		handler := routeByPath("tile/", http.NotFoundHandler(), routeByPath("frames", source.newHandler(), log.newHandler()))
+		height := require.Value(source.store.FindHeight(500))
+		_, err := newTestReader(t, log, Config{}, handler, handler, handler, handler).readChunk(t.Context(), &log.Tip, height, height+1, discardBlocks)
+		if (err == nil) != isAuthentic {
+			t.Errorf("error %v with isAuthentic = %t", err, isAuthentic)
+		}
+	}
+}
