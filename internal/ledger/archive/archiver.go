@@ -19,6 +19,8 @@ import (
 // segmentTimeout bounds the upload or the verification of one segment.
 const segmentTimeout = time.Hour
 
+var errNotListed = errors.New("the archive does not list the object")
+
 // Archiver uploads a store's sealed segments, evicts the old ones and scrubs their copies.
 type Archiver struct {
 	archive  *Archive
@@ -38,8 +40,8 @@ type Archiver struct {
 	failureCounts map[uint64]int
 	// isEvictionBlocked means that the last pass could not evict an expired segment.
 	isEvictionBlocked atomic.Bool
-	// probeOrdinal counts the turns of CheckReachability.
-	probeOrdinal atomic.Uint64
+	// probeOrdinal and pageOrdinal count the turns of CheckReachability.
+	probeOrdinal, pageOrdinal atomic.Uint64
 
 	// scrubbedAt is when the scrub of the segment before scrubOrdinal was due.
 	scrubbedAt   time.Time
@@ -95,7 +97,7 @@ func (a *Archiver) Synchronize(ctx context.Context) error {
 		height := segment.Start.BlockCount
 		if segment.IsEvicted {
 			if !a.archived[height] {
-				a.store.ReportDamagedCopy(segment.SegmentRange, height, errors.New("the archive does not list the object"))
+				a.store.ReportDamagedCopy(segment.SegmentRange, height, errNotListed)
 			}
 			continue
 		}
@@ -167,18 +169,23 @@ func (a *Archiver) refreshListing(ctx context.Context, sealed []logstore.SealedS
 	}
 	ctx, cancel := context.WithTimeout(ctx, segmentTimeout)
 	defer cancel()
-	for object, err := range a.archive.List(ctx, unarchived[0].Start.BlockCount) {
+	return a.visitListed(ctx, unarchived, func(segment logstore.SegmentRange) { a.setArchived(segment, true) })
+}
+
+// visitListed calls visit for each of segments that the archive lists. They must be in order, and at least one.
+func (a *Archiver) visitListed(ctx context.Context, segments []logstore.SealedSegment, visit func(logstore.SegmentRange)) error {
+	for object, err := range a.archive.List(ctx, segments[0].Start.BlockCount) {
 		if err != nil {
 			return err
 		}
-		for len(unarchived) > 0 && unarchived[0].End.BlockCount < object.End.BlockCount {
-			unarchived = unarchived[1:]
+		for len(segments) > 0 && segments[0].End.BlockCount < object.End.BlockCount {
+			segments = segments[1:]
 		}
-		if len(unarchived) == 0 {
+		if len(segments) == 0 {
 			break
 		}
-		if unarchived[0].SegmentRange == object.SegmentRange {
-			a.setArchived(object.SegmentRange, true)
+		if segments[0].SegmentRange == object.SegmentRange {
+			visit(object.SegmentRange)
 		}
 	}
 	return nil

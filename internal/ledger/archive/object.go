@@ -28,14 +28,31 @@ func (a *Archive) streamFrames(ctx context.Context, object Object, firstHeight, 
 	return reader.scanFrames(firstHeight, lastHeight)
 }
 
+// findSegmentObject returns the object of segment.
+func (a *Archive) findSegmentObject(ctx context.Context, segment logstore.SegmentRange) (Object, error) {
+	object, err := a.findObject(ctx, segment.Start.BlockCount)
+	if err == nil && object.SegmentRange != segment {
+		err = fmt.Errorf("object %s is no segment of the log, and hides %s; delete it", object.FileName(), segment.FileName())
+	}
+	return object, err
+}
+
+// checkFooter reads the end of the object of segment, and so notices a truncation.
+func (a *Archive) checkFooter(ctx context.Context, segment logstore.SegmentRange) error {
+	object, err := a.findSegmentObject(ctx, segment)
+	if err != nil {
+		return err
+	}
+	reader := &objectReader{archive: a, ctx: ctx, object: object}
+	_, err = logstore.OpenSegment(reader, object.Size, segment)
+	return cmp.Or(reader.failure, classifyVersion(err))
+}
+
 // readIndex implements logstore.ArchivedCopy.ReadIndex.
 func (a *Archive) readIndex(ctx context.Context, segment logstore.SegmentRange, offset, maxSize int64) ([]byte, error) {
-	object, err := a.findObject(ctx, segment.Start.BlockCount)
+	object, err := a.findSegmentObject(ctx, segment)
 	if err != nil {
 		return nil, err
-	}
-	if object.SegmentRange != segment {
-		return nil, fmt.Errorf("object %s is no segment of the log, and hides %s; delete it", object.FileName(), segment.FileName())
 	}
 	index := make([]byte, max(min(object.Size-offset, maxSize), 1))
 	_, err = (&objectReader{archive: a, ctx: ctx, object: object}).ReadAt(index, offset)

@@ -3,10 +3,13 @@ package archive
 import (
 	"errors"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"github.com/minio/minio-go/v7"
 
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -74,4 +77,28 @@ func TestOneRefusedObjectMakesTheArchiveUnreachable(t *testing.T) {
 		require.Equal(t, "the read has failed", errors.Is(err, logstore.ErrArchiveFailed), true)
 	}
 	require.Equal(t, "the segment is checked out of turn", slices.Contains(f.store.ListFailedCopies(), segment.SegmentRange), true)
+}
+
+func TestCheckFindsATruncatedObject(t *testing.T) {
+	f := newFixture(t, os.Getenv(serverVariable), 100)
+	archiver := f.newArchiver(Config{RetentionDays: 1})
+	require.NoError(t, archiver.Synchronize(t.Context()))
+	f.alterObject(func(data []byte) []byte { return data[:len(data)/2] })
+	require.NoError(t, archiver.CheckReachability(t.Context()))
+	require.Equal(t, "the number of damaged segments", f.store.CountDamagedSegments(), 1)
+}
+
+func TestCheckFindsADeletedObjectBeforeItsTurn(t *testing.T) {
+	f := newFixture(t, os.Getenv(serverVariable), 10)
+	f.appendDays(8, 10)
+	archiver := f.newArchiver(Config{RetentionDays: 1})
+	require.NoError(t, archiver.Synchronize(t.Context()))
+	sealed := f.store.ListSealed()
+	segment := sealed[rotatingProbeCount+1]
+	require.Equal(t, "a later segment is evicted", sealed[rotatingProbeCount+2].IsEvicted, true)
+	require.NoError(t, f.archive.client.RemoveObject(t.Context(), f.archive.bucket, f.archive.prefix+segment.FileName(), minio.RemoveObjectOptions{}))
+	require.NoError(t, archiver.CheckReachability(t.Context()))
+	if expected := (logstore.Gap{FirstHeight: segment.Start.BlockCount, LastHeight: segment.End.BlockCount - 1, IsDamaged: true}); !slices.Equal(f.store.Gaps(), []logstore.Gap{expected}) {
+		t.Errorf("the gaps are %v, expected %v", f.store.Gaps(), expected)
+	}
 }
