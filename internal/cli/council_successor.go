@@ -28,12 +28,12 @@ ID: every client must be given the new council.json, and none follows by itself.
 				if !local.HasState() {
 					return fmt.Errorf("the state cannot be rebuilt from %s; use another member", sourceDirectory)
 				}
-				if transitions := local.Council().Transitions(); len(transitions) > 0 && transitions[len(transitions)-1].Header.Height > report.Height {
+				if report.MissingTransitionHeight > 0 {
 					return fmt.Errorf("the log in %s ends at height %d, before the certified membership change at height %d; use another member",
-						sourceDirectory, report.Height, transitions[len(transitions)-1].Header.Height)
+						sourceDirectory, report.Height, report.MissingTransitionHeight)
 				}
 				report.printLosses(command.ErrOrStderr())
-				if !isForced && (report.WALError != "" || report.LogError != "" || report.MissingHeight > 0) {
+				if !isForced && report.mayLackDecisions() {
 					return fmt.Errorf("%s may lack certified decisions, which the successor would undo; use another member, or pass --force if none has a later header", sourceDirectory)
 				}
 				flags.options.Predecessor, flags.options.Changes = report.Hash, local.Machine.Directory().ExportGenesis()

@@ -29,6 +29,10 @@ type tipReport struct {
 	CertifiedLogSize uint64 `json:"certified_log_size"`
 	// MissingHeight, if not 0, is a later block that the disk has a QC for, but not every block up to it.
 	MissingHeight uint64 `json:"missing_height,omitzero"`
+	// MissingTransitionHeight, if not 0, is that of a stored membership change after Height.
+	MissingTransitionHeight uint64 `json:"missing_transition_height,omitzero"`
+	// MissingCheckpointSize, if not 0, is the log size of a stored checkpoint beyond LogSize.
+	MissingCheckpointSize uint64 `json:"missing_checkpoint_size,omitzero"`
 	// WALError says why the WAL is incomplete, so that blocks that only it held may be missing.
 	WALError string `json:"wal_error,omitzero"`
 	// LogError says why the log's last blocks cannot be read.
@@ -86,6 +90,17 @@ func (r *tipReport) printLosses(output io.Writer) {
 	if r.MissingHeight > 0 {
 		fmt.Fprintf(output, "This disk has a QC for height %d, but not every block up to it. Look for another member that has.\n", r.MissingHeight)
 	}
+	if r.MissingTransitionHeight > 0 {
+		fmt.Fprintf(output, "This disk's log ends before the certified membership change at height %d. Use another member.\n", r.MissingTransitionHeight)
+	}
+	if r.MissingCheckpointSize > 0 {
+		fmt.Fprintf(output, "This disk's log ends before its checkpoint of %d entries, so it lacks certified blocks. Prefer another member.\n", r.MissingCheckpointSize)
+	}
+}
+
+// mayLackDecisions reports whether the disk shows that certified entries may follow its last header.
+func (r *tipReport) mayLackDecisions() bool {
+	return r.WALError != "" || r.LogError != "" || r.MissingHeight > 0 || r.MissingCheckpointSize > 0
 }
 
 func newMemberInspectCommand() *cobra.Command {

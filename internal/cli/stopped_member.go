@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/api/checkpoint"
 	"github.com/bulwark-council/bulwark/internal/audit"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger"
@@ -67,6 +68,13 @@ func readStoppedMember(path string, needsState bool, read func(local *ledger.Led
 	}
 	if damage := local.Store.GetTipDamage(); damage != nil {
 		report.LogError = damage.Error()
+	}
+	if last := local.Council().FindLastTransition(math.MaxUint64); last != nil && last.Header.Height > report.Height {
+		report.MissingTransitionHeight = last.Header.Height
+	}
+	// A damaged checkpoint proves nothing.
+	if file := checkpoint.NewFile(overlay, directory.DataPath); file.Load(local.Council()) == nil && file.GetLogSize() > report.LogSize {
+		report.MissingCheckpointSize = file.GetLogSize()
 	}
 	return read(local, report)
 }

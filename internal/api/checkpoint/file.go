@@ -63,6 +63,9 @@ func (f *File) Save(note []byte, syncLog func() error) error {
 	return nil
 }
 
+// GetLogSize returns the log size of the stored note, or 0.
+func (f *File) GetLogSize() uint64 { return parseLogSize(*f.note.Load()) }
+
 // SelectNote returns the stored note if its log is larger than that of collected, which may be nil,
 // and has at most maxLogSize entries. Otherwise it returns collected. The caller must not modify the result.
 func (f *File) SelectNote(collected []byte, maxLogSize uint64) []byte {
