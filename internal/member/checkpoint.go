@@ -1,6 +1,7 @@
 package member
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -45,13 +46,14 @@ func (m *member) loadCheckpoint() *checkpoint.File {
 }
 
 // saveCheckpoints stores the latest checkpoint periodically, and once more when the member stops.
-func (m *member) saveCheckpoints(file *checkpoint.File) {
+func (m *member) saveCheckpoints(file *checkpoint.File) error {
 	for delay, isRunning := rand.N(checkpointSaveInterval), true; isRunning; delay = checkpointSaveInterval {
 		isRunning = wait.Sleep(m.ctx, delay) == nil
 		if err := file.Save(m.checkpoints.LatestNote(), m.syncStore); err != nil {
-			m.logger.Error("cannot store the checkpoint", "error", err)
+			return fmt.Errorf("store the checkpoint: %w", err)
 		}
 	}
+	return nil
 }
 
 func (m *member) registerAuditRoutes(checkpointFile *checkpoint.File) {

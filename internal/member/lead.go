@@ -1,6 +1,7 @@
 package member
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -24,7 +25,7 @@ func (m *member) loadLeadEnd() certificate.Timestamp {
 }
 
 // saveLeadEnds stores Status.LeadEnd whenever it differs from stored, and checks once more when the member stops.
-func (m *member) saveLeadEnds(stored certificate.Timestamp) {
+func (m *member) saveLeadEnds(stored certificate.Timestamp) error {
 	for isRunning := true; isRunning; {
 		isRunning = wait.Sleep(m.ctx, leadSaveInterval) == nil
 		leadEnd := m.status.Load().LeadEnd
@@ -32,9 +33,9 @@ func (m *member) saveLeadEnds(stored certificate.Timestamp) {
 			continue
 		}
 		if err := memberdir.SaveLeadEnd(m.options.FS, m.directory.DataPath, leadEnd); err != nil {
-			m.logger.Error("cannot store the lead of the log", "error", err)
-			continue
+			return fmt.Errorf("store the lead of the log: %w", err)
 		}
 		stored = leadEnd
 	}
+	return nil
 }

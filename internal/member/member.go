@@ -163,7 +163,7 @@ func (m *member) start(listeners *listeners) (err error) {
 	m.group.Go(func() error { return m.server.Serve(m.ctx, listeners.api) })
 	m.group.Go(func() error { return m.serveOperations(listeners.metrics) })
 	m.group.Go(func() error { m.checkpoints.Run(m.ctx); return nil })
-	m.group.Go(func() error { m.saveCheckpoints(checkpointFile); return nil })
+	m.group.Go(func() error { return m.saveCheckpoints(checkpointFile) })
 	m.startWorkers()
 	m.group.Go(m.runConsensus)
 	m.logger.Info("started", "peer_address", listeners.peer.Addr().String(), "api_address", listeners.api.Addr().String())
@@ -203,7 +203,7 @@ func (m *member) runConsensus() (err error) {
 		return err
 	}
 	m.restoreProofs(r)
-	m.group.Go(func() error { m.saveLeadEnds(config.LeadEnd); return nil })
+	m.group.Go(func() error { return m.saveLeadEnds(config.LeadEnd) })
 	return m.runLoop(r)
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/api/checkpoint"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/member"
@@ -79,5 +80,25 @@ func TestFullDiskStopsMemberAndLosesNothing(t *testing.T) {
 		if result, err := memberClient.Prove(ctx, engineer, expected.Index); err != nil || !bytes.Equal(result.Certificate.Entry, expected.Entry) {
 			t.Errorf("entry %d differs after the restart: %v", expected.Index, err)
 		}
+	}
+}
+
+// checkpointFailingDisk fails the replacement of the stored checkpoint.
+type checkpointFailingDisk struct{ disk.OS }
+
+func (d checkpointFailingDisk) Rename(oldPath, newPath string) error {
+	if filepath.Base(newPath) == checkpoint.FileName {
+		return syscall.EIO
+	}
+	return d.OS.Rename(oldPath, newPath)
+}
+
+func TestFailedWriteOfTheCheckpointStopsMember(t *testing.T) {
+	const id = 2
+	council := counciltest.Start(t, provision.Options{})
+	council.Stop(id)
+	options := member.Options{Directory: provision.GetMemberPath(council.Directory, id), FS: checkpointFailingDisk{}, Logger: slog.New(slog.DiscardHandler)}
+	if err := member.Run(counciltest.NewContext(t), options); !errors.Is(err, syscall.EIO) {
+		t.Errorf("Run = %v, expected EIO", err)
 	}
 }
