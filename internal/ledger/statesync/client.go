@@ -122,8 +122,11 @@ func (c *Client) runRound(ctx context.Context, peers *peerSet, target *certifica
 // shouldSkipTo reports that header is over maxLag entries ahead, or in a later segment than a block that no peer has served.
 func (c *Client) shouldSkipTo(header *certificate.Header, maxLag uint64) bool {
 	tip := c.ledger.Store.Tip().Header
-	return header.LogSize > tip.LogSize+maxLag || c.stalledHeight == tip.Height+1 && header.Height > tip.Height &&
-		c.ledger.Options().Store.Layout.StartsSegment(logstore.PositionAfter(&tip), logstore.PositionAfter(header))
+	return header.LogSize > tip.LogSize+maxLag || c.stalledHeight == tip.Height+1 && c.isInLaterSegment(&tip, header)
+}
+
+func (c *Client) isInLaterSegment(tip, header *certificate.Header) bool {
+	return header.Height > tip.Height && c.ledger.Options().Store.Layout.StartsSegment(logstore.PositionAfter(tip), logstore.PositionAfter(header))
 }
 
 // findTarget asks every peer for its tip, and returns the highest that is

@@ -19,6 +19,9 @@ const (
 	// maxBatchSize bounds the decoded bytes of one lease, for ranges that are denser than expected.
 	maxBatchSize = 16 << 20
 
+	// stallTimeoutFactor times Config.ResponseTimeout is how long a range that a snapshot can replace goes without a block.
+	stallTimeoutFactor = 10
+
 	progressInterval = 5 * time.Second
 )
 
@@ -33,6 +36,8 @@ func (c *Client) downloadBlocks(ctx context.Context, peers *peerSet, target *cer
 	if err := c.authenticateRetired(ctx, peers, target, func(*certificate.Header) bool { return true }); err != nil {
 		return err
 	}
+	// This holds once in a catch-up, so the timeouts still grow until they fit a slow network.
+	canSkip := c.stalledHeight == 0 && target.Height > tip.Height+nearBlockCount && c.isInLaterSegment(&tip, target)
 	group, ctx := errgroup.WithContext(ctx)
 	// Each range delivers its batches on a channel of its own, and ranges holds those in order.
 	ranges := make(chan chan []ledger.Run, sourceCount-1)
@@ -44,7 +49,9 @@ func (c *Client) downloadBlocks(ctx context.Context, peers *peerSet, target *cer
 			if err := send(ctx, ranges, batches); err != nil {
 				return err
 			}
-			group.Go(func() error { return c.fetchRange(ctx, peers, first, min(first+step-1, target.Height), batches) })
+			group.Go(func() error {
+				return c.fetchRange(ctx, peers, first, min(first+step-1, target.Height), canSkip, batches)
+			})
 		}
 		return nil
 	})
@@ -104,14 +111,25 @@ func (c *Client) applyRanges(ctx context.Context, ranges <-chan chan []ledger.Ru
 
 // fetchRange delivers runs that cover heights first to last, and then closes batches. It holds no lease
 // while it waits for the receiver, or an earlier range could be left without a peer.
-func (c *Client) fetchRange(ctx context.Context, peers *peerSet, first, last uint64, batches chan<- []ledger.Run) error {
+// With canSkip it fails early if more than f peers fail: each may be waiting for a stalled archive.
+func (c *Client) fetchRange(ctx context.Context, peers *peerSet, first, last uint64, canSkip bool, batches chan<- []ledger.Run) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	for first <= last {
 		var batch []ledger.Run
+		hasFailed, deadline := make(map[certificate.MemberID]bool), time.Now().Add(stallTimeoutFactor*c.config.ResponseTimeout)
 		err := peers.tryPeers(ctx, func(source *peer) error {
 			// What a peer delivered before it failed is kept, and the next one continues.
 			_, err := c.fetchRuns(ctx, source, &c.retired, first, last, func(run ledger.Run) {
 				batch, first = append(batch, run), run.QC.Height+1
 			})
+			if err == nil || !canSkip || len(batch) > 0 {
+				return err
+			}
+			if hasFailed[source.id] = true; len(hasFailed) > c.ledger.Council().Membership().FaultLimit() && time.Now().After(deadline) {
+				cancel()
+				return fmt.Errorf("%w: %d peers have failed, the last: %w", errNoSource, len(hasFailed), err)
+			}
 			return err
 		})
 		if len(batch) == 0 {

@@ -7,6 +7,8 @@ import (
 	"path"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
@@ -94,6 +96,25 @@ func TestShortCatchUpSkipsASegmentThatNoPeerServes(t *testing.T) {
 	require.NoError(t, newNetwork(t, h.OpenLedger(peerDisk, ledgertest.TestSnapshotLag)).newClient(local).CatchUp(newTestContext(t)))
 	h.CheckState(local)
 	require.Equal(t, "gap count", len(local.Store.Gaps()), 1)
+}
+
+// Each peer waits for a stalled archive when it is asked for old blocks.
+func TestCatchUpSoonSkipsASegmentAtWhichAllPeersStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := ledgertest.NewHistory(t, 4).Grow(2000)
+		local, network, startTime := h.OpenLedger(memdisk.New(1), ledgertest.NoSnapshotLag), newNetwork(t, h.Source), time.Now()
+		network.responseTimeout = defaultResponseTimeout
+		network.setAllBehaviors(func(stream net.Conn, r request, honest [][]byte) {
+			if r.kind != requestFrames || r.first > 1500 {
+				writeResponse(stream, honest)
+			}
+		})
+		require.NoError(t, network.newClient(local).CatchUp(t.Context()))
+		h.CheckState(local)
+		if duration := time.Since(startTime); duration > 20*time.Second {
+			t.Errorf("the catch-up took %s of simulated time, expected at most 20 s", duration)
+		}
+	})
 }
 
 // forbiddenFS refuses to open the file at path once that is set.
