@@ -47,13 +47,18 @@ type memoryIndex struct {
 	hasHole      bool
 }
 
-// add records a frame that has its nodes and fingerprints.
-func (m *memoryIndex) add(frame *Frame, encodedSize int) {
+// addRecord records only the location of a frame.
+func (m *memoryIndex) addRecord(frame *Frame, encodedSize int) {
 	if m.isEmpty() {
 		m.Start = frame.Start()
 	}
 	m.End = frame.End()
 	m.frames = append(m.frames, frameRecord{m.End, m.getDataSize() + int64(encodedSize), frame.Last.Hash()})
+}
+
+// add records a frame that has its nodes and fingerprints.
+func (m *memoryIndex) add(frame *Frame, encodedSize int) {
+	m.addRecord(frame, encodedSize)
 	for _, citation := range frame.citations {
 		m.citations = append(m.citations, keyRecord{citation.fingerprint, uint32(len(m.fingerprints)) + citation.offset})
 	}

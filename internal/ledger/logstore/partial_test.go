@@ -3,6 +3,7 @@ package logstore
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
@@ -76,10 +77,26 @@ func TestPartialSegmentStaysUntilItsOwnIsRestored(t *testing.T) {
 }
 
 func TestPartialSegmentIsServed(t *testing.T) {
-	f := newFixture(t, smallLayout, 1).grow(400, 3)
-	store := f.openLagging(memdisk.New(1))
+	f, fileSystem := newFixture(t, smallLayout, 1).grow(400, 3), memdisk.New(1)
+	store := f.openLagging(fileSystem)
 	tipHeight := store.Tip().Header.Height
+	collectFrames := func(lastHeight uint64) (frames [][]byte, _ error) {
+		for data, err := range store.ReadFrames(t.Context(), 0, lastHeight) {
+			if err != nil {
+				return frames, err
+			}
+			frames = append(frames, data)
+		}
+		return frames, nil
+	}
+	expected := require.Value(collectFrames(tipHeight))
 	require.NoError(t, f.skipTo(store, f.open(f.newFilledDisk()), f.Tip.Height))
-	_, err := fetchFrame(t.Context(), store, tipHeight)
-	require.ExpectFailure(t, ErrUnavailable.Error(), err)
+	for range 2 {
+		for lastHeight, expectedErr := range map[uint64]error{tipHeight: nil, f.Tip.Height: ErrUnavailable} {
+			if frames, err := collectFrames(lastHeight); !errors.Is(err, expectedErr) || !slices.EqualFunc(frames, expected, bytes.Equal) {
+				t.Errorf("up to height %d: %d frames and error %v, expected the %d earlier frames and %v", lastHeight, len(frames), err, len(expected), expectedErr)
+			}
+		}
+		store = f.open(fileSystem)
+	}
 }

@@ -76,6 +76,12 @@ func (s *Store) ScanFrames(ctx context.Context, firstHeight, lastHeight uint64) 
 			if height > current.open.Last.Height {
 				return
 			}
+			if current.isInGap(newHeightTarget(height)) {
+				if err := s.scanPartials(ctx, height, lastHeight, yield); err != nil {
+					yield(nil, err)
+				}
+				return
+			}
 			data, end, err := reader.readForTransfer(current, height)
 			if !yield(data, err) || err != nil || height >= current.open.FirstHeight() {
 				return

@@ -48,6 +48,9 @@ type Store struct {
 	isArchiveUnreachable atomic.Bool
 	// failedCopies has a SegmentRange as key for each failure from SetCopyFailed.
 	failedCopies sync.Map
+	// partialIndexes maps the name of a partial segment to its *memoryIndex. partialMutex serializes the scans that build them.
+	partialIndexes sync.Map
+	partialMutex   sync.Mutex
 	// cache is keyed by the hash of a frame's last header.
 	cache *lru.Cache[Hash, *Frame]
 

@@ -71,6 +71,12 @@ func (v *view) findWritten(block target) (SegmentRange, bool) {
 	return segment.SegmentRange, found
 }
 
+// isInGap reports whether neither a segment nor a frame in memory holds block, which must not be beyond the tip.
+func (v *view) isInGap(block target) bool {
+	_, isWritten := v.findWritten(block)
+	return !isWritten && v.findFrame(block) == nil
+}
+
 // getSealedEnd returns the position after the last sealed segment.
 func (v *view) getSealedEnd() Position {
 	if len(v.sealed) == 0 {
