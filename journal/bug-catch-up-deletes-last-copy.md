@@ -12,6 +12,8 @@
 
 **Cost.** Up to one segment of disk space until the backfill reaches it, and a few fsyncs in a snapshot start. A crash at either step can leave a file that is no longer needed.
 
-**Still open.** The member does not serve the file, and no backfill reads it: `TestPartialSegmentIsServed` is an expected failure. Sealing it as a short segment was not tried, because peers and the archive rely on equal boundaries.
+**Serving the file.** At first nothing read it. A read of frames in a gap now uses it, up to its first damaged frame, with an index that the first such read builds.
+It is not sealed as a short segment, because peers and the archive rely on equal boundaries. So the segment stays a gap, and has no tiles or lookups by ID.
+A peer that repairs the lost segment downloads these frames in vain, and does so in each round if it has other gaps too.
 
-**Tests.** `TestSnapshotStartDeletesNoBlock` and `TestPartialSegmentStaysUntilItsOwnIsRestored`.
+**Tests.** `TestSnapshotStartDeletesNoBlock`, `TestPartialSegmentIsServed` and `TestPartialSegmentStaysUntilItsOwnIsRestored`.
