@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"strings"
 	"time"
 
@@ -112,6 +113,8 @@ to council.json.confirmed, for the --max-pin-age of exec and proxy.`,
 			if latest, err = pinfile.Store(flags.councilPath, latest, startedAt); err != nil {
 				return err
 			}
+			// A guard of release 263f522 takes the pin's age from this time. Only the file's owner can set it, and later guards do not need it.
+			_ = os.Chtimes(flags.councilPath, time.Time{}, startedAt)
 			return printCouncil(command, flags.councilPath, latest, fmt.Sprintf("%s; new changes: %d.", summary, len(latest.Transitions())-len(pinned.Transitions())))
 		},
 	}

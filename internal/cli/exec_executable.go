@@ -71,7 +71,7 @@ func checkFormat(file io.ReaderAt, header []byte, handler handlerMatch, depth in
 	case strings.HasPrefix(line, "#!"):
 		return checkInterpreter(line[len("#!"):], depth)
 	case strings.HasPrefix(line, elf.ELFMAG):
-		if executable, err := elf.NewFile(file); err != nil {
+		if executable, err := parseSegments(file); err != nil {
 			return fmt.Errorf("invalid ELF file: %w", err)
 		} else if isNativeMachine(executable.Machine) {
 			return checkDynamicLoader(executable)
@@ -111,6 +111,9 @@ func checkInterpreter(line string, depth int) error {
 	if err := checkExecutable(interpreter, depth+1); err != nil || envCommand == "" {
 		return err
 	}
+	if _, hasPath := os.LookupEnv("PATH"); !hasPath && !strings.Contains(envCommand, "/") {
+		return nil // env searches the default path of its C library
+	}
 	// env passes a script with no #! line to the shell, and accepts a relative directory in $PATH.
 	if err := checkExecutable(envCommand, depth+1); !errors.Is(err, errNoInterpreterLine) && !errors.Is(err, exec.ErrDot) {
 		return err
@@ -134,6 +137,45 @@ func parseEnvCommand(argument string) string {
 		}
 	}
 	return ""
+}
+
+// parseSegments parses the part of an ELF file that the kernel reads, and fails if a loaded segment is truncated.
+func parseSegments(file io.ReaderAt) (*elf.File, error) {
+	var class [1]byte
+	if _, err := file.ReadAt(class[:], elf.EI_CLASS); err != nil {
+		return nil, err
+	}
+	executable, err := elf.NewFile(sectionlessReader{file, elf.Class(class[0])})
+	if err != nil {
+		return nil, err
+	}
+	for i, segment := range executable.Progs {
+		if segment.Type == elf.PT_LOAD && segment.Filesz > 0 {
+			if byteCount, err := segment.ReadAt(make([]byte, 1), int64(segment.Filesz-1)); byteCount == 0 {
+				return nil, fmt.Errorf("read the end of segment %d: %w", i, err)
+			}
+		}
+	}
+	return executable, nil
+}
+
+// sectionFieldRanges holds the offsets of e_shoff, and of e_shnum with e_shstrndx, in the ELF header.
+var sectionFieldRanges = map[elf.Class][]struct{ start, end int64 }{elf.ELFCLASS32: {{32, 36}, {48, 52}}, elf.ELFCLASS64: {{40, 48}, {60, 64}}}
+
+// sectionlessReader reads an ELF file as if its header listed no sections.
+type sectionlessReader struct {
+	file  io.ReaderAt
+	class elf.Class
+}
+
+func (r sectionlessReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	byteCount, err := r.file.ReadAt(buffer, offset)
+	for _, field := range sectionFieldRanges[r.class] {
+		if start, end := max(field.start-offset, 0), min(field.end-offset, int64(byteCount)); start < end {
+			clear(buffer[start:end])
+		}
+	}
+	return byteCount, err
 }
 
 // isNativeMachine compares machine with that of this program and, since this program may be emulated, of the shell.

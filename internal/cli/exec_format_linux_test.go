@@ -49,3 +49,22 @@ func TestSearchHandlers(t *testing.T) {
 	checkMatch("masked magic", "a", "-AC", handlerFound)
 	checkMatch("other magic", "a", "-AD", handlerAbsent)
 }
+
+func TestBinaryNeedsItsSegmentsButNoSectionHeaders(t *testing.T) {
+	contents := string(require.Value(os.ReadFile("/bin/sh")))
+	for size, isRefused := range map[int]bool{len(contents) - 1: false, len(contents) / 8: true, 100: true, 20: true, 4: true} {
+		err := checkFormat(strings.NewReader(contents[:size]), []byte(contents[:min(size, executableHeaderSize)]), handlerAbsent, 0)
+		if (err != nil) != isRefused {
+			t.Errorf("checkFormat returned %v for %d of %d bytes", err, size, len(contents))
+		}
+	}
+}
+
+func TestCommandOfEnvIsAcceptedWithoutPath(t *testing.T) {
+	t.Setenv("PATH", "")
+	require.NoError(t, os.Unsetenv("PATH"))
+	require.NoError(t, checkInterpreter("/usr/bin/env sh", 0))
+	if checkInterpreter("/usr/bin/env /missing/sh", 0) == nil {
+		t.Error("checkInterpreter accepted a missing absolute path")
+	}
+}

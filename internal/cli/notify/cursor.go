@@ -29,6 +29,8 @@ type cursor struct {
 	NextIndex uint64           `json:"next_index"`
 	// Roles are those that the key has had. The cursor does not advance without them.
 	Roles []string `json:"roles,omitempty"`
+	// KeyOwners maps the fingerprint of the key to its principal, which the members do not tell an inactive key.
+	KeyOwners map[string]string `json:"key_owners,omitempty"`
 
 	path                 string
 	savedAt, rolesReadAt time.Time

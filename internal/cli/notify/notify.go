@@ -4,6 +4,7 @@
 package notify
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,8 +71,14 @@ func (n *Notifier) Run(ctx context.Context, onStart func(index uint64) error) er
 func (n *Notifier) postStop(ctx context.Context, position *cursor, cause error) {
 	if ctx.Err() == nil {
 		n.Logger.Error("cannot continue; posting that", "error", cause)
-		_ = n.Webhook.deliver(ctx, newStopMessage(position, n.Signer.Principal(), cause), n.Logger) // it fails only when ctx ends
+		principal := cmp.Or(position.KeyOwners[n.getKeyFingerprint()], n.Signer.Principal())
+		_ = n.Webhook.deliver(ctx, newStopMessage(position, principal, cause), n.Logger) // it fails only when ctx ends
 	}
+}
+
+func (n *Notifier) getKeyFingerprint() string {
+	key, _ := certificate.NewPrincipalKey(n.Signer.Public()) // an unsupported key reads no identity
+	return key.Fingerprint()
 }
 
 // followLog returns only with an error.
@@ -149,7 +156,7 @@ func (n *Notifier) findStartIndex(ctx context.Context) (uint64, error) {
 	return min(logSize, oldest.Certificate.Index), err
 }
 
-// recordRoles saves position with the key's current roles, unless one has been lost.
+// recordRoles saves position with the key's owner and its current roles, unless one has been lost.
 func (n *Notifier) recordRoles(ctx context.Context, position *cursor) error {
 	identity, err := retryRead(ctx, n, func(ctx context.Context) (client.Identity, error) { return n.Client.GetIdentity(ctx, n.Signer) })
 	if err != nil {
@@ -160,7 +167,7 @@ func (n *Notifier) recordRoles(ctx context.Context, position *cursor) error {
 	} else if !slices.ContainsFunc(position.Roles, func(role string) bool { return !slices.Contains(identity.Roles, role) }) {
 		position.Roles = identity.Roles
 	}
-	position.rolesReadAt = time.Now()
+	position.KeyOwners, position.rolesReadAt = map[string]string{n.getKeyFingerprint(): identity.Principal}, time.Now()
 	return position.save()
 }
 

@@ -31,6 +31,7 @@ type receivedMessage struct {
 	Type certificate.Event
 	Text string
 	Data struct {
+		Principal   string
 		Resources   []string
 		Suspensions []suspension
 		Summary     bool
