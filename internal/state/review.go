@@ -292,12 +292,21 @@ func (d *Directory) selectApprovers(pending *Pending, requirements []certificate
 	return selected.listReviewers()
 }
 
-// hasCountedApproval reports whether an approver of the pending action may review it under result.
-func (d *Directory) hasCountedApproval(pending *Pending, result *verdict) bool {
-	eligible := d.listEligibleRoles(pending, result)
-	return slices.ContainsFunc(d.selectApprovers(pending, eligible), func(approver *Principal) bool {
-		return slices.ContainsFunc(eligible, approver.meetsRequirement)
-	})
+// findDecidingApprovers returns the approvers on whom an approval of the pending action under result depends, or false if they are too few.
+func (d *Directory) findDecidingApprovers(pending *Pending, result *verdict) ([]*Principal, bool) {
+	// A policy that drops its @reviewers by mistake must not approve the backlog.
+	if d.Rules() >= certificate.Rules4 && result.IsAllowed && len(result.Requirements) == 0 {
+		eligible := d.listEligibleRoles(pending, result)
+		approvers := slices.DeleteFunc(d.selectApprovers(pending, eligible), func(approver *Principal) bool {
+			return !slices.ContainsFunc(eligible, approver.meetsRequirement)
+		})
+		return approvers, len(approvers) > 0
+	}
+	// Each review is charged for one evaluation of its forbids, so only the last one may evaluate them for the others.
+	if _, ok := assignReviewers(result.Requirements, d.listReviewers(pending, true)); !ok {
+		return nil, false
+	}
+	return assignReviewers(result.Requirements, d.selectApprovers(pending, result.Requirements))
 }
 
 // addFollowingDecision adds the final decision, if any, that a review or a cancellation causes.
@@ -340,19 +349,12 @@ func (e *executor) decideReviewed(pending *Pending, mayApprove bool) (decision c
 		return decision, false
 	}
 	result := e.evaluatePendingOnce(pending)
-	if e.Rules() >= certificate.Rules4 && result.IsAllowed && len(result.Requirements) == 0 && !e.hasCountedApproval(pending, result) {
-		return decision, false // a policy that drops its @reviewers by mistake must not approve the backlog
-	}
-	// Each review is charged for one evaluation of its forbids, so only the last one may evaluate them for the others.
-	if _, ok := assignReviewers(result.Requirements, e.listReviewers(pending, true)); !ok {
-		return decision, false
-	}
-	reviewers, ok := assignReviewers(result.Requirements, e.selectApprovers(pending, result.Requirements))
+	reviewers, ok := e.findDecidingApprovers(pending, result)
 	if !ok {
 		return decision, false
 	}
 	decision = e.concludeAction(pending.Request, result)
-	if decision.Reviewers = listNames(reviewers); decision.Outcome == certificate.OutcomeApproved && len(reviewers) > 0 {
+	if decision.Reviewers = listNames(reviewers); decision.Outcome == certificate.OutcomeApproved && len(result.Requirements) > 0 {
 		decision.Reason = certificate.ReasonReviewed
 	}
 	return decision, true
