@@ -59,7 +59,10 @@ func (f *Filter) matches(record *Record) bool {
 	if subject == nil {
 		subject = describe.NewSubject(record.Request, record.Changes)
 	}
-	return (f.Principal == "" || record.Involves(f.Principal) || f.isPrincipalChanged(subject.Changes)) && f.matchesSubject(subject) &&
+	// A denied use of a fleet may name another action or resource than its subject.
+	matchesNames := f.matchesSubject(subject) ||
+		record.Request.IsFleetUse() && !describe.NeedsLookup(record.Request) && f.matchesSubject(describe.NewSubject(record.Request, nil))
+	return (f.Principal == "" || record.Involves(f.Principal) || f.isPrincipalChanged(subject.Changes)) && matchesNames &&
 		(f.Outcome == 0 || f.Outcome == record.Decision.Outcome) && (!f.BreakGlass || subject.BreakGlass)
 }
 

@@ -128,7 +128,7 @@ func (l *linker) linkRecord(ctx context.Context, tip *certificate.Header, record
 		return nil
 	case request.Kind == certificate.RequestUpload && decision.Outcome == certificate.OutcomeAccepted:
 		l.uploads.Add(certificate.HashPart(request.Payload), bytes.Clone(request.Payload))
-	case describe.NeedsLookup(request) || l.needsBreakGlass && request.IsFleetUse() && record.Subject != nil:
+	case describe.NeedsLookup(request) || request.IsFleetUse() && (l.needsBreakGlass || decision.Outcome == certificate.OutcomeDenied):
 		var target *describe.Subject
 		target, err = l.findSubject(ctx, tip, request.Target.Key(), decision.RelatedIndex)
 		record.setTarget(target)

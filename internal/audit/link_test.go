@@ -179,3 +179,29 @@ func TestBreakGlassFilterMatchesTheUsesOfItsApprovals(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusedFleetUseIsDescribedByItsApproval(t *testing.T) {
+	log := newDecidedLog(t)
+	log.applyChanges(certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: `permit (principal, action, resource);`})
+	fleet := certificate.Request{Kind: certificate.RequestAction, Action: "rtu.read", Resources: require.Value(certificate.NewResourceSet([]string{"rtu/1", "rtu/2"}))}
+	log.requireDecision(certificate.OutcomeApproved, "ada", &fleet)
+	firstIndex := log.Tip.LogSize
+	for _, delay := range []time.Duration{time.Second, 48 * time.Hour} {
+		log.commit(log.Append(delay))
+		for _, names := range [][2]string{{"rtu.read", "valve/9"}, {"valve.open", "rtu/1"}} {
+			log.requireDecision(certificate.OutcomeDenied, "bob", &certificate.Request{Kind: certificate.RequestRedeem, Target: fleet.AsTarget(), Action: names[0], Resource: names[1]})
+		}
+	}
+	log.requireDecision(certificate.OutcomeDenied, "bob", &certificate.Request{Kind: certificate.RequestRedeem, Target: fleet.AsTarget(), Action: "rtu.read", Resource: "rtu/1"})
+	reader := newTestReader(t, log.testLog, Config{})
+	for filter, expectedCount := range map[Filter]int{{Action: "rtu.read", Resource: "rtu/1"}: 5, {Action: "rtu.read", Resource: "rtu/2"}: 4, {Resource: "valve/9"}: 2} {
+		filter.Outcome = certificate.OutcomeDenied
+		for _, filter.FromIndex = range []uint64{0, firstIndex} {
+			records := searchRecords(t, reader, filter)
+			require.Equal(t, fmt.Sprintf("the record count for %+v", filter), len(records), expectedCount)
+			for _, record := range records {
+				require.Equal(t, "the cited action", record.Subject.Action, "rtu.read")
+			}
+		}
+	}
+}

@@ -29,12 +29,15 @@ type Record struct {
 	isUnlinked bool
 }
 
-// setTarget records the cited request, or nil if it was not found. The use of one resource of a fleet keeps that as its subject.
+// setTarget records the cited request, or nil if it was not found. The use of one resource of a fleet has that as its subject,
+// unless it was denied and target does not cover it: its signer chose the action and the resource.
 func (r *Record) setTarget(target *describe.Subject) {
-	if r.isUnlinked = target == nil; describe.NeedsLookup(r.Request) {
+	r.isUnlinked = target == nil
+	switch request := r.Request; {
+	case request.IsFleetUse() && target != nil && target.Action == request.Action && target.Resources.Contains(request.Resource):
+		r.Subject = &describe.Subject{Kind: target.Kind, Action: target.Action, Resource: request.Resource, BreakGlass: target.BreakGlass}
+	case describe.NeedsLookup(request) || r.Decision.Outcome == certificate.OutcomeDenied:
 		r.Subject = target
-	} else if target != nil {
-		r.Subject.BreakGlass = target.BreakGlass
 	}
 }
 

@@ -27,8 +27,9 @@ type ReportRow struct {
 	Context       certificate.Context     `json:"context"`
 	Justification string                  `json:"justification,omitzero"`
 	BreakGlass    bool                    `json:"break_glass"`
+	Urgent        bool                    `json:"urgent,omitzero"`
 	Changes       certificate.ChangeSet   `json:"changes,omitzero"`
-	// Reviews are those that the council counted.
+	// Reviews are all that the council accepted, including any that were replaced or did not count at the decision.
 	Reviews []ReportReview `json:"reviews"`
 
 	// These describe the final decision, or the pending entry while there is none.
@@ -38,6 +39,7 @@ type ReportRow struct {
 	DecisionTime  time.Time           `json:"decision_time"`
 	PolicyDigest  certificate.Hash    `json:"policy_digest"`
 	PolicyIDs     []string            `json:"policy_ids,omitempty"`
+	Reviewers     []string            `json:"reviewers,omitempty"`
 
 	// Use is empty unless the request was approved. Uses are its accepted redemptions and revocations.
 	// They and FleetUse cover only those resources of a fleet that the filter matches.
@@ -55,7 +57,7 @@ type ReportRow struct {
 	status *describe.Status
 }
 
-// ReportReview is a counted review.
+// ReportReview is an accepted review.
 type ReportReview struct {
 	Principal string    `json:"principal"`
 	Verdict   string    `json:"verdict"`
@@ -77,6 +79,7 @@ type ReportUse struct {
 func (r *ReportRow) setDecision(record *Record, resourcePattern string) {
 	decision := &record.Decision
 	r.Outcome, r.Reason, r.PolicyDigest, r.PolicyIDs = decision.Outcome, decision.Reason, decision.PolicyDigest, decision.PolicyIDs
+	r.Reviewers = decision.Reviewers
 	r.DecisionIndex, r.DecisionTime, r.lastIndex = record.Index, record.BlockTime, record.Index
 	if record.IsApproval() {
 		r.status = describe.NewStatus(record.Request, func(resource string) bool { return matchesResource(resourcePattern, resource) })
@@ -260,7 +263,7 @@ func (r *reporter) addRequest(record *Record) {
 	row := &ReportRow{
 		Index: record.Index, Time: record.BlockTime, Kind: request.Kind, Principal: request.Principal, ID: request.ID,
 		Action: request.Action, Resource: request.Resource, Resources: request.Resources, Context: request.Context, Justification: request.Justification,
-		BreakGlass: request.BreakGlass, Changes: record.Changes, Reviews: []ReportReview{}, key: request.Key(),
+		BreakGlass: request.BreakGlass, Urgent: request.Urgent, Changes: record.Changes, Reviews: []ReportReview{}, key: request.Key(),
 	}
 	row.setDecision(record, r.filter.Resource)
 	r.queue, r.rows[row.key] = append(r.queue, row), row

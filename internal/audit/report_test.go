@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/json"
 	"slices"
 	"strings"
 	"testing"
@@ -142,5 +143,23 @@ func TestReportIncludesEarlierRequestsThatTheRangeActsOn(t *testing.T) {
 	rowCount := 0
 	if require.Value(reader.Report(t.Context(), Filter{Range: selection}, func(*ReportRow) bool { rowCount++; return false })); rowCount != 1 {
 		t.Errorf("yield was called %d times although it returned false, expected 1", rowCount)
+	}
+}
+
+func TestReportHasTheUrgentFlagAndTheDecidingReviewers(t *testing.T) {
+	log := newDecidedLog(t)
+	log.applyChanges(certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: `@reviewers("1 admin") permit (principal, action, resource);`})
+	request := &certificate.Request{Kind: certificate.RequestAction, Action: "rtu.reset", Resource: "rtu/0", Urgent: true}
+	log.requireDecision(certificate.OutcomePending, "ada", request)
+	log.decideRequests("bob", newReview(request, true))
+	var text string
+	require.Value(newTestReader(t, log.testLog, Config{}).Report(t.Context(), Filter{Resource: "rtu/0"}, func(row *ReportRow) bool {
+		text = string(require.Value(json.Marshal(row)))
+		return true
+	}))
+	for _, expected := range []string{`"urgent":true`, `"reviewers":["bob"]`} {
+		if !strings.Contains(text, expected) {
+			t.Errorf("the row %s lacks %s", text, expected)
+		}
 	}
 }
