@@ -225,42 +225,49 @@ type typeMismatchError string
 
 func (e typeMismatchError) Error() string { return string(e) }
 
-// findAttributeEquality recognizes == or != between an attribute of p.variable and a literal.
-func (p *partialEvaluator) findAttributeEquality(node ast.IsNode) (access ast.NodeTypeAccess, literalType string, ok bool) {
-	switch node.(type) {
-	case ast.NodeTypeEquals, ast.NodeTypeNotEquals:
-		operands := listOperands(node)
-		for i, operand := range operands {
-			access, _ = operand.(ast.NodeTypeAccess)
-			if literalType, ok = findLiteralType(operands[1-i]); ok && isVariable(access.Arg, p.variable) {
-				return access, literalType, true
-			}
+// findAttributeEquality recognizes an equality between literals and an attribute of p.variable or, if isSet, its elements.
+// literalTypes is empty for any other node.
+func (p *partialEvaluator) findAttributeEquality(node ast.IsNode) (access ast.NodeTypeAccess, isSet bool, literalTypes []string) {
+	for _, equality := range listEqualities(node) {
+		access, _ = equality.operand.(ast.NodeTypeAccess)
+		if isVariable(access.Arg, p.variable) {
+			return access, equality.isSet, equality.listOtherTypes(findLiteralType)
 		}
 	}
-	return access, "", false
+	return access, false, nil
 }
 
-// checkEqualityTypes fails if node compares an attribute with a literal, and no condition compares it with one of its own type.
+// checkEqualityTypes fails if node compares an attribute with literals, and no condition compares it with one of its own type.
 func (p *partialEvaluator) checkEqualityTypes(node ast.IsNode) error {
-	access, literalType, ok := p.findAttributeEquality(node)
-	if !ok {
+	access, isSet, literalTypes := p.findAttributeEquality(node)
+	if len(literalTypes) == 0 {
 		return nil
 	}
 	value, _ := p.evaluate(access) // the evaluation of node reports an error
-	if value == nil {
+	subject, actualTypes := "the attribute", map[string]bool{}
+	if set, ok := value.(types.Set); ok && isSet {
+		subject = "an element of the attribute"
+		for element := range set.All() {
+			actualTypes[getTypeName(element)] = true
+		}
+	} else if value != nil && !isSet {
+		actualTypes[getTypeName(value)] = true
+	}
+	isActual := func(typeName string) bool { return actualTypes[typeName] }
+	if len(actualTypes) == 0 || slices.ContainsFunc(literalTypes, isActual) {
 		return nil
 	}
-	actualType := getTypeName(value)
-	isExpected := actualType == literalType
+	isExpected := false
 	inspectConditions(&ast.Policy{Conditions: p.conditions}, func(node ast.IsNode) bool {
-		other, otherType, ok := p.findAttributeEquality(node)
-		isExpected = isExpected || ok && other.Value == access.Value && otherType == actualType
+		other, isOtherSet, otherTypes := p.findAttributeEquality(node)
+		isExpected = isExpected || other.Value == access.Value && isOtherSet == isSet && slices.ContainsFunc(otherTypes, isActual)
 		return !isExpected
 	})
 	if isExpected {
 		return nil
 	}
-	return typeMismatchError(fmt.Sprintf("the attribute %s, of type %s, is compared with a value of type %s", access.Value.MarshalCedar(), actualType, literalType))
+	return typeMismatchError(fmt.Sprintf("%s %s, of type %s, is compared with a value of type %s",
+		subject, access.Value.MarshalCedar(), slices.Sorted(maps.Keys(actualTypes))[0], literalTypes[0]))
 }
 
 func (p *partialEvaluator) evaluateBranches(condition, ifTrue, ifFalse ast.IsNode, examples ...types.Value) (types.Value, error) {

@@ -167,23 +167,41 @@ func (s *Set) findBuiltInAttributes(read ast.NodeTypeAccess) (entityName string,
 	return "", types.Record{}
 }
 
-// findComparisonProblem describes a comparison of a built-in attribute with a literal of another type.
+// findComparisonProblem describes a comparison of a built-in attribute, or of a method's result, only with values of other types.
 func (s *Set) findComparisonProblem(node ast.IsNode) string {
-	switch node.(type) {
-	case ast.NodeTypeEquals, ast.NodeTypeNotEquals, ast.NodeTypeLessThan, ast.NodeTypeLessThanOrEqual, ast.NodeTypeGreaterThan, ast.NodeTypeGreaterThanOrEqual:
-	default:
-		return ""
+	findType := func(node ast.IsNode) (string, bool) {
+		if _, example := s.findFixedType(node); example != nil {
+			return getTypeName(example), true
+		}
+		return findLiteralType(node)
 	}
-	operands := listOperands(node)
-	for i, operand := range operands {
-		read, _ := operand.(ast.NodeTypeAccess)
-		entityName, examples := s.findBuiltInAttributes(read)
-		literalType, isLiteral := findLiteralType(operands[1-i])
-		if example, ok := examples.Get(read.Value); ok && isLiteral && getTypeName(example) != literalType {
-			return fmt.Sprintf("compares %s.%s, of type %s, with a value of type %s", entityName, string(read.Value), getTypeName(example), literalType)
+	for _, comparison := range listComparisons(node) {
+		description, example := s.findFixedType(comparison.operand)
+		if example == nil || comparison.isSet {
+			continue
+		}
+		if otherTypes := comparison.listOtherTypes(findType); len(otherTypes) > 0 && !slices.Contains(otherTypes, getTypeName(example)) {
+			return fmt.Sprintf("compares %s, of type %s, with a value of type %s", description, getTypeName(example), otherTypes[0])
 		}
 	}
 	return ""
+}
+
+// findFixedType returns a value with the type of node if that reads a built-in attribute or calls a method of a time, and otherwise nil.
+func (s *Set) findFixedType(node ast.IsNode) (description string, example types.Value) {
+	if call, ok := node.(ast.NodeTypeExtensionCall); ok {
+		return "the result of " + string(call.Name), methodExamples[call.Name]
+	}
+	read, _ := node.(ast.NodeTypeAccess)
+	entityName, examples := s.findBuiltInAttributes(read)
+	example, _ = examples.Get(read.Value)
+	return entityName + "." + string(read.Value), example
+}
+
+// methodExamples holds a result of each method of a datetime or a duration.
+var methodExamples = map[types.Path]types.Value{
+	"offset": types.Datetime{}, "toDate": types.Datetime{}, "durationSince": types.Duration{}, "toTime": types.Duration{},
+	"toDays": types.Long(0), "toHours": types.Long(0), "toMinutes": types.Long(0), "toSeconds": types.Long(0), "toMilliseconds": types.Long(0),
 }
 
 // constructorExamples holds a result of each function that writes a literal of an extension type.

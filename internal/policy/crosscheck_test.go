@@ -19,7 +19,7 @@ func newTestRegistry() *Registry {
 	} {
 		registry.Principals[name] = &Principal{Name: name, Roles: strings.Fields(fields[0]), Attributes: parse(fields[1])}
 	}
-	for name, attributes := range map[string]string{"breaker/1": `{"critical": true}`, "breaker/2": `{}`, "valve/1": `{}`, "dam/1": `{"kind": "weir"}`} {
+	for name, attributes := range map[string]string{"breaker/1": `{"critical": true}`, "breaker/2": `{}`, "valve/1": `{}`, "dam/1": `{"kind": "weir", "level": 3, "zones": ["7"]}`} {
 		registry.Resources[name] = &Resource{Name: name, Attributes: parse(attributes)}
 	}
 	return registry
@@ -49,6 +49,13 @@ func TestFindProblems(t *testing.T) {
 		forbid + `{ resource has kind && (resource.kind == true || resource.kind == "yes") };`:                                                    "",
 		forbid + `{ context.remote && 3 != principal.clearance };`:                                                                                "with a value of type long) for these principals: bob",
 		forbid + `{ principal in Role::"contractor" || principal.clearance == 3 };`:                                                               "",
+		forbid + `{ resource has level && ["3"].contains(resource.level) };`:                                                                      "of type long, is compared with a value of type string) for these resources: dam/1",
+		forbid + `{ resource has level && ["3", 3].contains(resource.level) };`:                                                                   "",
+		forbid + `{ resource has level && ["3", context.level].contains(resource.level) };`:                                                       "",
+		forbid + `{ resource has zones && resource.zones.contains(7) };`:                                                                          "of type string, is compared with a value of type long) for these resources: dam/1",
+		forbid + `{ resource has zones && resource.zones.containsAny([7, 8]) };`:                                                                  "with a value of type long) for these resources: dam/1",
+		forbid + `{ resource has zones && [7].containsAll(resource.zones) };`:                                                                     "with a value of type long) for these resources: dam/1",
+		forbid + `{ resource has zones && resource.zones.containsAny([7, "8"]) };`:                                                                "",
 		forbid + `{ resource.critcal };`:                                                                                                          "for these resources: breaker/1, breaker/2, dam/1, valve/1",
 		`permit (principal, action, resource in Resource::"dam") when { resource.kind == "weir" };`:                                               "",
 		`permit (principal, action, resource in Resource::"pump") when { resource.kind == "weir" };`:                                              "and no resource in its scope is registered",

@@ -1,0 +1,61 @@
+package policy
+
+import (
+	"github.com/cedar-policy/cedar-go/x/exp/ast"
+)
+
+// operandComparison says that an expression compares operand with each of others.
+type operandComparison struct {
+	operand ast.IsNode
+	// isSet is true if the elements of operand are compared.
+	isSet  bool
+	others []ast.IsNode
+}
+
+// listEqualities returns the tests for equality that node makes, once for each side. Between two types they are false, and give no error.
+func listEqualities(node ast.IsNode) (comparisons []operandComparison) {
+	addSetLiteral := func(operand ast.IsNode, isSet bool, other ast.IsNode) {
+		if set, ok := other.(ast.NodeTypeSet); ok {
+			comparisons = append(comparisons, operandComparison{operand, isSet, set.Elements})
+		}
+	}
+	switch node.(type) {
+	case ast.NodeTypeEquals, ast.NodeTypeNotEquals:
+		return pairOperands(node)
+	case ast.NodeTypeContains:
+		operands := listOperands(node)
+		comparisons = append(comparisons, operandComparison{operands[0], true, operands[1:]})
+		addSetLiteral(operands[1], false, operands[0])
+	case ast.NodeTypeContainsAll, ast.NodeTypeContainsAny:
+		operands := listOperands(node)
+		addSetLiteral(operands[0], true, operands[1])
+		addSetLiteral(operands[1], true, operands[0])
+	}
+	return comparisons
+}
+
+// listComparisons is listEqualities, and includes the tests of order.
+func listComparisons(node ast.IsNode) []operandComparison {
+	switch node.(type) {
+	case ast.NodeTypeLessThan, ast.NodeTypeLessThanOrEqual, ast.NodeTypeGreaterThan, ast.NodeTypeGreaterThanOrEqual:
+		return pairOperands(node)
+	}
+	return listEqualities(node)
+}
+
+func pairOperands(binary ast.IsNode) []operandComparison {
+	operands := listOperands(binary)
+	return []operandComparison{{operands[0], false, operands[1:]}, {operands[1], false, operands[:1]}}
+}
+
+// listOtherTypes returns the type names of c.others, or nil unless findType knows them all.
+func (c operandComparison) listOtherTypes(findType func(ast.IsNode) (string, bool)) (typeNames []string) {
+	for _, other := range c.others {
+		typeName, ok := findType(other)
+		if !ok {
+			return nil
+		}
+		typeNames = append(typeNames, typeName)
+	}
+	return typeNames
+}
