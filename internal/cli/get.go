@@ -26,6 +26,9 @@ For a fleet it shows the use of each resource.
 The exit code gives the decision, so it is 0 for an approval that has been used.` + decisionExitCodes,
 		Args: cobra.NoArgs,
 		RunE: flags.wrapRun(func(s *session, _ []string) error {
+			if err := checkSeparateStreams(output.outputPath); err != nil {
+				return err
+			}
 			result, report, err := target.fetchDecision(s)
 			if err != nil {
 				return err

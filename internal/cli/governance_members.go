@@ -120,11 +120,15 @@ func (s *session) checkMembershipChange(next *certificate.Membership) error {
 			return fmt.Errorf("membership %d cannot take effect, because another membership change was decided first; propose it again", next.Sequence())
 		}
 		s.probeUnlistedKeys(next, statuses)
-		addressErr := provision.CheckDistinctAddresses(current.Members(), next.Members())
-		if err = cmp.Or(addressErr, doctor.CheckMembershipChange(current, next, statuses), doctor.CheckAbsentMembers(council, next, statuses)); err == nil {
+		warnings, convictionErr := doctor.CheckConvictedMachines(current, next, statuses)
+		permanentErr := cmp.Or(provision.CheckDistinctAddresses(current.Members(), next.Members()), convictionErr)
+		if err = cmp.Or(permanentErr, doctor.CheckMembershipChange(current, next, statuses), doctor.CheckAbsentMembers(council, next, statuses)); err == nil {
+			for _, warning := range warnings {
+				fmt.Fprintln(s.command.ErrOrStderr(), "bulwark: warning:", warning)
+			}
 			return nil
 		}
-		if addressErr != nil || time.Now().After(deadline) || wait.Sleep(s.command.Context(), membershipCheckInterval) != nil {
+		if permanentErr != nil || time.Now().After(deadline) || wait.Sleep(s.command.Context(), membershipCheckInterval) != nil {
 			return fmt.Errorf("%w (--force overrides this check)", err)
 		}
 	}

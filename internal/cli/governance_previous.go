@@ -50,6 +50,13 @@ func (s *session) completeChanges(id certificate.RequestID, changes certificate.
 			return logged, nil
 		}
 	}
+	if logged == nil {
+		// An attempt that ended before its proposal may have logged parts, which a retry must repeat too.
+		if err := s.rollBackToUploads(current, id, attached); err != nil {
+			return nil, s.explainRequestError(fmt.Errorf("compare the changes with the uploads of request %s: %w", id, err), s.signer.Principal(), id)
+		}
+		attached, effective = attachPrevious(current, changes)
+	}
 	if len(effective) == 0 {
 		effective = attached[:1]
 	}
@@ -84,6 +91,28 @@ func (s *session) rollBackState(current *changeset.Current, id certificate.Reque
 		return err
 	}
 	return s.newChangeSetReader().RollBack(ctx, current, history.Entries[0])
+}
+
+// rollBackToUploads sets current to the state in which the signer first uploaded a part of request id, if it has.
+// It asks only if changes need parts, and only for those that an attempt uploads first.
+func (s *session) rollBackToUploads(current *changeset.Current, id certificate.RequestID, changes certificate.ChangeSet) error {
+	if id == (certificate.RequestID{}) {
+		return nil
+	}
+	if encoded, err := changes.Encode(); err == nil && len(encoded) <= certificate.PartSize {
+		return nil
+	}
+	ctx, cancel := s.newContext()
+	defer cancel()
+	for partIndex := range changeset.PartConcurrency {
+		upload, err := s.client.Get(ctx, s.signer, s.signer.Principal(), changeset.DeriveUploadID(id, partIndex))
+		if err == nil {
+			return s.newChangeSetReader().RollBack(ctx, current, upload)
+		} else if !errors.Is(err, client.ErrNotFound) {
+			return err
+		}
+	}
+	return nil
 }
 
 func isReadDenied(err error) bool {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -37,7 +38,15 @@ func (v *filePathValue) String() string { return string(*v) }
 
 // checkOutputPath finds a mistyped path before the request is logged.
 func (f *outputFlag) checkOutputPath() error {
-	return checkFilePath("--out", f.outputPath)
+	return cmp.Or(checkFilePath("--out", f.outputPath), checkSeparateStreams(f.outputPath))
+}
+
+// checkSeparateStreams fails if path, the value of --out, is standard output, and the report on standard error would be mixed into it.
+func checkSeparateStreams(path string) error {
+	if info, err := os.Stderr.Stat(); err == nil && isStandardOutputFile(info) && isStandardOutput(path) {
+		return fmt.Errorf("--out %s: standard error goes to the same file or pipe, and the report would damage the output; redirect it separately", path)
+	}
+	return nil
 }
 
 // checkFilePath checks that path, the value of flag, is empty or can name a file. It creates no
@@ -92,8 +101,12 @@ func saveOutput(command *cobra.Command, path string, data []byte) error {
 // isStandardOutput reports whether path is "-", or names the file or pipe of standard output.
 func isStandardOutput(path string) bool {
 	info, err := os.Stat(path)
-	outputInfo, outputErr := os.Stdout.Stat()
-	return path == "-" || err == nil && outputErr == nil && info.Mode()&os.ModeDevice == 0 && os.SameFile(info, outputInfo)
+	return path == "-" || err == nil && isStandardOutputFile(info)
+}
+
+func isStandardOutputFile(info os.FileInfo) bool {
+	outputInfo, err := os.Stdout.Stat()
+	return err == nil && info.Mode()&os.ModeDevice == 0 && os.SameFile(info, outputInfo)
 }
 
 // writeOutputFile writes the file that an option such as --out names.

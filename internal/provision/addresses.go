@@ -3,6 +3,8 @@ package provision
 import (
 	"fmt"
 	"maps"
+	"net"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -24,9 +26,24 @@ func CheckDistinctAddresses(current, next []certificate.Member) error {
 func groupIDsByAddress(members []certificate.Member) map[string][]int {
 	ids := map[string][]int{}
 	for _, member := range members {
-		for _, address := range []string{strings.ToLower(member.PeerAddress), strings.ToLower(member.APIAddress)} {
+		for _, address := range []string{normalizeAddress(member.PeerAddress), normalizeAddress(member.APIAddress)} {
 			ids[address] = append(ids[address], int(member.ID))
 		}
 	}
 	return ids
+}
+
+// normalizeAddress returns one form for the spellings of a host and port. It
+// resolves no name but localhost, since the members may have other resolvers.
+func normalizeAddress(address string) string {
+	host, port, err := net.SplitHostPort(strings.ToLower(address))
+	if err != nil {
+		return address
+	}
+	if host = strings.TrimSuffix(host, "."); host == "localhost" {
+		host = "127.0.0.1"
+	} else if ip, err := netip.ParseAddr(host); err == nil {
+		host = ip.Unmap().String()
+	}
+	return net.JoinHostPort(host, strings.TrimLeft(port, "0"))
 }

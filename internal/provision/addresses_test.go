@@ -26,3 +26,21 @@ func TestDuplicateAddressesCanBeCorrectedSeparately(t *testing.T) {
 	current[3].APIAddress = current[2].APIAddress
 	require.NoError(t, provision.CheckDistinctAddresses(current, next))
 }
+
+func TestAddressesAreComparedInCanonicalForm(t *testing.T) {
+	members := slices.Clone(chaintest.New(t, 4).Council.Membership().Members())
+	for addresses, isDuplicate := range map[[2]string]bool{
+		{"127.0.0.1:4803", "127.0.0.1:04803"}:           true,
+		{"127.0.0.1:4803", "LocalHost:4803"}:            true,
+		{"127.0.0.1:4803", "[::ffff:127.0.0.1]:4803"}:   true,
+		{"[2001:db8::1]:4803", "[2001:DB8:0::01]:4803"}: true,
+		{"north.example:4803", "[north.example.]:4803"}: true,
+		{"127.0.0.1:4803", "127.0.0.2:4803"}:            false,
+		{"127.0.0.1:4803", "127.0.0.1:48030"}:           false,
+	} {
+		members[0].APIAddress, members[1].APIAddress = addresses[0], addresses[1]
+		if err := provision.CheckDistinctAddresses(nil, members); (err != nil) != isDuplicate {
+			t.Errorf("CheckDistinctAddresses returned %v for %q", err, addresses)
+		}
+	}
+}

@@ -28,6 +28,16 @@ func TestCertificateOnStandardOutputIsNotMixedWithReport(t *testing.T) {
 		require.NoError(t, file.Close())
 		require.NoError(t, c.newCommand("device-0", "redeem", "--timeout", "1m", file.Name()).Run())
 		require.Equal(t, "standard error has the report", strings.Contains(report.String(), `"approved"`), true)
+
+		id := c.client.NewRequestID().String()
+		for _, command := range []*exec.Cmd{
+			c.newPumpRequestCommand("pump/east/0001", "--id", id, "--out", outputPath),
+			c.newCommand("eng-0000", "get", "--id", id, "--out", outputPath),
+		} {
+			if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), "standard error goes to the same") {
+				t.Errorf("%q with one pipe for both streams gave %v and %q, expected a refusal", command.Args, err, output)
+			}
+		}
 	}
 }
 

@@ -203,3 +203,21 @@ func TestTypedFirstColumnDoesNotHideTheDelimiter(t *testing.T) {
 		}
 	}
 }
+
+func TestTitleThatStartsWithAColumnNameIsNoHeader(t *testing.T) {
+	for _, title := range []string{"Resource: pumps, east", "Resource: pumps", "Resource:,pumps", "Principal: Ada Lovelace", "Title"} {
+		for _, table := range []string{"resource,critical:bool\npump/1,true\n", "resource:string;critical:bool\npump/1;true\n"} {
+			if changes, err := roster.Parse("", "f.csv", []byte(title+"\n"+table)); err != nil || len(changes) != 1 || changes[0].Attributes.String() != `{"critical":true}` {
+				t.Errorf("below the title %q, %q gives %v and %v, expected one critical resource", title, table, changes, err)
+			}
+		}
+	}
+	for text, expected := range map[string]string{
+		"Title\nresource:strng,site\npump/1,east\n":                      "header on line 2: column resource has the unknown type",
+		"resource:strng,site\npump/1,east\nresource,site\npump/2,east\n": "line 2 looks like a row",
+	} {
+		if _, err := roster.Parse("", "f.csv", []byte(text)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%q gives %v, expected an error with %q", text, err, expected)
+		}
+	}
+}

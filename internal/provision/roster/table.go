@@ -66,20 +66,22 @@ func readTable(data []byte) (*table, error) {
 		return nil, errors.New(`file is not text in UTF-8, or UTF-16 with a byte order mark; save it as "CSV UTF-8"`)
 	}
 	text = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(bytes.TrimPrefix(text, byteOrderMark))))
-	var titles [][]byte
-	for lineIndex := 0; lineIndex < maxHeaderLine && len(text) > 0; lineIndex++ {
-		line, rest, _ := bytes.Cut(text, []byte("\n"))
-		for _, delimiter := range delimiters {
-			if header, err := newReader(line, delimiter).Read(); err == nil && isHeader(header) {
+	lines := bytes.SplitN(text, []byte("\n"), maxHeaderLine+1)
+	// A title such as "Resource: pumps" looks like a header with a wrong type, so that is the second choice.
+	for _, isNameColumn := range []func(string) bool{isValidNameColumn, resemblesNameColumn} {
+		for lineIndex, line := range lines[:min(len(lines), maxHeaderLine)] {
+			for _, delimiter := range delimiters {
+				if header, err := newReader(line, delimiter).Read(); err != nil || !slices.ContainsFunc(header, isNameColumn) {
+					continue
+				}
 				// Empty lines in place of the title rows keep the line numbers.
-				t, err := readRows(newReader(append(bytes.Repeat([]byte("\n"), lineIndex), text...), delimiter))
+				t, err := readRows(newReader(bytes.Join(append(make([][]byte, lineIndex), lines[lineIndex:]...), []byte("\n")), delimiter))
 				if err != nil {
 					return nil, err
 				}
-				return t, t.checkTitles(titles, delimiter)
+				return t, t.checkTitles(lines[:lineIndex], delimiter)
 			}
 		}
-		titles, text = append(titles, line), rest
 	}
 	return nil, fmt.Errorf("no header with a column %q or %q in the first %d lines", principalColumn, resourceColumn, maxHeaderLine)
 }
@@ -91,12 +93,14 @@ func newReader(text []byte, delimiter rune) *csv.Reader {
 	return reader
 }
 
-func isHeader(cells []string) bool {
-	return slices.ContainsFunc(cells, func(cell string) bool {
-		// Under the wrong delimiter, the other columns become part of the first one's type.
-		c := parseColumn(cell)
-		return (c.name == principalColumn || c.name == resourceColumn) && !strings.ContainsAny(c.valueType, delimiters)
-	})
+func resemblesNameColumn(cell string) bool {
+	// Under the wrong delimiter, the other columns become part of the first one's type.
+	c := parseColumn(cell)
+	return (c.name == principalColumn || c.name == resourceColumn) && !strings.ContainsAny(c.valueType, delimiters)
+}
+
+func isValidNameColumn(cell string) bool {
+	return resemblesNameColumn(cell) && attributeParsers[parseColumn(cell).valueType] != nil && !strings.HasSuffix(strings.TrimSpace(cell), ":")
 }
 
 // parseColumn normalizes a header cell: " Max Percent : INT" is max_percent:int.
