@@ -86,12 +86,13 @@ type Guard struct {
 	signer      client.Signer
 	councilPath string
 	unverified  unverifiedQueue
+	pinCache    *pinCache
 }
 
 // New returns a guard that redeems as signer. It reads the pin from the council
 // file at councilPath for each redemption, and stores membership changes there.
 func New(councilClient *client.Client, signer client.Signer, councilPath string) *Guard {
-	return &Guard{DefaultMaxPinAge, defaultRequestTimeout, DefaultUpstreamTimeout, slog.Default(), councilClient, signer, councilPath, newUnverifiedQueue()}
+	return &Guard{DefaultMaxPinAge, defaultRequestTimeout, DefaultUpstreamTimeout, slog.Default(), councilClient, signer, councilPath, newUnverifiedQueue(), new(pinCache)}
 }
 
 // Redeem uses the approval in the contents of a certificate file. It succeeds

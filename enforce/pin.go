@@ -26,7 +26,7 @@ func (g *Guard) UpdatePin(ctx context.Context) error {
 // loadPin reads the council file, unless it is older than MaxPinAge.
 func (g *Guard) loadPin() (*certificate.Council, error) {
 	confirmation := pinfile.LoadConfirmation(g.councilPath) // first, because another process writes it last
-	pinned, err := certificate.LoadCouncil(g.councilPath)
+	pinned, err := g.pinCache.loadCouncil(g.councilPath)
 	if err != nil {
 		return nil, fmt.Errorf("read the pin: %w", err)
 	}
