@@ -12,6 +12,8 @@ A withdrawal from an action evaluates no policy, so no policy can make it too co
 
 **Rejected.** Removing the approval without denying the action needs a second kind of accepted review in the log, because `ApplyBlock` evaluates no policy.
 
+**Regression.** The first version [leaked the decision](bug-excluded-approver-reads-approval.md).
+
 **Costs.** An excluded approver can read and deny a pending request that they have approved, as they could when they approved it. The path of a plain request is unchanged.
 
 **Tests.** `TestApproverWhoMayNotReviewCanWithdraw`, `TestWithdrawalOfAFormerAdministratorOutlastsTheReturnOfTheRole` and `TestWithdrawalIsNotChargedForThePolicy`.

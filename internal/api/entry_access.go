@@ -79,8 +79,10 @@ func (s *Server) mayAccessInSlot(ctx context.Context, caller reader, entry *cert
 }
 
 // mayReadEntry is mayRead for entry or, if that is a decision, for its pending entry.
+// An approver may also read a pending entry itself.
 func (s *Server) mayReadEntry(ctx context.Context, caller reader, entry *certificate.Entry) (bool, error) {
-	if isReadable := caller.mayRead(entry); isReadable || entry.Kind != certificate.EntryDecision {
+	isReadable := caller.mayRead(entry) || caller.directory.CanWithdrawFromEntry(caller.Principal, entry)
+	if isReadable || entry.Kind != certificate.EntryDecision {
 		return isReadable, nil
 	}
 	entries, err := s.getStore(ctx).ReadEntries(entry.Decision.RelatedIndex, entry.Decision.RelatedIndex+1)

@@ -57,6 +57,11 @@ func (s *Server) readHistory(ctx context.Context, caller reader, index, fleetEnd
 	if err != nil {
 		return nil, nil, err
 	}
+	if latest.Kind != entry.Kind { // the right to read a pending entry may end with its decision
+		if isAllowed, err := s.mayAccess(ctx, caller, latest); !isAllowed {
+			return nil, &bulwarkv1.Progress{}, err
+		}
+	}
 	progress := &bulwarkv1.Progress{IsReadable: true, IsExpired: latest.IsApproval() && now >= latest.ExpiresAt()}
 	// No citation follows isFinal, so even the member of a halted council knows the whole history.
 	isFinal := func(end logstore.Position) bool { return end.LogSize > slices.Max(indexes) }
@@ -75,6 +80,9 @@ func (s *Server) readHistory(ctx context.Context, caller reader, index, fleetEnd
 		return nil, nil, s.reportRefusal(notCurrent)
 	}
 	citations, err := s.findCitations(ctx, latest.Request.Key(), indexes[0], isFinal)
+	if latest.Decision.Outcome == certificate.OutcomePending { // a later citation may be a redemption, which holds the approval
+		citations = slices.DeleteFunc(citations, func(citation uint64) bool { return citation >= tip.LogSize })
+	}
 	if err != nil || !latest.IsApproval() {
 		return append(indexes, citations...), progress, err
 	}

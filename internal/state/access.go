@@ -11,7 +11,11 @@ import (
 
 // CanReview reports whether principal has a role to review pending, and no forbid excludes it, or has an approval to withdraw.
 func (d *Directory) CanReview(principal *Principal, pending *Pending) bool {
-	return d.canWithdraw(principal, pending) || d.isEligibleReviewer(principal, pending, d.evaluateWithinLimit) && d.passesReviewRules(principal, pending)
+	return d.canWithdraw(principal, pending) || d.isPermittedReviewer(principal, pending)
+}
+
+func (d *Directory) isPermittedReviewer(principal *Principal, pending *Pending) bool {
+	return d.isEligibleReviewer(principal, pending, d.evaluateWithinLimit) && d.passesReviewRules(principal, pending)
 }
 
 // evaluateWithinLimit returns an empty verdict unless canEvaluate.
@@ -23,19 +27,12 @@ func (d *Directory) evaluateWithinLimit(pending *Pending) *verdict {
 }
 
 // CanReviewEntry reports whether principal can review the action in entry, or could when it became pending. It may have been decided since.
-// It is also true for a pending action or proposal from which principal can withdraw an approval.
 func (d *Directory) CanReviewEntry(principal *Principal, entry *certificate.Entry) bool {
 	request := entry.Request
-	if request == nil {
+	if request == nil || request.Kind != certificate.RequestAction {
 		return false
 	}
 	pending, found := d.FindPending(request.Principal, request.ID)
-	if found && d.canWithdraw(principal, pending) {
-		return true
-	}
-	if request.Kind != certificate.RequestAction {
-		return false
-	}
 	if !found {
 		if _, isKnown := d.FindPrincipal(request.Principal); !isKnown || len(entry.Decision.Requirements) == 0 {
 			return false
@@ -45,7 +42,17 @@ func (d *Directory) CanReviewEntry(principal *Principal, entry *certificate.Entr
 	if principal.Name != request.Principal && slices.ContainsFunc(pending.Requirements, principal.meetsRequirement) {
 		return d.passesReviewRules(principal, pending)
 	}
-	return d.CanReview(principal, pending)
+	return d.isPermittedReviewer(principal, pending)
+}
+
+// CanWithdrawFromEntry reports whether entry is the pending entry of a request from which principal can withdraw an
+// approval. Unlike CanReviewEntry, it gives no access to the decision, which the log may hold before d does.
+func (d *Directory) CanWithdrawFromEntry(principal *Principal, entry *certificate.Entry) bool {
+	if entry.Request == nil || entry.Decision.Outcome != certificate.OutcomePending {
+		return false
+	}
+	pending, found := d.FindPending(entry.Request.Principal, entry.Request.ID)
+	return found && d.canWithdraw(principal, pending)
 }
 
 // MayUseAnyResource reports whether the policy lets principal redeem or revoke, as kind says, the

@@ -105,7 +105,7 @@ func (d *Directory) mayRequireRole(principal *Principal, pending *Pending) bool 
 	return pending.isAction() && d.Policy().MayRequire(d.newActionRequest(d.getRequester(pending), pending.Request), principal.meetsRequirement)
 }
 
-// isPossibleReviewer is a necessary condition of CanReview that evaluates no policy.
+// isPossibleReviewer is a necessary condition of isEligibleReviewer that evaluates no policy.
 func (d *Directory) isPossibleReviewer(principal *Principal, pending *Pending) bool {
 	return principal.Name != pending.Request.Principal &&
 		(slices.ContainsFunc(pending.Requirements, principal.meetsRequirement) || d.mayRequireRole(principal, pending))
