@@ -1,14 +1,15 @@
 # Byzantine members and colluding principals can replace a correct leader
 
-**Open.** The simulator's [search](stability.md#the-search-of-the-final-code) found it 46 times. It breaks P8. [One cause](bug-fetch-waits-for-inflated-timeout.md) is fixed.
+**Partly fixed.** The simulator's [search](stability.md#the-search-of-the-final-code) found it 46 times. It breaks P8. [One cause](bug-fetch-waits-for-inflated-timeout.md) is fixed.
+The three scenarios below pass since [the leader defers floods](bug-floods-fill-pipeline-before-timed-requests.md). Their attacks still use up most of its deadline.
 
-| Expected failure in `TestOpenViolations` | Cause |
+| Scenario | Cause |
 |---|---|
 | `slow-relays-beside-a-costly-flood` | The delays of Byzantine relays add up, although each is within its timeout. |
 | `costly-flood-under-two-byzantine-leaders` | The two use up the deadline extension that consecutive leaders share. Their successor inherits the backlog, and gets complaints after 300 ms. |
 | `rejoins-during-a-restart` | Rejoins seal one epoch after another while a member of a bare quorum restarts beside a costly flood. The timers keep running. |
 
-**Attempts**, each on 32 seeds:
+**Earlier attempts**, each on 32 seeds:
 
 | Scenario | Change | Failures | Why it was not kept |
 |---|---|---|---|

@@ -26,7 +26,17 @@ With fix 1 alone, the last row had 1,366 timed requests and 8 leaders.
 | Before, one run | 51 | The timeout of 60 s | 7,283 |
 | After, two runs | 19 and 35 | 49 and 41 s | 118 and 0 |
 
-**Still open.** The case still fails, and `TestBacklogOfASplitReplacesNoLeaderOnSlowHosts` is an expected failure. In the first run after the fixes, 474 of 513 complaints were of a late request,
+A trace of real members showed two more causes: [the order of verification](bug-timed-requests-wait-behind-verification.md), and [small proposals](bug-small-proposal-hides-slow-machines.md).
+
+| The case's load, on 7 cores | Views that member 1 entered | Longest wait |
+|---|---|---|
+| Before those fixes, two runs | 12 and 12 | 8.3 and 11.0 s |
+| After, three runs | 5, 7 and 7 | 9.7, 10.8 and 10.1 s |
+
+**Still open.** The case allows 5 views, and `TestBacklogOfASplitReplacesNoLeaderOnSlowHosts` is an expected failure, now with 31 members instead of 13. Such machines order about 700 requests a second,
+and the rebroadcast window alone holds 375, each of which reaches the leader thirty times. The window does not follow the leader's rate, since a Byzantine leader could then close it.
+
+In the first run after the first three fixes, 474 of 513 complaints were of a late request,
 as [under other loads](bug-load-replaces-leader-short-of-cpu.md), and the view changes ended after 18 s. The rest of its wait was not traced. Letting committed timed requests move the inherited timers is untried, and would weaken the bound for ten leaders.
 
 **Tests.** `TestWaitWithoutAQuorumOpensNoRebroadcastWindow`, `TestPeersWithOldSamplesShareTheRebroadcastWindow` and `TestLeaderSilenceDoublesWithTheBackoff`.

@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/state"
@@ -22,11 +23,16 @@ type intake struct {
 	// verifying has the first input of each key that a Job holds.
 	verifying map[certificate.RequestKey]jobInput
 	jobCount  int
+	// forwardJobCount counts the Jobs in flight with hasForwards, and forwardJobLimit bounds it. A timed input waits behind
+	// those, so the limit falls with each that takes longer than Limits.Delay, and rises with each other.
+	forwardJobCount, forwardJobLimit int
 	// costlyJob is the Job in flight that holds an input above maxJobCost, or nil. The others do not wait for it.
 	costlyJob *Job
 }
 
-func newIntake() intake { return intake{verifying: make(map[certificate.RequestKey]jobInput)} }
+func newIntake() intake {
+	return intake{verifying: make(map[certificate.RequestKey]jobInput), forwardJobLimit: MaxJobCount}
+}
 
 // Job is inputs to verify.
 type Job struct {
@@ -35,6 +41,9 @@ type Job struct {
 	copies [][]entry
 	// isLeader reports that this member is likely to propose the inputs.
 	isLeader bool
+	// hasForwards reports that the job holds inputs of intake.forwarded, and is not intake.costlyJob.
+	hasForwards bool
+	startedAt   time.Duration
 }
 
 // Run verifies the job's inputs, on any goroutine, and returns one result for each.
@@ -88,13 +97,22 @@ func (p *Pool) needsVerification(received entry) bool {
 	return (tracked == nil || tracked.timed == nil) && p.canTime(received.input)
 }
 
+// mayVerifyForwards reports whether a leader's next Job may hold inputs that nobody times. It verifies them no
+// further ahead of its blocks than it commits in Limits.QueueTime, since that work would only delay those blocks.
+func (p *Pool) mayVerifyForwards() bool {
+	in := &p.intake
+	hasSurplus := p.queue.isBlockLimited && p.queue.queuedCount >= max(p.committed.get(), maxJobCost)
+	return len(in.forwarded.rotation) > 0 && in.forwardJobCount < in.forwardJobLimit && !hasSurplus
+}
+
 // TakeJob returns inputs to verify on another goroutine, or nil. The caller must call FinishJob.
 func (p *Pool) TakeJob() *Job {
 	in, isLeader := &p.intake, p.host.IsLeader()
-	if in.jobCount == MaxJobCount || len(in.timed.rotation) == 0 && (!isLeader || len(in.forwarded.rotation) == 0) {
+	mayVerifyForwards := isLeader && p.mayVerifyForwards()
+	if in.jobCount == MaxJobCount || len(in.timed.rotation) == 0 && !mayVerifyForwards {
 		return nil
 	}
-	job, cost := &Job{isLeader: isLeader}, 0
+	job, cost := &Job{isLeader: isLeader, startedAt: p.getNow()}, 0
 	decide := func(author string, first *entry) action {
 		if cost >= maxJobCost {
 			return stopServing
@@ -123,9 +141,13 @@ func (p *Pool) TakeJob() *Job {
 		return takeEntry
 	}
 	in.timed.serve(decide)
-	if isLeader && in.costlyJob != job {
+	// On a slow leader, forwards in the same job would delay the timed inputs.
+	if timedCount := len(job.Inputs); mayVerifyForwards && in.costlyJob != job && (timedCount == 0 || in.forwardJobLimit == MaxJobCount) {
 		cost = 0
 		in.forwarded.serve(decide)
+		if job.hasForwards = len(job.Inputs) > timedCount && in.costlyJob != job; job.hasForwards {
+			in.forwardJobCount++
+		}
 	}
 	if len(job.Inputs) == 0 {
 		return nil
@@ -139,6 +161,13 @@ func (p *Pool) FinishJob(job *Job, errs []error) {
 	in := &p.intake
 	if in.jobCount--; in.costlyJob == job {
 		in.costlyJob = nil
+	}
+	if job.hasForwards {
+		if in.forwardJobCount--; p.getNow()-job.startedAt > p.limits.Delay {
+			in.forwardJobLimit = max(in.forwardJobLimit-1, 1)
+		} else {
+			in.forwardJobLimit = min(in.forwardJobLimit+1, MaxJobCount)
+		}
 	}
 	for i, input := range job.Inputs {
 		if in.verifying[input.Key()].job == job {

@@ -34,6 +34,8 @@ type queue struct {
 	// classes has the class of each input. A promoted one leaves a stale entry in its former class.
 	classes     map[certificate.RequestKey]class
 	queuedCount int
+	// isBlockLimited reports that the last block had no room for an input within its principal's share, or that a new leader has taken no block yet.
+	isBlockLimited bool
 	// paidUntil has, by author, when its share will have paid for its proposed inputs.
 	paidUntil map[string]time.Duration
 }
@@ -109,7 +111,7 @@ func (p *Pool) CloseQueue() {
 
 // BlockLimits bounds the cost of one block.
 type BlockLimits struct {
-	// Cost may be exceeded by the last input and by timed ones, up to MaxCost.
+	// Cost may be exceeded by the last input and by timed ones that are no flood, up to MaxCost.
 	Cost, MaxCost int
 	// SpareCost is the cost up to which a few principals get more than their shares.
 	SpareCost int
@@ -155,7 +157,8 @@ func (p *Pool) TakeBlock(limits BlockLimits) *Selection {
 	// A principal may run a quota ahead of its share, so that members see a backlog before they would rebroadcast it.
 	interval := p.getServedInterval()
 	burstEnd := now + time.Duration(p.limits.Quota+1)*interval
-	costlyRoom := maxCostlyPortion
+	costlyRoom, defersFloods := maxCostlyPortion, p.hasOverdueInputInFlight(now)
+	q.isBlockLimited = false
 	for step := range passCount {
 		isSpare := step == passSpare
 		for current := range classCount {
@@ -167,6 +170,8 @@ func (p *Pool) TakeBlock(limits BlockLimits) *Selection {
 				switch {
 				case !limits.MayRejoin && first.input.IsRejoin(), isSpare && taken.cost+first.cost > spareCost, !isSpare && paidUntil >= burstEnd:
 					return skipAuthor
+				case (current != classTimed && defersFloods || current == classTimed && taken.cost >= limits.Cost) && p.mayFlood(now, p.getPrincipal(author)):
+					return skipAuthor
 				case step == passShort && current == classNormal && !isSaturated && q.queues[current].flows[author].cost > p.limits.Quota:
 					return skipAuthor
 				case p.hasExpired(first) || p.screenInput(first.input) != nil:
@@ -175,7 +180,7 @@ func (p *Pool) TakeBlock(limits BlockLimits) *Selection {
 				case first.cost > cheapCost && costlyRoom <= 0, !p.machine.PrepareInput(first.input, first.cost):
 					return skipAuthor
 				case taken.IsFull || taken.cost >= limits.Cost && (isSpare || current != classTimed) || taken.cost >= limits.MaxCost || taken.cost+first.cost > state.MaxBlockCost:
-					taken.IsFull = true
+					taken.IsFull, q.isBlockLimited = true, q.isBlockLimited || !isSpare
 					return stopServing
 				case !isSpare:
 					q.paidUntil[author] = paidUntil + time.Duration(first.cost)*interval
@@ -192,6 +197,18 @@ func (p *Pool) TakeBlock(limits BlockLimits) *Selection {
 		}
 	}
 	return taken
+}
+
+// hasOverdueInputInFlight reports that an uncommitted block holds an input whose timer has little time left. An inherited one may
+// have no extension. Later blocks delay that commit, so the untimed inputs of floods wait for it. A flood's own
+// timers do not count, since its untimed inputs move them.
+func (p *Pool) hasOverdueInputInFlight(now time.Duration) bool {
+	for tracked := range iterateItems(&p.timed) {
+		if tracked.isProposed && (tracked.isInherited || now-tracked.startedAt > p.limits.Late*2/3) && !p.hasProgress(now, tracked) && !p.mayFlood(now, tracked.principal) {
+			return true
+		}
+	}
+	return false
 }
 
 // FinishBlock takes the block that was built from a selection. It queues again the inputs that did not fit, and

@@ -146,3 +146,9 @@ func (t *Tracker) Penalize(id certificate.MemberID, cause string) {
 		t.logger.Warn("ignoring a peer that sent an invalid message", "peer", id, "cause", cause)
 	}
 }
+
+// WasPenalizedRecently reports that a peer's last penalty has not been over for ProvenPeriod.
+func (t *Tracker) WasPenalizedRecently(id certificate.MemberID) bool {
+	ignoredUntil := t.GetPeer(id).ignoredUntil
+	return ignoredUntil != 0 && t.now < ignoredUntil+ProvenPeriod
+}

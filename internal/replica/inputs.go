@@ -66,6 +66,8 @@ func (r *Replica) receiveForward(from certificate.MemberID, message *mempool.For
 	isNeeded := r.IsQueueOpen()
 	if message.Mode == wire.ForwardTimedBroadcast {
 		isNeeded = r.core.IsVoting()
+	} else if message.Mode == wire.ForwardToLeader && r.peers.WasPenalizedRecently(from) {
+		isNeeded = false // a flood that waited in the connection during the penalty would outlast its source
 	}
 	if isNeeded {
 		r.pool.Receive(from, message)

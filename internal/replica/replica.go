@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"log/slog"
 	"time"
 
@@ -147,11 +146,19 @@ func (r *Replica) FinishPreverify(now clock.Reading, block *certificate.Block, b
 		if body.HasCheckedChangeSet() {
 			cost = 0 // it says nothing about the capacity for requests
 		}
-		// Work of unknown cost, as on a block with a forged signature, counts as the most that a leader can cause.
-		r.peers.ObserveBlock(cmp.Or(cost, consensus.MaxCostInFlight))
+		r.peers.ObserveBlock(computeVerificationCost(body.VerifiedCost(), body.ChangeSetCost()))
 		r.peers.ObserveVerification(cost, duration, r.now-startedAt)
 		r.core.FinishPreverify(block, body)
 	}
+}
+
+// computeVerificationCost bounds the time that a block took to verify, in units of state.UnitDuration. A delay beyond that shows a slow
+// machine. Work of unknown cost, as on a block with a forged signature or a large change set, counts as the most that a leader can cause.
+func computeVerificationCost(verifiedCost, changeSetCost int) int {
+	if verifiedCost == 0 {
+		return consensus.MaxCostInFlight
+	}
+	return min(verifiedCost+changeSetCost*consensus.MaxCostInFlight/state.MaxActionCost, consensus.MaxCostInFlight)
 }
 
 // FinishLogSync reports that the work of Host.StartLogSync is done.

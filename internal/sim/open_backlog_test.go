@@ -8,24 +8,39 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
-// The first view may end because its proposal has expired. Like expectViolation, this tries seeds until one fails.
+// checkBacklogOfASplit returns an error if the backlog replaces a leader. The first view may end because its proposal has expired.
+func checkBacklogOfASplit(t *testing.T, seed uint64, memberCount int) error {
+	t.Helper()
+	const backlogCount = 3000
+	r := startLivenessRun(t, &Strategy{
+		Seed: seed, MemberCount: memberCount, RequestRate: 50, LinkMegabits: 1000, DurationMs: 10_000, Stress: &Stress{CPUPercent: maxCPUPercent},
+	})
+	heal := r.partition(r.nodes[memberCount*2/3:])
+	for i := range backlogCount {
+		r.stress.getPort(r.nodes[i%memberCount].process).receiveSubmission("gateway", makeInput(r.drawHonestRequest()))
+		r.runFor(time.Millisecond)
+	}
+	heal()
+	if r.runFor(3 * time.Second); r.status.View > 1 {
+		return fmt.Errorf("seed %d: %d correct leaders were replaced, expected at most 1", seed, r.status.View)
+	}
+	return nil
+}
+
+func TestBacklogOfASplitReplacesNoLeaderOfThirteenMembers(t *testing.T) {
+	t.Parallel()
+	if err := checkBacklogOfASplit(t, 1, 13); err != nil {
+		t.Error(err)
+	}
+}
+
+// Like expectViolation, this tries seeds until one fails.
 func TestBacklogOfASplitReplacesNoLeaderOnSlowHosts(t *testing.T) {
 	t.Parallel()
-	const memberCount, backlogCount, maxSeed = 13, 3000, 32
+	const maxSeed = 32
 	var err error
 	for seed := uint64(1); seed <= maxSeed && err == nil; seed++ {
-		r := startLivenessRun(t, &Strategy{
-			Seed: seed, MemberCount: memberCount, RequestRate: 50, LinkMegabits: 1000, DurationMs: 10_000, Stress: &Stress{CPUPercent: maxCPUPercent},
-		})
-		heal := r.partition(r.nodes[memberCount*2/3:])
-		for i := range backlogCount {
-			r.stress.getPort(r.nodes[i%memberCount].process).receiveSubmission("gateway", makeInput(r.drawHonestRequest()))
-			r.runFor(time.Millisecond)
-		}
-		heal()
-		if r.runFor(3 * time.Second); r.status.View > 1 {
-			err = fmt.Errorf("seed %d: %d correct leaders were replaced, expected at most 1", seed, r.status.View)
-		}
+		err = checkBacklogOfASplit(t, seed, 31)
 	}
 	require.ExpectFailure(t, "were replaced", err)
 }

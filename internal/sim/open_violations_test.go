@@ -18,10 +18,9 @@ type openViolation struct {
 }
 
 var (
-	replacementByLoad      = openViolation{ClassStability, "was replaced"}
-	replacementByAttackers = openViolation{ClassCorrectLeader, "was replaced"}
-	slowRecovery           = openViolation{ClassStability, "3s later the bound is 250ms"}
-	waitUnderOneLeader     = openViolation{ClassOneLeader, "the bound for 1 Byzantine leaders"}
+	replacementByLoad  = openViolation{ClassStability, "was replaced"}
+	slowRecovery       = openViolation{ClassStability, "3s later the bound is 250ms"}
+	waitUnderOneLeader = openViolation{ClassOneLeader, "the bound for 1 Byzantine leaders"}
 )
 
 // expectViolation is an expected failure of strategy, with the extra load of addLoad unless that is nil. Any change
@@ -52,12 +51,8 @@ func expectViolation(t *testing.T, expected openViolation, strategy *Strategy, a
 func TestOpenViolations(t *testing.T) {
 	t.Parallel()
 	for name, expected := range map[string]openViolation{
-		"overload-of-slow-hosts":                   replacementByLoad,
-		"slow-relays-beside-a-costly-flood":        replacementByAttackers,
-		"costly-flood-under-two-byzantine-leaders": replacementByAttackers,
-		"rejoins-during-a-restart":                 replacementByAttackers,
-		"principal-above-its-share":                waitUnderOneLeader,
-		"slow-recovery-from-padding":               slowRecovery,
+		"overload-of-slow-hosts":    replacementByLoad,
+		"principal-above-its-share": waitUnderOneLeader,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -68,3 +68,25 @@ func TestCensoringLeaderIsReplacedAfterAChangeSetCheck(t *testing.T) {
 	})
 	s.requireCertificate(s.nodes[1:], 1200*time.Millisecond)
 }
+
+// A proposal of one change explains little of a slow verification, so the voters' machines count as slow.
+func TestSmallChangeSetDoesNotHideSlowMachines(t *testing.T) {
+	s := startWithDelay(t, localDelay)
+	s.runFor(time.Second)
+	for _, member := range s.nodes {
+		member.entryDelay = 200 * time.Millisecond
+	}
+	changes := certificate.ChangeSet{{Kind: certificate.ChangeDeleteResource, Name: "rtu/0"}}
+	proposal := s.signRequest(must(certificate.NewGovernanceRequests(changes, ""))[0], s.clients.proposer)
+	s.submit(proposal, s.nodes[0])
+	s.require(s.runUntil(time.Second, func() bool { return s.isOrdered(proposal) }), "the proposal to be ordered")
+	// The next commit takes longer than T and its whole extension on fast machines.
+	s.addRule(rule{getDelay: func(_, _ *node, message wire.Message) time.Duration {
+		if carriesVote(message, certificate.KindCommit) {
+			return 700 * time.Millisecond
+		}
+		return 0
+	}})
+	s.requireCertificate(s.nodes[1:], 2*time.Second)
+	s.require(getStatus(s.nodes[1]).View == 0, "no view change")
+}

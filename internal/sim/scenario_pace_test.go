@@ -67,6 +67,19 @@ func TestLeaderOfFewPrincipalsHasHalfTheCostInFlight(t *testing.T) {
 	stop()
 	_, entryCount := s.measureInFlight(3000, 0)
 	const limit = consensus.MaxCostInFlight / 2
+	s.require(entryCount >= limit-300 && entryCount < limit, fmt.Sprintf("room for timed inputs below %d entries, not %d", limit, entryCount))
+	logSize, proposals := getStatus(s.nodes[0]).LogSize, recordMessages[*wire.Proposal](s, s.nodes[0])
+	for range 8 {
+		timed := &mempool.Forward{Mode: wire.ForwardTimed}
+		for index := range 100 {
+			timed.Inputs = append(timed.Inputs, makeInput(s.createAction(s.clients.engineers[index%engineerCount])))
+		}
+		s.send(s.nodes[1], timed, s.nodes[0])
+		s.runFor(70 * time.Millisecond)
+	}
+	for _, proposal := range *proposals {
+		entryCount = max(entryCount, proposal.message.Block.LogSize-logSize)
+	}
 	s.require(entryCount >= limit && entryCount < limit+300, fmt.Sprintf("at most one block beyond %d entries, not %d", limit, entryCount))
 }
 

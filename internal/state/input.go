@@ -253,6 +253,7 @@ type Body struct {
 	// isBlockProposal applies the cost limits under every rules version.
 	isBlockProposal bool
 	verifiedCost    int
+	changeSetCost   int
 }
 
 // VerifiedCost returns the cost of the inputs that Preverify verified, or 0 if it stopped early.

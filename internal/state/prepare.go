@@ -145,3 +145,15 @@ func (d *Directory) HoldsLargeChangeSet(entries [][]byte) bool {
 func (b *Body) HasCheckedChangeSet() bool {
 	return slices.ContainsFunc(b.inputs, func(input *Input) bool { return input.precheck.Load() != nil })
 }
+
+// ChangeSetCost returns the cost of the inputs whose change sets Preverify checked.
+func (b *Body) ChangeSetCost() int { return b.changeSetCost }
+
+func (d *Directory) sumPrecheckedCosts(inputs []*Input) (cost int) {
+	for _, input := range inputs {
+		if input.precheck.Load() != nil {
+			cost += d.computeCost(input)
+		}
+	}
+	return cost
+}
