@@ -12,6 +12,6 @@
 
 **What cannot be fixed.** If a subtree ends in the lost frame, its hash may be on no disk. Nothing then links the entries of its left sibling to a later seal, and they stay unreadable.
 
-**Not done.** `prove` still needs tiles.
+**Proofs.** `prove` and `check` had the same cause. After their timeout they now take the path from frames too, which needs the role `auditor`, and write a certificate under the tip.
 
 **Tests.** `TestLostFrameBlocksNoDistantSearchUnderRetiredKeys` and `TestFramesWithoutTilesProveNoForgedEntry`.

@@ -50,16 +50,53 @@ func (r *Reader) isPrefix(ctx context.Context, tree tlog.Tree, seal, header *cer
 
 // verifyPrefixWithFrames checks a consistency proof from header to seal, whose nodes are from the frames of source.
 func verifyPrefixWithFrames(ctx context.Context, source FrameSource, seal, header *certificate.Header) error {
-	ctx, cancel := context.WithTimeout(ctx, chunkTimeout)
-	defer cancel()
 	proof, err := tlog.ProveTree(int64(seal.LogSize), int64(header.LogSize), tlog.HashReaderFunc(func(indexes []int64) ([]tlog.Hash, error) {
-		search := nodeSearch{source: source, indexes: indexes, hashes: make([]tlog.Hash, len(indexes))}
-		return search.hashes, search.findNodes(ctx, header.Height, seal.Height)
+		return fetchNodes(ctx, source, indexes, header.Height, seal.Height)
 	}))
 	if err != nil {
 		return err
 	}
 	return tlog.CheckTree(proof, int64(seal.LogSize), tlog.Hash(seal.Root), int64(header.LogSize), tlog.Hash(header.Root))
+}
+
+// proveWithFrames proves entry under the certified tip. It returns tileErr if no source has the frames either.
+func (r *Reader) proveWithFrames(ctx context.Context, entry []byte, index uint64, tileErr error) (*Inclusion, error) {
+	tip, err := r.fetchCertifiedTip(ctx)
+	if err != nil || index >= tip.Header.LogSize {
+		return nil, tileErr
+	}
+	tree := newTree(tip.Header.LogSize, tip.Header.Root)
+	path, failures := readHedged(ctx, r, bulkRead, r.listMembers(), func(ctx context.Context, member logSource) (tlog.RecordProof, error) {
+		leafHash := tree.Hash // a tree of one leaf needs no read
+		path, err := tlog.ProveRecord(tree.N, int64(index), tlog.HashReaderFunc(func(indexes []int64) ([]tlog.Hash, error) {
+			// The leaf comes first, because its frame has all its left siblings.
+			indexes = append([]int64{tlog.StoredHashIndex(0, int64(index))}, indexes...)
+			hashes, err := fetchNodes(ctx, member, indexes, 0, tip.Header.Height)
+			leafHash = hashes[0]
+			return hashes[1:], err
+		}))
+		if err != nil {
+			return nil, err
+		}
+		return path, tlog.CheckRecord(path, tree.N, tree.Hash, int64(index), leafHash)
+	})
+	if len(failures) > 0 {
+		return nil, tileErr
+	}
+	proof := &certificate.Certificate{Entry: entry, Index: index, Proof: convertHashes[certificate.Hash](path), CertifiedHeader: *tip}
+	if proof.VerifyInclusion() != nil {
+		return nil, fmt.Errorf("%w, as the frames show; no source served valid tiles: %s", newOtherEntryError(index), tileErr.Error())
+	}
+	r.config.OnWarning(fmt.Errorf("the proof is a certificate, because no source served valid tiles: %w", tileErr))
+	return NewCertifiedInclusion(proof), nil
+}
+
+// fetchNodes returns the unauthenticated nodes with the stored hash indexes, from the frames that hold firstHeight to lastHeight.
+func fetchNodes(ctx context.Context, source FrameSource, indexes []int64, firstHeight, lastHeight uint64) ([]tlog.Hash, error) {
+	ctx, cancel := context.WithTimeout(ctx, chunkTimeout)
+	defer cancel()
+	search := nodeSearch{source: source, indexes: indexes, hashes: make([]tlog.Hash, len(indexes))}
+	return search.hashes, search.findNodes(ctx, firstHeight, lastHeight)
 }
 
 // nodeSearch collects unauthenticated Merkle nodes from frames. A frame has the nodes whose last leaf it holds, and its frontier.
@@ -74,10 +111,15 @@ type nodeSearch struct {
 
 // findNodes fills s.hashes from the frames that hold firstHeight to lastHeight.
 func (s *nodeSearch) findNodes(ctx context.Context, firstHeight, lastHeight uint64) error {
-	if err := s.readFrame(ctx, firstHeight); err != nil {
-		return err
+	// Their frontiers may have nodes of lost frames. A proof may need neither.
+	for _, height := range []uint64{firstHeight, lastHeight} {
+		if err := s.readFrame(ctx, height); errors.Is(err, errStalled) || errors.Is(err, ErrPermission) {
+			return err
+		}
 	}
-	_ = s.readFrame(ctx, lastHeight) // its frontier may have nodes of lost frames, and a proof may need none of it
+	if len(s.ranges) == 0 {
+		return fmt.Errorf("heights %d and %d: %w", firstHeight, lastHeight, logstore.ErrUnavailable)
+	}
 	for i, storedIndex := range s.indexes {
 		level, index := tlog.SplitStoredHashIndex(storedIndex)
 		leaf := merkle.LastLeaf(level, uint64(index))

@@ -1,9 +1,11 @@
 package audit
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -24,6 +26,11 @@ func TestLostFrameBlocksNoDistantSearchUnderRetiredKeys(t *testing.T) {
 	for _, reader := range []*Reader{newTestReader(t, log, Config{}), require.Value(newSourceReader(t, directory, log.Council, nil))} {
 		for _, index := range []uint64{100, 1100, 2420} {
 			checkRangeIsReadable(t, reader, log, index)
+		}
+		proof := require.Value(reader.Prove(t.Context(), log.Entries[2200], 2200))
+		require.NoError(t, certificate.NewVerifier(log.Council).Verify(require.Value(certificate.ParseCertificate(proof.Encoded))))
+		if _, err := reader.Prove(t.Context(), log.Entries[2201], 2200); !errors.Is(err, ErrNotInLog) {
+			t.Errorf("a wrong entry: error %v, expected ErrNotInLog", err)
 		}
 	}
 }

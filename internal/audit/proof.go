@@ -97,7 +97,7 @@ type Inclusion struct {
 	Root        certificate.Hash
 	Time        time.Time
 	SignerCount int
-	// Encoded is a tlog-proof file. It is a certificate if no current checkpoint covers Index.
+	// Encoded is a tlog-proof file. It is a certificate if no current checkpoint covers Index, or no source has its tiles.
 	Encoded []byte
 }
 
@@ -122,7 +122,8 @@ func (r *Reader) ReadEntry(ctx context.Context, index uint64) ([]byte, error) {
 }
 
 // Prove returns a proof that entry is at index under a current checkpoint, or else under the certified
-// tip, as in a halted council. It reads only public data. If entry is not there, the error matches ErrNotInLog.
+// tip, as in a halted council. It reads frames only if no source serves the tiles.
+// If entry is not there, the error matches ErrNotInLog.
 func (r *Reader) Prove(ctx context.Context, entry []byte, index uint64) (*Inclusion, error) {
 	if index >= logstore.MaxLogSize {
 		return nil, fmt.Errorf("%w: index %d is out of range", ErrNotInLog, index)
@@ -135,6 +136,9 @@ func (r *Reader) Prove(ctx context.Context, entry []byte, index uint64) (*Inclus
 		return nil, err
 	}
 	path, err := r.readPath(ctx, entry, index, checkpoint.LogSize, checkpoint.Root)
+	if isUnreadable(err) {
+		return r.proveWithFrames(ctx, entry, index, err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -156,6 +160,9 @@ func (r *Reader) proveUnderTip(ctx context.Context, entry []byte, index uint64) 
 		return nil, newBeyondTipError(&tip.Header, index)
 	}
 	path, err := r.readPath(ctx, entry, index, tip.Header.LogSize, tip.Header.Root)
+	if isUnreadable(err) {
+		return r.proveWithFrames(ctx, entry, index, err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -173,9 +180,13 @@ func (r *Reader) readPath(ctx context.Context, entry []byte, index, logSize uint
 	path := convertHashes[certificate.Hash](proof)
 	// The path is authentic, so only the entry can be wrong.
 	if err == nil && certificate.VerifyInclusion(entry, index, path, logSize, root) != nil {
-		err = fmt.Errorf("%w: index %d holds another entry", ErrNotInLog, index)
+		err = newOtherEntryError(index)
 	}
 	return path, err
+}
+
+func newOtherEntryError(index uint64) error {
+	return fmt.Errorf("%w: index %d holds another entry", ErrNotInLog, index)
 }
 
 func newTree(logSize uint64, root certificate.Hash) tlog.Tree {

@@ -15,4 +15,6 @@ for index in (100, 20000, 29900):
     started_at = time.time()
     search = run_audit("search", "--from", index, "--to", index + 3, "--timeout", "2s")
     check_condition(search.returncode == 0, f"the search from {index} exits {search.returncode} after {time.time() - started_at:.0f} s: {search.stderr[-250:]!r}")
+proof = run_audit("prove", "--index", 20000, "--out", "proof", "--timeout", "2s")
+check_condition(proof.returncode == 0, f"prove gives {format_result(proof)}")
 exit_with_result()
