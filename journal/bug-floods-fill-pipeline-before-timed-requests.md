@@ -17,6 +17,7 @@ No deadline changed, so a Byzantine leader gains nothing.
 | `slow-relays-beside-a-costly-flood` | 2 of 16 | 1 of 32 | 0 of 32 |
 
 The third fix took `busy-leader-hands-over` from 10 of 14 seeds to 2.
+Of the 57 strategies in `experiments/search-findings.jsonl` with at most 10 members, at most 500 requests a second and no shared hosts, 39 broke a bound before these fixes and those of [verification](bug-timed-requests-wait-behind-verification.md), and 18 after.
 
 **Attempts.** In place of the third fix, charging such floods a third more left 5 of 14, and applying it only beside more than three floods left 6.
 When a flood's own timers deferred floods too, a new leader with a backlog of few principals proposed only 146 requests before its first commit.
