@@ -9,5 +9,6 @@
 **Fix.** The name of the last segment or the manifest's tail gives the height, and the source gives the header. An update that leaves a gap open now also keeps every `damaged-N`, which may have frames of that gap.
 
 **Remainder.** If the segment's file is missing and the first frame of `active` is damaged too, nothing gives the height. The update then fails as before, and keeps the intact frames.
+`TestMirrorGrowsWithoutItsLastSegmentAndFirstActiveFrame` is an expected failure.
 
 **Tests.** `TestMirrorWithoutAnActiveFrameGrowsPastItsLostLastSegment` and `TestOpenGapKeepsPreservedFrames`.

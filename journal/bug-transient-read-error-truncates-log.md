@@ -27,6 +27,7 @@ It also overwrote a tail that it could not read.
 - If the tail is unusable and the end of `active` is unreadable too, the member exits and changes nothing.
 
 **Remainder.** If the first frame of the active segment and the whole previous segment are both lost, the segment's start is unknown. `Open` then still moves the tip back and keeps copies.
+`TestTipOutlivesTheFirstActiveFrameAndThePreviousSegment` is an expected failure. No fix has been tried.
 
 **Changed tests.** `TestOpenKeepsCopyOfDamagedActiveSegment` required the truncation, and now makes the same assertions about that remainder. The simulator's start-up had no repair,
 and now restores the active segment from a reachable peer, or waits for one.

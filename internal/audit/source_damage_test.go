@@ -113,3 +113,15 @@ func TestOpenGapKeepsPreservedFrames(t *testing.T) {
 	checkRangeIsReadable(t, require.Value(newSourceReader(t, directory, log.Council, nil)), log, 2490)
 	require.Value(os.Stat(preservedPath))
 }
+
+func TestMirrorGrowsWithoutItsLastSegmentAndFirstActiveFrame(t *testing.T) {
+	log := newTestLog(t).grow(1000)
+	directory, segment := newMirror(t, log), log.store.ListSealed()[0]
+	require.NoError(t, errors.Join(os.Remove(filepath.Join(logstore.GetSegmentsPath(directory), segment.FileName())), flipFileBit(logstore.GetActivePath(directory), 100)))
+	reader := newReaderWithOutage(t, log.grow(1100), func(height uint64) bool { return height < segment.End.BlockCount })
+	if _, err := updateMirror(t.Context(), reader, directory, nil); !errors.Is(err, ErrNoSource) {
+		t.Errorf("error %v, expected ErrNoSource", err)
+	}
+	_, err := require.Value(newSourceReader(t, directory, log.Council, nil)).ReadEntry(t.Context(), 1090)
+	require.ExpectFailure(t, "the source ends before index 1090", err)
+}

@@ -99,6 +99,14 @@ func TestOpenKeepsCopyOfDamagedActiveSegment(t *testing.T) {
 	}
 }
 
+func TestTipOutlivesTheFirstActiveFrameAndThePreviousSegment(t *testing.T) {
+	f := newFixture(t, smallLayout, 1).grow(100, 3)
+	fileSystem := f.newFilledDisk()
+	require.NoError(t, errors.Join(fileSystem.FlipBit(filepath.Join(testDirectory, activeName), 100, 0), fileSystem.Remove(listFiles(fileSystem, segmentExtension)[0])))
+	_, err := fetchFrame(t.Context(), f.open(fileSystem), f.Tip.Height)
+	require.ExpectFailure(t, ErrUnavailable.Error(), err)
+}
+
 func TestUnsealingDoesNotWriteToTheSealedFile(t *testing.T) {
 	f := newFixture(t, smallLayout, 1).grow(200, 3)
 	fileSystem := f.newFilledDisk()
