@@ -9,6 +9,7 @@ const (
 	// overdueAge exceeds the wait for an honest member under a leader that is slow, or that has crashed.
 	overdueAge = 600 * time.Millisecond
 	// A member is asked about its capacity every capacityQueryInterval while it has some to spare, and otherwise every maxRetryDelay.
+	// After a stall, whose backlog may soon be gone, the interval grows from the first to the second.
 	capacityQueryInterval = 100 * time.Millisecond
 	// maxCopiesPerQuery lets a member withdraw its report before a whole backlog reaches it.
 	maxCopiesPerQuery = 32
@@ -28,6 +29,16 @@ type capacity struct {
 	spareAt time.Time
 }
 
+// getOverdueTime returns the time from which call is overdue. The duration of a stall says nothing about the
+// latency after it, so the lowest recent latency replaces it, and the members get minHedgeDelay for the stall's calls.
+func (c *Client) getOverdueTime(call *call, now time.Time) time.Time {
+	latency, earliest := c.probe.getCouncilDelay(now), time.Time{}
+	if c.probe.includesStall && !c.probe.isLate(now) && lagFactor*latency > overdueAge {
+		latency, earliest = min(latency, c.budget.minLatency.getMinimum()), c.probe.resumedAt.Add(minHedgeDelay)
+	}
+	return selectLaterTime(call.startedAt.Add(max(overdueAge, lagFactor*latency)), earliest)
+}
+
 // copyOverdueSubmission sends an overdue submission, whatever the budget, to the members of the pool
 // that report spare capacity. A faulty member's report brings copies only to itself.
 // A refusal for overload may be false, so it does not stop the copies. One then goes ahead, and the others need
@@ -36,7 +47,7 @@ type capacity struct {
 func (c *Client) copyOverdueSubmission(call *call, now time.Time) (isAwaitingReport bool) {
 	// A busy client's overload may so far have reached only its preferred member.
 	isOverloading := call.wasShed() || c.isBusy() && now.Sub(c.budget.shedAt) < maxRetryDelay
-	dueAt := call.startedAt.Add(max(overdueAge, lagFactor*c.probe.getCouncilDelay(now)))
+	dueAt := c.getOverdueTime(call, now)
 	if isOverloading && call.overdueCopyAt.IsZero() {
 		dueAt = dueAt.Add(-capacityLifetime)
 	}
@@ -49,7 +60,7 @@ func (c *Client) copyOverdueSubmission(call *call, now time.Time) (isAwaitingRep
 		if !e.isReady() || e.isFrozen || call.findAttempt(e) != nil {
 			continue
 		}
-		s, interval := e.stream, maxRetryDelay
+		s, interval := e.stream, min(max(now.Sub(c.probe.resumedAt)/4, capacityQueryInterval), maxRetryDelay)
 		if !s.spareAt.Before(s.queriedAt) {
 			interval = capacityQueryInterval
 		}

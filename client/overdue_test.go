@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -49,9 +50,17 @@ func TestFalselyShedCallsMeetBoundBesideSlowLeader(t *testing.T) {
 	}
 }
 
-// The only honest member of the pool sheds a colluding principal, so it reports no spare capacity. The leader is slow
-// first, which empties the budgets. Nine of ten clients exceed the bound, so the longest wait of clientCount always does.
 func TestWithheldCallsMeetBoundBesideSlowLeaderAndFlood(t *testing.T) {
+	require.NoError(t, checkWaitsBesideFlood(t, apitest.Fault{ShedPrincipal: reviewer.Principal()}, 130*time.Millisecond))
+}
+
+// A busy member reports no spare capacity. Nine of ten clients exceed the bound, so the longest wait of all always does.
+func TestWithheldCallsMeetBoundBesideSlowLeaderOfBusyCouncil(t *testing.T) {
+	require.ExpectFailure(t, "the longest wait is", checkWaitsBesideFlood(t, apitest.Fault{ShedPrincipal: reviewer.Principal(), IsBusy: true}, 250*time.Millisecond))
+}
+
+// checkWaitsBesideFlood gives the only honest member of the pool honestFault. The leader is slow first, which empties the budgets.
+func checkWaitsBesideFlood(t *testing.T, honestFault apitest.Fault, leaderDelay time.Duration) (err error) {
 	if testing.Short() {
 		t.Skip("signs thousands of requests")
 	}
@@ -65,15 +74,17 @@ func TestWithheldCallsMeetBoundBesideSlowLeaderAndFlood(t *testing.T) {
 		for range clientCount {
 			g.clients = append(g.clients, council.Connect(client.Options{Site: apitest.HomeSite, Members: pool}))
 		}
-		council.Members[honestID].SetFault(apitest.Fault{ShedPrincipal: reviewer.Principal()})
+		council.Members[honestID].SetFault(honestFault)
 		defer startBackgroundLoad(t, council.Connect(client.Options{Members: pool[:1]}), 250*time.Millisecond)()
-		council.ExtraCommitDelay.Store(int64(130 * time.Millisecond))
+		council.ExtraCommitDelay.Store(int64(leaderDelay))
 		g.startCalls(requestRate, 2*time.Second)
 		for _, id := range nearestMembers {
 			council.Members[id].SetFault(apitest.Fault{DropsRequests: true})
 		}
 		latencies := g.startCalls(requestRate, 3*time.Second)
 		g.calls.Wait()
-		require.ExpectFailure(t, "the longest wait is", checkLongestWait(latencies, byzantineLeaderBound))
+		t.Logf("longest wait %s", slices.Max(latencies))
+		err = checkLongestWait(latencies, byzantineLeaderBound)
 	})
+	return err
 }

@@ -27,6 +27,8 @@ type probe struct {
 	// delay is the duration of the last probe, if that was late. It counts from measuredAt until expiresAt.
 	delay                 time.Duration
 	measuredAt, expiresAt time.Time
+	// includesStall reports that the council was stalled during the probe that measured delay.
+	includesStall bool
 	// answeredAt is the time of the last successful submission, and resumedAt that of the first after a stall.
 	answeredAt, resumedAt time.Time
 	// timelyAt is the time of the last submission that succeeded within minHedgeDelay.
@@ -81,6 +83,9 @@ func (c *Client) endProbe(call *call, now time.Time) {
 	}
 	c.endStall(now)
 	delay := now.Sub(p.sentAt)
+	if delay >= minHedgeDelay {
+		p.includesStall = p.resumedAt.After(p.sentAt) && delay > 2*p.getLastDelay(now)
+	}
 	switch p.call = nil; {
 	case delay < minHedgeDelay:
 	case call.round > 0 && p.sentAt.After(call.attempts[0].sentAt):

@@ -7,10 +7,9 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
-	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
-// The waits of a stall count as congestion, so the only honest member of the pool reports no spare capacity after it.
+// The only honest member of the pool must report spare capacity soon after the stall, although its submissions were late.
 func TestWithheldCallsMeetBoundAfterShortStall(t *testing.T) {
 	const honestID, clientCount, requestRate, stall = 4, 10, 100, 640 * time.Millisecond
 	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
@@ -31,6 +30,6 @@ func TestWithheldCallsMeetBoundAfterShortStall(t *testing.T) {
 		time.AfterFunc(stall, func() { council.IsHalted.Store(false) })
 		latencies := g.startCalls(requestRate, stall+time.Second)
 		g.calls.Wait()
-		require.ExpectFailure(t, "the longest wait is", checkLongestWait(latencies, byzantineLeaderBound))
+		checkLatencies(t, "attack", latencies, byzantineLeaderBound)
 	})
 }

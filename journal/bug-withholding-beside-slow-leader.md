@@ -28,5 +28,6 @@ after a stall of 4.1 s beside ten withholding members, no call waited over 4.5 s
 One run each of 13 real members agrees. At 400 requests a second on 8 cores, a stall of 3.2 s cost light clients 3.9 s, and four lying members 0.8 s. At 1,000 a second on 6 cores of a busy host, they cost 9.8 and 3.1 s.
 
 A [later trace](bug-light-clients-wait-after-mute-leaders.md) found the delay after the ordering, and gave the short stall an expected failure.
+[The stall](bug-stall-hides-spare-capacity.md) and [the shed principal](bug-one-principal-hides-spare-capacity.md) have since been fixed. The busy council is open.
 
 **Tests.** `TestFalselyShedCallsMeetBoundBesideSlowLeader`, `TestWithheldCallsMeetBoundBesideSlowLeader` and `TestLateSubmissionCongestsMemberForLimitedTime`.

@@ -78,7 +78,7 @@ func (s *Server) selectCandidates(conn *connection, t ticket, submissions []*bul
 			continue
 		}
 		request, size := input.Request(), len(submission.GetRequest())
-		t.key, t.idTime = input.Key(), request.ID.Time()
+		t.key, t.principal, t.idTime = input.Key(), request.Principal, request.ID.Time()
 		next := candidate{ticket: t, input: input, intakeCost: size + getSignatureCost(request)}
 		refusal := notReady
 		if refusal == nil {
@@ -253,6 +253,9 @@ func (s *Server) Refuse(input *state.Input, err error) {
 	}
 	if errors.Is(err, state.ErrStaleCertificate) { // the membership has changed since its admission
 		err = errApprovalNotProven
+	}
+	if errors.Is(err, mempool.ErrOverloaded) {
+		s.waiters.markPrincipalShed(input.Principal())
 	}
 	if errors.Is(err, mempool.ErrBacklog) {
 		s.waiters.markShed(input.Principal())

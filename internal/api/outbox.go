@@ -19,6 +19,7 @@ type ticket struct {
 	outbox     *outbox
 	tag        uint64
 	key        certificate.RequestKey
+	principal  string
 	idTime     certificate.Timestamp
 	receivedAt time.Time
 	// inactiveSubmission is nil unless the signer is suspended or revoked.
@@ -60,8 +61,11 @@ type outbox struct {
 	posted, drained wait.Signal
 	// isClosed means that the call has ended.
 	isClosed atomic.Bool
-	// copyCount counts its waiters with isCopy, under the mutex of the waiterTable.
+	// copyCount counts its waiters with isCopy. The mutex of the waiterTable guards it and the next two.
 	copyCount int
+	// principal is that of the last submission that has waited.
+	principal  string
+	congestion congestion
 
 	mutex    sync.Mutex
 	outcomes []outcome

@@ -118,7 +118,7 @@ func (s *streamSession) runReceiver(ctx context.Context, message *bulwarkv1.Subm
 		if len(submissions) > bulwarkv1.MaxSubmissionCount {
 			return s.refuse(bulwarkv1.Reason_REASON_MALFORMED, "message has %d submissions, the limit is %d", len(submissions), bulwarkv1.MaxSubmissionCount)
 		}
-		if message.GetQueriesCapacity() && s.hasSpareCapacity() {
+		if message.GetQueriesCapacity() && s.hasSpareCapacity(s.box) {
 			s.isReportDue.Store(true)
 			s.box.posted.Notify()
 		}
@@ -178,7 +178,7 @@ func (s *streamSession) sendOutcomes(ctx context.Context, outcomes []outcome) er
 			s.addEntry(o.tag, proved)
 		} else {
 			if refusal.GetReason() == bulwarkv1.Reason_REASON_OVERLOADED {
-				s.waiters.markCongested()
+				s.waiters.markStreamShed(s.box)
 			}
 			s.response.Refusals = append(s.response.Refusals, &bulwarkv1.TaggedRefusal{Tag: o.tag, Refusal: refusal})
 			s.size += len(refusal.GetMessage())

@@ -70,8 +70,11 @@ type waiterTable struct {
 	// shedUntil is indexed by principal.
 	shedUntil map[string]time.Time
 
-	congestedAt time.Time
-	committedAt time.Time
+	// congestions is indexed by principal.
+	congestions map[string]congestion
+	// resumedAt is the end of the last stall, and lateCommitAt the time of the last commit of a late submission.
+	resumedAt, lateCommitAt time.Time
+	committedAt             time.Time
 	// nextCommit is closed by the next commit, or nil if nobody waits for it.
 	nextCommit chan struct{}
 	samples    []time.Duration
@@ -79,7 +82,7 @@ type waiterTable struct {
 }
 
 func newWaiterTable() *waiterTable {
-	return &waiterTable{byKey: map[certificate.RequestKey][]waiter{}, shedUntil: map[string]time.Time{}}
+	return &waiterTable{byKey: map[certificate.RequestKey][]waiter{}, shedUntil: map[string]time.Time{}, congestions: map[string]congestion{}}
 }
 
 // add registers w, unless it is a copy over the limits.
@@ -98,7 +101,7 @@ func (t *waiterTable) add(w waiter) bool {
 		t.copyCount++
 		w.outbox.copyCount++
 	}
-	t.byKey[w.key] = append(waiters, w)
+	t.byKey[w.key], w.outbox.principal = append(waiters, w), w.principal
 	return true
 }
 
@@ -132,7 +135,7 @@ func (t *waiterTable) removeLocked(key certificate.RequestKey, finish func(waite
 func (t *waiterTable) resolve(ordered []state.Ordered) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.committedAt = time.Now()
+	t.recordCommitLocked(time.Now())
 	if t.nextCommit != nil {
 		close(t.nextCommit)
 		t.nextCommit = nil
@@ -143,7 +146,9 @@ func (t *waiterTable) resolve(ordered []state.Ordered) {
 			if !w.isWatcher && len(t.samples) < maxLatencySampleCount {
 				t.samples = append(t.samples, t.committedAt.Sub(w.receivedAt))
 			}
-			t.recordWaitLocked(w, t.committedAt)
+			if t.recordWaitLocked(w, t.committedAt) {
+				t.lateCommitAt = t.committedAt
+			}
 			if w.enqueue(outcome{index: ordered[i].Index}) {
 				filled = append(filled, w.outbox)
 			}

@@ -28,6 +28,8 @@ type Fault struct {
 	ResponseDelay time.Duration
 	// IsSyncing makes it report that it has not caught up.
 	IsSyncing bool
+	// IsBusy makes it report a demand above that of an incident, as colluding principals can.
+	IsBusy bool
 	// DropsRequests makes it order nothing, but answer when others do.
 	DropsRequests bool
 	// CensoredPrincipal is DropsRequests for one principal.
@@ -110,7 +112,7 @@ func (m *Member) forwardInputs(inputs []*state.Input, fault Fault) {
 func (m *Member) Status() replica.Status {
 	tip := m.council.store.Tip().Header
 	status := replica.Status{State: wire.StateVoting, Epoch: tip.Epoch, Height: tip.Height, LogSize: tip.LogSize, BlockTime: tip.Time}
-	status.IsBusy = m.council.isBusy()
+	status.IsBusy = m.council.isBusy() || m.getFault().IsBusy
 	if m.getFault().IsSyncing {
 		status.State = wire.StateSyncing
 	}
