@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -18,6 +19,9 @@ const (
 	ConfirmationLifetime = 30 * time.Second
 	// renewalAge is the age from which a call renews the confirmation without waiting for that.
 	renewalAge = ConfirmationLifetime - 5*time.Second
+	// poolRenewalAge is the age from which a call renews it at the connected members alone. Those of a slow
+	// council answer before renewalAge, so it gets no handshakes from all clients at all members.
+	poolRenewalAge = ConfirmationLifetime / 2
 	// confirmationTimeout bounds a confirmationRound. A call that still waits starts another.
 	confirmationTimeout = 15 * time.Second
 )
@@ -37,6 +41,8 @@ type confirmer struct {
 	halted Confirmation
 	// retiredHash is the last membership of which the client has seen a valid successor.
 	retiredHash certificate.Hash
+	// poolQueriedAt is the start of the last renewal at the connected members.
+	poolQueriedAt time.Time
 	// round is the one in progress, which all calls share, or nil.
 	round *confirmationRound
 }
@@ -142,7 +148,11 @@ func runConfirmedQuery[T any](ctx context.Context, c *Client, plan queryPlan, as
 func (c *Client) renewConfirmation(ctx context.Context) *certificate.Membership {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.isConfirmed(renewalAge) && ctx.Err() == nil {
+	switch {
+	case ctx.Err() != nil, c.isConfirmed(poolRenewalAge):
+	case c.isConfirmed(renewalAge):
+		c.startPoolRenewal()
+	default:
 		c.startConfirmation()
 	}
 	return c.membership
@@ -271,4 +281,25 @@ func (c *Client) startConfirmation() *confirmationRound {
 		close(round.done)
 	})
 	return round
+}
+
+// startPoolRenewal needs the mutex. It is no confirmationRound, since a faulty member can delay it, and so no call may wait for it.
+func (c *Client) startPoolRenewal() {
+	council, startedAt := c.Council(), time.Now()
+	if c.lifetime.Err() != nil || council.Membership() != c.membership || startedAt.Sub(c.confirmer.poolQueriedAt) < poolRenewalAge {
+		return
+	}
+	connected, requiredCount := slices.DeleteFunc(slices.Clone(c.endpoints), func(e *endpoint) bool { return !e.isReady() }), c.countRequiredAgreement()
+	if len(connected) < requiredCount {
+		return
+	}
+	c.confirmer.poolQueriedAt = startedAt
+	c.streams.Go(func() {
+		currentCount := c.countCurrentMembers(council, connected[:requiredCount])
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if currentCount == requiredCount && c.Council() == council && startedAt.After(c.confirmer.latest.Time) {
+			c.confirmer.latest = Confirmation{council.Membership().Hash(), startedAt}
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -92,6 +93,23 @@ func (c *Client) queryNearestMembers(ctx context.Context, council *certificate.C
 		return answer.IsCurrent, claim(fmt.Sprint("current ", answer.IsCurrent)), err
 	}))
 	return isCurrent
+}
+
+// countCurrentMembers asks each of endpoints once, and returns how many are current and know of no successor.
+func (c *Client) countCurrentMembers(council *certificate.Council, endpoints []*endpoint) int {
+	ctx, cancel := context.WithTimeout(c.lifetime, confirmationTimeout)
+	defer cancel()
+	var currentCount atomic.Int32
+	var queries sync.WaitGroup
+	for _, e := range endpoints {
+		queries.Go(func() {
+			if answer, err := c.queryNextMembership(ctx, e, council); err == nil && answer.IsCurrent {
+				currentCount.Add(1)
+			}
+		})
+	}
+	queries.Wait()
+	return int(currentCount.Load())
 }
 
 // queryNextMembership asks one member for the successor of the membership of council.

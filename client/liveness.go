@@ -91,10 +91,14 @@ func (c *Client) scheduleLivenessCheck(e *endpoint, delay time.Duration) {
 func (c *Client) checkLiveness(e *endpoint, now time.Time) time.Duration {
 	if e.pingSentAt.IsZero() {
 		// The pings back off while the member answers them and no call, as in a stall or a long poll.
+		// A silence within the latency of a slow council needs none, or every call of a light client would cause one.
 		silentSince := selectLaterTime(e.pingEndedAt, e.waitingSince)
-		interval := min(max(2*silentSince.Sub(e.waitingSince), minHedgeDelay), maxRetryDelay)
+		interval := min(max(2*silentSince.Sub(e.waitingSince), minHedgeDelay, lagFactor*c.probe.getLastDelay(now)), maxRetryDelay)
 		if delay := interval - now.Sub(silentSince); delay > 0 {
 			return delay
+		}
+		if !c.needsPing(e) {
+			return minHedgeDelay
 		}
 		c.startPing(e, now)
 	}
@@ -106,6 +110,18 @@ func (c *Client) checkLiveness(e *endpoint, now time.Time) time.Duration {
 		c.markSiteFrozen(e, now)
 	}
 	return minHedgeDelay
+}
+
+// needsPing reports whether e has a call that could go to another member. A submission at the whole pool cannot.
+func (c *Client) needsPing(e *endpoint) bool {
+	if e.stream != nil {
+		for _, a := range e.stream.unanswered {
+			if a.call.countRunning() < c.pool.size {
+				return true
+			}
+		}
+	}
+	return len(e.reads) > 0
 }
 
 // markSiteFrozen marks overdue as frozen. A site often fails as a whole, so its other

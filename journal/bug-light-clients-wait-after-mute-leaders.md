@@ -24,3 +24,8 @@ So members order the backlog in time. No fix was tried: the copies are those of 
 
 **Ten lying members** were not traced on real processes. `TestWithheldCallsMeetBoundAfterShortStall` is an expected failure for the likely cause: the waits of a short stall count as congestion, which stops the copies of withheld calls.
 Its longest wait was 1.9 to 2.2 s in 30 runs.
+It has since been [fixed](bug-stall-hides-spare-capacity.md).
+
+**With more CPU time.** On 5 cores with clocks slowed eight times, one run had a longest wait of 4.8 s, and one with that fix 4.4 s. Both met the bound, so they do not show that the fix helps.
+Clients sent 2.2 and 2.5 submissions a request, and answers came up to 2.2 and 1.6 s after their blocks. On 32 busy cores in real time, three earlier runs had 5.2, 17 and 29 s.
+So the miss needs a shortage of CPU. [Pings and renewals](bug-light-clients-collapse-beside-liars.md) added to that, and were reduced after these runs.
