@@ -11,9 +11,14 @@ import (
 // ListEvents returns, in log order, the entries in [startIndex, endIndex) that
 // are a certificate.Event and that the signer may read. It takes the union of
 // f + 1 scans of the whole range, so no member can hide one. endIndex must not
-// exceed the log size of a verified header. Members refuse if the signer lacks one of
+// exceed the log size of a verified header.
+func (c *Client) ListEvents(ctx context.Context, signer Signer, startIndex, endIndex uint64) ([]*Result, error) {
+	return c.ListEventsWithRoles(ctx, signer, startIndex, endIndex)
+}
+
+// ListEventsWithRoles is ListEvents, but members refuse if the signer lacks one of
 // requiredRoles, so that the loss of a role hides no event.
-func (c *Client) ListEvents(ctx context.Context, signer Signer, startIndex, endIndex uint64, requiredRoles ...string) ([]*Result, error) {
+func (c *Client) ListEventsWithRoles(ctx context.Context, signer Signer, startIndex, endIndex uint64, requiredRoles ...string) ([]*Result, error) {
 	plan := queryPlan{needsAgreement: true, hedgeDelay: scanHedgeDelay}
 	lists, err := runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (list []*Result, _ claim, _ error) {
 		for start := startIndex; start < endIndex; {

@@ -179,6 +179,7 @@ func (g *Guard) checkRedeemable(ctx context.Context, approval *certificate.Certi
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	explanation, err := g.client.DryRun(ctx, g.signer, *request)
+	err = markKeyRefusal(err)
 	if err == nil && explanation.Decision.Outcome == certificate.OutcomeAccepted {
 		return nil
 	}
@@ -227,6 +228,7 @@ func (g *Guard) redeemUnderLatestMembership(ctx context.Context, pinned *certifi
 	var group sync.WaitGroup
 	group.Go(func() { pinned, confirmErr = g.confirmPin(ctx, pinned) })
 	redemption, redeemErr := g.client.RedeemResource(ctx, g.signer, approval, resource, certificate.RequestID{})
+	redeemErr = markKeyRefusal(redeemErr)
 	for group.Wait(); confirmErr == nil; pinned, confirmErr = g.confirmPin(ctx, pinned) {
 		// ErrInvalid would claim that nothing was redeemed.
 		if _, err := g.client.Refresh(ctx, g.signer, approval); err != nil {

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
 // CertificateHeader is the HTTP header that carries a certificate file, in base64.
@@ -75,6 +77,21 @@ type requestError struct{ error }
 
 func (e *requestError) Unwrap() error { return e.error }
 
+// keyRefusalError is the council's refusal of the guard's own key, with the approval unused.
+type keyRefusalError struct{ error }
+
+func (e *keyRefusalError) Unwrap() error { return e.error }
+
+// markKeyRefusal wraps err if it refuses the key. It must not get the error of a call after a redemption.
+func markKeyRefusal(err error) error {
+	refusal, ok := errors.AsType[*client.RefusalError](err)
+	if ok && !errors.Is(err, client.ErrUnknownOutcome) &&
+		(refusal.Reason == bulwarkv1.Reason_REASON_REVOKED || refusal.Reason == bulwarkv1.Reason_REASON_UNKNOWN_PRINCIPAL) {
+		return &keyRefusalError{err}
+	}
+	return err
+}
+
 func writeRefusal(writer http.ResponseWriter, err error) {
 	http.Error(writer, err.Error(), chooseStatus(err))
 }
@@ -83,6 +100,7 @@ func chooseStatus(err error) int {
 	denied, isDenied := errors.AsType[*DeniedError](err)
 	_, isMalformed := errors.AsType[*requestError](err)
 	_, isTooLarge := errors.AsType[*http.MaxBytesError](err)
+	_, isKeyRefused := errors.AsType[*keyRefusalError](err)
 	switch {
 	case isMalformed && isTooLarge:
 		return http.StatusRequestEntityTooLarge
@@ -94,7 +112,7 @@ func chooseStatus(err error) int {
 		return http.StatusGone
 	case isDenied && denied.Reason == certificate.ReasonAlreadyRedeemed:
 		return http.StatusConflict
-	case isDenied, errors.Is(err, ErrInvalid):
+	case isDenied, isKeyRefused, errors.Is(err, ErrInvalid):
 		return http.StatusForbidden
 	}
 	return http.StatusServiceUnavailable

@@ -2,7 +2,7 @@
 // only once for each.
 //
 //	go run ./examples/floodgate --council D/council.json --key D/keys/device-0
-//	curl -X POST -H "Bulwark-Certificate: $(base64 -w0 approval.cert)" localhost:8080/gates/north/0001/open
+//	echo "Bulwark-Certificate: $(base64 -w0 approval.cert)" | curl -X POST -H @- localhost:8080/gates/north/0001/open
 package main
 
 import (

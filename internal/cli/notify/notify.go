@@ -109,7 +109,7 @@ func (n *Notifier) deliverRange(ctx context.Context, position *cursor, endIndex 
 	length := endIndex - position.NextIndex
 	events, err := retryRead(ctx, n, func(ctx context.Context) ([]*client.Result, error) {
 		endIndex, length = position.NextIndex+length, (length+1)/2
-		return n.Client.ListEvents(ctx, n.Signer, position.NextIndex, endIndex, position.Roles...)
+		return n.Client.ListEventsWithRoles(ctx, n.Signer, position.NextIndex, endIndex, position.Roles...)
 	})
 	if refusal, ok := errors.AsType[*client.RefusalError](err); ok && refusal.Reason == bulwarkv1.Reason_REASON_PERMISSION_DENIED {
 		return fmt.Errorf("%w; restore the role, or remove it from the roles in the cursor %s to go on without its events", err, position.path)
