@@ -5,4 +5,6 @@
 **Cause.** A late call may be withheld, so a client takes its first one to the whole pool, and then spends its saved tokens. Fewer copies would break the 220 ms in which P7 needs a call to reach an honest member.
 The first late call alone makes ten copies for the twelve calls of a client, or 1.83 submissions a request.
 
+**Attempt.** A burst of 4 tokens instead of 20 gave 2.42. Three tests of the 220 ms still passed, but a client that has been idle then lacks the ten tokens for the whole pool, so it was not kept.
+
 **Test.** `TestStartOfOverloadIsNotAmplifiedByLightClients` is an expected failure.

@@ -11,4 +11,6 @@
 
 A member cannot tell those connections from an attacker's before it has done their work. So 500 new connections a second need at least 6,500 units, and no rule admits them within 2,000.
 
+**Second attempt.** With a credit of 16 units, reconnections spent 12,500, and the reconnections of `TestUnauthenticatedConnectionsDelayNoRequest` failed it. With 8 they still spent 7,500. Neither was kept.
+
 **Test.** `TestReconnectionsStayWithinTheUnsignedBudget` is an expected failure. It counts units in simulated time: 22,500 in the first second, against about 2,500.
