@@ -94,3 +94,16 @@ By a model that wrote none of these changes, against `3b080ef`.
 | case `commands/report_memory` | Stricter: it writes the cursor's secret, and requires the delivery that it only printed. |
 | case `trust/refused_request_is_approved` | The same assertions. It delays the first submission at any member, and not only at member 0. |
 | sim `TestPlantedBugs/no_wait_for_recovery_replies` | By another model: the same edit must give the same violation, now [in a scenario](bug-seeds-miss-planted-recovery-bug.md). It no longer shows that random seeds find this bug. |
+
+## Fifth review
+
+By a model that wrote none of these changes, against `d65d89b`. It ran the simulator's tests with other seeds and with a planted bug.
+
+| Test | Verdict |
+|---|---|
+| sim `TestLeaderOfFewPrincipalsHasHalfTheCostInFlight` | As strict: the old assertion follows timed inputs, and untimed ones have a lower limit. Neither form notices a doubled limit in `HasRoomInFlight`. `TestMembersPaceOnlyALeaderThatServesFewPrincipals` does. |
+| sim `TestBacklogOfASplitReplacesNoLeaderOnSlowHosts` | Weaker for 13 members, and not required: the old workload still replaces two leaders at seeds 24 and 30. Only seed 1 of it now runs, as a passing test, which fails without the fix. |
+| sim `TestOpenViolations`, four strategies that now must pass | Stricter: each fails without the fix, and its violation is gone at all 32 seeds. At two of them `slow-recovery-from-padding` replaces a correct leader, as it did before. |
+| client `TestWithheldCallsMeetBoundAfterShortStall`, `TestWithheldCallsMeetBoundBesideSlowLeaderAndFlood` | Stricter: no longer expected failures, with the same load and limits. |
+| client `TestWithheldCallsMeetBoundBesideSlowLeaderOfBusyCouncil` | A new expected failure. Its leader is slow by 250 ms, but it also fails at the other test's 130 ms. |
+| api `TestLateSubmissionCongestsMemberForLimitedTime` | The same assertions, for a stream without a submission. |
