@@ -94,6 +94,7 @@ before the work.
 
 - [action-starts-after-expiry](bug-action-starts-after-expiry.md): `exec` and `proxy` could start an action after its approval had expired
 - [added-reviewer-misses-decision](bug-added-reviewer-misses-decision.md): A reviewer whose role a later policy added could not read the decision
+- [address-spellings-pass-as-distinct](bug-address-spellings-pass-as-distinct.md): Two spellings of one address passed as distinct
 - [adjacent-damage-blocks-mirror-repair](bug-adjacent-damage-blocks-mirror-repair.md): A mirror was not repaired if its source lacked the frame after the damaged one
 - [administrator-veto-by-suspension](bug-administrator-veto-by-suspension.md): One administrator vetoed a proposal by suspending its proposer
 - [approval-outlives-outage](bug-approval-outlives-outage.md): In a log that was ahead, an approval did not age during an outage
@@ -142,10 +143,12 @@ before the work.
 - [council-update-rollback](bug-council-update-rollback.md): A slow `council update` replaces a later membership with a retired one
 - [coverage-not-stated](bug-coverage-not-stated.md): Search, report and export from the members did not state their coverage
 - [crash-trials-overload-race-detector](bug-crash-trials-overload-race-detector.md): `TestCrashPoints` timed out under the race detector on 2 cores
+- [curl-recipe-fails-after-changes](bug-curl-recipe-fails-after-changes.md): The proxy's `curl` recipe failed after 21 membership changes
 - [cursor-beyond-rolled-back-log](bug-cursor-beyond-rolled-back-log.md): A resumed replay verified a log that had been rolled back
 - [cursor-stores-forged-header](bug-cursor-stores-forged-header.md): A forged header in a cursor kept an export or a replay from resuming
 - [damaged-checkpoint-served](bug-damaged-checkpoint-served.md): A member served a stored checkpoint with a damaged line
 - [damaged-footer-loses-evicted-segment](bug-damaged-footer-loses-evicted-segment.md): An evicted object with a damaged footer was unreadable, although its frames were intact
+- [damaged-source-serves-nothing](bug-damaged-source-serves-nothing.md): One damaged frame in `active`, or one missing segment, made a whole source unreadable
 - [delayed-member-confirms-retired-keys](bug-delayed-member-confirms-retired-keys.md): A delayed member with a stepped clock confirmed a retired membership
 - [deleted-keys-not-restored](bug-deleted-keys-not-restored.md): A running member did not restore its keys if their directory was deleted or a rotation reused their names
 - [denial-cause-dropped](bug-denial-cause-dropped.md): The cause of a denial was dropped after 3 s
@@ -162,10 +165,13 @@ before the work.
 - [eviction-accepts-wrong-index](bug-eviction-accepts-wrong-index.md): Eviction accepted an archived copy whose index was wrong
 - [evidence-after-rotation](bug-evidence-after-rotation.md): A key rotation kept a valid proof out of the log
 - [evidence-request-denied-by-own-copy](bug-evidence-request-denied-by-own-copy.md): The first submission of evidence was sometimes denied as a repeat
+- [excluded-approver-cannot-withdraw](bug-excluded-approver-cannot-withdraw.md): An approver who was excluded for a while could not withdraw
+- [excluded-approver-reads-approval](bug-excluded-approver-reads-approval.md): `GetHistory` gave an excluded approver the approval's certificate
 - [exec-drops-parameter](bug-exec-drops-parameter.md): `exec` ran its command without an approved parameter that contained NUL
 - [exec-erases-parameter-type](bug-exec-erases-parameter-type.md): A string evaded a rule on a boolean or an integer
 - [exec-group-signal-twice](bug-exec-group-signal-twice.md): A signal to the process group reaches the command of `exec` twice
 - [exec-interrupt-kills-cleanup](bug-exec-interrupt-kills-cleanup.md): One Ctrl-C sent the command of `exec` both SIGINT and SIGTERM
+- [exec-refuses-startable-command](bug-exec-refuses-startable-command.md): `exec` refused commands that the system can start
 - [exec-relative-copy-path](bug-exec-relative-copy-path.md): `exec` named the copy of a file by a relative path
 - [exec-resets-ignored-sigint](bug-exec-resets-ignored-sigint.md): `exec` let an ignored SIGINT end its command
 - [exec-signal-exit-code](bug-exec-signal-exit-code.md): `exec` reported a killed command as one that never ran
@@ -175,6 +181,7 @@ before the work.
 - [exec-unstartable-script](bug-exec-unstartable-script.md): `exec` and `proxy` redeemed approvals for a command or service that could not start
 - [expect-file-forms](bug-expect-file-forms.md): `--expect-file` gave the command no copy for a key such as `image-sha256`
 - [export-resume-omits-entries](bug-export-resume-omits-entries.md): Searches and exports omitted refused reviews and cancellations
+- [failed-checkpoint-write-is-ignored](bug-failed-checkpoint-write-is-ignored.md): A member kept running after a failed fsync of `data/`
 - [fast-clock-counts-as-ready](bug-fast-clock-counts-as-ready.md): A member whose clock was 3 to 5 s ahead was ready but could not vote
 - [fast-clock-two-approvals](bug-fast-clock-two-approvals.md): One `Submit` signed two requests when the local clock was over 5 minutes ahead
 - [faulty-member-delays-every-read](bug-faulty-member-delays-every-read.md): One slow or frozen member delayed every read of an audit
@@ -182,12 +189,14 @@ before the work.
 - [fetch-waits-for-inflated-timeout](bug-fetch-waits-for-inflated-timeout.md): A new leader waited too long for a withheld block
 - [filtered-resource-blocks-notifier](bug-filtered-resource-blocks-notifier.md): A resource name that a content filter refused blocked all later events
 - [first-name-server-down](bug-first-name-server-down.md): While the first name server was down, no client reached the council
+- [first-request-ignores-site](bug-first-request-ignores-site.md): A new client often sent its first request to another site than `--site`
 - [fleet-from-previous-release](bug-fleet-from-previous-release.md): Approvals from rules version 2 outlived their reviewers' keys
 - [fleet-reviews-never-count](bug-fleet-reviews-never-count.md): A fleet with all its approvals stayed pending
 - [fleet-revoke-says-revoked](bug-fleet-revoke-says-revoked.md): `revoke` of a fleet that had run said that it was revoked
 - [fleet-third-review-refused](bug-fleet-third-review-refused.md): A pending fleet could not get its third review
 - [fleet-unreadable-by-partial-revoker](bug-fleet-unreadable-by-partial-revoker.md): A manager could not fetch a fleet of which they could revoke only a part
 - [flooding-members-double-the-p99](bug-flooding-members-double-the-p99.md): Ten flooding members more than double the p99
+- [floods-fill-pipeline-before-timed-requests](bug-floods-fill-pipeline-before-timed-requests.md): A correct leader filled its pipeline with floods while its timers ran out
 - [forbidden-reviewer-reads](bug-forbidden-reviewer-reads.md): A principal whom a forbid excluded from a review could read the request and its approval
 - [foreign-wal-votes](bug-foreign-wal-votes.md): A member voted from a copy of another member's WAL
 - [forged-membership-is-stored](bug-forged-membership-is-stored.md): `council update` stores the first transition that f + 1 addresses report
@@ -205,10 +214,12 @@ before the work.
 - [import-normalizes-names](bug-import-normalizes-names.md): An import changed the bytes of a resource's name
 - [import-replaces-leader](bug-import-replaces-leader.md): An import of the documented size replaced correct leaders
 - [import-retry-conflicts](bug-import-retry-conflicts.md): The retry of an accepted import conflicted once a row that it left out had changed
+- [import-retry-conflicts-with-uploads](bug-import-retry-conflicts-with-uploads.md): The retry of a large import conflicted with its own uploads
 - [import-revoked-row](bug-import-revoked-row.md): The unchanged row of a revoked principal got a whole import denied
 - [import-skips-multiline-row](bug-import-skips-multiline-row.md): An import dropped a row above its header that had a multi-line cell
 - [import-skips-rows-above-header](bug-import-skips-rows-above-header.md): An import dropped the rows above its header
 - [import-timeout-names-upload](bug-import-timeout-names-upload.md): The timeout of a large proposal named the ID of an uploaded part
+- [inspect-ignores-later-checkpoint](bug-inspect-ignores-later-checkpoint.md): `member inspect` did not report a log that ended before the disk's checkpoint or membership change
 - [inspect-truncates-log](bug-inspect-truncates-log.md): `member inspect` and `council successor` wrote to a survivor's disk
 - [invalid-approval-leaves-pin](bug-invalid-approval-leaves-pin.md): A device did not store a membership change that an invalid approval revealed
 - [invisible-character-in-diff](bug-invisible-character-in-diff.md): An invisible character disabled a `forbid`, and the reviewer's diff did not show it
@@ -221,7 +232,9 @@ before the work.
 - [later-change-alters-old-fleet](bug-later-change-alters-old-fleet.md): A later change altered who counted as a reviewer of an old fleet
 - [lease-blocking-reason](bug-lease-blocking-reason.md): Leases blocked the redemption of a freeze, and `get` missed them for a fleet
 - [light-clients-amplify-start-of-overload](bug-light-clients-amplify-start-of-overload.md): Light clients send four submissions a request at the start of an overload
+- [light-clients-collapse-beside-liars](bug-light-clients-collapse-beside-liars.md): A thousand light clients could keep a slow council slow
 - [light-clients-wait-after-mute-leaders](bug-light-clients-wait-after-mute-leaders.md): After ten mute leaders, light clients wait beyond the bound
+- [list-events-signature-changed](bug-list-events-signature-changed.md): `Client.ListEvents` no longer had its released signature
 - [load-replaces-leader-short-of-cpu](bug-load-replaces-leader-short-of-cpu.md): Load replaces a correct leader that is short of CPU
 - [lock-file-reader-expires-pin](bug-lock-file-reader-expires-pin.md): Any local user could make a device's `council.json` expire
 - [log-lead-ends-wait-in-outage](bug-log-lead-ends-wait-in-outage.md): In a log that was ahead, an outage ended `--wait`
@@ -229,12 +242,14 @@ before the work.
 - [long-wal-replay-livelock](bug-long-wal-replay-livelock.md): A council halted for good if the replay of its WALs took over a second
 - [lost-archive-counts-as-whole-log](bug-lost-archive-counts-as-whole-log.md): A member whose archive was gone counted as a whole log
 - [lost-disk-forgets-membership](bug-lost-disk-forgets-membership.md): A member that loses `data/` falls back to the membership of its set-up
+- [lost-frame-blocks-retired-entries](bug-lost-frame-blocks-retired-entries.md): One damaged frame made a survivor's entries under retired keys unreadable
 - [lost-object-not-uploaded-again](bug-lost-object-not-uploaded-again.md): An object that a read found missing was not uploaded again
 - [lost-segment-blocks-backfill](bug-lost-segment-blocks-backfill.md): One segment that no peer had blocked the backfill of all older ones
 - [manifest-read-error-discards-tail](bug-manifest-read-error-discards-tail.md): A failed read of `mirror.json` discarded the mirror's last frame
 - [many-transitions-stall-exec](bug-many-transitions-stall-exec.md): After many membership changes, `exec` times out and wastes its approval
 - [member-inspect-hides-losses](bug-member-inspect-hides-losses.md): `member inspect` hid a damaged WAL and gaps, and refused a survivor without keys
 - [members-recover-slowly-from-floods](bug-members-recover-slowly-from-floods.md): On slow hosts, members need over 3 s to recover from a flood
+- [merged-streams-damage-certificate](bug-merged-streams-damage-certificate.md): `--out /dev/stdout >FILE 2>&1` exited 0 with a damaged certificate
 - [message-element-amplification](bug-message-element-amplification.md): Messages of empty elements exhausted members and clients
 - [mirror-blames-honest-member](bug-mirror-blames-honest-member.md): A faulty member stopped a mirror, and an honest one was named
 - [mirror-deletes-verified-entries](bug-mirror-deletes-verified-entries.md): A forged continuation made a mirror delete verified entries
@@ -242,6 +257,7 @@ before the work.
 - [mirror-read-error-truncates-active](bug-mirror-read-error-truncates-active.md): A read error made `audit mirror` truncate its active file
 - [mirror-repair-discards-active](bug-mirror-repair-discards-active.md): The repair of a mirror's last sealed segment discarded its intact `active`
 - [mirror-repair-keeps-forged-frames](bug-mirror-repair-keeps-forged-frames.md): One forged answer during a repair left a mirror unrepairable
+- [mirror-stops-at-lost-last-segment](bug-mirror-stops-at-lost-last-segment.md): A mirror stopped growing if no source had its last sealed segment
 - [mirror-stores-frames-without-qc](bug-mirror-stores-frames-without-qc.md): A faulty member made a mirror unreadable by leaving out QCs
 - [mirror-trusts-own-digests](bug-mirror-trusts-own-digests.md): `audit mirror` passed a tampered mirror
 - [mirror-unreadable-during-update](bug-mirror-unreadable-during-update.md): After a membership change, an update made the whole mirror unreadable
@@ -250,10 +266,12 @@ before the work.
 - [mixed-old-fleet-ignores-reviewer](bug-mixed-old-fleet-ignores-reviewer.md): Part of a fleet of rules version 2 outlived its suspended reviewer
 - [monitor-state-unverified](bug-monitor-state-unverified.md): A flipped bit in the monitor's state accused an honest council
 - [named-read-skips-voted-blocks](bug-named-read-skips-voted-blocks.md): `principals NAME` showed the state before a certified change
+- [new-id-ignores-log-time](bug-new-id-ignores-log-time.md): The council refused every ID from `new-id` in a log that was ahead
 - [new-monitor-misses-halt](bug-new-monitor-misses-halt.md): A new audit missed a halt once the clock had reached the last block
 - [new-requests-starve-recheck](bug-new-requests-starve-recheck.md): New requests kept the periodic recheck from returning to older ones
 - [nine-principals-block-break-glass](bug-nine-principals-block-break-glass.md): Nine principals denied break-glass for an hour
 - [notifier-loses-auditor-role](bug-notifier-loses-auditor-role.md): A notifier that lost a role dropped events in silence
+- [notifier-stopped-lacks-principal](bug-notifier-stopped-lacks-principal.md): `notifier.stopped` named the principal `(unknown)`
 - [notify-dead-connection](bug-notify-dead-connection.md): `notify` retried on a dead HTTP/2 connection
 - [notify-mattermost-type](bug-notify-mattermost-type.md): Mattermost refused every message of `notify`
 - [notify-never-starts](bug-notify-never-starts.md): `notify` never started beside a large backlog of reviews
@@ -265,6 +283,7 @@ before the work.
 - [old-pending-entries-stall-listing](bug-old-pending-entries-stall-listing.md): One faulty member made `pending` time out
 - [old-pin-misleads-tools](bug-old-pin-misleads-tools.md): With an old `council.json`, three commands blamed the council or a proof
 - [older-source-deletes-kept-frames](bug-older-source-deletes-kept-frames.md): An update from an older source deleted a mirror's preserved frames
+- [one-principal-hides-spare-capacity](bug-one-principal-hides-spare-capacity.md): One shed principal stopped the copies of everyone's withheld calls
 - [out-standard-output](bug-out-standard-output.md): The report overwrote a certificate on standard output
 - [out-world-readable](bug-out-world-readable.md): `--out` made a certificate readable by all users, and could leave a linked file half written
 - [outage-doubles-timeouts](bug-outage-doubles-timeouts.md): Views that failed during an outage doubled a Byzantine leader's deadline
@@ -279,6 +298,7 @@ before the work.
 - [policy-at-decision-time](bug-policy-at-decision-time.md): The guide's recipe showed the wrong policy for a request in the block of a policy change
 - [policy-check-gaps](bug-policy-check-gaps.md): `policy check` missed a principal in a condition, and its cases disagreed with the council
 - [policy-check-misses-frozen-type](bug-policy-check-misses-frozen-type.md): `policy check` accepts `resource.frozen == "true"`
+- [policy-check-misses-set-and-time-types](bug-policy-check-misses-set-and-time-types.md): `policy check` missed type mismatches in sets and times
 - [policy-check-misses-types](bug-policy-check-misses-types.md): `policy check` missed comparisons of different types
 - [policy-saved-in-nfd](bug-policy-saved-in-nfd.md): A policy saved in NFD forbade nothing
 - [proof-lost-in-restart](bug-proof-lost-in-restart.md): A restart lost a proof of equivocation that was not yet logged
@@ -289,6 +309,7 @@ before the work.
 - [proxy-early-response-truncates-upload](bug-proxy-early-response-truncates-upload.md): The proxy cut an upload short when the service answered before reading it
 - [proxy-reconnect-wastes-approval](bug-proxy-reconnect-wastes-approval.md): `proxy` can use an approval and then fail to reconnect
 - [proxy-restart-truncates-upload](bug-proxy-restart-truncates-upload.md): SIGTERM ended the proxy in the middle of a redeemed call
+- [proxy-reverifies-membership-history](bug-proxy-reverifies-membership-history.md): After many membership changes, a burst through `proxy` used approvals and ran nothing
 - [proxy-rewrites-https-redirect](bug-proxy-rewrites-https-redirect.md): `proxy` turned a redirect to HTTPS into a redirect to itself
 - [proxy-stalled-upstream](bug-proxy-stalled-upstream.md): The proxy waited forever for a silent service
 - [proxy-timeout-while-reading](bug-proxy-timeout-while-reading.md): `proxy` answers 504 while a slow service still reads
@@ -302,6 +323,7 @@ before the work.
 - [recheck-counts-former-reviewer](bug-recheck-counts-former-reviewer.md): A request was approved although its only approval no longer counted
 - [recheck-denies-blocked-request](bug-recheck-denies-blocked-request.md): A governance change denied a fully reviewed request that a lease or a quota blocked
 - [reconnections-exceed-unsigned-budget](bug-reconnections-exceed-unsigned-budget.md): Unauthenticated reconnections can take 1.6 cores of a member
+- [refused-fleet-use-misstates-target](bug-refused-fleet-use-misstates-target.md): An audit took a refused fleet use's claim for the cited request
 - [refused-object-counts-as-whole](bug-refused-object-counts-as-whole.md): An evicted segment whose object was refused counted as part of a whole log
 - [refused-request-is-approved](bug-refused-request-is-approved.md): Honest members approved a request that the client had reported as refused
 - [rejoin-beside-slow-disk-stalls](bug-rejoin-beside-slow-disk-stalls.md): A member that returned with an empty disk stalled a council that needed a slow voter
@@ -313,6 +335,7 @@ before the work.
 - [replacement-loses-history](bug-replacement-loses-history.md): Replacing members in turn lost the log's history while every check passed
 - [replay-retry-passes-damaged-mirror](bug-replay-retry-passes-damaged-mirror.md): A replay that had failed on a damaged mirror passed when it was repeated
 - [replay-slow-link](bug-replay-slow-link.md): Parallel chunks made a replay fail on a slow link
+- [report-differs-from-get](bug-report-differs-from-get.md): `audit report` did not say whose reviews decided a request
 - [report-index-range](bug-report-index-range.md): `report --from` omitted earlier requests that the range acts on
 - [report-memory](bug-report-memory.md): `audit report` holds every unused approval in memory
 - [report-trusts-forged-times](bug-report-trusts-forged-times.md): Forged block times ended a report early
@@ -331,7 +354,9 @@ before the work.
 - [revoked-auditor-reads-restoring-member](bug-revoked-auditor-reads-restoring-member.md): A read was authorized in a state that was older than its entries
 - [revoked-key-denies-new-requests](bug-revoked-key-denies-new-requests.md): A faulty member with a revoked key had its owner's requests denied
 - [revoked-key-reads-entries](bug-revoked-key-reads-entries.md): A revoked key obtained its principal's certificates by submitting their IDs
+- [revoked-proxy-answers-unavailable](bug-revoked-proxy-answers-unavailable.md): A proxy with a revoked key answered 503
 - [rotate-as-root-halts](bug-rotate-as-root-halts.md): `member rotate` as root wrote keys that the member could not read
+- [rotation-clears-conviction](bug-rotation-clears-conviction.md): A key rotation cleared the conviction of a machine
 - [rotation-deletes-live-keys](bug-rotation-deletes-live-keys.md): The key rotation runbook deleted the keys in force if the proposal had not taken effect
 - [rotation-of-suspended-key-unprotected](bug-rotation-of-suspended-key-unprotected.md): `resume` reactivated a key whose revocation was pending
 - [s3-transient-400](bug-s3-transient-400.md): An audit gave up on transient S3 errors with status 400
@@ -345,16 +370,21 @@ before the work.
 - [seeds-miss-planted-recovery-bug](bug-seeds-miss-planted-recovery-bug.md): The default seeds caught a planted bug only by luck
 - [set-rules-after-upgrade](bug-set-rules-after-upgrade.md): `set-rules` was denied just after an upgrade
 - [shed-backlog-stalls-on-refusals](bug-shed-backlog-stalls-on-refusals.md): A shed backlog stalled once the council refused its requests
+- [shedding-refuses-decided-request](bug-shedding-refuses-decided-request.md): The retry of a decided request waited for the end of its principal's backlog
 - [short-catch-up-blocked-by-gap](bug-short-catch-up-blocked-by-gap.md): A member stayed `syncing` while one old segment was unavailable
 - [simulator-tests-retain-memory](bug-simulator-tests-retain-memory.md): The simulator's tests needed over 11 GB of memory
 - [slow-leader-clock-blocks-reads](bug-slow-leader-clock-blocks-reads.md): A leader whose clock was almost 3 s slow blocked every uncertified read
 - [slow-leader-counts-as-unreachable](bug-slow-leader-counts-as-unreachable.md): A leader that was short of CPU counted as unreachable
+- [slow-link-leaves-audit-unconfirmed](bug-slow-link-leaves-audit-unconfirmed.md): Over a slow link, an audit called a rotated membership unconfirmed
 - [slow-recovery-from-overload](bug-slow-recovery-from-overload.md): Latency was not normal 3 s after an overload
 - [slow-start-clock-admits-forged-blocks](bug-slow-start-clock-admits-forged-blocks.md): A member that started with a slow clock stored forged blocks
 - [small-clock-steps-move-log-time](bug-small-clock-steps-move-log-time.md): Repeated small steps of the wall clocks moved the log's time without a bound
+- [small-proposal-hides-slow-machines](bug-small-proposal-hides-slow-machines.md): A proposal of one change kept the timeouts short on slow machines
 - [snapshot-start-abandoned](bug-snapshot-start-abandoned.md): A member that got no snapshot once never asked again
 - [stale-member-confirms-retired-keys](bug-stale-member-confirms-retired-keys.md): f faulty members and one stale member confirm a retired membership
+- [stall-hides-spare-capacity](bug-stall-hides-spare-capacity.md): After a short stall, withheld calls waited 2 s
 - [stalled-disk-reported-voting](bug-stalled-disk-reported-voting.md): Health checks counted members that could not vote, and called a halted council ready
+- [stalled-peers-delay-snapshot-start](bug-stalled-peers-delay-snapshot-start.md): Peers that waited for a stalled archive delayed a snapshot start by minutes
 - [starting-member-reports-observer](bug-starting-member-reports-observer.md): A healthy council could say at its start that it was halted
 - [status-advises-needless-successor](bug-status-advises-needless-successor.md): `status` advised a successor for a council that could resume
 - [status-false-lost-quorum](bug-status-false-lost-quorum.md): `status` showed every member as unreachable beside one silent member and an old `council.json`
@@ -363,18 +393,24 @@ before the work.
 - [successor-ignores-damaged-wal](bug-successor-ignores-damaged-wal.md): `council successor` ignored a damaged WAL, and undid a certified suspension
 - [successor-needs-snapshot](bug-successor-needs-snapshot.md): A successor could not be built from a long log with a damaged snapshot
 - [sudo-timestamp-overridden](bug-sudo-timestamp-overridden.md): One approval could serve several calls of `sudo`
+- [survivor-without-state-is-unreadable](bug-survivor-without-state-is-unreadable.md): No command read the log of a survivor that could not rebuild its state
 - [suspended-key-starves-active-key](bug-suspended-key-starves-active-key.md): A suspended key used up its owner's share, and other signers' denials
 - [sweeps-block-client](bug-sweeps-block-client.md): A client's scans of its calls block it beyond their timeouts
 - [switch-approves-denied-request](bug-switch-approves-denied-request.md): A refusal advised a denial after the switch that approves the request
 - [tile-export-does-not-repair](bug-tile-export-does-not-repair.md): A tile export does not repair a bundle and its tile that changed together
+- [timed-requests-wait-behind-verification](bug-timed-requests-wait-behind-verification.md): A leader verified its backlog before the timed requests
+- [title-row-taken-for-header](bug-title-row-taken-for-header.md): An import took a title row for the header
 - [transient-read-error-truncates-log](bug-transient-read-error-truncates-log.md): Start-up discarded the intact frames after damage or a read error in the active segment
+- [truncated-object-counts-as-whole](bug-truncated-object-counts-as-whole.md): A truncated or deleted object counted as part of a whole log
 - [typed-column-hides-delimiter](bug-typed-column-hides-delimiter.md): A typed first column hid a CSV file's delimiter
 - [unconfirmed-pin-wastes-approval](bug-unconfirmed-pin-wastes-approval.md): A device that could not confirm its membership still redeemed approvals
+- [unlisted-reviewer-suspension-ignored](bug-unlisted-reviewer-suspension-ignored.md): An approval outlived the suspension of a reviewer whom its decision omitted
 - [unopenable-segment-counts-as-whole](bug-unopenable-segment-counts-as-whole.md): A segment that could not be opened counted as part of a whole log
 - [unorderable-fleet-view-changes](bug-unorderable-fleet-view-changes.md): One fleet request replaced correct leaders for five minutes
 - [unreadable-file-crash-loop](bug-unreadable-file-crash-loop.md): An unreadable sector made a member exit at every start
 - [unreviewed-fleet-blocked-after-upgrade](bug-unreviewed-fleet-blocked-after-upgrade.md): An unrelated suspension could block an unreviewed fleet of rules version 3
 - [unused-list-not-accepted](bug-unused-list-not-accepted.md): `--resources-file` refused the output of `get --unused`
+- [update-leaves-previous-pin-stale](bug-update-leaves-previous-pin-stale.md): `council update` did not renew the pin of a released guard
 - [upgrade-check-misses-costly-policy](bug-upgrade-check-misses-costly-policy.md): `policy check` passed a policy under which every request was too costly
 - [upgrade-makes-pin-stale](bug-upgrade-makes-pin-stale.md): After an upgrade, `stale pin` gave a wrong reason, and the runbook lacked the remedy
 - [usage-error-without-json](bug-usage-error-without-json.md): A usage error printed no JSON if the bad flag came before `--json`
