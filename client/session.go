@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -24,7 +25,13 @@ const (
 // sessionCache holds a read session for each key that has read.
 type sessionCache struct {
 	mutex    sync.Mutex
-	sessions *simplelru.LRU[string, *session]
+	sessions *simplelru.LRU[sessionKey, *session]
+}
+
+type sessionKey struct {
+	publicKey string
+	// isSkewed selects a second session for times far from Client.Now, so that two times do not replace each other's grant.
+	isSkewed bool
 }
 
 type session struct {
@@ -39,16 +46,16 @@ type issuedToken struct {
 	issuedAt certificate.Timestamp
 }
 
-func (c *sessionCache) find(signer Signer) (*session, error) {
+func (c *sessionCache) find(signer Signer, isSkewed bool) (*session, error) {
 	der, err := x509.MarshalPKIXPublicKey(signer.Public())
 	if err != nil {
 		return nil, fmt.Errorf("encode the signer's public key: %w", err)
 	}
-	name := string(der)
+	name := sessionKey{string(der), isSkewed}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.sessions == nil {
-		c.sessions, _ = simplelru.NewLRU[string, *session](maxSessionCount, nil) // the size is positive
+		c.sessions, _ = simplelru.NewLRU[sessionKey, *session](maxSessionCount, nil) // the size is positive
 	}
 	found, isCached := c.sessions.Get(name)
 	if !isCached {
@@ -61,13 +68,17 @@ func (c *sessionCache) find(signer Signer) (*session, error) {
 // IssueReadToken returns a value of the Authorization header with which the
 // signer's key reads at one member, for at least a minute.
 func (c *Client) IssueReadToken(signer Signer, member certificate.MemberID) (string, error) {
-	s, err := c.sessions.find(signer)
+	return c.issueReadTokenAt(signer, member, c.Now)
+}
+
+func (c *Client) issueReadTokenAt(signer Signer, member certificate.MemberID, readTime func() time.Time) (string, error) {
+	s, err := c.sessions.find(signer, readTime().Sub(c.Now()).Abs() > clockTolerance)
 	if err != nil {
 		return "", err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now := certificate.TimestampOf(c.Now())
+	now := certificate.TimestampOf(readTime())
 	if cached, found := s.tokens[member]; found && now.Sub(cached.issuedAt).Abs() < tokenReuseTime {
 		return cached.header, nil
 	}
@@ -76,7 +87,7 @@ func (c *Client) IssueReadToken(signer Signer, member certificate.MemberID) (str
 		if err != nil {
 			return "", fmt.Errorf("sign read grant: %w", err)
 		}
-		s.grant, now = grant, certificate.TimestampOf(c.Now()) // the key may have waited for a confirmation
+		s.grant, now = grant, certificate.TimestampOf(readTime()) // the key may have waited for a confirmation
 	}
 	s.tokens[member] = issuedToken{s.grant.IssueToken(member, now).String(), now}
 	return s.tokens[member].header, nil
@@ -85,9 +96,13 @@ func (c *Client) IssueReadToken(signer Signer, member certificate.MemberID) (str
 // authorizeCall returns the context for one authenticated call to e.
 func (c *Client) authorizeCall(ctx context.Context, signer Signer, e *endpoint) (context.Context, error) {
 	token, err := c.IssueReadToken(signer, e.member.ID)
+	return attachToken(ctx, token), err
+}
+
+func attachToken(ctx context.Context, token string) context.Context {
 	ctx, info := connect.NewClientContext(ctx)
 	info.RequestHeader().Set("Authorization", token)
-	return ctx, err
+	return ctx
 }
 
 // prepareSession signs the grant before any member is asked, so that a key that

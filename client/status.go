@@ -21,6 +21,8 @@ const (
 	StateSyncing     = "syncing"
 	StateObserver    = "observer"
 	StateUnreachable = "unreachable"
+	// StateRefusing means that the member answered the status call with a refusal.
+	StateRefusing = "refusing"
 )
 
 // statusTimeout bounds the wait for one member's status.
@@ -32,7 +34,7 @@ type MemberStatus struct {
 	State  string
 	// Reason says why the member cannot get a request certified.
 	Reason string
-	// Err is set, and the fields below are zero, if State is StateUnreachable.
+	// Err is set, and the fields below are zero, if State is StateUnreachable or StateRefusing.
 	Err error
 
 	IsLeader                     bool
@@ -77,61 +79,38 @@ type MemberStatus struct {
 
 // Status asks every member, and returns the answers in the order of member IDs.
 func (c *Client) Status(ctx context.Context, signer Signer) []MemberStatus {
-	for maySynchronize := true; ; {
-		council, offset := c.Council(), c.clock.offset.Load()
-		var expiredCount atomic.Int64
-		// A round that must be repeated ends at once, or a silent member would use up ctx.
-		isObsolete := func() bool {
-			return c.Council() != council || maySynchronize && int(expiredCount.Load()) > len(council.Membership().Members())/3
-		}
-		statuses := c.collectStatuses(ctx, signer, func(status MemberStatus) bool {
-			if hasReason(status.Err, bulwarkv1.Reason_REASON_EXPIRED) {
-				expiredCount.Add(1)
-			}
-			return isObsolete()
-		})
-		switch {
-		case ctx.Err() != nil:
-			return statuses
-		case maySynchronize && int(expiredCount.Load()) > len(statuses)/3:
-			synchronizeCtx, cancel := context.WithTimeout(ctx, statusTimeout)
-			_ = c.synchronizeClock(synchronizeCtx) // on failure the next round gets the same errors
-			cancel()
-			maySynchronize = false
-		case maySynchronize && c.clock.offset.Load() != offset:
-			maySynchronize = false
-		case !isObsolete():
+	for {
+		council := c.Council()
+		if statuses := c.collectStatuses(ctx, signer, council); ctx.Err() != nil || c.Council() == council {
 			return statuses
 		}
 	}
 }
 
-// collectStatuses cancels the remaining calls once shouldCancel, which gets each status, returns true.
-func (c *Client) collectStatuses(ctx context.Context, signer Signer, shouldCancel func(MemberStatus) bool) []MemberStatus {
+// collectStatuses cancels the remaining calls once council is obsolete, or a silent member would use up ctx.
+func (c *Client) collectStatuses(ctx context.Context, signer Signer, council *certificate.Council) []MemberStatus {
 	signErr := c.prepareSession(signer)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c.mutex.Lock()
 	endpoints, membership := slices.Clone(c.endpoints), c.membership
+	poll := &timePoll{readLocal: c.clock.readLocal, requiredCount: c.countRequiredAgreement(), pendingCount: len(endpoints), done: make(chan struct{})}
 	c.mutex.Unlock()
 	slices.SortFunc(endpoints, func(a, b *endpoint) int { return int(a.member.ID) - int(b.member.ID) })
 	statuses := make([]MemberStatus, len(endpoints))
 	var group sync.WaitGroup
 	for i, e := range endpoints {
 		group.Go(func() {
-			err := signErr
-			if err == nil {
-				statuses[i], err = c.fetchStatusWithTimeout(ctx, signer, e)
-			}
-			if err != nil {
-				statuses[i] = MemberStatus{State: StateUnreachable, Err: convertError(err)}
-				statuses[i].Reason = sanitizeMemberText(statuses[i].Err.Error())
+			if signErr != nil {
+				statuses[i] = newFailedStatus(signErr)
+			} else {
+				statuses[i] = c.fetchStatusWithRetry(ctx, signer, e, poll)
 			}
 			statuses[i].Member = e.member
 			if member, found := membership.Find(e.member.ID); found {
 				statuses[i].Member = *member
 			}
-			if shouldCancel(statuses[i]) {
+			if c.Council() != council {
 				cancel()
 			}
 		})
@@ -140,29 +119,52 @@ func (c *Client) collectStatuses(ctx context.Context, signer Signer, shouldCance
 	return statuses
 }
 
+func newFailedStatus(err error) MemberStatus {
+	status := MemberStatus{State: StateUnreachable, Err: convertError(err)}
+	if errors.Is(status.Err, ErrRefused) {
+		status.State = StateRefusing
+	}
+	status.Reason = sanitizeMemberText(status.Err.Error())
+	return status
+}
+
+// fetchStatusWithRetry asks again with a read token for the time of poll if e refuses the time of the first.
+func (c *Client) fetchStatusWithRetry(ctx context.Context, signer Signer, e *endpoint, poll *timePoll) MemberStatus {
+	status := c.fetchStatusWithTimeout(ctx, signer, e, c.Now)
+	poll.addStatus(status)
+	if hasReason(status.Err, bulwarkv1.Reason_REASON_EXPIRED) && poll.waitForAgreement() && ctx.Err() == nil {
+		if retried := c.fetchStatusWithTimeout(ctx, signer, e, poll.readAgreedTime); retried.State != StateUnreachable {
+			return retried
+		}
+	}
+	return status
+}
+
 // fetchStatusWithTimeout asks again if statusTimeout has passed in the lookup of the member's host name.
-func (c *Client) fetchStatusWithTimeout(ctx context.Context, signer Signer, e *endpoint) (MemberStatus, error) {
+func (c *Client) fetchStatusWithTimeout(ctx context.Context, signer Signer, e *endpoint, readTime func() time.Time) MemberStatus {
 	for {
+		token, err := c.issueReadTokenAt(signer, e.member.ID, readTime)
+		if err != nil {
+			return newFailedStatus(err)
+		}
 		callCtx, cancel := context.WithTimeout(ctx, statusTimeout)
-		status, err := c.fetchStatus(callCtx, signer, e)
+		status, err := c.fetchStatus(callCtx, token, e)
 		isTimeout := callCtx.Err() != nil
 		cancel()
-		if err == nil || !isTimeout {
-			return status, err
-		}
-		if ctx.Err() != nil || !e.dialer.isResolving.Load() {
-			return status, e.dialer.explainTimeout(err)
+		switch {
+		case err == nil:
+			return status
+		case !isTimeout:
+			return newFailedStatus(err)
+		case ctx.Err() != nil || !e.dialer.isResolving.Load():
+			return newFailedStatus(e.dialer.explainTimeout(err))
 		}
 	}
 }
 
-func (c *Client) fetchStatus(ctx context.Context, signer Signer, e *endpoint) (MemberStatus, error) {
-	authorized, err := c.authorizeCall(ctx, signer, e)
-	if err != nil {
-		return MemberStatus{}, err
-	}
+func (c *Client) fetchStatus(ctx context.Context, token string, e *endpoint) (MemberStatus, error) {
 	var connectedAt atomic.Pointer[time.Time]
-	authorized = httptrace.WithClientTrace(authorized, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connectedAt.Store(new(time.Now())) }})
+	authorized := httptrace.WithClientTrace(attachToken(ctx, token), &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connectedAt.Store(new(time.Now())) }})
 	response, err := e.getService().GetStatus(authorized, &bulwarkv1.GetStatusRequest{})
 	receivedAt, localTime := time.Now(), c.clock.readLocal()
 	if errors.Is(err, auth.ErrKeyMismatch) || response.GetMembershipSequence() > c.Council().Membership().Sequence() {

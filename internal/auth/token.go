@@ -26,6 +26,8 @@ const (
 	grantDomain   = "bulwark/read-grant/v1\x00"
 	tokenDomain   = "bulwark/read-token/v1\x00"
 	maxHeaderSize = 512
+	// memberTimePrefix precedes the time in the error of CheckTime. Clients of other releases parse it.
+	memberTimePrefix = ", and the time is "
 )
 
 // ErrTokenExpired reports a token whose issue time is outside TokenWindow.
@@ -116,10 +118,17 @@ func (t *Token) Verify(councilID certificate.Hash, member certificate.MemberID) 
 // CheckTime returns ErrTokenExpired unless the token was issued within TokenWindow of now.
 func (t *Token) CheckTime(now certificate.Timestamp) error {
 	if now.Sub(t.issuedAt).Abs() > TokenWindow {
-		return fmt.Errorf("%w: issued at %s, and the time is %s", ErrTokenExpired,
-			t.issuedAt.Time().Format(time.RFC3339), now.Time().Format(time.RFC3339))
+		return fmt.Errorf("%w: issued at %s%s%s", ErrTokenExpired,
+			t.issuedAt.Time().Format(time.RFC3339), memberTimePrefix, now.Time().Format(time.RFC3339))
 	}
 	return nil
+}
+
+// ParseMemberTime returns the argument now of CheckTime from the message of its error.
+func ParseMemberTime(message string) (time.Time, bool) {
+	_, text, _ := strings.Cut(message, memberTimePrefix)
+	parsed, err := time.Parse(time.RFC3339, text)
+	return parsed, err == nil
 }
 
 // Session issues tokens under one grant. It is safe for concurrent use.

@@ -124,7 +124,7 @@ func (r *statusReport) print(output io.Writer) {
 	rows.addRow("MEMBER", "SITE", "STATE", "EPOCH", "VIEW", "LOG SIZE", "PROGRAM", "NOTE")
 	for _, member := range r.Members {
 		note := member.formatNote()
-		if member.State == client.StateUnreachable {
+		if member.State == client.StateUnreachable || member.State == client.StateRefusing {
 			rows.addRow(member.ID, member.Site, member.State, "-", "-", "-", "-", note)
 		} else {
 			rows.addRow(member.ID, member.Site, member.State, member.Epoch, member.View, member.LogSize, cmp.Or(member.ProgramVersion, "unknown"), note)

@@ -25,7 +25,7 @@ func CheckStatuses(membership *certificate.Membership, statuses []client.MemberS
 	var reachable []client.MemberStatus
 	for _, status := range statuses {
 		if status.Err != nil {
-			reachability.add(LevelWarning, "member %d at %s is unreachable: %v", status.Member.ID, status.Member.APIAddress, status.Err)
+			reachability.add(LevelWarning, "member %d at %s is %s: %v", status.Member.ID, status.Member.APIAddress, status.State, status.Err)
 		} else {
 			reachable = append(reachable, status)
 		}

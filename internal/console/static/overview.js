@@ -46,7 +46,7 @@ function createMember(member) {
     member.is_leader && createSpan("badge leader", "leader"),
     member.is_convicted && createSpan("badge convicted", "convicted"),
     member.log_gaps !== "" && createSpan("badge warning", "log gaps"),
-    state !== "unreachable" && createSpan("value muted", `lag ${formatNumber(member.lag_entries)}`));
+    !["unreachable", "refusing"].includes(state) && createSpan("value muted", `lag ${formatNumber(member.lag_entries)}`));
 }
 
 function createSite(site) {
