@@ -1,14 +1,8 @@
 package audit
 
 import (
-	"cmp"
 	"context"
-	"io"
 	"iter"
-	"math"
-	"os"
-	"slices"
-	"sort"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
@@ -16,7 +10,7 @@ import (
 
 // salvagedFrames has the intact frames in a mirror's damaged
 // files, in order of height. They are verified like those of any source.
-type salvagedFrames []logstore.IntactFrame
+type salvagedFrames = logstore.IntactFrames
 
 // runPassWithSalvage repeats a pass that found blocks unreadable, with the salvaged
 // frames. They are a last resort, since a damaged file may be of another log.
@@ -39,27 +33,9 @@ func (m *Mirror) runPassWithSalvage(ctx context.Context, onProgress ProgressFunc
 }
 
 // findSalvagedFrames skips what it cannot read.
-func (m *Mirror) findSalvagedFrames(ctx context.Context) (frames salvagedFrames) {
+func (m *Mirror) findSalvagedFrames(ctx context.Context) salvagedFrames {
 	paths, _ := logstore.ListDamagedSuffixes(m.directory)
-	paths = append(paths, m.damagedPaths...)
-	for i := 0; i < len(paths) && ctx.Err() == nil; i++ {
-		found, _ := logstore.FindIntactFrames(paths[i])
-		frames = append(frames, found...)
-	}
-	slices.SortFunc(frames, func(a, b logstore.IntactFrame) int { return cmp.Compare(a.FirstHeight, b.FirstHeight) })
-	return frames
-}
-
-// findFrame returns the frame that holds height, or nil, and the first height of the next frame.
-func (s salvagedFrames) findFrame(height uint64) (frame *logstore.IntactFrame, nextHeight uint64) {
-	index := sort.Search(len(s), func(i int) bool { return s[i].FirstHeight > height })
-	if index > 0 && s[index-1].LastHeight >= height {
-		frame = &s[index-1]
-	}
-	if index == len(s) {
-		return frame, math.MaxUint64
-	}
-	return frame, s[index].FirstHeight
+	return logstore.CollectIntactFrames(ctx, append(paths, m.damagedPaths...))
 }
 
 // readChunkWithSalvage asks source only for the frames that read.mode.salvaged lacks, since a block
@@ -69,7 +45,7 @@ func (r *Reader) readChunkWithSalvage(ctx context.Context, name string, source F
 		if result, err := r.readChunkFrom(ctx, "a damaged file of the mirror, or "+name, mergedSource{salvaged, source}, tip, new(read)); err == nil {
 			return result, nil
 		}
-		_, nextHeight := salvaged.findFrame(read.start)
+		_, nextHeight := salvaged.FindFrame(read.start)
 		read.end = min(read.end, nextHeight)
 	}
 	return r.readChunkFrom(ctx, name, source, tip, &read)
@@ -83,17 +59,9 @@ type mergedSource struct {
 
 // ReadFrames yields one salvaged frame, or the frames of one gap. Its caller asks again for the rest.
 func (m mergedSource) ReadFrames(ctx context.Context, firstHeight, lastHeight uint64) iter.Seq2[[]byte, error] {
-	frame, nextHeight := m.salvaged.findFrame(firstHeight)
+	frame, nextHeight := m.salvaged.FindFrame(firstHeight)
 	if frame == nil {
 		return m.source.ReadFrames(ctx, firstHeight, min(lastHeight, nextHeight-1))
 	}
-	return func(yield func([]byte, error) bool) {
-		file, err := os.Open(frame.Path)
-		if err != nil {
-			yield(nil, err)
-			return
-		}
-		defer func() { _ = file.Close() }() // nothing is written
-		yield(logstore.ReadFrame(io.NewSectionReader(file, frame.Offset, logstore.MaxFrameSize)))
-	}
+	return func(yield func([]byte, error) bool) { yield(frame.ReadEncoded()) }
 }

@@ -119,8 +119,11 @@ func (s *Source) openMirror(version *sourceVersion) (err error) {
 
 // isMemberLog reports whether directory is a member's log. That has segments too.
 func isMemberLog(directory string) bool {
-	_, err := os.Lstat(logstore.GetTailPath(directory))
-	return err == nil
+	isPresent := func(path string) bool {
+		_, err := os.Lstat(path)
+		return err == nil
+	}
+	return isPresent(logstore.GetTailPath(directory)) || isPresent(logstore.GetSealsPath(directory)) && !isPresent(filepath.Join(directory, manifestName))
 }
 
 // openMemberLog needs no state, so it also reads a member that can authorize no auditor.
@@ -131,7 +134,13 @@ func (s *Source) openMemberLog(version *sourceVersion) error {
 	if err == nil {
 		tail, err = parseTail(data)
 	}
-	return s.openCopy(version, tail, path, err)
+	if err != nil {
+		if tail = logstore.FindLastCertifiedFrame(s.path, s.pinned.ID(), version.council.VerifyQC); tail == nil {
+			return s.openCopy(version, nil, path, err)
+		}
+		version.caveat = fmt.Errorf("any entries from index %d on are missing, because %s is unusable: %w", tail.Certified.Header.LogSize, path, err)
+	}
+	return s.openCopy(version, tail, path, nil)
 }
 
 // parseTail returns a frame with a QC, or nil.
@@ -165,8 +174,8 @@ func (v *sourceVersion) selectTip() error {
 	if !v.council.NeedsLinkToSeal(&last) {
 		return verifyQC(v.council, &v.tip)
 	}
-	v.caveat = fmt.Errorf("only retired keys, which may have leaked, certify its last entries, up to index %d; "+
-		"extend it past their retirement, or use the council.json of its time if you trust it", last.LogSize-1)
+	v.caveat = errors.Join(v.caveat, fmt.Errorf("only retired keys, which may have leaked, certify its last entries, up to index %d; "+
+		"extend it past their retirement, or use the council.json of its time if you trust it", last.LogSize-1))
 	if transition := v.council.FindLastTransition(max(last.Height, 1) - 1); transition != nil {
 		v.tip = transition.CertifiedHeader
 		return nil

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -41,6 +42,8 @@ type Copy struct {
 	end Position
 	// gaps are the ranges before end that no file supplies, in order.
 	gaps []copyGap
+	// getUnsealedFrames searches the files at its first call. It is nil for a copy of the archive.
+	getUnsealedFrames func() IntactFrames
 }
 
 type copyGap struct {
@@ -140,6 +143,9 @@ func OpenArchiveCopy(directory string, councilID Hash) (*Copy, error) {
 // GetTailPath returns the tail file in the directory of a Store. A CopyWriter has none.
 func GetTailPath(directory string) string { return filepath.Join(directory, tailName) }
 
+// GetSealsPath returns the directory of the seals in the directory of a Store. A CopyWriter has none.
+func GetSealsPath(directory string) string { return filepath.Join(directory, sealsDirectory) }
+
 // OpenCopy opens the directory of a CopyWriter or a Store, whose log ends with the frame tail.
 // If tail is nil, the error is a *CopyError that says where the files end.
 func OpenCopy(directory string, councilID Hash, layout Layout, tail *Frame, verifyQC VerifyQCFunc) (*Copy, error) {
@@ -161,6 +167,7 @@ func OpenCopy(directory string, councilID Hash, layout Layout, tail *Frame, veri
 		(&Copy{active: fileSystem.active}).Close()
 		return nil, err
 	}
+	result.getUnsealedFrames = sync.OnceValue(func() IntactFrames { return findUnsealedFrames(directory) })
 	return result, nil
 }
 
@@ -226,7 +233,7 @@ func (c *Copy) ReadFrames(ctx context.Context, firstHeight, lastHeight uint64) i
 		height := firstHeight
 		for height <= lastHeight && height < c.end.BlockCount {
 			reader.buffer = nil
-			data, end, err := reader.readForTransfer(c.store.view.Load(), height)
+			data, end, err := c.readOrSalvage(reader, height)
 			if !yield(data, c.describeDamage(height, err)) || err != nil {
 				return
 			}

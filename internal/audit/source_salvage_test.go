@@ -1,0 +1,81 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+// damageActiveFrame changes one frame of the active file in directory, and returns it as it was.
+func damageActiveFrame(t *testing.T, directory string, ordinal int) logstore.IntactFrame {
+	frame := require.Value(logstore.FindIntactFrames(logstore.GetActivePath(directory)))[ordinal]
+	require.NoError(t, flipFileBit(frame.Path, int(frame.Offset)+100))
+	return frame
+}
+
+func newReaderWithoutFrame(t *testing.T, log *testLog, frame logstore.IntactFrame) *Reader {
+	return newReaderWithOutage(t, log, func(height uint64) bool { return frame.FirstHeight <= height && height <= frame.LastHeight })
+}
+
+func TestFailedRepairLeavesIntactFramesReadable(t *testing.T) {
+	log := newTestLog(t).grow(1000)
+	directory := newMirror(t, log)
+	reader := newReaderWithoutFrame(t, log, damageActiveFrame(t, directory, 1))
+	_, expected := replaySource(t, directory, log.Council)
+	if _, err := updateMirror(t.Context(), reader, directory, nil); !errors.Is(err, ErrNoSource) {
+		t.Errorf("error %v, expected ErrNoSource", err)
+	}
+	checkRangeIsReadable(t, require.Value(newSourceReader(t, directory, log.Council, nil)), log, 800)
+	_, err := replaySource(t, directory, log.Council)
+	fault, _ := errors.AsType[*Fault](expected)
+	requireFaultAt(t, err, fault.Index)
+}
+
+func TestSourceReadsThePreservedFilesOfAMember(t *testing.T) {
+	directory := t.TempDir()
+	log := newTestLog(t).openOnDisk(directory).grow(1000)
+	segment := log.store.ListSealed()[0]
+	path := filepath.Join(logstore.GetSegmentsPath(directory), segment.FileName())
+	for _, name := range []string{fmt.Sprintf("partial-%d", segment.End.BlockCount-1), "damaged"} {
+		require.NoError(t, os.Rename(path, filepath.Join(directory, name)))
+		path = filepath.Join(directory, name)
+		checkRangeIsReadable(t, require.Value(newSourceReader(t, directory, log.Council, nil)), log, 100)
+	}
+	require.NoError(t, os.Remove(path))
+	damageActiveFrame(t, directory, 0)
+	checkRangeIsReadable(t, require.Value(newSourceReader(t, directory, log.Council, nil)), log, 800)
+}
+
+func TestMemberLogWithoutATailIsASource(t *testing.T) {
+	directory := t.TempDir()
+	log, tailPath := newTestLog(t).openOnDisk(directory).grow(1000), logstore.GetTailPath(directory)
+	checkIndex := func(index uint64) {
+		t.Helper()
+		var warning error
+		original := readFiles(t, directory)
+		reader, err := newSourceReader(t, directory, log.Council, func(err error) { warning = errors.Join(warning, err) })
+		require.NoError(t, err)
+		checkRangeIsReadable(t, reader, log, index)
+		require.Equal(t, "a warning names the tail", strings.Contains(fmt.Sprint(warning), tailPath), true)
+		require.Value(updateMirror(t.Context(), reader, t.TempDir(), nil))
+		if _, err := reader.OpenMirror(directory); err == nil {
+			t.Error("opened a member's log as a mirror")
+		}
+		require.Equal(t, "the files are unchanged", maps.Equal(readFiles(t, directory), original), true)
+	}
+	require.NoError(t, flipFileBit(tailPath, 100))
+	checkIndex(800)
+	require.NoError(t, os.Truncate(tailPath, 0))
+	checkIndex(800)
+	require.NoError(t, os.Remove(tailPath))
+	checkIndex(800)
+	require.NoError(t, os.Remove(logstore.GetActivePath(directory)))
+	checkIndex(100)
+}
