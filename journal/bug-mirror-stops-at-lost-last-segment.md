@@ -8,7 +8,10 @@
 
 **Fix.** The name of the last segment or the manifest's tail gives the height, and the source gives the header. An update that leaves a gap open now also keeps every `damaged-N`, which may have frames of that gap.
 
-**Remainder.** If the segment's file is missing and the first frame of `active` is damaged too, nothing gives the height. The update then fails as before, and keeps the intact frames.
-`TestMirrorGrowsWithoutItsLastSegmentAndFirstActiveFrame` is an expected failure.
+**Second fix.** If the segment's file was missing and the first frame of `active` damaged too, nothing gave the height. Any frame of `active` that no source had stopped the mirror as well.
+An update that cannot reach the manifest's tail now continues from that tail. The rest of its segment goes to a new `damaged-N`, which `--source` and later repairs read. At the next segment,
+`active` is preserved in another, and starts again. The update still exits 1 until a source fills the gap.
 
-**Tests.** `TestMirrorWithoutAnActiveFrameGrowsPastItsLostLastSegment` and `TestOpenGapKeepsPreservedFrames`.
+**Cost.** The frames in those files have no index, and the repair downloads them again. The mirror then refuses a source that ends before its new tail.
+
+**Tests.** `TestMirrorWithoutAnActiveFrameGrowsPastItsLostLastSegment`, `TestOpenGapKeepsPreservedFrames`, `TestMirrorGrowsWithoutItsLastSegmentAndFirstActiveFrame` and `TestMirrorGrowsPastALostActiveFrame`.

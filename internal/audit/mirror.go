@@ -137,7 +137,10 @@ func (m *Mirror) runPass(ctx context.Context, onProgress ProgressFunc) (*MirrorR
 		return nil, fmt.Errorf("%w: the source ends at height %d, and an interrupted update has reached %d", ErrNoSource, tip.Header.Height, written.Height)
 	}
 	if err := m.copyBlocks(ctx, tip, m.writer, getPositionAfterCopy(&written), getPositionAfter(&tip.Header), onProgress); err != nil {
-		return nil, err
+		if err := m.copyAfterGap(ctx, tip, err, onProgress); err != nil {
+			return nil, err
+		}
+		gapErr = cmp.Or(gapErr, err)
 	}
 	if m.manifest.Tail, err = m.writer.Sync(); err != nil {
 		return nil, err
@@ -161,6 +164,19 @@ func (m *Mirror) runPass(ctx context.Context, onProgress ProgressFunc) (*MirrorR
 	copiedCount := tip.Header.LogSize - written.LogSize
 	rate := uint64(float64(copiedCount) / max(time.Since(startedAt), time.Microsecond).Seconds())
 	return &MirrorResult{tip.Header.LogSize, tip.Header.Root, copiedCount, rate, r.checkCoverage(ctx, &tip.Header, Range{})}, nil
+}
+
+// copyAfterGap continues from the manifest's tail if copyErr means that an earlier frame is unreadable. Otherwise it returns copyErr.
+func (m *Mirror) copyAfterGap(ctx context.Context, tip *certificate.CertifiedHeader, copyErr error, onProgress ProgressFunc) error {
+	tail, written := m.manifest.tail, m.writer.LastWritten()
+	if !isUnreadable(copyErr) || errors.Is(copyErr, errRetiredForgery) || tail == nil ||
+		getPositionAfterCopy(&written).Height >= tail.FirstHeight() || tip.Header == tail.Last {
+		return copyErr
+	}
+	if err := m.writer.SkipTo(tail.Parent); err != nil {
+		return err
+	}
+	return m.copyBlocks(ctx, tip, m.writer, getPositionAfter(&tail.Parent), getPositionAfter(&tip.Header), onProgress)
 }
 
 // getPositionAfterCopy is getPositionAfter, where a zero header precedes genesis.

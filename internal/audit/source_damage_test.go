@@ -123,5 +123,5 @@ func TestMirrorGrowsWithoutItsLastSegmentAndFirstActiveFrame(t *testing.T) {
 		t.Errorf("error %v, expected ErrNoSource", err)
 	}
 	_, err := require.Value(newSourceReader(t, directory, log.Council, nil)).ReadEntry(t.Context(), 1090)
-	require.ExpectFailure(t, "the source ends before index 1090", err)
+	require.NoError(t, err)
 }

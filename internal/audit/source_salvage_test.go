@@ -20,14 +20,14 @@ func damageActiveFrame(t *testing.T, directory string, ordinal int) logstore.Int
 	return frame
 }
 
-func newReaderWithoutFrame(t *testing.T, log *testLog, frame logstore.IntactFrame) *Reader {
-	return newReaderWithOutage(t, log, func(height uint64) bool { return frame.FirstHeight <= height && height <= frame.LastHeight })
+func newReaderAfterFrame(t *testing.T, log *testLog, frame logstore.IntactFrame) *Reader {
+	return newReaderWithOutage(t, log, func(height uint64) bool { return height <= frame.LastHeight })
 }
 
 func TestFailedRepairLeavesIntactFramesReadable(t *testing.T) {
 	log := newTestLog(t).grow(1000)
 	directory := newMirror(t, log)
-	reader := newReaderWithoutFrame(t, log, damageActiveFrame(t, directory, 1))
+	reader := newReaderAfterFrame(t, log, damageActiveFrame(t, directory, 1))
 	_, expected := replaySource(t, directory, log.Council)
 	if _, err := updateMirror(t.Context(), reader, directory, nil); !errors.Is(err, ErrNoSource) {
 		t.Errorf("error %v, expected ErrNoSource", err)
@@ -36,6 +36,27 @@ func TestFailedRepairLeavesIntactFramesReadable(t *testing.T) {
 	_, err := replaySource(t, directory, log.Council)
 	fault, _ := errors.AsType[*Fault](expected)
 	requireFaultAt(t, err, fault.Index)
+}
+
+func TestMirrorGrowsPastALostActiveFrame(t *testing.T) {
+	for _, logSizes := range [][]int{{900, 1000}, {1000, 2100, 2300}} {
+		log := newTestLog(t).grow(800)
+		directory := newMirror(t, log)
+		lost, previousSize := damageActiveFrame(t, directory, 1), 800
+		for _, logSize := range logSizes {
+			if _, err := updateMirror(t.Context(), newReaderAfterFrame(t, log.grow(logSize), lost), directory, nil); !errors.Is(err, ErrNoSource) {
+				t.Errorf("error %v, expected ErrNoSource", err)
+			}
+			reader := require.Value(newSourceReader(t, directory, log.Council, nil))
+			for _, index := range []int{700, previousSize, logSize - 10} {
+				checkRangeIsReadable(t, reader, log, uint64(index))
+			}
+			previousSize = logSize
+		}
+		require.Value(updateMirror(t.Context(), newTestReader(t, log, Config{}), directory, nil))
+		require.Equal(t, "the files are those of a new mirror", maps.Equal(readLogFiles(t, directory), readLogFiles(t, newMirror(t, log))), true)
+		require.Equal(t, "the number of preserved files", len(require.Value(logstore.ListDamagedSuffixes(directory))), 0)
+	}
 }
 
 func TestSourceReadsThePreservedFilesOfAMember(t *testing.T) {

@@ -79,6 +79,8 @@ type CopyWriter struct {
 	// parent is the header before the first frame of file, and zero before genesis.
 	parent certificate.Header
 	held   CopiedFrame
+	// detached is nil unless file is that of SkipTo.
+	detached *detachedFile
 	// uncertified covers the frames that this writer has taken.
 	uncertified uncertifiedRun
 	// syncs holds at most one fsync, which runs while the next frames are written.
@@ -137,10 +139,11 @@ func (w *CopyWriter) Add(frame CopiedFrame) error {
 	if frame.Parent != previousLast {
 		return fmt.Errorf("%w: the frame at height %d does not follow the one before", ErrDamaged, frame.FirstHeight())
 	}
-	if w.scan.layout.IsFirstOfSegment(frame.Frame) {
+	isFirstOfSegment := w.scan.layout.IsFirstOfSegment(frame.Frame)
+	if isFirstOfSegment {
 		previous = nil
 	}
-	if err := errors.Join(w.scan.layout.checkBoundaries(previous, frame.Frame), w.uncertified.addFrame(frame.Frame, len(frame.encoded))); err != nil {
+	if err := errors.Join(w.checkBoundaries(previous, frame.Frame), w.uncertified.addFrame(frame.Frame, len(frame.encoded))); err != nil {
 		return err
 	}
 	if isNext {
@@ -148,7 +151,10 @@ func (w *CopyWriter) Add(frame CopiedFrame) error {
 			return err
 		}
 	}
-	if w.held = frame; previous == nil && w.scan.last != nil {
+	if w.held = frame; isFirstOfSegment && w.detached != nil {
+		return w.restartActive(frame.Parent)
+	}
+	if isFirstOfSegment && w.scan.last != nil {
 		return w.sealFile()
 	}
 	return nil
@@ -189,6 +195,9 @@ func (w *CopyWriter) sealFile() error {
 
 // Sync makes the written frames durable, and returns the frame that is held back.
 func (w *CopyWriter) Sync() (tail []byte, err error) {
+	if w.detached != nil {
+		w.detached.isNeeded = w.scan.last != nil
+	}
 	return w.held.encoded, errors.Join(w.syncFile(), disk.OS{}.SyncDirectory(w.directory))
 }
 
@@ -209,7 +218,7 @@ func (w *CopyWriter) Close() error {
 	if w.file = nil; file == nil {
 		return nil
 	}
-	return errors.Join(w.syncs.Wait(), file.Close())
+	return errors.Join(w.syncs.Wait(), file.Close(), w.releaseDetached())
 }
 
 // TruncateCopy removes the frames from endHeight on from the copy in directory.
