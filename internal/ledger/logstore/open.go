@@ -35,6 +35,8 @@ func Open(fileSystem disk.FS, directory string, council *certificate.Council, ge
 		layout:     cmp.Or(options.Layout, DefaultLayout),
 		logger:     cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		damaged:    make(map[uint64]damage),
+
+		stalledHeights: make(map[uint64]uint64),
 	}
 	if err := store.open(genesisEntries, council.VerifyQC); err != nil {
 		if store.writer != nil {

@@ -76,6 +76,35 @@ func TestPartialSegmentStaysUntilItsOwnIsRestored(t *testing.T) {
 	}
 }
 
+func TestPartialSegmentIsDownloadedOnceBesideAnotherLostSegment(t *testing.T) {
+	f := newFixture(t, smallLayout, 1).grow(600, 3)
+	peer, store := f.open(f.newFilledDisk()), f.open(f.newFilledDisk())
+	lost := []SealedSegment{store.ListSealed()[0], store.ListSealed()[2]}
+	store.SetArchive(alteredSource{peer, func(*Frame) bool { return false }}, f.verifyQC)
+	for _, segment := range lost {
+		require.NoError(t, store.Evict(t.Context(), segment.SegmentRange, f.newArchivedCopy(peer, peer)))
+		store.ReportDamagedCopy(segment.SegmentRange, segment.Start.BlockCount, ErrUnavailable)
+	}
+	for attempt := range 3 {
+		frameCount := 0
+		partial := alteredSource{peer, func(frame *Frame) bool {
+			isServed := frame.FirstHeight() == lost[0].Start.BlockCount
+			if isServed {
+				frameCount++
+			}
+			return isServed
+		}}
+		for _, gap := range store.Gaps() {
+			if err := store.Restore(t.Context(), gap, partial, f.verifyQC); !errors.Is(err, ErrUnavailable) {
+				t.Fatalf("Restore = %v, expected ErrUnavailable", err)
+			}
+		}
+		require.Equal(t, "the source has sent frames", frameCount > 0, attempt == 0)
+	}
+	require.NoError(t, f.restoreAll(store, peer))
+	f.requirePrefix(store)
+}
+
 func TestPartialSegmentIsServed(t *testing.T) {
 	f, fileSystem := newFixture(t, smallLayout, 1).grow(400, 3), memdisk.New(1)
 	store := f.openLagging(fileSystem)

@@ -173,11 +173,8 @@ func (r *restoration) backfillSegment(gap Gap) (err error) {
 // repairSegment copies the intact frames of a segment and fetches the others. The
 // active segment may grow or be sealed meanwhile.
 func (r *restoration) repairSegment(firstHeight uint64) error {
-	// Without this probe, every attempt with a source that lacks the frame too would download the others.
-	if known := r.store.getDamage(firstHeight); known.isInArchive {
-		if _, err := fetchFrame(r.ctx, r.source, known.height); err != nil {
-			return r.recordSourceFailure(err)
-		}
+	if err := r.probeSource(firstHeight); err != nil {
+		return r.recordSourceFailure(err)
 	}
 	var sources repairSources
 	defer sources.stream.close()
@@ -205,6 +202,24 @@ func (r *restoration) repairSegment(firstHeight uint64) error {
 			return err
 		}
 	}
+}
+
+// probeSource asks for a frame that the repair of an evicted segment lacks. Without
+// it, every attempt with a source that lacks the frame too would download the others.
+func (r *restoration) probeSource(firstHeight uint64) error {
+	known := r.store.getDamage(firstHeight)
+	if !known.isInArchive {
+		return nil
+	}
+	height, hasStalled := r.store.stalledHeights[firstHeight]
+	if isResumed := r.last != nil; isResumed || !hasStalled {
+		height = known.height
+	}
+	_, err := fetchFrame(r.ctx, r.source, height)
+	if err == nil {
+		delete(r.store.stalledHeights, firstHeight)
+	}
+	return err
 }
 
 // repairSources is the state of one attempt to repair a segment.
@@ -236,6 +251,7 @@ func (r *restoration) addLocalOrFetched(sources *repairSources, segment SegmentR
 	}
 	data, err := sources.stream.readFrame(r.ctx, r.source, r.nextHeight, segment.End.BlockCount-1)
 	if err != nil {
+		r.store.stalledHeights[segment.Start.BlockCount] = r.nextHeight
 		return r.recordSourceFailure(err)
 	}
 	err = r.addFetched(data)

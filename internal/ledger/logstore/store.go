@@ -60,6 +60,8 @@ type Store struct {
 	restoreMutex sync.Mutex
 	// interrupted is the last restoration, if its source failed. Its file is closed.
 	interrupted *restoration
+	// stalledHeights maps the first height of a damaged segment to the height at which its last repair lacked a frame. It needs restoreMutex.
+	stalledHeights map[uint64]uint64
 	// writeMutex guards the four fields below, and all changes to files.
 	writeMutex sync.Mutex
 	writer     *segmentWriter
