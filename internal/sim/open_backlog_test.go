@@ -38,9 +38,14 @@ func TestBacklogOfASplitReplacesNoLeaderOfThirteenMembers(t *testing.T) {
 func TestBacklogOfASplitReplacesNoLeaderOnSlowHosts(t *testing.T) {
 	t.Parallel()
 	const maxSeed = 32
-	var err error
-	for seed := uint64(1); seed <= maxSeed && err == nil; seed++ {
-		err = checkBacklogOfASplit(t, seed, 31)
+	for _, memberCount := range []int{13, 31} {
+		t.Run(fmt.Sprint(memberCount, " members"), func(t *testing.T) {
+			t.Parallel()
+			var err error
+			for seed := uint64(1); seed <= maxSeed && err == nil; seed++ {
+				err = checkBacklogOfASplit(t, seed, memberCount)
+			}
+			require.ExpectFailure(t, "were replaced", err)
+		})
 	}
-	require.ExpectFailure(t, "were replaced", err)
 }

@@ -61,6 +61,12 @@ func TestOpenViolations(t *testing.T) {
 	}
 }
 
+// This strategy meets its bounds at its own seed, but not at every other.
+func TestPaddingReplacesNoLeaderAtAnySeed(t *testing.T) {
+	t.Parallel()
+	expectViolation(t, replacementByLoad, must(ParseStrategy(must(os.ReadFile("testdata/strategies/slow-recovery-from-padding.json")))), nil)
+}
+
 // The load of TestCostlyFloodsOfTwelvePrincipalsReplaceNoLeader.
 func TestRecoveryFromCostlyFloodsOfTwelvePrincipals(t *testing.T) {
 	t.Parallel()
