@@ -55,7 +55,10 @@ func (s *session) completeChanges(id certificate.RequestID, changes certificate.
 		if err := s.rollBackToUploads(current, id, attached); err != nil {
 			return nil, s.explainRequestError(fmt.Errorf("compare the changes with the uploads of request %s: %w", id, err), s.signer.Principal(), id)
 		}
-		attached, effective = attachPrevious(current, changes)
+		currentlyEffective := effective
+		if attached, effective = attachPrevious(current, changes); !containsChanges(effective, currentlyEffective) {
+			return nil, fmt.Errorf("this command did not submit the proposal: the uploads of request %s omit a change that no longer equals the current state; use a new --id", id)
+		}
 	}
 	if len(effective) == 0 {
 		effective = attached[:1]
