@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 )
@@ -111,14 +112,43 @@ func checkInterpreter(line string, depth int) error {
 	if err := checkExecutable(interpreter, depth+1); err != nil || envCommand == "" {
 		return err
 	}
-	if _, hasPath := os.LookupEnv("PATH"); !hasPath && !strings.Contains(envCommand, "/") {
-		return nil // env searches the default path of its C library
+	envCommand, err := resolveEnvCommand(interpreter, envCommand)
+	if err != nil {
+		return err
 	}
 	// env passes a script with no #! line to the shell, and accepts a relative directory in $PATH.
 	if err := checkExecutable(envCommand, depth+1); !errors.Is(err, errNoInterpreterLine) && !errors.Is(err, exec.ErrDot) {
 		return err
 	}
 	return nil
+}
+
+// resolveEnvCommand returns command, or if $PATH is unset, the file that the env at envPath finds for it.
+func resolveEnvCommand(envPath, command string) (string, error) {
+	if _, hasPath := os.LookupEnv("PATH"); hasPath || strings.Contains(command, "/") {
+		return command, nil
+	}
+	searchPath := getDefaultSearchPath(envPath)
+	for _, directory := range filepath.SplitList(searchPath) {
+		if path, err := exec.LookPath(filepath.Join(directory, command)); err == nil {
+			return path, nil
+		}
+	}
+	return "", fmt.Errorf("PATH is unset, and the default path %s has no executable %q", searchPath, command)
+}
+
+// getDefaultSearchPath returns the directories that the C library of the program at path searches without $PATH.
+func getDefaultSearchPath(path string) string {
+	if executable, err := elf.Open(path); err == nil {
+		defer func() { _ = executable.Close() }() // only read
+		if libraries, err := executable.ImportedLibraries(); err == nil && slices.Contains(libraries, "libc.so.6") {
+			return "/bin:/usr/bin" // glibc
+		}
+	}
+	if runtime.GOOS == "darwin" {
+		return "/usr/bin:/bin"
+	}
+	return "/usr/local/bin:/bin:/usr/bin" // musl
 }
 
 // parseEnvCommand returns the command that env runs for the rest of a #! line,

@@ -68,3 +68,11 @@ func TestCommandOfEnvIsAcceptedWithoutPath(t *testing.T) {
 		t.Error("checkInterpreter accepted a missing absolute path")
 	}
 }
+
+func TestMissingCommandOfEnvIsRefusedWithoutPath(t *testing.T) {
+	t.Setenv("PATH", "")
+	require.NoError(t, os.Unsetenv("PATH"))
+	if err := checkInterpreter("/usr/bin/env missing-interpreter", 0); err == nil || !strings.Contains(err.Error(), "PATH is unset") {
+		t.Errorf("checkInterpreter returned %v, expected an error that names PATH", err)
+	}
+}
