@@ -221,3 +221,11 @@ func TestTitleThatStartsWithAColumnNameIsNoHeader(t *testing.T) {
 		}
 	}
 }
+
+func TestRowWithAColumnNameAsValueIsNoHeader(t *testing.T) {
+	for _, rows := range []string{"pump/a,Principal\npump/b,Engineer\n", "pump/a,Engineer\npump/b,principal\n", "pump/a,\"shared\nresource\nteam\"\npump/b,Engineer\n"} {
+		if changes, err := roster.Parse("", "f.csv", []byte("Resource:,Owner:\n"+rows)); err != nil || len(changes) != 2 {
+			t.Errorf("%q gives %v and %v, expected two resources", rows, changes, err)
+		}
+	}
+}

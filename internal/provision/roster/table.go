@@ -67,23 +67,52 @@ func readTable(data []byte) (*table, error) {
 	}
 	text = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(bytes.TrimPrefix(text, byteOrderMark))))
 	lines := bytes.SplitN(text, []byte("\n"), maxHeaderLine+1)
-	// A title such as "Resource: pumps" looks like a header with a wrong type, so that is the second choice.
-	for _, isNameColumn := range []func(string) bool{isValidNameColumn, resemblesNameColumn} {
-		for lineIndex, line := range lines[:min(len(lines), maxHeaderLine)] {
-			for _, delimiter := range delimiters {
-				if header, err := newReader(line, delimiter).Read(); err != nil || !slices.ContainsFunc(header, isNameColumn) {
-					continue
-				}
-				// Empty lines in place of the title rows keep the line numbers.
-				t, err := readRows(newReader(bytes.Join(append(make([][]byte, lineIndex), lines[lineIndex:]...), []byte("\n")), delimiter))
-				if err != nil {
-					return nil, err
-				}
-				return t, t.checkTitles(lines[:lineIndex], delimiter)
+	header, isFound := findHeader(lines, resemblesNameColumn)
+	if !isFound {
+		return nil, fmt.Errorf("no header with a column %q or %q in the first %d lines", principalColumn, resourceColumn, maxHeaderLine)
+	}
+	t, err := readRows(header.newTableReader(lines))
+	// A title such as "Resource: pumps" resembles a header, but the real header is no valid row below it.
+	if alternative, isFound := findHeader(lines, isValidNameColumn); isFound && alternative != header && (err != nil || t.hasInvalidRow(alternative.lineIndex+1)) {
+		header = alternative
+		t, err = readRows(header.newTableReader(lines))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return t, t.checkTitles(lines[:header.lineIndex], header.delimiter)
+}
+
+type headerCandidate struct {
+	lineIndex int
+	delimiter rune
+}
+
+// findHeader returns the first of lines with a cell that satisfies isNameColumn.
+func findHeader(lines [][]byte, isNameColumn func(string) bool) (_ headerCandidate, isFound bool) {
+	for lineIndex, line := range lines[:min(len(lines), maxHeaderLine)] {
+		for _, delimiter := range delimiters {
+			if cells, err := newReader(line, delimiter).Read(); err == nil && slices.ContainsFunc(cells, isNameColumn) {
+				return headerCandidate{lineIndex, delimiter}, true
 			}
 		}
 	}
-	return nil, fmt.Errorf("no header with a column %q or %q in the first %d lines", principalColumn, resourceColumn, maxHeaderLine)
+	return headerCandidate{}, false
+}
+
+// newTableReader reads lines from the header on. Empty lines in place of the title rows keep the line numbers.
+func (h headerCandidate) newTableReader(lines [][]byte) *csv.Reader {
+	return newReader(bytes.Join(append(make([][]byte, h.lineIndex), lines[h.lineIndex:]...), []byte("\n")), h.delimiter)
+}
+
+// hasInvalidRow reports whether parseRow fails for a row that starts on or before lastLine.
+func (t *table) hasInvalidRow(lastLine int) bool {
+	for _, row := range t.rows {
+		if _, err := t.parseRow(row.cells); err != nil {
+			return row.line <= lastLine
+		}
+	}
+	return false
 }
 
 func newReader(text []byte, delimiter rune) *csv.Reader {
