@@ -225,24 +225,37 @@ type typeMismatchError string
 
 func (e typeMismatchError) Error() string { return string(e) }
 
-// findAttributeEquality recognizes an equality between literals and an attribute of p.variable or, if isSet, its elements.
-// literalTypes is empty for any other node.
-func (p *partialEvaluator) findAttributeEquality(node ast.IsNode) (access ast.NodeTypeAccess, isSet bool, literalTypes []string) {
+// attributeEquality is an equality between literals and an attribute or, if isSet, its elements.
+type attributeEquality struct {
+	access       ast.NodeTypeAccess
+	isSet        bool
+	literalTypes []string
+}
+
+// listAttributeEqualities returns those that node tests for attributes of p.variable.
+func (p *partialEvaluator) listAttributeEqualities(node ast.IsNode) (equalities []attributeEquality) {
 	for _, equality := range listEqualities(node) {
-		access, _ = equality.operand.(ast.NodeTypeAccess)
-		if isVariable(access.Arg, p.variable) {
-			return access, equality.isSet, equality.listOtherTypes(findLiteralType)
+		if access, _ := equality.operand.(ast.NodeTypeAccess); isVariable(access.Arg, p.variable) {
+			if literalTypes := equality.listOtherTypes(findLiteralType); len(literalTypes) > 0 {
+				equalities = append(equalities, attributeEquality{access, equality.isSet, literalTypes})
+			}
 		}
 	}
-	return access, false, nil
+	return equalities
 }
 
 // checkEqualityTypes fails if node compares an attribute with literals, and no condition compares it with one of its own type.
 func (p *partialEvaluator) checkEqualityTypes(node ast.IsNode) error {
-	access, isSet, literalTypes := p.findAttributeEquality(node)
-	if len(literalTypes) == 0 {
-		return nil
+	for _, equality := range p.listAttributeEqualities(node) {
+		if err := p.checkAttributeEquality(equality); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+func (p *partialEvaluator) checkAttributeEquality(equality attributeEquality) error {
+	access, isSet, literalTypes := equality.access, equality.isSet, equality.literalTypes
 	value, _ := p.evaluate(access) // the evaluation of node reports an error
 	subject, actualTypes := "the attribute", map[string]bool{}
 	if set, ok := value.(types.Set); ok && isSet {
@@ -259,8 +272,9 @@ func (p *partialEvaluator) checkEqualityTypes(node ast.IsNode) error {
 	}
 	isExpected := false
 	inspectConditions(&ast.Policy{Conditions: p.conditions}, func(node ast.IsNode) bool {
-		other, isOtherSet, otherTypes := p.findAttributeEquality(node)
-		isExpected = isExpected || other.Value == access.Value && isOtherSet == isSet && slices.ContainsFunc(otherTypes, isActual)
+		isExpected = isExpected || slices.ContainsFunc(p.listAttributeEqualities(node), func(other attributeEquality) bool {
+			return other.access.Value == access.Value && other.isSet == isSet && slices.ContainsFunc(other.literalTypes, isActual)
+		})
 		return !isExpected
 	})
 	if isExpected {

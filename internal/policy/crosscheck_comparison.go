@@ -28,8 +28,15 @@ func listEqualities(node ast.IsNode) (comparisons []operandComparison) {
 		addSetLiteral(operands[1], false, operands[0])
 	case ast.NodeTypeContainsAll, ast.NodeTypeContainsAny:
 		operands := listOperands(node)
-		addSetLiteral(operands[0], true, operands[1])
-		addSetLiteral(operands[1], true, operands[0])
+		for i, operand := range operands {
+			addSetLiteral(operand, true, operands[1-i])
+			set, _ := operand.(ast.NodeTypeSet)
+			for _, element := range set.Elements {
+				if _, isLiteral := element.(ast.NodeValue); !isLiteral {
+					addSetLiteral(element, false, operands[1-i])
+				}
+			}
+		}
 	}
 	return comparisons
 }

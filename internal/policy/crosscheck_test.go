@@ -56,6 +56,9 @@ func TestFindProblems(t *testing.T) {
 		forbid + `{ resource has zones && resource.zones.containsAny([7, 8]) };`:                                                                  "with a value of type long) for these resources: dam/1",
 		forbid + `{ resource has zones && [7].containsAll(resource.zones) };`:                                                                     "with a value of type long) for these resources: dam/1",
 		forbid + `{ resource has zones && resource.zones.containsAny([7, "8"]) };`:                                                                "",
+		forbid + `{ resource has level && ["3"].containsAny([resource.level]) };`:                                                                 "with a value of type string) for these resources: dam/1",
+		forbid + `{ resource has level && [3].containsAll([resource.level, resource.kind]) };`:                                                    "with a value of type long) for these resources: dam/1",
+		forbid + `{ resource has level && [resource.level, resource.kind].containsAny([3, "weir"]) };`:                                            "",
 		forbid + `{ resource.critcal };`:                                                                                                          "for these resources: breaker/1, breaker/2, dam/1, valve/1",
 		`permit (principal, action, resource in Resource::"dam") when { resource.kind == "weir" };`:                                               "",
 		`permit (principal, action, resource in Resource::"pump") when { resource.kind == "weir" };`:                                              "and no resource in its scope is registered",
@@ -88,5 +91,16 @@ func TestTypeMismatchHidesNoOtherProblem(t *testing.T) {
 	lines := SummarizeProblems(require.Value(Compile(text)).FindProblems(newTestRegistry()))
 	if joined := strings.Join(lines, "\n"); len(lines) != 2 || !strings.Contains(joined, "`height`") || strings.Count(joined, "dam/1") != 2 {
 		t.Errorf("the problems are %q, expected one mismatch and the missing attribute", lines)
+	}
+}
+
+func TestBuiltInAttributeInASetLiteralIsTypeChecked(t *testing.T) {
+	for condition, expectedCount := range map[string]int{
+		`["1"].containsAny([resource.frozen])`:       1,
+		`[resource.frozen].containsAll(["1"])`:       1,
+		`["1", true].containsAny([resource.frozen])`: 0,
+	} {
+		set := require.Value(Compile(`permit (principal, action, resource); forbid (principal, action == Action::"pump.start", resource) when { ` + condition + ` };`))
+		require.Equal(t, "problem count of "+condition, len(set.FindProblems(nil)), expectedCount)
 	}
 }
