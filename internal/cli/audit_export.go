@@ -35,10 +35,12 @@ entry is lost or repeated; on standard output with --cursor, a crash can repeat 
 last chunk. --format parquet writes a directory with typed columns, partitioned by
 day. --format tiles writes the whole log as a C2SP tlog-tiles directory.`,
 		Args: cobra.NoArgs,
-		PreRun: func(*cobra.Command, []string) {
+		PreRunE: func(*cobra.Command, []string) error {
+			err := checkSeparateStreams(flags.options.OutputPath)
 			if isStandardOutput(flags.options.OutputPath) {
 				flags.options.OutputPath = ""
 			}
+			return err
 		},
 		RunE: flags.wrapRun(func(command *cobra.Command, reader *audit.Reader) (err error) {
 			options := &flags.options

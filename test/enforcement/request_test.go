@@ -10,6 +10,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -32,6 +33,8 @@ func TestCertificateOnStandardOutputIsNotMixedWithReport(t *testing.T) {
 		id := c.client.NewRequestID().String()
 		for _, command := range []*exec.Cmd{
 			c.newPumpRequestCommand("pump/east/0001", "--id", id, "--out", outputPath),
+			exec.CommandContext(t.Context(), counciltest.BuildBinary(t), "audit", "export", "--out", outputPath,
+				"--council", provision.GetCouncilPath(c.Directory), "--key", provision.GetKeyPath(c.Directory, "auditor-0")),
 			c.newCommand("eng-0000", "get", "--id", id, "--out", outputPath),
 		} {
 			if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), "standard error goes to the same") {
