@@ -5,6 +5,7 @@ import (
 	"path"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -52,7 +53,7 @@ func TestListsRefreshAfterAnOutageInChromium(t *testing.T) {
 		};
 	})()`)
 	p.council.IsHalted.Store(true)
-	p.waitUntil("failureCounts.pending >= 2 && failureCounts.search >= 2")
+	p.waitUntil("failureCounts.pending >= 4 && failureCounts.search >= 4")
 	p.evaluate("window.isOutage = false")
 	p.council.IsHalted.Store(false)
 	p.waitForRows(p.submitRequest("eng-0000", apitest.NewFirmwarePush(), certificate.OutcomePending))
@@ -86,18 +87,18 @@ func TestClickSurvivesARefreshInChromium(t *testing.T) {
 	p := openPage(t, "auditor-0")
 	approval := p.submitRequest("eng-0000", apitest.NewOpening(20), certificate.OutcomeApproved)
 	p.waitForRows(approval)
-	// A refresh that empties the table arrives during the press. Timers then stop, so the press is short for the page.
+	// A refresh that empties the table arrives during the press. Timers stop before the press, so it is short for the page.
 	p.evaluate(`(() => {
 		const realFetch = fetch;
 		window.fetch = (url, options) => !url.includes("api/search") ? realFetch(url, options) : new Promise((resolve) => {
-			window.isRefreshWaiting = true;
-			document.querySelector("#decisions button").addEventListener("pointerdown", () => {
-				window.setTimeout = () => 0;
-				resolve({ ok: true, text: () => '{"entries": []}' });
-			});
+			for (let timerID = setTimeout(() => {}); timerID > 0; timerID--) clearTimeout(timerID);
+			Object.assign(window, { setTimeout: () => 0, isRefreshWaiting: true });
+			document.querySelector("#decisions button").addEventListener("pointerdown", () => resolve({ ok: true, text: () => '{"entries": []}' }));
 		});
 	})()`)
 	p.waitUntil("window.isRefreshWaiting")
-	p.clickElement(selectButton("decisions", approval))
+	release := p.pressMouse(selectButton("decisions", approval))
+	time.Sleep(1500 * time.Millisecond) // a busy machine can delay the release beyond MAX_CLICK_MILLISECONDS
+	release()
 	require.Equal(t, "the dialog's title", p.evaluate("document.getElementById('details-title').textContent"), "Entry "+formatIndex(approval))
 }

@@ -43,11 +43,12 @@ export async function fetchJSON(path, timeoutMilliseconds = DEFAULT_TIMEOUT_MILL
   return JSON.parse(body);
 }
 
+// Infinity during an outage, and otherwise the time at which the last one ended.
 let lastOutageAt = -Infinity;
 
-// Records that the council or the console does not answer now.
-export function recordOutage() {
-  lastOutageAt = performance.now();
+// Records whether the council or the console fails to answer now.
+export function recordOutage(isOutage) {
+  lastOutageAt = isOutage ? Infinity : Math.min(lastOutageAt, performance.now());
 }
 
 // Calls update while the page is visible. After two slow calls it waits longer, so that an expensive

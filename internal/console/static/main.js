@@ -23,7 +23,7 @@ function renderFreshness() {
   findElement("alert").hidden = !message;
   setText("alert", message);
   if (isStale) renderUnknown();
-  if (isStale || !latest.overview?.is_deciding) recordOutage();
+  recordOutage(isStale || !latest.overview?.is_deciding);
   return !isStale;
 }
 
