@@ -53,3 +53,27 @@ The overload and the withholding members ran separately. There the host withheld
 |---|---|---|
 | Highest p99 in ms of any one second, from 3 s after the overload | 1,712; over 1% fail in the others | 252, 287, 97 |
 | Longest wait in ms of ten withholding members beside a slow leader | 2,739, 3,224, 4,069 | 952, 1,030, 938 |
+
+## After the leader's limits on verification, and the client's fewer pings
+
+`263f522` and `73a7416` ran alternately. The host withheld 119, 42 and 3 CPU seconds from the former, and 35, 26 and 6 from the latter.
+
+| | `263f522` | `73a7416` |
+|---|---|---|
+| Gateways, p50 in ms | 57.0, 55.2, 53.4 | 54.0, 52.9, 53.2 |
+| Gateways, p99 in ms | 82.3, 74.8, 71.6 | 74.0, 71.8, 72.2 |
+| 1,000 light clients, p99 in ms | 89.0, 75.0, 72.5 | 97.7, 75.0, 213 |
+| 1,000 light clients, their own CPU seconds | 38, 28, 28 | 41, 36, 37 |
+| Highest p99 in ms of any one second, from 3 s after the overload | Over 1% fail in each run | 295, 118, 378 |
+| Longest wait in ms of ten withholding members beside a slow leader | 4,020, 3,425, 3,863 | 941, 964, 947 |
+
+The median of all CPU time is 9% higher. The p99 was below 100 ms 3 s after each overload. The two values over 250 ms are single seconds, 5 and 7 s after it, and were not traced.
+
+Light clients ran two schedules of `examples/faults` for 18 s, with the client and the members of `b297a16`. The host withheld 339, 13 and 23 CPU seconds from `263f522`, and 280, 18 and 88 from the other.
+
+| Longest wait in s | `263f522` | `b297a16` |
+|---|---|---|
+| `ten-members-lie` | 19.5, 4.0, 4.7 | 11.7, 2.2, 3.0 |
+| `ten-leaders-mute` | 10.7, 5.1, 5.6 | 8.8, 6.2, 7.7 |
+
+So light clients wait about a second longer after mute leaders than they did in `263f522`.
