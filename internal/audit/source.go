@@ -39,6 +39,8 @@ type sourceVersion struct {
 	// manifest is empty unless the source is a mirror.
 	manifest *manifest
 	tip      certificate.CertifiedHeader
+	// checkpoint is nil unless the source is a member's log.
+	checkpoint *memberCheckpoint
 	// caveat, if not nil, says why tip is before the end of the files.
 	caveat error
 	// modifiedAt is the time of the last change in the directory that lists the files.
@@ -128,6 +130,8 @@ func isMemberLog(directory string) bool {
 
 // openMemberLog needs no state, so it also reads a member that can authorize no auditor.
 func (s *Source) openMemberLog(version *sourceVersion) error {
+	// A running member stores its tail before its checkpoint, so they are read in the reverse order.
+	version.checkpoint = readMemberCheckpoint(s.path)
 	var tail *logstore.Frame
 	path := logstore.GetTailPath(s.path)
 	data, err := codec.ReadFile(path, logstore.MaxFrameSize)
@@ -212,6 +216,9 @@ func (s *Source) ReadFrames(ctx context.Context, firstHeight, lastHeight uint64)
 
 func (s *Source) fetchNote(context.Context) ([]byte, error) {
 	version := s.current.Load()
+	if version.checkpoint != nil {
+		return version.checkpoint.verifyNote(version.council, version.tip.Header.LogSize)
+	}
 	note := []byte(version.manifest.Checkpoint)
 	if _, err := verifyFinalCheckpoint(version.council, note); len(note) == 0 || errors.Is(err, certificate.ErrSupersededMembership) {
 		return nil, errNoCheckpoint
