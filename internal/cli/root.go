@@ -24,7 +24,7 @@ func Run(arguments []string) int {
 	context.AfterFunc(ctx, stop)
 
 	root := newRootCommand()
-	root.SetArgs(arguments)
+	root.SetArgs(moveLeadingFlags(root, arguments))
 	standardOutput := &checkedWriter{writer: os.Stdout}
 	root.SetOut(standardOutput)
 	strictflags.Apply(root)
@@ -88,6 +88,9 @@ func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobr
 			if len(arguments) == 0 {
 				fmt.Fprint(command.ErrOrStderr(), command.UsageString())
 				return exitWithCode(exitUsage)
+			}
+			if found, _, err := command.Find(arguments[:1]); err == nil && found != command {
+				return &exitError{exitUsage, fmt.Errorf(`the command %q follows an unknown flag or "--"; put flags after the command`, arguments[0])}
 			}
 			message := fmt.Sprintf("unknown command %q", arguments[0])
 			if suggestions := command.SuggestionsFor(arguments[0]); len(suggestions) > 0 {
