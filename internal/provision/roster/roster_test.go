@@ -229,3 +229,16 @@ func TestRowWithAColumnNameAsValueIsNoHeader(t *testing.T) {
 		}
 	}
 }
+
+func TestLaterHeaderDoesNotHideTheFirstTable(t *testing.T) {
+	for _, text := range []string{
+		"Resource:,Owner:\npump/a,east\n\nsite,owner,resource\nnorth,east,pump/b\n",
+		"Principal:,Roles:,Public key:\nalice,engineer,key\n\nresource,owner\npump/a,east\n",
+		"resource:text\npump/a\nsite,resource\nnorth,pump/b\n",
+		"resource:text,kind\npump1,resource\npump2,tank\n",
+	} {
+		if changes, err := roster.Parse("", "f.csv", []byte(text)); err == nil || !strings.Contains(err.Error(), "both look like a header") {
+			t.Errorf("%q gives %v and %v, expected an error that names both headers", text, changes, err)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -72,20 +73,34 @@ func readTable(data []byte) (*table, error) {
 		return nil, fmt.Errorf("no header with a column %q or %q in the first %d lines", principalColumn, resourceColumn, maxHeaderLine)
 	}
 	t, err := readRows(header.newTableReader(lines))
+	var ambiguityErr error
 	// A title such as "Resource: pumps" resembles a header, but the real header is no valid row below it.
-	if alternative, isFound := findHeader(lines, isValidNameColumn); isFound && alternative != header && (err != nil || t.hasInvalidRow(alternative.lineIndex+1)) {
+	if alternative, isFound := findHeader(lines, isValidNameColumn); isFound && alternative.lineIndex > header.lineIndex && (err != nil || t.hasInvalidRow(alternative.lineIndex+1)) {
+		if !header.isTitleOf(alternative, lines) {
+			ambiguityErr = errors.Join(fmt.Errorf("lines %d and %d both look like a header; a file holds one table, so split it or remove the title", header.lineIndex+1, alternative.lineIndex+1), err)
+		}
 		header = alternative
 		t, err = readRows(header.newTableReader(lines))
 	}
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(ambiguityErr, err)
 	}
-	return t, t.checkTitles(lines[:header.lineIndex], header.delimiter)
+	return t, cmp.Or(t.checkTitles(lines[:header.lineIndex], header.delimiter), ambiguityErr)
 }
 
 type headerCandidate struct {
 	lineIndex int
 	delimiter rune
+	cells     []string
+}
+
+// isTitleOf reports whether h can be skipped for next without losing a row: the lines between them are
+// empty, and next is no row of h, because h has a single cell or both have the same name column.
+func (h headerCandidate) isTitleOf(next headerCandidate, lines [][]byte) bool {
+	hasText := func(line []byte) bool { return len(bytes.Trim(line, delimiters+` "`)) > 0 }
+	cellCount := len(slices.DeleteFunc(slices.Clone(h.cells), func(cell string) bool { return cell == "" }))
+	return !slices.ContainsFunc(lines[h.lineIndex+1:next.lineIndex], hasText) &&
+		(cellCount == 1 || slices.IndexFunc(h.cells, resemblesNameColumn) == slices.IndexFunc(next.cells, resemblesNameColumn))
 }
 
 // findHeader returns the first of lines with a cell that satisfies isNameColumn.
@@ -93,7 +108,7 @@ func findHeader(lines [][]byte, isNameColumn func(string) bool) (_ headerCandida
 	for lineIndex, line := range lines[:min(len(lines), maxHeaderLine)] {
 		for _, delimiter := range delimiters {
 			if cells, err := newReader(line, delimiter).Read(); err == nil && slices.ContainsFunc(cells, isNameColumn) {
-				return headerCandidate{lineIndex, delimiter}, true
+				return headerCandidate{lineIndex, delimiter, cells}, true
 			}
 		}
 	}
