@@ -102,6 +102,14 @@ groups:
           summary: Member {{ $labels.instance }} does not count towards the quorum.
           runbook: docs/runbooks.md#member-is-not-voting
 
+      - alert: BulwarkLinkBroken
+        expr: bulwark_live_peers{job="bulwark"} < scalar(count(bulwark_live_peers{job="bulwark"} > 0)) - 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Member {{ $labels.instance }} does not reach every running peer, so fewer members can stop.
+          runbook: docs/runbooks.md#other-alerts
+
       - alert: BulwarkClockStep
         expr: abs(bulwark_clock_step_seconds{job="bulwark"}) > 1
         for: 2m

@@ -144,3 +144,19 @@ tests:
             exp_annotations:
               summary: Member 2 has damaged segments that it has not repaired.
               runbook: docs/runbooks.md#gaps-in-the-log
+
+  - name: member 3 is stopped, and the link between members 0 and 1 breaks at 15 minutes
+    interval: 1m
+    input_series:
+      - {series: 'bulwark_live_peers{job="bulwark", instance="0"}', values: 2x14 1x15}
+      - {series: 'bulwark_live_peers{job="bulwark", instance="1"}', values: 2x14 1x15}
+      - {series: 'bulwark_live_peers{job="bulwark", instance="2"}', values: 2x30}
+    promql_expr_test:
+      - expr: &links count by (instance) (ALERTS{alertname="BulwarkLinkBroken", alertstate="firing"})
+        eval_time: 24m
+        exp_samples: []
+      - expr: *links
+        eval_time: 26m
+        exp_samples:
+          - {labels: '{instance="0"}', value: 1}
+          - {labels: '{instance="1"}', value: 1}

@@ -24,7 +24,7 @@ type statusReport struct {
 	CouncilID   certificate.Hash `json:"council_id"`
 	QuorumSize  int              `json:"quorum_size"`
 	VotingCount int              `json:"voting_count"`
-	// FaultMargin is how many more members can stop. It is negative without a quorum.
+	// FaultMargin is how many more members can stop. It is negative without a quorum of ready members that reach each other.
 	FaultMargin   int `json:"fault_margin"`
 	WholeLogCount int `json:"whole_log_count"`
 	// Rules is the highest version that f + 1 members report, and 0 if fewer answer.
@@ -36,6 +36,9 @@ type statusReport struct {
 	// LeaderOrder is the order that f + 1 members report.
 	LeaderOrder []string       `json:"leader_order"`
 	Members     []memberReport `json:"members"`
+
+	// voterCount is the length of client.ListVoters.
+	voterCount int
 }
 
 type memberReport struct {
@@ -101,7 +104,9 @@ func (s *session) fetchStatuses() ([]client.MemberStatus, error) {
 func newStatusReport(council *certificate.Council, statuses []client.MemberStatus) *statusReport {
 	membership := council.Membership()
 	report := &statusReport{CouncilID: council.ID(), QuorumSize: membership.QuorumSize()}
-	report.FaultMargin, report.WholeLogCount = len(client.ListVoters(membership, statuses))-report.QuorumSize, len(doctor.ListWholeLogs(membership, statuses))
+	voters := client.ListVoters(membership, statuses)
+	report.voterCount, report.FaultMargin = len(voters), client.CountConnectedMembers(voters)-report.QuorumSize
+	report.WholeLogCount = len(doctor.ListWholeLogs(membership, statuses))
 	report.Rules, report.RulesNote = doctor.DescribeRules(membership, statuses)
 	report.LeaderOrder = append([]string{}, doctor.FindLeaderOrder(membership, statuses)...)
 	for _, status := range statuses {
@@ -167,12 +172,16 @@ func (m *memberReport) describeLogGaps() string {
 }
 
 func (r *statusReport) describeQuorum() string {
-	summary := doctor.DescribeVoters(r.VotingCount, r.QuorumSize+r.FaultMargin, len(r.Members)) + fmt.Sprintf("; the quorum is %d", r.QuorumSize)
+	summary := doctor.DescribeVoters(r.VotingCount, r.voterCount, r.QuorumSize+r.FaultMargin, len(r.Members)) + fmt.Sprintf("; the quorum is %d", r.QuorumSize)
 	if r.MembershipNote != "" {
 		return summary + ", but " + r.MembershipNote
 	}
-	if r.FaultMargin < 0 {
+	if r.VotingCount < r.QuorumSize || r.voterCount == 0 {
 		return summary + ", so no request can be certified"
+	}
+	if r.FaultMargin < 0 {
+		// A ready member has a recent commit: a leader needs no links between its followers.
+		return summary + ", so none can stop, and requests may fail"
 	}
 	return fmt.Sprintf("%s, so %d more can stop", summary, r.FaultMargin)
 }

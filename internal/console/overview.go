@@ -82,6 +82,7 @@ func newOverview(council *certificate.Council, observed observation) *overview {
 	}
 	reference := findReference(observed.statuses, membership.FaultLimit())
 	voters := client.ListVoters(membership, observed.statuses)
+	var healthy []client.MemberStatus
 	for _, status := range observed.statuses {
 		member := memberView{ID: int(status.Member.ID), State: status.State, Reason: status.Reason, LogGaps: status.DescribeLogGaps()}
 		// Without a quorum nobody replaces a crashed leader, and the others keep naming it.
@@ -97,10 +98,10 @@ func newOverview(council *certificate.Council, observed observation) *overview {
 		isVoter := slices.ContainsFunc(voters, func(voter client.MemberStatus) bool { return voter.Member.ID == status.Member.ID })
 		if isVoter && !member.IsConvicted && !member.IsLagging {
 			site.HealthyCount++
-			view.HealthyCount++
+			healthy = append(healthy, status)
 		}
 	}
-	view.FaultMargin = view.HealthyCount - view.QuorumSize
+	view.HealthyCount, view.FaultMargin = len(healthy), client.CountConnectedMembers(healthy)-view.QuorumSize
 	return view
 }
 

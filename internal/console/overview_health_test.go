@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -42,4 +43,14 @@ func TestHeaderFromBeforeQuorumLossIsNotDeciding(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		checkOverview(-1, true)
 	})
+}
+
+func TestBrokenLinkLowersFaultMargin(t *testing.T) {
+	council := apitest.Start(t, 4).Pinned
+	var statuses []client.MemberStatus
+	for _, member := range council.Membership().Members() {
+		statuses = append(statuses, client.MemberStatus{Member: member, State: client.StateVoting})
+	}
+	statuses[0].PeerRoundTrips = map[certificate.MemberID]time.Duration{2: time.Millisecond, 3: time.Millisecond}
+	require.Equal(t, "FaultMargin", newOverview(council, observation{statuses: statuses}).FaultMargin, 0)
 }

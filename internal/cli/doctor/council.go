@@ -53,21 +53,25 @@ func checkQuorum(membership *certificate.Membership, statuses []client.MemberSta
 			quorum.add(LevelWarning, "member %d is %s: %s", status.Member.ID, status.State, status.Reason)
 		}
 	}
-	level, readyCount := LevelOK, len(client.ListVoters(membership, statuses))
+	voters := client.ListVoters(membership, statuses)
+	level, readyCount, connectedCount := LevelOK, len(voters), client.CountConnectedMembers(voters)
 	if readyCount < membership.QuorumSize() {
 		level = LevelFailure
-	} else if readyCount == membership.QuorumSize() {
+	} else if connectedCount <= membership.QuorumSize() {
 		level = LevelWarning
 	}
-	quorum.add(level, "%s, and the quorum is %d", DescribeVoters(votingCount, readyCount, len(membership.Members())), membership.QuorumSize())
+	quorum.add(level, "%s, and the quorum is %d", DescribeVoters(votingCount, readyCount, connectedCount, len(membership.Members())), membership.QuorumSize())
 	return quorum.findings
 }
 
-// DescribeVoters says how many members vote, and how many of them are ready if that is fewer.
-func DescribeVoters(votingCount, readyCount, memberCount int) string {
+// DescribeVoters says how many members vote, and how many of them are ready and reach each other if that is fewer.
+func DescribeVoters(votingCount, readyCount, connectedCount, memberCount int) string {
 	description := fmt.Sprintf("%d of %d members are voting", votingCount, memberCount)
 	if readyCount < votingCount {
 		description += fmt.Sprintf(", but only %d are ready", readyCount)
+	}
+	if connectedCount < readyCount {
+		description += fmt.Sprintf(", and count as %d because of broken links", connectedCount)
 	}
 	return description
 }

@@ -43,20 +43,19 @@ func checkLogs(membership *certificate.Membership, statuses []client.MemberStatu
 // CheckMembershipChange returns an error unless the machines that stay when next replaces current are a quorum
 // of next, and more than f of them have the whole log. New members need both from them in order to join.
 func CheckMembershipChange(current, next *certificate.Membership, statuses []client.MemberStatus) error {
-	countStaying := func(candidates []client.MemberStatus) (count int) {
-		for _, status := range candidates {
-			if isStaying(status, next) {
-				count++
-			}
-		}
-		return count
+	listStaying := func(candidates []client.MemberStatus) []client.MemberStatus {
+		return slices.DeleteFunc(slices.Clone(candidates), func(status client.MemberStatus) bool { return !isStaying(status, next) })
 	}
 	var errs []error
-	if count := countStaying(ListDependableVoters(current, statuses)); count < next.QuorumSize() {
+	voters := listStaying(ListDependableVoters(current, statuses))
+	if count := len(voters); count < next.QuorumSize() {
 		errs = append(errs, fmt.Errorf("only %d of the %d new members are voting now and hold the proposed keys, and the quorum would be %d, so the council could halt for good; "+
 			"restore the members that are down, or change fewer at once", count, len(next.Members()), next.QuorumSize()))
+	} else if connectedCount := client.CountConnectedMembers(voters); connectedCount < next.QuorumSize() {
+		errs = append(errs, fmt.Errorf("only %d of the %d voting members that stay reach each other, and the quorum would be %d, so the council could halt; "+
+			"repair the links that `bulwark doctor` reports", connectedCount, count, next.QuorumSize()))
 	}
-	if count := countStaying(ListWholeLogs(current, statuses)); count <= next.FaultLimit() && countStaying(statuses) < len(statuses) {
+	if count := len(listStaying(ListWholeLogs(current, statuses))); count <= next.FaultLimit() && len(listStaying(statuses)) < len(statuses) {
 		errs = append(errs, fmt.Errorf("only %d of the members that stay have the whole log, and %d must, so entries could be lost for good; "+
 			"wait until `bulwark status` shows no gaps", count, next.FaultLimit()+1))
 	}
