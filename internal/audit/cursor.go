@@ -140,8 +140,9 @@ func (r *Reader) checkCursorRoot(ctx context.Context, tip *certificate.Header, p
 	if logSize > tip.LogSize {
 		return newBeyondTipError(tip, logSize-1)
 	}
-	root, err := r.readPrefixRoot(ctx, newTree(tip.LogSize, tip.Root), logSize)
-	if err == nil && root != progress.Root {
+	// The cursor's height may be missing or forged.
+	isPrefix, err := r.isPrefix(ctx, newTree(tip.LogSize, tip.Root), tip, &certificate.Header{LogSize: logSize, Root: progress.Root})
+	if err == nil && !isPrefix {
 		err = fmt.Errorf("%w: the cursor has another log of %d entries than the source", ErrFork, logSize)
 	}
 	return err

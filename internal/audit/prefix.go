@@ -16,7 +16,7 @@ import (
 
 // isPrefix reports whether the log of header is a prefix of tree. seal is an authentic header of
 // that log, above header. A tile has nodes of many frames, and one lost frame makes a source refuse
-// all of it. So if no source serves the tiles, the proof is taken from the frames.
+// all of it. So if no source serves the tiles, the proof is taken from the frames. header.Height is 0 if unknown.
 func (r *Reader) isPrefix(ctx context.Context, tree tlog.Tree, seal, header *certificate.Header) (bool, error) {
 	if int64(header.LogSize) == tree.N {
 		return header.Root == certificate.Hash(tree.Hash), nil
@@ -51,7 +51,12 @@ func (r *Reader) isPrefix(ctx context.Context, tree tlog.Tree, seal, header *cer
 // verifyPrefixWithFrames checks a consistency proof from header to seal, whose nodes are from the frames of source.
 func verifyPrefixWithFrames(ctx context.Context, source FrameSource, seal, header *certificate.Header) error {
 	proof, err := tlog.ProveTree(int64(seal.LogSize), int64(header.LogSize), tlog.HashReaderFunc(func(indexes []int64) ([]tlog.Hash, error) {
-		return fetchNodes(ctx, source, indexes, header.Height, seal.Height)
+		if header.Height > 0 {
+			return fetchNodes(ctx, source, indexes, header.Height, seal.Height)
+		}
+		// Without a height, the next leaf locates the frame that has all nodes to its left.
+		hashes, err := fetchNodes(ctx, source, append([]int64{tlog.StoredHashIndex(0, int64(header.LogSize))}, indexes...), 0, seal.Height)
+		return hashes[1:], err
 	}))
 	if err != nil {
 		return err

@@ -46,3 +46,23 @@ func TestFramesWithoutTilesProveNoForgedEntry(t *testing.T) {
 		}
 	}
 }
+
+func TestLostFrameBlocksNoDistantCursor(t *testing.T) {
+	directory := t.TempDir()
+	log := newTestLog(t).openOnDisk(directory).grow(2300)
+	var progress cursor
+	progress.advance(&log.Tip, 0)
+	height := require.Value(log.grow(2500).store.FindHeight(8*logstore.TileWidth - 1))
+	for _, frame := range require.Value(logstore.FindIntactFrames(logstore.GetActivePath(directory))) {
+		if frame.FirstHeight <= height && height <= frame.LastHeight {
+			require.NoError(t, flipFileBit(frame.Path, int(frame.Offset)+100))
+		}
+	}
+	forked := cursor{Next: progress.Next, Root: log.Tip.Root}
+	for _, reader := range []*Reader{newTestReader(t, log.openOnDisk(directory), Config{}), require.Value(newSourceReader(t, directory, log.Council, nil))} {
+		require.NoError(t, reader.checkCursorRoot(t.Context(), &log.Tip, &progress))
+		if reader.checkCursorRoot(t.Context(), &log.Tip, &forked) == nil {
+			t.Error("a cursor with another root was accepted")
+		}
+	}
+}
