@@ -97,6 +97,7 @@ before the work.
 - [address-spellings-pass-as-distinct](bug-address-spellings-pass-as-distinct.md): Two spellings of one address passed as distinct
 - [adjacent-damage-blocks-mirror-repair](bug-adjacent-damage-blocks-mirror-repair.md): A mirror was not repaired if its source lacked the frame after the damaged one
 - [administrator-veto-by-suspension](bug-administrator-veto-by-suspension.md): One administrator vetoed a proposal by suspending its proposer
+- [answering-member-reported-unreachable](bug-answering-member-reported-unreachable.md): A member that refused the status call was reported as unreachable
 - [approval-outlives-outage](bug-approval-outlives-outage.md): In a log that was ahead, an approval did not age during an outage
 - [archive-credentials-ignored](bug-archive-credentials-ignored.md): Unusable archive credentials became anonymous requests
 - [archive-length-flip-stops-archiver](bug-archive-length-flip-stops-archiver.md): One bad object stopped all uploads and evictions
@@ -122,6 +123,8 @@ before the work.
 - [break-glass-filter-misses-uses](bug-break-glass-filter-misses-uses.md): `--break-glass` omitted the uses of a break-glass approval
 - [break-glass-use-attribute](bug-break-glass-use-attribute.md): `break_glass` was always false in a redemption
 - [break-loses-lease-exemption](bug-break-loses-lease-exemption.md): A lease blocked the redemption of a `break`
+- [broken-link-misstates-fault-margin](bug-broken-link-misstates-fault-margin.md): One broken link made the fault margin wrong
+- [browser-tests-race-with-page-timers](bug-browser-tests-race-with-page-timers.md): Two browser tests raced with the page's timers
 - [browser-tests-share-deadlines](bug-browser-tests-share-deadlines.md): Browser tests failed on a busy machine
 - [byzantine-leaders-exceed-bounds](bug-byzantine-leaders-exceed-bounds.md): Byzantine leaders can delay a request beyond the bounds
 - [call-never-retries-failed-member](bug-call-never-retries-failed-member.md): A call never returned to a member that had once failed it
@@ -155,6 +158,7 @@ before the work.
 - [denial-triggers-approval](bug-denial-triggers-approval.md): `review --deny` made the council approve the request
 - [descriptor-limit-stops-member](bug-descriptor-limit-stops-member.md): Idle connections used up a member's file descriptors
 - [digest-case-evades-policy](bug-digest-case-evades-policy.md): A digest in upper case evaded a `forbid` on that file
+- [distant-damage-blocks-resumed-export](bug-distant-damage-blocks-resumed-export.md): A damaged frame before its range stopped an export from resuming
 - [doctor-dir-stale-membership](bug-doctor-dir-stale-membership.md): `doctor --dir` checked a member against the genesis membership
 - [dry-run-accepts-expired-id](bug-dry-run-accepts-expired-id.md): A dry run predicted a decision for an ID that the council refuses
 - [dry-run-ignores-logged-id](bug-dry-run-ignores-logged-id.md): `request --dry-run --id` ignored the request that the ID already named
@@ -179,9 +183,11 @@ before the work.
 - [exec-signal-test-races-start](bug-exec-signal-test-races-start.md): A test of `exec`'s signals failed at random
 - [exec-unstartable-forms](bug-exec-unstartable-forms.md): `exec` still uses an approval for some commands that cannot start
 - [exec-unstartable-script](bug-exec-unstartable-script.md): `exec` and `proxy` redeemed approvals for a command or service that could not start
+- [exec-without-path-wastes-approval](bug-exec-without-path-wastes-approval.md): Without `PATH`, `exec` used an approval for a missing interpreter
 - [expect-file-forms](bug-expect-file-forms.md): `--expect-file` gave the command no copy for a key such as `image-sha256`
 - [export-resume-omits-entries](bug-export-resume-omits-entries.md): Searches and exports omitted refused reviews and cancellations
 - [failed-checkpoint-write-is-ignored](bug-failed-checkpoint-write-is-ignored.md): A member kept running after a failed fsync of `data/`
+- [failed-repair-hides-intact-frames](bug-failed-repair-hides-intact-frames.md): A failed repair hid a mirror's intact frames
 - [fast-clock-counts-as-ready](bug-fast-clock-counts-as-ready.md): A member whose clock was 3 to 5 s ahead was ready but could not vote
 - [fast-clock-two-approvals](bug-fast-clock-two-approvals.md): One `Submit` signed two requests when the local clock was over 5 minutes ahead
 - [faulty-member-delays-every-read](bug-faulty-member-delays-every-read.md): One slow or frozen member delayed every read of an audit
@@ -190,6 +196,7 @@ before the work.
 - [filtered-resource-blocks-notifier](bug-filtered-resource-blocks-notifier.md): A resource name that a content filter refused blocked all later events
 - [first-name-server-down](bug-first-name-server-down.md): While the first name server was down, no client reached the council
 - [first-request-ignores-site](bug-first-request-ignores-site.md): A new client often sent its first request to another site than `--site`
+- [flag-before-command-hides-it](bug-flag-before-command-hides-it.md): A boolean flag before a command's name hid the command
 - [fleet-from-previous-release](bug-fleet-from-previous-release.md): Approvals from rules version 2 outlived their reviewers' keys
 - [fleet-reviews-never-count](bug-fleet-reviews-never-count.md): A fleet with all its approvals stayed pending
 - [fleet-revoke-says-revoked](bug-fleet-revoke-says-revoked.md): `revoke` of a fleet that had run said that it was revoked
@@ -211,13 +218,16 @@ before the work.
 - [halted-council-no-checkpoint](bug-halted-council-no-checkpoint.md): A halted council whose survivors had restarted had no checkpoint
 - [halted-log-lacks-certified-entry](bug-halted-log-lacks-certified-entry.md): No command showed the last certified entries of a halted council
 - [halted-wal-grows](bug-halted-wal-grows.md): The WAL of a halted member grew without bound
+- [import-drops-first-table](bug-import-drops-first-table.md): An import omitted the rows of its first table
 - [import-normalizes-names](bug-import-normalizes-names.md): An import changed the bytes of a resource's name
 - [import-replaces-leader](bug-import-replaces-leader.md): An import of the documented size replaced correct leaders
 - [import-retry-conflicts](bug-import-retry-conflicts.md): The retry of an accepted import conflicted once a row that it left out had changed
 - [import-retry-conflicts-with-uploads](bug-import-retry-conflicts-with-uploads.md): The retry of a large import conflicted with its own uploads
+- [import-retry-drops-row](bug-import-retry-drops-row.md): The retry of a large import dropped a row
 - [import-revoked-row](bug-import-revoked-row.md): The unchanged row of a revoked principal got a whole import denied
 - [import-skips-multiline-row](bug-import-skips-multiline-row.md): An import dropped a row above its header that had a multi-line cell
 - [import-skips-rows-above-header](bug-import-skips-rows-above-header.md): An import dropped the rows above its header
+- [import-takes-row-for-header](bug-import-takes-row-for-header.md): An import took a row for its header
 - [import-timeout-names-upload](bug-import-timeout-names-upload.md): The timeout of a large proposal named the ID of an uploaded part
 - [inspect-ignores-later-checkpoint](bug-inspect-ignores-later-checkpoint.md): `member inspect` did not report a log that ended before the disk's checkpoint or membership change
 - [inspect-truncates-log](bug-inspect-truncates-log.md): `member inspect` and `council successor` wrote to a survivor's disk
@@ -245,11 +255,13 @@ before the work.
 - [lost-frame-blocks-retired-entries](bug-lost-frame-blocks-retired-entries.md): One damaged frame made a survivor's entries under retired keys unreadable
 - [lost-object-not-uploaded-again](bug-lost-object-not-uploaded-again.md): An object that a read found missing was not uploaded again
 - [lost-segment-blocks-backfill](bug-lost-segment-blocks-backfill.md): One segment that no peer had blocked the backfill of all older ones
+- [lost-tail-blocks-member-log](bug-lost-tail-blocks-member-log.md): A lost tail made a member's log unreadable
 - [manifest-read-error-discards-tail](bug-manifest-read-error-discards-tail.md): A failed read of `mirror.json` discarded the mirror's last frame
 - [many-transitions-stall-exec](bug-many-transitions-stall-exec.md): After many membership changes, `exec` times out and wastes its approval
 - [member-inspect-hides-losses](bug-member-inspect-hides-losses.md): `member inspect` hid a damaged WAL and gaps, and refused a survivor without keys
 - [members-recover-slowly-from-floods](bug-members-recover-slowly-from-floods.md): On slow hosts, members need over 3 s to recover from a flood
 - [merged-streams-damage-certificate](bug-merged-streams-damage-certificate.md): `--out /dev/stdout >FILE 2>&1` exited 0 with a damaged certificate
+- [merged-streams-damage-export](bug-merged-streams-damage-export.md): `audit export --out - 2>&1` mixed a message into the export
 - [message-element-amplification](bug-message-element-amplification.md): Messages of empty elements exhausted members and clients
 - [mirror-blames-honest-member](bug-mirror-blames-honest-member.md): A faulty member stopped a mirror, and an honest one was named
 - [mirror-deletes-verified-entries](bug-mirror-deletes-verified-entries.md): A forged continuation made a mirror delete verified entries
@@ -292,11 +304,13 @@ before the work.
 - [pam-recipe](bug-pam-recipe.md): The PAM recipe refused logins without recording why
 - [pam-stalled-syslog](bug-pam-stalled-syslog.md): A stalled syslog blocked a login whose approval was used
 - [parquet-fleet-amplification](bug-parquet-fleet-amplification.md): One denied request added 9 MB to every Parquet export
+- [partial-segment-is-downloaded-repeatedly](bug-partial-segment-is-downloaded-repeatedly.md): Members downloaded a partial segment at every retry
 - [partitioned-members-hide-evidence](bug-partitioned-members-hide-evidence.md): Members that were cut off reported no conviction, and old roles
 - [pause-collapses-throughput](bug-pause-collapses-throughput.md): One pause during a verification left the council under 200 requests/s
 - [pending-lacks-blocking-reason](bug-pending-lacks-blocking-reason.md): `get` had no `blocking_reason` for a request that the next approval denied
 - [policy-at-decision-time](bug-policy-at-decision-time.md): The guide's recipe showed the wrong policy for a request in the block of a policy change
 - [policy-check-gaps](bug-policy-check-gaps.md): `policy check` missed a principal in a condition, and its cases disagreed with the council
+- [policy-check-misses-attribute-in-set](bug-policy-check-misses-attribute-in-set.md): `policy check` missed an attribute in a set literal
 - [policy-check-misses-frozen-type](bug-policy-check-misses-frozen-type.md): `policy check` accepts `resource.frozen == "true"`
 - [policy-check-misses-set-and-time-types](bug-policy-check-misses-set-and-time-types.md): `policy check` missed type mismatches in sets and times
 - [policy-check-misses-types](bug-policy-check-misses-types.md): `policy check` missed comparisons of different types
@@ -332,6 +346,7 @@ before the work.
 - [removed-role-denies](bug-removed-role-denies.md): A role that the policy no longer named could deny a request
 - [replace-same-address-halts](bug-replace-same-address-halts.md): `put-members` counted a new machine as a voter if it reused an address
 - [replaced-leader-returns-through-lower-view](bug-replaced-leader-returns-through-lower-view.md): A replaced leader returned through a lower view after a seal
+- [replacement-ignores-broken-link](bug-replacement-ignores-broken-link.md): A replacement beside one broken link halted the council
 - [replacement-loses-history](bug-replacement-loses-history.md): Replacing members in turn lost the log's history while every check passed
 - [replay-retry-passes-damaged-mirror](bug-replay-retry-passes-damaged-mirror.md): A replay that had failed on a damaged mirror passed when it was repeated
 - [replay-slow-link](bug-replay-slow-link.md): Parallel chunks made a replay fail on a slow link
@@ -381,6 +396,7 @@ before the work.
 - [small-clock-steps-move-log-time](bug-small-clock-steps-move-log-time.md): Repeated small steps of the wall clocks moved the log's time without a bound
 - [small-proposal-hides-slow-machines](bug-small-proposal-hides-slow-machines.md): A proposal of one change kept the timeouts short on slow machines
 - [snapshot-start-abandoned](bug-snapshot-start-abandoned.md): A member that got no snapshot once never asked again
+- [source-ignores-partial-segment](bug-source-ignores-partial-segment.md): `--source` ignored a member's partial segment
 - [stale-member-confirms-retired-keys](bug-stale-member-confirms-retired-keys.md): f faulty members and one stale member confirm a retired membership
 - [stall-hides-spare-capacity](bug-stall-hides-spare-capacity.md): After a short stall, withheld calls waited 2 s
 - [stalled-disk-reported-voting](bug-stalled-disk-reported-voting.md): Health checks counted members that could not vote, and called a halted council ready
@@ -393,6 +409,7 @@ before the work.
 - [successor-ignores-damaged-wal](bug-successor-ignores-damaged-wal.md): `council successor` ignored a damaged WAL, and undid a certified suspension
 - [successor-needs-snapshot](bug-successor-needs-snapshot.md): A successor could not be built from a long log with a damaged snapshot
 - [sudo-timestamp-overridden](bug-sudo-timestamp-overridden.md): One approval could serve several calls of `sudo`
+- [survivor-log-exports-no-tiles](bug-survivor-log-exports-no-tiles.md): A survivor's log could not be exported as tiles
 - [survivor-without-state-is-unreadable](bug-survivor-without-state-is-unreadable.md): No command read the log of a survivor that could not rebuild its state
 - [suspended-key-starves-active-key](bug-suspended-key-starves-active-key.md): A suspended key used up its owner's share, and other signers' denials
 - [sweeps-block-client](bug-sweeps-block-client.md): A client's scans of its calls block it beyond their timeouts
