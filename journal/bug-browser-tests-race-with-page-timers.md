@@ -8,3 +8,5 @@
 | `TestClickSurvivesARefreshInChromium` | The test stopped the page's timers just after the page had started its limit of 1 s on a press. A slow release then lost the click. | The test stops them before the press, and holds the button for 1.5 s. The old form failed with that delay, and the new one fails without the page's wait for the click. |
 
 **Cost.** Both tests take a few seconds longer.
+
+**Limit.** With `-race -parallel 32` on two cores, many browser tests fail at their own timeouts or the console's. By default two run at once there.
