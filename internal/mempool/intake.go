@@ -97,12 +97,17 @@ func (p *Pool) needsVerification(received entry) bool {
 	return (tracked == nil || tracked.timed == nil) && p.canTime(received.input)
 }
 
-// mayVerifyForwards reports whether a leader's next Job may hold inputs that nobody times. It verifies them no
-// further ahead of its blocks than it commits in Limits.QueueTime, since that work would only delay those blocks.
+// isSurplus reports that blocks are full, and that the leader commits at most inputCount inputs in Limits.QueueTime.
+// Verifying further ahead of its blocks would only delay them.
+func (p *Pool) isSurplus(inputCount int) bool {
+	return p.queue.isBlockLimited && inputCount >= max(p.committed.get(), maxJobCost)
+}
+
+// mayVerifyForwards reports whether a leader's next Job may hold inputs that nobody times. Blocks serve
+// authors round-robin, so an author without queued inputs waits behind only one input of each flow.
 func (p *Pool) mayVerifyForwards() bool {
 	in := &p.intake
-	hasSurplus := p.queue.isBlockLimited && p.queue.queuedCount >= max(p.committed.get(), maxJobCost)
-	return len(in.forwarded.rotation) > 0 && in.forwardJobCount < in.forwardJobLimit && !hasSurplus
+	return len(in.forwarded.rotation) > 0 && in.forwardJobCount < in.forwardJobLimit && !p.isSurplus(p.queue.countFlows())
 }
 
 // TakeJob returns inputs to verify on another goroutine, or nil. The caller must call FinishJob.
@@ -113,6 +118,7 @@ func (p *Pool) TakeJob() *Job {
 		return nil
 	}
 	job, cost := &Job{isLeader: isLeader, startedAt: p.getNow()}, 0
+	hasSurplus := p.isSurplus(p.queue.queuedCount)
 	decide := func(author string, first *entry) action {
 		if cost >= maxJobCost {
 			return stopServing
@@ -120,7 +126,7 @@ func (p *Pool) TakeJob() *Job {
 		if p.host.IsIgnoring(first.origin) || p.hasExpired(first) || !p.needsVerification(*first) {
 			return dropEntry
 		}
-		if first.mode == wire.ForwardToLeader && p.queue.hasBacklog(author, first.id) {
+		if first.mode == wire.ForwardToLeader && (p.queue.hasBacklog(author, first.id) || hasSurplus && p.queue.hasFlow(author)) {
 			return skipAuthor
 		}
 		held, found := in.verifying[first.input.Key()]

@@ -61,3 +61,15 @@ func TestLeaderWithFullBlocksVerifiesOnlyTimedInputs(t *testing.T) {
 	h.TakeBlock(limits)
 	require.Equal(t, "the verified count once the queue is short", h.runJobs(), maxJobCost)
 }
+
+func TestSurplusDoesNotDelayPrincipalWithoutQueuedInputs(t *testing.T) {
+	h := startLeader(t)
+	h.receiveBacklog(2)
+	h.runJobs()
+	h.TakeBlock(BlockLimits{Cost: maxJobCost * 3 / 4, MaxCost: state.MaxBlockCost})
+	h.receiveBacklog(2)
+	queuedCount := h.QueueLen()
+	forwarded := h.makeRequests(1, requestSpec{PrincipalIndex: 32})
+	require.Equal(t, "the verified count", h.receiveAll(2, wire.ForwardToLeader, forwarded...), 1)
+	require.Equal(t, "the queued count", h.QueueLen(), queuedCount+1)
+}

@@ -59,6 +59,24 @@ func (q *queue) hasBacklog(author string, id certificate.RequestID) bool {
 	return held != nil && len(held.entries) >= maxVerifiedCount && isEarlier(held.entries[0].id, id)
 }
 
+// hasFlow reports whether any class holds an entry of author.
+func (q *queue) hasFlow(author string) bool {
+	for i := range q.queues {
+		if q.queues[i].flows[author] != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// countFlows returns the number of authors with entries, summed over the classes.
+func (q *queue) countFlows() (flowCount int) {
+	for i := range q.queues {
+		flowCount += len(q.queues[i].rotation)
+	}
+	return flowCount
+}
+
 func (q *queue) setClass(key certificate.RequestKey, next class) {
 	q.forget(key)
 	if q.classes[key] = next; next != classProposed {
@@ -149,11 +167,7 @@ const (
 func (p *Pool) TakeBlock(limits BlockLimits) *Selection {
 	q, now, isSaturated, taken := p.queue, p.getNow(), p.IsSaturated(), new(Selection)
 	maps.DeleteFunc(q.paidUntil, func(_ string, until time.Duration) bool { return until <= now })
-	waitingCount := 0
-	for i := range q.queues {
-		waitingCount += len(q.queues[i].rotation)
-	}
-	spareCost := p.getSpareCost(limits, waitingCount)
+	spareCost := p.getSpareCost(limits, q.countFlows())
 	// A principal may run a quota ahead of its share, so that members see a backlog before they would rebroadcast it.
 	interval := p.getServedInterval()
 	burstEnd := now + time.Duration(p.limits.Quota+1)*interval
