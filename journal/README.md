@@ -203,6 +203,7 @@ before the work.
 - [fleet-third-review-refused](bug-fleet-third-review-refused.md): A pending fleet could not get its third review
 - [fleet-unreadable-by-partial-revoker](bug-fleet-unreadable-by-partial-revoker.md): A manager could not fetch a fleet of which they could revoke only a part
 - [flooding-members-double-the-p99](bug-flooding-members-double-the-p99.md): Ten flooding members more than double the p99
+- [floods-delay-honest-verification](bug-floods-delay-honest-verification.md): Floods kept a leader from verifying honest requests
 - [floods-fill-pipeline-before-timed-requests](bug-floods-fill-pipeline-before-timed-requests.md): A correct leader filled its pipeline with floods while its timers ran out
 - [forbidden-reviewer-reads](bug-forbidden-reviewer-reads.md): A principal whom a forbid excluded from a review could read the request and its approval
 - [foreign-wal-votes](bug-foreign-wal-votes.md): A member voted from a copy of another member's WAL
