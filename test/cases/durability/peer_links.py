@@ -38,12 +38,12 @@ def serve_relay(listener, member_id, member_port):
             threading.Thread(target=copy_stream, args=(*streams, frozenset((dialer_id, member_id))), daemon=True).start()
 
 
-def start_relayed_council(member_count=4):
-    create_council(member_count)
+def start_relayed_council(member_count=4, program=BULWARK):
+    create_council(member_count, program)
     for member_id in range(member_count):
         path, member_port = directories[member_id] + "/config.json", BASE_PORT + 100 + member_id
         write_text(path, json.dumps({**json.loads(read_text(path)), "peer_listen": f"127.0.0.1:{member_port}"}))
         listener = socket.create_server(("127.0.0.1", BASE_PORT + 3 * member_id))
         threading.Thread(target=serve_relay, args=(listener, member_id, member_port), daemon=True).start()
-    start_member(*range(member_count))
+    start_member(*range(member_count), program=program)
     require_condition(wait_until_ready(), "the members are not ready after 40 s")
