@@ -32,6 +32,7 @@ func CountConnectedMembers(statuses []MemberStatus) (connectedCount int) {
 	for remaining := slices.Clone(statuses); len(remaining) > connectedCount; {
 		linkCounts := make([]int, len(remaining))
 		for i := range remaining {
+			linkCounts[i] -= remaining[i].unlistedBrokenLinkCount
 			for j := range i {
 				if remaining[i].hasLivePeer(remaining[j].Member.ID) && remaining[j].hasLivePeer(remaining[i].Member.ID) {
 					linkCounts[i]++
@@ -51,4 +52,14 @@ func CountConnectedMembers(statuses []MemberStatus) (connectedCount int) {
 func (s MemberStatus) hasLivePeer(id certificate.MemberID) bool {
 	_, isListed := s.PeerRoundTrips[id]
 	return isListed || len(s.PeerRoundTrips) == 0
+}
+
+// markUnlistedBrokenLinks sets unlistedBrokenLinkCount. The other ends of those links are unknown, so they count in every subset.
+func markUnlistedBrokenLinks(statuses []MemberStatus) {
+	peerCount := len(slices.DeleteFunc(slices.Clone(statuses), func(status MemberStatus) bool { return status.State != StateVoting })) - 1
+	for i, status := range statuses {
+		if status.State == StateVoting && len(status.PeerRoundTrips) == 0 {
+			statuses[i].unlistedBrokenLinkCount = max(peerCount-status.LivePeerCount, 0)
+		}
+	}
 }

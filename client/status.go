@@ -64,6 +64,8 @@ type MemberStatus struct {
 	ViewChangeCount, EvidenceCount uint64
 	Convicted                      []certificate.MemberID
 	LivePeerCount                  int
+	// unlistedBrokenLinkCount is the number of voting peers that the member does not reach, if it lists none.
+	unlistedBrokenLinkCount int
 
 	// The gaps in the member's log: entries that await backfill, and segments that await repair.
 	MissingEntryCount   uint64
@@ -116,6 +118,7 @@ func (c *Client) collectStatuses(ctx context.Context, signer Signer, council *ce
 		})
 	}
 	group.Wait()
+	markUnlistedBrokenLinks(statuses)
 	return statuses
 }
 

@@ -195,6 +195,7 @@ before the work.
 - [fetch-waits-for-inflated-timeout](bug-fetch-waits-for-inflated-timeout.md): A new leader waited too long for a withheld block
 - [filtered-resource-blocks-notifier](bug-filtered-resource-blocks-notifier.md): A resource name that a content filter refused blocked all later events
 - [first-name-server-down](bug-first-name-server-down.md): While the first name server was down, no client reached the council
+- [first-release-hides-broken-link](bug-first-release-hides-broken-link.md): A broken link between members of the first release was not counted
 - [first-request-ignores-site](bug-first-request-ignores-site.md): A new client often sent its first request to another site than `--site`
 - [flag-before-command-hides-it](bug-flag-before-command-hides-it.md): A boolean flag before a command's name hid the command
 - [fleet-from-previous-release](bug-fleet-from-previous-release.md): Approvals from rules version 2 outlived their reviewers' keys

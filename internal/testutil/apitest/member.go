@@ -23,6 +23,8 @@ import (
 
 // Fault describes how a member misbehaves. The zero value is an honest member.
 type Fault struct {
+	// BrokenLinkCount lowers the number of live peers in the status, which lists none.
+	BrokenLinkCount int
 	// IsFrozen stops its traffic without closing connections.
 	IsFrozen      bool
 	ResponseDelay time.Duration
@@ -113,6 +115,7 @@ func (m *Member) Status() replica.Status {
 	tip := m.council.store.Tip().Header
 	status := replica.Status{State: wire.StateVoting, Epoch: tip.Epoch, Height: tip.Height, LogSize: tip.LogSize, BlockTime: tip.Time}
 	status.IsBusy = m.council.isBusy() || m.getFault().IsBusy
+	status.LivePeerCount = len(m.council.Pinned.Membership().Members()) - 1 - m.getFault().BrokenLinkCount
 	if m.getFault().IsSyncing {
 		status.State = wire.StateSyncing
 	}
