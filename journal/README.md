@@ -406,6 +406,7 @@ before the work.
 - [starting-member-reports-observer](bug-starting-member-reports-observer.md): A healthy council could say at its start that it was halted
 - [status-advises-needless-successor](bug-status-advises-needless-successor.md): `status` advised a successor for a council that could resume
 - [status-false-lost-quorum](bug-status-false-lost-quorum.md): `status` showed every member as unreachable beside one silent member and an old `council.json`
+- [submitted-proof-not-stored](bug-submitted-proof-not-stored.md): A member did not store a proof that a client submitted to it
 - [successor-accepts-retired-key](bug-successor-accepts-retired-key.md): `council successor` admits a key of its predecessor
 - [successor-genesis-too-large](bug-successor-genesis-too-large.md): A council with a genesis above 28 MiB was assembled, and could not start
 - [successor-ignores-damaged-wal](bug-successor-ignores-damaged-wal.md): `council successor` ignored a damaged WAL, and undid a certified suspension

@@ -2,6 +2,7 @@ package crash
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -50,7 +51,7 @@ func (c *council) waitUntilLogged(proof *certificate.Evidence) {
 
 func TestProofFoundWithoutQuorumSurvivesAKill(t *testing.T) {
 	c := startCouncil(t, newTemplate(t), 1)
-	c.crashMembers(memdisk.KeepUnsynced, 1, 0) // with no handover, since a running leader would keep the proof in a proposal
+	c.crashMembers(memdisk.KeepUnsynced, 1, 0)
 	proof := c.signConflict(0)
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
@@ -66,6 +67,29 @@ func TestProofFoundWithoutQuorumSurvivesAKill(t *testing.T) {
 	c.crashMembers(memdisk.KeepUnsynced, 2, 3)
 	c.startMembers(1, 2, 3)
 	c.waitUntilLogged(proof)
+}
+
+// A leader proposes a submitted proof at once, and so forwards it to nobody.
+func TestLeaderWithoutQuorumStoresASubmittedProof(t *testing.T) {
+	c := startCouncil(t, newTemplate(t), 1)
+	leaderClient := client.New(c.council, client.Options{
+		Members: []certificate.MemberID{0},
+		Dial: func(ctx context.Context, to certificate.Member) (net.Conn, error) {
+			return c.network.dial(ctx, to.APIAddress)
+		},
+	})
+	defer leaderClient.Close()
+	require.Value(leaderClient.UpdateCouncil(c.ctx))
+	c.crashMembers(memdisk.KeepUnsynced, 3, 2)
+	var submission sync.WaitGroup
+	defer submission.Wait()
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	proof := c.signConflict(3)
+	submission.Go(func() { _, _ = leaderClient.SubmitEvidence(ctx, c.signers[provision.AuditorName], proof) }) // it gets no quorum
+	c.waitForCondition("a proof stored by member 0", func() bool {
+		return len(require.Value(memberdir.LoadProofs(c.nodes[0].disk, c.nodes[0].directory.DataPath, c.council.ID()))) > 0
+	})
 }
 
 func TestProofIsLoggedAfterItsKeyIsRotated(t *testing.T) {
