@@ -61,7 +61,8 @@ const (
 	// empty, the principal.
 	ChangeRevoke
 	// ChangeSuspend is like ChangeRevoke, but ChangeResume undoes it. A change
-	// set of only this kind needs no reviewers.
+	// set of only this kind needs no reviewers, unless it suspends an administrator
+	// and those other than the proposer would no longer reach the threshold.
 	ChangeSuspend
 	// ChangeResume undoes the ChangeSuspend with the same Name and Keys.
 	ChangeResume

@@ -206,7 +206,7 @@ in the log that today's members cosign. The file's own signatures are not used:
 the keys that made them may have been retired and leaked since.
 
 Exit codes: 0 in the log, 1 not in the log or error, 2 usage, 4 no checkpoint
-reaches that index.`,
+or certified header reaches that index.`,
 		Args: cobra.ExactArgs(1),
 		RunE: flags.wrapRun(func(command *cobra.Command, reader *audit.Reader, arguments []string) error {
 			archived, err := parseInputFile(arguments[0], parseArchivedEntry)

@@ -160,7 +160,7 @@ func newEvidenceSubmitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "submit FILE",
 		Short: "Record an evidence file in the log",
-		Long:  "Record an evidence file in the log. It is denied if the log already convicts that key." + decisionExitCodes,
+		Long:  "Record an evidence file in the log. It is denied if the log already holds evidence against that key." + decisionExitCodes,
 		Args:  cobra.ExactArgs(1),
 		RunE: flags.wrapRun(func(s *session, arguments []string) error {
 			evidence, err := parseInputFile(arguments[0], certificate.ParseEvidence)
