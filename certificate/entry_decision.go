@@ -202,7 +202,8 @@ type Decision struct {
 	// Requirements are the reviewers that a pending request needs, sorted by role.
 	Requirements []Requirement `json:"requirements,omitempty"`
 	// Reviewers are the sorted principals whose reviews decided the request or, with
-	// ReasonRequesterInactive, the approval's reviewers who are inactive.
+	// ReasonRequesterInactive, the approval's reviewers who are inactive. From Rules4, an
+	// approval also names the approvers beyond those that the policy requires, up to MaxReviewerCount.
 	Reviewers []string `json:"reviewers,omitempty"`
 	// RelatedIndex is the index of the entry that this one depends on, or 0: the
 	// pending entry, the approval, or the conflicting use or lease.

@@ -150,7 +150,8 @@ func (d *Directory) estimateUse(principal *Principal, input *Input) time.Duratio
 	if cited.resource == "" { // it finds no approval, or counts the uses of a fleet
 		return 2 * rowWork
 	}
-	return rowWork + d.estimateEvaluation(d.newUseRequest(principal, input.request.Kind, cited.request, cited.resource)) + d.estimateLeaseSearch(cited.resource)
+	return rowWork + d.estimateEvaluation(d.newUseRequest(principal, input.request.Kind, cited.request, cited.resource)) + d.estimateLeaseSearch(cited.resource) +
+		time.Duration(len(d.listUnnamedApprovers(&cited)))*2*lookupWork
 }
 
 // estimateEvaluation bounds an evaluation of the policy, and the rows that its result changes.

@@ -49,6 +49,8 @@ type Directory struct {
 	keyDeactivations table[uint64]
 	// pendingRevocations holds, by makeKeyRowKey, the index of the proposal to revoke a key, or severalRevocations, until the last deadline.
 	pendingRevocations table[uint64]
+	// unnamedApprovers holds, by citedApproval.wholeKey, the approvers for whom the decision had no room, until the approval expires.
+	unnamedApprovers table[[]string]
 	// rules4Index is the index of the first entry after the switch to Rules4, or 0 if there was no such switch.
 	rules4Index uint64
 	// switchRecords has at most one row.
@@ -78,6 +80,7 @@ func (d *Directory) fork(now certificate.Timestamp) *Directory {
 	shareAndPrune(&next.keyDeactivations, &next)
 	shareAndPrune(&next.pendingRevocations, &next)
 	shareAndPrune(&next.switchRecords, &next)
+	shareAndPrune(&next.unnamedApprovers, &next)
 	return &next
 }
 

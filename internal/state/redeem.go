@@ -213,10 +213,8 @@ func (d *Directory) checkUnblocked(cited *citedApproval) (denial certificate.Dec
 		return denial, true
 	}
 	// An inactive reviewer has the same reason, because released programs refuse an entry with an unknown one.
-	for _, name := range cited.reviewers {
-		if d.Rules() >= certificate.Rules3 && d.isReviewerInactive(name, cited.index) {
-			denial.Reviewers = append(denial.Reviewers, name)
-		}
+	if d.Rules() >= certificate.Rules3 {
+		denial.Reviewers = d.listInactiveApprovers(cited)
 	}
 	if record, isUnknown := d.findSwitchRecord(cited); isUnknown {
 		if name, ok := d.findInactiveCandidate(cited, record); ok {

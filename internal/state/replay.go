@@ -187,6 +187,9 @@ func (e *executor) applyDecision(kind certificate.EntryKind, input *Input, decis
 	}
 	switch decision.Outcome {
 	case certificate.OutcomeApproved:
+		if pending != nil {
+			e.recordUnnamedApprovers(pending, decision)
+		}
 		if request.IsFleet() {
 			return e.applyFleetApproval(input, decision)
 		}

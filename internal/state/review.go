@@ -354,9 +354,13 @@ func (e *executor) decideReviewed(pending *Pending, mayApprove bool) (decision c
 		return decision, false
 	}
 	decision = e.concludeAction(pending.Request, result)
-	if decision.Reviewers = listNames(reviewers); decision.Outcome == certificate.OutcomeApproved && len(result.Requirements) > 0 {
-		decision.Reason = certificate.ReasonReviewed
+	if decision.Outcome == certificate.OutcomeApproved {
+		reviewers = e.appendSurplusApprovers(reviewers, pending, result)
+		if len(result.Requirements) > 0 {
+			decision.Reason = certificate.ReasonReviewed
+		}
 	}
+	decision.Reviewers = listNames(reviewers)
 	return decision, true
 }
 

@@ -36,6 +36,7 @@ import (
 //	           ‖ rules_4_index: u64 ‖ recheck: pass ‖ repeats_recheck: bool ‖ periodic_recheck: pass
 //	           ‖ large_changes: table<subjects: list32<bytes16>>
 //	           ‖ switch_records: table<time ‖ registry ‖ freezes ‖ last_changes>
+//	           ‖ unnamed_approvers: table<principals: list32<bytes16>>
 //	           ‖ only if a row is reserved: owners of the uses, quotas, leases and freezes, in that order
 //	pending  = index: u64 ‖ time ‖ deadline: time ‖ request: bytes16 ‖ change_set: bytes32 ‖ list<requirement>
 //	           ‖ reviews: list32<principal: bytes8 ‖ key_id: u32 ‖ approve: bool>
@@ -45,12 +46,12 @@ import (
 //
 // The key of a use is the approval's request_key, followed for one resource of a
 // fleet by its index in resources as a u16. The keys of key_deactivations and revocation_proposals are
-// principal ‖ " " ‖ key_id, and there an index of 0 stands for several proposals.
+// principal ‖ " " ‖ key_id, and there an index of 0 stands for several proposals. The key of unnamed_approvers is the request_key.
 // A snapshot omits the deduplication window; the first mark gives the index from
 // which the log refills it.
 //
 // Before rules version 4 the magic has v3, and the snapshot lacks is_lease_exempt,
-// rules_4_index, recheck, repeats_recheck, periodic_recheck, large_changes and switch_records.
+// rules_4_index, recheck, repeats_recheck, periodic_recheck, large_changes, switch_records and unnamed_approvers.
 // Before version 3 the magic has v2, and the snapshot also lacks reviewers,
 // key_deactivations and revocation_proposals. Under version 1 with no ready member it has v1, and the snapshot
 // also lacks ready_members, last_changes and fleet_approvals.
@@ -135,6 +136,7 @@ func (d *Directory) write(builder *cryptobyte.Builder) {
 			record.freezes.write(builder, func(struct{}) {})
 			record.changed.write(builder, builder.AddUint64)
 		})
+		d.unnamedApprovers.write(builder, func(names []string) { addStrings(builder, names) })
 	}
 	d.writeReservations(builder)
 }
@@ -207,7 +209,8 @@ func (d *Directory) readVersion4(input *cryptobyte.String, registryErr *error) b
 			record.Directory = new(Directory)
 			return codec.ReadInt64(input, &record.time) && record.readRegistry(input, registryErr) &&
 				record.freezes.read(input, func(*struct{}) bool { return true }) && record.changed.read(input, input.ReadUint64)
-		})
+		}) &&
+		d.unnamedApprovers.read(input, func(names *[]string) bool { return readStrings(input, names) })
 }
 
 func (p *recheckPass) write(builder *cryptobyte.Builder) {
