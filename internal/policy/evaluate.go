@@ -133,6 +133,25 @@ func (s *Set) MayRequireForAction(action string, isMatch func(certificate.Requir
 	return isPossible
 }
 
+// MayMeetRequirements reports whether request could be allowed with only requirements that satisfy isMet: those of
+// every permit without conditions, and of at least one permit. It evaluates no condition, and work excludes isMet.
+func (s *Set) MayMeetRequirements(request Request, isMet func(certificate.Requirement) bool) (isPossible bool, work time.Duration) {
+	e := startEvaluation(request)
+	defer e.release()
+	scopeCount := s.findCandidates(e)
+	work = time.Duration(scopeCount)*scopeWork + time.Duration(len(e.candidates))*ruleWork
+	for _, r := range e.candidates {
+		switch {
+		case r.isForbid:
+		case request.BreakGlass || !slices.ContainsFunc(r.requirements, func(requirement certificate.Requirement) bool { return !isMet(requirement) }):
+			isPossible = true
+		case r.conditions == nil:
+			return false, work
+		}
+	}
+	return isPossible, work
+}
+
 // FindPossibleObligations combines the reviewers of the policies
 // whose scope matches request. It evaluates no condition.
 func (s *Set) FindPossibleObligations(request Request) (requirements []certificate.Requirement) {

@@ -40,7 +40,7 @@ func TestUnreviewedFleetFromRules3OutlivesAStricterPolicyBeforeTheSwitch(t *test
 	require.ExpectFailure(t, "the reason is requester_inactive", checkReason(redemption, permitted))
 }
 
-// Only an evaluation tells whether a request has enough reviews, and no input pays for it.
+// If the requirements depend on a condition, only an evaluation tells whether a fleet has enough reviews, and no input pays for it.
 func TestReviewedFleetsDoNotDelayThePeriodicRecheck(t *testing.T) {
 	h, pending := newFrozenRequestHarness(t)
 	for range 32 {

@@ -84,10 +84,37 @@ func (d *Directory) listRechecks(pass recheckPass, includesProposals bool) (due 
 			return due, recheckPass{pending.Index, endIndex}
 		}
 		if visitedCount++; (includesProposals || pending.isAction()) && pending.isRecheckable() {
-			due, work = append(due, pending), work+d.estimateRecheck(pending)
+			isPossible, checkWork := d.mayHaveEnoughApprovers(pending)
+			if work += checkWork; isPossible {
+				due, work = append(due, pending), work+d.estimateRecheck(pending)
+			}
 		}
 	}
 	return due, recheckPass{}
+}
+
+// mayHaveEnoughApprovers is false for a fleet whose first resource needs more approvers whatever the values
+// of the policy's conditions. Evaluating that fleet would take a whole step of a pass, and decide nothing.
+func (d *Directory) mayHaveEnoughApprovers(pending *Pending) (isPossible bool, work time.Duration) {
+	if !pending.Request.IsFleet() {
+		return true, 0
+	}
+	request := d.newActionRequest(d.getRequester(pending), pending.Request)
+	for request.Resource = range pending.Request.Resources.All() {
+		break // only the first, so that the work does not grow with the fleet
+	}
+	approvers, requirementCount := d.listReviewers(pending, true), 0
+	isPossible, work = d.Policy().MayMeetRequirements(request, func(requirement certificate.Requirement) bool {
+		requirementCount++
+		holderCount := 0
+		for _, approver := range approvers {
+			if approver.meetsRequirement(requirement) {
+				holderCount++
+			}
+		}
+		return holderCount >= int(requirement.Count)
+	})
+	return isPossible, work + time.Duration((1+requirementCount)*len(pending.Reviews))*lookupWork
 }
 
 func (d *Directory) estimateRecheck(pending *Pending) time.Duration {

@@ -171,7 +171,7 @@ func TestSwitchToRules4DecidesReviewedRequests(t *testing.T) {
 	}
 }
 
-// addPartlyReviewedFleet adds a pending fleet that takes a whole step of a recheck.
+// addPartlyReviewedFleet adds a pending fleet that takes a whole step of a recheck, since a condition decides whether its review is enough.
 func (h *harness) addPartlyReviewedFleet() {
 	h.t.Helper()
 	h.review("bob", h.submit("lead", newFleet("push", listUnits(16)...), reviewRequired), true, 0)
@@ -179,7 +179,8 @@ func (h *harness) addPartlyReviewedFleet() {
 
 // newFrozenRequestHarness returns a harness with a request that has enough reviews once a freeze ends.
 func newFrozenRequestHarness(t *testing.T) (*harness, *result) {
-	h := newHarness(t, setPolicy(`@reviewers("2 engineer") permit (principal, action == Action::"push", resource);
+	h := newHarness(t, setPolicy(`@reviewers("1 engineer") permit (principal, action == Action::"push", resource);
+@reviewers("2 engineer") permit (principal, action == Action::"push", resource) unless { resource.frozen };
 @reviewers("1 engineer") permit (principal, action == Action::"open", resource);
 @reviewers("2 engineer") permit (principal, action == Action::"open", resource) when { resource.frozen };
 @validity("1h") @freeze("start") permit (principal, action == Action::"freeze.start", resource);
@@ -193,6 +194,31 @@ func newFrozenRequestHarness(t *testing.T) (*harness, *result) {
 func (h *harness) isPending(target *result) bool {
 	_, ok := h.leader.Directory().FindPending(target.Request.Principal, target.Request.ID)
 	return ok
+}
+
+func TestFleetsWithTooFewApproversDoNotDelayThePeriodicRecheck(t *testing.T) {
+	h := newHarness(t, setPolicy(`@reviewers("2 engineer") permit (principal, action == Action::"push", resource) unless { resource.frozen };
+permit (principal, action == Action::"reset", resource);
+@reviewers("1 engineer, 1 manager") permit (principal, action == Action::"reset", resource);
+@reviewers("1 engineer") permit (principal, action == Action::"open", resource);
+@reviewers("2 engineer") permit (principal, action == Action::"open", resource) when { resource.frozen };
+@reviewers("3 engineer") permit (principal, action == Action::"open", resource in Resource::"hsm");
+forbid (principal, action, resource) when { context has test };
+@validity("1h") @freeze("start") permit (principal, action == Action::"freeze.start", resource);
+@freeze("end") permit (principal, action == Action::"freeze.end", resource);`))
+	for range 8 {
+		for _, action := range []string{"push", "reset"} {
+			h.review("bob", h.submit("lead", newFleet(action, listUnits(16)...), reviewRequired), true, 0)
+		}
+	}
+	h.submit("boss", newAction("freeze.start", gate), permitted)
+	pending := h.submit("ann", newFleet("open", gate), reviewRequired)
+	h.review("bob", pending, true, 0)
+	h.submit("boss", newAction("freeze.end", gate), permitted)
+	h.commit(recheckInterval)
+	if h.isPending(pending) {
+		t.Error("the fleet is still pending one recheckInterval after the freeze")
+	}
 }
 
 func TestNewRequestsDoNotProlongAPeriodicPass(t *testing.T) {
