@@ -6,11 +6,18 @@
 
 **Cause.** A redemption checks the decision's `reviewers`, which held only those who filled a required role.
 
-**Fix.** From rules version 4, a request that needs no reviewers any more names the approvers without whom it would have stayed pending.
+**Fix.** From rules version 4, an approval names every approver whose review counts. A first fix covered only requests that need no reviewers any more, because of two obstacles:
 
-**Open.** A surplus approver is still omitted, so the case still fails. The policy is satisfied without that review. Naming every approver was examined and not built:
-`reviewers` holds 16 names in the released format, and a request can have more approvers. Each would also need an evaluation of the forbids on reviews, with which surplus approvals could again make a review too costly.
+- `reviewers` holds 16 names in the released format. The required approvers get those first. If they are full, a row in the state holds the other approvers until the approval expires.
+  A row takes the reviews of 17 principals, so ten cannot fill the table, and it needs no capacity limit.
+- Charging for each surplus approver's forbids would again let surplus approvals make a review too costly. That work is therefore unpaid, and ends at the charge of one review.
+  The remaining approvers are named without it: each passed the forbids when they reviewed.
 
-**Costs.** Such an entry has the names. The path of a plain request is unchanged.
+**Rejected.** Naming approvers without any evaluation would let one whom a forbid now excludes read the decision. Keeping every surplus approver in the state, and none in the entry,
+would let three principals grow the state without a bound.
 
-**Tests.** `TestApprovalWithoutRequirementsNamesItsApprover`, and the expected failure `TestApprovalNamesItsSurplusApprover`.
+**Costs.** Such an entry has the names, and the snapshot of version 4 has one more table. Beyond either limit, an approver who was excluded after their review can still stop the approval,
+and beyond the work limit they are named and can read it. The path of a plain request is unchanged, and a redemption has one more lookup.
+
+**Tests.** `TestApprovalNamesItsSurplusApprover`, `TestRedemptionNeedsApproversBeyondMaxReviewerCount` and the others in `review_suspension_test.go`. The case and its control pass.
+The clients of all three releases read, verified and redeemed an approval with 20 approvers, and got `requester_inactive` for a named and for an unnamed one.
