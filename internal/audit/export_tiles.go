@@ -77,7 +77,7 @@ func (e *TileExport) Update(ctx context.Context, onProgress ProgressFunc) (*cert
 	}
 	tree := newTree(checkpoint.LogSize, checkpoint.Root)
 	if old.LogSize > 0 {
-		if root, err := r.readPrefixRoot(ctx, tree, old.LogSize); err != nil || root != old.Root {
+		if isPrefix, err := r.isCheckpointPrefix(ctx, newObservation(old), newObservation(checkpoint)); err != nil || !isPrefix {
 			return nil, cmp.Or(err, fmt.Errorf("the checkpoint in %s is not of this log; keep it as evidence, and export to an empty directory", directory))
 		}
 	}
@@ -98,10 +98,11 @@ func (e *TileExport) Update(ctx context.Context, onProgress ProgressFunc) (*cert
 			return nil, err
 		}
 	}
+	verified := newVerifiedTiles(r, directory, tree, old.LogSize)
 	for _, tile := range tlog.NewTiles(logstore.TileHeight, int64(intactSize), tree.N) { // lowest level first
 		// A partial tile has no parent that would reveal a change.
 		if isPartial := tile.W < logstore.TileWidth; tile.L > 0 || isPartial {
-			if err := e.updateTile(ctx, tip, tree, tile, isPartial); err != nil {
+			if err := e.updateTile(ctx, tip, verified, tile, isPartial); err != nil {
 				e.schedule = recheckSchedule{}
 				return nil, err
 			}
@@ -118,15 +119,15 @@ func (e *TileExport) warnOfChange(index uint64) {
 	e.reader.config.OnWarning(fmt.Errorf("%s has missing or changed files, first at index %d; writing them again", e.directory, index))
 }
 
-// updateTile makes tile and the files below it match tree. It writes only hashes that are authenticated against
-// tree. Unless needsAuthentication is set, it accepts a file that matches the tiles below it.
-func (e *TileExport) updateTile(ctx context.Context, tip *certificate.Header, tree tlog.Tree, tile tlog.Tile, needsAuthentication bool) error {
+// updateTile makes tile and the files below it match verified. It writes only hashes from
+// there. Unless needsAuthentication is set, it accepts a file that matches the tiles below it.
+func (e *TileExport) updateTile(ctx context.Context, tip *certificate.Header, verified *verifiedTiles, tile tlog.Tile, needsAuthentication bool) error {
 	computed, err := e.directory.computeTile(tile)
 	stored, _ := e.directory.readTile(tile) // an unreadable file is written again
 	if err != nil || !needsAuthentication && bytes.Equal(stored, computed) {
 		return err
 	}
-	expected, err := readTree(ctx, e.reader, tree, func(hashes tlog.HashReader) ([]byte, error) { return tlog.ReadTileData(tile, hashes) })
+	expected, err := verified.readTile(ctx, tile)
 	if err != nil {
 		return err
 	}
@@ -136,7 +137,7 @@ func (e *TileExport) updateTile(ctx context.Context, tip *certificate.Header, tr
 	}
 	for i := range tile.W {
 		if offset := i * tlog.HashSize; tlog.Hash(computed[offset:]) != tlog.Hash(expected[offset:]) {
-			if err := e.updateTile(ctx, tip, tree, getChildTile(tile, i), true); err != nil {
+			if err := e.updateTile(ctx, tip, verified, getChildTile(tile, i), true); err != nil {
 				return err
 			}
 		}

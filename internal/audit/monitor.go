@@ -170,15 +170,15 @@ func (r *Reader) loadObservation(file stateFile[Observation]) (*Observation, err
 }
 
 func (r *Reader) checkPrefix(ctx context.Context, smaller, larger *Observation) error {
-	tree := newTree(larger.LogSize, larger.Root)
-	prefixRoot, err := r.readPrefixRoot(ctx, tree, smaller.LogSize)
-	if err != nil || prefixRoot == smaller.Root {
+	if isPrefix, err := r.isCheckpointPrefix(ctx, smaller, larger); err != nil || isPrefix {
 		return err
 	}
+	tree := newTree(larger.LogSize, larger.Root)
+	prefixRoot, rootErr := r.readPrefixRoot(ctx, tree, smaller.LogSize)
 	proof, err := readTree(ctx, r, tree, func(hashes tlog.HashReader) (tlog.TreeProof, error) {
 		return tlog.ProveTree(tree.N, int64(smaller.LogSize), hashes)
 	})
-	if err != nil { // not wrapped, so that the fork does not pass for an outage
+	if err = cmp.Or(rootErr, err); err != nil { // not wrapped, so that the fork does not pass for an outage
 		return fmt.Errorf("%w at size %d, but its proof could not be fetched: %s", ErrFork, smaller.LogSize, err.Error())
 	}
 	return &Violation{violationVersion, ViolationFork, smaller.Note, larger.Note, prefixRoot, convertHashes[certificate.Hash](proof)}

@@ -16,7 +16,7 @@ import (
 
 // isPrefix reports whether the log of header is a prefix of tree. seal is an authentic header of
 // that log, above header. A tile has nodes of many frames, and one lost frame makes a source refuse
-// all of it. So if no source serves the tiles, the proof is taken from the frames. header.Height is 0 if unknown.
+// all of it. So if no source serves the tiles, the proof is taken from the frames. Either height is 0 if unknown.
 func (r *Reader) isPrefix(ctx context.Context, tree tlog.Tree, seal, header *certificate.Header) (bool, error) {
 	if int64(header.LogSize) == tree.N {
 		return header.Root == certificate.Hash(tree.Hash), nil
@@ -38,14 +38,28 @@ func (r *Reader) isPrefix(ctx context.Context, tree tlog.Tree, seal, header *cer
 		if len(failures) == 0 || len(members) == 0 || ctx.Err() != nil {
 			return certificate.Hash(root) == header.Root, failures
 		}
+		last := *seal
+		if last.Height == 0 {
+			tip, err := r.FetchTip(ctx)
+			if err != nil {
+				return false, failures
+			}
+			last.Height = tip.Height // it only bounds the search
+		}
 		if isProved, _ := readHedged(ctx, r, bulkRead, members, func(ctx context.Context, member logSource) (bool, error) {
-			err := verifyPrefixWithFrames(ctx, member, seal, header)
+			err := verifyPrefixWithFrames(ctx, member, &last, header)
 			return err == nil, err
 		}); isProved {
 			return true, nil
 		}
 		return false, failures
 	})
+}
+
+// isCheckpointPrefix is isPrefix for two checkpoints, which have no heights.
+func (r *Reader) isCheckpointPrefix(ctx context.Context, smaller, larger *Observation) (bool, error) {
+	return r.isPrefix(ctx, newTree(larger.LogSize, larger.Root),
+		&certificate.Header{LogSize: larger.LogSize, Root: larger.Root}, &certificate.Header{LogSize: smaller.LogSize, Root: smaller.Root})
 }
 
 // verifyPrefixWithFrames checks a consistency proof from header to seal, whose nodes are from the frames of source.

@@ -210,7 +210,7 @@ func readTree[T any](ctx context.Context, r *Reader, tree tlog.Tree, read func(t
 	})
 }
 
-func (r *Reader) newTileHashReader(ctx context.Context, member logSource, tree tlog.Tree) tlog.HashReader {
+func (r *Reader) newTileHashReader(ctx context.Context, member tileSource, tree tlog.Tree) tlog.HashReader {
 	return tlog.TileHashReader(tree, &tileReader{ctx, member, r.getTileCache(tree)})
 }
 
@@ -226,10 +226,15 @@ func (r *Reader) getTileCache(tree tlog.Tree) *lru.Cache[tlog.Tile, []byte] {
 	return r.tileCache
 }
 
+// tileSource supplies unauthenticated tiles.
+type tileSource interface {
+	fetchTile(ctx context.Context, tile tlog.Tile) ([]byte, error)
+}
+
 // tileReader implements tlog.TileReader.
 type tileReader struct {
 	ctx    context.Context
-	member logSource
+	member tileSource
 	cache  *lru.Cache[tlog.Tile, []byte]
 }
 

@@ -165,9 +165,14 @@ func (d tileDirectory) computeTile(tile tlog.Tile) ([]byte, error) {
 	if tile.L == 0 {
 		return d.readTile(tile)
 	}
+	return hashChildTiles(tile, d.readTile)
+}
+
+// hashChildTiles returns the content of tile, from the tiles below it that readTile returns.
+func hashChildTiles(tile tlog.Tile, readTile func(tlog.Tile) ([]byte, error)) ([]byte, error) {
 	hashes := make([]certificate.Hash, tile.W)
 	for i := range hashes {
-		data, err := d.readTile(getChildTile(tile, i))
+		data, err := readTile(getChildTile(tile, i))
 		if err != nil {
 			return nil, err
 		}
