@@ -147,7 +147,7 @@ func (e *exporter) run(ctx context.Context) error {
 
 // exportToTip reports whether the log has grown past the end of the range.
 func (e *exporter) exportToTip(ctx context.Context) (hasEnded bool, err error) {
-	tip, err := e.reader.FetchTip(ctx)
+	tip, err := e.reader.fetchTipForRange(ctx, e.Filter.Range)
 	if err != nil {
 		return false, err
 	}

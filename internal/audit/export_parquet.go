@@ -88,7 +88,7 @@ func (r *Reader) OpenParquetExport(path string, filter Filter) (_ *ParquetExport
 // ones from time to time, also write again those with a missing or changed file.
 func (e *ParquetExport) Update(ctx context.Context, onProgress ProgressFunc) (*ExportResult, error) {
 	r := e.reader
-	tip, err := r.FetchTip(ctx)
+	tip, err := r.fetchTipForRange(ctx, e.filter.Range)
 	if err != nil {
 		return nil, err
 	}

@@ -155,7 +155,7 @@ func (r *Reader) fetchCheckpointAndTip(ctx context.Context, minLogSize uint64, e
 	if err != nil {
 		return nil, nil, err
 	}
-	tip, err := r.fetchCertifiedTip(ctx)
+	tip, err := r.fetchCertifiedTip(ctx, Range{})
 	if err == nil && tip.Header.LogSize < checkpoint.LogSize {
 		err = fmt.Errorf("%w: the tip has %d entries, and the checkpoint %d", ErrNoSource, tip.Header.LogSize, checkpoint.LogSize)
 	}

@@ -212,7 +212,7 @@ func (m *Mirror) saveManifest() error {
 // fetchEnd returns a nil checkpoint if no source has one.
 func (m *Mirror) fetchEnd(ctx context.Context) (*certificate.Checkpoint, *certificate.CertifiedHeader, error) {
 	r := m.reader
-	tip, err := r.fetchCertifiedTip(ctx)
+	tip, err := r.fetchCertifiedTip(ctx, Range{})
 	if err != nil {
 		return nil, nil, err
 	}

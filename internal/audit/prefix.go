@@ -80,7 +80,7 @@ func verifyPrefixWithFrames(ctx context.Context, source FrameSource, seal, heade
 
 // proveWithFrames proves entry under the certified tip. It returns tileErr if no source has the frames either.
 func (r *Reader) proveWithFrames(ctx context.Context, entry []byte, index uint64, tileErr error) (*Inclusion, error) {
-	tip, err := r.fetchCertifiedTip(ctx)
+	tip, err := r.fetchCertifiedTip(ctx, Range{ToIndex: index + 1})
 	if err != nil || index >= tip.Header.LogSize {
 		return nil, tileErr
 	}

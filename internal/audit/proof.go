@@ -114,7 +114,7 @@ func NewCertifiedInclusion(proof *certificate.Certificate) *Inclusion {
 
 // ReadEntry returns the verified entry at index.
 func (r *Reader) ReadEntry(ctx context.Context, index uint64) ([]byte, error) {
-	tip, err := r.FetchTip(ctx)
+	tip, err := r.fetchTipForRange(ctx, Range{ToIndex: index + 1})
 	if err != nil {
 		return nil, err
 	}
@@ -152,7 +152,7 @@ func isCheckpointMissing(err error) bool {
 }
 
 func (r *Reader) proveUnderTip(ctx context.Context, entry []byte, index uint64) (*Inclusion, error) {
-	tip, err := r.fetchCertifiedTip(ctx)
+	tip, err := r.fetchCertifiedTip(ctx, Range{ToIndex: index + 1})
 	if err != nil {
 		return nil, err
 	}

@@ -82,7 +82,7 @@ var errScanStopped = errors.New("scan stopped")
 // false. It reads and verifies every block in the filter's range, so no source
 // can leave a match out.
 func (r *Reader) Search(ctx context.Context, filter Filter, yield func(Record) bool) (Coverage, error) {
-	tip, err := r.FetchTip(ctx)
+	tip, err := r.fetchTipForRange(ctx, filter.Range)
 	if err != nil {
 		return Coverage{}, err
 	}

@@ -51,7 +51,7 @@ func (r *Reader) Replay(ctx context.Context, options ReplayOptions) (*ReplayResu
 	if progress == nil {
 		progress = new(cursor)
 	}
-	tip, err := r.FetchTip(ctx)
+	tip, err := r.fetchTipForRange(ctx, options.Range)
 	if err != nil {
 		return nil, err
 	}

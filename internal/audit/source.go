@@ -43,6 +43,8 @@ type sourceVersion struct {
 	checkpoint *memberCheckpoint
 	// caveat, if not nil, says why tip is before the end of the files.
 	caveat error
+	// endErr, if not nil, says why a mirror's last frame is unknown. It fails every read that reaches beyond tip.
+	endErr error
 	// modifiedAt is the time of the last change in the directory that lists the files.
 	modifiedAt time.Time
 }
@@ -92,7 +94,7 @@ func (s *Source) refresh() error {
 	}
 	if err := next.selectTip(); err != nil {
 		next.Close()
-		return fmt.Errorf("%s: %w", s.path, err)
+		return errors.Join(next.endErr, fmt.Errorf("%s: %w", s.path, err))
 	}
 	if s.current.Store(next); previous != nil {
 		previous.Close()
@@ -100,23 +102,35 @@ func (s *Source) refresh() error {
 	return nil
 }
 
-func (s *Source) openMirror(version *sourceVersion) (err error) {
-	var tail *logstore.Frame
-	loaded, manifestErr := loadManifest(s.path, s.pinned)
+func (s *Source) openMirror(version *sourceVersion) error {
+	loaded, err := loadManifest(s.path, s.pinned)
 	switch {
-	case errors.Is(manifestErr, errForeignMirror):
-		return manifestErr
-	case manifestErr == nil && loaded.Tail == nil:
-		return fmt.Errorf("the first `bulwark audit mirror` of %s has not finished; run it again", s.path)
-	case manifestErr == nil:
-		version.manifest, tail = loaded, loaded.tail
-		// An update records a transition before it has copied the blocks up to it.
-		isBeyondTail := func(transition certificate.Transition) bool { return transition.Header.Height > tail.Last.Height }
-		if version.council, err = s.pinned.Follow(slices.DeleteFunc(slices.Clone(loaded.council.Transitions()), isBeyondTail)...); err != nil {
-			return err
-		}
+	case errors.Is(err, errForeignMirror):
+		return err
+	case err != nil:
+		return s.openMirrorPrefix(version, s.convertError(s.openCopy(version, nil, manifestName, err)))
+	case loaded.Tail == nil:
+		return s.openMirrorPrefix(version, fmt.Errorf("the first `bulwark audit mirror` of %s has not finished; run it again", s.path))
 	}
-	return s.openCopy(version, tail, manifestName, manifestErr)
+	version.manifest = loaded
+	// An update records a transition before it has copied the blocks up to it.
+	isBeyondTail := func(transition certificate.Transition) bool {
+		return transition.Header.Height > loaded.tail.Last.Height
+	}
+	if version.council, err = s.pinned.Follow(slices.DeleteFunc(slices.Clone(loaded.council.Transitions()), isBeyondTail)...); err != nil {
+		return err
+	}
+	return s.openCopy(version, loaded.tail, manifestName, nil)
+}
+
+// openMirrorPrefix opens a mirror up to its last certified frame. endErr says why its manifest gives no tail.
+func (s *Source) openMirrorPrefix(version *sourceVersion, endErr error) error {
+	last := logstore.FindLastCertifiedFrame(s.path, s.pinned.ID(), version.council.VerifyQC)
+	if last == nil {
+		return endErr
+	}
+	version.endErr, version.caveat = endErr, endErr
+	return s.openCopy(version, last, manifestName, nil)
 }
 
 // isMemberLog reports whether directory is a member's log. That has segments too.
@@ -190,6 +204,9 @@ func (v *sourceVersion) selectTip() error {
 // Council returns the trust root, with the transitions in the source.
 func (s *Source) Council() *certificate.Council { return s.current.Load().council }
 
+// CheckManifest returns an error for a mirror without a complete manifest, whose transitions Council then lacks.
+func (s *Source) CheckManifest() error { return s.current.Load().endErr }
+
 // Close releases the source's file.
 func (s *Source) Close() { s.current.Load().Close() }
 
@@ -218,6 +235,9 @@ func (s *Source) fetchNote(context.Context) ([]byte, error) {
 	version := s.current.Load()
 	if version.checkpoint != nil {
 		return version.checkpoint.verifyNote(version.council, version.tip.Header.LogSize)
+	}
+	if version.endErr != nil {
+		return nil, fmt.Errorf("%w: %w", errNoCheckpoint, version.endErr)
 	}
 	note := []byte(version.manifest.Checkpoint)
 	if _, err := verifyFinalCheckpoint(version.council, note); len(note) == 0 || errors.Is(err, certificate.ErrSupersededMembership) {

@@ -32,7 +32,7 @@ func (r *Reader) ReadStateBefore(ctx context.Context, index uint64) (*state.Dire
 
 // readState returns the state at selection.Until, or before the last entry below selection.ToIndex.
 func (r *Reader) readState(ctx context.Context, selection Range) (*state.Directory, Coverage, error) {
-	tip, err := r.FetchTip(ctx)
+	tip, err := r.fetchTipForRange(ctx, selection)
 	if err != nil {
 		return nil, Coverage{}, err
 	}

@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -11,14 +12,19 @@ import (
 // FetchTip returns the highest header that the latest membership certified and
 // a member has. Unlike a checkpoint, it is also there when the council has halted.
 func (r *Reader) FetchTip(ctx context.Context) (*certificate.Header, error) {
-	tip, err := r.fetchCertifiedTip(ctx)
+	return r.fetchTipForRange(ctx, Range{})
+}
+
+// fetchTipForRange is FetchTip for a caller that needs nothing after selection. It also accepts a source that has lost a later end.
+func (r *Reader) fetchTipForRange(ctx context.Context, selection Range) (*certificate.Header, error) {
+	tip, err := r.fetchCertifiedTip(ctx, selection)
 	if err != nil {
 		return nil, err
 	}
 	return &tip.Header, nil
 }
 
-func (r *Reader) fetchCertifiedTip(ctx context.Context) (*certificate.CertifiedHeader, error) {
+func (r *Reader) fetchCertifiedTip(ctx context.Context, selection Range) (*certificate.CertifiedHeader, error) {
 	defer func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -27,6 +33,9 @@ func (r *Reader) fetchCertifiedTip(ctx context.Context) (*certificate.CertifiedH
 	if source := r.config.Source; source != nil {
 		err := source.refresh()
 		version := source.current.Load()
+		if last := &version.tip.Header; version.endErr != nil && !selection.isEndedBy(last.LogSize, last.Time) {
+			return nil, fmt.Errorf("%w; only the entries before index %d are readable", version.endErr, last.LogSize)
+		}
 		if version.caveat != nil {
 			r.caveatWarning.Do(func() { r.config.OnWarning(labelError(source.path, version.caveat)) })
 		}

@@ -57,7 +57,7 @@ func (f *sourceFlag) loadCouncilWithSource(command *cobra.Command, council *coun
 		return nil, err
 	}
 	defer source.Close()
-	return source.Council(), nil
+	return source.Council(), source.CheckManifest()
 }
 
 // pastStateFlags are the flags of a command that shows the current state, or a past one.
