@@ -15,6 +15,7 @@ import (
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/cli/doctor"
 	"github.com/bulwark-council/bulwark/internal/describe"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
 // statusTimeout is short because a paused member uses all of it.
@@ -83,22 +84,34 @@ The exit code is 0 whatever the members' states; use "doctor" for a health check
 	return command
 }
 
-// fetchStatuses asks every member for its status. It fails only if no member
-// answered and one refused the principal, which is not an outage.
+// fetchStatuses asks every member for its status. It fails only if the members refuse the principal, which is not an outage.
 func (s *session) fetchStatuses() ([]client.MemberStatus, error) {
 	ctx, cancel := s.newContext()
 	defer cancel()
 	statuses := s.client.Status(ctx, s.signer)
-	var refusal error
+	if refusal := findPrincipalRefusal(statuses, s.client.Council().Membership().FaultLimit()); refusal != nil {
+		return statuses, s.explainError(refusal)
+	}
+	return statuses, nil
+}
+
+// findPrincipalRefusal returns a refusal if no member gave its status and more than faultLimit refused the principal's key.
+// Any other refusal may be that member's fault, such as a wrong clock or an old state.
+func findPrincipalRefusal(statuses []client.MemberStatus, faultLimit int) error {
+	keyReasons := []bulwarkv1.Reason{bulwarkv1.Reason_REASON_UNAUTHENTICATED, bulwarkv1.Reason_REASON_UNKNOWN_PRINCIPAL, bulwarkv1.Reason_REASON_REVOKED}
+	var refusals []error
 	for _, status := range statuses {
 		if status.Err == nil {
-			return statuses, nil
+			return nil
 		}
-		if errors.Is(status.Err, client.ErrRefused) {
-			refusal = s.explainError(status.Err)
+		if refusal, isRefusal := errors.AsType[*client.RefusalError](status.Err); isRefusal && slices.Contains(keyReasons, refusal.Reason) {
+			refusals = append(refusals, status.Err)
 		}
 	}
-	return statuses, refusal
+	if len(refusals) <= faultLimit {
+		return nil
+	}
+	return refusals[len(refusals)-1]
 }
 
 func newStatusReport(council *certificate.Council, statuses []client.MemberStatus) *statusReport {
