@@ -4,10 +4,21 @@
 groups:
   - name: bulwark-council
     rules:
+      - record: bulwark:quorum_size
+        expr: quantile(0.5, last_over_time(bulwark_quorum_size{job="bulwark"}[1h]))
+
+      - record: bulwark:ready_members
+        expr: sum(bulwark_ready{job="bulwark"} == bool 1) or vector(0)
+
+      # A quorum can commit although some of its members lack a link or cannot be scraped. So this is not negative
+      # while a member is ready and more members have a recent block than can be faulty.
       - record: bulwark:spare_members
         expr: |
-          (sum(bulwark_ready{job="bulwark"} == bool 1) or vector(0))
-            - quantile(0.5, last_over_time(bulwark_quorum_size{job="bulwark"}[1h]))
+          (
+            clamp_min((bulwark:ready_members > 0) - bulwark:quorum_size, 0)
+              and count(timestamp(bulwark_block_time_seconds{job="bulwark"}) - bulwark_block_time_seconds{job="bulwark"} <= 15)
+                > quantile(0.5, last_over_time(bulwark_members{job="bulwark"}[1h])) - bulwark:quorum_size
+          ) or bulwark:ready_members - bulwark:quorum_size
 
       - alert: BulwarkQuorumLost
         expr: bulwark:spare_members < 0

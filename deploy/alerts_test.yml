@@ -160,3 +160,35 @@ tests:
         exp_samples:
           - {labels: '{instance="0"}', value: 1}
           - {labels: '{instance="1"}', value: 1}
+
+  - name: a bare quorum commits beside a broken link, and halts at 10 minutes while one member denies it
+    interval: 15s
+    input_series:
+      - {series: 'bulwark_ready{job="bulwark", instance="0"}', values: 1x60}
+      - {series: 'bulwark_ready{job="bulwark", instance="1"}', values: 0x60}
+      - {series: 'bulwark_ready{job="bulwark", instance="2"}', values: 0x60}
+      - {series: 'bulwark_block_time_seconds{job="bulwark", instance="0"}', values: 0+15x60}
+      - {series: 'bulwark_block_time_seconds{job="bulwark", instance="1"}', values: 0+15x40 600x19}
+      - {series: 'bulwark_block_time_seconds{job="bulwark", instance="2"}', values: 0+15x40 600x19}
+      - {series: 'bulwark_quorum_size{job="bulwark", instance="0"}', values: 3x60}
+      - {series: 'bulwark_members{job="bulwark", instance="0"}', values: 4x60}
+    promql_expr_test: &halt_at_10m
+      - expr: &quorum count by (alertname) (ALERTS{alertstate="firing", alertname=~"BulwarkQuorum.*"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="BulwarkQuorumAtRisk"}', value: 1}
+      - expr: *quorum
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="BulwarkQuorumLost"}', value: 1}
+
+  - name: two of four members cannot be scraped, and a log that is an hour ahead halts at 10 minutes
+    interval: 15s
+    input_series:
+      - {series: 'bulwark_ready{job="bulwark", instance="0"}', values: 1x40 0x19}
+      - {series: 'bulwark_ready{job="bulwark", instance="1"}', values: 1x40 0x19}
+      - {series: 'bulwark_block_time_seconds{job="bulwark", instance="0"}', values: 3600+15x40 4200x19}
+      - {series: 'bulwark_block_time_seconds{job="bulwark", instance="1"}', values: 3600+15x40 4200x19}
+      - {series: 'bulwark_quorum_size{job="bulwark", instance="0"}', values: 3x60}
+      - {series: 'bulwark_members{job="bulwark", instance="0"}', values: 4x60}
+    promql_expr_test: *halt_at_10m
