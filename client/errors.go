@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"connectrpc.com/connect"
+
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/codec"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
@@ -101,6 +103,9 @@ func hasReason(err error, reason bulwarkv1.Reason) bool {
 func convertError(err error) error {
 	if refusal, found := bulwarkv1.FindRefusal(err); found {
 		return newRefusalError(refusal)
+	}
+	if err != nil && connect.CodeOf(err) == connect.CodeUnimplemented {
+		return fmt.Errorf("%w; if the members run an earlier release, use its program until they are upgraded", err)
 	}
 	return err
 }

@@ -120,6 +120,9 @@ func (c *Client) GetWithHistory(ctx context.Context, signer Signer, principal st
 		return history.Current, history, nil
 	}
 	if known.IsPending() { // on the word of one member
+		if ctx.Err() != nil {
+			return nil, nil, historyErr
+		}
 		if known, err = c.Get(ctx, signer, principal, id); err != nil {
 			return nil, nil, err
 		}
