@@ -56,7 +56,12 @@ func (s MemberStatus) hasLivePeer(id certificate.MemberID) bool {
 
 // markUnlistedBrokenLinks sets unlistedBrokenLinkCount. The other ends of those links are unknown, so they count in every subset.
 func markUnlistedBrokenLinks(statuses []MemberStatus) {
-	peerCount := len(slices.DeleteFunc(slices.Clone(statuses), func(status MemberStatus) bool { return status.State != StateVoting })) - 1
+	unreadyCount := len(slices.DeleteFunc(slices.Clone(statuses), MemberStatus.IsReady))
+	peerCount := len(slices.DeleteFunc(slices.Clone(statuses), func(status MemberStatus) bool {
+		// ListVoters omits a partitioned member, so its links must not count as a second fault.
+		isPartitioned := !status.IsReady() && status.LivePeerCount < unreadyCount
+		return status.State != StateVoting || isPartitioned
+	})) - 1
 	for i, status := range statuses {
 		if status.State == StateVoting && len(status.PeerRoundTrips) == 0 {
 			statuses[i].unlistedBrokenLinkCount = max(peerCount-status.LivePeerCount, 0)
