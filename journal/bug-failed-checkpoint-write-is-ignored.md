@@ -8,4 +8,4 @@
 
 **Cost.** A member that cannot replace one of the two files stays down until the file is moved away.
 
-**Test.** `TestFailedWriteOfTheCheckpointStopsMember`. The change for `log-lead` has no test of its own.
+**Test.** `TestFailedWriteOfTheCheckpointStopsMember` and `TestFailedWriteOfTheLogLeadStopsMember`.

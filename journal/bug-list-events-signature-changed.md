@@ -10,4 +10,4 @@
 
 **Costs.** One more method.
 
-**Test.** `client/events_signature_test.go` compiles only with the released signature.
+**Test.** `TestListEventsKeepsItsReleasedSignatureAndRequiresNoRole`.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
@@ -16,8 +17,10 @@ import (
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/member"
+	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 func TestMain(m *testing.M) { counciltest.Main(m) }
@@ -83,11 +86,14 @@ func TestFullDiskStopsMemberAndLosesNothing(t *testing.T) {
 	}
 }
 
-// checkpointFailingDisk fails the replacement of the stored checkpoint.
-type checkpointFailingDisk struct{ disk.OS }
+// renameFailingDisk fails the replacement of the file fileName.
+type renameFailingDisk struct {
+	disk.OS
+	fileName string
+}
 
-func (d checkpointFailingDisk) Rename(oldPath, newPath string) error {
-	if filepath.Base(newPath) == checkpoint.FileName {
+func (d renameFailingDisk) Rename(oldPath, newPath string) error {
+	if filepath.Base(newPath) == d.fileName {
 		return syscall.EIO
 	}
 	return d.OS.Rename(oldPath, newPath)
@@ -97,7 +103,20 @@ func TestFailedWriteOfTheCheckpointStopsMember(t *testing.T) {
 	const id = 2
 	council := counciltest.Start(t, provision.Options{})
 	council.Stop(id)
-	options := member.Options{Directory: provision.GetMemberPath(council.Directory, id), FS: checkpointFailingDisk{}, Logger: slog.New(slog.DiscardHandler)}
+	options := member.Options{Directory: provision.GetMemberPath(council.Directory, id), FS: renameFailingDisk{fileName: checkpoint.FileName}, Logger: slog.New(slog.DiscardHandler)}
+	if err := member.Run(counciltest.NewContext(t), options); !errors.Is(err, syscall.EIO) {
+		t.Errorf("Run = %v, expected EIO", err)
+	}
+}
+
+func TestFailedWriteOfTheLogLeadStopsMember(t *testing.T) {
+	const id = 2
+	council := counciltest.Start(t, provision.Options{})
+	council.Stop(id)
+	directory := provision.GetMemberPath(council.Directory, id)
+	// The log is not ahead, so the member replaces this value with 0.
+	require.NoError(t, memberdir.SaveLeadEnd(disk.OS{}, filepath.Join(directory, memberdir.DataDirectory), certificate.TimestampOf(time.Now().Add(-time.Hour))))
+	options := member.Options{Directory: directory, FS: renameFailingDisk{fileName: "log-lead"}, Logger: slog.New(slog.DiscardHandler)}
 	if err := member.Run(counciltest.NewContext(t), options); !errors.Is(err, syscall.EIO) {
 		t.Errorf("Run = %v, expected EIO", err)
 	}
