@@ -56,9 +56,9 @@ func startAudits(isStopped *atomic.Bool) {
 func checkEvidence() {
 	convictions := map[cert.PublicKey]int{}
 	for index, entry := range model.entries {
-		if entry.Kind == cert.EntryEvidence {
-			checkCase("E6 evidence is logged once for each key", convictions[entry.Evidence.Key] == 0, "index %d", index)
-			convictions[entry.Evidence.Key] = index
+		if proof := findEvidence(entry); proof != nil {
+			checkCase("E6 evidence is logged once for each key", convictions[proof.Key] == 0, "index %d", index)
+			convictions[proof.Key] = index
 		}
 	}
 	pattern := regexp.MustCompile(`holding evidence of conflicting statements.*evidence"?[=:]"?([A-Za-z0-9+/=]+)`)

@@ -128,6 +128,16 @@ func (r *Round) applyByzantineFault(kind string, targets []*Machine, crashAtRevi
 		}
 	case "replacefaulty": // the runbooks "Lost site" and "Convicted member"; the old machines return, and stay up
 		r.replaceFaultyMachines(slices.Clone(r.faulty))
+	case "inject":
+		r.injectFailures(targets)
+	case "injectatreview": // of the next membership change
+		beforeReview = func() { r.injectFailures(targets); time.Sleep(time.Duration(random.IntN(60)) * time.Millisecond) }
+	case "injectloop":
+		r.restartWithFailures(targets)
+	case "proof":
+		for _, m := range targets {
+			r.submitProof(m)
+		}
 	case "upgrade":
 		r.upgradeMachines(targets)
 	case "readmit": // removes the targets, and adds them again with new keys and their old data
@@ -170,7 +180,7 @@ func listConvictedKeys() (keys []cert.PublicKey) {
 	results, err := operator.ListEvidence(ctx, drawSigner("aud"))
 	checkCase("A3 ListEvidence is answered", err == nil, "at %.1f: %v", getTime(), err)
 	for _, result := range results {
-		keys = append(keys, result.Entry.Evidence.Key)
+		keys = append(keys, result.Evidence().Key)
 	}
 	return keys
 }

@@ -36,6 +36,7 @@ type Machine struct {
 	clockOffset         time.Duration
 	agentInput          io.Writer
 	agentFaults         []map[string]any
+	commandPrefix       []string
 }
 
 func (m *Machine) String() string { return strconv.Itoa(m.id) }
@@ -120,6 +121,9 @@ func startMachines(targets ...*Machine) {
 		if *memberCores != "" {
 			command = exec.Command("taskset", append([]string{"-c", *memberCores}, command.Args...)...)
 		}
+		if m.commandPrefix != nil {
+			command = exec.Command(m.commandPrefix[0], slices.Concat(m.commandPrefix[1:], command.Args)...)
+		}
 		command.Stdout, command.Stderr = logFile, logFile
 		command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", *memberThreads))
 		if *usesAgents {
@@ -132,7 +136,7 @@ func startMachines(targets ...*Machine) {
 		m.process, m.exited, m.isStopExpected = command.Process, exited, isStopExpected
 		go func() {
 			err := command.Wait()
-			checkCase("T7 no member exits by itself", isStopExpected.Load(), "%s at %.1f: %v", m.directory, getTime(), err)
+			checkCase("T7 no member exits by itself", isStopExpected.Load() || isInjectedExit(err), "%s at %.1f: %v", m.directory, getTime(), err)
 			close(exited)
 		}()
 	}

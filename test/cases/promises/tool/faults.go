@@ -115,6 +115,9 @@ func changeMembership(atReview func(), arguments ...string) bool {
 	arguments = slices.Concat([]string{"governance"}, arguments, []string{"--key", "admin-0", "--json", "--timeout", "30s"})
 	output, code := runBulwark(arguments...)
 	for deadline := getTime() + 10; code == 1 && getTime() < deadline; time.Sleep(200 * time.Millisecond) { // members may not be ready yet
+		if strings.Contains(output, "is convicted, and its machine holds") { // the rounds reuse convicted machines
+			arguments = append(arguments, "--force")
+		}
 		output, code = runBulwark(arguments...)
 	}
 	if !checkCase("G16 a membership change is proposed", code == 5, "at %.1f: exit code %d: %s", getTime(), code, output) {
@@ -123,6 +126,10 @@ func changeMembership(atReview func(), arguments ...string) bool {
 	pending := operator.readDecision("Get", &cert.Request{Principal: "admin-0", ID: requireValue(cert.ParseRequestID(parseJSONField(output, "id")))})
 	if pending == nil {
 		return false
+	}
+	if hook := beforeReview; hook != nil {
+		beforeReview = nil
+		hook()
 	}
 	runConcurrently(func() { operator.submitReview(administrators[1], pending.Entry.Request, true) }, atReview)
 	decision := operator.readDecision("Get", pending.Entry.Request)

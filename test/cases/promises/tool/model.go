@@ -401,12 +401,12 @@ func (m *Model) replayLog(log [][]byte) {
 			genesis = nil
 		}
 		m.index = uint64(index)
-		checkCase("E1 no honest member is convicted", entry.Kind != cert.EntryEvidence || faultyKeys[entry.Evidence.Key], "index %d at %.1f: %+v", index, getEntryTime(m.index), entry.Evidence)
+		checkCase("E1 no honest member is convicted", findEvidence(entry) == nil || faultyKeys[findEvidence(entry).Key], "index %d at %.1f: %+v", index, getEntryTime(m.index), entry.Evidence)
 		request := entry.Request
+		if findEvidence(entry) != nil {
+			m.events = append(m.events, m.index)
+		}
 		if request == nil {
-			if entry.Kind == cert.EntryEvidence {
-				m.events = append(m.events, m.index)
-			}
 			continue
 		}
 		key, dueKey, outcome := formatKey(request.Principal, request.ID), m.dueKey, entry.Decision.Outcome
