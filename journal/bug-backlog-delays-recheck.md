@@ -14,11 +14,14 @@ This bug is partly fixed. A model that tested governance found it by reading, an
 
 **Fix, in part.** The scopes give a lower bound of the requirements without an evaluation: a request needs the reviewers of every permit without conditions, and of at least one permit.
 A pass skips a fleet whose approvers miss that bound for its first resource, so one step covers up to 128 fleets that wait for reviews. The example policy's fleets are of that kind.
+Fleets also have their own periodic cursor, so their evaluations delay no action on a single resource.
 
-**Cost.** One search of the scopes for each visited fleet, also in replay. It counts towards the step's 64 units.
+**Costs.** One search of the scopes for each visited fleet, also in replay, which counts towards the step's 64 units. The block of a periodic step has a second such limit of unpaid work.
 
-**What stays open.** A fleet still takes a step if it meets the bound and a condition or another resource asks for more, or if it has its reviews and is blocked itself.
-A separate cursor for fleets would protect single requests but no fleet, and has not been tried.
+**What stays open.** A fleet still delays other fleets if it meets the bound and a condition or another resource asks for more, or if it has its reviews and is blocked itself.
+Only more unpaid work could shorten that pass.
 
-**Tests.** `TestFleetsWithTooFewApproversDoNotDelayThePeriodicRecheck`. `TestReviewedFleetsDoNotDelayThePeriodicRecheck` is an expected failure.
-Its fleets, which the two `TestNewRequestsDoNotProlong` tests share, now need their second reviewer through a condition, so that each still takes a step.
+**Tests.** `TestFleetsWithTooFewApproversDoNotDelayThePeriodicRecheck` and `TestReviewedFleetsDoNotDelayTheRecheckOfASingleAction`, which is the earlier expected failure.
+`TestReviewedFleetsDoNotDelayThePeriodicRecheck` now shows the remainder.
+
+**Changed tests.** In the two `TestNewRequestsDoNotProlong` tests, the fleets now need their second reviewer through a condition, and the periodic one waits for a fleet. They would otherwise pass without a pass's fixed end.

@@ -1,10 +1,8 @@
 package state
 
 import (
-	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -42,18 +40,5 @@ func TestUnreviewedFleetFromRules3OutlivesAStricterPolicyBeforeTheSwitch(t *test
 
 // If the requirements depend on a condition, only an evaluation tells whether a fleet has enough reviews, and no input pays for it.
 func TestReviewedFleetsDoNotDelayThePeriodicRecheck(t *testing.T) {
-	h, pending := newFrozenRequestHarness(t)
-	for range 32 {
-		h.addPartlyReviewedFleet()
-	}
-	h.commit(recheckInterval)
-	h.submit("boss", newAction("freeze.end", gate), permitted)
-	for range time.Minute / recheckInterval {
-		h.commit(recheckInterval)
-	}
-	var err error
-	if h.isPending(pending) {
-		err = errors.New("the request is pending 1m after the freeze")
-	}
-	require.ExpectFailure(t, "the request is pending 1m after the freeze", err)
+	require.ExpectFailure(t, "the request is pending 1m after the freeze", checkRecheckBesideFleets(t, newFleet("open", gate)))
 }

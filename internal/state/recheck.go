@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -13,9 +14,10 @@ import (
 //
 // An action can also become approvable without such a change: a freeze, a lease or a quota
 // period ends, or a condition on the time changes its value. Requesters control those events, so
-// they start no pass. A second cursor visits the pending actions, in one block of each recheckInterval.
+// they start no pass. Two more cursors advance in one block of each recheckInterval: one over the fleets,
+// each of which can take a whole step, and one over the actions on a single resource.
 
-// A block visits no more pending requests once it reaches either limit. No input pays for this work.
+// A step of a pass visits no more pending requests once it reaches either limit. No input pays for this work.
 const (
 	maxRecheckCount = 128
 	maxRecheckWork  = 64 * unitWork
@@ -31,9 +33,9 @@ type recheckPass struct {
 	endIndex uint64
 }
 
-// recheckCursor is the progress of both passes.
+// recheckCursor is the progress of every pass.
 type recheckCursor struct {
-	afterChange, periodic recheckPass
+	afterChange, periodic, periodicFleets recheckPass
 	// mustRepeat records a change during afterChange. A restart could starve the newest requests.
 	mustRepeat bool
 }
@@ -64,17 +66,21 @@ func (e *executor) takeDueRechecks() (due []*Pending) {
 	const interval = certificate.Timestamp(recheckInterval / time.Microsecond)
 	switch cursor := &e.recheck; {
 	case cursor.afterChange.nextIndex != 0:
-		if due, cursor.afterChange = e.listRechecks(cursor.afterChange, true); cursor.afterChange.nextIndex == 0 && cursor.mustRepeat {
+		if due, cursor.afterChange = e.listRechecks(cursor.afterChange, func(*Pending) bool { return true }); cursor.afterChange.nextIndex == 0 && cursor.mustRepeat {
 			e.scheduleRecheck()
 		}
 	case e.Rules() >= certificate.Rules4 && e.time/interval != e.base.time/interval:
-		due, cursor.periodic = e.listRechecks(cursor.periodic, false)
+		var dueFleets []*Pending
+		due, cursor.periodic = e.listRechecks(cursor.periodic, func(p *Pending) bool { return p.isAction() && !p.Request.IsFleet() })
+		dueFleets, cursor.periodicFleets = e.listRechecks(cursor.periodicFleets, func(p *Pending) bool { return p.Request.IsFleet() })
+		due = append(due, dueFleets...)
+		slices.SortFunc(due, func(a, b *Pending) int { return cmp.Compare(a.Index, b.Index) })
 	}
 	return due
 }
 
 // listRechecks returns the requests of pass that one block examines, and what remains of pass.
-func (d *Directory) listRechecks(pass recheckPass, includesProposals bool) (due []*Pending, remaining recheckPass) {
+func (d *Directory) listRechecks(pass recheckPass, isIncluded func(*Pending) bool) (due []*Pending, remaining recheckPass) {
 	endIndex, visitedCount, work := cmp.Or(pass.endIndex, d.logSize), 0, time.Duration(0)
 	for pending := range d.IteratePending(pass.nextIndex) {
 		if pending.Index >= endIndex {
@@ -83,7 +89,7 @@ func (d *Directory) listRechecks(pass recheckPass, includesProposals bool) (due 
 		if visitedCount == maxRecheckCount || work >= maxRecheckWork {
 			return due, recheckPass{pending.Index, endIndex}
 		}
-		if visitedCount++; (includesProposals || pending.isAction()) && pending.isRecheckable() {
+		if visitedCount++; isIncluded(pending) && pending.isRecheckable() {
 			isPossible, checkWork := d.mayHaveEnoughApprovers(pending)
 			if work += checkWork; isPossible {
 				due, work = append(due, pending), work+d.estimateRecheck(pending)

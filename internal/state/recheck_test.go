@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -177,8 +178,8 @@ func (h *harness) addPartlyReviewedFleet() {
 	h.review("bob", h.submit("lead", newFleet("push", listUnits(16)...), reviewRequired), true, 0)
 }
 
-// newFrozenRequestHarness returns a harness with a request that has enough reviews once a freeze ends.
-func newFrozenRequestHarness(t *testing.T) (*harness, *result) {
+// newFrozenRequestHarness returns a harness in which request, for the action "open" on gate, has enough reviews once a freeze ends.
+func newFrozenRequestHarness(t *testing.T, request certificate.Request) (*harness, *result) {
 	h := newHarness(t, setPolicy(`@reviewers("1 engineer") permit (principal, action == Action::"push", resource);
 @reviewers("2 engineer") permit (principal, action == Action::"push", resource) unless { resource.frozen };
 @reviewers("1 engineer") permit (principal, action == Action::"open", resource);
@@ -186,7 +187,7 @@ func newFrozenRequestHarness(t *testing.T) (*harness, *result) {
 @validity("1h") @freeze("start") permit (principal, action == Action::"freeze.start", resource);
 @freeze("end") permit (principal, action == Action::"freeze.end", resource);`))
 	h.submit("boss", newAction("freeze.start", gate), permitted)
-	pending := h.submit("ann", newAction("open", gate), reviewRequired)
+	pending := h.submit("ann", request, reviewRequired)
 	h.review("bob", pending, true, 0)
 	return h, pending
 }
@@ -194,6 +195,29 @@ func newFrozenRequestHarness(t *testing.T) (*harness, *result) {
 func (h *harness) isPending(target *result) bool {
 	_, ok := h.leader.Directory().FindPending(target.Request.Principal, target.Request.ID)
 	return ok
+}
+
+// checkRecheckBesideFleets returns an error if a backlog of reviewed fleets delays the approval of request.
+func checkRecheckBesideFleets(t *testing.T, request certificate.Request) error {
+	h, pending := newFrozenRequestHarness(t, request)
+	for range 32 {
+		h.addPartlyReviewedFleet()
+	}
+	h.commit(recheckInterval)
+	h.submit("boss", newAction("freeze.end", gate), permitted)
+	for range time.Minute / recheckInterval {
+		h.commit(recheckInterval)
+	}
+	if h.isPending(pending) {
+		return errors.New("the request is pending 1m after the freeze")
+	}
+	return nil
+}
+
+func TestReviewedFleetsDoNotDelayTheRecheckOfASingleAction(t *testing.T) {
+	if err := checkRecheckBesideFleets(t, newAction("open", gate)); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestFleetsWithTooFewApproversDoNotDelayThePeriodicRecheck(t *testing.T) {
@@ -222,7 +246,7 @@ forbid (principal, action, resource) when { context has test };
 }
 
 func TestNewRequestsDoNotProlongAPeriodicPass(t *testing.T) {
-	h, pending := newFrozenRequestHarness(t)
+	h, pending := newFrozenRequestHarness(t, newFleet("open", gate))
 	addFleetsAndStep := func() {
 		for range 4 {
 			h.addPartlyReviewedFleet()
@@ -240,7 +264,7 @@ func TestNewRequestsDoNotProlongAPeriodicPass(t *testing.T) {
 }
 
 func TestNewRequestsDoNotProlongThePassAfterAChange(t *testing.T) {
-	h, _ := newFrozenRequestHarness(t)
+	h, _ := newFrozenRequestHarness(t, newAction("open", gate))
 	for range 4 {
 		h.addPartlyReviewedFleet()
 	}

@@ -33,7 +33,7 @@ import (
 //	           ‖ ready_members: list<id: u8> ‖ last_changes: table<index: u64>
 //	           ‖ fleet_approvals: table<index: u64 ‖ request: bytes16 ‖ reviewers: list<bytes8> ‖ is_lease_exempt: list<bool>>
 //	           ‖ key_deactivations: table<index: u64> ‖ revocation_proposals: table<index: u64>
-//	           ‖ rules_4_index: u64 ‖ recheck: pass ‖ repeats_recheck: bool ‖ periodic_recheck: pass
+//	           ‖ rules_4_index: u64 ‖ recheck: pass ‖ repeats_recheck: bool ‖ periodic_recheck: pass ‖ fleet_recheck: pass
 //	           ‖ large_changes: table<subjects: list32<bytes16>>
 //	           ‖ switch_records: table<time ‖ registry ‖ freezes ‖ last_changes>
 //	           ‖ unnamed_approvers: table<principals: list32<bytes16>>
@@ -51,7 +51,7 @@ import (
 // which the log refills it.
 //
 // Before rules version 4 the magic has v3, and the snapshot lacks is_lease_exempt,
-// rules_4_index, recheck, repeats_recheck, periodic_recheck, large_changes, switch_records and unnamed_approvers.
+// rules_4_index, recheck, repeats_recheck, periodic_recheck, fleet_recheck, large_changes, switch_records and unnamed_approvers.
 // Before version 3 the magic has v2, and the snapshot also lacks reviewers,
 // key_deactivations and revocation_proposals. Under version 1 with no ready member it has v1, and the snapshot
 // also lacks ready_members, last_changes and fleet_approvals.
@@ -129,6 +129,7 @@ func (d *Directory) write(builder *cryptobyte.Builder) {
 		d.recheck.afterChange.write(builder)
 		codec.AddBool(builder, d.recheck.mustRepeat)
 		d.recheck.periodic.write(builder)
+		d.recheck.periodicFleets.write(builder)
 		d.largeChanges.write(builder, func(subjects []string) { addStrings(builder, subjects) })
 		d.switchRecords.write(builder, func(record switchRecord) {
 			builder.AddUint64(uint64(record.time))
@@ -204,7 +205,8 @@ func (d *Directory) readVersion3(input *cryptobyte.String) bool {
 
 func (d *Directory) readVersion4(input *cryptobyte.String, registryErr *error) bool {
 	return input.ReadUint64(&d.rules4Index) && d.recheck.afterChange.read(input) && codec.ReadBool(input, &d.recheck.mustRepeat) &&
-		d.recheck.periodic.read(input) && d.largeChanges.read(input, func(subjects *[]string) bool { return readStrings(input, subjects) }) &&
+		d.recheck.periodic.read(input) && d.recheck.periodicFleets.read(input) &&
+		d.largeChanges.read(input, func(subjects *[]string) bool { return readStrings(input, subjects) }) &&
 		d.switchRecords.read(input, func(record *switchRecord) bool {
 			record.Directory = new(Directory)
 			return codec.ReadInt64(input, &record.time) && record.readRegistry(input, registryErr) &&
