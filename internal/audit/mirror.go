@@ -145,7 +145,7 @@ func (m *Mirror) runPass(ctx context.Context, onProgress ProgressFunc) (*MirrorR
 	if m.manifest.Tail, err = m.writer.Sync(); err != nil {
 		return nil, err
 	}
-	if checkpoint != nil {
+	if checkpoint != nil && !m.hasLaterCheckpoint(checkpoint) {
 		m.manifest.Checkpoint = string(checkpoint.Note)
 	}
 	if err := m.saveManifest(); err != nil {
@@ -164,6 +164,13 @@ func (m *Mirror) runPass(ctx context.Context, onProgress ProgressFunc) (*MirrorR
 	copiedCount := tip.Header.LogSize - written.LogSize
 	rate := uint64(float64(copiedCount) / max(time.Since(startedAt), time.Microsecond).Seconds())
 	return &MirrorResult{tip.Header.LogSize, tip.Header.Root, copiedCount, rate, r.checkCoverage(ctx, &tip.Header, Range{})}, nil
+}
+
+// hasLaterCheckpoint reports whether the manifest has a valid checkpoint that is later than other.
+// A member that crashed may have stored only an earlier one, and a halted council cannot sign it again.
+func (m *Mirror) hasLaterCheckpoint(other *certificate.Checkpoint) bool {
+	stored, err := verifyFinalCheckpoint(m.reader.config.Council(), []byte(m.manifest.Checkpoint))
+	return err == nil && cmp.Or(cmp.Compare(stored.LogSize, other.LogSize), stored.Time.Compare(other.Time)) > 0
 }
 
 // copyAfterGap continues from the manifest's tail if copyErr means that an earlier frame is unreadable. Otherwise it returns copyErr.
