@@ -35,13 +35,6 @@ entry is lost or repeated; on standard output with --cursor, a crash can repeat 
 last chunk. --format parquet writes a directory with typed columns, partitioned by
 day. --format tiles writes the whole log as a C2SP tlog-tiles directory.`,
 		Args: cobra.NoArgs,
-		PreRunE: func(*cobra.Command, []string) error {
-			err := checkSeparateStreams(flags.options.OutputPath)
-			if isStandardOutput(flags.options.OutputPath) {
-				flags.options.OutputPath = ""
-			}
-			return err
-		},
 		RunE: flags.wrapRun(func(command *cobra.Command, reader *audit.Reader) (err error) {
 			options := &flags.options
 			if options.Filter, err = flags.buildFilter(); err != nil {
@@ -67,6 +60,16 @@ day. --format tiles writes the whole log as a C2SP tlog-tiles directory.`,
 	}
 	flags.resume = func(command *cobra.Command, councilClient *client.Client) func() {
 		return cacheMemberships(command, councilClient, flags.findStatePath())
+	}
+	runExport := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := checkSeparateStreams(flags.options.OutputPath); err != nil {
+			return err
+		}
+		if isStandardOutput(flags.options.OutputPath) {
+			flags.options.OutputPath = ""
+		}
+		return runExport(command, arguments)
 	}
 	flags.addTo(command)
 	command.Flags().StringVar((*string)(&flags.options.Format), "format", string(audit.FormatJSONLines), "jsonl, csv, parquet or tiles")

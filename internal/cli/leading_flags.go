@@ -11,13 +11,10 @@ import (
 // moveLeadingFlags moves flags after the names of their command, if cobra would not find that command.
 // While it searches, cobra assumes that every flag of a subcommand takes a value, even a boolean one.
 func moveLeadingFlags(root *cobra.Command, arguments []string) []string {
-	found, _, err := root.Find(arguments)
-	if err != nil || !found.HasSubCommands() {
-		return arguments
-	}
+	found, _, _ := root.Find(arguments) // Execute reports the error
 	result := arguments
-	visitCommands(found, func(command *cobra.Command) {
-		if reordered, isMatch := matchCommandPath(command, arguments); isMatch && !command.HasSubCommands() {
+	visitCommands(root, func(command *cobra.Command) {
+		if reordered, isMatch := matchCommandPath(command, arguments); isMatch && command != found && !command.HasSubCommands() {
 			result = reordered
 		}
 	})

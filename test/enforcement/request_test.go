@@ -37,8 +37,8 @@ func TestCertificateOnStandardOutputIsNotMixedWithReport(t *testing.T) {
 				"--council", provision.GetCouncilPath(c.Directory), "--key", provision.GetKeyPath(c.Directory, "auditor-0")),
 			c.newCommand("eng-0000", "get", "--id", id, "--out", outputPath),
 		} {
-			if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), "standard error goes to the same") {
-				t.Errorf("%q with one pipe for both streams gave %v and %q, expected a refusal", command.Args, err, output)
+			if output, err := command.CombinedOutput(); command.ProcessState.ExitCode() != 1 || !strings.Contains(string(output), "standard error goes to the same") {
+				t.Errorf("%q with one pipe for both streams gave %v and %q, expected a refusal with exit code 1", command.Args, err, output)
 			}
 		}
 	}
