@@ -38,7 +38,6 @@ func (s service) GetHistory(ctx context.Context, message *bulwarkv1.GetHistoryRe
 func (s *Server) readHistory(ctx context.Context, caller reader, index, fleetEndIndex uint64) ([]uint64, *bulwarkv1.Progress, error) {
 	// These come first, because the member may catch up during the search.
 	notCurrent, tip := s.checkCurrent(), s.config.Store.Tip().Header
-	now := max(tip.Time, s.config.Backend.GetTimes().Council)
 	if logSize := max(index+1, fleetEndIndex); index >= tip.LogSize || logSize > tip.LogSize {
 		return nil, nil, s.refuse(bulwarkv1.Reason_REASON_NOT_READY, "member %d has no entry %d yet; try another member", s.config.Self, logSize-1)
 	}
@@ -62,7 +61,13 @@ func (s *Server) readHistory(ctx context.Context, caller reader, index, fleetEnd
 			return nil, &bulwarkv1.Progress{}, err
 		}
 	}
-	progress := &bulwarkv1.Progress{IsReadable: true, IsExpired: latest.IsApproval() && now >= latest.ExpiresAt()}
+	if latest.IsApproval() && notCurrent == nil && s.isExpiryUndecided(latest, tip.Time) {
+		if caller, err = s.waitForExpiry(ctx, latest); err != nil {
+			return nil, nil, err
+		}
+		return s.readHistory(ctx, caller, index, fleetEndIndex)
+	}
+	progress := &bulwarkv1.Progress{IsReadable: true, IsExpired: latest.IsApproval() && tip.Time >= latest.ExpiresAt()}
 	// No citation follows isFinal, so even the member of a halted council knows the whole history.
 	isFinal := func(end logstore.Position) bool { return end.LogSize > slices.Max(indexes) }
 	switch {
@@ -101,6 +106,22 @@ func (s *Server) readHistory(ctx context.Context, caller reader, index, fleetEnd
 		progress.BlockingReason = uint32(findBlockingReason(caller, latest, slices.Max(indexes)))
 	}
 	return append(indexes, citations...), progress, nil
+}
+
+// isExpiryUndecided reports whether approval has expired by the member's clock, but not by tipTime.
+// A redemption is decided at the time of its block, so the next block may still hold one.
+func (s *Server) isExpiryUndecided(approval *certificate.Entry, tipTime certificate.Timestamp) bool {
+	return tipTime < approval.ExpiresAt() && approval.ExpiresAt() <= s.config.Backend.GetTimes().Council
+}
+
+// waitForExpiry returns the reader once a block has reached the expiry of approval. It refuses as soon as the member is not current.
+func (s *Server) waitForExpiry(ctx context.Context, approval *certificate.Entry) (reader, error) {
+	for tip := s.config.Store.Tip().Header; s.isExpiryUndecided(approval, tip.Time); tip = s.config.Store.Tip().Header {
+		if refusal := s.waitForHeight(ctx, tip.Height+1); refusal != nil {
+			return reader{}, s.reportRefusal(refusal)
+		}
+	}
+	return s.reloadReader(ctx)
 }
 
 // readStatus applies citations to the approval at index. It also returns them without

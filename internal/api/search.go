@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -18,12 +17,6 @@ const (
 	scanStep        = 1024
 	maxScanLength   = 16 * scanStep
 	maxScanDuration = 250 * time.Millisecond
-)
-
-// These are the words for what may become of an approval and of a pending request.
-var (
-	laterUses     = fmt.Sprintln(describe.UseUnused, describe.UsePartlyRedeemed, describe.UseRedeemed, describe.UseRevoked, describe.UseExpired, describe.StatusBlocked)
-	laterOutcomes = fmt.Sprintln(certificate.OutcomeApproved, certificate.OutcomeAccepted, certificate.OutcomeDenied, describe.StatusStale, laterUses)
 )
 
 func (s service) Search(ctx context.Context, message *bulwarkv1.SearchRequest) (*bulwarkv1.SearchResponse, error) {
@@ -60,21 +53,14 @@ func (s *Server) matchesSearch(ctx context.Context, caller reader, index uint64,
 	text := describe.NewText(index, entry, cited)
 	switch {
 	case !includesCandidates:
-	case entry.Decision.Outcome == certificate.OutcomePending:
-		return text.MatchesAll(terms, laterOutcomes)
-	case entry.IsApproval() && entry.Request.IsFleet():
-		// Fleets are few enough to be candidates for any use, and any count of resources by use.
-		return text.MatchesAll(slices.DeleteFunc(slices.Clone(terms), isResourceCount), laterUses)
+	case entry.Decision.Outcome == certificate.OutcomePending, entry.IsApproval() && entry.Request.IsFleet():
+		// These are few enough to be candidates for any later status.
+		return text.MatchesAnyStatus(entry, terms)
 	case entry.IsApproval():
 		// Most entries are approvals, so as mere candidates they would fill every page.
-		return text.MatchesAll(terms, laterUses) && (text.MatchesAll(terms, "") || text.MatchesAll(terms, s.findUse(ctx, caller, index, entry)))
+		return text.MatchesAnyStatus(entry, terms) && (text.MatchesAll(terms, "") || text.MatchesAll(terms, s.findUse(ctx, caller, index, entry)))
 	}
 	return text.MatchesAll(terms, "")
-}
-
-func isResourceCount(term string) bool {
-	count, err := strconv.ParseUint(term, 10, 64)
-	return err == nil && count <= certificate.MaxFleetSize
 }
 
 // findCitedRequest returns the request that citation cites, if that needs a lookup
@@ -103,17 +89,21 @@ func (s *Server) findCitedRequest(ctx context.Context, caller reader, citation *
 	return cited.Request, nil
 }
 
-// findUse returns the words of laterUses for the approval at index, or all of them after an error.
+// findUse returns the words of describe.LaterUses for the approval at index, or all of them if its use is unknown.
 func (s *Server) findUse(ctx context.Context, caller reader, index uint64, approval *certificate.Entry) string {
+	tipTime := s.config.Store.Tip().Header.Time
+	if s.isExpiryUndecided(approval, tipTime) {
+		return describe.LaterUses
+	}
 	citations, err := s.findCitations(ctx, approval.Request.Key(), index, func(end logstore.Position) bool { return end.Time >= approval.ExpiresAt() })
 	if err != nil {
-		return laterUses
+		return describe.LaterUses
 	}
 	status, _, err := s.readStatus(ctx, approval, index, citations)
 	if err != nil {
-		return laterUses
+		return describe.LaterUses
 	}
-	if status.IsExpired = s.config.Backend.GetTimes().Council >= approval.ExpiresAt(); status.IsOpen() && findBlockingReason(caller, approval, index) != 0 {
+	if status.IsExpired = tipTime >= approval.ExpiresAt(); status.IsOpen() && findBlockingReason(caller, approval, index) != 0 {
 		return fmt.Sprintln(status.GetUse(), describe.StatusBlocked)
 	}
 	return string(status.GetUse())

@@ -130,9 +130,10 @@ func (c *Console) scanEntries(ctx context.Context, filter client.SearchFilter, f
 }
 
 // matchesTerms decides on a member's candidate by the text that the page shows for it.
-// It keeps an entry whose subject or changes it cannot fetch, because they may match.
+// It keeps an entry whose subject, status or changes it cannot fetch, because they may match.
 func (c *Console) matchesTerms(ctx context.Context, result *client.Result, view entryView, foldedTerms []string) bool {
-	if view.citedErr != nil || view.MatchesAll(foldedTerms, view.formatStatusWords()) {
+	if view.citedErr != nil || view.MatchesAll(foldedTerms, view.formatStatusWords()) ||
+		view.IsHistoryUnknown && view.MatchesAnyStatus(result.Entry, foldedTerms) {
 		return true
 	}
 	isOpen := view.Outcome == certificate.OutcomePending.String()

@@ -1,0 +1,33 @@
+package describe
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+// These are the words for what may become of an approval and of a pending request.
+var (
+	LaterUses     = fmt.Sprintln(UseUnused, UsePartlyRedeemed, UseRedeemed, UseRevoked, UseExpired, StatusBlocked)
+	laterOutcomes = fmt.Sprintln(certificate.OutcomeApproved, certificate.OutcomeAccepted, certificate.OutcomeDenied, StatusStale, LaterUses)
+)
+
+// MatchesAnyStatus is MatchesAll with the words of every status that entry, which t describes, can reach.
+func (t *Text) MatchesAnyStatus(entry *certificate.Entry, terms []string) bool {
+	switch {
+	case entry.Decision.Outcome == certificate.OutcomePending:
+		return t.MatchesAll(terms, laterOutcomes)
+	case entry.IsApproval() && entry.Request.IsFleet():
+		return t.MatchesAll(slices.DeleteFunc(slices.Clone(terms), isResourceCount), LaterUses)
+	case entry.IsApproval():
+		return t.MatchesAll(terms, LaterUses)
+	}
+	return t.MatchesAll(terms, "")
+}
+
+func isResourceCount(term string) bool {
+	count, err := strconv.ParseUint(term, 10, 64)
+	return err == nil && count <= certificate.MaxFleetSize
+}
