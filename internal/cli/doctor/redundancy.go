@@ -41,7 +41,7 @@ func checkLogs(membership *certificate.Membership, statuses []client.MemberStatu
 }
 
 // CheckMembershipChange returns an error unless the machines that stay when next replaces current are a quorum
-// of next, and more than f of them have the whole log. New members need both from them in order to join.
+// of next, and more than f of them have the whole log, up to the change. New members need both from them in order to join.
 func CheckMembershipChange(current, next *certificate.Membership, statuses []client.MemberStatus) error {
 	listStaying := func(candidates []client.MemberStatus) []client.MemberStatus {
 		return slices.DeleteFunc(slices.Clone(candidates), func(status client.MemberStatus) bool { return !isStaying(status, next) })
@@ -58,6 +58,12 @@ func CheckMembershipChange(current, next *certificate.Membership, statuses []cli
 	if count := len(listStaying(ListWholeLogs(current, statuses))); count <= next.FaultLimit() && len(listStaying(statuses)) < len(statuses) {
 		errs = append(errs, fmt.Errorf("only %d of the members that stay have the whole log, and %d must, so entries could be lost for good; "+
 			"wait until `bulwark status` shows no gaps", count, next.FaultLimit()+1))
+	}
+	// Only the quorum that commits the change is certain to hold its block, and members download only from next.
+	leavingCount := len(current.Members()) - len(listStaying(statuses))
+	if maxCount := current.QuorumSize() - next.FaultLimit() - 1; len(errs) == 0 && leavingCount > maxCount {
+		return fmt.Errorf("%d machines would leave at once, and with more than %d the last blocks could be only on those and on faulty members, so the council could halt for good; "+
+			"change fewer at once", leavingCount, maxCount)
 	}
 	return errors.Join(errs...)
 }

@@ -45,7 +45,12 @@ def accept_agent_connections(listener, key):
 
 run_bulwark("init", "--dir", COUNCIL_DIRECTORY, "--members", MEMBER_COUNT, "--base-port", BASE_PORT, expected_code=0)
 start_members(range(MEMBER_COUNT), GOMAXPROCS="2")
-proposal = run_json("governance", "remove-members", *removed_ids, key="admin-0", expected_code=5)
+removal = run_bulwark("governance", "remove-members", *removed_ids, "--json", key="admin-0")
+if removal.returncode == 1 and "would leave at once" in removal.stdout:
+    print("remove-members refuses the change:", removal.stdout)
+    exit_with_result()
+require_condition(removal.returncode == 5, f"remove-members exits {removal.returncode}, expected 5")
+proposal = json.loads(removal.stdout)
 reviewer_key, agent_listener = load_private_key(COUNCIL_DIRECTORY + "/keys/admin-1"), socket.socket(socket.AF_UNIX)
 agent_listener.bind("agent.sock")
 agent_listener.listen()
