@@ -33,6 +33,9 @@ time.sleep(datetime.fromisoformat(approval["expires_at"]).timestamp() + 0.1 - ti
 if not IS_CONTROL:
     print("before the redemption: console", search_console(""), "get", run_json("get", "--id", approval["id"])["use"])
 result = run_bulwark("exec", "--action", "pump.start", "--resource", "pump/east/0001", "approval.cert", "--", "echo", "started", key="device-0")
+if not IS_CONTROL and "approval_expired" in result.stderr:  # the read waited until the log had reached the expiry
+    check_condition(search_console("")[approval["index"]] == "expired", "the row of an approval that cannot be redeemed has the use 'expired'")
+    exit_with_result()
 require_condition(result.stdout == "started\n", f"exec did not run its command: {result.stderr}")
 time.sleep(15)
 require_condition(run_json("get", "--id", approval["id"])["use"] == "redeemed", "get does not report the redemption")
