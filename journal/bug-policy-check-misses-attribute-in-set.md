@@ -7,6 +7,7 @@
 **Cause.** For `containsAny` and `containsAll`, `listEqualities` listed only whole operands.
 
 **Fix.** It also lists the elements of a set literal, and the check covers every attribute among them.
+The first fix left out `contains`, as a second model found (`tools/policy_check_misses_set_contains`), and `==` between two set literals. Both now use the same pairing.
 
 **Costs.** None.
 

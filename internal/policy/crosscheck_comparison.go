@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"slices"
+
 	"github.com/cedar-policy/cedar-go/x/exp/ast"
 )
 
@@ -21,21 +23,30 @@ func listEqualities(node ast.IsNode) (comparisons []operandComparison) {
 	}
 	switch node.(type) {
 	case ast.NodeTypeEquals, ast.NodeTypeNotEquals:
-		return pairOperands(node)
+		operands := listOperands(node)
+		return slices.Concat(pairOperands(node), pairSetElements(operands[0], operands[1]), pairSetElements(operands[1], operands[0]))
 	case ast.NodeTypeContains:
 		operands := listOperands(node)
 		comparisons = append(comparisons, operandComparison{operands[0], true, operands[1:]})
 		addSetLiteral(operands[1], false, operands[0])
+		comparisons = append(comparisons, pairSetElements(operands[0], ast.NodeTypeSet{Elements: operands[1:]})...)
 	case ast.NodeTypeContainsAll, ast.NodeTypeContainsAny:
 		operands := listOperands(node)
 		for i, operand := range operands {
 			addSetLiteral(operand, true, operands[1-i])
-			set, _ := operand.(ast.NodeTypeSet)
-			for _, element := range set.Elements {
-				if _, isLiteral := element.(ast.NodeValue); !isLiteral {
-					addSetLiteral(element, false, operands[1-i])
-				}
-			}
+			comparisons = append(comparisons, pairSetElements(operand, operands[1-i])...)
+		}
+	}
+	return comparisons
+}
+
+// pairSetElements compares each element of operand that is no literal with the elements of other, if both are set literals.
+func pairSetElements(operand, other ast.IsNode) (comparisons []operandComparison) {
+	set, _ := operand.(ast.NodeTypeSet)
+	otherSet, isOtherSet := other.(ast.NodeTypeSet)
+	for _, element := range set.Elements {
+		if _, isLiteral := element.(ast.NodeValue); !isLiteral && isOtherSet {
+			comparisons = append(comparisons, operandComparison{element, false, otherSet.Elements})
 		}
 	}
 	return comparisons

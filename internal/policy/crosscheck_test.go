@@ -59,6 +59,7 @@ func TestFindProblems(t *testing.T) {
 		forbid + `{ resource has level && ["3"].containsAny([resource.level]) };`:                                                                 "with a value of type string) for these resources: dam/1",
 		forbid + `{ resource has level && [3].containsAll([resource.level, resource.kind]) };`:                                                    "with a value of type long) for these resources: dam/1",
 		forbid + `{ resource has level && [resource.level, resource.kind].containsAny([3, "weir"]) };`:                                            "",
+		forbid + `{ resource has level && [resource.level].contains("3") };`:                                                                      "with a value of type string) for these resources: dam/1",
 		forbid + `{ resource.critcal };`:                                                                                                          "for these resources: breaker/1, breaker/2, dam/1, valve/1",
 		`permit (principal, action, resource in Resource::"dam") when { resource.kind == "weir" };`:                                               "",
 		`permit (principal, action, resource in Resource::"pump") when { resource.kind == "weir" };`:                                              "and no resource in its scope is registered",
@@ -99,6 +100,10 @@ func TestBuiltInAttributeInASetLiteralIsTypeChecked(t *testing.T) {
 		`["1"].containsAny([resource.frozen])`:       1,
 		`[resource.frozen].containsAll(["1"])`:       1,
 		`["1", true].containsAny([resource.frozen])`: 0,
+		`[resource.frozen].contains("1")`:            1,
+		`[resource.frozen].contains(true)`:           0,
+		`["1"] == [resource.frozen]`:                 1,
+		`[resource.frozen] != [true]`:                0,
 	} {
 		set := require.Value(Compile(`permit (principal, action, resource); forbid (principal, action == Action::"pump.start", resource) when { ` + condition + ` };`))
 		require.Equal(t, "problem count of "+condition, len(set.FindProblems(nil)), expectedCount)
