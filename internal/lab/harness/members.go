@@ -58,6 +58,8 @@ type Members struct {
 	isProfiling bool
 	totals      Totals
 	newViews    map[viewID]bool
+	// isClosing ends the count of newViews, since a leader that stops hands over.
+	isClosing bool
 }
 
 type memberState struct {
@@ -115,6 +117,9 @@ func Start(options Options) (_ *Members, err error) {
 
 // Close stops the members cleanly. It may be called again.
 func (m *Members) Close() error {
+	m.mutex.Lock()
+	m.isClosing = true
+	m.mutex.Unlock()
 	m.processes.Close()
 	return os.RemoveAll(m.scratch)
 }
@@ -166,8 +171,10 @@ func (m *Members) readReports(id certificate.MemberID, reports io.Reader, latest
 		if next.HasEquivocated && !slices.Contains(m.totals.Equivocators, id) {
 			m.totals.Equivocators = append(m.totals.Equivocators, id)
 		}
-		for _, view := range next.NewViews {
-			m.newViews[view] = true
+		if !m.isClosing {
+			for _, view := range next.NewViews {
+				m.newViews[view] = true
+			}
 		}
 		isNewView := len(next.LeaderOrder) > 0 && (len(latest.LeaderOrder) == 0 || next.viewID != latest.viewID || next.LeaderOrder[0] != latest.LeaderOrder[0])
 		*latest = next
