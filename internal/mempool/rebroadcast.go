@@ -86,9 +86,17 @@ func (p *Pool) updateSenders(now time.Duration) int {
 	return senderCount
 }
 
+// computeWindowCost returns this member's part of the window. It shrinks in the ratio in which slow machines stretch the leader's deadline,
+// whose extension is at most Limits.Late. Rebroadcasts would otherwise keep the leader below saturation, and so sustain themselves.
+func (p *Pool) computeWindowCost(senderCount int) int {
+	cost := openQuotaCount*p.limits.Quota/senderCount + p.served.get()
+	deadline := min(max(p.limits.Late, p.limits.Overdue), 2*p.limits.Late)
+	return int(time.Duration(cost) * p.limits.QueueTime / deadline)
+}
+
 // surveyRebroadcasts returns the cost that the window has left, and this member's samples.
 func (p *Pool) surveyRebroadcasts(now time.Duration) (room int, sampled samples) {
-	room = openQuotaCount*p.limits.Quota/p.updateSenders(now) + p.served.get()
+	room = p.computeWindowCost(p.updateSenders(now))
 	for tracked := range iterateItems(&p.timed) {
 		if !tracked.isOwn || p.isInBacklog(now, tracked) || p.getOwnDelay(tracked) > maxCostDelay {
 			continue

@@ -60,3 +60,26 @@ func TestPeersWithOldSamplesShareTheRebroadcastWindow(t *testing.T) {
 	h.commitInputs(samples...)
 	require.Equal(t, "the count of rebroadcasts", count+len(h.takeRebroadcasts()), openQuotaCount*quota/3)
 }
+
+func TestRebroadcastWindowShrinksOnSlowMachines(t *testing.T) {
+	for name, test := range map[string]struct {
+		late, overdue   time.Duration
+		expectedDivisor int
+	}{
+		"usual deadline":     {lateTimeout, lateTimeout, 1},
+		"stretched deadline": {4 * lateTimeout, 3 * lateTimeout, 4},
+		"extension":          {lateTimeout, 2 * lateTimeout, 2},
+		"bounded extension":  {lateTimeout, 10 * lateTimeout, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startHarness(t)
+			h.limits.Late, h.limits.Overdue = test.late, test.overdue
+			inputs := h.makeBroadLoad(25, 20)
+			h.submitAll(inputs...)
+			h.now += rebroadcastTimeout
+			requireInputs(t, "the sample", h.takeRebroadcasts(), inputs[0])
+			h.commitInputs(inputs[0])
+			require.Equal(t, "the count of rebroadcasts", len(h.takeRebroadcasts()), (openQuotaCount*quota+1)/test.expectedDivisor)
+		})
+	}
+}
