@@ -21,11 +21,12 @@ type siteRecord struct {
 }
 
 // isResigning reports that the leader is stopping, or is slow while most others are not. The wait
-// lets a slowdown of the whole network show at the other members too.
+// lets a slowdown of the whole network show at the other members too. Under a load or a shortage of CPU, any successor would be as slow.
 func (p *Pacemaker) isResigning(leader *peers.Peer, isBusy bool) bool {
 	slowCount := p.peers.CountLivePeers(func(peer *peers.Peer) bool { return peer.Heartbeat.Availability == wire.AvailabilitySlow })
+	isLoaded := isBusy || p.timeouts.BaseLate > p.timeouts.UsualLate
 	return leader.Heartbeat.Availability == wire.AvailabilityStopping ||
-		leader.Heartbeat.Availability == wire.AvailabilitySlow && !isBusy && p.now-leader.AvailableAt > peers.ProvenPeriod/4 && slowCount <= p.core.Membership().FaultLimit()
+		leader.Heartbeat.Availability == wire.AvailabilitySlow && !isLoaded && p.now-leader.AvailableAt > peers.ProvenPeriod/4 && slowCount <= p.core.Membership().FaultLimit()
 }
 
 // offersToLead is canLead for a handover, which also avoids slow members.

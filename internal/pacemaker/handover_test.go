@@ -84,3 +84,11 @@ func TestBusyLeaderIsSlowAnywhere(t *testing.T) {
 	h.fakePeers[0].Availability, h.observed.IsBusy = wire.AvailabilitySlow, true
 	h.requireNoComplaint(10 * time.Second)
 }
+
+// Machines that are short of CPU can commit too little for a member to count as busy.
+func TestSlowLeaderStaysWhileAQuorumIsShortOfCPU(t *testing.T) {
+	h := startSettled(t)
+	h.fakePeers.Edit(self, func(peer *fakepeers.Peer) { peer.ProcessingDelay = 200 * time.Millisecond })
+	h.fakePeers[0].Availability = wire.AvailabilitySlow
+	h.requireNoComplaint(10 * time.Second)
+}
