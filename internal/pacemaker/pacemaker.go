@@ -92,6 +92,8 @@ type tenure struct {
 	claimedTotal time.Duration
 	// lateness is by how much the oldest timer has now passed Timeouts.Late.
 	lateness time.Duration
+	// peakLate is the highest Timeouts.BaseLate since the oldest timer started, and peakLateAt its last time.
+	peakLate, peakLateAt time.Duration
 	// If isReplaced, this member had gone on to successor before the leader's seal was committed, at sealedAt.
 	isReplaced bool
 	successor  certificate.MemberID

@@ -160,3 +160,26 @@ func TestLeaderSilenceDoublesWithTheBackoff(t *testing.T) {
 	h.failViews(1)
 	require.Equal(t, "LeaderSilence after f + 1 views", h.Timeouts().LeaderSilence, 2*initial)
 }
+
+// The leader needs longer than its voters to recover from a shortage of CPU.
+func TestDeadlineAllowsForSlowMachinesDuringTheTimer(t *testing.T) {
+	for name, test := range map[string]struct {
+		isTimedWhileSlow bool
+		expectedLate     time.Duration
+	}{
+		"timer that ran on slow machines": {true, 2 * minLateTimeout},
+		"later timer":                     {false, minLateTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startSettled(t)
+			h.fakePeers.Edit(self, func(peer *fakepeers.Peer) { peer.ProcessingDelay = 300 * time.Millisecond })
+			h.runFor(time.Second)
+			h.fakePeers.Edit(self, func(peer *fakepeers.Peer) { peer.ProcessingDelay = 0 })
+			if !test.isTimedWhileSlow {
+				h.runFor(2 * peers.HeartbeatInterval)
+			}
+			startTimer(h)
+			h.requireComplaint(test.expectedLate, h.view+1)
+		})
+	}
+}
