@@ -42,3 +42,21 @@ func TestUnreviewedFleetFromRules3OutlivesAStricterPolicyBeforeTheSwitch(t *test
 func TestReviewedFleetsDoNotDelayThePeriodicRecheck(t *testing.T) {
 	require.ExpectFailure(t, "the request is pending 1m after the freeze", checkRecheckBesideFleets(t, newFleet("open", gate)))
 }
+
+// The state at the switch and the approval's entry are the same whoever gave the surplus review.
+func TestApprovalFromRules3NeedsItsSurplusApprover(t *testing.T) {
+	approveAndSwitch := func(surplusApprover string) (*harness, *result) {
+		h, pending := newSurplusHarness(t, certificate.Rules3, pushFirmware, 1)
+		h.review(surplusApprover, pending, true, 0)
+		approval := h.review("boss", pending, true, reviewed)
+		h.switchToLatestRules()
+		return h, approval
+	}
+	h, approval := approveAndSwitch("bob")
+	other, _ := approveAndSwitch("cy")
+	h.requireSameState(other.leader)
+	require.Equal(t, "the approval's entry", string(h.chain.Entries[approval.index]), string(other.chain.Entries[approval.index]))
+	h.suspend("bob")
+	results := h.commit(blockInterval, h.sign("device", h.newUse(certificate.RequestRedeem, approval)))
+	require.ExpectFailure(t, "the reason is permitted", checkReason(results[len(results)-1], requesterInactive))
+}
