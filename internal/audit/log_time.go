@@ -47,7 +47,7 @@ func (r *Reader) MeasureAge(ctx context.Context, blockTime, seenAt time.Time) (t
 		return age, nil
 	}
 	if source := r.config.Source; source != nil { // its last block is at least as old as its files
-		return seenAt.Sub(source.current.Load().modifiedAt), nil
+		return seenAt.Sub(source.current.Load().extendedAt), nil
 	}
 	if r.readClock().Sub(lead.measuredAt) >= leadLifetime {
 		if measured, isMeasured := r.measureLead(ctx); isMeasured {

@@ -3,6 +3,7 @@ package audit
 import (
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -99,4 +100,16 @@ func TestReportedTimeIsIgnoredWhileTheLogGrows(t *testing.T) {
 	reader := newGrowingLogReader(t, log)
 	setClockBehind(reader, log).Store(int64(time.Hour))
 	checkStaleness(t, reader, false)
+}
+
+func TestUpdateWithoutNewBlocksLeavesAMirrorStaleInALogThatIsAhead(t *testing.T) {
+	log := newTestLog(t).grow(100)
+	directory, updatedAt := newMirror(t, log), time.Now().Add(-time.Hour)
+	require.NoError(t, os.Chtimes(filepath.Join(directory, manifestName), updatedAt, updatedAt))
+	require.Value(updateMirror(t.Context(), newTestReader(t, log, Config{}), directory, nil))
+	reader, now := require.Value(newSourceReader(t, directory, log.Council, nil)), time.Now()
+	reader.maxLogLead = defaultMaxLogLead
+	if age := require.Value(reader.MeasureAge(t.Context(), now.Add(time.Hour), now)); age < 59*time.Minute {
+		t.Errorf("age %s, expected an hour", age)
+	}
 }

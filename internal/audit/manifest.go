@@ -106,7 +106,12 @@ func (m *manifest) save(directory string, council *certificate.Council) (err err
 	if m.Council, err = council.MarshalJSON(); err != nil {
 		return err
 	}
-	return disk.WriteFileAtomically(disk.OS{}, filepath.Join(directory, manifestName), m.encode())
+	path, encoded := filepath.Join(directory, manifestName), m.encode()
+	// In a log that is ahead of the clocks, readers date the mirror by this file.
+	if stored, err := codec.ReadFile(path, codec.MaxStateSize); err == nil && bytes.Equal(stored, encoded) {
+		return disk.OS{}.SyncDirectory(directory)
+	}
+	return disk.WriteFileAtomically(disk.OS{}, path, encoded)
 }
 
 func getSnapshotPath(directory string, index uint64) string {
