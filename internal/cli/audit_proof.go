@@ -111,9 +111,6 @@ file is a certificate, which "audit verify" also reads.`,
 	}
 	runOnCouncil := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if err := checkSeparateStreams(outputPath); err != nil {
-			return err
-		}
 		if source.sourcePath == "" {
 			return runOnCouncil(command, arguments)
 		}

@@ -93,6 +93,9 @@ func saveOutput(command *cobra.Command, path string, data []byte) error {
 	if !isStandardOutput(path) {
 		return writeOutputFile(path, data)
 	}
+	if err := checkSeparateStreams(path); err != nil {
+		return err
+	}
 	_, err := command.OutOrStdout().Write(data)
 	command.SetOut(command.ErrOrStderr())
 	return err
