@@ -13,3 +13,7 @@ A failed test prints the page, and the goroutines of a console process.
 
 **Not proved.** That deadline may have caused the earlier failure, which did not recur. The console recovered after all of 67 runs of the test,
 124 more freezes under a browser, and 1,446 without one, on five cores that other work kept busy.
+
+**A second cause, outside the product.** A model that repeated the tests saw the same wait fail, and no goroutines printed: the console had already exited.
+The tests ran in the background, and the shell command that had started them ended while the console was stopped. Ending that command on purpose
+at that step gave the same failure, and the console had died of `SIGHUP`. With the shell still running, all of 24 runs passed. A failed test now prints the console's exit status.

@@ -107,3 +107,12 @@ By a model that wrote none of these changes, against `d65d89b`. It ran the simul
 | client `TestWithheldCallsMeetBoundAfterShortStall`, `TestWithheldCallsMeetBoundBesideSlowLeaderAndFlood` | Stricter: no longer expected failures, with the same load and limits. |
 | client `TestWithheldCallsMeetBoundBesideSlowLeaderOfBusyCouncil` | A new expected failure. Its leader is slow by 250 ms, but it also fails at the other test's 130 ms. |
 | api `TestLateSubmissionCongestsMemberForLimitedTime` | The same assertions, for a stream without a submission. |
+
+## Sixth review
+
+By a model that did not write `f61af49`. It ran the console's tests with planted bugs.
+
+| Test | Verdict |
+|---|---|
+| `TestListsRefreshAfterAnOutageInChromium` | Stricter: four failed reads of each list instead of two, with the same limits. It fails if the duration of a call in an outage delays the next one. |
+| `TestClickSurvivesARefreshInChromium` | It still fails without `await clickEnd`. It was weaker in one respect: with all timers stopped it passed with `MAX_CLICK_MILLISECONDS = 0`, which the old form noticed in one of two runs. The reviewer let timers under 500 ms run, and it now failed in both of two. |

@@ -87,12 +87,12 @@ func TestClickSurvivesARefreshInChromium(t *testing.T) {
 	p := openPage(t, "auditor-0")
 	approval := p.submitRequest("eng-0000", apitest.NewOpening(20), certificate.OutcomeApproved)
 	p.waitForRows(approval)
-	// A refresh that empties the table arrives during the press. Timers stop before the press, so it is short for the page.
+	// A refresh that empties the table arrives during the press. No timer of 500 ms or more fires, so the press is that short for the page.
 	p.evaluate(`(() => {
-		const realFetch = fetch;
+		const realFetch = fetch, realSetTimeout = setTimeout;
 		window.fetch = (url, options) => !url.includes("api/search") ? realFetch(url, options) : new Promise((resolve) => {
 			for (let timerID = setTimeout(() => {}); timerID > 0; timerID--) clearTimeout(timerID);
-			Object.assign(window, { setTimeout: () => 0, isRefreshWaiting: true });
+			Object.assign(window, { setTimeout: (callback, delay) => delay < 500 ? realSetTimeout(callback, delay) : 0, isRefreshWaiting: true });
 			document.querySelector("#decisions button").addEventListener("pointerdown", () => resolve({ ok: true, text: () => '{"entries": []}' }));
 		});
 	})()`)

@@ -45,7 +45,7 @@ func TestCopiedCommandAndFrozenProcessInChromium(t *testing.T) {
 	defer func() {
 		if t.Failed() { // the console prints its goroutines, and exits
 			_, _ = process.Process.Signal(syscall.SIGCONT), process.Process.Signal(syscall.SIGQUIT)
-			_ = process.Wait()
+			t.Logf("the console ended with %v", process.Wait())
 		}
 	}()
 	b.runActions(chromedp.Navigate(printed.URL))
