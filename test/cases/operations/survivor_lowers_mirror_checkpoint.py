@@ -23,7 +23,7 @@ for _ in range(20):
     require_condition(request_pump_start().returncode == 0, "no approval")
     run_audit("mirror", "--out", "mirror", expected_code=0)
     expected_size = read_mirror_checkpoint_size()
-    time.sleep(6 if IS_CONTROL else 0)
+    time.sleep(6 if IS_CONTROL else 1)  # the log is synced every 0.5 s, and must reach the tip of the mirror
     stop_member(*range(4), signal_number=signal.SIGKILL)
     survivor_ids = sorted(range(4), key=read_member_checkpoint_size)[:2]
     if IS_CONTROL or read_member_checkpoint_size(survivor_ids[1]) < expected_size:
