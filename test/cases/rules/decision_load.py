@@ -97,6 +97,11 @@ class Model:
         if reason or any(all(map(self.has_role, names, roles)) for names in itertools.permutations(approvers, len(roles))):
             return reason or self.find_blocking_reason(request) or "approved"
 
+    def list_counted_approvers(self, pending):
+        roles = self.evaluate_policy(pending["request"])[1]
+        return sorted(name for name in pending["approvers"] - self.suspended
+                      if not self.is_excluded(name, pending["request"]) and any(self.has_role(name, role) for role in roles))
+
     def predict_request(self, request):
         name, target = request["principal"], request.get("target", {}).get("id")
         if name in self.suspended:
@@ -110,6 +115,8 @@ class Model:
                 return "accepted" if pending else "not_pending"
             if name == pending["request"]["principal"]:
                 return "self_review"
+            if name in pending["approvers"] and not request.get("approve"):
+                return "accepted"
             if not any(self.has_role(name, role) for role in self.evaluate_policy(pending["request"])[1] or pending["roles"]):
                 return "not_reviewer"
             if name in pending["approvers"] and request.get("approve"):
@@ -169,6 +176,12 @@ def check_log(entries):
             counts[label, actual] += 1
             if actual != expected or actual == "approved" and decision["validity_seconds"] != VALIDITY_SECONDS[request["action"]]:
                 check_result(False, f"expected {expected}: {entry}")
+            if entry["kind"] == "decision" and actual == "approved":
+                pending = model.pending[request["id"]]
+                approvers = model.list_counted_approvers(pending)
+                counts[label, "with surplus approvers"] += len(approvers) > len(model.evaluate_policy(request)[1])
+                if decision["reviewers"] != approvers:
+                    check_result(False, f"expected the reviewers {approvers}: {entry}")
             model.apply_entry(entry)
             if request["kind"] == "cancel" and actual == "accepted":
                 following_decision = "cancelled"
