@@ -201,6 +201,9 @@ func (d *Directory) estimateReviewOrCancel(principal *Principal, request *certif
 			evaluationCount += min(len(pending.Reviews)+1, policy.CountReviewers(pending.Requirements))
 		}
 		work += time.Duration(evaluationCount) * d.estimateEvaluation(d.newReviewRequest(principal, pending))
+		if request.Approve {
+			return d.addSurplusWork(work+d.estimatePendingAction(pending), pending)
+		}
 	} else if d.hasReviewRules(pending) {
 		// The decision evaluates every approver again, the new one included.
 		for _, reviewer := range append(d.listReviewers(pending, true), principal, principal) {
@@ -209,8 +212,12 @@ func (d *Directory) estimateReviewOrCancel(principal *Principal, request *certif
 			}
 		}
 	}
-	requester, _ := d.FindPrincipal(pending.Request.Principal) // a principal is never removed
-	return work + 2*d.estimateEvaluation(d.newActionRequest(requester, pending.Request)) + d.estimateLeaseSearch(pending.Request.Resource)
+	return work + d.estimatePendingAction(pending)
+}
+
+// estimatePendingAction bounds the evaluations of a pending action on one resource that a review causes.
+func (d *Directory) estimatePendingAction(pending *Pending) time.Duration {
+	return 2*d.estimateEvaluation(d.newActionRequest(d.getRequester(pending), pending.Request)) + d.estimateLeaseSearch(pending.Request.Resource)
 }
 
 // getReviewWorkLimit returns the most work that a review of the pending action can be charged for.

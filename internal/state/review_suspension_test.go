@@ -59,12 +59,28 @@ func TestApprovalOmitsApproversWhoseReviewsDoNotCount(t *testing.T) {
 	}
 }
 
-func TestApprovalNamesSurplusApproversWhoseForbidsExceedTheWorkLimit(t *testing.T) {
+func TestApprovalNamesOnlyApproversWhoPassCostlyForbids(t *testing.T) {
 	const engineerCount = 12
 	request := newAction("push", gate)
 	request.Context = require.Value(certificate.NewContext(map[string]any{"items": listIntegers(400)}))
 	h, pending := newSurplusHarness(t, certificate.Rules4, request, engineerCount)
-	require.Equal(t, "the reviewer count", len(h.review("boss", pending, true, reviewed).Decision.Reviewers), engineerCount+1)
+	h.applyChanges(putPrincipal("eng-10", "contractor", "engineer"))
+	approval := h.review("boss", pending, true, reviewed)
+	require.Equal(t, "the reviewer count", len(approval.Decision.Reviewers), engineerCount)
+	h.suspend("eng-10")
+	h.redeemChecked(approval, "", permitted)
+}
+
+func TestReviewIsChargedForTheForbidsOfSurplusApprovers(t *testing.T) {
+	request := newAction("push", gate)
+	request.Context = require.Value(certificate.NewContext(map[string]any{"items": listIntegers(100)}))
+	getLastReviewCost := func(engineerCount int) int {
+		h, pending := newSurplusHarness(t, certificate.Rules4, request, engineerCount)
+		return h.leader.GetCost(h.sign("boss", newReview(pending, true)))
+	}
+	if baseCost, cost := getLastReviewCost(1), getLastReviewCost(10); cost < 3*baseCost {
+		t.Errorf("a review costs %d units after 10 approvals, expected at least three times the %d after one", cost, baseCost)
+	}
 }
 
 func TestRedemptionNeedsApproversBeyondMaxReviewerCount(t *testing.T) {
