@@ -209,9 +209,11 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	defer conn.listener.endCall(conn)
-	if conn.spend(current.ctx, callCost) == nil {
-		s.mux.ServeHTTP(current, request.WithContext(current.ctx))
+	if err := conn.spend(current.ctx, callCost); err != nil {
+		writeError(writer, request, s.refuse(bulwarkv1.Reason_REASON_NOT_READY, "member %d has not started the call: %v", s.config.Self, err))
+		return
 	}
+	s.mux.ServeHTTP(current, request.WithContext(current.ctx))
 }
 
 // writeError answers in the caller's protocol, or else with Connect's JSON.
