@@ -15,6 +15,8 @@ This bug is partly fixed. A model that tested governance found it by reading, an
 **Fix, in part.** The scopes give a lower bound of the requirements without an evaluation: a request needs the reviewers of every permit without conditions, and of at least one permit.
 A pass skips a fleet whose approvers miss that bound for its first resource, so one step covers up to 128 fleets that wait for reviews. The example policy's fleets are of that kind.
 Fleets also have their own periodic cursor, so their evaluations delay no action on a single resource.
+At first the pass after a governance change still stopped both periodic cursors, as a model that tested the fix found (`rules/fleets_delay_recheck_after_change`).
+The cursor over single actions now advances beside it (`TestPassAfterAChangeDoesNotDelayTheRecheckOfASingleAction`).
 
 **Costs.** One search of the scopes for each visited fleet, also in replay, which counts towards the step's 64 units. The block of a periodic step has a second such limit of unpaid work.
 

@@ -64,19 +64,22 @@ func (p *Pending) isRecheckable() bool {
 // that the block examines. It evaluates no policy, because ApplyBlock also calls it.
 func (e *executor) takeDueRechecks() (due []*Pending) {
 	const interval = certificate.Timestamp(recheckInterval / time.Microsecond)
-	switch cursor := &e.recheck; {
+	cursor, isPeriodicStep := &e.recheck, e.Rules() >= certificate.Rules4 && e.time/interval != e.base.time/interval
+	switch {
 	case cursor.afterChange.nextIndex != 0:
 		if due, cursor.afterChange = e.listRechecks(cursor.afterChange, func(*Pending) bool { return true }); cursor.afterChange.nextIndex == 0 && cursor.mustRepeat {
 			e.scheduleRecheck()
 		}
-	case e.Rules() >= certificate.Rules4 && e.time/interval != e.base.time/interval:
-		var dueFleets []*Pending
-		due, cursor.periodic = e.listRechecks(cursor.periodic, func(p *Pending) bool { return p.isAction() && !p.Request.IsFleet() })
-		dueFleets, cursor.periodicFleets = e.listRechecks(cursor.periodicFleets, func(p *Pending) bool { return p.Request.IsFleet() })
-		due = append(due, dueFleets...)
+	case isPeriodicStep:
+		due, cursor.periodicFleets = e.listRechecks(cursor.periodicFleets, func(p *Pending) bool { return p.Request.IsFleet() })
+	}
+	if isPeriodicStep {
+		var dueActions []*Pending
+		dueActions, cursor.periodic = e.listRechecks(cursor.periodic, func(p *Pending) bool { return p.isAction() && !p.Request.IsFleet() })
+		due = append(due, dueActions...)
 		slices.SortFunc(due, func(a, b *Pending) int { return cmp.Compare(a.Index, b.Index) })
 	}
-	return due
+	return slices.Compact(due)
 }
 
 // listRechecks returns the requests of pass that one block examines, and what remains of pass.

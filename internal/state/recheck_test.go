@@ -220,6 +220,20 @@ func TestReviewedFleetsDoNotDelayTheRecheckOfASingleAction(t *testing.T) {
 	}
 }
 
+func TestPassAfterAChangeDoesNotDelayTheRecheckOfASingleAction(t *testing.T) {
+	h, pending := newFrozenRequestHarness(t, newAction("open", gate))
+	for range 8 {
+		h.addPartlyReviewedFleet()
+	}
+	h.applyChanges(putPrincipal("eve"))
+	h.commit(blockInterval)
+	h.submit("boss", newAction("freeze.end", gate), permitted)
+	h.commit(recheckInterval)
+	if h.isPending(pending) {
+		t.Error("the request is still pending one recheckInterval after the freeze")
+	}
+}
+
 func TestFleetsWithTooFewApproversDoNotDelayThePeriodicRecheck(t *testing.T) {
 	h := newHarness(t, setPolicy(`@reviewers("2 engineer") permit (principal, action == Action::"push", resource) unless { resource.frozen };
 permit (principal, action == Action::"reset", resource);
