@@ -140,6 +140,7 @@ before the work.
 - [closed-api-blocks-missed-rotation](bug-closed-api-blocks-missed-rotation.md): A member that missed a rotation cannot follow it without its peers' API ports
 - [compressed-grpc-call-gets-invalid-header](bug-compressed-grpc-call-gets-invalid-header.md): A compressed gRPC call got an invalid response header
 - [console-faults](bug-console-faults.md): The console misstates statuses, and has its secret in the address
+- [console-search-omits-unknown-status](bug-console-search-omits-unknown-status.md): The console's search omitted rows whose status it could not read
 - [copy-renews-stale-pin](bug-copy-renews-stale-pin.md): The age of a pin is its file's modification time
 - [corrected-clock-halts-quorum](bug-corrected-clock-halts-quorum.md): A clock that was wrong at a member's start halted a bare quorum after its correction
 - [corrected-clock-ignored-in-upgrade](bug-corrected-clock-ignored-in-upgrade.md): An upgraded member ignores the correction of a fast clock
@@ -158,6 +159,7 @@ before the work.
 - [denial-triggers-approval](bug-denial-triggers-approval.md): `review --deny` made the council approve the request
 - [descriptor-limit-stops-member](bug-descriptor-limit-stops-member.md): Idle connections used up a member's file descriptors
 - [digest-case-evades-policy](bug-digest-case-evades-policy.md): A digest in upper case evaded a `forbid` on that file
+- [distant-damage-blocks-monitor-and-tiles](bug-distant-damage-blocks-monitor-and-tiles.md): A damaged frame stopped the monitor and a resumed tile export
 - [distant-damage-blocks-resumed-export](bug-distant-damage-blocks-resumed-export.md): A damaged frame before its range stopped an export from resuming
 - [doctor-dir-stale-membership](bug-doctor-dir-stale-membership.md): `doctor --dir` checked a member against the genesis membership
 - [dry-run-accepts-expired-id](bug-dry-run-accepts-expired-id.md): A dry run predicted a decision for an ID that the council refuses
@@ -185,6 +187,7 @@ before the work.
 - [exec-unstartable-script](bug-exec-unstartable-script.md): `exec` and `proxy` redeemed approvals for a command or service that could not start
 - [exec-without-path-wastes-approval](bug-exec-without-path-wastes-approval.md): Without `PATH`, `exec` used an approval for a missing interpreter
 - [expect-file-forms](bug-expect-file-forms.md): `--expect-file` gave the command no copy for a key such as `image-sha256`
+- [expiry-reported-before-the-log](bug-expiry-reported-before-the-log.md): An approval was reported as expired, and then redeemed
 - [export-resume-omits-entries](bug-export-resume-omits-entries.md): Searches and exports omitted refused reviews and cancellations
 - [failed-checkpoint-write-is-ignored](bug-failed-checkpoint-write-is-ignored.md): A member kept running after a failed fsync of `data/`
 - [failed-repair-hides-intact-frames](bug-failed-repair-hides-intact-frames.md): A failed repair hid a mirror's intact frames
@@ -195,7 +198,9 @@ before the work.
 - [fetch-waits-for-inflated-timeout](bug-fetch-waits-for-inflated-timeout.md): A new leader waited too long for a withheld block
 - [filtered-resource-blocks-notifier](bug-filtered-resource-blocks-notifier.md): A resource name that a content filter refused blocked all later events
 - [first-name-server-down](bug-first-name-server-down.md): While the first name server was down, no client reached the council
+- [first-release-counts-partition-twice](bug-first-release-counts-partition-twice.md): A partitioned member of the first release counted as two faults
 - [first-release-hides-broken-link](bug-first-release-hides-broken-link.md): A broken link between members of the first release was not counted
+- [first-release-timeout-hides-cause](bug-first-release-timeout-hides-cause.md): `get` and `review` timed out on members of the first release, with no cause
 - [first-request-ignores-site](bug-first-request-ignores-site.md): A new client often sent its first request to another site than `--site`
 - [flag-before-command-hides-it](bug-flag-before-command-hides-it.md): A boolean flag before a command's name hid the command
 - [fleet-from-previous-release](bug-fleet-from-previous-release.md): Approvals from rules version 2 outlived their reviewers' keys
@@ -206,6 +211,7 @@ before the work.
 - [flooding-members-double-the-p99](bug-flooding-members-double-the-p99.md): Ten flooding members more than double the p99
 - [floods-delay-honest-verification](bug-floods-delay-honest-verification.md): Floods kept a leader from verifying honest requests
 - [floods-fill-pipeline-before-timed-requests](bug-floods-fill-pipeline-before-timed-requests.md): A correct leader filled its pipeline with floods while its timers ran out
+- [following-mirror-hides-staleness](bug-following-mirror-hides-staleness.md): In a log that was ahead, a following mirror hid that it was stale
 - [forbidden-reviewer-reads](bug-forbidden-reviewer-reads.md): A principal whom a forbid excluded from a review could read the request and its approval
 - [foreign-wal-votes](bug-foreign-wal-votes.md): A member voted from a copy of another member's WAL
 - [forged-membership-is-stored](bug-forged-membership-is-stored.md): `council update` stores the first transition that f + 1 addresses report
@@ -237,11 +243,13 @@ before the work.
 - [invisible-character-in-diff](bug-invisible-character-in-diff.md): An invisible character disabled a `forbid`, and the reviewer's diff did not show it
 - [keygen-leaves-incomplete-pair](bug-keygen-leaves-incomplete-pair.md): A failed `keygen` left a file that blocked the next run
 - [keygen-refuses-lost-and-found](bug-keygen-refuses-lost-and-found.md): `member keygen` refused a newly mounted disk
+- [lab-counts-handover-of-shutdown](bug-lab-counts-handover-of-shutdown.md): The lab counted its own shutdown as a view change
 - [lab-stale-disk-not-stale](bug-lab-stale-disk-not-stale.md): On a slow machine, the lab's `stale_disk` restored a disk that was not stale
 - [large-change-record-overwritten](bug-large-change-record-overwritten.md): A large change set could leave an older proposal valid
 - [large-dry-run-accepts-denied-change](bug-large-dry-run-accepts-denied-change.md): The dry run of a change set over 30 KiB exited 0 without being evaluated
 - [large-state-file](bug-large-state-file.md): A huge file in place of a state file crashed the commands
 - [later-change-alters-old-fleet](bug-later-change-alters-old-fleet.md): A later change altered who counted as a reviewer of an old fleet
+- [leading-flag-selects-other-command](bug-leading-flag-selects-other-command.md): A boolean flag before `audit verify` selected `verify`
 - [lease-blocking-reason](bug-lease-blocking-reason.md): Leases blocked the redemption of a freeze, and `get` missed them for a fleet
 - [light-clients-amplify-start-of-overload](bug-light-clients-amplify-start-of-overload.md): Light clients send four submissions a request at the start of an overload
 - [light-clients-collapse-beside-liars](bug-light-clients-collapse-beside-liars.md): A thousand light clients could keep a slow council slow
@@ -263,9 +271,11 @@ before the work.
 - [member-inspect-hides-losses](bug-member-inspect-hides-losses.md): `member inspect` hid a damaged WAL and gaps, and refused a survivor without keys
 - [members-recover-slowly-from-floods](bug-members-recover-slowly-from-floods.md): On slow hosts, members need over 3 s to recover from a flood
 - [merged-streams-damage-certificate](bug-merged-streams-damage-certificate.md): `--out /dev/stdout >FILE 2>&1` exited 0 with a damaged certificate
+- [merged-streams-damage-checked-proof](bug-merged-streams-damage-checked-proof.md): `audit check --out - 2>&1` mixed its report into the proof
 - [merged-streams-damage-export](bug-merged-streams-damage-export.md): `audit export --out - 2>&1` mixed a message into the export
 - [message-element-amplification](bug-message-element-amplification.md): Messages of empty elements exhausted members and clients
 - [mirror-blames-honest-member](bug-mirror-blames-honest-member.md): A faulty member stopped a mirror, and an honest one was named
+- [mirror-checkpoint-regresses](bug-mirror-checkpoint-regresses.md): An update replaced a mirror's checkpoint with an older one
 - [mirror-deletes-verified-entries](bug-mirror-deletes-verified-entries.md): A forged continuation made a mirror delete verified entries
 - [mirror-never-reuses-kept-frames](bug-mirror-never-reuses-kept-frames.md): A mirror's repair did not use its own intact frames
 - [mirror-read-error-truncates-active](bug-mirror-read-error-truncates-active.md): A read error made `audit mirror` truncate its active file
@@ -275,6 +285,7 @@ before the work.
 - [mirror-stores-frames-without-qc](bug-mirror-stores-frames-without-qc.md): A faulty member made a mirror unreadable by leaving out QCs
 - [mirror-trusts-own-digests](bug-mirror-trusts-own-digests.md): `audit mirror` passed a tampered mirror
 - [mirror-unreadable-during-update](bug-mirror-unreadable-during-update.md): After a membership change, an update made the whole mirror unreadable
+- [mirror-without-manifest-is-unreadable](bug-mirror-without-manifest-is-unreadable.md): A mirror without its manifest was unreadable as a whole
 - [mirror-without-manifest-overwritten](bug-mirror-without-manifest-overwritten.md): `audit mirror` truncated another council's mirror whose manifest was damaged
 - [misspelled-annotation-installed](bug-misspelled-annotation-installed.md): A misspelled `@reviewers` was installed in silence
 - [mixed-old-fleet-ignores-reviewer](bug-mixed-old-fleet-ignores-reviewer.md): Part of a fleet of rules version 2 outlived its suspended reviewer
@@ -334,8 +345,10 @@ before the work.
 - [proxy-upstream-status](bug-proxy-upstream-status.md): A service's 404 or 429 looked like the proxy's own, which leave the approval unused
 - [proxy-writes-to-closed-connection](bug-proxy-writes-to-closed-connection.md): The proxy wrote to a connection that the service had closed
 - [put-members-refuses-earlier-rotation](bug-put-members-refuses-earlier-rotation.md): `put-members` refused a key rotation of members of an earlier release
+- [quorum-alert-while-committing](bug-quorum-alert-while-committing.md): `BulwarkQuorumLost` fired while the council committed
 - [race-detector-crash](bug-race-detector-crash.md): The client's tests crashed under the race detector
 - [reads-stay-at-frozen-member](bug-reads-stay-at-frozen-member.md): A burst of reads stayed at frozen members, so the proxy used up approvals and forwarded nothing
+- [rebroadcasts-sustain-an-overload](bug-rebroadcasts-sustain-an-overload.md): Rebroadcasts kept an overloaded leader below saturation
 - [recheck-counts-former-reviewer](bug-recheck-counts-former-reviewer.md): A request was approved although its only approval no longer counted
 - [recheck-denies-blocked-request](bug-recheck-denies-blocked-request.md): A governance change denied a fully reviewed request that a lease or a quota blocked
 - [reconnections-exceed-unsigned-budget](bug-reconnections-exceed-unsigned-budget.md): Unauthenticated reconnections can take 1.6 cores of a member
@@ -389,6 +402,7 @@ before the work.
 - [shed-backlog-stalls-on-refusals](bug-shed-backlog-stalls-on-refusals.md): A shed backlog stalled once the council refused its requests
 - [shedding-refuses-decided-request](bug-shedding-refuses-decided-request.md): The retry of a decided request waited for the end of its principal's backlog
 - [short-catch-up-blocked-by-gap](bug-short-catch-up-blocked-by-gap.md): A member stayed `syncing` while one old segment was unavailable
+- [shrink-loses-last-blocks](bug-shrink-loses-last-blocks.md): A shrunk council halted if only removed members held the last blocks
 - [simulator-tests-retain-memory](bug-simulator-tests-retain-memory.md): The simulator's tests needed over 11 GB of memory
 - [slow-leader-clock-blocks-reads](bug-slow-leader-clock-blocks-reads.md): A leader whose clock was almost 3 s slow blocked every uncertified read
 - [slow-leader-counts-as-unreachable](bug-slow-leader-counts-as-unreachable.md): A leader that was short of CPU counted as unreachable
@@ -406,6 +420,7 @@ before the work.
 - [starting-member-reports-observer](bug-starting-member-reports-observer.md): A healthy council could say at its start that it was halted
 - [status-advises-needless-successor](bug-status-advises-needless-successor.md): `status` advised a successor for a council that could resume
 - [status-false-lost-quorum](bug-status-false-lost-quorum.md): `status` showed every member as unreachable beside one silent member and an old `council.json`
+- [stopping-member-answers-empty-200](bug-stopping-member-answers-empty-200.md): A stopping member answered waiting calls with an empty status 200
 - [submitted-proof-not-stored](bug-submitted-proof-not-stored.md): A member did not store a proof that a client submitted to it
 - [successor-accepts-retired-key](bug-successor-accepts-retired-key.md): `council successor` admits a key of its predecessor
 - [successor-genesis-too-large](bug-successor-genesis-too-large.md): A council with a genesis above 28 MiB was assembled, and could not start
@@ -413,6 +428,7 @@ before the work.
 - [successor-needs-snapshot](bug-successor-needs-snapshot.md): A successor could not be built from a long log with a damaged snapshot
 - [sudo-timestamp-overridden](bug-sudo-timestamp-overridden.md): One approval could serve several calls of `sudo`
 - [survivor-log-exports-no-tiles](bug-survivor-log-exports-no-tiles.md): A survivor's log could not be exported as tiles
+- [survivor-refusal-hides-status](bug-survivor-refusal-hides-status.md): One member's refusal replaced the status table
 - [survivor-without-state-is-unreadable](bug-survivor-without-state-is-unreadable.md): No command read the log of a survivor that could not rebuild its state
 - [suspended-key-starves-active-key](bug-suspended-key-starves-active-key.md): A suspended key used up its owner's share, and other signers' denials
 - [sweeps-block-client](bug-sweeps-block-client.md): A client's scans of its calls block it beyond their timeouts

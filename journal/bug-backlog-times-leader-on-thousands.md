@@ -34,7 +34,7 @@ A trace of real members showed two more causes: [the order of verification](bug-
 | After, three runs | 5, 7 and 7 | 9.7, 10.8 and 10.1 s |
 
 **Still open.** The case allows 5 views, and `TestBacklogOfASplitReplacesNoLeaderOnSlowHosts` is an expected failure, now with 31 members instead of 13. Such machines order about 700 requests a second,
-and the rebroadcast window alone holds 375, each of which reaches the leader thirty times. The window does not follow the leader's rate, since a Byzantine leader could then close it.
+and the rebroadcast window alone holds 375, each of which reaches the leader thirty times. The window does not follow the leader's rate, since a Byzantine leader could then close it. It now [follows the deadline](bug-rebroadcasts-sustain-an-overload.md).
 
 In the first run after the first three fixes, 474 of 513 complaints were of a late request,
 as [under other loads](bug-load-replaces-leader-short-of-cpu.md), and the view changes ended after 18 s. The rest of its wait was not traced. Letting committed timed requests move the inherited timers is untried, and would weaken the bound for ten leaders.
