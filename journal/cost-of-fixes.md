@@ -77,3 +77,17 @@ Light clients ran two schedules of `examples/faults` for 18 s, with the client a
 | `ten-leaders-mute` | 10.7, 5.1, 5.6 | 8.8, 6.2, 7.7 |
 
 So light clients wait about a second longer after mute leaders than they did in `263f522`.
+
+## After the rules for slow machines
+
+`263f522` and `5742694` ran alternately. The host withheld 77, 38 and 67 CPU seconds from the former, and 176, 24 and 191 from the latter.
+
+| | `263f522` | `5742694` |
+|---|---|---|
+| Gateways, p50 in ms | 56.9, 55.4, 56.0 | 62.2, 53.5, 57.3 |
+| Gateways, p99 in ms | 81.4, 77.7, 77.3 | 89.0, 73.9, 81.2 |
+| Gateways, members' CPU seconds | 253, 240, 255 | 252, 231, 258 |
+| p99 in ms of all calls from 3 s after the overload | 3,264, 2,778, 2,413 | 88, 85, 96 |
+| Longest wait in ms of ten withholding members beside a slow leader | 3,969, 2,264, 3,833 | 1,059, 975, 931 |
+
+The gateways' latency follows what the host withheld, so these runs cannot show a cost below about 5 ms.
