@@ -319,3 +319,23 @@ func TestRequestWithoutACountedApprovalWaitsForOne(t *testing.T) {
 		}
 	}
 }
+
+func TestNewRequestsDoNotProlongAPeriodicPassOverSingleActions(t *testing.T) {
+	h, pending := newFrozenRequestHarness(t, newAction("open", gate))
+	addRequestsAndStep := func(principal string) {
+		var inputs []*Input
+		for range maxRecheckCount + 1 {
+			inputs = append(inputs, h.sign(principal, newAction("push", gate)))
+		}
+		h.commit(blockInterval, inputs...)
+		h.commit(recheckInterval - blockInterval)
+	}
+	addRequestsAndStep("lead")
+	h.submit("boss", newAction("freeze.end", gate), permitted)
+	for _, principal := range []string{"boss", "bob"} {
+		addRequestsAndStep(principal)
+	}
+	if h.isPending(pending) {
+		t.Error("the request is still pending two steps after the freeze")
+	}
+}
