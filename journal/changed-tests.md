@@ -116,3 +116,14 @@ By a model that did not write `f61af49`. It ran the console's tests with planted
 |---|---|
 | `TestListsRefreshAfterAnOutageInChromium` | Stricter: four failed reads of each list instead of two, with the same limits. It fails if the duration of a call in an outage delays the next one. |
 | `TestClickSurvivesARefreshInChromium` | It still fails without `await clickEnd`. It was weaker in one respect: with all timers stopped it passed with `MAX_CLICK_MILLISECONDS = 0`, which the old form noticed in one of two runs. The reviewer let timers under 500 ms run, and it now failed in both of two. |
+
+## Seventh review
+
+By a model that wrote none of `8524ad5`, `7e52ff0` and `0b0f35e`. It ran the tests with planted bugs.
+
+| Test | Verdict |
+|---|---|
+| console `TestClickSurvivesARefreshInChromium` | Stricter. With `MAX_CLICK_MILLISECONDS = 100` it fails in both of two runs, and the previous form in neither. Both forms fail without `await clickEnd`. |
+| console `TestCopiedCommandAndFrozenProcessInChromium` | The same assertions, by reading. It only logs more after a failure. |
+| state `TestNewRequestsDoNotProlongThePassAfterAChange` | As strict: it fails if that pass ignores its `endIndex`. |
+| state `TestNewRequestsDoNotProlongAPeriodicPass` | As strict for fleets, but it no longer covers single actions: no test in `recheck*_test.go` failed if their cursor ignored its `endIndex`. The reviewer added `TestNewRequestsDoNotProlongAPeriodicPassOverSingleActions`, which does. |
