@@ -32,6 +32,7 @@ func (m *member) newSyncClient(bytesPerSecond int) *statesync.Client {
 	return statesync.NewClient(statesync.Config{
 		Self: m.self, Ledger: m.ledger, OpenStream: m.transport.OpenStream, Throttle: newThrottle(bytesPerSecond), Logger: m.logger,
 		GetLeader: func() certificate.MemberID { return m.status.Load().Leader }, CanRepair: m.canRepair, ConfirmTransitions: m.confirmTransitions,
+		OpenRemovedMemberStream: m.transport.OpenRemovedMemberStream,
 	})
 }
 

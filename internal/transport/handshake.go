@@ -100,11 +100,25 @@ func (t *Transport) newServerConfig() *tls.Config {
 // dialSession connects to p and authenticates it. The socket is left with the handshake's deadline.
 // overrides modify the TLS configuration.
 func (p *peer) dialSession(ctx context.Context, protocol string, overrides ...func(*tls.Config)) (*session, error) {
-	t := p.transport
-	member, ok := t.findMember(p.id)
+	member, ok := p.transport.findMember(p.id)
 	if !ok {
 		return nil, fmt.Errorf("member %d is not in the membership", p.id)
 	}
+	s, err := p.transport.dialMember(ctx, func() certificate.Member {
+		if current, ok := p.transport.findMember(p.id); ok {
+			return current
+		}
+		return member
+	}, protocol, overrides...)
+	if err == nil {
+		s.peer = p
+	}
+	return s, err
+}
+
+// dialMember is dialSession for the address and the key that getMember returns. It leaves the session's peer nil.
+func (t *Transport) dialMember(ctx context.Context, getMember func() certificate.Member, protocol string, overrides ...func(*tls.Config)) (*session, error) {
+	member := getMember()
 	localKey, tlsCertificate, ok := t.findLocalKey()
 	if !ok {
 		return nil, errNoLocalKey
@@ -113,12 +127,10 @@ func (p *peer) dialSession(ctx context.Context, protocol string, overrides ...fu
 	defer cancel()
 	conn, err := t.config.Dial(dialContext, member)
 	if err != nil {
-		return nil, fmt.Errorf("dial member %d: %w", p.id, err)
+		return nil, fmt.Errorf("dial member %d: %w", member.ID, err)
 	}
 	// A key that was rotated during the dial would make the connection close after retiredTickLimit.
-	if current, ok := t.findMember(p.id); ok {
-		member = current
-	}
+	member = getMember()
 	config := auth.NewClientConfig(member.TransportKey)
 	config.Certificates = []tls.Certificate{*tlsCertificate}
 	config.NextProtos = []string{protocol}
@@ -126,14 +138,14 @@ func (p *peer) dialSession(ctx context.Context, protocol string, overrides ...fu
 	for _, override := range overrides {
 		override(config)
 	}
-	s := &session{socket: &socket{Conn: nonblock.Wrap(conn)}, peer: p, remoteKey: member.TransportKey, localKey: localKey}
+	s := &session{socket: &socket{Conn: nonblock.Wrap(conn)}, remoteKey: member.TransportKey, localKey: localKey}
 	s.tls = tls.Client(s.socket, config)
 	if err := t.runHandshake(ctx, s); err != nil {
 		_ = conn.Close()
 		if strings.Contains(err.Error(), "no application protocol") { // crypto/tls does not export a peer's alert
 			err = fmt.Errorf("it does not speak %q, so it runs another release; upgrade all members together, as CHANGELOG.md describes: %w", protocol, err)
 		}
-		return nil, fmt.Errorf("handshake with member %d: %w", p.id, err)
+		return nil, fmt.Errorf("handshake with member %d: %w", member.ID, err)
 	}
 	return s, nil
 }

@@ -43,6 +43,16 @@ func (t *Transport) OpenStream(ctx context.Context, to certificate.MemberID) (ne
 	return t.dialStream(ctx, to)
 }
 
+// OpenRemovedMemberStream is OpenStream to a member of an earlier membership. Its key
+// is retired and may have leaked, so the caller must authenticate all its data.
+func (t *Transport) OpenRemovedMemberStream(ctx context.Context, to certificate.Member) (net.Conn, error) {
+	s, err := t.dialMember(ctx, func() certificate.Member { return to }, streamProtocol)
+	if err != nil {
+		return nil, err
+	}
+	return s.startStream()
+}
+
 // IsKeyRefusal reports whether a stream failed with err because either side refused the other's key.
 func IsKeyRefusal(err error) bool { return isAuthenticationError(err) }
 
@@ -68,6 +78,11 @@ func (t *Transport) dialStream(ctx context.Context, to certificate.MemberID, ove
 	if err != nil {
 		return nil, err
 	}
+	return s.startStream()
+}
+
+// startStream turns a dialed session into a stream, or closes it.
+func (s *session) startStream() (net.Conn, error) {
 	if err := s.socket.SetDeadline(time.Time{}); err != nil {
 		_ = s.socket.Close()
 		return nil, err

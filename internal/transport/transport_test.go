@@ -260,6 +260,29 @@ func TestKeyRotatedDuringADialIsUsedInItsHandshake(t *testing.T) {
 	}
 }
 
+func TestStreamToARemovedMemberIsOneWayAndPinned(t *testing.T) {
+	c := startCouncil(t, 5, slowTiming)
+	removed := c.members[4]
+	c.members = c.members[:4]
+	c.publishMembership()
+	c.nodes[4].HandleStream(func(_ context.Context, from certificate.MemberID, stream net.Conn) {
+		_, _ = stream.Write([]byte{byte(from)})
+		_, _ = io.Copy(io.Discard, stream)
+	})
+	stream := require.Value(c.nodes[3].OpenRemovedMemberStream(t.Context(), removed))
+	defer stream.Close()
+	var sender [1]byte
+	require.Value(io.ReadFull(stream, sender[:]))
+	require.Equal(t, "sender", sender[0], 3)
+	if _, err := c.nodes[4].OpenStream(t.Context(), 3); err == nil {
+		t.Error("the removed member opened a stream, expected an error")
+	}
+	removed.TransportKey, _ = generateKey()
+	if _, err := c.nodes[3].OpenRemovedMemberStream(t.Context(), removed); !IsKeyRefusal(err) {
+		t.Errorf("with another TransportKey the error is %v, expected a key refusal", err)
+	}
+}
+
 func TestStreamsAreAuthenticatedAndBounded(t *testing.T) {
 	c := startCouncil(t, 4, slowTiming)
 	c.nodes[1].HandleStream(func(_ context.Context, from certificate.MemberID, stream net.Conn) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"sync"
 	"time"
@@ -30,6 +31,8 @@ type Config struct {
 	Ledger *ledger.Ledger
 	// OpenStream connects to a peer's Server.
 	OpenStream func(ctx context.Context, to certificate.MemberID) (net.Conn, error)
+	// OpenRemovedMemberStream, if set, connects to the Server of a member that the latest membership change removed.
+	OpenRemovedMemberStream func(ctx context.Context, to certificate.Member) (net.Conn, error)
 	// GetLeader returns the member to spare. It is called on any goroutine.
 	GetLeader func() certificate.MemberID
 	// Throttle, if set, paces all downloads from peers together.
@@ -131,11 +134,23 @@ func (c *Client) isInLaterSegment(tip, header *certificate.Header) bool {
 
 // findTarget asks every peer for its tip, and returns the highest that is
 // certified, or the local one. It returns once enough have answered to form a
-// quorum with this member. Slower probes continue in probes.
+// quorum with this member. Slower probes continue in probes. If those tips are
+// below the latest membership change, it also asks the members that the change removed.
 func (c *Client) findTarget(ctx context.Context, peers *peerSet, probes *sync.WaitGroup) certificate.Header {
 	peers.updateMembers()
 	defer peers.updateMembers()
-	records := peers.leaseAll()
+	target, missingCount := c.ledger.Store.Tip().Header, c.ledger.Council().Membership().QuorumSize()-1
+	c.raiseTarget(ctx, peers, probes, peers.leaseAll(), &target, func() bool { missingCount--; return missingCount == 0 })
+	peers.selectRemovedSources(target.Height)
+	if change := c.ledger.Council().FindLastTransition(math.MaxUint64); change != nil && target.Height < change.Header.Height {
+		c.raiseTarget(ctx, peers, probes, peers.leaseMatching((*peer).isRemoved), &target, func() bool { return target.Height >= change.Header.Height })
+	}
+	return target
+}
+
+// raiseTarget probes the leased records, and replaces target with each higher tip. It
+// calls isDone after each valid answer, and returns when that is true or all probes have ended.
+func (c *Client) raiseTarget(ctx context.Context, peers *peerSet, probes *sync.WaitGroup, records []*peerRecord, target *certificate.Header, isDone func() bool) {
 	tips := make(chan *certificate.Header, len(records))
 	for _, record := range records {
 		probes.Go(func() {
@@ -144,18 +159,16 @@ func (c *Client) findTarget(ctx context.Context, peers *peerSet, probes *sync.Wa
 			tips <- tip
 		})
 	}
-	target, missingCount := c.ledger.Store.Tip().Header, c.ledger.Council().Membership().QuorumSize()-1
 	for range records {
 		if tip := <-tips; tip != nil {
 			if tip.Height > target.Height {
-				target = *tip
+				*target = *tip
 			}
-			if missingCount--; missingCount == 0 {
-				break
+			if isDone() {
+				return
 			}
 		}
 	}
-	return target
 }
 
 // probePeer confirms the membership changes that a peer reports, and returns its

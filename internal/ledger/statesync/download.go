@@ -123,7 +123,7 @@ func (c *Client) fetchRange(ctx context.Context, peers *peerSet, first, last uin
 			_, err := c.fetchRuns(ctx, source, &c.retired, first, last, func(run ledger.Run) {
 				batch, first = append(batch, run), run.QC.Height+1
 			})
-			if err == nil || !canSkip || len(batch) > 0 {
+			if err == nil || !canSkip || len(batch) > 0 || source.isRemoved() {
 				return err
 			}
 			if hasFailed[source.id] = true; len(hasFailed) > c.ledger.Council().Membership().FaultLimit() && time.Now().After(deadline) {

@@ -52,6 +52,9 @@ func (c *Client) fetchConfirmedFrame(ctx context.Context, peers *peerSet, source
 		return nil, err
 	}
 	memberCount, faultLimit := 1, c.ledger.Council().Membership().FaultLimit()
+	if source.isRemoved() {
+		memberCount = 0
+	}
 	for _, record := range peers.leaseAll() {
 		var err error
 		if memberCount <= faultLimit {

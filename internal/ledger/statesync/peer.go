@@ -28,6 +28,8 @@ const (
 type peer struct {
 	id     certificate.MemberID
 	config *Config
+	// removed is nil unless a membership change removed the peer. A current member may then have the same id.
+	removed *certificate.Member
 
 	stream net.Conn // nil while closed
 	// readBudget is how long the response may still keep the reader waiting.
@@ -66,12 +68,22 @@ func (p *peer) openStream(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*p.getResponseTimeout())
 	defer cancel()
-	stream, err := p.config.OpenStream(ctx, p.id)
+	stream, err := p.dialStream(ctx)
 	if err == nil {
 		p.stream = stream
 	}
 	return err
 }
+
+func (p *peer) dialStream(ctx context.Context) (net.Conn, error) {
+	if p.isRemoved() {
+		return p.config.OpenRemovedMemberStream(ctx, *p.removed)
+	}
+	return p.config.OpenStream(ctx, p.id)
+}
+
+// isRemoved reports that the fault limit f does not cover p, so it must not count towards f + 1 peers.
+func (p *peer) isRemoved() bool { return p.removed != nil }
 
 // fetchChunks yields the data chunks of the response to r. A caller that stops
 // early closes the stream, and the next request opens another. A chunk that is

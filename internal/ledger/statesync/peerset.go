@@ -46,7 +46,7 @@ type peerSet struct {
 
 type peerRecord struct {
 	peer
-	isMember, isNearby, isLeased bool
+	isSource, isNearby, isLeased bool
 	failureCount                 int
 	retryTime                    time.Time
 	roundTrip                    time.Duration
@@ -65,20 +65,22 @@ func (s *peerSet) updateMembers() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, member := range membership.Members() {
-		isKnown := slices.ContainsFunc(s.records, func(record *peerRecord) bool { return record.id == member.ID })
+		isKnown := slices.ContainsFunc(s.records, func(record *peerRecord) bool { return record.id == member.ID && !record.isRemoved() })
 		if !isKnown && member.ID != s.config.Self {
 			s.records = append(s.records, &peerRecord{peer: peer{id: member.ID, config: s.config}, roundTrip: unknownRoundTrip})
 		}
 	}
 	for _, record := range s.records {
-		member, isMember := membership.Find(record.id)
-		record.isMember, record.isNearby = isMember, isMember && isSelfMember && member.Site == self.Site
+		if !record.isRemoved() {
+			member, isMember := membership.Find(record.id)
+			record.isSource, record.isNearby = isMember, isMember && isSelfMember && member.Site == self.Site
+		}
 	}
 }
 
-// tryPeers calls runWithBestPeer until use succeeds, at most attemptsPerPeer times for each member.
+// tryPeers calls runWithBestPeer until use succeeds, at most attemptsPerPeer times for each source.
 func (s *peerSet) tryPeers(ctx context.Context, use func(*peer) error) (err error) {
-	attemptCount := attemptsPerPeer * len(s.config.Ledger.Council().Membership().Members())
+	attemptCount := attemptsPerPeer * (len(s.config.Ledger.Council().Membership().Members()) + s.countRemovedSources())
 	for range attemptCount {
 		if err = s.runWithBestPeer(ctx, use); err == nil || ctx.Err() != nil {
 			return err
@@ -131,12 +133,12 @@ func (s *peerSet) leaseBest() (best *peerRecord, released <-chan struct{}, retry
 	return best, s.released, retryTime
 }
 
-// listCandidates returns the members with the fewest failures, without the leader unless it is the only one.
+// listCandidates returns the sources with the fewest failures, without the leader unless it is the only one.
 func (s *peerSet) listCandidates(leader certificate.MemberID) []*peerRecord {
 	var candidates []*peerRecord
 	for _, record := range s.records {
 		switch {
-		case !record.isMember:
+		case !record.isSource:
 		case len(candidates) == 0 || record.failureCount < candidates[0].failureCount:
 			candidates = append(candidates[:0], record)
 		case record.failureCount == candidates[0].failureCount:
@@ -146,7 +148,7 @@ func (s *peerSet) listCandidates(leader certificate.MemberID) []*peerRecord {
 	if len(candidates) == 1 {
 		return candidates
 	}
-	return slices.DeleteFunc(candidates, func(record *peerRecord) bool { return record.id == leader })
+	return slices.DeleteFunc(candidates, func(record *peerRecord) bool { return record.id == leader && !record.isRemoved() })
 }
 
 func compareDistance(a, b *peerRecord) int {
@@ -163,11 +165,16 @@ func compareDistance(a, b *peerRecord) int {
 
 // leaseAll leases every member that is not leased.
 func (s *peerSet) leaseAll() []*peerRecord {
+	return s.leaseMatching(func(source *peer) bool { return !source.isRemoved() })
+}
+
+// leaseMatching leases every source that is not leased and for which isMatch is true.
+func (s *peerSet) leaseMatching(isMatch func(*peer) bool) []*peerRecord {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var leased []*peerRecord
 	for _, record := range s.records {
-		if record.isMember && !record.isLeased {
+		if record.isSource && !record.isLeased && isMatch(&record.peer) {
 			record.beginLease()
 			leased = append(leased, record)
 		}

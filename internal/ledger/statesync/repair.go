@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,6 +58,7 @@ func (c *Client) Repair(ctx context.Context) error {
 			return nil
 		}
 		peers.updateMembers()
+		peers.selectRemovedSources(slices.MinFunc(gaps, func(a, b logstore.Gap) int { return cmp.Compare(a.FirstHeight, b.FirstHeight) }).FirstHeight)
 		if err := c.repairNewestGap(ctx, peers, gaps); err != nil {
 			return err
 		}
@@ -76,7 +78,7 @@ func (c *Client) repairNewestGap(ctx context.Context, peers *peerSet, gaps []log
 		hasRefused := make(map[certificate.MemberID]bool)
 		err := peers.tryPeers(ctx, func(source *peer) error {
 			err := c.ledger.RestoreSegment(ctx, gap, source)
-			if errors.Is(err, errUnavailable) {
+			if errors.Is(err, errUnavailable) && !source.isRemoved() {
 				hasRefused[source.id] = true
 			}
 			return err

@@ -45,7 +45,7 @@ func (c *Client) restoreFromPeers(ctx context.Context, peers *peerSet, target *c
 	fetch := func(ctx context.Context, peers *peerSet) error {
 		return peers.tryPeers(ctx, func(source *peer) (err error) {
 			snapshot, anchor, err = c.fetchSnapshot(ctx, source, target)
-			hasRefusals = hasRefusals || errors.Is(err, errUnavailable)
+			hasRefusals = hasRefusals || errors.Is(err, errUnavailable) && !source.isRemoved()
 			return err
 		})
 	}
@@ -130,7 +130,9 @@ func (c *Client) fetchSnapshot(ctx context.Context, source *peer, target *certif
 			err = errors.New("snapshot has an empty part")
 		case len(snapshot.Data)+len(chunk) > c.snapshotLimit.size:
 			err = fmt.Errorf("snapshot exceeds %d bytes", c.snapshotLimit.size)
-			c.snapshotLimit.recordExcess(source.id, c.ledger.Council().Membership().FaultLimit())
+			if !source.isRemoved() {
+				c.snapshotLimit.recordExcess(source.id, c.ledger.Council().Membership().FaultLimit())
+			}
 		default:
 			snapshot.Data = append(snapshot.Data, chunk...)
 		}

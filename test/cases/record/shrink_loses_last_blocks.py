@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""`remove-members` shrinks 13 members to 4. Those four, which are f of the 13, are killed between the check of `review` and its submission, and restart
-after the change. The council must decide again. It halts for good. CONTROL=1 kills only three of the four."""
+"""`remove-members --force` shrinks 13 members to 4. Those four, which are f of the 13, are killed between the check of `review` and its submission, and restart
+after the change. The council must decide again. CONTROL=1 kills only three of the four."""
 import os, sys
 
 sys.path.append(os.path.dirname(os.path.abspath(__file__)) + "/../promises")
@@ -45,18 +45,13 @@ def accept_agent_connections(listener, key):
 
 run_bulwark("init", "--dir", COUNCIL_DIRECTORY, "--members", MEMBER_COUNT, "--base-port", BASE_PORT, expected_code=0)
 start_members(range(MEMBER_COUNT), GOMAXPROCS="2")
-removal = run_bulwark("governance", "remove-members", *removed_ids, "--json", key="admin-0")
-if removal.returncode == 1 and "would leave at once" in removal.stdout:
-    print("remove-members refuses the change:", removal.stdout)
-    exit_with_result()
-require_condition(removal.returncode == 5, f"remove-members exits {removal.returncode}, expected 5")
-proposal = json.loads(removal.stdout)
+proposal = run_json("governance", "remove-members", *removed_ids, "--force", key="admin-0", expected_code=5)
 reviewer_key, agent_listener = load_private_key(COUNCIL_DIRECTORY + "/keys/admin-1"), socket.socket(socket.AF_UNIX)
 agent_listener.bind("agent.sock")
 agent_listener.listen()
 start_thread(accept_agent_connections, agent_listener, reviewer_key)
 write_text("admin-1.pub", reviewer_key.public_key().public_bytes(serialization.Encoding.OpenSSH, serialization.PublicFormat.OpenSSH).decode() + " admin-1\n")
-review = run_bulwark("review", "--principal", "admin-0", "--id", proposal["id"], "--approve", "--yes", "--timeout", "5s", key="./admin-1.pub", SSH_AUTH_SOCK="agent.sock")
+review = run_bulwark("review", "--principal", "admin-0", "--id", proposal["id"], "--approve", "--force", "--yes", "--timeout", "5s", key="./admin-1.pub", SSH_AUTH_SOCK="agent.sock")
 print(f"review exits {review.returncode}:", review.stdout, review.stderr.splitlines()[-1])
 require_condition(approvals and approvals[0].get("outcome") == "approved", f"the request during the fault gave {approvals}, expected an approval")
 time.sleep(1)
