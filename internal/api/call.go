@@ -30,6 +30,8 @@ type call struct {
 	authorizeWrite func(context.Context) error
 	// isAnswering reports that the further responses answer submissions, whose cost includes them.
 	isAnswering atomic.Bool
+	// isTruncated reports that a part of the response was dropped while it waited for a budget.
+	isTruncated atomic.Bool
 	// overhead is what the connection has paid for the call, until a principal takes it over.
 	overhead int
 }
@@ -89,6 +91,7 @@ func (c *call) Write(data []byte) (int, error) {
 		return c.ResponseWriter.Write(data)
 	case c.reader == nil:
 		if err := c.connection.spend(c.ctx, len(data)); err != nil {
+			c.isTruncated.Store(true)
 			return 0, err
 		}
 	case c.isBulk:
@@ -107,6 +110,7 @@ func (c *call) writeRemote(data []byte) (length int, err error) {
 	budget := c.server.getRemoteBudget()
 	for part := range slices.Chunk(data, turnCost) {
 		if err := budget.draw(c.ctx, c.getOwner(), length, len(part)); err != nil {
+			c.isTruncated.Store(true)
 			return length, err
 		}
 		partLength, err := c.ResponseWriter.Write(part)

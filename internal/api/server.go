@@ -214,6 +214,9 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	s.mux.ServeHTTP(current, request.WithContext(current.ctx))
+	if current.isTruncated.Load() {
+		panic(http.ErrAbortHandler) // net/http would end the response as complete, and an empty body is a valid protobuf message
+	}
 }
 
 // writeError answers in the caller's protocol, or else with Connect's JSON.
