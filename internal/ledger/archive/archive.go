@@ -85,6 +85,12 @@ func openArchive(rawURL, region string, councilID certificate.Hash, stallTimeout
 type Object struct {
 	logstore.SegmentRange
 	Size int64
+	// Version changes when the object is written again or moves to another storage class.
+	Version string
+}
+
+func formatVersion(info minio.ObjectInfo) string {
+	return fmt.Sprintf("%d %s %d %s", info.Size, info.ETag, info.LastModified.Unix(), info.StorageClass)
 }
 
 // List yields, in order, the archived segments that hold height or later blocks.
@@ -105,7 +111,7 @@ func (a *Archive) listObjects(ctx context.Context, height uint64, pageSize int) 
 				return
 			}
 			segment, isSegment := logstore.ParseSegmentName(strings.TrimPrefix(info.Key, a.prefix))
-			if isSegment && segment.End.BlockCount > height && !yield(Object{segment, info.Size}, nil) {
+			if isSegment && segment.End.BlockCount > height && !yield(Object{segment, info.Size, formatVersion(info)}, nil) {
 				return
 			}
 		}

@@ -97,7 +97,11 @@ func (f *fixture) requireAllEntries(store *logstore.Store) {
 
 // alterObject replaces the first archived segment, or deletes it if alter returns nil.
 func (f *fixture) alterObject(alter func([]byte) []byte) {
-	ctx, client, key := f.t.Context(), f.archive.client.Client, f.archive.prefix+f.store.ListSealed()[0].FileName()
+	f.alterSegmentObject(f.store.ListSealed()[0].SegmentRange, alter)
+}
+
+func (f *fixture) alterSegmentObject(segment logstore.SegmentRange, alter func([]byte) []byte) {
+	ctx, client, key := f.t.Context(), f.archive.client.Client, f.archive.prefix+segment.FileName()
 	object, err := client.GetObject(ctx, f.archive.bucket, key, minio.GetObjectOptions{})
 	require.NoError(f.t, err)
 	data, err := io.ReadAll(object)

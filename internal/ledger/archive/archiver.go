@@ -40,8 +40,8 @@ type Archiver struct {
 	failureCounts map[uint64]int
 	// isEvictionBlocked means that the last pass could not evict an expired segment.
 	isEvictionBlocked atomic.Bool
-	// probeOrdinal and pageOrdinal count the turns of CheckReachability.
-	probeOrdinal, pageOrdinal atomic.Uint64
+	// probeOrdinal counts the turns of CheckReachability.
+	probeOrdinal atomic.Uint64
 
 	// scrubbedAt is when the scrub of the segment before scrubOrdinal was due.
 	scrubbedAt   time.Time
@@ -65,8 +65,20 @@ func NewArchiver(archive *Archive, store *logstore.Store, config Config, verifyQ
 	}
 }
 
-func (a *Archiver) getArchivedCopy() logstore.ArchivedCopy {
-	return logstore.ArchivedCopy{Source: a.store.Archive(), ReadIndex: a.archive.readIndex, VerifyQC: a.verifyQC, Throttle: a.throttle}
+// findArchivedCopy returns the copy of segment in its current version. A missing object is left for the verification to report.
+func (a *Archiver) findArchivedCopy(ctx context.Context, segment logstore.SegmentRange) (logstore.ArchivedCopy, error) {
+	ctx, cancel := context.WithTimeout(ctx, reachabilityTimeout)
+	defer cancel()
+	object, err := a.archive.findObject(ctx, segment.Start.BlockCount)
+	if err != nil && !isObjectUnusable(err) {
+		return logstore.ArchivedCopy{}, err
+	}
+	return logstore.ArchivedCopy{Source: a.store.Archive(), Version: object.Version, ReadIndex: a.archive.readIndex, VerifyQC: a.verifyQC, Throttle: a.throttle}, nil
+}
+
+// isObjectUnusable reports whether err shows a missing or damaged object. A failed request says nothing about the object.
+func isObjectUnusable(err error) bool {
+	return logstore.IsMissing(err) || errors.Is(err, logstore.ErrOutOfRange)
 }
 
 // CountUnarchived returns the number of sealed segments that have not been seen
@@ -169,11 +181,11 @@ func (a *Archiver) refreshListing(ctx context.Context, sealed []logstore.SealedS
 	}
 	ctx, cancel := context.WithTimeout(ctx, segmentTimeout)
 	defer cancel()
-	return a.visitListed(ctx, unarchived, func(segment logstore.SegmentRange) { a.setArchived(segment, true) })
+	return a.visitListed(ctx, unarchived, func(object Object) { a.setArchived(object.SegmentRange, true) })
 }
 
 // visitListed calls visit for each of segments that the archive lists. They must be in order, and at least one.
-func (a *Archiver) visitListed(ctx context.Context, segments []logstore.SealedSegment, visit func(logstore.SegmentRange)) error {
+func (a *Archiver) visitListed(ctx context.Context, segments []logstore.SealedSegment, visit func(Object)) error {
 	for object, err := range a.archive.List(ctx, segments[0].Start.BlockCount) {
 		if err != nil {
 			return err
@@ -185,7 +197,7 @@ func (a *Archiver) visitListed(ctx context.Context, segments []logstore.SealedSe
 			break
 		}
 		if segments[0].SegmentRange == object.SegmentRange {
-			visit(object.SegmentRange)
+			visit(object)
 		}
 	}
 	return nil
@@ -232,7 +244,11 @@ func (a *Archiver) uploadSegment(ctx context.Context, segment logstore.SegmentRa
 }
 
 func (a *Archiver) evictSegment(ctx context.Context, segment logstore.SegmentRange) error {
-	if err := a.store.Evict(ctx, segment, a.getArchivedCopy()); err != nil {
+	archived, err := a.findArchivedCopy(ctx, segment)
+	if err != nil {
+		return err
+	}
+	if err := a.store.Evict(ctx, segment, archived); err != nil {
 		return err
 	}
 	a.logger.Info("evicted a log segment", "name", segment.FileName())

@@ -2,7 +2,7 @@ package archive
 
 import (
 	"context"
-	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -15,38 +15,56 @@ const (
 	rotatingProbeCount = 4
 )
 
-// CheckReachability reads the footers of the objects of listProbes and one page of the listing, and tells
-// the store whether its evicted entries count as available. It is safe for concurrent use.
+// CheckReachability reads the footers of the objects of listProbes, lists all evicted objects and verifies
+// those that have changed. It tells the store whether its evicted entries count as available. It is safe for concurrent use.
 func (a *Archiver) CheckReachability(ctx context.Context) (err error) {
 	defer func() { a.store.SetArchiveReachable(err == nil) }()
 	evicted := slices.DeleteFunc(slices.Clone(a.store.ListSealed()), func(segment logstore.SealedSegment) bool { return !segment.IsEvicted })
 	if len(evicted) == 0 {
 		return nil
 	}
-	probes := a.listProbes(evicted)
-	for _, segment := range probes {
+	for _, segment := range a.listProbes(evicted) {
 		if err := a.probeObject(ctx, segment); err != nil {
 			return err
 		}
 	}
-	if len(probes) >= len(evicted) {
-		return nil
-	}
-	pages := slices.Collect(slices.Chunk(evicted, maxListedCount))
-	return a.reportUnlisted(ctx, pages[a.pageOrdinal.Add(1)%uint64(len(pages))])
-}
-
-// reportUnlisted makes a gap of each of the evicted segments whose object the archive does not list.
-func (a *Archiver) reportUnlisted(ctx context.Context, evicted []logstore.SealedSegment) error {
-	ctx, cancel := context.WithTimeout(ctx, reachabilityTimeout)
-	defer cancel()
-	isListed := make(map[logstore.SegmentRange]bool)
-	if err := a.visitListed(ctx, evicted, func(segment logstore.SegmentRange) { isListed[segment] = true }); err != nil {
+	changed, err := a.compareListing(ctx, evicted)
+	if err != nil {
 		return err
 	}
+	return a.verifyChangedObjects(ctx, changed)
+}
+
+// compareListing makes a gap of each of the evicted segments whose object the archive
+// does not list, and returns those whose object has a version that is not verified.
+func (a *Archiver) compareListing(ctx context.Context, evicted []logstore.SealedSegment) (changed []logstore.SegmentRange, err error) {
+	pageCount := len(evicted)/maxListedCount + 1
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(pageCount)*reachabilityTimeout)
+	defer cancel()
+	versions := make(map[logstore.SegmentRange]string)
+	if err := a.visitListed(ctx, evicted, func(object Object) { versions[object.SegmentRange] = object.Version }); err != nil {
+		return nil, err
+	}
 	for _, segment := range evicted {
-		if !isListed[segment.SegmentRange] {
+		if version, isListed := versions[segment.SegmentRange]; !isListed {
 			a.store.ReportDamagedCopy(segment.SegmentRange, segment.Start.BlockCount, errNotListed)
+		} else if a.store.NeedsCopyVerification(segment.SegmentRange, version) {
+			changed = append(changed, segment.SegmentRange)
+		}
+	}
+	return changed, nil
+}
+
+// verifyChangedObjects stops at a failed request. The order is random, so that no object blocks the others.
+func (a *Archiver) verifyChangedObjects(ctx context.Context, changed []logstore.SegmentRange) error {
+	if len(changed) == 0 {
+		return nil
+	}
+	a.store.SetArchiveReachable(false)
+	a.logger.Warn("archive objects have unverified versions; evicted entries count as missing until these are verified", "object_count", len(changed), "first_name", changed[0].FileName())
+	for _, index := range rand.Perm(len(changed)) {
+		if err := a.verifyObject(ctx, changed[index]); err != nil && !isObjectUnusable(err) {
+			return err
 		}
 	}
 	return nil
@@ -72,7 +90,7 @@ func (a *Archiver) probeObject(ctx context.Context, segment logstore.SegmentRang
 	ctx, cancel := context.WithTimeout(ctx, reachabilityTimeout)
 	defer cancel()
 	err := a.archive.checkFooter(ctx, segment)
-	if logstore.IsMissing(err) || errors.Is(err, logstore.ErrOutOfRange) {
+	if isObjectUnusable(err) {
 		a.store.ReportDamagedCopy(segment, segment.Start.BlockCount, err)
 		err = nil // the archive has answered, and the segment is a gap now
 	}

@@ -50,22 +50,38 @@ func (a *Archiver) Scrub(ctx context.Context, now time.Time) error {
 	a.scrubRetries = slices.DeleteFunc(a.scrubRetries, func(retry scrubRetry) bool { return retry.segment == due.segment })
 	ctx, cancel := context.WithTimeout(ctx, segmentTimeout)
 	defer cancel()
-	height, err := a.store.VerifyCopy(ctx, due.segment, a.getArchivedCopy())
+	err := a.verifyObject(ctx, due.segment)
 	if err == nil {
 		return nil
 	}
-	err = fmt.Errorf("scrub the archived copy of %s: %w", due.segment.FileName(), err)
-	if !logstore.IsMissing(err) && !errors.Is(err, logstore.ErrOutOfRange) {
-		// A failed request says nothing about the object.
-		a.store.SetCopyFailed(due.segment, true)
+	if !isObjectUnusable(err) {
 		due.dueAt = now.Add(now.Sub(due.firstFailedAt))
 		a.scrubRetries = append(a.scrubRetries, due)
 		return err
 	}
-	a.store.ReportDamagedCopy(due.segment, height, err)
 	if isLocal := slices.Contains(segments, logstore.SealedSegment{SegmentRange: due.segment}); isLocal && !a.config.IsReadOnly {
 		a.damaged[due.segment.Start.BlockCount] = true // Synchronize repeats a failed upload
 		err = errors.Join(err, a.uploadSegment(ctx, due.segment, errors.Is(err, logstore.ErrDamaged)))
 	}
 	return err
+}
+
+// verifyObject downloads the object of segment, and reports damage or a failed request to the store.
+func (a *Archiver) verifyObject(ctx context.Context, segment logstore.SegmentRange) error {
+	ctx, cancel := context.WithTimeout(ctx, segmentTimeout)
+	defer cancel()
+	var height uint64
+	archived, err := a.findArchivedCopy(ctx, segment)
+	if err == nil {
+		height, err = a.store.VerifyCopy(ctx, segment, archived)
+	}
+	switch {
+	case err == nil:
+		return nil
+	case isObjectUnusable(err):
+		a.store.ReportDamagedCopy(segment, height, err)
+	default:
+		a.store.SetCopyFailed(segment, true)
+	}
+	return fmt.Errorf("scrub the archived copy of %s: %w", segment.FileName(), err)
 }

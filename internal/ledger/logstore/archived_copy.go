@@ -10,6 +10,8 @@ import (
 // ArchivedCopy is an untrusted copy of a sealed segment's file, and what its verification needs.
 type ArchivedCopy struct {
 	Source Source
+	// Version changes whenever the copy is replaced. It must be read before the copy's contents.
+	Version string
 	// ReadIndex returns the bytes of the file from offset on, at most maxSize of them.
 	ReadIndex func(ctx context.Context, segment SegmentRange, offset, maxSize int64) ([]byte, error)
 	VerifyQC  VerifyQCFunc
@@ -18,7 +20,7 @@ type ArchivedCopy struct {
 
 // VerifyCopy downloads the copy of a sealed segment, evicted or not. It checks each frame as
 // Restore does and against the local index, and the copy's index against its frames. With an
-// error, it returns a height at which the copy is unusable.
+// error, it returns a height at which the copy is unusable. Otherwise it records archived.Version.
 func (s *Store) VerifyCopy(ctx context.Context, segment SegmentRange, archived ArchivedCopy) (height uint64, err error) {
 	reader := s.newCursor(ctx)
 	defer reader.close()
@@ -31,6 +33,9 @@ func (s *Store) VerifyCopy(ctx context.Context, segment SegmentRange, archived A
 	// An index of the first release has no records of citations.
 	if err == nil && !bytes.Equal(actual, expected) && !bytes.Equal(actual, index.encodeWithRecords(nil)) {
 		err = fmt.Errorf("%w: the index of the copy does not match its frames", ErrDamaged)
+	}
+	if err == nil {
+		s.storeCopyVersion(segment, archived.Version)
 	}
 	return segment.Start.BlockCount, err
 }

@@ -11,6 +11,7 @@
 //	segments/*.index    the index alone, of a segment evicted to an archive
 //	seals/EPOCH         the certified header that sealed an epoch
 //	known-damage        the segments that await repair; a hint, absent if there is none
+//	verified-copies     the versions of the archive's objects that passed VerifyCopy
 //	partial-HEIGHT      the frames of an incomplete segment before a gap, until it is restored
 //
 // The name of a segment file gives its range, so the directory listing is the

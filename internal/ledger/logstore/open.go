@@ -86,6 +86,7 @@ func (s *Store) open(genesisEntries [][]byte, verifyQC VerifyQCFunc) (err error)
 	builder.publish(initial)
 	s.view.Store(initial)
 	s.loadDamage()
+	s.loadCopyVersions()
 	if initial.active.hasHole {
 		s.recordDamage(initial.active.SegmentRange, damage{}, errIndexHole)
 	}

@@ -47,7 +47,8 @@ type Store struct {
 	// isArchiveUnreachable is set by SetArchiveReachable.
 	isArchiveUnreachable atomic.Bool
 	// failedCopies has a SegmentRange as key for each failure from SetCopyFailed.
-	failedCopies sync.Map
+	failedCopies   sync.Map
+	verifiedCopies copyVersions
 	// partialIndexes maps the name of a partial segment to its *memoryIndex. partialMutex serializes the scans that build them.
 	partialIndexes sync.Map
 	partialMutex   sync.Mutex
