@@ -38,6 +38,17 @@ func (s *Store) RestoreBefore(ctx context.Context, successor *Frame, source Sour
 	return fmt.Errorf("height %d does not start a segment within a gap", height)
 }
 
+// GetResumeHeight returns the height at which the next Restore of gap resumes, or 0 if it starts anew.
+// The store keeps one interrupted restoration, which that of another gap discards.
+func (s *Store) GetResumeHeight(gap Gap) uint64 {
+	s.restoreMutex.Lock()
+	defer s.restoreMutex.Unlock()
+	if s.interrupted == nil || !s.interrupted.gap.isSameAs(gap) {
+		return 0
+	}
+	return s.interrupted.nextHeight
+}
+
 func (s *Store) restoreGap(ctx context.Context, gap Gap, successor *Frame, source Source, verifyQC VerifyQCFunc) error {
 	isResumed := s.interrupted != nil && s.interrupted.gap.isSameAs(gap)
 	err := s.runRestoration(ctx, gap, successor, source, verifyQC)

@@ -37,6 +37,8 @@ type peerSet struct {
 	archiveRetryTime time.Time
 	// lossCounts counts, by a gap's last height, the times in one Repair that more than f peers lacked its segment.
 	lossCounts map[uint64]int
+	// passLimits holds, by a gap's first height, the limits that restoreWhileAdvancing has raised.
+	passLimits map[uint64]int
 
 	mutex   sync.Mutex
 	records []*peerRecord
@@ -53,7 +55,7 @@ type peerRecord struct {
 }
 
 func newPeerSet(config *Config) *peerSet {
-	set := &peerSet{config: config, lossCounts: make(map[uint64]int), released: make(chan struct{})}
+	set := &peerSet{config: config, lossCounts: make(map[uint64]int), passLimits: make(map[uint64]int), released: make(chan struct{})}
 	set.updateMembers()
 	return set
 }

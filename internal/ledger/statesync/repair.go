@@ -21,6 +21,8 @@ const (
 	slowArchiveFailure   = time.Second
 	archiveBackoffFactor = 20
 	archiveProbeTimeout  = 3 * time.Second
+	// initialPassLimit bounds the consecutive passes over all sources for one segment.
+	initialPassLimit = 16
 
 	// MaxDownloadRate is the bytes a second that a member downloads from all peers
 	// together. It restores six hours of peak load in under four minutes, with half a core.
@@ -71,27 +73,12 @@ func (c *Client) repairNewestGap(ctx context.Context, peers *peerSet, gaps []log
 	// Otherwise every older segment would wait for all attempts at a lost one.
 	slices.SortStableFunc(gaps, func(a, b logstore.Gap) int { return peers.lossCounts[a.LastHeight] - peers.lossCounts[b.LastHeight] })
 	for _, gap := range gaps {
-		isArchiveFirst := c.prefersArchive(ctx, peers, gap)
-		if isArchiveFirst && c.restoreFromArchive(ctx, peers, gap) {
-			return nil
-		}
-		hasRefused := make(map[certificate.MemberID]bool)
-		err := peers.tryPeers(ctx, func(source *peer) error {
-			err := c.ledger.RestoreSegment(ctx, gap, source)
-			if errors.Is(err, errUnavailable) && !source.isRemoved() {
-				hasRefused[source.id] = true
-			}
-			return err
-		})
+		refusalCount, err := c.restoreWhileAdvancing(ctx, peers, gap)
 		if err == nil {
-			c.config.Logger.Info("restored a log segment from a peer", "last_height", gap.LastHeight, "was_damaged", gap.IsDamaged)
-			return nil
-		}
-		if !isArchiveFirst && c.restoreFromArchive(ctx, peers, gap) {
 			return nil
 		}
 		// A member without a state needs the newest gap, and no older one.
-		if len(hasRefused) > c.ledger.Council().Membership().FaultLimit() && c.ledger.HasState() {
+		if refusalCount > c.ledger.Council().Membership().FaultLimit() && c.ledger.HasState() {
 			peers.lossCounts[gap.LastHeight]++
 			if !gap.IsDamaged && c.restoreBelowLostSegment(ctx, peers, gap) {
 				c.config.Logger.Warn("no peer served a log segment; restoring the older ones", "last_height", gap.LastHeight)
@@ -101,6 +88,47 @@ func (c *Client) repairNewestGap(ctx context.Context, peers *peerSet, gaps []log
 		failures = append(failures, fmt.Errorf("restore heights [%d, %d]: %w", gap.FirstHeight, gap.LastHeight, err))
 	}
 	return errors.Join(failures...)
+}
+
+// restoreWhileAdvancing repeats restoreFromSources while that advances the restoration, which an attempt at another
+// gap would discard. A faulty peer can advance it by one frame in each pass, so the other gaps get their turn
+// when a new one appears, and at a pass limit that doubles each time it is reached.
+func (c *Client) restoreWhileAdvancing(ctx context.Context, peers *peerSet, gap logstore.Gap) (refusalCount int, err error) {
+	store := c.ledger.Store
+	gapCount, passLimit := len(store.Gaps()), max(initialPassLimit, peers.passLimits[gap.FirstHeight])
+	for range passLimit {
+		resumeHeight := store.GetResumeHeight(gap)
+		refusalCount, err = c.restoreFromSources(ctx, peers, gap)
+		if err == nil || ctx.Err() != nil || store.GetResumeHeight(gap) <= resumeHeight || len(store.Gaps()) > gapCount {
+			return refusalCount, err
+		}
+	}
+	peers.passLimits[gap.FirstHeight] = 2 * passLimit
+	return refusalCount, err
+}
+
+// restoreFromSources makes one pass over the archive and the peers. If that fails, refusalCount peers lacked a frame.
+func (c *Client) restoreFromSources(ctx context.Context, peers *peerSet, gap logstore.Gap) (refusalCount int, err error) {
+	isArchiveFirst := c.prefersArchive(ctx, peers, gap)
+	if isArchiveFirst && c.restoreFromArchive(ctx, peers, gap) {
+		return 0, nil
+	}
+	hasRefused := make(map[certificate.MemberID]bool)
+	err = peers.tryPeers(ctx, func(source *peer) error {
+		err := c.ledger.RestoreSegment(ctx, gap, source)
+		if errors.Is(err, errUnavailable) && !source.isRemoved() {
+			hasRefused[source.id] = true
+		}
+		return err
+	})
+	if err == nil {
+		c.config.Logger.Info("restored a log segment from a peer", "last_height", gap.LastHeight, "was_damaged", gap.IsDamaged)
+		return 0, nil
+	}
+	if !isArchiveFirst && c.restoreFromArchive(ctx, peers, gap) {
+		return 0, nil
+	}
+	return len(hasRefused), err
 }
 
 // prefersArchive reports whether the archive comes before the peers. A member without a
