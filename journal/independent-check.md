@@ -270,3 +270,8 @@ Seed 18148 ran once at each rate on `6b59d59`, with `--round-duration 30s`. The 
 
 At 2,000 a second the council decided about 1,350 entries a second, so the backlog of the faults hardly drained. Waits exceeded 1.2 s from the second second on.
 The run at 300 a second was too short to stand for the 20 minutes.
+
+`96efcec` ran all 40 rounds at 300 a second, on 17 cores, while other tests used the rest and the same disk. It had 692,332 operations, 536,546 entries and 55 membership changes.
+All 453,482 calls were answered, no correct leader was replaced, and the ten equivocators were convicted. Only `P7 bounded wait` failed, for 98 of 411,575 waits.
+They fell in three episodes of 1 to 3 s: beside flooding members (2.26 s), beside mixed Byzantine faults (1.35 s), and beside slow responses (1.42 s). None was traced.
+The one overload coincided with more than f faults, so the latency after it was not checked.
