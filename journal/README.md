@@ -241,6 +241,7 @@ before the work.
 - [inspect-truncates-log](bug-inspect-truncates-log.md): `member inspect` and `council successor` wrote to a survivor's disk
 - [invalid-approval-leaves-pin](bug-invalid-approval-leaves-pin.md): A device did not store a membership change that an invalid approval revealed
 - [invisible-character-in-diff](bug-invisible-character-in-diff.md): An invisible character disabled a `forbid`, and the reviewer's diff did not show it
+- [jitter-prevents-handover](bug-jitter-prevents-handover.md): Jitter counted as a shortage of CPU
 - [keygen-leaves-incomplete-pair](bug-keygen-leaves-incomplete-pair.md): A failed `keygen` left a file that blocked the next run
 - [keygen-refuses-lost-and-found](bug-keygen-refuses-lost-and-found.md): `member keygen` refused a newly mounted disk
 - [lab-counts-handover-of-shutdown](bug-lab-counts-handover-of-shutdown.md): The lab counted its own shutdown as a view change

@@ -8,7 +8,7 @@
 |---|---|
 | Members that were short of CPU kept the whole rebroadcast window, and timed 500 to 900 requests. Verifying those copies held the leader at about 800 requests a second, just below the saturation that ends rebroadcasts. Once it got there, it committed about 1,800 with fewer than 15 timed. | The window shrinks in the ratio in which the deadline stretches. |
 | The voters recovered from the start of a flood before the leader. T then fell from 650 to 380 ms under a timer that had run through the shortage. | A timer keeps the highest T of its life, up to twice the present one. |
-| Slow machines committed too little to count as busy, so the leader handed over as slow. | It also stays while a quorum is short of CPU. |
+| Slow machines committed too little to count as busy, so the leader handed over as slow. | It also stays while more than f members are [short of CPU](bug-jitter-prevents-handover.md). |
 
 A fourth cause was [in the lab](bug-lab-counts-handover-of-shutdown.md).
 

@@ -24,7 +24,7 @@ type siteRecord struct {
 // lets a slowdown of the whole network show at the other members too. Under a load or a shortage of CPU, any successor would be as slow.
 func (p *Pacemaker) isResigning(leader *peers.Peer, isBusy bool) bool {
 	slowCount := p.peers.CountLivePeers(func(peer *peers.Peer) bool { return peer.Heartbeat.Availability == wire.AvailabilitySlow })
-	isLoaded := isBusy || p.timeouts.BaseLate > p.timeouts.UsualLate
+	isLoaded := isBusy || p.peers.HasCPUShortage()
 	return leader.Heartbeat.Availability == wire.AvailabilityStopping ||
 		leader.Heartbeat.Availability == wire.AvailabilitySlow && !isLoaded && p.now-leader.AvailableAt > peers.ProvenPeriod/4 && slowCount <= p.core.Membership().FaultLimit()
 }

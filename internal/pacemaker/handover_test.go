@@ -92,3 +92,16 @@ func TestSlowLeaderStaysWhileAQuorumIsShortOfCPU(t *testing.T) {
 	h.fakePeers[0].Availability = wire.AvailabilitySlow
 	h.requireNoComplaint(10 * time.Second)
 }
+
+func TestSlowLeaderHandsOverDespiteJitter(t *testing.T) {
+	h := startSettled(t)
+	h.fakePeers[0].Availability = wire.AvailabilitySlow
+	h.fakePeers.Edit(2, func(peer *fakepeers.Peer) { peer.ProcessingDelay = time.Second }) // f false reports
+	for tick := range int(peers.ProvenPeriod / peers.TickInterval) {
+		h.fakePeers.Edit(self, func(peer *fakepeers.Peer) { peer.RoundTrip = time.Duration(10+tick%2*200) * time.Millisecond })
+		h.runTick()
+	}
+	if h.Target() != 1 {
+		t.Errorf("the member asks for view %d, expected 1", h.Target())
+	}
+}

@@ -15,6 +15,13 @@ func (t *Tracker) Availability() wire.Availability { return t.availability }
 // Resign announces that this member is about to stop.
 func (t *Tracker) Resign() { t.availability = wire.AvailabilityStopping }
 
+// HasCPUShortage reports that more than f peers lately needed slowMargin more for a vote than their WAL writes explain.
+func (t *Tracker) HasCPUShortage() bool {
+	return t.IsReportedByHonestPeer(func(heartbeat *wire.Heartbeat) bool {
+		return heartbeat.ProcessingDelay > 2*heartbeat.WriteDelay+slowMargin
+	})
+}
+
 // updateAvailability decides whether this member is slow. It takes a quorum's round trips or
 // disks to show that, so Byzantine members cannot make a leader resign.
 func (t *Tracker) updateAvailability() {
