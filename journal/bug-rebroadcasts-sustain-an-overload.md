@@ -28,6 +28,7 @@ A fourth cause was [in the lab](bug-lab-counts-handover-of-shutdown.md).
 
 **Cost.** A Byzantine leader can cause the extension with costly blocks, and so halve the window. In twelve simulated attacks of that kind, the longest wait was 79% of its bound, against 84% before.
 The backoff after more than f failed views also shrinks the window. After a shortage of CPU, a late leader can be replaced up to T later.
+With seven real members on three cores, a leader that censored a site beside a flood exceeded 1.2 s in 3 of 11 runs, by up to 324 ms, against 0 of 10 before. That was not traced, and is probably this cost.
 
 **What remains.** A leader whose own machine stalls is [still replaced](bug-load-replaces-leader-short-of-cpu.md), so the test can still fail if other processes take its two CPUs.
 
