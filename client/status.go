@@ -70,6 +70,8 @@ type MemberStatus struct {
 	// The gaps in the member's log: entries that await backfill, and segments that await repair.
 	MissingEntryCount   uint64
 	DamagedSegmentCount int
+	// The first index on the member's disk, and the index after the last entry that it has evicted to an archive, or 0.
+	FirstLocalIndex, EvictedEndIndex uint64
 	// PublicKeys lists the signing and transport keys that the member has loaded.
 	PublicKeys []certificate.PublicKey
 
@@ -202,6 +204,7 @@ func (c *Client) fetchStatus(ctx context.Context, token string, e *endpoint) (Me
 		LatencySampleCount: int(response.GetLatencySampleCount()),
 	}
 	status.MissingEntryCount, status.DamagedSegmentCount = response.GetMissingEntryCount(), int(response.GetDamagedSegmentCount())
+	status.FirstLocalIndex, status.EvictedEndIndex = response.GetFirstLocalIndex(), response.GetEvictedEndIndex()
 	for _, key := range response.GetPublicKeys() {
 		if len(key) == len(certificate.PublicKey{}) {
 			status.PublicKeys = append(status.PublicKeys, certificate.PublicKey(key))

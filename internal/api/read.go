@@ -147,6 +147,7 @@ func (s service) GetStatus(ctx context.Context, _ *bulwarkv1.GetStatusRequest) (
 	response.RulesVersion, response.ProgramVersion = uint32(directory.Rules()), s.config.ProgramVersion
 	response.LeaderOrder, response.RoundTripsUs = directory.LeaderOrder(), map[uint32]uint32{}
 	response.MissingEntryCount, response.DamagedSegmentCount = s.config.Store.CountUnavailableEntries(), uint32(s.config.Store.CountDamagedSegments())
+	response.FirstLocalIndex, response.EvictedEndIndex = s.config.Store.FindFirstLocalIndex(), s.config.Store.FindEvictedEndIndex()
 	for _, key := range s.config.Backend.ListPublicKeys() {
 		response.PublicKeys = append(response.PublicKeys, key[:])
 	}

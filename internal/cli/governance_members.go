@@ -122,7 +122,8 @@ func (s *session) checkMembershipChange(next *certificate.Membership) error {
 		s.probeUnlistedKeys(next, statuses)
 		warnings, convictionErr := doctor.CheckConvictedMachines(current, next, statuses)
 		permanentErr := cmp.Or(provision.CheckDistinctAddresses(current.Members(), next.Members()), convictionErr)
-		if err = cmp.Or(permanentErr, doctor.CheckMembershipChange(current, next, statuses), doctor.CheckAbsentMembers(council, next, statuses)); err == nil {
+		if err = cmp.Or(permanentErr, doctor.CheckMembershipChange(current, next, statuses), doctor.CheckAbsentMembers(council, next, statuses),
+			doctor.CheckLocalCopies(current, next, statuses)); err == nil {
 			for _, warning := range warnings {
 				fmt.Fprintln(s.command.ErrOrStderr(), "bulwark: warning:", warning)
 			}

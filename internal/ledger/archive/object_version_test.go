@@ -1,12 +1,17 @@
 package archive
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"net/http"
 	"os"
+	"path"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -88,4 +93,37 @@ func TestChangedObjectIsUnavailableWhileItIsRefused(t *testing.T) {
 	refusedName.Store("none")
 	require.NoError(t, archiver.CheckReachability(t.Context()))
 	require.Equal(t, "the number of damaged segments", f.store.CountDamagedSegments(), 1)
+}
+
+func TestEvictionMovesTheFirstLocalIndex(t *testing.T) {
+	f := newFixture(t, os.Getenv(serverVariable), 10)
+	getIndexes := func() [2]uint64 { return [2]uint64{f.store.FindFirstLocalIndex(), f.store.FindEvictedEndIndex()} }
+	require.Equal(t, "the indexes before an eviction", getIndexes(), [2]uint64{})
+	require.NoError(t, f.newArchiver(Config{RetentionDays: 1}).Synchronize(t.Context()))
+	expected := f.store.ListSealed()[2].Start.LogSize
+	require.Equal(t, "the indexes after two evictions", getIndexes(), [2]uint64{expected, expected})
+}
+
+func TestDamageWithAnUnchangedListingIsAGapBeforeItsScrub(t *testing.T) {
+	var damagedObjects sync.Map
+	f := newProxiedFixture(t, func(writer http.ResponseWriter, request *http.Request) bool {
+		data, isDamaged := damagedObjects.Load(path.Base(request.URL.Path))
+		if isDamaged {
+			http.ServeContent(writer, request, "", time.Now(), bytes.NewReader(data.([]byte)))
+		}
+		return isDamaged
+	})
+	require.NoError(t, f.newArchiver(Config{}).Synchronize(t.Context()))
+	var damaged []byte
+	f.alterObject(func(data []byte) []byte { damaged = objectFaults["frame"](bytes.Clone(data)); return data })
+	archiver, segment := f.newArchiver(Config{RetentionDays: 1}), f.store.ListSealed()[0].SegmentRange
+	require.NoError(t, archiver.Synchronize(t.Context()))
+	damagedObjects.Store(segment.FileName(), damaged)
+	require.NoError(t, archiver.CheckReachability(t.Context()))
+	var err error
+	if f.store.CountDamagedSegments() == 0 {
+		err = errors.New("the log counts as whole")
+	}
+	require.Equal(t, "a scrub finds the damage", errors.Is(archiver.verifyObject(t.Context(), segment), logstore.ErrDamaged), true)
+	require.ExpectFailure(t, "the log counts as whole", err)
 }

@@ -28,6 +28,26 @@ func (s *Store) Archive() Source {
 	return nil
 }
 
+// FindFirstLocalIndex returns the index of the first entry on the local disk.
+func (s *Store) FindFirstLocalIndex() uint64 {
+	for _, segment := range s.ListSealed() {
+		if !segment.IsEvicted {
+			return segment.Start.LogSize
+		}
+	}
+	return s.CountMissingEntries() // no segment is sealed, since the last is never evicted
+}
+
+// FindEvictedEndIndex returns the index after the last evicted entry, or 0.
+func (s *Store) FindEvictedEndIndex() (index uint64) {
+	for _, segment := range s.ListSealed() {
+		if segment.IsEvicted {
+			index = segment.End.LogSize
+		}
+	}
+	return index
+}
+
 // seekSealed opens the sealed segment, which must not be evicted.
 func (c *cursor) seekSealed(segment SegmentRange) error {
 	first := newHeightTarget(segment.Start.BlockCount)

@@ -1416,9 +1416,12 @@ type GetStatusResponse struct {
 	// The epoch of the last heartbeat of each peer that is no longer live, by member ID.
 	AbsentPeerEpochs map[uint32]uint64 `protobuf:"bytes,43,rep,name=absent_peer_epochs,json=absentPeerEpochs,proto3" json:"absent_peer_epochs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The age of the last block in the council's time, which differs from the clock's if the log is ahead.
-	BlockAgeUs    int64 `protobuf:"varint,44,opt,name=block_age_us,json=blockAgeUs,proto3" json:"block_age_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BlockAgeUs int64 `protobuf:"varint,44,opt,name=block_age_us,json=blockAgeUs,proto3" json:"block_age_us,omitempty"`
+	// The first index on the member's disk, and the index after the last entry that it has evicted to an archive, or 0.
+	FirstLocalIndex uint64 `protobuf:"varint,45,opt,name=first_local_index,json=firstLocalIndex,proto3" json:"first_local_index,omitempty"`
+	EvictedEndIndex uint64 `protobuf:"varint,46,opt,name=evicted_end_index,json=evictedEndIndex,proto3" json:"evicted_end_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1643,6 +1646,20 @@ func (x *GetStatusResponse) GetAbsentPeerEpochs() map[uint32]uint64 {
 func (x *GetStatusResponse) GetBlockAgeUs() int64 {
 	if x != nil {
 		return x.BlockAgeUs
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetFirstLocalIndex() uint64 {
+	if x != nil {
+		return x.FirstLocalIndex
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetEvictedEndIndex() uint64 {
+	if x != nil {
+		return x.EvictedEndIndex
 	}
 	return 0
 }
@@ -2930,7 +2947,8 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\rProveResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12-\n" +
 	"\asummary\x18\x02 \x01(\v2\x13.bulwark.v1.SummaryR\asummary\"\x12\n" +
-	"\x10GetStatusRequest\"\xe4\t\n" +
+	"\x10GetStatusRequest\"\xbc\n" +
+	"\n" +
 	"\x11GetStatusResponse\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\rR\bmemberId\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -2962,7 +2980,9 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"publicKeys\x12a\n" +
 	"\x12absent_peer_epochs\x18+ \x03(\v23.bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntryR\x10absentPeerEpochs\x12 \n" +
 	"\fblock_age_us\x18, \x01(\x03R\n" +
-	"blockAgeUs\x1a?\n" +
+	"blockAgeUs\x12*\n" +
+	"\x11first_local_index\x18- \x01(\x04R\x0ffirstLocalIndex\x12*\n" +
+	"\x11evicted_end_index\x18. \x01(\x04R\x0fevictedEndIndex\x1a?\n" +
 	"\x11RoundTripsUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aC\n" +
