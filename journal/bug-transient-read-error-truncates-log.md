@@ -27,7 +27,17 @@ It also overwrote a tail that it could not read.
 - If the tail is unusable and the end of `active` is unreadable too, the member exits and changes nothing.
 
 **Remainder.** If the first frame of the active segment and the whole previous segment are both lost, the segment's start is unknown. `Open` then still moves the tip back and keeps copies.
-`TestTipOutlivesTheFirstActiveFrameAndThePreviousSegment` is an expected failure. No fix has been tried.
+`TestTipOutlivesTheFirstActiveFrameAndThePreviousSegment` is an expected failure. The fix below passed the tests of the log store, the ledger, catch-up and the audits.
+It is not merged: it changes what `Open` overwrites, and no time remained for the simulator or a run of real members.
+
+**A provisional start.**
+
+- `Open` starts the segment one block before its first intact frame. That hole has one height and no entry, and the other lost blocks count as part of the missing gap before it.
+- The repair of a segment after a missing gap takes the real start from the file if that is readable again, and otherwise from the source's `FindSegment`. A wrong answer fails the verification of the frames.
+- `putSealed`, `repairSegment` and `installActive` match segments by their end. The first attempt missed `installActive`, and the repair never returned.
+- A segment that is sealed before its repair changes its name in it. `Open` deletes the old file if a crash has left both.
+- The first intact frame must be in the tail's segment. Without that rule, a frame of the missing segment within a request was taken for it, since its QC is valid.
+- `TestOpenKeepsCopyOfDamagedActiveSegment` and `TestEachUnusableActiveSegmentIsKeptWithoutReadingIt` require the earlier behaviour, so the fix replaces them.
 
 **Changed tests.** `TestOpenKeepsCopyOfDamagedActiveSegment` required the truncation, and now makes the same assertions about that remainder. The simulator's start-up had no repair,
 and now restores the active segment from a reachable peer, or waits for one.
