@@ -357,6 +357,7 @@ before the work.
 - [refused-object-counts-as-whole](bug-refused-object-counts-as-whole.md): An evicted segment whose object was refused counted as part of a whole log
 - [refused-request-is-approved](bug-refused-request-is-approved.md): Honest members approved a request that the client had reported as refused
 - [rejoin-beside-slow-disk-stalls](bug-rejoin-beside-slow-disk-stalls.md): A member that returned with an empty disk stalled a council that needed a slow voter
+- [removal-trusts-unverified-object](bug-removal-trusts-unverified-object.md): A removal trusted archive objects that nobody had verified
 - [removed-leader-panics-client](bug-removed-leader-panics-client.md): Removing the leader could crash a program that uses the client
 - [removed-member-tls-panic](bug-removed-member-tls-panic.md): A removed member panics in a TLS handshake without a server name
 - [removed-role-denies](bug-removed-role-denies.md): A role that the policy no longer named could deny a request
@@ -439,6 +440,7 @@ before the work.
 - [title-row-taken-for-header](bug-title-row-taken-for-header.md): An import took a title row for the header
 - [transient-read-error-truncates-log](bug-transient-read-error-truncates-log.md): Start-up discarded the intact frames after damage or a read error in the active segment
 - [truncated-object-counts-as-whole](bug-truncated-object-counts-as-whole.md): A truncated or deleted object counted as part of a whole log
+- [two-repairs-discard-progress](bug-two-repairs-discard-progress.md): Two repairs discarded each other's progress
 - [typed-column-hides-delimiter](bug-typed-column-hides-delimiter.md): A typed first column hid a CSV file's delimiter
 - [unconfirmed-pin-wastes-approval](bug-unconfirmed-pin-wastes-approval.md): A device that could not confirm its membership still redeemed approvals
 - [unlisted-reviewer-suspension-ignored](bug-unlisted-reviewer-suspension-ignored.md): An approval outlived the suspension of a reviewer whom its decision omitted

@@ -11,6 +11,6 @@ Meanwhile a replacement could remove the member with the last copy. An eviction 
 
 **Cost.** One listing of up to 1,000 objects every 20 s.
 
-**Remainder.** A truncation waits for the object's turn: its size proves nothing, because members store different QCs. Damage within an object still needs a read or the scrub.
+**Remainder.** A truncation still waited for the object's turn, and other damage for the scrub. [A later fix](bug-removal-trusts-unverified-object.md) covers most of that.
 
 **Tests.** `TestCheckFindsATruncatedObject` and `TestCheckFindsADeletedObjectBeforeItsTurn`.
