@@ -221,6 +221,7 @@ before the work.
 - [full-disk-leaves-partial-files](bug-full-disk-leaves-partial-files.md): A partial copy of a damaged segment filled the disk
 - [future-log-hides-halt](bug-future-log-hides-halt.md): A log that was ahead of the clocks hid a halt and a stale source
 - [governance-retry](bug-governance-retry.md): A retry of an accepted `rotate-key`, `put-members` or `remove-members` failed
+- [guard-misdescribes-earlier-release](bug-guard-misdescribes-earlier-release.md): The guard told an operator to wait for evictions that had happened
 - [guessed-principal](bug-guessed-principal.md): A command that started in an outage took its key's comment as its principal
 - [halt-fills-accept-queues](bug-halt-fills-accept-queues.md): A long halt filled the accept queues of paused members
 - [halted-council-no-checkpoint](bug-halted-council-no-checkpoint.md): A halted council whose survivors had restarted had no checkpoint

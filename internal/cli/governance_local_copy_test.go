@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -43,5 +44,20 @@ func TestRemovalKeepsTheLastCopyOutsideTheArchive(t *testing.T) {
 		if err := doctor.CheckLocalCopies(current, next, statuses); (err != nil) != test.isRefused {
 			t.Errorf("%s: error %v, expected one: %t", test.name, err, test.isRefused)
 		}
+	}
+}
+
+// Its status is that of a member without evictions.
+func TestRefusalAllowsForAMemberOfAnEarlierRelease(t *testing.T) {
+	const leavingID = 4
+	current := chaintest.New(t, 5, []byte("genesis")).Council.Membership()
+	next := require.Value(certificate.NewMembership(current.Sequence()+1, slices.Clone(current.Members()[:leavingID])))
+	statuses := newLinkedStatuses(current, nil)
+	for i := range leavingID {
+		statuses[i].FirstLocalIndex, statuses[i].EvictedEndIndex = 100, 100
+	}
+	statuses[leavingID].Height = 200
+	if err := doctor.CheckLocalCopies(current, next, statuses); err == nil || !strings.Contains(err.Error(), "upgrade it") {
+		t.Errorf("error %v, expected one that advises an upgrade", err)
 	}
 }

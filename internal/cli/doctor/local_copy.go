@@ -25,8 +25,9 @@ func CheckLocalCopies(current, next *certificate.Membership, statuses []client.M
 	for _, status := range statuses {
 		// A member at height 0 has only the genesis.
 		if status.Err == nil && status.Height > 0 && status.FirstLocalIndex < endIndex && !isStaying(status, next) && !IsConvicted(current, statuses, status.Member.ID) {
-			return fmt.Errorf("member %d has entries from index %d on its disk, and the members that stay have those below %d only in an archive, so undetected damage there could lose entries for good; "+
-				"restart it with the archive.json of a member that stays and wait for its evictions, which verify the archive, or stop it and keep its disk for scrub_days",
+			return fmt.Errorf("member %d may have entries from index %d on its disk, and the members that stay have those below %d only in an archive, so undetected damage there could lose entries for good; "+
+				"restart it with the archive.json of a member that stays and wait for its evictions, which verify the archive, or stop it and keep its disk for scrub_days; "+
+				"if it runs an earlier release, which does not report its evictions, upgrade it",
 				status.Member.ID, status.FirstLocalIndex, endIndex)
 		}
 	}
