@@ -28,7 +28,8 @@ It also overwrote a tail that it could not read.
 
 **Remainder.** If the first frame of the active segment and the whole previous segment are both lost, the segment's start is unknown. `Open` then still moves the tip back and keeps copies.
 `TestTipOutlivesTheFirstActiveFrameAndThePreviousSegment` is an expected failure. The fix below passed the tests of the log store, the ledger, catch-up and the audits.
-It is not merged: it changes what `Open` overwrites, and no time remained for the simulator or a run of real members.
+It also repaired real members, but is not merged, because a model that tested the storage made it lose data. With an `active` from an earlier segment than the `tail` and a damaged first frame,
+it rejected every intact frame and replaced the file without a `damaged` copy, in 2 of 2 runs. Keeping that copy whenever a frame is rejected is untried.
 
 **A provisional start.**
 
