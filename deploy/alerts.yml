@@ -10,13 +10,21 @@ groups:
       - record: bulwark:ready_members
         expr: sum(bulwark_ready{job="bulwark"} == bool 1) or vector(0)
 
+      # The clock cannot date a block of a log that is ahead, so the time without a new block counts too.
+      - record: bulwark:min_block_age_seconds
+        expr: |
+          (
+            timestamp(bulwark_block_time_seconds{job="bulwark"}) - timestamp(bulwark_block_time_seconds{job="bulwark"} offset 1m) > 15
+              and bulwark_block_time_seconds{job="bulwark"} == bulwark_block_time_seconds{job="bulwark"} offset 1m
+          ) or timestamp(bulwark_block_time_seconds{job="bulwark"}) - bulwark_block_time_seconds{job="bulwark"}
+
       # A quorum can commit although some of its members lack a link or cannot be scraped. So this is not negative
       # while a member is ready and more members have a recent block than can be faulty.
       - record: bulwark:spare_members
         expr: |
           (
             clamp_min((bulwark:ready_members > 0) - bulwark:quorum_size, 0)
-              and count(timestamp(bulwark_block_time_seconds{job="bulwark"}) - bulwark_block_time_seconds{job="bulwark"} <= 15)
+              and count(bulwark:min_block_age_seconds <= 15)
                 > quantile(0.5, last_over_time(bulwark_members{job="bulwark"}[1h])) - bulwark:quorum_size
           ) or bulwark:ready_members - bulwark:quorum_size
 
@@ -30,7 +38,7 @@ groups:
 
       - alert: BulwarkNoProgress
         expr: |
-          quantile(0.5, timestamp(bulwark_block_time_seconds{job="bulwark"}) - bulwark_block_time_seconds{job="bulwark"}) > 15
+          quantile(0.5, bulwark:min_block_age_seconds) > 15
             or absent(bulwark_block_time_seconds{job="bulwark"})
         for: 30s
         labels: {severity: page}

@@ -192,3 +192,24 @@ tests:
       - {series: 'bulwark_quorum_size{job="bulwark", instance="0"}', values: 3x60}
       - {series: 'bulwark_members{job="bulwark", instance="0"}', values: 4x60}
     promql_expr_test: *halt_at_10m
+
+  - name: a log that is an hour ahead halts at 10 minutes while one member claims readiness and progress
+    interval: 15s
+    input_series:
+      - {series: 'bulwark_ready{job="bulwark", instance="0"}', values: 1x60}
+      - {series: 'bulwark_ready{job="bulwark", instance="1"}', values: 1x40 0x19}
+      - {series: 'bulwark_ready{job="bulwark", instance="2"}', values: 1x40 0x19}
+      - {series: 'bulwark_block_time_seconds{job="bulwark", instance="0"}', values: 3600+15x60}
+      - {series: 'bulwark_block_time_seconds{job="bulwark", instance="1"}', values: 3600+15x40 4200x19}
+      - {series: 'bulwark_block_time_seconds{job="bulwark", instance="2"}', values: 3600+15x40 4200x19}
+      - {series: 'bulwark_quorum_size{job="bulwark", instance="0"}', values: 3x60}
+      - {series: 'bulwark_members{job="bulwark", instance="0"}', values: 4x60}
+    promql_expr_test:
+      - expr: &halt count by (alertname) (ALERTS{alertstate="firing", alertname=~"BulwarkQuorumLost|BulwarkNoProgress"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: *halt
+        eval_time: 11m30s
+        exp_samples:
+          - {labels: '{alertname="BulwarkQuorumLost"}', value: 1}
+          - {labels: '{alertname="BulwarkNoProgress"}', value: 1}

@@ -6,4 +6,4 @@
 - **Fix.** It is at least 0 while a member is ready and over n - quorum members report a block of the last 15 s. `BulwarkQuorumAtRisk` pages then.
   Block times alone would hide the halt of a log that is ahead of the clocks.
 - **Test.** Two cases in `deploy/alerts_test.yml`.
-- **Cost.** In a halted log that is ahead, a faulty member that claims to be ready turns the page into `BulwarkQuorumAtRisk`, which takes 2 minutes.
+- **Cost.** In a halted log that was ahead, one faulty member could suppress the page, until a [later fix](bug-false-readiness-hides-lost-quorum.md).
