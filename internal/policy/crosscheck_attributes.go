@@ -230,6 +230,7 @@ type attributeEquality struct {
 	access       ast.NodeTypeAccess
 	isSet        bool
 	literalTypes []string
+	alternatives []ast.IsNode
 }
 
 // listAttributeEqualities returns those that node tests for attributes of p.variable.
@@ -237,7 +238,7 @@ func (p *partialEvaluator) listAttributeEqualities(node ast.IsNode) (equalities 
 	for _, equality := range listEqualities(node) {
 		if access, _ := equality.operand.(ast.NodeTypeAccess); isVariable(access.Arg, p.variable) {
 			if literalTypes := equality.listOtherTypes(findLiteralType); len(literalTypes) > 0 {
-				equalities = append(equalities, attributeEquality{access, equality.isSet, literalTypes})
+				equalities = append(equalities, attributeEquality{access, equality.isSet, literalTypes, equality.alternatives})
 			}
 		}
 	}
@@ -254,8 +255,22 @@ func (p *partialEvaluator) checkEqualityTypes(node ast.IsNode) error {
 	return nil
 }
 
+// findValueType returns the type name of node, if that is known.
+func (p *partialEvaluator) findValueType(node ast.IsNode) (string, bool) {
+	if value, _ := p.evaluate(node); value != nil {
+		return getTypeName(value), true
+	}
+	if access, _ := node.(ast.NodeTypeAccess); isVariable(access.Arg, resourceVariable) && access.Value == frozenAttribute {
+		return getTypeName(types.False), true // the registry does not determine its value
+	}
+	return findLiteralType(node)
+}
+
 func (p *partialEvaluator) checkAttributeEquality(equality attributeEquality) error {
 	access, isSet, literalTypes := equality.access, equality.isSet, equality.literalTypes
+	if canAnyMatch(equality.alternatives, literalTypes, p.findValueType) {
+		return nil
+	}
 	value, _ := p.evaluate(access) // the evaluation of node reports an error
 	subject, actualTypes := "the attribute", map[string]bool{}
 	if set, ok := value.(types.Set); ok && isSet {

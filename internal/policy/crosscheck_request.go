@@ -180,7 +180,8 @@ func (s *Set) findComparisonProblem(node ast.IsNode) string {
 		if example == nil || comparison.isSet {
 			continue
 		}
-		if otherTypes := comparison.listOtherTypes(findType); len(otherTypes) > 0 && !slices.Contains(otherTypes, getTypeName(example)) {
+		otherTypes := comparison.listOtherTypes(findType)
+		if len(otherTypes) > 0 && !slices.Contains(otherTypes, getTypeName(example)) && !canAnyMatch(comparison.alternatives, otherTypes, findType) {
 			return fmt.Sprintf("compares %s, of type %s, with a value of type %s", description, getTypeName(example), otherTypes[0])
 		}
 	}

@@ -109,3 +109,25 @@ func TestBuiltInAttributeInASetLiteralIsTypeChecked(t *testing.T) {
 		require.Equal(t, "problem count of "+condition, len(set.FindProblems(nil)), expectedCount)
 	}
 }
+
+func TestSetLiteralNeedsOnlyOneElementOfAMatchingType(t *testing.T) {
+	for condition, isRefused := range map[string]bool{
+		`[resource.level, context.mode].contains("on")`:      false,
+		`[resource.frozen, context.mode].contains("on")`:     false,
+		`[resource.level, resource.kind].contains("on")`:     false,
+		`[resource.frozen, resource.path].contains("on")`:    false,
+		`[resource.level, context.mode].containsAny(["on"])`: false,
+		`["on"].containsAny([resource.level, context.mode])`: false,
+		`[resource.level, context.mode].containsAll(["on"])`: false,
+		`["on"].containsAll([resource.level, context.mode])`: true,
+		`["on"] == [resource.level, context.mode]`:           true,
+		`[resource.level, resource.kind].contains(true)`:     true,
+		`[resource.level, resource.frozen].contains("on")`:   true,
+		`[resource.frozen, principal.name].contains(1)`:      true,
+	} {
+		set := require.Value(Compile(`permit (principal, action, resource in Resource::"dam") when { ` + condition + ` };`))
+		if problems := set.FindProblems(newTestRegistry()); len(problems) > 0 != isRefused {
+			t.Errorf("%s has the problems %q, expected a refusal: %t", condition, problems, isRefused)
+		}
+	}
+}
