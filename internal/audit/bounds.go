@@ -30,14 +30,18 @@ func (r *Reader) checkCoverage(ctx context.Context, tip *certificate.Header, sel
 	fetchedAt := r.tipFetchedAt
 	r.mutex.Unlock()
 	age, err := r.MeasureAge(ctx, coverage.TipTime, fetchedAt)
-	if coverage.IsStale = err != nil || age > maxTipAge; coverage.IsStale && ctx.Err() == nil {
-		description := fmt.Sprintf(", %s ago", age.Round(time.Second))
+	// The files of a source that is ahead of the clock give only a lower bound of its age: they can be a new copy.
+	isAgeUnknown := r.config.Source != nil && age <= maxTipAge && coverage.TipTime.Sub(fetchedAt) > r.maxLogLead
+	if coverage.IsStale = err != nil || age > maxTipAge || isAgeUnknown; coverage.IsStale && ctx.Err() == nil {
+		verdict, description := "is stale", fmt.Sprintf(", %s ago", age.Round(time.Second))
 		if err != nil {
 			description = fmt.Sprintf(" (%v)", err)
+		} else if isAgeUnknown {
+			verdict, description = "may be stale", " (that is ahead of this machine's clock, so its age is unknown)"
 		}
 		r.staleWarning.Do(func() {
-			r.config.OnWarning(fmt.Errorf("the source is stale: it ends before index %d at %s%s, and any later entries are missing from this result",
-				tip.LogSize, coverage.TipTime.Format(time.RFC3339), description))
+			r.config.OnWarning(fmt.Errorf("the source %s: it ends before index %d at %s%s, and any later entries are missing from this result",
+				verdict, tip.LogSize, coverage.TipTime.Format(time.RFC3339), description))
 		})
 	}
 	return coverage

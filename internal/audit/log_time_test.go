@@ -70,9 +70,16 @@ func TestMirrorThatIsAheadAgesWithItsFiles(t *testing.T) {
 	require.NoError(t, os.Chtimes(directory, modifiedAt, modifiedAt))
 	reader := require.Value(newSourceReader(t, directory, log.Council, nil))
 	elapsed := setClockBehind(reader, log)
-	checkStaleness(t, reader, false)
-	elapsed.Store(int64(2 * maxTipAge))
-	checkStaleness(t, reader, true)
+	var warnings warningRecorder
+	reader.config.OnWarning, reader.staleWarning.Every = warnings.record, 1
+	// New files can be a copy of a stale source.
+	for fileAge, expected := range map[time.Duration]string{0: "the source may be stale", 2 * maxTipAge: "the source is stale"} {
+		elapsed.Store(int64(fileAge))
+		checkStaleness(t, reader, true)
+		if text := warnings.takeText(); !strings.Contains(text, expected) {
+			t.Errorf("files of age %s give the warnings %q, expected %q", fileAge, text, expected)
+		}
+	}
 }
 
 func TestNewReaderDetectsAHaltOnceItsClockHasReachedTheLastBlock(t *testing.T) {
