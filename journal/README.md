@@ -191,6 +191,7 @@ before the work.
 - [export-resume-omits-entries](bug-export-resume-omits-entries.md): Searches and exports omitted refused reviews and cancellations
 - [failed-checkpoint-write-is-ignored](bug-failed-checkpoint-write-is-ignored.md): A member kept running after a failed fsync of `data/`
 - [failed-repair-hides-intact-frames](bug-failed-repair-hides-intact-frames.md): A failed repair hid a mirror's intact frames
+- [false-readiness-hides-lost-quorum](bug-false-readiness-hides-lost-quorum.md): One member's false readiness suppressed `BulwarkQuorumLost`
 - [fast-clock-counts-as-ready](bug-fast-clock-counts-as-ready.md): A member whose clock was 3 to 5 s ahead was ready but could not vote
 - [fast-clock-two-approvals](bug-fast-clock-two-approvals.md): One `Submit` signed two requests when the local clock was over 5 minutes ahead
 - [faulty-member-delays-every-read](bug-faulty-member-delays-every-read.md): One slow or frozen member delayed every read of an audit
@@ -294,6 +295,7 @@ before the work.
 - [monitor-state-unverified](bug-monitor-state-unverified.md): A flipped bit in the monitor's state accused an honest council
 - [named-read-skips-voted-blocks](bug-named-read-skips-voted-blocks.md): `principals NAME` showed the state before a certified change
 - [new-id-ignores-log-time](bug-new-id-ignores-log-time.md): The council refused every ID from `new-id` in a log that was ahead
+- [new-mirror-hides-staleness](bug-new-mirror-hides-staleness.md): In a log that was ahead, a new copy of a stale source passed as current
 - [new-monitor-misses-halt](bug-new-monitor-misses-halt.md): A new audit missed a halt once the clock had reached the last block
 - [new-requests-starve-recheck](bug-new-requests-starve-recheck.md): New requests kept the periodic recheck from returning to older ones
 - [nine-principals-block-break-glass](bug-nine-principals-block-break-glass.md): Nine principals denied break-glass for an hour
@@ -329,6 +331,7 @@ before the work.
 - [policy-check-misses-frozen-type](bug-policy-check-misses-frozen-type.md): `policy check` accepts `resource.frozen == "true"`
 - [policy-check-misses-set-and-time-types](bug-policy-check-misses-set-and-time-types.md): `policy check` missed type mismatches in sets and times
 - [policy-check-misses-types](bug-policy-check-misses-types.md): `policy check` missed comparisons of different types
+- [policy-check-refuses-mixed-set](bug-policy-check-refuses-mixed-set.md): `policy check` refused a satisfiable test of a set literal
 - [policy-saved-in-nfd](bug-policy-saved-in-nfd.md): A policy saved in NFD forbade nothing
 - [proof-lost-in-restart](bug-proof-lost-in-restart.md): A restart lost a proof of equivocation that was not yet logged
 - [prove-fails-on-restarted-survivors](bug-prove-fails-on-restarted-survivors.md): `audit prove` exited 4 once the survivors of a halted council had restarted
