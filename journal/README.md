@@ -133,6 +133,7 @@ before the work.
 - [checkpoint-ahead-of-log](bug-checkpoint-ahead-of-log.md): A crash could leave a stored checkpoint that was ahead of the log
 - [checkpoint-keeps-foreign-lines](bug-checkpoint-keeps-foreign-lines.md): A faulty member made exported checkpoints unreadable for other verifiers
 - [client-dry-run-ignores-id](bug-client-dry-run-ignores-id.md): The Go client's `DryRun` ignored the request's ID
+- [client-keeps-silent-connections](bug-client-keeps-silent-connections.md): After a network outage, a client waits for TCP's retransmission
 - [client-stalls-after-member-restart](bug-client-stalls-after-member-restart.md): After the quorum returned, a client got no answer to any call
 - [client-stays-at-lagging-site](bug-client-stays-at-lagging-site.md): A gateway tried each member of a site that forwarded late
 - [clock-step-admits-forged-blocks](bug-clock-step-admits-forged-blocks.md): A clock step made members that had missed a rotation store forged blocks
