@@ -12,9 +12,10 @@ const (
 	Rules2
 	Rules3
 	Rules4
+	Rules5
 
 	// LatestRules is the highest version that this program implements.
-	LatestRules = Rules4
+	LatestRules = Rules5
 )
 
 // UnknownRulesError means that a council uses, or is switching to, a version above LatestRules.

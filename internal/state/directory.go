@@ -81,6 +81,7 @@ func (d *Directory) fork(now certificate.Timestamp) *Directory {
 	shareAndPrune(&next.pendingRevocations, &next)
 	shareAndPrune(&next.switchRecords, &next)
 	shareAndPrune(&next.unnamedApprovers, &next)
+	next.forkSections()
 	return &next
 }
 

@@ -17,7 +17,7 @@ import (
 // is in the notation of docs/formats-entries.md. bytes32 has a u32 length, and
 // list32<T> a u32 count:
 //
-//	snapshot = "bulwark/snapshot/v4\0" ‖ council_id ‖ time ‖ log_size: u64 ‖ next_epoch: u64
+//	snapshot = "bulwark/snapshot/v5\0" ‖ council_id ‖ time ‖ log_size: u64 ‖ next_epoch: u64
 //	           ‖ window_marks: list<expiry: time ‖ index: u64>
 //	           ‖ registry: bytes32 holding a change_set
 //	           ‖ membership: bytes32 ‖ retired: list<membership: bytes32 ‖ expiry: time>
@@ -37,6 +37,7 @@ import (
 //	           ‖ large_changes: table<subjects: list32<bytes16>>
 //	           ‖ switch_records: table<time ‖ registry ‖ freezes ‖ last_changes>
 //	           ‖ unnamed_approvers: table<principals: list32<bytes16>>
+//	           ‖ sections, which snapshotSection defines
 //	           ‖ only if a row is reserved: owners of the uses, quotas, leases and freezes, in that order
 //	pending  = index: u64 ‖ time ‖ deadline: time ‖ request: bytes16 ‖ change_set: bytes32 ‖ list<requirement>
 //	           ‖ reviews: list32<principal: bytes8 ‖ key_id: u32 ‖ approve: bool>
@@ -50,7 +51,8 @@ import (
 // A snapshot omits the deduplication window; the first mark gives the index from
 // which the log refills it.
 //
-// Before rules version 4 the magic has v3, and the snapshot lacks is_lease_exempt,
+// Before rules version 5 the magic has v4, and the snapshot lacks sections.
+// Before version 4 the magic has v3, and the snapshot also lacks is_lease_exempt,
 // rules_4_index, recheck, repeats_recheck, periodic_recheck, fleet_recheck, large_changes, switch_records and unnamed_approvers.
 // Before version 3 the magic has v2, and the snapshot also lacks reviewers,
 // key_deactivations and revocation_proposals. Under version 1 with no ready member it has v1, and the snapshot
@@ -60,6 +62,7 @@ const (
 	snapshotMagicV2 = "bulwark/snapshot/v2\x00"
 	snapshotMagicV3 = "bulwark/snapshot/v3\x00"
 	snapshotMagicV4 = "bulwark/snapshot/v4\x00"
+	snapshotMagicV5 = "bulwark/snapshot/v5\x00"
 )
 
 // getSnapshotMagic keeps an earlier version for every state that a release with
@@ -72,8 +75,10 @@ func (d *Directory) getSnapshotMagic() string {
 		return snapshotMagicV2
 	case d.Rules() < certificate.Rules4:
 		return snapshotMagicV3
+	case d.Rules() < certificate.Rules5:
+		return snapshotMagicV4
 	}
-	return snapshotMagicV4
+	return snapshotMagicV5
 }
 
 func (d *Directory) write(builder *cryptobyte.Builder) {
@@ -139,6 +144,9 @@ func (d *Directory) write(builder *cryptobyte.Builder) {
 		})
 		d.unnamedApprovers.write(builder, func(names []string) { addStrings(builder, names) })
 	}
+	if d.Rules() >= certificate.Rules5 {
+		d.writeSections(builder)
+	}
 	d.writeReservations(builder)
 }
 
@@ -168,6 +176,7 @@ func (d *Directory) read(input *cryptobyte.String, registryErr *error) bool {
 		d.proposers.read(input, func(*struct{}) bool { return true }) &&
 		(string(magic) == snapshotMagicV1 || d.readVersion2(input)) && (d.Rules() < certificate.Rules3 || d.readVersion3(input)) &&
 		(d.Rules() < certificate.Rules4 || d.readVersion4(input, registryErr)) &&
+		(d.Rules() < certificate.Rules5 || d.readSections(input)) &&
 		d.readReservations(input) && string(magic) == d.getSnapshotMagic()
 }
 
