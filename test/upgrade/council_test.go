@@ -37,8 +37,11 @@ func writeCouncil(source release, released commandLine, basePort int) (council *
 	} else {
 		writeFleet(released)
 	}
-	if source == 3 {
+	switch source {
+	case 3:
 		writeRules3Decisions(released)
+	case 4:
+		writeRules4Decisions(released)
 	}
 
 	memberDirectory := provision.GetMemberPath(released.directory, 1)

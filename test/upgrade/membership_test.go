@@ -14,16 +14,16 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
-// startThirdRelease starts a new council of the third release.
-func startThirdRelease(t *testing.T) (council *counciltest.Council, released, current commandLine) {
+// startLastRelease starts a new council of the last release.
+func startLastRelease(t *testing.T) (council *counciltest.Council, released, current commandLine) {
 	directory := filepath.Join(t.TempDir(), "council")
-	released, current = commandLine{t, buildRelease(t, 3), directory}, commandLine{t, counciltest.BuildBinary(t), directory}
+	released, current = commandLine{t, buildRelease(t, 4), directory}, commandLine{t, counciltest.BuildBinary(t), directory}
 	released.runOffline(exitSuccess, "init", "--dir", directory, "--members", strconv.Itoa(memberCount), "--base-port", strconv.Itoa(require.Value(provision.FindFreeBasePort(memberCount))))
 	return counciltest.Open(t, directory, released.executable), released, current
 }
 
 func TestCurrentCommandsRotateTheKeysOfReleasedMembers(t *testing.T) {
-	_, released, current := startThirdRelease(t)
+	_, released, current := startLastRelease(t)
 	rotation, replacement := []string{"put-members"}, []string{"governance", "put-members"}
 	for _, member := range require.Value(certificate.LoadCouncil(provision.GetCouncilPath(current.directory))).Membership().Members()[:2] {
 		memberDirectory, newDirectory := provision.GetMemberPath(released.directory, member.ID), t.TempDir()
@@ -38,10 +38,10 @@ func TestCurrentCommandsRotateTheKeysOfReleasedMembers(t *testing.T) {
 }
 
 func TestSetRulesWaitsForTheReadinessOfUpgradedMembers(t *testing.T) {
-	outgoing, _, current := startThirdRelease(t)
+	outgoing, _, current := startLastRelease(t)
 	outgoing.Stop(outgoing.ListRunning()...)
 	upgraded := localcouncil.New(localcouncil.Options{Directory: current.directory, Command: localcouncil.NewMemberCommand(current.executable)})
 	defer upgraded.Close()
 	require.NoError(t, upgraded.StartMembers(0, 1, 2))
-	current.approveGovernance(current.proposeChange("set-rules", "4"), exitSuccess)
+	current.approveGovernance(current.proposeChange("set-rules", "5"), exitSuccess)
 }

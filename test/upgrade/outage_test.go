@@ -107,14 +107,14 @@ func (l *load) checkApprovals(council *counciltest.Council) {
 }
 
 // checkEarlyMemberIsRefused restarts one member with the current program while the others run a release.
-// The member must vote with the third release, whose protocol it shares, and report the refusal of an earlier one.
+// The member must vote with the third or fourth release, whose protocol it shares, and report the refusal of an earlier one.
 func checkEarlyMemberIsRefused(source release, outgoing *counciltest.Council, current commandLine) {
 	const id = memberCount - 1
 	outgoing.Stop(id)
 	logPath := filepath.Join(provision.GetMemberPath(current.directory, id), localcouncil.LogFile)
 	logOffset := len(require.Value(os.ReadFile(logPath))) // the released program has logged "voting" too
 	expected := "runs another release"
-	if source == 3 {
+	if source >= 3 {
 		expected = `"msg":"voting"`
 	}
 	early := localcouncil.New(localcouncil.Options{Directory: current.directory, Command: localcouncil.NewMemberCommand(current.executable)})
@@ -132,10 +132,13 @@ func upgradeUnderLoad(source release, outgoing *counciltest.Council, released, c
 	policyPath := current.getPath("policy.cedar")
 	policyText := counciltest.RunCommand(t, released.executable, exitSuccess, released.addSessionFlags("auditor-0", "policy", "show")...)
 	require.NoError(t, os.WriteFile(policyPath, policyText, 0o600))
-	if source < 3 {
+	switch source {
+	case 1, 2:
 		current.runOffline(exitSuccess, "policy", "check", policyPath)
-	} else if refusal := current.runOffline(exitError, "policy", "check", policyPath); !strings.Contains(refusal.output, misspelledAnnotation) {
-		t.Errorf("policy check does not name %s:\n%s", misspelledAnnotation, refusal.output)
+	case 3:
+		if refusal := current.runOffline(exitError, "policy", "check", policyPath); !strings.Contains(refusal.output, misspelledAnnotation) {
+			t.Errorf("policy check does not name %s:\n%s", misspelledAnnotation, refusal.output)
+		}
 	}
 
 	requests := startLoad(released)

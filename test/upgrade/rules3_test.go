@@ -3,11 +3,7 @@
 package upgrade
 
 import (
-	"os"
-
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
-	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 const (
@@ -21,10 +17,7 @@ forbid (principal, action == Action::"approval.redeem", resource in Resource::"r
 
 // writeRules3Decisions has the third release log decisions that rules version 4 would make differently.
 func writeRules3Decisions(released commandLine) {
-	t, policyPath := released.t, released.getPath("rules3.cedar")
-	policyText := counciltest.RunCommand(t, released.executable, exitSuccess, released.addSessionFlags("auditor-0", "policy", "show")...)
-	require.NoError(t, os.WriteFile(policyPath, append(policyText, rules3Policies...), 0o600))
-	released.approveGovernance(released.proposeChange("set-policy", policyPath), exitSuccess)
+	appendPolicies(released, rules3Policies)
 	redeemBreakGlass(released, exitSuccess)
 	released.requireReason(redeemFreeze(released, exitDenied), certificate.ReasonLeaseHeld)
 	released.requireReason(revokeUsedFleet(released), certificate.ReasonApprovalRevoked)
