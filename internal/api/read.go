@@ -15,7 +15,11 @@ import (
 func (s service) GetCouncil(_ context.Context, message *bulwarkv1.GetCouncilRequest) (*bulwarkv1.GetCouncilResponse, error) {
 	// In this order, the transitions reach the header's membership.
 	isVoting, header := s.checkVoting() == nil, s.encodeRecentHeader()
-	return &bulwarkv1.GetCouncilResponse{IsVoting: isVoting, CertifiedHeader: header, Transitions: s.encodeTransitions(message.GetMembershipSequence())}, nil
+	times := s.config.Backend.GetTimes()
+	return &bulwarkv1.GetCouncilResponse{
+		IsVoting: isVoting, CertifiedHeader: header, Transitions: s.encodeTransitions(message.GetMembershipSequence()),
+		WallTimeUs: int64(times.Wall), CouncilTimeUs: int64(times.Council), ClockSteppedAtUs: int64(times.SteppedAt),
+	}, nil
 }
 
 func (s service) Get(ctx context.Context, message *bulwarkv1.GetRequest) (*bulwarkv1.GetResponse, error) {

@@ -8,6 +8,7 @@ import (
 
 // pollClocks asks the peers for their times while the wall clock has stepped or the log is ahead.
 func (r *Replica) pollClocks() {
+	r.clock.RecordStep(r.reading)
 	if !r.clockPoll.StartRound(&r.clock, r.reading, r.machine.Directory().Time()) {
 		return
 	}

@@ -14,6 +14,8 @@ type Times struct {
 	Steady certificate.Timestamp
 	// Council is the time by which the member votes. It is Steady unless the log is ahead.
 	Council certificate.Timestamp
+	// SteppedAt is the steady time at which Wall last stepped forward, or 0.
+	SteppedAt certificate.Timestamp
 }
 
 // GetTimes returns the times at now, which may be long after s if the replica is blocked.
@@ -22,7 +24,8 @@ func (s *Status) GetTimes(now clock.Reading) Times {
 	if memberClock == (clock.Clock{}) { // the replica has not started
 		memberClock = clock.New(now)
 	}
-	return Times{Wall: now.Wall, Steady: memberClock.CouncilTime(now), Council: memberClock.FollowLog(now, s.BlockTime)}
+	memberClock.RecordStep(now)
+	return Times{Wall: now.Wall, Steady: memberClock.CouncilTime(now), Council: memberClock.FollowLog(now, s.BlockTime), SteppedAt: memberClock.GetStepTime()}
 }
 
 // ExtrapolateLogTime returns BlockTime plus the time from that commit, or from the start of the process, to the monotonic

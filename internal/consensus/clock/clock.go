@@ -38,6 +38,9 @@ type Clock struct {
 	netStep time.Duration
 	// leadEnd is the steady time at which the lead of the log has shrunk to 0.
 	leadEnd certificate.Timestamp
+	// recordedStep is the lowest unconfirmed step since steppedAt.
+	recordedStep time.Duration
+	steppedAt    certificate.Timestamp
 }
 
 // New returns a clock that trusts the wall time of start.
@@ -52,6 +55,20 @@ func (c *Clock) CouncilTime(now Reading) certificate.Timestamp {
 func (c *Clock) UnconfirmedStep(now Reading) time.Duration {
 	return now.Wall.Sub(c.CouncilTime(now))
 }
+
+// RecordStep dates a step forward of the wall clock, which is also how a suspension of the host
+// appears. Smaller steps than stepTolerance add up until they exceed it.
+func (c *Clock) RecordStep(now Reading) {
+	step := c.UnconfirmedStep(now)
+	if step > c.recordedStep+stepTolerance {
+		c.recordedStep, c.steppedAt = step, c.CouncilTime(now)
+	}
+	c.recordedStep = min(c.recordedStep, step)
+}
+
+// GetStepTime returns the steady time of the last step that RecordStep found, or 0.
+// Steady time has omitted no time since then.
+func (c *Clock) GetStepTime() certificate.Timestamp { return c.steppedAt }
 
 // Confirm moves steady time towards the wall clock if that agrees with blockTime, the time
 // of a block that was just committed. A block that also fits steady time is no evidence

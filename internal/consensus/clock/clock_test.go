@@ -95,3 +95,19 @@ func TestCorrectionOfAFastClockIsFollowedWithoutAPoll(t *testing.T) {
 	}
 	require.ExpectFailure(t, "is unconfirmed", err)
 }
+
+func TestStepTimeIsThatOfTheLastStepForward(t *testing.T) {
+	councilClock := clock.New(makeReading(0, 0))
+	for _, test := range []struct{ elapsed, offset, expectedStepAge time.Duration }{
+		{time.Minute, time.Hour, 0},
+		{2 * time.Minute, time.Hour, time.Minute},
+		{3 * time.Minute, time.Hour + time.Second, 2 * time.Minute},
+		{4 * time.Minute, time.Hour + 2*time.Second, 0},
+		{5 * time.Minute, 0, time.Minute},
+		{6 * time.Minute, time.Minute, 0},
+	} {
+		now := makeReading(test.elapsed, test.offset)
+		councilClock.RecordStep(now)
+		require.Equal(t, fmt.Sprint("age of the step after ", test.elapsed), councilClock.CouncilTime(now).Sub(councilClock.GetStepTime()), test.expectedStepAge)
+	}
+}

@@ -83,6 +83,8 @@ type Council struct {
 	// firstHeader is the encoded certified header of the first block.
 	firstHeader []byte
 	latest      atomic.Pointer[certificate.Council]
+	// steppedAt is the certificate.Timestamp of the last SuspendHosts.
+	steppedAt atomic.Int64
 
 	mutex   sync.Mutex
 	chain   *chaintest.Chain
@@ -260,7 +262,7 @@ func (c *Council) Enqueue(input *state.Input) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
-	if _, err := c.machine.Check(input, certificate.TimestampOf(now)); err != nil {
+	if _, err := c.machine.Check(input, certificate.TimestampOf(now.Add(-time.Duration(c.ClockStep.Load())))); err != nil {
 		return err
 	}
 	queueDelay := max(c.busyUntil.Sub(now), 0)

@@ -126,7 +126,16 @@ func (m *Member) Status() replica.Status {
 func (m *Member) GetTimes() replica.Times {
 	wall := certificate.TimestampOf(time.Now())
 	steady := wall.Add(-time.Duration(m.council.ClockStep.Load()))
-	return replica.Times{Wall: wall, Steady: steady, Council: steady.Add(time.Duration(m.council.LogLead.Load()))}
+	return replica.Times{Wall: wall, Steady: steady, Council: steady.Add(time.Duration(m.council.LogLead.Load())), SteppedAt: certificate.Timestamp(m.council.steppedAt.Load())}
+}
+
+// SuspendHosts lets duration pass on every wall clock, and none in the council's time.
+func (c *Council) SuspendHosts(duration time.Duration) {
+	c.IsHalted.Store(true)
+	defer c.IsHalted.Store(false)
+	c.steppedAt.Store(int64(c.Members[0].GetTimes().Steady))
+	c.ClockStep.Add(int64(duration))
+	time.Sleep(duration)
 }
 
 // isBusy reports whether submissions are queued at Capacity.

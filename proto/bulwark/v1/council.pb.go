@@ -753,9 +753,15 @@ type GetCouncilResponse struct {
 	// Empty unless the member has just committed a block.
 	CertifiedHeader []byte `protobuf:"bytes,2,opt,name=certified_header,json=certifiedHeader,proto3" json:"certified_header,omitempty"`
 	// False if the member is not caught up, and so may lack later transitions.
-	IsVoting      bool `protobuf:"varint,3,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsVoting bool `protobuf:"varint,3,opt,name=is_voting,json=isVoting,proto3" json:"is_voting,omitempty"`
+	// The member's wall clock, and the time by which it votes. The second omits
+	// a suspension of all hosts. Both are 0 from earlier releases.
+	WallTimeUs    int64 `protobuf:"varint,4,opt,name=wall_time_us,json=wallTimeUs,proto3" json:"wall_time_us,omitempty"`
+	CouncilTimeUs int64 `protobuf:"varint,5,opt,name=council_time_us,json=councilTimeUs,proto3" json:"council_time_us,omitempty"`
+	// The council time at which the wall clock last stepped forward, or 0.
+	ClockSteppedAtUs int64 `protobuf:"varint,6,opt,name=clock_stepped_at_us,json=clockSteppedAtUs,proto3" json:"clock_stepped_at_us,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetCouncilResponse) Reset() {
@@ -807,6 +813,27 @@ func (x *GetCouncilResponse) GetIsVoting() bool {
 		return x.IsVoting
 	}
 	return false
+}
+
+func (x *GetCouncilResponse) GetWallTimeUs() int64 {
+	if x != nil {
+		return x.WallTimeUs
+	}
+	return 0
+}
+
+func (x *GetCouncilResponse) GetCouncilTimeUs() int64 {
+	if x != nil {
+		return x.CouncilTimeUs
+	}
+	return 0
+}
+
+func (x *GetCouncilResponse) GetClockSteppedAtUs() int64 {
+	if x != nil {
+		return x.ClockSteppedAtUs
+	}
+	return 0
 }
 
 type GetRequest struct {
@@ -2902,11 +2929,15 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12-\n" +
 	"\arefusal\x18\x02 \x01(\v2\x13.bulwark.v1.RefusalR\arefusal\"D\n" +
 	"\x11GetCouncilRequest\x12/\n" +
-	"\x13membership_sequence\x18\x01 \x01(\x04R\x12membershipSequence\"~\n" +
+	"\x13membership_sequence\x18\x01 \x01(\x04R\x12membershipSequence\"\xf7\x01\n" +
 	"\x12GetCouncilResponse\x12 \n" +
 	"\vtransitions\x18\x01 \x03(\fR\vtransitions\x12)\n" +
 	"\x10certified_header\x18\x02 \x01(\fR\x0fcertifiedHeader\x12\x1b\n" +
-	"\tis_voting\x18\x03 \x01(\bR\bisVoting\"y\n" +
+	"\tis_voting\x18\x03 \x01(\bR\bisVoting\x12 \n" +
+	"\fwall_time_us\x18\x04 \x01(\x03R\n" +
+	"wallTimeUs\x12&\n" +
+	"\x0fcouncil_time_us\x18\x05 \x01(\x03R\rcouncilTimeUs\x12-\n" +
+	"\x13clock_stepped_at_us\x18\x06 \x01(\x03R\x10clockSteppedAtUs\"y\n" +
 	"\n" +
 	"GetRequest\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x0e\n" +
