@@ -44,3 +44,25 @@ func TestAddressesAreComparedInCanonicalForm(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyDialableAddressesEnterAMembership(t *testing.T) {
+	members := slices.Clone(chaintest.New(t, 4).Council.Membership().Members())
+	for address, isDialable := range map[string]bool{
+		"0.0.0.0:4803": false, "[::]:4803": false, "[::ffff:0.0.0.0]:4803": false, ":4803": false,
+		"10.0.0.256:4803": false, "10.0.1:4803": false, "[fe80::1]:4803": false, "[fe80::1%eth0]:4803": false,
+		"224.0.0.1:4803": false, "255.255.255.255:4803": false, "north.example:0": false,
+		"10.0.0.1:4803": true, "[2001:db8::1]:4803": true, "7.north.example:4803": true, "localhost:4803": true,
+	} {
+		members[0].PeerAddress = address
+		options := provision.MemberOptions{Site: "north", PeerAddress: "north.example:7100", APIAddress: address}
+		options.Config.PeerListen, options.Config.APIListen, options.Config.MetricsListen = "127.0.0.1:7100", "127.0.0.1:7101", "127.0.0.1:7102"
+		_, keygenErr := provision.CreateMember(t.TempDir()+"/member", options)
+		for _, err := range []error{keygenErr, provision.CheckDistinctAddresses(nil, members)} {
+			if isDialable && err != nil || !isDialable && (err == nil || !strings.Contains(err.Error(), "cannot dial")) {
+				t.Errorf("got %v for %s, which is dialable: %t", err, address, isDialable)
+			}
+		}
+		// A council that has such an address can still change its other members.
+		require.NoError(t, provision.CheckDistinctAddresses(members, members))
+	}
+}

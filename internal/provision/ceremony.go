@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -29,7 +30,7 @@ type MemberOptions struct {
 // public part, which it also stores in the directory as DescriptorFile.
 func CreateMember(path string, options MemberOptions) (certificate.Member, error) {
 	member := certificate.Member{ID: options.Config.ID, Site: options.Site, PeerAddress: options.PeerAddress, APIAddress: options.APIAddress}
-	if err := options.Config.Validate(); err != nil {
+	if err := cmp.Or(checkDialable(member.PeerAddress), checkDialable(member.APIAddress), options.Config.Validate()); err != nil {
 		return member, err
 	}
 	err := createDirectory(path, func() (err error) {
