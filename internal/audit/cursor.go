@@ -92,7 +92,7 @@ func (f stateFile[T]) save(state *T) error {
 	if f.path == "" {
 		return nil
 	}
-	return disk.WriteFileAtomically(disk.OS{}, f.path, f.encode(state))
+	return disk.WriteOutputFile(f.path, f.encode(state))
 }
 
 // cursor is the progress of a replay or an export.

@@ -8,13 +8,14 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 )
 
 const publicFileMode = 0o644
 
 // WritePublicFile is WriteFileAtomically for a file of the operating system that several processes may
 // write. All users may read a new file, and an existing one keeps its permissions. A reader
-// never finds it incomplete or with other permissions.
+// never finds it incomplete or with other permissions, unless it is a mount point, which is written in place.
 func WritePublicFile(path string, data []byte) error {
 	return replaceUserFile(path, data, true)
 }
@@ -61,11 +62,45 @@ func replaceUserFile(path string, data []byte, ignoresUmask bool) error {
 		fileSystem.previous = info
 	}
 	temporaryPath := filepath.Join(filepath.Dir(path), "."+rand.Text()+".tmp")
-	if err := replaceFile(fileSystem, temporaryPath, path, data); err != nil {
-		_ = os.Remove(temporaryPath) // it may not exist
+	err := replaceFile(fileSystem, temporaryPath, path, data)
+	if err == nil {
+		return nil
+	}
+	// A file that is a mount point cannot be replaced, and may be writable in a read-only directory.
+	// The complete temporary file, if there is one, stays until the write in place is durable.
+	if fileSystem.previous != nil && (errors.Is(err, syscall.EBUSY) || errors.Is(err, syscall.EROFS)) {
+		err = overwriteFile(path, data)
+	}
+	_ = os.Remove(temporaryPath) // it may not exist
+	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return nil
+}
+
+// overwriteFile writes an existing file in place. It appends the bytes beyond the
+// present size first, so that a full disk leaves the previous contents.
+func overwriteFile(path string, data []byte) (err error) {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	overlap := min(info.Size(), int64(len(data)))
+	if _, err := file.WriteAt(data[overlap:], overlap); err != nil {
+		return errors.Join(err, file.Truncate(info.Size()))
+	}
+	if _, err := file.WriteAt(data[:overlap], 0); err != nil {
+		return err
+	}
+	if err := file.Truncate(int64(len(data))); err != nil {
+		return err
+	}
+	return file.Sync()
 }
 
 // replacementFS creates files with the permissions of previous, or with publicFileMode if that is nil.
