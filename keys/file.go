@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto"
 	"crypto/ed25519"
+	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -11,11 +12,14 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/youmark/pkcs8"
 	"golang.org/x/crypto/ssh"
 
 	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/disk"
 )
+
+const encryptedPKCS8Type = "ENCRYPTED PRIVATE KEY"
 
 // ErrPassphraseRequired reports an encrypted key that is not in ssh-agent when
 // Options.Passphrase is nil.
@@ -57,13 +61,20 @@ func LoadContext(ctx context.Context, path string, options Options) (*Signer, er
 }
 
 func loadSigner(ctx context.Context, path string, data []byte, options Options) (*Signer, error) {
-	block, _ := pem.Decode(data)
+	block, rest := pem.Decode(data)
+	if block != nil && block.Type == "EC PARAMETERS" { // openssl ecparam writes these before the key
+		data = rest
+		block, _ = pem.Decode(data)
+	}
 	if block == nil {
 		publicKey, comment, _, _, err := ssh.ParseAuthorizedKey(data)
 		if err != nil {
 			return nil, errors.New("file is neither an OpenSSH private key nor an OpenSSH public key")
 		}
 		return loadFromAgent(ctx, options, publicKey, comment)
+	}
+	if block.Type == encryptedPKCS8Type {
+		return loadEncrypted(ctx, path, data, nil, options)
 	}
 	signer, err := ssh.ParsePrivateKey(data)
 	if encrypted, ok := errors.AsType[*ssh.PassphraseMissingError](err); ok {
@@ -80,9 +91,12 @@ func loadSigner(ctx context.Context, path string, data []byte, options Options) 
 }
 
 // loadEncrypted prefers ssh-agent to asking for the passphrase, as ssh does.
-// publicKey is nil for the legacy PEM format.
+// publicKey is nil for the PEM and PKCS #8 formats, which encrypt it too.
 func loadEncrypted(ctx context.Context, path string, data []byte, publicKey ssh.PublicKey, options Options) (*Signer, error) {
 	errRequired := ErrPassphraseRequired
+	if publicKey == nil {
+		publicKey, _ = readPublicFile(path)
+	}
 	if publicKey != nil {
 		if _, err := convertPublicKey(publicKey); err != nil {
 			return nil, err
@@ -103,21 +117,42 @@ func loadEncrypted(ctx context.Context, path string, data []byte, publicKey ssh.
 		return nil, fmt.Errorf("%w: %w", errRequired, err)
 	}
 	defer clear(passphrase)
-	signer, err := ssh.ParsePrivateKeyWithPassphrase(data, passphrase)
+	signer, err := decryptPrivateKey(data, passphrase)
 	if err != nil {
 		return nil, err
 	}
 	return newSigner(signer, readPublicComment(path, signer.PublicKey()))
 }
 
-// readPublicComment returns the comment in path + ".pub", if that file holds publicKey.
-func readPublicComment(path string, publicKey ssh.PublicKey) string {
+func decryptPrivateKey(data, passphrase []byte) (ssh.Signer, error) {
+	block, _ := pem.Decode(data)
+	if block.Type != encryptedPKCS8Type {
+		return ssh.ParsePrivateKeyWithPassphrase(data, passphrase)
+	}
+	if len(passphrase) == 0 { // package pkcs8 would parse the key as plain text
+		return nil, x509.IncorrectPasswordError
+	}
+	privateKey, err := pkcs8.ParsePKCS8PrivateKey(block.Bytes, passphrase)
+	if err != nil {
+		return nil, err
+	}
+	return ssh.NewSignerFromKey(privateKey)
+}
+
+// readPublicFile returns the key and the comment in path + ".pub", or nil if that file has none.
+func readPublicFile(path string) (publicKey ssh.PublicKey, comment string) {
 	data, err := codec.ReadTextFile(path + ".pub")
 	if err != nil {
-		return ""
+		return nil, ""
 	}
-	stored, comment, _, _, err := ssh.ParseAuthorizedKey(data)
-	if err != nil || !areKeysEqual(stored, publicKey) {
+	publicKey, comment, _, _, _ = ssh.ParseAuthorizedKey(data) // both are empty after an error
+	return publicKey, comment
+}
+
+// readPublicComment returns the comment in path + ".pub", if that file holds publicKey.
+func readPublicComment(path string, publicKey ssh.PublicKey) string {
+	stored, comment := readPublicFile(path)
+	if stored == nil || !areKeysEqual(stored, publicKey) {
 		return ""
 	}
 	return comment

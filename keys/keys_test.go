@@ -7,6 +7,8 @@ import (
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"math/big"
 	"net"
@@ -154,4 +156,38 @@ func TestLoadFilesFromSSHKeygen(t *testing.T) {
 			checkSigner(t, signer, publicKey, "ada lovelace")
 		}
 	}
+}
+
+func TestLoadEncryptedPEMFormats(t *testing.T) {
+	if _, err := exec.LookPath("ssh-keygen"); err != nil {
+		t.Skip("ssh-keygen is not installed")
+	}
+	key := require.Value(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	for _, format := range []string{"PEM", "PKCS8"} {
+		path := filepath.Join(t.TempDir(), "key")
+		require.NoError(t, keys.WriteKeyPair(path, key, "ada", nil))
+		require.NoError(t, exec.Command("ssh-keygen", "-q", "-p", "-P", "", "-N", "secret", "-m", format, "-f", path).Run())
+		for _, options := range []keys.Options{usePassphrase("secret"), {AgentSocket: startAgent(t, agent.AddedKey{PrivateKey: key})}} {
+			signer, err := keys.Load(path, options)
+			require.NoError(t, err)
+			checkSigner(t, signer, key.Public(), "ada")
+		}
+		if _, err := keys.Load(path, keys.Options{}); !errors.Is(err, keys.ErrPassphraseRequired) {
+			t.Errorf("%s without a passphrase: got %v, expected ErrPassphraseRequired", format, err)
+		}
+		if _, err := keys.Load(path, usePassphrase("wrong")); err == nil {
+			t.Errorf("%s accepts a wrong passphrase", format)
+		}
+	}
+}
+
+func TestLoadKeyAfterCurveParameters(t *testing.T) {
+	key := require.Value(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	const parameters = "-----BEGIN EC PARAMETERS-----\nBggqhkjOPQMBBw==\n-----END EC PARAMETERS-----\n"
+	encodedKey := pem.EncodeToMemory(&pem.Block{Type: "EC PRIVATE KEY", Bytes: require.Value(x509.MarshalECPrivateKey(key))})
+	path := filepath.Join(t.TempDir(), "key.pem")
+	require.NoError(t, os.WriteFile(path, append([]byte(parameters), encodedKey...), 0o600))
+	signer, err := keys.Load(path, keys.Options{})
+	require.NoError(t, err)
+	checkSigner(t, signer, key.Public(), "")
 }
