@@ -46,15 +46,28 @@ func checkKeys(directory *memberdir.Directory, membership *certificate.Membershi
 	}
 	ownerID, _ := disk.FindOwner(keysPath)
 	for _, file := range files {
-		if userID, isKnown := disk.FindOwner(filepath.Join(keysPath, file.Name())); isKnown && ownerID != 0 && userID != ownerID {
-			keys.add(LevelFailure, "%s belongs to user %d, so the member cannot read it; run chown %d on it", filepath.Join(keysPath, file.Name()), userID, ownerID)
-		}
-		// Windows has no permission bits.
-		if info, err := file.Info(); err == nil && info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
-			keys.add(LevelFailure, "%s has mode %#o; run chmod 600 on it", filepath.Join(keysPath, file.Name()), info.Mode().Perm())
-		}
+		checkKeyFile(&keys, filepath.Join(keysPath, file.Name()), ownerID)
 	}
 	return keys.finish("member %d has the keys that membership %d names, as generation %d", id, membership.Sequence(), current.Number)
+}
+
+// checkKeyFile follows a symbolic link, as the member does. ownerID is the owner of the file's directory.
+func checkKeyFile(keys *check, path string, ownerID int) {
+	info, err := os.Stat(path)
+	if err != nil {
+		keys.add(LevelFailure, "%v", err)
+		return
+	}
+	if info.IsDir() { // a Kubernetes Secret volume keeps the targets of its links in one
+		return
+	}
+	if userID, isKnown := disk.FindOwner(path); isKnown && ownerID != 0 && userID != ownerID {
+		keys.add(LevelFailure, "%s belongs to user %d, so the member cannot read it; run chown %d on it", path, userID, ownerID)
+	}
+	// Windows has no permission bits.
+	if info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
+		keys.add(LevelFailure, "%s has mode %#o; run chmod 600 on it", path, info.Mode().Perm())
+	}
 }
 
 func checkDiskSpace(directory *memberdir.Directory) []Finding {
