@@ -79,7 +79,7 @@ func (f *outputFlag) finishReport(command *cobra.Command, result *client.Result,
 		saveErr = saveOutput(command, f.outputPath, result.Certificate.Encode())
 	}
 	if report.Outcome == certificate.OutcomePending {
-		report.Notes = append(report.Notes, "This is not an approval. Reviewers run: bulwark review "+formatTargetFlags(report.Principal, report.ID))
+		report.Notes = append(report.Notes, "This is not an approval. Reviewers run: "+formatReviewCommand(report.Principal, report.ID))
 	}
 	err := report.printWithExitCode(command)
 	if saveErr != nil {

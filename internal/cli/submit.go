@@ -169,6 +169,11 @@ func (s *session) fetchDiagnostics(entry *certificate.Entry) []string {
 	return diagnostics
 }
 
+// formatReviewCommand returns the command that shows a request to a reviewer, and approves it after a confirmation.
+func formatReviewCommand(principal string, id certificate.RequestID) string {
+	return "bulwark review " + formatTargetFlags(principal, id) + " --approve"
+}
+
 const waitFlagUsage = "wait for the decision of a pending request: until its review deadline, or for --timeout if that is given"
 
 // waitForDecision returns the final decision of a pending result. If the wait ends first, it returns
@@ -178,8 +183,8 @@ func (s *session) waitForDecision(pending *client.Result, output outputFlag) (*c
 	if entry.Decision.Outcome != certificate.OutcomePending {
 		return pending, nil
 	}
-	fmt.Fprintf(s.command.ErrOrStderr(), "Waiting for reviewers (%s) to run: bulwark review %s\n",
-		codec.EscapeText(certificate.FormatRequirements(entry.Decision.Requirements)), formatTargetFlags(entry.Request.Principal, pending.ID))
+	fmt.Fprintf(s.command.ErrOrStderr(), "Waiting for reviewers (%s) to run: %s\n",
+		codec.EscapeText(certificate.FormatRequirements(entry.Decision.Requirements)), formatReviewCommand(entry.Request.Principal, pending.ID))
 	timeout := s.flags.timeout
 	if !s.command.Flags().Changed("timeout") {
 		timeout += entry.ExpiresAt().Sub(entry.Time)
