@@ -148,7 +148,7 @@ func (d *demo) verifyApproval(approval *certificate.Certificate) error {
 	if err := writeOutputFile(path, approval.Encode()); err != nil {
 		return err
 	}
-	report, err := verifyDecision(council, path, demoAction, demoResource)
+	report, err := verifyDecision(council, path, demoAction, demoResource, nil)
 	if err != nil {
 		return err
 	}

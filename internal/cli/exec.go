@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -62,9 +61,7 @@ func (f *guardFlags) newGuard(s *session) *enforce.Guard {
 type execFlags struct {
 	guardFlags
 	action, resource string
-	expected         recordFlags
-	filePairs        []string
-	refusesOthers    bool
+	expected         expectFlags
 }
 
 func newExecCommand() *cobra.Command {
@@ -100,9 +97,7 @@ denied, 4 unknown (the approval may be used up).`,
 	flags.addTo(command)
 	command.Flags().StringVar(&flags.action, "action", "", "the `action` that the command performs")
 	command.Flags().StringVar(&flags.resource, "resource", "", "the `resource` that it acts on")
-	flags.expected.addTo(command, "expect", "a parameter that the approval must have")
-	command.Flags().StringArrayVar(&flags.filePairs, "expect-file", nil, "a parameter that must be the SHA-256 digest of a file, as `key=path` (repeatable)")
-	command.Flags().BoolVar(&flags.refusesOthers, "no-other-parameters", false, "refuse an approval with a parameter that no --expect flag names, for a command that reads none")
+	flags.expected.addTo(command)
 	requireFlags(command, "action", "resource")
 	return command
 }
@@ -113,10 +108,7 @@ func (f *execFlags) runCommand(s *session, arguments []string) error {
 	if err != nil {
 		return err
 	}
-	files, err := parseExpectedFiles(f.filePairs)
-	if err != nil {
-		return err
-	}
+	files := expected.files
 	// A command that cannot start must not use up the approval.
 	if err := checkExecutable(arguments[1], 0); err != nil {
 		return err
@@ -130,18 +122,14 @@ func (f *execFlags) runCommand(s *session, arguments []string) error {
 	defer stop()
 	context.AfterFunc(signalCtx, stop)
 	s.command.SetContext(signalCtx)
-	checks := []enforce.Check{enforce.ExpectParameters(expected), checkExportable, expectUnambiguousStrings(expected)}
-	checkedNames := slices.Sorted(maps.Keys(maps.Collect(expected.All())))
 	for _, file := range files {
 		defer file.removeCopy()
-		if err := file.createCopy(); err != nil {
-			return fmt.Errorf("--expect-file %s: %w", file.name, err)
-		}
-		checks, checkedNames = append(checks, enforce.ExpectDigest(file.name, file.digest)), append(checkedNames, file.name)
 	}
-	if f.refusesOthers {
-		checks = append(checks, enforce.ExpectNoOtherParameters(checkedNames...))
+	checks, err := expected.buildChecks((*expectedFile).createCopy)
+	if err != nil {
+		return err
 	}
+	checks = append(checks, checkExportable, expectUnambiguousStrings(expected.values))
 	ctx, cancel := s.newContext()
 	defer cancel()
 	guard := f.newGuard(s)

@@ -61,6 +61,12 @@ func (f *expectedFile) createCopy() error {
 	return errors.Join(err, output.Close())
 }
 
+// readDigest sets digest, without a copy.
+func (f *expectedFile) readDigest() (err error) {
+	f.digest, err = hashFile(f.path, io.Discard)
+	return err
+}
+
 func (f *expectedFile) removeCopy() {
 	if f.copyPath != "" {
 		_ = os.RemoveAll(filepath.Dir(f.copyPath)) // the command's result matters more

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/enforce"
 )
 
 // maxApprovalLead is how far the local clock may be behind the time of an approval.
@@ -15,6 +16,7 @@ const maxApprovalLead = time.Minute
 func newVerifyCommand() *cobra.Command {
 	var flags councilFlags
 	var action, resource string
+	var parameters expectFlags
 	command := &cobra.Command{
 		Use:   "verify CERTIFICATE",
 		Short: "Verify a certificate offline",
@@ -22,30 +24,52 @@ func newVerifyCommand() *cobra.Command {
 approval is within its use window. This cannot show whether the approval was revoked or
 already used: only "redeem" and "exec" do.
 
-Exit codes: 0 approved, 1 invalid, expired or for another action or resource,
+Exit codes: 0 approved, 1 invalid, expired or for another action, resource or parameter,
 2 usage, 3 denied, 5 pending review.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			expected, err := parameters.parse()
+			if err != nil {
+				return err
+			}
+			checks, err := expected.buildChecks((*expectedFile).readDigest)
+			if err != nil {
+				return err
+			}
 			council, err := flags.loadCouncil()
 			if err != nil {
 				return err
 			}
-			report, err := verifyDecision(council, arguments[0], action, resource)
+			report, err := verifyDecision(council, arguments[0], action, resource, checks)
 			if err != nil {
 				return err
 			}
-			return report.printWithExitCode(command)
+			if err := report.printWithExitCode(command); err != nil {
+				return err
+			}
+			warnOfUncheckedScope(command, "action", "resource")
+			return nil
 		},
 	}
 	flags.addTo(command)
 	command.Flags().StringVar(&action, "action", "", "fail unless the certificate is for this `action`")
 	command.Flags().StringVar(&resource, "resource", "", "fail unless the certificate is for this `resource`")
+	parameters.addTo(command)
 	return command
+}
+
+// warnOfUncheckedScope warns of each of the named flags that is missing.
+func warnOfUncheckedScope(command *cobra.Command, flagNames ...string) {
+	for _, name := range flagNames {
+		if !command.Flags().Changed(name) {
+			fmt.Fprintf(command.ErrOrStderr(), "warning: without --%[1]s, an approval for any %[1]s exits 0\n", name)
+		}
+	}
 }
 
 // verifyDecision verifies the certificate file at path. An empty action or
 // resource matches any.
-func verifyDecision(council *certificate.Council, path, action, resource string) (*decisionReport, error) {
+func verifyDecision(council *certificate.Council, path, action, resource string, checks []enforce.Check) (*decisionReport, error) {
 	proof, err := readCertificate(path)
 	if err != nil {
 		return nil, err
@@ -69,6 +93,11 @@ func verifyDecision(council *certificate.Council, path, action, resource string)
 	case entry.IsApproval() && time.Until(entry.Time.Time()) > maxApprovalLead:
 		return nil, fmt.Errorf("approval %s is dated %s, in the future, so its expiry cannot be checked offline; check this machine's clock and run `bulwark doctor`",
 			path, formatTime(entry.Time.Time()))
+	}
+	for _, check := range checks {
+		if err := check(entry.Request.Context); err != nil {
+			return nil, fmt.Errorf("certificate %s has other parameters: %w", path, err)
+		}
 	}
 	report := newDecisionReport(entry, proof)
 	report.Notes = []string{"Verified offline: revocation and use were not checked."}
