@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/internal/cli/notify"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/resolver"
 )
 
 const webhookSecretSize = 32
@@ -20,6 +22,7 @@ const webhookSecretSize = 32
 func newNotifyCommand() *cobra.Command {
 	var flags sessionFlags
 	var address, cursorPath, secretPath string
+	var allowsPlainHTTP bool
 	command := &cobra.Command{
 		Use:   "notify --webhook URL --cursor FILE",
 		Short: "Post reviews, decisions, break-glass uses, suspensions and convictions to a webhook",
@@ -37,6 +40,10 @@ file records the progress; a new one starts at the oldest review that still wait
 			}
 			if err := notify.ValidateURL(address); err != nil {
 				return newUsageError("%v", err)
+			}
+			if receiver, err := url.Parse(address); err == nil && receiver.Scheme == "http" && !allowsPlainHTTP && !resolver.IsLoopbackHost(receiver.Hostname()) {
+				return newUsageError("the webhook is not on loopback, and http would send its URL and the events in plain text; " +
+					"use https, or --allow-plain-http if the network is encrypted in another way")
 			}
 			if err := checkFilePath("--cursor", cursorPath); err != nil {
 				return err
@@ -68,6 +75,7 @@ file records the progress; a new one starts at the oldest review that still wait
 	command.Flags().StringVar(&address, "webhook", "", "the `URL` of the receiver (default $BULWARK_WEBHOOK, which other users cannot see)")
 	command.Flags().StringVar(&cursorPath, "cursor", "", "the `file` that records the progress")
 	command.Flags().StringVar(&secretPath, "secret-file", "", "the `file` with the whsec_ signing secret of 24 to 64 bytes (default: the cursor's path and .secret, created with a new cursor)")
+	command.Flags().BoolVar(&allowsPlainHTTP, "allow-plain-http", false, "post to an http URL outside loopback, where the network can read the events")
 	requireFlags(command, "cursor")
 	return command
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/enforce"
 	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/resolver"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -32,6 +33,7 @@ func newProxyCommand() *cobra.Command {
 	flags.principalUse = principalAwaited
 	var address, upstreamText, routesPath, certificatePath, tlsKeyPath string
 	var upstreamTimeout time.Duration
+	var allowsPlainHTTP bool
 	command := &cobra.Command{
 		Use:   "proxy --listen ADDRESS --upstream URL --routes FILE",
 		Short: "Pass HTTP requests to a service only with an approval",
@@ -63,6 +65,10 @@ parameter that holds its digest. "headers" lists further headers to forward.`,
 			if err != nil {
 				return newUsageError("%v", err)
 			}
+			if host, _, err := net.SplitHostPort(address); err == nil && certificatePath == "" && !allowsPlainHTTP && !resolver.IsLoopbackHost(host) {
+				return newUsageError("--listen %s is not a loopback address, and whoever reads a certificate on the network can use it; "+
+					"add --tls-certificate and --tls-key, or --allow-plain-http if the network is encrypted in another way", address)
+			}
 			listener, err := openListener(s.command.Context(), address, certificatePath, tlsKeyPath)
 			if err != nil {
 				return err
@@ -84,6 +90,7 @@ parameter that holds its digest. "headers" lists further headers to forward.`,
 	command.Flags().StringVar(&routesPath, "routes", "", "the JSON `file` that maps requests to actions")
 	command.Flags().StringVar(&certificatePath, "tls-certificate", "", "serve HTTPS with the certificate chain in this PEM `file`")
 	command.Flags().StringVar(&tlsKeyPath, "tls-key", "", "the PEM `file` with its private key")
+	command.Flags().BoolVar(&allowsPlainHTTP, "allow-plain-http", false, "serve without TLS outside loopback, where whoever reads a certificate can use it")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	requireFlags(command, "listen", "upstream", "routes")
 	return command
@@ -131,7 +138,7 @@ func serveProxy(ctx context.Context, listener net.Listener, handler http.Handler
 			handler.ServeHTTP(writer, request)
 		}),
 		ReadHeaderTimeout: proxyHeaderTimeout, ReadTimeout: proxyReadTimeout,
-		DisableGeneralOptionsHandler: true, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		DisableGeneralOptionsHandler: true, ErrorLog: newServerErrorLog(logger),
 	}
 	trackConnections(server)
 	served := make(chan error, 1)
