@@ -10,6 +10,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
@@ -87,8 +88,9 @@ func TestBadRequestIsRefusedOnceEnoughMembersAgree(t *testing.T) {
 		startedAt := time.Now()
 		_, err := c.Submit(apitest.NewContext(t), apitest.NewSigner("unregistered"), apitest.NewOpening(20))
 		checkRefusal(t, "unknown principal", err, bulwarkv1.Reason_REASON_UNKNOWN_PRINCIPAL)
-		if count, elapsed := council.CountSubmissions(), time.Since(startedAt); count < 11 || count > 16 || elapsed > time.Second {
-			t.Errorf("the refusal took %d submissions and %s, expected 11 to 16 within a second", count, elapsed)
+		// The members wait until their refusal is final.
+		if count, elapsed := council.CountSubmissions(), time.Since(startedAt); count < 11 || count > 16 || elapsed > state.ActivationTolerance+time.Second {
+			t.Errorf("the refusal took %d submissions and %s, expected 11 to 16 within a second after state.ActivationTolerance", count, elapsed)
 		}
 		expired := apitest.NewOpening(20)
 		expired.ID = certificate.NewRequestID(time.Now().Add(-time.Hour))

@@ -18,6 +18,8 @@ var (
 	ErrUnknownOutcome = errors.New("no certificate in time; the outcome is unknown")
 	// ErrUnrefusedCopy is the Cause of an unknown outcome whose Hint is the refusal of f + 1 members.
 	ErrUnrefusedCopy = errors.New("a member that may hold the request has not refused it")
+	// ErrFutureID is the Cause of an unknown outcome for an ID that is over 5 minutes ahead of the council's time.
+	ErrFutureID = errors.New("the ID is in the future, and a member that keeps the request can have it decided when its time comes")
 	// ErrConflict means that the log holds other content under the request's ID.
 	ErrConflict = errors.New("request ID was already used for other content")
 	// ErrRefused matches every *RefusalError.
@@ -36,7 +38,7 @@ const maxMessageLength = 400
 type UnknownOutcomeError struct {
 	// ID is zero unless a request was submitted.
 	ID certificate.RequestID
-	// Cause is the error of the context, or ErrUnrefusedCopy.
+	// Cause is the error of the context, ErrUnrefusedCopy or ErrFutureID.
 	Cause error
 	// Hint is the last failure of a member, or nil. It is not verified.
 	Hint error
@@ -58,13 +60,16 @@ func (e *UnknownOutcomeError) Error() string {
 func (e *UnknownOutcomeError) Unwrap() []error { return []error{ErrUnknownOutcome, e.Cause} }
 
 // RefusalError reports that members refused to handle a request or a read.
-// Nothing was logged, and no honest member will have the request approved.
+// Nothing was logged, and from rules version 5 the request can never be approved.
 type RefusalError struct {
 	Reason bulwarkv1.Reason
 	// Message is one member's explanation, without control characters.
 	Message string
-	// ID is zero unless a request was submitted. A faulty member may hold the request, so repeat it under this ID.
+	// ID is zero unless a request was submitted. Once the cause has ended, the request needs a new ID.
 	ID certificate.RequestID
+
+	// logTime is a certified time after the refusal of an ID that was too old, or 0.
+	logTime certificate.Timestamp
 }
 
 func newRefusalError(refusal *bulwarkv1.Refusal) *RefusalError {

@@ -12,9 +12,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
-	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
 )
@@ -51,8 +49,8 @@ func TestOneMemberCannotAnswerRetryWithOldPendingEntry(t *testing.T) {
 	})
 }
 
-// setHomeStreamHandler makes the members of apitest.HomeSite open each stream without a header, and answer with buildResponse.
-func setHomeStreamHandler(council *apitest.Council, buildResponse func(*bulwarkv1.Submission) *bulwarkv1.SubmitStreamResponse) {
+// newStreamFault makes a member open each stream without a header, and answer with buildResponse.
+func newStreamFault(buildResponse func(*bulwarkv1.Submission) *bulwarkv1.SubmitStreamResponse) apitest.Fault {
 	const path = bulwarkv1connect.CouncilServiceSubmitStreamProcedure
 	handler := connect.NewBidiStreamHandler(path, func(_ context.Context, stream *connect.BidiStream[bulwarkv1.SubmitStreamRequest, bulwarkv1.SubmitStreamResponse]) error {
 		err := stream.Send(&bulwarkv1.SubmitStreamResponse{})
@@ -65,17 +63,24 @@ func setHomeStreamHandler(council *apitest.Council, buildResponse func(*bulwarkv
 		}
 		return err
 	})
+	return apitest.Fault{Handler: handler, HandlerPath: path}
+}
+
+func setHomeStreamHandler(council *apitest.Council, buildResponse func(*bulwarkv1.Submission) *bulwarkv1.SubmitStreamResponse) {
 	for _, member := range council.Members {
 		if member.Site == apitest.HomeSite {
-			member.SetFault(apitest.Fault{Handler: handler, HandlerPath: path})
+			member.SetFault(newStreamFault(buildResponse))
 		}
 	}
 }
 
+// The other members refuse for a cause that then ends, as they can before rules version 5.
 func TestRefusalIsUnknownOutcomeWhileMemberHoldsCopy(t *testing.T) {
-	for _, cause := range []error{state.ErrUnknownPrincipal, state.ErrInactiveKey, state.ErrTooCostly} {
+	for _, reason := range []bulwarkv1.Reason{bulwarkv1.Reason_REASON_UNKNOWN_PRINCIPAL, bulwarkv1.Reason_REASON_REVOKED, bulwarkv1.Reason_REASON_TOO_LARGE} {
 		apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
-			setAllFaults(council, apitest.Fault{Refusal: cause})
+			setAllFaults(council, newStreamFault(func(submission *bulwarkv1.Submission) *bulwarkv1.SubmitStreamResponse {
+				return &bulwarkv1.SubmitStreamResponse{Refusals: []*bulwarkv1.TaggedRefusal{{Tag: submission.GetTag(), Refusal: &bulwarkv1.Refusal{Reason: reason}}}}
+			}))
 			council.Members[0].SetFault(apitest.Fault{ForwardInterval: 20 * time.Second})
 			c, ctx := council.Connect(client.Options{Site: apitest.HomeSite}), apitest.NewContext(t)
 			_, err := c.Submit(ctx, engineer, apitest.NewOpening(20))
@@ -87,25 +92,6 @@ func TestRefusalIsUnknownOutcomeWhileMemberHoldsCopy(t *testing.T) {
 			requireResult(t, certificate.OutcomeApproved)(c.Get(ctx, engineer, engineer.Principal(), unknown.ID))
 		})
 	}
-}
-
-func TestFaultyMemberCannotOrderRefusedRequest(t *testing.T) {
-	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
-		c, ctx, signer := council.Connect(client.Options{}), apitest.NewContext(t), apitest.NewSigner("unregistered")
-		request := require.Value(c.Sign(signer, apitest.NewOpening(20)))
-		_, err := c.SubmitSigned(ctx, request)
-		if refusal, ok := errors.AsType[*client.RefusalError](err); !ok || refusal.ID != request.ID {
-			t.Fatalf("got %v, expected a refusal with the ID %s", err, request.ID)
-		}
-		key := require.Value(certificate.NewPrincipalKey(signer.Public()))
-		council.Govern(certificate.Change{Kind: certificate.ChangePutPrincipal, Name: signer.Principal(), Roles: []string{"engineer"}, Keys: []certificate.PrincipalKey{key}})
-		// A member that has kept the signed bytes submits them as any client would.
-		result, err := council.Connect(client.Options{}).SubmitSigned(ctx, request)
-		if err == nil && result.Entry.IsApproval() {
-			err = errors.New("the refused request was approved")
-		}
-		require.ExpectFailure(t, "the refused request was approved", err)
-	})
 }
 
 func TestStoppedMemberDoesNotPreventRefusal(t *testing.T) {
@@ -129,7 +115,9 @@ func TestSubmitSignsNoSecondRequestAfterFutureID(t *testing.T) {
 		requestApproval(t, c)
 		offset.Store(int64(10 * time.Minute))
 		_, err := c.Submit(apitest.NewContext(t), engineer, apitest.NewOpening(20))
-		checkRefusal(t, "Submit with an ID that becomes valid in 5 minutes", err, bulwarkv1.Reason_REASON_EXPIRED)
+		if !errors.Is(err, client.ErrFutureID) || errors.Is(err, client.ErrRefused) {
+			t.Errorf("Submit with an ID that becomes valid in 5 minutes returned %v, expected an unknown outcome with ErrFutureID", err)
+		}
 		requestApproval(t, c)
 	})
 }

@@ -64,7 +64,7 @@ func (c *Client) runUnconfirmedSubmission(ctx context.Context, request *certific
 }
 
 // Submit is Sign and then SubmitSigned. A new ID takes the council's time if
-// the local clock is wrong.
+// the local clock is wrong, or so far behind that the ID is older than the key.
 func (c *Client) Submit(ctx context.Context, signer Signer, request certificate.Request) (*Result, error) {
 	if request.ID != (certificate.RequestID{}) {
 		signed, err := c.Sign(signer, request)
@@ -92,11 +92,7 @@ func (c *Client) Submit(ctx context.Context, signer Signer, request certificate.
 		return nil, err
 	}
 	var submitErr error
-	return retryWithCouncilTime(ctx, c, func() (result *Result, err error) {
-		// A refused ID from the future becomes valid, so a second ID could give a second approval.
-		if submitErr != nil && !c.hasExpired(signed.ID) {
-			return nil, submitErr
-		}
+	result, err := retryWithCouncilTime(ctx, c, func() (result *Result, err error) {
 		// A slow signature is no reason to sign again: the key may need another confirmation.
 		if submitErr != nil || time.Duration(c.clock.offset.Load()-offset).Abs() > clockTolerance {
 			if signed, err = c.Sign(signer, request); err != nil {
@@ -107,11 +103,11 @@ func (c *Client) Submit(ctx context.Context, signer Signer, request certificate.
 		result, submitErr = c.runSubmission(ctx, signed, startedAt)
 		return result, submitErr
 	})
-}
-
-// hasExpired reports whether it is too late to order a request with id.
-func (c *Client) hasExpired(id certificate.RequestID) bool {
-	return certificate.TimestampOf(c.Now()).Sub(id.Time()) > certificate.RequestWindow
+	if id, ok := findReplacementID(err); ok {
+		request.ID = id
+		return c.Submit(ctx, signer, request)
+	}
+	return result, err
 }
 
 // Review approves or denies the pending request that the reviewer has seen. The

@@ -148,22 +148,23 @@ func (s *Server) submitAuthentic(current *call, candidates []candidate) {
 	accepted := make([]*state.Input, 0, len(inputs))
 	for i := range candidates {
 		next, status := &candidates[i], getSignerStatus(directory, inputs[i].Request())
-		if status != state.StatusActive && !state.IsForged(errs[i]) {
-			next.inactiveSubmission = newInactiveSubmission(inputs[i].Request())
-		}
-		if errors.Is(errs[i], state.ErrStaleCertificate) {
+		if needsProof(directory, errs[i]) {
 			current.connection.addCredit(-next.intakeCost - turnCost) // for a proof from the disk, and its verification
 			next.input, errs[i] = s.proveApproval(current.ctx, next.input, errs[i])
 		}
+		if status != state.StatusActive && !state.IsForged(errs[i]) {
+			next.inactiveSubmission = newInactiveSubmission(inputs[i].Request())
+		}
 		switch {
-		case errors.Is(errs[i], state.ErrUnknownPrincipal):
-			next.post(outcome{refusal: explainError(errs[i]), unknownSigner: next.input.Request()})
+		case isKeyError(errs[i]):
+			next.post(newKeyOutcome(next.input, errs[i]))
 		case errs[i] != nil:
 			// A retry of a redemption may carry a certificate that has since been superseded.
 			next.post(outcome{refusal: explainError(errs[i]), needsLookup: errors.Is(errs[i], state.ErrStaleCertificate)})
-		case status == state.StatusRevoked, status == state.StatusSuspended && directory.CheckSigningKey(inputs[i].Request()) != nil:
-			next.post(outcome{needsLookup: true, refusal: bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_REVOKED,
-				"principal %s or its key is %s", next.input.Principal(), status)})
+		case status == state.StatusRevoked:
+			next.post(outcome{needsLookup: true, refusal: newStatusRefusal(next.input, status)})
+		case status == state.StatusSuspended && directory.CheckSigningKey(inputs[i].Request()) != nil:
+			next.post(outcome{needsLookup: true, refusal: newStatusRefusal(next.input, status), keyRefusal: &keyRefusal{next.input, state.ErrInactiveKey}})
 		// A suspension can end while some member still holds the request, so a
 		// refusal would not be final. The request is ordered, and so permanently denied.
 		case status == state.StatusSuspended && !s.suspendedLimiter.admitInput(next.input):
@@ -183,6 +184,10 @@ func (s *Server) submitAuthentic(current *call, candidates []candidate) {
 	if len(accepted) > 0 {
 		s.config.Backend.Submit(accepted)
 	}
+}
+
+func newStatusRefusal(input *state.Input, status state.Status) *bulwarkv1.Refusal {
+	return bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_REVOKED, "principal %s or its key is %s", input.Principal(), status)
 }
 
 // checkFullCost estimates an authentic request, and reports false if its principal cannot afford it.
@@ -251,6 +256,10 @@ func (s *Server) Refuse(input *state.Input, err error) {
 		s.waiters.finishSubmissions(input.Key(), outcome{index: ordered.Index, isRetry: true})
 		return
 	}
+	if input.Request() != nil && isKeyError(err) {
+		s.waiters.finishSubmissions(input.Key(), newKeyOutcome(input, err))
+		return
+	}
 	if errors.Is(err, state.ErrStaleCertificate) { // the membership has changed since its admission
 		err = errApprovalNotProven
 	}
@@ -278,7 +287,7 @@ func explainError(err error) *bulwarkv1.Refusal {
 		reason = bulwarkv1.Reason_REASON_UNKNOWN_PRINCIPAL
 	case errors.Is(err, state.ErrInactiveKey):
 		reason = bulwarkv1.Reason_REASON_REVOKED
-	case errors.Is(err, state.ErrExpired):
+	case errors.Is(err, state.ErrExpired), errors.Is(err, state.ErrIDBeforeActivation):
 		reason = bulwarkv1.Reason_REASON_EXPIRED
 	case errors.Is(err, replica.ErrNotReady):
 		reason = bulwarkv1.Reason_REASON_NOT_READY

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -66,5 +67,26 @@ func TestCertificateOfAnotherMembershipIsJudgedByTheLog(t *testing.T) {
 		ahead.Header.MembershipHash[0]++
 		ahead.Header.Height += 1 << 20
 		f.redeemByJSON(ahead.Encode(), http.StatusServiceUnavailable, "cannot prove the approval")
+	})
+}
+
+// Any member could attach a proof to these requests later, so a refusal would not be final.
+func TestCertificateWithAnInvalidSignatureIsJudgedByTheLog(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		issued := f.approveByJSON().GetCertificate()
+		forge := func(modify func(*certificate.Entry)) []byte {
+			forged := require.Value(certificate.ParseCertificate(issued))
+			entry := require.Value(certificate.ParseEntry(forged.Entry))
+			modify(entry)
+			forged.Entry, forged.Index, forged.Proof = entry.Encode(), 0, nil
+			forged.Header.LogSize, forged.Header.Root = 1, merkle.HashLeaf(forged.Entry)
+			return forged.Encode()
+		}
+		f.redeemByJSON(forge(func(entry *certificate.Entry) { entry.Decision.ValiditySeconds++ }), http.StatusBadRequest, "invalid approval certificate")
+		f.redeemByJSON(forge(func(entry *certificate.Entry) { entry.Time = entry.Time.Add(time.Minute) }), http.StatusServiceUnavailable, "cannot prove the approval")
+
+		damaged := require.Value(certificate.ParseCertificate(issued))
+		damaged.QC.Signatures[0][0]++
+		f.redeemByJSON(damaged.Encode(), http.StatusOK, `"accepted"`)
 	})
 }

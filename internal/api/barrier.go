@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 
-	"github.com/bulwark-council/bulwark/internal/state"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
@@ -36,22 +35,6 @@ func (s *Server) waitForHeight(ctx context.Context, height uint64) *bulwarkv1.Re
 
 func (s *Server) waitForVotedBlocks(ctx context.Context) *bulwarkv1.Refusal {
 	return s.waitForHeight(ctx, s.config.Backend.GetVotedHeight())
-}
-
-// confirmUnknownSigner returns the refusal of o if the voted blocks do not register its signer, and otherwise a temporary one.
-func (s *Server) confirmUnknownSigner(ctx context.Context, o outcome) outcome {
-	if !s.handlers.TryRLock() {
-		return outcome{refusal: timeoutRefusal}
-	}
-	defer s.handlers.RUnlock()
-	if refusal := s.waitForVotedBlocks(ctx); refusal != nil {
-		return outcome{refusal: refusal}
-	}
-	if getSignerStatus(s.config.Machine.Directory(), o.unknownSigner) == state.StatusRevoked { // or unknown
-		return outcome{refusal: o.refusal}
-	}
-	return outcome{refusal: bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_NOT_READY,
-		"member %d has only now learned the key of %s; submit the request again", s.config.Self, o.unknownSigner.Principal)}
 }
 
 // authorizeReader refuses the call's reader with the given message if isAllowed is false, also in the state after the voted blocks.

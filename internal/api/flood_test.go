@@ -97,6 +97,8 @@ type rawStream struct {
 	send func(requests ...[]byte)
 	// receive returns the reasons of count answers, with REASON_UNSPECIFIED for an entry, by position.
 	receive func(count int) []bulwarkv1.Reason
+	// lastEntryAt is the time at which receive last got an entry.
+	lastEntryAt *time.Time
 }
 
 func (f *fixture) openRawStream() rawStream {
@@ -104,7 +106,9 @@ func (f *fixture) openRawStream() rawStream {
 	f.checkError(err)
 	f.t.Cleanup(func() { _ = stream.CloseRequest() })
 	var sentCount, receivedCount uint64
+	lastEntryAt := new(time.Time)
 	return rawStream{
+		lastEntryAt: lastEntryAt,
 		send: func(requests ...[]byte) {
 			for batch := range slices.Chunk(requests, 7) { // seven of the largest fit in a message
 				message := new(bulwarkv1.SubmitStreamRequest)
@@ -122,6 +126,9 @@ func (f *fixture) openRawStream() rawStream {
 				f.checkError(err)
 				for _, refusal := range response.GetRefusals() {
 					reasons[refusal.GetTag()-receivedCount] = refusal.GetRefusal().GetReason()
+				}
+				if len(response.GetEntries()) > 0 {
+					*lastEntryAt = time.Now()
 				}
 				remaining -= len(response.GetEntries()) + len(response.GetRefusals())
 			}
@@ -203,8 +210,9 @@ func TestRefusedRequestsDelayNoOtherOnTheirConnection(t *testing.T) {
 			startedAt := time.Now()
 			go stream.send(requests...)
 			// In full, each would cost at least 3 units, and all of them 1.2 s.
-			if reason := stream.receive(len(requests))[2000]; reason != 0 || time.Since(startedAt) > 400*time.Millisecond {
-				t.Errorf("behind 2000 %s, a request got %s after %s, expected an entry within 400ms", name, reason, time.Since(startedAt))
+			reason := stream.receive(len(requests))[2000]
+			if waited := stream.lastEntryAt.Sub(startedAt); reason != 0 || waited > 400*time.Millisecond {
+				t.Errorf("behind 2000 %s, a request got %s after %s, expected an entry within 400ms", name, reason, waited)
 			}
 			time.Sleep(time.Second)
 		}

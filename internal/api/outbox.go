@@ -36,8 +36,8 @@ type outcome struct {
 	refusal     *bulwarkv1.Refusal
 	// needsLookup means that refusal applies only if the log lacks the request.
 	needsLookup bool
-	// unknownSigner is a request that is refused only if the blocks in flight do not register its key.
-	unknownSigner *certificate.Request
+	// keyRefusal means that refusal applies only once confirmKeyRefusal has shown it to be final.
+	keyRefusal *keyRefusal
 }
 
 // post queues the outcome of t and wakes its sender. It never blocks.

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxLookupCount bounds the retries that wait for a search of the log, and the requests of unknown signers that wait for a commit.
+	// maxLookupCount bounds the retries that wait for a search of the log, and the requests of unknown or suspended keys that wait for a commit.
 	maxLookupCount = 1024
 	// recentEntryCount entries at the end of the log are in the store's memory.
 	recentEntryCount = 4096
@@ -31,11 +31,11 @@ func (s *Server) resolveOutcome(ctx context.Context, o outcome) (*certificate.Ce
 		o.certificate, o.refusal = s.proveEntry(ctx, o.index)
 		o.needsLookup = o.isRetry && o.certificate != nil && isPending(o.certificate)
 	}
-	if o.needsLookup || o.unknownSigner != nil {
+	if o.needsLookup || o.keyRefusal != nil {
 		// Anyone can send an unknown signer's request, so those must not take the slots of retries.
 		slots, finish := s.lookupSlots, s.lookUpRetry
-		if o.unknownSigner != nil {
-			slots, finish = s.unknownSignerSlots, s.confirmUnknownSigner
+		if o.keyRefusal != nil {
+			slots, finish = s.keyRefusalSlots, s.confirmKeyRefusal
 		}
 		if slots.tryAcquire() {
 			go func() {

@@ -92,7 +92,7 @@ type Server struct {
 	readSlots, scanSlots readSlots
 	archiveSlots         *fairSemaphore
 	lookupSlots          semaphore
-	unknownSignerSlots   semaphore
+	keyRefusalSlots      semaphore
 	suspendedLimiter     *denialLimiter
 	handlers             sync.RWMutex
 }
@@ -109,17 +109,17 @@ func NewServer(config Config) (*Server, error) {
 	workerCount := min(max(runtime.GOMAXPROCS(0)/2, 1), 4)
 	s := &Server{
 		config: config, keyring: keyring, mux: http.NewServeMux(), metrics: newMetrics(config.Registerer),
-		authenticator:      newBatchAuthenticator(config.Machine.Authenticate, workerCount),
-		waiters:            newWaiterTable(),
-		suspendedLimiter:   newDenialLimiter(),
-		tokens:             newCache[*auth.Token](maxCachedTokenCount),
-		accounts:           newAccountTable(),
-		remoteBudget:       newFairBudget(remoteRate, 4*turnCost),
-		lookupSlots:        make(semaphore, maxLookupCount),
-		unknownSignerSlots: make(semaphore, maxLookupCount),
-		readSlots:          readSlots{newFairSemaphore(workerCount)},
-		archiveSlots:       newFairSemaphore(maxArchiveReadCount),
-		scanSlots:          readSlots{newFairSemaphore(1)},
+		authenticator:    newBatchAuthenticator(config.Machine.Authenticate, workerCount),
+		waiters:          newWaiterTable(),
+		suspendedLimiter: newDenialLimiter(),
+		tokens:           newCache[*auth.Token](maxCachedTokenCount),
+		accounts:         newAccountTable(),
+		remoteBudget:     newFairBudget(remoteRate, 4*turnCost),
+		lookupSlots:      make(semaphore, maxLookupCount),
+		keyRefusalSlots:  make(semaphore, maxLookupCount),
+		readSlots:        readSlots{newFairSemaphore(workerCount)},
+		archiveSlots:     newFairSemaphore(maxArchiveReadCount),
+		scanSlots:        readSlots{newFairSemaphore(1)},
 	}
 	// Signatures and hashes do not compress, and decompression could amplify a request.
 	path, handler := bulwarkv1connect.NewCouncilServiceHandler(service{s}, bulwarkv1.WithRequestLimits())

@@ -52,7 +52,11 @@ func (d *Directory) prepareInputs(inputs []*Input) (cost int) {
 	for _, input := range inputs {
 		if !input.isAuthentic.Load() { // its key may be in an uncommitted block
 			cost += input.GetMinCost()
-		} else if cost += d.computeCost(input); cost > MaxBlockCost {
+			continue
+		}
+		metering, _ := d.meterEstimate(input) // Execute reports the error
+		cost += metering.cost
+		if cost > MaxBlockCost {
 			return 0
 		}
 		d.preevaluate(input)
@@ -149,8 +153,8 @@ func newSignatureError(request *certificate.Request) error {
 // authenticateAttachment checks the evidence or the approval in input, if it has one.
 func (d *Directory) authenticateAttachment(input *Input) error {
 	if evidence := input.evidence; evidence != nil {
-		if !d.members.hasHeldKey(evidence.Member(), evidence.Key) {
-			return fmt.Errorf("%w: %s has never been the key of member %d", ErrBadEvidence, evidence.Key, evidence.Member())
+		if err := d.checkAccusedKey(evidence); err != nil {
+			return err
 		}
 		// A retired key may have leaked, so its evidence has no effect on the member. Versions 2 and 3 do not even log it.
 		needsCurrentKey := d.Rules() >= certificate.Rules2 && d.Rules() < certificate.Rules4
@@ -167,6 +171,14 @@ func (d *Directory) authenticateAttachment(input *Input) error {
 		return d.authenticateApproval(input)
 	}
 	return nil
+}
+
+// checkAccusedKey accepts nil.
+func (d *Directory) checkAccusedKey(evidence *certificate.Evidence) error {
+	if evidence == nil || d.members.hasHeldKey(evidence.Member(), evidence.Key) {
+		return nil
+	}
+	return fmt.Errorf("%w: %s has never been the key of member %d", ErrUnknownMemberKey, evidence.Key, evidence.Member())
 }
 
 func (d *Directory) authenticateApproval(input *Input) error {

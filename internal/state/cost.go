@@ -62,8 +62,8 @@ func (m *Machine) GetCost(input *Input) int {
 
 // CheckCost is GetCost, and also returns ErrTooCostly if Check would.
 func (m *Machine) CheckCost(input *Input) (int, error) {
-	cost, err := m.Directory().checkCost(input)
-	return min(cost, MaxInputCost), err
+	metering, err := m.Directory().meterEstimate(input)
+	return min(metering.cost, MaxInputCost), err
 }
 
 func divideUp[T ~int | ~int64](dividend, divisor T) int {
@@ -249,10 +249,7 @@ func (d *Directory) canEvaluate(pending *Pending) bool {
 
 // checkCost returns the cost of input, and ErrTooCostly if it is above the limit for its kind.
 func (d *Directory) checkCost(input *Input) (cost int, err error) {
-	cost, limit := d.computeCost(input), MaxInputCost
-	if input.request.Kind == certificate.RequestAction && !input.request.IsFleet() {
-		limit = MaxActionCost
-	}
+	cost, limit := d.computeCost(input), getCostLimit(input)
 	if cost > limit {
 		return cost, fmt.Errorf("%w: the %s request costs at least %d units under the policy in force, and the limit is %d; "+
 			"the cost of a list that the policy reads grows with the square of its length", ErrTooCostly, input.request.Kind, cost, limit)
@@ -260,7 +257,7 @@ func (d *Directory) checkCost(input *Input) (cost int, err error) {
 	return cost, nil
 }
 
-// FindPolicyCostProblems describes the actions for which a council would refuse
+// FindPolicyCostProblems describes the actions for which a council would deny
 // even a request without context or attributes, because so many policies match it.
 func FindPolicyCostProblems(set *policy.Set) (problems []policy.Problem) {
 	isReported := map[string]bool{}
@@ -274,7 +271,7 @@ func FindPolicyCostProblems(set *policy.Set) (problems []policy.Problem) {
 		}
 		if cost := divideUp(entryWork+sumEvaluationWork(set.EstimateWork(request, MaxInputCost*unitWork), request.Resource), unitWork); cost > limit {
 			isReported[request.Action] = true
-			problems = append(problems, policy.Problem{Text: fmt.Sprintf("a request for the action %q costs at least %d units, and the council refuses one above %d; "+
+			problems = append(problems, policy.Problem{Text: fmt.Sprintf("a request for the action %q costs at least %d units, and the council denies one above %d; "+
 				"move the tests of names from conditions to scopes, or merge policies", request.Action, cost, limit)})
 		}
 	}
@@ -283,15 +280,16 @@ func FindPolicyCostProblems(set *policy.Set) (problems []policy.Problem) {
 
 // checkRoom returns the cost of input in the state that precedes it, and
 // ErrBlockFull if it does not fit in the block. It runs before input is decided.
-func (e *executor) checkRoom(input *Input) (cost int, err error) {
+func (e *executor) checkRoom(input *Input) (costMetering, error) {
 	if e.isFull() {
-		return 0, fmt.Errorf("%w: it has %d entries of %d bytes", ErrBlockFull, len(e.entries), e.entrySize)
+		return costMetering{}, fmt.Errorf("%w: it has %d entries of %d bytes", ErrBlockFull, len(e.entries), e.entrySize)
 	}
 	if !e.isMetered {
-		return 0, nil
+		return costMetering{}, nil
 	}
-	if cost, err = e.checkCost(input); err == nil && e.layer.cost+cost > MaxBlockCost {
-		err = fmt.Errorf("%w: it costs %d units, the next input %d, and the limit is %d", ErrBlockFull, e.layer.cost, cost, MaxBlockCost)
+	metering, err := e.meterEstimate(input)
+	if err == nil && e.layer.cost+metering.cost > MaxBlockCost {
+		err = fmt.Errorf("%w: it costs %d units, the next input %d, and the limit is %d", ErrBlockFull, e.layer.cost, metering.cost, MaxBlockCost)
 	}
-	return cost, err
+	return metering, err
 }

@@ -160,10 +160,8 @@ func (d *Directory) Explain(request *certificate.Request, now certificate.Timest
 	if _, _, err := d.findSigner(&signed); err != nil {
 		return Explanation{}, err
 	}
-	if _, err := d.checkCost(input); err != nil {
-		return Explanation{}, err
-	}
-	if err := d.checkContentCost(input); err != nil {
+	metering, err := d.meterInput(input)
+	if err != nil {
 		return Explanation{}, err
 	}
 	if err := d.checkRequestNames(&signed); err != nil {
@@ -173,7 +171,7 @@ func (d *Directory) Explain(request *certificate.Request, now certificate.Timest
 	if err := e.authenticateAttachment(input); err != nil {
 		return Explanation{}, err
 	}
-	decision := e.decideRequest(input)
+	decision := e.decideMetered(input, metering)
 	decision.PolicyDigest = d.registry.policy.Digest()
 	if decision.Reason == certificate.ReasonNoPermit && !signed.IsFleet() {
 		e.details = append(e.details, d.describeEntities(&signed))

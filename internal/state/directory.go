@@ -56,6 +56,8 @@ type Directory struct {
 	// switchRecords has at most one row.
 	switchRecords table[switchRecord]
 	recheck       recheckCursor
+	// keyActivations holds, by makeKeyRowKey or makeMemberKeyRowKey, the time at which a key was added or resumed, for certificate.RequestWindow.
+	keyActivations table[certificate.Timestamp]
 
 	marks    []windowMark
 	schedule snapshotSchedule

@@ -16,6 +16,8 @@ var (
 	ErrUnknownPrincipal = errors.New("unknown principal")
 	// ErrInactiveKey means that a request's key is suspended or revoked, while its principal can sign with another.
 	ErrInactiveKey = errors.New("the signing key is suspended or revoked")
+	// ErrIDBeforeActivation means that the time in a request's ID is over ActivationTolerance before its key was added or resumed.
+	ErrIDBeforeActivation = errors.New("the request is older than its key")
 	// ErrBadSignature means that a signature does not verify for this council.
 	ErrBadSignature = errors.New("invalid signature")
 	// ErrBadCertificate means that a redemption or revocation does not prove its approval.
@@ -25,11 +27,13 @@ var (
 	ErrStaleCertificate = errors.New("approval certificate is not from the current membership")
 	// ErrBadEvidence means that evidence does not convict a member.
 	ErrBadEvidence = errors.New("invalid evidence")
+	// ErrUnknownMemberKey means that evidence accuses a key that its member has never had. It also matches ErrBadEvidence.
+	ErrUnknownMemberKey = fmt.Errorf("%w: unknown member key", ErrBadEvidence)
 	// ErrObsolete means that evidence, a rejoin or a readiness does not apply to the current state.
 	ErrObsolete = errors.New("obsolete input")
 	// ErrRateLimited means that a member has rejoined too often and must retry later.
 	ErrRateLimited = errors.New("too many rejoins")
-	// ErrTooCostly means that an input's cost is above MaxInputCost or MaxActionCost.
+	// ErrTooCostly means that an input's cost is above MaxInputCost or MaxActionCost. From Rules5 only a change set is refused for it.
 	ErrTooCostly = errors.New("request is too costly")
 	// ErrBlockFull means that an input does not fit in the block, and can be in a later one.
 	ErrBlockFull = errors.New("the block is full")

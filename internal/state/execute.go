@@ -100,7 +100,7 @@ func (e *executor) orderInput(input *Input) error {
 			return err
 		}
 	}
-	cost, err := e.checkRoom(input)
+	metering, err := e.checkRoom(input)
 	if err != nil {
 		return err
 	}
@@ -108,15 +108,15 @@ func (e *executor) orderInput(input *Input) error {
 	if input.Request() == nil {
 		err = e.orderMemberInput(input)
 	} else {
-		err = e.orderRequest(input)
+		err = e.orderRequest(input, metering)
 	}
 	if err == nil {
-		e.layer.ordered[offset].Cost, e.layer.cost = cost, e.layer.cost+cost
+		e.layer.ordered[offset].Cost, e.layer.cost = metering.cost, e.layer.cost+metering.cost
 	}
 	return err
 }
 
-// checkNewRequest refuses a request that is expired, ordered already, signed by a superseded key or not authentic.
+// checkNewRequest refuses a request that is expired, ordered already, signed by a superseded key, older than its key or not authentic.
 func (e *executor) checkNewRequest(input *Input) error {
 	if err := input.request.ID.CheckTime(e.time); err != nil {
 		return err
@@ -132,13 +132,16 @@ func (e *executor) checkNewRequest(input *Input) error {
 			return err
 		}
 	}
+	if err := e.checkActivations(input); err != nil {
+		return err
+	}
 	return e.authenticateInput(input)
 }
 
-func (e *executor) orderRequest(input *Input) error {
+func (e *executor) orderRequest(input *Input, metering costMetering) error {
 	request, idTime := &input.request, input.request.ID.Time()
 	if e.isMetered {
-		if err := e.checkContentCost(input); err != nil {
+		if err := e.meterContents(input, &metering); err != nil {
 			return err
 		}
 	}
@@ -149,7 +152,7 @@ func (e *executor) orderRequest(input *Input) error {
 	e.layer.requests = append(e.layer.requests, orderedRequest{input.key, idTime, e.logSize})
 	e.markRequest(idTime)
 	e.precheck, e.evaluatedInput = input.precheck.Load(), nil
-	decision := e.decideRequest(input)
+	decision := e.decideMetered(input, metering)
 	e.addRequestEntry(certificate.EntryRequest, input, &decision)
 	e.addFollowingDecision(request, &decision)
 	return nil

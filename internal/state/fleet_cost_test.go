@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -17,11 +19,16 @@ const costlyReviewPolicy = `@reviewers("2 engineer, 1 manager") permit (principa
 @lease("release") permit (principal, action == Action::"release", resource);
 forbid (principal, action == Action::"approval.review", resource) when { principal has own_device && principal.own_device == resource.path };`
 
-// findLargestFleet returns the fleet request of ann with the most resources that Check accepts.
+// isTooCostly reports whether input would be refused or denied for its cost.
+func (h *harness) isTooCostly(input *Input) bool {
+	metering, err := h.leader.Directory().meterInput(input)
+	return errors.Is(cmp.Or(err, metering.denialCause), ErrTooCostly)
+}
+
+// findLargestFleet returns the fleet request of ann with the most resources that is not too costly.
 func (h *harness) findLargestFleet() certificate.Request {
 	size := sort.Search(certificate.MaxFleetSize, func(size int) bool {
-		_, err := h.leader.Check(h.sign("ann", newFleet("push", listUnits(size+1)...)), h.now())
-		return err != nil
+		return h.isTooCostly(h.sign("ann", newFleet("push", listUnits(size+1)...)))
 	})
 	if size < 100 || size == certificate.MaxFleetSize {
 		h.t.Fatalf("the largest fleet has %d resources, expected a limit from its cost", size)

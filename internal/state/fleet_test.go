@@ -208,7 +208,7 @@ func TestFleetIsRefused(t *testing.T) {
 	if cost := h.leader.GetCost(costly); cost < maxChangeSetCost {
 		t.Errorf("a full fleet costs %d units, expected at least %d", cost, maxChangeSetCost)
 	}
-	h.requireRefusal(costly, ErrTooCostly)
+	h.submitInput(costly, certificate.ReasonPolicyError)
 	h.submit("ann", newFleet("x", listUnits(100)...), certificate.ReasonNoPermit)
 }
 

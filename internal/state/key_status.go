@@ -46,6 +46,9 @@ func (e *executor) installRegistry(result *changeResult) {
 			e.recordDeactivations(previous, &result.changes[i])
 		}
 	}
+	if e.Rules() >= certificate.Rules5 {
+		e.recordActivations(previous, result)
+	}
 }
 
 func (e *executor) recordDeactivations(previous *registry, change *certificate.Change) {

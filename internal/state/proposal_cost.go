@@ -149,7 +149,5 @@ func (d *Directory) checkContentCost(input *Input) error {
 
 // PrepareCheck does the slow part of Check for an authentic input, which keeps the results. It is safe for concurrent use.
 func (m *Machine) PrepareCheck(input *Input) {
-	if _, err := m.Directory().checkCost(input); err == nil && input.Request() != nil {
-		_ = m.Directory().checkContentCost(input) // Check reports it
-	}
+	_, _ = m.Directory().meterInput(input) // Check reports the error
 }

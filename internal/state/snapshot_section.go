@@ -23,7 +23,9 @@ type snapshotSection struct {
 }
 
 // snapshotSections is sorted by name.
-var snapshotSections = []snapshotSection{}
+var snapshotSections = []snapshotSection{
+	keyActivationSection,
+}
 
 // newTableSection returns the section whose body is table<V>.
 func newTableSection[V any](name string, getTable func(*Directory) *table[V],

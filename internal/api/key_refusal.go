@@ -1,0 +1,69 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/bulwark-council/bulwark/internal/state"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
+)
+
+// maxRefusalDelay bounds the wait for the log time at which the refusal of a key is final.
+const maxRefusalDelay = state.ActivationTolerance + maxCommitAge
+
+// isKeyError reports whether governance could end the cause of err, by adding or resuming a key.
+func isKeyError(err error) bool {
+	return errors.Is(err, state.ErrUnknownPrincipal) || errors.Is(err, state.ErrInactiveKey) || errors.Is(err, state.ErrUnknownMemberKey)
+}
+
+// keyRefusal is a refusal for which isKeyError is true, and which is not known to be final.
+type keyRefusal struct {
+	input *state.Input
+	cause error
+}
+
+// newKeyOutcome returns an outcome for confirmKeyRefusal. Only a suspended key can have an earlier entry.
+func newKeyOutcome(input *state.Input, cause error) outcome {
+	return outcome{refusal: explainError(cause), keyRefusal: &keyRefusal{input, cause}, needsLookup: errors.Is(cause, state.ErrInactiveKey)}
+}
+
+// confirmKeyRefusal returns the refusal of o once no block can approve its request, and otherwise a temporary one.
+// The search of the log comes afterwards, since the key may be resumed and suspended again during the wait.
+func (s *Server) confirmKeyRefusal(ctx context.Context, o outcome) outcome {
+	if !s.handlers.TryRLock() {
+		return outcome{refusal: timeoutRefusal}
+	}
+	defer s.handlers.RUnlock()
+	refusal := s.waitForVotedBlocks(ctx)
+	if refusal == nil {
+		refusal = s.waitForRefusalTime(ctx, o.keyRefusal, o.refusal)
+	}
+	return outcome{refusal: refusal, needsLookup: o.needsLookup}
+}
+
+// waitForRefusalTime returns final if the state still refuses the key at state.Directory.GetRefusalTime.
+func (s *Server) waitForRefusalTime(ctx context.Context, refused *keyRefusal, final *bulwarkv1.Refusal) *bulwarkv1.Refusal {
+	ctx, cancel := context.WithTimeout(ctx, maxRefusalDelay)
+	defer cancel()
+	for {
+		nextCommit := s.waiters.watchNextCommit()
+		directory := s.config.Machine.Directory()
+		err := directory.CheckKeys(refused.input)
+		if err == nil || explainError(err).GetReason() != explainError(refused.cause).GetReason() {
+			return bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_NOT_READY,
+				"member %d has only now learned the key of %s; submit the request again", s.config.Self, refused.input.Principal())
+		}
+		remaining := directory.GetRefusalTime(refused.input.Request()).Sub(directory.Time())
+		if remaining <= 0 {
+			return final
+		}
+		select {
+		case <-nextCommit:
+		case <-ctx.Done():
+			return bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_NOT_READY,
+				"%v; the request's ID is ahead of the council's time, so it could still be approved if that changes within %s; check this machine's clock",
+				err, remaining.Round(time.Second))
+		}
+	}
+}

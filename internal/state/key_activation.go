@@ -1,0 +1,93 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
+)
+
+// A member may keep a request that it has refused for its key, and submit it once the key is registered or resumed.
+// From Rules5 a key is therefore valid only for IDs from ActivationTolerance before its last activation on, and
+// a member refuses a request for its key only when no later activation could make it valid (GetRefusalTime).
+
+// ActivationTolerance is the time by which a request's ID may precede the activation of its key. It lets a client
+// whose clock is slightly behind use a new key at once, and delays the refusal of an unknown key by as much.
+const ActivationTolerance = 2 * time.Second
+
+var keyActivationSection = newTableSection("key_activations", func(d *Directory) *table[certificate.Timestamp] { return &d.keyActivations },
+	func(activation *certificate.Timestamp, builder *cryptobyte.Builder) {
+		builder.AddUint64(uint64(*activation))
+	},
+	func(activation *certificate.Timestamp, input *cryptobyte.String) bool {
+		return codec.ReadInt64(input, activation)
+	})
+
+// makeMemberKeyRowKey differs from every result of makeKeyRowKey, since no principal's name is empty.
+func makeMemberKeyRowKey(key certificate.PublicKey) string { return " " + string(key[:]) }
+
+// recordActivations records the keys that result adds or resumes. previous is the registry that result has replaced.
+func (e *executor) recordActivations(previous *registry, result *changeResult) {
+	// An ID from before the activation has expired by then.
+	expiry := e.time.Add(certificate.RequestWindow)
+	for i := range result.changes {
+		change := &result.changes[i]
+		if change.Kind == certificate.ChangeSuspend || change.Kind == certificate.ChangeRevoke {
+			continue
+		}
+		for _, key := range change.Keys {
+			id := key.ID()
+			if !previous.isKeyActive(change.Name, id) && e.registry.isKeyActive(change.Name, id) {
+				e.keyActivations.put(makeKeyRowKey(change.Name, id), e.time, expiry)
+			}
+		}
+	}
+	if result.membership == nil {
+		return
+	}
+	for _, member := range result.membership.Members() {
+		if !e.members.hasHeldKey(member.ID, member.SigningKey) {
+			e.keyActivations.put(makeMemberKeyRowKey(member.SigningKey), e.time, expiry)
+		}
+	}
+}
+
+// checkActivations returns ErrIDBeforeActivation if the ID of input is too
+// old for its signing key, or for the member key that its evidence accuses.
+func (d *Directory) checkActivations(input *Input) error {
+	request := &input.request
+	latestActivation := request.ID.Time().Add(ActivationTolerance)
+	if latestActivation >= d.time || d.keyActivations.countRows() == 0 {
+		return nil
+	}
+	found, _ := d.keyActivations.get(makeKeyRowKey(request.Principal, request.KeyID), d.time)
+	activation := found.value
+	if input.evidence != nil {
+		found, _ = d.keyActivations.get(makeMemberKeyRowKey(input.evidence.Key), d.time)
+		activation = max(activation, found.value)
+	}
+	if activation <= latestActivation {
+		return nil
+	}
+	return fmt.Errorf("%w: the time in ID %s is %s before the key was added or resumed; make the request again with a new ID, and check this machine's clock",
+		ErrIDBeforeActivation, request.ID, activation.Sub(request.ID.Time()).Round(time.Millisecond))
+}
+
+// CheckKeys returns ErrUnknownPrincipal, ErrInactiveKey or ErrUnknownMemberKey if a member must
+// not admit the request in input for a key that it names. It verifies no signature.
+func (d *Directory) CheckKeys(input *Input) error {
+	return cmp.Or(d.CheckSigningKey(&input.request), d.checkAccusedKey(input.evidence))
+}
+
+// GetRefusalTime returns the log time from which an error of CheckKeys for request is
+// final: no later block can approve the request. It is 0 before Rules5, which gives no such guarantee.
+func (d *Directory) GetRefusalTime(request *certificate.Request) certificate.Timestamp {
+	if d.Rules() < certificate.Rules5 {
+		return 0
+	}
+	return request.ID.Time().Add(ActivationTolerance)
+}
