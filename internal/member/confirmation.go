@@ -61,6 +61,13 @@ func (c *confirmation) isYoungerThan(maxAge time.Duration) bool {
 	return confirmedAt != nil && max(now.Sub(*confirmedAt), now.Round(0).Sub(*confirmedAt)) < maxAge
 }
 
+// confirm records a poll that began at startedAt. Its answers may be that old, so a slow poll is repeated at once.
+func (c *confirmation) confirm(startedAt time.Time) {
+	if previous := c.confirmedAt.Load(); previous == nil || startedAt.After(*previous) {
+		c.confirmedAt.CompareAndSwap(previous, &startedAt)
+	}
+}
+
 // startConfirmation starts the tasks that accompany discoverWhileStalled.
 func (m *member) startConfirmation() {
 	m.group.Go(m.reportPolls)
@@ -87,7 +94,7 @@ func (c *confirmation) isCurrent(now clock.Reading, tipTime certificate.Timestam
 // discoverWhileStalled polls the other members whenever the confirmation is due, and follows the changes that they report.
 func (m *member) discoverWhileStalled() error {
 	for c := m.confirmation; ; {
-		council := m.ledger.Council()
+		council, startedAt := m.ledger.Council(), time.Now()
 		next, err := m.pollMembers(council)
 		switch {
 		case m.ctx.Err() != nil:
@@ -104,7 +111,7 @@ func (m *member) discoverWhileStalled() error {
 			}
 			c.polled.Notify()
 		default:
-			c.confirmedAt.Store(new(time.Now()))
+			c.confirm(startedAt)
 			c.pollCount.Add(1)
 			c.polled.Notify()
 			m.waitUntilPollIsDue()

@@ -21,7 +21,7 @@ import (
 // This file asks the other members for membership changes, and confirmation.go decides when.
 
 const (
-	// discoveryTimeout bounds one poll, and so the age of the answers that it counts.
+	// discoveryTimeout bounds one poll.
 	discoveryTimeout = 10 * time.Second
 	// discoveryRetryInterval separates the queries of a member that does not answer.
 	discoveryRetryInterval = time.Second

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,8 +23,11 @@ const (
 	victimID, faultyID = 2, 3
 	// exposureTime is how long the victim reaches only the faulty member.
 	exposureTime = 4 * time.Second
-	// partitionTime outlasts a confirmation of 5 s, which the last block can renew for 5 s.
-	partitionTime = 10 * time.Second
+	// answerTime is how long the victim reaches only an honest member.
+	answerTime           = time.Second
+	confirmationLifetime = 5 * time.Second
+	// partitionTime outlasts a confirmation, which the last block can renew once.
+	partitionTime = 2 * confirmationLifetime
 )
 
 func (c *council) rotateKeys(ids ...certificate.MemberID) {
@@ -60,13 +64,19 @@ func (c *council) routeVictim(dialVictim routeFunc) {
 	})))
 }
 
-// isolateVictim leaves the victim running, without a connection. It first restarts it, to own its connections.
+// isolateVictim leaves the victim running, without a connection.
 func (c *council) isolateVictim() {
-	connected, disconnect := context.WithCancel(c.ctx)
+	disconnect := c.restartVictim(allIDs...)
 	defer disconnect()
+	require.NoError(c.t, c.waitUntilVoting(allIDs...))
+}
+
+// restartVictim lets the victim reach only peerIDs, until disconnect is called.
+func (c *council) restartVictim(peerIDs ...certificate.MemberID) (disconnect func()) {
+	connected, disconnect := context.WithCancel(c.ctx)
 	c.stopMembers(victimID)
-	c.routeVictim(func(ctx context.Context, _ certificate.MemberID, to certificate.Member) (net.Conn, error) {
-		if connected.Err() != nil {
+	c.routeVictim(func(ctx context.Context, from certificate.MemberID, to certificate.Member) (net.Conn, error) {
+		if connected.Err() != nil || !slices.Contains(peerIDs, from) && !slices.Contains(peerIDs, to.ID) {
 			return nil, os.ErrPermission
 		}
 		conn, err := c.network.dial(ctx, to.PeerAddress)
@@ -76,7 +86,7 @@ func (c *council) isolateVictim() {
 		return conn, err
 	})
 	c.startMembers(victimID)
-	require.NoError(c.t, c.waitUntilVoting(allIDs...))
+	return disconnect
 }
 
 // exposeVictim runs the victim for exposureTime, in which forger answers for the faulty member and nobody else does. It then stops it.
@@ -98,10 +108,11 @@ func (c *council) exposeVictim(forger *council) {
 
 func TestMemberThatMissedRotationAcceptsNothingFromOnePeer(t *testing.T) {
 	source := newTemplate(t)
-	for name, test := range map[string]struct{ isRunning, hasForgedTransition bool }{
-		"forged blocks":                   {},
-		"forged transition":               {hasForgedTransition: true},
-		"forged blocks after a partition": {isRunning: true},
+	for name, test := range map[string]struct{ isRunning, hasForgedTransition, hasOldAnswer bool }{
+		"forged blocks":                     {},
+		"forged transition":                 {hasForgedTransition: true},
+		"forged blocks after a partition":   {isRunning: true},
+		"forged blocks after an old answer": {hasOldAnswer: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -113,7 +124,15 @@ func TestMemberThatMissedRotationAcceptsNothingFromOnePeer(t *testing.T) {
 				c.stopMembers(victimID)
 			}
 			forger := c.startForger()
+			var answerExpiry time.Time
+			if test.hasOldAnswer { // with the victim and the forger, member 0 completes a quorum
+				disconnect := c.restartVictim(0)
+				time.Sleep(answerTime)
+				disconnect()
+				answerExpiry = time.Now().Add(confirmationLifetime)
+			}
 			c.rotateKeys(0, 1, faultyID)
+			time.Sleep(time.Until(answerExpiry))
 			if require.NoError(t, forger.submitActions(3)); test.hasForgedTransition {
 				forger.rotateKeys(0)
 			}
