@@ -44,9 +44,11 @@ const (
 	// EntryProof holds in Payload a current certificate of the approval that the
 	// next entry's request cites with a certificate of a retired membership.
 	EntryProof
+	// EntryStatement records a member's Statement of a kind after KindReadiness.
+	EntryStatement
 )
 
-var entryKindNames = []string{"", "request", "decision", "evidence", "rejoin", "snapshot", "genesis", "readiness", "proof"}
+var entryKindNames = []string{"", "request", "decision", "evidence", "rejoin", "snapshot", "genesis", "readiness", "proof", "statement"}
 
 func (k EntryKind) String() string { return formatEnum(entryKindNames, k) }
 
@@ -74,6 +76,7 @@ type Entry struct {
 	Evidence  *Evidence        `json:"evidence,omitzero"`
 	Rejoin    *SignedStatement `json:"rejoin,omitzero"`
 	Readiness *SignedStatement `json:"readiness,omitzero"`
+	Statement *SignedStatement `json:"statement,omitzero"`
 	Snapshot  SnapshotDigest   `json:"snapshot,omitzero"`
 	Payload   []byte           `json:"payload,omitempty"`
 }
@@ -112,6 +115,8 @@ func (e *Entry) Encode() []byte {
 			e.Rejoin.Write(builder)
 		case EntryReadiness:
 			e.Readiness.Write(builder)
+		case EntryStatement:
+			e.Statement.Write(builder)
 		case EntrySnapshot:
 			builder.AddUint64(e.Snapshot.LogSize)
 			builder.AddBytes(e.Snapshot.Digest[:])
@@ -184,6 +189,9 @@ func (e *Entry) read(input *cryptobyte.String) bool {
 	case EntryReadiness:
 		e.Readiness = new(SignedStatement)
 		return e.Readiness.Read(input) && e.Readiness.Kind == KindReadiness
+	case EntryStatement:
+		e.Statement = new(SignedStatement)
+		return e.Statement.Read(input) && e.Statement.Kind > KindReadiness
 	case EntrySnapshot:
 		return input.ReadUint64(&e.Snapshot.LogSize) && input.CopyBytes(e.Snapshot.Digest[:])
 	case EntryGenesis, EntryProof:

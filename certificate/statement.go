@@ -35,11 +35,14 @@ const (
 	// KindReadiness declares that the member, in the membership Hash, implements
 	// the RulesVersion Height.
 	KindReadiness
+	// KindLogVerification declares that the member has verified its log for the
+	// membership Hash. LogVerificationStatement has the meaning of Epoch and Height.
+	KindLogVerification
 )
 
-var statementKindNames = [...]string{"", "prepare", "commit", "view-change", "new-view", "watermark", "rejoin", "checkpoint", "readiness"}
+var statementKindNames = [...]string{"", "prepare", "commit", "view-change", "new-view", "watermark", "rejoin", "checkpoint", "readiness", "log-verification"}
 
-func (k StatementKind) isKnown() bool { return k >= KindPrepare && k <= KindReadiness }
+func (k StatementKind) isKnown() bool { return k >= KindPrepare && int(k) < len(statementKindNames) }
 
 func (k StatementKind) String() string {
 	if !k.isKnown() {

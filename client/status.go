@@ -72,6 +72,11 @@ type MemberStatus struct {
 	DamagedSegmentCount int
 	// The first index on the member's disk, and the index after the last entry that it has evicted to an archive, or 0.
 	FirstLocalIndex, EvictedEndIndex uint64
+	// VerifiedSequence is that of the latest membership whose members have verified the log.
+	VerifiedSequence uint64
+	// LogVerifiers lists the members whose verification for the membership VerifyingSequence is logged.
+	VerifyingSequence uint64
+	LogVerifiers      []certificate.MemberID
 	// PublicKeys lists the signing and transport keys that the member has loaded.
 	PublicKeys []certificate.PublicKey
 
@@ -223,6 +228,10 @@ func (c *Client) fetchStatus(ctx context.Context, token string, e *endpoint) (Me
 	}
 	for _, id := range response.GetReadyIds() {
 		status.Ready = append(status.Ready, certificate.MemberID(id))
+	}
+	status.VerifiedSequence, status.VerifyingSequence = response.GetVerifiedSequence(), response.GetVerifyingSequence()
+	for _, id := range response.GetLogVerifierIds() {
+		status.LogVerifiers = append(status.LogVerifiers, certificate.MemberID(id))
 	}
 	for _, id := range response.GetConvictedIds() {
 		status.Convicted = append(status.Convicted, certificate.MemberID(id))

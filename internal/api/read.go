@@ -164,6 +164,10 @@ func (s service) GetStatus(ctx context.Context, _ *bulwarkv1.GetStatusRequest) (
 	for _, id := range directory.ListReadyMembers() {
 		response.ReadyIds = append(response.ReadyIds, uint32(id))
 	}
+	response.VerifiedSequence, response.VerifyingSequence = directory.GetVerifiedSequence(), directory.Membership().Sequence()
+	for _, id := range directory.ListLogVerifiers() {
+		response.LogVerifierIds = append(response.LogVerifierIds, uint32(id))
+	}
 	for _, id := range status.Convicted {
 		response.ConvictedIds = append(response.ConvictedIds, uint32(id))
 	}

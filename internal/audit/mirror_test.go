@@ -86,7 +86,7 @@ func newSwitchedLog(t *testing.T) *decidedLog {
 	log.openGates(10, certificate.OutcomeApproved)
 	var inputs []*state.Input
 	for id := range certificate.MemberID(testMemberCount) {
-		inputs = append(inputs, state.NewReadinessInput(log.Sign(id, certificate.ReadinessStatement(log.Council.Membership(), certificate.Rules2))))
+		inputs = append(inputs, state.NewStatementInput(log.Sign(id, certificate.ReadinessStatement(log.Council.Membership(), certificate.Rules2))))
 	}
 	log.decideInputs(inputs)
 	log.growThroughChanges()

@@ -22,8 +22,9 @@ func newDoctorCommand() *cobra.Command {
 		Use:   "doctor",
 		Short: "Check site placement, reachability, clocks and disk space",
 		Long: `Check the site placement of the council. With --key, also check the quorum and every
-member's reachability, lag and clock. With --dir, on a member's machine, also check
-its keys, its disk space and its route to each peer.
+member's reachability, lag and clock, and whether the disks of removed machines are
+still needed. With --dir, on a member's machine, also check its keys, its disk space
+and its route to each peer.
 
 Exits 1 if a check fails, and 0 if there are only warnings.`,
 		Args: cobra.NoArgs,
@@ -42,6 +43,7 @@ Exits 1 if a check fails, and 0 if there are only warnings.`,
 			findings = append(findings, doctor.CheckPlacement(council.Membership())...)
 			if directory != "" {
 				findings = append(findings, doctor.CheckMember(command.Context(), directory, council.Membership(), flags.timeout)...)
+				findings = append(findings, doctor.CheckRetiredKeys(directory, council, time.Now())...)
 			}
 			return printFindings(command, findings)
 		},

@@ -58,7 +58,8 @@ func newRemoveMembersCommand() *cobra.Command {
 // newMembershipCommand completes command, so that it proposes the result of
 // applying edit to a copy of the latest members.
 func newMembershipCommand(command *cobra.Command, edit func(members []certificate.Member, arguments []string) ([]certificate.Member, error)) *cobra.Command {
-	isForced := command.Flags().Bool("force", false, "propose it even if the council could halt or lose a part of its log")
+	var guard membershipGuardFlags
+	guard.addTo(command)
 	return newChangeCommand(command, func(s *session, arguments []string) (certificate.ChangeSet, error) {
 		logged, err := s.findLoggedChanges(getRequestID(command))
 		if err != nil {
@@ -82,8 +83,8 @@ func newMembershipCommand(command *cobra.Command, edit func(members []certificat
 			}
 		}
 		next, err := buildSuccessor(council.Membership())
-		if err == nil && !*isForced {
-			err = s.checkMembershipChange(next)
+		if err == nil {
+			err = guard.checkChange(s, next)
 		}
 		if err != nil {
 			return nil, err
@@ -103,9 +104,33 @@ func findPredecessor(council *certificate.Council, next *certificate.Membership)
 	return council.Genesis().Membership
 }
 
+// membershipGuardFlags are what an administrator can state about a membership change, in its proposal or its review.
+type membershipGuardFlags struct {
+	isForced    bool
+	replacedIDs []int
+}
+
+func (f *membershipGuardFlags) addTo(command *cobra.Command) {
+	command.Flags().BoolVar(&f.isForced, "force", false, "accept a membership change even if the council could halt or lose a part of its log")
+	command.Flags().IntSliceVar(&f.replacedIDs, "replaced-machine", nil, "state that a clean machine has taken the address of the convicted member with this `ID` (repeatable)")
+}
+
+// checkChange applies the council's own limit first, which --force cannot override.
+func (f *membershipGuardFlags) checkChange(s *session, next *certificate.Membership) error {
+	if previous := findPredecessor(s.client.Council(), next); previous.Sequence()+1 == next.Sequence() {
+		if err := certificate.CheckDepartures(previous, next); err != nil {
+			return err
+		}
+	}
+	if f.isForced {
+		return nil
+	}
+	return s.checkMembershipChange(next, f.replacedIDs)
+}
+
 // checkMembershipChange refuses a membership that could halt the council or lose its log if it took effect
 // now. It repeats a failed check for a few seconds, in which a running member loads a key from `member rotate`.
-func (s *session) checkMembershipChange(next *certificate.Membership) error {
+func (s *session) checkMembershipChange(next *certificate.Membership, replacedIDs []int) error {
 	deadline := time.Now().Add(min(s.flags.timeout, defaultTimeout))
 	for {
 		statuses, err := s.fetchStatuses()
@@ -120,13 +145,9 @@ func (s *session) checkMembershipChange(next *certificate.Membership) error {
 			return fmt.Errorf("membership %d cannot take effect, because another membership change was decided first; propose it again", next.Sequence())
 		}
 		s.probeUnlistedKeys(next, statuses)
-		warnings, convictionErr := doctor.CheckConvictedMachines(current, next, statuses)
-		permanentErr := cmp.Or(provision.CheckDistinctAddresses(current.Members(), next.Members()), convictionErr)
-		if err = cmp.Or(permanentErr, doctor.CheckMembershipChange(current, next, statuses), doctor.CheckAbsentMembers(council, next, statuses),
-			doctor.CheckLocalCopies(current, next, statuses)); err == nil {
-			for _, warning := range warnings {
-				fmt.Fprintln(s.command.ErrOrStderr(), "bulwark: warning:", warning)
-			}
+		permanentErr := cmp.Or(provision.CheckDistinctAddresses(current.Members(), next.Members()), doctor.CheckConvictedMachines(current, next, statuses, replacedIDs))
+		err = cmp.Or(permanentErr, doctor.CheckMembershipChange(current, next, statuses), doctor.CheckAbsentMembers(council, next, statuses))
+		if err == nil {
 			return nil
 		}
 		if permanentErr != nil || time.Now().After(deadline) || wait.Sleep(s.command.Context(), membershipCheckInterval) != nil {
@@ -172,11 +193,9 @@ func findProposedMembership(changes certificate.ChangeSet) (next *certificate.Me
 
 // approveMembership submits review, which approves next. It repeats the proposer's check, which may be days
 // old, and says whether next took effect, since the operator then deletes keys or stops a machine.
-func (f *submitFlags) approveMembership(s *session, review *certificate.Request, next *certificate.Membership, isForced bool) error {
-	if !isForced {
-		if err := s.checkMembershipChange(next); err != nil {
-			return fmt.Errorf("no review was signed: %w", err)
-		}
+func (f *submitFlags) approveMembership(s *session, review *certificate.Request, next *certificate.Membership, guard *membershipGuardFlags) error {
+	if err := guard.checkChange(s, next); err != nil {
+		return fmt.Errorf("no review was signed: %w", err)
 	}
 	if err := f.submitRequest(s, review); err != nil {
 		return err

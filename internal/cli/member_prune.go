@@ -15,7 +15,8 @@ func newMemberPruneKeysCommand() *cobra.Command {
 		Use:   "prune-keys --dir DIRECTORY",
 		Short: "Delete a member's keys that the council has retired",
 		Long: `Delete the key generations that a certified membership change has replaced. The
-keys in force stay, and so do those that still await their proposal. The member may be running.`,
+keys in force stay, and so do those that still await their proposal. The member may be running.
+A running member erases its retired signing keys by itself, and keeps the transport keys.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			directory, err := memberdir.Load(path)

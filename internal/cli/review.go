@@ -17,7 +17,8 @@ import (
 func newReviewCommand() *cobra.Command {
 	var flags submitFlags
 	var target targetFlags
-	var isApproval, isDenial, isConfirmed, isForced bool
+	var isApproval, isDenial, isConfirmed bool
+	var guard membershipGuardFlags
 	command := &cobra.Command{
 		Use:   "review --principal PRINCIPAL --id ID (--approve | --deny)",
 		Short: "Approve or deny a pending request",
@@ -49,7 +50,7 @@ certificate in time.`,
 			}
 			review := &certificate.Request{Kind: certificate.RequestReview, Target: pending.Entry.Request.AsTarget(), Approve: isApproval}
 			if next := findProposedMembership(report.Changes); next != nil && isApproval && pending.IsPending() {
-				return flags.approveMembership(s, review, next, isForced)
+				return flags.approveMembership(s, review, next, &guard)
 			}
 			return flags.submitRequest(s, review)
 		}),
@@ -60,7 +61,7 @@ certificate in time.`,
 	command.Flags().BoolVar(&isApproval, "approve", false, "approve the request")
 	command.Flags().BoolVar(&isDenial, "deny", false, "deny the request")
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "do not ask for confirmation")
-	command.Flags().BoolVar(&isForced, "force", false, "approve a membership change even if the council could halt or lose a part of its log")
+	guard.addTo(command)
 	requireFlags(command, "principal")
 	return command
 }

@@ -34,6 +34,8 @@ type statusReport struct {
 	RulesNote string `json:"rules_note,omitempty"`
 	// MembershipNote is set if Members are those of a retired membership, whose quorum says nothing about the council.
 	MembershipNote string `json:"membership_note,omitempty"`
+	// Verification says whether the disks of removed machines are still needed.
+	Verification doctor.Verification `json:"verification"`
 	// LeaderOrder is the order that f + 1 members report.
 	LeaderOrder []string       `json:"leader_order"`
 	Members     []memberReport `json:"members"`
@@ -121,6 +123,7 @@ func newStatusReport(council *certificate.Council, statuses []client.MemberStatu
 	report.voterCount, report.FaultMargin = len(voters), client.CountConnectedMembers(voters)-report.QuorumSize
 	report.WholeLogCount = len(doctor.ListWholeLogs(membership, statuses))
 	report.Rules, report.RulesNote = doctor.DescribeRules(membership, statuses)
+	report.Verification = doctor.FindVerification(council, statuses)
 	report.LeaderOrder = append([]string{}, doctor.FindLeaderOrder(membership, statuses)...)
 	for _, status := range statuses {
 		member := memberReport{
@@ -152,6 +155,9 @@ func (r *statusReport) print(output io.Writer) {
 	fmt.Fprintf(output, "\n%s\n", r.describeQuorum())
 	if slices.ContainsFunc(r.Members, func(member memberReport) bool { return member.describeLogGaps() != "" }) {
 		fmt.Fprintf(output, "%d members have the whole log; the others need them to fill their gaps\n", r.WholeLogCount)
+	}
+	if description := r.Verification.Describe(); description != "" {
+		fmt.Fprintf(output, "Membership change: %s\n", description)
 	}
 	if len(r.LeaderOrder) > 0 {
 		fmt.Fprintf(output, "Leader order: %s\n", strings.Join(r.LeaderOrder, ", "))

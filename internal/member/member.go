@@ -112,6 +112,9 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, m.ledger.Close()) }()
+	if err := directory.CheckSigningKey(m.ledger.Council().Membership()); err != nil {
+		return err
+	}
 
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()

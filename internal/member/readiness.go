@@ -3,6 +3,7 @@ package member
 import (
 	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
@@ -14,14 +15,22 @@ const readinessInterval = time.Second
 func (m *member) submitReadiness() error {
 	directory := m.ledger.Machine.Directory()
 	statement, isDue := directory.FindDueReadiness(m.self)
-	if !isDue || m.status.Load().State != replica.StateVoting {
-		return nil
-	}
-	self, _ := directory.Membership().Find(m.self)
-	if readiness, err := m.keyring.SignReadiness(self.SigningKey, statement); err != nil {
-		m.logger.Debug("cannot declare readiness for the next rules version", "error", err)
-	} else {
-		m.Submit([]*state.Input{state.NewReadinessInput(*readiness)})
+	if isDue {
+		m.submitStatement(directory, statement)
 	}
 	return nil
+}
+
+// submitStatement signs statement with this member's key in directory and submits it once, if the member votes.
+func (m *member) submitStatement(directory *state.Directory, statement certificate.Statement) {
+	self, isMember := directory.Membership().Find(m.self)
+	if !isMember || m.status.Load().State != replica.StateVoting {
+		return
+	}
+	signed, err := m.keyring.SignDeclaration(self.SigningKey, statement)
+	if err != nil {
+		m.logger.Debug("cannot sign a statement", "kind", statement.Kind, "error", err)
+		return
+	}
+	m.Submit([]*state.Input{state.NewStatementInput(*signed)})
 }

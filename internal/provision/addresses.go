@@ -53,6 +53,12 @@ func checkDialable(address string) error {
 	return fmt.Errorf("other machines cannot dial %s, because %s; use the address or name by which they reach the member", address, problem)
 }
 
+// ShareAddress reports whether a and b have a peer or API address in common, in any spelling.
+func ShareAddress(a, b certificate.Member) bool {
+	aIDs := groupIDsByAddress([]certificate.Member{a})
+	return aIDs[normalizeAddress(b.PeerAddress)] != nil || aIDs[normalizeAddress(b.APIAddress)] != nil
+}
+
 func groupIDsByAddress(members []certificate.Member) map[string][]int {
 	ids := map[string][]int{}
 	for _, member := range members {

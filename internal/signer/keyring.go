@@ -12,7 +12,7 @@ import (
 )
 
 // Keyring holds every generation of a member's signing key. It is safe for
-// concurrent use. Outside this package it signs only checkpoints and readiness.
+// concurrent use. Outside this package it signs only checkpoints and declarations.
 type Keyring struct {
 	councilID certificate.Hash
 	self      certificate.MemberID
@@ -38,10 +38,12 @@ func (k *Keyring) SignCheckpoint(key certificate.PublicKey, header *certificate.
 	return k.sign(key, certificate.CheckpointStatement(header))
 }
 
-// SignReadiness signs a statement as certificate.KindReadiness, which conflicts
-// with no other and so needs no WAL record.
-func (k *Keyring) SignReadiness(key certificate.PublicKey, statement certificate.Statement) (*certificate.SignedStatement, error) {
-	statement.Kind = certificate.KindReadiness
+// SignDeclaration signs a statement of certificate.KindReadiness or a later kind. Those
+// conflict with no other statement, and so need no WAL record.
+func (k *Keyring) SignDeclaration(key certificate.PublicKey, statement certificate.Statement) (*certificate.SignedStatement, error) {
+	if statement.Kind < certificate.KindReadiness {
+		return nil, fmt.Errorf("%w: a %s statement is not a declaration", ErrRuleViolation, statement.Kind)
+	}
 	return k.sign(key, statement)
 }
 

@@ -124,7 +124,7 @@ func (d *Directory) tryChanges(changes certificate.ChangeSet) (*changeResult, er
 			change.Kind == certificate.ChangeSetMembership && result.membership != nil:
 			err = errors.New("a change set can hold only one change of this kind")
 		case change.Kind == certificate.ChangeSetMembership:
-			result.membership, err = change.Membership, d.members.checkSuccessor(change.Membership)
+			result.membership, err = change.Membership, d.checkSuccessor(change.Membership)
 		case change.Kind == certificate.ChangeSetRules && d.members != nil: // nil in a genesis
 			result.switchesRules, err = true, d.checkRulesChange(change)
 		case change.Kind == certificate.ChangeSetLeaderOrder && d.members != nil:

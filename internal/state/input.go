@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -16,7 +17,7 @@ import (
 // tags and a member's message. After tagProof come a certificate and a request.
 const (
 	tagProof     = 0xfc
-	tagReadiness = 0xfd
+	tagStatement = 0xfd
 	tagEvidence  = 0xfe
 	tagRejoin    = 0xff
 
@@ -24,7 +25,7 @@ const (
 )
 
 // Input is something to order: a client's request, evidence that a member
-// found, or a member's rejoin or readiness. It is safe for concurrent use.
+// found, or a member's rejoin or statement. It is safe for concurrent use.
 type Input struct {
 	encoded []byte
 	key     certificate.RequestKey
@@ -33,7 +34,7 @@ type Input struct {
 	approval  *approval                    // for a redemption or revocation, unless of a fleet
 	evidence  *certificate.Evidence        // from a member or in a request
 	rejoin    *certificate.SignedStatement // from a member
-	readiness *certificate.SignedStatement // from a member
+	readiness *certificate.SignedStatement // from a member: a readiness, or a kind in statementRules
 	// proof is the encoded certificate that replaces the request's own in approval, or nil.
 	proof []byte
 
@@ -77,12 +78,12 @@ func ParseInput(data []byte) (*Input, error) {
 			return nil, err
 		}
 		return NewRejoinInput(rejoin), nil
-	case len(data) > 0 && data[0] == tagReadiness:
-		var readiness certificate.SignedStatement
-		if err := codec.Parse("readiness", data[1:], readiness.Read); err != nil {
+	case len(data) > 0 && data[0] == tagStatement:
+		var statement certificate.SignedStatement
+		if err := codec.Parse("statement", data[1:], statement.Read); err != nil {
 			return nil, err
 		}
-		return NewReadinessInput(readiness), nil
+		return NewStatementInput(statement), nil
 	case len(data) > 0 && data[0] == tagProof:
 		var proof, request []byte
 		if err := codec.Parse("request with a proof", data[1:], func(input *cryptobyte.String) bool {
@@ -177,11 +178,11 @@ func NewRejoinInput(rejoin certificate.SignedStatement) *Input {
 	return input
 }
 
-// NewReadinessInput wraps a member's statement of certificate.KindReadiness. Its
-// key depends on the member, the version and the membership.
-func NewReadinessInput(readiness certificate.SignedStatement) *Input {
-	input := newMemberInput(tagReadiness, readiness.Write, fmt.Appendf(nil, "%d %d %s", readiness.Signer, readiness.Height, readiness.Hash))
-	input.readiness = &readiness
+// NewStatementInput wraps a member's statement of certificate.KindReadiness or a later kind. Its
+// key depends on the member and on every field of the statement.
+func NewStatementInput(statement certificate.SignedStatement) *Input {
+	input := newMemberInput(tagStatement, statement.Write, append(codec.Encode(64, statement.Statement.Write), byte(statement.Signer)))
+	input.readiness = &statement
 	return input
 }
 
@@ -225,7 +226,7 @@ func (i *Input) Author() string {
 	case i.rejoin != nil:
 		return string([]byte{0, tagRejoin, byte(i.rejoin.Signer)})
 	}
-	return string([]byte{0, tagReadiness, byte(i.readiness.Signer)})
+	return string([]byte{0, tagStatement, byte(i.readiness.Kind), byte(i.readiness.Signer)})
 }
 
 // IsRejoin reports whether the input is a member's rejoin.
@@ -309,6 +310,8 @@ func attachLoggedProof(input *Input, preceding []byte) (*Input, error) {
 	return input.WithProof(entry.Payload)
 }
 
+var memberEntryKinds = []certificate.EntryKind{certificate.EntryEvidence, certificate.EntryRejoin, certificate.EntryReadiness, certificate.EntryStatement}
+
 // extractInput returns nil for an entry that the state machine adds by itself.
 func extractInput(encoded []byte) (*Input, error) {
 	summary, err := certificate.PeekEntry(encoded)
@@ -317,7 +320,7 @@ func extractInput(encoded []byte) (*Input, error) {
 		return nil, err
 	case summary.Kind == certificate.EntryRequest:
 		return NewRequestInput(summary.Request)
-	case summary.Kind != certificate.EntryEvidence && summary.Kind != certificate.EntryRejoin && summary.Kind != certificate.EntryReadiness:
+	case !slices.Contains(memberEntryKinds, summary.Kind):
 		return nil, nil
 	}
 	entry, err := certificate.ParseEntry(encoded)
@@ -328,7 +331,9 @@ func extractInput(encoded []byte) (*Input, error) {
 	case certificate.EntryEvidence:
 		return NewEvidenceInput(entry.Evidence), nil
 	case certificate.EntryReadiness:
-		return NewReadinessInput(*entry.Readiness), nil
+		return NewStatementInput(*entry.Readiness), nil
+	case certificate.EntryStatement:
+		return NewStatementInput(*entry.Statement), nil
 	}
 	return NewRejoinInput(*entry.Rejoin), nil
 }

@@ -52,7 +52,8 @@ type memberState struct {
 	convictions []Conviction
 	rejoins     map[certificate.MemberID]rejoinRecord
 	// ready holds, sorted, the members of membership that implement the next rules version.
-	ready []certificate.MemberID
+	ready        []certificate.MemberID
+	verification logVerification
 }
 
 func (r *memberState) hasHeldKey(id certificate.MemberID, key certificate.PublicKey) bool {
@@ -78,8 +79,9 @@ func (r *memberState) findRecentMembership(hash certificate.Hash, now certificat
 }
 
 // checkSuccessor refuses a membership that brings back a retired key, which may
-// have leaked, or that gives a member's key to another member.
-func (r *memberState) checkSuccessor(next *certificate.Membership) error {
+// have leaked, or that gives a member's key to another member. From Rules5 it also limits the members that leave.
+func (d *Directory) checkSuccessor(next *certificate.Membership) error {
+	r := d.members
 	if expected := r.membership.Sequence() + 1; next.Sequence() != expected {
 		return fmt.Errorf("the membership has sequence number %d, expected %d; propose it again from the current membership", next.Sequence(), expected)
 	}
@@ -91,7 +93,10 @@ func (r *memberState) checkSuccessor(next *certificate.Membership) error {
 			return fmt.Errorf("the new signing key %s of member %d has been used before", member.SigningKey, member.ID)
 		}
 	}
-	return nil
+	if d.Rules() < certificate.Rules5 {
+		return nil
+	}
+	return certificate.CheckDepartures(r.membership, next)
 }
 
 func (r memberState) withMembership(next *certificate.Membership, now certificate.Timestamp) *memberState {
@@ -100,6 +105,7 @@ func (r memberState) withMembership(next *certificate.Membership, now certificat
 		r.retired = append(r.retired, retiredMembership{r.membership, now.Add(retirementGrace)})
 	}
 	r.membership, r.keys, r.ready = next, slices.Clone(r.keys), nil
+	r.verification.verifiers = nil
 	for _, member := range next.Members() {
 		if !r.hasHeldKey(member.ID, member.SigningKey) {
 			r.keys = append(r.keys, memberKey{member.ID, member.SigningKey})
@@ -118,10 +124,11 @@ func (r memberState) withRejoin(rejoin *certificate.SignedStatement, now certifi
 	maps.Copy(rejoins, r.rejoins)
 	rejoins[rejoin.Signer] = rejoinRecord{rejoin.Hash, rejoin.Epoch, max(now, rejoins[rejoin.Signer].refillTime).Add(rejoinInterval)}
 	r.rejoins = rejoins
+	r.verification.verifiers = r.listVerifiersAfterRejoin(rejoin.Signer)
 	return &r
 }
 
-// authenticateStatement verifies a rejoin or a readiness of a current member.
+// authenticateStatement verifies a rejoin or another statement of a current member.
 func (d *Directory) authenticateStatement(statement *certificate.SignedStatement, kind certificate.StatementKind) error {
 	member, ok := d.members.membership.Find(statement.Signer)
 	if !ok {
@@ -150,7 +157,7 @@ func (d *Directory) checkMemberInput(input *Input, now certificate.Timestamp) er
 func (d *Directory) checkObsolete(input *Input) error {
 	switch rejoin := input.rejoin; {
 	case input.readiness != nil:
-		return d.checkReadiness(input.readiness)
+		return d.checkStatement(input.readiness)
 	case rejoin != nil:
 		if last, hasRejoined := d.members.rejoins[rejoin.Signer]; rejoin.Epoch != d.epoch || hasRejoined && last.sealedEpoch == d.epoch {
 			return fmt.Errorf("%w: member %d cannot rejoin in epoch %d; the current epoch is %d", ErrObsolete, rejoin.Signer, rejoin.Epoch, d.epoch)

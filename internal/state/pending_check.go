@@ -22,7 +22,7 @@ func (d *Directory) CheckPending(pending *Pending) certificate.Reason {
 		return certificate.ReasonStaleProposal
 	}
 	for i := range changes {
-		if changes[i].Kind == certificate.ChangeSetMembership && d.members.checkSuccessor(changes[i].Membership) != nil {
+		if changes[i].Kind == certificate.ChangeSetMembership && d.checkSuccessor(changes[i].Membership) != nil {
 			return certificate.ReasonInvalidChange
 		}
 	}

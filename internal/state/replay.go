@@ -161,6 +161,8 @@ func (e *executor) applyMemberEntry(entry *certificate.Entry) error {
 		e.members, e.layer.seals, e.layer.hasRejoin = e.members.withRejoin(entry.Rejoin, e.time), true, true
 	case certificate.EntryReadiness:
 		e.members = e.members.withReady(append(slices.Clip(e.members.ready), entry.Readiness.Signer)...)
+	case certificate.EntryStatement:
+		return e.applyStatement(entry.Statement)
 	case certificate.EntryProof:
 	case certificate.EntrySnapshot:
 		return e.applySnapshotDigest(entry.Snapshot)

@@ -15,7 +15,7 @@ import (
 
 func (h *harness) newReadiness(ids ...certificate.MemberID) (inputs []*Input) {
 	for _, id := range ids {
-		inputs = append(inputs, NewReadinessInput(h.chain.Sign(id, h.leader.Directory().makeReadinessStatement())))
+		inputs = append(inputs, NewStatementInput(h.chain.Sign(id, h.leader.Directory().makeReadinessStatement())))
 	}
 	return inputs
 }
@@ -74,7 +74,7 @@ func TestReadinessIsUnforgeableAndBoundToItsMembership(t *testing.T) {
 	h := newHarnessWithRules(t, certificate.Rules1)
 	forged := *h.newReadiness(0)[0].readiness
 	forged.Signer = 3
-	h.requireRefusal(require.Value(ParseInput(NewReadinessInput(forged).Bytes())), ErrBadSignature)
+	h.requireRefusal(require.Value(ParseInput(NewStatementInput(forged).Bytes())), ErrBadSignature)
 	earlier := h.newReadiness(0, 1, 2, 3)
 	h.commit(blockInterval, earlier[:3]...)
 	h.applyChanges(h.newMembershipChange())
@@ -91,8 +91,8 @@ func TestObsoleteMemberInputsCostNoSignatureCheck(t *testing.T) {
 	h.commit(blockInterval, h.newReadiness(0)[0], h.newRejoin(1, 1))
 	obsolete := []*Input{
 		h.newReadiness(0)[0],
-		NewReadinessInput(h.chain.Sign(1, certificate.ReadinessStatement(membership, certificate.Rules1))),
-		NewReadinessInput(h.chain.Sign(1, certificate.ReadinessStatement(membership, certificate.Rules2+1))),
+		NewStatementInput(h.chain.Sign(1, certificate.ReadinessStatement(membership, certificate.Rules1))),
+		NewStatementInput(h.chain.Sign(1, certificate.ReadinessStatement(membership, certificate.Rules2+1))),
 		NewRejoinInput(h.chain.Sign(1, certificate.Statement{Kind: certificate.KindRejoin, Epoch: 1})),
 	}
 	machine := require.Value(New(h.chain.Council, h.genesisEntries, Options{Verify: func(checks []certificate.SignatureCheck) []bool {

@@ -65,15 +65,18 @@ func (t *Transport) findLocalKey() (certificate.PublicKey, *tls.Certificate, boo
 	return self.TransportKey, tlsCertificate, ok
 }
 
-// identifyPeer returns the peer whose transport key the other side presented.
+// identifyPeer returns the peer whose transport key the other side presented. A machine
+// that has been replaced serves streams, and nothing else, to the one that now has its member ID.
 func (t *Transport) identifyPeer(state tls.ConnectionState) (*peer, certificate.PublicKey, error) {
 	key, err := auth.GetPeerKey(state)
 	if err != nil {
 		return nil, key, err
 	}
+	_, _, isMember := t.findLocalKey()
+	mayBeSuccessor := !isMember && state.NegotiatedProtocol == streamProtocol
 	if membership := t.membership.Load(); membership != nil {
 		for _, member := range membership.Members() {
-			if member.TransportKey == key && member.ID != t.config.Self {
+			if member.TransportKey == key && (member.ID != t.config.Self || mayBeSuccessor) {
 				return t.peers[member.ID].Load(), key, nil
 			}
 		}

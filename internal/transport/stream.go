@@ -71,7 +71,7 @@ func (t *Transport) ListUnpinnedOpeners() (openers []func(context.Context, certi
 
 func (t *Transport) dialStream(ctx context.Context, to certificate.MemberID, overrides ...func(*tls.Config)) (net.Conn, error) {
 	p := t.peers[to].Load()
-	if p == nil {
+	if p == nil || to == t.config.Self {
 		return nil, fmt.Errorf("member %d is not a peer", to)
 	}
 	s, err := p.dialSession(ctx, streamProtocol, overrides...)

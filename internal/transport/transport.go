@@ -162,7 +162,7 @@ func (t *Transport) Run(ctx context.Context) error {
 			return err
 		case <-t.membershipChanged:
 			for p := range t.iteratePeers {
-				if !started[p.id] {
+				if !started[p.id] && p.id != t.config.Self {
 					started[p.id] = true
 					group.Go(func() { p.dialForever(ctx) })
 					group.Go(func() { p.serveConnections(ctx) })
@@ -193,7 +193,7 @@ func (t *Transport) SetMembership(membership *certificate.Membership) {
 		return
 	}
 	for _, member := range membership.Members() {
-		if member.ID != t.config.Self && t.peers[member.ID].Load() == nil {
+		if t.peers[member.ID].Load() == nil { // the peer with the ID Self only holds the streams of a successor
 			t.peers[member.ID].Store(&peer{
 				transport: t,
 				id:        member.ID,

@@ -283,6 +283,28 @@ func TestStreamToARemovedMemberIsOneWayAndPinned(t *testing.T) {
 	}
 }
 
+func TestReplacedMemberServesStreamsToItsSuccessor(t *testing.T) {
+	c := startCouncil(t, 4, slowTiming)
+	replaced, replacedNode := c.members[3], c.nodes[3]
+	replacedAddress, _ := c.addresses.Load(replaced.ID)
+	replacedNode.HandleStream(func(_ context.Context, from certificate.MemberID, stream net.Conn) {
+		_, _ = stream.Write([]byte{byte(from)})
+		_, _ = io.Copy(io.Discard, stream)
+	})
+	c.members[3].TransportKey, c.keys[3] = generateKey()
+	c.publishMembership()
+	successor := c.startNode(3)
+	c.addresses.Store(replaced.ID, replacedAddress)
+	stream := require.Value(successor.OpenRemovedMemberStream(t.Context(), replaced))
+	defer stream.Close()
+	var sender [1]byte
+	require.Value(io.ReadFull(stream, sender[:]))
+	require.Equal(t, "sender", sender[0], 3)
+	if _, err := successor.OpenStream(t.Context(), 3); err == nil {
+		t.Error("a member opened a stream to its own ID, expected an error")
+	}
+}
+
 func TestStreamsAreAuthenticatedAndBounded(t *testing.T) {
 	c := startCouncil(t, 4, slowTiming)
 	c.nodes[1].HandleStream(func(_ context.Context, from certificate.MemberID, stream net.Conn) {

@@ -39,6 +39,7 @@ func TestRotateAllKeysAndReplaceMembersUnderLoad(t *testing.T) {
 	founders, faultLimit := c.Pinned.Membership().Members(), c.Pinned.Membership().FaultLimit()
 	first, err := c.client.Submit(counciltest.NewContext(t), c.signer, newActionRequest())
 	require.NoError(t, err)
+	forged := c.forgeCertificate(first.Certificate) // the members erase these keys at the rotation
 	offline := founders[len(founders)-1].ID
 	c.Kill(offline)
 	loadClient, signer := c.Connect("eng-0001")
@@ -79,7 +80,7 @@ func TestRotateAllKeysAndReplaceMembersUnderLoad(t *testing.T) {
 		}
 	}
 	c.checkEntriesAt(offline, load.entries)
-	c.checkOldAndForgedCertificates(first.Certificate)
+	c.checkOldAndForgedCertificates(first.Certificate, forged)
 	c.runAs("auditor-0", exitSuccess, "audit", "replay", "--full")
 	c.checkQuorumWith(offline)
 }
@@ -139,11 +140,10 @@ func (c *council) checkEntriesAt(id certificate.MemberID, entries map[uint64][]b
 	}
 }
 
-func (c *council) checkOldAndForgedCertificates(old *certificate.Certificate) {
+func (c *council) checkOldAndForgedCertificates(old, forged *certificate.Certificate) {
 	c.t.Helper()
 	directory, genesisPath := c.t.TempDir(), provision.GetCouncilPath(c.Directory)
 	oldPath, forgedPath, currentPath := filepath.Join(directory, "old"), filepath.Join(directory, "forged"), filepath.Join(directory, "council.json")
-	forged := c.forgeCertificate(old)
 	require.NoError(c.t, errors.Join(os.WriteFile(oldPath, old.Encode(), 0o600), os.WriteFile(forgedPath, forged.Encode(), 0o600), provision.WriteCouncil(currentPath, c.Pinned)))
 	c.runCommand(exitSuccess, "council", "update", "--council", currentPath)
 

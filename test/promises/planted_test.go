@@ -12,8 +12,6 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/lab/check"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
-	"github.com/bulwark-council/bulwark/internal/member/memberdir"
-	"github.com/bulwark-council/bulwark/internal/provision"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
@@ -152,7 +150,8 @@ var plantedViolations = []struct {
 type mutator struct {
 	t *testing.T
 	*record
-	councilPath string
+	// genesisKeys are read before the run, since members erase their retired keys.
+	genesisKeys []ed25519.PrivateKey
 }
 
 func (m *mutator) findOperation(matches func(*operation) bool) *operation {
@@ -218,11 +217,7 @@ func (m *mutator) editHeader(edit func(*certificate.CertifiedHeader)) {
 func (m *mutator) signHeader(certified *certificate.CertifiedHeader) {
 	certified.QC.Hash = certified.Header.Hash()
 	for i, signer := range certified.QC.Signers {
-		keys, _, err := memberdir.LoadKeys(provision.GetMemberPath(m.councilPath, signer))
-		if err != nil {
-			m.t.Fatal(err)
-		}
-		certified.QC.Signatures[i] = certificate.Signature(ed25519.Sign(keys[0], certified.QC.SigningBytes(certified.Header.CouncilID)))
+		certified.QC.Signatures[i] = certificate.Signature(ed25519.Sign(m.genesisKeys[signer], certified.QC.SigningBytes(certified.Header.CouncilID)))
 	}
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/ed25519"
 	"encoding/json"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/lab/check"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
+	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/provision"
 )
 
@@ -25,6 +27,10 @@ func TestPromises(t *testing.T) {
 	if err := initCouncil(provision.Options{Directory: councilPath, MemberCount: 7}, faultPlan{Seed: 1, RoundCount: 3, RoundDuration: 9 * time.Second, OverloadCount: 1}); err != nil {
 		t.Fatal(err)
 	}
+	var genesisKeys []ed25519.PrivateKey
+	for _, member := range mustSucceed(certificate.LoadCouncil(provision.GetCouncilPath(councilPath))).Membership().Members() {
+		genesisKeys = append(genesisKeys, mustSucceed(memberdir.LoadKeyGenerations(provision.GetMemberPath(councilPath, member.ID)))[0].SigningKey)
+	}
 	if err := recordLocalRun(t.Context(), labPath, councilPath, recordPath, 150, t.Output()); err != nil {
 		t.Fatal(err)
 	}
@@ -37,7 +43,7 @@ func TestPromises(t *testing.T) {
 	}
 	for _, planted := range plantedViolations {
 		t.Run(planted.name, func(t *testing.T) {
-			m := &mutator{t, mustSucceed(loadRecord(recordPath, getEventsPath(councilPath))), councilPath}
+			m := &mutator{t, mustSucceed(loadRecord(recordPath, getEventsPath(councilPath))), genesisKeys}
 			planted.plant(m)
 			if result := mustSucceed(checkRecord(m.record)).Checks[planted.check]; result == nil || result.ViolationCount == 0 {
 				t.Errorf("the check %q found no violation", planted.check)

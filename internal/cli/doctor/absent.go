@@ -17,7 +17,7 @@ func CheckAbsentMembers(council *certificate.Council, next *certificate.Membersh
 	current := council.Membership()
 	voters := ListDependableVoters(current, statuses)
 	var absentIDs []int
-	for sequence, missed := range listMemberships(council) {
+	for sequence, missed := range council.ListMemberships() {
 		for _, status := range statuses {
 			if status.State != client.StateVoting && hasAddress(next, status.Member) && findKnownSequence(council, statuses, status) == uint64(sequence) {
 				absentIDs = append(absentIDs, int(status.Member.ID))
@@ -47,7 +47,7 @@ func countSupporters(missed, latest *certificate.Membership, voters []client.Mem
 // findKnownSequence returns a lower bound of the latest membership that the machine of absent knows: the last that added
 // it, that has its signature in a seal, or of an epoch that it reports itself or that more than f peers last heard from it.
 func findKnownSequence(council *certificate.Council, statuses []client.MemberStatus, absent client.MemberStatus) (sequence uint64) {
-	memberships := listMemberships(council)
+	memberships := council.ListMemberships()
 	for i, transition := range council.Transitions() {
 		hasPassedSeal := func(status client.MemberStatus) bool {
 			return status.AbsentPeerEpochs[absent.Member.ID] > transition.Header.Epoch
@@ -60,15 +60,6 @@ func findKnownSequence(council *certificate.Council, statuses []client.MemberSta
 		}
 	}
 	return sequence
-}
-
-// listMemberships returns the memberships of council by sequence number.
-func listMemberships(council *certificate.Council) []*certificate.Membership {
-	memberships := []*certificate.Membership{council.Genesis().Membership}
-	for _, transition := range council.Transitions() {
-		memberships = append(memberships, transition.Next)
-	}
-	return memberships
 }
 
 func hasAddress(membership *certificate.Membership, member certificate.Member) bool {

@@ -59,11 +59,8 @@ func CheckMembershipChange(current, next *certificate.Membership, statuses []cli
 		errs = append(errs, fmt.Errorf("only %d of the members that stay have the whole log, and %d must, so entries could be lost for good; "+
 			"wait until `bulwark status` shows no gaps", count, next.FaultLimit()+1))
 	}
-	// Only the quorum that commits the change is certain to hold its block, and machines that leave may be stopped before they have served it.
-	leavingCount := len(current.Members()) - len(listStaying(statuses))
-	if maxCount := current.QuorumSize() - next.FaultLimit() - 1; len(errs) == 0 && leavingCount > maxCount {
-		return fmt.Errorf("%d machines would leave at once, and with more than %d the last blocks could be only on those and on faulty members, so the council could halt for good; "+
-			"change fewer at once", leavingCount, maxCount)
+	if len(errs) == 0 { // unlike the council's own check, this one counts a machine that is replaced at its address
+		return certificate.CheckDepartureCount(current, next, len(current.Members())-len(listStaying(statuses)))
 	}
 	return errors.Join(errs...)
 }

@@ -7,29 +7,37 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 )
 
-// Only the quorum that commits a membership change is certain to hold the blocks up to it, and the
-// change may remove all its honest members. So those are sources too. Their keys are retired: their
+// A membership change may remove the machines with the last intact copy of a segment, or with the change's own
+// block. So they stay sources until the members have verified their logs. Their keys are retired: their
 // data passes the same verification as any peer's, and no count of f + 1 peers includes them.
 
-// listRemovedMembers returns the members whose peer address the latest membership change
-// removed, or none if height is above that change.
-func listRemovedMembers(council *certificate.Council, height uint64) []certificate.Member {
-	change := council.FindLastTransition(math.MaxUint64)
-	if change == nil || height > change.Header.Height {
-		return nil
+// listRetiringMembers returns the machines that have left since the membership verifiedSequence, by a change at height
+// or above. Each is described as in its last membership. A current member answers at any address that it has taken over.
+func listRetiringMembers(council *certificate.Council, verifiedSequence, height uint64) (retiring []certificate.Member) {
+	isListed, memberships := map[string]bool{}, council.ListMemberships()
+	for _, member := range council.Membership().Members() {
+		isListed[member.PeerAddress] = true
 	}
-	outgoing, _ := council.FindMembership(change.Header.MembershipHash) // council has verified change with it
-	return slices.DeleteFunc(slices.Clone(outgoing.Members()), func(member certificate.Member) bool {
-		return slices.ContainsFunc(change.Next.Members(), func(next certificate.Member) bool { return next.PeerAddress == member.PeerAddress })
-	})
+	for sequence, change := range slices.Backward(council.Transitions()) {
+		if uint64(sequence) < verifiedSequence || change.Header.Height < height {
+			break
+		}
+		for _, member := range memberships[sequence].Members() {
+			if !isListed[member.PeerAddress] {
+				isListed[member.PeerAddress] = true
+				retiring = append(retiring, member)
+			}
+		}
+	}
+	return retiring
 }
 
-// selectRemovedSources makes the removed members that may hold height sources, and no other removed ones.
+// selectRemovedSources makes the retiring members that may hold height sources, and no other removed ones.
 func (s *peerSet) selectRemovedSources(height uint64) {
 	if s.config.OpenRemovedMemberStream == nil {
 		return
 	}
-	removed := listRemovedMembers(s.config.Ledger.Council(), height)
+	removed := listRetiringMembers(s.config.Ledger.Council(), s.config.Ledger.Machine.Directory().GetVerifiedSequence(), height)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, member := range removed {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"path"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -28,7 +29,7 @@ func TestRemovedMembersServeTheLogUpToTheirRemoval(t *testing.T) {
 	for name, snapshotLag := range map[string]uint64{"blocks": ledgertest.NoSnapshotLag, "snapshot and backfill": ledgertest.TestSnapshotLag} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				h := ledgertest.NewHistory(t, 13).Grow(200).RotateKeys(4).Grow(0)
+				h := ledgertest.NewHistory(t, 13).Grow(200).RotateKeys(6).RotateKeys(4).Grow(0)
 				local, staying := openCurrentLedger(t, h, memdisk.New(1), 0, snapshotLag), openCurrentLedger(t, h, memdisk.New(2), 0, snapshotLag)
 				client := newShrunkClient(local, newNetwork(t, staying), newNetwork(t, h.Source))
 				require.NoError(t, client.CatchUp(newTestContext(t)))
@@ -41,9 +42,43 @@ func TestRemovedMembersServeTheLogUpToTheirRemoval(t *testing.T) {
 	}
 }
 
+func TestRetiringMembersStaySourcesAfterFurtherChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := ledgertest.NewHistory(t, 7).Grow(300).RotateKeys(4).Grow(10).RotateKeys(4).Grow(10)
+		localDisk := h.SourceDisk.Clone(1)
+		require.NoError(t, localDisk.Remove(ledgertest.GetSegmentPath(t, localDisk, len(h.Source.Store.ListSealed())-2)))
+		local, staying := h.OpenLedger(localDisk, ledgertest.TestSnapshotLag), h.OpenLedger(localDisk.Clone(2), ledgertest.TestSnapshotLag)
+		require.Equal(t, "gap count", len(local.Store.Gaps()), 1)
+		require.NoError(t, newShrunkClient(local, newNetwork(t, staying), newNetwork(t, h.Source)).Repair(newTestContext(t)))
+		h.CheckEntries(local)
+	})
+}
+
+func TestRetiringMembersAreThoseSinceTheVerifiedMembership(t *testing.T) {
+	council := ledgertest.NewHistory(t, 7).RotateKeys(6).RotateKeys(6).RotateKeys(5).RotateKeys(5).Chain.Council
+	firstHeight := council.Transitions()[0].Header.Height
+	for _, test := range []struct {
+		verifiedSequence, height uint64
+		expected                 []certificate.MemberID
+	}{
+		{0, firstHeight, []certificate.MemberID{5, 6}},
+		{0, firstHeight + 1, []certificate.MemberID{5}},
+		{2, 0, []certificate.MemberID{5}},
+		{3, 0, nil},
+	} {
+		var actual []certificate.MemberID
+		for _, member := range listRetiringMembers(council, test.verifiedSequence, test.height) {
+			actual = append(actual, member.ID)
+		}
+		if !slices.Equal(actual, test.expected) {
+			t.Errorf("verifiedSequence %d and height %d give %v, expected %v", test.verifiedSequence, test.height, actual, test.expected)
+		}
+	}
+}
+
 func TestRemovedMembersServeASealThatAMemberWithholds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h := ledgertest.NewHistory(t, 13).Grow(5).RotateKeys(4).Grow(0)
+		h := ledgertest.NewHistory(t, 13).Grow(5).RotateKeys(6).RotateKeys(4).Grow(0)
 		local, staying := openCurrentLedger(t, h, memdisk.New(1), 0, ledgertest.NoSnapshotLag), newNetwork(t, h.Source)
 		staying.setAllBehaviors(func(stream net.Conn, r request, honest [][]byte) {
 			if r.kind != requestStatus {
@@ -58,7 +93,7 @@ func TestRemovedMembersServeASealThatAMemberWithholds(t *testing.T) {
 
 func TestRemovedMembersAreNotDialedIfMembersServeTheLog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h := ledgertest.NewHistory(t, 13).Grow(5).RotateKeys(4).Grow(0)
+		h := ledgertest.NewHistory(t, 13).Grow(5).RotateKeys(6).RotateKeys(4).Grow(0)
 		local := openCurrentLedger(t, h, memdisk.New(1), 0, ledgertest.NoSnapshotLag)
 		client := newNetwork(t, h.Source).newClient(local)
 		client.config.OpenRemovedMemberStream = func(_ context.Context, to certificate.Member) (net.Conn, error) {
@@ -76,7 +111,7 @@ func TestHistoryForgedByRemovedMembersIsNotStored(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				h := ledgertest.NewHistory(t, 13)
 				removed := newNetwork(t, serveForgedHistory(t, h, h.Chain.Fork(), 30).ledger)
-				genuine := NewServer(h.Grow(20).RotateKeys(4).Source, 1<<40)
+				genuine := NewServer(h.Grow(20).RotateKeys(6).RotateKeys(4).Source, 1<<40)
 				for id := range certificate.MemberID(13) {
 					removed.behaviors[id] = func(stream net.Conn, r request, chunks [][]byte) {
 						if isSealReported && r.kind == requestStatus {

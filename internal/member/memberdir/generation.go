@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -16,14 +15,19 @@ import (
 
 // KeyGeneration is the pair of keys in the files that end in Number.
 type KeyGeneration struct {
-	Number                   int
-	SigningKey, TransportKey ed25519.PrivateKey
+	Number int
+	// SigningKey is nil once it is erased.
+	SigningKey   ed25519.PrivateKey
+	TransportKey ed25519.PrivateKey
 }
 
 // SplitGenerations returns the keys of generations by their use.
 func SplitGenerations(generations []KeyGeneration) (signingKeys, transportKeys []ed25519.PrivateKey) {
 	for _, generation := range generations {
-		signingKeys, transportKeys = append(signingKeys, generation.SigningKey), append(transportKeys, generation.TransportKey)
+		if generation.SigningKey != nil {
+			signingKeys = append(signingKeys, generation.SigningKey)
+		}
+		transportKeys = append(transportKeys, generation.TransportKey)
 	}
 	return signingKeys, transportKeys
 }
@@ -32,7 +36,7 @@ func SplitGenerations(generations []KeyGeneration) (signingKeys, transportKeys [
 func FindGeneration(generations []KeyGeneration, membership *certificate.Membership, id certificate.MemberID) (KeyGeneration, bool) {
 	if member, isMember := membership.Find(id); isMember {
 		for _, generation := range generations {
-			if certificate.PublicKeyOf(generation.SigningKey) == member.SigningKey && certificate.PublicKeyOf(generation.TransportKey) == member.TransportKey {
+			if generation.SigningKey != nil && certificate.PublicKeyOf(generation.SigningKey) == member.SigningKey && certificate.PublicKeyOf(generation.TransportKey) == member.TransportKey {
 				return generation, true
 			}
 		}
@@ -68,32 +72,4 @@ func (g KeyGeneration) RestoreFiles(path string) (restored []string, err error) 
 		restored = append(restored, names[index])
 	}
 	return restored, nil
-}
-
-// PruneKeys deletes the generations that an earlier membership of council names and the latest does not.
-// It returns their numbers and that of the generation in force, without which it deletes nothing.
-func (d *Directory) PruneKeys(council *certificate.Council) (currentNumber int, deletedNumbers []int, err error) {
-	keysPath := filepath.Join(d.Path, KeysDirectory)
-	current, found := FindGeneration(d.KeyGenerations, council.Membership(), d.Config.ID)
-	if !found {
-		return 0, nil, fmt.Errorf("no key was deleted, because membership %d does not have member %d with keys in %s", council.Membership().Sequence(), d.Config.ID, keysPath)
-	}
-	memberships := []*certificate.Membership{council.Genesis().Membership}
-	for _, transition := range council.Transitions() {
-		memberships = append(memberships, transition.Next)
-	}
-	for _, membership := range memberships {
-		retired, found := FindGeneration(d.KeyGenerations, membership, d.Config.ID)
-		if !found || retired.Number == current.Number || slices.Contains(deletedNumbers, retired.Number) {
-			continue
-		}
-		// A generation exists while its signing key does, so that is deleted first.
-		for _, prefix := range []string{signingPrefix, transportPrefix} {
-			if err := errors.Join(os.Remove(filepath.Join(keysPath, prefix+strconv.Itoa(retired.Number))), disk.OS{}.SyncDirectory(keysPath)); err != nil {
-				return 0, nil, err
-			}
-		}
-		deletedNumbers = append(deletedNumbers, retired.Number)
-	}
-	return current.Number, deletedNumbers, nil
 }

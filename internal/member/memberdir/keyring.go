@@ -2,7 +2,9 @@ package memberdir
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,11 +21,29 @@ const (
 	transportPrefix = "transport-"
 )
 
-// LoadKeys returns the keys of LoadKeyGenerations by their use.
+// LoadKeys returns the keys of LoadKeyGenerations by their use. It fails without a signing key.
 func LoadKeys(path string) (signingKeys, transportKeys []ed25519.PrivateKey, err error) {
 	generations, err := LoadKeyGenerations(path)
 	signingKeys, transportKeys = SplitGenerations(generations)
+	if err == nil && len(signingKeys) == 0 {
+		err = newMissingKeyError(path)
+	}
 	return signingKeys, transportKeys, err
+}
+
+func newMissingKeyError(path string) error {
+	return fmt.Errorf("%s holds no %sN key", filepath.Join(path, KeysDirectory), signingPrefix)
+}
+
+// CheckSigningKey returns an error if the directory has no signing key, although membership names one of
+// its transport keys. Only a machine that a membership change has removed runs without one.
+func (d *Directory) CheckSigningKey(membership *certificate.Membership) error {
+	self, isListed := membership.Find(d.Config.ID)
+	isNamed := isListed && slices.ContainsFunc(d.TransportKeys, func(key ed25519.PrivateKey) bool { return certificate.PublicKeyOf(key) == self.TransportKey })
+	if isNamed && len(d.SigningKeys) == 0 {
+		return newMissingKeyError(d.Path)
+	}
+	return nil
 }
 
 // LoadKeyGenerations returns every generation of the keys of the member directory
@@ -35,11 +55,11 @@ func LoadKeyGenerations(path string) (generations []KeyGeneration, err error) {
 		return nil, err
 	}
 	if len(numbers) == 0 {
-		return nil, fmt.Errorf("%s holds no %sN key", keysPath, signingPrefix)
+		return nil, newMissingKeyError(path)
 	}
 	for _, number := range numbers {
 		signingKey, err := keys.ReadEd25519(filepath.Join(keysPath, signingPrefix+strconv.Itoa(number)))
-		if err != nil {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 		transportKey, err := keys.ReadEd25519(filepath.Join(keysPath, transportPrefix+strconv.Itoa(number)))
@@ -66,7 +86,7 @@ func GenerateKeys(path string) (signingKey, transportKey certificate.PublicKey, 
 	if len(generations) > 0 {
 		generation = slices.Max(generations) + 1
 	}
-	// A generation exists once its signing key does, so that is written last.
+	// A signing key without its transport key does not load, so it is written last.
 	if transportKey, err = generateKey(keysPath, transportPrefix+strconv.Itoa(generation)); err != nil {
 		return signingKey, transportKey, err
 	}
@@ -97,11 +117,13 @@ func listGenerations(keysPath string) ([]int, error) {
 	}
 	var generations []int
 	for _, file := range files {
-		suffix, isSigningKey := strings.CutPrefix(file.Name(), signingPrefix)
-		if generation, err := strconv.Atoi(suffix); isSigningKey && err == nil {
-			generations = append(generations, generation)
+		for _, prefix := range []string{signingPrefix, transportPrefix} {
+			suffix, hasPrefix := strings.CutPrefix(file.Name(), prefix)
+			if generation, err := strconv.Atoi(suffix); hasPrefix && err == nil {
+				generations = append(generations, generation)
+			}
 		}
 	}
 	slices.Sort(generations)
-	return generations, nil
+	return slices.Compact(generations), nil
 }

@@ -10,7 +10,7 @@
 //	data/                 all other mutable state
 //
 // N counts key generations. A member loads every generation and uses the one
-// that the current membership names.
+// that the current membership names. It erases each signing key that is retired.
 package memberdir
 
 import (

@@ -1447,8 +1447,13 @@ type GetStatusResponse struct {
 	// The first index on the member's disk, and the index after the last entry that it has evicted to an archive, or 0.
 	FirstLocalIndex uint64 `protobuf:"varint,45,opt,name=first_local_index,json=firstLocalIndex,proto3" json:"first_local_index,omitempty"`
 	EvictedEndIndex uint64 `protobuf:"varint,46,opt,name=evicted_end_index,json=evictedEndIndex,proto3" json:"evicted_end_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The latest membership whose members have verified the log. Machines that have left since are retiring.
+	VerifiedSequence uint64 `protobuf:"varint,50,opt,name=verified_sequence,json=verifiedSequence,proto3" json:"verified_sequence,omitempty"`
+	// The membership of the member's state, and its members whose verification is logged.
+	VerifyingSequence uint64   `protobuf:"varint,51,opt,name=verifying_sequence,json=verifyingSequence,proto3" json:"verifying_sequence,omitempty"`
+	LogVerifierIds    []uint32 `protobuf:"varint,52,rep,packed,name=log_verifier_ids,json=logVerifierIds,proto3" json:"log_verifier_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1689,6 +1694,27 @@ func (x *GetStatusResponse) GetEvictedEndIndex() uint64 {
 		return x.EvictedEndIndex
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetVerifiedSequence() uint64 {
+	if x != nil {
+		return x.VerifiedSequence
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetVerifyingSequence() uint64 {
+	if x != nil {
+		return x.VerifyingSequence
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetLogVerifierIds() []uint32 {
+	if x != nil {
+		return x.LogVerifierIds
+	}
+	return nil
 }
 
 type GetIdentityRequest struct {
@@ -2978,8 +3004,7 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\rProveResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12-\n" +
 	"\asummary\x18\x02 \x01(\v2\x13.bulwark.v1.SummaryR\asummary\"\x12\n" +
-	"\x10GetStatusRequest\"\xbc\n" +
-	"\n" +
+	"\x10GetStatusRequest\"\xc2\v\n" +
 	"\x11GetStatusResponse\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\rR\bmemberId\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -3013,7 +3038,10 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\fblock_age_us\x18, \x01(\x03R\n" +
 	"blockAgeUs\x12*\n" +
 	"\x11first_local_index\x18- \x01(\x04R\x0ffirstLocalIndex\x12*\n" +
-	"\x11evicted_end_index\x18. \x01(\x04R\x0fevictedEndIndex\x1a?\n" +
+	"\x11evicted_end_index\x18. \x01(\x04R\x0fevictedEndIndex\x12+\n" +
+	"\x11verified_sequence\x182 \x01(\x04R\x10verifiedSequence\x12-\n" +
+	"\x12verifying_sequence\x183 \x01(\x04R\x11verifyingSequence\x12(\n" +
+	"\x10log_verifier_ids\x184 \x03(\rR\x0elogVerifierIds\x1a?\n" +
 	"\x11RoundTripsUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aC\n" +

@@ -1,8 +1,8 @@
 import { ensure, parseExactly, type Reader } from "./bytes.js";
-import { readSignedStatement } from "./header.js";
+import { loggedStatementKinds, readSignedStatement } from "./header.js";
 import { readRequest, type Request } from "./request.js";
 
-const entryKinds = ["request", "decision", "evidence", "rejoin", "snapshot", "genesis", "readiness", "proof"] as const;
+const entryKinds = ["request", "decision", "evidence", "rejoin", "snapshot", "genesis", "readiness", "proof", "statement"] as const;
 const outcomes = ["approved", "denied", "pending", "accepted"] as const;
 const effectKinds = ["use_quota", "take_lease", "end_lease", "start_freeze", "end_freeze"] as const;
 const reasons = [
@@ -76,6 +76,11 @@ function readEntry(reader: Reader) {
     case "readiness": {
       const statement = readSignedStatement(reader);
       ensure(statement.kind === kind, `${kind} entry holds a ${statement.kind} statement`);
+      return { kind, time, statement };
+    }
+    case "statement": {
+      const statement = readSignedStatement(reader);
+      ensure(loggedStatementKinds.some((logged) => logged === statement.kind), `statement entry holds a ${statement.kind} statement`);
       return { kind, time, statement };
     }
     case "snapshot":

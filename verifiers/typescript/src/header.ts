@@ -2,7 +2,9 @@ import { concatBytes, ensure, hashBytes, type Reader } from "./bytes.js";
 import { verifySignature } from "./ed25519.js";
 import type { Membership } from "./membership.js";
 
-const statementKinds = ["prepare", "commit", "view-change", "new-view", "watermark", "rejoin", "checkpoint", "readiness"] as const;
+/** The kinds that an entry of kind `statement` can hold. */
+export const loggedStatementKinds = ["log-verification"] as const;
+const statementKinds = ["prepare", "commit", "view-change", "new-view", "watermark", "rejoin", "checkpoint", "readiness", ...loggedStatementKinds] as const;
 
 export type CertifiedHeader = ReturnType<typeof readCertifiedHeader>;
 
