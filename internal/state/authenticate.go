@@ -120,8 +120,8 @@ func (d *Directory) authenticateInput(input *Input) error {
 	if input.rejoin != nil {
 		return d.authenticateStatement(input.rejoin, certificate.KindRejoin)
 	}
-	if input.readiness != nil {
-		return d.authenticateStatement(input.readiness, certificate.KindReadiness)
+	if input.statement != nil {
+		return d.authenticateStatement(input.statement, input.statement.Kind)
 	}
 	if input.Request() != nil {
 		_, key, err := d.findSigner(&input.request)

@@ -79,7 +79,7 @@ func (i *Input) getSignatureCost() int {
 	switch {
 	case i.approval != nil:
 		return divideUp(len(i.approval.certificate.QC.Signers), signaturesPerUnit)
-	case i.evidence != nil || i.rejoin != nil || i.readiness != nil:
+	case i.evidence != nil || i.rejoin != nil || i.statement != nil:
 		return 1
 	}
 	return 0

@@ -163,7 +163,7 @@ func (e *executor) orderMemberInput(input *Input) error {
 		return err
 	}
 	// The membership that votes on the block decides who may rejoin in it.
-	if input.readiness != nil && e.layer.nextMembership != nil {
+	if input.statement != nil && e.layer.nextMembership != nil {
 		return fmt.Errorf("%w: the block changes the membership", ErrObsolete)
 	}
 	if err := e.base.authenticateInput(input); err != nil {
@@ -173,8 +173,8 @@ func (e *executor) orderMemberInput(input *Input) error {
 	switch {
 	case input.evidence != nil:
 		e.addEntry(&certificate.Entry{Kind: certificate.EntryEvidence, Evidence: input.evidence})
-	case input.readiness != nil:
-		e.addEntry(&certificate.Entry{Kind: certificate.EntryReadiness, Readiness: input.readiness})
+	case input.statement != nil:
+		e.addEntry(newStatementEntry(input.statement))
 	default:
 		e.addEntry(&certificate.Entry{Kind: certificate.EntryRejoin, Rejoin: input.rejoin})
 	}

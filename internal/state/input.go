@@ -34,7 +34,7 @@ type Input struct {
 	approval  *approval                    // for a redemption or revocation, unless of a fleet
 	evidence  *certificate.Evidence        // from a member or in a request
 	rejoin    *certificate.SignedStatement // from a member
-	readiness *certificate.SignedStatement // from a member: a readiness, or a kind in statementRules
+	statement *certificate.SignedStatement // from a member: a readiness, or a kind in statementRules
 	// proof is the encoded certificate that replaces the request's own in approval, or nil.
 	proof []byte
 
@@ -182,7 +182,7 @@ func NewRejoinInput(rejoin certificate.SignedStatement) *Input {
 // key depends on the member and on every field of the statement.
 func NewStatementInput(statement certificate.SignedStatement) *Input {
 	input := newMemberInput(tagStatement, statement.Write, append(codec.Encode(64, statement.Statement.Write), byte(statement.Signer)))
-	input.readiness = &statement
+	input.statement = &statement
 	return input
 }
 
@@ -226,7 +226,7 @@ func (i *Input) Author() string {
 	case i.rejoin != nil:
 		return string([]byte{0, tagRejoin, byte(i.rejoin.Signer)})
 	}
-	return string([]byte{0, tagStatement, byte(i.readiness.Kind), byte(i.readiness.Signer)})
+	return string([]byte{0, tagStatement, byte(i.statement.Kind), byte(i.statement.Signer)})
 }
 
 // IsRejoin reports whether the input is a member's rejoin.

@@ -31,6 +31,9 @@ type logVerifier struct {
 var logVerificationSection = snapshotSection{
 	name: "log_verification",
 	countRows: func(d *Directory) int {
+		if d.members == nil { // in a switchRecord
+			return 0
+		}
 		return len(d.members.verification.verifiers) + int(min(d.members.verification.verifiedSequence, 1))
 	},
 	write: func(d *Directory, builder *cryptobyte.Builder) {

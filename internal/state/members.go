@@ -156,8 +156,8 @@ func (d *Directory) checkMemberInput(input *Input, now certificate.Timestamp) er
 // checkObsolete is the part of checkMemberInput that needs no time. A request passes.
 func (d *Directory) checkObsolete(input *Input) error {
 	switch rejoin := input.rejoin; {
-	case input.readiness != nil:
-		return d.checkStatement(input.readiness)
+	case input.statement != nil:
+		return d.checkStatement(input.statement)
 	case rejoin != nil:
 		if last, hasRejoined := d.members.rejoins[rejoin.Signer]; rejoin.Epoch != d.epoch || hasRejoined && last.sealedEpoch == d.epoch {
 			return fmt.Errorf("%w: member %d cannot rejoin in epoch %d; the current epoch is %d", ErrObsolete, rejoin.Signer, rejoin.Epoch, d.epoch)

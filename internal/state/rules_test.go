@@ -72,7 +72,7 @@ func TestRulesSwitchAtASealOnceEveryMemberIsReady(t *testing.T) {
 
 func TestReadinessIsUnforgeableAndBoundToItsMembership(t *testing.T) {
 	h := newHarnessWithRules(t, certificate.Rules1)
-	forged := *h.newReadiness(0)[0].readiness
+	forged := *h.newReadiness(0)[0].statement
 	forged.Signer = 3
 	h.requireRefusal(require.Value(ParseInput(NewStatementInput(forged).Bytes())), ErrBadSignature)
 	earlier := h.newReadiness(0, 1, 2, 3)
@@ -147,7 +147,7 @@ func TestUnknownRulesStopTheMachineWithTheirVersion(t *testing.T) {
 	next := newRulesChange(certificate.LatestRules + 1)
 	for name, buildEntry := range map[string]func(*harness) *certificate.Entry{
 		"the last readiness": func(h *harness) *certificate.Entry {
-			return &certificate.Entry{Kind: certificate.EntryReadiness, Readiness: h.newReadiness(3)[0].readiness}
+			return &certificate.Entry{Kind: certificate.EntryReadiness, Readiness: h.newReadiness(3)[0].statement}
 		},
 		"an accepted set-rules": func(h *harness) *certificate.Entry {
 			return &certificate.Entry{Kind: certificate.EntryRequest, Request: h.sign("admin-0", newGovernanceRequest(next)).Request(), Decision: accept(0)}

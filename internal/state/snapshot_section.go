@@ -25,6 +25,7 @@ type snapshotSection struct {
 // snapshotSections is sorted by name.
 var snapshotSections = []snapshotSection{
 	keyActivationSection,
+	logVerificationSection,
 }
 
 // newTableSection returns the section whose body is table<V>.

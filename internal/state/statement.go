@@ -15,7 +15,9 @@ type statementRule struct {
 }
 
 // statementRules has each kind that a certificate.EntryStatement can hold.
-var statementRules = map[certificate.StatementKind]statementRule{}
+var statementRules = map[certificate.StatementKind]statementRule{
+	certificate.KindLogVerification: {(*Directory).checkLogVerification, (*executor).applyLogVerification},
+}
 
 func (d *Directory) checkStatement(statement *certificate.SignedStatement) error {
 	if statement.Kind == certificate.KindReadiness {
