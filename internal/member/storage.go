@@ -31,6 +31,7 @@ const (
 // startStorage starts the scrub and the archiver, and exports the storage metrics.
 func (m *member) startStorage() error {
 	factory := promauto.With(m.metrics.registry)
+	m.ledger.Store.SetAssignment(m.newAssignment())
 	if err := m.startArchiver(factory); err != nil {
 		return err
 	}
@@ -87,13 +88,20 @@ func (m *member) monitorArchive() {
 	}
 }
 
-// canRepair keeps a backfill within the disk space that the retention needs.
-func (m *member) canRepair(gap logstore.Gap) bool {
+// selectRepairable keeps the repairs within the disk space. A full disk would stop the member, and
+// after an upgrade every member with a retention has years of assigned segments to fetch.
+func (m *member) selectRepairable(gaps []logstore.Gap) []logstore.Gap {
 	freeBytes, err := disk.GetFreeBytes(m.directory.DataPath)
 	if err != nil {
 		freeBytes = math.MaxUint64
 	}
-	return m.archiver == nil || m.archiver.CanRestore(gap, freeBytes)
+	if freeBytes < archive.MinFreeBytes {
+		gaps = slices.DeleteFunc(gaps, func(gap logstore.Gap) bool { return gap.IsEvicted })
+	}
+	if m.archiver == nil {
+		return gaps
+	}
+	return m.archiver.SelectRestorable(gaps, freeBytes)
 }
 
 // runStorageTask repeats task. A failure does not stop the member: one that
@@ -162,6 +170,8 @@ func (m *member) registerStorageMetrics(factory promauto.Factory) {
 		func() float64 { return readFreeBytes() / store.EstimateGrowth() / (24 * time.Hour).Seconds() })
 	addGauge("bulwark_log_sealed_segments", "Sealed segments, including evicted ones.", func() float64 { return float64(len(store.ListSealed())) })
 	addGauge("bulwark_log_damaged_segments", "Segments that failed verification and await repair.", func() float64 { return countGaps(true) })
+	addGauge("bulwark_log_unfetched_segments", "Evicted segments that are assigned to this member, and await their download.",
+		func() float64 { return float64(len(store.ListEvictedAssigned())) })
 	addGauge("bulwark_log_missing_entries", "Entries that await backfill, or are evicted to an unreachable archive.",
 		func() float64 { return float64(store.CountUnavailableEntries()) })
 	addGauge("bulwark_log_missing_ranges", "Ranges of the log that await backfill, plus 1 if evicted entries are unreachable.",

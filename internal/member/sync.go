@@ -31,7 +31,7 @@ func (m *member) openLedger() (err error) {
 func (m *member) newSyncClient(bytesPerSecond int) *statesync.Client {
 	return statesync.NewClient(statesync.Config{
 		Self: m.self, Ledger: m.ledger, OpenStream: m.transport.OpenStream, Throttle: newThrottle(bytesPerSecond), Logger: m.logger,
-		GetLeader: func() certificate.MemberID { return m.status.Load().Leader }, CanRepair: m.canRepair, ConfirmTransitions: m.confirmTransitions,
+		GetLeader: func() certificate.MemberID { return m.status.Load().Leader }, SelectRepairable: m.selectRepairable, ConfirmTransitions: m.confirmTransitions,
 		OpenRemovedMemberStream: m.transport.OpenRemovedMemberStream,
 	})
 }
@@ -60,7 +60,7 @@ func (m *member) repairLog() {
 	if m.repairClient == nil {
 		m.repairClient = m.newSyncClient(statesync.ComputeBackfillRate(m.ledger.Store.CountMissingEntries()))
 	}
-	if err := m.repairClient.Repair(m.ctx); len(m.ledger.Store.Gaps()) == 0 {
+	if err := m.repairClient.Repair(m.ctx); len(m.ledger.Store.Gaps())+len(m.ledger.Store.ListEvictedAssigned()) == 0 {
 		m.repairClient = nil
 	} else if err != nil && m.ctx.Err() == nil {
 		m.logger.Warn("cannot restore a part of the log from peers", "error", err)

@@ -72,6 +72,7 @@ var layers = []layer{
 	{"internal/pacemaker internal/relay", consensusPackages + "internal/peers"},
 	{"internal/mempool", consensusPackages + "internal/roundrobin"},
 	{"internal/ledger/logstore internal/ledger/archive", storagePackages},
+	{"internal/ledger/assignment", formatPackages},
 	{"internal/ledger internal/ledger/statesync", ledgerPackages},
 	{"internal/replica", replicaPackages},
 	{"internal/api/...", serverPackages},

@@ -248,7 +248,11 @@ func (a *Archiver) evictSegment(ctx context.Context, segment logstore.SegmentRan
 	if err != nil {
 		return err
 	}
-	if err := a.store.Evict(ctx, segment, archived); err != nil {
+	err = a.store.Evict(ctx, segment, archived)
+	if errors.Is(err, logstore.ErrAssigned) {
+		return nil // the membership has changed during this pass
+	}
+	if err != nil {
 		return err
 	}
 	a.logger.Info("evicted a log segment", "name", segment.FileName())

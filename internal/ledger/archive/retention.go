@@ -2,6 +2,7 @@ package archive
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 )
@@ -9,33 +10,41 @@ import (
 const (
 	// maxExpiredCount expired segments may wait for eviction before a backfill waits for them.
 	maxExpiredCount = 2
-	// minFreeBytes is the space that a backfill of expired segments leaves while they cannot be evicted.
-	minFreeBytes = 8 << 30
+	// MinFreeBytes is the space that the download of expired segments leaves while they cannot be evicted.
+	MinFreeBytes = 8 << 30
 )
 
 func (a *Archiver) isExpired(end logstore.Position) bool {
-	return a.config.RetentionDays > 0 && end.Time < a.store.Tip().Header.Time.Add(-a.config.Retention())
+	return a.HasRetention() && end.Time < a.store.Tip().Header.Time.Add(-a.config.Retention())
 }
+
+// HasRetention reports whether the archiver evicts segments.
+func (a *Archiver) HasRetention() bool { return a.config.RetentionDays > 0 }
 
 // listExpired returns the first heights of the local segments that are due for eviction.
 func (a *Archiver) listExpired() map[uint64]bool {
 	sealed, expired := a.store.ListSealed(), make(map[uint64]bool)
 	for _, segment := range sealed[:max(len(sealed)-1, 0)] {
-		if !segment.IsEvicted && a.isExpired(segment.End) {
+		if !segment.IsEvicted && a.isExpired(segment.End) && a.store.CanEvict(segment.SegmentRange) {
 			expired[segment.Start.BlockCount] = true
 		}
 	}
 	return expired
 }
 
-// CanRestore reports whether the next segment of gap may be restored now. A disk is sized for the retention,
-// so an expired segment waits for the eviction of others. If that fails, it waits only while freeBytes is
-// low. CanRestore is safe for concurrent use.
-func (a *Archiver) CanRestore(gap logstore.Gap, freeBytes uint64) bool {
-	sealed := a.store.ListSealed()
-	index := slices.IndexFunc(sealed, func(segment logstore.SealedSegment) bool { return segment.Start.BlockCount > gap.LastHeight })
-	if index < 0 || !a.isExpired(sealed[index].Start) || gap.IsDamaged && index > 0 && !sealed[index-1].IsEvicted {
-		return true
+// SelectRestorable returns those of gaps whose next segment may be restored now, and may modify gaps. A disk is sized for the retention
+// and the assigned segments, so any other segment waits for the eviction of others. If that fails, it waits only while freeBytes
+// is low. SelectRestorable is safe for concurrent use.
+func (a *Archiver) SelectRestorable(gaps []logstore.Gap, freeBytes uint64) []logstore.Gap {
+	if len(gaps) == 0 || len(a.listExpired()) < maxExpiredCount || a.isEvictionBlocked.Load() && freeBytes >= MinFreeBytes {
+		return gaps
 	}
-	return len(a.listExpired()) < maxExpiredCount || a.isEvictionBlocked.Load() && freeBytes >= minFreeBytes
+	sealed := a.store.ListSealed()
+	return slices.DeleteFunc(gaps, func(gap logstore.Gap) bool {
+		nextIndex := sort.Search(len(sealed), func(i int) bool { return sealed[i].Start.BlockCount > gap.LastHeight })
+		if nextIndex == len(sealed) || !a.isExpired(sealed[nextIndex].Start) {
+			return false
+		}
+		return gap.IsMissing() || sealed[nextIndex-1].IsEvicted && !a.store.IsAssigned(sealed[nextIndex-1].SegmentRange)
+	})
 }

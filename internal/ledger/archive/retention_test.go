@@ -15,12 +15,15 @@ func TestBackfillOfExpiredSegmentsWaitsForEviction(t *testing.T) {
 	f.store = f.openStore(f.fileSystem)
 	gap, recent := f.store.Gaps()[0], logstore.Gap{FirstHeight: f.Tip.Height, LastHeight: f.Tip.Height}
 	archiver := f.newArchiver(Config{RetentionDays: 1, IsReadOnly: true})
-	require.Equal(t, "CanRestore before a pass", archiver.CanRestore(gap, minFreeBytes), false)
-	require.Equal(t, "CanRestore of a recent segment", archiver.CanRestore(recent, 0), true)
+	canRestore := func(gap logstore.Gap, freeBytes uint64) bool {
+		return len(archiver.SelectRestorable([]logstore.Gap{gap}, freeBytes)) == 1
+	}
+	require.Equal(t, "canRestore before a pass", canRestore(gap, MinFreeBytes), false)
+	require.Equal(t, "canRestore of a recent segment", canRestore(recent, 0), true)
 	require.NoError(t, archiver.Synchronize(t.Context()))
-	require.Equal(t, "CanRestore while nothing can be evicted", archiver.CanRestore(gap, minFreeBytes), true)
-	require.Equal(t, "CanRestore with a nearly full disk", archiver.CanRestore(gap, minFreeBytes-1), false)
+	require.Equal(t, "canRestore while nothing can be evicted", canRestore(gap, MinFreeBytes), true)
+	require.Equal(t, "canRestore with a nearly full disk", canRestore(gap, MinFreeBytes-1), false)
 	archiver.config.IsReadOnly = false
 	require.NoError(t, archiver.Synchronize(t.Context()))
-	require.Equal(t, "CanRestore after the eviction", archiver.CanRestore(gap, 0), true)
+	require.Equal(t, "canRestore after the eviction", canRestore(gap, 0), true)
 }

@@ -27,9 +27,7 @@ type copyVersions struct {
 
 // NeedsCopyVerification reports whether the archive's copy of segment is neither verified in this version nor part of a damaged Gap.
 func (s *Store) NeedsCopyVerification(segment SegmentRange, version string) bool {
-	s.damageMutex.Lock()
-	_, isDamaged := s.damaged[segment.Start.BlockCount]
-	s.damageMutex.Unlock()
+	isDamaged := s.isDamaged(segment)
 	s.verifiedCopies.mutex.Lock()
 	defer s.verifiedCopies.mutex.Unlock()
 	return !isDamaged && s.verifiedCopies.byFirstHeight[segment.Start.BlockCount] != version

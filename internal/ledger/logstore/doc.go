@@ -12,6 +12,7 @@
 //	seals/EPOCH         the certified header that sealed an epoch
 //	known-damage        the segments that await repair; a hint, absent if there is none
 //	verified-copies     the versions of the archive's objects that passed VerifyCopy
+//	verification        the progress of VerifyLocal
 //	partial-HEIGHT      the frames of an incomplete segment before a gap, until it is restored
 //
 // The name of a segment file gives its range, so the directory listing is the
@@ -48,13 +49,15 @@
 //
 // # Records
 //
-//	magic     4 bytes  BWLF for a frame, BWLS for a seal, BWLI for an index footer
+//	magic     4 bytes  BWLF for a frame, BWLS for a seal, BWLI for an index footer,
+//	                   BWLV for the progress of a verification
 //	version   1 byte   1
 //	length    4 bytes  the size of the body
 //	body
 //	checksum  4 bytes  CRC-32C of all the fields before it
 //
-// The body of a seal is a certified header. A frame is at most 32 MiB, and its body is:
+// The body of a seal is a certified header, and that of a progress is the pass's ID and the
+// next height, as two uint64. A frame is at most 32 MiB, and its body is:
 //
 //	parent     the header before the first block; all zero in the genesis frame
 //	frontier   a uint16 count, then the roots of the complete subtrees at

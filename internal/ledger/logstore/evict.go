@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -48,6 +49,11 @@ func (s *Store) FindEvictedEndIndex() (index uint64) {
 	return index
 }
 
+func (s *Store) isEvictedAt(height uint64) bool {
+	segment, _ := s.view.Load().findSealed(newHeightTarget(height))
+	return segment.IsEvicted
+}
+
 // seekSealed opens the sealed segment, which must not be evicted.
 func (c *cursor) seekSealed(segment SegmentRange) error {
 	first := newHeightTarget(segment.Start.BlockCount)
@@ -72,7 +78,8 @@ func (s *Store) ExportSegment(segment SegmentRange, consume func(file *io.Sectio
 }
 
 // Evict replaces the local file of a sealed segment with its index, if VerifyCopy accepts the
-// archived copy. Reads then fetch frames from the archive. The last sealed segment is never evicted.
+// archived copy. Reads then fetch frames from the archive. The last sealed segment is never evicted,
+// and one that the Assignment keeps gives ErrAssigned.
 func (s *Store) Evict(ctx context.Context, segment SegmentRange, archived ArchivedCopy) error {
 	if s.Archive() == nil || segment.End == s.view.Load().getSealedEnd() {
 		return fmt.Errorf("evict %s: it must have a sealed successor, and the store an archive", segment.FileName())
@@ -100,13 +107,25 @@ func (s *Store) Evict(ctx context.Context, segment SegmentRange, archived Archiv
 		return err
 	}
 	evicted := SealedSegment{SegmentRange: segment, IsEvicted: true}
-	if err := disk.WriteFileAtomically(s.fileSystem, s.getPath(segmentsDirectory, evicted.getLocalName()), index); err != nil {
+	indexPath := s.getPath(segmentsDirectory, evicted.getLocalName())
+	if err := disk.WriteFileAtomically(s.fileSystem, indexPath, index); err != nil {
 		return err
 	}
-	s.renameMutex.Lock()
-	s.updateView(func(v *view) { v.putSealed(evicted) })
-	s.renameMutex.Unlock()
+	if !s.markEvicted(evicted) {
+		return errors.Join(fmt.Errorf("evict %s: %w", segment.FileName(), ErrAssigned), s.fileSystem.Remove(indexPath))
+	}
 	s.clearDamage(segment)
 	// If a crash undoes the removal, Open prefers the complete file.
 	return s.fileSystem.Remove(s.getPath(segmentsDirectory, segment.FileName()))
+}
+
+// markEvicted consults the assignment at the last moment, since the membership may have changed during the download.
+func (s *Store) markEvicted(segment SealedSegment) bool {
+	s.renameMutex.Lock()
+	defer s.renameMutex.Unlock()
+	if !s.CanEvict(segment.SegmentRange) {
+		return false
+	}
+	s.updateView(func(v *view) { v.putSealed(segment) })
+	return true
 }

@@ -13,7 +13,12 @@ type Gap struct {
 	// IsDamaged means that the gap is one stored segment that failed
 	// verification. Its intact frames are still served.
 	IsDamaged bool
+	// IsEvicted means that the gap is one segment from ListEvictedAssigned.
+	IsEvicted bool
 }
+
+// IsMissing reports whether the store has no file for the gap, so that its segments are unknown.
+func (g Gap) IsMissing() bool { return !g.IsDamaged && !g.IsEvicted }
 
 // damage is what is known about a damaged segment.
 type damage struct {
@@ -74,6 +79,13 @@ func (s *Store) getDamage(firstHeight uint64) damage {
 	s.damageMutex.Lock()
 	defer s.damageMutex.Unlock()
 	return s.damaged[firstHeight]
+}
+
+func (s *Store) isDamaged(segment SegmentRange) bool {
+	s.damageMutex.Lock()
+	defer s.damageMutex.Unlock()
+	_, isDamaged := s.damaged[segment.Start.BlockCount]
+	return isDamaged
 }
 
 func (s *Store) clearDamage(segment SegmentRange) {

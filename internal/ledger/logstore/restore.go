@@ -10,15 +10,15 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 )
 
-// Restore fetches the last segment of a missing gap, or the damaged frames of
-// a damaged one. It trusts nothing from source: the frames must form the chain
+// Restore fetches the last segment of a missing gap, the damaged frames of a damaged
+// one, or all frames of an evicted one. It trusts nothing from source: the frames must form the chain
 // that leads to the stored block after them, and verifyQC must accept their
 // QCs. On error the log does not change, and the caller may try another source.
 // If a read of source failed, the next call for gap resumes after the frames received.
 func (s *Store) Restore(ctx context.Context, gap Gap, source Source, verifyQC func(*certificate.CertifiedHeader) error) error {
 	s.restoreMutex.Lock()
 	defer s.restoreMutex.Unlock()
-	if !slices.ContainsFunc(s.Gaps(), gap.isSameAs) {
+	if !slices.ContainsFunc(s.Gaps(), gap.isSameAs) && (!gap.IsEvicted || !s.isEvictedAt(gap.FirstHeight)) {
 		return nil // another call has restored it
 	}
 	return s.restoreGap(ctx, gap, nil, source, verifyQC)
@@ -66,13 +66,16 @@ func (s *Store) runRestoration(ctx context.Context, gap Gap, successor *Frame, s
 	}
 	job.cursor, job.source, job.verifyQC, job.canResume = s.newCursor(ctx), source, verifyQC, false
 	job.successor = successor
-	switch err = job.fetchEvictedSuccessor(gap.LastHeight + 1); {
+	if job.lastHash = job.readLastHash(); job.lastHash == (Hash{}) {
+		err = job.fetchEvictedSuccessor(gap.LastHeight + 1)
+	}
+	switch {
 	case err != nil:
 		job.canResume = true
-	case gap.IsDamaged:
-		err = job.repairSegment(gap.FirstHeight)
-	default:
+	case gap.IsMissing():
 		err = job.backfillSegment(gap)
+	default:
+		err = job.repairSegment(gap.FirstHeight)
 	}
 	if job.close(); job.writer == nil {
 		return err
@@ -86,7 +89,7 @@ func (s *Store) runRestoration(ctx context.Context, gap Gap, successor *Frame, s
 
 // isSameAs ignores the end of a damaged segment, which may grow.
 func (g Gap) isSameAs(other Gap) bool {
-	return g == other || g.IsDamaged && other.IsDamaged && g.FirstHeight == other.FirstHeight
+	return g == other || !g.IsMissing() && !other.IsMissing() && g.FirstHeight == other.FirstHeight
 }
 
 // openRestoration resumes the interrupted restoration of gap, or starts one.
@@ -109,6 +112,8 @@ type restoration struct {
 	verifyQC func(*certificate.CertifiedHeader) error
 	// successor is the authentic frame after gap, or nil if the store holds it.
 	successor *Frame
+	// lastHash is that of the last header of gap according to the local index, or zero.
+	lastHash Hash
 	// writer is nil once the store owns it.
 	writer *segmentWriter
 	// fetched is reused for every frame from source.
@@ -124,6 +129,20 @@ type restoration struct {
 func (r *restoration) recordSourceFailure(err error) error {
 	r.canResume = true
 	return err
+}
+
+// readLastHash returns the hash of the last header of a sealed segment under repair, or zero if its index is unusable.
+// With it the repair needs no next segment, which the source may have evicted to an archive that is lost.
+func (r *restoration) readLastHash() Hash {
+	segment, isSealed := r.store.view.Load().findSealed(newHeightTarget(r.gap.FirstHeight))
+	if !isSealed {
+		return Hash{}
+	}
+	location, err := r.locateFrame(newHeightTarget(segment.End.BlockCount - 1))
+	if err != nil {
+		return Hash{}
+	}
+	return location.lastHash
 }
 
 // fetchEvictedSuccessor sets r.successor if an evicted segment starts at height. The local
@@ -187,7 +206,7 @@ func (r *restoration) repairSegment(firstHeight uint64) error {
 	if err := r.probeSource(firstHeight); err != nil {
 		return r.recordSourceFailure(err)
 	}
-	var sources repairSources
+	sources := repairSources{skipsArchive: r.gap.IsEvicted} // the caller chooses and paces the source
 	defer sources.stream.close()
 	for {
 		current := r.store.view.Load()
@@ -298,9 +317,11 @@ func (r *restoration) addFrame(frame *Frame, data []byte) error {
 	return r.writer.file.Sync()
 }
 
-// authenticateFrames checks the written frames against the frame after them,
-// and then stores the seals among them that are missing.
-func (r *restoration) authenticateFrames() error {
+// checkLastFrame checks the last written frame against the local index or the frame after it.
+func (r *restoration) checkLastFrame() error {
+	if r.last.Last.Hash() == r.lastHash {
+		return nil
+	}
 	successor := r.successor
 	if successor == nil {
 		var err error
@@ -310,6 +331,14 @@ func (r *restoration) authenticateFrames() error {
 	}
 	if successor.Parent != r.last.Last {
 		return fmt.Errorf("%w: the source's block at height %d is not in this log", ErrDamaged, r.last.Last.Height)
+	}
+	return nil
+}
+
+// authenticateFrames calls checkLastFrame, and then stores the seals among the written frames that are missing.
+func (r *restoration) authenticateFrames() error {
+	if err := r.checkLastFrame(); err != nil {
+		return err
 	}
 	for _, seal := range r.seals {
 		if _, err := r.store.readSealFile(seal.Header.Epoch); err != nil {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+
+	"github.com/bulwark-council/bulwark/internal/disk"
 )
 
 // Throttle blocks until byteCount more bytes may be read, or ctx is done.
@@ -29,10 +31,21 @@ func (s *Store) ListSegments() []SegmentRange {
 // Scrub verifies every checksum in the local file of the segment that holds
 // height. Damage gives ErrDamaged, and adds the segment to Gaps.
 func (s *Store) Scrub(ctx context.Context, height uint64, throttle Throttle) error {
+	return s.scrubSegment(ctx, height, throttle, false)
+}
+
+func (s *Store) scrubSegment(ctx context.Context, height uint64, throttle Throttle, dropsCache bool) error {
 	reader := s.newCursor(ctx)
 	defer reader.close()
 	if err := reader.seek(newHeightTarget(height)); err != nil {
 		return err
+	}
+	if dropsCache {
+		disk.DropCache(reader.file)
+		reader.close() // the footer has been read from the cache
+		if err := reader.seek(newHeightTarget(height)); err != nil {
+			return err
+		}
 	}
 	if err := reader.reportDamage(reader.segment.VerifyIndex()); err != nil {
 		return err

@@ -44,6 +44,9 @@ type Store struct {
 
 	view    atomic.Pointer[view]
 	archive atomic.Pointer[archiveSource]
+	// assignment is nil until SetAssignment.
+	assignment   atomic.Pointer[Assignment]
+	verification verificationState
 	// isArchiveUnreachable is set by SetArchiveReachable.
 	isArchiveUnreachable atomic.Bool
 	// failedCopies has a SegmentRange as key for each failure from SetCopyFailed.

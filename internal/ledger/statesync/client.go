@@ -37,8 +37,8 @@ type Config struct {
 	GetLeader func() certificate.MemberID
 	// Throttle, if set, paces all downloads from peers together.
 	Throttle logstore.Throttle
-	// CanRepair, if set, reports whether Repair may restore a segment of gap now.
-	CanRepair func(gap logstore.Gap) bool
+	// SelectRepairable, if set, returns those of gaps from which Repair may restore a segment now. It may modify gaps.
+	SelectRepairable func(gaps []logstore.Gap) []logstore.Gap
 	// ConfirmTransitions returns when the membership of Ledger is known to be the latest. It gets
 	// the transitions that one peer reports, if any, which retired keys may have signed. The
 	// default follows them, and is only for callers whose peers are all trusted.
@@ -58,8 +58,9 @@ type Client struct {
 	snapshotLimit snapshotLimit
 	// stalledHeight is the last height that a round could get from no peer, or 0. It belongs to CatchUp.
 	stalledHeight uint64
-	// repairPeers belongs to Repair.
+	// repairPeers and repairQueue belong to Repair.
 	repairPeers *peerSet
+	repairQueue repairQueue
 }
 
 // NewClient returns a client. It does no I/O.

@@ -21,6 +21,8 @@ const (
 	// unknownRoundTrip ranks a peer that has not answered after those that have.
 	unknownRoundTrip = time.Hour
 	attemptsPerPeer  = 2
+	// failureLifetime is the time without a failure after which expireFailures forgets one.
+	failureLifetime = 30 * time.Second
 )
 
 // errNoSource means that the peers failed, as opposed to the local disk.
@@ -35,8 +37,6 @@ type peerSet struct {
 	config *Config
 	// archiveRetryTime is when repairs prefer the archive again. One goroutine repairs with a set.
 	archiveRetryTime time.Time
-	// lossCounts counts, by a gap's last height, the times in one Repair that more than f peers lacked its segment.
-	lossCounts map[uint64]int
 	// passLimits holds, by a gap's first height, the limits that restoreWhileAdvancing has raised.
 	passLimits map[uint64]int
 
@@ -49,13 +49,15 @@ type peerSet struct {
 type peerRecord struct {
 	peer
 	isSource, isNearby, isLeased bool
-	failureCount                 int
-	retryTime                    time.Time
-	roundTrip                    time.Duration
+	// refusalCount of the failureCount failures were answers that the peer lacks the data.
+	failureCount, refusalCount int
+	// failureTime is that of the last failure other than a refusal, plus failureLifetime for each that has expired since.
+	retryTime, failureTime time.Time
+	roundTrip              time.Duration
 }
 
 func newPeerSet(config *Config) *peerSet {
-	set := &peerSet{config: config, lossCounts: make(map[uint64]int), passLimits: make(map[uint64]int), released: make(chan struct{})}
+	set := &peerSet{config: config, passLimits: make(map[uint64]int), released: make(chan struct{})}
 	set.updateMembers()
 	return set
 }
@@ -198,11 +200,46 @@ func (s *peerSet) releaseLease(ctx context.Context, record *peerRecord, err erro
 	record.isLeased = false
 	if err != nil && ctx.Err() == nil {
 		record.failureCount++
+		if errors.Is(err, errUnavailable) {
+			record.refusalCount++
+		} else {
+			record.failureTime = time.Now()
+		}
 		record.retryTime = time.Now().Add(wait.Backoff{Initial: retryDelay, Max: maxRetryDelay}.ComputeDelay(record.backoffExponent))
 		s.config.Logger.Debug("sync source failed", "peer", record.id, "failure_count", record.failureCount, "error", err)
 	}
 	close(s.released)
 	s.released = make(chan struct{})
+}
+
+// expireFailures is called before the download of other data. A refusal says nothing about that, and would
+// otherwise lengthen the peer's timeouts and retry delays. The other failures expire one at a time, but only if
+// more than f peers have refused: an honest one has then answered in time, so the timeouts fit the network.
+func (s *peerSet) expireFailures() {
+	faultLimit := s.config.Ledger.Council().Membership().FaultLimit()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	refuserCount := 0
+	for _, record := range s.records {
+		if record.refusalCount > 0 && !record.isRemoved() {
+			refuserCount++
+		}
+		record.failureCount = min(record.failureCount-record.refusalCount, maxBackoffExponent)
+		record.refusalCount, record.retryTime = 0, time.Time{}
+	}
+	if refuserCount <= faultLimit {
+		return
+	}
+	for _, record := range s.records {
+		minCount := 0
+		if record.isRemoved() {
+			minCount = 1 // its machine may be gone, so the members are leased first
+		}
+		for record.failureCount > minCount && time.Since(record.failureTime) >= failureLifetime {
+			record.failureCount--
+			record.failureTime = record.failureTime.Add(failureLifetime)
+		}
+	}
 }
 
 func (s *peerSet) recordRoundTrip(record *peerRecord, roundTrip time.Duration) {

@@ -1,10 +1,10 @@
 package statesync
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"slices"
 	"time"
@@ -23,6 +23,8 @@ const (
 	archiveProbeTimeout  = 3 * time.Second
 	// initialPassLimit bounds the consecutive passes over all sources for one segment.
 	initialPassLimit = 16
+	// stateGapCount gaps are tried in one round of a catch-up. A damaged one may have every frame that the state needs.
+	stateGapCount = 4
 
 	// MaxDownloadRate is the bytes a second that a member downloads from all peers
 	// together. It restores six hours of peak load in under four minutes, with half a core.
@@ -40,54 +42,61 @@ func ComputeBackfillRate(missingCount uint64) int {
 	return int(min(max(float64(missingCount)*typicalEntrySize/backfillDuration.Seconds(), minBackfillRate), MaxDownloadRate))
 }
 
-// Repair restores the missing and damaged segments of the log from the archive or from peers,
-// newest first, and returns when none is left or no peer serves the rest. It
-// may run beside consensus and beside CatchUp. The limits that failures have relaxed
-// stay relaxed for the next call.
+// Repair restores the missing and damaged segments of the log, and the assigned ones that are evicted, from the archive
+// or from peers. It returns when none is left, or each of the rest has failed in this call or awaits its next attempt.
+// It may run beside consensus and beside CatchUp. The delays and the limits that failures have raised apply to the next call too.
 func (c *Client) Repair(ctx context.Context) error {
 	if c.repairPeers == nil {
 		c.repairPeers = newPeerSet(&c.config)
 	}
-	peers := c.repairPeers
+	peers, queue := c.repairPeers, &c.repairQueue
 	defer peers.closeStreams()
-	clear(peers.lossCounts)
-	for {
-		gaps := c.ledger.Store.Gaps()
-		if c.config.CanRepair != nil {
-			gaps = slices.DeleteFunc(gaps, func(gap logstore.Gap) bool { return !c.config.CanRepair(gap) })
+	queue.startRound()
+	for ctx.Err() == nil {
+		gaps := slices.Concat(c.ledger.Store.Gaps(), c.ledger.Store.ListEvictedAssigned())
+		queue.updateGaps(gaps)
+		if c.config.SelectRepairable != nil {
+			gaps = c.config.SelectRepairable(gaps)
 		}
-		if len(gaps) == 0 {
-			return nil
+		task := queue.selectTask(gaps)
+		if task == nil {
+			return queue.summarizeFailures(gaps)
 		}
 		peers.updateMembers()
-		peers.selectRemovedSources(slices.MinFunc(gaps, func(a, b logstore.Gap) int { return cmp.Compare(a.FirstHeight, b.FirstHeight) }).FirstHeight)
-		if err := c.repairNewestGap(ctx, peers, gaps); err != nil {
-			return err
-		}
+		peers.expireFailures()
+		peers.selectRemovedSources(task.gap.FirstHeight)
+		queue.runTask(task, func(gap logstore.Gap) error { return c.repairGap(ctx, peers, gap) })
 	}
+	return context.Cause(ctx)
 }
 
-// repairNewestGap restores one segment of the first of gaps for which that is possible.
+// repairNewestGap restores one segment for a member without a state, from the first of gaps for which that is possible.
+// The state needs every block from some height to the tip, so no older gap can replace the newest few.
 func (c *Client) repairNewestGap(ctx context.Context, peers *peerSet, gaps []logstore.Gap) error {
 	var failures []error
-	// Otherwise every older segment would wait for all attempts at a lost one.
-	slices.SortStableFunc(gaps, func(a, b logstore.Gap) int { return peers.lossCounts[a.LastHeight] - peers.lossCounts[b.LastHeight] })
-	for _, gap := range gaps {
-		refusalCount, err := c.restoreWhileAdvancing(ctx, peers, gap)
-		if err == nil {
-			return nil
+	for _, gap := range gaps[:min(len(gaps), stateGapCount)] {
+		err := c.repairGap(ctx, peers, gap)
+		if err == nil || ctx.Err() != nil {
+			return err
 		}
-		// A member without a state needs the newest gap, and no older one.
-		if refusalCount > c.ledger.Council().Membership().FaultLimit() && c.ledger.HasState() {
-			peers.lossCounts[gap.LastHeight]++
-			if !gap.IsDamaged && c.restoreBelowLostSegment(ctx, peers, gap) {
-				c.config.Logger.Warn("no peer served a log segment; restoring the older ones", "last_height", gap.LastHeight)
-				return nil
-			}
-		}
-		failures = append(failures, fmt.Errorf("restore heights [%d, %d]: %w", gap.FirstHeight, gap.LastHeight, err))
+		failures = append(failures, err)
 	}
 	return errors.Join(failures...)
+}
+
+// repairGap restores one segment of gap.
+func (c *Client) repairGap(ctx context.Context, peers *peerSet, gap logstore.Gap) error {
+	refusalCount, err := c.restoreWhileAdvancing(ctx, peers, gap)
+	if err == nil {
+		return nil
+	}
+	// A member without a state needs the newest gap, and no older one.
+	isLost := refusalCount > c.ledger.Council().Membership().FaultLimit() && c.ledger.HasState()
+	if isLost && gap.IsMissing() && c.restoreBelowLostSegment(ctx, peers, gap) {
+		c.config.Logger.Warn("no peer served a log segment; restoring the older ones", "last_height", gap.LastHeight)
+		return nil
+	}
+	return fmt.Errorf("restore heights [%d, %d]: %w", gap.FirstHeight, gap.LastHeight, err)
 }
 
 // restoreWhileAdvancing repeats restoreFromSources while that advances the restoration, which an attempt at another
@@ -153,8 +162,11 @@ func (c *Client) prefersArchive(ctx context.Context, peers *peerSet, gap logstor
 // restoreFromArchive spares the peers if the store has an archive that holds the segment.
 func (c *Client) restoreFromArchive(ctx context.Context, peers *peerSet, gap logstore.Gap) bool {
 	archive := c.ledger.Store.Archive()
-	if archive == nil {
+	if archive == nil || ctx.Err() != nil {
 		return false
+	}
+	if gap.IsEvicted && c.config.Throttle != nil {
+		archive = throttledSource{archive, c.config.Throttle}
 	}
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
@@ -169,4 +181,23 @@ func (c *Client) restoreFromArchive(ctx context.Context, peers *peerSet, gap log
 	}
 	c.config.Logger.Info("restored a log segment from the archive", "last_height", gap.LastHeight, "was_damaged", gap.IsDamaged)
 	return true
+}
+
+// throttledSource paces the download of assigned segments, which can last for days while the member serves every entry.
+type throttledSource struct {
+	logstore.Source
+	throttle logstore.Throttle
+}
+
+func (s throttledSource) ReadFrames(ctx context.Context, firstHeight, lastHeight uint64) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for data, err := range s.Source.ReadFrames(ctx, firstHeight, lastHeight) {
+			if err == nil {
+				err = s.throttle(ctx, len(data))
+			}
+			if !yield(data, err) || err != nil {
+				return
+			}
+		}
+	}
 }
