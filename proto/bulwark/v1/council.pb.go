@@ -1023,7 +1023,8 @@ func (x *GetHistoryRequest) GetFleetEndIndex() uint64 {
 	return 0
 }
 
-// A member can leave entries out, so take the union of f + 1 responses.
+// A member can leave entries out, so take the union of f + 1 responses, or of a
+// quorum's if a request is pending or an approval is unused.
 type GetHistoryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 64 certificates, in log order and without transitions: the other
@@ -1032,9 +1033,11 @@ type GetHistoryResponse struct {
 	// The start_index of the next page, or 0 after the last.
 	NextIndex uint64 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
 	// One for each of the indexes.
-	Progress      []*Progress `protobuf:"bytes,3,rep,name=progress,proto3" json:"progress,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Progress []*Progress `protobuf:"bytes,3,rep,name=progress,proto3" json:"progress,omitempty"`
+	// The member's latest header, if that is recent. Its log size can serve as fleet_end_index.
+	CertifiedHeader []byte `protobuf:"bytes,4,opt,name=certified_header,json=certifiedHeader,proto3" json:"certified_header,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetHistoryResponse) Reset() {
@@ -1088,6 +1091,13 @@ func (x *GetHistoryResponse) GetProgress() []*Progress {
 	return nil
 }
 
+func (x *GetHistoryResponse) GetCertifiedHeader() []byte {
+	if x != nil {
+		return x.CertifiedHeader
+	}
+	return nil
+}
+
 // Progress is the part of a request's history that no certificate proves.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1110,8 +1120,19 @@ type Progress struct {
 	BlockingReason uint32 `protobuf:"varint,7,opt,name=blocking_reason,json=blockingReason,proto3" json:"blocking_reason,omitempty"`
 	// The principals whose accepted review of a pending request does not count now.
 	UncountedReviewers []string `protobuf:"bytes,8,rep,name=uncounted_reviewers,json=uncountedReviewers,proto3" json:"uncounted_reviewers,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// One for each of uncounted_reviewers.
+	UncountedReviewCauses []*Cause `protobuf:"bytes,9,rep,name=uncounted_review_causes,json=uncountedReviewCauses,proto3" json:"uncounted_review_causes,omitempty"`
+	// The details of blocking_reason, of the first of blocked_resources, or of a
+	// denial that concerns a lease or a resource of a fleet.
+	Cause *Cause `protobuf:"bytes,10,opt,name=cause,proto3" json:"cause,omitempty"`
+	// Empty, or one byte for each resource of a fleet approval: 1 if it is unused
+	// and another principal's lease blocks its redemption, and otherwise 0.
+	BlockedResources []byte `protobuf:"bytes,11,opt,name=blocked_resources,json=blockedResources,proto3" json:"blocked_resources,omitempty"`
+	// For an unexpired approval that started a lease or a freeze, the number of
+	// its resources on which that is in force.
+	ActiveResourceCount *uint32 `protobuf:"varint,12,opt,name=active_resource_count,json=activeResourceCount,proto3,oneof" json:"active_resource_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1200,6 +1221,123 @@ func (x *Progress) GetUncountedReviewers() []string {
 	return nil
 }
 
+func (x *Progress) GetUncountedReviewCauses() []*Cause {
+	if x != nil {
+		return x.UncountedReviewCauses
+	}
+	return nil
+}
+
+func (x *Progress) GetCause() *Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return nil
+}
+
+func (x *Progress) GetBlockedResources() []byte {
+	if x != nil {
+		return x.BlockedResources
+	}
+	return nil
+}
+
+func (x *Progress) GetActiveResourceCount() uint32 {
+	if x != nil && x.ActiveResourceCount != nil {
+		return *x.ActiveResourceCount
+	}
+	return 0
+}
+
+// Cause is a reason code with the details that no entry records.
+type Cause struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Reason uint32                 `protobuf:"varint,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The forbids, the failing policies or the permit of the quota.
+	PolicyIds []string `protobuf:"bytes,2,rep,name=policy_ids,json=policyIds,proto3" json:"policy_ids,omitempty"`
+	// The first denied resource of a fleet.
+	Resource string `protobuf:"bytes,3,opt,name=resource,proto3" json:"resource,omitempty"`
+	// The holder of the conflicting lease, and the approval that took or renewed it.
+	LeaseHolder string `protobuf:"bytes,4,opt,name=lease_holder,json=leaseHolder,proto3" json:"lease_holder,omitempty"`
+	LeaseIndex  uint64 `protobuf:"varint,5,opt,name=lease_index,json=leaseIndex,proto3" json:"lease_index,omitempty"`
+	// The inactive reviewers of an approval whose requester is active.
+	InactiveReviewers []string `protobuf:"bytes,6,rep,name=inactive_reviewers,json=inactiveReviewers,proto3" json:"inactive_reviewers,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Cause) Reset() {
+	*x = Cause{}
+	mi := &file_bulwark_v1_council_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cause) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cause) ProtoMessage() {}
+
+func (x *Cause) ProtoReflect() protoreflect.Message {
+	mi := &file_bulwark_v1_council_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cause.ProtoReflect.Descriptor instead.
+func (*Cause) Descriptor() ([]byte, []int) {
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Cause) GetReason() uint32 {
+	if x != nil {
+		return x.Reason
+	}
+	return 0
+}
+
+func (x *Cause) GetPolicyIds() []string {
+	if x != nil {
+		return x.PolicyIds
+	}
+	return nil
+}
+
+func (x *Cause) GetResource() string {
+	if x != nil {
+		return x.Resource
+	}
+	return ""
+}
+
+func (x *Cause) GetLeaseHolder() string {
+	if x != nil {
+		return x.LeaseHolder
+	}
+	return ""
+}
+
+func (x *Cause) GetLeaseIndex() uint64 {
+	if x != nil {
+		return x.LeaseIndex
+	}
+	return 0
+}
+
+func (x *Cause) GetInactiveReviewers() []string {
+	if x != nil {
+		return x.InactiveReviewers
+	}
+	return nil
+}
+
 type Requirement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Role          string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
@@ -1210,7 +1348,7 @@ type Requirement struct {
 
 func (x *Requirement) Reset() {
 	*x = Requirement{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[16]
+	mi := &file_bulwark_v1_council_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1360,7 @@ func (x *Requirement) String() string {
 func (*Requirement) ProtoMessage() {}
 
 func (x *Requirement) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[16]
+	mi := &file_bulwark_v1_council_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1373,7 @@ func (x *Requirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requirement.ProtoReflect.Descriptor instead.
 func (*Requirement) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{16}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Requirement) GetRole() string {
@@ -1266,7 +1404,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[17]
+	mi := &file_bulwark_v1_council_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1416,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[17]
+	mi := &file_bulwark_v1_council_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1429,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{17}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProveRequest) GetIndex() uint64 {
@@ -1325,7 +1463,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[18]
+	mi := &file_bulwark_v1_council_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1475,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[18]
+	mi := &file_bulwark_v1_council_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1488,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{18}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProveResponse) GetCertificate() []byte {
@@ -1375,7 +1513,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[19]
+	mi := &file_bulwark_v1_council_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1525,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[19]
+	mi := &file_bulwark_v1_council_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1538,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{19}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{20}
 }
 
 type GetStatusResponse struct {
@@ -1458,7 +1596,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[20]
+	mi := &file_bulwark_v1_council_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1608,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[20]
+	mi := &file_bulwark_v1_council_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1621,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{20}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetStatusResponse) GetMemberId() uint32 {
@@ -1727,7 +1865,7 @@ type GetIdentityRequest struct {
 
 func (x *GetIdentityRequest) Reset() {
 	*x = GetIdentityRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[21]
+	mi := &file_bulwark_v1_council_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1877,7 @@ func (x *GetIdentityRequest) String() string {
 func (*GetIdentityRequest) ProtoMessage() {}
 
 func (x *GetIdentityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[21]
+	mi := &file_bulwark_v1_council_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1890,7 @@ func (x *GetIdentityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIdentityRequest.ProtoReflect.Descriptor instead.
 func (*GetIdentityRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{21}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetIdentityRequest) GetOmitRoles() bool {
@@ -1772,7 +1910,7 @@ type GetIdentityResponse struct {
 
 func (x *GetIdentityResponse) Reset() {
 	*x = GetIdentityResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[22]
+	mi := &file_bulwark_v1_council_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1922,7 @@ func (x *GetIdentityResponse) String() string {
 func (*GetIdentityResponse) ProtoMessage() {}
 
 func (x *GetIdentityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[22]
+	mi := &file_bulwark_v1_council_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1935,7 @@ func (x *GetIdentityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIdentityResponse.ProtoReflect.Descriptor instead.
 func (*GetIdentityResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{22}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetIdentityResponse) GetPrincipal() string {
@@ -1826,7 +1964,7 @@ type ListPendingRequest struct {
 
 func (x *ListPendingRequest) Reset() {
 	*x = ListPendingRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[23]
+	mi := &file_bulwark_v1_council_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1976,7 @@ func (x *ListPendingRequest) String() string {
 func (*ListPendingRequest) ProtoMessage() {}
 
 func (x *ListPendingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[23]
+	mi := &file_bulwark_v1_council_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1989,7 @@ func (x *ListPendingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPendingRequest.ProtoReflect.Descriptor instead.
 func (*ListPendingRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{23}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListPendingRequest) GetStartIndex() uint64 {
@@ -1880,7 +2018,7 @@ type ListPendingResponse struct {
 
 func (x *ListPendingResponse) Reset() {
 	*x = ListPendingResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[24]
+	mi := &file_bulwark_v1_council_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +2030,7 @@ func (x *ListPendingResponse) String() string {
 func (*ListPendingResponse) ProtoMessage() {}
 
 func (x *ListPendingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[24]
+	mi := &file_bulwark_v1_council_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +2043,7 @@ func (x *ListPendingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPendingResponse.ProtoReflect.Descriptor instead.
 func (*ListPendingResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{24}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListPendingResponse) GetCertificates() [][]byte {
@@ -1931,7 +2069,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[25]
+	mi := &file_bulwark_v1_council_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2081,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[25]
+	mi := &file_bulwark_v1_council_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2094,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{25}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListEvidenceRequest) GetStartIndex() uint64 {
@@ -1976,7 +2114,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[26]
+	mi := &file_bulwark_v1_council_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2126,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[26]
+	mi := &file_bulwark_v1_council_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2139,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{26}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListEvidenceResponse) GetCertificates() [][]byte {
@@ -2035,7 +2173,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[27]
+	mi := &file_bulwark_v1_council_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2185,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[27]
+	mi := &file_bulwark_v1_council_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2198,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{27}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListEventsRequest) GetStartIndex() uint64 {
@@ -2105,7 +2243,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[28]
+	mi := &file_bulwark_v1_council_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2255,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[28]
+	mi := &file_bulwark_v1_council_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2268,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{28}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListEventsResponse) GetCertificates() [][]byte {
@@ -2158,7 +2296,7 @@ type DryRunRequest struct {
 
 func (x *DryRunRequest) Reset() {
 	*x = DryRunRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[29]
+	mi := &file_bulwark_v1_council_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2308,7 @@ func (x *DryRunRequest) String() string {
 func (*DryRunRequest) ProtoMessage() {}
 
 func (x *DryRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[29]
+	mi := &file_bulwark_v1_council_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2321,7 @@ func (x *DryRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunRequest.ProtoReflect.Descriptor instead.
 func (*DryRunRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{29}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DryRunRequest) GetRequest() []byte {
@@ -2205,7 +2343,7 @@ type DryRunResponse struct {
 
 func (x *DryRunResponse) Reset() {
 	*x = DryRunResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[30]
+	mi := &file_bulwark_v1_council_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2355,7 @@ func (x *DryRunResponse) String() string {
 func (*DryRunResponse) ProtoMessage() {}
 
 func (x *DryRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[30]
+	mi := &file_bulwark_v1_council_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2368,7 @@ func (x *DryRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunResponse.ProtoReflect.Descriptor instead.
 func (*DryRunResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{30}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DryRunResponse) GetEntry() []byte {
@@ -2255,7 +2393,7 @@ type GetPolicyRequest struct {
 
 func (x *GetPolicyRequest) Reset() {
 	*x = GetPolicyRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[31]
+	mi := &file_bulwark_v1_council_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2405,7 @@ func (x *GetPolicyRequest) String() string {
 func (*GetPolicyRequest) ProtoMessage() {}
 
 func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[31]
+	mi := &file_bulwark_v1_council_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2418,7 @@ func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*GetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{31}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{32}
 }
 
 type GetPolicyResponse struct {
@@ -2297,7 +2435,7 @@ type GetPolicyResponse struct {
 
 func (x *GetPolicyResponse) Reset() {
 	*x = GetPolicyResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[32]
+	mi := &file_bulwark_v1_council_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2447,7 @@ func (x *GetPolicyResponse) String() string {
 func (*GetPolicyResponse) ProtoMessage() {}
 
 func (x *GetPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[32]
+	mi := &file_bulwark_v1_council_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2460,7 @@ func (x *GetPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyResponse.ProtoReflect.Descriptor instead.
 func (*GetPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{32}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetPolicyResponse) GetText() string {
@@ -2372,7 +2510,7 @@ type ListPrincipalsRequest struct {
 
 func (x *ListPrincipalsRequest) Reset() {
 	*x = ListPrincipalsRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[33]
+	mi := &file_bulwark_v1_council_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2522,7 @@ func (x *ListPrincipalsRequest) String() string {
 func (*ListPrincipalsRequest) ProtoMessage() {}
 
 func (x *ListPrincipalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[33]
+	mi := &file_bulwark_v1_council_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2535,7 @@ func (x *ListPrincipalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsRequest.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{33}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListPrincipalsRequest) GetStartName() string {
@@ -2426,7 +2564,7 @@ type ListPrincipalsResponse struct {
 
 func (x *ListPrincipalsResponse) Reset() {
 	*x = ListPrincipalsResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[34]
+	mi := &file_bulwark_v1_council_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2576,7 @@ func (x *ListPrincipalsResponse) String() string {
 func (*ListPrincipalsResponse) ProtoMessage() {}
 
 func (x *ListPrincipalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[34]
+	mi := &file_bulwark_v1_council_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2589,7 @@ func (x *ListPrincipalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsResponse.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{34}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListPrincipalsResponse) GetPrincipals() []*Principal {
@@ -2484,7 +2622,7 @@ type Principal struct {
 
 func (x *Principal) Reset() {
 	*x = Principal{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[35]
+	mi := &file_bulwark_v1_council_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2634,7 @@ func (x *Principal) String() string {
 func (*Principal) ProtoMessage() {}
 
 func (x *Principal) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[35]
+	mi := &file_bulwark_v1_council_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2647,7 @@ func (x *Principal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Principal.ProtoReflect.Descriptor instead.
 func (*Principal) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{35}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Principal) GetName() string {
@@ -2559,7 +2697,7 @@ type PrincipalKey struct {
 
 func (x *PrincipalKey) Reset() {
 	*x = PrincipalKey{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[36]
+	mi := &file_bulwark_v1_council_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2709,7 @@ func (x *PrincipalKey) String() string {
 func (*PrincipalKey) ProtoMessage() {}
 
 func (x *PrincipalKey) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[36]
+	mi := &file_bulwark_v1_council_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2722,7 @@ func (x *PrincipalKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrincipalKey.ProtoReflect.Descriptor instead.
 func (*PrincipalKey) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{36}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PrincipalKey) GetPublicKey() string {
@@ -2613,7 +2751,7 @@ type ListResourcesRequest struct {
 
 func (x *ListResourcesRequest) Reset() {
 	*x = ListResourcesRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[37]
+	mi := &file_bulwark_v1_council_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2763,7 @@ func (x *ListResourcesRequest) String() string {
 func (*ListResourcesRequest) ProtoMessage() {}
 
 func (x *ListResourcesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[37]
+	mi := &file_bulwark_v1_council_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2776,7 @@ func (x *ListResourcesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResourcesRequest.ProtoReflect.Descriptor instead.
 func (*ListResourcesRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{37}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListResourcesRequest) GetStartName() string {
@@ -2667,7 +2805,7 @@ type ListResourcesResponse struct {
 
 func (x *ListResourcesResponse) Reset() {
 	*x = ListResourcesResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[38]
+	mi := &file_bulwark_v1_council_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2817,7 @@ func (x *ListResourcesResponse) String() string {
 func (*ListResourcesResponse) ProtoMessage() {}
 
 func (x *ListResourcesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[38]
+	mi := &file_bulwark_v1_council_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2830,7 @@ func (x *ListResourcesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResourcesResponse.ProtoReflect.Descriptor instead.
 func (*ListResourcesResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{38}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListResourcesResponse) GetResources() []*Resource {
@@ -2720,7 +2858,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[39]
+	mi := &file_bulwark_v1_council_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +2870,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[39]
+	mi := &file_bulwark_v1_council_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +2883,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{39}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Resource) GetName() string {
@@ -2784,7 +2922,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[40]
+	mi := &file_bulwark_v1_council_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2934,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[40]
+	mi := &file_bulwark_v1_council_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2947,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{40}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SearchRequest) GetEndIndex() uint64 {
@@ -2867,7 +3005,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[41]
+	mi := &file_bulwark_v1_council_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +3017,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[41]
+	mi := &file_bulwark_v1_council_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +3030,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{41}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SearchResponse) GetCertificates() [][]byte {
@@ -2977,12 +3115,13 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\aindexes\x18\x01 \x03(\x04R\aindexes\x12\x1f\n" +
 	"\vstart_index\x18\x02 \x01(\x04R\n" +
 	"startIndex\x12&\n" +
-	"\x0ffleet_end_index\x18\x03 \x01(\x04R\rfleetEndIndex\"\x89\x01\n" +
+	"\x0ffleet_end_index\x18\x03 \x01(\x04R\rfleetEndIndex\"\xb4\x01\n" +
 	"\x12GetHistoryResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\x120\n" +
-	"\bprogress\x18\x03 \x03(\v2\x14.bulwark.v1.ProgressR\bprogress\"\xd9\x02\n" +
+	"\bprogress\x18\x03 \x03(\v2\x14.bulwark.v1.ProgressR\bprogress\x12)\n" +
+	"\x10certified_header\x18\x04 \x01(\fR\x0fcertifiedHeader\"\xcd\x04\n" +
 	"\bProgress\x12\x1f\n" +
 	"\vis_readable\x18\x01 \x01(\bR\n" +
 	"isReadable\x12\x1d\n" +
@@ -2993,7 +3132,22 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x13used_resource_count\x18\x05 \x01(\rR\x11usedResourceCount\x12'\n" +
 	"\x0fresource_states\x18\x06 \x01(\fR\x0eresourceStates\x12'\n" +
 	"\x0fblocking_reason\x18\a \x01(\rR\x0eblockingReason\x12/\n" +
-	"\x13uncounted_reviewers\x18\b \x03(\tR\x12uncountedReviewers\"7\n" +
+	"\x13uncounted_reviewers\x18\b \x03(\tR\x12uncountedReviewers\x12I\n" +
+	"\x17uncounted_review_causes\x18\t \x03(\v2\x11.bulwark.v1.CauseR\x15uncountedReviewCauses\x12'\n" +
+	"\x05cause\x18\n" +
+	" \x01(\v2\x11.bulwark.v1.CauseR\x05cause\x12+\n" +
+	"\x11blocked_resources\x18\v \x01(\fR\x10blockedResources\x127\n" +
+	"\x15active_resource_count\x18\f \x01(\rH\x00R\x13activeResourceCount\x88\x01\x01B\x18\n" +
+	"\x16_active_resource_count\"\xcd\x01\n" +
+	"\x05Cause\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\rR\x06reason\x12\x1d\n" +
+	"\n" +
+	"policy_ids\x18\x02 \x03(\tR\tpolicyIds\x12\x1a\n" +
+	"\bresource\x18\x03 \x01(\tR\bresource\x12!\n" +
+	"\flease_holder\x18\x04 \x01(\tR\vleaseHolder\x12\x1f\n" +
+	"\vlease_index\x18\x05 \x01(\x04R\n" +
+	"leaseIndex\x12-\n" +
+	"\x12inactive_reviewers\x18\x06 \x03(\tR\x11inactiveReviewers\"7\n" +
 	"\vRequirement\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\"r\n" +
@@ -3186,7 +3340,7 @@ func file_bulwark_v1_council_proto_rawDescGZIP() []byte {
 }
 
 var file_bulwark_v1_council_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_bulwark_v1_council_proto_goTypes = []any{
 	(Reason)(0),                    // 0: bulwark.v1.Reason
 	(*Refusal)(nil),                // 1: bulwark.v1.Refusal
@@ -3205,34 +3359,35 @@ var file_bulwark_v1_council_proto_goTypes = []any{
 	(*GetHistoryRequest)(nil),      // 14: bulwark.v1.GetHistoryRequest
 	(*GetHistoryResponse)(nil),     // 15: bulwark.v1.GetHistoryResponse
 	(*Progress)(nil),               // 16: bulwark.v1.Progress
-	(*Requirement)(nil),            // 17: bulwark.v1.Requirement
-	(*ProveRequest)(nil),           // 18: bulwark.v1.ProveRequest
-	(*ProveResponse)(nil),          // 19: bulwark.v1.ProveResponse
-	(*GetStatusRequest)(nil),       // 20: bulwark.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 21: bulwark.v1.GetStatusResponse
-	(*GetIdentityRequest)(nil),     // 22: bulwark.v1.GetIdentityRequest
-	(*GetIdentityResponse)(nil),    // 23: bulwark.v1.GetIdentityResponse
-	(*ListPendingRequest)(nil),     // 24: bulwark.v1.ListPendingRequest
-	(*ListPendingResponse)(nil),    // 25: bulwark.v1.ListPendingResponse
-	(*ListEvidenceRequest)(nil),    // 26: bulwark.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),   // 27: bulwark.v1.ListEvidenceResponse
-	(*ListEventsRequest)(nil),      // 28: bulwark.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),     // 29: bulwark.v1.ListEventsResponse
-	(*DryRunRequest)(nil),          // 30: bulwark.v1.DryRunRequest
-	(*DryRunResponse)(nil),         // 31: bulwark.v1.DryRunResponse
-	(*GetPolicyRequest)(nil),       // 32: bulwark.v1.GetPolicyRequest
-	(*GetPolicyResponse)(nil),      // 33: bulwark.v1.GetPolicyResponse
-	(*ListPrincipalsRequest)(nil),  // 34: bulwark.v1.ListPrincipalsRequest
-	(*ListPrincipalsResponse)(nil), // 35: bulwark.v1.ListPrincipalsResponse
-	(*Principal)(nil),              // 36: bulwark.v1.Principal
-	(*PrincipalKey)(nil),           // 37: bulwark.v1.PrincipalKey
-	(*ListResourcesRequest)(nil),   // 38: bulwark.v1.ListResourcesRequest
-	(*ListResourcesResponse)(nil),  // 39: bulwark.v1.ListResourcesResponse
-	(*Resource)(nil),               // 40: bulwark.v1.Resource
-	(*SearchRequest)(nil),          // 41: bulwark.v1.SearchRequest
-	(*SearchResponse)(nil),         // 42: bulwark.v1.SearchResponse
-	nil,                            // 43: bulwark.v1.GetStatusResponse.RoundTripsUsEntry
-	nil,                            // 44: bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
+	(*Cause)(nil),                  // 17: bulwark.v1.Cause
+	(*Requirement)(nil),            // 18: bulwark.v1.Requirement
+	(*ProveRequest)(nil),           // 19: bulwark.v1.ProveRequest
+	(*ProveResponse)(nil),          // 20: bulwark.v1.ProveResponse
+	(*GetStatusRequest)(nil),       // 21: bulwark.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 22: bulwark.v1.GetStatusResponse
+	(*GetIdentityRequest)(nil),     // 23: bulwark.v1.GetIdentityRequest
+	(*GetIdentityResponse)(nil),    // 24: bulwark.v1.GetIdentityResponse
+	(*ListPendingRequest)(nil),     // 25: bulwark.v1.ListPendingRequest
+	(*ListPendingResponse)(nil),    // 26: bulwark.v1.ListPendingResponse
+	(*ListEvidenceRequest)(nil),    // 27: bulwark.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),   // 28: bulwark.v1.ListEvidenceResponse
+	(*ListEventsRequest)(nil),      // 29: bulwark.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),     // 30: bulwark.v1.ListEventsResponse
+	(*DryRunRequest)(nil),          // 31: bulwark.v1.DryRunRequest
+	(*DryRunResponse)(nil),         // 32: bulwark.v1.DryRunResponse
+	(*GetPolicyRequest)(nil),       // 33: bulwark.v1.GetPolicyRequest
+	(*GetPolicyResponse)(nil),      // 34: bulwark.v1.GetPolicyResponse
+	(*ListPrincipalsRequest)(nil),  // 35: bulwark.v1.ListPrincipalsRequest
+	(*ListPrincipalsResponse)(nil), // 36: bulwark.v1.ListPrincipalsResponse
+	(*Principal)(nil),              // 37: bulwark.v1.Principal
+	(*PrincipalKey)(nil),           // 38: bulwark.v1.PrincipalKey
+	(*ListResourcesRequest)(nil),   // 39: bulwark.v1.ListResourcesRequest
+	(*ListResourcesResponse)(nil),  // 40: bulwark.v1.ListResourcesResponse
+	(*Resource)(nil),               // 41: bulwark.v1.Resource
+	(*SearchRequest)(nil),          // 42: bulwark.v1.SearchRequest
+	(*SearchResponse)(nil),         // 43: bulwark.v1.SearchResponse
+	nil,                            // 44: bulwark.v1.GetStatusResponse.RoundTripsUsEntry
+	nil,                            // 45: bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
 }
 var file_bulwark_v1_council_proto_depIdxs = []int32{
 	0,  // 0: bulwark.v1.Refusal.reason:type_name -> bulwark.v1.Reason
@@ -3243,50 +3398,52 @@ var file_bulwark_v1_council_proto_depIdxs = []int32{
 	1,  // 5: bulwark.v1.TaggedRefusal.refusal:type_name -> bulwark.v1.Refusal
 	2,  // 6: bulwark.v1.GetResponse.summary:type_name -> bulwark.v1.Summary
 	16, // 7: bulwark.v1.GetHistoryResponse.progress:type_name -> bulwark.v1.Progress
-	17, // 8: bulwark.v1.Progress.remaining:type_name -> bulwark.v1.Requirement
-	2,  // 9: bulwark.v1.ProveResponse.summary:type_name -> bulwark.v1.Summary
-	43, // 10: bulwark.v1.GetStatusResponse.round_trips_us:type_name -> bulwark.v1.GetStatusResponse.RoundTripsUsEntry
-	44, // 11: bulwark.v1.GetStatusResponse.absent_peer_epochs:type_name -> bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
-	36, // 12: bulwark.v1.ListPrincipalsResponse.principals:type_name -> bulwark.v1.Principal
-	37, // 13: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
-	40, // 14: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
-	3,  // 15: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
-	5,  // 16: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
-	10, // 17: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
-	12, // 18: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
-	14, // 19: bulwark.v1.CouncilService.GetHistory:input_type -> bulwark.v1.GetHistoryRequest
-	18, // 20: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
-	20, // 21: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
-	22, // 22: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
-	24, // 23: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
-	26, // 24: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
-	28, // 25: bulwark.v1.CouncilService.ListEvents:input_type -> bulwark.v1.ListEventsRequest
-	30, // 26: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
-	32, // 27: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
-	34, // 28: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
-	38, // 29: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
-	41, // 30: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
-	4,  // 31: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
-	7,  // 32: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
-	11, // 33: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
-	13, // 34: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
-	15, // 35: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
-	19, // 36: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
-	21, // 37: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
-	23, // 38: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
-	25, // 39: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
-	27, // 40: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
-	29, // 41: bulwark.v1.CouncilService.ListEvents:output_type -> bulwark.v1.ListEventsResponse
-	31, // 42: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
-	33, // 43: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
-	35, // 44: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
-	39, // 45: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
-	42, // 46: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
-	31, // [31:47] is the sub-list for method output_type
-	15, // [15:31] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	18, // 8: bulwark.v1.Progress.remaining:type_name -> bulwark.v1.Requirement
+	17, // 9: bulwark.v1.Progress.uncounted_review_causes:type_name -> bulwark.v1.Cause
+	17, // 10: bulwark.v1.Progress.cause:type_name -> bulwark.v1.Cause
+	2,  // 11: bulwark.v1.ProveResponse.summary:type_name -> bulwark.v1.Summary
+	44, // 12: bulwark.v1.GetStatusResponse.round_trips_us:type_name -> bulwark.v1.GetStatusResponse.RoundTripsUsEntry
+	45, // 13: bulwark.v1.GetStatusResponse.absent_peer_epochs:type_name -> bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
+	37, // 14: bulwark.v1.ListPrincipalsResponse.principals:type_name -> bulwark.v1.Principal
+	38, // 15: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
+	41, // 16: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
+	3,  // 17: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
+	5,  // 18: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
+	10, // 19: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
+	12, // 20: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
+	14, // 21: bulwark.v1.CouncilService.GetHistory:input_type -> bulwark.v1.GetHistoryRequest
+	19, // 22: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
+	21, // 23: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
+	23, // 24: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
+	25, // 25: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
+	27, // 26: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
+	29, // 27: bulwark.v1.CouncilService.ListEvents:input_type -> bulwark.v1.ListEventsRequest
+	31, // 28: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
+	33, // 29: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
+	35, // 30: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
+	39, // 31: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
+	42, // 32: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
+	4,  // 33: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
+	7,  // 34: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
+	11, // 35: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
+	13, // 36: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
+	15, // 37: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
+	20, // 38: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
+	22, // 39: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
+	24, // 40: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
+	26, // 41: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
+	28, // 42: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
+	30, // 43: bulwark.v1.CouncilService.ListEvents:output_type -> bulwark.v1.ListEventsResponse
+	32, // 44: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
+	34, // 45: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
+	36, // 46: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
+	40, // 47: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
+	43, // 48: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
+	33, // [33:49] is the sub-list for method output_type
+	17, // [17:33] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_bulwark_v1_council_proto_init() }
@@ -3294,13 +3451,14 @@ func file_bulwark_v1_council_proto_init() {
 	if File_bulwark_v1_council_proto != nil {
 		return
 	}
+	file_bulwark_v1_council_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulwark_v1_council_proto_rawDesc), len(file_bulwark_v1_council_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
