@@ -163,10 +163,10 @@ func (e *exporter) exportToTip(ctx context.Context) (hasEnded bool, err error) {
 	return e.Filter.isEndedBy(tip.LogSize, tip.Time), e.linker.scanRecords(ctx, tip, start, end, mode, func(records []Record, next *chunk) func() error {
 		last := &next.last
 		records = remainder.selectRecords(records)
-		text, rest, err := e.Format.encodeRecords(records, columnCount)
+		text, rest, err := e.Format.encodeRecords(records, &e.Filter, columnCount)
 		recordCount := uint64(len(records))
 		return func() error {
-			for ; err == nil && len(text) > 0; text, rest, err = e.Format.encodeRecords(rest, columnCount) {
+			for ; err == nil && len(text) > 0; text, rest, err = e.Format.encodeRecords(rest, &e.Filter, columnCount) {
 				if err := e.writeOutput(text); err != nil {
 					return err
 				}

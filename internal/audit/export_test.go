@@ -203,7 +203,7 @@ func TestExportedTilesGetTheModeOfTheirDirectory(t *testing.T) {
 
 func encodeAllRecords(t *testing.T, format Format, records []Record) []byte {
 	t.Helper()
-	text, rest, err := format.encodeRecords(records, len(csvColumns))
+	text, rest, err := format.encodeRecords(records, &Filter{}, len(csvColumns))
 	if err != nil || len(rest) > 0 {
 		t.Fatalf("%d records are left, with the error %v", len(rest), err)
 	}
@@ -310,7 +310,7 @@ func TestCSVOfLargeFleetsIsBoundedAndResumes(t *testing.T) {
 	}
 
 	record := searchRecords(t, newTestReader(t, log.testLog, Config{}), Filter{Action: "unknown"})[0]
-	if text, rest, err := FormatCSV.encodeRecords(slices.Repeat([]Record{record}, 100), len(csvColumns)); err != nil || len(rest) == 0 || len(text) > 2*maxEncodedSize {
+	if text, rest, err := FormatCSV.encodeRecords(slices.Repeat([]Record{record}, 100), &Filter{}, len(csvColumns)); err != nil || len(rest) == 0 || len(text) > 2*maxEncodedSize {
 		t.Errorf("one call encoded %d bytes and left %d records, with the error %v; expected about %d bytes", len(text), len(rest), err, maxEncodedSize)
 	}
 }

@@ -21,7 +21,8 @@ type Filter struct {
 	Principal string `json:"principal,omitzero"`
 	// Action and Resource are patterns of path.Match, for a request or the one that
 	// it cites. As in a policy, a resource also matches through its ancestors. It
-	// also matches a fleet that includes it, and a governance request that changes it.
+	// also matches a fleet that includes it, a governance request that changes it or an
+	// ancestor, and the approval of a lease or freeze operation on an ancestor.
 	Action   string              `json:"action,omitzero"`
 	Resource string              `json:"resource,omitzero"`
 	Outcome  certificate.Outcome `json:"outcome,omitzero"`
@@ -60,17 +61,46 @@ func (f *Filter) matches(record *Record) bool {
 		subject = describe.NewSubject(record.Request, record.Changes)
 	}
 	// A denied use of a fleet may name another action or resource than its subject.
-	matchesNames := f.matchesSubject(subject) ||
+	matchesNames := f.matchesSubject(subject) || describe.NewOperation(record.Entry) != nil && f.matchesAncestor(record.Request) ||
 		record.Request.IsFleetUse() && !describe.NeedsLookup(record.Request) && f.matchesSubject(describe.NewSubject(record.Request, nil))
 	return (f.Principal == "" || record.Involves(f.Principal) || f.isPrincipalChanged(subject.Changes)) && matchesNames &&
 		(f.Outcome == 0 || f.Outcome == record.Decision.Outcome) && (!f.BreakGlass || subject.BreakGlass)
 }
 
 func (f *Filter) matchesSubject(subject *describe.Subject) bool {
-	isChanged := func(change certificate.Change) bool {
-		return isResourceChange(&change) && matchesResource(f.Resource, change.Name)
+	return matchesPattern(f.Action, subject.Action) && (f.matchesAnyResource(subject) || slices.ContainsFunc(subject.Changes, f.matchesResourceChange))
+}
+
+// matchesAncestor reports whether request is a matching action on an ancestor of a matching resource.
+func (f *Filter) matchesAncestor(request *certificate.Request) bool {
+	if f.Resource == "" || request.Kind != certificate.RequestAction || !matchesPattern(f.Action, request.Action) {
+		return false
 	}
-	return matchesPattern(f.Action, subject.Action) && (f.matchesAnyResource(subject) || slices.ContainsFunc(subject.Changes, isChanged))
+	for resource := range request.AllResources() {
+		if isAncestorOfPattern(f.Resource, resource) {
+			return true
+		}
+	}
+	return false
+}
+
+// matchesResourceChange includes the change of an ancestor, whose attributes a resource inherits.
+func (f *Filter) matchesResourceChange(change certificate.Change) bool {
+	return isResourceChange(&change) && matchesLineage(f.Resource, change.Name)
+}
+
+func (f *Filter) matchesPrincipalChange(change certificate.Change) bool {
+	return change.Name == f.Principal && !isResourceChange(&change)
+}
+
+// selectChanges returns the changes of the filter's principal and resources.
+func (f *Filter) selectChanges(changes certificate.ChangeSet) (selected certificate.ChangeSet) {
+	for _, change := range changes {
+		if f.Principal != "" && f.matchesPrincipalChange(change) || f.Resource != "" && f.matchesResourceChange(change) {
+			selected = append(selected, change)
+		}
+	}
+	return selected
 }
 
 func (f *Filter) matchesAnyResource(subject *describe.Subject) bool {
@@ -83,7 +113,7 @@ func (f *Filter) matchesAnyResource(subject *describe.Subject) bool {
 }
 
 func (f *Filter) isPrincipalChanged(changes certificate.ChangeSet) bool {
-	return slices.ContainsFunc(changes, func(change certificate.Change) bool { return change.Name == f.Principal && !isResourceChange(&change) })
+	return slices.ContainsFunc(changes, f.matchesPrincipalChange)
 }
 
 func isResourceChange(change *certificate.Change) bool {
@@ -107,13 +137,28 @@ func matchesResource(pattern, resource string) bool {
 	return false
 }
 
+// isAncestorOfPattern reports whether a descendant of resource can match pattern. No wildcard matches a slash.
+func isAncestorOfPattern(pattern, resource string) bool {
+	for prefix := range policy.ResourceLineage(pattern) {
+		if prefix != pattern && prefix != "" && matchesPattern(prefix, resource) {
+			return true
+		}
+	}
+	return false
+}
+
+// matchesLineage reports whether resource matches pattern, or is a descendant or an ancestor of a resource that does.
+func matchesLineage(pattern, resource string) bool {
+	return matchesResource(pattern, resource) || isAncestorOfPattern(pattern, resource)
+}
+
 // newSelector returns a test of an encoded entry that passes every match and
 // everything that the linker needs. It spares a scan the parsing of most others.
 func (f *Filter) newSelector() func(entry []byte) bool {
 	if f.selectsAll() {
 		return func([]byte) bool { return true }
 	}
-	literals := [][]byte{[]byte(f.Principal), findLiteral(f.Action), findLiteral(f.Resource)}
+	principal, action, resource := []byte(f.Principal), findLiteral(f.Action), findLiteral(f.Resource)
 	return func(entry []byte) bool {
 		summary, err := certificate.PeekEntry(entry)
 		// A fleet's names are compressed, and a report needs all of its uses.
@@ -123,7 +168,8 @@ func (f *Filter) newSelector() func(entry []byte) bool {
 		if summary.RequestKind == certificate.RequestAction && (f.BreakGlass && !summary.BreakGlass || f.Outcome != 0 && f.Outcome != summary.Outcome) {
 			return false
 		}
-		return !slices.ContainsFunc(literals, func(literal []byte) bool { return !bytes.Contains(entry, literal) })
+		// The lease or the freeze of an ancestor lacks the rest of the resource's name.
+		return bytes.Contains(entry, principal) && bytes.Contains(entry, action) && (summary.HasEffects || bytes.Contains(entry, resource))
 	}
 }
 

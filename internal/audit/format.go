@@ -16,6 +16,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/changeset"
 	"github.com/bulwark-council/bulwark/internal/codec"
+	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
 // Format is a text format of records.
@@ -58,7 +59,7 @@ var formulaPattern = regexp.MustCompile(`(^|;)([\s\pZ"]*[-=+@'＝＋－＠])`)
 
 // encodeRecords encodes records up to about maxEncodedSize bytes, and returns the others.
 // It gives a CSV row its first columnCount cells.
-func (f Format) encodeRecords(records []Record, columnCount int) (text []byte, rest []Record, err error) {
+func (f Format) encodeRecords(records []Record, filter *Filter, columnCount int) (text []byte, rest []Record, err error) {
 	var output bytes.Buffer
 	encoder, writer := json.NewEncoder(&output), csv.NewWriter(&output)
 	writer.UseCRLF = true
@@ -66,7 +67,7 @@ func (f Format) encodeRecords(records []Record, columnCount int) (text []byte, r
 		if f == FormatJSONLines {
 			err = encoder.Encode(&rest[0])
 		} else {
-			err = rest[0].writeRows(writer, columnCount)
+			err = rest[0].writeRows(writer, filter, columnCount)
 		}
 	}
 	if f == FormatJSONLines {
@@ -78,8 +79,8 @@ func (f Format) encodeRecords(records []Record, columnCount int) (text []byte, r
 
 // writeRows writes the row of r. For a fleet, or an entry that cites a whole one, it repeats
 // the row for each resource, so that a query on that column finds it like any other request.
-func (r *Record) writeRows(writer *csv.Writer, columnCount int) error {
-	row, err := r.formatRow()
+func (r *Record) writeRows(writer *csv.Writer, filter *Filter, columnCount int) error {
+	row, err := r.formatRow(filter)
 	if err != nil {
 		return err
 	}
@@ -112,7 +113,7 @@ func escapeJSONCell(text []byte) []byte {
 	return bytes.ReplaceAll(codec.EscapeJSON(text), []byte(";"), []byte(`\u003b`))
 }
 
-func (r *Record) formatRow() ([]string, error) {
+func (r *Record) formatRow(filter *Filter) ([]string, error) {
 	row := append(make([]string, 0, len(csvColumns)), strconv.FormatUint(r.Index, 10), r.BlockTime.Format(time.RFC3339Nano), r.Kind.String())
 	if r.Kind.HasRequest() {
 		request, decision := r.Request, &r.Decision
@@ -130,7 +131,7 @@ func (r *Record) formatRow() ([]string, error) {
 			row = append(row, r.Subject.Action, r.Subject.DescribeResources())
 		}
 	}
-	row = append(row[:len(csvColumns)-1], FormatChanges(r.Changes, maxChangesCellSize))
+	row = append(row[:len(csvColumns)-1], filter.FormatChanges(r.Changes, maxChangesCellSize))
 	for i, cell := range row {
 		row[i] = escapeCell(cell)
 	}
@@ -145,16 +146,47 @@ func escapeCell(cell string) string {
 	return escaped
 }
 
-// FormatChanges shows changes on one line. Beyond about maxSize bytes it says how many it has left out.
-func FormatChanges(changes certificate.ChangeSet, maxSize int) string {
-	var texts []string
-	for i, size := 0, 0; i < len(changes); i++ {
+// FormatChanges shows changes on one line. Beyond about maxSize bytes it says how many it has
+// left out, and shows only those of the filter's principal and resources, if there are any.
+func (f *Filter) FormatChanges(changes certificate.ChangeSet, maxSize int) string {
+	texts := formatLeadingChanges(changes, maxSize)
+	if len(texts) == len(changes) {
+		return strings.Join(texts, " | ")
+	}
+	if selected := f.selectChanges(changes); len(selected) > 0 {
+		texts = formatLeadingChanges(selected, maxSize)
+	}
+	return fmt.Sprintf("%s | and %d more changes, which the JSON form lists", strings.Join(texts, " | "), len(changes)-len(texts))
+}
+
+// formatLeadingChanges formats the changes that fit in about maxSize bytes, and at least the first.
+func formatLeadingChanges(changes certificate.ChangeSet, maxSize int) (texts []string) {
+	size := 0
+	for i := range changes {
 		text := changeset.FormatChange(&changes[i])
-		if size += len(text) + len(" | "); size > maxSize && i > 0 {
-			texts = append(texts, fmt.Sprintf("and %d more changes, which the JSON form lists", len(changes)-i))
+		size += len(text) + len(" | ")
+		if size > maxSize && i > 0 {
 			break
 		}
 		texts = append(texts, text)
 	}
-	return strings.Join(texts, " | ")
+	return texts
+}
+
+// FormatResources is subject.DescribeResources. Of a fleet that the filter matches in part, it shows that part.
+func (f *Filter) FormatResources(subject *describe.Subject) string {
+	var selected []string
+	for resource := range subject.Resources.All() {
+		if matchesLineage(f.Resource, resource) {
+			selected = append(selected, resource)
+		}
+	}
+	switch total := subject.Resources.Len(); len(selected) {
+	case 0, total:
+		return subject.DescribeResources()
+	case 1:
+		return fmt.Sprintf("%s, 1 of %d resources", selected[0], total)
+	default:
+		return fmt.Sprintf("%s to %s, %d of %d resources", selected[0], selected[len(selected)-1], len(selected), total)
+	}
 }

@@ -129,7 +129,8 @@ func TestExportShowsVerdictsAndChanges(t *testing.T) {
 		filter   Filter
 		expected string
 	}{
-		{FormatCSV, Filter{Principal: "eve"}, `breaker/central/000000.* and \d+ more changes`},
+		{FormatCSV, Filter{Principal: "ada"}, `breaker/central/000000.* and \d+ more changes`},
+		{FormatCSV, Filter{Principal: "eve"}, `eve[^|]* \| and 1500 more changes`},
 		{FormatJSONLines, Filter{Principal: "eve"}, `"name":"breaker/central/001499"`},
 		{FormatJSONLines, Filter{Resource: "rtu/2"}, `"verdict":"deny"`},
 		{FormatJSONLines, Filter{Range: Range{ToIndex: 1}}, `"changes":.*"name":"bob"`},

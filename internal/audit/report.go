@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -46,7 +47,9 @@ type ReportRow struct {
 	Use  describe.Use `json:"use"`
 	Uses []ReportUse  `json:"uses,omitzero"`
 	*describe.FleetUse
-	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	// Operation is nil unless the approval changed a lease or a freeze. Its state is that at the end of the log.
+	Operation *describe.Operation `json:"operation,omitzero"`
+	ExpiresAt time.Time           `json:"expires_at,omitzero"`
 
 	key certificate.RequestKey
 	// lastIndex is that of the latest entry applied, which a later pass may read again.
@@ -55,6 +58,10 @@ type ReportRow struct {
 	isOutOfOrder bool
 	// status is nil unless the request was approved.
 	status *describe.Status
+	// tracked is nil unless the approval started a lease or a freeze.
+	tracked *trackedOperation
+	// needsOperation means that the request is on an ancestor, and matches only if it is approved with an operation.
+	needsOperation bool
 }
 
 // ReportReview is an accepted review.
@@ -76,14 +83,22 @@ type ReportUse struct {
 	Resource string `json:"resource,omitzero"`
 }
 
-func (r *ReportRow) setDecision(record *Record, resourcePattern string) {
+func (r *ReportRow) setDecision(record *Record, resourcePattern string, ends operationEnds) {
 	decision := &record.Decision
 	r.Outcome, r.Reason, r.PolicyDigest, r.PolicyIDs = decision.Outcome, decision.Reason, decision.PolicyDigest, decision.PolicyIDs
 	r.Reviewers = decision.Reviewers
 	r.DecisionIndex, r.DecisionTime, r.lastIndex = record.Index, record.BlockTime, record.Index
-	if record.IsApproval() {
-		r.status = describe.NewStatus(record.Request, func(resource string) bool { return matchesResource(resourcePattern, resource) })
-		r.ExpiresAt = record.ExpiresAt().Time()
+	if !record.IsApproval() {
+		return
+	}
+	r.Operation, r.ExpiresAt = describe.NewOperation(record.Entry), record.ExpiresAt().Time()
+	isSelected := func(resource string) bool {
+		return matchesResource(resourcePattern, resource) || r.Operation != nil && isAncestorOfPattern(resourcePattern, resource)
+	}
+	r.status = describe.NewStatus(record.Request, isSelected)
+	r.status.HasOperation = r.Operation != nil
+	if r.Operation.IsLasting() {
+		r.tracked = ends.trackOperation(record, r.Operation, isSelected)
 	}
 }
 
@@ -93,7 +108,10 @@ func (r *ReportRow) settle(now time.Time) (isFinal bool) {
 		return r.Outcome != certificate.OutcomePending
 	}
 	r.status.IsExpired = !now.Before(r.ExpiresAt)
-	return !r.status.IsOpen()
+	if r.tracked != nil {
+		r.Operation.SetActiveCount(r.tracked.countActive(r.status.IsExpired))
+	}
+	return !r.status.IsOpen() && !r.Operation.IsActive()
 }
 
 // reporter holds the rows that are open, and those behind them.
@@ -102,6 +120,7 @@ type reporter struct {
 	yield  func(*ReportRow) bool
 	queue  []*ReportRow
 	rows   map[certificate.RequestKey]*ReportRow
+	ends   operationEnds
 	// backlogLimit is the length of queue at which final rows pass the open ones, and new requests are deferred.
 	backlogLimit int
 	// isDeferring means that the requests from resumeIndex on are left to another pass. Earlier ones have had their row.
@@ -154,6 +173,7 @@ func (r *Reader) scanReport(ctx context.Context, tip *certificate.Header, report
 		return Coverage{}, err
 	}
 	report.rows, report.backlogLimit = make(map[certificate.RequestKey]*ReportRow), r.reportBacklog
+	report.ends = operationEnds{}
 	report.firstIndex = max(start.LogSize, filter.FromIndex)
 	for {
 		coverage, err := r.scanReportPass(ctx, tip, report, start, end)
@@ -214,27 +234,34 @@ func (r *Reader) scanReportPass(ctx context.Context, tip *certificate.Header, re
 	return r.checkCoverage(ctx, tip, Range{}), nil
 }
 
-// newReportSelector also passes the uses of an approval that Filter.Principal has only reviewed.
+// newReportSelector also passes every entry that may end a lease or a freeze, and the uses of an
+// approval that Filter.Principal has only reviewed, or that is for an ancestor of Filter.Resource.
 func newReportSelector(filter Filter) func([]byte) bool {
 	selectEntry := filter.newSelector()
-	if filter.Principal == "" {
+	if filter.selectsAll() {
 		return selectEntry
 	}
+	root, _, _ := strings.Cut(filter.Resource, "/")
+	selectUse := (&Filter{Action: filter.Action, Resource: root}).newSelector()
 	return func(entry []byte) bool {
 		summary, _ := certificate.PeekEntry(entry) // selectEntry passes a malformed entry
-		return summary.RequestKind.HasCertificate() || selectEntry(entry)
+		if summary.RequestKind.HasCertificate() {
+			return selectUse(entry)
+		}
+		return summary.HasEffects || selectEntry(entry)
 	}
 }
 
 func (r *reporter) addRecord(record *Record) {
 	request := record.Request
+	r.ends.addRecord(record)
 	switch {
 	case request == nil:
 	case record.Kind == certificate.EntryDecision:
 		if row := r.rows[request.Key()]; row == nil {
 			r.recordEarlierRequest(record, request.Key(), request.ID)
 		} else if record.Index > row.lastIndex {
-			row.setDecision(record, r.filter.Resource)
+			row.setDecision(record, r.filter.Resource, r.ends)
 		}
 	case request.Kind == certificate.RequestAction || request.Kind == certificate.RequestGovernance:
 		r.addRequest(record)
@@ -250,8 +277,13 @@ func (r *reporter) addRecord(record *Record) {
 func (r *reporter) addRequest(record *Record) {
 	// The reviewers and the outcome of a pending request are not known yet.
 	known, request := r.filter, record.Request
+	needsOperation := false
 	if record.Decision.Outcome == certificate.OutcomePending {
 		known.Principal, known.Outcome = "", 0
+		needsOperation = known.matchesAncestor(request) && !known.matches(record)
+	}
+	if needsOperation {
+		known.Resource = ""
 	}
 	if r.isDeferring || record.Index < r.resumeIndex || r.selectedKeys != nil && !r.selectedKeys[request.Key()] || !known.selectsRecord(record) {
 		return
@@ -264,8 +296,9 @@ func (r *reporter) addRequest(record *Record) {
 		Index: record.Index, Time: record.BlockTime, Kind: request.Kind, Principal: request.Principal, ID: request.ID,
 		Action: request.Action, Resource: request.Resource, Resources: request.Resources, Context: request.Context, Justification: request.Justification,
 		BreakGlass: request.BreakGlass, Urgent: request.Urgent, Changes: record.Changes, Reviews: []ReportReview{}, key: request.Key(),
+		needsOperation: needsOperation,
 	}
-	row.setDecision(record, r.filter.Resource)
+	row.setDecision(record, r.filter.Resource, r.ends)
 	r.queue, r.rows[row.key] = append(r.queue, row), row
 }
 
@@ -318,7 +351,7 @@ func (r *reporter) emitRow(row *ReportRow) bool {
 	principal := r.filter.Principal
 	isInvolved := principal == "" || principal == row.Principal || r.filter.isPrincipalChanged(row.Changes) ||
 		slices.ContainsFunc(row.Reviews, func(review ReportReview) bool { return review.Principal == principal })
-	if !isInvolved || r.filter.Outcome != 0 && r.filter.Outcome != row.Outcome {
+	if !isInvolved || row.needsOperation && row.Operation == nil || r.filter.Outcome != 0 && r.filter.Outcome != row.Outcome {
 		return true
 	}
 	if row.status != nil {

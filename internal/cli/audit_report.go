@@ -34,7 +34,7 @@ the range, and reviewed, decided or used in it. With --json, each is one line.
 	return command
 }
 
-func formatReportRow(row *audit.ReportRow) []any {
+func formatReportRow(row *audit.ReportRow, filter *audit.Filter) []any {
 	var reviews, details []string
 	for _, review := range row.Reviews {
 		reviews = append(reviews, review.Principal+":"+review.Verdict)
@@ -43,21 +43,24 @@ func formatReportRow(row *audit.ReportRow) []any {
 	if len(row.Uses) == 1 && (row.Use == describe.UseRedeemed || row.Use == describe.UseRevoked) {
 		use += " by " + row.Uses[0].Principal
 	}
-	if row.FleetUse != nil {
+	if row.FleetUse != nil && (row.Use != describe.UseApplied || row.RevokedCount > 0) {
 		use += " (" + row.FormatCounts() + ")"
+	}
+	if state := row.Operation.FormatState(); state != "" {
+		use += ", " + state
 	}
 	if !row.Context.IsZero() {
 		details = append(details, codec.FormatJSONForDisplay(row.Context.String()))
 	}
 	if row.Changes != nil {
-		details = append(details, audit.FormatChanges(row.Changes, maxListedChangesSize))
+		details = append(details, filter.FormatChanges(row.Changes, maxListedChangesSize))
 	}
 	if row.Justification != "" {
 		details = append(details, strconv.Quote(row.Justification))
 	}
 	subject := describe.Subject{Resource: row.Resource, Resources: row.Resources}
 	return []any{
-		row.Index, formatTime(row.Time), row.Principal, cmp.Or(row.Action, "("+row.Kind.String()+")"), cmp.Or(subject.DescribeResources(), "-"),
+		row.Index, formatTime(row.Time), row.Principal, cmp.Or(row.Action, "("+row.Kind.String()+")"), cmp.Or(filter.FormatResources(&subject), "-"),
 		fmt.Sprintf("%s (%s)", row.Outcome, row.Reason), cmp.Or(strings.Join(reviews, ","), "-"), use, fmt.Sprintf("%.12s", row.PolicyDigest), strings.Join(details, " "),
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/audit"
+	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
 // filterFlags select entries by range and content.
@@ -25,7 +26,7 @@ func (f *filterFlags) addTo(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.filter.Principal, "principal", "", "only entries in which this `principal` takes part, or that change it")
 	flags.StringVar(&f.filter.Action, "action", "", "only actions that match this `pattern`, such as 'floodgate.*'")
-	flags.StringVar(&f.filter.Resource, "resource", "", "only resources that match this `pattern`, and their descendants")
+	flags.StringVar(&f.filter.Resource, "resource", "", "only resources that match this `pattern`, and their descendants, with the registrations, leases and freezes of their ancestors")
 	flags.StringVar(&f.outcome, "outcome", "", "only this `outcome`: approved, denied, pending or accepted")
 	flags.BoolVar(&f.filter.BreakGlass, "break-glass", false, "only break-glass requests, and the entries that cite one")
 }
@@ -80,7 +81,7 @@ func (f *listingFlags) addTo(command *cobra.Command, defaultLimit int) {
 // printListing prints the matches that list yields, as JSON lines or as a table.
 // It prints the table in pages, since alignment needs a whole page in memory.
 func printListing[T any](command *cobra.Command, flags *listingFlags,
-	list func(context.Context, audit.Filter, func(T) bool) (audit.Coverage, error), header []any, formatRow func(T) []any,
+	list func(context.Context, audit.Filter, func(T) bool) (audit.Coverage, error), header []any, formatRow func(T, *audit.Filter) []any,
 ) error {
 	const pageSize = 1000
 	filter, err := flags.buildFilter()
@@ -101,7 +102,7 @@ func printListing[T any](command *cobra.Command, flags *listingFlags,
 			rows.flush()
 			rows.addRow(header...)
 		}
-		rows.addRow(formatRow(match)...)
+		rows.addRow(formatRow(match, &filter)...)
 		return true
 	})
 	rows.flush()
@@ -128,13 +129,13 @@ verified, so no member can hide a match; narrow a large log with --since and
 		RunE: flags.wrapRun(func(command *cobra.Command, reader *audit.Reader) error {
 			var diffs strings.Builder
 			isListed := map[uint64]bool{}
-			err := printListing(command, &flags, reader.Search, recordColumns, func(record audit.Record) []any {
+			err := printListing(command, &flags, reader.Search, recordColumns, func(record audit.Record, filter *audit.Filter) []any {
 				// A decision repeats the changes of its pending entry.
 				if record.Diff != nil && (record.Kind == certificate.EntryRequest || !isListed[record.Decision.RelatedIndex]) {
 					fmt.Fprintf(&diffs, "\nEntry %d\n%s", record.Index, record.Text)
 					isListed[record.Index] = true
 				}
-				return formatRecordRow(&record)
+				return formatRecordRow(&record, filter)
 			})
 			fmt.Fprint(command.OutOrStdout(), diffs.String())
 			return err
@@ -146,27 +147,27 @@ verified, so no member can hide a match; narrow a large log with --since and
 
 var recordColumns = []any{"INDEX", "TIME", "PRINCIPAL", "ACTION", "RESOURCE", "OUTCOME", "REASON", "SUBJECT"}
 
-func formatRecordRow(record *audit.Record) []any {
+func formatRecordRow(record *audit.Record, filter *audit.Filter) []any {
 	if !record.Kind.HasRequest() {
 		return []any{record.Index, formatTime(record.BlockTime), "-", "(" + record.Kind.String() + ")", "-", "-", "-", ""}
 	}
 	request := record.Request
-	action, resource := "("+request.Kind.String()+")", request.DescribeResources()
+	action, resource := "("+request.Kind.String()+")", filter.FormatResources(describe.NewSubject(request, nil))
 	if request.Kind == certificate.RequestAction {
 		action = request.Action
 	} else if record.Verdict != "" {
 		action = "(review: " + record.Verdict + ")"
 	}
 	if record.Subject != nil {
-		resource = record.Subject.DescribeResources()
+		resource = filter.FormatResources(record.Subject)
 	}
 	return []any{record.Index, formatTime(record.BlockTime), request.Principal, action, cmp.Or(resource, "-"),
-		record.Decision.Outcome, record.Decision.Reason, describeReferences(record)}
+		record.Decision.Outcome, record.Decision.Reason, describeReferences(record, filter)}
 }
 
 // describeReferences shows the request that a record cites, and the changes that either proposes.
-func describeReferences(record *audit.Record) string {
-	text := audit.FormatChanges(record.ListChanges(), maxListedChangesSize)
+func describeReferences(record *audit.Record, filter *audit.Filter) string {
+	text := filter.FormatChanges(record.ListChanges(), maxListedChangesSize)
 	if target := record.Request.Target; record.Request.Kind.HasTarget() {
 		if record.Subject != nil {
 			text = cmp.Or(record.Subject.Action, text)

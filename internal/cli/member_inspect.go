@@ -64,7 +64,7 @@ func (r *tipReport) print(output io.Writer) {
 			if record.Kind.HasRequest() {
 				id = record.Request.ID
 			}
-			rows.addRow(append([]any{id}, formatRecordRow(&record)...)...)
+			rows.addRow(append([]any{id}, formatRecordRow(&record, &audit.Filter{})...)...)
 		}
 		rows.flush()
 	}

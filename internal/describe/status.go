@@ -21,6 +21,7 @@ const (
 	UsePartlyRedeemed Use = "partly_redeemed"
 	UseRevoked        Use = "revoked"
 	UseExpired        Use = "expired"
+	UseApplied        Use = "applied"
 )
 
 // The states of one resource. The values are those of Progress.resource_states in the client API.
@@ -35,6 +36,8 @@ const (
 type Status struct {
 	// IsExpired means that the use window has ended.
 	IsExpired bool
+	// HasOperation means that the approval changed a lease or a freeze, which needs no redemption.
+	HasOperation bool
 
 	// resources is sorted, and nil unless the approval is a fleet's.
 	resources []string
@@ -91,8 +94,8 @@ func (s *Status) SetStates(states []byte) error {
 }
 
 // GetUse returns UseRedeemed if every resource was redeemed, and UsePartlyRedeemed
-// if some were. If none was, it returns UseRevoked if every resource was revoked,
-// and otherwise UseUnused until the approval expires, and then UseExpired.
+// if some were. If none was, it returns UseRevoked if every resource was revoked. Otherwise it
+// returns UseApplied if HasOperation, and else UseUnused until the approval expires, and then UseExpired.
 func (s *Status) GetUse() Use {
 	switch redeemedCount := s.countStates(stateRedeemed); {
 	case redeemedCount == len(s.states):
@@ -101,6 +104,8 @@ func (s *Status) GetUse() Use {
 		return UsePartlyRedeemed
 	case !slices.Contains(s.states, stateUnused):
 		return UseRevoked
+	case s.HasOperation:
+		return UseApplied
 	case s.IsExpired:
 		return UseExpired
 	}
@@ -162,10 +167,10 @@ var useDescriptions = map[Use]string{
 	UseExpired:  "the request was approved, and the approval expired unused",
 }
 
-// FormatUse returns the sentence that replaces the reason of an approval, or "" while it is unused.
+// FormatUse returns the sentence that replaces the reason of an approval, or "" while it is unused or applied.
 // fleet is nil unless the approval is a fleet's.
 func FormatUse(use Use, fleet *FleetUse) string {
-	if fleet != nil && use != UseUnused {
+	if fleet != nil && use != UseUnused && use != UseApplied {
 		return "the request was approved; of its resources, " + fleet.FormatCounts()
 	}
 	return useDescriptions[use]
