@@ -9,6 +9,8 @@ const (
 	EventReviewDecided   Event = "review.decided"
 	EventBreakGlassUsed  Event = "break_glass.used"
 	EventMemberConvicted Event = "member.convicted"
+	// EventMemberRollback replaces EventMemberConvicted if Evidence.MayBeRollback. FindEvent does not distinguish them.
+	EventMemberRollback Event = "member.rollback"
 	// EventPrincipalSuspended is a suspension of principals or keys by one
 	// administrator. One that needs reviewers ends in EventReviewDecided.
 	EventPrincipalSuspended Event = "principal.suspended"

@@ -16,14 +16,14 @@ const (
 )
 
 // Evidence proves that the holder of Key signed two statements that no honest
-// member signs together.
+// member with an intact disk signs together.
 type Evidence struct {
 	Key           PublicKey
 	First, Second SignedStatement
 }
 
-// Conflicts reports whether a and b, in either order, convict a member that
-// signed both.
+// Conflicts reports whether a and b, in either order, are evidence against a
+// member that signed both.
 func Conflicts(a, b *Statement) bool {
 	if a.Kind > b.Kind {
 		a, b = b, a
@@ -45,6 +45,17 @@ func Conflicts(a, b *Statement) bool {
 
 // Member returns the accused member.
 func (e *Evidence) Member() MemberID { return e.First.Signer }
+
+// MayBeRollback reports that e contains a view change. Its member is faulty or has lost part of its disk,
+// and with it a lock or an earlier view change. Nothing distinguishes the two, so e convicts nobody.
+func (e *Evidence) MayBeRollback() bool {
+	return e.First.Kind == KindViewChange || e.Second.Kind == KindViewChange
+}
+
+// Covers reports whether other is against the key of e, and proves no more than e.
+func (e *Evidence) Covers(other *Evidence) bool {
+	return e.Key == other.Key && (other.MayBeRollback() || !e.MayBeRollback())
+}
 
 // VerifyConflict checks that the statements conflict and that Key signed both.
 // It does not check that Key belongs to a member.
@@ -72,9 +83,14 @@ func (e *Evidence) Verify(council *Council) error {
 	return fmt.Errorf("key %s is not the signing key of member %d in memberships 0 to %d; if there is a later one, run `bulwark council update`", e.Key, e.Member(), len(council.transitions))
 }
 
-// ConvictsAt reports whether e, as the entry at index, convicts its member: Key was then in the membership.
-// A key that was already retired may have leaked, so its evidence says nothing about the member.
+// ConvictsAt reports whether e, as the entry at index, convicts its member.
 func (e *Evidence) ConvictsAt(council *Council, index uint64) bool {
+	return !e.MayBeRollback() && e.IsKeyCurrentAt(council, index)
+}
+
+// IsKeyCurrentAt reports whether Key was in the membership at the entry at index. A key that
+// was already retired may have leaked, so its evidence says nothing about the member.
+func (e *Evidence) IsKeyCurrentAt(council *Council, index uint64) bool {
 	sequence := 0
 	for sequence < len(council.transitions) && council.transitions[sequence].Header.LogSize <= index {
 		sequence++

@@ -63,7 +63,9 @@ type MemberStatus struct {
 
 	ViewChangeCount, EvidenceCount uint64
 	Convicted                      []certificate.MemberID
-	LivePeerCount                  int
+	// RolledBack lists the members that are not convicted, but that the log shows to be faulty or to have lost part of their disk.
+	RolledBack    []certificate.MemberID
+	LivePeerCount int
 	// unlistedBrokenLinkCount is the number of voting peers that the member does not reach, if it lists none.
 	unlistedBrokenLinkCount int
 
@@ -235,6 +237,9 @@ func (c *Client) fetchStatus(ctx context.Context, token string, e *endpoint) (Me
 	}
 	for _, id := range response.GetConvictedIds() {
 		status.Convicted = append(status.Convicted, certificate.MemberID(id))
+	}
+	for _, id := range response.GetRolledBackIds() {
+		status.RolledBack = append(status.RolledBack, certificate.MemberID(id))
 	}
 	return status, nil
 }

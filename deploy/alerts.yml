@@ -72,6 +72,13 @@ groups:
           summary: The log proves that a current member signed conflicting statements.
           runbook: docs/runbooks.md#convicted-member
 
+      - alert: BulwarkMemberRolledBack
+        expr: quantile(0.5, bulwark_rolled_back_members{job="bulwark"}) >= 1
+        labels: {severity: page}
+        annotations:
+          summary: The log proves that a current member is faulty or has lost part of its disk.
+          runbook: docs/runbooks.md#rolled-back-member
+
       - alert: BulwarkBreakGlassUsed
         expr: quantile(0.5, increase(bulwark_break_glass_total{job="bulwark"}[10m])) > 0
         labels: {severity: page}

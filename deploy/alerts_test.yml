@@ -35,6 +35,9 @@ tests:
       - {series: 'bulwark_convicted_members{job="bulwark", instance="0"}', values: 1x10}
       - {series: 'bulwark_convicted_members{job="bulwark", instance="1"}', values: 0x4 1x5}
       - {series: 'bulwark_convicted_members{job="bulwark", instance="2"}', values: 0x10}
+      - {series: 'bulwark_rolled_back_members{job="bulwark", instance="0"}', values: 1x10}
+      - {series: 'bulwark_rolled_back_members{job="bulwark", instance="1"}', values: 0x4 1x5}
+      - {series: 'bulwark_rolled_back_members{job="bulwark", instance="2"}', values: 0x10}
       - {series: 'bulwark_break_glass_total{job="bulwark", instance="0"}', values: 0+1x10}
       - {series: 'bulwark_break_glass_total{job="bulwark", instance="1"}', values: 0x4 1x5}
       - {series: 'bulwark_break_glass_total{job="bulwark", instance="2"}', values: 0x10}
@@ -46,6 +49,7 @@ tests:
         eval_time: 6m
         exp_samples:
           - {labels: '{alertname="BulwarkMemberConvicted"}', value: 1}
+          - {labels: '{alertname="BulwarkMemberRolledBack"}', value: 1}
           - {labels: '{alertname="BulwarkBreakGlassUsed"}', value: 1}
 
   - name: a review waits for 20 minutes, and one member exaggerates its age throughout

@@ -171,6 +171,9 @@ func (s service) GetStatus(ctx context.Context, _ *bulwarkv1.GetStatusRequest) (
 	for _, id := range status.Convicted {
 		response.ConvictedIds = append(response.ConvictedIds, uint32(id))
 	}
+	for _, id := range status.RolledBack {
+		response.RolledBackIds = append(response.RolledBackIds, uint32(id))
+	}
 	return response, nil
 }
 

@@ -21,11 +21,12 @@ type evidenceReport struct {
 	Key    certificate.PublicKey `json:"key"`
 	// IsKeyCurrent says that the latest known membership still has the key.
 	IsKeyCurrent bool `json:"key_is_current"`
-	// IsConviction says that the key is current, or was when the evidence was logged.
-	IsConviction bool      `json:"convicts"`
-	Statements   [2]string `json:"statements"`
-	Index        uint64    `json:"index,omitzero"`
-	Path         string    `json:"file,omitzero"`
+	// One of IsConviction and MayBeRollback holds if the key is current, or was when the evidence was logged.
+	IsConviction  bool      `json:"convicts"`
+	MayBeRollback bool      `json:"may_be_rollback,omitzero"`
+	Statements    [2]string `json:"statements"`
+	Index         uint64    `json:"index,omitzero"`
+	Path          string    `json:"file,omitzero"`
 }
 
 func newEvidenceReport(council *certificate.Council, evidence *certificate.Evidence) (*evidenceReport, error) {
@@ -34,10 +35,17 @@ func newEvidenceReport(council *certificate.Council, evidence *certificate.Evide
 	}
 	member, isMember := council.Membership().Find(evidence.Member())
 	isKeyCurrent := isMember && member.SigningKey == evidence.Key
-	return &evidenceReport{
-		Member: evidence.Member(), Key: evidence.Key, IsKeyCurrent: isKeyCurrent, IsConviction: isKeyCurrent,
+	report := &evidenceReport{
+		Member: evidence.Member(), Key: evidence.Key, IsKeyCurrent: isKeyCurrent,
 		Statements: [2]string{formatStatement(evidence.First.Statement), formatStatement(evidence.Second.Statement)},
-	}, nil
+	}
+	report.setVerdict(evidence, isKeyCurrent)
+	return report, nil
+}
+
+func (r *evidenceReport) setVerdict(evidence *certificate.Evidence, wasKeyCurrent bool) {
+	r.IsConviction = wasKeyCurrent && !evidence.MayBeRollback()
+	r.MayBeRollback = wasKeyCurrent && evidence.MayBeRollback()
 }
 
 func formatStatement(statement certificate.Statement) string {
@@ -52,9 +60,12 @@ func formatStatement(statement certificate.Statement) string {
 }
 
 func (r *evidenceReport) print(output io.Writer) {
-	if r.IsConviction {
+	switch {
+	case r.IsConviction:
 		fmt.Fprintf(output, "CONVICTED: member %d signed two conflicting statements\n", r.Member)
-	} else {
+	case r.MayBeRollback:
+		fmt.Fprintf(output, "ROLLBACK: member %d is faulty or lost part of its disk, since a view change conflicts with another of its statements\n", r.Member)
+	default:
 		fmt.Fprintf(output, "RETIRED KEY: a former key of member %d signed two conflicting statements, possibly after its retirement\n", r.Member)
 	}
 	keyState := "retired"
@@ -113,7 +124,7 @@ func (s *session) listEvidence(outputDirectory string) ([]*evidenceReport, error
 			return nil, fmt.Errorf("entry %d: %w", result.Certificate.Index, err)
 		}
 		reports[i].Index = result.Certificate.Index
-		reports[i].IsConviction = evidence.ConvictsAt(s.client.Council(), result.Certificate.Index)
+		reports[i].setVerdict(evidence, evidence.IsKeyCurrentAt(s.client.Council(), result.Certificate.Index))
 		if outputDirectory == "" {
 			continue
 		}

@@ -54,6 +54,7 @@ type memberReport struct {
 	View           uint64                   `json:"view"`
 	Height         uint64                   `json:"height"`
 	IsConvicted    bool                     `json:"convicted"`
+	IsRolledBack   bool                     `json:"rolled_back,omitempty"`
 	Rules          certificate.RulesVersion `json:"rules_version,omitempty"`
 	ProgramVersion string                   `json:"program_version,omitempty"`
 	Reason         string                   `json:"reason,omitempty"`
@@ -129,7 +130,8 @@ func newStatusReport(council *certificate.Council, statuses []client.MemberStatu
 		member := memberReport{
 			ID: status.Member.ID, Site: status.Member.Site, State: status.State, IsLeader: status.IsLeader,
 			LogSize: status.LogSize, Epoch: status.Epoch, View: status.View, Height: status.Height, Reason: status.Reason,
-			IsConvicted: doctor.IsConvicted(membership, statuses, status.Member.ID), Rules: status.Rules, ProgramVersion: status.ProgramVersion,
+			IsConvicted: doctor.IsConvicted(membership, statuses, status.Member.ID), IsRolledBack: doctor.IsRolledBack(membership, statuses, status.Member.ID),
+			Rules: status.Rules, ProgramVersion: status.ProgramVersion,
 			MissingEntryCount: status.MissingEntryCount, DamagedSegmentCount: status.DamagedSegmentCount,
 		}
 		if member.State == client.StateVoting {
@@ -173,6 +175,9 @@ func (m *memberReport) formatNote() string {
 	var notes []string
 	if m.IsConvicted {
 		notes = append(notes, "CONVICTED")
+	}
+	if m.IsRolledBack {
+		notes = append(notes, "faulty or lost part of its disk")
 	}
 	if m.IsLeader {
 		notes = append(notes, "leader")

@@ -12,12 +12,13 @@ import (
 // Evidence returns the detector, from which the caller takes gossip, lookups and proofs.
 func (c *Core) Evidence() *evidence.Detector { return c.evidence }
 
-// IsConvicted reports whether the log holds evidence against a member's key.
+// IsConvicted reports whether the log convicts a member's key.
 func (c *Core) IsConvicted(id certificate.MemberID) bool { return c.getPeer(id).isConvicted }
 
-// IsAccused reports whether this member or the log holds evidence against a member's key.
+// IsAccused reports whether this member or the log holds evidence that convicts a member's key.
 func (c *Core) IsAccused(id certificate.MemberID) bool {
-	return c.evidence.Proof(id) != nil || c.IsConvicted(id)
+	proof := c.evidence.Proof(id)
+	return proof != nil && !proof.MayBeRollback() || c.IsConvicted(id)
 }
 
 // observeMessage shows the detector every statement of a peer's message, whatever
@@ -52,8 +53,11 @@ func (c *Core) observeMessage(sender *peer, message wire.Message) {
 }
 
 func (c *Core) refreshConvictions() {
-	c.evidence.SetMembership(c.machine.Membership(), c.machine.IsConvicted)
+	c.evidence.SetMembership(c.machine.Membership(), c.machine)
 	for _, member := range c.machine.Membership().Members() {
 		c.getPeer(member.ID).isConvicted = c.machine.IsConvicted(member.SigningKey)
+		if member.ID == c.self {
+			c.checkLoggedRollback(member.SigningKey)
+		}
 	}
 }

@@ -72,8 +72,10 @@ func newOverview(council *certificate.Council, observed observation) *overview {
 	if observed.hasEvidence {
 		view.Evidence = newEntryViews(observed.evidence)
 		for i, result := range observed.evidence {
-			if !result.Evidence().ConvictsAt(council, result.Certificate.Index) {
+			if !result.Evidence().IsKeyCurrentAt(council, result.Certificate.Index) {
 				view.Evidence[i].Resource += " (retired key; no conviction)"
+			} else if result.Evidence().MayBeRollback() {
+				view.Evidence[i].Resource += " (faulty or lost part of its disk; no conviction)"
 			}
 		}
 	}
@@ -88,7 +90,9 @@ func newOverview(council *certificate.Council, observed observation) *overview {
 		// Without a quorum nobody replaces a crashed leader, and the others keep naming it.
 		isAlive := status.State == client.StateVoting || observed.header != nil && observed.header.Header.Proposer == status.Member.ID
 		member.IsLeader = isAlive && countSupporters(observed.statuses, status.Member.ID) > membership.FaultLimit()
-		member.IsConvicted = slices.ContainsFunc(observed.evidence, func(result *client.Result) bool { return result.Evidence().Key == status.Member.SigningKey })
+		member.IsConvicted = slices.ContainsFunc(observed.evidence, func(result *client.Result) bool {
+			return result.Evidence().Key == status.Member.SigningKey && !result.Evidence().MayBeRollback()
+		})
 		if status.Err == nil && status.Height < reference.Height {
 			member.LagEntries = reference.LogSize - min(status.LogSize, reference.LogSize)
 			member.IsLagging = reference.BlockTime.Sub(status.BlockTime) > maxLag

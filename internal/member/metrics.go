@@ -75,8 +75,10 @@ func registerStatusMetrics(factory promauto.Factory, m *member) {
 		func(s *replica.Status) float64 { return float64(s.LivePeerCount) })
 	addGauge("bulwark_mempool_requests", "Requests that this member has admitted or is timing.",
 		func(s *replica.Status) float64 { return float64(s.UnorderedCount) })
-	addGauge("bulwark_convicted_members", "Current members whose key has evidence in the log.",
+	addGauge("bulwark_convicted_members", "Current members whose key the log convicts.",
 		func(s *replica.Status) float64 { return float64(len(s.Convicted)) })
+	addGauge("bulwark_rolled_back_members", "Current members that the log shows to be faulty or to have lost part of their disk.",
+		func(s *replica.Status) float64 { return float64(len(s.RolledBack)) })
 	addGauge("bulwark_quorum_delay_seconds", "Round trip plus processing delay of the nearest quorum.",
 		func(s *replica.Status) float64 { return s.QuorumDelay.Seconds() })
 	addGauge("bulwark_clock_step_seconds", "Step of the wall clock that neither a certified block nor the peers have confirmed.",

@@ -27,7 +27,7 @@ func (r *Replica) TakeNewProofs() []*certificate.Evidence { return r.core.Eviden
 // RestoreProofs takes the verified evidence of earlier runs, before the first Advance.
 func (r *Replica) RestoreProofs(proofs []*certificate.Evidence) {
 	for _, proof := range proofs {
-		if !r.machine.IsConvicted(proof.Key) {
+		if !r.machine.HasLogged(proof) {
 			r.core.Evidence().RestoreProof(proof)
 		}
 	}

@@ -28,7 +28,7 @@ func (h *poolHost) Penalize(peer certificate.MemberID, cause string) {
 func (h *poolHost) IsIgnoring(peer certificate.MemberID) bool { return h.peers.IsIgnoring(peer) }
 
 func (h *poolHost) ObserveEvidence(evidence *certificate.Evidence) {
-	if !h.machine.IsConvicted(evidence.Key) {
+	if !h.machine.HasLogged(evidence) {
 		h.core.Evidence().AddProof(evidence)
 	}
 }

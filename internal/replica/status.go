@@ -35,9 +35,9 @@ type Status struct {
 	// ViewChangeCount counts the views, other than an epoch's first, that this
 	// process has seen commit a block.
 	ViewChangeCount uint64
-	// Convicted lists the current members whose key has evidence in the log.
-	Convicted     []certificate.MemberID
-	EvidenceCount uint64
+	// Convicted lists the current members whose key the log convicts, and RolledBack the others whose key has evidence there.
+	Convicted, RolledBack []certificate.MemberID
+	EvidenceCount         uint64
 
 	LivePeerCount, UnorderedCount int
 	// QuorumDelay is the measured delay from which the timeouts are derived.
@@ -87,6 +87,8 @@ func (r *Replica) Status() Status {
 	for _, member := range membership.Members() {
 		if r.core.IsConvicted(member.ID) {
 			status.Convicted = append(status.Convicted, member.ID)
+		} else if r.machine.FindRollbackEvidence(member.SigningKey) != nil {
+			status.RolledBack = append(status.RolledBack, member.ID)
 		}
 		if peer := r.peers.GetPeer(member.ID); peer.HeardAt != 0 && !r.peers.IsLive(peer) {
 			status.AbsentPeerEpochs[member.ID] = peer.Heartbeat.Epoch
@@ -96,7 +98,7 @@ func (r *Replica) Status() Status {
 	for peer := range r.peers.LivePeers {
 		status.RoundTrips[peer.ID] = peer.MinRoundTrip()
 	}
-	status.EvidenceCount = uint64(len(status.Convicted))
+	status.EvidenceCount = uint64(len(status.Convicted) + len(status.RolledBack))
 	return status
 }
 

@@ -26,7 +26,8 @@ type checker struct {
 	chain []*knownBlock
 	// requestIndexes holds the index of each request in chain.
 	requestIndexes map[certificate.RequestKey]uint64
-	convicted      []certificate.MemberID
+	// The log holds evidence against these members, which convicts them or which a rollback may explain.
+	convicted, rolledBack []certificate.MemberID
 	// lastCommit is the highest commit QC of an honest member.
 	lastCommit certificate.Rank
 }
@@ -226,6 +227,10 @@ func (c *checker) checkEntry(index uint64, entry *certificate.Entry) {
 	case certificate.EntryEvidence:
 		if accused := c.sim.findNode(entry.Evidence.Member()); accused.isAccountable() {
 			c.sim.reportViolation(ViolationConviction, "entry %d convicts %s", index, accused)
+		}
+		if entry.Evidence.MayBeRollback() {
+			c.rolledBack = append(c.rolledBack, entry.Evidence.Member())
+			return
 		}
 		c.convicted = append(c.convicted, entry.Evidence.Member())
 		c.sim.count(CounterConviction)

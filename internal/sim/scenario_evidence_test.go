@@ -70,6 +70,12 @@ func TestSplitViewChangesAreLogged(t *testing.T) {
 		statement := certificate.Statement{Kind: certificate.KindViewChange, Epoch: 1, View: getStatus(e.nodes[1]).View, Height: 1 << 30, Hash: certificate.Hash{byte(i)}}
 		e.send(e.byzantine, &wire.ViewChange{Statement: e.adversary.sign(e.byzantine, statement)}, half...)
 	}
+	e.require(e.runUntil(10*time.Second, func() bool { return len(getStatus(e.nodes[1]).RolledBack) == 1 }), "evidence within 10 s")
+	e.require(len(e.checker.convicted) == 0, "no conviction, since a rollback explains two view changes")
+
+	height := e.checker.getTip().Height
+	e.sendVotes(e.halves[0], e.signCommitVote(height, 0))
+	e.sendVotes(e.halves[1], e.signCommitVote(height, 1))
 	e.requireConviction()
 }
 

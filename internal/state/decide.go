@@ -45,7 +45,7 @@ func (e *executor) decideRequest(input *Input) certificate.Decision {
 	case certificate.RequestRedeem, certificate.RequestRevoke:
 		return e.decideUse(principal, input)
 	case certificate.RequestEvidence:
-		if index, ok := e.members.findConviction(input.evidence.Key); ok {
+		if index, ok := e.members.findEarlierEvidence(input.evidence, e.Rules()); ok {
 			return denyBecauseOf(certificate.ReasonAlreadyConvicted, index)
 		}
 		return accept(0)

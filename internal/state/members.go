@@ -62,7 +62,7 @@ func (r *memberState) hasHeldKey(id certificate.MemberID, key certificate.Public
 
 func (r *memberState) findConviction(key certificate.PublicKey) (index uint64, ok bool) {
 	for i := range r.convictions {
-		if r.convictions[i].Evidence.Key == key {
+		if logged := &r.convictions[i].Evidence; logged.Key == key && !logged.MayBeRollback() {
 			return r.convictions[i].Index, true
 		}
 	}
@@ -163,8 +163,8 @@ func (d *Directory) checkObsolete(input *Input) error {
 			return fmt.Errorf("%w: member %d cannot rejoin in epoch %d; the current epoch is %d", ErrObsolete, rejoin.Signer, rejoin.Epoch, d.epoch)
 		}
 	case input.Request() == nil:
-		if index, ok := d.members.findConviction(input.evidence.Key); ok {
-			return fmt.Errorf("%w: entry %d already convicts the key of member %d", ErrObsolete, index, input.evidence.Member())
+		if index, ok := d.members.findEarlierEvidence(input.evidence, d.Rules()); ok {
+			return fmt.Errorf("%w: entry %d already holds evidence against the key of member %d", ErrObsolete, index, input.evidence.Member())
 		}
 	}
 	return nil

@@ -132,9 +132,16 @@ func checkConvictions(membership *certificate.Membership, statuses []client.Memb
 	for _, member := range membership.Members() {
 		if IsConvicted(membership, statuses, member.ID) {
 			convictions.add(LevelFailure, "member %d is convicted; see `bulwark evidence list`, and replace it", member.ID)
+		} else if IsRolledBack(membership, statuses, member.ID) {
+			convictions.add(LevelWarning, "member %d is faulty or lost part of its disk; see `bulwark evidence list`, and rotate its keys if a restore explains that, or else replace it", member.ID)
 		}
 	}
 	return convictions.finish("no current member is convicted")
+}
+
+// IsRolledBack is IsConvicted for evidence that a rollback of the member's disk may explain.
+func IsRolledBack(membership *certificate.Membership, statuses []client.MemberStatus, id certificate.MemberID) bool {
+	return isReportedByHonestMember(membership, statuses, func(status client.MemberStatus) bool { return slices.Contains(status.RolledBack, id) })
 }
 
 // IsConvicted reports whether more than f members, and so an honest one, say

@@ -140,6 +140,11 @@ func newMessage(councilID certificate.Hash, event *client.Result) *message {
 		id: fmt.Sprintf("msg_%.16s_%d", councilID, index), Version: messageVersion, Type: certificate.FindEvent(event.Certificate.Entry),
 		Timestamp: entry.Time.Time().UTC(), Data: messageData{CouncilID: councilID, Index: index},
 	}
+	if evidence := event.Evidence(); evidence != nil && evidence.MayBeRollback() {
+		m.Type, m.Data.Member = certificate.EventMemberRollback, new(evidence.Member())
+		m.Text = fmt.Sprintf("Entry %d proves that member %d is faulty or lost part of its disk.", index, evidence.Member())
+		return m
+	}
 	if m.Type == certificate.EventMemberConvicted {
 		m.Text = fmt.Sprintf("Member convicted: entry %d proves that a member signed conflicting statements.", index)
 		if evidence := event.Evidence(); evidence != nil {

@@ -25,7 +25,9 @@ type member struct {
 	key certificate.PublicKey
 	// isMember is false for an ID outside the current membership.
 	isMember, isConvicted bool
-	proof                 *certificate.Evidence
+	// hasLoggedRollback reports evidence in the log that a rollback may explain.
+	hasLoggedRollback bool
+	proof             *certificate.Evidence
 	// limiter pays for the statements that the member forwards for other signers,
 	// and for verifications that its own statements cause.
 	limiter *rate.Limiter
@@ -40,7 +42,7 @@ type Detector struct {
 	verify    certificate.VerifyFunc
 	members   [certificate.MaxMemberCount]member
 	store     store
-	// proofs holds one for each key that has none in the log, and newProofs those that await TakeNewProofs.
+	// proofs holds the strongest for each key unless the log covers it, and newProofs those that await TakeNewProofs.
 	proofs, newProofs []*certificate.Evidence
 
 	// expected holds the hashes of recent proposals, QCs, committed blocks and log roots.
@@ -61,10 +63,16 @@ func New(councilID certificate.Hash, self certificate.MemberID, verify certifica
 
 func convertToTime(now time.Duration) time.Time { return time.Unix(0, int64(now)) }
 
-// SetMembership sets the keys that statements are verified with, and drops the
-// proofs against keys that have evidence in the log.
-func (d *Detector) SetMembership(membership *certificate.Membership, isConvicted func(certificate.PublicKey) bool) {
-	d.proofs = slices.DeleteFunc(d.proofs, func(proof *certificate.Evidence) bool { return isConvicted(proof.Key) })
+// Log is the evidence in the committed log. state.Machine implements it.
+type Log interface {
+	IsConvicted(key certificate.PublicKey) bool
+	FindRollbackEvidence(key certificate.PublicKey) *certificate.Evidence
+	HasLogged(evidence *certificate.Evidence) bool
+}
+
+// SetMembership sets the keys that statements are verified with, and drops the proofs that log covers.
+func (d *Detector) SetMembership(membership *certificate.Membership, log Log) {
+	d.proofs = slices.DeleteFunc(d.proofs, log.HasLogged)
 	for id := range d.members {
 		d.members[id].isMember = false
 	}
@@ -73,15 +81,22 @@ func (d *Detector) SetMembership(membership *certificate.Membership, isConvicted
 		if state.key != current.SigningKey {
 			d.store.discardReplacedKey(current.ID)
 		}
-		state.key, state.isMember, state.isConvicted = current.SigningKey, true, isConvicted(current.SigningKey)
+		state.key, state.isMember, state.isConvicted = current.SigningKey, true, log.IsConvicted(current.SigningKey)
+		state.hasLoggedRollback = log.FindRollbackEvidence(state.key) != nil
 		state.proof = d.findProof(state.key)
 	}
 }
 
-// isWatched reports whether statements of signer could still yield new evidence.
-func (d *Detector) isWatched(signer certificate.MemberID) bool {
+// isWatched reports whether a statement of signer of the given kind could still yield new evidence.
+func (d *Detector) isWatched(signer certificate.MemberID, kind certificate.StatementKind) bool {
 	state := &d.members[signer]
-	return state.isMember && !state.isConvicted && state.proof == nil && signer != d.self
+	if !state.isMember || state.isConvicted || signer == d.self {
+		return false
+	}
+	if kind == certificate.KindViewChange {
+		return state.proof == nil && !state.hasLoggedRollback
+	}
+	return state.proof == nil || state.proof.MayBeRollback()
 }
 
 // origin says how a statement arrived.
@@ -148,7 +163,7 @@ func (d *Detector) ObserveCommit(header *certificate.Header, hash certificate.Ha
 
 // observe compares statement with the store, and returns its record unless it is refused.
 func (d *Detector) observe(now time.Duration, sender certificate.MemberID, statement *certificate.SignedStatement, from origin) (record, bool) {
-	if statement.Kind == certificate.KindWatermark || statement.Kind == certificate.KindRejoin || !d.isWatched(statement.Signer) {
+	if statement.Kind == certificate.KindWatermark || statement.Kind == certificate.KindRejoin || !d.isWatched(statement.Signer, statement.Kind) {
 		return record{}, false
 	}
 	isPaid := from == originVerified
@@ -201,7 +216,7 @@ func (d *Detector) observe(now time.Duration, sender certificate.MemberID, state
 // checkViewChange compares a view change with one commit vote that its lock hides,
 // and reports whether there was one.
 func (d *Detector) checkViewChange(now time.Duration, viewChange record) bool {
-	if held := viewChange.getSignature(); held.isDiscarded || !d.isWatched(held.signer) {
+	if held := viewChange.getSignature(); held.isDiscarded || !d.isWatched(held.signer, certificate.KindViewChange) {
 		return false
 	}
 	commit, found := d.store.findHiddenCommit(viewChange)

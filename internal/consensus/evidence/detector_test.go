@@ -27,7 +27,7 @@ func newNetwork(t testing.TB) *network {
 	n := &network{membership: chaintest.New(t, 31).Council.Membership()}
 	for id := range n.detectors {
 		n.detectors[id] = New(certificate.Hash{}, certificate.MemberID(id), n.verify)
-		n.detectors[id].SetMembership(n.membership, func(certificate.PublicKey) bool { return false })
+		n.detectors[id].SetMembership(n.membership, convictedKeys{})
 	}
 	return n
 }

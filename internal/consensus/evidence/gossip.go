@@ -137,7 +137,7 @@ func (d *Detector) takeDueRecords(now time.Duration) (taken []queuedRecord) {
 		state.queue = slices.DeleteFunc(state.queue, func(held record) bool {
 			isSettled, _ := d.compareWithLog(held.group)
 			signature := held.getSignature()
-			return isSettled && !signature.isDiscarded || !d.isWatched(signature.signer) || now-held.createdAt >= retention
+			return isSettled && !signature.isDiscarded || !d.isWatched(signature.signer, held.statement.Kind) || now-held.createdAt >= retention
 		})
 		if len(state.queue) > 0 {
 			senders = append(senders, id)
@@ -208,7 +208,7 @@ func (d *Detector) TakeLookup() (height uint64, found bool) {
 func (d *Detector) FinishLookup(qc *certificate.QC) {
 	vote := d.gossip.lookup
 	d.gossip.lookup = nil
-	if vote == nil || qc == nil || !d.isWatched(vote.Signer) || !certificate.Conflicts(&qc.Statement, &vote.Statement) {
+	if vote == nil || qc == nil || !d.isWatched(vote.Signer, vote.Kind) || !certificate.Conflicts(&qc.Statement, &vote.Statement) {
 		return
 	}
 	if index := slices.Index(qc.Signers, vote.Signer); index >= 0 {

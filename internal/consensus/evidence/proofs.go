@@ -1,14 +1,18 @@
 package evidence
 
-import "github.com/bulwark-council/bulwark/certificate"
+import (
+	"slices"
 
-// Proof returns the evidence against a member's current key that is not yet logged, or nil.
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+// Proof returns the strongest evidence against a member's current key that is not yet logged, or nil.
 func (d *Detector) Proof(id certificate.MemberID) *certificate.Evidence { return d.members[id].proof }
 
 // ListProofs returns all evidence that is not yet logged, also against retired keys. The caller must not modify it.
 func (d *Detector) ListProofs() []*certificate.Evidence { return d.proofs }
 
-// AddProof keeps evidence that the caller has verified, unless its key already has a proof.
+// AddProof keeps evidence that the caller has verified, unless another proof covers it.
 func (d *Detector) AddProof(proof *certificate.Evidence) {
 	if d.RestoreProof(proof) {
 		d.newProofs = append(d.newProofs, proof)
@@ -17,10 +21,10 @@ func (d *Detector) AddProof(proof *certificate.Evidence) {
 
 // RestoreProof is AddProof for evidence that is already stored, and reports whether it was added.
 func (d *Detector) RestoreProof(proof *certificate.Evidence) bool {
-	if d.findProof(proof.Key) != nil {
+	if held := d.findProof(proof.Key); held != nil && held.Covers(proof) {
 		return false
 	}
-	d.proofs = append(d.proofs, proof)
+	d.proofs = append(slices.DeleteFunc(d.proofs, proof.Covers), proof)
 	if state := &d.members[proof.Member()]; state.key == proof.Key {
 		state.proof = proof
 	}

@@ -12,10 +12,17 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
+// convictedKeys is a log that convicts its keys.
+type convictedKeys map[certificate.PublicKey]bool
+
+func (c convictedKeys) IsConvicted(key certificate.PublicKey) bool                     { return c[key] }
+func (c convictedKeys) HasLogged(evidence *certificate.Evidence) bool                  { return c[evidence.Key] }
+func (convictedKeys) FindRollbackEvidence(certificate.PublicKey) *certificate.Evidence { return nil }
+
 func (n *network) rotateKeys(t *testing.T) {
 	n.membership = chaintest.New(t, 31).NewMembership(1, 31)
 	for _, detector := range n.detectors {
-		detector.SetMembership(n.membership, func(certificate.PublicKey) bool { return false })
+		detector.SetMembership(n.membership, convictedKeys{})
 	}
 }
 
@@ -30,7 +37,7 @@ func TestProofOutlastsARotationUntilItIsLogged(t *testing.T) {
 	if proofs := detector.ListProofs(); !slices.Equal(proofs, []*certificate.Evidence{proof}) {
 		t.Fatalf("%d proofs after the rotation, expected the one against the retired key", len(proofs))
 	}
-	detector.SetMembership(n.membership, func(key certificate.PublicKey) bool { return key == proof.Key })
+	detector.SetMembership(n.membership, convictedKeys{proof.Key: true})
 	if proofs := detector.ListProofs(); len(proofs) != 0 {
 		t.Errorf("%d proofs after the entry, expected none", len(proofs))
 	}

@@ -15,14 +15,17 @@ const (
 	evidenceExtension = ".evidence"
 )
 
-// SaveProof durably stores proof under dataPath, in one file for each accused key.
+// SaveProof durably stores proof under dataPath, in one file for each accused key. Evidence of a rollback has its own, so that it replaces no conviction.
 func SaveProof(fileSystem disk.FS, dataPath string, proof *certificate.Evidence) error {
 	directory := filepath.Join(dataPath, evidenceDirectory)
 	if err := disk.CreateDirectory(fileSystem, directory); err != nil {
 		return err
 	}
-	name := fmt.Sprintf("member-%02d-%x%s", proof.Member(), proof.Key[:], evidenceExtension)
-	return disk.WriteFileAtomically(fileSystem, filepath.Join(directory, name), proof.Encode())
+	name := fmt.Sprintf("member-%02d-%x", proof.Member(), proof.Key[:])
+	if proof.MayBeRollback() {
+		name += "-rollback"
+	}
+	return disk.WriteFileAtomically(fileSystem, filepath.Join(directory, name+evidenceExtension), proof.Encode())
 }
 
 // LoadProofs returns the proofs under dataPath whose signatures are valid, and an error that names each other one.

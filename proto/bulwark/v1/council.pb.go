@@ -1590,8 +1590,10 @@ type GetStatusResponse struct {
 	// The membership of the member's state, and its members whose verification is logged.
 	VerifyingSequence uint64   `protobuf:"varint,51,opt,name=verifying_sequence,json=verifyingSequence,proto3" json:"verifying_sequence,omitempty"`
 	LogVerifierIds    []uint32 `protobuf:"varint,52,rep,packed,name=log_verifier_ids,json=logVerifierIds,proto3" json:"log_verifier_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The members that are not convicted, but that the log shows to be faulty or to have lost part of their disk.
+	RolledBackIds []uint32 `protobuf:"varint,53,rep,packed,name=rolled_back_ids,json=rolledBackIds,proto3" json:"rolled_back_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1851,6 +1853,13 @@ func (x *GetStatusResponse) GetVerifyingSequence() uint64 {
 func (x *GetStatusResponse) GetLogVerifierIds() []uint32 {
 	if x != nil {
 		return x.LogVerifierIds
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetRolledBackIds() []uint32 {
+	if x != nil {
+		return x.RolledBackIds
 	}
 	return nil
 }
@@ -3158,7 +3167,7 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\rProveResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12-\n" +
 	"\asummary\x18\x02 \x01(\v2\x13.bulwark.v1.SummaryR\asummary\"\x12\n" +
-	"\x10GetStatusRequest\"\xc2\v\n" +
+	"\x10GetStatusRequest\"\xea\v\n" +
 	"\x11GetStatusResponse\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\rR\bmemberId\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -3195,7 +3204,8 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x11evicted_end_index\x18. \x01(\x04R\x0fevictedEndIndex\x12+\n" +
 	"\x11verified_sequence\x182 \x01(\x04R\x10verifiedSequence\x12-\n" +
 	"\x12verifying_sequence\x183 \x01(\x04R\x11verifyingSequence\x12(\n" +
-	"\x10log_verifier_ids\x184 \x03(\rR\x0elogVerifierIds\x1a?\n" +
+	"\x10log_verifier_ids\x184 \x03(\rR\x0elogVerifierIds\x12&\n" +
+	"\x0frolled_back_ids\x185 \x03(\rR\rrolledBackIds\x1a?\n" +
 	"\x11RoundTripsUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aC\n" +
