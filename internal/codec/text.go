@@ -19,8 +19,10 @@ func DecodeText(data []byte) ([]byte, error) {
 func NewTextReader(input io.Reader) io.Reader { return transform.NewReader(input, newDecoder()) }
 
 // ReadTextFile returns the contents of the file at path, after DecodeText.
-func ReadTextFile(path string) ([]byte, error) {
-	data, err := ReadFile(path, MaxInputSize)
+func ReadTextFile(path string) ([]byte, error) { return readTextFile(path, MaxInputSize) }
+
+func readTextFile(path string, maxSize int64) ([]byte, error) {
+	data, err := ReadFile(path, maxSize)
 	if err != nil {
 		return nil, err
 	}
@@ -31,8 +33,13 @@ func ReadTextFile(path string) ([]byte, error) {
 }
 
 // ParseTextFile calls parse with the result of ReadTextFile. An error of parse is prefixed with label and path.
-func ParseTextFile[T any](label, path string, parse func([]byte) (T, error)) (zero T, _ error) {
-	data, err := ReadTextFile(path)
+func ParseTextFile[T any](label, path string, parse func([]byte) (T, error)) (T, error) {
+	return ParseLargeTextFile(label, path, MaxInputSize, parse)
+}
+
+// ParseLargeTextFile is ParseTextFile for a file of up to maxSize bytes.
+func ParseLargeTextFile[T any](label, path string, maxSize int64, parse func([]byte) (T, error)) (zero T, _ error) {
+	data, err := readTextFile(path, maxSize)
 	if err != nil {
 		return zero, err
 	}

@@ -3,6 +3,7 @@
 //	config.json           member ID and listen addresses
 //	council.json          the genesis, to which the member adds each membership change
 //	genesis-entries.json  the log entries to which the genesis commits
+//	inherited-state.bin   for a founder of a successor, the state to which those entries commit
 //	keys/signing-N        OpenSSH Ed25519 key that signs votes and checkpoints
 //	keys/transport-N      OpenSSH Ed25519 key for TLS
 //	keys/initialized-ID   marks the keys as used for the council ID
@@ -33,6 +34,9 @@ const (
 	PIDFile            = "pid"
 	DataDirectory      = "data"
 )
+
+// maxGenesisEntriesFileSize holds, in base64, the largest genesis that a log can store.
+const maxGenesisEntriesFileSize = 128 << 20
 
 // Directory is a loaded member directory.
 type Directory struct {
@@ -90,7 +94,7 @@ func LoadGenesis(path string) (*certificate.Council, [][]byte, error) {
 		return nil, nil, err
 	}
 	entriesPath := filepath.Join(path, GenesisEntriesFile)
-	entries, err := codec.ParseTextFile("parse", entriesPath, ParseGenesisEntries)
+	entries, err := codec.ParseLargeTextFile("parse", entriesPath, maxGenesisEntriesFileSize, ParseGenesisEntries)
 	if err != nil {
 		return nil, nil, err
 	}
