@@ -46,9 +46,11 @@ const (
 	EntryProof
 	// EntryStatement records a member's Statement of a kind after KindReadiness.
 	EntryStatement
+	// EntryInheritance holds in Payload a piece of the InheritancePart with which its block starts.
+	EntryInheritance
 )
 
-var entryKindNames = []string{"", "request", "decision", "evidence", "rejoin", "snapshot", "genesis", "readiness", "proof", "statement"}
+var entryKindNames = []string{"", "request", "decision", "evidence", "rejoin", "snapshot", "genesis", "readiness", "proof", "statement", "inheritance"}
 
 func (k EntryKind) String() string { return formatEnum(entryKindNames, k) }
 
@@ -120,7 +122,7 @@ func (e *Entry) Encode() []byte {
 		case EntrySnapshot:
 			builder.AddUint64(e.Snapshot.LogSize)
 			builder.AddBytes(e.Snapshot.Digest[:])
-		case EntryGenesis, EntryProof:
+		case EntryGenesis, EntryInheritance, EntryProof:
 			codec.AddBytes16(builder, e.Payload)
 		}
 	})
@@ -194,7 +196,7 @@ func (e *Entry) read(input *cryptobyte.String) bool {
 		return e.Statement.Read(input) && e.Statement.Kind > KindReadiness
 	case EntrySnapshot:
 		return input.ReadUint64(&e.Snapshot.LogSize) && input.CopyBytes(e.Snapshot.Digest[:])
-	case EntryGenesis, EntryProof:
+	case EntryGenesis, EntryInheritance, EntryProof:
 		return codec.ReadBytes16(input, &e.Payload)
 	}
 	var request []byte

@@ -84,7 +84,19 @@ func (s *Server) reloadReader(ctx context.Context) (reader, error) {
 	return caller, nil
 }
 
+// checkLoaded returns a refusal that is not final while a successor council lacks some of its principals.
+func checkLoaded(directory *state.Directory) *bulwarkv1.Refusal {
+	err := directory.CheckLoaded()
+	if err != nil {
+		return bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_NOT_READY, "%v", err)
+	}
+	return nil
+}
+
 func findReader(directory *state.Directory, token *auth.Token) (reader, *bulwarkv1.Refusal) {
+	if refusal := checkLoaded(directory); refusal != nil {
+		return reader{}, refusal
+	}
 	principal, key, found := directory.FindPrincipalByKey(token.Key)
 	switch {
 	case !found:

@@ -161,6 +161,9 @@ var notFoundRefusal = bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_NOT_FOUND, "t
 
 // checkVoting returns a refusal unless the member has caught up and votes.
 func (s *Server) checkVoting() *bulwarkv1.Refusal {
+	if refusal := checkLoaded(s.config.Machine.Directory()); refusal != nil {
+		return refusal
+	}
 	if status := s.config.Backend.Status(); status.State != wire.StateVoting {
 		return bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_NOT_READY, "member %d is in the state %s; try another member", s.config.Self, status.State)
 	}

@@ -118,6 +118,7 @@ func (l *linker) linkRecords(ctx context.Context, tip *certificate.Header, recor
 	if genesis != nil {
 		records[0].Changes, _ = certificate.ParseChangeSet(genesis) // a full replay reports a malformed genesis
 	}
+	linkInheritance(records)
 	return l.linkTargets(ctx, tip, records)
 }
 

@@ -21,8 +21,10 @@ type Record struct {
 	// Subject is the request that a review, cancellation, redemption or revocation
 	// cites. It is nil if the council found no such request.
 	Subject *describe.Subject `json:"subject,omitzero"`
-	// Changes are those of a governance request, or in the first entry those of the genesis.
+	// Changes are those of a governance request, or in the first entry those of the genesis, or those of Inheritance.
 	Changes certificate.ChangeSet `json:"changes,omitzero"`
+	// Inheritance is set in the first inheritance entry of a block.
+	Inheritance *certificate.InheritancePart `json:"inheritance,omitzero"`
 	// Diff is set by DescribeChanges.
 	*changeset.Diff
 	// isUnlinked means that the linker has not found the request that the entry cites.

@@ -50,6 +50,9 @@ func (r *Reader) readState(ctx context.Context, selection Range) (*state.Directo
 	if err := r.buildState(ctx, tip, builder, builder.endIndex, end); err != nil {
 		return nil, Coverage{}, err
 	}
+	if err := r.finishLoading(ctx, tip, builder, end); err != nil {
+		return nil, Coverage{}, fmt.Errorf("rebuild the inherited state: %w", err)
+	}
 	return builder.machine.Directory(), r.checkCoverage(ctx, tip, selection), nil
 }
 
@@ -83,7 +86,7 @@ func (b *stateBuilder) truncateBlock(block *certificate.Block) *certificate.Bloc
 	if b.endIndex == 0 || block.LogSize <= b.endIndex {
 		return block
 	}
-	truncated, logSize := *block, max(b.endIndex, block.FirstIndex())
+	truncated, logSize := *block, max(b.endIndex, block.FirstIndex()+countInheritanceEntries(block))
 	truncated.Entries, truncated.LogSize, truncated.Sealed = block.Entries[:logSize-block.FirstIndex()], logSize, false
 	return &truncated
 }
@@ -92,14 +95,18 @@ func (b *stateBuilder) truncateBlock(block *certificate.Block) *certificate.Bloc
 func (r *Reader) buildState(ctx context.Context, tip *certificate.Header, builder *stateBuilder, logSize uint64, end position) error {
 	start, err := r.restoreSnapshot(ctx, tip, builder, logSize)
 	if err == nil {
-		err = r.scanBlocks(ctx, tip, start, end, keepBlocks, func(_ context.Context, next *chunk) func() error {
-			return func() error { return builder.applyBlocks(next.blocks) }
-		})
+		err = r.applyRange(ctx, tip, builder, start, end)
 	}
 	if err != nil {
 		return fmt.Errorf("rebuild the state at index %d: %w", end.LogSize, err)
 	}
 	return nil
+}
+
+func (r *Reader) applyRange(ctx context.Context, tip *certificate.Header, builder *stateBuilder, start, end position) error {
+	return r.scanBlocks(ctx, tip, start, end, keepBlocks, func(_ context.Context, next *chunk) func() error {
+		return func() error { return builder.applyBlocks(next.blocks) }
+	})
 }
 
 // restoreSnapshot returns the position from which builder needs the log. It passes over a damaged snapshot.

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -9,6 +11,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 func newCouncilSuccessorCommand() *cobra.Command {
@@ -19,9 +22,11 @@ func newCouncilSuccessorCommand() *cobra.Command {
 		Use:   "successor --name NAME --from MEMBER_DIRECTORY --out DIRECTORY DESCRIPTOR...",
 		Short: "Assemble the genesis that succeeds a council whose quorum is lost for good",
 		Long: `Assemble a genesis that cites the header that "member inspect" shows, and
-carries over its policy, principals and resources. Pending requests, approvals,
-leases, quotas and freezes are not carried over. The successor has a new council
-ID: every client must be given the new council.json, and none follows by itself.`,
+inherits its policy, principals and resources, and its leases, freezes and quota
+uses with their remaining durations. The successor loads those in its first blocks,
+and decides nothing until it has them all. Pending requests and approvals are not
+inherited. The successor has a new council ID: every client must be given the new
+council.json, and none follows by itself.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, descriptorPaths []string) error {
 			err := readStoppedMember(sourceDirectory, true, func(local *ledger.Ledger, report *tipReport) error {
@@ -36,7 +41,14 @@ ID: every client must be given the new council.json, and none follows by itself.
 				if !isForced && report.mayLackDecisions() {
 					return fmt.Errorf("%s may lack certified decisions, which the successor would undo; use another member, or pass --force if none has a later header", sourceDirectory)
 				}
-				flags.options.Predecessor, flags.options.Changes = report.Hash, local.Machine.Directory().ExportGenesis()
+				inheritance, err := local.Machine.Directory().ExportInheritance()
+				if errors.Is(err, state.ErrLoading) {
+					return fmt.Errorf("the state in %s is incomplete: %w; use another member, or a member of that predecessor", sourceDirectory, err)
+				} else if err != nil {
+					return err
+				}
+				flags.options.Predecessor, flags.options.Inheritance = report.Hash, inheritance
+				printPendingProposals(command.ErrOrStderr(), local.Machine.Directory())
 				return checkKeysAreNew(local, descriptorPaths)
 			})
 			if err != nil {
@@ -50,6 +62,16 @@ ID: every client must be given the new council.json, and none follows by itself.
 	command.Flags().BoolVar(&isForced, "force", false, "use --from even if its last blocks may be missing")
 	requireFlags(command, "from")
 	return command
+}
+
+// printPendingProposals names the proposals that the successor drops, since one of them may revoke a stolen key.
+func printPendingProposals(output io.Writer, predecessor *state.Directory) {
+	for pending := range predecessor.IteratePending(0) {
+		if pending.Request.Kind == certificate.RequestGovernance {
+			fmt.Fprintf(output, "The proposal %s of %s, at index %d, is pending and is not inherited. Propose it again in the successor.\n",
+				pending.Request.ID, pending.Request.Principal, pending.Index)
+		}
+	}
 }
 
 // checkKeysAreNew refuses a descriptor with a key of any membership of predecessor. All of those are now retired, and may leak.
@@ -71,6 +93,11 @@ func checkKeysAreNew(predecessor *ledger.Ledger, descriptorPaths []string) error
 						descriptorPaths[i], former.ID, membership.Sequence())
 				}
 			}
+		}
+	}
+	for i, member := range members {
+		if predecessor.Machine.IsRetired(member.SigningKey) {
+			return fmt.Errorf("%s has a key of a council that the predecessor succeeded; create new keys with `bulwark member keygen`", descriptorPaths[i])
 		}
 	}
 	return nil

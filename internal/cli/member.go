@@ -134,6 +134,9 @@ catches up and votes once "governance put-members" has admitted it.`,
 			if council.ID() != expectedID {
 				return fmt.Errorf("%s holds council %s, not --council-id %s", genesisDirectory, council.ID(), expectedID)
 			}
+			if err := provision.InstallInheritedState(directory, genesisDirectory, council, entries); err != nil {
+				return err
+			}
 			isFounder, err := provision.InstallGenesis(directory, council, entries)
 			if err != nil {
 				return err
@@ -146,7 +149,7 @@ catches up and votes once "governance put-members" has admitted it.`,
 		},
 	}
 	addMemberDirectoryFlag(command, &directory)
-	command.Flags().StringVar(&genesisDirectory, "genesis", "", "`directory` with council.json and genesis-entries.json")
+	command.Flags().StringVar(&genesisDirectory, "genesis", "", "`directory` with council.json, genesis-entries.json and, for a founder of a successor, inherited-state.bin")
 	command.Flags().Func("council-id", "the council `ID` that the ceremony agreed on", func(text string) error { return expectedID.UnmarshalText([]byte(text)) })
 	requireFlags(command, "genesis", "council-id")
 	addJSONFlag(command)

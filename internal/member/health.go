@@ -15,7 +15,7 @@ func (m *member) GetHealth() replica.Health {
 	if retired := m.confirmation.unsupported.Load(); retired != nil && !health.IsReady() && retired.Hash() == m.ledger.Council().Membership().Hash() {
 		health.Reason = trustroot.NewUnconfirmedError(retired, true).Error()
 	}
-	return health
+	return m.explainLoading(health)
 }
 
 // GetTimes implements api.Backend.

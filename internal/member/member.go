@@ -73,6 +73,8 @@ type member struct {
 	// storedHeight is the highest block that is durable in the log store.
 	storedHeight atomic.Uint64
 	readers      [certificate.MaxMemberCount]peerReader
+	// lacksInheritedParts is set before any goroutine starts.
+	lacksInheritedParts bool
 	// isBulkSyncRequested belongs to the consensus goroutine.
 	isBulkSyncRequested bool
 }
@@ -112,6 +114,9 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, m.ledger.Close()) }()
+	if err := m.loadInheritedParts(); err != nil {
+		return err
+	}
 	if err := directory.CheckSigningKey(m.ledger.Council().Membership()); err != nil {
 		return err
 	}

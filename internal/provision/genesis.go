@@ -23,6 +23,8 @@ type GenesisOptions struct {
 	// Predecessor is the hash of the last locked header of the council that
 	// this one succeeds, or zero.
 	Predecessor certificate.Hash
+	// Inheritance is the state of that council, or nil. Its settings precede Changes.
+	Inheritance *state.Inheritance
 }
 
 // buildGenesis returns a new council and its genesis entries. It is
@@ -42,7 +44,11 @@ func buildGenesis(options GenesisOptions) (*certificate.Council, [][]byte, error
 		options.Changes = append(slices.Clip(options.Changes), certificate.Change{Kind: certificate.ChangeSetLeaderOrder, Sites: options.LeaderOrder})
 	}
 	genesisTime := certificate.TimestampOf(options.Time)
-	entries, err := state.BuildGenesisEntries(state.GenesisSpec{Time: genesisTime, Changes: options.Changes})
+	spec := state.GenesisSpec{Time: genesisTime, Changes: options.Changes}
+	if options.Inheritance != nil {
+		spec.Changes, spec.Inheritance = slices.Concat(options.Inheritance.Settings, options.Changes), options.Inheritance.Link
+	}
+	entries, err := state.BuildGenesisEntries(spec)
 	if err != nil {
 		return nil, nil, fmt.Errorf("build the genesis entries: %w", err)
 	}
@@ -63,5 +69,13 @@ func AssembleGenesis(directory string, options GenesisOptions) (*certificate.Cou
 	if err != nil {
 		return nil, err
 	}
-	return council, createDirectory(directory, func() error { return writeGenesis(directory, council, entries) })
+	return council, createDirectory(directory, func() error {
+		if options.Inheritance != nil {
+			err := writeInheritedState(directory, options.Inheritance.Parts)
+			if err != nil {
+				return err
+			}
+		}
+		return writeGenesis(directory, council, entries)
+	})
 }

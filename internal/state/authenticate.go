@@ -209,6 +209,9 @@ func (d *Directory) authenticateApproval(input *Input) error {
 
 // findSigner returns the principal and the key that request names, whatever their status.
 func (d *Directory) findSigner(request *certificate.Request) (*Principal, *Key, error) {
+	if d.IsLoading() {
+		return nil, nil, d.CheckLoaded()
+	}
 	principal, ok := d.FindPrincipal(request.Principal)
 	if !ok {
 		return nil, nil, fmt.Errorf("%w %q", ErrUnknownPrincipal, request.Principal)

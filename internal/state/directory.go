@@ -59,6 +59,9 @@ type Directory struct {
 	// keyActivations holds, by makeKeyRowKey or makeMemberKeyRowKey, the time at which a key was added or resumed, for certificate.RequestWindow.
 	keyActivations table[certificate.Timestamp]
 
+	// inheritance is zero unless IsLoading, and so is in no snapshot.
+	inheritance certificate.InheritanceLink
+
 	marks    []windowMark
 	schedule snapshotSchedule
 }
@@ -121,7 +124,7 @@ func (d *Directory) FindPrincipal(name string) (*Principal, bool) {
 func (d *Directory) FindPrincipalByKey(publicKey certificate.PrincipalKey) (*Principal, *Key, bool) {
 	name, _ := d.registry.keyOwners.Get(makeOwnerKey(publicKey))
 	principal, ok := d.FindPrincipal(name)
-	if !ok {
+	if !ok || d.IsLoading() {
 		return nil, nil, false
 	}
 	return principal, principal.findKey(publicKey.ID()), true

@@ -227,6 +227,9 @@ func (e *executor) recomputeBlock(body *Body) (*Layer, error) {
 		return nil, &EntryError{e.logSize + uint64(body.errOffset), body.err}
 	}
 	e.isMetered = body.isBlockProposal || e.Rules() >= certificate.Rules2
+	if err := e.recomputeInheritedPart(body.entries); err != nil {
+		return nil, err
+	}
 	e.addSystemEntries()
 	var refusal error
 	for _, input := range body.inputs {

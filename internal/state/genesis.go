@@ -20,19 +20,19 @@ type GenesisSpec struct {
 	Changes certificate.ChangeSet
 	// SnapshotPeriod defaults to DefaultSnapshotPeriod.
 	SnapshotPeriod time.Duration
-	// Rules defaults to the version that Changes starts with, as those of
-	// ExportGenesis do, and otherwise to certificate.LatestRules.
+	// Rules defaults to the version that Changes starts with, as
+	// Inheritance.Settings do, and otherwise to certificate.LatestRules.
 	Rules certificate.RulesVersion
+	// Inheritance is the Inheritance.Link of a successor, and otherwise zero.
+	Inheritance certificate.InheritanceLink
 }
 
 // BuildGenesisEntries validates spec and returns the first entries of the log.
 func BuildGenesisEntries(spec GenesisSpec) ([][]byte, error) {
 	exportedRules, changes := cutRules(spec.Changes, 0)
 	rules := cmp.Or(spec.Rules, exportedRules, certificate.LatestRules)
-	if exportedRules == 0 { // a successor keeps the names that earlier rules registered
-		if err := newRegistry(rules).checkChangeNames(changes); err != nil {
-			return nil, err
-		}
+	if err := newRegistry(rules).checkChangeNames(changes); err != nil {
+		return nil, err
 	}
 	changes = prependRules(rules, changes)
 	if spec.SnapshotPeriod != 0 {
@@ -43,7 +43,7 @@ func BuildGenesisEntries(spec GenesisSpec) ([][]byte, error) {
 		return nil, err
 	}
 	registry, err := buildGenesisRegistry(encoded)
-	if err == nil && exportedRules == 0 { // a successor also keeps the policy in force
+	if err == nil && exportedRules == 0 { // a successor keeps the policy in force
 		err = registry.policy.CheckSpelling()
 	}
 	if err != nil {
@@ -53,7 +53,11 @@ func BuildGenesisEntries(spec GenesisSpec) ([][]byte, error) {
 	for part := range slices.Chunk(encoded, certificate.PartSize) {
 		entries = append(entries, (&certificate.Entry{Kind: certificate.EntryGenesis, Time: spec.Time, Payload: part}).Encode())
 	}
-	return entries, nil
+	if spec.Inheritance.RemainingCount == 0 {
+		return entries, nil
+	}
+	firstPart, err := (&certificate.InheritancePart{InheritanceLink: spec.Inheritance}).Encode()
+	return append(entries, (&certificate.Entry{Kind: certificate.EntryInheritance, Time: spec.Time, Payload: firstPart}).Encode()), err
 }
 
 func buildGenesisRegistry(encoded []byte) (*registry, error) {
@@ -81,9 +85,16 @@ func buildGenesisRegistry(encoded []byte) (*registry, error) {
 // New returns the state at the genesis of council.
 func New(council *certificate.Council, genesisEntries [][]byte, options Options) (*Machine, error) {
 	genesis := council.Genesis()
-	var frontier merkle.Frontier
+	link, err := certificate.ReadInheritanceLink(genesisEntries)
+	if err != nil {
+		return nil, fmt.Errorf("genesis entries: %w", err)
+	}
+	changeEntries := genesisEntries
+	if link.RemainingCount > 0 {
+		changeEntries = genesisEntries[:len(genesisEntries)-1]
+	}
 	var changes []byte
-	for index, encoded := range genesisEntries {
+	for index, encoded := range changeEntries {
 		entry, err := certificate.ParseEntry(encoded)
 		if err == nil && entry.Kind != certificate.EntryGenesis {
 			err = fmt.Errorf("found a %s entry, expected a genesis entry", entry.Kind)
@@ -91,9 +102,10 @@ func New(council *certificate.Council, genesisEntries [][]byte, options Options)
 		if err != nil {
 			return nil, &EntryError{uint64(index), err}
 		}
-		frontier.Append(merkle.HashLeaf(encoded))
 		changes = append(changes, entry.Payload...)
 	}
+	var frontier merkle.Frontier
+	frontier.AppendEntries(genesisEntries)
 	if frontier.Size() != genesis.LogSize || frontier.Root() != genesis.Root {
 		return nil, fmt.Errorf("the %d genesis entries have the root %s, but the council has %d with the root %s", frontier.Size(), frontier.Root(), genesis.LogSize, genesis.Root)
 	}
@@ -104,25 +116,12 @@ func New(council *certificate.Council, genesisEntries [][]byte, options Options)
 	directory := &Directory{
 		councilID: council.ID(), time: genesis.Time, logSize: genesis.LogSize, epoch: 1,
 		registry: registry, members: memberState{}.withMembership(genesis.Membership, genesis.Time),
-		schedule: snapshotSchedule{lastTime: genesis.Time},
+		schedule: snapshotSchedule{lastTime: genesis.Time}, inheritance: link,
 	}
 	return newMachine(directory, genesis.LogSize, options), nil
 }
 
-// ExportGenesis returns the changes that give a successor council the policy,
-// settings, resources, principals and keys of d, with their statuses.
-// It keeps the rules version, under which the policy is known to compile.
-func (d *Directory) ExportGenesis() certificate.ChangeSet {
-	return slices.Insert(d.registry.listChanges(), 0, newRulesChange(d.Rules()))
-}
-
-// listChanges returns the change set that turns a new registry into r.
-func (r *registry) listChanges() (changes certificate.ChangeSet) {
-	r.visitChanges(func(batch certificate.ChangeSet) { changes = append(changes, batch...) })
-	return changes
-}
-
-// visitChanges passes the result of listChanges in batches, whose memory it reuses.
+// visitChanges passes the change set that turns a new registry into r, in batches whose memory it reuses.
 func (r *registry) visitChanges(visit func(batch certificate.ChangeSet)) {
 	const batchLength = 256
 	changes := certificate.ChangeSet{

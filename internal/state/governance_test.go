@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	"github.com/bulwark-council/bulwark/keys"
 )
@@ -237,8 +236,7 @@ func checkMembershipChange(t *testing.T, rules certificate.RulesVersion) {
 func TestSuccessorKeepsStatuses(t *testing.T) {
 	h := newHarness(t)
 	h.applyChanges(changeKeys(certificate.ChangeRevoke, "ann", "ann"), changeKeys(certificate.ChangeSuspend, "bob"), changeKeys(certificate.ChangeRevoke, "cy"))
-	successor := &harness{t: t, genesisEntries: require.Value(BuildGenesisEntries(GenesisSpec{Time: chaintest.GenesisTime, Changes: h.leader.Directory().ExportGenesis()}))}
-	successor.start(t)
+	successor := h.startSuccessor(t)
 	successor.requireRefusal(successor.sign("ann", openGate), ErrInactiveKey)
 	successor.submit("bob", openGate, certificate.ReasonPrincipalInactive)
 	successor.submit("cy", openGate, certificate.ReasonPrincipalInactive)

@@ -28,6 +28,9 @@ func (m *Machine) ApplyBlock(block *certificate.Block) error {
 	}
 	m.window.expire(block.Time)
 	e := newExecutor(committed, blockContext, nil)
+	if err := e.replayInheritedPart(block.Entries); err != nil {
+		return err
+	}
 	e.takeDueRechecks() // their decisions are among the entries
 	window := &m.window
 	if m.skipsDeduplication {
@@ -164,6 +167,8 @@ func (e *executor) applyMemberEntry(entry *certificate.Entry) error {
 	case certificate.EntryStatement:
 		return e.applyStatement(entry.Statement)
 	case certificate.EntryProof:
+	case certificate.EntryInheritance:
+		return e.checkInheritanceEntry()
 	case certificate.EntrySnapshot:
 		return e.applySnapshotDigest(entry.Snapshot)
 	default:

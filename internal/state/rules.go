@@ -56,7 +56,7 @@ func (d *Directory) ListReadyMembers() []certificate.MemberID { return d.members
 // logged, if this program implements the version after Rules.
 func (d *Directory) FindDueReadiness(id certificate.MemberID) (statement certificate.Statement, ok bool) {
 	_, isMember := d.Membership().Find(id)
-	return d.makeReadinessStatement(), isMember && d.Rules() < certificate.LatestRules && !slices.Contains(d.members.ready, id)
+	return d.makeReadinessStatement(), isMember && !d.IsLoading() && d.Rules() < certificate.LatestRules && !slices.Contains(d.members.ready, id)
 }
 
 func (d *Directory) makeReadinessStatement() certificate.Statement {
@@ -65,7 +65,7 @@ func (d *Directory) makeReadinessStatement() certificate.Statement {
 
 // checkReadiness admits one readiness for each member, membership and version.
 func (d *Directory) checkReadiness(readiness *certificate.SignedStatement) error {
-	if readiness.Statement != d.makeReadinessStatement() || slices.Contains(d.members.ready, readiness.Signer) {
+	if d.IsLoading() || readiness.Statement != d.makeReadinessStatement() || slices.Contains(d.members.ready, readiness.Signer) {
 		return fmt.Errorf("%w: member %d cannot declare readiness for rules version %d in membership %s", ErrObsolete, readiness.Signer, readiness.Height, readiness.Hash)
 	}
 	return nil

@@ -191,7 +191,7 @@ func TestAmbiguousNamesAreRefusedAndStayDeletable(t *testing.T) {
 			t.Errorf("a genesis with %q returned %v", change.Name, err)
 		}
 	}
-	require.Value(BuildGenesisEntries(GenesisSpec{Time: chaintest.GenesisTime, Changes: h.leader.Directory().ExportGenesis()}))
+	h.startSuccessor(t)
 	h.applyChanges(certificate.Change{Kind: certificate.ChangeDeleteResource, Name: registration.Name})
 }
 

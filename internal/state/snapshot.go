@@ -92,7 +92,7 @@ func Restore(council *certificate.Council, encoded []byte, options Options) (*Ma
 func (m *Machine) WindowStart() uint64 { return m.Directory().getWindowStart() }
 
 func (d *Directory) takeSnapshotIfDue() {
-	if d.schedule.hasNewEntries && d.schedule.uncertified == nil && d.time >= d.schedule.lastTime.Add(d.registry.snapshotPeriod) {
+	if d.schedule.hasNewEntries && !d.IsLoading() && d.schedule.uncertified == nil && d.time >= d.schedule.lastTime.Add(d.registry.snapshotPeriod) {
 		d.takeSnapshot()
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/internal/testutil/statetest"
 )
 
 type inspection struct {
@@ -61,9 +62,8 @@ func TestSuccessorKeepsADecisionThatIsOnlyInWALs(t *testing.T) {
 
 	output := filepath.Join(t.TempDir(), "successor")
 	c.runCommand(exitSuccess, append([]string{"council", "successor", "--name", "next.example", "--from", latest.directory, "--out", output}, descriptorPaths...)...)
-	successor, entries, err := memberdir.LoadGenesis(output)
-	require.NoError(t, err)
-	principal, found := require.Value(state.New(successor, entries, state.Options{})).Directory().FindPrincipal(suspended)
+	successor, inherited := statetest.LoadSuccessor(t, output)
+	principal, found := inherited.FindPrincipal(suspended)
 	if predecessor := successor.Genesis().Predecessor; predecessor != latest.Hash || !found || principal.Status != state.StatusSuspended {
 		t.Errorf("the successor cites %s and has the principal %+v, expected %s and a suspended one", predecessor, principal, latest.Hash)
 	}

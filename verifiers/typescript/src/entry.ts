@@ -2,7 +2,7 @@ import { ensure, parseExactly, type Reader } from "./bytes.js";
 import { loggedStatementKinds, readSignedStatement } from "./header.js";
 import { readRequest, type Request } from "./request.js";
 
-const entryKinds = ["request", "decision", "evidence", "rejoin", "snapshot", "genesis", "readiness", "proof", "statement"] as const;
+const entryKinds = ["request", "decision", "evidence", "rejoin", "snapshot", "genesis", "readiness", "proof", "statement", "inheritance"] as const;
 const outcomes = ["approved", "denied", "pending", "accepted"] as const;
 const effectKinds = ["use_quota", "take_lease", "end_lease", "start_freeze", "end_freeze"] as const;
 const reasons = [
@@ -86,6 +86,7 @@ function readEntry(reader: Reader) {
     case "snapshot":
       return { kind, time, logSize: reader.readUint64(), digest: reader.readFixed(32) };
     case "genesis":
+    case "inheritance":
     case "proof":
       return { kind, time, payload: reader.readBytes(2) };
   }
