@@ -31,8 +31,9 @@ break-glass use, each suspension and each conviction that the key may read, as a
 Standard Webhook with a text field for chat tools. An auditor's key reads all of them.
 If it cannot continue, as when its key is suspended, it posts that and exits 1.
 
-Events are delivered in log order and at least once, also across outages. The cursor
-file records the progress; a new one starts at the oldest review that still waits.`,
+Events are delivered in log order and at least once, also across outages. A request that
+the key can review only later, as after a new role, is posted within a minute of that.
+The cursor file records the progress; a new one starts at the oldest review that still waits.`,
 		Args: cobra.NoArgs,
 		RunE: flags.wrapRun(func(s *session, _ []string) error {
 			if address = cmp.Or(address, os.Getenv("BULWARK_WEBHOOK")); address == "" {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -22,18 +23,21 @@ const (
 	maxMemberLag = 4 * time.Second
 )
 
-// cursor is the cursor file. Every event below NextIndex has been delivered.
+// cursor is the cursor file. Every event below NextIndex that the key could read then has been delivered.
 type cursor struct {
 	Version   int              `json:"version"`
 	CouncilID certificate.Hash `json:"council_id"`
 	NextIndex uint64           `json:"next_index"`
+	// WaitingIndexes are, in ascending order, the pending entries that have been delivered and may still wait.
+	WaitingIndexes []uint64 `json:"waiting_indexes,omitempty"`
 	// Roles are those that the key has had. The cursor does not advance without them.
 	Roles []string `json:"roles,omitempty"`
 	// KeyOwners maps the fingerprint of the key to its principal, which the members do not tell an inactive key.
 	KeyOwners map[string]string `json:"key_owners,omitempty"`
 
-	path                 string
-	savedAt, rolesReadAt time.Time
+	path                           string
+	savedAt, rolesReadAt, listedAt time.Time
+	hasListedAsAuditor             bool
 }
 
 // openCursor reads or creates the cursor file. A damaged one is an error, since a new one would skip events.
@@ -63,6 +67,7 @@ func (n *Notifier) openCursor(ctx context.Context) (*cursor, error) {
 	if position.NextIndex == math.MaxUint64 {
 		return nil, fmt.Errorf("cursor %s has no valid next_index", n.CursorPath)
 	}
+	slices.Sort(position.WaitingIndexes)
 	return position, position.save()
 }
 

@@ -1,6 +1,6 @@
-// Package notify posts the council's events as Standard Webhooks, in log order
-// and at least once. Its cursor passes an entry only when f + 1 members have
-// scanned it and the receiver has accepted its event.
+// Package notify posts the council's events as Standard Webhooks, at least once. Its cursor
+// passes an entry only when f + 1 members have scanned it and the receiver has accepted its
+// event. Events come in log order, except for a request that the key can review only later.
 package notify
 
 import (
@@ -96,6 +96,9 @@ func (n *Notifier) followLog(ctx context.Context, position *cursor) error {
 			err = n.deliverRange(ctx, position, min(logSize, position.NextIndex+maxRangeLength))
 		}
 		if err == nil {
+			err = n.deliverSkippedRequests(ctx, position)
+		}
+		if err == nil {
 			err = wait.Sleep(ctx, pollInterval-time.Since(polledAt))
 		}
 		if err != nil {
@@ -125,6 +128,7 @@ func (n *Notifier) deliverRange(ctx context.Context, position *cursor, endIndex 
 			return err
 		}
 		position.NextIndex = event.Certificate.Index + 1
+		position.recordDelivery(event)
 		if err := position.save(); err != nil {
 			return err
 		}
