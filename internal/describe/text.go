@@ -3,18 +3,12 @@ package describe
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/text/unicode/norm"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/codec"
 )
-
-// MaxTermCount bounds the terms of one search at a member.
-const MaxTermCount = 8
 
 // Text is an entry's fields as escaped text. Search matches this text and
 // the console shows it, so a search finds whatever the page shows.
@@ -133,24 +127,3 @@ func FormatStep(entry *certificate.Entry) string {
 	}
 	return fmt.Sprintf("%s requested; %s", request.Principal, decision.Outcome)
 }
-
-// MatchesAll reports whether each of terms, which FoldTerms has returned, occurs in a field or in extraText.
-func (t *Text) MatchesAll(terms []string, extraText string) bool {
-	text := foldCase(strings.Join([]string{
-		t.Index, t.Time, t.Principal, t.ID, t.Kind, t.Action, t.Resource, t.Target, t.Resources, t.Parameters, t.Justification, t.Flags,
-		t.Outcome, t.Reason, t.Policies, t.Requirements, t.Reviewers, t.Effects, t.ExpiresAt, extraText,
-	}, "\n"))
-	return !slices.ContainsFunc(terms, func(term string) bool { return !strings.Contains(text, term) })
-}
-
-// FoldTerms prepares search terms for MatchesAll.
-func FoldTerms(terms []string) []string {
-	folded := make([]string, len(terms))
-	for i, term := range terms {
-		folded[i] = foldCase(codec.EscapeText(term))
-	}
-	return folded
-}
-
-// foldCase passes through upper case, which joins letters that have two lower-case forms.
-func foldCase(text string) string { return strings.ToLower(strings.ToUpper(norm.NFC.String(text))) }
