@@ -66,11 +66,19 @@ func TestBulkResponseEndsWhenAuditorLosesAccess(t *testing.T) {
 				server := f.Members[0].Server
 				server.Handle("/bulk", server.RequireAuditor(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 					_, _ = io.WriteString(writer, "before")
+					require.NoError(t, http.NewResponseController(writer).Flush())
 					f.Govern(change)
 					_, _ = io.WriteString(writer, "after")
 				})))
-				_, body := f.postJSON("/bulk", "application/json", require.Value(f.client.IssueReadToken(apitest.NewSigner("auditor-0"), 0)), nil)
-				require.Equal(t, "the body", body, "before")
+				httpClient, url, err := f.client.HTTPClient(apitest.NewSigner("auditor-0"), 0)
+				f.checkError(err)
+				response := require.Value(httpClient.Do(require.Value(http.NewRequestWithContext(apitest.NewContext(t), http.MethodGet, url+"/bulk", nil))))
+				defer response.Body.Close()
+				body, err := io.ReadAll(response.Body)
+				require.Equal(t, "the body", string(body), "before")
+				if err == nil {
+					t.Error("the truncated response ends like a complete one")
+				}
 			})
 		})
 	}

@@ -30,7 +30,7 @@ type call struct {
 	authorizeWrite func(context.Context) error
 	// isAnswering reports that the further responses answer submissions, whose cost includes them.
 	isAnswering atomic.Bool
-	// isTruncated reports that a part of the response was dropped while it waited for a budget.
+	// isTruncated reports that a part of the response was dropped: its reader lost access, or the call ended while it waited for a budget.
 	isTruncated atomic.Bool
 	// overhead is what the connection has paid for the call, until a principal takes it over.
 	overhead int
@@ -83,6 +83,7 @@ func (c *call) chargeTime(duration time.Duration) {
 func (c *call) Write(data []byte) (int, error) {
 	if c.authorizeWrite != nil {
 		if err := c.authorizeWrite(c.ctx); err != nil {
+			c.isTruncated.Store(true)
 			return 0, err
 		}
 	}
