@@ -78,6 +78,7 @@ func checkRunningCouncil(command *cobra.Command, flags *sessionFlags, stored *ce
 	statuses, err := s.fetchStatuses()
 	council := s.client.Council()
 	findings := doctor.CheckStatuses(council.Membership(), statuses, askedAt)
+	findings = append(findings, doctor.CheckVerification(council, statuses)...)
 	if retirement := s.client.CheckRetirement(); retirement != nil {
 		// The other findings stay, because a council that halts at a membership change also gets here.
 		findings = slices.DeleteFunc(findings, func(finding doctor.Finding) bool {

@@ -18,7 +18,9 @@ func (m *member) newAssignment() *assignment.Tracker {
 }
 
 // getVerifiedSequence returns the sequence of the latest membership whose members have logged that they hold their segments.
-func (*member) getVerifiedSequence() uint64 { return 0 }
+func (m *member) getVerifiedSequence() uint64 {
+	return m.ledger.Machine.Directory().GetVerifiedSequence()
+}
 
 // verifyAssignedSegments reads the local log up to endHeight, and returns nil if it is intact and has every segment that membership assigns
 // to this member. isWhole means that the member keeps all other segments too. After an error, a later call resumes, also after a restart.

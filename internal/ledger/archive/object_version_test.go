@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -104,7 +105,14 @@ func TestEvictionMovesTheFirstLocalIndex(t *testing.T) {
 	require.Equal(t, "the indexes after two evictions", getIndexes(), [2]uint64{expected, expected})
 }
 
-func TestDamageWithAnUnchangedListingIsAGapBeforeItsScrub(t *testing.T) {
+// firstSegmentAssignment assigns only the segment at height 0.
+type firstSegmentAssignment struct{}
+
+func (firstSegmentAssignment) IsAssigned(firstHeight uint64) bool { return firstHeight == 0 }
+func (firstSegmentAssignment) CanEvict(firstHeight uint64) bool   { return firstHeight != 0 }
+
+// No periodic check can see this damage, so a member must not vouch for a segment by its object.
+func TestDamageWithAnUnchangedListingFailsTheVerification(t *testing.T) {
 	var damagedObjects sync.Map
 	f := newProxiedFixture(t, func(writer http.ResponseWriter, request *http.Request) bool {
 		data, isDamaged := damagedObjects.Load(path.Base(request.URL.Path))
@@ -120,10 +128,20 @@ func TestDamageWithAnUnchangedListingIsAGapBeforeItsScrub(t *testing.T) {
 	require.NoError(t, archiver.Synchronize(t.Context()))
 	damagedObjects.Store(segment.FileName(), damaged)
 	require.NoError(t, archiver.CheckReachability(t.Context()))
-	var err error
-	if f.store.CountDamagedSegments() == 0 {
-		err = errors.New("the log counts as whole")
+	require.Equal(t, "the damaged segments that the periodic check finds", f.store.CountDamagedSegments(), 0)
+
+	verifyLog := func() (hasEvicted bool, err error) {
+		return f.store.VerifyLocal(t.Context(), 1, f.store.Tip().Header.Height, nil)
 	}
-	require.Equal(t, "a scrub finds the damage", errors.Is(archiver.verifyObject(t.Context(), segment), logstore.ErrDamaged), true)
-	require.ExpectFailure(t, "the log counts as whole", err)
+	require.Equal(t, "the verification disclaims the evicted segments", require.Value(verifyLog()), true)
+	f.store.SetAssignment(firstSegmentAssignment{})
+	gap, verifyQC := f.store.ListEvictedAssigned()[0], certificate.NewVerifier(f.Council).VerifyHeader
+	if f.store.Restore(t.Context(), gap, archiver.archive, verifyQC) == nil {
+		t.Error("Restore accepted the damaged object")
+	}
+	if _, err := verifyLog(); !errors.Is(err, logstore.ErrUnavailable) {
+		t.Fatalf("the holder's verification gave %v, expected ErrUnavailable", err)
+	}
+	require.NoError(t, f.store.Restore(t.Context(), gap, f.openPeer(), verifyQC))
+	require.Value(verifyLog())
 }

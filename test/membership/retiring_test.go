@@ -1,0 +1,97 @@
+package membership
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+type statusReport struct {
+	Verification struct {
+		VerifiedSequence uint64 `json:"verified_sequence"`
+		Retiring         []struct{ ID certificate.MemberID }
+	}
+	Members []memberReport
+}
+
+type memberReport struct {
+	DamagedSegmentCount int `json:"damaged_segment_count"`
+}
+
+func (c *council) fetchStatus() (report statusReport) {
+	require.NoError(c.t, json.NewDecoder(bytes.NewReader(c.runAs("admin-0", exitSuccess, "status"))).Decode(&report))
+	return report
+}
+
+// fillFrame logs entries until the active file of each of ids has a complete frame.
+func (c *council) fillFrame(ids ...certificate.MemberID) (activePaths []string) {
+	const frameEntryCount = 1024
+	var submissions errgroup.Group
+	submissions.SetLimit(64)
+	for range frameEntryCount + 128 {
+		submissions.Go(func() error {
+			_, err := c.client.Submit(counciltest.NewContext(c.t), c.signer, newActionRequest())
+			return err
+		})
+	}
+	require.NoError(c.t, submissions.Wait())
+	for _, id := range ids {
+		path := filepath.Join(provision.GetMemberPath(c.Directory, id), "data", "log", "active")
+		c.WaitUntil(path+" has a frame", func() bool {
+			info, err := os.Stat(path)
+			return err == nil && info.Size() > 8*frameEntryCount
+		})
+		activePaths = append(activePaths, path)
+	}
+	return activePaths
+}
+
+// The damage changes no file's size and no status, so nothing but a read of the disks shows it.
+func TestRemovedMemberRetiresOnlyOnceItsLastIntactCopyIsRestored(t *testing.T) {
+	t.Parallel()
+	const removedID = 4
+	c, stayingIDs := startCouncil(t, 5), []certificate.MemberID{0, 1, 2, 3}
+	activePaths := c.fillFrame(0, 1, 2, 3, removedID)
+	c.Stop(removedID)
+	for _, path := range activePaths[:removedID] {
+		file := require.Value(os.OpenFile(path, os.O_WRONLY, 0))
+		require.Value(file.WriteAt(make([]byte, 200), 4096))
+		require.NoError(t, file.Close())
+	}
+	// A scrub may find the damage first, and the commands then refuse without --force.
+	c.approveProposal(c.proposeChange("remove-members", strconv.Itoa(removedID), "--force"), "--force")
+	c.approveProposal(c.proposeChange("put-members", c.rotateKeys(0), c.rotateKeys(1), c.rotateKeys(2), c.rotateKeys(3), "--force"), "--force")
+	c.WaitUntil("every member has found its damage", func() bool {
+		return !slices.ContainsFunc(c.fetchStatus().Members, func(member memberReport) bool { return member.DamagedSegmentCount == 0 })
+	})
+	verification := c.fetchStatus().Verification
+	require.Equal(t, "the verified sequence and the retiring members", fmt.Sprint(verification), "{0 [{4}]}")
+	const refusal = `have not yet verified the log for membership 2; do not dispose of the disks of the retiring machines: member 4 at`
+	if output := c.runAs("admin-0", exitError, "doctor"); !bytes.Contains(output, []byte(refusal)) {
+		t.Fatalf("doctor printed %s, expected %q", output, refusal)
+	}
+
+	require.NoError(t, c.StartMembers(removedID))
+	c.WaitUntil("the removal is complete and every log is whole", func() bool {
+		report := c.fetchStatus()
+		return report.Verification.VerifiedSequence == 2 && !slices.ContainsFunc(report.Members, func(member memberReport) bool { return member.DamagedSegmentCount > 0 })
+	})
+	require.Equal(t, "retiring member count", len(c.fetchStatus().Verification.Retiring), 0)
+	c.Stop(removedID)
+	require.NoError(t, os.RemoveAll(provision.GetMemberPath(c.Directory, removedID)))
+	for _, id := range stayingIDs {
+		c.runAs("auditor-0", exitSuccess, "audit", "replay", "--full", "--member", strconv.Itoa(int(id)))
+	}
+}
