@@ -94,3 +94,14 @@ func TestMembershipChangeRefusesAddressOfAnotherMember(t *testing.T) {
 	c.checkMatch(expected, c.runAs("admin-0", exitFailure, "governance", "put-members", descriptor))
 	c.checkMatch(expected, c.approveProposal(c.proposeChange("put-members", descriptor, "--force"), exitFailure))
 }
+
+func TestForceDoesNotOverrideTheLimitOnLeavingMachines(t *testing.T) {
+	t.Parallel()
+	c, arguments := startCouncil(t), []string{"governance", "put-members", "--force"}
+	for _, id := range []string{"2", "3"} {
+		directory := t.TempDir()
+		c.runCommand(exitSuccess, "member", "keygen", "--dir", directory, "--id", id, "--site", "north", "--peer-address", "127.0.0.1:1"+id, "--api-address", "127.0.0.1:2"+id)
+		arguments = append(arguments, filepath.Join(directory, provision.DescriptorFile))
+	}
+	c.checkMatch("2 machines would leave at once, and with more than 1 .* change fewer at once\n", c.runAs("admin-0", exitFailure, arguments...))
+}
