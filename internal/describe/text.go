@@ -44,6 +44,9 @@ type Text struct {
 func NewText(index uint64, entry *certificate.Entry, cited *certificate.Request) Text {
 	formatTime := func(timestamp certificate.Timestamp) string { return timestamp.Time().UTC().Format(time.DateTime) }
 	text := Text{Index: fmt.Sprintf("#%d", index), Time: formatTime(entry.Time), Kind: entry.Kind.String(), Action: entry.Kind.String()}
+	if entry.Statement != nil {
+		text.Action, text.Parameters = entry.Statement.Kind.String(), fmt.Sprintf("member %d", entry.Statement.Signer)
+	}
 	if entry.Request == nil {
 		return text
 	}
