@@ -118,3 +118,25 @@ when {
 
 @id("manager-revoke")
 permit (principal in Role::"manager", action == Action::"approval.revoke", resource);
+
+// A redemption is decided on its own, so it needs its own forbids for what has changed since the approval.
+
+@id("change-freeze-redeem")
+@description("A planned change that was approved before a freeze waits for its end.")
+forbid (principal, action == Action::"approval.redeem", resource)
+when { resource.frozen }
+when { Request::"current".approved_action like "firmware.*" || Request::"current".approved_action like "key.*" }
+unless { Request::"current".break_glass };
+
+@id("requester-role-redeem")
+@description("An approval is unusable while its requester lacks the role for which it was given.")
+forbid (principal, action == Action::"approval.redeem", resource)
+when {
+  ["floodgate.open", "floodgate.close", "spillway.open", "pump.start", "pump.stop", "chlorine.dose",
+   "breaker.open", "breaker.close", "firmware.push", "key.rotate"].contains(Request::"current".approved_action)
+}
+unless {
+  if Request::"current".break_glass
+  then Request::"current".requester in Role::"responder"
+  else Request::"current".requester in Role::"engineer"
+};

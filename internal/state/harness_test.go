@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -77,8 +78,17 @@ func newHarness(t testing.TB, extra ...certificate.Change) *harness {
 	return newHarnessWithRules(t, certificate.LatestRules, extra...)
 }
 
+// getExamplePolicy leaves out the forbids on redemptions before Rules4, which they need.
+func getExamplePolicy(rules certificate.RulesVersion) string {
+	if rules >= certificate.Rules4 {
+		return examplepolicy.Text
+	}
+	text, _, _ := strings.Cut(examplepolicy.Text, `@id("change-freeze-redeem")`)
+	return text
+}
+
 func newHarnessWithRules(t testing.TB, rules certificate.RulesVersion, extra ...certificate.Change) *harness {
-	changes := certificate.ChangeSet{setPolicy(examplepolicy.Text)}
+	changes := certificate.ChangeSet{setPolicy(getExamplePolicy(rules))}
 	hasOwnPolicy := len(extra) > 0 && extra[0].Kind == certificate.ChangeSetPolicy
 	if hasOwnPolicy {
 		changes = nil
