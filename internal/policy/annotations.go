@@ -21,7 +21,11 @@ const (
 	DefaultReviewPeriod = 24 * time.Hour
 )
 
-const maxQuotaLimit = 1000
+const (
+	maxQuotaLimit = 1000
+	// noteAnnotation, alone or followed by an underscore and any name, is reserved for readers.
+	noteAnnotation = "note"
+)
 
 // Operation is a set of the lease and freeze operations that an approval performs.
 type Operation uint8
@@ -57,6 +61,11 @@ type obligations struct {
 	isBreakGlass                   bool
 }
 
+// hasObligations reports whether an approval under the permit has a limit or an effect.
+func (o *obligations) hasObligations() bool {
+	return o.validitySeconds > 0 || o.reviewSeconds > 0 || len(o.requirements) > 0 || o.quota.limit > 0 || o.operation != 0
+}
+
 type quotaRule struct {
 	limit   int
 	seconds uint32
@@ -77,8 +86,8 @@ func (s *Set) parseAnnotations(compiled *rule, annotations []ast.AnnotationType)
 			return newUnknownAnnotationError(name)
 		default:
 			s.warnings = append(s.warnings, describeIgnoredAnnotation(compiled.id, name))
-			if s.spellingErr == nil && isMisspelledObligation(name) {
-				s.spellingErr = fmt.Errorf("invalid policy %q: %w", compiled.id, newUnknownAnnotationError(name))
+			if s.rulesVersion >= certificate.Rules5 || isMisspelledObligation(name) {
+				s.refuseInstallation(compiled.id, newUnknownAnnotationError(name))
 			}
 		}
 	}
@@ -88,10 +97,13 @@ func (s *Set) parseAnnotations(compiled *rule, annotations []ast.AnnotationType)
 	return nil
 }
 
-func isDescriptive(annotation string) bool { return annotation == "id" || annotation == "description" }
+func isDescriptive(annotation string) bool {
+	return annotation == "id" || annotation == "description" || annotation == noteAnnotation || strings.HasPrefix(annotation, noteAnnotation+"_")
+}
 
 func newUnknownAnnotationError(name string) error {
-	return fmt.Errorf("@%s is unknown, expected @reviewers, @review_period, @validity, @quota, @lease, @freeze or @break_glass", name)
+	return fmt.Errorf("@%.80s is unknown, expected @reviewers, @review_period, @validity, @quota, @lease, @freeze or @break_glass; "+
+		"if it is only a note for readers, rename it to @%s_%.80[1]s", name, noteAnnotation)
 }
 
 func describeIgnoredAnnotation(policyID, name string) string {
@@ -103,10 +115,6 @@ func isMisspelledObligation(name string) bool {
 	name = strings.ToLower(strings.ReplaceAll(name, "_", ""))
 	return slices.ContainsFunc(obligationStems, func(stem string) bool { return isOneEditApart(name, stem) })
 }
-
-// CheckSpelling returns an error if an annotation is a misspelled obligation. Such a policy must not be
-// installed. It still compiles, so that one which is already in force cannot block a switch of the rules.
-func (s *Set) CheckSpelling() error { return s.spellingErr }
 
 func (o *obligations) parseObligation(name, value string) (isObligation bool, err error) {
 	switch name {

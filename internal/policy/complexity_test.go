@@ -74,6 +74,7 @@ func listCompileShapes(count int) map[string]string {
 		"short accesses":     strings.Repeat(wrapCondition(strings.Repeat(`context.a.b.c.d||`, 5)+"true"), count),
 		"failing calls":      repeat(wrapCondition(strings.Repeat(`ip("")||`, 1000) + "true")),
 		"context fields":     repeat(wrapCondition(joinNumbered(1000, "context.a#", "||"))),
+		"type guards":        repeat(wrapCondition(joinNumbered(500, "context.a#!=principal", "||"))),
 		"long entity type":   repeat(wrapCondition(strings.Repeat("a::", 5000) + `"a"`)),
 		"colliding set":      wrapCondition("[" + joinNumbered(count/2, "#", ",") + strings.Repeat(",false", count/2) + "]"),
 		"colliding subsets":  wrapCondition("[" + joinNumbered(count/2, "[#,-#]", ",") + "]"),

@@ -42,6 +42,17 @@ func addGuards(policy *ast.Policy) {
 	}
 }
 
+// isGuardFailure reports whether node is the expression with which a guard of addGuards fails.
+func isGuardFailure(node ast.IsNode) bool {
+	access, _ := node.(ast.NodeTypeAccess)
+	for _, syntax := range extraSyntax {
+		if access.Value == syntax.message {
+			return true
+		}
+	}
+	return false
+}
+
 // explainGuardError returns the message of the guard that gave the error text, or else text.
 func explainGuardError(text string) string {
 	for _, syntax := range extraSyntax {

@@ -24,7 +24,12 @@ type Problem struct {
 	Text string
 	// Subject is the principal or resource that has the problem, or "".
 	Subject string
+	// DisablesRestriction is true if the problem keeps a forbid or an obligation from applying where it is meant to.
+	// Any other problem can only cause a denial.
+	DisablesRestriction bool
 }
+
+func (p Problem) String() string { return SummarizeProblems([]Problem{p})[0] }
 
 // FindProblems checks s and registry against each other: for roles that have too
 // few holders or are misspelled, and for attributes that make a policy fail. If
@@ -38,7 +43,9 @@ func (s *Set) FindProblems(registry *Registry) []Problem {
 
 // ReadsResourceAttributes reports whether FindProblems depends on Registry.Resources.
 func (s *Set) ReadsResourceAttributes() bool {
-	return slices.ContainsFunc(s.rules, func(r *rule) bool { return r.readsAttributes(resourceVariable) })
+	return slices.ContainsFunc(s.rules, func(r *rule) bool {
+		return r.readsAttributes(resourceVariable) || len(r.findAttributeNames(resourceVariable)) > 0
+	})
 }
 
 // SummarizeProblems returns one line for each text in problems, with its first subjects.
@@ -123,7 +130,8 @@ func (s *Set) findMisspelledRoles() (problems []Problem) {
 
 func (s *Set) findRoleProblems(registry *Registry) (problems []Problem) {
 	holders := map[string][]string{}
-	for _, name := range slices.Sorted(maps.Keys(registry.Principals)) {
+	principalNames := slices.Sorted(maps.Keys(registry.Principals))
+	for _, name := range principalNames {
 		for _, role := range registry.Principals[name].Roles {
 			holders[role] = append(holders[role], name)
 		}
@@ -131,12 +139,14 @@ func (s *Set) findRoleProblems(registry *Registry) (problems []Problem) {
 	heldRoles := slices.Sorted(maps.Keys(holders))
 	report := func(r *rule, role, format string, arguments ...any) {
 		text := fmt.Sprintf("policy %q ", r.id) + fmt.Sprintf(format, arguments...)
-		if similar, ok := findSimilarName(role, heldRoles); ok {
+		similar, isMisspelled := findSimilarName(role, heldRoles)
+		if isMisspelled {
 			text += fmt.Sprintf("; a registered role is %q", similar)
 		}
-		problems = append(problems, Problem{Text: text})
+		problems = append(problems, Problem{Text: text, DisablesRestriction: isMisspelled && slices.Contains(r.listTestedRoles(), role) && r.mayRestrict()})
 	}
 	for _, r := range s.rules {
+		// A forbid may name a role before it has a holder, so only a similar name shows that it is disabled.
 		for _, role := range r.listTestedRoles() {
 			if len(holders[role]) == 0 {
 				report(r, role, "names the role %q, which no principal holds", role)
@@ -144,7 +154,9 @@ func (s *Set) findRoleProblems(registry *Registry) (problems []Problem) {
 		}
 		for _, name := range r.listTestedNames(principalType) {
 			if registry.Principals[name] == nil {
-				report(r, "", "names the principal %q, which is not registered or is revoked", name)
+				_, isMisspelled := findSimilarName(name, principalNames)
+				text := fmt.Sprintf("policy %q names the principal %q, which is not registered or is revoked", r.id, name)
+				problems = append(problems, Problem{Text: text, DisablesRestriction: isMisspelled && r.mayRestrict()})
 			}
 		}
 		for _, requirement := range r.requirements {
@@ -157,8 +169,10 @@ func (s *Set) findRoleProblems(registry *Registry) (problems []Problem) {
 	for _, role := range heldRoles {
 		// Where nobody holds the policy's spelling, the report above is about the same mistake.
 		if similar, ok := findSimilarName(role, namedRoles); ok && len(holders[similar]) > 0 {
+			text := fmt.Sprintf("no policy names the role %q, which resembles %q; it is held by", role, similar)
+			isRestricted := s.restrictsRole(similar)
 			for _, name := range holders[role] {
-				problems = append(problems, Problem{fmt.Sprintf("no policy names the role %q, which resembles %q; it is held by", role, similar), name})
+				problems = append(problems, Problem{Text: text, Subject: name, DisablesRestriction: isRestricted})
 			}
 		}
 	}

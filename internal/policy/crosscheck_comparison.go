@@ -1,95 +1,122 @@
 package policy
 
 import (
+	"cmp"
 	"slices"
 
-	"github.com/cedar-policy/cedar-go/x/exp/ast"
+	"github.com/cedar-policy/cedar-go/types"
+
+	"github.com/bulwark-council/bulwark/certificate"
 )
 
-// operandComparison says that an expression compares operand with each of others.
-type operandComparison struct {
-	operand ast.IsNode
-	// isSet is true if the elements of operand are compared.
-	isSet  bool
-	others []ast.IsNode
-	// alternatives are the elements of the set literal that holds operand, if a match of any one suffices.
-	alternatives []ast.IsNode
+// typeConflict is a pair of terms that a comparison needs to be equal, and whose types differ.
+type typeConflict struct{ subject, other term }
+
+// typeMatcher finds the comparisons that the types of their operands make false, at any depth of sets and records.
+type typeMatcher struct {
+	// resolve sets the value and the name of a term with an expression, as far as it knows them.
+	resolve func(*term)
+	// matches, if not nil, collects each named term that is compared with one of its own type.
+	matches map[typedName]bool
 }
 
-// listEqualities returns the tests for equality that node makes, once for each side. Between two types they are false, and give no error.
-func listEqualities(node ast.IsNode) (comparisons []operandComparison) {
-	addSetLiteral := func(operand ast.IsNode, isSet bool, other ast.IsNode) {
-		if set, ok := other.(ast.NodeTypeSet); ok {
-			comparisons = append(comparisons, operandComparison{operand: operand, isSet: isSet, others: set.Elements})
+type typedName struct{ name, typeName string }
+
+func newTypedName(t *term) typedName { return typedName{t.name, getTypeName(t.value)} }
+
+// findConflict returns nil if c can hold, or if only its literals conflict. The subject of the result has a name.
+func (m *typeMatcher) findConflict(c comparison) (conflict *typeConflict) {
+	left, right := m.resolveTerm(c.sides[0]), m.resolveTerm(c.sides[1])
+	switch c.kind {
+	case compareWhole:
+		conflict = m.matchTerms(left, right, 0)
+	case compareAnyElement:
+		conflict = m.matchAny(left.listElements(), right.listElements(), 0)
+	case compareAllElements:
+		conflict = m.matchEach(right.listElements(), left.listElements(), 0)
+	}
+	if conflict == nil || conflict.subject.name == "" {
+		return nil
+	}
+	return conflict
+}
+
+func (m *typeMatcher) resolveTerm(t term) term {
+	if t.expression != nil {
+		m.resolve(&t)
+	}
+	t.parts = slices.Clone(t.parts)
+	for i := range t.parts {
+		t.parts[i] = m.resolveTerm(t.parts[i])
+	}
+	return t
+}
+
+func (m *typeMatcher) matchTerms(subject, other term, depth int) (conflict *typeConflict) {
+	if subject.name == "" || other.isContext {
+		subject, other = other, subject
+	}
+	switch {
+	case subject.isContext && other.value != nil && !isContextValue(other.value):
+		return &typeConflict{subject, other}
+	case subject.value == nil || other.value == nil || depth > certificate.MaxContextDepth:
+		return nil
+	case getTypeName(subject.value) != getTypeName(other.value):
+		return &typeConflict{subject, other}
+	}
+	if m.matches != nil {
+		m.matches[newTypedName(&subject)], m.matches[newTypedName(&other)] = true, true
+	}
+	fields := slices.SortedFunc(slices.Values(subject.listFields()), func(a, b term) int { return cmp.Compare(a.key, b.key) })
+	for _, field := range fields {
+		if otherField, ok := other.findField(field.key); ok {
+			conflict = chooseConflict(conflict, m.matchTerms(field, otherField, depth+1))
 		}
 	}
-	switch node.(type) {
-	case ast.NodeTypeEquals, ast.NodeTypeNotEquals:
-		operands := listOperands(node)
-		return slices.Concat(pairOperands(node), pairSetElements(operands[0], operands[1], true), pairSetElements(operands[1], operands[0], true))
-	case ast.NodeTypeContains:
-		operands := listOperands(node)
-		comparisons = append(comparisons, operandComparison{operand: operands[0], isSet: true, others: operands[1:]})
-		addSetLiteral(operands[1], false, operands[0])
-		comparisons = append(comparisons, pairSetElements(operands[0], ast.NodeTypeSet{Elements: operands[1:]}, false)...)
-	case ast.NodeTypeContainsAll, ast.NodeTypeContainsAny:
-		operands := listOperands(node)
-		_, isContainsAll := node.(ast.NodeTypeContainsAll)
-		for i, operand := range operands {
-			addSetLiteral(operand, true, operands[1-i])
-			comparisons = append(comparisons, pairSetElements(operand, operands[1-i], isContainsAll && i == 1)...)
+	elements, otherElements := subject.listElements(), other.listElements()
+	return chooseConflict(conflict, chooseConflict(m.matchEach(elements, otherElements, depth+1), m.matchEach(otherElements, elements, depth+1)))
+}
+
+// matchAny returns a conflict if every pair of subjects and others has one.
+func (m *typeMatcher) matchAny(subjects, others []term, depth int) (conflict *typeConflict) {
+	for _, subject := range subjects {
+		for _, other := range others {
+			found := m.matchTerms(subject, other, depth)
+			if found == nil {
+				return nil
+			}
+			conflict = chooseConflict(conflict, found)
 		}
 	}
-	return comparisons
+	return conflict
 }
 
-// pairSetElements compares each element of operand that is no literal with the elements of other, if both are set literals.
-// mustAllMatch is false if the expression can be true although an element of operand has no match.
-func pairSetElements(operand, other ast.IsNode, mustAllMatch bool) (comparisons []operandComparison) {
-	set, _ := operand.(ast.NodeTypeSet)
-	otherSet, isOtherSet := other.(ast.NodeTypeSet)
-	var alternatives []ast.IsNode
-	if !mustAllMatch {
-		alternatives = set.Elements
+// matchEach returns a conflict if one of subjects has one with all of others.
+func (m *typeMatcher) matchEach(subjects, others []term, depth int) (conflict *typeConflict) {
+	for i := range subjects {
+		conflict = chooseConflict(conflict, m.matchAny(subjects[i:i+1], others, depth))
 	}
-	for _, element := range set.Elements {
-		if _, isLiteral := element.(ast.NodeValue); !isLiteral && isOtherSet {
-			comparisons = append(comparisons, operandComparison{operand: element, others: otherSet.Elements, alternatives: alternatives})
-		}
+	return conflict
+}
+
+// chooseConflict prefers a conflict with a name. Its choice among the elements of a set does not depend on their order.
+func chooseConflict(first, second *typeConflict) *typeConflict {
+	switch {
+	case first == nil || second == nil:
+		return cmp.Or(first, second)
+	case first.subject.name == "":
+		return second
+	case first.subject.name == second.subject.name && !first.subject.isContext && getTypeName(second.subject.value) < getTypeName(first.subject.value):
+		return second
 	}
-	return comparisons
+	return first
 }
 
-// listComparisons is listEqualities, and includes the tests of order.
-func listComparisons(node ast.IsNode) []operandComparison {
-	switch node.(type) {
-	case ast.NodeTypeLessThan, ast.NodeTypeLessThanOrEqual, ast.NodeTypeGreaterThan, ast.NodeTypeGreaterThanOrEqual:
-		return pairOperands(node)
+// isContextValue reports whether a context can hold a value of the type of value.
+func isContextValue(value types.Value) bool {
+	switch value.(type) {
+	case types.Boolean, types.Long, types.String, types.Set, types.Record:
+		return true
 	}
-	return listEqualities(node)
-}
-
-func pairOperands(binary ast.IsNode) []operandComparison {
-	operands := listOperands(binary)
-	return []operandComparison{{operand: operands[0], others: operands[1:]}, {operand: operands[1], others: operands[:1]}}
-}
-
-// canAnyMatch reports whether findType gives one of typeNames, or no type, for any of nodes.
-func canAnyMatch(nodes []ast.IsNode, typeNames []string, findType func(ast.IsNode) (string, bool)) bool {
-	return slices.ContainsFunc(nodes, func(node ast.IsNode) bool {
-		typeName, isKnown := findType(node)
-		return !isKnown || slices.Contains(typeNames, typeName)
-	})
-}
-
-// listOtherTypes returns the type names of c.others, or nil unless findType knows them all.
-func (c operandComparison) listOtherTypes(findType func(ast.IsNode) (string, bool)) (typeNames []string) {
-	for _, other := range c.others {
-		typeName, ok := findType(other)
-		if !ok {
-			return nil
-		}
-		typeNames = append(typeNames, typeName)
-	}
-	return typeNames
+	return false
 }

@@ -15,8 +15,8 @@ import (
 )
 
 // FindRequestProblems returns the problems that make a policy fail or never match whatever the registry holds.
-// They are a comparison of a built-in attribute with another type and, for Request::"current", an attribute that the policy's
-// actions lack and another name of the entity. A forbid must also name nothing that no request can have, and a string must be in NFC.
+// They are a constant that fails or has the wrong type, a comparison of a built-in attribute with another type and, for Request::"current", an attribute
+// that the policy's actions lack and another name of the entity. A forbid must also name nothing that no request can have, and a string must be in NFC.
 func (s *Set) FindRequestProblems() (problems []Problem) {
 	for _, r := range s.rules {
 		for _, text := range append(s.listRequestProblems(r), r.listNameProblems()...) {
@@ -91,6 +91,12 @@ func (s *Set) listRequestProblems(r *rule) (texts []string) {
 		if text := s.findAccessProblem(r, access.Value, isGuarded); text != "" {
 			texts = append(texts, text)
 		}
+	}
+	if len(texts) > 0 { // a wrong comparison may also be the failure below
+		return texts
+	}
+	for _, err := range r.listFailures(noVariable, Request{Principal: &Principal{}}) {
+		texts = append(texts, fmt.Sprintf("has an expression that always fails (%v)", err))
 	}
 	return texts
 }
@@ -167,64 +173,42 @@ func (s *Set) findBuiltInAttributes(read ast.NodeTypeAccess) (entityName string,
 	return "", types.Record{}
 }
 
-// findComparisonProblem describes a comparison of a built-in attribute, or of a method's result, only with values of other types.
+// findComparisonProblem describes a comparison that needs a variable, a built-in attribute,
+// the result of a method or a context value to have a type which it never has.
 func (s *Set) findComparisonProblem(node ast.IsNode) string {
-	findType := func(node ast.IsNode) (string, bool) {
-		if _, example := s.findFixedType(node); example != nil {
-			return getTypeName(example), true
-		}
-		return findLiteralType(node)
+	comparison, isComparison := findComparison(node)
+	if !isComparison {
+		return ""
 	}
-	for _, comparison := range listComparisons(node) {
-		description, example := s.findFixedType(comparison.operand)
-		if example == nil || comparison.isSet {
-			continue
-		}
-		otherTypes := comparison.listOtherTypes(findType)
-		if len(otherTypes) > 0 && !slices.Contains(otherTypes, getTypeName(example)) && !canAnyMatch(comparison.alternatives, otherTypes, findType) {
-			return fmt.Sprintf("compares %s, of type %s, with a value of type %s", description, getTypeName(example), otherTypes[0])
-		}
+	conflict := (&typeMatcher{resolve: s.resolveFixedType}).findConflict(comparison)
+	if conflict == nil {
+		return ""
 	}
-	return ""
+	subject, otherType := conflict.subject, getTypeName(conflict.other.value)
+	if subject.isContext {
+		return fmt.Sprintf("compares %s with a value of type %s, which no context holds; pass a string, and convert it or compare it with a name", subject.name, otherType)
+	}
+	return fmt.Sprintf("compares %s, of type %s, with a value of type %s", subject.name, getTypeName(subject.value), otherType)
 }
 
-// findFixedType returns a value with the type of node if that reads a built-in attribute or calls a method of a time, and otherwise nil.
-func (s *Set) findFixedType(node ast.IsNode) (description string, example types.Value) {
-	if call, ok := node.(ast.NodeTypeExtensionCall); ok {
-		return "the result of " + string(call.Name), methodExamples[call.Name]
-	}
-	read, _ := node.(ast.NodeTypeAccess)
-	entityName, examples := s.findBuiltInAttributes(read)
-	example, _ = examples.Get(read.Value)
-	return entityName + "." + string(read.Value), example
-}
-
-// methodExamples holds a result of each method of a datetime or a duration.
-var methodExamples = map[types.Path]types.Value{
-	"offset": types.Datetime{}, "toDate": types.Datetime{}, "durationSince": types.Duration{}, "toTime": types.Duration{},
-	"toDays": types.Long(0), "toHours": types.Long(0), "toMinutes": types.Long(0), "toSeconds": types.Long(0), "toMilliseconds": types.Long(0),
-}
-
-// constructorExamples holds a result of each function that writes a literal of an extension type.
-var constructorExamples = map[types.Path]types.Value{"datetime": types.Datetime{}, "duration": types.Duration{}, "decimal": types.Decimal{}, "ip": types.IPAddr{}}
-
-// findLiteralType returns the type name of a value, a set, a record or a constructor's call.
-func findLiteralType(node ast.IsNode) (typeName string, isLiteral bool) {
-	var example types.Value
-	switch node := node.(type) {
-	case ast.NodeValue:
-		example = node.Value
-	case ast.NodeTypeSet:
-		example = types.Set{}
-	case ast.NodeTypeRecord:
-		example = types.Record{}
+// resolveFixedType implements typeMatcher.resolve for the expressions whose type depends on no registry.
+func (s *Set) resolveFixedType(t *term) {
+	switch node := t.expression.(type) {
+	case ast.NodeTypeVariable:
+		entityType := map[types.String]types.EntityType{principalVariable: principalType, resourceVariable: resourceType, "action": actionType}[node.Name]
+		if entityType != "" {
+			t.value, t.name = newUID(entityType, ""), string(node.Name)
+		}
 	case ast.NodeTypeExtensionCall:
-		example = constructorExamples[node.Name]
+		if literalExamples[node.Name] == "" {
+			t.name = "the result of " + string(node.Name)
+		}
+	case ast.NodeTypeAccess:
+		entityName, examples := s.findBuiltInAttributes(node)
+		if example, ok := examples.Get(node.Value); ok {
+			t.value, t.name = example, entityName+"."+string(node.Value)
+		}
 	}
-	if example == nil {
-		return "", false
-	}
-	return getTypeName(example), true
 }
 
 // getTypeName is eval.TypeName, which lacks durations.

@@ -19,7 +19,7 @@ func newTestRegistry() *Registry {
 	} {
 		registry.Principals[name] = &Principal{Name: name, Roles: strings.Fields(fields[0]), Attributes: parse(fields[1])}
 	}
-	for name, attributes := range map[string]string{"breaker/1": `{"critical": true}`, "breaker/2": `{}`, "valve/1": `{}`, "dam/1": `{"kind": "weir", "level": 3, "zones": ["7"]}`} {
+	for name, attributes := range map[string]string{"breaker/1": `{"critical": true}`, "breaker/2": `{}`, "valve/1": `{}`, "dam/1": `{"kind": "weir", "level": 3, "zones": ["7"], "limits": {"flow": 5}, "gates": [{"id": 1}]}`} {
 		registry.Resources[name] = &Resource{Name: name, Attributes: parse(attributes)}
 	}
 	return registry
@@ -60,6 +60,16 @@ func TestFindProblems(t *testing.T) {
 		forbid + `{ resource has level && [3].containsAll([resource.level, resource.kind]) };`:                                                    "with a value of type long) for these resources: dam/1",
 		forbid + `{ resource has level && [resource.level, resource.kind].containsAny([3, "weir"]) };`:                                            "",
 		forbid + `{ resource has level && [resource.level].contains("3") };`:                                                                      "with a value of type string) for these resources: dam/1",
+		forbid + `{ resource has zones && resource.zones == [7] };`:                                                                               "of type string, is compared with a value of type long) for these resources: dam/1",
+		forbid + `{ resource has level && [[resource.level]].contains(["3"]) };`:                                                                  "of type long, is compared with a value of type string) for these resources: dam/1",
+		forbid + `{ resource has level && {a: resource.level} == {a: "3"} };`:                                                                     "of type long, is compared with a value of type string) for these resources: dam/1",
+		forbid + `{ resource has limits && resource.limits == {flow: "5"} };`:                                                                     `"limits".flow, of type long, is compared with a value of type string) for these resources: dam/1`,
+		forbid + `{ resource has limits && resource.limits.flow == "5" };`:                                                                        `"limits.flow", of type long, is compared with a value of type string) for these resources: dam/1`,
+		forbid + `{ resource has limits && resource.limits == {flow: 6} };`:                                                                       "",
+		forbid + `{ resource has gates && resource.gates.contains({id: "1"}) };`:                                                                  "is compared with a value of type string) for these resources: dam/1",
+		forbid + `{ resource has gates && resource.gates.contains({id: 2}) };`:                                                                    "",
+		forbid + `{ resource has level && decimal(context.dose).lessThan(decimal("1.0")) && resource.level == 3 };`:                               "",
+		forbid + `{ resource has critcal && resource.critcal };`:                                                                                  `but these resources have "critical", which no policy reads: breaker/1`,
 		forbid + `{ resource.critcal };`:                                                                                                          "for these resources: breaker/1, breaker/2, dam/1, valve/1",
 		`permit (principal, action, resource in Resource::"dam") when { resource.kind == "weir" };`:                                               "",
 		`permit (principal, action, resource in Resource::"pump") when { resource.kind == "weir" };`:                                              "and no resource in its scope is registered",
@@ -129,5 +139,41 @@ func TestSetLiteralNeedsOnlyOneElementOfAMatchingType(t *testing.T) {
 		if problems := set.FindProblems(newTestRegistry()); len(problems) > 0 != isRefused {
 			t.Errorf("%s has the problems %q, expected a refusal: %t", condition, problems, isRefused)
 		}
+	}
+}
+
+func TestOnlyAProblemThatLoosensADecisionDisablesARestriction(t *testing.T) {
+	const scope = `(principal, action, resource in Resource::"dam") `
+	for text, expected := range map[string]bool{
+		"forbid " + scope + `when { resource.level == "3" };`:                              true,
+		`@reviewers("1 manager") permit ` + scope + `when { resource.level == "3" };`:      true,
+		"permit " + scope + `unless { resource.level == "3" };`:                            true,
+		"permit " + scope + `when { resource.level != "3" };`:                              true,
+		"forbid " + scope + `when { resource has levl };`:                                  true,
+		`forbid (principal in Role::"contratcor", action, resource);`:                      true,
+		`forbid (principal == Principal::"Bob", action, resource);`:                        true,
+		"permit " + scope + `when { resource.level == "3" };`:                              false,
+		"forbid " + scope + `when { resource.height > 3 };`:                                false,
+		`forbid (principal in Role::"visitor", action, resource);`:                         false,
+		`forbid (principal == Principal::"mallory", action, resource);`:                    false,
+		`permit (principal in Role::"contratcor", action, resource);`:                      false,
+		`@reviewers("1 managr") permit (principal in Role::"engineer", action, resource);`: false,
+	} {
+		problems := require.Value(Compile("permit " + scope + ";" + text)).FindProblems(newTestRegistry())
+		if len(problems) != 1 || problems[0].DisablesRestriction != expected {
+			t.Errorf("%s has the problems %q, expected one with DisablesRestriction %t", text, problems, expected)
+		}
+	}
+}
+
+func TestFreezeWithoutAForbidOnRedemptionsIsAWarning(t *testing.T) {
+	const freeze = `forbid (principal, action in Action::"firmware", resource) when { resource.frozen };`
+	for text, expectedCount := range map[string]int{
+		freeze: 1,
+		freeze + `forbid (principal, action == Action::"approval.revoke", resource) when { resource.frozen };`: 1,
+		freeze + `forbid (principal, action == Action::"approval.redeem", resource) when { resource.frozen };`: 0,
+		`forbid (principal, action, resource) when { resource.frozen };`:                                       0,
+	} {
+		require.Equal(t, "the warning count of "+text, len(require.Value(Compile(text)).Warnings()), expectedCount)
 	}
 }

@@ -61,6 +61,7 @@ func mergeRequirements(merged, added []certificate.Requirement) []certificate.Re
 // evaluation is the reusable working memory of one call to Evaluate.
 type evaluation struct {
 	entities
+	typeChecks
 	candidates []*rule // the rules whose scope matches
 	context    types.RecordMap
 	// contextShapes is for EstimateWork.
@@ -84,7 +85,7 @@ func startEvaluation(request Request) *evaluation {
 func (e *evaluation) release() {
 	clear(e.context)
 	clear(e.contextShapes)
-	e.entities, e.candidates = entities{}, e.candidates[:0]
+	e.entities, e.typeChecks, e.candidates = entities{}, typeChecks{}, e.candidates[:0]
 	evaluationPool.Put(e)
 }
 
@@ -109,6 +110,7 @@ func (s *Set) EvaluateForAnyTime(request Request) (result Result, ok bool) {
 
 func (s *Set) evaluateCandidates(e *evaluation) Result {
 	e.hasResourceCount, e.inheritsBreakGlass = s.hasResourceCount, s.inheritsBreakGlass
+	e.guards = s.typeGuards
 	result := e.computeResult()
 	slices.Sort(result.PolicyIDs)
 	result.PolicyIDs = result.PolicyIDs[:min(len(result.PolicyIDs), certificate.MaxPolicyIDCount)]
@@ -237,14 +239,15 @@ func (e *evaluation) evaluateConditions() cedar.Diagnostic {
 	} else if len(e.context) > 0 {
 		request.Context = types.NewRecord(e.context)
 	}
-	_, diagnostic := cedar.Authorize(e, &e.entities, request)
+	e.contextRecord = request.Context
+	_, diagnostic := cedar.Authorize(e, e, request)
 	return diagnostic
 }
 
 func (e *evaluation) computeResult() (result Result) {
 	diagnostic := e.evaluateConditions()
 	for _, failure := range diagnostic.Errors {
-		result.addError(string(failure.PolicyID), explainGuardError(failure.Message))
+		result.addError(string(failure.PolicyID), e.explainError(failure.Message))
 	}
 	permits, trueConditions, hasBreakGlass := e.candidates[:0], diagnostic.Reasons, false
 	for _, r := range e.candidates {

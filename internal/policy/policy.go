@@ -1,8 +1,9 @@
 // Package policy evaluates Cedar policies for the council.
 //
-// It differs from plain Cedar in two ways. An evaluation error in any policy
-// whose scope matches denies the request. Annotations on the satisfied permits
-// add obligations, such as reviewers and quotas. docs/policy.md is the guide.
+// It differs from plain Cedar in three ways. An evaluation error in any policy
+// whose scope matches denies the request. A context value of an unexpected type
+// is such an error. Annotations on the satisfied permits add obligations, such
+// as reviewers and quotas. docs/policy.md is the guide.
 //
 // The package matches scopes itself, through an index by action, and runs
 // Cedar only on the conditions of the policies that remain.
@@ -44,8 +45,10 @@ type Set struct {
 	text     string
 	digest   certificate.Hash
 	warnings []string
-	// spellingErr is the result of CheckSpelling.
-	spellingErr error
+	// rulesVersion is the version under which the text was compiled.
+	rulesVersion certificate.RulesVersion
+	// installationErr is the result of CheckSpelling.
+	installationErr error
 	// hasResourceCount is true from Rules3, which gives the request that attribute.
 	hasResourceCount bool
 	// chargesLongNames is true from Rules3. See longNameByteWork.
@@ -62,6 +65,8 @@ type Set struct {
 	byGroup   map[string][]*rule // action in Action::"name"
 	// reviewForbids are the only rules that decide a review.
 	reviewForbids []*rule
+	// typeGuards holds, by the ID of a guard, the tests that it checks. See context_types.go.
+	typeGuards [][]*contextEquality
 }
 
 // rule is one compiled policy.
@@ -79,6 +84,8 @@ type rule struct {
 	plan       plan
 	plainWork  time.Duration
 	cedarID    cedar.PolicyID
+	// contextEqualities are, from Rules5, the tests for equality that have a context value.
+	contextEqualities []*contextEquality
 	usage
 	resourceUsage resourceUsage
 }
@@ -122,6 +129,7 @@ func CompileUnder(rules certificate.RulesVersion, text string) (*Set, error) {
 		return nil, explainSyntaxError(text, err)
 	}
 	set := &Set{text: text, digest: sha256.Sum256([]byte(text)), byAction: map[string][]*rule{}, byGroup: map[string][]*rule{}}
+	set.rulesVersion = rules
 	set.hasResourceCount = rules >= certificate.Rules3
 	set.chargesLongNames = rules >= certificate.Rules3
 	set.inheritsBreakGlass = rules >= certificate.Rules4
@@ -139,9 +147,24 @@ func CompileUnder(rules certificate.RulesVersion, text string) (*Set, error) {
 		if err := set.addRule(id, tree); err != nil {
 			return nil, fmt.Errorf("invalid policy %.80q on line %d: %w", id, line, err)
 		}
+		if rules >= certificate.Rules5 {
+			set.refuseInstallation(id, checkExtensionLiterals(tree))
+		}
 	}
+	set.warnings = append(set.warnings, set.listFreezeWarnings()...)
 	set.hasRequesterInUse = rules >= certificate.Rules4 && slices.ContainsFunc(set.rules, func(r *rule) bool { return r.readsRequester })
 	return set, nil
+}
+
+// CheckSpelling returns an error for an annotation or a literal that the rules version of s refuses in a new
+// policy. Such a text still compiles, so that one which is already in force cannot block a switch of the rules.
+func (s *Set) CheckSpelling() error { return s.installationErr }
+
+// refuseInstallation makes err, which may be nil, the result of CheckSpelling unless there is one.
+func (s *Set) refuseInstallation(policyID string, err error) {
+	if s.installationErr == nil && err != nil {
+		s.installationErr = fmt.Errorf("invalid policy %q: %w", policyID, err)
+	}
 }
 
 // explainSyntaxError rewords an error of Cedar's parser, and quotes the text
@@ -193,15 +216,19 @@ func (s *Set) addRule(id string, policy *ast.Policy) error {
 		s.warnings = append(s.warnings, fmt.Sprintf("policy %q: %s", id, problem))
 	}
 	if len(policy.Conditions) > 0 {
-		unscoped := ast.Permit()
-		unscoped.Conditions, compiled.bodies = policy.Conditions, policy.Conditions
-		compiled.conditions = cedar.NewPolicyFromAST((*cedarast.Policy)(unscoped))
+		compiled.bodies = policy.Conditions
 		compiled.plan = planConditions(policy.Conditions)
 		inspectConditions(policy, compiled.recordUsage)
 		inspectConditions(policy, compiled.resourceUsage.record)
 		slices.Sort(compiled.contextFields)
 		compiled.contextFields = slices.Compact(compiled.contextFields)
 		compiled.plainWork = compiled.estimatePlainWork()
+		unscoped := ast.Permit()
+		unscoped.Conditions = policy.Conditions
+		if s.rulesVersion >= certificate.Rules5 && (compiled.wholeContext || len(compiled.contextFields) > 0) {
+			unscoped.Conditions = s.addTypeGuards(compiled)
+		}
+		compiled.conditions = cedar.NewPolicyFromAST((*cedarast.Policy)(unscoped))
 	}
 	s.rules = append(s.rules, compiled)
 	s.indexByAction(compiled, policy.Action)

@@ -139,7 +139,7 @@ func TestCompileNamesTheProblem(t *testing.T) {
 }
 
 func TestHarmlessMistakesAreWarnings(t *testing.T) {
-	set := require.Value(policy.Compile(`@owner("ops") permit (principal == User::"ann", action, resource);`))
+	set := require.Value(policy.CompileUnder(certificate.LatestRules, `@owner("ops") permit (principal == User::"ann", action, resource);`))
 	if len(set.Warnings()) != 2 {
 		t.Errorf("warnings %q, expected one for the annotation and one for the type", set.Warnings())
 	}

@@ -43,7 +43,7 @@ func TestBoundOfAPlainRequestIsNeverBelowItsEstimate(t *testing.T) {
 		for range 1 + random.IntN(2) {
 			text.WriteString(wrapCondition(fillForm(forms[random.IntN(len(forms))], func() string { return drawOperand(random, random.IntN(3)) })))
 		}
-		set := require.Value(Compile(text.String()))
+		set := require.Value(CompileUnder(certificate.LatestRules, text.String()))
 		for range 10 {
 			request := Request{
 				Principal: &Principal{

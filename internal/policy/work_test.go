@@ -60,7 +60,7 @@ func drawEvaluation(random *rand.Rand) (*Set, Request) {
 		context, err := certificate.NewContext(map[string]any{"a": a, "b": []any{a, drawValue(random, 1<<random.IntN(9), 1)}[random.IntN(2)]})
 		if err == nil {
 			resource := "r" + strings.Repeat("/a", random.IntN(2)*random.IntN(127))
-			return require.Value(Compile(text.String())), Request{Principal: &Principal{Name: "ada"}, Action: "a.b", Resource: resource, Context: context}
+			return require.Value(CompileUnder(certificate.LatestRules, text.String())), Request{Principal: &Principal{Name: "ada"}, Action: "a.b", Resource: resource, Context: context}
 		}
 	}
 }
@@ -105,6 +105,7 @@ func TestEstimatesAreFrozen(t *testing.T) {
 		certificate.Rules2: "222fbb5750c7daa77703559f00a063810c261deca28c1ba5420023e4b7a20cf9",
 		certificate.Rules3: "da26ae1032cfb462924aaa5337adbaa086337759412942e7cabc0c242bd16727",
 		certificate.Rules4: "da26ae1032cfb462924aaa5337adbaa086337759412942e7cabc0c242bd16727",
+		certificate.Rules5: "da26ae1032cfb462924aaa5337adbaa086337759412942e7cabc0c242bd16727",
 	} {
 		if found := hashEstimates(rules); found != expected {
 			t.Errorf("the digest of the estimates under rules version %d is %s, expected %s", rules, found, expected)
@@ -122,7 +123,7 @@ func hashEstimates(rules certificate.RulesVersion) string {
 	for i := range 2000 {
 		set, request := drawEvaluation(random)
 		if i%2 == 0 {
-			set = require.Value(Compile(wrapCondition(fillForm(forms[random.IntN(len(forms))], func() string { return drawOperand(random, 2) }))))
+			set = require.Value(CompileUnder(certificate.LatestRules, wrapCondition(fillForm(forms[random.IntN(len(forms))], func() string { return drawOperand(random, 2) }))))
 			request.Principal = &Principal{Name: "ada", Roles: []string{"engineer"}, Attributes: attributes}
 		}
 		if i%3 == 0 {

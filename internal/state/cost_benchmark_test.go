@@ -64,7 +64,7 @@ permit (principal, action == Action::"like", resource) when { context.a like "*`
 permit (principal, action == Action::"parse", resource) when { ip(context.a).isIpv4() };
 permit (principal, action == Action::"attribute", resource) when { principal.name != "" && principal.names.contains(resource.path) };
 permit (principal, action in Action::"in", resource) when { ` + strings.Repeat(`resource in Resource::"x" || action in Action::"x" || `, 20) + `false };
-@reviewers("1 manager") permit (principal, action == Action::"review", resource) when { context.a != 1 };
+@reviewers("1 manager") permit (principal, action == Action::"review", resource) when { context.a != [] };
 @lease("acquire") permit (principal, action == Action::"lease", resource);
 permit (principal, action == Action::"approval.redeem", resource);
 ` + strings.Repeat(`permit (principal, action == Action::"errors", resource) when { resource.missing };`, 200) +

@@ -8,9 +8,18 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
-func TestMisspelledAnnotationIsNotInstalledAndBlocksNoSwitch(t *testing.T) {
-	const text = `@reviewesr("2 engineer") permit (principal, action, resource);`
-	h := newHarnessWithRules(t, certificate.Rules3)
+func TestInvalidNewPolicyIsNotInstalledAndBlocksNoSwitch(t *testing.T) {
+	for text, lastAcceptingRules := range map[string]certificate.RulesVersion{
+		`@reviewesr("2 engineer") permit (principal, action, resource);`:                                        certificate.Rules3,
+		`@needs_signoff("2 engineer") permit (principal, action, resource);`:                                    certificate.Rules4,
+		`forbid (principal, action, resource) when { Request::"current".time < datetime("2027-01-03T00:00") };`: certificate.Rules4,
+	} {
+		checkPolicyIsRefusedAfter(t, lastAcceptingRules, text)
+	}
+}
+
+func checkPolicyIsRefusedAfter(t *testing.T, rules certificate.RulesVersion, text string) {
+	h := newHarnessWithRules(t, rules)
 	h.applyChanges(setPolicy(text))
 	earlier := h.propose(setPolicy(text + "\n"))
 	h.switchToLatestRules()
@@ -20,6 +29,6 @@ func TestMisspelledAnnotationIsNotInstalledAndBlocksNoSwitch(t *testing.T) {
 
 	require.Value(BuildGenesisEntries(GenesisSpec{Time: chaintest.GenesisTime, Changes: h.leader.Directory().ExportGenesis()}))
 	if _, err := BuildGenesisEntries(GenesisSpec{Time: chaintest.GenesisTime, Changes: certificate.ChangeSet{setPolicy(text)}}); err == nil {
-		t.Error("a new genesis installs the misspelled annotation")
+		t.Errorf("a new genesis installs %s", text)
 	}
 }

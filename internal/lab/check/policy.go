@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -15,8 +16,9 @@ import (
 )
 
 // Oracle decides requests with plain Cedar over the genesis state: all policies,
-// no index. It does not model quotas, leases, freezes or governance. Where the
-// policy has such a rule, it accepts each outcome that the rule could give.
+// no index. It does not model quotas, leases, freezes, governance or the
+// types of context values. Where the policy has such a rule,
+// it accepts each outcome that the rule could give.
 type Oracle struct {
 	policies            *cedar.PolicySet
 	canFreeze, canLease bool
@@ -100,6 +102,9 @@ func (o *Oracle) CheckOutcomes(records []*record.Record, report *Report) {
 func (o *Oracle) checkOutcome(actual *record.Record, isFrozen bool) error {
 	request, entities := o.buildRequest(actual, isFrozen)
 	decision, diagnostic := cedar.Authorize(o.policies, entities, request)
+	if o.canTypeErrorDeny(actual) {
+		return nil
+	}
 	outcome, annotations := record.Denied, cedar.Annotations{}
 	var ids []string
 	for _, failure := range diagnostic.Errors {
@@ -126,6 +131,21 @@ func (o *Oracle) checkOutcome(actual *record.Record, isFrozen bool) error {
 		return fmt.Errorf("the council says %s by %q, but Cedar says %s by %q", actual.Outcome, actual.Policies, outcome, ids)
 	}
 	return nil
+}
+
+// contextEqualityPattern matches a policy's canonical text if that may test a context value for equality.
+var contextEqualityPattern = regexp.MustCompile(`context\S* [=!]= |[=!]= \S*context|context\S*\.contains|contains\w*\(\S*context`)
+
+// canTypeErrorDeny reports whether actual is a policy error, and names a policy in which
+// the council, unlike Cedar, can fail for a context value of an unexpected type.
+func (o *Oracle) canTypeErrorDeny(actual *record.Record) bool {
+	if actual.Outcome != record.Denied || actual.Reason != certificate.ReasonPolicyError.String() {
+		return false
+	}
+	return slices.ContainsFunc(actual.Policies, func(id string) bool {
+		policy := o.policies.Get(cedar.PolicyID(id))
+		return policy != nil && contextEqualityPattern.Match(policy.MarshalCedar())
+	})
 }
 
 // canStateDeny reports whether the council's state can deny, for reason, a

@@ -16,6 +16,7 @@ permit (principal in Role::"engineer", action in Action::"gate", resource in Res
 @id("limit") forbid (principal, action == Action::"gate.open", resource) when { context.percent > 100 };
 @id("push") @reviewers("2 engineer") permit (principal, action == Action::"push", resource);
 @id("drain") @quota("1 per 1h") permit (principal, action == Action::"drain", resource);
+@id("boot") forbid (principal, action == Action::"drain", resource) when { context has slot && context.slot == 7 };
 @id("emergency") @break_glass("true") permit (principal, action, resource);
 `
 
@@ -53,6 +54,8 @@ func TestOracleFindsEachWrongOutcome(t *testing.T) {
 		{"gate.open", `{"percent": 20}`, record.Denied, "quota_exhausted", nil, "Cedar says approved"},
 		{"gate.open", `{"percent": 20}`, record.Denied, "lease_held", nil, "Cedar says approved"},
 		{"drain", `{}`, record.Denied, "quota_exhausted", []string{"drain"}, ""},
+		{"drain", `{"slot": "07"}`, record.Denied, "policy_error", []string{"boot"}, ""},
+		{"gate.open", `{"percent": 20}`, record.Denied, "policy_error", []string{"limit"}, "Cedar says approved"},
 		{"push", `{}`, record.Pending, "", []string{"push"}, ""},
 		{"push", `{}`, record.Approved, "", []string{"push"}, "Cedar says pending"},
 		{"other", `{}`, record.Approved, "", []string{"emergency"}, "Cedar says denied"},
