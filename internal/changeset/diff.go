@@ -16,8 +16,17 @@ type Diff struct {
 	// Text is escaped, and has one line for each difference.
 	Text  string `json:"diff"`
 	Gains []Gain `json:"gains,omitempty"`
-	// ReadErr is set if the diff lacks the current state that it needs, and so may not show a gain.
+	// Overrides are known only until the decision, because they depend on the current state.
+	Overrides []Override `json:"overrides,omitempty"`
+	// ReadErr is set if the diff lacks the current state that it needs, and so may not show a gain or an override.
 	ReadErr error `json:"-"`
+}
+
+func (d *Diff) addOverrides(overrides []Override) {
+	d.Overrides = overrides
+	for _, line := range SummarizeOverrides(overrides) {
+		d.Text += codec.EscapeText("! "+line) + "\n"
+	}
 }
 
 // NewDiff compares each change with its Previous, and a membership with the one

@@ -57,7 +57,7 @@ func (c *Current) undoChange(change certificate.Change) {
 	}
 }
 
-// undoKeyChange reactivates the keys that change revokes, or removes those that it adds.
+// undoKeyChange reactivates the principal or the keys that change revokes, or removes those that it adds.
 func (c *Current) undoKeyChange(change certificate.Change) {
 	principal, exists := c.principals[change.Name]
 	if !exists {
@@ -65,6 +65,9 @@ func (c *Current) undoKeyChange(change certificate.Change) {
 	}
 	principal.Keys = slices.DeleteFunc(principal.Keys, func(key client.RegisteredKey) bool { return slices.Contains(change.Keys, key.PublicKey) })
 	if change.Kind == certificate.ChangeRevoke {
+		if len(change.Keys) == 0 {
+			principal.Status = client.PrincipalActive
+		}
 		for _, key := range change.Keys {
 			principal.Keys = append(principal.Keys, client.RegisteredKey{PublicKey: key, Status: client.PrincipalActive})
 		}

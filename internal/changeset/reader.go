@@ -6,6 +6,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/policy"
 )
 
 // Reader reads governance requests, and the values that they replace, from a council.
@@ -25,10 +26,23 @@ func (r Reader) FetchChanges(request *certificate.Request) (certificate.ChangeSe
 	})
 }
 
-// Describe returns the diff of changes, which entry proposes and which are not
-// decided if isOpen. A governance request of the first release records no replaced value,
-// so while it is open it is compared with the current state.
+// Describe returns the diff of changes, which entry proposes and which are not decided if isOpen.
 func (r Reader) Describe(entry *certificate.Entry, changes certificate.ChangeSet, isOpen bool) *Diff {
+	diff := r.describeValues(entry, changes, isOpen)
+	if !isOpen || diff.ReadErr != nil {
+		return diff
+	}
+	overrides, err := r.FetchOverrides(changes)
+	if err != nil {
+		diff.Text, diff.ReadErr = "The current state could not be read, so the loss of inherited attributes may be unmarked.\n"+diff.Text, err
+	}
+	diff.addOverrides(overrides)
+	return diff
+}
+
+// describeValues is Describe without the overrides. A governance request of the first release
+// records no replaced value, so while it is open it is compared with the current state.
+func (r Reader) describeValues(entry *certificate.Entry, changes certificate.ChangeSet, isOpen bool) *Diff {
 	lacksValue := func(change certificate.Change) bool { return change.Previous == nil && change.Kind.ReplacesValue() }
 	if !isOpen || !slices.ContainsFunc(changes, func(change certificate.Change) bool { return lacksValue(change) || extendsAccess(&change) }) {
 		return DescribeLogged(entry, changes, r.Client.Council())
@@ -53,7 +67,10 @@ func extendsAccess(change *certificate.Change) bool {
 
 // Current holds the part of the council's state that a change set replaces, as f + 1 members report it.
 type Current struct {
-	Settings   *client.Settings
+	Settings *client.Settings
+	// OmitsRevoked makes Complete leave out revoked keys and principals, which a roster may still list. The council refuses both.
+	OmitsRevoked bool
+
 	principals map[string]client.Principal
 	resources  map[string]client.Resource
 }
@@ -84,7 +101,7 @@ func (r Reader) FetchCurrent(changes certificate.ChangeSet) (current *Current, e
 
 // Complete returns change with the value that it replaces, and without the keys
 // that its principal holds, so that every key that a reviewer sees is new.
-// isRedundant means that it equals the current state.
+// isRedundant means that it equals the current state, or that c.OmitsRevoked leaves it out.
 func (c *Current) Complete(change certificate.Change) (completed certificate.Change, isRedundant bool) {
 	previous := &certificate.Previous{Exists: true}
 	switch change.Kind {
@@ -99,13 +116,17 @@ func (c *Current) Complete(change certificate.Change) (completed certificate.Cha
 	case certificate.ChangePutPrincipal:
 		principal, exists := c.principals[change.Name]
 		previous = &certificate.Previous{Exists: exists, Roles: principal.Roles, Attributes: principal.Attributes}
-		// The council must see, and refuse, a revoked key of a principal that is not revoked itself.
+		// Unless c.OmitsRevoked, the council must see, and refuse, a revoked key of a principal that is not revoked itself.
 		isRevoked := principal.Status == client.PrincipalRevoked
 		change.Keys = slices.DeleteFunc(slices.Clone(change.Keys), func(key certificate.PrincipalKey) bool {
 			return slices.ContainsFunc(principal.Keys, func(held client.RegisteredKey) bool {
-				return held.PublicKey == key && (isRevoked || held.Status != client.PrincipalRevoked)
+				return held.PublicKey == key && (isRevoked || c.OmitsRevoked || held.Status != client.PrincipalRevoked)
 			})
 		})
+		if isRevoked && c.OmitsRevoked && len(change.Keys) == 0 { // a new key is a new person's, who needs another name
+			change.Previous = previous
+			return change, true
+		}
 	case certificate.ChangePutResource, certificate.ChangeDeleteResource:
 		resource, exists := c.resources[change.Name]
 		previous = &certificate.Previous{Exists: exists, Attributes: resource.Attributes}
@@ -114,6 +135,27 @@ func (c *Current) Complete(change certificate.Change) (completed certificate.Cha
 	}
 	change.Previous = previous
 	return change, isUnchanged(&change)
+}
+
+// DescribeRevoked returns one line for each kind of thing in changes that c.OmitsRevoked leaves out, with its first principals.
+func (c *Current) DescribeRevoked(changes certificate.ChangeSet) []string {
+	var omissions []policy.Problem
+	for _, change := range changes {
+		principal, exists := c.principals[change.Name]
+		if !exists || !c.OmitsRevoked || change.Kind != certificate.ChangePutPrincipal {
+			continue
+		}
+		isListedAndRevoked := func(held client.RegisteredKey) bool {
+			return held.Status == client.PrincipalRevoked && slices.Contains(change.Keys, held.PublicKey)
+		}
+		switch _, isRedundant := c.Complete(change); {
+		case principal.Status == client.PrincipalRevoked && isRedundant:
+			omissions = append(omissions, policy.Problem{Text: "Left out the rows of these revoked principals", Subject: change.Name})
+		case principal.Status != client.PrincipalRevoked && slices.ContainsFunc(principal.Keys, isListedAndRevoked):
+			omissions = append(omissions, policy.Problem{Text: "Left out a revoked key in the rows of these principals", Subject: change.Name})
+		}
+	}
+	return policy.SummarizeProblems(omissions)
 }
 
 // fillMissing returns a copy of changes, for display, in which those without a Previous have the current value.

@@ -53,6 +53,7 @@ func newCouncilAssembleCommand() *cobra.Command {
 	var policyPath string
 	var rosterPaths []string
 	var threshold uint32
+	var checks changeChecks
 	command := &cobra.Command{
 		Use:   "assemble --name NAME --policy FILE --import CSV --out DIRECTORY DESCRIPTOR...",
 		Short: "Assemble a genesis from public parts",
@@ -74,6 +75,9 @@ always give the same council ID.`,
 			}) {
 				return fmt.Errorf("no principal has the role %s, so the council could never change", certificate.RoleAdministrator)
 			}
+			if err := checks.checkGenesis(command.ErrOrStderr(), policyText, changes); err != nil {
+				return err
+			}
 			changes = append(changes,
 				certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: policyText},
 				certificate.Change{Kind: certificate.ChangeSetThreshold, Value: threshold})
@@ -85,6 +89,8 @@ always give the same council ID.`,
 	command.Flags().StringVar(&policyPath, "policy", "", "Cedar policy `file`")
 	command.Flags().StringArrayVar(&rosterPaths, "import", nil, "CSV `file` of principals or resources (repeatable)")
 	command.Flags().Uint32Var(&threshold, "threshold", state.DefaultThreshold, "`number` of administrators, counting the proposer, who must agree to a change")
+	checks.addProblemsFlag(command)
+	checks.addOverrideFlag(command)
 	requireFlags(command, "policy", "import")
 	return command
 }

@@ -32,7 +32,7 @@ enough other administrators have approved it with "bulwark review".`
 
 func newSetPolicyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "set-policy FILE", Short: "Replace the Cedar policy", Args: cobra.ExactArgs(1)}
-	return newChangeCommand(command, func(_ *session, arguments []string) (certificate.ChangeSet, error) {
+	return newCheckedChangeCommand(command, func(_ *session, arguments []string) (certificate.ChangeSet, error) {
 		text, err := readPolicy(command, arguments[0])
 		if err != nil {
 			return nil, err
@@ -47,10 +47,13 @@ func newImportCommand() *cobra.Command {
 		Short: "Create or update principals and resources from CSV files",
 		Long: `A principal file has the columns principal, roles and public_key; a resource file
 has the column resource. Every other column is an attribute, whose header may end
-in :int, :bool, :list or :string. Names that are in no file stay as they are.`,
+in :int, :bool, :list or :string. Names that are in no file stay as they are.
+Unchanged rows, revoked principals and revoked keys are left out. If nothing remains,
+it proposes nothing and exits 0.`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	return newChangeCommand(command, func(s *session, paths []string) (certificate.ChangeSet, error) {
+	flags := proposalFlags{omitsRevoked: true}
+	return flags.completeResourceCommand(command, func(s *session, paths []string) (certificate.ChangeSet, error) {
 		policyText, err := s.fetchPolicy()
 		if err != nil {
 			return nil, err
@@ -71,7 +74,7 @@ func newPutPrincipalCommand() *cobra.Command {
 	command.Flags().StringSliceVar(&roles, "role", nil, "a `role` (repeatable)")
 	attributes.addTo(command, "attribute", "an attribute")
 	addPublicKeyFlag(command, &keyPaths, "public-key")
-	return newChangeCommand(command, func(_ *session, arguments []string) (_ certificate.ChangeSet, err error) {
+	return newCheckedChangeCommand(command, func(_ *session, arguments []string) (_ certificate.ChangeSet, err error) {
 		slices.Sort(roles)
 		change := certificate.Change{Kind: certificate.ChangePutPrincipal, Name: arguments[0], Roles: slices.Compact(roles)}
 		if change.Attributes, err = attributes.parse(); err != nil {
@@ -172,7 +175,7 @@ func newPutResourceCommand() *cobra.Command {
 	var attributes recordFlags
 	command := &cobra.Command{Use: "put-resource NAME", Short: "Register a resource, or replace its attributes", Args: cobra.ExactArgs(1)}
 	attributes.addTo(command, "attribute", "an attribute")
-	return newChangeCommand(command, func(_ *session, arguments []string) (certificate.ChangeSet, error) {
+	return new(proposalFlags).completeResourceCommand(command, func(_ *session, arguments []string) (certificate.ChangeSet, error) {
 		record, err := attributes.parse()
 		return certificate.ChangeSet{{Kind: certificate.ChangePutResource, Name: arguments[0], Attributes: record}}, err
 	})
@@ -180,7 +183,7 @@ func newPutResourceCommand() *cobra.Command {
 
 func newDeleteResourceCommand() *cobra.Command {
 	command := &cobra.Command{Use: "delete-resource NAME", Short: "Remove a resource's registration and attributes", Args: cobra.ExactArgs(1)}
-	return newChangeCommand(command, func(_ *session, arguments []string) (certificate.ChangeSet, error) {
+	return new(proposalFlags).completeResourceCommand(command, func(_ *session, arguments []string) (certificate.ChangeSet, error) {
 		return certificate.ChangeSet{{Kind: certificate.ChangeDeleteResource, Name: arguments[0]}}, nil
 	})
 }

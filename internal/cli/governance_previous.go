@@ -10,35 +10,46 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/changeset"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
-// completeChanges returns the change set to propose under id, which may be zero:
-// changes with the values that they replace, and without those that would change
-// nothing. If all are such, it keeps the first, so that the outcome is certified.
-func (s *session) completeChanges(id certificate.RequestID, changes certificate.ChangeSet) (certificate.ChangeSet, error) {
+// completeChanges returns the change set to propose under id, which may be zero: changes with the values that they
+// replace, and without those that would change nothing. It is empty if all are such, unless isLogged, which
+// means that the log has a proposal with that ID. omitsRevoked sets changeset.Current.OmitsRevoked.
+func (s *session) completeChanges(id certificate.RequestID, changes certificate.ChangeSet, omitsRevoked bool) (_ certificate.ChangeSet, isLogged bool, _ error) {
 	if !slices.ContainsFunc(changes, func(change certificate.Change) bool { return change.Kind.ReplacesValue() }) {
-		return changes, nil
+		return changes, false, nil
 	}
 	current, err := s.newChangeSetReader().FetchCurrent(changes)
 	if isReadDenied(err) {
-		return changes, nil // the council logs the denial of the governance request
+		return changes, false, nil // the council logs the denial of the governance request
 	} else if err != nil {
-		return nil, s.explainError(err)
+		return nil, false, s.explainError(err)
 	}
+	current.OmitsRevoked = omitsRevoked
 	for i := range changes {
 		if err := checkPolicyUnder(current.Settings.Rules, &changes[i]); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 	}
-	attached, effective := attachPrevious(current, changes)
-	// A retry must repeat the logged bytes, although the values that they replace
-	// have changed since. Any other content is left to conflict with them.
 	logged, err := s.findLoggedChanges(id)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	if logged != nil && containsChanges(changes, logged) {
+	if logged != nil {
+		changes, err = s.completeRetry(id, current, changes, logged)
+	} else {
+		changes, err = s.completeNewChanges(id, current, changes)
+	}
+	return changes, logged != nil, err
+}
+
+// completeRetry returns logged if changes repeat it. A retry must have the logged bytes, although the
+// values that they replace have changed since. Any other content is left to conflict with them.
+func (s *session) completeRetry(id certificate.RequestID, current *changeset.Current, changes, logged certificate.ChangeSet) (certificate.ChangeSet, error) {
+	attached, effective := attachPrevious(current, changes)
+	if containsChanges(changes, logged) {
 		if containsChanges(logged, effective) {
 			return logged, nil
 		}
@@ -50,21 +61,28 @@ func (s *session) completeChanges(id certificate.RequestID, changes certificate.
 			return logged, nil
 		}
 	}
-	if logged == nil {
-		// An attempt that ended before its proposal may have logged parts, which a retry must repeat too.
-		if err := s.rollBackToUploads(current, id, attached); err != nil {
-			return nil, s.explainRequestError(fmt.Errorf("compare the changes with the uploads of request %s: %w", id, err), s.signer.Principal(), id)
-		}
-		currentlyEffective := effective
-		if attached, effective = attachPrevious(current, changes); !containsChanges(effective, currentlyEffective) {
-			return nil, fmt.Errorf("this command did not submit the proposal: the uploads of request %s omit a change that no longer equals the current state; use a new --id", id)
-		}
-	}
 	if len(effective) == 0 {
-		effective = attached[:1]
+		return attached[:1], nil
 	}
-	if omittedCount := len(changes) - len(effective); omittedCount > 0 {
-		fmt.Fprintf(s.command.ErrOrStderr(), "Left out %d of %d changes, which equal the current state.\n", omittedCount, len(changes))
+	return effective, nil
+}
+
+// completeNewChanges is completeChanges for an ID under which no proposal is logged. It says what it leaves out.
+func (s *session) completeNewChanges(id certificate.RequestID, current *changeset.Current, changes certificate.ChangeSet) (certificate.ChangeSet, error) {
+	attached, currentlyEffective := attachPrevious(current, changes)
+	// An attempt that ended before its proposal may have logged parts, which a retry must repeat too.
+	if err := s.rollBackToUploads(current, id, attached); err != nil {
+		return nil, s.explainRequestError(fmt.Errorf("compare the changes with the uploads of request %s: %w", id, err), s.signer.Principal(), id)
+	}
+	_, effective := attachPrevious(current, changes)
+	if !containsChanges(effective, currentlyEffective) {
+		return nil, fmt.Errorf("this command did not submit the proposal: the uploads of request %s omit a change that no longer equals the current state; use a new --id", id)
+	}
+	for _, line := range current.DescribeRevoked(changes) {
+		fmt.Fprintln(s.command.ErrOrStderr(), codec.EscapeText(line))
+	}
+	if omittedCount := len(changes) - len(effective); omittedCount > 0 && len(effective) > 0 {
+		fmt.Fprintf(s.command.ErrOrStderr(), "Left out %d of %d changes, which would change nothing.\n", omittedCount, len(changes))
 	}
 	return effective, nil
 }

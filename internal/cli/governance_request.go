@@ -20,12 +20,37 @@ import (
 // changeBuilder turns a command's arguments into changes.
 type changeBuilder func(s *session, arguments []string) (certificate.ChangeSet, error)
 
+// proposalFlags are the flags and the options of a command that proposes changes.
+type proposalFlags struct {
+	submitFlags
+	changeChecks
+	// omitsRevoked sets changeset.Current.OmitsRevoked.
+	omitsRevoked bool
+}
+
 // newChangeCommand completes command, so that it proposes the changes that
 // build returns.
 func newChangeCommand(command *cobra.Command, build changeBuilder) *cobra.Command {
-	var flags submitFlags
+	return new(proposalFlags).completeCommand(command, build)
+}
+
+// newCheckedChangeCommand is newChangeCommand for a change of the policy or of a principal.
+func newCheckedChangeCommand(command *cobra.Command, build changeBuilder) *cobra.Command {
+	var flags proposalFlags
+	flags.addProblemsFlag(command)
+	return flags.completeCommand(command, build)
+}
+
+// completeResourceCommand is completeCommand for changes that may name resources.
+func (f *proposalFlags) completeResourceCommand(command *cobra.Command, build changeBuilder) *cobra.Command {
+	f.addProblemsFlag(command)
+	f.addOverrideFlag(command)
+	return f.completeCommand(command, build)
+}
+
+func (f *proposalFlags) completeCommand(command *cobra.Command, build changeBuilder) *cobra.Command {
 	command.Long = strings.TrimSpace(command.Short+".\n\n"+command.Long) + decisionExitCodes
-	command.RunE = flags.wrapRun(func(s *session, arguments []string) error {
+	command.RunE = f.wrapRun(func(s *session, arguments []string) error {
 		changes, err := build(s, arguments)
 		if err == nil {
 			err = checkAttributeNames(changes)
@@ -33,35 +58,59 @@ func newChangeCommand(command *cobra.Command, build changeBuilder) *cobra.Comman
 		if err != nil {
 			return err
 		}
-		if changes, err = s.completeChanges(flags.id, changes); err != nil {
-			return err
-		}
-		requests, err := certificate.NewGovernanceRequests(changes, flags.justification)
-		if err == nil {
-			err = state.CheckChangeSetCost(changes)
-		}
-		if err != nil {
-			return err
-		}
-		uploads, request := requests[:len(requests)-1], requests[len(requests)-1]
-		if flags.isDryRun {
-			request.ID = flags.id
-			return previewChanges(s, changes, request)
-		}
-		if flags.id == (certificate.RequestID{}) && len(uploads) > 0 {
-			if flags.id, err = s.newRequestID(); err != nil {
-				return err
-			}
-		}
-		if err := s.uploadParts(flags.id, uploads); err != nil {
-			return err
-		}
-		flags.changes = changes
-		return flags.submitRequest(s, request)
+		return f.proposeChanges(s, changes)
 	})
-	flags.addTo(command)
-	flags.addReviewFlags(command)
+	f.addTo(command)
+	f.addReviewFlags(command)
 	return command
+}
+
+func (f *proposalFlags) proposeChanges(s *session, changes certificate.ChangeSet) error {
+	changes, isLogged, err := s.completeChanges(f.id, changes, f.omitsRevoked)
+	if err != nil {
+		return err
+	}
+	if len(changes) == 0 {
+		return f.printUnchanged(s.command)
+	}
+	requests, err := certificate.NewGovernanceRequests(changes, f.justification)
+	if err == nil {
+		err = state.CheckChangeSetCost(changes)
+	}
+	if err != nil {
+		return err
+	}
+	uploads, request := requests[:len(requests)-1], requests[len(requests)-1]
+	if f.isDryRun {
+		request.ID = f.id
+		return f.previewChanges(s, changes, request)
+	}
+	if !isLogged { // a retry gets the logged answer
+		if err := f.checkProposal(s, changes); err != nil {
+			return err
+		}
+	}
+	if f.id == (certificate.RequestID{}) && len(uploads) > 0 {
+		if f.id, err = s.newRequestID(); err != nil {
+			return err
+		}
+	}
+	if err := s.uploadParts(f.id, uploads); err != nil {
+		return err
+	}
+	f.changes = changes
+	return f.submitRequest(s, request)
+}
+
+// printUnchanged reports that nothing is proposed. A proposal that changed nothing would
+// still need reviewers, and its acceptance would make the pending changes of its subjects stale.
+func (f *proposalFlags) printUnchanged(command *cobra.Command) error {
+	return printResult(command, struct {
+		IsDryRun bool   `json:"dry_run,omitzero"`
+		Outcome  string `json:"outcome"`
+	}{f.isDryRun, "unchanged"}, func(output io.Writer) {
+		fmt.Fprintln(output, "UNCHANGED: nothing would change, so nothing was proposed or logged.")
+	})
 }
 
 func checkAttributeNames(changes certificate.ChangeSet) error {
@@ -77,7 +126,7 @@ func checkAttributeNames(changes certificate.ChangeSet) error {
 
 // previewChanges prints changes, evaluates them if they fit one request, and exits 1 if they would
 // make the policy and the registry disagree. If the ID of request is logged, it reports that decision.
-func previewChanges(s *session, changes certificate.ChangeSet, request *certificate.Request) error {
+func (f *proposalFlags) previewChanges(s *session, changes certificate.ChangeSet, request *certificate.Request) error {
 	ctx, cancel := s.newContext()
 	logged, err := s.client.CheckRequestID(ctx, s.signer, *request)
 	cancel()
@@ -106,7 +155,10 @@ func previewChanges(s *session, changes certificate.ChangeSet, request *certific
 			return report.printWithExitCode(s.command)
 		}
 	}
-	problems, err := s.findNewProblems(changes)
+	if diff.ReadErr != nil {
+		return s.explainError(diff.ReadErr)
+	}
+	problems, err := f.listDryRunProblems(s, changes, diff.Overrides)
 	if err != nil {
 		return err
 	}

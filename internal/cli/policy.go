@@ -83,8 +83,9 @@ func (f *policyCheckFlags) loadRegistry(command *cobra.Command, set *policy.Set)
 			return nil, err
 		}
 		defer s.close()
-		if registry, err = s.fetchRegistry(set); err != nil || len(f.registryPaths) == 0 {
-			return registry, err
+		registry, err = s.fetchRegistry(set.ReadsResourceAttributes())
+		if err != nil || len(f.registryPaths) == 0 {
+			return registry, s.explainError(err)
 		}
 	}
 	changes, err := roster.Load(set.Text(), f.registryPaths...)

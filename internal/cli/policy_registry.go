@@ -16,17 +16,17 @@ func newEmptyRegistry() *policy.Registry {
 	return &policy.Registry{Principals: map[string]*policy.Principal{}, Resources: map[string]*policy.Resource{}}
 }
 
-// fetchRegistry returns the council's registry. It lists the resources only if one of sets reads their attributes.
-func (s *session) fetchRegistry(sets ...*policy.Set) (*policy.Registry, error) {
+// fetchRegistry returns the council's registry. It lists the resources only if needsResources.
+func (s *session) fetchRegistry(needsResources bool) (*policy.Registry, error) {
 	ctx, cancel := s.newListingContext()
 	defer cancel()
 	principals, err := s.client.ListPrincipals(ctx, s.signer)
 	var resources []client.Resource
-	if err == nil && slices.ContainsFunc(sets, (*policy.Set).ReadsResourceAttributes) {
+	if err == nil && needsResources {
 		resources, err = s.client.ListResources(ctx, s.signer, "")
 	}
 	if err != nil {
-		return nil, s.explainError(fmt.Errorf("list the registry to check the policy against it: %w", err))
+		return nil, fmt.Errorf("list the registry to check the policy against it: %w", err)
 	}
 	registry := newEmptyRegistry()
 	for _, principal := range principals {
@@ -58,19 +58,17 @@ func applyToRegistry(registry *policy.Registry, changes certificate.ChangeSet) *
 	return next
 }
 
-// findNewProblems describes the mismatches between the policy and the registry that changes would introduce.
-func (s *session) findNewProblems(changes certificate.ChangeSet) ([]string, error) {
-	checkedKinds := []certificate.ChangeKind{
-		certificate.ChangeSetPolicy, certificate.ChangePutPrincipal, certificate.ChangeRevoke, certificate.ChangePutResource, certificate.ChangeDeleteResource,
-	}
-	if !slices.ContainsFunc(changes, func(change certificate.Change) bool { return slices.Contains(checkedKinds, change.Kind) }) {
+// findNewProblems returns the mismatches between the policy and the registry that changes would introduce.
+func (s *session) findNewProblems(changes certificate.ChangeSet) ([]policy.Problem, error) {
+	affectsResources := hasChangeKind(changes, certificate.ChangeSetPolicy, certificate.ChangePutResource, certificate.ChangeDeleteResource)
+	if !affectsResources && !hasChangeKind(changes, certificate.ChangePutPrincipal, certificate.ChangeRevoke) {
 		return nil, nil
 	}
 	ctx, cancel := s.newContext()
 	defer cancel()
 	settings, err := s.client.GetSettings(ctx, s.signer)
 	if err != nil {
-		return nil, s.explainError(err)
+		return nil, err
 	}
 	current, err := policy.CompileUnder(settings.Rules, settings.Policy)
 	next := current
@@ -80,7 +78,7 @@ func (s *session) findNewProblems(changes certificate.ChangeSet) ([]string, erro
 	if err != nil {
 		return nil, err
 	}
-	registry, err := s.fetchRegistry(current, next)
+	registry, err := s.fetchRegistry(affectsResources && next.ReadsResourceAttributes())
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +87,7 @@ func (s *session) findNewProblems(changes certificate.ChangeSet) ([]string, erro
 		isOld[problem] = true
 	}
 	problems := next.FindProblems(applyToRegistry(registry, changes))
-	return policy.SummarizeProblems(slices.DeleteFunc(problems, func(problem policy.Problem) bool { return isOld[problem] })), nil
+	return slices.DeleteFunc(problems, func(problem policy.Problem) bool { return isOld[problem] }), nil
 }
 
 func printProblems(output io.Writer, problems []string) {

@@ -17,6 +17,7 @@ import (
 func newReviewCommand() *cobra.Command {
 	var flags submitFlags
 	var target targetFlags
+	var checks changeChecks
 	var isApproval, isDenial, isConfirmed bool
 	var guard membershipGuardFlags
 	command := &cobra.Command{
@@ -43,6 +44,11 @@ certificate in time.`,
 				// What cannot be shown must not be approved, but may be denied.
 				fmt.Fprintln(s.command.ErrOrStderr(), codec.EscapeLines(err.Error()))
 			}
+			if isApproval && pending.IsPending() {
+				if err := checks.checkAgainstCouncil(s, report.Changes); err != nil {
+					return fmt.Errorf("no review was signed: %w", err)
+				}
+			}
 			if !isConfirmed {
 				if err := confirmReview(s.command, isApproval); err != nil {
 					return err
@@ -58,6 +64,7 @@ certificate in time.`,
 	flags.addTo(command)
 	flags.addReasonFlag(command)
 	target.addTo(command)
+	checks.addProblemsFlag(command)
 	command.Flags().BoolVar(&isApproval, "approve", false, "approve the request")
 	command.Flags().BoolVar(&isDenial, "deny", false, "deny the request")
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "do not ask for confirmation")

@@ -74,7 +74,6 @@ func listCompileShapes(count int) map[string]string {
 		"short accesses":     strings.Repeat(wrapCondition(strings.Repeat(`context.a.b.c.d||`, 5)+"true"), count),
 		"failing calls":      repeat(wrapCondition(strings.Repeat(`ip("")||`, 1000) + "true")),
 		"context fields":     repeat(wrapCondition(joinNumbered(1000, "context.a#", "||"))),
-		"type guards":        repeat(wrapCondition(joinNumbered(500, "context.a#!=principal", "||"))),
 		"long entity type":   repeat(wrapCondition(strings.Repeat("a::", 5000) + `"a"`)),
 		"colliding set":      wrapCondition("[" + joinNumbered(count/2, "#", ",") + strings.Repeat(",false", count/2) + "]"),
 		"colliding subsets":  wrapCondition("[" + joinNumbered(count/2, "[#,-#]", ",") + "]"),
@@ -101,7 +100,9 @@ func TestCompileWorkIsHighForTheShapesThatAreNotLinear(t *testing.T) {
 
 // BenchmarkCompile reports the measured time as a fraction of EstimateCompileWork.
 func BenchmarkCompile(b *testing.B) {
-	for name, text := range listCompileShapes(1000) {
+	shapes := listCompileShapes(1000)
+	shapes["type guards"] = strings.Repeat(wrapCondition(joinNumbered(500, "context.a#!=principal", "||")), 10)
+	for name, text := range shapes {
 		b.Run(strings.ReplaceAll(name, " ", "_"), func(b *testing.B) {
 			for b.Loop() {
 				done := make(chan struct{})

@@ -24,9 +24,9 @@ type Problem struct {
 	Text string
 	// Subject is the principal or resource that has the problem, or "".
 	Subject string
-	// DisablesRestriction is true if the problem keeps a forbid or an obligation from applying where it is meant to.
-	// Any other problem can only cause a denial.
-	DisablesRestriction bool
+	// BlocksChange is true if the problem keeps a restriction from applying, or if no registry could repair it.
+	// Any other problem can only cause a denial, or is a name that may be registered later.
+	BlocksChange bool
 }
 
 func (p Problem) String() string { return SummarizeProblems([]Problem{p})[0] }
@@ -143,7 +143,7 @@ func (s *Set) findRoleProblems(registry *Registry) (problems []Problem) {
 		if isMisspelled {
 			text += fmt.Sprintf("; a registered role is %q", similar)
 		}
-		problems = append(problems, Problem{Text: text, DisablesRestriction: isMisspelled && slices.Contains(r.listTestedRoles(), role) && r.mayRestrict()})
+		problems = append(problems, Problem{Text: text, BlocksChange: isMisspelled && slices.Contains(r.listTestedRoles(), role) && r.mayRestrict()})
 	}
 	for _, r := range s.rules {
 		// A forbid may name a role before it has a holder, so only a similar name shows that it is disabled.
@@ -156,7 +156,7 @@ func (s *Set) findRoleProblems(registry *Registry) (problems []Problem) {
 			if registry.Principals[name] == nil {
 				_, isMisspelled := findSimilarName(name, principalNames)
 				text := fmt.Sprintf("policy %q names the principal %q, which is not registered or is revoked", r.id, name)
-				problems = append(problems, Problem{Text: text, DisablesRestriction: isMisspelled && r.mayRestrict()})
+				problems = append(problems, Problem{Text: text, BlocksChange: isMisspelled && r.mayRestrict()})
 			}
 		}
 		for _, requirement := range r.requirements {
@@ -172,7 +172,7 @@ func (s *Set) findRoleProblems(registry *Registry) (problems []Problem) {
 			text := fmt.Sprintf("no policy names the role %q, which resembles %q; it is held by", role, similar)
 			isRestricted := s.restrictsRole(similar)
 			for _, name := range holders[role] {
-				problems = append(problems, Problem{Text: text, Subject: name, DisablesRestriction: isRestricted})
+				problems = append(problems, Problem{Text: text, Subject: name, BlocksChange: isRestricted})
 			}
 		}
 	}

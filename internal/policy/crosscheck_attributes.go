@@ -104,7 +104,7 @@ func (s *Set) findAttributeProblems(registry *Registry) (problems []Problem) {
 func (r *rule) newFailureProblem(err error, variable types.String, name string) Problem {
 	_, isMismatch := errors.AsType[typeMismatchError](err)
 	text := fmt.Sprintf("policy %q can fail (%v) for these %ss", r.id, err, string(variable))
-	return Problem{Text: text, Subject: name, DisablesRestriction: isMismatch && r.mayRestrict()}
+	return Problem{Text: text, Subject: name, BlocksChange: isMismatch && r.mayRestrict()}
 }
 
 func (r *rule) findResourceProblems(registry *Registry, names []string, permits []*rule) (problems []Problem) {

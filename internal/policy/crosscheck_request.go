@@ -20,7 +20,7 @@ import (
 func (s *Set) FindRequestProblems() (problems []Problem) {
 	for _, r := range s.rules {
 		for _, text := range append(s.listRequestProblems(r), r.listNameProblems()...) {
-			if problem := (Problem{Text: fmt.Sprintf("policy %q %s", r.id, text)}); !slices.Contains(problems, problem) {
+			if problem := (Problem{Text: fmt.Sprintf("policy %q %s", r.id, text), BlocksChange: true}); !slices.Contains(problems, problem) {
 				problems = append(problems, problem)
 			}
 		}
@@ -41,7 +41,7 @@ func (s *Set) findNormalizationProblems() (problems []Problem) {
 	for _, match := range tokenPattern.FindAllStringSubmatchIndex(s.text, -1) {
 		if start, end := match[2], match[3]; start >= 0 && !norm.NFC.IsNormalString(s.text[start:end]) {
 			line, lineOffset = line+strings.Count(s.text[lineOffset:start], "\n"), start
-			problems = append(problems, Problem{Text: fmt.Sprintf("the string %+.80q on line %d is not in Unicode NFC, and strings compare byte for byte; "+
+			problems = append(problems, Problem{BlocksChange: true, Text: fmt.Sprintf("the string %+.80q on line %d is not in Unicode NFC, and strings compare byte for byte; "+
 				`save the file in NFC, or write the characters as escapes such as \u{301}`, s.text[start+1:end-1], line)})
 		}
 	}

@@ -72,7 +72,7 @@ func (s *Set) findMisspelledAttributes(variable types.String, attributesByEntity
 			}
 			if _, hasSimilar := attributes.Get(similar); similar != "" && !hasSimilar {
 				text := fmt.Sprintf("policy %q reads the attribute %q, but these %ss have %q, which no policy reads", restrictionIDs[similar], similar, string(variable), name)
-				problems = append(problems, Problem{Text: text, Subject: entity, DisablesRestriction: true})
+				problems = append(problems, Problem{Text: text, Subject: entity, BlocksChange: true})
 			}
 		}
 	}

@@ -142,7 +142,7 @@ func TestSetLiteralNeedsOnlyOneElementOfAMatchingType(t *testing.T) {
 	}
 }
 
-func TestOnlyAProblemThatLoosensADecisionDisablesARestriction(t *testing.T) {
+func TestOnlyAMismatchThatLoosensADecisionBlocksAChange(t *testing.T) {
 	const scope = `(principal, action, resource in Resource::"dam") `
 	for text, expected := range map[string]bool{
 		"forbid " + scope + `when { resource.level == "3" };`:                              true,
@@ -160,8 +160,8 @@ func TestOnlyAProblemThatLoosensADecisionDisablesARestriction(t *testing.T) {
 		`@reviewers("1 managr") permit (principal in Role::"engineer", action, resource);`: false,
 	} {
 		problems := require.Value(Compile("permit " + scope + ";" + text)).FindProblems(newTestRegistry())
-		if len(problems) != 1 || problems[0].DisablesRestriction != expected {
-			t.Errorf("%s has the problems %q, expected one with DisablesRestriction %t", text, problems, expected)
+		if len(problems) != 1 || problems[0].BlocksChange != expected {
+			t.Errorf("%s has the problems %q, expected one with BlocksChange %t", text, problems, expected)
 		}
 	}
 }

@@ -19,6 +19,8 @@ var (
 	totalPattern = regexp.MustCompile(`^(?i:(?:sub|grand )?totals?|sum):?$`)
 	// labelPattern matches a first segment that is a phrase, a label, a comment, a date or a URL's scheme.
 	labelPattern = regexp.MustCompile(`\s|:$|^[^\pL\pN]|^[0-9.:-]+$`)
+	// publicKeyPattern matches the start of an OpenSSH public key.
+	publicKeyPattern = regexp.MustCompile(`(?:ssh|ecdsa)-\S+\s+AAAA`)
 )
 
 // checkNotHeader refuses a row that starts a table with other columns.
@@ -32,7 +34,7 @@ func (t *table) checkNotHeader(cells []string) error {
 	return nil
 }
 
-// checkTitles refuses a record above the header that has a public key or a resource in its column, as after a sort.
+// checkTitles refuses a record above the header that is a valid row, as after a sort, or has a public key or a resource path in any cell.
 // A record may start on any of lines, and continue on the next ones in a quoted cell.
 func (t *table) checkTitles(lines [][]byte, delimiter rune) error {
 	for lineIndex, line := range lines {
@@ -40,25 +42,25 @@ func (t *table) checkTitles(lines [][]byte, delimiter rune) error {
 			continue
 		}
 		cells, _ := newReader(bytes.Join(lines[lineIndex:], []byte("\n")), delimiter).Read() // a title need not be valid CSV
-		hasName := false
 		for i := range cells {
-			if cells[i] = strings.TrimSpace(cells[i]); i < len(t.columns) {
-				hasName = hasName || t.identifiesRow(t.columns[i], cells[i])
-			}
+			cells[i] = strings.TrimSpace(cells[i])
 		}
-		if _, err := t.parseRow(cells); err == nil || hasName {
+		// The line may have another delimiter than the table, or a stray quote.
+		fragments := strings.FieldsFunc(string(line), func(c rune) bool { return strings.ContainsRune(delimiters+`"`, c) })
+		if _, err := t.parseRow(cells); err == nil || slices.ContainsFunc(slices.Concat(cells, fragments), t.identifiesRow) {
 			return fmt.Errorf("line %d looks like a row, but the header is on line %d; move the header above every row", lineIndex+1, t.headerLine)
 		}
 	}
 	return nil
 }
 
-func (t *table) identifiesRow(c column, cell string) bool {
-	if t.kind == certificate.ChangePutResource {
-		return c.name == resourceColumn && t.checkResourceRow(&certificate.Change{Name: cell}) == nil && (!startsWithCapital(cell) || !t.hasOnlyLowerCasePaths)
-	}
-	_, err := ParseKeys(cell)
-	return c.name == publicKeyColumn && err == nil
+// identifiesRow reports whether cell holds a public key or a resource path. A
+// capitalized one, such as "Plant/North", is a title unless the table has such paths.
+func (t *table) identifiesRow(cell string) bool {
+	cell = strings.TrimSpace(cell)
+	mayBeCapitalized := t.kind == certificate.ChangePutResource && !t.hasOnlyLowerCasePaths
+	isPath := t.checkResourceRow(&certificate.Change{Name: cell}) == nil && (mayBeCapitalized || !startsWithCapital(cell))
+	return isPath || publicKeyPattern.MatchString(cell)
 }
 
 // checkResourceRow refuses a row that could be a total, a heading or a footer.

@@ -85,7 +85,7 @@ func readTable(data []byte) (*table, error) {
 	if err != nil {
 		return nil, cmp.Or(ambiguityErr, err)
 	}
-	return t, cmp.Or(t.checkTitles(lines[:header.lineIndex], header.delimiter), ambiguityErr)
+	return t, errors.Join(t.checkTitles(lines[:header.lineIndex], header.delimiter), ambiguityErr)
 }
 
 type headerCandidate struct {

@@ -1,0 +1,150 @@
+package changeset
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/policy"
+	"github.com/bulwark-council/bulwark/internal/wait"
+)
+
+// Override is an attribute of Ancestor that Resource would not have, or would have with another value.
+// A resource has only the attributes of its nearest registration, so a change that does not name an attribute can remove it.
+type Override struct {
+	Resource  string `json:"resource"`
+	Ancestor  string `json:"ancestor"`
+	Attribute string `json:"attribute"`
+	// IsRemoved is false if Resource has the attribute with another value.
+	IsRemoved bool `json:"removed"`
+
+	// inheritedText is the ancestor's attribute as a JSON object.
+	inheritedText string
+}
+
+// registrations holds the attributes of registered resources, by name.
+type registrations map[string]certificate.Context
+
+// listAncestors returns the registered ancestors of resource, nearest first.
+func (r registrations) listAncestors(resource string) (ancestors []string) {
+	for name := range policy.ResourceLineage(resource) {
+		if _, isRegistered := r[name]; isRegistered && name != resource {
+			ancestors = append(ancestors, name)
+		}
+	}
+	return ancestors
+}
+
+// hides reports whether resource is registered without an attribute that one of its ancestors has.
+func (r registrations) hides(resource, attribute string) bool {
+	hasAttribute := func(name string) bool {
+		_, ok := r[name].Get(attribute)
+		return ok
+	}
+	_, isRegistered := r[resource]
+	return isRegistered && !hasAttribute(resource) && slices.ContainsFunc(r.listAncestors(resource), hasAttribute)
+}
+
+// ListOverrides returns the overrides that changes introduce, sorted by resource and attribute. current
+// must hold the registered resources that changes name, their ancestors and their descendants.
+func ListOverrides(current map[string]certificate.Context, changes certificate.ChangeSet) (overrides []Override) {
+	before, after := registrations(current), registrations{}
+	maps.Copy(after, before)
+	for _, change := range changes {
+		switch change.Kind {
+		case certificate.ChangePutResource:
+			after[change.Name] = change.Attributes
+		case certificate.ChangeDeleteResource:
+			delete(after, change.Name)
+		}
+	}
+	for _, resource := range slices.Sorted(maps.Keys(after)) {
+		if ancestors := after.listAncestors(resource); len(ancestors) > 0 {
+			overrides = append(overrides, listResourceOverrides(before, after, resource, ancestors[0])...)
+		}
+	}
+	return overrides
+}
+
+func listResourceOverrides(before, after registrations, resource, ancestor string) (overrides []Override) {
+	// inherited has the attributes that the resource had without a registration.
+	var inherited certificate.Context
+	if _, wasRegistered := before[resource]; !wasRegistered {
+		if ancestors := before.listAncestors(resource); len(ancestors) > 0 {
+			inherited = before[ancestors[0]]
+		}
+	}
+	for attribute := range after[ancestor].All() {
+		_, isOwn := after[resource].Get(attribute)
+		_, wasInherited := inherited.Get(attribute)
+		isRemoved := !isOwn && !before.hides(resource, attribute)
+		isAltered := isOwn && wasInherited && !hasEqualField(after[resource], inherited, attribute) && !hasEqualField(after[resource], after[ancestor], attribute)
+		if isRemoved || isAltered {
+			overrides = append(overrides, Override{resource, ancestor, attribute, isRemoved, formatAttributes(after[ancestor])[attribute]})
+		}
+	}
+	return overrides
+}
+
+func hasEqualField(a, b certificate.Context, name string) bool {
+	return slices.Equal(a.AppendField(nil, name), b.AppendField(nil, name))
+}
+
+// FetchOverrides returns the overrides that changes would introduce now.
+func (r Reader) FetchOverrides(changes certificate.ChangeSet) ([]Override, error) {
+	var names []string
+	for _, change := range changes {
+		if change.Kind == certificate.ChangePutResource || change.Kind == certificate.ChangeDeleteResource {
+			names = append(names, change.Name)
+		}
+	}
+	if len(names) == 0 {
+		return nil, nil
+	}
+	ctx, cancel := wait.WithProgressTimeout(context.Background(), r.NewContext)
+	defer cancel()
+	// One listing holds the named resources, their descendants, and all ancestors but those of the prefix.
+	prefix := findCommonPrefix(names)
+	listed, err := r.Client.ListResources(ctx, r.Signer, prefix)
+	if err != nil {
+		return nil, err
+	}
+	ancestors, err := r.Client.FindResources(ctx, r.Signer, slices.Collect(policy.ResourceLineage(prefix))[1:])
+	if err != nil {
+		return nil, err
+	}
+	current := registrations{}
+	for _, resource := range slices.AppendSeq(listed, maps.Values(ancestors)) {
+		current[resource.Name] = resource.Attributes
+	}
+	return ListOverrides(current, changes), nil
+}
+
+// findCommonPrefix returns the longest valid UTF-8 with which all of names start.
+func findCommonPrefix(names []string) string {
+	first, last := slices.Min(names), slices.Max(names)
+	size := 0
+	for size < min(len(first), len(last)) && first[size] == last[size] {
+		size++
+	}
+	return strings.ToValidUTF8(first[:size], "")
+}
+
+// SummarizeOverrides returns one line for each attribute of an ancestor, with its first resources. The lines are not escaped.
+func SummarizeOverrides(overrides []Override) []string {
+	problems := make([]policy.Problem, len(overrides))
+	for i, override := range overrides {
+		effect := "is REPLACED for"
+		if override.IsRemoved {
+			effect = "is NOT INHERITED by"
+		}
+		problems[i] = policy.Problem{
+			Text:    fmt.Sprintf("attribute %s of %q %s", override.inheritedText, override.Ancestor, effect),
+			Subject: fmt.Sprintf("%q", override.Resource),
+		}
+	}
+	return policy.SummarizeProblems(problems)
+}

@@ -1,0 +1,122 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/changeset"
+	"github.com/bulwark-council/bulwark/internal/policy"
+)
+
+// changeChecks keep a change from disabling a restriction by mistake. The commands make them, and
+// the members do not: they read the whole registry, and some are guesses that an administrator may overrule.
+type changeChecks struct {
+	ignoresProblems      bool
+	overriddenAttributes []string
+}
+
+func (c *changeChecks) addProblemsFlag(command *cobra.Command) {
+	command.Flags().BoolVar(&c.ignoresProblems, "ignore-problems", false, "continue even if the policy and the registry would disagree so that a restriction does not apply")
+}
+
+func (c *changeChecks) addOverrideFlag(command *cobra.Command) {
+	command.Flags().StringArrayVar(&c.overriddenAttributes, "override-inherited", nil, "let resources lose this `attribute` of an ancestor, or have another value (repeatable)")
+}
+
+// checkProposal fails for changes that the flags do not allow, and warns of their other problems.
+func (c *changeChecks) checkProposal(s *session, changes certificate.ChangeSet) error {
+	overrides, err := s.newChangeSetReader().FetchOverrides(changes)
+	if isReadDenied(err) {
+		return nil // the council logs the denial of the governance request
+	}
+	if err != nil {
+		return s.explainError(fmt.Errorf("list the resources to find what they inherit: %w", err))
+	}
+	if err := errors.Join(c.checkOverrides(overrides), c.checkAgainstCouncil(s, changes)); err != nil {
+		return fmt.Errorf("this command did not submit the proposal: %w", err)
+	}
+	return nil
+}
+
+// checkAgainstCouncil is checkProblems for those that changes would introduce in the council. It reads
+// nothing for a change of keys, statuses or settings, so that no listing delays a revocation.
+func (c *changeChecks) checkAgainstCouncil(s *session, changes certificate.ChangeSet) error {
+	if c.ignoresProblems || !hasChangeKind(changes, certificate.ChangeSetPolicy, certificate.ChangePutPrincipal, certificate.ChangePutResource, certificate.ChangeDeleteResource) {
+		return nil
+	}
+	problems, err := s.findNewProblems(changes)
+	if isReadDenied(err) {
+		return nil
+	}
+	if err != nil {
+		return s.explainError(err)
+	}
+	return c.checkProblems(s.command.ErrOrStderr(), problems)
+}
+
+// checkGenesis is checkProposal for the changes of a new council.
+func (c *changeChecks) checkGenesis(output io.Writer, policyText string, changes certificate.ChangeSet) error {
+	set, err := policy.Compile(policyText)
+	if err != nil {
+		return err
+	}
+	problems := set.FindProblems(applyToRegistry(newEmptyRegistry(), changes))
+	return errors.Join(c.checkOverrides(changeset.ListOverrides(nil, changes)), c.checkProblems(output, problems))
+}
+
+// checkProblems fails for the problems that block a change, and prints the others as warnings.
+func (c *changeChecks) checkProblems(output io.Writer, problems []policy.Problem) error {
+	var blocking, others []policy.Problem
+	for _, problem := range problems {
+		if problem.BlocksChange && !c.ignoresProblems {
+			blocking = append(blocking, problem)
+		} else {
+			others = append(others, problem)
+		}
+	}
+	printPolicyWarnings(output, policy.SummarizeProblems(others))
+	if len(blocking) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the policy would not apply as written; correct these problems, or pass --ignore-problems:\n  %s",
+		strings.Join(policy.SummarizeProblems(blocking), "\n  "))
+}
+
+// checkOverrides fails unless --override-inherited names the attribute of each of overrides.
+func (c *changeChecks) checkOverrides(overrides []changeset.Override) error {
+	lines := c.describeUnnamedOverrides(overrides)
+	if len(lines) == 0 {
+		return nil
+	}
+	return fmt.Errorf("a registered resource has only its own attributes; repeat these for each resource, or name them in --override-inherited:\n  %s",
+		strings.Join(lines, "\n  "))
+}
+
+func (c *changeChecks) describeUnnamedOverrides(overrides []changeset.Override) []string {
+	return changeset.SummarizeOverrides(slices.DeleteFunc(slices.Clone(overrides), func(override changeset.Override) bool {
+		return slices.Contains(c.overriddenAttributes, override.Attribute)
+	}))
+}
+
+// listDryRunProblems returns all that checkProposal would refuse or warn of. overrides are those of changes.
+func (c *changeChecks) listDryRunProblems(s *session, changes certificate.ChangeSet, overrides []changeset.Override) ([]string, error) {
+	lines := c.describeUnnamedOverrides(overrides)
+	for i := range lines {
+		lines[i] += "; repeat it, or name it in --override-inherited"
+	}
+	if c.ignoresProblems {
+		return lines, nil
+	}
+	problems, err := s.findNewProblems(changes)
+	return append(lines, policy.SummarizeProblems(problems)...), s.explainError(err)
+}
+
+func hasChangeKind(changes certificate.ChangeSet, kinds ...certificate.ChangeKind) bool {
+	return slices.ContainsFunc(changes, func(change certificate.Change) bool { return slices.Contains(kinds, change.Kind) })
+}
