@@ -152,6 +152,9 @@ func (s *Server) submitAuthentic(current *call, candidates []candidate) {
 			current.connection.addCredit(-next.intakeCost - turnCost) // for a proof from the disk, and its verification
 			next.input, errs[i] = s.proveApproval(current.ctx, next.input, errs[i])
 		}
+		if errs[i] == nil && next.isNew {
+			errs[i] = s.proveApprovers(current, directory, next)
+		}
 		if status != state.StatusActive && !state.IsForged(errs[i]) {
 			next.inactiveSubmission = newInactiveSubmission(inputs[i].Request())
 		}
@@ -289,7 +292,7 @@ func explainError(err error) *bulwarkv1.Refusal {
 		reason = bulwarkv1.Reason_REASON_REVOKED
 	case errors.Is(err, state.ErrExpired), errors.Is(err, state.ErrIDBeforeActivation):
 		reason = bulwarkv1.Reason_REASON_EXPIRED
-	case errors.Is(err, replica.ErrNotReady):
+	case errors.Is(err, state.ErrUnprovenApproval), errors.Is(err, replica.ErrNotReady):
 		reason = bulwarkv1.Reason_REASON_NOT_READY
 	}
 	return bulwarkv1.NewRefusal(reason, "%v", err)

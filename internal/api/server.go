@@ -92,9 +92,11 @@ type Server struct {
 	readSlots, scanSlots readSlots
 	archiveSlots         *fairSemaphore
 	lookupSlots          semaphore
-	keyRefusalSlots      semaphore
-	suspendedLimiter     *denialLimiter
-	handlers             sync.RWMutex
+	// provenFleets has the indexes of the fleets for which proveApprovers has found nothing to prove.
+	provenFleets     sync.Map
+	keyRefusalSlots  semaphore
+	suspendedLimiter *denialLimiter
+	handlers         sync.RWMutex
 }
 
 // NewServer returns a server that does not listen yet.

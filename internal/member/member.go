@@ -164,6 +164,7 @@ func (m *member) start(listeners *listeners) (err error) {
 	m.startSync()
 	m.startHeapTuning()
 	m.runPeriodically(readinessInterval, m.submitReadiness)
+	m.startApproverScan()
 	m.startMembership()
 	m.startConfirmation()
 	m.group.Go(m.updateCouncilFile)

@@ -93,6 +93,9 @@ func (p *Pool) isTimeable(input *state.Input) bool {
 	if request := input.Request(); request != nil {
 		return request.ID.Time().Sub(orderingTime).Abs() < certificate.RequestWindow-validityMargin
 	}
+	if input.IsApproverProof() { // its approval may expire
+		return p.machine.Screen(input, orderingTime.Add(validityMargin)) == nil
+	}
 	return !input.IsRejoin() || p.machine.AllowsRejoin(input, orderingTime.Add(-validityMargin))
 }
 

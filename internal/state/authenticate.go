@@ -117,6 +117,9 @@ func (d *Directory) authenticateCommitted(input *Input) error {
 // authenticateInput checks that the keys that input names are registered in d, and
 // verifies the signatures that have not been verified yet.
 func (d *Directory) authenticateInput(input *Input) error {
+	if input.approverProof != nil {
+		return d.authenticateApproverProof(input)
+	}
 	if input.rejoin != nil {
 		return d.authenticateStatement(input.rejoin, certificate.KindRejoin)
 	}

@@ -79,6 +79,8 @@ func (i *Input) getSignatureCost() int {
 	switch {
 	case i.approval != nil:
 		return divideUp(len(i.approval.certificate.QC.Signers), signaturesPerUnit)
+	case i.approverProof != nil:
+		return divideUp(len(i.approverProof.certificate.QC.Signers), signaturesPerUnit) + approverProofCost
 	case i.evidence != nil || i.rejoin != nil || i.statement != nil:
 		return 1
 	}

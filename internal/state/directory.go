@@ -58,6 +58,8 @@ type Directory struct {
 	recheck       recheckCursor
 	// keyActivations holds, by makeKeyRowKey or makeMemberKeyRowKey, the time at which a key was added or resumed, for certificate.RequestWindow.
 	keyActivations table[certificate.Timestamp]
+	// provenApprovals holds, by citedApproval.wholeKey, the approvers that proofs have shown, until the approval expires.
+	provenApprovals table[provenApproval]
 
 	// inheritance is zero unless IsLoading, and so is in no snapshot.
 	inheritance certificate.InheritanceLink

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -132,7 +133,7 @@ func (e *executor) checkNewRequest(input *Input) error {
 			return err
 		}
 	}
-	if err := e.checkActivations(input); err != nil {
+	if err := cmp.Or(e.checkActivations(input), e.checkApprovalIsProven(input)); err != nil {
 		return err
 	}
 	return e.authenticateInput(input)
@@ -171,6 +172,8 @@ func (e *executor) orderMemberInput(input *Input) error {
 	}
 	e.layer.ordered = append(e.layer.ordered, Ordered{Key: input.key, Index: e.logSize, Principal: input.Principal()})
 	switch {
+	case input.approverProof != nil:
+		e.addEntry(&certificate.Entry{Kind: certificate.EntryProof, Payload: input.approverProof.payload})
 	case input.evidence != nil:
 		e.addEntry(&certificate.Entry{Kind: certificate.EntryEvidence, Evidence: input.evidence})
 	case input.statement != nil:

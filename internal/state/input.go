@@ -16,25 +16,27 @@ import (
 // An encoded input is a request, which starts with its version, or one of these
 // tags and a member's message. After tagProof come a certificate and a request.
 const (
-	tagProof     = 0xfc
-	tagStatement = 0xfd
-	tagEvidence  = 0xfe
-	tagRejoin    = 0xff
+	tagApproverProof = 0xfb
+	tagProof         = 0xfc
+	tagStatement     = 0xfd
+	tagEvidence      = 0xfe
+	tagRejoin        = 0xff
 
 	memberInputDomain = "bulwark/member-input/v1\x00"
 )
 
 // Input is something to order: a client's request, evidence that a member
-// found, or a member's rejoin or statement. It is safe for concurrent use.
+// found, or a member's rejoin, statement or approver proof. It is safe for concurrent use.
 type Input struct {
 	encoded []byte
 	key     certificate.RequestKey
 
-	request   certificate.Request          // zero for a member's message
-	approval  *approval                    // for a redemption or revocation, unless of a fleet
-	evidence  *certificate.Evidence        // from a member or in a request
-	rejoin    *certificate.SignedStatement // from a member
-	statement *certificate.SignedStatement // from a member: a readiness, or a kind in statementRules
+	request       certificate.Request          // zero for a member's message
+	approval      *approval                    // for a redemption or revocation, unless of a fleet
+	evidence      *certificate.Evidence        // from a member or in a request
+	rejoin        *certificate.SignedStatement // from a member
+	statement     *certificate.SignedStatement // from a member: a readiness, or a kind in statementRules
+	approverProof *approverProof               // from a member
 	// proof is the encoded certificate that replaces the request's own in approval, or nil.
 	proof []byte
 
@@ -84,6 +86,8 @@ func ParseInput(data []byte) (*Input, error) {
 			return nil, err
 		}
 		return NewStatementInput(statement), nil
+	case len(data) > 0 && data[0] == tagApproverProof:
+		return parseApproverProofInput(data[1:])
 	case len(data) > 0 && data[0] == tagProof:
 		var proof, request []byte
 		if err := codec.Parse("request with a proof", data[1:], func(input *cryptobyte.String) bool {
@@ -223,6 +227,8 @@ func (i *Input) Author() string {
 		return i.request.Principal
 	case i.evidence != nil:
 		return string([]byte{0, tagEvidence, byte(i.evidence.Member())})
+	case i.approverProof != nil:
+		return string([]byte{0, tagApproverProof})
 	case i.rejoin != nil:
 		return string([]byte{0, tagRejoin, byte(i.rejoin.Signer)})
 	}
@@ -304,13 +310,13 @@ func attachLoggedProof(input *Input, preceding []byte) (*Input, error) {
 		return input, nil
 	}
 	entry, err := certificate.ParseEntry(preceding)
-	if err != nil || entry.Kind != certificate.EntryProof {
+	if err != nil || entry.Kind != certificate.EntryProof || isApproverProof(entry.Payload) {
 		return input, err
 	}
 	return input.WithProof(entry.Payload)
 }
 
-var memberEntryKinds = []certificate.EntryKind{certificate.EntryEvidence, certificate.EntryRejoin, certificate.EntryReadiness, certificate.EntryStatement}
+var memberEntryKinds = []certificate.EntryKind{certificate.EntryEvidence, certificate.EntryRejoin, certificate.EntryReadiness, certificate.EntryStatement, certificate.EntryProof}
 
 // extractInput returns nil for an entry that the state machine adds by itself.
 func extractInput(encoded []byte) (*Input, error) {
@@ -328,6 +334,8 @@ func extractInput(encoded []byte) (*Input, error) {
 		return nil, err
 	}
 	switch entry.Kind {
+	case certificate.EntryProof:
+		return extractApproverProof(entry.Payload)
 	case certificate.EntryEvidence:
 		return NewEvidenceInput(entry.Evidence), nil
 	case certificate.EntryReadiness:

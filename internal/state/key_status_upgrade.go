@@ -11,6 +11,7 @@ import (
 // Rules2 recorded neither when a key became inactive, nor the reviewers of a fleet, nor pending
 // revocations, and no snapshot says when Rules3 began. Where the state lacks such a fact about
 // an approval from before Rules4, the redemption is denied if the missing fact could deny it.
+// From Rules5 an approver proof supplies a fleet's reviewers, so no redemption is decided by a switchRecord.
 
 // hasUndatedDeactivation reports whether principal has an inactive key without a row in keyDeactivations.
 func (d *Directory) hasUndatedDeactivation(principal *Principal) bool {
@@ -55,7 +56,7 @@ func (e *executor) recordPossibleReviewers() {
 
 // findSwitchRecord fails unless cited is a resource of a fleet whose reviewers, if it had any, are not in the state.
 func (d *Directory) findSwitchRecord(cited *citedApproval) (record switchRecord, ok bool) {
-	if cited.index >= d.rules4Index || !hasUnknownReviewers(cited.request, cited.reviewers) {
+	if !d.lacksReviewers(cited) {
 		return record, false
 	}
 	found, ok := d.switchRecords.get(switchRecordKey, d.time)

@@ -9,8 +9,10 @@ import (
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
-func (h *harness) switchToLatestRules() {
-	for h.leader.Directory().Rules() < certificate.LatestRules {
+func (h *harness) switchToLatestRules() { h.switchToRules(certificate.LatestRules) }
+
+func (h *harness) switchToRules(rules certificate.RulesVersion) {
+	for h.leader.Directory().Rules() < rules {
 		h.switchRules()
 	}
 	h.restoreCurrent()
@@ -21,7 +23,7 @@ func TestFleetFromRules2NeedsItsPossibleReviewersActive(t *testing.T) {
 	h, units := newHarnessWithRules(t, certificate.Rules2), listUnits(3)
 	approval, unreviewed := h.approveFirmware(newFleet(pushFirmware.Action, units...)), h.submit("ann", newFleet("pump.start", "pump/1"), permitted)
 	h.suspend("cy")
-	h.switchToLatestRules()
+	h.switchToRules(certificate.Rules4)
 	h.redeemChecked(approval, units[0], requesterInactive)
 	h.applyChanges(changeKeys(certificate.ChangeResume, "cy"), changeKeys(certificate.ChangeRevoke, "boss"), changeKeys(certificate.ChangeRevoke, "ann", "ann-2"))
 	h.redeemChecked(approval, units[0], permitted)
@@ -83,7 +85,7 @@ func TestFleetFromRules2NeedsAReviewerWhoHasLostTheRole(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := newHarnessWithRules(t, certificate.Rules2, requireReviewAbove(10))
 			approval := h.review("bob", h.submit("ann", newFleet("push", "pump/1"), reviewRequired), true, reviewed)
-			h.switchToLatestRules()
+			h.switchToRules(certificate.Rules4)
 			h.applyChanges(change, changeKeys(certificate.ChangeSuspend, "bob"))
 			h.redeemChecked(approval, "pump/1", requesterInactive)
 			if h.commit(certificate.MaxValidity); h.leader.Directory().switchRecords.countRows() > 0 {
@@ -101,7 +103,7 @@ func TestUnreviewedFleetFromRules3OutlivesAnUnrelatedSuspension(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := newHarnessWithRules(t, certificate.Rules3, requireReviewAbove(50))
 			approval := h.submit("ann", newFleet("push", "pump/1", "pump/2"), permitted)
-			h.switchToLatestRules()
+			h.switchToRules(certificate.Rules4)
 			h.suspend("bob")
 			h.redeemChecked(approval, "pump/1", permitted)
 			trigger(h)
@@ -133,9 +135,13 @@ func TestNoChangeHidesTheReviewerOfAFleetFromRules2(t *testing.T) {
 		"policy": requireReviewWhen("false"), "attribute": markPumpsCritical(false),
 	} {
 		for orderName, changeAndSwitch := range map[string]func(*harness){
-			"after the switch":       func(h *harness) { h.switchToLatestRules(); h.applyChanges(change) },
-			"before the switch":      func(h *harness) { h.applyChanges(change); h.switchToLatestRules() },
-			"long before the switch": func(h *harness) { h.applyChanges(change); h.commit(governanceReviewPeriod); h.switchToLatestRules() },
+			"after the switch":  func(h *harness) { h.switchToRules(certificate.Rules4); h.applyChanges(change) },
+			"before the switch": func(h *harness) { h.applyChanges(change); h.switchToRules(certificate.Rules4) },
+			"long before the switch": func(h *harness) {
+				h.applyChanges(change)
+				h.commit(governanceReviewPeriod)
+				h.switchToRules(certificate.Rules4)
+			},
 		} {
 			t.Run(changeName+" "+orderName, func(t *testing.T) {
 				h := newHarnessWithRules(t, certificate.Rules2, requireReviewWhen("resource.is_critical"), markPumpsCritical(true))
@@ -154,7 +160,7 @@ func TestFreezeAtTheSwitchNamesTheReviewersOfAFleetFromRules2(t *testing.T) {
 	h := newHarnessWithRules(t, certificate.Rules2, requireReviewWhen("resource.frozen"))
 	h.submit("boss", newAction("freeze.start", "pump"), permitted)
 	approval := h.approvePumpFleet()
-	h.switchToLatestRules()
+	h.switchToRules(certificate.Rules4)
 	h.submit("boss", newAction("freeze.end", "pump"), permitted)
 	h.suspend("bob")
 	h.redeemChecked(approval, "pump/1", requesterInactive)
@@ -166,7 +172,7 @@ func TestUnreviewedFleetFromRules3OutlivesLaterAndUnrelatedChanges(t *testing.T)
 	approval := h.submit("ann", newFleet("push", "pump/1"), permitted)
 	h.applyChanges(putPrincipal("bob", "engineer", "manager"), certificate.Change{Kind: certificate.ChangePutResource, Name: "valve"})
 	h.commit(governanceReviewPeriod - time.Hour)
-	h.switchToLatestRules()
+	h.switchToRules(certificate.Rules4)
 	h.suspend("bob")
 	h.submit("boss", newAction("freeze.start", "pump"), permitted)
 	h.applyChanges(markPumpsCritical(true), putPrincipal("ann", "engineer"))
@@ -185,7 +191,7 @@ func TestFleetFromRules2NeedsTheReviewersOfAllItsResources(t *testing.T) {
 		if !isCriticalAtSwitch {
 			h.applyChanges(markPumpsCritical(false))
 		}
-		h.switchToLatestRules()
+		h.switchToRules(certificate.Rules4)
 		h.suspend("bob")
 		h.redeemChecked(approval, "valve/1", requesterInactive)
 		h.applyChanges(changeKeys(certificate.ChangeResume, "bob"))
@@ -198,7 +204,7 @@ func TestPermitForAnotherRoleDoesNotBlockAnUnreviewedFleetFromRules3(t *testing.
 @reviewers("1 engineer") permit (principal in Role::"contractor", action == Action::"push", resource);`))
 	approval := h.submit("ann", newFleet("push", "pump/1", "valve/1"), permitted)
 	h.applyChanges(markPumpsCritical(true))
-	h.switchToLatestRules()
+	h.switchToRules(certificate.Rules4)
 	h.suspend("bob")
 	h.redeemChecked(approval, "pump/1", permitted)
 }

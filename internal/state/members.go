@@ -143,6 +143,9 @@ func (d *Directory) authenticateStatement(statement *certificate.SignedStatement
 // checkMemberInput checks that a member's message still applies at now. It
 // verifies no signature, so it comes first.
 func (d *Directory) checkMemberInput(input *Input, now certificate.Timestamp) error {
+	if input.approverProof != nil {
+		return d.checkApproverProof(input.approverProof, now)
+	}
 	if err := d.checkObsolete(input); err != nil || input.rejoin == nil {
 		return err
 	}
@@ -158,6 +161,8 @@ func (d *Directory) checkObsolete(input *Input) error {
 	switch rejoin := input.rejoin; {
 	case input.statement != nil:
 		return d.checkStatement(input.statement)
+	case input.approverProof != nil:
+		return d.checkApproverProof(input.approverProof, d.time)
 	case rejoin != nil:
 		if last, hasRejoined := d.members.rejoins[rejoin.Signer]; rejoin.Epoch != d.epoch || hasRejoined && last.sealedEpoch == d.epoch {
 			return fmt.Errorf("%w: member %d cannot rejoin in epoch %d; the current epoch is %d", ErrObsolete, rejoin.Signer, rejoin.Epoch, d.epoch)

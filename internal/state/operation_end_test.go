@@ -13,9 +13,7 @@ func checkRedemptionUnderLease(t *testing.T, permit, laterPermit string, expecte
 	h.applyChanges(setPolicy(reservationPolicy + laterPermit))
 	h.submit("bob", newAction("lease", "pump/1"), permitted)
 	redemption := h.commit(blockInterval, h.sign("device", h.newUse(certificate.RequestRedeem, approval)))[0]
-	if err := checkReason(redemption, expected); err != nil {
-		t.Fatal(err)
-	}
+	h.requireReason(redemption, expected)
 }
 
 const breakPermit = `@lease("break") permit (principal, action == Action::"end", resource);`

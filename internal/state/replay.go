@@ -167,6 +167,7 @@ func (e *executor) applyMemberEntry(entry *certificate.Entry) error {
 	case certificate.EntryStatement:
 		return e.applyStatement(entry.Statement)
 	case certificate.EntryProof:
+		return e.applyProofEntry(entry.Payload)
 	case certificate.EntryInheritance:
 		return e.checkInheritanceEntry()
 	case certificate.EntrySnapshot:

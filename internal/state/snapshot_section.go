@@ -26,6 +26,7 @@ type snapshotSection struct {
 var snapshotSections = []snapshotSection{
 	keyActivationSection,
 	logVerificationSection,
+	provenApprovalSection,
 }
 
 // newTableSection returns the section whose body is table<V>.

@@ -60,6 +60,9 @@ func (e *executor) recordUnnamedApprovers(pending *Pending, approval *certificat
 }
 
 func (d *Directory) listUnnamedApprovers(cited *citedApproval) []string {
+	if cited.index < d.rules4Index {
+		return d.listProvenApprovers(cited)
+	}
 	found, _ := d.unnamedApprovers.get(cited.wholeKey, d.time)
 	return found.value
 }

@@ -73,7 +73,7 @@ var layers = []layer{
 	{"internal/mempool", consensusPackages + "internal/roundrobin"},
 	{"internal/ledger/logstore internal/ledger/archive", storagePackages},
 	{"internal/ledger/assignment", formatPackages},
-	{"internal/ledger internal/ledger/statesync", ledgerPackages},
+	{"internal/ledger internal/ledger/approverproof internal/ledger/statesync", ledgerPackages},
 	{"internal/replica", replicaPackages},
 	{"internal/api/...", serverPackages},
 	{"internal/member", memberPackages},

@@ -74,12 +74,13 @@ type Council struct {
 	// ConnectionCount counts the connections that clients have opened.
 	ConnectionCount atomic.Int64
 
-	t      testing.TB
-	ctx    context.Context
-	group  sync.WaitGroup
-	store  *logstore.Store
-	disk   *memdisk.Disk
-	layout logstore.Layout
+	t            testing.TB
+	ctx          context.Context
+	group        sync.WaitGroup
+	store        *logstore.Store
+	disk         *memdisk.Disk
+	layout       logstore.Layout
+	genesisRules certificate.RulesVersion
 	// firstHeader is the encoded certified header of the first block.
 	firstHeader []byte
 	latest      atomic.Pointer[certificate.Council]
@@ -108,22 +109,34 @@ func Run(t *testing.T, memberCount int, test func(*testing.T, *Council)) {
 // RunWithLayout is Run with the given sizes of the log's frames and segments.
 func RunWithLayout(t *testing.T, memberCount int, layout logstore.Layout, test func(*testing.T, *Council)) {
 	t.Helper()
+	runCouncil(t, councilSpec{memberCount, layout, certificate.LatestRules}, test)
+}
+
+type councilSpec struct {
+	memberCount int
+	layout      logstore.Layout
+	rules       certificate.RulesVersion
+}
+
+func runCouncil(t *testing.T, spec councilSpec, test func(*testing.T, *Council)) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(chaintest.GenesisTime.Time()))
-		test(t, startCouncil(t, memberCount, layout))
+		test(t, startCouncil(t, spec))
 	})
 }
 
 // Start returns a council that runs until the test ends.
 func Start(t testing.TB, memberCount int) *Council {
 	t.Helper()
-	return startCouncil(t, memberCount, logstore.DefaultLayout)
+	return startCouncil(t, councilSpec{memberCount, logstore.DefaultLayout, certificate.LatestRules})
 }
 
-func startCouncil(t testing.TB, memberCount int, layout logstore.Layout) *Council {
+func startCouncil(t testing.TB, spec councilSpec) *Council {
 	t.Helper()
+	memberCount, layout := spec.memberCount, spec.layout
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &Council{t: t, ctx: ctx, disk: memdisk.New(0), layout: layout}
+	c := &Council{t: t, ctx: ctx, disk: memdisk.New(0), layout: layout, genesisRules: spec.rules}
 	t.Cleanup(func() {
 		cancel()
 		c.group.Wait()
@@ -180,7 +193,7 @@ func (c *Council) buildGenesisEntries() [][]byte {
 			Attributes: examplepolicy.GetTestAttributes(rolesByPrincipal[name]), Keys: []certificate.PrincipalKey{key},
 		})
 	}
-	entries, err := state.BuildGenesisEntries(state.GenesisSpec{Time: chaintest.GenesisTime, Changes: changes, SnapshotPeriod: time.Hour})
+	entries, err := state.BuildGenesisEntries(state.GenesisSpec{Time: chaintest.GenesisTime, Changes: changes, SnapshotPeriod: time.Hour, Rules: c.genesisRules})
 	c.checkError(err)
 	return entries
 }

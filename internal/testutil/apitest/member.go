@@ -95,19 +95,23 @@ func (m *Member) Submit(inputs []*state.Input) {
 func (m *Member) forwardInputs(inputs []*state.Input, fault Fault) {
 	for _, input := range inputs {
 		err := fault.Refusal
-		if fault.Capacity != nil && !fault.Capacity.Allow() || input.Principal() == fault.ShedPrincipal {
+		if fault.Capacity != nil && !fault.Capacity.Allow() || isRequestOf(input, fault.ShedPrincipal) {
 			err = mempool.ErrOverloaded
 		}
 		if fault.WrongIndex != 0 {
 			err = &state.OrderedError{Index: fault.WrongIndex}
 		}
-		if err == nil && !fault.DropsRequests && input.Principal() != fault.CensoredPrincipal {
+		if err == nil && !fault.DropsRequests && !isRequestOf(input, fault.CensoredPrincipal) {
 			err = m.council.Enqueue(input)
 		}
 		if err != nil {
 			m.Server.Refuse(input, err)
 		}
 	}
+}
+
+func isRequestOf(input *state.Input, principal string) bool {
+	return input.Request() != nil && input.Principal() == principal
 }
 
 // Status implements api.Backend.

@@ -1,0 +1,134 @@
+// Package approverproof finds, in a member's log, the proofs from which the state
+// learns the approvers of approvals from before rules version 4.
+package approverproof
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/wait"
+)
+
+// ListMissing returns the proofs that the log needs next for the entry at index. Once they are committed it may return more.
+func ListMissing(reader logstore.Reader, directory *state.Directory, index uint64) ([]*state.Input, error) {
+	proved, err := reader.Prove(index)
+	if err != nil {
+		return nil, err
+	}
+	return directory.SelectApproverProofs(proved, func(key certificate.RequestKey, pendingIndex, decisionIndex uint64) ([]*certificate.Certificate, error) {
+		return readReviews(reader, key, pendingIndex, decisionIndex)
+	})
+}
+
+func readReviews(reader logstore.Reader, key certificate.RequestKey, startIndex, endIndex uint64) (reviews []*certificate.Certificate, err error) {
+	for startIndex < endIndex {
+		indexes, end, err := reader.FindCitations(key, startIndex)
+		if err != nil {
+			return nil, err
+		}
+		reviewCount, _ := slices.BinarySearch(indexes, endIndex)
+		for _, index := range indexes[:reviewCount] {
+			review, err := reader.Prove(index)
+			if err != nil {
+				return nil, err
+			}
+			reviews = append(reviews, review)
+		}
+		startIndex = end.LogSize
+	}
+	return reviews, nil
+}
+
+const (
+	// chunkLength is the number of entries that a step of the scan reads.
+	chunkLength = 4096
+	// maxBatchLength bounds the proofs that wait in the pool, which admits a member's inputs whatever the load.
+	maxBatchLength = 16
+	// commitTimeout is the time after which a step looks whether its proofs are committed, and submits the rest again.
+	commitTimeout = 200 * time.Millisecond
+	// idleRatio keeps the scan within a quarter of one core.
+	idleRatio = 3
+	// switchPollInterval is the time between two looks at the rules version.
+	switchPollInterval = 250 * time.Millisecond
+	// retryInterval follows a failed read, as of entries that the member has yet to download.
+	retryInterval = 10 * time.Second
+)
+
+// Scanner submits every missing proof. A member that admits a redemption submits those of
+// its approval first, so the scan only keeps a faulty member from admitting one without them.
+type Scanner struct {
+	Store   *logstore.Store
+	Machine *state.Machine
+	Submit  func([]*state.Input)
+	Logger  *slog.Logger
+}
+
+// Run waits for rules version 5, and scans the log back from the switch to version 4.
+// It returns once every earlier approval has expired or has its proofs, or when ctx ends.
+func (s *Scanner) Run(ctx context.Context) {
+	endIndex, ok := s.Machine.Directory().GetApproverProofRange()
+	for !ok {
+		if wait.Sleep(ctx, switchPollInterval) != nil {
+			return
+		}
+		endIndex, ok = s.Machine.Directory().GetApproverProofRange()
+	}
+	for endIndex > 0 {
+		startedAt := time.Now()
+		nextEndIndex, hasSubmitted, err := s.scanChunk(ctx, endIndex)
+		delay := idleRatio * time.Since(startedAt)
+		switch {
+		case err != nil:
+			s.Logger.Debug("cannot search the log for the approvers of earlier approvals", "end_index", endIndex, "error", err)
+			delay = retryInterval
+		case hasSubmitted:
+			delay = max(delay, commitTimeout)
+		default:
+			endIndex = nextEndIndex
+		}
+		if wait.Sleep(ctx, delay) != nil {
+			return
+		}
+	}
+}
+
+// scanChunk submits missing proofs for the entries just before endIndex. nextEndIndex is 0 if every earlier approval has expired.
+func (s *Scanner) scanChunk(ctx context.Context, endIndex uint64) (nextEndIndex uint64, hasSubmitted bool, err error) {
+	reader, directory := s.Store.NewReader(ctx, nil), s.Machine.Directory()
+	startIndex := endIndex - min(endIndex, chunkLength)
+	entries, err := reader.ReadEntries(startIndex, endIndex)
+	if err != nil {
+		return 0, false, err
+	}
+	var batch []*state.Input
+	for offset, entry := range slices.Backward(entries) {
+		summary, err := certificate.PeekEntry(entry)
+		if err != nil {
+			return 0, false, err
+		}
+		if summary.Time.Add(certificate.MaxValidity) <= directory.Time() {
+			startIndex = 0
+			break
+		}
+		if summary.Outcome != certificate.OutcomeApproved || summary.Kind != certificate.EntryDecision && !summary.IsFleet() {
+			continue
+		}
+		proofs, err := ListMissing(reader, directory, startIndex+uint64(offset))
+		if err != nil {
+			return 0, false, err
+		}
+		batch = append(batch, proofs...)
+		if len(batch) >= maxBatchLength {
+			break
+		}
+	}
+	if len(batch) > 0 {
+		s.Submit(batch)
+	}
+	return startIndex, len(batch) > 0, nil
+}
