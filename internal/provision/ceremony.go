@@ -28,6 +28,7 @@ type MemberOptions struct {
 
 // CreateMember creates a member directory with new keys, and returns its
 // public part, which it also stores in the directory as DescriptorFile.
+// Only here is a key known never to have signed, so only here does it get a voter's WAL.
 func CreateMember(path string, options MemberOptions) (certificate.Member, error) {
 	member := certificate.Member{ID: options.Config.ID, Site: options.Site, PeerAddress: options.PeerAddress, APIAddress: options.APIAddress}
 	if err := cmp.Or(checkDialable(member.PeerAddress), checkDialable(member.APIAddress), options.Config.Validate()); err != nil {
@@ -36,6 +37,9 @@ func CreateMember(path string, options MemberOptions) (certificate.Member, error
 	err := createDirectory(path, func() (err error) {
 		if member, err = generateMemberKeys(path, member); err != nil {
 			return err
+		}
+		if err := signer.Initialize(disk.OS{}, filepath.Join(path, memberdir.DataDirectory)); err != nil {
+			return fmt.Errorf("initialize the signer of member %d: %w", member.ID, err)
 		}
 		return disk.WriteFileAtomically(disk.OS{}, filepath.Join(path, memberdir.ConfigFile), options.Config.Encode())
 	})
@@ -78,8 +82,8 @@ func generateMemberKeys(path string, member certificate.Member) (_ certificate.M
 // whether the member is a founder, which votes from the first block. Any other
 // member starts with an empty disk, and catches up before it votes.
 //
-// It refuses a directory or keys on which it has run: a second fresh signer
-// state for one key would let that key vote twice.
+// It creates no WAL, since a second one would let a key vote twice. It refuses a founder
+// without the unused one of CreateMember, and a directory or keys on which it has run.
 func InstallGenesis(path string, council *certificate.Council, entries [][]byte) (isFounder bool, err error) {
 	if _, err := os.Stat(filepath.Join(path, memberdir.CouncilFile)); !errors.Is(err, os.ErrNotExist) {
 		return false, fmt.Errorf("%s already has a %s; a member that lost its data directory needs only `bulwark member run`", path, memberdir.CouncilFile)
@@ -100,10 +104,8 @@ func InstallGenesis(path string, council *certificate.Council, entries [][]byte)
 			return certificate.PublicKeyOf(key) == founder.SigningKey
 		})
 	}
-	if isFounder {
-		if err := signer.Initialize(disk.OS{}, filepath.Join(path, memberdir.DataDirectory)); err != nil {
-			return false, fmt.Errorf("initialize the signer of member %d: %w", config.ID, err)
-		}
+	if err := prepareWAL(path, isFounder); err != nil {
+		return false, err
 	}
 	if err := memberdir.RecordInitialization(path, council.ID()); err != nil {
 		return false, err
@@ -113,14 +115,42 @@ func InstallGenesis(path string, council *certificate.Council, entries [][]byte)
 
 func checkUninitialized(path string, councilID certificate.Hash) error {
 	isInitialized, err := memberdir.IsInitialized(path, councilID)
+	if isInitialized {
+		return newInitializedError(path)
+	}
+	return err
+}
+
+func newInitializedError(path string) error {
+	return fmt.Errorf("%s is already initialized, and a second voting state would let its keys vote twice; copy %s and %s into it, and run `bulwark member run`",
+		path, memberdir.CouncilFile, memberdir.GenesisEntriesFile)
+}
+
+// prepareWAL requires a founder to have its unused WAL. It removes that of any other member, which joins as an observer.
+func prepareWAL(path string, isFounder bool) error {
+	dataPath := filepath.Join(path, memberdir.DataDirectory)
+	state, stored, err := signer.ReadStored(disk.OS{}, dataPath, 0)
 	if err != nil {
 		return err
 	}
-	if _, err := os.Lstat(filepath.Join(path, memberdir.DataDirectory, signer.WALDirectory)); isInitialized || err == nil {
-		return fmt.Errorf("%s is already initialized, and a second voting state would let its keys vote twice; copy %s and %s into it, and run `bulwark member run`",
-			path, memberdir.CouncilFile, memberdir.GenesisEntriesFile)
-	} else if !errors.Is(err, os.ErrNotExist) {
+	walPath := filepath.Join(dataPath, signer.WALDirectory)
+	isMissing := errors.Is(stored.Loss, os.ErrNotExist)
+	switch {
+	case state.Observer || state.Epoch > 0:
+		return newInitializedError(path)
+	case isMissing && isFounder:
+		return fmt.Errorf("%s lacks the %s that `bulwark member keygen` created with its keys, so they may be a copy that has voted, or from an earlier release; "+
+			"if the council has run, copy %s and %s into it and run `bulwark member run`; otherwise restore that directory, or create new keys and assemble the genesis again",
+			path, filepath.Join(memberdir.DataDirectory, signer.WALDirectory), memberdir.CouncilFile, memberdir.GenesisEntriesFile)
+	case isMissing:
+		return nil
+	case stored.Loss != nil:
+		return fmt.Errorf("read %s: %w", walPath, stored.Loss)
+	case isFounder:
+		return nil
+	}
+	if err := os.RemoveAll(walPath); err != nil {
 		return err
 	}
-	return nil
+	return disk.OS{}.SyncDirectory(dataPath)
 }

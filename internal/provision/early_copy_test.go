@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
@@ -19,11 +20,13 @@ func TestMemberInitRefusesKeysCopiedBeforeItsFirstRun(t *testing.T) {
 	for _, name := range []string{memberdir.DataDirectory, memberdir.CouncilFile, memberdir.GenesisEntriesFile, markerName} {
 		require.NoError(t, os.RemoveAll(filepath.Join(path, name)))
 	}
-	var violation error
-	if isFounder, err := InstallGenesis(path, founder.Council, founder.GenesisEntries); err == nil && isFounder {
-		violation = errors.New("the keys have a second voting state")
+	_, err := InstallGenesis(path, founder.Council, founder.GenesisEntries)
+	if err == nil || !strings.Contains(err.Error(), "may be a copy that has voted") {
+		t.Errorf("InstallGenesis = %v, expected a refusal of the copy", err)
 	}
-	require.ExpectFailure(t, "a second voting state", violation)
+	if _, err := os.Stat(founder.DataPath); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("os.Stat(%q) = %v, expected no second voting state", founder.DataPath, err)
+	}
 }
 
 func TestRotationRefusesAnEmptyKeysDirectory(t *testing.T) {

@@ -89,8 +89,8 @@ func TestOnlyAFounderGetsAVotingDataDirectory(t *testing.T) {
 	require.NoError(t, err)
 	isFounder, err := provision.InstallGenesis(path, founder.Council, founder.GenesisEntries)
 	require.NoError(t, err)
-	if _, err := os.Stat(filepath.Join(path, memberdir.DataDirectory)); isFounder || !os.IsNotExist(err) {
-		t.Errorf("the replacement has isFounder %t, and its data directory gives %v", isFounder, err)
+	if _, err := os.Stat(filepath.Join(path, memberdir.DataDirectory, "wal")); isFounder || !os.IsNotExist(err) {
+		t.Errorf("the replacement has isFounder %t, and its WAL gives %v", isFounder, err)
 	}
 
 	require.NoError(t, os.RemoveAll(founder.DataPath))
