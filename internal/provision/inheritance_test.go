@@ -76,3 +76,16 @@ func TestOnlyAFounderNeedsTheInheritedState(t *testing.T) {
 		require.NoError(t, provision.InstallInheritedState(replacementPath, directory, council, entries))
 	}
 }
+
+// The fourth release wrote this genesis, which holds the whole registry, after a suspension of eng-0001.
+func TestSuccessorOfAnEarlierReleaseOpensWithoutLoading(t *testing.T) {
+	const directory = "testdata/successor-release-4"
+	council, entries, err := memberdir.LoadGenesis(directory)
+	require.NoError(t, err)
+	require.NoError(t, provision.InstallInheritedState(t.TempDir(), directory, council, entries))
+	machine := require.Value(state.New(council, entries, state.Options{}))
+	principal, isFound := machine.Directory().FindPrincipal("eng-0001")
+	if machine.Directory().IsLoading() || !machine.CanBuild() || !isFound || principal.Status != state.StatusSuspended {
+		t.Errorf("the successor has loading=%t and the principal %+v, expected a whole state with a suspended one", machine.Directory().IsLoading(), principal)
+	}
+}
