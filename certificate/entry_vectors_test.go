@@ -126,6 +126,7 @@ func listValidEntries(t testing.TB) []entryVector {
 	add("readiness", &certificate.Entry{Kind: certificate.EntryReadiness, Time: approval.Time, Readiness: &readiness})
 	verification := chain.Sign(2, certificate.LogVerificationStatement(chain.Council.Membership(), 0, true))
 	add("log verification", &certificate.Entry{Kind: certificate.EntryStatement, Time: approval.Time, Statement: &verification})
+	add("inheritance", &certificate.Entry{Kind: certificate.EntryInheritance, Time: approval.Time, Payload: require.Value(newExampleInheritancePart().Encode())})
 	add("proof", &certificate.Entry{Kind: certificate.EntryProof, Time: approval.Time, Payload: chain.Prove(2).Encode()})
 	add("stale proposal", newExampleEntry(*require.Value(certificate.NewGovernanceRequests(certificate.ChangeSet{
 		{Kind: certificate.ChangeSetRules, Value: 2},

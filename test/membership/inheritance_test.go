@@ -40,7 +40,8 @@ type successorCouncil struct {
 	t *testing.T
 	// directory has the layout of a test council, with the predecessor's principals.
 	directory, genesisDirectory string
-	descriptorPaths             []string
+	// formerDescriptorPaths are those of the predecessor's members.
+	descriptorPaths, formerDescriptorPaths []string
 }
 
 // createSuccessor follows the runbook for a council in which eng-0001 holds a lease of leasedResource.
@@ -52,6 +53,7 @@ func createSuccessor(t *testing.T) *successorCouncil {
 	}
 	predecessor := &council{Council: counciltest.Start(t, options), t: t}
 	predecessor.runAs("eng-0001", exitSuccess, "request", "--action", "lease.acquire", "--resource", leasedResource, "--timeout", "1m")
+	proposalID := predecessor.proposeChange("revoke", "eng-0002")
 	ids := predecessor.ListRunning()
 	predecessor.Stop(ids...)
 
@@ -62,6 +64,7 @@ func createSuccessor(t *testing.T) *successorCouncil {
 		found := inspection{directory: provision.GetMemberPath(predecessor.Directory, id)}
 		require.NoError(t, json.Unmarshal(s.runCommand(exitSuccess, "member", "inspect", "--json", "--dir", found.directory), &found))
 		inspections = append(inspections, found)
+		s.formerDescriptorPaths = append(s.formerDescriptorPaths, filepath.Join(found.directory, provision.DescriptorFile))
 		formatAddress := func(offset int) string {
 			return fmt.Sprintf("127.0.0.1:%d", port+int(id)*provision.PortsPerMember+offset)
 		}
@@ -71,7 +74,7 @@ func createSuccessor(t *testing.T) *successorCouncil {
 		s.descriptorPaths = append(s.descriptorPaths, filepath.Join(s.getMemberPath(id), provision.DescriptorFile))
 	}
 	latest := slices.MaxFunc(inspections, func(a, b inspection) int { return a.Compare(b.Rank) })
-	s.runCommand(exitSuccess, append([]string{"council", "successor", "--name", "next.example", "--from", latest.directory, "--out", s.genesisDirectory}, s.descriptorPaths...)...)
+	requireOutput(t, s.assembleSuccessor(exitSuccess, latest.directory, s.genesisDirectory, s.descriptorPaths), "The proposal "+proposalID+" of admin-0")
 	successor := require.Value(certificate.LoadCouncil(provision.GetCouncilPath(s.genesisDirectory)))
 	for _, id := range ids {
 		s.runCommand(exitSuccess, "member", "init", "--dir", s.getMemberPath(id), "--genesis", s.genesisDirectory, "--council-id", successor.ID().String())
@@ -79,6 +82,12 @@ func createSuccessor(t *testing.T) *successorCouncil {
 	require.NoError(t, provision.WriteCouncil(provision.GetCouncilPath(s.directory), successor))
 	require.NoError(t, os.Rename(provision.GetKeyPath(predecessor.Directory, ""), provision.GetKeyPath(s.directory, "")))
 	return s
+}
+
+func (s *successorCouncil) assembleSuccessor(expectedExitCode int, sourceDirectory, outputDirectory string, descriptorPaths []string, flags ...string) []byte {
+	s.t.Helper()
+	arguments := []string{"council", "successor", "--name", "next.example", "--from", sourceDirectory, "--out", outputDirectory}
+	return s.runCommand(expectedExitCode, slices.Concat(arguments, flags, descriptorPaths)...)
 }
 
 func (s *successorCouncil) getMemberPath(id certificate.MemberID) string {
@@ -220,9 +229,7 @@ func TestSuccessorResumesLoadingAfterARestartAndAdmitsALateMember(t *testing.T) 
 	require.WaitUntil(t, counciltest.Timeout, "a member has committed two parts", func() bool { return advancedMember.Load() != nil })
 	s.runAs("eng-0000", exitUnknown, "request", "--action", "breaker.close", "--resource", leasedResource, "--timeout", "1s")
 	stop()
-	output := s.runCommand(exitError, append([]string{"council", "successor", "--name", "third.example",
-		"--from", advancedMember.Load().directory.Path, "--out", filepath.Join(t.TempDir(), "third"), "--force"}, s.descriptorPaths...)...)
-	requireOutput(t, output, "is incomplete")
+	requireOutput(t, s.assembleSuccessor(exitError, advancedMember.Load().directory.Path, t.TempDir(), s.formerDescriptorPaths, "--force"), "is incomplete")
 
 	// Only member 2 can still lead, and the late member has nothing but the genesis.
 	require.NoError(t, os.Truncate(filepath.Join(s.getMemberPath(0), memberdir.InheritedStateFile), 1000))
@@ -235,4 +242,7 @@ func TestSuccessorResumesLoadingAfterARestartAndAdmitsALateMember(t *testing.T) 
 	restarted.Restart(lateMember)
 	restarted.Kill(2)
 	s.requireInheritedState()
+
+	restarted.Stop(lateMember)
+	requireOutput(t, s.assembleSuccessor(exitError, s.getMemberPath(lateMember), t.TempDir(), s.formerDescriptorPaths, "--force"), "a council that the predecessor succeeded")
 }
