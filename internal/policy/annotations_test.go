@@ -18,7 +18,7 @@ func TestUnknownAnnotationIsRefusedOnlyInANewPolicy(t *testing.T) {
 		if _, err := Compile(text); err == nil || !strings.Contains(err.Error(), "@note_"+name) {
 			t.Errorf("Compile returned %v for @%s, expected an error that offers a note", err, name)
 		}
-		require.Equal(t, "the refusal of @"+name+" under rules version 4", require.Value(CompileUnder(certificate.Rules4, text)).CheckSpelling() != nil, isMisspelled)
+		require.Equal(t, "the refusal of @"+name+" under rules version 4", require.Value(CompileUnder(certificate.Rules4, text)).CheckInstallable() != nil, isMisspelled)
 		inForce := require.Value(CompileUnder(certificate.LatestRules, text))
 		for _, warnings := range [][]string{inForce.Warnings(), require.Value(Compare("", text)).Warnings} {
 			if len(warnings) != 1 || !strings.Contains(warnings[0], "@"+name) {

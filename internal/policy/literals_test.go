@@ -24,7 +24,7 @@ func TestInvalidExtensionLiteralIsRefusedOnlyInANewPolicy(t *testing.T) {
 			t.Errorf("Compile returned %v for %s, expected an error that names it", err, invalid)
 		}
 		require.Value(CompileUnder(certificate.LatestRules, text))
-		require.NoError(t, require.Value(CompileUnder(certificate.Rules4, text)).CheckSpelling())
+		require.NoError(t, require.Value(CompileUnder(certificate.Rules4, text)).CheckInstallable())
 		require.Value(Compile(strings.Replace(template, "LITERAL", valid, 1)))
 	}
 }

@@ -47,7 +47,7 @@ type Set struct {
 	warnings []string
 	// rulesVersion is the version under which the text was compiled.
 	rulesVersion certificate.RulesVersion
-	// installationErr is the result of CheckSpelling.
+	// installationErr is the result of CheckInstallable.
 	installationErr error
 	// hasResourceCount is true from Rules3, which gives the request that attribute.
 	hasResourceCount bool
@@ -107,13 +107,13 @@ func Compile(text string) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := set.CheckSpelling(); err != nil {
+	if err := set.CheckInstallable(); err != nil {
 		return nil, err
 	}
 	return set, nil
 }
 
-// CompileUnder is Compile for the given rules version, without Set.CheckSpelling.
+// CompileUnder is Compile for the given rules version, without Set.CheckInstallable.
 func CompileUnder(rules certificate.RulesVersion, text string) (*Set, error) {
 	if err := checkComplexity(text); err != nil {
 		return nil, err
@@ -156,11 +156,11 @@ func CompileUnder(rules certificate.RulesVersion, text string) (*Set, error) {
 	return set, nil
 }
 
-// CheckSpelling returns an error for an annotation or a literal that the rules version of s refuses in a new
+// CheckInstallable returns an error for an annotation or a literal that the rules version of s refuses in a new
 // policy. Such a text still compiles, so that one which is already in force cannot block a switch of the rules.
-func (s *Set) CheckSpelling() error { return s.installationErr }
+func (s *Set) CheckInstallable() error { return s.installationErr }
 
-// refuseInstallation makes err, which may be nil, the result of CheckSpelling unless there is one.
+// refuseInstallation makes err, which may be nil, the result of CheckInstallable unless there is one.
 func (s *Set) refuseInstallation(policyID string, err error) {
 	if s.installationErr == nil && err != nil {
 		s.installationErr = fmt.Errorf("invalid policy %q: %w", policyID, err)

@@ -44,7 +44,7 @@ func BuildGenesisEntries(spec GenesisSpec) ([][]byte, error) {
 	}
 	registry, err := buildGenesisRegistry(encoded)
 	if err == nil && exportedRules == 0 { // a successor keeps the policy in force
-		err = registry.policy.CheckSpelling()
+		err = registry.policy.CheckInstallable()
 	}
 	if err != nil {
 		return nil, err

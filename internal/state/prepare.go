@@ -39,7 +39,7 @@ func (d *Directory) tryChangeSet(encoded []byte, proposedAt uint64) (*changeResu
 	}
 	result, err := d.tryChanges(changes)
 	if err == nil && result.setsPolicy && d.Rules() >= certificate.Rules4 {
-		err = result.registry.policy.CheckSpelling()
+		err = result.registry.policy.CheckInstallable()
 	}
 	return result, err
 }
