@@ -2,8 +2,10 @@ package examplepolicy_test
 
 import (
 	"os"
+	"reflect"
 	"testing"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	examplepolicy "github.com/bulwark-council/bulwark/examples/policy"
 	"github.com/bulwark-council/bulwark/internal/policy"
 )
@@ -23,6 +25,13 @@ func TestCasesPass(t *testing.T) {
 	cases, err := policy.ParseCases(data)
 	if err != nil {
 		t.Fatal(err)
+	}
+	earlier, err := policy.CompileUnder(certificate.Rules4, examplepolicy.Text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !reflect.DeepEqual(earlier.RunCases(cases), set.RunCases(cases)) {
+		t.Error("rules version 4 decides a case differently")
 	}
 	for _, result := range set.RunCases(cases) {
 		if result.Failure != "" {

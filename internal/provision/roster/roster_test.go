@@ -83,6 +83,7 @@ func TestSpreadsheetFormsEqualTheCleanFile(t *testing.T) {
 		"trailing columns":      strings.ReplaceAll(clean, "\n", ",,\n"),
 		"repeated header":       strings.Replace(clean, "jose,", header+"\njose,", 1),
 		"typed header":          strings.Replace(clean, header, " Principal ,ROLES,Public Key,Full name,Site,Grade : INT,On-call:bool", 1),
+		"no-break spaces":       strings.NewReplacer("Lovelace, Ada", "Lovelace,\u00a0Ada", "Grace Hopper", "Grace\u202fHopper").Replace(clean),
 		"formatted values":      strings.NewReplacer("1200,true", "1200.00,TRUE", ",north,", ", north\u00a0,").Replace(clean),
 	} {
 		if changes, err := roster.Parse(policyText, name, []byte(text)); err != nil || !reflect.DeepEqual(changes, expected) {

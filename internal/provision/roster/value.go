@@ -21,6 +21,9 @@ var (
 	formulaPattern = regexp.MustCompile(`^(?:#(?:N/A|[A-Z/0]+[!?])|#{3,}|=".*")$`)
 )
 
+// noBreakSpaceReplacer undoes what a web page or a word processor does to a space, which a policy's string would not equal.
+var noBreakSpaceReplacer = strings.NewReplacer("\u00a0", " ", "\u2007", " ", "\u202f", " ")
+
 var attributeParsers = map[string]func(cell string) (any, error){
 	"":       parseUntyped,
 	"string": func(cell string) (any, error) { return cell, nil },
@@ -30,7 +33,7 @@ var attributeParsers = map[string]func(cell string) (any, error){
 }
 
 func parseAttribute(column column, cell string) (any, error) {
-	return attributeParsers[column.valueType](cell)
+	return attributeParsers[column.valueType](noBreakSpaceReplacer.Replace(cell))
 }
 
 // checkCellText refuses text that a spreadsheet damaged or that a reviewer
