@@ -149,6 +149,10 @@ func (r *recorder) callClient(ctx context.Context, o operation, call func(contex
 	if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok && ctx.Err() == nil && errors.Is(err, client.ErrUnrefusedCopy) {
 		err, o.HasUnrefusedCopy = unknown.Hint, true
 	}
+	// The refusal of an ID in the future is never final, and is checked in the same way.
+	if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok && errors.Is(err, client.ErrFutureID) {
+		err = unknown.Hint
+	}
 	if errors.Is(err, client.ErrConflict) {
 		o.Answer = answerConflict
 	} else if refusal, ok := errors.AsType[*client.RefusalError](err); ok {
