@@ -88,6 +88,8 @@ type readMode struct {
 	workerCount int
 	// leavesActions makes scanRecords leave the settled actions unparsed, in chunk.entries.
 	leavesActions bool
+	// parsesEntries means that each selected entry becomes a Record. scanRecords sets it.
+	parsesEntries bool
 	// skipsRetries asks each source once, without waiting for Config.Timeout.
 	skipsRetries bool
 	// salvaged supplies the frames that it has, before any other source.

@@ -62,6 +62,7 @@ func (l *linker) scanRecords(ctx context.Context, tip *certificate.Header, start
 		return turn.(chan struct{})
 	}
 	close(getTurn(start.Height))
+	mode.parsesEntries = !mode.leavesActions
 	return l.reader.scanBlocks(ctx, tip, start, end, mode, func(ctx context.Context, next *chunk) func() error {
 		var unparsed []indexedEntry
 		if mode.leavesActions {

@@ -126,6 +126,8 @@ type reporter struct {
 	// isDeferring means that the requests from resumeIndex on are left to another pass. Earlier ones have had their row.
 	isDeferring bool
 	resumeIndex uint64
+	// recentRecordCount is the number of records since emitFinalRows last visited every row.
+	recentRecordCount int
 	// isStopped means that yield has returned false.
 	isStopped bool
 
@@ -253,6 +255,7 @@ func newReportSelector(filter Filter) func([]byte) bool {
 }
 
 func (r *reporter) addRecord(record *Record) {
+	r.recentRecordCount++
 	request := record.Request
 	r.ends.addRecord(record)
 	switch {
@@ -331,9 +334,11 @@ func (r *reporter) emitFinalRows(now time.Time) bool {
 		}
 		r.queue[0], r.queue = nil, r.queue[1:]
 	}
-	if !r.isDeferring {
+	// Visiting every row after each of many small chunks would cost more than reading them.
+	if !r.isDeferring || r.recentRecordCount < r.backlogLimit/8 {
 		return true
 	}
+	r.recentRecordCount = 0
 	var open []*ReportRow
 	for _, row := range r.queue {
 		if !row.settle(now) {

@@ -20,6 +20,8 @@ const (
 	// chunk, and its QC, to a few percent of the work.
 	defaultChunkEntryCount = 32 << 10
 	maxChunkBlockCount     = 64 << 10
+	// maxParsedEntryCount is the number of parsed entries, of about 1 kB each, that the workers of a scan hold together.
+	maxParsedEntryCount = 256 << 10
 )
 
 // ErrFork means that a quorum signed two incompatible logs, so more than f
@@ -110,9 +112,10 @@ func (r *Reader) scanBlocks(ctx context.Context, tip *certificate.Header, start,
 	if start.Height >= end.Height {
 		return s.newLinkError(end)
 	}
-	s.adjustChunkSize(end.Height-start.Height, end.LogSize-start.LogSize)
+	entryCount := end.LogSize - start.LogSize
+	s.adjustChunkSize(end.Height-start.Height, entryCount, entryCount)
 	group, ctx := errgroup.WithContext(ctx)
-	tasks := make(chan *scanTask, cmp.Or(mode.workerCount, r.config.WorkerCount))
+	tasks := make(chan *scanTask, s.getWorkerCount())
 	group.Go(func() error {
 		defer close(tasks)
 		for height := start.Height; height < end.Height; {
@@ -179,10 +182,18 @@ func (s *scanner) newLinkError(other position) error {
 	return fmt.Errorf("%w: two certified headers at height %d (index %d), %s and %s", cause, other.Height-1, other.LogSize, s.next.Parent, other.Parent)
 }
 
-// adjustChunkSize sizes later chunks for blocks like those of a sample.
-func (s *scanner) adjustChunkSize(blockCount, entryCount uint64) {
-	estimate := math.Ceil(s.reader.chunkEntryCount * float64(blockCount) / float64(entryCount+1))
-	s.chunkBlockCount.Store(uint64(min(estimate, maxChunkBlockCount)))
+func (s *scanner) getWorkerCount() int {
+	return cmp.Or(s.mode.workerCount, s.reader.config.WorkerCount)
+}
+
+// adjustChunkSize sizes later chunks for blocks like those of a sample, which has entryCount entries, selectedCount of them selected.
+func (s *scanner) adjustChunkSize(blockCount, entryCount, selectedCount uint64) {
+	estimate := s.reader.chunkEntryCount * float64(blockCount) / float64(entryCount+1)
+	if s.mode.parsesEntries {
+		workerShare := maxParsedEntryCount / float64(s.getWorkerCount())
+		estimate = min(estimate, workerShare*float64(blockCount)/float64(selectedCount+1))
+	}
+	s.chunkBlockCount.Store(uint64(min(math.Ceil(estimate), maxChunkBlockCount)))
 }
 
 func (s *scanner) prepareChunk(ctx context.Context, start, end uint64) (*chunk, func() error, error) {
@@ -190,7 +201,7 @@ func (s *scanner) prepareChunk(ctx context.Context, start, end uint64) (*chunk, 
 	if err != nil {
 		return nil, nil, err
 	}
-	s.adjustChunkSize(next.last.Height+1-start, next.countEntries())
+	s.adjustChunkSize(next.last.Height+1-start, next.countEntries(), uint64(len(next.entries)))
 	return next, s.handle(ctx, next), nil
 }
 
