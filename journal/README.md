@@ -53,6 +53,7 @@ before the work.
 - [fleet-approval](fleet-approval.md): One approval for many resources
 - [proposal-diffs](proposal-diffs.md): Showing what a proposal changes
 - [csv-import](csv-import.md): Importing principals without misreading them
+- [successor-inheritance](successor-inheritance.md): What a successor council inherits, and how it loads a state of any size
 
 ## Clients and tools
 

@@ -8,7 +8,7 @@ A model that tested the operator's tools grew a registry to 310,000 resources an
 
 **Costs.** A frame that claims to be the genesis can make its reader allocate 80 MiB instead of 32. Auditors of earlier releases cannot read a genesis above 32 MiB.
 
-**Still open.** A larger registry has no successor: `TestGenesisHoldsARegistryOfAnySize` is an expected failure. A higher limit would exceed an auditor's buffer, which bounds what a faulty member can send.
+**Fixed later.** A larger registry had no successor, until a successor [loaded its state in blocks](successor-inheritance.md). A higher limit would exceed an auditor's buffer, which bounds what a faulty member can send.
 A build with a limit of 1 GiB gained little: at 76 MiB for a million resources with a random serial number, two million compressed to 48 MiB, and exceeded the 32 MiB of an encoded frame.
 And 329 compressed bytes that claim to be the genesis would make any reader allocate 1 GiB.
 Splitting the genesis needs a new format, since frames hold whole blocks and are addressed by height, and the council ID fixes the genesis at height 0.
