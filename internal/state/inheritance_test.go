@@ -131,6 +131,11 @@ func TestSuccessorRefusesAMemberKeyOfItsPredecessor(t *testing.T) {
 	if !strings.Contains(fmt.Sprint(explanation.Details), "has been used before") {
 		t.Errorf("the membership is denied with %q, expected a key that has been used before", explanation.Details)
 	}
+	// The predecessor's leaked key can sign anything, and an auditor finds it in no membership of the successor.
+	_, err := successor.leader.Check(NewEvidenceInput(h.newEvidence(0, 1)), successor.now())
+	if !strings.Contains(fmt.Sprint(err), "has never been the key") {
+		t.Errorf("evidence against a key of the predecessor gets %v, expected an unknown key", err)
+	}
 	successor.commit(blockInterval, NewEvidenceInput(successor.newEvidence(0, 1)))
 	if len(successor.leader.Directory().ListConvictions()) != 1 {
 		t.Error("evidence against a founder's key is not logged")
@@ -265,9 +270,4 @@ func TestEveryFieldOfTheStateIsInheritedOrExplained(t *testing.T) {
 			t.Errorf("the field %s is not in fieldsByReason; decide whether a successor council must inherit it", field.Name)
 		}
 	}
-}
-
-// ExportGenesis returns the changes in the genesis of a successor of d.
-func (d *Directory) ExportGenesis() certificate.ChangeSet {
-	return require.Value(d.ExportInheritance()).Settings
 }

@@ -48,7 +48,7 @@ type memberKey struct {
 type memberState struct {
 	membership  *certificate.Membership
 	retired     []retiredMembership
-	keys        []memberKey // every signing key that a member has had
+	keys        []memberKey // every signing key that a member of this council or of a predecessor has had
 	convictions []Conviction
 	rejoins     map[certificate.MemberID]rejoinRecord
 	// ready holds, sorted, the members of membership that implement the next rules version.
@@ -57,7 +57,7 @@ type memberState struct {
 }
 
 func (r *memberState) hasHeldKey(id certificate.MemberID, key certificate.PublicKey) bool {
-	return slices.Contains(r.keys, memberKey{id, key})
+	return slices.Contains(r.listOwnKeys(), memberKey{id, key})
 }
 
 func (r *memberState) findConviction(key certificate.PublicKey) (index uint64, ok bool) {

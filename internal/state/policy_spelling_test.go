@@ -5,7 +5,6 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
-	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 func TestInvalidNewPolicyIsNotInstalledAndBlocksNoSwitch(t *testing.T) {
@@ -27,7 +26,7 @@ func checkPolicyIsRefusedAfter(t *testing.T, rules certificate.RulesVersion, tex
 	h.submit("admin-0", newGovernanceRequest(setPolicy(text+"\n")), certificate.ReasonInvalidChange)
 	h.applyChanges(putPrincipal("eve"))
 
-	require.Value(BuildGenesisEntries(GenesisSpec{Time: chaintest.GenesisTime, Changes: h.leader.Directory().ExportGenesis()}))
+	h.startSuccessor(t)
 	if _, err := BuildGenesisEntries(GenesisSpec{Time: chaintest.GenesisTime, Changes: certificate.ChangeSet{setPolicy(text)}}); err == nil {
 		t.Errorf("a new genesis installs %s", text)
 	}

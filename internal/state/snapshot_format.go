@@ -48,6 +48,7 @@ import (
 // The key of a use is the approval's request_key, followed for one resource of a
 // fleet by its index in resources as a u16. The keys of key_deactivations and revocation_proposals are
 // principal ‖ " " ‖ key_id, and there an index of 0 stands for several proposals. The key of unnamed_approvers is the request_key.
+// In a successor, member_keys starts with the keys of its predecessors and a row of zeros.
 // A snapshot omits the deduplication window; the first mark gives the index from
 // which the log refills it.
 //
