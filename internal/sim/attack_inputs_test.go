@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -14,12 +16,19 @@ import (
 func (r *livenessRun) findCostliestShape() (shape requestShape, cost int) {
 	for gateCount := 10; ; gateCount++ {
 		next := requestShape{gateCount: gateCount}
-		nextCost := r.reference.process.machine.GetCost(makeInput(r.makeRequest(r.clients.colluders[0], r.getTrueTime(), next)))
-		if nextCost > state.MaxActionCost {
+		input := makeInput(r.makeRequest(r.clients.colluders[0], r.getTrueTime(), next))
+		nextCost := r.reference.process.machine.GetCost(input)
+		if nextCost == state.MaxActionCost && r.isDeniedForCost(input) {
 			return shape, cost
 		}
 		shape, cost = next, nextCost
 	}
+}
+
+// isDeniedForCost tells an action above state.MaxActionCost from one at it, since both have that charge.
+func (r *livenessRun) isDeniedForCost(input *state.Input) bool {
+	explanation := require.Value(r.reference.process.machine.Directory().Explain(input.Request(), r.getTrueTime()))
+	return strings.Contains(strings.Join(explanation.Details, ""), state.ErrTooCostly.Error())
 }
 
 func (r *livenessRun) makeRequestInputs(count int, sender principal, idTime certificate.Timestamp, shape requestShape) (inputs []*state.Input) {
