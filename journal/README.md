@@ -46,6 +46,8 @@ before the work.
 ## Decisions
 
 - [state-machine](state-machine.md): Speculation, readers and snapshots
+- [final-refusals](final-refusals.md): Every cause of a refusal that can end, and the tolerance for slow clocks
+- [approver-proofs](approver-proofs.md): Proving the approvers of approvals from before rules version 4
 - [policy-evaluation](policy-evaluation.md): Making Cedar fast, and adding reviews and quotas
 - [metering](metering.md): Limits on the cost of a request
 - [rules-version](rules-version.md): Changing the rules while old logs still replay

@@ -6,6 +6,6 @@ A model that checked a record of requests against the promises found it. The mem
 
 **Fix.** Under version 4 a request of a suspended or revoked key is invalid in a block while its principal can sign with another. Before the switch, members admit no such request of a revoked key, which leaves only a faulty leader. Keeping the denial under an ID of its own would have changed the log's index and every client.
 
-Cost: such a request of a suspended key is now refused, with exit code 1, and leaves no entry. A refusal is not final: a faulty member that holds the request can have it approved if the key is resumed within 5 minutes. A principal who cannot sign at all still gets logged denials.
+Cost: such a request of a suspended key is now refused, with exit code 1, and leaves no entry. Until [version 5](final-refusals.md), a faulty member that held the request could have it approved if the key was resumed within 5 minutes. A principal who cannot sign at all still gets logged denials.
 
 **Tests.** `TestInactiveKeyCannotUseTheIDOfAnActiveOne`, `TestMemberRefusesARevokedKeyUnderRules3`.
