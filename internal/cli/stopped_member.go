@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -105,6 +106,9 @@ func applyWAL(local *ledger.Ledger, held signer.Salvaged) (*tipReport, error) {
 				return nil, err
 			}
 		}
+	}
+	if err := local.Store.CheckFiles(context.Background()); err != nil {
+		return nil, err
 	}
 	report := &tipReport{
 		CouncilID: header.CouncilID, Hash: header.Hash(), Epoch: header.Epoch, View: view, Height: header.Height,

@@ -37,8 +37,8 @@ func TestFlippedBitIsNeverServedAndIsRepaired(t *testing.T) {
 		expected := readFile(t, intact, path)
 		for offset := len(expected) - 1; offset >= 0; offset -= 101 {
 			for _, isRunning := range []bool{false, true} {
-				if isRunning && filepath.Base(path) == tailName {
-					continue // only Open reads the tail
+				if name := filepath.Base(path); isRunning && (name == tailName || name == activeStartName) {
+					continue // only Open reads these
 				}
 				fileSystem := intact.Clone(1)
 				store := f.open(fileSystem)
@@ -87,7 +87,8 @@ func TestOpenKeepsCopyOfDamagedActiveSegment(t *testing.T) {
 	f := newFixture(t, smallLayout, 1).grow(100, 3)
 	fileSystem := f.newFilledDisk()
 	activePath := filepath.Join(testDirectory, activeName)
-	// With its first frame and the previous segment lost, the start of the active segment is unknown.
+	// With its first frame, the previous segment and this file lost, the start of the active segment is unknown.
+	require.NoError(t, fileSystem.Remove(filepath.Join(testDirectory, activeStartName)))
 	require.NoError(t, errors.Join(fileSystem.FlipBit(activePath, 100, 0), fileSystem.Remove(listFiles(fileSystem, segmentExtension)[0])))
 	damaged, tail := readFile(t, fileSystem, activePath), readFile(t, fileSystem, filepath.Join(testDirectory, tailName))
 	f.requirePrefix(f.open(fileSystem))
@@ -97,14 +98,6 @@ func TestOpenKeepsCopyOfDamagedActiveSegment(t *testing.T) {
 	if !bytes.Equal(readFile(t, fileSystem, filepath.Join(testDirectory, damagedTailName)), tail) {
 		t.Error("the copy differs from the tail after the damage")
 	}
-}
-
-func TestTipOutlivesTheFirstActiveFrameAndThePreviousSegment(t *testing.T) {
-	f := newFixture(t, smallLayout, 1).grow(100, 3)
-	fileSystem := f.newFilledDisk()
-	require.NoError(t, errors.Join(fileSystem.FlipBit(filepath.Join(testDirectory, activeName), 100, 0), fileSystem.Remove(listFiles(fileSystem, segmentExtension)[0])))
-	_, err := fetchFrame(t.Context(), f.open(fileSystem), f.Tip.Height)
-	require.ExpectFailure(t, ErrUnavailable.Error(), err)
 }
 
 func TestUnsealingDoesNotWriteToTheSealedFile(t *testing.T) {

@@ -7,6 +7,7 @@
 //
 //	tail                the open frame, which ends at the tip; replaced atomically
 //	active              the closed frames of the last segment; append-only
+//	segment-start       the start of that segment, for a start-up after damage
 //	segments/*.segment  sealed segments: frames, then an index; immutable
 //	segments/*.index    the index alone, of a segment evicted to an archive
 //	seals/EPOCH         the certified header that sealed an epoch
@@ -50,14 +51,15 @@
 // # Records
 //
 //	magic     4 bytes  BWLF for a frame, BWLS for a seal, BWLI for an index footer,
-//	                   BWLV for the progress of a verification
+//	                   BWLV for the progress of a verification, BWLA for segment-start
 //	version   1 byte   1
 //	length    4 bytes  the size of the body
 //	body
 //	checksum  4 bytes  CRC-32C of all the fields before it
 //
 // The body of a seal is a certified header, and that of a progress is the pass's ID and the
-// next height, as two uint64. A frame is at most 32 MiB, and its body is:
+// next height, as two uint64. That of segment-start is the council ID, the segment's start
+// position, and its weight >> 20 as a uint64. A frame is at most 32 MiB, and its body is:
 //
 //	parent     the header before the first block; all zero in the genesis frame
 //	frontier   a uint16 count, then the roots of the complete subtrees at

@@ -26,9 +26,10 @@ func (s *Store) CountUnreachableEntries() (count uint64) {
 	return count
 }
 
-// CountUnavailableEntries returns the number of missing and unreachable entries. A whole log has none.
+// CountUnavailableEntries returns the number of missing, unreachable and unchecked entries. A whole log has none.
 func (s *Store) CountUnavailableEntries() uint64 {
-	return s.CountMissingEntries() + s.CountUnreachableEntries()
+	// An entry can be both unreachable and unchecked.
+	return min(s.CountMissingEntries()+s.CountUnreachableEntries()+s.CountUncheckedEntries(), s.Tip().Header.LogSize)
 }
 
 // SetCopyFailed records whether the last request for the archive's copy of segment has failed.

@@ -26,7 +26,7 @@ type Options struct {
 // end of the log is torn or damaged, the tip moves back to the last certified
 // block before that. Earlier damage in the active segment makes that a damaged Gap.
 // Every block up to the tip is durable when Open returns.
-// Open reads the active segment, but no sealed one.
+// Open reads the active segment, and checks the size and the footer of the newest sealed ones: see CheckFiles.
 func Open(fileSystem disk.FS, directory string, council *certificate.Council, genesisEntries [][]byte, options Options) (*Store, error) {
 	store := &Store{
 		fileSystem: fileSystem,
@@ -82,11 +82,15 @@ func (s *Store) open(genesisEntries [][]byte, verifyQC VerifyQCFunc) (err error)
 	if err := s.replaceTails(tails, &builder.open); err != nil {
 		return err
 	}
+	if err := s.updateActiveStart(); err != nil {
+		return err
+	}
 	initial.active = s.writer.index
 	builder.publish(initial)
 	s.view.Store(initial)
 	s.loadDamage()
 	s.loadCopyVersions()
+	s.checkNewestFiles()
 	if initial.active.hasHole {
 		s.recordDamage(initial.active.SegmentRange, damage{}, errIndexHole)
 	}
@@ -127,6 +131,7 @@ func (s *Store) recoverTip(initial *view, tail *Frame, genesisEntries [][]byte, 
 		if err != nil {
 			return nil, err
 		}
+		scan.prefixSize = s.writer.index.getDataSize()
 		// Invalid bytes after the start of the tail's frame are a torn write.
 		if tail == nil || tail.FirstHeight() > countBlocks() && (!s.isNextFrame(sealedEnd, scan.last, tail) || disk.IsUnreadable(scan.stopReason)) {
 			if err := s.scanAfterDamage(&scan, sealedEnd, tail, verifyQC); err != nil {
@@ -134,14 +139,17 @@ func (s *Store) recoverTip(initial *view, tail *Frame, genesisEntries [][]byte, 
 			}
 		}
 		s.scannedBlockCount = countBlocks()
-		if tail != nil && (s.isNextFrame(sealedEnd, scan.last, tail) || s.writer.index.isFollowedBy(tail)) {
-			return s.reopenFrame(tail)
+		isTailNext := tail != nil && (s.isNextFrame(sealedEnd, scan.last, tail) || s.writer.index.isFollowedBy(tail))
+		if tail != nil && !isTailNext && tail.FirstHeight() > countBlocks() {
+			err, tail = s.preserveDamaged(tail, scan.stopReason), nil
+		} else {
+			err = s.preserveRejected(&scan, initial.sealed, tail)
 		}
-		if tail != nil && tail.FirstHeight() > countBlocks() {
-			if err := s.preserveDamaged(tail, scan.stopReason); err != nil {
-				return nil, err
-			}
-			tail = nil
+		if err != nil {
+			return nil, err
+		}
+		if isTailNext {
+			return s.reopenFrame(tail)
 		}
 		if scan.certified != nil {
 			s.writer.index = scan.beforeCertified
@@ -182,34 +190,6 @@ func (s *Store) isNextFrame(sealedEnd Position, previous, frame *Frame) bool {
 
 // GetTipDamage returns the damage for which Open moved the tip back, or nil.
 func (s *Store) GetTipDamage() error { return s.tipDamage }
-
-// preserveDamaged keeps an active file that cannot be indexed up to tail, and the tail, under unused names.
-// The start of its segment is unknown if its first frame and the previous segment are both lost.
-func (s *Store) preserveDamaged(tail *Frame, cause error) error {
-	names, err := s.fileSystem.List(s.directory)
-	if err != nil {
-		return err
-	}
-	path := s.getPath(findUnusedName(damagedName, names))
-	s.logger.Error("active log segment is damaged; the blocks after the damage will be fetched again",
-		"offset", s.writer.index.getDataSize(), "previous_height", tail.Last.Height, "error", cause, "copy", path)
-	s.tipDamage = fmt.Errorf("%s holds no valid frame at offset %d, although the log reached height %d", s.getPath(activeName), s.writer.index.getDataSize(), tail.Last.Height)
-	tailPath := s.getPath(findUnusedName(damagedTailName, names))
-	if err := disk.WriteFileAtomically(s.fileSystem, tailPath, tail.Encode()); err != nil {
-		return err
-	}
-	if !s.writer.index.isEmpty() {
-		if err := s.copyFile(s.getPath(activeName), path); err != nil {
-			// Both originals remain. A partial copy would take the space that the next start needs.
-			return errors.Join(fmt.Errorf("copy the damaged %s: %w", s.getPath(activeName), err), s.removeIfPresent(path), s.removeIfPresent(tailPath))
-		}
-		return nil
-	}
-	if err := errors.Join(s.writer.file.Close(), s.fileSystem.Rename(s.getPath(activeName), path)); err != nil {
-		return err
-	}
-	return s.createActive()
-}
 
 // findUnusedName returns base, or base and a number if names has that.
 func findUnusedName(base string, names []string) string {

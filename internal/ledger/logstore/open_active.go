@@ -21,6 +21,8 @@ type activeScan struct {
 	certified       *Frame
 	beforeCertified memoryIndex
 	stopReason      error
+	// prefixSize stays as it is when scanAfterDamage extends the other fields.
+	prefixSize int64
 }
 
 // scanActive opens the active file as s.writer and rebuilds its index. tail may be nil.

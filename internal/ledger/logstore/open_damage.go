@@ -9,62 +9,65 @@ import (
 
 // scanAfterDamage extends scan and the index with the intact frames after the valid prefix of
 // the active file, up to tail, which may be nil. The blocks between them become holes.
-//
-// An entry may contain the encoding of a frame. So a run of frames after a hole
-// counts only once one of them has a valid QC, or the run leads to tail.
 func (s *Store) scanAfterDamage(scan *activeScan, sealedEnd Position, tail *Frame, verifyQC VerifyQCFunc) error {
 	size, err := s.writer.file.Size()
 	if err != nil {
 		return err
 	}
-	search := frameSearch{file: s.writer.file, readFrameAt: s.readFrameAt, size: size, offset: s.writer.index.getDataSize()}
+	for _, start := range s.listHoleStarts(sealedEnd) {
+		search := frameSearch{file: s.writer.file, readFrameAt: s.readFrameAt, size: size, offset: scan.prefixSize}
+		s.indexRuns(scan, &search, start, tail, verifyQC)
+		if tail == nil && search.readError != nil {
+			return fmt.Errorf("%s is unusable and %s is unreadable after offset %d; if that persists, move the second file away: %w",
+				tailName, activeName, s.writer.index.getDataSize(), search.readError)
+		}
+		if scan.last != nil {
+			break
+		}
+	}
+	for _, start := range s.listHoleStarts(sealedEnd) {
+		if tail != nil && s.isHole(start, tail.Start()) {
+			s.writer.index.addHole(start.Position, tail, size)
+			break
+		}
+	}
+	return nil
+}
+
+// indexRuns adds the frames of search that belong to the segment of start, which follows the indexed frames.
+//
+// An entry may contain the encoding of a frame. So a run of frames after a hole
+// counts only once one of them has a valid QC, or the run leads to tail.
+func (s *Store) indexRuns(scan *activeScan, search *frameSearch, start segmentStart, tail *Frame, verifyQC VerifyQCFunc) {
 	// These include the current run, and s.writer.index and scan only what is authentic.
 	index, last, isAuthentic := s.writer.index, scan.last, true
-	startRun := func(first *Frame, offset int64) bool {
-		start, isKnown := s.findHoleStart(sealedEnd, first.Start())
-		if isKnown {
-			index, isAuthentic = s.writer.index, false
-			index.addHole(start, first, offset)
-		}
-		return isKnown
-	}
 	for frame, offset := search.findFrame(); frame != nil; frame, offset = search.findFrame() {
 		if tail != nil && frame.Last.Height >= tail.FirstHeight() {
 			continue
 		}
-		if isNext := offset == index.getDataSize() && s.isNextFrame(sealedEnd, last, frame); !isNext && !startRun(frame, offset) {
-			continue
+		if isNext := offset == index.getDataSize() && s.isNextFrame(start.Position, last, frame); !isNext {
+			if !s.isHole(start, frame.Start()) {
+				continue
+			}
+			index, isAuthentic = s.writer.index, false
+			index.addHole(start.Position, frame, offset)
 		}
 		if frame.Last == s.genesis || frame.Certified != nil && verifyQC(frame.Certified) == nil {
 			scan.certified, scan.beforeCertified, isAuthentic = frame, index, true
 		}
 		index.add(frame, int(search.offset-offset))
-		if last = frame; isAuthentic || tail != nil && tail.Parent == frame.Last {
+		last = frame
+		if isAuthentic || tail != nil && tail.Parent == frame.Last {
 			s.writer.index, scan.last = index, frame
+			start = segmentStart{index.End, s.layout.getSegmentNumber(index.End)}
 			search.readError = nil
 		}
 	}
-	if tail == nil && search.readError != nil {
-		return fmt.Errorf("%s is unusable and %s is unreadable after offset %d; if that persists, move the second file away: %w",
-			tailName, activeName, s.writer.index.getDataSize(), search.readError)
-	}
-	if tail != nil && startRun(tail, size) {
-		s.writer.index = index
-	}
-	return nil
 }
 
-// findHoleStart returns the position after the indexed frames. It reports
-// whether there are blocks from there to end, and all of them belong to the active segment.
-func (s *Store) findHoleStart(sealedEnd, end Position) (start Position, isKnown bool) {
-	getSegmentNumber := func(position Position) uint64 { return position.computeWeight() >> s.layout.SegmentBits }
-	number := getSegmentNumber(PositionAfter(&s.genesis))
-	if index := &s.writer.index; !index.isEmpty() {
-		start, number = index.End, getSegmentNumber(index.End)
-	} else if sealedEnd.BlockCount > 0 {
-		start, number = sealedEnd, getSegmentNumber(sealedEnd)+1
-	}
-	return start, end.BlockCount > start.BlockCount && end.LogSize >= start.LogSize && getSegmentNumber(end) == number
+// isHole reports whether there are blocks from start to end, and all of them belong to the segment of start.
+func (s *Store) isHole(start segmentStart, end Position) bool {
+	return end.BlockCount > start.BlockCount && end.LogSize >= start.LogSize && s.layout.getSegmentNumber(end) == start.number
 }
 
 // frameSearch finds the frames at any offset of a file.

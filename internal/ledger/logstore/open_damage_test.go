@@ -206,7 +206,11 @@ func TestEachUnusableActiveSegmentIsKeptWithoutReadingIt(t *testing.T) {
 	for _, name := range []string{damagedName, damagedName + "-1"} {
 		expected := readFile(t, fileSystem, filepath.Join(testDirectory, activeName))
 		require.NoError(t, fileSystem.Remove(listFiles(fileSystem, segmentExtension)[0]))
-		f.fill(f.open(&readFaultFS{fileSystem, []string{activeName}, math.MaxInt}))
+		faulty := &readFaultFS{fileSystem, []string{activeName}, math.MaxInt}
+		store := f.open(faulty)
+		faulty.failureCount = 0
+		f.requireTip(store)
+		require.NoError(t, f.restoreAll(store, f.open(f.newFilledDisk())))
 		if !slices.Equal(readFile(t, fileSystem, filepath.Join(testDirectory, name)), expected) {
 			t.Errorf("%s differs from the active segment", name)
 		}

@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"iter"
 	"math/bits"
 	"math/rand/v2"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -246,6 +249,28 @@ func BenchmarkSevenYearsOfSegments(b *testing.B) {
 	b.Run("Open", func(b *testing.B) {
 		for b.Loop() {
 			require.NoError(b, open(disk.OS{}).Close())
+		}
+	})
+	b.Run("OpenAndCheckFiles", func(b *testing.B) {
+		for b.Loop() {
+			store := open(disk.OS{})
+			require.NoError(b, errors.Join(store.CheckFiles(b.Context()), store.Close()))
+		}
+	})
+	b.Run("OpenAndCheckFilesWithColdPages", func(b *testing.B) {
+		require.NoError(b, exec.CommandContext(b.Context(), "sync", "-f", directory).Run()) // dirty pages stay in the cache
+		for b.Loop() {
+			b.StopTimer()
+			for _, path := range require.Value(filepath.Glob(filepath.Join(directory, segmentsDirectory, "*"))) {
+				file := require.Value(disk.OS{}.OpenFile(path, os.O_RDONLY))
+				disk.DropCache(file)
+				require.NoError(b, file.Close())
+			}
+			b.StartTimer()
+			startTime := time.Now()
+			store := open(disk.OS{})
+			b.ReportMetric(time.Since(startTime).Seconds(), "open-s")
+			require.NoError(b, errors.Join(store.CheckFiles(b.Context()), store.Close()))
 		}
 	})
 	b.Run("ProveAndLookup", func(b *testing.B) {

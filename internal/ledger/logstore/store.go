@@ -47,6 +47,8 @@ type Store struct {
 	// assignment is nil until SetAssignment.
 	assignment   atomic.Pointer[Assignment]
 	verification verificationState
+	// uncheckedSegments await CheckFiles.
+	uncheckedSegments atomic.Pointer[[]SegmentRange]
 	// isArchiveUnreachable is set by SetArchiveReachable.
 	isArchiveUnreachable atomic.Bool
 	// failedCopies has a SegmentRange as key for each failure from SetCopyFailed.
@@ -237,6 +239,11 @@ func (s *Store) writeFrame(frame *Frame, isOpen bool) error {
 	}
 	if err := s.writer.add(frame, frame.Encode()); err != nil {
 		return err
+	}
+	if s.writer.index.countFrames() == 1 {
+		if err := s.updateActiveStart(); err != nil {
+			return err
+		}
 	}
 	s.updateView(func(v *view) {
 		v.active = s.writer.index

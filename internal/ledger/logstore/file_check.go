@@ -1,0 +1,79 @@
+package logstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// openCheckCount is the number of sealed segments whose files Open checks, about three days at 300 entries a second.
+	// Each takes three random reads, so a check of seven years would keep a member from voting for seconds, or far longer on a slow disk.
+	openCheckCount = 64
+	// fileCheckConcurrency is the number of files that CheckFiles reads at once.
+	fileCheckConcurrency = 8
+)
+
+// checkNewestFiles is the part of CheckFiles that Open does.
+func (s *Store) checkNewestFiles() {
+	sealed := s.ListSealed()
+	var unchecked []SegmentRange
+	for index, segment := range sealed {
+		if index < len(sealed)-openCheckCount || s.checkFile(segment.SegmentRange) != nil {
+			unchecked = append(unchecked, segment.SegmentRange)
+		}
+	}
+	s.uncheckedSegments.Store(&unchecked)
+}
+
+// CheckFiles checks the size and the footer of each sealed segment that Open has not checked, and adds the damaged ones
+// to Gaps. Until it has returned nil, those segments count in CountUnavailableEntries. Its reads run on other goroutines.
+func (s *Store) CheckFiles(ctx context.Context) error {
+	var group errgroup.Group
+	group.SetLimit(fileCheckConcurrency)
+	for _, segment := range *s.uncheckedSegments.Load() {
+		if ctx.Err() == nil {
+			group.Go(func() error { return s.checkFile(segment) })
+		}
+	}
+	if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
+		return err
+	}
+	s.uncheckedSegments.Store(new([]SegmentRange))
+	return nil
+}
+
+// CountUncheckedEntries returns the number of entries in the segments that await CheckFiles.
+func (s *Store) CountUncheckedEntries() (count uint64) {
+	for _, segment := range *s.uncheckedSegments.Load() {
+		count += segment.End.LogSize - segment.Start.LogSize
+	}
+	return count
+}
+
+// checkFile returns nil if the file of segment has passed, or its damage is recorded.
+func (s *Store) checkFile(segment SegmentRange) error {
+	reader := s.newCursor(context.Background())
+	defer reader.close()
+	last, err := reader.locateFrame(newHeightTarget(segment.End.BlockCount - 1))
+	if err == nil {
+		err = reader.reportDamage(reader.checkDataSize(last.endOffset))
+	}
+	if err != nil && !errors.Is(err, ErrDamaged) {
+		return fmt.Errorf("check segment %s: %w", segment.FileName(), err)
+	}
+	return nil
+}
+
+// checkDataSize checks that the index of the open sealed segment starts where its frames end.
+func (c *cursor) checkDataSize(expected int64) error {
+	if c.isEvicted {
+		expected = 0
+	}
+	if index, isSealed := c.segment.index.(*sealedIndex); isSealed && index.fileOffset != expected {
+		return fmt.Errorf("%w: the file has %d bytes before its index, expected %d", ErrDamaged, index.fileOffset, expected)
+	}
+	return nil
+}
