@@ -185,7 +185,7 @@ func TestReplayReadsOnlyTheTailFromMembers(t *testing.T) {
 		t.Skip("BULWARK_TEST_S3_URL is not set; run .ci/with-s3 go test ./internal/audit")
 	}
 	log := newTestLog(t).grow(3000)
-	source := require.Value(archive.Open(bucketURL+"/"+rand.Text(), "", log.Council.ID()))
+	source := require.Value(archive.Open(archive.Config{URL: bucketURL + "/" + rand.Text()}, log.Council.ID()))
 	skipThrottle := func(context.Context, int) error { return nil }
 	if err := archive.NewArchiver(source, log.store, archive.Config{}, log.Council.VerifyQC, skipThrottle, slog.New(slog.DiscardHandler)).Synchronize(t.Context()); err != nil {
 		t.Fatal(err)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -48,10 +49,10 @@ func (f *publicAuditFlags) wrapRun(run func(command *cobra.Command, reader *audi
 type readerFlags struct {
 	sessionFlags
 	sourceFlag
-	memberID                  uint8
-	workerCount               int
-	archiveURL, archiveRegion string
-	resume                    resumeFunc
+	memberID    uint8
+	workerCount int
+	archive     archive.Config
+	resume      resumeFunc
 }
 
 func (f *readerFlags) addTo(command *cobra.Command) {
@@ -60,8 +61,9 @@ func (f *readerFlags) addTo(command *cobra.Command) {
 	flags := command.Flags()
 	flags.Uint8Var(&f.memberID, "member", 0, "read only from the member with this `id`")
 	flags.IntVar(&f.workerCount, "workers", 0, "read and verify this many `chunks` at once (default one per core)")
-	flags.StringVar(&f.archiveURL, "archive", "", "read sealed segments from this S3 `URL`, https://HOST/BUCKET[/PREFIX]")
-	flags.StringVar(&f.archiveRegion, "archive-region", "", "the `region` of --archive (default us-east-1)")
+	flags.StringVar(&f.archive.URL, "archive", "", "read sealed segments from this S3 `URL`, https://HOST/BUCKET[/PREFIX]")
+	flags.StringVar(&f.archive.Region, "archive-region", "", "the `region` of --archive (default that of an AWS URL, or us-east-1)")
+	flags.BoolVar(&f.archive.AllowsPlainHTTP, "allow-plain-http", false, "read an http --archive outside loopback, where the network can read the entries")
 }
 
 // bulkAuditFlags are the flags of a command that reads a range of entries.
@@ -135,8 +137,10 @@ func (f *readerFlags) wrapRun(run func(command *cobra.Command, reader *audit.Rea
 		switch {
 		case f.workerCount < 0:
 			return newUsageError("--workers must not be negative")
-		case f.archiveRegion != "" && f.archiveURL == "":
+		case f.archive.Region != "" && f.archive.URL == "":
 			return newUsageError("--archive-region needs --archive")
+		case f.archive.AllowsPlainHTTP && f.archive.URL == "":
+			return newUsageError("--allow-plain-http needs --archive")
 		case f.sourcePath != "":
 			return f.runOnSource(command, &f.councilFlags, f.workerCount, func(reader *audit.Reader) error { return run(command, reader) })
 		}
@@ -150,8 +154,11 @@ func (f *readerFlags) wrapSessionRun(run func(command *cobra.Command, reader *au
 		if s.command.Flag("member").Changed {
 			config.Member = (*certificate.MemberID)(&f.memberID)
 		}
-		if f.archiveURL != "" {
-			source, err := archive.Open(f.archiveURL, f.archiveRegion, s.client.Council().ID())
+		if f.archive.URL != "" {
+			source, err := archive.Open(f.archive, s.client.Council().ID())
+			if errors.Is(err, archive.ErrPlainHTTP) {
+				return newUsageError("%v; use https, or --allow-plain-http if the network is encrypted in another way", err)
+			}
 			if err != nil {
 				return err
 			}

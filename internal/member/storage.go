@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"math"
 	"math/rand/v2"
@@ -36,6 +37,7 @@ func (m *member) startStorage() error {
 		return err
 	}
 	m.registerStorageMetrics(factory)
+	m.group.Go(func() error { m.checkSegmentFiles(); return nil })
 	completedAt := factory.NewGauge(prometheus.GaugeOpts{
 		Name: "bulwark_scrub_completed_time_seconds", Help: "Unix time at which this process last finished a scrub of the whole log, or 0.",
 	})
@@ -48,6 +50,17 @@ func (m *member) startStorage() error {
 		return nil
 	})
 	return nil
+}
+
+// checkSegmentFiles checks the old segments while the member votes. Its log does not count as whole until then.
+func (m *member) checkSegmentFiles() {
+	for ; m.ctx.Err() == nil; m.sleep(storageTaskInterval) {
+		err := m.ledger.Store.CheckFiles(m.ctx)
+		if err == nil || m.ctx.Err() != nil {
+			return
+		}
+		m.logger.Error("cannot check the files of the log, so it does not count as whole", "error", err)
+	}
 }
 
 func (m *member) startArchiver(factory promauto.Factory) error {
@@ -66,7 +79,10 @@ func (m *member) startArchiver(factory promauto.Factory) error {
 	if err != nil {
 		return err
 	}
-	bucket, err := archive.Open(config.URL, config.Region, m.directory.Council.ID())
+	bucket, err := archive.Open(config, m.directory.Council.ID())
+	if errors.Is(err, archive.ErrPlainHTTP) {
+		return fmt.Errorf(`%s: %w; use https, or set "allow_plain_http": true if the network is encrypted in another way`, archive.ConfigFile, err)
+	}
 	if err != nil {
 		return err
 	}
@@ -172,8 +188,10 @@ func (m *member) registerStorageMetrics(factory promauto.Factory) {
 	addGauge("bulwark_log_damaged_segments", "Segments that failed verification and await repair.", func() float64 { return countGaps(true) })
 	addGauge("bulwark_log_unfetched_segments", "Evicted segments that are assigned to this member, and await their download.",
 		func() float64 { return float64(len(store.ListEvictedAssigned())) })
-	addGauge("bulwark_log_missing_entries", "Entries that await backfill, or are evicted to an unreachable archive.",
+	addGauge("bulwark_log_missing_entries", "Entries that await backfill or the check of their files after a start, or are evicted to an unreachable archive.",
 		func() float64 { return float64(store.CountUnavailableEntries()) })
-	addGauge("bulwark_log_missing_ranges", "Ranges of the log that await backfill, plus 1 if evicted entries are unreachable.",
-		func() float64 { return countGaps(false) + float64(min(store.CountUnreachableEntries(), 1)) })
+	addGauge("bulwark_log_missing_ranges", "Ranges of the log that await backfill, plus 1 if any entries are unreachable or unchecked.",
+		func() float64 {
+			return countGaps(false) + float64(min(store.CountUnreachableEntries()+store.CountUncheckedEntries(), 1))
+		})
 }

@@ -38,7 +38,7 @@ func newArchiveURL(t *testing.T) string {
 func archiveLog(t *testing.T, directory string, id certificate.MemberID, config archive.Config) (sealed []logstore.SealedSegment) {
 	t.Run("archive", func(t *testing.T) { // its cleanup closes the ledger
 		ledger, memberDirectory := openLedger(t, directory, id, smallLayout)
-		bucket := require.Value(archive.Open(config.URL, "", memberDirectory.Council.ID()))
+		bucket := require.Value(archive.Open(config, memberDirectory.Council.ID()))
 		archiver := archive.NewArchiver(bucket, ledger.Store, config, ledger.VerifyLinkedQC, func(context.Context, int) error { return nil }, slog.New(slog.DiscardHandler))
 		require.NoError(t, archiver.Synchronize(t.Context()))
 		sealed = ledger.Store.ListSealed()
@@ -46,9 +46,18 @@ func archiveLog(t *testing.T, directory string, id certificate.MemberID, config 
 	return sealed
 }
 
-// runWithArchive runs four members, of which id has an archive, and returns the path of that member's log messages.
-func runWithArchive(t *testing.T, directory string, id certificate.MemberID, config archive.Config) string {
+func writeArchiveConfig(t *testing.T, directory string, id certificate.MemberID, config archive.Config) {
 	require.NoError(t, os.WriteFile(filepath.Join(provision.GetMemberPath(directory, id), archive.ConfigFile), require.Value(json.Marshal(config)), 0o600))
+}
+
+// runWithArchive is runMembers with an archive for member id.
+func runWithArchive(t *testing.T, directory string, id certificate.MemberID, config archive.Config) string {
+	writeArchiveConfig(t, directory, id, config)
+	return runMembers(t, directory, id)
+}
+
+// runMembers runs four members until the end of the test, and returns the path of the log messages of member id.
+func runMembers(t *testing.T, directory string, id certificate.MemberID) string {
 	messages := require.Value(os.Create(filepath.Join(t.TempDir(), "messages")))
 	var members sync.WaitGroup
 	t.Cleanup(func() { members.Wait(); require.NoError(t, messages.Close()) })

@@ -22,6 +22,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/resolver"
 )
 
 const (
@@ -43,20 +44,25 @@ type Archive struct {
 	onDamagedIndex func(segment logstore.SegmentRange, cause error)
 }
 
-// Open returns the archive at rawURL, which is https://HOST/BUCKET[/PREFIX] or
-// the same with http. It makes no request. An empty region means us-east-1.
+// ErrPlainHTTP means that an http URL names a host outside loopback, without Config.AllowsPlainHTTP.
+var ErrPlainHTTP = errors.New("an http archive outside loopback would send the log in plain text")
+
+// Open returns the archive at config.URL. It makes no request.
 // Credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or else
 // from the AWS shared credentials file; without them requests are anonymous.
 // If the environment names unusable credentials, each request fails with the reason.
-func Open(rawURL, region string, councilID certificate.Hash) (*Archive, error) {
-	return openArchive(rawURL, region, councilID, defaultStallTimeout)
+func Open(config Config, councilID certificate.Hash) (*Archive, error) {
+	return openArchive(config, councilID, defaultStallTimeout)
 }
 
-func openArchive(rawURL, region string, councilID certificate.Hash, stallTimeout time.Duration) (*Archive, error) {
-	location, err := url.Parse(rawURL)
-	// The message leaves out rawURL, which may hold a password.
+func openArchive(config Config, councilID certificate.Hash, stallTimeout time.Duration) (*Archive, error) {
+	location, err := url.Parse(config.URL)
+	// The message leaves out the URL, which may hold a password.
 	if err != nil || location.Scheme != "https" && location.Scheme != "http" || location.Host == "" || location.User != nil || location.RawQuery != "" {
 		return nil, errors.New("archive URL must be https://HOST/BUCKET[/PREFIX] or http://..., with no credentials or query")
+	}
+	if location.Scheme == "http" && !config.AllowsPlainHTTP && !resolver.IsLoopbackHost(location.Hostname()) {
+		return nil, fmt.Errorf("archive URL %s: %w", location, ErrPlainHTTP)
 	}
 	bucket, prefix, _ := strings.Cut(strings.TrimPrefix(location.Path, "/"), "/")
 	if err := s3utils.CheckValidBucketName(bucket); err != nil {
@@ -70,7 +76,7 @@ func openArchive(rawURL, region string, councilID certificate.Hash, stallTimeout
 	client, err := minio.New(location.Host, &minio.Options{
 		Creds:      credentials.New(provider),
 		Secure:     location.Scheme == "https",
-		Region:     cmp.Or(region, defaultRegion),
+		Region:     cmp.Or(config.Region, s3utils.GetRegionFromURL(*location), defaultRegion),
 		Transport:  anonymousRefusalTransport{transport, provider},
 		MaxRetries: maxAttemptCount,
 	})

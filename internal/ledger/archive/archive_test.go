@@ -44,7 +44,7 @@ func newFixture(t *testing.T, bucketURL string, entrySize int) *fixture {
 	f := &fixture{Chain: chaintest.New(t, 4), t: t, fileSystem: memdisk.New(1)}
 	f.store = f.openStore(f.fileSystem)
 	f.appendDays(4, entrySize)
-	f.archive = require.Value(Open(bucketURL+"/"+rand.Text(), "", f.Council.ID()))
+	f.archive = require.Value(Open(Config{URL: bucketURL + "/" + rand.Text()}, f.Council.ID()))
 	return f
 }
 
@@ -227,7 +227,7 @@ func TestRefusingServerEvictsNothing(t *testing.T) {
 
 func TestInvalidConfigurationIsRefused(t *testing.T) {
 	for _, rawURL := range []string{"", "s3://bucket", "http://127.0.0.1", "http://127.0.0.1/b", "http://user:secret@127.0.0.1/bucket", "http://127.0.0.1/bucket?a=b"} {
-		if _, err := Open(rawURL, "", certificate.Hash{}); err == nil || strings.Contains(err.Error(), "secret") {
+		if _, err := Open(Config{URL: rawURL}, certificate.Hash{}); err == nil || strings.Contains(err.Error(), "secret") {
 			t.Errorf("Open(%q) = %v, expected an error without the password", rawURL, err)
 		}
 	}

@@ -20,9 +20,13 @@ const (
 
 // Config is the contents of ConfigFile.
 type Config struct {
-	// URL and Region are the arguments of Open.
-	URL    string `json:"url"`
+	// URL is https://HOST/BUCKET[/PREFIX], or the same with http.
+	URL string `json:"url"`
+	// Region defaults to the one in an AWS host name, and then to us-east-1.
 	Region string `json:"region,omitzero"`
+	// AllowsPlainHTTP accepts an http URL outside loopback. It is off because the network can then read every
+	// entry, and is for a network that is encrypted in another way. See journal/bug-archive-settings.md.
+	AllowsPlainHTTP bool `json:"allow_plain_http,omitzero"`
 	// IsReadOnly makes the member read from the archive but never upload to it.
 	IsReadOnly bool `json:"read_only,omitzero"`
 	// RetentionDays is the age at which a segment leaves the local disk. 0 means never.

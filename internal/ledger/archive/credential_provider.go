@@ -24,7 +24,7 @@ type credentialProvider struct {
 // credentialRetrieval is one call of readCredentials, which concurrent requests share.
 type credentialRetrieval struct {
 	startTime time.Time
-	// maxAge is the age at which it is abandoned. The S3 client cannot kill a credential_process,
+	// maxAge is the age at which it is abandoned. Its credential_process may be waiting for a person and is not killed,
 	// so maxAge doubles each time, and a day's outage leaves 11 processes.
 	maxAge time.Duration
 	done   chan struct{}

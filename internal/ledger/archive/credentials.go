@@ -32,6 +32,13 @@ func readCredentials(credentialContext *credentials.CredContext) (credentialResu
 	if value.AccessKeyID != "" {
 		return credentialResult{value: value}, nil
 	}
+	if commandLine := findCredentialProcess(); commandLine != "" {
+		result, err := runCredentialProcess(commandLine)
+		if err != nil {
+			return credentialResult{}, fmt.Errorf("%w: %w", errCredentials, err)
+		}
+		return result, nil
+	}
 	var files credentials.FileAWSCredentials
 	value, err := files.RetrieveWithCredContext(credentialContext)
 	if err == nil && value.AccessKeyID != "" && value.SecretAccessKey != "" {

@@ -94,7 +94,7 @@ func TestBlockedCredentialProcessBlocksNoRequest(t *testing.T) {
 	require.NoError(t, os.WriteFile("file", []byte("[default]\ncredential_process=sh blocked.sh\n"), 0o600))
 	// The process ends when the test's directory is removed.
 	require.NoError(t, os.WriteFile("blocked.sh", []byte("while [ -e blocked.sh ]; do sleep 1; done\n"), 0o600))
-	archive := require.Value(openArchive(server.URL+"/bucket", "", certificate.Hash{}, time.Hour))
+	archive := require.Value(openArchive(Config{URL: server.URL + "/bucket"}, certificate.Hash{}, time.Hour))
 	for name, sendRequest := range map[string]func(context.Context) error{
 		"list": func(ctx context.Context) error { _, err := archive.FindSegment(ctx, 0); return err },
 		"get": func(ctx context.Context) error {
@@ -112,7 +112,7 @@ func TestBlockedCredentialProcessBlocksNoRequest(t *testing.T) {
 		cancel()
 	}
 
-	archive = require.Value(openArchive(server.URL+"/bucket", "", certificate.Hash{}, 100*time.Millisecond))
+	archive = require.Value(openArchive(Config{URL: server.URL + "/bucket"}, certificate.Hash{}, 100*time.Millisecond))
 	_, err := archive.FindSegment(t.Context(), 0)
 	if err == nil || !strings.Contains(err.Error(), "credential_process") {
 		t.Fatalf("FindSegment = %v, expected a timeout that names credential_process", err)

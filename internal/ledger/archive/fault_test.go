@@ -78,7 +78,7 @@ func newProxiedFixture(t *testing.T, intercept func(http.ResponseWriter, *http.R
 		}
 	}))
 	t.Cleanup(server.Close)
-	proxied := require.Value(Open(server.URL+bucket.Path, "", f.Council.ID()))
+	proxied := require.Value(Open(Config{URL: server.URL + bucket.Path}, f.Council.ID()))
 	f.archive.client, f.archive.credentials = proxied.client, proxied.credentials
 	return f
 }
@@ -172,7 +172,7 @@ func openMockArchive(t *testing.T, handler http.HandlerFunc) *Archive {
 	t.Cleanup(server.Close)
 	t.Setenv("AWS_ACCESS_KEY_ID", "test")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
-	return require.Value(Open(server.URL+"/bucket", "", certificate.Hash{}))
+	return require.Value(Open(Config{URL: server.URL + "/bucket"}, certificate.Hash{}))
 }
 
 func TestListingIsBounded(t *testing.T) {

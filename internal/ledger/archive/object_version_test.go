@@ -131,7 +131,7 @@ func TestDamageWithAnUnchangedListingFailsTheVerification(t *testing.T) {
 	require.Equal(t, "the damaged segments that the periodic check finds", f.store.CountDamagedSegments(), 0)
 
 	verifyLog := func() (hasEvicted bool, err error) {
-		return f.store.VerifyLocal(t.Context(), 1, f.store.Tip().Header.Height, nil)
+		return f.store.VerifyLocal(t.Context(), 1, f.store.Tip().Header.Height, archiver.throttle)
 	}
 	require.Equal(t, "the verification disclaims the evicted segments", require.Value(verifyLog()), true)
 	f.store.SetAssignment(firstSegmentAssignment{})

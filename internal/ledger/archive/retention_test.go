@@ -27,3 +27,28 @@ func TestBackfillOfExpiredSegmentsWaitsForEviction(t *testing.T) {
 	require.NoError(t, archiver.Synchronize(t.Context()))
 	require.Equal(t, "canRestore after the eviction", canRestore(gap, 0), true)
 }
+
+// formerHolderAssignment also keeps the segment at formerHeight.
+type formerHolderAssignment struct {
+	firstSegmentAssignment
+	formerHeight uint64
+}
+
+func (a formerHolderAssignment) CanEvict(firstHeight uint64) bool {
+	return a.firstSegmentAssignment.CanEvict(firstHeight) && firstHeight != a.formerHeight
+}
+
+func TestRetentionKeepsAssignedSegments(t *testing.T) {
+	f := newFixture(t, os.Getenv(serverVariable), 100)
+	f.appendDays(2, 100)
+	f.store.SetAssignment(formerHolderAssignment{formerHeight: f.store.ListSealed()[1].Start.BlockCount})
+	archiver := f.newArchiver(Config{RetentionDays: 1})
+	require.NoError(t, archiver.Synchronize(t.Context()))
+	f.requireEvicted(false, false, true, false)
+	require.Equal(t, "the unarchived segments", archiver.CountUnarchived(), 0)
+	// The two expired segments that stay must not hold back a backfill.
+	require.Equal(t, "the restorable gaps", len(archiver.SelectRestorable([]logstore.Gap{{}}, 0)), 1)
+	f.store.SetAssignment(firstSegmentAssignment{})
+	require.NoError(t, archiver.Synchronize(t.Context()))
+	f.requireEvicted(false, true, true, false)
+}

@@ -89,7 +89,7 @@ func TestStalledUploadIsCountedAndFails(t *testing.T) {
 	}}
 	bucketURL := bucket.start(t)
 	f := newFixture(t, bucketURL, 40_000) // a part exceeds the socket buffers, so the write blocks
-	f.archive = require.Value(openArchive(bucketURL, "", f.Council.ID(), time.Second))
+	f.archive = require.Value(openArchive(Config{URL: bucketURL}, f.Council.ID(), time.Second))
 	archiver.Store(f.newArchiver(Config{}))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

@@ -70,12 +70,11 @@ func (t *Tracker) followCouncil() {
 	}
 	t.council, t.verifiedSequence = council, verifiedSequence
 	t.earlier, t.roles = nil, make(map[uint64]role)
-	previous := council.Genesis().Membership
-	for _, transition := range council.Transitions() {
-		if previous.Sequence() >= verifiedSequence && !haveSameHolders(previous, transition.Next) {
-			t.earlier = append(t.earlier, previous)
+	memberships := council.ListMemberships()
+	for sequence := verifiedSequence; sequence+1 < uint64(len(memberships)); sequence++ {
+		if !haveSameHolders(memberships[sequence], memberships[sequence+1]) {
+			t.earlier = append(t.earlier, memberships[sequence])
 		}
-		previous = transition.Next
 	}
 }
 

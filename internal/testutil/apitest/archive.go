@@ -2,11 +2,10 @@ package apitest
 
 import (
 	"context"
-	"io"
 	"iter"
 
-	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
 )
 
 // stalledArchive answers no read of frames.
@@ -29,16 +28,7 @@ func (c *Council) EvictToStalledArchive() (resume func()) {
 	c.checkError(err)
 	archive, err := logstore.Open(c.disk.Clone(0), "log", c.Pinned, c.buildGenesisEntries(), logstore.Options{Layout: c.layout})
 	c.checkError(err)
-	archived := logstore.ArchivedCopy{
-		Source: archive, VerifyQC: func(*certificate.CertifiedHeader) error { return nil }, Throttle: func(context.Context, int) error { return nil },
-		ReadIndex: func(_ context.Context, segment logstore.SegmentRange, offset, maxSize int64) (index []byte, err error) {
-			err = archive.ExportSegment(segment, func(file *io.SectionReader) (err error) {
-				index, err = io.ReadAll(io.NewSectionReader(file, offset, maxSize))
-				return err
-			})
-			return index, err
-		},
-	}
+	archived := ledgertest.NewArchivedCopy(archive)
 	resume = func() { c.store.SetArchive(archive, archived.VerifyQC) }
 	resume()
 	sealed := c.store.ListSealed()
