@@ -184,6 +184,14 @@ groups:
           summary: Member {{ $labels.instance }} has sealed segments that are not in the archive.
           runbook: docs/runbooks.md#other-alerts
 
+      - alert: BulwarkSegmentsUnfetched
+        expr: bulwark_log_unfetched_segments{job="bulwark"} > 0 and delta(bulwark_log_unfetched_segments{job="bulwark"}[15m]) >= 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: Member {{ $labels.instance }} makes no progress in fetching the segments that it must hold.
+          runbook: docs/runbooks.md#other-alerts
+
       - alert: BulwarkOverloaded
         expr: rate(bulwark_api_refusals_total{job="bulwark", reason="overloaded"}[5m]) > 0
         for: 10m

@@ -82,6 +82,18 @@ tests:
         exp_samples:
           - {labels: 'ALERTS{alertname="BulwarkArchiveBehind", alertstate="firing", instance="1", job="bulwark", severity="ticket"}', value: 1}
 
+  - name: one download of assigned segments stalls, and another advances
+    interval: 1m
+    input_series:
+      - {series: 'bulwark_block_time_seconds{job="bulwark", instance="0"}', values: 0+60x70}
+      - {series: 'bulwark_log_unfetched_segments{job="bulwark", instance="0"}', values: 900-4x70}
+      - {series: 'bulwark_log_unfetched_segments{job="bulwark", instance="1"}', values: 900x70}
+    promql_expr_test:
+      - expr: ALERTS{alertname="BulwarkSegmentsUnfetched", alertstate="firing"}
+        eval_time: 65m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="BulwarkSegmentsUnfetched", alertstate="firing", instance="1", job="bulwark", severity="ticket"}', value: 1}
+
   - name: no member can be scraped
     interval: 1m
     input_series:

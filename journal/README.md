@@ -39,6 +39,7 @@ before the work.
 
 - [wal](wal.md): The signer's write-ahead log
 - [log-store](log-store.md): The log's format, compression and hashing
+- [segment-holders](segment-holders.md): Each segment has f + 1 holders
 - [catch-up](catch-up.md): Snapshot starts, backfill and their cost
 - [transport](transport.md): Connections between members
 - [api-port](api-port.md): Protecting the API port from callers without a key
@@ -96,6 +97,7 @@ before the work.
 ## Bugs
 
 - [action-starts-after-expiry](bug-action-starts-after-expiry.md): `exec` and `proxy` could start an action after its approval had expired
+- [active-start-unknown](bug-active-start-unknown.md): Start-up could not place the active segment after two faults
 - [added-reviewer-misses-decision](bug-added-reviewer-misses-decision.md): A reviewer whose role a later policy added could not read the decision
 - [address-spellings-pass-as-distinct](bug-address-spellings-pass-as-distinct.md): Two spellings of one address passed as distinct
 - [adjacent-damage-blocks-mirror-repair](bug-adjacent-damage-blocks-mirror-repair.md): A mirror was not repaired if its source lacked the frame after the damaged one
@@ -107,6 +109,7 @@ before the work.
 - [archive-listing-memory](bug-archive-listing-memory.md): One response of the archive exhausted a member's memory
 - [archive-outage-blocks-backfill](bug-archive-outage-blocks-backfill.md): An archive outage blocked a backfill below an evicted segment
 - [archive-outage-blocks-recent-search](bug-archive-outage-blocks-recent-search.md): An unreadable old block failed every search of recent entries
+- [archive-settings](bug-archive-settings.md): The archive's region, credential process and plain HTTP
 - [archive-stall-blocks-reads](bug-archive-stall-blocks-reads.md): A stalled archive blocked reads of recent entries, and its failures were reported as final
 - [archive-stall-delays-vote](bug-archive-stall-delays-vote.md): A stalled archive cost a member 90 s for each missing segment
 - [assemble-prints-truncated-time](bug-assemble-prints-truncated-time.md): `council assemble` printed a `--time` that gave another council ID
@@ -272,6 +275,7 @@ before the work.
 - [lost-frame-blocks-retired-entries](bug-lost-frame-blocks-retired-entries.md): One damaged frame made a survivor's entries under retired keys unreadable
 - [lost-object-not-uploaded-again](bug-lost-object-not-uploaded-again.md): An object that a read found missing was not uploaded again
 - [lost-segment-blocks-backfill](bug-lost-segment-blocks-backfill.md): One segment that no peer had blocked the backfill of all older ones
+- [lost-segments-block-repairs](bug-lost-segments-block-repairs.md): Gaps that nobody could repair blocked the others, and a shutdown
 - [lost-tail-blocks-member-log](bug-lost-tail-blocks-member-log.md): A lost tail made a member's log unreadable
 - [manifest-read-error-discards-tail](bug-manifest-read-error-discards-tail.md): A failed read of `mirror.json` discarded the mirror's last frame
 - [many-transitions-stall-exec](bug-many-transitions-stall-exec.md): After many membership changes, `exec` times out and wastes its approval
@@ -448,6 +452,7 @@ before the work.
 - [title-row-taken-for-header](bug-title-row-taken-for-header.md): An import took a title row for the header
 - [transient-read-error-truncates-log](bug-transient-read-error-truncates-log.md): Start-up discarded the intact frames after damage or a read error in the active segment
 - [truncated-object-counts-as-whole](bug-truncated-object-counts-as-whole.md): A truncated or deleted object counted as part of a whole log
+- [truncated-segment-counts-as-whole](bug-truncated-segment-counts-as-whole.md): A truncated segment counted as whole until the scrub reached it
 - [two-repairs-discard-progress](bug-two-repairs-discard-progress.md): Two repairs discarded each other's progress
 - [typed-column-hides-delimiter](bug-typed-column-hides-delimiter.md): A typed first column hid a CSV file's delimiter
 - [unconfirmed-pin-wastes-approval](bug-unconfirmed-pin-wastes-approval.md): A device that could not confirm its membership still redeemed approvals

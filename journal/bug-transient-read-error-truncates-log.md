@@ -26,10 +26,10 @@ It also overwrote a tail that it could not read.
 - A segment that is sealed before its repair gets an index whose buckets are out of range, which every release reads as damage.
 - If the tail is unusable and the end of `active` is unreadable too, the member exits and changes nothing.
 
-**Remainder.** If the first frame of the active segment and the whole previous segment are both lost, the segment's start is unknown. `Open` then still moves the tip back and keeps copies.
-`TestTipOutlivesTheFirstActiveFrameAndThePreviousSegment` is an expected failure. The fix below passed the tests of the log store, the ledger, catch-up and the audits.
+**The remainder, since fixed by [a stored start](bug-active-start-unknown.md).** If the first frame of the active segment and the whole previous segment were both lost, the segment's start was unknown. `Open` then moved the tip back and kept copies.
+The first attempt at a fix, below, passed the tests of the log store, the ledger, catch-up and the audits.
 It also repaired real members, but is not merged, because a model that tested the storage made it lose data. With an `active` from an earlier segment than the `tail` and a damaged first frame,
-it rejected every intact frame and replaced the file without a `damaged` copy, in 2 of 2 runs. Keeping that copy whenever a frame is rejected is untried.
+it rejected every intact frame and replaced the file without a `damaged` copy, in 2 of 2 runs.
 
 **A provisional start.**
 
