@@ -38,9 +38,12 @@ const (
 	// KindLogVerification declares that the member has verified its log for the
 	// membership Hash. LogVerificationStatement has the meaning of Epoch and Height.
 	KindLogVerification
+	// KindRecheck asks for the request whose pending entry is at the index Height to be
+	// examined. View is the log time of the member's previous such statement, or 0.
+	KindRecheck
 )
 
-var statementKindNames = [...]string{"", "prepare", "commit", "view-change", "new-view", "watermark", "rejoin", "checkpoint", "readiness", "log-verification"}
+var statementKindNames = [...]string{"", "prepare", "commit", "view-change", "new-view", "watermark", "rejoin", "checkpoint", "readiness", "log-verification", "recheck"}
 
 func (k StatementKind) isKnown() bool { return k >= KindPrepare && int(k) < len(statementKindNames) }
 

@@ -165,6 +165,7 @@ func (m *member) start(listeners *listeners) (err error) {
 	m.startHeapTuning()
 	m.runPeriodically(readinessInterval, m.submitReadiness)
 	m.startApproverScan()
+	m.startRecheckSearch()
 	m.startMembership()
 	m.startConfirmation()
 	m.group.Go(m.updateCouncilFile)

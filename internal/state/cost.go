@@ -72,15 +72,18 @@ func divideUp[T ~int | ~int64](dividend, divisor T) int {
 
 // GetMinCost returns a lower bound of the cost in every state, in constant time. It covers parsing the input and verifying its signatures.
 func (i *Input) GetMinCost() int {
-	return max(divideUp(len(i.encoded)+len(i.proof), unitSize), 1+i.getSignatureCost())
+	return max(divideUp(len(i.encoded)+len(i.proof), unitSize), 1+i.getFixedCost())
 }
 
-func (i *Input) getSignatureCost() int {
+// getFixedCost covers the further signatures in i, and the work of a member's message, which is not estimated.
+func (i *Input) getFixedCost() int {
 	switch {
 	case i.approval != nil:
 		return divideUp(len(i.approval.certificate.QC.Signers), signaturesPerUnit)
 	case i.approverProof != nil:
 		return divideUp(len(i.approverProof.certificate.QC.Signers), signaturesPerUnit) + approverProofCost
+	case i.statement != nil && i.statement.Kind == certificate.KindRecheck:
+		return 1 + recheckStatementCost
 	case i.evidence != nil || i.rejoin != nil || i.statement != nil:
 		return 1
 	}
@@ -99,7 +102,7 @@ func (d *Directory) computeCost(input *Input) int {
 		// The request of an unknown or inactive principal is refused or denied before any other work.
 		work += d.estimateDecision(principal, input)
 	}
-	return max(input.GetMinCost(), divideUp(work, unitWork)+input.getSignatureCost())
+	return max(input.GetMinCost(), divideUp(work, unitWork)+input.getFixedCost())
 }
 
 // estimateDecision bounds decideRequest and the changes that follow from it.

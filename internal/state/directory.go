@@ -60,6 +60,8 @@ type Directory struct {
 	keyActivations table[certificate.Timestamp]
 	// provenApprovals holds, by citedApproval.wholeKey, the approvers that proofs have shown, until the approval expires.
 	provenApprovals table[provenApproval]
+	// recheckStatements holds, by member ID, the time of that member's last recheck statement.
+	recheckStatements table[certificate.Timestamp]
 
 	// inheritance is zero unless IsLoading, and so is in no snapshot.
 	inheritance certificate.InheritanceLink

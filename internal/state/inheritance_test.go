@@ -257,7 +257,7 @@ func TestEveryFieldOfTheStateIsInheritedOrExplained(t *testing.T) {
 		"serves only approvals of the predecessor, which the successor never redeems": {
 			"fleets", "fleetSize", "uses", "keyDeactivations", "unnamedApprovers", "provenApprovals", "rules4Index", "switchRecords",
 		},
-		"limits only the load on the predecessor's members": {"proposers"},
+		"limits only the load on the predecessor's members": {"proposers", "recheckStatements"},
 	}
 	isListed := map[string]bool{}
 	for _, names := range fieldsByReason {

@@ -5,10 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/crypto/cryptobyte"
-
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 // A member may keep a request that it has refused for its key, and submit it once the key is registered or resumed.
@@ -20,12 +17,7 @@ import (
 const ActivationTolerance = 2 * time.Second
 
 var keyActivationSection = newTableSection("key_activations", func(d *Directory) *table[certificate.Timestamp] { return &d.keyActivations },
-	func(activation *certificate.Timestamp, builder *cryptobyte.Builder) {
-		builder.AddUint64(uint64(*activation))
-	},
-	func(activation *certificate.Timestamp, input *cryptobyte.String) bool {
-		return codec.ReadInt64(input, activation)
-	})
+	writeTimestamp, readTimestamp)
 
 // makeMemberKeyRowKey differs from every result of makeKeyRowKey, since no principal's name is empty.
 func makeMemberKeyRowKey(key certificate.PublicKey) string { return " " + string(key[:]) }

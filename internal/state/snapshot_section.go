@@ -27,6 +27,7 @@ var snapshotSections = []snapshotSection{
 	keyActivationSection,
 	logVerificationSection,
 	provenApprovalSection,
+	recheckStatementSection,
 }
 
 // newTableSection returns the section whose body is table<V>.

@@ -17,6 +17,7 @@ type statementRule struct {
 // statementRules has each kind that a certificate.EntryStatement can hold.
 var statementRules = map[certificate.StatementKind]statementRule{
 	certificate.KindLogVerification: {(*Directory).checkLogVerification, (*executor).applyLogVerification},
+	certificate.KindRecheck:         {(*Directory).checkRecheckStatement, (*executor).applyRecheckStatement},
 }
 
 func (d *Directory) checkStatement(statement *certificate.SignedStatement) error {
