@@ -56,6 +56,8 @@ type testLog struct {
 	note  []byte
 	// logTime is what the members report as the current time.
 	logTime time.Time
+	// isRestarted makes the members report logstore.UnknownLogTime.
+	isRestarted bool
 }
 
 func newTestLog(t testing.TB, genesisEntries ...[]byte) *testLog {
@@ -141,7 +143,12 @@ func (l *testLog) newHandler() http.Handler {
 			defer l.mutex.Unlock()
 			return l.note
 		},
-		GetLogTime:     func() time.Time { return l.logTime },
+		GetLogTime: func() time.Time {
+			if l.isRestarted {
+				return time.Time{}
+			}
+			return cmp.Or(l.logTime, chaintest.GenesisTime.Time())
+		},
 		GetAuditorName: func(context.Context) string { return "auditor" },
 		RequireAuditor: func(next http.Handler) http.Handler {
 			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -62,6 +62,6 @@ func (m *member) registerAuditRoutes(checkpointFile *checkpoint.File) {
 	}
 	m.server.Handle(logstore.RoutePrefix, logserver.NewHandler(logserver.Config{
 		Store: m.ledger.Store, LatestNote: getLatestNote, RequireAuditor: m.server.RequireAuditor, GetAuditorName: api.GetReaderName,
-		GetLogTime: func() time.Time { return m.status.Load().ExtrapolateLogTime(time.Since(m.startedAt)).Time() },
+		GetLogTime: func() time.Time { return m.status.Load().ExtrapolateLogTime(time.Since(m.startedAt)) },
 	}))
 }

@@ -44,6 +44,8 @@ type healthSignals struct {
 	committedAt, storedAt time.Duration
 	// otherViewSince dates the first commit that the current view did not produce, or is 0.
 	otherViewSince time.Duration
+	// hasSeenCommit reports that the log has grown in a view that commits, and not only by a restore or a catch-up.
+	hasSeenCommit bool
 }
 
 // TrackProgress dates what has changed since previous. storedHeight is the highest block that is durable in the log store.
@@ -54,6 +56,7 @@ func (s *Status) TrackProgress(previous *Status, storedHeight uint64) {
 		signals.storedAt = signals.reportedAt
 	}
 	signals.committedAt, signals.otherViewSince, signals.ageAtCommit = before.committedAt, before.otherViewSince, before.ageAtCommit
+	signals.hasSeenCommit = before.hasSeenCommit || signals.hasViewCommitted && s.Height != previous.Height && before.reportedAt != 0
 	if s.Height != previous.Height {
 		signals.ageAtCommit = signals.blockAge
 		signals.committedAt, signals.otherViewSince = signals.reportedAt, cmp.Or(before.otherViewSince, signals.reportedAt)

@@ -28,8 +28,12 @@ func (s *Status) GetTimes(now clock.Reading) Times {
 	return Times{Wall: now.Wall, Steady: memberClock.CouncilTime(now), Council: memberClock.FollowLog(now, s.BlockTime), SteppedAt: memberClock.GetStepTime()}
 }
 
-// ExtrapolateLogTime returns BlockTime plus the time from that commit, or from the start of the process, to the monotonic
-// time now. Unlike Times.Council, it keeps the lead of a halted log after the clock has reached the last block.
-func (s *Status) ExtrapolateLogTime(now time.Duration) certificate.Timestamp {
-	return s.BlockTime.Add(now - s.signals.committedAt)
+// ExtrapolateLogTime returns BlockTime plus the time from that commit to the monotonic time now. Unlike Times.Council, it
+// keeps the lead of a halted log after the clock has reached the last block. It returns the zero time if this process
+// has seen no block of its view being committed, because nothing measures the time for which a member was stopped.
+func (s *Status) ExtrapolateLogTime(now time.Duration) time.Time {
+	if !s.signals.hasSeenCommit {
+		return time.Time{}
+	}
+	return s.BlockTime.Add(now - s.signals.committedAt).Time()
 }

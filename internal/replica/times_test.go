@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -19,24 +18,26 @@ func TestTimesIgnoreUnconfirmedClockStep(t *testing.T) {
 }
 
 func TestLogTimeIsExtrapolatedFromTheLastCommit(t *testing.T) {
-	committed := Status{Height: 1, BlockTime: 1_000_000, signals: healthSignals{reportedAt: time.Minute}}
-	committed.TrackProgress(&Status{}, 1)
+	committed := Status{Height: 1, BlockTime: 1_000_000, signals: healthSignals{reportedAt: time.Minute, hasViewCommitted: true}}
+	committed.TrackProgress(&Status{signals: healthSignals{reportedAt: time.Second}}, 1)
 	halted := committed
-	halted.signals.reportedAt = 2 * time.Minute
+	halted.signals = healthSignals{reportedAt: 2 * time.Minute}
 	halted.TrackProgress(&committed, 1)
-	if age := halted.ExtrapolateLogTime(time.Hour).Sub(halted.BlockTime); age != 59*time.Minute {
+	if age := halted.ExtrapolateLogTime(time.Hour).Sub(halted.BlockTime.Time()); age != 59*time.Minute {
 		t.Errorf("the last block has the age %s, expected 59m", age)
 	}
 }
 
-func TestLogTimeIncludesAHaltBeforeARestart(t *testing.T) {
+func TestLogTimeIsUnknownAfterARestartInAHalt(t *testing.T) {
 	// The log was an hour ahead and has been halted for an hour, so the clock equals its time.
 	blockTime := certificate.TimestampOf(time.Unix(1_800_000_000, 0))
-	restarted := Status{Height: 1, BlockTime: blockTime, clock: clock.New(clock.Reading{Monotonic: 1, Wall: blockTime})}
-	restarted.TrackProgress(&Status{}, 1)
-	var err error
-	if age := restarted.ExtrapolateLogTime(time.Second).Sub(blockTime); age < time.Hour {
-		err = fmt.Errorf("the last block has the age %s, expected an hour", age)
+	restarted := Status{
+		Height: 1, BlockTime: blockTime, clock: clock.New(clock.Reading{Monotonic: 1, Wall: blockTime}),
+		signals: healthSignals{reportedAt: time.Second, hasViewCommitted: true}, // by the replay of its WAL
 	}
-	require.ExpectFailure(t, "expected an hour", err)
+	restarted.TrackProgress(&Status{}, 1)
+	require.Equal(t, "log time after the restart", restarted.ExtrapolateLogTime(time.Second), time.Time{})
+	caughtUp := Status{Height: 2, BlockTime: blockTime + 1, signals: healthSignals{reportedAt: 2 * time.Second}}
+	caughtUp.TrackProgress(&restarted, 1)
+	require.Equal(t, "log time after a catch-up", caughtUp.ExtrapolateLogTime(2*time.Second), time.Time{})
 }

@@ -26,7 +26,7 @@ type Config struct {
 	Store *logstore.Store
 	// LatestNote returns the checkpoint to serve, or nil if there is none yet.
 	LatestNote func() []byte
-	// GetLogTime returns the value of logstore.LogTimeHeader.
+	// GetLogTime returns the value of logstore.LogTimeHeader, or the zero time for logstore.UnknownLogTime.
 	GetLogTime func() time.Time
 	// RequireAuditor wraps a handler that only auditors may call.
 	RequireAuditor func(http.Handler) http.Handler
@@ -75,7 +75,11 @@ func (s *server) serveTip(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (s *server) setLogTime(w http.ResponseWriter) {
-	w.Header().Set(logstore.LogTimeHeader, s.GetLogTime().UTC().Format(time.RFC3339Nano))
+	text := logstore.UnknownLogTime
+	if logTime := s.GetLogTime(); !logTime.IsZero() {
+		text = logTime.UTC().Format(time.RFC3339Nano)
+	}
+	w.Header().Set(logstore.LogTimeHeader, text)
 }
 
 func (s *server) serveHashTile(w http.ResponseWriter, r *http.Request) {

@@ -14,8 +14,11 @@ import (
 const RoutePrefix = "/log/"
 
 // LogTimeHeader accompanies a tip or a checkpoint. It holds the time of the member's last block
-// plus the time since the member committed it, in RFC 3339.
+// plus the time since the member committed it, in RFC 3339, or UnknownLogTime.
 const LogTimeHeader = "Bulwark-Log-Time"
+
+// UnknownLogTime is the LogTimeHeader of a member that has committed no block since its start.
+const UnknownLogTime = "unknown"
 
 const (
 	// TileHeight is the number of tree levels that a tile spans.
