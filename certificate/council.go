@@ -66,6 +66,7 @@ type Council struct {
 	id          Hash
 	genesis     Genesis
 	transitions []Transition
+	path        string
 }
 
 // NewCouncil validates genesis and returns the council that it starts.

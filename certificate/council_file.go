@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"reflect"
 	"slices"
 
@@ -30,7 +31,7 @@ func (c *Council) MarshalJSON() ([]byte, error) {
 	return json.MarshalIndent(file, "", "  ")
 }
 
-// LoadCouncil reads a council.json file.
+// LoadCouncil reads a council.json file. It does not check the file's age; package client does.
 func LoadCouncil(path string) (*Council, error) {
 	data, err := codec.ReadFile(path, codec.MaxInputSize)
 	if err != nil {
@@ -40,8 +41,12 @@ func LoadCouncil(path string) (*Council, error) {
 	if err != nil {
 		return nil, fmt.Errorf("council file %s: %w", path, err)
 	}
-	return council, nil
+	council.path, err = filepath.Abs(path)
+	return council, err
 }
+
+// Path returns the absolute path from which LoadCouncil read c. It is empty for any other council, also one after Follow.
+func (c *Council) Path() string { return c.path }
 
 // ParseCouncil parses the contents of council.json and verifies its transitions.
 func ParseCouncil(data []byte) (*Council, error) {

@@ -7,7 +7,8 @@
 //
 // The keys of a retired membership may have leaked. So a Client returns a result only while
 // it has a recent Confirmation that its membership is the latest, and follows a membership
-// change only if f + 1 members of the outgoing membership report it.
+// change only if f + 1 members of the outgoing membership report it. It fails with
+// ErrStalePin once no confirmation is younger than Options.MaxPinAge.
 package client
 
 import (
@@ -73,6 +74,10 @@ type Options struct {
 	// Confirmation is GetConfirmation of an earlier client. Within ConfirmationLifetime
 	// it lets a request connect to one member instead of f + 1.
 	Confirmation Confirmation
+	// MaxPinAge bounds the time since the membership was last confirmed, and defaults to DefaultMaxPinAge. Each
+	// confirmation renews it. For a council from certificate.LoadCouncil, the client also reads the record beside
+	// that file, and keeps its own in the user's cache directory. Any other council needs Confirmation for that.
+	MaxPinAge time.Duration
 	// Logger gets a warning for each forged membership change. It defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -84,6 +89,7 @@ type Client struct {
 	verifier *certificate.Verifier
 	// pinnedSequence is the membership of the council that New was given.
 	pinnedSequence int
+	pin            pinAge
 	clock          councilClock
 	sessions       sessionCache
 
@@ -104,6 +110,7 @@ type Client struct {
 	// streamChanged is closed and replaced when a stream connects, becomes ready or fails.
 	streamChanged chan struct{}
 	confirmer     confirmer
+	clockReports  map[certificate.MemberID]clockReport
 	pool          pool
 	router        router
 	probe         probe
@@ -122,13 +129,15 @@ func New(council *certificate.Council, options Options) *Client {
 		}
 	}
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.MaxPinAge = cmp.Or(options.MaxPinAge, DefaultMaxPinAge)
 	c := &Client{
 		options:        options,
 		verifier:       certificate.NewVerifier(council),
 		pinnedSequence: len(council.Transitions()),
-		clock:          councilClock{readLocal: options.Clock, confirmed: make(chan struct{}), synchronizing: make(chan struct{}, 1)},
+		clock:          councilClock{readLocal: options.Clock, startedAt: time.Now(), confirmed: make(chan struct{}), synchronizing: make(chan struct{}, 1)},
 		streamChanged:  make(chan struct{}),
 		confirmer:      confirmer{latest: options.Confirmation},
+		clockReports:   map[certificate.MemberID]clockReport{},
 		pool:           pool{warmed: make(chan struct{}), roundTrips: map[string]time.Duration{}},
 		router:         router{baseline: minHedgeDelay},
 		budget:         newBudget(),
@@ -136,6 +145,7 @@ func New(council *certificate.Council, options Options) *Client {
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.updateEndpoints()
+	c.startPinAge(council)
 	return c
 }
 
@@ -143,6 +153,7 @@ func New(council *certificate.Council, options Options) *Client {
 func (c *Client) Close() {
 	c.mutex.Lock()
 	c.cancel()
+	c.pin.idleTimer.Stop()
 	c.mutex.Unlock()
 	c.streams.Wait()
 }

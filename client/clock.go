@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/wait"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
@@ -18,14 +19,20 @@ const (
 	// of synchronizations.
 	minSynchronizeInterval = time.Second
 	// missingHeaderTimeout bounds the wait for a header after a member has sent none.
-	// A halted council has none, and the local clock is then the only one.
+	// A halted council has none, and only the members' unsigned times can then correct the local clock.
 	missingHeaderTimeout = time.Second
+	// maxClockStep is the step of the local clock after which the client compares it with the council's again.
+	maxClockStep = clockTolerance / 2
 )
 
 // councilClock is the local clock, corrected by certified headers.
 type councilClock struct {
 	readLocal func() time.Time
 	offset    atomic.Int64 // a time.Duration
+	// startedAt is the origin of the monotonic clock, and checkedOrigin its certificate.Timestamp by readLocal at the
+	// last comparison. That differs after a correction of the local clock, and after a suspension.
+	startedAt     time.Time
+	checkedOrigin atomic.Int64
 	// confirmed is closed by a synchronization, by a member's first message whose
 	// unverified header agrees with the clock, or after missingHeaderTimeout.
 	confirmed   chan struct{}
@@ -45,6 +52,17 @@ func (c *Client) NewRequestID() certificate.RequestID { return certificate.NewRe
 
 func (k *councilClock) read() time.Time { return k.readLocal().Add(time.Duration(k.offset.Load())) }
 
+func (k *councilClock) readOrigin() certificate.Timestamp {
+	return certificate.TimestampOf(k.readLocal()).Add(-time.Since(k.startedAt))
+}
+
+// hasStepped reports whether offset may be wrong, because the local clock has changed since the last comparison.
+func (k *councilClock) hasStepped() bool {
+	return k.readOrigin().Sub(certificate.Timestamp(k.checkedOrigin.Load())).Abs() > maxClockStep
+}
+
+func (k *councilClock) markChecked() { k.checkedOrigin.Store(int64(k.readOrigin())) }
+
 func (k *councilClock) observeHeader(header *certificate.CertifiedHeader) {
 	if header == nil {
 		time.AfterFunc(missingHeaderTimeout, k.confirm)
@@ -53,9 +71,14 @@ func (k *councilClock) observeHeader(header *certificate.CertifiedHeader) {
 	}
 }
 
-func (k *councilClock) confirm() { k.confirmOnce.Do(func() { close(k.confirmed) }) }
+func (k *councilClock) confirm() {
+	k.confirmOnce.Do(func() {
+		k.markChecked()
+		close(k.confirmed)
+	})
+}
 
-// synchronizeClock sets the clock from the latest certified header.
+// synchronizeClock sets the clock to the council's time.
 func (c *Client) synchronizeClock(ctx context.Context) error {
 	select {
 	case c.clock.synchronizing <- struct{}{}:
@@ -63,21 +86,58 @@ func (c *Client) synchronizeClock(ctx context.Context) error {
 	case <-ctx.Done():
 		return &UnknownOutcomeError{Cause: context.Cause(ctx)}
 	}
-	if time.Since(c.clock.synchronizedAt) < minSynchronizeInterval {
+	if time.Since(c.clock.synchronizedAt) < minSynchronizeInterval && !c.clock.hasStepped() {
 		return nil
 	}
-	header, err := c.GetLatestHeader(ctx)
+	councilTime, err := c.fetchCouncilTime(ctx)
 	if err != nil {
 		return err
 	}
-	offset := header.Header.Time.Time().Sub(c.clock.readLocal())
+	offset := councilTime.Sub(c.clock.readLocal())
 	if offset.Abs() <= clockTolerance {
 		offset = 0
 	}
 	c.clock.offset.Store(int64(offset))
+	c.clock.markChecked()
 	c.clock.confirm()
 	c.clock.synchronizedAt = time.Now()
 	return nil
+}
+
+// fetchCouncilTime returns the time of the latest certified header or, in a halted council, one on which f + 1 members agree.
+func (c *Client) fetchCouncilTime(ctx context.Context) (time.Time, error) {
+	headerCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for wait.Sleep(headerCtx, missingHeaderTimeout) == nil {
+			if _, isAgreed := c.findReportedCouncilTime(); isAgreed {
+				cancel()
+			}
+		}
+	}()
+	header, err := c.GetLatestHeader(headerCtx)
+	if err == nil {
+		return header.Header.Time.Time(), nil
+	}
+	if reported, isAgreed := c.findReportedCouncilTime(); isAgreed && ctx.Err() == nil {
+		return reported, nil
+	}
+	return time.Time{}, err
+}
+
+// findReportedCouncilTime returns a time on which the recent reports of f + 1 members agree.
+func (c *Client) findReportedCouncilTime() (time.Time, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	var offsets []time.Duration
+	for _, report := range c.listRecentClockReports(now) {
+		if report.council != 0 {
+			offsets = append(offsets, report.council.Time().Sub(report.askedAt))
+		}
+	}
+	offset, isAgreed := findAgreedOffset(offsets, c.countRequiredAgreement())
+	return now.Add(offset), isAgreed
 }
 
 // retryWithCouncilTime runs operation, and runs it once more if it was refused
@@ -93,10 +153,13 @@ func retryWithCouncilTime[T any](ctx context.Context, c *Client, operation func(
 }
 
 // CheckClock connects, compares the clock with a member's header, and corrects
-// it if need be. After the first call it rarely waits. Submit calls it, because
+// it if need be. After the first call it waits only if the local clock has stepped. Submit calls it, because
 // an ID from a clock that runs ahead would be refused now, but a member could
 // hold the request and order it later.
 func (c *Client) CheckClock(ctx context.Context) error {
+	if isClosed(c.clock.confirmed) && c.clock.hasStepped() {
+		return c.synchronizeClock(ctx)
+	}
 	if isClosed(c.clock.confirmed) {
 		return nil
 	}

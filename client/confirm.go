@@ -67,6 +67,9 @@ func (c *Client) GetConfirmation() Confirmation {
 // membership must report. It returns the trust root once f + 1 members of the latest
 // membership have confirmed it during this call.
 func (c *Client) UpdateCouncil(ctx context.Context) (*certificate.Council, error) {
+	if err := c.checkPinAge(); err != nil {
+		return c.Council(), err
+	}
 	startedAt := time.Now()
 	err := c.confirmUntil(ctx, func() bool { return c.isConfirmed(ConfirmationLifetime) && !c.confirmer.latest.Time.Before(startedAt) })
 	return c.Council(), err
@@ -91,6 +94,9 @@ func (c *Client) ConfirmCouncil(ctx context.Context, trusted *certificate.Counci
 // that is due runs beside it. It repeats operation if the membership has changed meanwhile.
 // If only confirmer.halted holds, it returns the result of haltedOperation, unless that is nil.
 func runConfirmed[T any](ctx context.Context, c *Client, haltedOperation func(context.Context) (T, error), operation func() (T, error)) (empty T, _ error) {
+	if err := c.checkPinAge(); err != nil {
+		return empty, err
+	}
 	for {
 		membership := c.renewConfirmation(ctx)
 		value, err := operation()
@@ -230,6 +236,9 @@ func (c *Client) confirmTransitions(ctx context.Context, transitions ...certific
 // confirmUntil runs rounds until isDone, which is called with the mutex. Its error is an *UnknownOutcomeError.
 func (c *Client) confirmUntil(ctx context.Context, isDone func() bool) error {
 	for {
+		if err := c.checkPinAge(); err != nil {
+			return &UnknownOutcomeError{Cause: err}
+		}
 		c.mutex.Lock()
 		if isDone() {
 			c.mutex.Unlock()
@@ -273,7 +282,7 @@ func (c *Client) startConfirmation() *confirmationRound {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if err == nil {
-			c.confirmer.latest = confirmation
+			c.recordConfirmation(confirmation)
 		} else if ctx.Err() == nil {
 			round.err = err
 		}
@@ -299,7 +308,7 @@ func (c *Client) startPoolRenewal() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if currentCount == requiredCount && c.Council() == council && startedAt.After(c.confirmer.latest.Time) {
-			c.confirmer.latest = Confirmation{council.Membership().Hash(), startedAt}
+			c.recordConfirmation(Confirmation{council.Membership().Hash(), startedAt})
 		}
 	})
 }

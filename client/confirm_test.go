@@ -111,11 +111,19 @@ func TestTwoSupportedSuccessorsAreAnError(t *testing.T) {
 	})
 }
 
-// The client receives what it would from a council that has never changed, so no protocol can pass this test.
+// The client receives what it would from a council that has never changed, so only the age of its pin can protect it.
 func TestAdversaryWithRetiredKeysAndEveryConnectionIsDetected(t *testing.T) {
 	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
-		result := requestApproval(t, startLeakedCouncil(t, council, false).connectWithFaulty(t, 0, 1, 2, 3))
-		require.ExpectFailure(t, "superseded membership", certificate.NewVerifier(council.Latest()).Verify(result.Certificate))
+		leaked := startLeakedCouncil(t, council, false)
+		options := client.Options{MaxPinAge: time.Minute, Dial: leaked.forger.Dial}
+		// This is the documented limit: no protocol detects the adversary while the pin is unexpired.
+		forged := requestApproval(t, connectWithPin(t, council.Pinned, options))
+		if err := certificate.NewVerifier(council.Latest()).Verify(forged.Certificate); !errors.Is(err, certificate.ErrSupersededMembership) {
+			t.Errorf("the forged certificate gives %v, expected %v", err, certificate.ErrSupersededMembership)
+		}
+		time.Sleep(options.MaxPinAge)
+		checkStalePin(t, connectWithPin(t, council.Pinned, options))
+		require.Equal(t, "requests at the adversary", leaked.forger.CountSubmissions(), 1)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/auth"
@@ -51,7 +52,11 @@ func (c *Client) fetchCouncil(ctx context.Context, e *endpoint) (*certificate.Ce
 // callGetCouncil asks for the transitions after council. Of a member whose TLS key has
 // changed it returns only those: an unauthenticated answer supports nothing else.
 func (c *Client) callGetCouncil(ctx context.Context, e *endpoint, council *certificate.Council) (*bulwarkv1.GetCouncilResponse, error) {
+	askedAt := time.Now()
 	response, err := e.getService().GetCouncil(ctx, trustroot.NewRequest(council))
+	if err == nil {
+		c.recordClocks(e, askedAt, response)
+	}
 	if errors.Is(err, auth.ErrKeyMismatch) {
 		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 		defer cancel()

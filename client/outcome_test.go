@@ -111,9 +111,10 @@ func connectWithClockOffset(council *apitest.Council) (_ *client.Client, offset 
 
 func TestSubmitSignsNoSecondRequestAfterFutureID(t *testing.T) {
 	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
-		c, offset := connectWithClockOffset(council)
+		c := council.Connect(client.Options{Site: apitest.HomeSite})
 		requestApproval(t, c)
-		offset.Store(int64(10 * time.Minute))
+		council.SuspendHosts(10 * time.Minute) // no clock of the client shows that the council's time is now behind
+		time.Sleep(5 * time.Second)
 		_, err := c.Submit(apitest.NewContext(t), engineer, apitest.NewOpening(20))
 		if !errors.Is(err, client.ErrFutureID) || errors.Is(err, client.ErrRefused) {
 			t.Errorf("Submit with an ID that becomes valid in 5 minutes returned %v, expected an unknown outcome with ErrFutureID", err)

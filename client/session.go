@@ -1,9 +1,11 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/x509"
 	"fmt"
+	"io"
 	"net/http"
 	"sync"
 	"time"
@@ -18,6 +20,7 @@ import (
 
 const (
 	maxSessionCount = 8192
+	maxRefusalSize  = 4096
 	// tokenReuseTime lets a member verify one token for many reads.
 	tokenReuseTime = auth.TokenWindow / 4
 )
@@ -66,7 +69,7 @@ func (c *sessionCache) find(signer Signer, isSkewed bool) (*session, error) {
 }
 
 // IssueReadToken returns a value of the Authorization header with which the
-// signer's key reads at one member, for at least a minute.
+// signer's key reads at one member, for at least a minute. Call CheckClock first if the local clock may be wrong.
 func (c *Client) IssueReadToken(signer Signer, member certificate.MemberID) (string, error) {
 	return c.issueReadTokenAt(signer, member, c.Now)
 }
@@ -161,7 +164,39 @@ type memberTransport struct {
 	member certificate.MemberID
 }
 
+// RoundTrip repeats a request without a body if the member refuses its token because the local clock is wrong.
 func (t *memberTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if t.signer == nil || request.Body != nil {
+		return t.sendRequest(request)
+	}
+	var refused *http.Response
+	response, err := retryWithCouncilTime(request.Context(), t.client, func() (*http.Response, error) {
+		response, err := t.sendRequest(request)
+		if err != nil || !bufferExpiryRefusal(response) {
+			return response, err
+		}
+		refused = response
+		return nil, &RefusalError{Reason: bulwarkv1.Reason_REASON_EXPIRED}
+	})
+	if hasReason(err, bulwarkv1.Reason_REASON_EXPIRED) {
+		return refused, nil
+	}
+	return response, err
+}
+
+// bufferExpiryRefusal reports whether response refuses the time of a read token. It replaces the body of any
+// status 400 with the start of that body, which needs no Close.
+func bufferExpiryRefusal(response *http.Response) bool {
+	if response.StatusCode != http.StatusBadRequest {
+		return false
+	}
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusalSize)) // the status is enough if this fails
+	_ = response.Body.Close()
+	response.Body, response.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	return bytes.Contains(body, []byte(auth.ErrTokenExpired.Error()))
+}
+
+func (t *memberTransport) sendRequest(request *http.Request) (*http.Response, error) {
 	if err := t.client.waitForSuccessor(request.Context()); err != nil {
 		return nil, err
 	}

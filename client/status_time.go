@@ -20,7 +20,7 @@ type timePoll struct {
 
 	mutex        sync.Mutex
 	pendingCount int
-	// offsets holds the reported times minus the local clock, in ascending order.
+	// offsets holds the reported times minus the local clock.
 	offsets      []time.Duration
 	agreedOffset time.Duration
 	isAgreed     bool
@@ -35,17 +35,24 @@ func (p *timePoll) addStatus(status MemberStatus) {
 	}
 	if reported, found := findReportedTime(status); found {
 		p.offsets = append(p.offsets, reported.Sub(p.readLocal()))
-		slices.Sort(p.offsets)
 	}
-	for i := 0; i+p.requiredCount <= len(p.offsets) && !p.isAgreed; i++ {
-		// The spread is negative if it overflows. The earliest of f + 1 times is no later than an honest member's.
-		if spread := p.offsets[i+p.requiredCount-1] - p.offsets[i]; spread >= 0 && spread <= clockTolerance {
-			p.agreedOffset, p.isAgreed = p.offsets[i], true
-		}
-	}
+	p.agreedOffset, p.isAgreed = findAgreedOffset(p.offsets, p.requiredCount)
 	if p.pendingCount--; p.isAgreed || p.pendingCount == 0 {
 		close(p.done)
 	}
+}
+
+// findAgreedOffset sorts offsets, and returns the lowest of requiredCount that are within clockTolerance.
+// The earliest of f + 1 times is no later than an honest member's.
+func findAgreedOffset(offsets []time.Duration, requiredCount int) (time.Duration, bool) {
+	slices.Sort(offsets)
+	for i := 0; i+requiredCount <= len(offsets); i++ {
+		// The spread is negative if it overflows.
+		if spread := offsets[i+requiredCount-1] - offsets[i]; spread >= 0 && spread <= clockTolerance {
+			return offsets[i], true
+		}
+	}
+	return 0, false
 }
 
 // waitForAgreement reports whether readAgreedTime may be called. It waits no longer than the first calls do.

@@ -130,7 +130,7 @@ func (c *Client) SubmitEvidence(ctx context.Context, signer Signer, evidence *ce
 // Redeem uses an approval once. Of all redemptions, at most one has the outcome
 // certificate.OutcomeAccepted. A zero id is replaced by a new one; repeating an
 // id repeats its answer, so code that acts on an approval must not choose it.
-// Package enforce has the whole check.
+// It sends nothing after ErrApprovalExpired. Package enforce has the whole check.
 func (c *Client) Redeem(ctx context.Context, signer Signer, approval *certificate.Certificate, id certificate.RequestID) (*Result, error) {
 	return c.RedeemResource(ctx, signer, approval, "", id)
 }
@@ -138,6 +138,9 @@ func (c *Client) Redeem(ctx context.Context, signer Signer, approval *certificat
 // RedeemResource is Redeem for an approval that must cover resource. A fleet
 // approval is redeemed once for each of its resources, and needs one named.
 func (c *Client) RedeemResource(ctx context.Context, signer Signer, approval *certificate.Certificate, resource string, id certificate.RequestID) (*Result, error) {
+	if err := c.checkRedemptionTime(ctx, signer, approval, id); err != nil {
+		return nil, err
+	}
 	return c.submitWithApproval(ctx, signer, certificate.Request{Kind: certificate.RequestRedeem, ID: id, Resource: resource}, approval)
 }
 

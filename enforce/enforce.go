@@ -19,7 +19,7 @@ import (
 )
 
 // DefaultMaxPinAge is the default of Guard.MaxPinAge.
-const DefaultMaxPinAge = 30 * 24 * time.Hour
+const DefaultMaxPinAge = client.DefaultMaxPinAge
 
 // DefaultUpstreamTimeout is the default of Guard.UpstreamTimeout.
 const DefaultUpstreamTimeout = time.Minute
@@ -34,7 +34,7 @@ var (
 	// this resource, or fails a Check. Nothing was redeemed.
 	ErrInvalid = errors.New("invalid approval")
 	// ErrStalePin means that the council file is older than MaxPinAge. Nothing was redeemed.
-	ErrStalePin = errors.New("stale pin; run `bulwark council update`")
+	ErrStalePin = client.ErrStalePin
 	// ErrDenied matches every *DeniedError.
 	ErrDenied = errors.New("redemption denied")
 )
@@ -67,6 +67,7 @@ type Approval struct {
 	ExpiresAt              time.Time
 	// earliestExpiry is a lower bound on ExpiresAt by this process's monotonic clock.
 	earliestExpiry time.Time
+	entry          *certificate.Entry
 }
 
 // Guard redeems approvals for one device. It is safe for concurrent use.
@@ -124,6 +125,9 @@ func (g *Guard) Redeem(ctx context.Context, encoded []byte, action, resource str
 	}
 	startedAt := time.Now()
 	redemption, err := g.redeemUnderLatestMembership(ctx, pinned, approval, resource)
+	if errors.Is(err, client.ErrApprovalExpired) {
+		return nil, &DeniedError{Reason: certificate.ReasonApprovalExpired}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -135,16 +139,23 @@ func (g *Guard) Redeem(ctx context.Context, encoded []byte, action, resource str
 	// before the redemption twice, so a refusal needs a current header too.
 	earliestExpiry := startedAt.Add(entry.ExpiresAt().Sub(redemption.Entry.Time))
 	entry.Request.Resource, entry.Request.Resources = resource, certificate.ResourceSet{}
-	redeemed := &Approval{entry.Request, approval.Index, redemption.Certificate.Index, entry.ExpiresAt().Time(), earliestExpiry}
+	redeemed := &Approval{entry.Request, approval.Index, redemption.Certificate.Index, entry.ExpiresAt().Time(), earliestExpiry, entry}
 	if err := g.CheckUnexpired(ctx, redeemed); err != nil {
 		return nil, err
 	}
 	return redeemed, nil
 }
 
-// CheckUnexpired compares the expiry of a redeemed approval with an upper bound on the council's time.
+// CheckUnexpired compares the expiry of a redeemed approval with an upper bound on the council's time, and with the wall clocks.
 // Call it after any slow step between Redeem and the action. It asks the council only near the expiry.
 func (g *Guard) CheckUnexpired(ctx context.Context, approval *Approval) error {
+	err := g.client.CheckExpiry(ctx, approval.entry)
+	if errors.Is(err, client.ErrApprovalExpired) {
+		return &DeniedError{Reason: certificate.ReasonApprovalExpired, IsLate: true}
+	}
+	if err != nil {
+		return fmt.Errorf("the approval is used, but its expiry could not be checked: %w", err)
+	}
 	if time.Now().Before(approval.earliestExpiry) {
 		return nil
 	}

@@ -68,7 +68,7 @@ func TestPinWithoutRecordNeedsOneUpdate(t *testing.T) {
 		require.NoError(t, os.RemoveAll(f.pinPath+".confirmed"))
 		approval := f.approve()
 		err := f.redeem(approval)
-		for _, expected := range []string{"`bulwark council update`", "no recorded confirmation", "upgrade"} {
+		for _, expected := range []string{"`bulwark council update --membership HASH`", "no recorded confirmation", "upgrade"} {
 			if !errors.Is(err, enforce.ErrStalePin) || !strings.Contains(err.Error(), expected) {
 				t.Errorf("got %v, expected a stale pin with %q", err, expected)
 			}

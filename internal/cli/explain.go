@@ -17,6 +17,9 @@ func (s *session) explainError(err error) error {
 	if errors.Is(err, client.ErrUnknownOutcome) || errors.Is(err, context.DeadlineExceeded) {
 		return &exitError{exitUnknown, err}
 	}
+	if errors.Is(err, client.ErrApprovalExpired) {
+		return &exitError{exitDenied, err}
+	}
 	refusal, ok := errors.AsType[*client.RefusalError](err)
 	if !ok {
 		return err

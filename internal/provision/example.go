@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"fmt"
+	"math"
 	"path/filepath"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -90,5 +91,6 @@ func Connect(directory, principal string) (*client.Client, client.Signer, error)
 	if err != nil {
 		return nil, nil, err
 	}
-	return client.New(council, client.Options{}), client.NewKeySigner(principal, key), nil
+	// The directory holds the members too, so its council file is as trustworthy at any age.
+	return client.New(council, client.Options{MaxPinAge: math.MaxInt64}), client.NewKeySigner(principal, key), nil
 }

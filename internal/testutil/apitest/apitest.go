@@ -4,6 +4,7 @@
 package apitest
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -34,6 +35,8 @@ const (
 	// commitDelay is the least time from a submission to its block.
 	commitDelay   = 20 * time.Millisecond
 	maxQueueDelay = 750 * time.Millisecond
+	// unlimitedPinAge is needed under the real clock, by which the fixed time of the genesis ages.
+	unlimitedPinAge = 100 * 365 * 24 * time.Hour
 	// HomeSite is where clients are. Member i is at Sites[i % len(Sites)].
 	HomeSite = "west"
 )
@@ -245,6 +248,7 @@ func (c *Council) Dial(ctx context.Context, member certificate.Member) (net.Conn
 // Connect returns a client that is pinned at genesis and closes with the test.
 func (c *Council) Connect(options client.Options) *client.Client {
 	options.Dial = c.Dial
+	options.MaxPinAge = cmp.Or(options.MaxPinAge, unlimitedPinAge)
 	connected := client.New(c.Pinned, options)
 	c.t.Cleanup(connected.Close)
 	return connected

@@ -1,0 +1,137 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
+)
+
+// The council's time follows the members' monotonic clocks, which stop while their hosts are
+// suspended. It then expires approvals too late, so this file also checks them against wall clocks.
+
+// maxBlockTimeError is how far the time of a block may be from that of the members who voted for it.
+const maxBlockTimeError = 3 * time.Second
+
+// ErrApprovalExpired means that the local clock and those of f + 1 members are past the expiry of an approval.
+// Unlike a denial it is not logged, and it ends if those clocks were wrong and are corrected.
+var ErrApprovalExpired = errors.New("the approval has expired by the clocks of this machine and of the members")
+
+// clockReport holds the clocks of one member, as of the local time askedAt.
+type clockReport struct {
+	askedAt                  time.Time
+	wall, council, steppedAt certificate.Timestamp
+}
+
+// measureAge also uses the wall clock, which alone shows a suspension of this machine.
+func (r clockReport) measureAge(now time.Time) time.Duration {
+	return max(now.Sub(r.askedAt), now.Round(0).Sub(r.askedAt).Abs())
+}
+
+// isPastExpiry reports whether the use window of approval has ended for the member at the local time now.
+func (r clockReport) isPastExpiry(approval *certificate.Entry, now time.Time) bool {
+	memberTime := r.wall
+	// The council's time has omitted nothing since the step, so it ages a later approval correctly.
+	if r.steppedAt != 0 && approval.Time.Sub(r.steppedAt) > maxBlockTimeError {
+		memberTime = r.council
+	}
+	return memberTime.Add(r.measureAge(now)).Sub(approval.ExpiresAt()) > maxBlockTimeError
+}
+
+// recordClocks stores the clocks of an authenticated response, so that most checks need no call of their own.
+func (c *Client) recordClocks(e *endpoint, askedAt time.Time, response *bulwarkv1.GetCouncilResponse) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.clockReports[e.member.ID] = newClockReport(askedAt, response)
+}
+
+func newClockReport(askedAt time.Time, response *bulwarkv1.GetCouncilResponse) clockReport {
+	return clockReport{
+		askedAt: askedAt, wall: certificate.Timestamp(response.GetWallTimeUs()),
+		council: certificate.Timestamp(response.GetCouncilTimeUs()), steppedAt: certificate.Timestamp(response.GetClockSteppedAtUs()),
+	}
+}
+
+// CheckExpiry returns ErrApprovalExpired if the local clock and those of f + 1 members are past the expiry of approval.
+// It calls the members only if the local clock is, and their recent confirmations do not contradict it.
+func (c *Client) CheckExpiry(ctx context.Context, approval *certificate.Entry) error {
+	isExpired, _, err := c.findExpiry(ctx, approval)
+	if isExpired {
+		return ErrApprovalExpired
+	}
+	return err
+}
+
+// findExpiry also reports whether a certified header shows that the council would deny a redemption.
+// It waits until f + 1 members agree either way, so that a faulty one among the nearest decides nothing.
+func (c *Client) findExpiry(ctx context.Context, approval *certificate.Entry) (isExpired, isCertified bool, _ error) {
+	if certificate.TimestampOf(c.options.Clock()).Sub(approval.ExpiresAt()) <= maxBlockTimeError || c.isReportedUnexpired(approval) {
+		return false, false, nil
+	}
+	type verdict struct{ isExpired, isCertified bool }
+	verdicts, err := runConfirmedQuery(ctx, c, queryPlan{needsAgreement: true}, func(ctx context.Context, e *endpoint) (verdict, claim, error) {
+		askedAt := time.Now()
+		response, err := c.callGetCouncil(ctx, e, c.Council())
+		if err != nil {
+			return verdict{}, claimNothing, err
+		}
+		header, err := c.readCouncil(response.GetTransitions(), response.GetCertifiedHeader())
+		if err != nil {
+			return verdict{}, claimNothing, err
+		}
+		found := verdict{isExpired: newClockReport(askedAt, response).isPastExpiry(approval, time.Now())}
+		found.isCertified = header != nil && header.Header.Time >= approval.ExpiresAt() && c.verifier.VerifyHeader(header) == nil
+		return found, claim(fmt.Sprint("expired ", found.isExpired)), nil
+	})
+	if err != nil {
+		return false, false, err
+	}
+	return verdicts[0].isExpired, slices.ContainsFunc(verdicts, func(found verdict) bool { return found.isCertified }), nil
+}
+
+// isReportedUnexpired reports whether approval is unexpired by the recent reports of f + 1 members.
+func (c *Client) isReportedUnexpired(approval *certificate.Entry) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now, unexpiredCount := time.Now(), 0
+	for _, report := range c.listRecentClockReports(now) {
+		if !report.isPastExpiry(approval, now) {
+			unexpiredCount++
+		}
+	}
+	return unexpiredCount >= c.countRequiredAgreement()
+}
+
+// listRecentClockReports returns at most one report of each current member. It needs the mutex.
+func (c *Client) listRecentClockReports(now time.Time) (reports []clockReport) {
+	for _, e := range c.endpoints {
+		if report, found := c.clockReports[e.member.ID]; found && report.measureAge(now) < ConfirmationLifetime {
+			reports = append(reports, report)
+		}
+	}
+	return reports
+}
+
+// checkRedemptionTime fails if the council could accept a redemption of an approval that has expired by the wall clocks.
+func (c *Client) checkRedemptionTime(ctx context.Context, signer Signer, approval *certificate.Certificate, id certificate.RequestID) error {
+	entry, err := certificate.ParseEntry(approval.Entry)
+	if err != nil || !entry.IsApproval() {
+		return err
+	}
+	isExpired, isCertified, err := c.findExpiry(ctx, entry)
+	if !isExpired || isCertified { // auditors then see the denial
+		return err
+	}
+	if id != (certificate.RequestID{}) {
+		// A retry of a logged redemption uses nothing, and must get the same answer.
+		_, err := c.Get(ctx, signer, signer.Principal(), id)
+		if !errors.Is(err, ErrNotFound) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w, so no redemption was sent; request a new one", ErrApprovalExpired)
+}

@@ -1,0 +1,95 @@
+package enforce_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
+	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
+)
+
+// suspension exceeds the use window of an approval.
+const suspension = 16 * time.Minute
+
+func (f *fixture) suspendHosts() {
+	f.SuspendHosts(suspension)
+	time.Sleep(5 * time.Second) // simulated, for the first blocks
+}
+
+func TestSuspensionOfAllHostsAgesAnApproval(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		approval := f.approve()
+		require.NoError(t, f.redeem(f.approve())) // the guard now has reports from before the suspension
+		f.suspendHosts()
+		logSize := f.LogSize()
+		checkDenial(t, f.redeem(approval), certificate.ReasonApprovalExpired)
+		require.Equal(t, "log size", f.LogSize(), logSize)
+
+		// The approval is unused, and the council itself still accepts it.
+		f.guard = f.newGuard(client.Options{Clock: func() time.Time { return time.Now().Add(-suspension) }})
+		require.NoError(t, f.redeem(approval))
+	})
+}
+
+func TestApprovalFromAfterASuspensionIsUsable(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.suspendHosts()
+		f.client = f.Connect(client.Options{})
+		first, second := f.approve(), f.approve()
+		require.NoError(t, f.redeem(first))
+		f.suspendHosts()
+		checkDenial(t, f.redeem(second), certificate.ReasonApprovalExpired)
+	})
+}
+
+func TestFaultyMemberCannotHideASuspension(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		approval := f.approve()
+		f.suspendHosts()
+		const path = bulwarkv1connect.CouncilServiceGetCouncilProcedure
+		f.Members[0].SetFault(apitest.Fault{HandlerPath: path, Handler: connect.NewUnaryHandlerSimple(path,
+			func(context.Context, *bulwarkv1.GetCouncilRequest) (*bulwarkv1.GetCouncilResponse, error) {
+				return &bulwarkv1.GetCouncilResponse{IsVoting: true, CertifiedHeader: approval.CertifiedHeader.Encode(), WallTimeUs: int64(approval.Header.Time)}, nil
+			})})
+		checkDenial(t, f.redeem(approval), certificate.ReasonApprovalExpired)
+	})
+}
+
+func TestSuspensionBetweenRedemptionAndActionIsDetected(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		redeemed, err := f.guard.Redeem(apitest.NewContext(t), f.approve().Encode(), apitest.OpenAction, apitest.GateResource)
+		require.NoError(t, err)
+		f.suspendHosts()
+		checkDenial(t, f.guard.CheckUnexpired(apitest.NewContext(t), redeemed), certificate.ReasonApprovalExpired)
+	})
+}
+
+func TestRetryOfARedemptionGetsItsAnswerAfterASuspension(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		device, approval, id := apitest.NewSigner("device-0"), f.approve(), f.client.NewRequestID()
+		first, err := f.client.Redeem(apitest.NewContext(t), device, approval, id)
+		require.NoError(t, err)
+		f.suspendHosts()
+		retried, err := f.client.Redeem(apitest.NewContext(t), device, approval, id)
+		require.NoError(t, err)
+		require.Equal(t, "index of the retry", retried.Certificate.Index, first.Certificate.Index)
+		if _, err := f.client.Redeem(apitest.NewContext(t), device, approval, f.client.NewRequestID()); !errors.Is(err, client.ErrApprovalExpired) {
+			t.Errorf("a new ID got %v, expected %v", err, client.ErrApprovalExpired)
+		}
+	})
+}
+
+func TestFastClockOfADeviceExpiresNoApproval(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.guard = f.newGuard(client.Options{Clock: func() time.Time { return time.Now().Add(time.Hour) }})
+		require.NoError(t, f.redeem(f.approve()))
+	})
+}
