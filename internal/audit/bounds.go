@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -18,6 +19,8 @@ type Coverage struct {
 	TipTime time.Time `json:"tip_time"`
 	// IsStale means that the range reaches beyond a tip that is older than maxTipAge, or whose age is unknown.
 	IsStale bool `json:"stale"`
+	// committedAt is the wall time of the block at TipTime, or zero if that is unknown.
+	committedAt time.Time
 }
 
 // checkCoverage also warns if tip was stale when it was fetched.
@@ -29,15 +32,18 @@ func (r *Reader) checkCoverage(ctx context.Context, tip *certificate.Header, sel
 	r.mutex.Lock()
 	fetchedAt := r.tipFetchedAt
 	r.mutex.Unlock()
-	age, err := r.MeasureAge(ctx, coverage.TipTime, fetchedAt)
-	// The files of a source that is ahead of the clock give only a lower bound of its age: they can be a new copy.
-	isAgeUnknown := r.config.Source != nil && age <= maxTipAge && coverage.TipTime.Sub(fetchedAt) > r.maxLogLead
-	if coverage.IsStale = err != nil || age > maxTipAge || isAgeUnknown; coverage.IsStale && ctx.Err() == nil {
+	age, err := r.measureAge(ctx, coverage.TipTime, fetchedAt, maxTipAge)
+	if err == nil {
+		coverage.committedAt = fetchedAt.Add(-age).Round(0).UTC()
+	}
+	coverage.IsStale = err != nil || age > maxTipAge
+	if coverage.IsStale && ctx.Err() == nil {
 		verdict, description := "is stale", fmt.Sprintf(", %s ago", age.Round(time.Second))
-		if err != nil {
+		if age <= maxTipAge {
 			description = fmt.Sprintf(" (%v)", err)
-		} else if isAgeUnknown {
-			verdict, description = "may be stale", " (that is ahead of this machine's clock, so its age is unknown)"
+		}
+		if age <= maxTipAge && errors.Is(err, errUndatedSource) {
+			verdict = "may be stale"
 		}
 		r.staleWarning.Do(func() {
 			r.config.OnWarning(fmt.Errorf("the source %s: it ends before index %d at %s%s, and any later entries are missing from this result",

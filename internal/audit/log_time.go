@@ -2,11 +2,13 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -14,6 +16,7 @@ import (
 // block that the reader sees being committed gives the lead. In a halt there is none, and
 // the clock eventually reaches the last block. Only the members' unsigned times then show the
 // lead, so those count if no block comes. They can make a block older, and never newer.
+// A member that has restarted during the halt has not measured it, so the age is then unknown.
 
 const (
 	// defaultMaxLogLead is how far a block can be ahead of a correct clock in a log that has no lead.
@@ -30,37 +33,103 @@ type logLead struct {
 	measuredAt time.Time
 }
 
-func (r *Reader) recordLogTime(id certificate.MemberID, logTime time.Time) {
+// The reasons for an unknown age.
+var (
+	errUndatedSource   = errors.New("the source has no usable record of when its last block was new")
+	errRestartedMember = errors.New("a member has committed nothing since its start")
+)
+
+// recordLogTime takes the value of logstore.LogTimeHeader.
+func (r *Reader) recordLogTime(id certificate.MemberID, text string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.reportedLeads[id] = logTime.Sub(r.readClock())
+	if text == logstore.UnknownLogTime {
+		r.isAgeUnmeasured[id] = true
+	}
+	if logTime, err := time.Parse(time.RFC3339, text); err == nil {
+		r.reportedLeads[id], r.isAgeUnmeasured[id] = logTime.Sub(r.readClock()), false
+	}
 }
 
-// MeasureAge returns how old a block or checkpoint with blockTime was at the local time seenAt. In a log that
-// is ahead it may wait for the next block. An error means that none came, so the age is unknown.
-func (r *Reader) MeasureAge(ctx context.Context, blockTime, seenAt time.Time) (time.Duration, error) {
+// MeasureAge returns how old a block or checkpoint with blockTime was at the local time seenAt. It may wait for the next
+// block, unless the age exceeds maxAge in any case. With an error the age is unknown, and the result is a lower bound.
+func (r *Reader) MeasureAge(ctx context.Context, blockTime, seenAt time.Time, maxAge time.Duration) (time.Duration, error) {
+	age, err := r.measureAge(ctx, blockTime, seenAt, maxAge)
+	if !errors.Is(err, errUndatedSource) || age > maxAge {
+		return age, err
+	}
+	// The log of a running member shows its age by growing.
+	if lead, isMeasured := r.measureLead(ctx); isMeasured {
+		return seenAt.Add(lead.duration).Sub(blockTime), nil
+	}
+	return age, err
+}
+
+// measureAge is MeasureAge, and never opens a Source again, so a scan may be in progress.
+func (r *Reader) measureAge(ctx context.Context, blockTime, seenAt time.Time, maxAge time.Duration) (time.Duration, error) {
+	if source := r.config.Source; source != nil {
+		return source.current.Load().measureAge(blockTime, seenAt, r.maxLogLead)
+	}
 	age := seenAt.Sub(blockTime)
 	r.mutex.Lock()
-	lead, reportedLead := r.lead, slices.Max(r.reportedLeads[:])
+	lead, reportedLead, isUnmeasured := r.lead, slices.Max(r.reportedLeads[:]), slices.Contains(r.isAgeUnmeasured[:], true)
+	isClockAhead := slices.Min(r.reportedLeads[:]) < -r.maxLogLead
 	r.mutex.Unlock()
-	if lead.duration == 0 && age >= -r.maxLogLead && reportedLead <= r.maxLogLead {
+	if age > maxAge && isClockAhead {
+		if latest, found := r.fetchLatestTime(ctx); found {
+			return latest.Add(seenAt.Sub(r.readClock())).Sub(blockTime), nil
+		}
+	}
+	if lead.duration == 0 && age >= -r.maxLogLead && reportedLead <= r.maxLogLead && !isUnmeasured {
 		return age, nil
 	}
-	if source := r.config.Source; source != nil { // its last block is at least as old as its files
-		return seenAt.Sub(source.current.Load().extendedAt), nil
+	if age > maxAge && isUnmeasured {
+		return age, errRestartedMember
 	}
 	if r.readClock().Sub(lead.measuredAt) >= leadLifetime {
-		if measured, isMeasured := r.measureLead(ctx); isMeasured {
+		measured, isMeasured := r.measureLead(ctx)
+		switch {
+		case isMeasured:
 			r.mutex.Lock()
 			lead, r.lead = measured, measured
 			r.mutex.Unlock()
-		} else if lead.duration == 0 && age < -r.maxLogLead {
+		case lead.duration == 0 && age < -r.maxLogLead:
 			return 0, fmt.Errorf("that is ahead of this machine's clock, and no later block came within %s", r.progressTimeout)
-		} else {
+		case isUnmeasured:
+			return seenAt.Add(max(lead.duration, reportedLead)).Sub(blockTime), fmt.Errorf("%w, and no later block came within %s", errRestartedMember, r.progressTimeout)
+		default:
 			lead.duration = max(lead.duration, reportedLead)
 		}
 	}
 	return seenAt.Add(lead.duration).Sub(blockTime), nil // Sub saturates, unlike a sum of durations
+}
+
+// fetchLatestTime returns the council's time for a reader whose clock may be fast. The members'
+// unsigned times cannot make a block newer, but the recent headers of f + 1 members can.
+func (r *Reader) fetchLatestTime(ctx context.Context) (time.Time, bool) {
+	if r.config.FetchLatestHeader == nil {
+		return time.Time{}, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, slowMemberTimeout)
+	defer cancel()
+	latest, err := r.config.FetchLatestHeader(ctx)
+	if err != nil {
+		return time.Time{}, false
+	}
+	return latest.Header.Time.Time(), true
+}
+
+// measureAge is Reader.MeasureAge by the manifest. That is not authenticated, so it can only make a block older than its own time does.
+func (v *sourceVersion) measureAge(blockTime, seenAt time.Time, maxLogLead time.Duration) (time.Duration, error) {
+	age := seenAt.Sub(blockTime)
+	committedAt := v.manifest.TailCommittedAt
+	if committedAt.IsZero() || committedAt.Sub(seenAt) > maxLogLead {
+		if age < -maxLogLead { // the last block is at least as old as the files
+			age = seenAt.Sub(v.modifiedAt)
+		}
+		return age, errUndatedSource
+	}
+	return max(age, seenAt.Sub(committedAt.Add(blockTime.Sub(v.manifest.tail.Last.Time.Time())))), nil
 }
 
 // measureLead waits for a block after the current tip.

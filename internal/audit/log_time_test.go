@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"context"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -38,7 +40,7 @@ func TestHaltedLogThatIsAheadIsStale(t *testing.T) {
 // newGrowingLogReader returns a reader of log, which has 100 entries and gains a block while the reader measures its lead.
 func newGrowingLogReader(t *testing.T, log *testLog) *Reader {
 	laterLog := newTestLog(t).grow(100).grow(101)
-	laterLog.logTime = log.logTime
+	laterLog.logTime, laterLog.isRestarted = log.logTime, log.isRestarted
 	var tipCount atomic.Int64
 	tips := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if tipCount.Add(1) <= 2 { // for the search, and for the start of the measurement
@@ -63,22 +65,76 @@ func TestBlocksAgeByTheMeasuredLead(t *testing.T) {
 	}
 }
 
-func TestMirrorThatIsAheadAgesWithItsFiles(t *testing.T) {
-	log := newTestLog(t).grow(100)
-	directory := newMirror(t, log)
-	modifiedAt := log.Tip.Time.Time().Add(-time.Hour)
-	require.NoError(t, os.Chtimes(directory, modifiedAt, modifiedAt))
+// newAheadMirror returns a mirror that was updated when the last block of the returned log was new, and an hour ahead of the clock.
+func newAheadMirror(t *testing.T) (string, *testLog) {
+	log, directory := newTestLog(t).grow(100).grow(101), t.TempDir()
+	reader := newTestReader(t, log, Config{})
+	setClockBehind(reader, log)
+	reader.lead = logLead{duration: time.Hour, measuredAt: reader.readClock()}
+	require.Value(updateMirror(t.Context(), reader, directory, nil))
+	return directory, log
+}
+
+func TestMirrorThatIsAheadAgesFromItsLastNewBlock(t *testing.T) {
+	original, log := newAheadMirror(t)
+	// The copy is made when the clock has reached the last block, so its files and that block both look new.
+	copied, sourceReader := t.TempDir(), require.Value(newSourceReader(t, original, log.Council, nil))
+	setClockBehind(sourceReader, log).Store(int64(time.Hour))
+	require.Value(updateMirror(t.Context(), sourceReader, copied, nil))
+	for _, directory := range []string{original, copied} {
+		reader := require.Value(newSourceReader(t, directory, log.Council, nil))
+		elapsed := setClockBehind(reader, log)
+		for age, isStale := range map[time.Duration]bool{0: false, 2 * maxTipAge: true, time.Hour: true} {
+			elapsed.Store(int64(age))
+			checkStaleness(t, reader, isStale)
+		}
+	}
+}
+
+func TestMirrorOfVersion1HasAnUnknownAge(t *testing.T) {
+	directory, log := newAheadMirror(t)
+	stored := require.Value(loadManifest(directory, log.Council))
+	stored.TailCommittedAt = time.Time{}
+	require.NoError(t, os.WriteFile(filepath.Join(directory, manifestName), stored.encode(1), 0o600))
 	reader := require.Value(newSourceReader(t, directory, log.Council, nil))
-	elapsed := setClockBehind(reader, log)
 	var warnings warningRecorder
 	reader.config.OnWarning, reader.staleWarning.Every = warnings.record, 1
-	// New files can be a copy of a stale source.
-	for fileAge, expected := range map[time.Duration]string{0: "the source may be stale", 2 * maxTipAge: "the source is stale"} {
-		elapsed.Store(int64(fileAge))
+	elapsed := setClockBehind(reader, log)
+	for blockAge, expected := range map[time.Duration]string{0: "the source may be stale", 2 * maxTipAge: "the source is stale"} {
+		elapsed.Store(int64(time.Hour + blockAge))
 		checkStaleness(t, reader, true)
 		if text := warnings.takeText(); !strings.Contains(text, expected) {
-			t.Errorf("files of age %s give the warnings %q, expected %q", fileAge, text, expected)
+			t.Errorf("a last block of age %s gives the warnings %q, expected %q", blockAge, text, expected)
 		}
+	}
+}
+
+func TestManifestCannotMakeAnOldMirrorCurrent(t *testing.T) {
+	directory, log := newAheadMirror(t)
+	reader := require.Value(newSourceReader(t, directory, log.Council, nil))
+	setClockBehind(reader, log).Store(int64(2 * time.Hour))
+	reader.config.Source.current.Load().manifest.TailCommittedAt = reader.readClock()
+	checkStaleness(t, reader, true)
+}
+
+func TestHaltBeforeARestartOfAllMembersHasAnUnknownAge(t *testing.T) {
+	log := newTestLog(t).grow(100)
+	log.isRestarted = true
+	halted := newTestReader(t, log, Config{})
+	halted.progressTimeout = 0
+	for reader, isStale := range map[*Reader]bool{halted: true, newGrowingLogReader(t, log): false} {
+		setClockBehind(reader, log).Store(int64(time.Hour + time.Second))
+		checkStaleness(t, reader, isStale)
+	}
+}
+
+func TestFastClockMakesNoCurrentLogStale(t *testing.T) {
+	log := newTestLog(t).grow(100)
+	for latestAge, isStale := range map[time.Duration]bool{0: false, 2 * maxTipAge: true} {
+		latest := certificate.CertifiedHeader{Header: certificate.Header{Time: log.Tip.Time.Add(latestAge)}}
+		reader := newTestReader(t, log, Config{FetchLatestHeader: func(context.Context) (*certificate.CertifiedHeader, error) { return &latest, nil }})
+		setClockBehind(reader, log).Store(int64(2 * time.Hour))
+		checkStaleness(t, reader, isStale)
 	}
 }
 
@@ -110,13 +166,11 @@ func TestReportedTimeIsIgnoredWhileTheLogGrows(t *testing.T) {
 }
 
 func TestUpdateWithoutNewBlocksLeavesAMirrorStaleInALogThatIsAhead(t *testing.T) {
-	log := newTestLog(t).grow(100)
-	directory, updatedAt := newMirror(t, log), time.Now().Add(-time.Hour)
-	require.NoError(t, os.Chtimes(filepath.Join(directory, manifestName), updatedAt, updatedAt))
-	require.Value(updateMirror(t.Context(), newTestReader(t, log, Config{}), directory, nil))
-	reader, now := require.Value(newSourceReader(t, directory, log.Council, nil)), time.Now()
+	directory, log := newAheadMirror(t)
+	updater := newTestReader(t, log, Config{})
+	setClockBehind(updater, log).Store(int64(time.Hour))
+	require.Value(updateMirror(t.Context(), updater, directory, nil))
+	reader, tipTime := require.Value(newSourceReader(t, directory, log.Council, nil)), log.Tip.Time.Time()
 	reader.maxLogLead = defaultMaxLogLead
-	if age := require.Value(reader.MeasureAge(t.Context(), now.Add(time.Hour), now)); age < 59*time.Minute {
-		t.Errorf("age %s, expected an hour", age)
-	}
+	require.Equal(t, "age", require.Value(reader.MeasureAge(t.Context(), tipTime, tipTime, maxTipAge)), time.Hour)
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/codec"
@@ -18,7 +19,7 @@ import (
 
 const (
 	manifestName       = "mirror.json"
-	manifestVersion    = 1
+	manifestVersion    = 2
 	snapshotsDirectory = "snapshots"
 )
 
@@ -34,6 +35,9 @@ type manifest struct {
 	Checkpoint string `json:"checkpoint,omitzero"`
 	// Tail is the last frame, which ends at the tip. It is nil until the first pass ends.
 	Tail []byte `json:"tail,omitzero"`
+	// TailCommittedAt is the wall time at which the last block was new, which differs from its own time in a log
+	// that is ahead of the clocks. It is zero if that is unknown, as in version 1.
+	TailCommittedAt time.Time `json:"tail_committed_at,omitzero"`
 	// Segments has the SHA-256 of each verified segment file, by name.
 	Segments map[string]certificate.Hash `json:"segments,omitempty"`
 	// Snapshots has the digest of each snapshot, by the index of the entry that certifies it.
@@ -55,10 +59,26 @@ func isMirror(directory string) bool {
 	return manifestErr == nil || segmentsErr == nil
 }
 
-func (m manifest) encode() []byte {
-	m.Version, m.Checksum = manifestVersion, certificate.Hash{}
+func (m manifest) encode(version int) []byte {
+	m.Version, m.Checksum = version, certificate.Hash{}
 	m.Checksum = sha256.Sum256(codec.EncodeJSON(m))
 	return codec.EncodeJSON(m)
+}
+
+func (m *manifest) hasChecksumOfKnownVersion() bool {
+	for version := 1; version <= manifestVersion; version++ {
+		if bytes.Contains(m.encode(version), []byte(m.Checksum.String())) {
+			return true
+		}
+	}
+	return false
+}
+
+// dateTail records committedAt for a tail that ends at tip. An unchanged tail keeps its time, since a later pass knows no better.
+func (m *manifest) dateTail(tip *certificate.Header, committedAt time.Time) {
+	if m.tail == nil || m.tail.Last != *tip || m.TailCommittedAt.IsZero() {
+		m.TailCommittedAt = committedAt
+	}
 }
 
 func loadManifest(directory string, pinned *certificate.Council) (*manifest, error) {
@@ -68,10 +88,10 @@ func loadManifest(directory string, pinned *certificate.Council) (*manifest, err
 	}
 	m := new(manifest)
 	// The checksum still matches if damage has changed only the version.
-	if json.Unmarshal(data, m) == nil && m.Version > manifestVersion && !bytes.Contains(m.encode(), []byte(m.Checksum.String())) {
+	if json.Unmarshal(data, m) == nil && m.Version > manifestVersion && !m.hasChecksumOfKnownVersion() {
 		return nil, fmt.Errorf("%w in %s: it has version %d, expected %d", errForeignMirror, directory, m.Version, manifestVersion)
 	}
-	if !bytes.Equal(m.encode(), data) {
+	if m.Version < 1 || !bytes.Equal(m.encode(min(m.Version, manifestVersion)), data) {
 		return nil, errors.New("it does not match its checksum")
 	}
 	stored, err := certificate.ParseCouncil(m.Council)
@@ -106,8 +126,8 @@ func (m *manifest) save(directory string, council *certificate.Council) (err err
 	if m.Council, err = council.MarshalJSON(); err != nil {
 		return err
 	}
-	path, encoded := filepath.Join(directory, manifestName), m.encode()
-	// In a log that is ahead of the clocks, readers date the mirror by this file.
+	path, encoded := filepath.Join(directory, manifestName), m.encode(manifestVersion)
+	// A reader opens the mirror again after each change of its directory.
 	if stored, err := codec.ReadFile(path, codec.MaxStateSize); err == nil && bytes.Equal(stored, encoded) {
 		return disk.OS{}.SyncDirectory(directory)
 	}

@@ -35,7 +35,7 @@ type memberSource struct {
 	connect ConnectFunc
 	// receivedSize counts the bytes of all of the member's frame streams, which share a connection.
 	receivedSize *atomic.Int64
-	onLogTime    func(certificate.MemberID, time.Time)
+	onLogTime    func(certificate.MemberID, string)
 }
 
 func (r *Reader) newMemberSource(id certificate.MemberID) memberSource {
@@ -75,9 +75,7 @@ func (m memberSource) open(ctx context.Context, path string) (io.ReadCloser, err
 		return nil, err
 	}
 	if response.StatusCode == http.StatusOK {
-		if logTime, err := time.Parse(time.RFC3339, response.Header.Get(logstore.LogTimeHeader)); err == nil {
-			m.onLogTime(m.id, logTime)
-		}
+		m.onLogTime(m.id, response.Header.Get(logstore.LogTimeHeader))
 		return response.Body, nil
 	}
 	defer response.Body.Close()

@@ -142,6 +142,8 @@ func (m *Mirror) runPass(ctx context.Context, onProgress ProgressFunc) (*MirrorR
 		}
 		gapErr = cmp.Or(gapErr, err)
 	}
+	coverage := r.checkCoverage(ctx, &tip.Header, Range{})
+	m.manifest.dateTail(&tip.Header, coverage.committedAt)
 	if m.manifest.Tail, err = m.writer.Sync(); err != nil {
 		return nil, err
 	}
@@ -163,7 +165,7 @@ func (m *Mirror) runPass(ctx context.Context, onProgress ProgressFunc) (*MirrorR
 	}
 	copiedCount := tip.Header.LogSize - written.LogSize
 	rate := uint64(float64(copiedCount) / max(time.Since(startedAt), time.Microsecond).Seconds())
-	return &MirrorResult{tip.Header.LogSize, tip.Header.Root, copiedCount, rate, r.checkCoverage(ctx, &tip.Header, Range{})}, nil
+	return &MirrorResult{tip.Header.LogSize, tip.Header.Root, copiedCount, rate, coverage}, nil
 }
 
 // hasLaterCheckpoint reports whether the manifest has a valid checkpoint that is later than other.

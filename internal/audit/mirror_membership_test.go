@@ -32,7 +32,7 @@ func TestRunningMirrorFollowsAMembershipChange(t *testing.T) {
 			var council atomic.Pointer[certificate.Council]
 			council.Store(log.Council)
 			reader := newSmallReader(Config{
-				Council: council.Load, UpdateCouncil: func(context.Context) { council.Store(log.Council) }, Site: "any", Timeout: 5 * time.Second,
+				Council: council.Load, UpdateCouncil: func(context.Context) error { council.Store(log.Council); return nil }, Site: "any", Timeout: 5 * time.Second,
 				Connect: func(id certificate.MemberID) (*http.Client, string, error) {
 					served := log
 					if int(id) < staleMemberCount {
@@ -62,7 +62,7 @@ func TestReaderFollowsAMembershipChangeThatNoMemberNames(t *testing.T) {
 	log, staleLog := newTestLog(t).grow(100).rotateKeys().grow(200), newTestLog(t).grow(100)
 	council := staleLog.Council
 	reader := newSmallReader(Config{
-		Council: func() *certificate.Council { return council }, UpdateCouncil: func(context.Context) { council = log.Council }, Site: "any",
+		Council: func() *certificate.Council { return council }, UpdateCouncil: func(context.Context) error { council = log.Council; return nil }, Site: "any",
 		Connect: func(id certificate.MemberID) (*http.Client, string, error) {
 			served := log
 			if id == 0 {

@@ -342,5 +342,8 @@ func TestReadStateStartsFromTheNearestSnapshot(t *testing.T) {
 func TestManifestMatchesItsFixture(t *testing.T) {
 	log := newTestLog(t).grow(3)
 	directory := newMirror(t, log)
-	require.MatchFixture(t, "testdata/mirror.json", require.Value(os.ReadFile(filepath.Join(directory, manifestName))))
+	path := filepath.Join(directory, manifestName)
+	require.MatchFixture(t, "testdata/mirror-2.json", require.Value(os.ReadFile(path)))
+	require.NoError(t, os.WriteFile(path, require.Value(os.ReadFile("testdata/mirror.json")), 0o600))
+	require.Equal(t, "log size of version 1", require.Value(loadManifest(directory, log.Council)).tail.Last.LogSize, log.Tip.LogSize)
 }

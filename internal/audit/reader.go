@@ -30,6 +30,8 @@ const (
 	slowMemberTimeout = 2 * time.Second
 	// councilUpdateInterval is the longest time for which a reader that polls goes without Config.UpdateCouncil.
 	councilUpdateInterval = 10 * time.Second
+	// councilErrorLifetime is the time for which reads fail with an error of Config.UpdateCouncil, before they call it again.
+	councilErrorLifetime = time.Second
 	// maxTipSize exceeds a certified header with 256 signatures.
 	maxTipSize = 32 << 10
 )
@@ -61,9 +63,12 @@ type Config struct {
 	// Council returns the trust root, with the transitions known so far.
 	Council func() *certificate.Council
 	// UpdateCouncil, if set, follows membership changes. It is called when any member
-	// names an unknown membership, and every councilUpdateInterval.
-	UpdateCouncil func(context.Context)
-	Connect       ConnectFunc
+	// names an unknown membership, and every councilUpdateInterval. Its error means that
+	// the latest membership is unconfirmed, and fails every read until a later call succeeds.
+	UpdateCouncil func(context.Context) error
+	// FetchLatestHeader, if set, returns a header that is recent whatever the local clock says.
+	FetchLatestHeader func(context.Context) (*certificate.CertifiedHeader, error)
+	Connect           ConnectFunc
 	// Member, if set, is the only member whose tip and blocks are read.
 	Member *certificate.MemberID
 	// Preferred, if set, is tried first for every read. A proof is cheapest at the
@@ -113,7 +118,9 @@ type Reader struct {
 	tipFetchedAt     time.Time
 	lead             logLead
 	reportedLeads    [certificate.MaxMemberCount]time.Duration
+	isAgeUnmeasured  [certificate.MaxMemberCount]bool
 	councilUpdatedAt time.Time
+	councilErr       error
 	cachedTree       tlog.Tree
 	tileCache        *lru.Cache[tlog.Tile, []byte]
 }
@@ -200,6 +207,10 @@ func labelError(source string, err error) error {
 func retryUntilTimeout[T any](ctx context.Context, r *Reader, timeout time.Duration, attempt func() (T, []error)) (T, error) {
 	deadline := time.Now().Add(timeout)
 	for {
+		if err := r.checkMembership(ctx); err != nil {
+			var empty T
+			return empty, err
+		}
 		result, failures := attempt()
 		if len(failures) == 0 {
 			return result, nil
@@ -238,11 +249,31 @@ func (r *Reader) updateCouncilIfDue(ctx context.Context, failures []error) (hasC
 		return false
 	}
 	previous := r.config.Council()
-	r.config.UpdateCouncil(ctx)
-	r.mutex.Lock()
-	r.councilUpdatedAt = r.readClock()
-	r.mutex.Unlock()
+	r.UpdateCouncil(ctx)
 	return r.config.Council() != previous
+}
+
+// UpdateCouncil calls Config.UpdateCouncil. The next read reports its error.
+func (r *Reader) UpdateCouncil(ctx context.Context) {
+	err := r.config.UpdateCouncil(ctx)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if ctx.Err() == nil { // a cancelled read says nothing about the members
+		r.councilUpdatedAt, r.councilErr = r.readClock(), err
+	}
+}
+
+// checkMembership fails while the latest membership is unconfirmed.
+func (r *Reader) checkMembership(ctx context.Context) error {
+	r.mutex.Lock()
+	isDue := r.councilErr != nil && r.readClock().Sub(r.councilUpdatedAt) >= councilErrorLifetime
+	r.mutex.Unlock()
+	if isDue {
+		r.UpdateCouncil(ctx)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.councilErr
 }
 
 func isMembershipError(err error) bool {
@@ -251,7 +282,7 @@ func isMembershipError(err error) bool {
 
 // pollMembers calls read for all members of the latest membership at once, and returns at least one result.
 func pollMembers[T any](ctx context.Context, r *Reader, list func() []logSource, read func(context.Context, logSource) (T, error)) ([]T, error) {
-	return retryUntilTimeout(ctx, r, r.config.Timeout, func() ([]T, []error) {
+	results, err := retryUntilTimeout(ctx, r, r.config.Timeout, func() ([]T, []error) {
 		for {
 			results, failures := readAll(ctx, list(), read)
 			if len(results) == 0 {
@@ -262,6 +293,10 @@ func pollMembers[T any](ctx context.Context, r *Reader, list func() []logSource,
 			}
 		}
 	})
+	if err != nil {
+		return nil, err
+	}
+	return results, r.checkMembership(ctx)
 }
 
 // readAll calls read for all sources at once, and waits slowMemberTimeout after the first result.

@@ -47,8 +47,6 @@ type sourceVersion struct {
 	endErr error
 	// modifiedAt is the time of the last change in the directory that lists the files.
 	modifiedAt time.Time
-	// extendedAt is the latest time at which the source can have grown.
-	extendedAt time.Time
 }
 
 // OpenSource opens the directory at path. council is the trust root. A changed,
@@ -82,7 +80,7 @@ func (s *Source) refresh() error {
 	if previous != nil && info.ModTime().Equal(previous.modifiedAt) {
 		return nil
 	}
-	next := &sourceVersion{council: s.pinned, manifest: new(manifest), modifiedAt: info.ModTime(), extendedAt: info.ModTime()}
+	next := &sourceVersion{council: s.pinned, manifest: new(manifest), modifiedAt: info.ModTime()}
 	switch {
 	case isMemberLog(s.path):
 		err = s.openMemberLog(next)
@@ -114,13 +112,7 @@ func (s *Source) openMirror(version *sourceVersion) error {
 	case loaded.Tail == nil:
 		return s.openMirrorPrefix(version, fmt.Errorf("the first `bulwark audit mirror` of %s has not finished; run it again", s.path))
 	}
-	info, err := os.Stat(filepath.Join(s.path, manifestName))
-	if err != nil {
-		return err
-	}
-	if version.manifest = loaded; info.ModTime().Before(version.extendedAt) {
-		version.extendedAt = info.ModTime()
-	}
+	version.manifest = loaded
 	// An update records a transition before it has copied the blocks up to it.
 	isBeyondTail := func(transition certificate.Transition) bool {
 		return transition.Header.Height > loaded.tail.Last.Height

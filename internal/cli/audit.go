@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,8 +16,8 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
-// councilUpdateTimeout applies to each membership. It is short because a council with fewer than
-// f + 1 survivors cannot confirm its membership, and must still be auditable.
+// councilUpdateTimeout applies to each membership if --membership is set. It is short because
+// that flag is for a council with too few survivors to confirm its membership.
 const councilUpdateTimeout = 3 * time.Second
 
 func newAuditCommand() *cobra.Command {
@@ -28,29 +27,43 @@ func newAuditCommand() *cobra.Command {
 }
 
 // newAuditReader completes config with a connection. signer is nil for public reads.
-func newAuditReader(command *cobra.Command, councilClient *client.Client, signer client.Signer, config audit.Config) *audit.Reader {
+func (f *councilFlags) newAuditReader(command *cobra.Command, councilClient *client.Client, signer client.Signer, config audit.Config) *audit.Reader {
 	config.Council = councilClient.Council
-	var warnOnce sync.Once
-	config.UpdateCouncil = func(ctx context.Context) {
-		updateCtx, cancel := wait.WithProgressTimeout(ctx, func() (context.Context, context.CancelFunc) { return context.WithTimeout(ctx, councilUpdateTimeout) })
-		defer cancel()
-		// The client refuses the reads if any member has shown that the membership is retired.
-		if council, err := councilClient.UpdateCouncil(updateCtx); err != nil && ctx.Err() == nil {
-			warnOnce.Do(func() {
-				printAuditWarning(command, fmt.Errorf("too few members confirm that membership %d is the latest; the result holds only if council.json is current", council.Membership().Sequence()))
-			})
-		}
-	}
+	config.UpdateCouncil = func(ctx context.Context) error { return f.confirmMembership(ctx, councilClient, config.Timeout) }
+	config.FetchLatestHeader = councilClient.GetLatestHeader
 	config.Connect = func(id certificate.MemberID) (*http.Client, string, error) {
 		return councilClient.HTTPClient(signer, id)
 	}
 	config.OnWarning = func(err error) { printAuditWarning(command, err) }
-	// A stale council file would accept its retired keys. A preferred member has
-	// already answered, with the transitions that it knows.
-	if config.Preferred == nil {
-		config.UpdateCouncil(command.Context())
+	reader := audit.NewReader(config)
+	// A stale council file would accept its retired keys. A preferred member has just answered, usually under a confirmation.
+	if config.Preferred == nil || councilClient.GetConfirmation().MembershipHash != councilClient.Council().Membership().Hash() {
+		reader.UpdateCouncil(command.Context())
 	}
-	return audit.NewReader(config)
+	return reader
+}
+
+// confirmMembership follows the membership changes, with timeout for each. It fails unless the members confirm
+// the latest or --membership names it: the last survivor of a council sends the same bytes as a holder of its retired keys.
+func (f *councilFlags) confirmMembership(ctx context.Context, councilClient *client.Client, timeout time.Duration) error {
+	timeout = max(timeout, councilUpdateTimeout)
+	if councilClient.Council().Membership().Hash() == f.membershipHash {
+		timeout = councilUpdateTimeout
+	}
+	ctx, cancel := wait.WithProgressTimeout(ctx, func() (context.Context, context.CancelFunc) { return context.WithTimeout(ctx, timeout) })
+	defer cancel()
+	council, err := councilClient.UpdateCouncil(ctx)
+	_, isNamedKnown := council.FindMembership(f.membershipHash)
+	switch {
+	case council.Membership().Hash() == f.membershipHash:
+		return nil // the client still refuses the reads if any member has shown a successor
+	case f.hasMembershipHash() && (err != nil || !isNamedKnown):
+		return f.checkMembershipHash(council)
+	case errors.Is(err, client.ErrUnknownOutcome):
+		return fmt.Errorf("%w: too few members confirm that membership %d is the latest (%w); to audit a halted council, get the hash of its last membership from the administrators, and pass it as --membership",
+			audit.ErrNoSource, council.Membership().Sequence(), err)
+	}
+	return err
 }
 
 func explainAuditError(err error) error {

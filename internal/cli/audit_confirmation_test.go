@@ -25,7 +25,7 @@ func TestAuditConfirmsRotatedMembershipOverSlowLinks(t *testing.T) {
 		command.SetContext(t.Context())
 		command.SetErr(&warnings)
 		councilClient := council.Connect(client.Options{})
-		newAuditReader(command, councilClient, nil, audit.Config{})
+		new(councilFlags).newAuditReader(command, councilClient, nil, audit.Config{})
 		require.Equal(t, "warnings", warnings.String(), "")
 		require.Equal(t, "confirmed membership", councilClient.GetConfirmation().MembershipHash, council.Latest().Membership().Hash())
 	})

@@ -34,14 +34,14 @@ func (f *publicAuditFlags) wrapRun(run func(command *cobra.Command, reader *audi
 		if f.sourcePath != "" {
 			return f.runOnSource(command, &f.councilFlags, 0, func(reader *audit.Reader) error { return run(command, reader, arguments) })
 		}
-		council, err := f.loadCouncil()
-		if err != nil {
+		f.mayFollowToMembership = true
+		if _, err := f.loadCouncil(); err != nil {
 			return err
 		}
-		councilClient := client.New(council, client.Options{})
+		councilClient := f.newClient(client.Options{})
 		defer councilClient.Close()
 		defer f.resume.run(command, councilClient)()
-		return explainAuditError(run(command, newAuditReader(command, councilClient, nil, audit.Config{Timeout: f.timeout}), arguments))
+		return explainAuditError(run(command, f.newAuditReader(command, councilClient, nil, audit.Config{Timeout: f.timeout}), arguments))
 	}
 }
 
@@ -149,6 +149,7 @@ func (f *readerFlags) wrapRun(run func(command *cobra.Command, reader *audit.Rea
 }
 
 func (f *readerFlags) wrapSessionRun(run func(command *cobra.Command, reader *audit.Reader) error) func(*cobra.Command, []string) error {
+	f.mayFollowToMembership = true
 	return f.sessionFlags.wrapRun(func(s *session, _ []string) error {
 		config := audit.Config{Site: f.getSite(), WorkerCount: f.workerCount, Timeout: f.timeout}
 		if s.command.Flag("member").Changed {
@@ -165,7 +166,7 @@ func (f *readerFlags) wrapSessionRun(run func(command *cobra.Command, reader *au
 			config.Archive = source
 		}
 		defer f.resume.run(s.command, s.client)()
-		reader := newAuditReader(s.command, s.client, s.signer, config)
+		reader := f.newAuditReader(s.command, s.client, s.signer, config)
 		if _, isMember := s.client.Council().Membership().Find(certificate.MemberID(f.memberID)); config.Member != nil && !isMember {
 			return newUsageError("--member %d is not a member of the council", f.memberID)
 		}

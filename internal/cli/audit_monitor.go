@@ -69,13 +69,15 @@ func (f *monitorFlags) checkOnce(command *cobra.Command, reader *audit.Reader) e
 	if err != nil {
 		return err
 	}
-	if age, err := reader.MeasureAge(command.Context(), newest.Time, time.Now()); command.Context().Err() != nil {
+	age, err := reader.MeasureAge(command.Context(), newest.Time, time.Now(), f.maxAge)
+	switch {
+	case command.Context().Err() != nil:
 		return context.Cause(command.Context())
-	} else if err != nil {
-		return fmt.Errorf("%w: the newest checkpoint is from %s; %w, so the council has halted", audit.ErrNoSource, formatTime(newest.Time), err)
-	} else if age > f.maxAge || !newest.SavedAt.IsZero() && time.Since(newest.SavedAt) > f.maxAge {
+	case age > f.maxAge || !newest.SavedAt.IsZero() && time.Since(newest.SavedAt) > f.maxAge:
 		return fmt.Errorf("%w: the newest checkpoint is from %s, so the council has halted or was restored from a backup",
 			audit.ErrNoSource, formatTime(newest.Time))
+	case err != nil:
+		return fmt.Errorf("%w: the newest checkpoint is from %s; %w, so the council has halted", audit.ErrNoSource, formatTime(newest.Time), err)
 	}
 	report := map[string]any{"log_size": newest.LogSize, "root": newest.Root, "time": newest.Time, "member_count": memberCount}
 	return printResult(command, report, func(output io.Writer) {

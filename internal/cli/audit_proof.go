@@ -96,7 +96,7 @@ file is a certificate, which "audit verify" also reads.`,
 			config := audit.Config{Timeout: flags.timeout, Site: flags.getSite()}
 			if errors.Is(err, client.ErrUnknownOutcome) && s.command.Context().Err() == nil {
 				// A member that does not vote serves only the auditors' routes.
-				readErr := readAndProveEntry(s.command, newAuditReader(s.command, s.client, s.signer, config), index, outputPath)
+				readErr := readAndProveEntry(s.command, flags.newAuditReader(s.command, s.client, s.signer, config), index, outputPath)
 				if !errors.Is(readErr, audit.ErrPermission) {
 					return explainAuditError(readErr)
 				}
@@ -106,7 +106,7 @@ file is a certificate, which "audit verify" also reads.`,
 				return s.explainError(err)
 			}
 			config.Preferred = &result.Member
-			return explainAuditError(proveEntry(s.command, newAuditReader(s.command, s.client, nil, config), result.Certificate.Entry, index, outputPath))
+			return explainAuditError(proveEntry(s.command, flags.newAuditReader(s.command, s.client, nil, config), result.Certificate.Entry, index, outputPath))
 		}),
 	}
 	runOnCouncil := command.RunE

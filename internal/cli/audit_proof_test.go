@@ -29,6 +29,6 @@ func TestAuditProveReadsFromRestartedSurvivor(t *testing.T) {
 		_, err := reader.ReadEntry(t.Context(), 0)
 		return err == nil
 	})
-	runAudit("prove", "--index", "0", "--out", proofPath, "--timeout", "2s", "--key", filepath.Join(council.Directory, "keys", provision.AuditorName))
+	runAudit("prove", "--index", "0", "--out", proofPath, "--timeout", "2s", "--membership", council.Pinned.Membership().Hash().String(), "--key", filepath.Join(council.Directory, "keys", provision.AuditorName))
 	runAudit("verify", proofPath)
 }

@@ -27,11 +27,19 @@ func (f *sourceFlag) openSource(command *cobra.Command, council *councilFlags) (
 			return nil, newUsageError("--source cannot be combined with --%s", name)
 		}
 	}
-	pinned, err := council.loadCouncil()
+	pinned, err := council.loadCouncilToFollow()
 	if err != nil {
 		return nil, err
 	}
-	return audit.OpenSource(f.sourcePath, pinned)
+	source, err := audit.OpenSource(f.sourcePath, pinned)
+	if err != nil {
+		return nil, err
+	}
+	if err := council.checkMembershipHash(source.Council()); err != nil {
+		source.Close()
+		return nil, err
+	}
+	return source, nil
 }
 
 // runOnSource calls run with a reader of --source.
@@ -105,8 +113,9 @@ func (f *pastStateFlags) wrapRun(showCurrent func(s *session, arguments []string
 		if f.sourcePath != "" {
 			return f.runOnSource(command, &f.councilFlags, 0, run)
 		}
+		f.mayFollowToMembership = true
 		return f.sessionFlags.wrapRun(func(s *session, _ []string) error {
-			return explainAuditError(run(newAuditReader(command, s.client, s.signer, audit.Config{Site: f.getSite(), Timeout: f.timeout})))
+			return explainAuditError(run(f.newAuditReader(command, s.client, s.signer, audit.Config{Site: f.getSite(), Timeout: f.timeout})))
 		})(command, arguments)
 	}
 }
@@ -119,7 +128,7 @@ func (f *pastStateFlags) parseTime() (time.Time, error) {
 		}
 		return at, err
 	}
-	council, err := f.loadCouncil()
+	council, err := f.readCouncilFile()
 	if err != nil {
 		return time.Time{}, err
 	}

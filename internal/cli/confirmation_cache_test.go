@@ -8,16 +8,21 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/pinfile"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 func TestCachedConfirmationSavesConnectionsUntilItExpires(t *testing.T) {
+	cacheDirectory := t.TempDir()
+	t.Setenv("XDG_CACHE_HOME", cacheDirectory)
 	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
-		path := filepath.Join(t.TempDir(), "bulwark", "cache")
+		flags := councilFlags{councilPath: filepath.Join(t.TempDir(), "council.json"), maxPinAge: pinfile.DefaultMaxAge}
+		require.Value(pinfile.Store(flags.councilPath, council.Pinned, time.Time{}))
+		require.Value(flags.loadCouncil())
 		checkRequest := func(description string, isCached bool) {
-			cache, previousCount := confirmationCache{path: path}, council.ConnectionCount.Load()
-			councilClient := cache.newClient(council.Pinned, client.Options{Site: apitest.HomeSite, Dial: council.Dial})
+			cache, previousCount := confirmationCache{}, council.ConnectionCount.Load()
+			councilClient := cache.newClient(&flags, client.Options{Site: apitest.HomeSite, Dial: council.Dial})
 			result := apitest.Submit(t, councilClient, "eng-0000", apitest.NewOpening(20), certificate.OutcomeApproved)
 			councilClient.Close()
 			cache.storeConfirmation(councilClient)
@@ -32,6 +37,7 @@ func TestCachedConfirmationSavesConnectionsUntilItExpires(t *testing.T) {
 		checkRequest("recent cache", true)
 		time.Sleep(client.ConfirmationLifetime)
 		checkRequest("expired cache", false)
+		path := require.Value(filepath.Glob(filepath.Join(cacheDirectory, "bulwark", "*.council.json")))[0]
 		require.NoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
 		checkRequest("damaged cache", false)
 		checkRequest("replaced cache", true)

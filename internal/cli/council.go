@@ -31,6 +31,7 @@ type councilReport struct {
 	CouncilID          certificate.Hash     `json:"council_id"`
 	Predecessor        certificate.Hash     `json:"predecessor,omitzero"`
 	MembershipSequence uint64               `json:"membership_sequence"`
+	MembershipHash     certificate.Hash     `json:"membership_hash"`
 	QuorumSize         int                  `json:"quorum_size"`
 	FaultLimit         int                  `json:"fault_limit"`
 	Members            []certificate.Member `json:"members"`
@@ -40,7 +41,7 @@ type councilReport struct {
 func printCouncil(command *cobra.Command, path string, council *certificate.Council, advice string) error {
 	genesis, membership := council.Genesis(), council.Membership()
 	report := councilReport{path, genesis.Name, council.ID(), genesis.Predecessor,
-		membership.Sequence(), membership.QuorumSize(), membership.FaultLimit(), membership.Members()}
+		membership.Sequence(), membership.Hash(), membership.QuorumSize(), membership.FaultLimit(), membership.Members()}
 	return printResult(command, report, func(output io.Writer) {
 		fmt.Fprintf(output, "Council %s\n", report.Name)
 		fields := newTable(output)
@@ -51,6 +52,7 @@ func printCouncil(command *cobra.Command, path string, council *certificate.Coun
 		}
 		fields.addField("membership", fmt.Sprintf("number %d: %d members, quorum %d, fault limit %d",
 			report.MembershipSequence, len(report.Members), report.QuorumSize, report.FaultLimit))
+		fields.addField("membership hash", report.MembershipHash)
 		fields.flush()
 		fmt.Fprintln(output, advice)
 	})
@@ -63,7 +65,7 @@ func newCouncilShowCommand() *cobra.Command {
 		Short: "Show the council ID and the pinned membership, offline",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			council, err := flags.loadCouncil()
+			council, err := flags.readCouncilFile()
 			if err != nil {
 				return err
 			}
@@ -74,7 +76,7 @@ func newCouncilShowCommand() *cobra.Command {
 			return printCouncil(command, flags.councilPath, council, members.String())
 		},
 	}
-	flags.addTo(command)
+	flags.addPathFlag(command)
 	return command
 }
 
@@ -90,10 +92,13 @@ council.json. Verifiers then refuse certificates that only retired keys signed.
 
 f + 1 members of each outgoing membership must report its change, so that one member
 with leaked retired keys cannot name other members. The time of this confirmation goes
-to council.json.confirmed, for the --max-pin-age of exec and proxy.`,
+to council.json.confirmed, for --max-pin-age.
+
+The keys of a stale council.json may have leaked, so its update needs --membership with
+the hash that "council show" prints for an administrator's current file.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			pinned, err := flags.loadCouncil()
+			pinned, err := flags.loadCouncilToFollow()
 			if err != nil {
 				return err
 			}
@@ -109,6 +114,9 @@ to council.json.confirmed, for the --max-pin-age of exec and proxy.`,
 				summary, startedAt = "Pinned a later membership, but "+errCouncilHalted.Error(), time.Time{}
 			} else if err != nil {
 				return &exitError{exitUnknown, fmt.Errorf("%w\nif most of the pinned members have been replaced, copy a current council.json or use --trust-one-member", err)}
+			}
+			if err := flags.checkMembershipHash(latest); err != nil {
+				return err
 			}
 			if latest, err = pinfile.Store(flags.councilPath, latest, startedAt); err != nil {
 				return err

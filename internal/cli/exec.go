@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -33,23 +32,21 @@ const maxVariableSize = 128<<10 - 1
 var exportedFieldPattern = regexp.MustCompile(`^[a-z][a-z0-9_]*$`)
 
 // guardFlags are the flags of a command that redeems through package enforce.
-type guardFlags struct {
-	sessionFlags
-	maxPinAge time.Duration
-}
+type guardFlags struct{ sessionFlags }
 
 func (f *guardFlags) addTo(command *cobra.Command) {
 	f.sessionFlags.addTo(command)
-	command.Flags().DurationVar(&f.maxPinAge, "max-pin-age", enforce.DefaultMaxPinAge, "refuse a council.json that the members have not confirmed for this long")
+	_ = command.Flags().MarkHidden("membership") // the flag exists
 }
 
 func (f *guardFlags) wrapRun(run func(s *session, arguments []string) error) func(*cobra.Command, []string) error {
-	return f.sessionFlags.wrapRun(func(s *session, arguments []string) error {
-		if f.maxPinAge <= 0 {
-			return newUsageError("--max-pin-age must be positive, not %v", f.maxPinAge)
+	return func(command *cobra.Command, arguments []string) error {
+		// In a device's script, the flag would lift the limit on the pin's age for good.
+		if f.hasMembershipHash() {
+			return newUsageError("%s takes no --membership; pass it to `bulwark council update`", command.Name())
 		}
-		return run(s, arguments)
-	})
+		return f.sessionFlags.wrapRun(run)(command, arguments)
+	}
 }
 
 func (f *guardFlags) newGuard(s *session) *enforce.Guard {

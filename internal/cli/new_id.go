@@ -47,14 +47,13 @@ func (f *councilFlags) fetchCouncilTime(ctx context.Context, timeout time.Durati
 	if f.councilPath == "" && os.Getenv("BULWARK_COUNCIL") == "" {
 		return time.Now(), nil
 	}
-	council, err := f.loadCouncil()
-	if err != nil {
+	if _, err := f.loadCouncil(); err != nil {
 		return time.Now(), err
 	}
-	councilClient := client.New(council, client.Options{})
+	councilClient := f.newClient(client.Options{})
 	defer councilClient.Close()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	err = councilClient.CheckClock(ctx)
+	err := councilClient.CheckClock(ctx)
 	return councilClient.Now(), err
 }

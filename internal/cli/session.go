@@ -24,23 +24,6 @@ const (
 	hintTimeout = 3 * time.Second
 )
 
-// councilFlags are the flags of a command that needs the trust root.
-type councilFlags struct {
-	councilPath string
-}
-
-func (f *councilFlags) addTo(command *cobra.Command) {
-	command.Flags().StringVar(&f.councilPath, "council", "", "council.json `file`, the trust root (default $BULWARK_COUNCIL)")
-	addJSONFlag(command)
-}
-
-func (f *councilFlags) loadCouncil() (*certificate.Council, error) {
-	if f.councilPath = cmp.Or(f.councilPath, os.Getenv("BULWARK_COUNCIL")); f.councilPath == "" {
-		return nil, newUsageError("--council is required, unless BULWARK_COUNCIL is set")
-	}
-	return certificate.LoadCouncil(f.councilPath)
-}
-
 // sessionFlags are the flags of a command that calls the council as a principal.
 type sessionFlags struct {
 	councilFlags
@@ -109,9 +92,10 @@ func (f *sessionFlags) openSession(command *cobra.Command) (*session, error) {
 	}
 	s := &session{command: command, flags: f, key: key, timedKey: &timedKey{RequestSigner: key}}
 	if f.cachesConfirmation {
-		s.confirmationCache = findConfirmationCache(f.councilPath, council)
+		s.client = s.confirmationCache.newClient(&f.councilFlags, options)
+	} else {
+		s.client = f.newClient(options)
 	}
-	s.client = s.confirmationCache.newClient(council, options)
 	principal, err := s.findPrincipal()
 	if err != nil {
 		s.close()

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 func newSignCommand() *cobra.Command {
@@ -25,6 +26,9 @@ func newSignRequestCommand() *cobra.Command {
 			request, err := action.buildRequest(s.command, labels)
 			if err != nil {
 				return err
+			}
+			if request.ID == (certificate.RequestID{}) {
+				s.checkClock()
 			}
 			signed, err := s.client.Sign(s.signer, request)
 			if err != nil {
@@ -48,6 +52,7 @@ func newSignTokenCommand() *cobra.Command {
 		Short: "Print an Authorization header value that reads at one member for two minutes",
 		Args:  cobra.NoArgs,
 		RunE: flags.wrapRun(func(s *session, _ []string) error {
+			s.checkClock()
 			token, err := s.client.IssueReadToken(s.signer, certificate.MemberID(memberID))
 			if err != nil {
 				return err
@@ -59,4 +64,13 @@ func newSignTokenCommand() *cobra.Command {
 	command.Flags().Uint8Var(&memberID, "member", 0, "`ID` of the member that will get the token")
 	requireFlags(command, "member")
 	return command
+}
+
+// checkClock corrects the time of a signature that no retry can follow. Signing also works without a network.
+func (s *session) checkClock() {
+	ctx, cancel := s.newContextWithTimeout(min(s.flags.timeout, hintTimeout))
+	defer cancel()
+	if err := s.client.CheckClock(ctx); err != nil {
+		fmt.Fprintf(s.command.ErrOrStderr(), "warning: signing with this machine's time: %s\n", codec.EscapeLines(err.Error()))
+	}
 }

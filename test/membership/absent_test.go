@@ -2,14 +2,11 @@ package membership
 
 import (
 	"bytes"
-	"errors"
-	"os/exec"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/bulwark-council/bulwark/client"
-	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -57,17 +54,16 @@ func TestMemberReportsAChangeThatItCannotFollow(t *testing.T) {
 	})
 }
 
-// The auditor receives what it would from the last survivor of a council that has never changed, which it must be able to audit.
+// The auditor receives what it would from the last survivor of a council that has never changed.
 func TestAuditOfOneMemberDetectsARetiredMembership(t *testing.T) {
 	c := startCouncil(t, 4)
 	c.Stop(3)
 	c.changeMembership("put-members", c.rotateKeys(0), c.rotateKeys(1), c.rotateKeys(2))
+	latestHash := require.Value(c.client.UpdateCouncil(counciltest.NewContext(t))).Membership().Hash().String()
 	c.Stop(0, 1, 2)
 	require.NoError(t, c.StartMembers(3))
-	var violation error
-	if exec.CommandContext(t.Context(), counciltest.BuildBinary(t), "audit", "search", "--timeout", "1m",
-		"--council", provision.GetCouncilPath(c.Directory), "--key", provision.GetKeyPath(c.Directory, "auditor-0")).Run() == nil {
-		violation = errors.New("audit search exits 0 under a retired membership")
+	if output := c.runAs("auditor-0", exitUnknown, "audit", "search", "--timeout", "1s"); !bytes.Contains(output, []byte("--membership")) {
+		t.Errorf("audit search printed %q, expected the remedy", output)
 	}
-	require.ExpectFailure(t, "exits 0 under a retired membership", violation)
+	c.runAs("auditor-0", exitError, "audit", "search", "--timeout", "1s", "--membership", latestHash)
 }

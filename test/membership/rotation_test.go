@@ -9,6 +9,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -16,10 +17,11 @@ func TestHaltedCouncilIsAuditedAfterRotation(t *testing.T) {
 	c := startCouncil(t, 4)
 	c.changeMembership("put-members", c.rotateKeys(0), c.rotateKeys(1), c.rotateKeys(2), c.rotateKeys(3))
 	c.waitUntilVoting()
+	latestHash := require.Value(c.client.UpdateCouncil(counciltest.NewContext(t))).Membership().Hash().String()
 	c.Stop(0, 1)
 	checkSearch := func() {
 		t.Helper()
-		if output := c.runAs("auditor-0", exitSuccess, "audit", "search", "--principal", "admin-1", "--timeout", "1m"); !bytes.Contains(output, []byte("admin-1")) {
+		if output := c.runAs("auditor-0", exitSuccess, "audit", "search", "--principal", "admin-1", "--timeout", "1m", "--membership", latestHash); !bytes.Contains(output, []byte("admin-1")) {
 			t.Errorf("audit search printed %q, expected the review of admin-1", output)
 		}
 	}

@@ -12,8 +12,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/pinfile"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/provision/localcouncil"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
@@ -44,6 +46,7 @@ func checkStoredCouncil(t *testing.T, source release) {
 	}
 	current := commandLine{t, counciltest.BuildBinary(t), extractArchive(t, source.getCouncilPath())}
 	council := counciltest.Open(t, current.directory, current.executable, 0, 1, 2)
+	renewStalePin(current, council)
 	for rules := certificate.RulesVersion(source); rules < certificate.LatestRules; rules++ {
 		waitUntil(t, fmt.Sprintf("rules version %d is in force, and only member 3 is not ready", rules), func() bool {
 			status := current.runAs("auditor-0", exitSuccess, "status")
@@ -64,6 +67,21 @@ func checkStoredCouncil(t *testing.T, source release) {
 	if source > 1 {
 		checkStoredReaders(current)
 	}
+}
+
+// renewStalePin takes the changelog's step for a stale council.json on a copy, under a limit that makes it stale on any date.
+// The original gets only a record, so that the other commands still start from its membership.
+func renewStalePin(current commandLine, council *counciltest.Council) {
+	t, copyPath := current.t, current.getPath("stale.json")
+	require.NoError(t, provision.WriteCouncil(copyPath, council.Pinned))
+	update := []string{"council", "update", "--council", copyPath, "--timeout", "1m", "--max-pin-age", "1s"}
+	if refusal := current.runOffline(exitError, update...); !strings.Contains(refusal.output, "stale pin") {
+		t.Errorf("the refusal of the update does not name the cause:\n%s", refusal.output)
+	}
+	councilClient, _ := council.Connect(provision.AuditorName)
+	latest := require.Value(councilClient.UpdateCouncil(counciltest.NewContext(t)))
+	current.runOffline(exitSuccess, append(update, "--membership", latest.Membership().Hash().String())...)
+	require.Value(pinfile.Store(provision.GetCouncilPath(current.directory), council.Pinned, time.Now()))
 }
 
 // checkResourceCountIsRefused proposes the example policy to a council whose rules version cannot evaluate it.
