@@ -27,3 +27,17 @@ func TestOnlyEvidenceLoggedBeforeTheRotationIsAConviction(t *testing.T) {
 		transport.checkEvents(t, slices.Concat([]certificate.Event{certificate.EventMemberConvicted}, reviewEvents)...)
 	})
 }
+
+func TestEvidenceWithAViewChangeIsPostedAsARollback(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		transport, councilClient := &receiver{}, council.Connect(client.Options{})
+		notifier := newNotifier(t, council, "auditor-0", transport)
+		startNotifier(t, notifier)()
+		for _, kind := range []certificate.StatementKind{certificate.KindViewChange, certificate.KindPrepare} {
+			require.Value(councilClient.SubmitEvidence(apitest.NewContext(t), apitest.NewSigner("auditor-0"), council.SignConflict(2, kind)))
+		}
+		startNotifier(t, notifier)
+		time.Sleep(5 * time.Second)
+		transport.checkEvents(t, certificate.EventMemberRollback, certificate.EventMemberConvicted)
+	})
+}

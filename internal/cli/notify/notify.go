@@ -121,7 +121,7 @@ func (n *Notifier) deliverRange(ctx context.Context, position *cursor, endIndex 
 		return err
 	}
 	for _, event := range events {
-		if evidence := event.Evidence(); evidence != nil && !evidence.ConvictsAt(n.Client.Council(), event.Certificate.Index) {
+		if evidence := event.Evidence(); evidence != nil && !evidence.IsKeyCurrentAt(n.Client.Council(), event.Certificate.Index) {
 			continue
 		}
 		if err := n.Webhook.deliver(ctx, newMessage(position.CouncilID, event), n.Logger); err != nil {

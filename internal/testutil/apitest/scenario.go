@@ -87,9 +87,14 @@ func (c *Council) RotateKeys() {
 
 // Equivocate returns two conflicting votes of a member.
 func (c *Council) Equivocate(id certificate.MemberID) *certificate.Evidence {
+	return c.SignConflict(id, certificate.KindPrepare)
+}
+
+// SignConflict returns two conflicting statements of a member, of the given kind.
+func (c *Council) SignConflict(id certificate.MemberID, kind certificate.StatementKind) *certificate.Evidence {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	vote := certificate.Statement{Kind: certificate.KindPrepare, Epoch: 1, Height: 1}
+	vote := certificate.Statement{Kind: kind, Epoch: 1, Height: 1}
 	first := c.chain.Sign(id, vote)
 	vote.Hash[0]++
 	return &certificate.Evidence{Key: c.chain.Council.Membership().Members()[id].SigningKey, First: first, Second: c.chain.Sign(id, vote)}
