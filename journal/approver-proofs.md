@@ -29,3 +29,4 @@ for 30 days for a key, and 7 for a suspended principal. Otherwise the redemption
 `TestMembersProveTheApproversOfAReleasedCouncil` has the second release write all three cases, upgrades real members, waits for the scan, and redeems with the released program.
 
 **Changed tests.** Those of the guess in `key_status_upgrade_test.go` now stop at version 4, whose decisions a replay must still reproduce.
+The case `rules/old_approval_ignores_surplus_approver` waited only for version 4, which lasts about a second in an upgrade, and so still failed. It now waits for version 5.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Expected: under rules version 4, a suspension stops every unused approval that the principal reviewed.
+"""Expected: under rules version 5, a suspension stops every unused approval that the principal reviewed.
 Actual: it does not stop one from 263f522 (in that subdirectory of the programs) that omits the principal. CONTROL=1 upgrades before the last reviews."""
 import os, sys
 
@@ -39,6 +39,7 @@ for name in request_ids:
     approve_request(name, "eng-0001" if name == "only review" else "manager-0")
 if not IS_CONTROL:
     upgrade_council()
+require_condition(wait_until(lambda: run_json("status").get("rules_version", 0) >= 5), "rules version 5 is not in force")
 approvals = {name: run_json("get", "--id", request_id, "--out", request_id, expected_code=0) for name, request_id in request_ids.items()}
 run_bulwark("governance", "suspend", "eng-0001", key="admin-0", expected_code=0)
 for name, approval in approvals.items():
