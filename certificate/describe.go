@@ -18,6 +18,9 @@ var acceptanceDescriptions = map[RequestKind]string{
 	RequestEvidence:   "the evidence was recorded",
 }
 
+// citationNouns name the request that a policy has denied, which a reader would otherwise take for the cited one.
+var citationNouns = map[RequestKind]string{RequestReview: "review", RequestRedeem: "redemption", RequestRevoke: "revocation"}
+
 // DescribeReason returns a lower-case sentence that explains the outcome of an entry with a request.
 func (e *Entry) DescribeReason() string {
 	if e.Decision.Outcome == OutcomeAccepted && e.Request.IsFleetUse() && e.Request.Resource != "" {
@@ -25,6 +28,13 @@ func (e *Entry) DescribeReason() string {
 	}
 	if e.Decision.Outcome == OutcomeAccepted {
 		return cmp.Or(acceptanceDescriptions[e.Request.Kind], e.Decision.Reason.Description())
+	}
+	noun, isCitation := citationNouns[e.Request.Kind]
+	switch {
+	case isCitation && e.Decision.Reason == ReasonForbidden:
+		return "a policy forbids this " + noun
+	case isCitation && e.Decision.Reason == ReasonNoPermit:
+		return "no policy permits this " + noun
 	}
 	return e.Decision.Describe()
 }

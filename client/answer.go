@@ -10,7 +10,7 @@ import (
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
-// maxPendingAge is the age from which a pending entry needs f + 1 members that know of no decision.
+// maxPendingAge is the age from which a pending entry needs a quorum of members that know of no decision.
 const maxPendingAge = 3 * time.Second
 
 // handleAnswers verifies and records the call's answers. Values or an error end the call.
@@ -23,7 +23,7 @@ func (c *Client) handleAnswers(call *call) ([]any, error) {
 		if answer.entry != nil {
 			result, err := c.verifyAnswer(call, answer)
 			if err == nil && result.IsPending() && c.Now().Sub(result.Entry.Time.Time()).Abs() >= maxPendingAge {
-				answer.claim = claimAnswered
+				answer.claim = claimAbsence
 			}
 			answer.value, answer.err = result, err
 			if errors.Is(answer.err, ErrConflict) {
@@ -42,7 +42,7 @@ func (c *Client) handleAnswers(call *call) ([]any, error) {
 }
 
 // recordAnswer returns the answer's value if that proves itself, or else the
-// values or the refusal once f + 1 members make the same claim.
+// values or the refusal once enough members make the same claim.
 func (c *Client) recordAnswer(call *call, answer answer) (values []any, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -61,6 +61,9 @@ func (c *Client) recordAnswer(call *call, answer answer) (values []any, err erro
 			return nil, nil
 		}
 		a.claim, err = claim(refusal.Reason.String()), refusal
+		if refusal.Reason == bulwarkv1.Reason_REASON_NOT_FOUND {
+			a.claim += claimAbsence
+		}
 	}
 	if a.claim == claimNothing {
 		values = []any{a.value}
@@ -72,8 +75,10 @@ func (c *Client) recordAnswer(call *call, answer answer) (values []any, err erro
 				values, members = append(values, other.value), append(members, id)
 			}
 		}
-		if len(values) < c.countRequiredClaims(call) {
-			call.agreedCount = max(call.agreedCount, len(values))
+		if len(values) < c.countRequiredMembers(a.claim.needsQuorum()) {
+			if len(values) > call.agreedCount {
+				call.agreedCount, call.agreedClaim = len(values), a.claim
+			}
 			return nil, nil
 		}
 	}

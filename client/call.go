@@ -49,8 +49,9 @@ type call struct {
 	// attempts has at most one element for each member, in the order of sending.
 	attempts []*attempt
 	answers  []answer
-	// agreedCount is the size of the largest group of equal claims.
+	// agreedCount is the size of the largest group of equal claims, and agreedClaim is its claim.
 	agreedCount int
+	agreedClaim claim
 	round       int
 	// retryAt is the time of the next round, from roundWholePool on.
 	retryAt    time.Time
@@ -122,9 +123,17 @@ func (c *call) isPaced() bool {
 
 func (c *call) needsAgreement() bool { return c.plan.needsAgreement || c.agreedCount > 0 }
 
-// countRequiredClaims returns how many members must make the same claim to end call.
+// countRequiredClaims returns the size at which the largest group of equal claims ends call.
 func (c *Client) countRequiredClaims(call *call) int {
-	return c.countRequiredAgreement() + call.plan.extraAnswerCount
+	return c.countRequiredMembers(call.agreedClaim.needsQuorum() || call.plan.expectsAbsence && call.agreedCount == 0)
+}
+
+// countRequiredMembers falls back to countRequiredAgreement if Options.Members has no quorum.
+func (c *Client) countRequiredMembers(needsQuorum bool) int {
+	if quorumSize := c.membership.QuorumSize(); needsQuorum && len(c.endpoints) >= quorumSize {
+		return quorumSize
+	}
+	return c.countRequiredAgreement()
 }
 
 func (c *call) findAttempt(e *endpoint) *attempt {

@@ -82,9 +82,15 @@ func TestOneRequestMakesOneHandshakeAtNearestSite(t *testing.T) {
 func TestColdAgreementAsksNearestMembers(t *testing.T) {
 	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
 		startedAt := time.Now()
-		_, err := council.Connect(client.Options{}).ListPending(t.Context(), engineer)
+		_, err := council.Connect(client.Options{}).GetIdentity(t.Context(), engineer)
 		if elapsed := time.Since(startedAt); err != nil || elapsed > 4*26*time.Millisecond {
-			t.Errorf("got %v after %s, expected a list within 104ms", err, elapsed)
+			t.Errorf("got %v after %s, expected an identity within 104ms", err, elapsed)
+		}
+		// The last two members of the nearest quorum are 36 ms away.
+		startedAt = time.Now()
+		_, err = council.Connect(client.Options{}).ListPending(t.Context(), engineer)
+		if elapsed := time.Since(startedAt); err != nil || elapsed > 3*36*time.Millisecond {
+			t.Errorf("got %v after %s, expected a list within 108ms", err, elapsed)
 		}
 	})
 }
@@ -102,7 +108,7 @@ func TestDiagnosticsNeedOneRoundTrip(t *testing.T) {
 	})
 }
 
-// Four of the eleven members are 26 ms away. Their TCP handshakes must overlap the search
+// The last members of the nearest quorum are 36 ms away. Their TCP handshakes must overlap the search
 // for the nearest sites, and a pending entry must need no round beside that of its history.
 func TestColdHistoryTakesThreeRoundTripsAndAWarmOneTakesOne(t *testing.T) {
 	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
@@ -112,7 +118,7 @@ func TestColdHistoryTakesThreeRoundTripsAndAWarmOneTakesOne(t *testing.T) {
 		for _, roundTripCount := range []time.Duration{3, 1} {
 			startedAt := time.Now()
 			result, history, err := c.GetWithHistory(t.Context(), engineer, engineer.Principal(), pending.ID)
-			if elapsed, limit := time.Since(startedAt), roundTripCount*26*time.Millisecond+5*time.Millisecond; err != nil || elapsed > limit {
+			if elapsed, limit := time.Since(startedAt), roundTripCount*36*time.Millisecond+5*time.Millisecond; err != nil || elapsed > limit {
 				t.Fatalf("got %v after %s, expected a history within %s", err, elapsed, limit)
 			}
 			if !result.IsPending() || len(history.Remaining) != 1 {

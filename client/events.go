@@ -51,14 +51,10 @@ func (c *Client) ListEventsWithRoles(ctx context.Context, signer Signer, startIn
 
 // FindOldestPending returns the first result of ListPending, or nil. It reads one page from each member.
 func (c *Client) FindOldestPending(ctx context.Context, signer Signer) (*Result, error) {
-	lists, err := c.fetchLists(ctx, signer, 0, (*Result).IsPending, func(ctx context.Context, e *endpoint, _ uint64) (page, error) {
+	pending, err := c.listPending(ctx, signer, func(ctx context.Context, e *endpoint, _ uint64) (page, error) {
 		response, err := e.getService().ListPending(ctx, &bulwarkv1.ListPendingRequest{IncludesFleets: true})
 		return &bulwarkv1.ListPendingResponse{Certificates: response.GetCertificates()}, err
 	})
-	if err != nil {
-		return nil, err
-	}
-	pending, err := c.checkPendingLists(ctx, signer, lists)
 	if len(pending) == 0 {
 		return nil, err
 	}

@@ -3,10 +3,13 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/describe"
@@ -21,23 +24,24 @@ const maxHistoryBatchSize = 64
 type Use = describe.Use
 
 // The uses. A fleet's is UseRedeemed if every resource was redeemed, UsePartlyRedeemed
-// if some were, and UseRevoked if every resource was revoked.
+// if some were, and UseRevoked if every resource was revoked. The approval of a lease or
+// freeze operation is UseApplied where another would be UseUnused or UseExpired.
 const (
 	UseUnused         = describe.UseUnused
 	UseRedeemed       = describe.UseRedeemed
 	UsePartlyRedeemed = describe.UsePartlyRedeemed
 	UseRevoked        = describe.UseRevoked
 	UseExpired        = describe.UseExpired
+	UseApplied        = describe.UseApplied
 )
 
-// FleetUse has the sorted lists Redeemed, Revoked and Unused of a fleet's resources,
-// and their lengths RedeemedCount, RevokedCount and UnusedCount.
+// FleetUse has the sorted lists Redeemed, Revoked and Unused of a fleet's resources, their
+// lengths RedeemedCount, RevokedCount and UnusedCount, and the list Blocked of the unused ones under a lease.
 type FleetUse = describe.FleetUse
 
-// History is what the log holds about one request. Each entry is verified, and
-// the entries are the union from f + 1 members, so no Byzantine member can hide one. An
-// honest member may lack the last 3 seconds: only a redemption proves that an
-// approval was unused.
+// History is what the log holds about one request. Each entry is verified, and no Byzantine
+// member can hide one. It includes every entry that was certified before the call. An approval
+// can be used at any moment after that, so only a redemption proves that it was unused.
 type History struct {
 	// Entries holds, in log order, the request's own entries and its accepted
 	// reviews, cancellation, redemption and revocation. It leaves out the uses of
@@ -47,6 +51,8 @@ type History struct {
 	Current *Result
 	// Use is empty unless Current is an approval.
 	Use Use
+	// Operation is nil unless Current is an approval that changed a lease or a freeze. f + 1 members agree on its state.
+	Operation *Operation
 	// Fleet is nil unless Current approves a fleet. UsedResourceCount is the number of
 	// its resources that were redeemed or revoked singly. f + 1 members agree on both.
 	Fleet             *FleetUse
@@ -54,6 +60,9 @@ type History struct {
 	// BlockingReason, if not 0, is the reason with which the council would now deny the redemption
 	// of an unused approval, or a pending request. f + 1 members agree on it. For a redemption it ignores the policy.
 	BlockingReason certificate.Reason
+	// Cause, unless nil, has the details of BlockingReason, of the first of Fleet.Blocked, or of
+	// the denial Current, if that concerns a lease or a resource of a fleet. f + 1 members agree on it.
+	Cause *Cause
 	// Remaining are the reviewers that a pending request still needs, and
 	// AwaitsSigner says that a review by the signer would count. f + 1 members agree on both.
 	Remaining    []certificate.Requirement
@@ -61,12 +70,14 @@ type History struct {
 
 	// isUseOpen means that the approval has an unused resource, and has not expired.
 	isUseOpen bool
-	// uncountedReviewers are those whose review of a pending request does not count now. f + 1 members agree on them.
-	uncountedReviewers []string
+	// uncountedReviews is keyed by those whose review of a pending request does not count now. f + 1 members agree on it.
+	uncountedReviews map[string]*Cause
 }
 
 // IsFinal reports whether the history can no longer change.
-func (h *History) IsFinal() bool { return !h.Current.IsPending() && !h.isUseOpen }
+func (h *History) IsFinal() bool {
+	return !h.Current.IsPending() && !h.isUseOpen && !h.Operation.IsActive()
+}
 
 // FormatRemaining names the reviewers that a pending request still needs. It is empty for any other request,
 // and for a blocked one that no review would decide.
@@ -91,7 +102,7 @@ func (h *History) ListCountedReviews() (counted []*Result) {
 	for _, review := range h.ListCitations(certificate.RequestReview) {
 		reviewer := review.Entry.Request.Principal
 		counted = slices.DeleteFunc(counted, func(earlier *Result) bool { return earlier.Entry.Request.Principal == reviewer })
-		if !slices.Contains(h.uncountedReviewers, reviewer) {
+		if h.uncountedReviews[reviewer] == nil {
 			counted = append(counted, review)
 		}
 	}
@@ -107,7 +118,7 @@ func (c *Client) GetHistory(ctx context.Context, signer Signer, known *Result) (
 	return history, err
 }
 
-// GetWithHistory is Get and GetHistory, but asks f + 1 members only once. If only
+// GetWithHistory is Get and GetHistory, but asks several members only once. If only
 // the history fails, it returns the result of Get together with that error.
 func (c *Client) GetWithHistory(ctx context.Context, signer Signer, principal string, id certificate.RequestID) (*Result, *History, error) {
 	c.prepareAgreement()
@@ -148,29 +159,49 @@ func (c *Client) GetHistories(ctx context.Context, signer Signer, known []*Resul
 	return histories, nil
 }
 
-// queryHistories returns f + 1 answers with the same progress. While a fleet is being
-// redeemed, its resource states differ between honest members. If they differ, it
-// asks again for the states at one log size, on which honest members agree.
+// queryHistories returns answers with the same progress: those of f + 1 members if every history is final, and
+// otherwise those of a quorum. Honest members differ while a fleet is being redeemed. So if the quorum's answers
+// differ, it asks f + 1 members again, for the states at the highest log size that one of the quorum has proved.
 func (c *Client) queryHistories(ctx context.Context, signer Signer, batch []*Result) ([]historyAnswer, error) {
-	query := func(fleetEndIndex uint64, needsEqualStates bool) ([]historyAnswer, error) {
-		plan := queryPlan{needsAgreement: true, hedgeDelay: scanHedgeDelay}
+	mayBeOpen := slices.ContainsFunc(batch, func(known *Result) bool {
+		return known.IsPending() || known.Entry.IsApproval() && c.Now().Before(known.Entry.ExpiresAt().Time())
+	})
+	query := func(fleetEndIndex uint64) ([]historyAnswer, error) {
+		plan := queryPlan{needsAgreement: true, expectsAbsence: mayBeOpen && fleetEndIndex == 0, hedgeDelay: scanHedgeDelay}
 		return runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (historyAnswer, claim, error) {
 			answer, err := c.fetchHistories(ctx, signer, e, batch, fleetEndIndex)
-			return answer, answer.getClaim(needsEqualStates), err
+			if err == nil && fleetEndIndex == 0 && !answer.isFinal(batch) {
+				return answer, claimAbsence, nil
+			}
+			return answer, answer.getClaim(), err
 		})
 	}
-	answers, err := query(0, false)
-	if err != nil || !slices.ContainsFunc(answers, func(answer historyAnswer) bool { return answer.getClaim(true) != answers[0].getClaim(true) }) {
+	answers, err := query(0)
+	if err != nil || !slices.ContainsFunc(answers, func(answer historyAnswer) bool { return answer.getClaim() != answers[0].getClaim() }) {
 		return answers, err
 	}
-	if !slices.ContainsFunc(answers[0].progress, func(progress *bulwarkv1.Progress) bool { return !progress.GetIsExpired() }) {
-		return query(0, true) // a halted council has no latest header, and still knows final states
-	}
-	latest, err := c.GetLatestHeader(ctx)
+	logSize, err := c.findLatestLogSize(ctx, answers)
 	if err != nil {
 		return nil, err
 	}
-	return query(latest.Header.LogSize, true)
+	return query(logSize)
+}
+
+// findLatestLogSize returns the highest log size in a valid header of answers. GetLatestHeader comes
+// first, since it follows the membership changes that those headers may need.
+func (c *Client) findLatestLogSize(ctx context.Context, answers []historyAnswer) (uint64, error) {
+	latest, err := c.GetLatestHeader(ctx)
+	if err != nil {
+		return 0, err
+	}
+	logSize := latest.Header.LogSize
+	for _, answer := range answers {
+		header, err := certificate.ParseCertifiedHeader(answer.header)
+		if err == nil && header.Header.LogSize > logSize && c.verifier.VerifyHeader(&header) == nil {
+			logSize = header.Header.LogSize
+		}
+	}
+	return logSize, nil
 }
 
 // ListPendingHistories is ListPending with the history of each request.
@@ -188,21 +219,24 @@ type historyAnswer struct {
 	// entries is keyed by the request whose history they are part of.
 	entries  map[certificate.RequestKey][]*Result
 	progress []*bulwarkv1.Progress
+	// header is the member's encoded tip, which is not verified yet, or empty.
+	header []byte
 }
 
-func (a historyAnswer) getClaim(includesStates bool) claim {
-	text := []byte("progress")
-	for _, progress := range a.progress {
-		text = fmt.Appendln(text, progress.GetIsReadable(), progress.GetIsExpired(), progress.GetAwaitsReader(), progress.GetBlockingReason())
-		text = fmt.Appendf(text, "%q\n", progress.GetUncountedReviewers())
-		if includesStates {
-			text = fmt.Appendf(text, "%x\n", progress.GetResourceStates())
-		}
-		for _, requirement := range progress.GetRemaining() {
-			text = fmt.Appendf(text, "%d %q", requirement.GetCount(), requirement.GetRole())
+func (a historyAnswer) getClaim() claim {
+	// The message has been parsed, so it has an encoding.
+	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(&bulwarkv1.GetHistoryResponse{Progress: a.progress})
+	return claim(fmt.Sprintf("progress %x", sha256.Sum256(encoded)))
+}
+
+// isFinal reports whether no later entry can change a history in a.
+func (a historyAnswer) isFinal(batch []*Result) bool {
+	for i, known := range batch {
+		if history := mergeHistory(known, i, []historyAnswer{a}); history != nil && !history.IsFinal() {
+			return false
 		}
 	}
-	return claim(text)
+	return true
 }
 
 func (c *Client) fetchHistories(ctx context.Context, signer Signer, e *endpoint, batch []*Result, fleetEndIndex uint64) (historyAnswer, error) {
@@ -219,6 +253,7 @@ func (c *Client) fetchHistories(ctx context.Context, signer Signer, e *endpoint,
 		if answer.progress = response.GetProgress(); len(answer.progress) != len(batch) {
 			return answer, fmt.Errorf("got the progress of %d requests, expected %d", len(answer.progress), len(batch))
 		}
+		answer.header = response.GetCertifiedHeader()
 		for _, encoded := range response.GetCertificates() {
 			result, err := c.verifyEncoded(ctx, e, encoded)
 			if err != nil {
@@ -294,28 +329,10 @@ func mergeHistory(known *Result, offset int, answers []historyAnswer) *History {
 	}
 	switch {
 	case history.Current.IsPending():
-		history.AwaitsSigner, history.uncountedReviewers = progress.GetAwaitsReader(), progress.GetUncountedReviewers()
-		for _, requirement := range progress.GetRemaining() {
-			history.Remaining = append(history.Remaining, certificate.Requirement{Role: requirement.GetRole(), Count: uint8(requirement.GetCount())})
-		}
+		history.setReviewProgress(progress)
 	case history.Current.Entry.IsApproval():
 		history.setUse(progress)
 	}
-	if !history.IsFinal() {
-		history.BlockingReason = certificate.Reason(progress.GetBlockingReason())
-	}
+	history.setCause(progress)
 	return history
-}
-
-func (h *History) setUse(progress *bulwarkv1.Progress) {
-	request := h.Current.Entry.Request
-	status := describe.NewStatus(request, nil)
-	if status.IsExpired = progress.GetIsExpired(); request.IsFleet() {
-		_ = status.SetStates(progress.GetResourceStates()) // there are none if an honest member has not seen the approval yet
-	} else {
-		for _, use := range h.ListCitations(certificate.RequestRedeem, certificate.RequestRevoke) {
-			status.Apply(use.Entry.Request)
-		}
-	}
-	h.Use, h.Fleet, h.UsedResourceCount, h.isUseOpen = status.GetUse(), status.GetFleetUse(), status.CountSingleUses(), status.IsOpen()
 }

@@ -3,20 +3,22 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/wait"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
 // scanHedgeDelay allows for reads that take a member several pages or a long scan.
 const scanHedgeDelay = 500 * time.Millisecond
+
+// maxListLag exceeds the 3 s by which an honest member's list may be out of date, plus the error of the leader's clock.
+const maxListLag = 10 * time.Second
+
+type pageFetcher func(ctx context.Context, e *endpoint, start uint64) (page, error)
 
 type page interface {
 	GetCertificates() [][]byte
@@ -26,79 +28,46 @@ type page interface {
 // ListPending returns, in log order, the pending requests that the signer made
 // or can review; for an auditor, all of them. No member can hide one.
 func (c *Client) ListPending(ctx context.Context, signer Signer) ([]*Result, error) {
-	lists, err := c.fetchPendingLists(ctx, signer, 0)
-	if err != nil {
-		return nil, err
-	}
-	wait.ReportProgress(ctx)
-	// A faulty member can dispute any number of entries. If their checks are slow,
-	// the lists of 2f + 1 members settle all at once, unless fewer can be reached.
-	checkCtx, cancel := context.WithCancel(ctx)
-	var majority []*Result
-	var hasMajority bool
-	var group sync.WaitGroup
-	group.Go(func() {
-		if wait.Sleep(checkCtx, scanHedgeDelay) != nil {
-			return
-		}
-		if majority, hasMajority = c.listPendingByMajority(checkCtx, signer); hasMajority {
-			cancel()
-		}
-	})
-	pending, err := c.checkPendingLists(checkCtx, signer, lists)
-	cancel()
-	if group.Wait(); hasMajority {
-		return majority, nil
-	}
-	return pending, err
-}
-
-func (c *Client) fetchPendingLists(ctx context.Context, signer Signer, extraCount int) ([][]*Result, error) {
-	return c.fetchLists(ctx, signer, extraCount, (*Result).IsPending, func(ctx context.Context, e *endpoint, start uint64) (page, error) {
+	return c.listPending(ctx, signer, func(ctx context.Context, e *endpoint, start uint64) (page, error) {
 		return e.getService().ListPending(ctx, &bulwarkv1.ListPendingRequest{StartIndex: start, IncludesFleets: true})
 	})
 }
 
-// listPendingByMajority returns the entries that f + 1 of 2f + 1 members list. An honest
-// member lists each of those, and an honest member omits each of the others.
-func (c *Client) listPendingByMajority(ctx context.Context, signer Signer) (pending []*Result, ok bool) {
-	faultLimit := c.Council().Membership().FaultLimit()
-	if count := len(c.options.Members); count > 0 && count <= 2*faultLimit {
-		return nil, false
-	}
-	lists, err := c.fetchPendingLists(ctx, signer, faultLimit)
-	if err != nil || faultLimit != c.Council().Membership().FaultLimit() {
-		return nil, false
+// listPending returns the entries that are in the lists of a whole quorum, and those
+// that are in some of them and whose history shows them to be pending.
+func (c *Client) listPending(ctx context.Context, signer Signer, fetchPage pageFetcher) ([]*Result, error) {
+	startedAt := time.Now()
+	lists, err := c.fetchLists(ctx, signer, (*Result).IsPending, fetchPage)
+	if err != nil {
+		return nil, err
 	}
 	union, listCounts := mergeResults(lists)
-	return slices.DeleteFunc(union, func(result *Result) bool { return listCounts[result.Certificate.Index] <= faultLimit }), true
-}
-
-// checkPendingLists returns the entries of f + 1 lists that are in all of them, or that Get shows to be pending.
-func (c *Client) checkPendingLists(ctx context.Context, signer Signer, lists [][]*Result) (pending []*Result, err error) {
-	union, listCounts := mergeResults(lists)
+	var newestTime certificate.Timestamp
 	for _, result := range union {
-		// A lagging or Byzantine member may list a request that has been decided.
-		if listCounts[result.Certificate.Index] < len(lists) {
-			result, err = c.Get(ctx, signer, result.Entry.Request.Principal, result.ID)
-			if errors.Is(err, ErrRefused) {
-				continue
-			}
-			if err != nil {
-				return nil, err
-			}
-		}
-		if result.IsPending() {
-			pending = append(pending, result)
-		}
+		newestTime = max(newestTime, result.Certificate.Header.Time)
 	}
-	return pending, nil
+	// A Byzantine member can list any number of decided requests. No check is needed for one that
+	// an honest member omits, unless that member may lack its entry.
+	faultLimit, oldTime := c.Council().Membership().FaultLimit(), newestTime.Add(-maxListLag-time.Since(startedAt))
+	union = slices.DeleteFunc(union, func(result *Result) bool {
+		return result.Entry.Time < oldTime && len(lists)-listCounts[result.Certificate.Index] > faultLimit
+	})
+	disputed := slices.DeleteFunc(slices.Clone(union), func(result *Result) bool { return listCounts[result.Certificate.Index] == len(lists) })
+	histories, err := c.GetHistories(ctx, signer, disputed)
+	if err != nil {
+		return nil, err
+	}
+	isExcluded := map[*Result]bool{}
+	for i, history := range histories {
+		isExcluded[disputed[i]] = history == nil || !history.Current.IsPending()
+	}
+	return slices.DeleteFunc(union, func(result *Result) bool { return isExcluded[result] }), nil
 }
 
 // ListEvidence returns, in log order, the entries that convict member keys.
 func (c *Client) ListEvidence(ctx context.Context, signer Signer) ([]*Result, error) {
 	hasEvidence := func(result *Result) bool { return result.Evidence() != nil }
-	lists, err := c.fetchLists(ctx, signer, 0, hasEvidence, func(ctx context.Context, e *endpoint, start uint64) (page, error) {
+	lists, err := c.fetchLists(ctx, signer, hasEvidence, func(ctx context.Context, e *endpoint, start uint64) (page, error) {
 		return e.getService().ListEvidence(ctx, &bulwarkv1.ListEvidenceRequest{StartIndex: start})
 	})
 	results, _ := mergeResults(lists)
@@ -116,11 +85,9 @@ func (r *Result) Evidence() *certificate.Evidence {
 	return evidence
 }
 
-// fetchLists returns the lists of f + 1 + extraCount members.
-func (c *Client) fetchLists(ctx context.Context, signer Signer, extraCount int, isExpected func(*Result) bool,
-	fetchPage func(ctx context.Context, e *endpoint, start uint64) (page, error),
-) ([][]*Result, error) {
-	plan := queryPlan{needsAgreement: true, extraAnswerCount: extraCount, hedgeDelay: scanHedgeDelay}
+// fetchLists returns the lists of a quorum, since each claims that the log has no further entry for it.
+func (c *Client) fetchLists(ctx context.Context, signer Signer, isExpected func(*Result) bool, fetchPage pageFetcher) ([][]*Result, error) {
+	plan := queryPlan{needsAgreement: true, expectsAbsence: true, hedgeDelay: scanHedgeDelay}
 	return runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (list []*Result, _ claim, _ error) {
 		// The list ends at the log size of its first page, since principals can add entries faster than a client reads.
 		var start, logSize uint64
@@ -143,7 +110,7 @@ func (c *Client) fetchLists(ctx context.Context, signer Signer, extraCount int, 
 				}
 			}
 			if next := response.GetNextIndex(); next == 0 || next >= logSize || len(response.GetCertificates()) == 0 {
-				return list, claimAnswered, nil
+				return list, claimAbsence, nil
 			}
 			if pageCtx, err = c.startNextPage(ctx, signer, e, pageCount); err != nil {
 				return nil, claimNothing, err

@@ -49,9 +49,10 @@ func TestDisputedEntriesDoNotDelayListPending(t *testing.T) {
 			}
 		}
 		checkList(2 * time.Second)
-		// Without 2f + 1 members, each entry is checked.
-		council.Members[2].Stop()
+		// The quorum must now include the faulty member. Its entries are checked while they are recent, and then dropped.
 		council.Members[3].Stop()
-		checkList(20 * time.Second)
+		checkList(2 * time.Second)
+		time.Sleep(time.Minute)
+		checkList(500 * time.Millisecond)
 	})
 }

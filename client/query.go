@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash"
+	"strings"
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/auth"
@@ -13,7 +14,7 @@ import (
 )
 
 // claim identifies the part of an answer that no certificate proves. A query
-// ends when f + 1 members make the same claim.
+// ends when f + 1 members make the same claim, or a quorum if it needsQuorum.
 type claim string
 
 const (
@@ -21,15 +22,22 @@ const (
 	claimNothing claim = ""
 	// claimAnswered marks answers that need not be equal: of f + 1, one is honest.
 	claimAnswered claim = "answered"
+	// claimAbsence marks answers that imply that the log lacks an entry, such as "not found", "pending" and "unused".
+	// They need not be equal, and need a quorum. That shares an honest member with the signers of every
+	// certificate, and an honest member first commits the blocks that it has voted for.
+	claimAbsence claim = "\x00absence"
 )
+
+// needsQuorum also recognizes claimAbsence after the prefix of runCorroboratedQuery.
+func (c claim) needsQuorum() bool { return strings.HasSuffix(string(c), string(claimAbsence)) }
 
 type queryPlan struct {
 	// needsAgreement starts with f + 1 members instead of one.
 	needsAgreement bool
 	// needsConfirmation makes runConfirmedQuery return no result of a council that seems halted.
 	needsConfirmation bool
-	// extraAnswerCount is the number of members beyond f + 1 that must make the same claim.
-	extraAnswerCount int
+	// expectsAbsence makes needsAgreement start with a quorum, which saves a round trip if the answers make claimAbsence.
+	expectsAbsence bool
 	// hedgeDelay replaces the default for a method that is expected to block.
 	hedgeDelay time.Duration
 }

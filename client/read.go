@@ -18,11 +18,11 @@ const (
 	longPollTimeout = 30 * time.Second
 )
 
-// Get returns the decision for a request, or its pending entry if f + 1 members
-// know of no decision. The signer must take part in the request, be able to
+// Get returns the decision for a request, or its pending entry if a quorum of members
+// knows of no decision. The signer must take part in the request, be able to
 // review it, or be an auditor.
 func (c *Client) Get(ctx context.Context, signer Signer, principal string, id certificate.RequestID) (*Result, error) {
-	return c.getDecision(ctx, signer, principal, id, false, claimAnswered)
+	return c.getDecision(ctx, signer, principal, id, false, claimAbsence)
 }
 
 // Wait is Get, but does not return while the request is pending or the membership is unconfirmed.

@@ -14,7 +14,7 @@ func (c *Client) expireAttempts(call *call, now time.Time) {
 	canAgree := call.agreedCount > 0 && call.agreedCount+call.countRunning()-c.countStuckAttempts(call, now) >= c.countRequiredClaims(call)
 	isExhausted := !canAgree && now.Sub(c.pool.startedAt) >= minHedgeDelay && c.chooseUnfrozenEndpoint(call, now) == nil
 	if isExhausted {
-		call.agreedCount = 0
+		call.agreedCount, call.agreedClaim = 0, claimNothing
 	}
 	call.attempts = slices.DeleteFunc(call.attempts, func(a *attempt) bool {
 		isTemporaryFailure := a.err != nil && a.claim == claimNothing

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
@@ -18,10 +19,10 @@ type SearchPage struct {
 	NextIndex uint64
 }
 
-// Search has one member scan a bounded part of the log below endIndex, or below
-// its end if endIndex is 0, for requests that match all terms and that the signer
-// may read. The results are verified, but the member can leave some out: only a
-// replay of the log is complete.
+// Search scans a bounded part of the log below endIndex, or below its end if endIndex
+// is 0, for requests that match all terms and that the signer may read. The results are
+// verified, and are the union of f + 1 scans of that part, so no member can hide one.
+// A Byzantine member can add entries that do not match, and an honest one may lack the last 3 seconds.
 func (c *Client) Search(ctx context.Context, signer Signer, terms []string, endIndex uint64) (*SearchPage, error) {
 	return c.SearchWithFilter(ctx, signer, SearchFilter{Terms: terms}, endIndex)
 }
@@ -56,26 +57,66 @@ func (c *Client) SearchWithFilter(ctx context.Context, signer Signer, filter Sea
 		EndIndex: endIndex, Terms: filter.Terms, IncludesCandidates: filter.IncludesCandidates, IncludesFleets: true,
 		StartTimeUs: encodeTimeLimit(filter.Since), EndTimeUs: encodeTimeLimit(filter.Until),
 	}
-	return takeFirst(runRead(ctx, c, signer, queryPlan{hedgeDelay: scanHedgeDelay}, func(ctx context.Context, e *endpoint) (*SearchPage, claim, error) {
+	fetchPage := func(ctx context.Context, e *endpoint) (*SearchPage, error) {
 		response, err := e.getService().Search(ctx, request)
 		if err != nil {
-			return nil, claimNothing, err
+			return nil, err
 		}
 		page := &SearchPage{NextIndex: response.GetNextIndex()}
 		limit := cmp.Or(endIndex, math.MaxUint64)
 		for _, encoded := range response.GetCertificates() {
 			result, err := c.verifyEncoded(ctx, e, encoded)
 			if err != nil {
-				return nil, claimNothing, err
+				return nil, err
 			}
 			if result.Certificate.Index >= limit || result.Entry.Request == nil || !filter.includesTime(result.Entry.Time.Time()) {
-				return nil, claimNothing, fmt.Errorf("entry %d is out of order, is outside the time range or holds no request", result.Certificate.Index)
+				return nil, fmt.Errorf("entry %d is out of order, is outside the time range or holds no request", result.Certificate.Index)
 			}
 			page.Results, limit = append(page.Results, result), result.Certificate.Index
 		}
 		if page.NextIndex > limit || page.NextIndex == endIndex && endIndex != 0 {
-			return nil, claimNothing, fmt.Errorf("search does not advance: the next index is %d", page.NextIndex)
+			return nil, fmt.Errorf("search does not advance: the next index is %d", page.NextIndex)
 		}
-		return page, claimNothing, nil
-	}))
+		return page, nil
+	}
+	fetchPages := func(pageClaim claim) ([]*SearchPage, error) {
+		plan := queryPlan{needsAgreement: true, expectsAbsence: pageClaim.needsQuorum(), hedgeDelay: scanHedgeDelay}
+		return runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (*SearchPage, claim, error) {
+			page, err := fetchPage(ctx, e)
+			return page, pageClaim, err
+		})
+	}
+	pages, err := fetchPages(claimAnswered)
+	if err == nil && hasShortScan(pages, endIndex) {
+		pages, err = fetchPages(claimAbsence)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return mergeSearchPages(pages, c.Council().Membership().FaultLimit()+1), nil
+}
+
+// searchScanLength is the number of entries that a member scans in one call of Search.
+const searchScanLength = 16384
+
+func compareNextIndexes(a, b *SearchPage) int { return cmp.Compare(a.NextIndex, b.NextIndex) }
+
+// hasShortScan reports whether one scan covers less than half of another. The merged page ends where the shortest
+// scan does, so a Byzantine member could stall a search. The f + 1 longest scans of a quorum reach as far as an honest one.
+func hasShortScan(pages []*SearchPage, endIndex uint64) bool {
+	lowest, highest := slices.MinFunc(pages, compareNextIndexes).NextIndex, slices.MaxFunc(pages, compareNextIndexes).NextIndex
+	return highest-lowest > min(cmp.Or(endIndex, math.MaxUint64)-highest, searchScanLength)
+}
+
+// mergeSearchPages returns the results in the range that scanCount of pages cover.
+func mergeSearchPages(pages []*SearchPage, scanCount int) *SearchPage {
+	slices.SortFunc(pages, compareNextIndexes)
+	nextIndex := pages[min(scanCount, len(pages))-1].NextIndex
+	var lists [][]*Result
+	for _, page := range pages {
+		lists = append(lists, page.Results)
+	}
+	union, _ := mergeResults(lists)
+	slices.Reverse(union)
+	return &SearchPage{slices.DeleteFunc(union, func(result *Result) bool { return result.Certificate.Index < nextIndex }), nextIndex}
 }

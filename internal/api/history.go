@@ -30,6 +30,7 @@ func (s service) GetHistory(ctx context.Context, message *bulwarkv1.GetHistoryRe
 		related = append(related, slices.DeleteFunc(indexes, func(other uint64) bool { return other == index || other < message.GetStartIndex() })...)
 	}
 	slices.Sort(related)
+	response.CertifiedHeader = s.encodeRecentHeader()
 	response.Certificates, response.NextIndex, err = s.provePage(ctx, slices.Compact(related))
 	return response, err
 }
@@ -78,8 +79,11 @@ func (s *Server) readHistory(ctx context.Context, caller reader, index, fleetEnd
 		if err := s.describePending(ctx, caller, latest.Request, progress); err != nil {
 			return nil, nil, err
 		}
-	case len(indexes) == 1:
-		return indexes, progress, nil
+	default:
+		progress.Cause, err = s.explainDenial(ctx, caller, latest, slices.Max(indexes))
+		if err != nil || len(indexes) == 1 {
+			return indexes, progress, err
+		}
 	}
 	if notCurrent != nil && !isFinal(logstore.PositionAfter(&tip)) {
 		return nil, nil, s.reportRefusal(notCurrent)
@@ -102,9 +106,8 @@ func (s *Server) readHistory(ctx context.Context, caller reader, index, fleetEnd
 	if latest.Request.IsFleet() {
 		progress.ResourceStates, progress.UsedResourceCount = status.EncodeStates(), uint32(status.CountSingleUses())
 	}
-	if status.IsExpired = progress.GetIsExpired(); status.IsOpen() {
-		progress.BlockingReason = uint32(findBlockingReason(caller, latest, slices.Max(indexes)))
-	}
+	status.IsExpired = progress.GetIsExpired()
+	describeApproval(caller, latest, slices.Max(indexes), status, progress)
 	return append(indexes, citations...), progress, nil
 }
 
@@ -157,17 +160,6 @@ func (s *Server) readEntry(ctx context.Context, index uint64) (*certificate.Entr
 	return s.parseProved(&certificate.Certificate{Entry: entries[0]})
 }
 
-// findBlockingReason returns why nobody could now redeem the approval at index, which
-// the log shows as open, or 0. A use or an expiry that only the state has yet is no such reason.
-func findBlockingReason(caller reader, approval *certificate.Entry, index uint64) certificate.Reason {
-	switch denial, _ := caller.directory.CheckRedeemable(approval, index, ""); denial.Reason {
-	case certificate.ReasonApprovalExpired, certificate.ReasonAlreadyRedeemed, certificate.ReasonApprovalRevoked:
-		return 0
-	default:
-		return denial.Reason
-	}
-}
-
 // findOwnEntries returns the indexes of the one or two entries that hold the
 // request of entry, which is at index, and the later of them.
 func (s *Server) findOwnEntries(ctx context.Context, index uint64, entry *certificate.Entry) (indexes []uint64, latest *certificate.Entry, err error) {
@@ -198,6 +190,10 @@ func (s *Server) describePending(ctx context.Context, caller reader, request *ce
 	defer release()
 	current := caller.directory.GetProgress(pending)
 	progress.BlockingReason, progress.UncountedReviewers = uint32(current.BlockingReason), current.UncountedReviewers
+	progress.Cause = encodeCause(current.Cause)
+	for _, cause := range current.UncountedReviewCauses {
+		progress.UncountedReviewCauses = append(progress.UncountedReviewCauses, encodeCause(cause))
+	}
 	progress.AwaitsReader = caller.directory.AwaitsReview(caller.Principal, pending)
 	for _, requirement := range current.Remaining {
 		progress.Remaining = append(progress.Remaining, &bulwarkv1.Requirement{Role: requirement.Role, Count: uint32(requirement.Count)})

@@ -235,6 +235,11 @@ func (s service) DryRun(ctx context.Context, message *bulwarkv1.DryRunRequest) (
 	response := &bulwarkv1.DryRunResponse{
 		Entry: certificate.AppendRequestEntry(nil, certificate.EntryRequest, caller.directory.Time(), message.GetRequest(), &explanation.Decision),
 	}
+	if explanation.Decision.Reason == certificate.ReasonLeaseHeld && request.Kind == certificate.RequestAction {
+		if cause := caller.directory.ExplainAction(request); cause.LeaseHolder != "" {
+			explanation.Details = append(explanation.Details, cause.LeaseHolder+" holds a lease on the resource")
+		}
+	}
 	for _, detail := range explanation.Details {
 		response.Diagnostics = append(response.Diagnostics, strings.ToValidUTF8(detail, "\uFFFD"))
 	}

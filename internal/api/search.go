@@ -53,7 +53,7 @@ func (s *Server) matchesSearch(ctx context.Context, caller reader, index uint64,
 	text := describe.NewText(index, entry, cited)
 	switch {
 	case !includesCandidates:
-	case entry.Decision.Outcome == certificate.OutcomePending, entry.IsApproval() && entry.Request.IsFleet():
+	case entry.Decision.Outcome == certificate.OutcomePending, entry.IsApproval() && entry.Request.IsFleet(), describe.NewOperation(entry) != nil:
 		// These are few enough to be candidates for any later status.
 		return text.MatchesAnyStatus(entry, terms)
 	case entry.IsApproval():
@@ -103,7 +103,10 @@ func (s *Server) findUse(ctx context.Context, caller reader, index uint64, appro
 	if err != nil {
 		return describe.LaterUses
 	}
-	if status.IsExpired = tipTime >= approval.ExpiresAt(); status.IsOpen() && findBlockingReason(caller, approval, index) != 0 {
+	status.IsExpired = tipTime >= approval.ExpiresAt()
+	progress := new(bulwarkv1.Progress)
+	describeApproval(caller, approval, index, status, progress)
+	if progress.GetBlockingReason() != 0 {
 		return fmt.Sprintln(status.GetUse(), describe.StatusBlocked)
 	}
 	return string(status.GetUse())

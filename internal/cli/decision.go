@@ -90,7 +90,7 @@ func (r *decisionReport) print(output io.Writer) {
 	fmt.Fprintf(output, "%s: %s\n", headline, description)
 	fields := newTable(output)
 	addRequestFields(fields, r.Request, r.listResourceUses())
-	fields.addField("policies", strings.Join(r.PolicyIDs, ", "))
+	fields.addField("policies", strings.Join(r.listPolicyIDs(), ", "))
 	fields.addField("needs", certificate.FormatRequirements(r.Requirements))
 	fields.addField("reviewers", strings.Join(r.Reviewers, ", "))
 	for _, effect := range r.Effects {
@@ -99,10 +99,8 @@ func (r *decisionReport) print(output io.Writer) {
 	if r.historyReport != nil {
 		r.addHistoryFields(fields)
 	}
-	if r.Outcome == certificate.OutcomePending {
-		fields.addField("review by", formatDeadline(r.ExpiresAt))
-	} else if !r.ExpiresAt.IsZero() {
-		fields.addField("valid until", formatDeadline(r.ExpiresAt))
+	if label := r.getDeadlineLabel(); label != "" {
+		fields.addField(label, formatDeadline(r.ExpiresAt))
 	}
 	if r.RelatedIndex != 0 {
 		fields.addField("related entry", r.RelatedIndex)

@@ -20,8 +20,8 @@ func newGetCommand() *cobra.Command {
 		Long: `Fetch and verify the current decision for a request that you made or review, or
 for any request if you are an auditor. The certificate is signed by the current
 membership, however old the decision is. It also shows the reviews, whether an
-approval is unused, redeemed, revoked or expired, and what a proposal changes.
-For a fleet it shows the use of each resource.
+approval is unused, redeemed, revoked or expired, whether its lease or freeze is in
+force, and what a proposal changes. For a fleet it shows the use of each resource.
 
 The exit code gives the decision, so it is 0 for an approval that has been used.` + decisionExitCodes,
 		Args: cobra.NoArgs,

@@ -8,23 +8,28 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
 // historyReport is the JSON form of a client.History.
 type historyReport struct {
 	Reviews []reviewReport `json:"reviews"`
-	Use     client.Use     `json:"use,omitzero"`
+	// UncountedReviews are the latest reviews of a pending request that do not count now.
+	UncountedReviews []reviewReport    `json:"uncounted_reviews,omitzero"`
+	Operation        *client.Operation `json:"operation,omitzero"`
+	Use              client.Use        `json:"use,omitzero"`
 	// Uses holds the redemption or the revocation. For a fleet it holds only a revocation of the whole.
 	Uses []citationReport `json:"uses,omitzero"`
 	// UsedResourceCount and FleetUse are set for a fleet approval.
 	UsedResourceCount *int `json:"used_resource_count,omitzero"`
 	*client.FleetUse
 	BlockingReason certificate.Reason        `json:"blocking_reason,omitzero"`
+	Cause          *client.Cause             `json:"cause,omitzero"`
 	Remaining      []certificate.Requirement `json:"remaining_requirements,omitzero"`
 	AwaitsSigner   bool                      `json:"awaits_you,omitzero"`
 
-	remainingText string
+	history *client.History
 }
 
 // citationReport describes an accepted request that cites another.
@@ -39,6 +44,8 @@ type citationReport struct {
 type reviewReport struct {
 	citationReport
 	Verdict string `json:"verdict"`
+	// Cause is nil if the review counts.
+	Cause *client.Cause `json:"cause,omitzero"`
 }
 
 func newCitationReport(result *client.Result) citationReport {
@@ -57,14 +64,19 @@ func (c citationReport) format(verb string) string {
 func newHistoryReport(history *client.History) *decisionReport {
 	report := newDecisionReport(history.Current.Entry, history.Current.Certificate)
 	report.historyReport = &historyReport{
-		Reviews: []reviewReport{}, Use: history.Use, Remaining: history.Remaining, AwaitsSigner: history.AwaitsSigner, remainingText: history.FormatRemaining(),
-		FleetUse: history.Fleet, BlockingReason: history.BlockingReason,
+		Reviews: []reviewReport{}, Use: history.Use, Remaining: history.Remaining, AwaitsSigner: history.AwaitsSigner, history: history,
+		FleetUse: history.Fleet, BlockingReason: history.BlockingReason, Cause: history.Cause, Operation: history.Operation,
 	}
 	if history.Fleet != nil {
 		report.UsedResourceCount = &history.UsedResourceCount
 	}
-	for _, review := range history.ListCountedReviews() {
-		report.Reviews = append(report.Reviews, reviewReport{newCitationReport(review), review.Entry.Request.Verdict()})
+	for _, review := range history.ListCitations(certificate.RequestReview) {
+		described := reviewReport{newCitationReport(review), review.Entry.Request.Verdict(), history.ExplainUncountedReview(review)}
+		if described.Cause == nil {
+			report.Reviews = append(report.Reviews, described)
+		} else if described.Cause.Reason != certificate.ReasonAlreadyReviewed {
+			report.UncountedReviews = append(report.UncountedReviews, described)
+		}
 	}
 	for _, use := range history.ListCitations(certificate.RequestRedeem, certificate.RequestRevoke) {
 		report.Uses = append(report.Uses, newCitationReport(use))
@@ -95,11 +107,17 @@ func (r *decisionReport) addHistoryFields(fields table) {
 	for _, review := range r.Reviews {
 		fields.addField("review", review.format(review.Verdict))
 	}
+	for _, review := range r.UncountedReviews {
+		fields.addField("not counted", fmt.Sprintf("%s by %s, log index %d: %s", review.Verdict, review.Principal, review.Index, review.Cause.DescribeUncountedReview()))
+	}
 	if r.Outcome == certificate.OutcomePending && (len(r.Reviews) > 0 || !slices.Equal(r.Remaining, r.entry.Decision.Requirements)) {
-		fields.addField("still needs", r.remainingText)
+		fields.addField("still needs", r.history.FormatRemaining())
+	}
+	if r.Operation != nil && r.Cause != nil { // the headline is about the operation
+		fields.addField("redemption", "blocked: "+r.Cause.Describe())
 	}
 	switch {
-	case r.FleetUse != nil:
+	case r.showsFleetUse():
 		fields.addField("use", r.FormatCounts())
 		for _, revocation := range r.Uses {
 			fields.addField("use", revocation.format("the rest revoked"))
@@ -114,21 +132,47 @@ func (r *decisionReport) addHistoryFields(fields table) {
 // formatStatus returns the headline and its description, which the history can replace.
 func (r *decisionReport) formatStatus() (headline, description string) {
 	headline, description = r.Outcome.String(), r.entry.DescribeReason()
-	switch {
-	case r.IsDryRun:
-		return "DRY RUN, would be " + headline, description
-	case r.historyReport == nil:
-	case r.BlockingReason != 0:
-		headline, description = describe.FormatBlockingReason(r.entry, r.BlockingReason)
-	case r.Use != "" && r.Use != client.UseUnused:
-		headline, description = strings.ReplaceAll(string(r.Use), "_", " "), describe.FormatUse(r.Use, r.FleetUse)
+	if r.historyReport != nil {
+		headline, description = r.history.DescribeStatus()
 	}
-	return strings.ToUpper(headline), description
+	if r.IsDryRun {
+		return "DRY RUN, would be " + headline, description
+	}
+	return strings.ToUpper(headline), codec.EscapeText(description)
 }
 
-// listResourceUses returns the use of each resource, or nil unless r has the history of a fleet approval.
+// listPolicyIDs returns the policies behind the status.
+func (r *decisionReport) listPolicyIDs() []string {
+	if r.historyReport == nil {
+		return r.PolicyIDs
+	}
+	return r.history.ListPolicyIDs()
+}
+
+// getDeadlineLabel returns the label of ExpiresAt, or "" if nothing is left that ends then.
+func (r *decisionReport) getDeadlineLabel() string {
+	switch {
+	case r.ExpiresAt.IsZero():
+		return ""
+	case r.Outcome == certificate.OutcomePending:
+		return "review by"
+	case r.historyReport == nil:
+	case r.Operation.IsActive():
+		return "in force until"
+	case r.Operation != nil, r.Use == client.UseRedeemed, r.Use == client.UseRevoked, r.FleetUse != nil && r.UnusedCount == 0:
+		return ""
+	}
+	return "valid until"
+}
+
+// showsFleetUse reports whether r has the history of a fleet approval, other than an operation that nobody has used.
+func (r *decisionReport) showsFleetUse() bool {
+	return r.historyReport != nil && r.FleetUse != nil && (r.Use != client.UseApplied || r.RevokedCount > 0)
+}
+
+// listResourceUses returns the use of each resource, or nil unless showsFleetUse.
 func (r *decisionReport) listResourceUses() map[string]client.Use {
-	if r.historyReport == nil || r.FleetUse == nil {
+	if !r.showsFleetUse() {
 		return nil
 	}
 	uses := map[string]client.Use{}
@@ -136,6 +180,9 @@ func (r *decisionReport) listResourceUses() map[string]client.Use {
 		for _, resource := range resources {
 			uses[resource] = use
 		}
+	}
+	for _, resource := range r.Blocked {
+		uses[resource] = describe.StatusBlocked
 	}
 	return uses
 }

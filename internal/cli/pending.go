@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -21,7 +22,7 @@ func newPendingCommand() *cobra.Command {
 		Use:   "pending",
 		Short: "List the pending requests that you made or may review",
 		Long: `List the pending requests that you made or may review, or all of them if you are
-an auditor. Each is verified against its certificate.`,
+an auditor. Each is verified against its certificate. The table has urgent ones first.`,
 		Args: cobra.NoArgs,
 		RunE: flags.wrapRun(func(s *session, _ []string) error {
 			reports, err := s.listPending()
@@ -49,6 +50,8 @@ func (s *session) listPending() ([]*decisionReport, error) {
 	return reports, err
 }
 
+func compareUrgency(a, b *decisionReport) int { return describe.CompareUrgency(a.Request, b.Request) }
+
 func printPending(output io.Writer, reports []*decisionReport) {
 	if len(reports) == 0 {
 		fmt.Fprintln(output, "No request is pending.")
@@ -56,15 +59,18 @@ func printPending(output io.Writer, reports []*decisionReport) {
 	}
 	rows := newTable(output)
 	rows.addRow("PRINCIPAL", "ID", "ACTION", "RESOURCE", "STILL NEEDS", "REVIEW BY", "WAITS FOR YOU")
-	for _, report := range reports {
-		remaining, waitsForSigner := report.remainingText, map[bool]string{true: "yes", false: "no"}[report.AwaitsSigner]
+	for _, report := range slices.SortedStableFunc(slices.Values(reports), compareUrgency) {
+		remaining, waitsForSigner := report.history.FormatRemaining(), map[bool]string{true: "yes", false: "no"}[report.AwaitsSigner]
 		if report.BlockingReason != 0 {
-			word, _ := describe.FormatBlockingReason(report.entry, report.BlockingReason)
+			word, _ := report.history.DescribeStatus()
 			remaining = strings.TrimSpace(remaining + " (" + word + ")")
 		}
 		action, subject := report.Action, report.DescribeResources()
 		if report.Kind == certificate.RequestGovernance {
 			action, subject = "(governance)", fmt.Sprintf("%.*s", maxSummaryLength, changeset.Summarize(report.Request))
+		}
+		if report.Urgent {
+			action += " (URGENT)"
 		}
 		rows.addRow(report.Principal, report.ID, action, subject, remaining, formatTime(report.ExpiresAt), waitsForSigner)
 	}

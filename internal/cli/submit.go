@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -118,6 +119,7 @@ func (f *submitFlags) runCall(s *session, submit func(context.Context) (*client.
 	}
 	ctx, cancel := s.newContext()
 	defer cancel()
+	submittedAt := time.Now()
 	result, err := submit(ctx)
 	if err != nil {
 		return s.explainSubmissionError(err)
@@ -128,12 +130,25 @@ func (f *submitFlags) runCall(s *session, submit func(context.Context) (*client.
 		}
 	}
 	report := newDecisionReport(result.Entry, result.Certificate)
-	if result.Entry.Kind == certificate.EntryDecision {
-		result, report = s.fetchHistory(result) // for the reviewers' reasons
+	if f.needsHistory(result, submittedAt) {
+		result, report = s.fetchHistory(result)
 	}
 	report.Changes, report.Notes = f.changes, append(s.fetchDiagnostics(result.Entry), report.Notes...)
 	report.addErrorNote(s.addChanges(report))
 	return f.finishReport(s.command, result, report)
+}
+
+// needsHistory reports whether the history adds to result, which answers a submission at submittedAt:
+// the reviewers' reasons, the holder of a lease, or what has become of the request before a retry.
+func (f *submitFlags) needsHistory(result *client.Result, submittedAt time.Time) bool {
+	entry := result.Entry
+	if entry.Kind == certificate.EntryDecision || entry.Decision.Reason == certificate.ReasonLeaseHeld {
+		return true
+	}
+	// The first use of an ID asks no further members. Its entry is newer than the submission, and
+	// is proved under its own block, which exposes a retry also if the local clock is slow.
+	isNew := !entry.Time.Time().Before(submittedAt) && result.Certificate.Header.Time == entry.Time
+	return f.id != (certificate.RequestID{}) && !isNew && (entry.IsApproval() || result.IsPending())
 }
 
 // wrapApprovalCall returns the RunE function of a command whose argument is the
@@ -153,7 +168,7 @@ func (f *submitFlags) wrapApprovalCall(submit func(context.Context, *session, *c
 func (s *session) fetchDiagnostics(entry *certificate.Entry) []string {
 	switch entry.Decision.Reason {
 	case certificate.ReasonPolicyError, certificate.ReasonInvalidChange, certificate.ReasonGovernanceLockout, certificate.ReasonMissingPart:
-	case certificate.ReasonNoPermit, certificate.ReasonForbidden, certificate.ReasonBreakGlassNotGranted, certificate.ReasonLeaseHeld, certificate.ReasonQuotaExhausted:
+	case certificate.ReasonNoPermit, certificate.ReasonForbidden, certificate.ReasonBreakGlassNotGranted, certificate.ReasonQuotaExhausted:
 		if !entry.Request.IsFleet() { // for a fleet, the text names the denied resource
 			return nil
 		}
@@ -228,7 +243,10 @@ func (s *session) runDryRun(request *certificate.Request) (*decisionReport, erro
 		return nil, s.explainError(err)
 	}
 	if explanation.Logged != nil {
-		return newRetryReport(explanation.Logged), nil
+		logged, current := s.fetchHistory(explanation.Logged)
+		report := newRetryReport(logged)
+		report.historyReport, report.Notes = current.historyReport, append(report.Notes, current.Notes...)
+		return report, nil
 	}
 	request.Principal = s.signer.Principal()
 	entry := &certificate.Entry{Kind: certificate.EntryRequest, Time: certificate.TimestampOf(s.client.Now()), Request: request, Decision: explanation.Decision}

@@ -123,10 +123,12 @@ func (c *Console) requireSecret(next, files http.Handler) http.Handler {
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Cache-Control", "no-store")
 
-		secret, _, hasSlash := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
+		secret, rest, hasSlash := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
 		site := request.Header.Get("Sec-Fetch-Site")
+		// A link in a chat or a ticket may open the page, which has no data, and which its opener cannot read.
+		isPageLink := (secret == "" || hasSlash && rest == "") && request.Header.Get("Sec-Fetch-Dest") == "document"
 		if hasSlash && subtle.ConstantTimeCompare([]byte(secret), []byte(c.secret)) != 1 ||
-			request.Host != c.listener.Addr().String() || site != "" && site != "none" && site != "same-origin" {
+			request.Host != c.listener.Addr().String() || site != "" && site != "none" && site != "same-origin" && !isPageLink {
 			http.Error(writer, "Open the exact URL that `bulwark console` printed.", http.StatusForbidden)
 			return
 		}

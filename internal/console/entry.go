@@ -10,6 +10,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/changeset"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
@@ -19,13 +20,13 @@ import (
 type entryView struct {
 	describe.Text
 	Use client.Use `json:"use"`
-	// UseDescription replaces Reason once an approval is no longer unused.
-	UseDescription string `json:"use_description"`
-	// HasTakenEffect means that the approval itself changed a lease or a freeze, so it is not shown as unused.
-	HasTakenEffect bool `json:"has_taken_effect"`
+	// Status replaces Outcome on the page, and Badges follow it. Explanation replaces Reason.
+	Status      string   `json:"status"`
+	Badges      []string `json:"badges"`
+	Explanation string   `json:"explanation"`
 	// FleetUse counts the resources of a fleet approval by their use, and says if only the unused ones have expired.
 	FleetUse string `json:"fleet_use"`
-	// Blocked is a word for an approval or a pending request that the council would now deny. Reason then says why.
+	// Blocked is Status if the council would now deny the pending request, or a redemption of the approval.
 	Blocked string `json:"blocked"`
 	// IsHistoryUnknown means that the request may have been decided or used since this entry.
 	IsHistoryUnknown bool `json:"is_history_unknown"`
@@ -41,14 +42,29 @@ type entryView struct {
 	decision *client.Result
 }
 
-// formatStatusWords returns the words that the page adds to the outcome in a row.
+// formatStatusWords returns the words that the page adds to the outcome in a row, and the name of the use.
 func (v *entryView) formatStatusWords() string {
-	words := []string{v.Blocked}
-	if !v.HasTakenEffect || v.Use != client.UseUnused {
-		counts := slices.DeleteFunc(strings.Split(v.FleetUse, ", "), func(count string) bool { return strings.HasPrefix(count, "0 ") })
-		words = append(append(words, string(v.Use)), counts...)
+	return strings.Join(append([]string{v.Status, string(v.Use)}, v.Badges...), "\n")
+}
+
+// setUse sets the fields that describe the use of the approval in history. It needs Status.
+func (v *entryView) setUse(history *client.History) {
+	v.Use = history.Use
+	fleet := history.Fleet
+	switch {
+	case history.Use == client.UseApplied && (fleet == nil || fleet.RevokedCount == 0): // an operation needs no redemption
+	case fleet != nil:
+		v.FleetUse = fleet.FormatCounts()
+		if history.Use == client.UsePartlyRedeemed && history.IsFinal() && fleet.UnusedCount > 0 {
+			v.FleetUse += ", " + string(client.UseExpired)
+		}
+		v.Badges = slices.DeleteFunc(strings.Split(v.FleetUse, ", "), func(count string) bool { return strings.HasPrefix(count, "0 ") })
+		if len(fleet.Blocked) > 0 {
+			v.Badges = append(v.Badges, fmt.Sprintf("%d %s", len(fleet.Blocked), describe.StatusBlocked))
+		}
+	case history.Use != "" && string(history.Use) != v.Status:
+		v.Badges = []string{string(history.Use)}
 	}
-	return strings.Join(words, "\n")
 }
 
 // hasHistory reports whether later entries can change what entry means.
@@ -60,6 +76,7 @@ func hasHistory(entry *certificate.Entry) bool {
 func newEntryView(result *client.Result) entryView {
 	entry := result.Entry
 	view := entryView{Text: describe.NewText(result.Certificate.Index, entry, nil), IsHistoryUnknown: hasHistory(entry)}
+	view.Status, view.Explanation = view.Outcome, view.Reason
 	if entry.Request != nil && entry.Request.Kind == certificate.RequestGovernance {
 		view.Parameters = changeset.Summarize(entry.Request)
 	}
@@ -114,21 +131,20 @@ func (c *Console) newCurrentView(result *client.Result, history *client.History)
 		return view
 	}
 	current := describe.NewText(history.Current.Certificate.Index, history.Current.Entry, nil)
-	view.Outcome, view.Reason, view.Requirements, view.Reviewers = current.Outcome, current.Reason, current.Requirements, current.Reviewers
-	view.Effects, view.ExpiresAt, view.Use, view.IsHistoryUnknown = current.Effects, current.ExpiresAt, history.Use, false
-	view.Policies, view.Remaining, view.UseDescription = current.Policies, history.FormatRemaining(), describe.FormatUse(history.Use, history.Fleet)
-	view.HasTakenEffect = slices.ContainsFunc(history.Current.Entry.Decision.Effects, func(effect certificate.Effect) bool { return effect.Kind != certificate.EffectQuota })
+	status, sentence := history.DescribeStatus()
+	view.Outcome, view.Reason, view.IsHistoryUnknown = current.Outcome, current.Reason, false
+	view.Status, view.Explanation = status, codec.EscapeText(sentence)
+	view.Requirements, view.Reviewers, view.Remaining = current.Requirements, current.Reviewers, history.FormatRemaining()
+	view.Effects, view.ExpiresAt, view.Policies = current.Effects, current.ExpiresAt, codec.EscapeText(strings.Join(history.ListPolicyIDs(), ", "))
+	view.setUse(history)
+	if history.Operation != nil && history.Operation.State == describe.OperationEnded {
+		view.ExpiresAt = "" // it may have ended before that time
+	}
 	if history.Current.Certificate.Index > result.Certificate.Index {
 		view.decision = history.Current
 	}
-	if history.Fleet != nil {
-		view.FleetUse = history.Fleet.FormatCounts()
-		if history.Use == client.UsePartlyRedeemed && history.IsFinal() && history.Fleet.UnusedCount > 0 {
-			view.FleetUse += ", " + string(client.UseExpired)
-		}
-	}
-	if history.BlockingReason != 0 {
-		view.Blocked, view.Reason = describe.FormatBlockingReason(history.Current.Entry, history.BlockingReason)
+	if history.Cause != nil && !history.IsFinal() && history.Operation == nil {
+		view.Blocked, view.Reason = status, view.Explanation
 	} else if history.AwaitsSigner {
 		view.ReviewCommand = formatCommand(slices.Concat([]string{"bulwark", "review"}, c.commandFlags, []string{"--principal", view.Principal, "--id", view.ID}))
 	}

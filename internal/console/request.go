@@ -10,15 +10,19 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/changeset"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/describe"
 )
 
 // historyTimeout leaves time to show an entry without its history, which a halted council may not give.
 const historyTimeout = readTimeout / 2
 
-// listPending lists first the requests that wait for the reader.
+// listPending lists first the requests that wait for the reader. In both groups the urgent ones come first.
 func (c *Console) listPending(request *http.Request) (any, error) {
 	histories, err := c.client.ListPendingHistories(request.Context(), c.signer)
+	slices.SortStableFunc(histories, func(a, b *client.History) int {
+		return describe.CompareUrgency(a.Current.Entry.Request, b.Current.Entry.Request)
+	})
 	waiting, others := []entryView{}, []entryView{}
 	for _, history := range histories {
 		if view := c.newCurrentView(history.Current, history); view.ReviewCommand != "" {
@@ -58,11 +62,10 @@ func (c *Console) newStepViews(ctx context.Context, history *client.History, sho
 	}
 	// The members decide what the reader may open. If they do not answer, each step keeps its link.
 	histories, err := c.client.GetHistories(ctx, c.signer, results)
-	reviews, countedReviews := history.ListCitations(certificate.RequestReview), history.ListCountedReviews()
 	for i, result := range results {
 		step := describe.FormatStep(result.Entry)
-		if slices.Contains(reviews, result) && !slices.Contains(countedReviews, result) {
-			step += "; not counted: the reviewer has reviewed again, is inactive, or has lost the key or the role"
+		if cause := history.ExplainUncountedReview(result); cause != nil {
+			step += "; not counted: " + codec.EscapeText(cause.DescribeUncountedReview())
 		}
 		steps = append(steps, stepView{describe.NewText(result.Certificate.Index, result.Entry, nil), step, err == nil && histories[i] == nil})
 	}
@@ -111,9 +114,18 @@ func (c *Console) describeEntry(request *http.Request) (any, error) {
 	if err != nil {
 		view.Errors = append(view.Errors, "The history is unknown. "+explainError(err))
 	} else if view.History = c.newStepViews(historyCtx, history, result); history.Current.Entry.Request.Key() == result.Entry.Request.Key() {
-		view.entryView, view.Fleet = c.newCurrentView(result, history), history.Fleet
+		view.entryView = c.newCurrentView(result, history)
+		if view.FleetUse != "" {
+			view.Fleet = history.Fleet
+		}
 	} else if view.Resources != "" { // the entry cites a whole fleet, and may have affected only a part
 		view.Fleet = history.Fleet
+	}
+	if result.Entry.Request.Kind.HasTarget() && describe.HasUnloggedCause(result.Entry) { // the history above is that of the cited request
+		if own, err := c.client.GetHistory(historyCtx, c.signer, result); err == nil {
+			_, sentence := own.DescribeStatus()
+			view.Explanation = codec.EscapeText(sentence)
+		}
 	}
 	if result.Entry.Request.Kind == certificate.RequestGovernance {
 		if view.Diff, err = c.fetchDiff(ctx, result, view.Outcome == certificate.OutcomePending.String()); err != nil {

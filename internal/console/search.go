@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,12 +31,14 @@ type searchView struct {
 	Entries []entryView `json:"entries"`
 	// NextIndex continues the search, and is 0 at its end.
 	NextIndex uint64 `json:"next_index"`
+	// Warning says what Entries may lack.
+	Warning string `json:"warning"`
 }
 
 // searchEntries takes the parameters of the page's URL: query, since, until and before.
 func (c *Console) searchEntries(request *http.Request) (any, error) {
 	ctx, terms := request.Context(), strings.Fields(request.FormValue("query"))
-	if result, err := c.lookUpEntry(ctx, terms); err == nil && result != nil {
+	if result, err := c.lookUpRequest(ctx, terms); err == nil && result != nil {
 		return searchView{Entries: c.describeResults(ctx, []*client.Result{result})}, nil
 	} else if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return nil, err
@@ -48,19 +51,59 @@ func (c *Console) searchEntries(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	indexed, err := c.lookUpIndex(ctx, terms)
+	if err != nil {
+		return nil, err
+	}
 	// A member takes only some terms, and the longest match the fewest entries.
 	slices.SortStableFunc(terms, func(a, b string) int { return cmp.Compare(len(b), len(a)) })
 	filter.Terms, filter.IncludesCandidates = terms[:min(len(terms), describe.MaxTermCount)], true
-	return c.scanEntries(ctx, filter, describe.FoldTerms(terms), endIndex)
+	if indexed == nil {
+		return c.scanEntries(ctx, filter, describe.FoldTerms(terms), endIndex)
+	}
+	return c.scanBesideEntry(ctx, indexed, filter, endIndex)
 }
 
-// lookUpEntry finds an entry of any age by "#INDEX" or "PRINCIPAL ID". It returns nil for other terms.
-func (c *Console) lookUpEntry(ctx context.Context, terms []string) (*client.Result, error) {
-	if len(terms) == 1 && strings.HasPrefix(terms[0], "#") {
-		if index, err := parseIndex(terms[0][1:]); err == nil {
-			return c.client.Prove(ctx, c.signer, index)
-		}
+// scanBesideEntry lists indexed at the top of the first page, and then the other entries that have its number as text, as
+// that of a ticket. A halted council still proves an entry, so a scan that fails leaves it listed, with a warning.
+func (c *Console) scanBesideEntry(ctx context.Context, indexed *client.Result, filter client.SearchFilter, endIndex uint64) (*searchView, error) {
+	var top []entryView
+	var lookup sync.WaitGroup
+	lookup.Go(func() { top = c.describeResults(ctx, []*client.Result{indexed}) })
+	scanCtx, cancel := context.WithTimeout(ctx, historyTimeout)
+	defer cancel()
+	found, err := c.scanEntries(scanCtx, filter, describe.FoldTerms(filter.Terms), endIndex)
+	lookup.Wait()
+	if err != nil && endIndex != 0 {
+		return nil, err
+	} else if err != nil {
+		found = &searchView{Warning: "The entries with this text are unknown. " + explainError(err)}
 	}
+	found.Entries = slices.DeleteFunc(found.Entries, func(view entryView) bool { return view.Index == top[0].Index })
+	if endIndex == 0 {
+		found.Entries = append(top, found.Entries...)
+	}
+	return found, nil
+}
+
+// lookUpIndex finds an entry of any age by "#INDEX". It returns nil for other terms, and unless the reader may read such an entry.
+func (c *Console) lookUpIndex(ctx context.Context, terms []string) (*client.Result, error) {
+	if len(terms) != 1 || !strings.HasPrefix(terms[0], "#") {
+		return nil, nil
+	}
+	index, parseErr := parseIndex(terms[0][1:])
+	if parseErr != nil {
+		return nil, nil //nolint:nilerr // the term is only text
+	}
+	result, err := c.client.Prove(ctx, c.signer, index)
+	if errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrNotFound) { // the scan reports a refusal of the key
+		return nil, nil
+	}
+	return result, err
+}
+
+// lookUpRequest finds a request of any age by "PRINCIPAL ID". It returns nil for other terms.
+func (c *Console) lookUpRequest(ctx context.Context, terms []string) (*client.Result, error) {
 	if len(terms) == 2 && certificate.ValidateName("principal", terms[0]) == nil {
 		if id, err := certificate.ParseRequestID(strings.ToLower(terms[1])); err == nil {
 			return c.client.Get(ctx, c.signer, terms[0], id)
@@ -144,7 +187,7 @@ func (c *Console) matchesTerms(ctx context.Context, result *client.Result, view 
 		return false
 	}
 	diff, err := c.fetchDiff(ctx, result, isOpen)
-	return err != nil || view.MatchesAll(foldedTerms, diff+view.Blocked)
+	return err != nil || view.MatchesAll(foldedTerms, diff+"\n"+view.Status)
 }
 
 // describeResults returns a view of each result with its request's current state.

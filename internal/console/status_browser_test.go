@@ -79,9 +79,11 @@ func TestValuesAreShownAndFoundAsTypedInChromium(t *testing.T) {
 
 func TestFrozenRequestIsBlockedInChromium(t *testing.T) {
 	p := openPage(t, "eng-0001")
-	p.submitRequest("eng-0000", apitest.NewFirmwarePush(), certificate.OutcomePending)
+	pending := p.submitRequest("eng-0000", apitest.NewFirmwarePush(), certificate.OutcomePending)
 	p.submitRequest("manager-0", certificate.Request{Action: "freeze.start", Resource: "rtu/north"}, certificate.OutcomeApproved)
 	checkTextOmits(t, p.waitForText("#pending", "blocked"), "any review", "waits for you", "--approve")
+	p.openEntry(pending)
+	checkTextOmits(t, p.waitForText("#details", "Policies\nchange-freeze"), "firmware-push")
 }
 
 func TestLeasedRequestsAreBlockedInChromium(t *testing.T) {
@@ -136,7 +138,7 @@ func TestUncountedReviewIsMarkedInChromium(t *testing.T) {
 	checkTextOmits(t, p.waitForText("#details ol", "still needs 1"), "not counted")
 	suspension := require.Value(certificate.NewGovernanceRequests(certificate.ChangeSet{{Kind: certificate.ChangeSuspend, Name: "eng-0001"}}, ""))[0]
 	p.submitRequest("admin-0", *suspension, certificate.OutcomeAccepted)
-	p.waitForText("#details ol", "still needs 2", "eng-0001 reviewed: approve; not counted")
+	p.waitForText("#details ol", "still needs 2", "eng-0001 reviewed: approve; not counted: the reviewer is suspended")
 }
 
 func TestHistoryLinksOnlyReadableEntriesInChromium(t *testing.T) {
@@ -171,6 +173,6 @@ func TestStatusDescribesTheUseInChromium(t *testing.T) {
 	p.openEntry(revoked)
 	checkTextOmits(t, p.waitForText("#details", "revoked: "), "is permitted")
 	p.openEntry(p.submitRequest("manager-0", certificate.Request{Action: "freeze.start", Resource: "rtu/north"}, certificate.OutcomeApproved))
-	checkTextOmits(t, p.waitForText("#details", "approved: ")+p.waitForText("#decisions", "freeze.start"), "unused", "not used")
+	checkTextOmits(t, p.waitForText("#details", "freeze active: ")+p.waitForText("#decisions", "freeze.start"), "unused", "not used")
 	p.waitForText("#details", "took effect")
 }

@@ -42,6 +42,8 @@ type Status struct {
 	// resources is sorted, and nil unless the approval is a fleet's.
 	resources []string
 	states    []byte
+	// blocked is empty, or has a byte for each resource that is not 0 if a lease blocks its redemption.
+	blocked []byte
 }
 
 // NewStatus returns the status of the approval of request before any use. Of a
@@ -93,6 +95,13 @@ func (s *Status) SetStates(states []byte) error {
 	return nil
 }
 
+// SetBlocked takes Progress.blocked_resources of the client API. It ignores a list of another length than the resources.
+func (s *Status) SetBlocked(blocked []byte) {
+	if len(blocked) == len(s.resources) {
+		s.blocked = blocked
+	}
+}
+
 // GetUse returns UseRedeemed if every resource was redeemed, and UsePartlyRedeemed
 // if some were. If none was, it returns UseRevoked if every resource was revoked. Otherwise it
 // returns UseApplied if HasOperation, and else UseUnused until the approval expires, and then UseExpired.
@@ -134,6 +143,8 @@ type FleetUse struct {
 	Redeemed      []string `json:"redeemed_resources"`
 	Revoked       []string `json:"revoked_resources"`
 	Unused        []string `json:"unused_resources"`
+	// Blocked are those of Unused whose redemption another principal's lease blocks now, if the source knows them.
+	Blocked []string `json:"blocked_resources,omitempty"`
 }
 
 // GetFleetUse returns nil unless the approval is a fleet's.
@@ -146,6 +157,9 @@ func (s *Status) GetFleetUse() *FleetUse {
 		switch s.states[i] {
 		case stateUnused:
 			fleet.Unused = append(fleet.Unused, resource)
+			if len(s.blocked) > 0 && s.blocked[i] != 0 {
+				fleet.Blocked = append(fleet.Blocked, resource)
+			}
 		case stateRedeemed:
 			fleet.Redeemed = append(fleet.Redeemed, resource)
 		default:
@@ -176,20 +190,33 @@ func FormatUse(use Use, fleet *FleetUse) string {
 	return useDescriptions[use]
 }
 
-// The words that FormatBlockingReason returns.
+// The statuses of a request that the council would now deny.
 const (
 	StatusBlocked = "blocked"
 	StatusStale   = "stale"
+	// StatusPartlyBlocked is that of a fleet of which only some unused resources can be redeemed.
+	StatusPartlyBlocked = "partly blocked"
 )
 
-// FormatBlockingReason returns a word and a sentence for an approval or a pending
-// entry, whose redemption or final decision would be denied for reason.
-func FormatBlockingReason(entry *certificate.Entry, reason certificate.Reason) (word, sentence string) {
+// FormatBlockedStatus returns a word and a sentence for an approval or a pending
+// entry, whose redemption or final decision would be denied for cause.
+func FormatBlockedStatus(entry *certificate.Entry, cause *Cause) (word, sentence string) {
 	switch {
 	case entry.IsApproval():
-		return StatusBlocked, "the request was approved, but cannot be redeemed now: " + reason.Description()
-	case reason == certificate.ReasonStaleProposal:
-		return StatusStale, "the proposal can only be denied: " + reason.Description()
+		return StatusBlocked, "the request was approved, but cannot be redeemed now: " + cause.Describe()
+	case cause.Reason == certificate.ReasonStaleProposal:
+		return StatusStale, "the proposal can only be denied: " + cause.Describe()
 	}
-	return StatusBlocked, "the request waits for reviewers, but would be denied now: " + reason.Description()
+	return StatusBlocked, "the request waits for reviewers, but would be denied now: " + cause.Describe()
+}
+
+// CompareUrgency orders urgent requests before the others.
+func CompareUrgency(a, b *certificate.Request) int {
+	switch {
+	case a.Urgent == b.Urgent:
+		return 0
+	case a.Urgent:
+		return -1
+	}
+	return 1
 }

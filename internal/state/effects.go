@@ -40,21 +40,30 @@ func isLeaseExempt(operation policy.Operation) bool {
 // findLeaseConflict looks for another principal's lease that excludes an
 // approval for resource: on the resource, on an ancestor or on a descendant.
 func (d *Directory) findLeaseConflict(principal, resource string, operation policy.Operation) (index uint64, ok bool) {
-	if d.leases.countRows() == 0 || isLeaseExempt(operation) {
+	if isLeaseExempt(operation) {
 		return 0, false
+	}
+	held, ok := d.findConflictingLease(principal, resource)
+	return held.index, ok
+}
+
+// findConflictingLease is findLeaseConflict for an operation that is not exempt.
+func (d *Directory) findConflictingLease(principal, resource string) (_ lease, ok bool) {
+	if d.leases.countRows() == 0 {
+		return lease{}, false
 	}
 	requester := unique.Make(principal)
 	for name := range policy.ResourceLineage(resource) {
 		if held, ok := d.leases.get(name, d.time); ok && held.value.holder != requester {
-			return held.value.index, true
+			return held.value, true
 		}
 	}
 	for _, held := range d.leases.scan(resource + "/") {
 		if d.time < held.expiry && held.value.holder != requester {
-			return held.value.index, true
+			return held.value, true
 		}
 	}
-	return 0, false
+	return lease{}, false
 }
 
 // listQuotaUses returns, sorted, the times at which the used units of a quota are free again.

@@ -14,8 +14,12 @@ type Progress struct {
 	Remaining []certificate.Requirement
 	// UncountedReviewers are the principals whose accepted review does not count now.
 	UncountedReviewers []string
+	// UncountedReviewCauses is indexed as UncountedReviewers.
+	UncountedReviewCauses []Cause
 	// BlockingReason is the reason with which the request would be denied now if its reviews were enough, or 0.
 	BlockingReason certificate.Reason
+	// Cause has the details of BlockingReason, if there are any.
+	Cause Cause
 }
 
 // GetProgress describes pending with the rules that decide it.
@@ -23,30 +27,31 @@ func (d *Directory) GetProgress(pending *Pending) Progress {
 	if pending.isAction() && !d.canEvaluate(pending) { // every review is refused for its cost
 		return Progress{Remaining: pending.Requirements, BlockingReason: cmp.Or(d.CheckPending(pending), certificate.ReasonCapacityExceeded)}
 	}
-	required, eligible, denial := d.predictDecision(pending)
-	progress := Progress{Remaining: d.listUnfilledRequirements(pending, required), BlockingReason: cmp.Or(d.CheckPending(pending), denial)}
+	required, eligible, cause := d.predictDecision(pending)
+	if denial := d.CheckPending(pending); denial != 0 {
+		cause = Cause{Reason: denial}
+	}
+	progress := Progress{Remaining: d.listUnfilledRequirements(pending, required), BlockingReason: cause.Reason, Cause: cause}
 	counted := append(d.listApprovers(pending), d.listReviewers(pending, false)...)
 	for _, review := range pending.Reviews {
 		reviewer, _ := d.FindPrincipal(review.Principal) // a principal is never removed
-		if !slices.Contains(counted, reviewer) || !slices.ContainsFunc(eligible, reviewer.meetsRequirement) {
+		hasEligibleRole := slices.ContainsFunc(eligible, reviewer.meetsRequirement)
+		if !slices.Contains(counted, reviewer) || !hasEligibleRole {
 			progress.UncountedReviewers = append(progress.UncountedReviewers, review.Principal)
+			progress.UncountedReviewCauses = append(progress.UncountedReviewCauses, d.explainUncountedReview(pending, review, hasEligibleRole))
 		}
 	}
 	return progress
 }
 
-// predictDecision returns the reviewers that pending needs now, the roles that may review it, and the reason to deny it after those reviews, or 0.
-func (d *Directory) predictDecision(pending *Pending) (required, eligible []certificate.Requirement, denial certificate.Reason) {
+// predictDecision returns the reviewers that pending needs now, the roles that may review it, and why it would be denied after those reviews.
+func (d *Directory) predictDecision(pending *Pending) (required, eligible []certificate.Requirement, cause Cause) {
 	if !pending.isAction() {
 		required = d.listGovernanceRequirements()
-		return required, required, d.checkPendingChanges(pending)
+		return required, required, Cause{Reason: d.checkPendingChanges(pending)}
 	}
 	result := d.evaluatePending(pending)
-	reader := executor{Directory: d} // concludeAction does not modify it
-	if decision := reader.concludeAction(pending.Request, result); decision.Outcome == certificate.OutcomeDenied {
-		denial = decision.Reason
-	}
-	return result.Requirements, d.listEligibleRoles(pending, result), denial
+	return result.Requirements, d.listEligibleRoles(pending, result), d.explainAction(pending, result)
 }
 
 // denialRecord caches the result of checkPendingChanges, which holds for the same states as a precheck.

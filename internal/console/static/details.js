@@ -1,6 +1,6 @@
 import { fetchJSON, repeatWhileVisible } from "./api.js";
 import { createElement, createField, createProse, createSpan, findElement, formatNumber, renderIfChanged, setFocusKey, setText } from "./dom.js";
-import { createCommand, createEntryButton, createStatus, getShownUse } from "./entries.js";
+import { createCommand, createEntryButton, createStatus } from "./entries.js";
 import { getParameter, setParameters, watchParameters } from "./location.js";
 
 const dialog = findElement("details");
@@ -18,8 +18,7 @@ function createHistory(entry) {
     return createElement("li", {}, step.is_unreadable ? step.index : createEntryButton(step), createSpan("muted", ` ${step.time} `), step.step,
       !isRepetition && createProse(step.justification));
   });
-  const [use, fleetUse] = getShownUse(entry);
-  const next = entry.blocked ? entry.reason : entry.remaining ? `still needs ${entry.remaining}` : fleetUse || { unused: "not used yet", expired: "expired unused" }[use];
+  const next = entry.blocked ? entry.explanation : entry.remaining ? `still needs ${entry.remaining}` : entry.fleet_use || { unused: "not used yet", expired: "expired unused" }[entry.use];
   return createElement("ol", {}, ...steps, next && createElement("li", { className: "muted" }, next));
 }
 
@@ -38,8 +37,7 @@ function createResourceList(names, focusKey) {
 
 function createFields(entry) {
   return createTerms({
-    "Status": entry.outcome && createElement("span", {}, createStatus(entry), `: ${!entry.blocked && entry.use_description || entry.reason}`,
-      entry.has_taken_effect && "; its lease or freeze operation took effect with the approval"),
+    "Status": entry.outcome && createElement("span", {}, createStatus(entry), `: ${entry.explanation}`),
     "Time (UTC)": entry.time,
     "Principal": entry.principal,
     "Request ID": entry.id,
@@ -49,6 +47,7 @@ function createFields(entry) {
     "Redeemed": entry.fleet && createResourceList(entry.fleet.redeemed_resources, "redeemed"),
     "Revoked": entry.fleet && createResourceList(entry.fleet.revoked_resources, "revoked"),
     "Unused": entry.fleet && createResourceList(entry.fleet.unused_resources, "unused"),
+    "Blocked by a lease": entry.fleet && createResourceList(entry.fleet.blocked_resources ?? [], "blocked"),
     "Cited request": entry.target !== entry.resource && entry.target,
     "Parameters": !entry.diff && createField(entry.parameters),
     "Proposal": entry.diff && createDiff(entry.diff),

@@ -9,7 +9,8 @@ const CELLS = {
   "Resource": (entry) => createField(entry.resource),
   "Parameters": (entry) => createField(entry.parameters),
   "Status": createStatus,
-  "Still needs": (entry) => createElement("span", {}, entry.remaining, entry.blocked && createSpan("badge bad", entry.blocked), entry.review_command && createSpan("badge leader", "waits for you")),
+  "Still needs": (entry) => createElement("span", {}, entry.remaining, createFlags(entry), entry.blocked && createSpan("badge bad", entry.blocked),
+    entry.review_command && createSpan("badge leader", "waits for you")),
   "Deadline (UTC)": (entry) => entry.expires_at,
   "Member": (entry) => entry.resource,
   "Proof of": (entry) => entry.parameters,
@@ -21,19 +22,14 @@ export function createEntryButton(entry) {
   return setFocusKey(createElement("button", { className: "link", onclick: () => openEntry(entry) }, entry.index), entry.index);
 }
 
-// Returns the use and a fleet's counts. A lease or freeze operation needs no redemption, and so is not called unused.
-export const getShownUse = (entry) => entry.has_taken_effect && entry.use === "unused" ? ["", ""] : [entry.use, entry.fleet_use];
+const createFlags = (entry) => entry.flags && createSpan("badge bad", entry.flags);
 
-// An approval that permits nothing any more is shown by its use or as blocked, and never as approved.
+// The last word of a status, such as "partly blocked" or "lease active", gives its color.
 export function createStatus(entry) {
-  const [use, fleetUse] = getShownUse(entry);
-  const isSpent = use && use !== "unused";
-  const status = entry.blocked || (isSpent ? use : entry.outcome);
-  return createElement("span", {}, createSpan(entry.is_history_unknown ? "muted" : status, status.replace("_", " ")),
-    use === "unused" && !fleetUse && createSpan("badge muted", "unused"),
-    ...fleetUse.split(", ").filter((count) => count && !count.startsWith("0 ")).map((count) => createSpan("badge muted", count)),
+  return createElement("span", {}, createSpan(entry.is_history_unknown ? "muted" : entry.status.split(" ").at(-1), entry.status),
+    ...(entry.badges ?? []).map((badge) => createSpan("badge muted", badge)),
     entry.is_history_unknown && createSpan("badge warning", "may have changed"),
-    entry.flags && createSpan("badge bad", entry.flags));
+    createFlags(entry));
 }
 
 // Shows a review command with a button that copies it. Without access to the clipboard, the button selects it.

@@ -30,7 +30,7 @@ async function updateResults() {
   }
   Object.assign(current, { hasResults: true, nextIndex: page.next_index });
   table.hidden = false;
-  setText("search-status", "", "muted");
+  setText("search-status", page.warning, "warning");
   const scope = page.next_index ? ` from index ${page.next_index} on` : "";
   renderTable(table, page.entries, COLUMNS, `No entry that you may read matches${scope}.`);
   setAvailable("older", page.next_index > 0);
