@@ -71,6 +71,8 @@ before the work.
 - [command-line](command-line.md): Choices in the command line
 - [enforcement](enforcement.md): Guarding devices, and notification
 - [enforcement-faults](enforcement-faults.md): Faults of `proxy`, `notify`, PAM and the flags
+- [quorum-reads](quorum-reads.md): Reads that omitted what the log holds
+- [statuses-and-causes](statuses-and-causes.md): The state of a lease or a freeze, the cause of a denial, and the console's search
 - [console](console.md): Keeping the console from showing stale facts
 - [runbooks](runbooks.md): The key ceremony and the rehearsed procedures
 - [audit](audit.md): Reading the log without trusting or slowing members
