@@ -38,6 +38,8 @@ type cursor struct {
 	path                           string
 	savedAt, rolesReadAt, listedAt time.Time
 	hasListedAsAuditor             bool
+	// listing is nil unless one has started and is not handled yet.
+	listing *listing
 }
 
 // openCursor reads or creates the cursor file. A damaged one is an error, since a new one would skip events.

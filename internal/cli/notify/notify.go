@@ -83,6 +83,8 @@ func (n *Notifier) getKeyFingerprint() string {
 
 // followLog returns only with an error.
 func (n *Notifier) followLog(ctx context.Context, position *cursor) error {
+	ctx, cancel := context.WithCancel(ctx) // for a listing
+	defer cancel()
 	if err := n.checkCursorInLog(ctx, position); err != nil {
 		return err
 	}
@@ -96,7 +98,7 @@ func (n *Notifier) followLog(ctx context.Context, position *cursor) error {
 			err = n.deliverRange(ctx, position, min(logSize, position.NextIndex+maxRangeLength))
 		}
 		if err == nil {
-			err = n.deliverSkippedRequests(ctx, position)
+			err = n.advanceListing(ctx, position)
 		}
 		if err == nil {
 			err = wait.Sleep(ctx, pollInterval-time.Since(polledAt))

@@ -1,6 +1,7 @@
 package notify
 
 import (
+	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	examplepolicy "github.com/bulwark-council/bulwark/examples/policy"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
 )
 
 // checkRequestEvents is checkEvents for the requests of eng-0000.
@@ -52,4 +54,24 @@ func TestRequestIsPostedOnceTheKeyCanReviewIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStalledListingDelaysNoEvent(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		transport, stalledCalls := &receiver{}, make(chan struct{}, 100)
+		notifier := newNotifier(t, council, "eng-0001", transport)
+		startNotifier(t, notifier)()
+		for _, member := range council.Members {
+			member.SetFault(apitest.Fault{HandlerPath: bulwarkv1connect.CouncilServiceListPendingProcedure, Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+				stalledCalls <- struct{}{}
+				<-request.Context().Done()
+			})})
+		}
+		startNotifier(t, notifier)
+		time.Sleep(time.Second)
+		require.Equal(t, "whether a listing has stalled", len(stalledCalls) > 0, true)
+		createReview(t, council.Connect(client.Options{}))
+		time.Sleep(time.Second)
+		transport.checkEvents(t, reviewEvents...)
+	})
 }
