@@ -1,6 +1,6 @@
 # An audit reports a result under an unconfirmed membership
 
-**Found by** a model that tested the audit commands. It is open.
+**Found by** a model that tested the audit commands. It is [fixed](pin-age.md): the audit exits 4 unless a flag names the membership.
 
 **How it shows.** An auditor's `council.json` ends at a retired membership, and it reaches only members that hide or have missed the change. The audit warns after 3 s, and exits 0. With a quorum of the retired keys, one such member can serve a forged log.
 
@@ -14,4 +14,4 @@ One honest member that knows the change is enough to stop the audit, and a curre
 | Refuse a recent tip, since a live council could confirm | The adversary dates its tip 31 s back. An auditor whose firewall admits one member would be refused. |
 | Limit the pin's age, as for devices | Auditors never renew `council.json`, so the limit would end audits in the halt in which it cannot be renewed. |
 
-**Test.** `TestAuditOfOneMemberDetectsARetiredMembership` is the expected failure.
+**Test.** `TestAuditOfOneMemberDetectsARetiredMembership` was the expected failure.

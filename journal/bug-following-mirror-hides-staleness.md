@@ -7,3 +7,4 @@
 - **Rejected.** Storing the time in the manifest, which earlier programs would take for damage. Calling the age of every such source unknown, which would fail the monitor of a current mirror.
 - **Test.** `TestUpdateWithoutNewBlocksLeavesAMirrorStaleInALogThatIsAhead`.
 - **Cost.** One read of the manifest for each save. File times stay a lower bound: in such a log, a new copy of a stale source gets the warning only after 30 s.
+- **Status.** The manifest now [stores the time](source-age.md), in place of the file times.

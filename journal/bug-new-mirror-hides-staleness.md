@@ -8,3 +8,4 @@
 - **Test.** `TestMirrorThatIsAheadAgesWithItsFiles`. It used to expect that new files are current, which is this bug. It now expects each of the two warnings. A second model read that change, and found it as strict.
 - **Cost.** A current mirror of such a log gets the warning too, since its files are the same as those of a stale copy. The limit of `monitor --max-age` still uses the lower bound.
 - **Remainder.** Once the clock has reached the last block, nothing in the files shows that the log was ahead, and the clock dates them.
+- **Status.** The remainder is [fixed](source-age.md).

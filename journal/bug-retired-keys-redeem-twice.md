@@ -47,7 +47,7 @@ It now begins with the clock check, and asks all after 180 ms. With that timeout
 M's members with the unchanged program, and hide all others. The client then receives exactly the bytes of a world in which M was never replaced and f members are down. It must accept in that world, so it accepts in this one.
 Only outside knowledge separates the two: a newer file, a limit on the file's age, or signatures that honest members can no longer make after they erase a key.
 An audit must also work with one survivor, so by the same argument one faulty member is enough against it if nobody else is reachable. It prints a warning then.
-`TestAdversaryWithRetiredKeysAndEveryConnectionIsDetected` shows the remainder as an expected failure.
+`TestAdversaryWithRetiredKeysAndEveryConnectionIsDetected` shows the remainder. Every client now [limits the age of its file](pin-age.md), and an audit no longer goes on with a warning.
 
 **Tests.** `client/confirm_test.go`, `TestRetiredKeysCertifyNothing`, `TestPollDecision` and `TestHaltedCouncilIsAuditedAfterRotation`. `TestUnauthenticatedAnswersConfirmNothing` passed before the fix too: an unpinned
 answer could already support only a transition.

@@ -1,0 +1,26 @@
+# A suspension of all hosts extended approvals
+
+**Problem.** Council time follows the monotonic clock, so that a bad time source cannot expire everything or run the log into the future.
+That clock stops while a host is suspended. After a suspension of all hosts for 30 minutes, `exec` used an approval of 5 minutes, although every wall clock was right.
+To a member, the suspension looks the same as a step of its wall clock, so the members cannot follow it by themselves.
+
+**Decision.** `GetCouncil` reports the member's wall clock, its council time, and the council time of its last step forward. The client sends no redemption if its own clock
+and those of f + 1 members are over 3 s past the expiry. `Guard.CheckUnexpired` applies the same test just before the action. The log's time does not move.
+
+| Option | Verdict |
+|---|---|
+| The device's clock alone | A device with a fast clock could redeem nothing. |
+| The members' clocks alone | Ten faulty members and one stepped clock, which the threat model allows, could block every redemption. |
+| The f + 1 answers of the confirmation, as first planned | One faulty member among the nearest reports an early time, and the approval is used. The client now asks until f + 1 agree either way. |
+| Compare every approval with the wall clocks, as first planned | A new approval has the log's time, so it would be expired at once, and nothing could be redeemed until the members restart. The time of the step exempts later approvals. |
+| Refuse whenever the clocks say so | An ordinary late redemption would no longer be logged. It is still sent if a certified header is past the expiry, since the council then denies it. |
+
+A redemption within its use window makes no further call: the test ends at the local clock. A device with a fast clock uses the reports of its last confirmation,
+and calls only if it has none from the last 30 s. A retry with the ID of a logged redemption is looked up first, so it still gets its answer.
+
+**Wrong guess.** I first took the local time from `Client.Now`. That is corrected by certified headers, so it omits the suspension too.
+
+**Limits.** A JSON client that redeems without this package gets no such check. Neither does a log that is ahead of the clocks, where the device's clock is before every expiry.
+Review periods, leases, freezes and quotas run in log time, so a suspension prolongs them until the members restart.
+
+**Tests.** `enforce/suspension_test.go` and `TestStepTimeIsThatOfTheLastStepForward`. Five of the six in that file failed before the change; the sixth checks a fast device.
