@@ -78,6 +78,9 @@ before the work.
 - [audit](audit.md): Reading the log without trusting or slowing members
 - [mirror](mirror.md): Auditing without the council
 - [export-integrity](export-integrity.md): Exports that are complete, or say that they are not
+- [pin-age](pin-age.md): An age limit on every client's `council.json`, and audits without a confirmation
+- [suspended-hosts](suspended-hosts.md): Expiring approvals in time that the members did not measure
+- [source-age](source-age.md): The age of a halted log and of a mirror, and a client's wrong clock
 
 ## Testing and layout
 
