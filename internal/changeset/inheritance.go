@@ -93,14 +93,19 @@ func hasEqualField(a, b certificate.Context, name string) bool {
 	return slices.Equal(a.AppendField(nil, name), b.AppendField(nil, name))
 }
 
-// FetchOverrides returns the overrides that changes would introduce now.
-func (r Reader) FetchOverrides(changes certificate.ChangeSet) ([]Override, error) {
-	var names []string
+// ListResourceNames returns the resources that changes register or delete, or nil.
+func ListResourceNames(changes certificate.ChangeSet) (names []string) {
 	for _, change := range changes {
 		if change.Kind == certificate.ChangePutResource || change.Kind == certificate.ChangeDeleteResource {
 			names = append(names, change.Name)
 		}
 	}
+	return names
+}
+
+// FetchOverrides returns the overrides that changes would introduce now.
+func (r Reader) FetchOverrides(changes certificate.ChangeSet) ([]Override, error) {
+	names := ListResourceNames(changes)
 	if len(names) == 0 {
 		return nil, nil
 	}

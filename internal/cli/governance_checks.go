@@ -50,7 +50,16 @@ func (c *changeChecks) checkAgainstCouncil(s *session, changes certificate.Chang
 	if c.ignoresProblems || !hasChangeKind(changes, certificate.ChangeSetPolicy, certificate.ChangePutPrincipal, certificate.ChangePutResource, certificate.ChangeDeleteResource) {
 		return nil
 	}
-	problems, err := s.findNewProblems(changes)
+	// Under an unchanged policy, only a changed resource can have a new problem that blocks. Listing
+	// the others takes seconds, and is needed only to tell which of the other problems are real.
+	var resourceNames []string
+	if !hasChangeKind(changes, certificate.ChangeSetPolicy) {
+		resourceNames = changeset.ListResourceNames(changes)
+	}
+	problems, err := s.findNewProblems(changes, resourceNames)
+	if len(problems) > 0 && resourceNames != nil {
+		problems, err = s.findNewProblems(changes, nil)
+	}
 	if isReadDenied(err) {
 		return nil
 	}
@@ -113,7 +122,7 @@ func (c *changeChecks) listDryRunProblems(s *session, changes certificate.Change
 	if c.ignoresProblems {
 		return lines, nil
 	}
-	problems, err := s.findNewProblems(changes)
+	problems, err := s.findNewProblems(changes, nil)
 	return append(lines, policy.SummarizeProblems(problems)...), s.explainError(err)
 }
 

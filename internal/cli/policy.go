@@ -83,7 +83,7 @@ func (f *policyCheckFlags) loadRegistry(command *cobra.Command, set *policy.Set)
 			return nil, err
 		}
 		defer s.close()
-		registry, err = s.fetchRegistry(set.ReadsResourceAttributes())
+		registry, err = s.fetchRegistry(registrySelection{hasPrincipals: true, hasResources: set.ReadsResourceAttributes()})
 		if err != nil || len(f.registryPaths) == 0 {
 			return registry, s.explainError(err)
 		}

@@ -16,14 +16,30 @@ func newEmptyRegistry() *policy.Registry {
 	return &policy.Registry{Principals: map[string]*policy.Principal{}, Resources: map[string]*policy.Resource{}}
 }
 
-// fetchRegistry returns the council's registry. It lists the resources only if needsResources.
-func (s *session) fetchRegistry(needsResources bool) (*policy.Registry, error) {
+// registrySelection says which parts of a registry to read.
+type registrySelection struct {
+	hasPrincipals, hasResources bool
+	// resourceNames, if not nil, limits the resources.
+	resourceNames []string
+}
+
+// fetchRegistry returns the selected parts of the council's registry.
+func (s *session) fetchRegistry(selection registrySelection) (_ *policy.Registry, err error) {
 	ctx, cancel := s.newListingContext()
 	defer cancel()
-	principals, err := s.client.ListPrincipals(ctx, s.signer)
+	var principals []client.Principal
+	if selection.hasPrincipals {
+		principals, err = s.client.ListPrincipals(ctx, s.signer)
+	}
 	var resources []client.Resource
-	if err == nil && needsResources {
+	switch {
+	case err != nil || !selection.hasResources:
+	case selection.resourceNames == nil:
 		resources, err = s.client.ListResources(ctx, s.signer, "")
+	default:
+		var found map[string]client.Resource
+		found, err = s.client.FindResources(ctx, s.signer, selection.resourceNames)
+		resources = slices.Collect(maps.Values(found))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("list the registry to check the policy against it: %w", err)
@@ -59,9 +75,11 @@ func applyToRegistry(registry *policy.Registry, changes certificate.ChangeSet) *
 }
 
 // findNewProblems returns the mismatches between the policy and the registry that changes would introduce.
-func (s *session) findNewProblems(changes certificate.ChangeSet) ([]policy.Problem, error) {
+// resourceNames sets registrySelection.resourceNames.
+func (s *session) findNewProblems(changes certificate.ChangeSet, resourceNames []string) ([]policy.Problem, error) {
+	affectsPrincipals := hasChangeKind(changes, certificate.ChangeSetPolicy, certificate.ChangePutPrincipal, certificate.ChangeRevoke)
 	affectsResources := hasChangeKind(changes, certificate.ChangeSetPolicy, certificate.ChangePutResource, certificate.ChangeDeleteResource)
-	if !affectsResources && !hasChangeKind(changes, certificate.ChangePutPrincipal, certificate.ChangeRevoke) {
+	if !affectsPrincipals && !affectsResources {
 		return nil, nil
 	}
 	ctx, cancel := s.newContext()
@@ -78,7 +96,7 @@ func (s *session) findNewProblems(changes certificate.ChangeSet) ([]policy.Probl
 	if err != nil {
 		return nil, err
 	}
-	registry, err := s.fetchRegistry(affectsResources && next.ReadsResourceAttributes())
+	registry, err := s.fetchRegistry(registrySelection{affectsPrincipals, affectsResources && next.ReadsResourceAttributes(), resourceNames})
 	if err != nil {
 		return nil, err
 	}

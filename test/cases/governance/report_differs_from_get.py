@@ -10,7 +10,6 @@ else:
     request_id = run_json("request", "--action", "firmware.push", "--resource", "rtu/north/0001", "--urgent", expected_code=5)["id"]
     review_request("eng-0000", request_id, "eng-0001")
     run_bulwark("governance", "suspend", "eng-0001", key="admin-0", expected_code=0)
-    require_governance("put-principal", "manager-0", "--role", "engineer,manager")
     for reviewer in "eng-0002", "manager-0":
         review_request("eng-0000", request_id, reviewer)
 decision = run_json("get", "--id", request_id, expected_code=0)

@@ -9,7 +9,8 @@ from governance_helpers import *
 start_council('''permit (principal in Role::"engineer", action == Action::"pump.start", resource in Resource::"pump");
 forbid (principal, action == Action::"pump.start", resource in Resource::"pump") when { resource.zone == 7 || resource.critical };''')
 proposal = ("put-resource", "pump/east/0001", "--attribute", "zone=3" if IS_CONTROL else "zone=harbor")
-require_governance(*proposal, "--attribute", "critical=false")
+proposal_id = run_json("governance", *proposal, "--attribute", "critical=false", "--ignore-problems", key="admin-0", expected_code=5)["id"]
+run_bulwark("review", "--principal", "admin-0", "--id", proposal_id, "--approve", "--yes", "--ignore-problems", key="admin-1", expected_code=0)
 require_condition(request_approval()["outcome"] == "approved", "the request is not approved before the proposal")
 exit_code = run_bulwark("governance", *proposal, "--dry-run", key="admin-0").returncode
 require_governance(*proposal)
