@@ -61,6 +61,10 @@ func TestLeaseOrFreezeHasItsOwnState(t *testing.T) {
 		require.Equal(f.t, "the use", f.checkStatus(freeze, "freeze active").Use, client.UseApplied)
 		f.checkStatus(f.requestAction("manager-0", "freeze.end", approved, "rtu/south"), "approved", "the end of the freeze took effect")
 		f.checkStatus(freeze, "freeze ended")
+		second := f.requestAction("manager-0", "freeze.start", approved, "rtu/south")
+		f.requestAction("manager-0", "freeze.start", approved, "rtu/south")
+		f.checkStatus(freeze, "freeze ended")
+		f.checkStatus(second, "freeze active")
 
 		lease := f.requestAction("eng-0000", "lease.acquire", approved, "pump/north/1")
 		requireResult(f.t, certificate.OutcomeAccepted)(f.client.Revoke(f.t.Context(), engineer, lease.Certificate, ""))
@@ -72,6 +76,7 @@ func TestLeaseOrFreezeHasItsOwnState(t *testing.T) {
 
 		fleet := f.requestAction("eng-0000", "lease.acquire", approved, "pump/south/1", "pump/south/2")
 		f.requestAction("eng-0000", "lease.release", approved, "pump/south/1")
+		f.requestAction("eng-0000", "lease.acquire", approved, "pump/south/1", "pump/south/2")
 		f.checkStatus(fleet, "lease active", "on 1 of its 2 resources")
 	})
 }

@@ -8,7 +8,8 @@ An ended freeze read `unused`, a revoked lease that still blocked others read `r
 independent states. `use` keeps the one, with `applied` for "neither redeemed nor revoked", and `operation` has the other.
 
 There are two states, `active` and `ended`. A third for "ended early" was dropped: the state forgets a lease at its end, and the log has no index by resource, so `get` could not tell it from an expiry afterwards.
-A report follows the releases in its scan, whatever its filter, and keeps a row open while the lease lasts.
+The state had only the expiry of a freeze, so one that was ended and started again looked like a renewal. From rules version 5 each row also has the index at which it started. A table
+of its own would have been simpler to add, but the cost of an operation is charged for one row. A report follows the releases in its scan, whatever its filter, and keeps a row open while the lease lasts.
 
 ## Causes
 

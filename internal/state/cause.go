@@ -132,25 +132,3 @@ func (d *Directory) findLeasedResources(fleet *certificate.Request) (first strin
 	}
 	return first, isLeased
 }
-
-// CountActiveResources returns the number of resources on which the lease or the freeze, as kind
-// says, that approval started is in force. approval is the entry at index.
-func (d *Directory) CountActiveResources(approval *certificate.Entry, index uint64, kind certificate.EffectKind) (count int) {
-	end := approval.ExpiresAt()
-	for resource := range approval.Request.AllResources() {
-		// Nothing shortens a lease or a freeze, so one that ends earlier has replaced that of approval.
-		var expiry certificate.Timestamp
-		isOwn := true
-		if kind == certificate.EffectLease {
-			held, ok := d.leases.get(resource, d.time)
-			expiry, isOwn = held.expiry, ok && held.value.holder.Value() == approval.Request.Principal
-		} else {
-			frozen, _ := d.freezes.get(resource, d.time)
-			expiry = frozen.expiry
-		}
-		if d.logSize <= index || isOwn && expiry >= end && d.time < end { // the log may be ahead of d
-			count++
-		}
-	}
-	return count
-}

@@ -37,7 +37,7 @@ type Directory struct {
 	uses    table[use]                     // by citedApproval.useKey, until the approval expires
 	quotas  table[[]certificate.Timestamp] // by quota key: when each used unit is free again
 	leases  table[lease]                   // by resource
-	freezes table[struct{}]                // by resource
+	freezes table[freeze]                  // by resource
 	// proposers holds, by administrator, the time until which their governance requests are charged.
 	proposers table[struct{}]
 	// changed holds, by the keys of listSubjects, the index of the last governance change.

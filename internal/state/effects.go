@@ -16,9 +16,13 @@ const sharedEffectRowCount = 1 << 15
 // lease gives holder the sole right to approvals for a resource and its descendants.
 type lease struct {
 	// holder is interned, so that findLeaseConflict reads no memory outside the rows.
-	holder unique.Handle[string]
-	index  uint64 // of the approval that took or last renewed it
+	holder     unique.Handle[string]
+	index      uint64 // of the approval that took or last renewed it
+	startIndex uint64
 }
+
+// freeze sets resource.frozen for a resource and its descendants.
+type freeze struct{ startIndex uint64 }
 
 // IsFrozen reports whether resource or one of its ancestors is frozen at the time now.
 func (d *Directory) IsFrozen(resource string, now certificate.Timestamp) bool {
@@ -113,13 +117,15 @@ func (e *executor) applyEffects(principal string, effects []certificate.Effect) 
 		case certificate.EffectQuota:
 			e.addQuotaUses(principal, effect.Key, 1, expiry)
 		case certificate.EffectLease:
-			current, _ := e.leases.get(effect.Key, e.time)
-			e.leases.putFor(effect.Key, principal, sharedEffectRowCount, lease{unique.Make(principal), e.logSize}, max(expiry, current.expiry))
+			current, isRenewal := e.leases.get(effect.Key, e.time)
+			held := lease{unique.Make(principal), e.logSize, e.getStartIndex(isRenewal, current.value.startIndex)}
+			e.leases.putFor(effect.Key, principal, sharedEffectRowCount, held, max(expiry, current.expiry))
 		case certificate.EffectRelease:
 			e.leases.remove(effect.Key)
 		case certificate.EffectFreeze:
-			current, _ := e.freezes.get(effect.Key, e.time)
-			e.freezes.putFor(effect.Key, principal, sharedEffectRowCount, struct{}{}, max(expiry, current.expiry))
+			current, isRenewal := e.freezes.get(effect.Key, e.time)
+			frozen := freeze{e.getStartIndex(isRenewal, current.value.startIndex)}
+			e.freezes.putFor(effect.Key, principal, sharedEffectRowCount, frozen, max(expiry, current.expiry))
 		case certificate.EffectUnfreeze:
 			e.freezes.remove(effect.Key)
 		}

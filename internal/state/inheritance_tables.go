@@ -29,9 +29,9 @@ var inheritedTables = [...]inheritedTable{
 		func(d *Directory, inherited *certificate.InheritedRow) lease {
 			return lease{holder: unique.Make(inherited.Holder), index: d.logSize}
 		}),
-	certificate.InheritedFreeze: newExpiringInheritedTable(func(d *Directory) *table[struct{}] { return &d.freezes },
-		func(*Directory, struct{}, *certificate.InheritedRow) {},
-		func(*Directory, *certificate.InheritedRow) struct{} { return struct{}{} }),
+	certificate.InheritedFreeze: newExpiringInheritedTable(func(d *Directory) *table[freeze] { return &d.freezes },
+		func(*Directory, freeze, *certificate.InheritedRow) {},
+		func(*Directory, *certificate.InheritedRow) freeze { return freeze{} }),
 	certificate.InheritedQuota: newExpiringInheritedTable(func(d *Directory) *table[[]certificate.Timestamp] { return &d.quotas },
 		exportQuotaUses, loadQuotaUses),
 	certificate.InheritedMemberKey: {exportMemberKeys, loadMemberKey},

@@ -113,8 +113,8 @@ func TestHoldersEndInheritedRestrictions(t *testing.T) {
 
 func TestSuccessorKeepsReservedRows(t *testing.T) {
 	h := newHarness(t)
-	h.leader.Directory().freezes.putFor("reserved", "lead", 0, struct{}{}, h.now().Add(time.Hour))
-	h.leader.Directory().freezes.putFor("also-reserved", "lead", 0, struct{}{}, h.now().Add(time.Hour))
+	h.leader.Directory().freezes.putFor("reserved", "lead", 0, freeze{}, h.now().Add(time.Hour))
+	h.leader.Directory().freezes.putFor("also-reserved", "lead", 0, freeze{}, h.now().Add(time.Hour))
 	expected := h.leader.Directory().freezes.countReservedRows()
 	if count, _ := h.startSuccessor(t).leader.Directory().freezes.trees.reservedCounts.Get("lead"); count != expected || expected == 0 {
 		t.Errorf("lead is charged for %d freezes in the successor, expected %d", count, expected)

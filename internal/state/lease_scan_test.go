@@ -31,7 +31,7 @@ func TestLeaseConflictIsTheFirstUnexpiredDescendantOfAnotherHolder(t *testing.T)
 	const now, leaseCount = 10, 1000
 	d := &Directory{time: now}
 	putLease := func(resource, holder string, index uint64) {
-		d.leases.put(resource, lease{unique.Make(holder), index}, now+1)
+		d.leases.put(resource, lease{holder: unique.Make(holder), index: index}, now+1)
 	}
 	expectConflict := func(principal string, expected uint64) {
 		t.Helper()
@@ -43,7 +43,7 @@ func TestLeaseConflictIsTheFirstUnexpiredDescendantOfAnotherHolder(t *testing.T)
 		putLease(fmt.Sprintf("pump/%04d", i), "ann", 1+i)
 	}
 	putLease("pump0", "bob", 2000)
-	d.leases.put("pump/0500", lease{unique.Make("bob"), 2001}, now) // expired, and not yet pruned
+	d.leases.put("pump/0500", lease{holder: unique.Make("bob"), index: 2001}, now) // expired, and not yet pruned
 	expectConflict("ann", 0)
 	expectConflict("bob", 1)
 	putLease("pump/0999", "bob", 2002)

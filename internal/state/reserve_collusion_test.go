@@ -36,7 +36,7 @@ func TestTenColludersLeaveRoomForAFleetInEveryTable(t *testing.T) {
 	d := h.leader.Directory()
 	fillByColluders(d, &d.quotas, nil)
 	fillByColluders(d, &d.leases, lease{holder: unique.Make("colluder")})
-	fillByColluders(d, &d.freezes, struct{}{})
+	fillByColluders(d, &d.freezes, freeze{})
 	for _, action := range []string{"quota", "lease", "freeze"} {
 		h.requireExplained("dee", newAction(action, gate), permitted)
 		h.requireExplained("dee", newFleet(action, listUnits(certificate.MaxFleetSize)...), permitted)

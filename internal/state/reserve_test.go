@@ -43,7 +43,7 @@ func exhaustReservation(t *testing.T, action string) *harness {
 	case "lease":
 		fillSharedPool(h, sharedEffectRowCount-1, fillerLease, func(d *Directory) *table[lease] { return &d.leases })
 	case "freeze":
-		fillSharedPool(h, sharedEffectRowCount-1, struct{}{}, func(d *Directory) *table[struct{}] { return &d.freezes })
+		fillSharedPool(h, sharedEffectRowCount-1, freeze{}, func(d *Directory) *table[freeze] { return &d.freezes })
 	}
 	inputs := []*Input{h.sign("ann", newAction(action, "shared"))}
 	for i := range maxPrincipalReservation + 1 {

@@ -110,7 +110,7 @@ func (d *Directory) write(builder *cryptobyte.Builder) {
 		codec.AddString8(builder, l.holder.Value())
 		builder.AddUint64(l.index)
 	})
-	d.freezes.write(builder, func(struct{}) {})
+	d.freezes.write(builder, func(freeze) {})
 	d.proposers.write(builder, func(struct{}) {})
 	if d.getSnapshotMagic() != snapshotMagicV1 {
 		codec.AddList(builder, d.members.ready, func(id *certificate.MemberID, builder *cryptobyte.Builder) { builder.AddUint8(uint8(*id)) })
@@ -140,7 +140,7 @@ func (d *Directory) write(builder *cryptobyte.Builder) {
 		d.switchRecords.write(builder, func(record switchRecord) {
 			builder.AddUint64(uint64(record.time))
 			addBytes32(builder, record.registry.getEncoded())
-			record.freezes.write(builder, func(struct{}) {})
+			record.freezes.write(builder, func(freeze) {})
 			record.changed.write(builder, builder.AddUint64)
 		})
 		d.unnamedApprovers.write(builder, func(names []string) { addStrings(builder, names) })
@@ -173,7 +173,7 @@ func (d *Directory) read(input *cryptobyte.String, registryErr *error) bool {
 			})
 		}) &&
 		d.leases.read(input, func(l *lease) bool { return l.read(input) }) &&
-		d.freezes.read(input, func(*struct{}) bool { return true }) &&
+		d.freezes.read(input, func(*freeze) bool { return true }) &&
 		d.proposers.read(input, func(*struct{}) bool { return true }) &&
 		(string(magic) == snapshotMagicV1 || d.readVersion2(input)) && (d.Rules() < certificate.Rules3 || d.readVersion3(input)) &&
 		(d.Rules() < certificate.Rules4 || d.readVersion4(input, registryErr)) &&
@@ -220,7 +220,7 @@ func (d *Directory) readVersion4(input *cryptobyte.String, registryErr *error) b
 		d.switchRecords.read(input, func(record *switchRecord) bool {
 			record.Directory = new(Directory)
 			return codec.ReadInt64(input, &record.time) && record.readRegistry(input, registryErr) &&
-				record.freezes.read(input, func(*struct{}) bool { return true }) && record.changed.read(input, input.ReadUint64)
+				record.freezes.read(input, func(*freeze) bool { return true }) && record.changed.read(input, input.ReadUint64)
 		}) &&
 		d.unnamedApprovers.read(input, func(names *[]string) bool { return readStrings(input, names) })
 }

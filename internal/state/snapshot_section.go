@@ -26,6 +26,7 @@ type snapshotSection struct {
 var snapshotSections = []snapshotSection{
 	keyActivationSection,
 	logVerificationSection,
+	operationStartSection,
 	provenApprovalSection,
 	recheckStatementSection,
 }
