@@ -19,6 +19,8 @@ before the work.
 - [evidence](evidence.md): Finding every equivocation
 - [crash-recovery](crash-recovery.md): A halt after a crash during a key rotation
 - [retired-keys](retired-keys.md): Why catch-up distrusts retired keys
+- [retiring-members](retiring-members.md): Keeping a removed disk until the members have verified the log
+- [membership-guards](membership-guards.md): Erasing retired keys, dating a confirmation, convicted addresses and the limit on leaving machines
 - [checkpoints](checkpoints.md): Cosigning the log without a log key or a WAL record
 
 ## Speed

@@ -19,9 +19,9 @@ Requiring f + 1 local copies would refuse each replacement of one of a few membe
 **Cost.** One listing request for each 1,000 evicted segments every 20 s. After an upgrade or a move of the bucket, a member downloads its evicted segments once, and its log is not whole meanwhile.
 The status has two more fields. A faulty member can claim a local copy, so that its removal needs it stopped or convicted, or `--force`.
 
-**Open.** Damage or a refusal that leaves the listing unchanged still waits for a read, the probe's turn or the scrub.
+**Left open then, and since [fixed](retiring-members.md), which also deleted the guard.** Damage or a refusal that leaves the listing unchanged still waits for a read, the probe's turn or the scrub.
 The last intact copy can then leave if its member is stopped or convicted, or if a staying member falsely reports a local copy, as one of an earlier release does.
-`TestDamageWithAnUnchangedListingIsAGapBeforeItsScrub` is an expected failure.
+`TestDamageWithAnUnchangedListingIsAGapBeforeItsScrub` was an expected failure.
 
 **Tests.** `TestFirstCheckFindsAnObjectThatChangedDuringARestart`, `TestCheckDownloadsOnlyUnverifiedVersions`, `TestChangedObjectIsUnavailableWhileItIsRefused` and `TestRemovalKeepsTheLastCopyOutsideTheArchive`.
 The cases are `storage/overwritten_object_counts_as_whole` and `storage/replacement_removes_last_local_copy`.

@@ -11,3 +11,5 @@
 **Costs.** A machine that is stopped or hides its keys gets only the warning: it cannot be told from a clean one at the same address, which the runbook allows.
 
 **Tests.** `TestScripts/evidence`.
+
+**Later.** The warning [became a refusal](membership-guards.md#a-convicted-machine-that-hid-its-keys-got-new-ones-with-a-warning).

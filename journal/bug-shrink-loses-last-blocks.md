@@ -14,3 +14,4 @@
 - **Tests.** `TestRemovedMembersServeTheLogUpToTheirRemoval` and `TestRemovedMembersServeASealThatAMemberWithholds` fail without the fix, and `TestRemovedMembersConfirmNoFrameBelowALostSegment` with the first draft.
   Also `TestHistoryForgedByRemovedMembersIsNotStored`, `TestStreamToARemovedMemberIsOneWayAndPinned` and `TestRemovalKeepsMoreThanFMembersOfEveryQuorum`. The case now uses `--force`, and no longer counts a refusal as a pass.
 - **Cost.** Without `--force` a large reduction takes several changes: from 31 members to no fewer than 15, and from 13 to 6. A download that all members fail also waits for the timeouts of removed machines that do not answer.
+- **Later.** Rules version 5 [enforces the limit itself](membership-guards.md#only-the-commands-limited-the-machines-that-leave), and removed members [stay sources across further changes](retiring-members.md).
