@@ -12,3 +12,5 @@ Leaving the variable unset was not taken: the approval would be used, and the co
 **Cost.** A requester who sent an identifier as the string `"42"` must send the integer.
 
 **Test.** `TestExecRefusesStringThatReadsAsAnotherType`.
+
+**Since then.** From rules version 5 the council [denies such a value](context-types.md) in any spelling, for every kind of device.

@@ -9,3 +9,5 @@
 **Fix.** Such a row is left out if its roles, attributes and keys equal the state. A changed one is still denied.
 
 **Test.** `TestUnchangedRowOfARevokedPrincipalIsRedundant`.
+
+**Since then.** An import now [leaves out a changed row too](silent-restrictions.md#imports), unless it has a new key.
