@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -68,9 +69,18 @@ func runForEachRelease(t *testing.T, test func(*testing.T, release)) {
 	}
 }
 
+// buildMutexes is indexed by release.
+var buildMutexes [certificate.LatestRules]sync.Mutex
+
+// buildRelease builds each release once for all tests, beside the current program.
 func buildRelease(t *testing.T, built release) (executable string) {
+	buildMutexes[built].Lock()
+	defer buildMutexes[built].Unlock()
+	executable = filepath.Join(filepath.Dir(counciltest.BuildBinary(t)), built.String(), "bulwark")
+	if _, err := os.Stat(executable); err == nil {
+		return executable
+	}
 	source := extractArchive(t, fmt.Sprintf("testdata/%s-source.zip", built))
-	executable = filepath.Join(source, "bulwark")
 	build := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", executable, "./cmd/bulwark")
 	build.Dir = source
 	if output, err := build.CombinedOutput(); err != nil {
