@@ -41,9 +41,12 @@ const (
 	// KindRecheck asks for the request whose pending entry is at the index Height to be
 	// examined. View is the log time of the member's previous such statement, or 0.
 	KindRecheck
+	// KindTimeDiscontinuity declares that the member, in the membership Hash, does
+	// not know how much time has passed since the first Height entries.
+	KindTimeDiscontinuity
 )
 
-var statementKindNames = [...]string{"", "prepare", "commit", "view-change", "new-view", "watermark", "rejoin", "checkpoint", "readiness", "log-verification", "recheck"}
+var statementKindNames = [...]string{"", "prepare", "commit", "view-change", "new-view", "watermark", "rejoin", "checkpoint", "readiness", "log-verification", "recheck", "time-discontinuity"}
 
 func (k StatementKind) isKnown() bool { return k >= KindPrepare && int(k) < len(statementKindNames) }
 

@@ -90,6 +90,9 @@ func (d *Directory) explainUncountedReview(pending *Pending, review Review, hasE
 func (d *Directory) ExplainBlockedUse(approval *certificate.Entry, index uint64) (cause Cause, isWhole bool, isBlocked []bool) {
 	request := approval.Request
 	denial, isWhole := d.CheckRedeemable(approval, index, "")
+	if denial.Reason == certificate.ReasonApprovalExpired && index < d.discontinuityIndex { // no time in the log shows this expiry
+		return Cause{Reason: denial.Reason}, true, nil
+	}
 	switch denial.Reason {
 	case certificate.ReasonApprovalExpired, certificate.ReasonAlreadyRedeemed, certificate.ReasonApprovalRevoked:
 		return Cause{}, false, nil

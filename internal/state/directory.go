@@ -62,6 +62,9 @@ type Directory struct {
 	provenApprovals table[provenApproval]
 	// recheckStatements holds, by member ID, the time of that member's last recheck statement.
 	recheckStatements table[certificate.Timestamp]
+	// discontinuityReports holds, by member ID, that member's last statement of a time discontinuity.
+	discontinuityReports table[discontinuityReport]
+	discontinuityIndex   uint64
 
 	// inheritance is zero unless IsLoading, and so is in no snapshot.
 	inheritance certificate.InheritanceLink

@@ -257,6 +257,7 @@ func TestEveryFieldOfTheStateIsInheritedOrExplained(t *testing.T) {
 		"serves only approvals of the predecessor, which the successor never redeems": {
 			"fleets", "fleetSize", "uses", "keyDeactivations", "unnamedApprovers", "provenApprovals", "rules4Index", "switchRecords",
 		},
+		"ends only approvals, which are not inherited":      {"discontinuityReports", "discontinuityIndex"},
 		"limits only the load on the predecessor's members": {"proposers", "recheckStatements"},
 	}
 	isListed := map[string]bool{}

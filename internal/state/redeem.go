@@ -191,6 +191,9 @@ func (d *Directory) checkUnused(cited *citedApproval) (denial certificate.Decisi
 		return denyBecauseOf(certificate.ReasonApprovalExpired, cited.index), true
 	}
 	earlier, isUsed := d.findEarlierUse(cited)
+	if !isUsed && cited.index < d.discontinuityIndex {
+		return denyBecauseOf(certificate.ReasonApprovalExpired, cited.index), true
+	}
 	if earlier.isRevoked {
 		return denyBecauseOf(certificate.ReasonApprovalRevoked, earlier.index), isUsed
 	}
@@ -275,6 +278,9 @@ func (e *executor) applyUse(input *Input) error {
 	cited, denial := e.findCitedApproval(input)
 	if denial != 0 {
 		return errors.New("the cited approval cannot be used: " + denial.Description())
+	}
+	if request.Kind == certificate.RequestRedeem {
+		e.layer.hasRedemption = true
 	}
 	value := use{request.Kind == certificate.RequestRevoke, e.logSize}
 	if e.isUseReservable(request) {

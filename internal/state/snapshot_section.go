@@ -29,6 +29,8 @@ var snapshotSections = []snapshotSection{
 	operationStartSection,
 	provenApprovalSection,
 	recheckStatementSection,
+	discontinuityIndexSection,
+	discontinuityReportSection,
 }
 
 // newTableSection returns the section whose body is table<V>.

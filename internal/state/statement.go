@@ -16,8 +16,9 @@ type statementRule struct {
 
 // statementRules has each kind that a certificate.EntryStatement can hold.
 var statementRules = map[certificate.StatementKind]statementRule{
-	certificate.KindLogVerification: {(*Directory).checkLogVerification, (*executor).applyLogVerification},
-	certificate.KindRecheck:         {(*Directory).checkRecheckStatement, (*executor).applyRecheckStatement},
+	certificate.KindLogVerification:   {(*Directory).checkLogVerification, (*executor).applyLogVerification},
+	certificate.KindRecheck:           {(*Directory).checkRecheckStatement, (*executor).applyRecheckStatement},
+	certificate.KindTimeDiscontinuity: {(*Directory).checkDiscontinuity, (*executor).applyDiscontinuity},
 }
 
 func (d *Directory) checkStatement(statement *certificate.SignedStatement) error {
