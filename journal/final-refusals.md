@@ -46,6 +46,8 @@ rejected: an earlier call may have sent the same request, and its retry would th
 ## Costs
 
 - A request whose ID is at most 2 s old pays one comparison. An older one also pays a lookup, for 5 minutes after an activation.
+  In three alternating runs on a loaded machine, `BenchmarkExecute` with 50 policies took 4.2, 4.3 and 5.3 µs an entry before, and 4.8, 3.4 and 3.8 after, with the same allocations.
+- On 31 members on one machine, the refusal of an unknown key took 2.4 to 2.6 s, with this program and with those of the second to fourth releases.
 - Recording 4,000 new keys takes 5.3 ms on the consensus goroutine (`BenchmarkRecordActivations`, on a shared machine).
 - A request that is too costly is charged the limit of its kind, which pays for the estimate. Its reason is `policy_error`, since released programs refuse an unknown reason, and show a dry run's details for this one.
 
