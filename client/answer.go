@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/failover"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
@@ -44,53 +45,31 @@ func (c *Client) handleAnswers(call *call) ([]any, error) {
 // recordAnswer returns the answer's value if that proves itself, or else the
 // values or the refusal once enough members make the same claim.
 func (c *Client) recordAnswer(call *call, answer answer) (values []any, err error) {
+	verified := failover.Answer{Value: answer.value, Claim: answer.claim, Err: answer.err}
+	if answer.err != nil {
+		call.hint = wrapMemberError(getEndpoint(answer.attempt.GetEndpoint()).member.ID, answer.err)
+		verified.IsShed = hasReason(answer.err, bulwarkv1.Reason_REASON_OVERLOADED)
+		verified.Claim = claimNothing
+		if refusal, isLasting := findLastingRefusal(answer.err); isLasting {
+			verified.Claim, err = makeRefusalClaim(refusal.Reason), refusal
+		}
+	} else if answer.header != nil {
+		verified.Header = &answer.header.Header
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	now, a := time.Now(), answer.attempt
-	a.isFinished, a.value, a.claim, a.err = true, answer.value, answer.claim, answer.err
-	if a.err != nil {
-		c.endProbe(call, now)
-		call.hint, a.claim = wrapMemberError(a.endpoint.member.ID, a.err), claimNothing
-		refusal, isLasting := findLastingRefusal(a.err)
-		if hasReason(a.err, bulwarkv1.Reason_REASON_OVERLOADED) {
-			// The budget paces the call from here on, so a backlog of such calls blocks no others.
-			call.shedAt, c.budget.shedAt, a.endpoint.shedAt = now, now, now
-			c.window.release(call)
-		}
-		if !isLasting {
-			return nil, nil
-		}
-		a.claim, err = claim(refusal.Reason.String()), refusal
-		if refusal.Reason == bulwarkv1.Reason_REASON_NOT_FOUND {
-			a.claim += claimAbsence
-		}
+	values, isFinal := c.router.RecordAnswer(answer.attempt, verified, time.Now())
+	if !isFinal {
+		return nil, nil
 	}
-	if a.claim == claimNothing {
-		values = []any{a.value}
-	} else {
-		// A member whose key was rotated during the call has two endpoints.
-		var members []certificate.MemberID
-		for _, other := range call.attempts {
-			if id := other.endpoint.member.ID; other.claim == a.claim && (other.err == nil) == (a.err == nil) && !slices.Contains(members, id) {
-				values, members = append(values, other.value), append(members, id)
-			}
-		}
-		if len(values) < c.countRequiredMembers(a.claim.needsQuorum()) {
-			if len(values) > call.agreedCount {
-				call.agreedCount, call.agreedClaim = len(values), a.claim
-			}
-			return nil, nil
-		}
+	return values, err
+}
+
+func makeRefusalClaim(reason bulwarkv1.Reason) claim {
+	if reason == bulwarkv1.Reason_REASON_NOT_FOUND {
+		return claim(reason.String()) + claimAbsence
 	}
-	if err != nil {
-		return nil, err
-	}
-	if answer.header != nil {
-		c.recordLeader(&answer.header.Header)
-	}
-	c.recordSuccess(call, now)
-	c.updateScores(call, now)
-	return values, nil
+	return claim(reason.String())
 }
 
 // verifyAnswer checks the certificate, and that its entry holds exactly the
@@ -104,7 +83,7 @@ func (c *Client) verifyAnswer(call *call, answer answer) (*Result, error) {
 	for hash := range slices.Chunk(answer.entry.GetProof(), hashSize) {
 		proof = append(proof, certificate.Hash(hash))
 	}
-	result, err := c.verifyCertificate(answer.attempt.endpoint, &certificate.Certificate{
+	result, err := c.verifyCertificate(answer.stream.endpoint, &certificate.Certificate{
 		Entry: answer.entry.GetEntry(), Index: answer.entry.GetIndex(), Proof: proof, CertifiedHeader: *answer.header,
 	})
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 	"crypto"
 	"crypto/ed25519"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -25,6 +26,7 @@ import (
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/failover"
 	"github.com/bulwark-council/bulwark/internal/resolver"
 )
 
@@ -111,11 +113,12 @@ type Client struct {
 	streamChanged chan struct{}
 	confirmer     confirmer
 	clockReports  map[certificate.MemberID]clockReport
-	pool          pool
-	router        router
-	probe         probe
-	budget        budget
-	window        window
+	router        *failover.Router
+	// warmed is closed when TLS handshakes no longer wait for the nearest site.
+	warmed          chan struct{}
+	lastStreamError error
+
+	window window
 }
 
 // New returns a client that trusts council. It connects on first use.
@@ -138,11 +141,12 @@ func New(council *certificate.Council, options Options) *Client {
 		streamChanged:  make(chan struct{}),
 		confirmer:      confirmer{latest: options.Confirmation},
 		clockReports:   map[certificate.MemberID]clockReport{},
-		pool:           pool{warmed: make(chan struct{}), roundTrips: map[string]time.Duration{}},
-		router:         router{baseline: minHedgeDelay},
-		budget:         newBudget(),
-		window:         window{activeCounts: map[string]int{}},
+		warmed:         make(chan struct{}),
 	}
+	c.router = failover.New(failover.Config{
+		Site: options.Site, Members: options.Members, Driver: routerDriver{c}, Window: &c.window,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	})
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.updateEndpoints()
 	c.startPinAge(council)
@@ -153,6 +157,7 @@ func New(council *certificate.Council, options Options) *Client {
 func (c *Client) Close() {
 	c.mutex.Lock()
 	c.cancel()
+	c.router.Close()
 	c.pin.idleTimer.Stop()
 	c.mutex.Unlock()
 	c.streams.Wait()

@@ -69,7 +69,7 @@ func (c *Client) confirmNextMembership(ctx context.Context, council *certificate
 	}
 	poll.IsRetired = c.isRetired(council.Membership())
 	c.mutex.Lock()
-	c.pool.markWarm() // a cold client delays its handshakes
+	c.router.MarkWarm() // a cold client delays its handshakes
 	c.mutex.Unlock()
 	return poll.Run(ctx)
 }

@@ -3,16 +3,14 @@ package client
 import (
 	"context"
 	"crypto/tls"
-	"math/rand/v2"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/auth"
-	"github.com/bulwark-council/bulwark/internal/wait"
+	"github.com/bulwark-council/bulwark/internal/failover"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
 )
@@ -21,12 +19,13 @@ const (
 	// connectTimeout bounds the time from dialing to a stream's first message.
 	connectTimeout = 5 * time.Second
 	// idleTimeout is the silence after which a connection is tested, or closed if it has no stream.
-	idleTimeout = 30 * time.Second
+	idleTimeout = failover.IdleTimeout
 )
 
-// endpoint is the client's view of one member. A change of the member's
-// address or TLS key replaces it.
+// endpoint is the connection to one member, and a failover.Connection. A change of
+// the member's address or TLS key replaces it.
 type endpoint struct {
+	client     *Client
 	member     certificate.Member
 	dialer     *dialer
 	transport  *http.Transport
@@ -34,15 +33,9 @@ type endpoint struct {
 	// close ends the connections.
 	close func()
 
-	stream *stream
-	// indexInSite is the member's position in the client's random order of its site.
-	indexInSite int
-	isPooled    bool
-	// failureCount counts consecutive failed streams, and sets retryAt.
-	failureCount int
-	retryAt      time.Time
-	history
-	lag
+	// route is nil for an endpoint that the router does not use.
+	route         *failover.Endpoint
+	livenessTimer *time.Timer
 }
 
 func (c *Client) newEndpoint(member certificate.Member, tlsConfig *tls.Config) *endpoint {
@@ -70,10 +63,16 @@ func (c *Client) newEndpoint(member certificate.Member, tlsConfig *tls.Config) *
 		Protocols:           protocols,
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: idleTimeout, PingTimeout: connectTimeout},
 	}
-	e := &endpoint{member: member, dialer: dialer, transport: transport, close: cancel}
+	e := &endpoint{client: c, member: member, dialer: dialer, transport: transport, close: cancel}
 	e.getService = sync.OnceValue(func() bulwarkv1connect.CouncilServiceClient {
 		return bulwarkv1connect.NewCouncilServiceClient(bulwarkv1.NewHTTPClient(transport), e.getURL(), bulwarkv1.WithResponseLimits())
 	})
+	return e
+}
+
+func (c *Client) newRoutedEndpoint(route *failover.Endpoint, member certificate.Member) *endpoint {
+	e := c.newEndpoint(member, auth.NewClientConfig(member.TransportKey))
+	e.route = route
 	return e
 }
 
@@ -81,7 +80,16 @@ func refuseRedirect(*http.Request, []*http.Request) error { return http.ErrUseLa
 
 func (e *endpoint) getURL() string { return "https://" + e.member.APIAddress }
 
-func (e *endpoint) isReady() bool { return e.stream != nil && e.stream.isReady }
+func (e *endpoint) isReady() bool { return e.route.IsReady() }
+
+func (e *endpoint) DialEarly() { e.dialer.dialEarly() }
+
+func (e *endpoint) Close() { e.close() }
+
+func getEndpoint(route *failover.Endpoint) *endpoint {
+	found, _ := route.GetConnection().(*endpoint) // the router has no other connections
+	return found
+}
 
 // updateEndpoints matches the endpoints to the latest membership.
 func (c *Client) updateEndpoints() {
@@ -96,28 +104,11 @@ func (c *Client) updateEndpoints() {
 	}
 	c.membership = membership
 	c.membershipLifetime, c.endMembership = context.WithCancel(c.lifetime)
-	c.endpoints = slices.DeleteFunc(c.endpoints, func(e *endpoint) bool {
-		member, found := membership.Find(e.member.ID)
-		if found && member.TransportKey == e.member.TransportKey && member.APIAddress == e.member.APIAddress {
-			return false
-		}
-		if e.stream != nil {
-			c.closeStream(e.stream, errReplaced)
-		}
-		e.close()
-		return true
-	})
-	keptCount := len(c.endpoints)
-	for _, member := range membership.Members() {
-		isAllowed := len(c.options.Members) == 0 || slices.Contains(c.options.Members, member.ID)
-		if isAllowed && c.findEndpoint(member.ID) == nil {
-			c.endpoints = append(c.endpoints, c.newEndpoint(member, auth.NewClientConfig(member.TransportKey)))
-		}
+	c.router.SetMembership(membership, time.Now())
+	c.endpoints = nil
+	for _, route := range c.router.ListEndpoints() {
+		c.endpoints = append(c.endpoints, getEndpoint(route))
 	}
-	// The order spreads the clients' pools over the members of each site.
-	added := c.endpoints[keptCount:]
-	rand.Shuffle(len(added), func(i, j int) { added[i], added[j] = added[j], added[i] })
-	c.choosePool()
 }
 
 func (c *Client) findEndpoint(id certificate.MemberID) *endpoint {
@@ -130,11 +121,4 @@ func (c *Client) findEndpoint(id certificate.MemberID) *endpoint {
 }
 
 // countRequiredAgreement returns how many members must agree on an unsigned claim.
-func (c *Client) countRequiredAgreement() int {
-	return max(1, min(c.membership.FaultLimit()+1, len(c.endpoints)))
-}
-
-// computeBackoff returns base * 2^count, at most maxRetryDelay, with up to half of it removed at random.
-func computeBackoff(base time.Duration, count int) time.Duration {
-	return wait.Backoff{Initial: base, Max: maxRetryDelay}.DrawDelay(count)
-}
+func (c *Client) countRequiredAgreement() int { return c.router.CountRequiredAgreement() }

@@ -6,40 +6,29 @@ import (
 	"errors"
 	"fmt"
 	"hash"
-	"strings"
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/auth"
+	"github.com/bulwark-council/bulwark/internal/failover"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
-// claim identifies the part of an answer that no certificate proves. A query
-// ends when f + 1 members make the same claim, or a quorum if it needsQuorum.
-type claim string
+// claim identifies the part of an answer that no certificate proves.
+type claim = failover.Claim
 
 const (
-	// claimNothing marks an answer that proves itself, and ends the query.
-	claimNothing claim = ""
+	claimNothing = failover.ClaimNothing
+	claimAbsence = failover.ClaimAbsence
 	// claimAnswered marks answers that need not be equal: of f + 1, one is honest.
 	claimAnswered claim = "answered"
-	// claimAbsence marks answers that imply that the log lacks an entry, such as "not found", "pending" and "unused".
-	// They need not be equal, and need a quorum. That shares an honest member with the signers of every
-	// certificate, and an honest member first commits the blocks that it has voted for.
-	claimAbsence claim = "\x00absence"
 )
 
-// needsQuorum also recognizes claimAbsence after the prefix of runCorroboratedQuery.
-func (c claim) needsQuorum() bool { return strings.HasSuffix(string(c), string(claimAbsence)) }
-
+// queryPlan has the fields of failover.ReadPlan, and one of its own.
 type queryPlan struct {
-	// needsAgreement starts with f + 1 members instead of one.
-	needsAgreement bool
+	needsAgreement, expectsAbsence bool
+	hedgeDelay                     time.Duration
 	// needsConfirmation makes runConfirmedQuery return no result of a council that seems halted.
 	needsConfirmation bool
-	// expectsAbsence makes needsAgreement start with a quorum, which saves a round trip if the answers make claimAbsence.
-	expectsAbsence bool
-	// hedgeDelay replaces the default for a method that is expected to block.
-	hedgeDelay time.Duration
 }
 
 // runQuery calls ask on members, best first and with hedging. It returns the
@@ -50,22 +39,20 @@ func runQuery[T any](ctx context.Context, c *Client, plan queryPlan, ask func(co
 	if plan.needsAgreement {
 		c.prepareAgreement()
 	}
-	call := &call{plan: plan, startedAt: time.Now(), wakeup: wait.NewSignal()}
-	call.startRead = func(a *attempt) {
-		a.endpoint.addRead(a)
+	call := &call{wakeup: wait.NewSignal()}
+	call.route = failover.NewRead(call, failover.ReadPlan{NeedsAgreement: plan.needsAgreement, ExpectsAbsence: plan.expectsAbsence, HedgeDelay: plan.hedgeDelay}, time.Now())
+	call.startRead = func(a *failover.Attempt) {
+		e := getEndpoint(a.GetEndpoint())
 		go func() {
-			value, claim, err := ask(ctx, a.endpoint)
+			value, claim, err := ask(ctx, e)
 			if errors.Is(err, auth.ErrKeyMismatch) {
-				_, _ = c.fetchCouncil(ctx, a.endpoint) // a failure leaves err to report
+				_, _ = c.fetchCouncil(ctx, e) // a failure leaves err to report
 			}
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			if delete(a.endpoint.reads, a); err == nil {
-				a.endpoint.readAt = time.Now()
-				c.recordCallResponse(a.endpoint, a.endpoint.readAt)
-			}
+			c.router.FinishRead(a, err == nil, time.Now())
 			if ctx.Err() == nil {
-				a.deliver(answer{value: value, claim: claim, err: convertError(err)})
+				call.deliver(answer{attempt: a, value: value, claim: claim, err: convertError(err)})
 			}
 		}()
 	}

@@ -19,12 +19,12 @@ const refusalTimeout = 5 * time.Second
 // be approved. Otherwise it returns the entry from a member that held a copy, or an unknown outcome.
 func (c *Client) confirmRefusal(ctx context.Context, call *call, refusal *RefusalError) ([]any, error) {
 	c.mutex.Lock()
-	c.budget.waiting.remove(call)
+	c.router.StopCopies(&call.route)
 	c.mutex.Unlock()
 	final := &RefusalError{Reason: refusal.Reason, Message: refusal.Message, ID: call.request.ID}
 	switch refusal.Reason {
 	case bulwarkv1.Reason_REASON_EXPIRED:
-		return nil, c.confirmExpiry(ctx, final, call.startedAt)
+		return nil, c.confirmExpiry(ctx, final, call.route.GetStartTime())
 	case bulwarkv1.Reason_REASON_UNKNOWN_PRINCIPAL, bulwarkv1.Reason_REASON_REVOKED, bulwarkv1.Reason_REASON_TOO_LARGE:
 		return c.waitForCopies(ctx, call, final)
 	}

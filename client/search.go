@@ -80,7 +80,7 @@ func (c *Client) SearchWithFilter(ctx context.Context, signer Signer, filter Sea
 		return page, nil
 	}
 	fetchPages := func(pageClaim claim) ([]*SearchPage, error) {
-		plan := queryPlan{needsAgreement: true, expectsAbsence: pageClaim.needsQuorum(), hedgeDelay: scanHedgeDelay}
+		plan := queryPlan{needsAgreement: true, expectsAbsence: pageClaim.NeedsQuorum(), hedgeDelay: scanHedgeDelay}
 		return runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (*SearchPage, claim, error) {
 			page, err := fetchPage(ctx, e)
 			return page, pageClaim, err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/failover"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -47,7 +48,8 @@ func (c *Client) runSubmission(ctx context.Context, request *certificate.Request
 }
 
 func (c *Client) runUnconfirmedSubmission(ctx context.Context, request *certificate.Request, startedAt time.Time) (*Result, error) {
-	call := &call{principal: request.Principal, startedAt: startedAt, wakeup: wait.NewSignal(), request: request, encoded: request.Encode(), tag: c.lastTag.Add(1)}
+	call := &call{wakeup: wait.NewSignal(), request: request, encoded: request.Encode()}
+	call.route = failover.NewSubmission(call, request.Principal, c.lastTag.Add(1), len(call.encoded), startedAt)
 	if !request.Urgent {
 		if err := c.window.acquireSlot(ctx, call); err != nil {
 			return nil, &UnknownOutcomeError{request.ID, err, errBacklog}
@@ -76,7 +78,7 @@ func (c *Client) Submit(ctx context.Context, signer Signer, request certificate.
 	// The first connection is set up while the key signs.
 	if !isClosed(c.clock.confirmed) {
 		c.mutex.Lock()
-		c.maintainPool(time.Now())
+		c.router.MaintainPool(time.Now())
 		c.mutex.Unlock()
 	}
 	offset := c.clock.offset.Load()

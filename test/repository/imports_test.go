@@ -43,7 +43,7 @@ type layer struct{ packages, allowed string }
 const (
 	formatPackages    = "certificate internal/codec internal/merkle "
 	keyPackages       = formatPackages + "keys internal/disk "
-	clientPackages    = keyPackages + "client proto/... internal/auth internal/describe internal/pinfile internal/trustroot internal/wait internal/roundrobin internal/resolver "
+	clientPackages    = keyPackages + "client proto/... internal/auth internal/describe internal/pinfile internal/trustroot internal/wait internal/roundrobin internal/resolver internal/failover "
 	statePackages     = formatPackages + "internal/state internal/policy "
 	signerPackages    = formatPackages + "internal/signer internal/wire internal/wal internal/disk "
 	consensusPackages = statePackages + signerPackages + "internal/consensus/... "
@@ -64,6 +64,7 @@ var layers = []layer{
 	{"certificate internal/auth internal/describe internal/wire internal/policy internal/consensus/clock internal/consensus/evidence", formatPackages},
 	{"internal/trustroot", formatPackages + "internal/auth internal/wait proto/..."},
 	{"keys internal/member/memberdir internal/pinfile", keyPackages},
+	{"internal/failover", formatPackages + "internal/roundrobin internal/wait proto/..."},
 	{"client enforce", clientPackages},
 	{"internal/state", statePackages},
 	{"internal/wal internal/signer", signerPackages},
@@ -166,7 +167,7 @@ func TestArchitecturePageShowsTheDependencyGraph(t *testing.T) {
 // A simulation is reproducible from its seed only if the replica's caller
 // supplies all input, output, concurrency and randomness. Only the signer writes to a disk for it.
 func TestConsensusImportsNoSourceOfNondeterminism(t *testing.T) {
-	const deterministicPackages = "internal/consensus/... internal/mempool internal/pacemaker internal/peers internal/relay internal/replica internal/wire"
+	const deterministicPackages = "internal/consensus/... internal/failover internal/mempool internal/pacemaker internal/peers internal/relay internal/replica internal/wire"
 	forbidden := []string{"context", "crypto/rand", "math/rand", "net", "os", "runtime", "sync", "syscall", modulePath + "internal/disk", modulePath + "internal/wal"}
 	for directory, imports := range listImports(t, "linux", "Imports") {
 		for _, importPath := range imports {

@@ -1,4 +1,4 @@
-package client
+package failover
 
 import (
 	"cmp"
@@ -31,10 +31,10 @@ type capacity struct {
 
 // getOverdueTime returns the time from which call is overdue. The duration of a stall says nothing about the
 // latency after it, so the lowest recent latency replaces it, and the members get minHedgeDelay for the stall's calls.
-func (c *Client) getOverdueTime(call *call, now time.Time) time.Time {
-	latency, earliest := c.probe.getCouncilDelay(now), time.Time{}
-	if c.probe.includesStall && !c.probe.isLate(now) && lagFactor*latency > overdueAge {
-		latency, earliest = min(latency, c.budget.minLatency.getMinimum()), c.probe.resumedAt.Add(minHedgeDelay)
+func (r *Router) getOverdueTime(call *Call, now time.Time) time.Time {
+	latency, earliest := r.probe.getCouncilDelay(now), time.Time{}
+	if r.probe.includesStall && !r.probe.isLate(now) && lagFactor*latency > overdueAge {
+		latency, earliest = min(latency, r.budget.minLatency.getMinimum()), r.probe.resumedAt.Add(minHedgeDelay)
 	}
 	return selectLaterTime(call.startedAt.Add(max(overdueAge, lagFactor*latency)), earliest)
 }
@@ -44,37 +44,37 @@ func (c *Client) getOverdueTime(call *call, now time.Time) time.Time {
 // A refusal for overload may be false, so it does not stop the copies. One then goes ahead, and the others need
 // reports from after its arrival, which a backlog that overloads the council again does not get.
 // It reports whether the call awaits a report.
-func (c *Client) copyOverdueSubmission(call *call, now time.Time) (isAwaitingReport bool) {
+func (r *Router) copyOverdueSubmission(call *Call, now time.Time) (isAwaitingReport bool) {
 	// A busy client's overload may so far have reached only its preferred member.
-	isOverloading := call.wasShed() || c.isBusy() && now.Sub(c.budget.shedAt) < maxRetryDelay
-	dueAt := c.getOverdueTime(call, now)
+	isOverloading := call.wasShed() || r.isBusy() && now.Sub(r.budget.shedAt) < maxRetryDelay
+	dueAt := r.getOverdueTime(call, now)
 	if isOverloading && call.overdueCopyAt.IsZero() {
 		dueAt = dueAt.Add(-capacityLifetime)
 	}
 	// On a fast council the successes pace the retries. Copies of that backlog would be a second overload.
-	isPaced := isOverloading && now.Sub(c.probe.timelyAt) < overdueAge
-	if !call.isSubmission() || now.Before(dueAt) || c.probe.isStalled(now) || isPaced {
+	isPaced := isOverloading && now.Sub(r.probe.timelyAt) < overdueAge
+	if !call.isSubmission() || now.Before(dueAt) || r.probe.isStalled(now) || isPaced {
 		return false
 	}
-	for _, e := range c.endpoints {
-		if !e.isReady() || e.isFrozen || call.findAttempt(e) != nil {
+	for _, e := range r.endpoints {
+		if !e.IsReady() || e.isFrozen || call.findAttempt(e) != nil {
 			continue
 		}
-		s, interval := e.stream, min(max(now.Sub(c.probe.resumedAt)/4, capacityQueryInterval), maxRetryDelay)
+		s, interval := e.stream, min(max(now.Sub(r.probe.resumedAt)/4, capacityQueryInterval), maxRetryDelay)
 		if !s.spareAt.Before(s.queriedAt) {
 			interval = capacityQueryInterval
 		}
 		if now.Sub(s.queriedAt) >= interval {
 			s.isQueryDue, s.queriedAt, s.copyCount = true, now, 0
-			s.queued.Notify()
+			s.sender.Wake()
 		}
 		isOutdated := now.Sub(s.spareAt) >= capacityLifetime || !s.spareAt.After(e.shedAt) ||
 			isOverloading && s.spareAt.Sub(call.overdueCopyAt) < minHedgeDelay
 		if isOutdated || s.copyCount == maxCopiesPerQuery {
 			isAwaitingReport = isAwaitingReport || now.Sub(s.queriedAt) < capacityQueryInterval
-		} else if c.budget.limiter.AllowN(now, 1) {
+		} else if r.budget.limiter.AllowN(now, 1) {
 			s.copyCount++
-			c.sendAttemptTo(call, e, now)
+			r.sendAttemptTo(call, e, now)
 			call.overdueCopyAt = cmp.Or(call.overdueCopyAt, now)
 		}
 	}

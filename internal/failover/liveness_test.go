@@ -1,4 +1,4 @@
-package client
+package failover
 
 import (
 	"testing"
@@ -11,17 +11,19 @@ import (
 func TestFirstPingFollowsTheCouncilLatency(t *testing.T) {
 	now := time.Now()
 	for councilDelay, expected := range map[time.Duration]time.Duration{0: minHedgeDelay, 300 * time.Millisecond: 600 * time.Millisecond, time.Minute: maxRetryDelay} {
-		c, e := &Client{probe: probe{delay: councilDelay, expiresAt: now.Add(probeMemory)}}, new(endpoint)
+		r, e := &Router{probe: probe{delay: councilDelay, expiresAt: now.Add(probeMemory)}}, new(Endpoint)
 		e.waitingSince = now
-		require.Equal(t, "time until the first ping", c.checkLiveness(e, now), expected)
+		require.Equal(t, "time until the first ping", r.advanceLiveness(e, now), expected)
 	}
 }
 
 func TestSubmissionAtWholePoolNeedsNoPing(t *testing.T) {
-	c, held := &Client{pool: pool{size: 2}}, &call{attempts: []*attempt{{}}}
-	e := &endpoint{stream: &stream{unanswered: map[uint64]*attempt{1: {call: held}}}}
-	require.Equal(t, "needsPing with an untried member", c.needsPing(e), true)
-	held.attempts = []*attempt{{}, {}}
-	c.checkLiveness(e, time.Now())
+	r := newPooledRouter("a")
+	r.pool.size = 2
+	e := r.endpoints[0]
+	held := addOpenSubmission(e, 1, time.Time{})
+	require.Equal(t, "needsPing with an untried member", r.needsPing(e), true)
+	held.attempts = []*Attempt{{}, {}}
+	r.advanceLiveness(e, time.Now())
 	require.Equal(t, "pingSentAt", e.pingSentAt, time.Time{})
 }

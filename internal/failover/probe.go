@@ -1,4 +1,4 @@
-package client
+package failover
 
 import "time"
 
@@ -17,7 +17,7 @@ const (
 // make the council seem slow. Any timely submission shows that it is not.
 type probe struct {
 	// call has been at the whole pool since sentAt. It is nil between probes.
-	call   *call
+	call   *Call
 	sentAt time.Time
 	// isDue sends the next submission to the whole pool at once. A call that gets
 	// there in rounds gives only a lower bound, since an earlier attempt may complete it.
@@ -61,14 +61,14 @@ func (p *probe) isStalled(now time.Time) bool {
 }
 
 // endStall resumes the rounds of all submissions, if the council was stalled.
-func (c *Client) endStall(now time.Time) {
-	if !c.probe.isStalled(now) {
+func (r *Router) endStall(now time.Time) {
+	if !r.probe.isStalled(now) {
 		return
 	}
-	c.probe.resumedAt = now
-	for _, e := range c.endpoints {
+	r.probe.resumedAt = now
+	for _, e := range r.endpoints {
 		if e.stream != nil {
-			for _, a := range e.stream.unanswered {
+			for a := range e.stream.unanswered.all {
 				a.call.unpark()
 			}
 		}
@@ -76,17 +76,18 @@ func (c *Client) endStall(now time.Time) {
 }
 
 // endProbe ends the probe, if it is call. Any answer ends it, since a refusal may be that of the honest member.
-func (c *Client) endProbe(call *call, now time.Time) {
-	p := &c.probe
+func (r *Router) endProbe(call *Call, now time.Time) {
+	p := &r.probe
 	if p.call != call {
 		return
 	}
-	c.endStall(now)
+	r.endStall(now)
 	delay := now.Sub(p.sentAt)
 	if delay >= minHedgeDelay {
 		p.includesStall = p.resumedAt.After(p.sentAt) && delay > 2*p.getLastDelay(now)
 	}
-	switch p.call = nil; {
+	p.call = nil
+	switch {
 	case delay < minHedgeDelay:
 	case call.round > 0 && p.sentAt.After(call.attempts[0].sentAt):
 		p.delay, p.expiresAt, p.isDue = max(p.getCouncilDelay(now), delay), now.Add(minHedgeDelay), true
@@ -98,21 +99,22 @@ func (c *Client) endProbe(call *call, now time.Time) {
 }
 
 // recordCouncilLatency takes a submission that has succeeded after latency.
-func (c *Client) recordCouncilLatency(latency time.Duration, now time.Time) {
-	p := &c.probe
-	c.endStall(now)
+func (r *Router) recordCouncilLatency(latency time.Duration, now time.Time) {
+	p := &r.probe
+	r.endStall(now)
 	if latency < minHedgeDelay {
 		p.timelyAt = now
 	}
-	if p.answeredAt = now; latency < minHedgeDelay && c.isCouncilSlow(now) {
+	p.answeredAt = now
+	if latency < minHedgeDelay && r.isCouncilSlow(now) {
 		if p.getLastDelay(now) > maxRetryDelay { // the calls of a long stall may be with faulty members
-			c.budget.waste = 0
+			r.budget.waste = 0
 		}
 		p.call, p.delay, p.isDue = nil, 0, false
-		c.resetScores(now)
+		r.resetScores(now)
 	}
-	if r := &c.router; latency < minHedgeDelay && now.Sub(r.peakSilenceAt) > maxHedgeDelay {
-		r.peakSilence = scaleDuration(r.peakSilence, peakSilenceDecay)
+	if s := &r.selector; latency < minHedgeDelay && now.Sub(s.peakSilenceAt) > maxHedgeDelay {
+		s.peakSilence = scaleDuration(s.peakSilence, peakSilenceDecay)
 	}
 	if p.getLastDelay(now) > 0 && now.Sub(p.measuredAt) < lightProbeInterval {
 		p.expiresAt = now.Add(probeMemory)
@@ -120,58 +122,58 @@ func (c *Client) recordCouncilLatency(latency time.Duration, now time.Time) {
 }
 
 // sendProbe sends a new submission to the whole pool, if a probe is due and the budget has its copies.
-func (c *Client) sendProbe(call *call, now time.Time) {
-	p := &c.probe
+func (r *Router) sendProbe(call *Call, now time.Time) {
+	p := &r.probe
 	interval := lightProbeInterval
-	if c.isBusy() {
+	if r.isBusy() {
 		interval = probeInterval
 	}
 	isDue := p.isDue || p.getCouncilDelay(now) > 0 && now.Sub(p.measuredAt) > interval
-	if p.call != nil || !isDue || c.budget.tokens < float64(c.pool.size-1) {
+	if p.call != nil || !isDue || r.budget.tokens < float64(r.pool.size-1) {
 		return
 	}
 	p.isDue = false
-	for c.hasUntriedMember(call) && c.sendAttempt(call, now) {
-		c.budget.tokens--
+	for r.hasUntriedMember(call) && r.sendAttempt(call, now) {
+		r.budget.tokens--
 	}
 }
 
 // canProbe is false while the client is so new that a probe would time the handshakes.
-func (c *Client) canProbe(now time.Time) bool { return now.Sub(c.pool.startedAt) > 3*minHedgeDelay }
+func (r *Router) canProbe(now time.Time) bool { return now.Sub(r.pool.startedAt) > 3*minHedgeDelay }
 
 // startProbe makes a submission that has reached the whole pool the probe, unless there is one.
-func (c *Client) startProbe(call *call, now time.Time) {
-	if p := &c.probe; p.call == nil && c.canProbe(now) && c.isAtWholePool(call) {
+func (r *Router) startProbe(call *Call, now time.Time) {
+	if p := &r.probe; p.call == nil && r.canProbe(now) && r.isAtWholePool(call) {
 		p.call, p.sentAt = call, now
 	}
 }
 
 // extendProbe sends call, if it is the probe, to the members that have recovered or joined the pool since
 // it started. One of them may be the only honest one, and in a stall no call has rounds that would find it.
-func (c *Client) extendProbe(call *call, now time.Time) {
-	for isSent := c.probe.call == call; isSent; {
-		isSent = c.sendAttemptTo(call, c.findUntriedMember(call), now)
+func (r *Router) extendProbe(call *Call, now time.Time) {
+	for isSent := r.probe.call == call; isSent; {
+		isSent = r.sendAttemptTo(call, r.findUntriedMember(call), now)
 	}
 }
 
 // isCouncilSlow also believes the preferred member, so it must not delay a call.
-func (c *Client) isCouncilSlow(now time.Time) bool {
-	return max(c.probe.getCouncilDelay(now), c.router.usualLatency) >= minHedgeDelay
+func (r *Router) isCouncilSlow(now time.Time) bool {
+	return max(r.probe.getCouncilDelay(now), r.selector.usualLatency) >= minHedgeDelay
 }
 
 // isBusy reports whether a probe costs less than one copy of each call in progress.
-func (c *Client) isBusy() bool { return c.window.countActive() > c.pool.size }
+func (r *Router) isBusy() bool { return r.window.CountActive() > r.pool.size }
 
 // isAtWholePool reports whether every working member of the pool, and so an honest one, holds the call.
-func (c *Client) isAtWholePool(call *call) bool {
-	return !c.hasUntriedMember(call) && call.countRunning() == len(call.attempts)
+func (r *Router) isAtWholePool(call *Call) bool {
+	return !r.hasUntriedMember(call) && call.countRunning() == len(call.attempts)
 }
 
-func (c *Client) hasUntriedMember(call *call) bool { return c.findUntriedMember(call) != nil }
+func (r *Router) hasUntriedMember(call *Call) bool { return r.findUntriedMember(call) != nil }
 
 // findUntriedMember returns a working member of the pool that has no attempt of call, or nil.
-func (c *Client) findUntriedMember(call *call) *endpoint {
-	for _, e := range c.endpoints {
+func (r *Router) findUntriedMember(call *Call) *Endpoint {
+	for _, e := range r.endpoints {
 		if e.isPooled && e.failureCount == 0 && !e.isFrozen && call.findAttempt(e) == nil {
 			return e
 		}
@@ -180,6 +182,6 @@ func (c *Client) findUntriedMember(call *call) *endpoint {
 }
 
 // getHedgeDelay exceeds minHedgeDelay only while the council is slow.
-func (c *Client) getHedgeDelay(now time.Time) time.Duration {
-	return min(max(scaleDuration(c.probe.getCouncilDelay(now), 1+latencyTolerance), minHedgeDelay), maxHedgeDelay)
+func (r *Router) getHedgeDelay(now time.Time) time.Duration {
+	return min(max(scaleDuration(r.probe.getCouncilDelay(now), 1+latencyTolerance), minHedgeDelay), maxHedgeDelay)
 }

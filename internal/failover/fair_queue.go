@@ -1,4 +1,4 @@
-package client
+package failover
 
 import (
 	"container/list"
@@ -12,31 +12,33 @@ type fairQueue struct {
 }
 
 // push adds call before or after its principal's others, unless it is in a queue.
-func (q *fairQueue) push(call *call, isFirst bool) {
+func (q *fairQueue) push(call *Call, isFirst bool) {
 	if call.queueElement != nil {
 		return
 	}
 	calls := q.backlogs.FindOrAdd(call.principal)
-	if call.queueElement = calls.PushBack(call); isFirst {
+	call.queueElement = calls.PushBack(call)
+	if isFirst {
 		calls.MoveToFront(call.queueElement)
 	}
 }
 
 // remove takes call out of q, if it is in a queue.
-func (q *fairQueue) remove(call *call) {
+func (q *fairQueue) remove(call *Call) {
 	if call.queueElement == nil {
 		return
 	}
 	calls := q.backlogs.Find(call.principal)
 	calls.Remove(call.queueElement)
-	if call.queueElement = nil; calls.Len() == 0 {
+	call.queueElement = nil
+	if calls.Len() == 0 {
 		q.backlogs.Remove(call.principal)
 	}
 }
 
 // pop finds the next principal whose first call isEligible accepts, and returns the one of its calls that
 // selectCall chooses, or nil. A nil isEligible accepts all.
-func (q *fairQueue) pop(isEligible func(next *call, backlogLength int) bool, selectCall func(*list.List) *call) *call {
+func (q *fairQueue) pop(isEligible func(next *Call, backlogLength int) bool, selectCall func(*list.List) *Call) *Call {
 	for principal, calls := range q.backlogs.All() {
 		if isEligible == nil || isEligible(getFirstCall(calls), calls.Len()) {
 			next := selectCall(calls)
@@ -48,11 +50,11 @@ func (q *fairQueue) pop(isEligible func(next *call, backlogLength int) bool, sel
 	return nil
 }
 
-func getCall(element *list.Element) *call {
-	value, _ := element.Value.(*call)
+func getCall(element *list.Element) *Call {
+	value, _ := element.Value.(*Call)
 	return value
 }
 
-func getFirstCall(calls *list.List) *call { return getCall(calls.Front()) }
+func getFirstCall(calls *list.List) *Call { return getCall(calls.Front()) }
 
-func getLastCall(calls *list.List) *call { return getCall(calls.Back()) }
+func getLastCall(calls *list.List) *Call { return getCall(calls.Back()) }

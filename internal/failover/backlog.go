@@ -1,7 +1,6 @@
-package client
+package failover
 
 import (
-	"math/rand/v2"
 	"time"
 )
 
@@ -17,8 +16,8 @@ const (
 )
 
 // getPollInterval returns the mean time between the timer events of a parked call, or zero for a small backlog.
-func (c *Client) getPollInterval() time.Duration {
-	if interval := time.Duration(c.budget.callCount.Load()) * time.Second / maxPollRate; interval > minParkInterval {
+func (r *Router) getPollInterval() time.Duration {
+	if interval := time.Duration(r.budget.callCount) * time.Second / maxPollRate; interval > minParkInterval {
 		return interval
 	}
 	return 0
@@ -26,33 +25,33 @@ func (c *Client) getPollInterval() time.Duration {
 
 // parkCall returns the time for which call sleeps. That exceeds delay in a large backlog, if only the end of a stall or
 // a copy from the budget can advance the call. Both wake it, so the client's CPU time does not grow with its backlog.
-func (c *Client) parkCall(call *call, delay time.Duration, now time.Time) time.Duration {
+func (r *Router) parkCall(call *Call, delay time.Duration, now time.Time) time.Duration {
 	isWaiting := call.queueElement != nil && call.round >= roundRetry
-	if c.probe.isStalled(now) {
+	if r.probe.isStalled(now) {
 		isWaiting = call.queueElement != nil || call.countRunning() > 0
 	}
-	interval := c.getPollInterval()
-	if !call.isSubmission() || !isWaiting || c.probe.call == call || interval <= delay {
+	interval := r.getPollInterval()
+	if !call.isSubmission() || !isWaiting || r.probe.call == call || interval <= delay {
 		return delay
 	}
 	// The timers of calls drive the budget and the pool, so they must not expire together.
 	call.isParked = true
-	return delay + rand.N(2*(interval-delay))
+	return delay + r.drawDuration(2*(interval-delay))
 }
 
-func (c *call) unpark() {
+func (c *Call) unpark() {
 	if c.isParked {
 		c.isParked = false
-		c.wakeup.Notify()
+		c.caller.Wake()
 	}
 }
 
 // skipMissedRounds keeps the overdue rounds of a parked call from copying its new attempt at once.
-func (c *call) skipMissedRounds(now time.Time) {
-	if c.wasShed() {
-		c.round = max(c.round, roundRetry)
+func (r *Router) skipMissedRounds(call *Call, now time.Time) {
+	if call.wasShed() {
+		call.round = max(call.round, roundRetry)
 	}
-	c.retryAt = selectLaterTime(c.retryAt, now.Add(computeBackoff(maxRetryDelay, 0)))
+	call.retryAt = selectLaterTime(call.retryAt, now.Add(r.drawBackoff(maxRetryDelay, 0)))
 }
 
 // computeGrowthFactor returns how many calls of a backlog may follow one that has succeeded after latency. A queue's

@@ -1,4 +1,4 @@
-package client
+package failover
 
 import (
 	"cmp"
@@ -17,7 +17,7 @@ const (
 	firstRoundFactor = 1.5
 	// latencyGain is the weight of one call in a member's average.
 	latencyGain = 0.125
-	// peakSilenceDecay is the factor by which a timely call reduces router.peakSilence, unless that is under maxHedgeDelay old.
+	// peakSilenceDecay is the factor by which a timely call reduces selector.peakSilence, unless that is under maxHedgeDelay old.
 	peakSilenceDecay = 0.95
 	// switchMargin is the hysteresis: the lead with which a member replaces the preferred one.
 	switchMargin = 10 * time.Millisecond
@@ -31,10 +31,10 @@ const (
 	maxPenalty = 5 * time.Minute
 )
 
-// router keeps one score for each member: the expected wait for its answer.
+// selector keeps one score for each member: the expected wait for its answer.
 // New calls go to the preferred member, so that they share headers and QCs.
-type router struct {
-	preferred    *endpoint
+type selector struct {
+	preferred    *Endpoint
 	suspectSites []string
 	// leaderSite is the site that proposed the newest verified block, of height leaderHeight.
 	leaderSite   string
@@ -67,7 +67,7 @@ type history struct {
 	penalizedAt time.Time
 	shedAt      time.Time
 	sweptAt     time.Time
-	// readAt is the time of the last answer to a read, whose connection stays open for idleTimeout.
+	// readAt is the time of the last answer to a read, whose connection stays open for IdleTimeout.
 	readAt time.Time
 	liveness
 }
@@ -78,72 +78,72 @@ func scaleDuration(duration time.Duration, factor float64) time.Duration {
 
 // estimateLatency assumes the baseline and the round trip for a member without a recent
 // measurement. With a councilDelay the members differ only in their round trips.
-func (c *Client) estimateLatency(e *endpoint, councilDelay time.Duration, now time.Time) time.Duration {
+func (r *Router) estimateLatency(e *Endpoint, councilDelay time.Duration, now time.Time) time.Duration {
 	if councilDelay > 0 {
-		return councilDelay + c.getRoundTrip(e.member.Site)
+		return councilDelay + r.getRoundTrip(e.member.Site)
 	}
 	if now.Sub(e.measuredAt) > scoreMemory {
-		return c.router.baseline + c.getRoundTrip(e.member.Site)
+		return r.selector.baseline + r.getRoundTrip(e.member.Site)
 	}
 	return e.latency
 }
 
 // isSilent reports whether the member is late with every answer.
-func (c *Client) isSilent(e *endpoint, now time.Time) bool {
-	councilDelay := c.probe.getCouncilDelay(now)
-	if c.isAtSuspectLeaderSite(e) { // the stall does not excuse it
-		councilDelay = c.probe.getLastDelay(now)
+func (r *Router) isSilent(e *Endpoint, now time.Time) bool {
+	councilDelay := r.probe.getCouncilDelay(now)
+	if r.isAtSuspectLeaderSite(e) { // the stall does not excuse it
+		councilDelay = r.probe.getLastDelay(now)
 	}
-	if sinceStall := now.Sub(c.probe.resumedAt); councilDelay > 0 && sinceStall < minHedgeDelay/2 {
+	if sinceStall := now.Sub(r.probe.resumedAt); councilDelay > 0 && sinceStall < minHedgeDelay/2 {
 		councilDelay += sinceStall // the nearest member ends a stall, and the others' answers are on their way
 	}
-	usual := c.router.usualLatency + c.getRoundTrip(e.member.Site)
-	return e.getSilence(now) > max(c.estimateLatency(e, councilDelay, now)+switchMargin, scaleDuration(usual, 1+latencyTolerance), 2*c.router.getPeakSilence(now))
+	usual := r.selector.usualLatency + r.getRoundTrip(e.member.Site)
+	return e.getSilence(now) > max(r.estimateLatency(e, councilDelay, now)+switchMargin, scaleDuration(usual, 1+latencyTolerance), 2*r.selector.getPeakSilence(now))
 }
 
-func (r *router) getPeakSilence(now time.Time) time.Duration {
-	if now.Sub(r.peakSilenceAt) > probeMemory {
+func (s *selector) getPeakSilence(now time.Time) time.Duration {
+	if now.Sub(s.peakSilenceAt) > probeMemory {
 		return 0
 	}
-	return r.peakSilence
+	return s.peakSilence
 }
 
 // recordSilence takes a silence that a member has ended by answering a call. With few calls that
 // is one call's latency, which varies widely in an overload, and the budget may allow no probe.
-func (c *Client) recordSilence(silence time.Duration, now time.Time) {
-	isInStall := c.probe.isStalled(now) || now.Add(-silence).Before(c.probe.resumedAt)
-	if r := &c.router; !isInStall && silence > max(minHedgeDelay, r.getPeakSilence(now)/2) {
-		r.peakSilence, r.peakSilenceAt = max(silence, scaleDuration(r.getPeakSilence(now), 1-latencyGain)), now
+func (r *Router) recordSilence(silence time.Duration, now time.Time) {
+	isInStall := r.probe.isStalled(now) || now.Add(-silence).Before(r.probe.resumedAt)
+	if s := &r.selector; !isInStall && silence > max(minHedgeDelay, s.getPeakSilence(now)/2) {
+		s.peakSilence, s.peakSilenceAt = max(silence, scaleDuration(s.getPeakSilence(now), 1-latencyGain)), now
 	}
 }
 
 // isUnresponsive reports whether the member's calls need another member.
-func (c *Client) isUnresponsive(e *endpoint, now time.Time) bool {
-	return e.isFrozen || e.isOvertaken || c.isSilent(e, now)
+func (r *Router) isUnresponsive(e *Endpoint, now time.Time) bool {
+	return e.isFrozen || e.isOvertaken || r.isSilent(e, now)
 }
 
-func (c *Client) isSuspect(e *endpoint, now time.Time) bool {
-	return now.Before(e.getPenaltyEnd()) || c.isSilent(e, now)
+func (r *Router) isSuspect(e *Endpoint, now time.Time) bool {
+	return now.Before(e.getPenaltyEnd()) || r.isSilent(e, now)
 }
 
 // computeScore returns the member's latency, plus what remains of its penalty. It adds
 // minHedgeDelay for a handshake, and for a suspect at the site, which often fails as a whole.
-func (c *Client) computeScore(e *endpoint, now time.Time) time.Duration {
-	score := c.estimateLatency(e, c.probe.getCouncilDelay(now), now)
-	if c.isSilent(e, now) {
+func (r *Router) computeScore(e *Endpoint, now time.Time) time.Duration {
+	score := r.estimateLatency(e, r.probe.getCouncilDelay(now), now)
+	if r.isSilent(e, now) {
 		score = e.getSilence(now)
 	}
 	score += max(e.getPenaltyEnd().Sub(now), 0) + e.computeLagScore(now)
-	if !e.isReady() {
+	if !e.IsReady() {
 		score += minHedgeDelay
 	}
-	if c.isAwaitingOwnSite(e, now) {
+	if r.isAwaitingOwnSite(e, now) {
 		score += minHedgeDelay
 	}
-	if slices.Contains(c.router.suspectSites, e.member.Site) {
+	if slices.Contains(r.selector.suspectSites, e.member.Site) {
 		score += minHedgeDelay
 	}
-	if c.isAtSuspectLeaderSite(e) {
+	if r.isAtSuspectLeaderSite(e) {
 		score += maxHedgeDelay
 	}
 	if e.isFrozen {
@@ -154,24 +154,25 @@ func (c *Client) computeScore(e *endpoint, now time.Time) time.Duration {
 
 // isAtSuspectLeaderSite tells the members that may be frozen. In a stall all are
 // equally silent, but the only site whose loss stalls the council is the leader's.
-func (c *Client) isAtSuspectLeaderSite(e *endpoint) bool {
-	return c.router.isLeaderSuspect && e.member.Site == c.router.leaderSite
+func (r *Router) isAtSuspectLeaderSite(e *Endpoint) bool {
+	return r.selector.isLeaderSuspect && e.member.Site == r.selector.leaderSite
 }
 
 // recordLeader takes the verified header of a submission.
-func (c *Client) recordLeader(header *certificate.Header) {
-	r := &c.router
-	if r.isLeaderSuspect = false; header.Height > r.leaderHeight {
-		r.leaderSite, r.leaderHeight = "", header.Height
+func (r *Router) recordLeader(header *certificate.Header) {
+	s := &r.selector
+	s.isLeaderSuspect = false
+	if header.Height > s.leaderHeight {
+		s.leaderSite, s.leaderHeight = "", header.Height
 		// A membership change since the header's verification may have removed its proposer.
-		if leader, found := c.membership.Find(header.Proposer); found {
-			r.leaderSite = leader.Site
+		if leader, found := r.membership.Find(header.Proposer); found {
+			s.leaderSite = leader.Site
 		}
 	}
 }
 
-func (e *endpoint) getSilence(now time.Time) time.Duration {
-	if !e.isReady() || e.stream.unansweredSince.IsZero() {
+func (e *Endpoint) getSilence(now time.Time) time.Duration {
+	if !e.IsReady() || e.stream.unansweredSince.IsZero() {
 		return 0
 	}
 	return now.Sub(e.stream.unansweredSince)
@@ -179,118 +180,118 @@ func (e *endpoint) getSilence(now time.Time) time.Duration {
 
 // getFirstRoundInterval follows the usual latency, so that few calls are hedged at any
 // load. A faulty member can raise it only to the time at which the whole pool is asked.
-func (c *Client) getFirstRoundInterval(call *call, e *endpoint, now time.Time) time.Duration {
-	interval := c.getRoundInterval(call, now)
-	if !call.isSubmission() || c.router.usualLatency == 0 {
+func (r *Router) getFirstRoundInterval(call *Call, e *Endpoint, now time.Time) time.Duration {
+	interval := r.getRoundInterval(call, now)
+	if !call.isSubmission() || r.selector.usualLatency == 0 {
 		return interval
 	}
-	latency := max(c.router.usualLatency, c.probe.getCouncilDelay(now)) + c.getRoundTrip(e.member.Site)
+	latency := max(r.selector.usualLatency, r.probe.getCouncilDelay(now)) + r.getRoundTrip(e.member.Site)
 	return min(max(scaleDuration(latency, firstRoundFactor), scaleDuration(interval, 1-latencyTolerance)), 2*interval)
 }
 
 // updatePreferred applies the switching rule. If the former member is suspect, its calls follow at once.
-func (c *Client) updatePreferred(now time.Time) {
-	if e := c.router.preferred; now.Sub(c.probe.answeredAt) > minHedgeDelay/2 && (c.probe.isLate(now) || e != nil && c.isSilent(e, now)) {
-		c.router.isLeaderSuspect = true
+func (r *Router) updatePreferred(now time.Time) {
+	if e := r.selector.preferred; now.Sub(r.probe.answeredAt) > minHedgeDelay/2 && (r.probe.isLate(now) || e != nil && r.isSilent(e, now)) {
+		r.selector.isLeaderSuspect = true
 	}
-	c.router.suspectSites = c.router.suspectSites[:0]
-	for _, e := range c.endpoints {
-		if e.isFrozen || e.isLagging || e.isPooled && c.isSuspect(e, now) {
-			c.router.suspectSites = append(c.router.suspectSites, e.member.Site)
+	r.selector.suspectSites = r.selector.suspectSites[:0]
+	for _, e := range r.endpoints {
+		if e.isFrozen || e.isLagging || e.isPooled && r.isSuspect(e, now) {
+			r.selector.suspectSites = append(r.selector.suspectSites, e.member.Site)
 		}
 	}
-	former := c.router.preferred
+	former := r.selector.preferred
 	best, bestScore := former, time.Duration(0)
 	if former != nil {
-		bestScore = c.computeScore(former, now) - switchMargin
+		bestScore = r.computeScore(former, now) - switchMargin
 	}
-	for _, e := range c.endpoints {
-		if e.stream == nil || !e.isPooled && !e.isReady() {
+	for _, e := range r.endpoints {
+		if e.stream == nil || !e.isPooled && !e.IsReady() {
 			continue
 		}
-		if score := c.computeScore(e, now); best == nil || score < bestScore {
+		if score := r.computeScore(e, now); best == nil || score < bestScore {
 			best, bestScore = e, score
 		}
 	}
 	if best != nil && now.Before(best.getPenaltyEnd()) {
 		// Every member that answers has a penalty, so the council is at fault.
-		for _, e := range c.endpoints {
+		for _, e := range r.endpoints {
 			e.penalty = 0
 		}
-		c.updatePreferred(now)
+		r.updatePreferred(now)
 		return
 	}
-	c.router.preferred = best
-	c.sweepSilentMembers(now)
-	if best == former || former == nil || !former.isReady() || !c.isSuspect(former, now) {
+	r.selector.preferred = best
+	r.sweepSilentMembers(now)
+	if best == former || former == nil || !former.IsReady() || !r.isSuspect(former, now) {
 		return
 	}
-	for _, open := range former.stream.unanswered {
-		if open.call.findAttempt(best) == nil && c.probe.getCouncilDelay(now) == 0 {
-			c.requestHedges(open.call, 1)
+	for open := range former.stream.unanswered.all {
+		if open.call.findAttempt(best) == nil && r.probe.getCouncilDelay(now) == 0 {
+			r.requestHedges(open.call, 1)
 		}
 	}
 }
 
 // sweepSilentMembers offers the calls of each silent or overtaken member their free copy, also in a stall.
-// Every event of a call runs it under c.mutex, and a sweep of a large backlog outlasts sweepInterval, so a pause follows each.
-func (c *Client) sweepSilentMembers(now time.Time) {
-	if now.Before(c.router.nextSweepAt) {
+// Every event of a call runs it, and a sweep of a large backlog outlasts sweepInterval, so a pause follows each.
+func (r *Router) sweepSilentMembers(now time.Time) {
+	if now.Before(r.selector.nextSweepAt) {
 		return
 	}
-	startedAt, isVisited := time.Now(), map[*call]bool{}
-	for _, e := range c.endpoints {
-		if !e.isReady() {
+	isVisited := map[*Call]bool{}
+	for _, e := range r.endpoints {
+		if !e.IsReady() {
 			e.isLagging, e.isOvertaken = false, false
 			continue
 		}
 		if now.Sub(e.judgedAt) >= sweepInterval {
 			e.judgedAt = now
-			c.updateLag(e, now)
+			r.updateLag(e, now)
 		}
-		if now.Sub(e.sweptAt) < sweepInterval || !c.isUnresponsive(e, now) {
+		if now.Sub(e.sweptAt) < sweepInterval || !r.isUnresponsive(e, now) {
 			continue
 		}
 		e.sweptAt = now
-		for _, open := range e.stream.unanswered {
+		for open := range e.stream.unanswered.all {
 			if !isVisited[open.call] {
 				isVisited[open.call] = true
-				c.leaveSilentMembers(open.call, now)
+				r.leaveSilentMembers(open.call, now)
 			}
 		}
 	}
-	duration := time.Since(startedAt)
-	c.router.nextSweepAt = now.Add(duration + min(sweepPauseFactor*duration, maxRetryDelay))
+	duration := r.driver.MeasureElapsedTime(now)
+	r.selector.nextSweepAt = now.Add(duration + min(sweepPauseFactor*duration, maxRetryDelay))
 }
 
 // chooseEndpoint returns the member for the call's next attempt, or nil.
-func (c *Client) chooseEndpoint(call *call, now time.Time) (best *endpoint) {
-	if e := c.router.preferred; e != nil && e.stream != nil && !e.isFrozen && call.findAttempt(e) == nil && !c.isAwaitingDistance(e, now) {
+func (r *Router) chooseEndpoint(call *Call, now time.Time) (best *Endpoint) {
+	if e := r.selector.preferred; e != nil && e.stream != nil && !e.isFrozen && call.findAttempt(e) == nil && !r.isAwaitingDistance(e, now) {
 		return e
 	}
 	var bestRank int
 	var bestScore time.Duration
-	for _, e := range c.endpoints {
-		rank, score := 0, c.computeScore(e, now)
+	for _, e := range r.endpoints {
+		rank, score := 0, r.computeScore(e, now)
 		switch earlier := call.findAttempt(e); {
-		case c.isAwaitingDistance(e, now), call.isSubmission() && e.stream == nil && now.Before(e.retryAt):
+		case r.isAwaitingDistance(e, now), call.isSubmission() && e.stream == nil && now.Before(e.retryAt):
 			continue
 		case earlier != nil:
 			// If the council answers much later calls, the member has lost this one.
-			if !call.isSubmission() || earlier.isAnswered || e.isFrozen || c.probe.answeredAt.Sub(earlier.sentAt) < maxRetryDelay {
+			if !call.isSubmission() || earlier.isAnswered || e.isFrozen || r.probe.answeredAt.Sub(earlier.sentAt) < maxRetryDelay {
 				continue
 			}
 			rank, score = 2, earlier.sentAt.Sub(now)
 		case call.needsAgreement(): // the nearest members, in or out of the pool
-			if !call.isSubmission() && !e.isReady() && now.Sub(e.readAt) < idleTimeout {
+			if !call.isSubmission() && !e.IsReady() && now.Sub(e.readAt) < IdleTimeout {
 				score -= minHedgeDelay // it needs no handshake
 			}
-		case !e.isPooled && !e.isReady():
+		case !e.isPooled && !e.IsReady():
 			if call.isSubmission() {
 				continue
 			}
 			rank = 1
-		case call.wasShed() && (now.Sub(e.shedAt) < 2*minHedgeDelay || c.isUnresponsive(e, now)):
+		case call.wasShed() && (now.Sub(e.shedAt) < 2*minHedgeDelay || r.isUnresponsive(e, now)):
 			score += scoreMemory // it would shed this call too, or keep it
 		case call.hasTriedSite(e.member.Site):
 			score += minHedgeDelay
@@ -307,14 +308,14 @@ func (c *Client) chooseEndpoint(call *call, now time.Time) (best *endpoint) {
 
 // updateScores learns from a call that has ended with a valid result. A member that
 // withholds a request can still be the first to answer, so the winner gets no credit.
-func (c *Client) updateScores(call *call, now time.Time) {
-	if call.isSubmission() && (!call.startedAt.After(c.probe.resumedAt) || call.startedAt.Before(c.router.resetAt)) {
+func (r *Router) updateScores(call *Call, now time.Time) {
+	if call.isSubmission() && (!call.startedAt.After(r.probe.resumedAt) || call.startedAt.Before(r.selector.resetAt)) {
 		return
 	}
 	// No member is shown to be at fault if no copy has completed a submission promptly, or a retry has only after the overload.
-	isCouncilLate := call.isSubmission() && (now.Sub(call.lastSentAt) >= c.getHedgeDelay(now) || call.wasShed() && call.round >= roundRetry)
+	isCouncilLate := call.isSubmission() && (now.Sub(call.lastSentAt) >= r.getHedgeDelay(now) || call.wasShed() && call.round >= roundRetry)
 	for _, a := range call.attempts {
-		limit := scaleDuration(c.getFirstRoundInterval(call, a.endpoint, now), 1+latencyTolerance)
+		limit := scaleDuration(r.getFirstRoundInterval(call, a.endpoint, now), 1+latencyTolerance)
 		// A read that was answered was not withheld.
 		isLate := now.Sub(a.sentAt) > limit && (call.isSubmission() || !a.isFinished)
 		if !isCouncilLate && (isLate || a.wasReady && a.err != nil && !a.isBenignFailure()) {
@@ -326,32 +327,32 @@ func (c *Client) updateScores(call *call, now time.Time) {
 		if !first.isFinished { // another member has overtaken it, so latency is only a lower bound
 			first.endpoint.latency = max(first.endpoint.latency, latency)
 		}
-		c.recordLatency(first.endpoint, latency, now)
-		if r := &c.router; len(call.attempts) == 1 {
-			sample := latency - c.getRoundTrip(first.endpoint.member.Site)
-			usual := cmp.Or(r.usualLatency, sample)
-			r.usualLatency = max(usual+scaleDuration(sample-usual, latencyGain), 1)
+		r.recordLatency(first.endpoint, latency, now)
+		if s := &r.selector; len(call.attempts) == 1 {
+			sample := latency - r.getRoundTrip(first.endpoint.member.Site)
+			usual := cmp.Or(s.usualLatency, sample)
+			s.usualLatency = max(usual+scaleDuration(sample-usual, latencyGain), 1)
 		}
 	}
 }
 
 // resetScores discards the penalties and latencies of a period in which the council was slow.
-func (c *Client) resetScores(now time.Time) {
-	c.router.usualLatency, c.router.resetAt = 0, now
-	for _, e := range c.endpoints {
+func (r *Router) resetScores(now time.Time) {
+	r.selector.usualLatency, r.selector.resetAt = 0, now
+	for _, e := range r.endpoints {
 		e.penalty, e.measuredAt = 0, time.Time{}
 	}
 }
 
-func (c *Client) recordLatency(e *endpoint, latency time.Duration, now time.Time) {
+func (r *Router) recordLatency(e *Endpoint, latency time.Duration, now time.Time) {
 	if now.Sub(e.measuredAt) > scoreMemory {
 		e.latency = latency
 	}
 	e.latency, e.measuredAt = e.latency+scaleDuration(latency-e.latency, latencyGain), now
 	// The baseline falls at once, and rises slowly enough for other members to be tried first.
-	r, sample := &c.router, max(e.latency-c.getRoundTrip(e.member.Site), 0)
-	weight := min(now.Sub(r.baselineAt).Seconds()/scoreMemory.Seconds(), latencyGain)
-	r.baseline, r.baselineAt = min(r.baseline+scaleDuration(sample-r.baseline, weight), sample), now
+	s, sample := &r.selector, max(e.latency-r.getRoundTrip(e.member.Site), 0)
+	weight := min(now.Sub(s.baselineAt).Seconds()/scoreMemory.Seconds(), latencyGain)
+	s.baseline, s.baselineAt = min(s.baseline+scaleDuration(sample-s.baseline, weight), sample), now
 }
 
 func (h *history) getPenaltyEnd() time.Time { return h.penalizedAt.Add(h.penalty) }

@@ -1,9 +1,8 @@
-package client
+package failover
 
 import (
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -44,7 +43,7 @@ type budget struct {
 	// scannedAt is the last time at which tokens were left, and no waiting call could use them.
 	scannedAt time.Time
 	// callCount counts the calls in progress, except those that wait for the window.
-	callCount atomic.Int64
+	callCount int
 	// minLatency is that of the council without a queue.
 	minLatency windowedMinimum
 	// drainCredit is the part of a copy that successes have paid for.
@@ -80,43 +79,43 @@ func (b *budget) recordCall(principal string, now time.Time) {
 }
 
 // recordSuccess takes a call that has succeeded, and adds what it has earned.
-func (c *Client) recordSuccess(call *call, now time.Time) {
-	timelyLatency, latency := c.getRoundInterval(call, now), call.getLatency(now)
+func (r *Router) recordSuccess(call *Call, now time.Time) {
+	timelyLatency, latency := r.getRoundInterval(call, now), call.getLatency(now)
 	if call.isSubmission() {
-		timelyLatency, latency = minHedgeDelay, latency-c.getRoundTrip(call.attempts[0].endpoint.member.Site)
-		c.recordServed(call)
-		c.recordWaste(call, now)
-		c.recordCouncilLatency(latency, now)
-		call.growthFactor = computeGrowthFactor(latency, c.budget.minLatency.addSample(latency, now))
+		timelyLatency, latency = minHedgeDelay, latency-r.getRoundTrip(call.attempts[0].endpoint.member.Site)
+		r.recordServed(call)
+		r.recordWaste(call, now)
+		r.recordCouncilLatency(latency, now)
+		call.growthFactor = computeGrowthFactor(latency, r.budget.minLatency.addSample(latency, now))
 	}
-	switch b := &c.budget; {
+	switch b := &r.budget; {
 	case !b.shedAt.Before(call.lastSentAt):
 	case latency < timelyLatency:
 		if b.waiting.backlogs.Len() == 0 && !b.isWasteful() {
 			b.refill(now, refillPerTimelyCall)
 		}
-	case !call.wasShed() && call.round >= roundWholePool && c.hasCopyHelped(call, now) && !c.isCouncilSlow(now):
+	case !call.wasShed() && call.round >= roundWholePool && r.hasCopyHelped(call, now) && !r.isCouncilSlow(now):
 		// The copies seem to have completed the call. If the first attempt did, the next probe ends these refunds.
 		b.refill(now, float64(len(call.attempts)))
 	}
-	c.drainBacklog(call, latency.Seconds()/timelyLatency.Seconds(), now)
+	r.drainBacklog(call, latency.Seconds()/timelyLatency.Seconds(), now)
 }
 
 // hasCopyHelped reports whether a call has succeeded a timely call's latency after one of its hedges.
-func (c *Client) hasCopyHelped(call *call, now time.Time) bool {
+func (r *Router) hasCopyHelped(call *Call, now time.Time) bool {
 	if !call.isSubmission() {
-		return now.Sub(call.lastSentAt) < c.getRoundInterval(call, now)
+		return now.Sub(call.lastSentAt) < r.getRoundInterval(call, now)
 	}
-	return call.round > 0 && slices.ContainsFunc(call.attempts[1:], func(a *attempt) bool {
+	return call.round > 0 && slices.ContainsFunc(call.attempts[1:], func(a *Attempt) bool {
 		latency := now.Sub(a.sentAt)
-		return latency < minHedgeDelay && latency >= min(c.router.baseline, minCommitLatency)
+		return latency < minHedgeDelay && latency >= min(r.selector.baseline, minCommitLatency)
 	})
 }
 
 // recordWaste takes a submission that has succeeded. The limit on the waste is about a burst, so that a long overload is soon forgiven.
-func (c *Client) recordWaste(call *call, now time.Time) {
-	b := &c.budget
-	if limit := float64(baseBurst * (c.window.countActive() + 1)); b.waste < limit && !call.wasShed() && (!c.hasCopyHelped(call, now) || c.isCouncilSlow(now)) {
+func (r *Router) recordWaste(call *Call, now time.Time) {
+	b := &r.budget
+	if limit := float64(baseBurst * (r.window.CountActive() + 1)); b.waste < limit && !call.wasShed() && (!r.hasCopyHelped(call, now) || r.isCouncilSlow(now)) {
 		b.waste += float64(len(call.attempts) - 1)
 	}
 	b.waste = max(b.waste-wastePerSuccess, 0)

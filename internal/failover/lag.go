@@ -1,4 +1,4 @@
-package client
+package failover
 
 import "time"
 
@@ -21,10 +21,10 @@ type lag struct {
 }
 
 // recordServed takes a submission that has succeeded.
-func (c *Client) recordServed(call *call) {
+func (r *Router) recordServed(call *Call) {
 	first := call.attempts[0]
-	if call.startedAt.After(c.router.servedStartedAt) {
-		c.router.servedStartedAt = call.startedAt
+	if call.startedAt.After(r.selector.servedStartedAt) {
+		r.selector.servedStartedAt = call.startedAt
 	}
 	if e := first.endpoint; len(call.attempts) == 1 && first.sentAt.After(e.servedSentAt) {
 		e.servedSentAt, e.isLagging, e.isOvertaken = first.sentAt, false, false
@@ -32,19 +32,20 @@ func (c *Client) recordServed(call *call) {
 }
 
 // updateLag judges a ready member by its oldest call that is newer than all that it has served.
-func (c *Client) updateLag(e *endpoint, now time.Time) {
+func (r *Router) updateLag(e *Endpoint, now time.Time) {
 	oldestAt := now
-	for _, open := range e.stream.unanswered {
+	for open := range e.stream.unanswered.all {
 		if open.sentAt.After(e.servedSentAt) && open.sentAt.Before(oldestAt) {
 			oldestAt = open.sentAt
 		}
 	}
-	latency := max(c.probe.getCouncilDelay(now), minHedgeDelay)
-	if !c.isBusy() { // a few calls may all be of principals with a backlog
-		latency = max(latency, c.router.getPeakSilence(now))
+	latency := max(r.probe.getCouncilDelay(now), minHedgeDelay)
+	if !r.isBusy() { // a few calls may all be of principals with a backlog
+		latency = max(latency, r.selector.getPeakSilence(now))
 	}
-	e.isLagging = now.Sub(oldestAt) > lagFactor*latency+c.getRoundTrip(e.member.Site)
-	if e.isOvertaken = e.isLagging && c.router.servedStartedAt.Sub(oldestAt) > lagFactor*minHedgeDelay; e.isOvertaken {
+	e.isLagging = now.Sub(oldestAt) > lagFactor*latency+r.getRoundTrip(e.member.Site)
+	e.isOvertaken = e.isLagging && r.selector.servedStartedAt.Sub(oldestAt) > lagFactor*minHedgeDelay
+	if e.isOvertaken {
 		e.distrustedUntil = now.Add(distrustDuration)
 	}
 }
