@@ -186,7 +186,7 @@ func (s *session) fetchDiagnostics(entry *certificate.Entry) []string {
 
 // formatReviewCommand returns the command that shows a request to a reviewer, and approves it after a confirmation.
 func formatReviewCommand(principal string, id certificate.RequestID) string {
-	return "bulwark review " + formatTargetFlags(principal, id) + " --approve"
+	return "bulwark review --approve " + formatTargetFlags(principal, id) // scripts take the ID from the end of the line
 }
 
 const waitFlagUsage = "wait for the decision of a pending request: until its review deadline, or for --timeout if that is given"
