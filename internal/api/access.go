@@ -109,8 +109,8 @@ func findReader(directory *state.Directory, token *auth.Token) (reader, *bulwark
 
 // chargeReader has principal pay for the rest of the call, or refuses if it is over its budget.
 func (s *Server) chargeReader(current *call, principal string) error {
-	payer := s.accounts.get(principal)
-	if !payer.waitForBalance(current.ctx) {
+	payer := s.gate.Accounts.Get(principal)
+	if !waitForBalance(current.ctx, payer) {
 		return s.reportRefusal(overBudgetRefusal)
 	}
 	current.reader = payer
@@ -175,4 +175,4 @@ func (s *Server) authorizeAuditor(ctx context.Context) error {
 }
 
 // GetReaderName returns the principal whose read token the call of ctx has shown.
-func GetReaderName(ctx context.Context) string { return getCall(ctx).reader.principal }
+func GetReaderName(ctx context.Context) string { return getCall(ctx).reader.GetPrincipal() }

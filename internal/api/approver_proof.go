@@ -12,14 +12,14 @@ import (
 // proveApprovers returns nil unless next redeems an approval from before rules version 4, and this member's
 // log shows an approver of it whom the state lacks. It then submits proofs, and the redemption must be retried.
 func (s *Server) proveApprovers(current *call, directory *state.Directory, next *candidate) error {
-	index, isEarlier := directory.FindEarlierApproval(next.input)
+	index, isEarlier := directory.FindEarlierApproval(next.Input)
 	if !isEarlier {
 		return nil
 	}
 	if _, isProven := s.provenFleets.Load(index); isProven {
 		return nil
 	}
-	current.connection.addCredit(-next.intakeCost - turnCost) // for the search of the log
+	current.connection.addCredit(-next.GetIntakeCost() - turnCost) // for the search of the log
 	proofs, err := s.listMissingProofs(current.ctx, directory, index)
 	if err != nil {
 		return err
@@ -28,7 +28,7 @@ func (s *Server) proveApprovers(current *call, directory *state.Directory, next 
 		s.config.Backend.Submit(proofs)
 		return fmt.Errorf("%w: member %d has submitted the proofs; submit the request again", state.ErrUnprovenApproval, s.config.Self)
 	}
-	if next.input.Request().IsFleetUse() {
+	if next.Input.Request().IsFleetUse() {
 		s.provenFleets.Store(index, nil)
 	}
 	return nil

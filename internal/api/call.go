@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/bulwark-council/bulwark/internal/admission"
 	"github.com/bulwark-council/bulwark/internal/auth"
 )
 
@@ -21,7 +22,7 @@ type call struct {
 	connection *connection
 
 	// reader pays for a read once its token is verified. It is nil for other calls.
-	reader *account
+	reader *admission.Account
 	// token is the verified read token of reader.
 	token *auth.Token
 	// isBulk reports that package logserver limits the response, in place of the reader's budget.
@@ -57,26 +58,42 @@ func getCall(ctx context.Context) *call {
 
 func (c *call) getOwner() owner {
 	if c.reader != nil {
-		return owner{principal: c.reader.principal}
+		return owner{principal: c.reader.GetPrincipal()}
 	}
 	return c.connection.listener.getOwner(c.connection)
 }
 
 // transferOverhead has payer take over the cost of the call itself, the first time.
-func (c *call) transferOverhead(payer *account) {
+func (c *call) transferOverhead(payer *admission.Account) {
 	if c.overhead > 0 {
-		payer.charge(c.overhead)
+		payer.Charge(c.overhead, time.Now())
 		c.connection.transfer(payer, c.overhead)
 		c.overhead = 0
 	}
 }
 
+// payingCall is the admission.Connection of a call.
+type payingCall struct{ call *call }
+
+func (p payingCall) IsSigned() bool { return p.call.connection.isSigned.Load() }
+
+func (p payingCall) MarkSigned() { p.call.connection.isSigned.Store(true) }
+
+func (p payingCall) AddCredit(amount int) { p.call.connection.addCredit(amount) }
+
+func (p payingCall) TrySpend(cost int) bool { return p.call.connection.trySpend(cost) }
+
+func (p payingCall) Transfer(payer *admission.Account, cost int) {
+	p.call.transferOverhead(payer)
+	p.call.connection.transfer(payer, cost)
+}
+
 func (c *call) chargeTime(duration time.Duration) {
 	cost := int(duration * unit / unitTime)
 	if c.reader != nil {
-		c.reader.charge(cost)
+		c.reader.Charge(cost, time.Now())
 	} else { // the lookup of a retry may have waited for a commit, which is no work
-		c.connection.addCredit(-min(cost, initialCredit))
+		c.connection.addCredit(-min(cost, admission.InitialCredit))
 	}
 }
 
@@ -98,7 +115,7 @@ func (c *call) Write(data []byte) (int, error) {
 	case c.isBulk:
 		c.connection.addCredit(len(data) / 16) // for the reader's window updates
 	default:
-		c.reader.charge(len(data))
+		c.reader.Charge(len(data), time.Now())
 	}
 	if !c.connection.isRemote || !c.connection.isSigned.Load() {
 		return c.ResponseWriter.Write(data)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bulwark-council/bulwark/internal/admission"
 	"github.com/bulwark-council/bulwark/internal/transport/nonblock"
 )
 
@@ -27,9 +28,8 @@ type connection struct {
 	// connections ahead of the floods from its own address.
 	drawnCost int
 
-	mutex      sync.Mutex
-	credit     int
-	refilledAt time.Time
+	mutex  sync.Mutex
+	credit admission.Credit
 
 	// These are guarded by listener.mutex. holding is nil once the connection is closed.
 	owner     owner
@@ -38,11 +38,8 @@ type connection struct {
 	usedAt    time.Time
 }
 
-// maxCredit holds the refund of a full message, so that a gateway's next one does not wait.
-const maxCredit = 1024 * unit
-
 func newConnection(listener *meteredListener, conn net.Conn) *connection {
-	c := &connection{Conn: nonblock.Wrap(conn), listener: listener, isRemote: isRemote(conn), drawing: make(semaphore, 1), credit: initialCredit, refilledAt: time.Now()}
+	c := &connection{Conn: nonblock.Wrap(conn), listener: listener, isRemote: isRemote(conn), drawing: make(semaphore, 1), credit: admission.NewCredit(time.Now())}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	return c
 }
@@ -71,12 +68,7 @@ func (c *connection) Close() error {
 func (c *connection) addCredit(amount int) int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if seconds := time.Since(c.refilledAt) / time.Second; seconds > 0 {
-		c.refilledAt = c.refilledAt.Add(seconds * time.Second)
-		c.credit = max(c.credit, min(c.credit+int(seconds)*idleRate, initialCredit))
-	}
-	c.credit = min(c.credit+amount, maxCredit)
-	return c.credit
+	return c.credit.Add(amount, time.Now())
 }
 
 // spend charges cost, and waits until the connection has no debt.
@@ -115,9 +107,9 @@ func (c *connection) trySpend(cost int) bool {
 }
 
 // transfer refunds a cost that proved to be the work of payer. The caller charges payer.
-func (c *connection) transfer(payer *account, cost int) {
+func (c *connection) transfer(payer *admission.Account, cost int) {
 	c.isSigned.Store(true)
-	c.listener.offerOwner(c, payer.principal)
+	c.listener.offerOwner(c, payer.GetPrincipal())
 	c.addCredit(cost)
 }
 

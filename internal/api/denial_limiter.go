@@ -7,6 +7,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
+	"github.com/bulwark-council/bulwark/internal/admission"
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
@@ -25,7 +26,7 @@ type denialLimiter struct {
 }
 
 func newDenialLimiter() *denialLimiter {
-	return &denialLimiter{total: rate.NewLimiter(suspendedPerSecond, suspendedBurst), shares: newCache[*rate.Limiter](maxAccountCount)}
+	return &denialLimiter{total: rate.NewLimiter(suspendedPerSecond, suspendedBurst), shares: newCache[*rate.Limiter](admission.MaxAccountCount)}
 }
 
 // admitInput reports whether the authentic input may be ordered, and then charges for it, which may leave a debt.

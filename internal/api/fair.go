@@ -1,16 +1,14 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/bulwark-council/bulwark/internal/roundrobin"
+	"github.com/bulwark-council/bulwark/internal/admission"
 )
 
 // owner is the unit of fairness: a principal, or else a remote address.
@@ -19,90 +17,51 @@ type owner struct {
 	address   netip.Addr
 }
 
-// fairSemaphore serves the owners that wait in round-robin order, so an owner
-// waits for one turn of each other owner, however many waiters those have.
+// fairSemaphore is an admission.FairQueue for goroutines.
 type fairSemaphore struct {
-	mutex     sync.Mutex
-	freeCount int
-	waiters   roundrobin.Queue[owner, []*fairWaiter]
-}
-
-type fairWaiter struct {
-	usage   int
-	granted chan struct{}
+	mutex sync.Mutex
+	queue admission.FairQueue[owner]
 }
 
 func newFairSemaphore(capacity int) *fairSemaphore {
-	return &fairSemaphore{freeCount: capacity}
+	return &fairSemaphore{queue: admission.FairQueue[owner]{FreeCount: capacity}}
 }
 
 func (s *fairSemaphore) tryAcquire() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.freeCount == 0 {
-		return false
-	}
-	s.freeCount--
-	return true
+	return s.queue.TryAcquire()
 }
 
 // acquire waits for a turn of key. Among its waiters the lowest usage goes first, and then the oldest.
 func (s *fairSemaphore) acquire(ctx context.Context, key owner, usage int) error {
 	s.mutex.Lock()
-	if s.freeCount > 0 {
-		s.freeCount--
+	if s.queue.TryAcquire() {
 		s.mutex.Unlock()
 		return nil
 	}
-	waiter := &fairWaiter{usage, make(chan struct{})}
-	backlog := s.waiters.FindOrAdd(key)
-	*backlog = append(*backlog, waiter)
+	granted := make(chan struct{})
+	turn := &admission.Turn{Usage: usage, Grant: func() { close(granted) }}
+	s.queue.Enqueue(key, turn)
 	s.mutex.Unlock()
 
 	select {
-	case <-waiter.granted:
+	case <-granted:
 		return nil
 	case <-ctx.Done():
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.removeLocked(key, waiter) {
-		s.releaseLocked() // granted in the meantime
+	if !s.queue.Remove(key, turn) {
+		s.queue.Release() // granted in the meantime
 	}
 	return ctx.Err()
-}
-
-func (s *fairSemaphore) removeLocked(key owner, waiter *fairWaiter) bool {
-	backlog := s.waiters.Find(key)
-	if backlog == nil {
-		return false
-	}
-	index := slices.Index(*backlog, waiter)
-	if index < 0 {
-		return false
-	}
-	if *backlog = slices.Delete(*backlog, index, index+1); len(*backlog) == 0 {
-		s.waiters.Remove(key)
-	}
-	return true
 }
 
 func (s *fairSemaphore) release() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.releaseLocked()
-}
-
-func (s *fairSemaphore) releaseLocked() {
-	key, backlog := s.waiters.Front()
-	if backlog == nil {
-		s.freeCount++
-		return
-	}
-	s.waiters.EndTurn(key)
-	next := slices.MinFunc(*backlog, func(a, b *fairWaiter) int { return cmp.Compare(a.usage, b.usage) })
-	s.removeLocked(key, next)
-	close(next.granted)
+	s.queue.Release()
 }
 
 // fairBudget is a rate limit that its owners share equally.

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/admission"
 	"github.com/bulwark-council/bulwark/internal/auth"
 	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -113,7 +114,7 @@ func TestEvictedConnectionLeavesTheQueues(t *testing.T) {
 		conn, _ := connectFrom(newTestListener(), "192.0.2.1")
 		ctx := addConnection(t.Context(), newPlaintextConn(conn, nil))
 		time.AfterFunc(time.Second, func() { conn.Close() })
-		if err := conn.spend(ctx, 10*unsignedRate); err == nil {
+		if err := conn.spend(ctx, 10*admission.UnsignedRate); err == nil {
 			t.Error("a closed connection drew ten seconds of the shared budget")
 		}
 	})
@@ -135,7 +136,7 @@ func TestStreamsAreCountedHoweverTheirFramesAreSplit(t *testing.T) {
 func newReadCall(t *testing.T, server *Server, listener *meteredListener, principal string) *call {
 	conn, _ := connectFrom(listener, "192.0.2.1")
 	conn.isSigned.Store(true)
-	created := &call{ResponseWriter: httptest.NewRecorder(), server: server, connection: conn, reader: server.accounts.get(principal)}
+	created := &call{ResponseWriter: httptest.NewRecorder(), server: server, connection: conn, reader: server.gate.Accounts.Get(principal)}
 	created.ctx = context.WithValue(t.Context(), callKey{}, created)
 	return created
 }
@@ -143,7 +144,7 @@ func newReadCall(t *testing.T, server *Server, listener *meteredListener, princi
 func TestReadSlotsAreFairAndChargeForTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const readTime = 50 * time.Millisecond
-		server, listener, slots := &Server{accounts: newAccountTable()}, newTestListener(), readSlots{newFairSemaphore(1)}
+		server, listener, slots := &Server{gate: admission.Gate{Accounts: admission.NewAccounts()}}, newTestListener(), readSlots{newFairSemaphore(1)}
 		read := func(principal string) bool {
 			_, release, ok := slots.acquire(newReadCall(t, server, listener, principal).ctx)
 			if ok {
@@ -182,7 +183,7 @@ func TestRemoteReadersShareAThirdOfTheLink(t *testing.T) {
 			}
 		}
 		server := &Server{
-			config: Config{Council: func() *certificate.Council { return council }}, accounts: newAccountTable(), remoteBudget: newFairBudget(remoteRate, 4*turnCost),
+			config: Config{Council: func() *certificate.Council { return council }}, gate: admission.Gate{Accounts: admission.NewAccounts()}, remoteBudget: newFairBudget(remoteRate, 4*turnCost),
 		}
 		listener := newTestListener()
 		measureWrite := func(principal string, isRemote bool, size int) time.Duration {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/bulwark-council/bulwark/internal/admission"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/transport/nonblock"
 )
@@ -42,7 +43,8 @@ func newMeteredListener(listener net.Listener, tlsConfig *tls.Config, gauge prom
 	tlsConfig.GetConfigForClient = paceHandshake
 	return &meteredListener{
 		Listener: listener, tlsConfig: tlsConfig, gauge: gauge, holdings: map[owner]*holding{},
-		unsignedBudget: newFairBudget(unsignedRate, unsignedRate/4), signedBudget: newFairBudget(signedRate, signedRate/4),
+		unsignedBudget:     newFairBudget(admission.UnsignedRate, admission.UnsignedRate/4),
+		signedBudget:       newFairBudget(admission.SignedRate, admission.SignedRate/4),
 		maxConnectionCount: min(maxOpenCount, disk.CountSpareDescriptors()/2),
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/admission"
 	"github.com/bulwark-council/bulwark/internal/wait"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
@@ -14,7 +15,7 @@ import (
 // maxUnsentCount is the number of unsent outcomes at which a stream is no longer read.
 const maxUnsentCount = 1024
 
-// ticket identifies one submission of one caller.
+// ticket identifies one submission of one caller. It is an admission.Ticket.
 type ticket struct {
 	outbox     *outbox
 	tag        uint64
@@ -25,6 +26,14 @@ type ticket struct {
 	// inactiveSubmission is nil unless the signer is suspended or revoked.
 	inactiveSubmission *inactiveSubmission
 }
+
+func (t ticket) GetCall() *admission.Call { return &t.outbox.admitted }
+
+func (t ticket) IsAbandoned() bool { return t.outbox.isClosed.Load() }
+
+func (t ticket) GetPrincipal() string { return t.principal }
+
+func (t ticket) GetReceiveTime() time.Time { return t.receivedAt }
 
 // outcome ends a ticket: with the entry at index unless another field is set.
 type outcome struct {
@@ -61,11 +70,8 @@ type outbox struct {
 	posted, drained wait.Signal
 	// isClosed means that the call has ended.
 	isClosed atomic.Bool
-	// copyCount counts its waiters with isCopy. The mutex of the waiterTable guards it and the next two.
-	copyCount int
-	// principal is that of the last submission that has waited.
-	principal  string
-	congestion congestion
+	// admitted is guarded by the mutex of the waiterTable.
+	admitted admission.Call
 
 	mutex    sync.Mutex
 	outcomes []outcome

@@ -52,11 +52,11 @@ func (s service) Get(ctx context.Context, message *bulwarkv1.GetRequest) (*bulwa
 	}
 }
 
-// waitForDecision returns when request is decided, or after waitTimeout.
+// waitForDecision returns when request is decided, or after admission.WaitTimeout.
 func (s *Server) waitForDecision(ctx context.Context, request *certificate.Request) error {
-	watcher := waiter{ticket: ticket{outbox: newOutbox(), key: request.Key(), receivedAt: time.Now()}, isWatcher: true}
+	watcher := ticket{outbox: newOutbox(), key: request.Key(), receivedAt: time.Now()}
 	defer watcher.outbox.close()
-	s.waiters.add(watcher) // the first waiter of an outbox is never refused
+	s.waiters.add(waiter{Ticket: watcher, IsWatcher: true}) // the first waiter of an outbox is never refused
 	// The decision may have come before the watcher was added.
 	indexes, err := s.getStore(ctx).Lookup(watcher.key, request.ID.Time())
 	if err != nil || len(indexes) > 1 {

@@ -7,21 +7,22 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/bulwark-council/bulwark/internal/admission"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
-// Each connection pays for its handshake, spends initialCredit and closes.
+// Each connection pays for its handshake, spends its initial credit and closes.
 func TestReconnectionsStayWithinTheUnsignedBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		listener, totalCost := newTestListener(), 0
-		for startedAt := time.Now(); time.Since(startedAt) < time.Second; totalCost += turnCost + initialCredit {
+		for startedAt := time.Now(); time.Since(startedAt) < time.Second; totalCost += turnCost + admission.InitialCredit {
 			serverSide, _ := connectFrom(listener, "192.0.2.1")
 			_, err := paceHandshake(&tls.ClientHelloInfo{Conn: serverSide})
 			require.NoError(t, err)
-			require.NoError(t, serverSide.spend(t.Context(), initialCredit))
+			require.NoError(t, serverSide.spend(t.Context(), admission.InitialCredit))
 			require.NoError(t, serverSide.Close())
 		}
-		const maxCost = unsignedRate + unsignedRate/4 + turnCost + initialCredit // one second, the burst and the last connection
+		const maxCost = admission.UnsignedRate + admission.UnsignedRate/4 + turnCost + admission.InitialCredit // one second, the burst and the last connection
 		var err error
 		if totalCost > maxCost {
 			err = fmt.Errorf("unsigned connections spent %d units in 1s, expected at most %d", totalCost/unit, maxCost/unit)

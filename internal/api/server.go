@@ -3,7 +3,7 @@
 // A submission passes through admission (admit.go), waits under its key until
 // the consensus goroutine resolves or refuses it (waiters.go), and is proved
 // and sent by the goroutine of its caller (submit.go). The consensus goroutine
-// only appends to queues, so no client can delay it. limits.go says who pays for what.
+// only appends to queues, so no client can delay it. Package admission says who pays for what.
 package api
 
 import (
@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/admission"
 	"github.com/bulwark-council/bulwark/internal/auth"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/replica"
@@ -82,11 +83,11 @@ type Server struct {
 	metrics *metrics
 
 	authenticator *batchAuthenticator
+	gate          admission.Gate
 	waiters       *waiterTable
 	votes         voteHistory
 	// tokens holds the verified read tokens of active keys, by header value.
 	tokens       *lru.Cache[string, *auth.Token]
-	accounts     accountTable
 	remoteBudget *fairBudget
 
 	readSlots, scanSlots readSlots
@@ -115,7 +116,6 @@ func NewServer(config Config) (*Server, error) {
 		waiters:          newWaiterTable(),
 		suspendedLimiter: newDenialLimiter(),
 		tokens:           newCache[*auth.Token](maxCachedTokenCount),
-		accounts:         newAccountTable(),
 		remoteBudget:     newFairBudget(remoteRate, 4*turnCost),
 		lookupSlots:      make(semaphore, maxLookupCount),
 		keyRefusalSlots:  make(semaphore, maxLookupCount),
@@ -123,6 +123,7 @@ func NewServer(config Config) (*Server, error) {
 		archiveSlots:     newFairSemaphore(maxArchiveReadCount),
 		scanSlots:        readSlots{newFairSemaphore(1)},
 	}
+	s.gate = admission.Gate{Machine: config.Machine, Accounts: admission.NewAccounts(), Waiters: s.waiters}
 	// Signatures and hashes do not compress, and decompression could amplify a request.
 	path, handler := bulwarkv1connect.NewCouncilServiceHandler(service{s}, bulwarkv1.WithRequestLimits())
 	s.mux.Handle(path, refuseCompression(handler))

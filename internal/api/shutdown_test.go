@@ -9,13 +9,16 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/bulwark-council/bulwark/internal/admission"
+
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 func TestCallCancelledWhileWaitingForItsBudgetIsRefused(t *testing.T) {
 	server := &Server{metrics: newMetrics(prometheus.NewRegistry())}
 	// The nil semaphore drawing blocks as if another call held it.
-	conn := &connection{listener: new(meteredListener), holding: new(holding), credit: -1 << 30, refilledAt: time.Now()}
+	conn := &connection{listener: new(meteredListener), holding: new(holding), credit: admission.NewCredit(time.Now())}
+	conn.addCredit(-1 << 30)
 	ctx, cancel := context.WithCancel(context.WithValue(t.Context(), connectionKey{}, conn))
 	cancel()
 	recorder := httptest.NewRecorder()
@@ -25,7 +28,8 @@ func TestCallCancelledWhileWaitingForItsBudgetIsRefused(t *testing.T) {
 
 func TestResponseCancelledWhileWaitingForItsBudgetIsAborted(t *testing.T) {
 	server := &Server{metrics: newMetrics(prometheus.NewRegistry()), mux: http.NewServeMux()}
-	conn := &connection{listener: new(meteredListener), holding: new(holding), credit: maxCredit, refilledAt: time.Now()}
+	conn := &connection{listener: new(meteredListener), holding: new(holding), credit: admission.NewCredit(time.Now())}
+	conn.addCredit(1024 * unit)
 	ctx, cancel := context.WithCancel(context.WithValue(t.Context(), connectionKey{}, conn))
 	server.mux.HandleFunc("/", func(writer http.ResponseWriter, _ *http.Request) {
 		conn.addCredit(-1 << 30)

@@ -36,7 +36,7 @@ func getHeldSlot(ctx context.Context) *heldSlot {
 // to getStore while it has the slot. release charges the caller for the time.
 func (s readSlots) acquire(ctx context.Context) (slotContext context.Context, release func(), ok bool) {
 	caller, slot := getCall(ctx), &heldSlot{semaphore: s.semaphore, outer: getHeldSlot(ctx)}
-	if ctx.Err() != nil || caller.reader != nil && !caller.reader.waitForBalance(ctx) || !slot.acquire(ctx) {
+	if ctx.Err() != nil || caller.reader != nil && !waitForBalance(ctx, caller.reader) || !slot.acquire(ctx) {
 		return ctx, nil, false
 	}
 	return context.WithValue(ctx, slotKey{}, slot), func() { slot.release(ctx) }, true

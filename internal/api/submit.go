@@ -133,6 +133,10 @@ func (s *streamSession) runReceiver(ctx context.Context, message *bulwarkv1.Subm
 	return ignoreEOF(err)
 }
 
+func (s *Server) hasSpareCapacity(box *outbox) bool {
+	return !s.config.Backend.Status().IsBusy && !s.waiters.isCongested(box)
+}
+
 // runSender answers until the client has closed its side and has every answer.
 func (s *streamSession) runSender(ctx context.Context, received <-chan error) error {
 	ticker := time.NewTicker(callTimeout / 4)
