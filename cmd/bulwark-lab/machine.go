@@ -4,23 +4,27 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/lab"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/provision"
 )
 
-// machineFlags are the flags that all machines of one run are given alike, apart from --site.
+// machineFlags are the flags that all machines of one run are given alike, apart from --site and --member.
 type machineFlags struct {
 	machine             lab.Machine
 	schedule            []faults.Fault
 	faultsPath, startAt string
+	memberIDs           []uint
 }
 
 func (f *machineFlags) addTo(command *cobra.Command) {
@@ -30,24 +34,53 @@ func (f *machineFlags) addTo(command *cobra.Command) {
 	flags.StringVar(&f.startAt, "start-at", "", "the `TIME` (RFC 3339 or Unix seconds) at which the load and the faults start")
 }
 
-func (f *machineFlags) addDirectoryFlag(command *cobra.Command) {
+// addMemberFlags adds the flags of a machine with members, after addTo.
+func (f *machineFlags) addMemberFlags(command *cobra.Command) {
+	command.Flags().UintSliceVar(&f.memberIDs, "member", nil, "limit this machine to the members with these `IDS`")
+	command.MarkFlagsMutuallyExclusive("site", "member")
 	command.Flags().StringVar(&f.machine.Directory, "dir", "", "the council directory `DIR` that init created")
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 }
 
 func (f *machineFlags) parse() (err error) {
 	f.machine.Logger = newLogger()
-	if seconds, err := strconv.ParseInt(f.startAt, 10, 64); err == nil {
-		f.machine.StartAt = time.Unix(seconds, 0)
-	} else if f.startAt != "" {
-		if f.machine.StartAt, err = time.Parse(time.RFC3339, f.startAt); err != nil {
-			return fmt.Errorf("--start-at %q is neither RFC 3339 nor Unix seconds", f.startAt)
+	for _, id := range f.memberIDs {
+		if id > math.MaxUint8 {
+			return fmt.Errorf("--member is %d, expected at most %d", id, math.MaxUint8)
+		}
+		f.machine.MemberIDs = append(f.machine.MemberIDs, certificate.MemberID(id))
+	}
+	slices.Sort(f.machine.MemberIDs)
+	f.machine.MemberIDs = slices.Compact(f.machine.MemberIDs)
+	if f.startAt != "" {
+		if f.machine.StartAt, err = parseStartTime(f.startAt); err != nil {
+			return err
 		}
 	}
 	if f.faultsPath != "" {
 		f.schedule, err = faults.Load(f.faultsPath)
 	}
 	return err
+}
+
+func parseStartTime(text string) (time.Time, error) {
+	if seconds, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return time.Unix(seconds, 0), nil
+	}
+	startTime, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return startTime, fmt.Errorf("--start-at %q is neither RFC 3339 nor Unix seconds", text)
+	}
+	return startTime, nil
+}
+
+// addLayoutFlags adds the flags that place the members of a new council.
+func addLayoutFlags(command *cobra.Command, options *provision.Options) {
+	flags := command.Flags()
+	flags.IntVar(&options.MemberCount, "members", provision.DefaultMemberCount, "number of members")
+	flags.IntVar(&options.BasePort, "base-port", 0, "first of three ports for each member")
+	flags.StringSliceVar(&options.Hosts, "hosts", nil, "one host for each site, or for each member (default loopback)")
+	flags.StringSliceVar(&options.LeaderOrder, "leader-order", nil, "preferred `SITES` of the leader, best first")
 }
 
 func newInitCommand() *cobra.Command {
@@ -71,10 +104,7 @@ func newInitCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", "the new council directory `DIR`")
-	flags.IntVar(&options.MemberCount, "members", provision.DefaultMemberCount, "number of members")
-	flags.IntVar(&options.BasePort, "base-port", 0, "first of three ports for each member")
-	flags.StringSliceVar(&options.Hosts, "hosts", nil, "one host for each site, or for each member (default loopback)")
-	flags.StringSliceVar(&options.LeaderOrder, "leader-order", nil, "preferred `SITES` of the leader, best first")
+	addLayoutFlags(command, &options)
 	flags.StringVar(&policyPath, "policy", "", "use the Cedar policy in `FILE`")
 	return command
 }
@@ -98,8 +128,8 @@ func newMembersCommand() *cobra.Command {
 			return errors.Join(err, json.NewEncoder(os.Stdout).Encode(totals))
 		},
 	}
-	f.addDirectoryFlag(command)
 	f.addTo(command)
+	f.addMemberFlags(command)
 	command.Flags().Uint64Var(&seed, "seed", 1, "seed of bit flips")
 	command.Flags().StringVar(&f.machine.EventsPath, "events", "", "append the real times of faults and views to `FILE`; if it has events, resume the schedule")
 	return command
@@ -121,8 +151,8 @@ func newCheckCommand() *cobra.Command {
 			return printSummary(summary, summary.Violations, isJSON)
 		},
 	}
-	f.addDirectoryFlag(command)
 	f.addTo(command)
+	f.addMemberFlags(command)
 	command.Flags().BoolVar(&isJSON, "json", false, "print the summary as JSON")
 	return command
 }

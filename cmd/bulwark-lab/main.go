@@ -38,17 +38,11 @@ func runMain() int {
 		Use: "bulwark-lab", Short: "Measure a council under load and faults, and check its promises",
 		SilenceErrors: true, SilenceUsage: true,
 	}
-	root.AddCommand(newRunCommand(), newInitCommand(), newMembersCommand(), newCheckCommand(), newSimulateCommand(), newSearchCommand(), newHistoryCommand(), newCatchUpCommand())
+	root.AddCommand(newRunCommand(), newScenarioCommand(), newInitCommand(), newMembersCommand(), newCheckCommand(), newSimulateCommand(), newSearchCommand(), newHistoryCommand(), newCatchUpCommand())
 	root.AddCommand(newChildCommand(harness.AgentCommand, harness.RunAgent), newChildCommand(lab.FloodCommand, lab.RunFlood))
 	strictflags.Apply(root)
 	// Commands check their flags in PreRunE, so an error before RunE is a usage error.
-	for _, command := range root.Commands() {
-		run := command.RunE
-		command.RunE = func(command *cobra.Command, arguments []string) error {
-			hasStarted = true
-			return run(command, arguments)
-		}
-	}
+	watchStarts(root, &hasStarted)
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0
@@ -59,6 +53,18 @@ func runMain() int {
 	}
 	fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 	return exitUsage
+}
+
+// watchStarts makes each command below parent set hasStarted when it runs.
+func watchStarts(parent *cobra.Command, hasStarted *bool) {
+	for _, command := range parent.Commands() {
+		run := command.RunE
+		command.RunE = func(command *cobra.Command, arguments []string) error {
+			*hasStarted = true
+			return run(command, arguments)
+		}
+		watchStarts(command, hasStarted)
+	}
 }
 
 // newChildCommand returns a command that the lab runs in its own child processes.

@@ -28,6 +28,8 @@ type Machine struct {
 	Directory string
 	// Site selects this machine's members or clients. By default it has those of every site.
 	Site string
+	// MemberIDs, if set, selects this machine's members instead of Site.
+	MemberIDs []certificate.MemberID
 	// StartAt is when the load and the fault schedule start. By default that is
 	// as soon as this machine is ready.
 	StartAt time.Time
@@ -38,6 +40,14 @@ type Machine struct {
 }
 
 func (m *Machine) listMembers(council *certificate.Council) (ids []certificate.MemberID, err error) {
+	for _, id := range m.MemberIDs {
+		if _, found := council.Membership().Find(id); !found {
+			return nil, fmt.Errorf("the council in %s has no member %d", m.Directory, id)
+		}
+	}
+	if len(m.MemberIDs) > 0 {
+		return m.MemberIDs, nil
+	}
 	for _, member := range council.Membership().Members() {
 		if m.Site == "" || member.Site == m.Site {
 			ids = append(ids, member.ID)

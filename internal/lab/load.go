@@ -49,6 +49,8 @@ type Load struct {
 	ClientCount int
 	// ColdRate is the rate of further requests, each from a new client.
 	ColdRate float64
+	// BurstSite, if set, is a site whose clients send bursts of large requests instead of their share of the load.
+	BurstSite string
 	// Timeout is how long a client waits for one request.
 	Timeout time.Duration
 	// RetryCount is how many certified requests are repeated after the load.
@@ -82,6 +84,8 @@ type clientSide struct {
 	report      check.Report
 	origin      time.Time
 	cpuSeconds  float64
+	// calibrationFraction is this process's share of the calls that measure the capacity.
+	calibrationFraction float64
 }
 
 func newClientSide(options Load, directory string) (*clientSide, error) {
@@ -89,7 +93,7 @@ func newClientSide(options Load, directory string) (*clientSide, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &clientSide{Load: options, council: council, directory: directory}
+	c := &clientSide{Load: options, council: council, directory: directory, calibrationFraction: 1}
 	c.recorder = load.Recorder{Certificates: new(check.Certificates), Report: &c.report, RetryCount: options.RetryCount}
 	if c.oracle, err = check.NewOracle(genesisEntries); err != nil {
 		return nil, err
@@ -128,11 +132,15 @@ func (c *clientSide) connectClients(ctx context.Context, sites []string, newDial
 }
 
 func (c *clientSide) close() {
-	for _, siteClient := range c.clients {
-		siteClient.Close()
-	}
+	c.closeClients()
 	if c.flood != nil {
 		c.closeOnce.Do(c.flood.close)
+	}
+}
+
+func (c *clientSide) closeClients() {
+	for _, siteClient := range c.clients {
+		siteClient.Close()
 	}
 }
 
@@ -150,7 +158,8 @@ func (c *clientSide) calibrateFloods(ctx context.Context) (capacity float64, err
 	if !slices.ContainsFunc(c.Faults, hasCapacityFactor) {
 		return 0, nil
 	}
-	if capacity = c.recorder.MeasureCapacity(ctx, c.clients, deriveSeed(c.Seed, "calibration")); capacity == 0 {
+	capacity = c.recorder.MeasureCapacity(ctx, c.clients, deriveSeed(c.Seed, "calibration"), c.calibrationFraction)
+	if capacity == 0 {
 		return 0, errors.Join(errors.New("measure the capacity: the council certified no request"), context.Cause(ctx))
 	}
 	c.Faults = slices.Clone(c.Faults)
@@ -175,6 +184,10 @@ func (c *clientSide) offerLoad(ctx context.Context) error {
 		stream.Arrivals = workload.Poisson{Seed: c.Seed, Phases: c.Phases, End: c.Duration, UrgentFraction: c.UrgentFraction}.Generate(c.origin)
 	}
 	var group errgroup.Group
+	if c.BurstSite != "" {
+		stream.Arrivals = c.omitBurstSite(stream.Arrivals)
+		group.Go(func() error { return c.offerBursts(ctx) })
+	}
 	group.Go(func() error { return c.recorder.Offer(ctx, c.origin, stream) })
 	if c.ColdRate > 0 {
 		arrivals := workload.Poisson{Seed: deriveSeed(c.Seed, "cold"), Phases: []workload.Phase{{Rate: c.ColdRate, Duration: c.getDuration()}}, End: c.getDuration()}

@@ -19,21 +19,41 @@ import (
 
 // checkLogs checks the logs of stopped members against each other and against
 // the records of all clients, and adds what the logs show to summary.
-func checkLogs(ctx context.Context, directory string, ids []certificate.MemberID, records []*record.Record, summary *Summary, report *check.Report) (_ *check.Ledger, err error) {
+func checkLogs(ctx context.Context, directory string, ids []certificate.MemberID, records []*record.Record, summary *Summary, report *check.Report) (result *check.Ledger, err error) {
+	err = readLogs(directory, ids, report, func(ledger *check.Ledger, longest *logstore.Store) error {
+		result = ledger
+		ledger.CheckDecisions(records, report)
+		ledger.CheckProvenance(records, report)
+		summary.addLedger(ledger, records)
+		if requestCount := ledger.CountRequests(); longest != nil && requestCount > 0 && !slices.Contains(report.ListPromises(), check.P3) {
+			size, err := longest.MeasureSealedSize(ctx)
+			if err != nil {
+				return err
+			}
+			summary.DiskBytesPerEntry = roundHundredths(float64(size) / float64(requestCount))
+		}
+		return nil
+	})
+	return result, err
+}
+
+// readLogs checks the logs of stopped members against each other. It then calls visit with their
+// union and the longest one that has no gap, which is nil if there is none.
+func readLogs(directory string, ids []certificate.MemberID, report *check.Report, visit func(ledger *check.Ledger, longest *logstore.Store) error) (err error) {
 	council, genesisEntries, err := memberdir.LoadGenesis(directory)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var logs []check.MemberLog
 	var longest *logstore.Store
 	for _, id := range ids {
 		memberDirectory, loadError := memberdir.Load(provision.GetMemberPath(directory, id))
 		if loadError != nil {
-			return nil, loadError
+			return loadError
 		}
 		unlock, lockError := memberDirectory.Lock()
 		if lockError != nil {
-			return nil, fmt.Errorf("stop member %d before checking its log: %w", id, lockError)
+			return fmt.Errorf("stop member %d before checking its log: %w", id, lockError)
 		}
 		defer func() { err = errors.Join(err, unlock()) }()
 		store, openError := logstore.Open(disk.OS{}, filepath.Join(memberDirectory.DataPath, ledger.LogDirectory), council, genesisEntries, logstore.Options{})
@@ -50,19 +70,7 @@ func checkLogs(ctx context.Context, directory string, ids []certificate.MemberID
 		}
 		logs = append(logs, log)
 	}
-
-	ledger := check.Logs(council, logs, report)
-	ledger.CheckDecisions(records, report)
-	ledger.CheckProvenance(records, report)
-	summary.addLedger(ledger, records)
-	if requestCount := ledger.CountRequests(); longest != nil && requestCount > 0 && !slices.Contains(report.ListPromises(), check.P3) {
-		size, err := longest.MeasureSealedSize(ctx)
-		if err != nil {
-			return nil, err
-		}
-		summary.DiskBytesPerEntry = roundHundredths(float64(size) / float64(requestCount))
-	}
-	return ledger, nil
+	return visit(check.Logs(council, logs, report), longest)
 }
 
 // findIndexAfter returns the index of the first entry after a gap that backfill has not filled yet.

@@ -45,7 +45,9 @@ type Options struct {
 	// IsProfiling writes a CPU profile of the load to each member's directory,
 	// and one of the clients to Directory.
 	IsProfiling bool
-	Logger      *slog.Logger
+	// MeasuresPhases adds Summary.Phases, for which it reads every member's metrics during the load.
+	MeasuresPhases bool
+	Logger         *slog.Logger
 }
 
 // experiment is one run on a council of local processes.
@@ -57,6 +59,7 @@ type experiment struct {
 	injections []*faults.Injection
 	// before and after are the totals at the start and the end of the load.
 	before, after harness.Totals
+	phaseUsage    []harness.MachineUsage
 	haltReason    string
 	capacity      float64
 }
@@ -151,6 +154,7 @@ func (e *experiment) runLoadAndFaults(ctx context.Context) (resultError error) {
 	e.origin, e.before = time.Now().Add(startDelay), e.members.GetTotals()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	waitForSamples := e.startPhaseMeasurement(ctx)
 	faultContext, endFaults := context.WithCancel(ctx)
 	faultResult := make(chan error)
 	go func() {
@@ -162,6 +166,10 @@ func (e *experiment) runLoadAndFaults(ctx context.Context) (resultError error) {
 	}()
 	loadError := e.offerLoad(ctx)
 	e.after = e.members.GetTotals()
+	if loadError != nil {
+		cancel(loadError)
+	}
+	waitForSamples()
 	endFaults()
 	return cmp.Or(<-faultResult, loadError)
 }
@@ -216,6 +224,7 @@ func (e *experiment) checkResults(ctx context.Context) (*Summary, error) {
 	ledger.CheckConvictions(totals.Equivocators, e.haltReason == "", &e.report)
 	summary.MemberCount, summary.HaltReason, summary.LoadCPUSeconds = len(e.ids), e.haltReason, roundHundredths(e.cpuSeconds)
 	summary.Capacity = e.capacity
+	e.addPhases(summary, records)
 	summary.ViewChangeCount = Count(totals.ViewChangeCount - e.before.ViewChangeCount)
 	summary.MemberCPUSeconds = roundHundredths(e.after.CPUSeconds - e.before.CPUSeconds)
 	summary.MaxMemberRSSBytes, summary.InterSiteBytes = totals.PeakRSSBytes, Count(e.after.InterSiteBytes-e.before.InterSiteBytes)

@@ -26,6 +26,7 @@ const (
 //   - certified_per_second is over the duration, or until the last certificate if that is later.
 //   - In p50_ms, p99_ms, p999_ms and max_ms a failed request is an infinite wait, written as 1000000000.
 //   - sites, urgent, cold and flood have those keys by site, for urgent requests, for new clients and for floods.
+//   - phases, in the run of a scenario, has a PhaseSummary for each period with one rate and one set of faults.
 //   - longest_gap_ms is the longest time in which a request waited and no client got a certificate.
 //   - view_change_count counts the views whose new-view message reached a member. With --council it is
 //     the increase that f + 1 members report.
@@ -37,6 +38,7 @@ type Summary struct {
 	DeniedCount  int                          `json:"denied_count"`
 	Sites        map[string]record.Statistics `json:"sites"`
 	FaultWindows []FaultWindow                `json:"fault_windows"`
+	Phases       []PhaseSummary               `json:"phases,omitzero"`
 	Urgent       record.Statistics            `json:"urgent,omitzero"`
 	Flood        record.Statistics            `json:"flood,omitzero"`
 	Cold         record.Statistics            `json:"cold,omitzero"`

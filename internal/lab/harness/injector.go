@@ -119,8 +119,10 @@ func (i *injector) listLocalMembers(current *injection) []certificate.MemberID {
 }
 
 func (i *injector) beginFault(current *injection) error {
-	if err := i.resolveTarget(current); errors.Is(err, errNoLeader) && i.options.ResumeOffset > 0 {
-		return nil // the members are still starting
+	// This machine's members may be down or starting while another machine has the leader.
+	mayLackLeader := i.options.ResumeOffset > 0 || len(i.options.IDs) < len(i.options.Council.Membership().Members())
+	if err := i.resolveTarget(current); errors.Is(err, errNoLeader) && mayLackLeader {
+		return nil
 	} else if err != nil {
 		return err
 	}

@@ -34,6 +34,8 @@ type Options struct {
 	IDs []certificate.MemberID
 	// Profile lists the sites in the order of workload.ListSites.
 	Profile *wan.Profile
+	// HasRemoteClients says that the clients run on other machines.
+	HasRemoteClients bool
 	// IsVolatile makes a killed member lose its unsynced writes.
 	IsVolatile bool
 	// CPUs, if set, is the CPU list with which taskset starts each member.
@@ -57,13 +59,16 @@ type Members struct {
 	states      map[certificate.MemberID]*memberState
 	isProfiling bool
 	totals      Totals
-	newViews    map[viewID]bool
+	// newViews holds the time at which each view was first reported.
+	newViews map[viewID]time.Time
 	// isClosing ends the count of newViews, since a leader that stops hands over.
 	isClosing bool
 }
 
 type memberState struct {
 	faults []faults.Fault
+	// cpuSeconds covers all processes of the member.
+	cpuSeconds float64
 	// commands and latest belong to the current process.
 	commands io.Writer
 	latest   *report
@@ -86,7 +91,7 @@ type Totals struct {
 func Start(options Options) (_ *Members, err error) {
 	m := &Members{
 		options: options, sites: workload.ListSites(options.Council.Membership()),
-		states: map[certificate.MemberID]*memberState{}, newViews: map[viewID]bool{},
+		states: map[certificate.MemberID]*memberState{}, newViews: map[viewID]time.Time{},
 	}
 	if len(m.sites) > wan.MaxSiteCount {
 		return nil, fmt.Errorf("the council has %d sites, and the lab supports %d", len(m.sites), wan.MaxSiteCount)
@@ -106,10 +111,13 @@ func Start(options Options) (_ *Members, err error) {
 		return nil, err
 	}
 	m.processes = localcouncil.New(localcouncil.Options{Directory: options.Directory, Command: m.buildCommand, OnExit: m.recordExit})
-	if m.network, err = wan.Create(m.GetNetworkPath(), options.Profile); err == nil {
-		err = m.processes.StartMembers(options.IDs...)
+	if m.network, err = wan.Create(m.GetNetworkPath(), options.Profile); err != nil {
+		return nil, errors.Join(err, m.Close())
 	}
-	if err != nil {
+	if options.HasRemoteClients {
+		m.network.SetRemoteClients()
+	}
+	if err := m.processes.StartMembers(options.IDs...); err != nil {
 		return nil, errors.Join(err, m.Close())
 	}
 	return m, nil
@@ -167,13 +175,14 @@ func (m *Members) readReports(id certificate.MemberID, reports io.Reader, latest
 			return
 		}
 		m.totals.CPUSeconds += next.CPUSeconds - latest.CPUSeconds
+		m.states[id].cpuSeconds += next.CPUSeconds - latest.CPUSeconds
 		m.totals.PeakRSSBytes = max(m.totals.PeakRSSBytes, next.PeakRSSBytes)
 		if next.HasEquivocated && !slices.Contains(m.totals.Equivocators, id) {
 			m.totals.Equivocators = append(m.totals.Equivocators, id)
 		}
-		if !m.isClosing {
-			for _, view := range next.NewViews {
-				m.newViews[view] = true
+		for _, view := range next.NewViews {
+			if !m.isClosing && m.newViews[view].IsZero() {
+				m.newViews[view] = time.Now()
 			}
 		}
 		isNewView := len(next.LeaderOrder) > 0 && (len(latest.LeaderOrder) == 0 || next.viewID != latest.viewID || next.LeaderOrder[0] != latest.LeaderOrder[0])
@@ -199,6 +208,24 @@ func (m *Members) GetTotals() Totals {
 	totals := m.totals
 	totals.ViewChangeCount, totals.InterSiteBytes = len(m.newViews), m.network.CountInterSiteBytes()
 	return totals
+}
+
+// ViewChange is a view whose new-view message reached a member.
+type ViewChange struct {
+	Epoch uint64 `json:"epoch"`
+	View  uint64 `json:"view"`
+	// Time is at most one report interval after the message.
+	Time time.Time `json:"time"`
+}
+
+// ListViewChanges returns the views that Totals.ViewChangeCount counts, in no order.
+func (m *Members) ListViewChanges() (changes []ViewChange) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for view, reportTime := range m.newViews {
+		changes = append(changes, ViewChange{view.Epoch, view.View, reportTime})
+	}
+	return changes
 }
 
 // SetProfiling starts or ends a CPU profile, cpu.pprof, in each member's directory.

@@ -19,12 +19,13 @@ const (
 	calibrationTimeout = 10 * time.Second
 )
 
-// MeasureCapacity returns the certificates a second that clients get in a closed loop.
-func (r *Recorder) MeasureCapacity(ctx context.Context, clients []SiteClient, seed uint64) float64 {
+// MeasureCapacity returns the certificates a second that clients get in a closed loop. fraction is the
+// share of the concurrent calls that this process makes, while others make the rest.
+func (r *Recorder) MeasureCapacity(ctx context.Context, clients []SiteClient, seed uint64, fraction float64) float64 {
 	startedAt := time.Now()
 	var certifiedCount atomic.Int64
 	var workers sync.WaitGroup
-	for index := range calibrationConcurrency {
+	for index := range int(calibrationConcurrency * fraction) {
 		workers.Go(func() {
 			generator := workload.NewGenerator(seed + uint64(index))
 			for ctx.Err() == nil && time.Since(startedAt) < calibrationWarmUp+calibrationTime {

@@ -174,6 +174,7 @@ func (c *conn) Write(data []byte) (int, error) { return c.writeChunks(data, true
 func (c *conn) TryWrite(data []byte) (int, error) { return c.writeChunks(data, false) }
 
 func (c *conn) writeChunks(data []byte, mayWait bool) (writtenSize int, err error) {
+	defer func() { c.network.state.sentSizes[c.local.id].Add(uint64(writtenSize)) }()
 	write := c.Conn.TryWrite
 	if mayWait {
 		write = c.Conn.Write
@@ -184,6 +185,14 @@ func (c *conn) writeChunks(data []byte, mayWait bool) (writtenSize int, err erro
 	}
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
+	for c.network.isBlockedAtSender(c.local, *remote) {
+		if !mayWait {
+			return 0, nil
+		}
+		if err := c.writeTimer.WaitUntil(monotonic.Now().Add(partitionPollInterval)); err != nil {
+			return 0, err
+		}
+	}
 	for writtenSize < len(data) {
 		if c.unwrittenSize == 0 {
 			due := c.lastDeparture.Add(-sendAhead)

@@ -47,16 +47,25 @@ type link struct {
 	_         [48]byte
 }
 
+// counter is padded to a cache line.
+type counter struct {
+	atomic.Uint64
+	_ [56]byte
+}
+
 // sharedState is the layout of the mapped file. All processes run the same
 // binary, and the file does not outlive a run.
 type sharedState struct {
 	links [MaxSiteCount][MaxSiteCount]link
+	// sentSizes counts the bytes that each endpoint has written, also to plain connections.
+	sentSizes [endpointCount]counter
 	// partitionCounts is the number of partitions that block each direction.
 	partitionCounts [endpointCount][endpointCount]atomic.Int32
 	// The remaining fields are written once, before other processes start.
-	delay         [MaxSiteCount][MaxSiteCount]time.Duration
-	jitter        time.Duration
-	bitsPerSecond float64
+	delay            [MaxSiteCount][MaxSiteCount]time.Duration
+	jitter           time.Duration
+	bitsPerSecond    float64
+	hasRemoteClients bool
 }
 
 // Network is one process's handle on the emulated network. It is safe for
@@ -124,6 +133,18 @@ func (n *Network) Block(sources, destinations []Endpoint) (heal func()) {
 func (n *Network) isBlocked(source, destination Endpoint) bool {
 	return n.state.partitionCounts[source.id][destination.id].Load() > 0
 }
+
+// SetRemoteClients says that the clients run on other machines, which cannot see this network's partitions.
+// A member then withholds its writes to a blocked client. Call it before other processes open the network.
+func (n *Network) SetRemoteClients() { n.state.hasRemoteClients = true }
+
+// isBlockedAtSender reports whether source must withhold its writes, because destination cannot.
+func (n *Network) isBlockedAtSender(source, destination Endpoint) bool {
+	return n.state.hasRemoteClients && destination.id >= maxMemberCount && n.isBlocked(source, destination)
+}
+
+// CountSentBytes returns the number of bytes that source has written so far.
+func (n *Network) CountSentBytes(source Endpoint) uint64 { return n.state.sentSizes[source.id].Load() }
 
 // CountInterSiteBytes returns the number of bytes sent between different sites so far.
 func (n *Network) CountInterSiteBytes() uint64 {

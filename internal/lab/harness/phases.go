@@ -1,0 +1,168 @@
+package harness
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/bulwark-council/bulwark/internal/lab/faults"
+	"github.com/bulwark-council/bulwark/internal/provision"
+	"github.com/bulwark-council/bulwark/internal/provision/localcouncil"
+	"github.com/bulwark-council/bulwark/internal/wait"
+)
+
+const (
+	// sampleTimeout bounds the wait for the metrics of a member, which may be paused.
+	sampleTimeout = time.Second
+	// sampleLead is how long before a kill or a pause the members are sampled, so that its targets still answer.
+	sampleLead = 30 * time.Millisecond
+	// complaintMessage is what a member logs when it starts to complain about the leader.
+	complaintMessage = "asking for another leader"
+)
+
+// MemberUsage is what one member used in one phase.
+type MemberUsage struct {
+	ID    int     `json:"id"`
+	Cores float64 `json:"cores"`
+	// SentMegabytes is a rate, and counts TLS bytes to peers and clients.
+	SentMegabytes float64 `json:"sent_mb_per_second"`
+	// SubmissionCount counts the requests that clients sent to the member, copies and retries included.
+	SubmissionCount int `json:"submission_count"`
+}
+
+// MachineUsage is what one machine and its members used in one phase.
+type MachineUsage struct {
+	MemberCores float64 `json:"member_cores"`
+	// BusyCores covers every process and the kernel. StolenCores is what the hypervisor withheld.
+	BusyCores   float64 `json:"busy_cores"`
+	StolenCores float64 `json:"stolen_cores"`
+	// SentMegabytes is the rate of the busiest network interface other than loopback.
+	SentMegabytes float64       `json:"sent_mb_per_second"`
+	Members       []MemberUsage `json:"members"`
+	// Complaints counts the members' complaints about a leader, by cause.
+	Complaints map[string]int `json:"complaints,omitempty"`
+}
+
+// sample holds the counters at one time. members is parallel to Options.IDs.
+type sample struct {
+	time    time.Time
+	machine machineCounters
+	members []memberCounters
+}
+
+type memberCounters struct {
+	cpuSeconds float64
+	sentSize   uint64
+	// submissionCount starts at 0 in each process. It is valid only if hasAnswered.
+	submissionCount float64
+	hasAnswered     bool
+}
+
+// MeasurePhases returns the usage between each two consecutive boundaries, which are offsets from origin.
+// It returns after the last boundary, or with an error when ctx ends.
+func (m *Members) MeasurePhases(ctx context.Context, origin time.Time, boundaries []time.Duration, schedule []faults.Fault) ([]MachineUsage, error) {
+	samples := make([]sample, len(boundaries))
+	var scrapes sync.WaitGroup
+	defer scrapes.Wait()
+	for index, offset := range boundaries {
+		if slices.ContainsFunc(schedule, func(fault faults.Fault) bool {
+			return fault.Start() == offset && (fault.Kind.IsCrash() || fault.Kind == faults.Pause)
+		}) {
+			offset -= sampleLead
+		}
+		if err := wait.Sleep(ctx, time.Until(origin.Add(offset))); err != nil {
+			return nil, err
+		}
+		samples[index] = m.takeSample(ctx, &scrapes)
+	}
+	scrapes.Wait()
+	var phases []MachineUsage
+	for index := 1; index < len(samples); index++ {
+		phases = append(phases, m.compareSamples(&samples[index-1], &samples[index]))
+	}
+	m.countComplaints(phases, origin, boundaries)
+	return phases, nil
+}
+
+// takeSample returns at once. The submission counts are set when scrapes is done.
+func (m *Members) takeSample(ctx context.Context, scrapes *sync.WaitGroup) sample {
+	result := sample{time: time.Now(), machine: readMachineCounters(), members: make([]memberCounters, len(m.options.IDs))}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for index, id := range m.options.IDs {
+		member, _ := m.options.Council.Membership().Find(id)
+		counters := &result.members[index]
+		counters.cpuSeconds = m.states[id].cpuSeconds
+		counters.sentSize = m.network.CountSentBytes(getEndpoint(m.sites, member))
+		scrapes.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
+			defer cancel()
+			metrics, _ := fetchMetrics(ctx, provision.GetMemberPath(m.options.Directory, id)) // without metrics, Sscan fails
+			_, value, _ := bytes.Cut(metrics, []byte("\nbulwark_api_submissions_total "))
+			_, err := fmt.Sscan(string(value), &counters.submissionCount)
+			counters.hasAnswered = err == nil
+		})
+	}
+	return result
+}
+
+// compareSamples also gives each member that did not answer in last its submission count of first.
+func (m *Members) compareSamples(first, last *sample) MachineUsage {
+	seconds := last.time.Sub(first.time).Seconds()
+	computeRate := func(increase float64) float64 { return math.Round(increase/seconds*100) / 100 }
+	usage := MachineUsage{
+		BusyCores:     computeRate(last.machine.busySeconds - first.machine.busySeconds),
+		StolenCores:   computeRate(last.machine.stolenSeconds - first.machine.stolenSeconds),
+		SentMegabytes: computeRate(last.machine.countSentBytesSince(first.machine) / 1e6),
+	}
+	var cpuSeconds float64
+	for index, id := range m.options.IDs {
+		before, after := &first.members[index], &last.members[index]
+		if !after.hasAnswered {
+			after.submissionCount = before.submissionCount
+		}
+		submissionCount := after.submissionCount - before.submissionCount
+		if submissionCount < 0 { // the member has restarted
+			submissionCount = after.submissionCount
+		}
+		cpuSeconds += after.cpuSeconds - before.cpuSeconds
+		usage.Members = append(usage.Members, MemberUsage{
+			ID: int(id), Cores: computeRate(after.cpuSeconds - before.cpuSeconds),
+			SentMegabytes: computeRate(float64(after.sentSize-before.sentSize) / 1e6), SubmissionCount: int(submissionCount),
+		})
+	}
+	usage.MemberCores = computeRate(cpuSeconds)
+	return usage
+}
+
+// countComplaints reads the members' logs. They are only for diagnosis, so it skips what it cannot read.
+func (m *Members) countComplaints(phases []MachineUsage, origin time.Time, boundaries []time.Duration) {
+	for _, id := range m.options.IDs {
+		text, _ := os.ReadFile(filepath.Join(provision.GetMemberPath(m.options.Directory, id), localcouncil.LogFile))
+		for line := range bytes.Lines(text) {
+			var entry struct {
+				Time  time.Time `json:"time"`
+				Cause string    `json:"cause"`
+			}
+			if !bytes.Contains(line, []byte(complaintMessage)) || json.Unmarshal(line, &entry) != nil {
+				continue
+			}
+			nextIndex, _ := slices.BinarySearch(boundaries, entry.Time.Sub(origin))
+			if nextIndex == 0 || nextIndex == len(boundaries) {
+				continue
+			}
+			phase := &phases[nextIndex-1]
+			if phase.Complaints == nil {
+				phase.Complaints = map[string]int{}
+			}
+			phase.Complaints[entry.Cause]++
+		}
+	}
+}

@@ -1,0 +1,64 @@
+package scenario
+
+import (
+	"fmt"
+	"net"
+	"slices"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/lab"
+	"github.com/bulwark-council/bulwark/internal/lab/workload"
+	"github.com/bulwark-council/bulwark/internal/provision"
+)
+
+// Role is what one machine does. It has either members or a share of the load.
+type Role struct {
+	MemberIDs []certificate.MemberID
+	// Share also has the sites of a machine with members.
+	Share lab.LoadShare
+}
+
+// AssignRoles returns the role of each machine. The first ones are the members' hosts, in the order of the member IDs.
+// The others offer the load, in one block of consecutive machines for each site. If they are fewer than the sites, each has several.
+func AssignRoles(membership *certificate.Membership, machineCount int) ([]Role, error) {
+	var hosts []string
+	var roles []Role
+	for _, member := range membership.Members() {
+		host, _, err := net.SplitHostPort(member.PeerAddress)
+		if err != nil {
+			return nil, fmt.Errorf("the address of member %d: %w", member.ID, err)
+		}
+		if !slices.Contains(hosts, host) {
+			hosts, roles = append(hosts, host), append(roles, Role{})
+		}
+		role := &roles[slices.Index(hosts, host)]
+		role.MemberIDs = append(role.MemberIDs, member.ID)
+		if !slices.Contains(role.Share.Sites, member.Site) {
+			role.Share.Sites = append(role.Share.Sites, member.Site)
+		}
+	}
+	loadMachineCount := machineCount - len(hosts)
+	if loadMachineCount < 1 {
+		return nil, fmt.Errorf("the run has %d machines, expected the council's %d hosts and at least one for the load", machineCount, len(hosts))
+	}
+	sites := workload.ListSites(membership)
+	siteFraction := 1 / float64(len(sites))
+	if loadMachineCount < len(sites) {
+		for _, group := range provision.SpreadMembers(len(sites), loadMachineCount) {
+			fraction := siteFraction * float64(group.MemberCount)
+			roles = append(roles, Role{Share: lab.LoadShare{MachineIndex: len(roles), Sites: sites[:group.MemberCount], Fraction: fraction, AttackFraction: fraction}})
+			sites = sites[group.MemberCount:]
+		}
+		return roles, nil
+	}
+	for siteIndex, block := range provision.SpreadMembers(loadMachineCount, len(sites)) {
+		for index := range block.MemberCount {
+			share := lab.LoadShare{MachineIndex: len(roles), Sites: []string{sites[siteIndex]}, Fraction: siteFraction / float64(block.MemberCount)}
+			if index == 0 {
+				share.AttackFraction = siteFraction
+			}
+			roles = append(roles, Role{Share: share})
+		}
+	}
+	return roles, nil
+}
