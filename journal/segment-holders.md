@@ -35,3 +35,11 @@ It does not stop at damage, so one pass finds everything that the retiring machi
 **Cost.** Seven years with a retention of 90 days take up to 4.2 TB a member instead of 0.76 TB. A member that is alone on its site holds every segment once there are at most f + 1 sites.
 
 **Tests.** `TestCouncilOutlivesItsOnlyArchive` runs four members and an S3 server. The others are in `internal/ledger/assignment`, and in the files `assignment_test.go` of the log store and of catch-up.
+
+A trial moved three of four running members to one site, with eight evicted segments. In each of three runs, the new holders fetched their segments and the former ones evicted theirs within 20 s,
+and no poll found a segment on fewer than two disks. It is no test, because it waits for the archiver's interval.
+
+**Cases whose set-up this breaks.** Several scripts wait until every member with a retention has evicted the first segment, which its two holders now keep. That ended `archive_stall_blocks_reads`,
+`backfill_from_evicted_peers`, `genesis_replay_after_one_refusal` and `lost_object_not_uploaded_again` with a set-up error. They must give a retention only to the other two members, 0 and 2 in those councils,
+and stop the holders where no local copy may answer. `two_repairs_discard_progress` and `lost_archive_counts_as_whole_log` have the same set-up, as may other cases that wait for an eviction.
+All six pass on a build that sets no assignment, which checks the changes to the repair.
