@@ -46,7 +46,7 @@ type RegisteredKey struct {
 // on each page of the list. The signer must be an administrator or an auditor.
 func (c *Client) ListPrincipals(ctx context.Context, signer Signer) (principals []Principal, err error) {
 	for startName := ""; ; {
-		page, nextName, err := c.fetchPrincipals(ctx, signer, &bulwarkv1.ListPrincipalsRequest{StartName: startName})
+		page, nextName, err := c.fetchPrincipals(ctx, signer, &bulwarkv1.ListPrincipalsRequest{StartName: startName}, claimNothing)
 		if err != nil {
 			return nil, err
 		}
@@ -63,7 +63,7 @@ func (c *Client) GetPrincipal(ctx context.Context, signer Signer, name string) (
 	if err := certificate.ValidateName("principal", name); err != nil {
 		return nil, err
 	}
-	page, _, err := c.fetchPrincipals(ctx, signer, &bulwarkv1.ListPrincipalsRequest{StartName: name, PageSize: 1})
+	page, _, err := c.fetchPrincipals(ctx, signer, &bulwarkv1.ListPrincipalsRequest{StartName: name, PageSize: 1}, claimNothing)
 	if err != nil {
 		return nil, err
 	}
@@ -73,8 +73,8 @@ func (c *Client) GetPrincipal(ctx context.Context, signer Signer, name string) (
 	return &page[0], nil
 }
 
-func (c *Client) fetchPrincipals(ctx context.Context, signer Signer, message *bulwarkv1.ListPrincipalsRequest) (page []Principal, nextName string, err error) {
-	response, err := readAgreed(ctx, c, signer, func(ctx context.Context, e *endpoint) (*bulwarkv1.ListPrincipalsResponse, error) {
+func (c *Client) fetchPrincipals(ctx context.Context, signer Signer, message *bulwarkv1.ListPrincipalsRequest, suffix claim) (page []Principal, nextName string, err error) {
+	response, err := readAgreed(ctx, c, signer, suffix, func(ctx context.Context, e *endpoint) (*bulwarkv1.ListPrincipalsResponse, error) {
 		return e.getService().ListPrincipals(ctx, message)
 	})
 	if err != nil {
@@ -123,7 +123,7 @@ type Resource struct {
 func (c *Client) ListResources(ctx context.Context, signer Signer, prefix string) ([]Resource, error) {
 	resources := []Resource{}
 	for startName := prefix; ; {
-		page, nextName, err := c.fetchResources(ctx, signer, startName)
+		page, nextName, err := c.fetchResources(ctx, signer, startName, claimNothing)
 		if err != nil {
 			return nil, err
 		}
@@ -140,9 +140,9 @@ func (c *Client) ListResources(ctx context.Context, signer Signer, prefix string
 	}
 }
 
-func (c *Client) fetchResources(ctx context.Context, signer Signer, startName string) (page []Resource, nextName string, err error) {
+func (c *Client) fetchResources(ctx context.Context, signer Signer, startName string, suffix claim) (page []Resource, nextName string, err error) {
 	message := &bulwarkv1.ListResourcesRequest{StartName: startName}
-	response, err := readAgreed(ctx, c, signer, func(ctx context.Context, e *endpoint) (*bulwarkv1.ListResourcesResponse, error) {
+	response, err := readAgreed(ctx, c, signer, suffix, func(ctx context.Context, e *endpoint) (*bulwarkv1.ListResourcesResponse, error) {
 		return e.getService().ListResources(ctx, message)
 	})
 	if err != nil {
@@ -158,15 +158,15 @@ func (c *Client) fetchResources(ctx context.Context, signer Signer, startName st
 	return page, response.GetNextName(), nil
 }
 
-// readAgreed returns a response that f + 1 members give identically.
-func readAgreed[M proto.Message](ctx context.Context, c *Client, signer Signer, call func(context.Context, *endpoint) (M, error)) (M, error) {
-	plan := queryPlan{needsAgreement: true, hedgeDelay: scanHedgeDelay}
+// readAgreed returns a response that f + 1 members give identically, or a quorum if suffix is claimAbsence.
+func readAgreed[M proto.Message](ctx context.Context, c *Client, signer Signer, suffix claim, call func(context.Context, *endpoint) (M, error)) (M, error) {
+	plan := queryPlan{needsAgreement: true, expectsAbsence: suffix == claimAbsence, hedgeDelay: scanHedgeDelay}
 	return takeFirst(runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (M, claim, error) {
 		response, err := call(ctx, e)
 		if err != nil {
 			return response, claimNothing, err
 		}
 		encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(response)
-		return response, claim(fmt.Sprintf("response %x", sha256.Sum256(encoded))), err
+		return response, claim(fmt.Sprintf("response %x", sha256.Sum256(encoded))) + suffix, err
 	}))
 }

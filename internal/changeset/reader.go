@@ -65,7 +65,8 @@ func extendsAccess(change *certificate.Change) bool {
 	return change.Kind == certificate.ChangeAddKeys || change.Kind == certificate.ChangeResume
 }
 
-// Current holds the part of the council's state that a change set replaces, as f + 1 members report it.
+// Current holds the part of the council's state that a change set replaces, as a quorum reports it.
+// No certificate follows for a change that equals it, so f + 1 members, which can be out of date, are not enough.
 type Current struct {
 	Settings *client.Settings
 	// OmitsRevoked makes Complete leave out revoked keys and principals, which a roster may still list. The council refuses both.
@@ -89,7 +90,7 @@ func (r Reader) FetchCurrent(changes certificate.ChangeSet) (current *Current, e
 	ctx, cancel := r.NewContext()
 	defer cancel()
 	current = &Current{}
-	if current.Settings, err = r.Client.GetSettings(ctx, r.Signer); err != nil {
+	if current.Settings, err = r.Client.GetCurrentSettings(ctx, r.Signer); err != nil {
 		return nil, err
 	}
 	if current.principals, err = r.Client.FindPrincipals(ctx, r.Signer, principalNames); err != nil {
