@@ -50,9 +50,9 @@ func (f *councilFlags) confirmMembership(ctx context.Context, councilClient *cli
 	if councilClient.Council().Membership().Hash() == f.membershipHash {
 		timeout = councilUpdateTimeout
 	}
-	ctx, cancel := wait.WithProgressTimeout(ctx, func() (context.Context, context.CancelFunc) { return context.WithTimeout(ctx, timeout) })
+	updateCtx, cancel := wait.WithProgressTimeout(ctx, func() (context.Context, context.CancelFunc) { return context.WithTimeout(ctx, timeout) })
 	defer cancel()
-	council, err := councilClient.UpdateCouncil(ctx)
+	council, err := councilClient.UpdateCouncil(updateCtx)
 	_, isNamedKnown := council.FindMembership(f.membershipHash)
 	switch {
 	case council.Membership().Hash() == f.membershipHash:
