@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/auth"
 	"github.com/bulwark-council/bulwark/internal/failover"
@@ -65,9 +67,21 @@ func (c *Client) newEndpoint(member certificate.Member, tlsConfig *tls.Config) *
 	}
 	e := &endpoint{client: c, member: member, dialer: dialer, transport: transport, close: cancel}
 	e.getService = sync.OnceValue(func() bulwarkv1connect.CouncilServiceClient {
-		return bulwarkv1connect.NewCouncilServiceClient(bulwarkv1.NewHTTPClient(transport), e.getURL(), bulwarkv1.WithResponseLimits())
+		options := []connect.ClientOption{bulwarkv1.WithResponseLimits()}
+		if c.options.OnCall != nil {
+			options = append(options, connect.WithInterceptors(connect.UnaryInterceptorFunc(c.reportCalls)))
+		}
+		return bulwarkv1connect.NewCouncilServiceClient(bulwarkv1.NewHTTPClient(transport), e.getURL(), options...)
 	})
 	return e
+}
+
+// reportCalls is the interceptor that calls Options.OnCall.
+func (c *Client) reportCalls(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		c.options.OnCall(request.Spec().Procedure)
+		return next(ctx, request)
+	}
 }
 
 func (c *Client) newRoutedEndpoint(route *failover.Endpoint, member certificate.Member) *endpoint {
