@@ -105,6 +105,7 @@ func newInitCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", "the new council directory `DIR`")
 	addLayoutFlags(command, &options)
+	flags.Uint32Var((*uint32)(&options.Rules), "rules", uint32(certificate.LatestRules), "rules `VERSION` of the genesis; members of an earlier release need theirs")
 	flags.StringVar(&policyPath, "policy", "", "use the Cedar policy in `FILE`")
 	return command
 }

@@ -41,6 +41,8 @@ type Options struct {
 	Changes certificate.ChangeSet
 	// LeaderOrder lists the preferred sites of the leader, best first.
 	LeaderOrder []string
+	// Rules defaults to certificate.LatestRules. Members of an earlier release can run a council with their version.
+	Rules certificate.RulesVersion
 	// Time is the genesis time. The default is now.
 	Time time.Time
 }
@@ -72,12 +74,15 @@ func (o *Options) getHost(siteIndex, memberIndex int) string {
 	return o.Hosts[siteIndex]
 }
 
-// Validate checks the directory name, the member count, the ports, the hosts and the leader order.
+// Validate checks the directory name, the member count, the rules version, the ports, the hosts and the leader order.
 func (o *Options) Validate() error {
 	if o.Directory == "" {
 		return errors.New("the council directory has an empty name")
 	}
 	if err := checkMemberCount(o.countMembers()); err != nil {
+		return err
+	}
+	if err := cmp.Or(o.Rules, certificate.LatestRules).Validate(); err != nil {
 		return err
 	}
 	if maxBasePort := math.MaxUint16 + 1 - o.countMembers()*PortsPerMember; o.BasePort < 0 || o.BasePort > maxBasePort {
@@ -127,7 +132,7 @@ func fillCouncilDirectory(options *Options) (*certificate.Council, error) {
 	}
 	council, entries, err := buildGenesis(GenesisOptions{
 		Name: testCouncilName, Time: cmp.Or(options.Time, time.Now()), Members: members,
-		Changes: append(changes, options.Changes...), LeaderOrder: options.LeaderOrder,
+		Changes: append(changes, options.Changes...), LeaderOrder: options.LeaderOrder, Rules: options.Rules,
 	})
 	if err != nil {
 		return nil, err
