@@ -74,6 +74,7 @@ func newHistoryCommand() *cobra.Command {
 	flags.StringVar(&f.council.Directory, "dir", "", "council directory `DIR`, which must be new unless --reset is given")
 	flags.Uint64Var(&f.options.RequestCount, "entries", 0, "number of requests in the log")
 	flags.Float64Var(&f.options.Rate, "rate", 300, "mean requests a second, which sets the block sizes")
+	flags.Float64Var(&f.options.RedeemFraction, "redeem", 0, "`FRACTION` of the approvals that devices redeem, in entries besides --entries")
 	flags.IntVar(&f.council.MemberCount, "members", provision.DefaultMemberCount, "number of members")
 	flags.IntVar(&f.council.BasePort, "base-port", 0, "first port; by default a free range")
 	flags.StringSliceVar(&f.council.Hosts, "hosts", nil, "one host for each site; by default loopback")
@@ -82,7 +83,7 @@ func newHistoryCommand() *cobra.Command {
 	flags.UintSliceVar(&f.lags, "keep-lags", nil, "further values of --lag to prepare for a later --reset")
 	f.behind.addTo(command)
 	flags.BoolVar(&f.isReset, "reset", false, "discard every member's data and install the generated log again")
-	for _, generation := range []string{"entries", "rate", "members", "base-port", "hosts", "seed", "workers", "keep-lags"} {
+	for _, generation := range []string{"entries", "rate", "redeem", "members", "base-port", "hosts", "seed", "workers", "keep-lags"} {
 		command.MarkFlagsMutuallyExclusive("reset", generation)
 	}
 	return command

@@ -69,6 +69,8 @@ func newRunCommand() *cobra.Command {
 	flags.BoolVar(&f.isJSON, "json", false, "print the summary as JSON")
 	flags.StringVar(&f.phases, "phases", "", "repeat a `LIST` of rates, such as 2000:20s,0:5s,6000:1s, instead of --rate")
 	flags.Float64Var(&options.UrgentFraction, "urgent", 0, "fraction of requests that responders send as urgent")
+	flags.Float64Var(&options.RedeemFraction, "redeem", 0, "have devices redeem this `FRACTION` of the approvals, and add reviewed requests, fleets and revocations")
+	flags.DurationVar(&options.MaxRedeemDelay, "redeem-delay", 0, "longest time from an approval to its use (default: a quarter of the duration, at most 1m)")
 	flags.IntVar(&options.ClientCount, "clients", 0, "spread the load over `N` clients with their own connections (default: one gateway a site)")
 	flags.Float64Var(&options.ColdRate, "cold-rate", 0, "further requests a second, each from a new client")
 	flags.DurationVar(&options.Timeout, "timeout", 30*time.Second, "how long a client waits for one request")
@@ -97,6 +99,12 @@ func (f *runFlags) parse(command *cobra.Command) (err error) {
 		return fmt.Errorf("--duration (%v) and --timeout (%v) must be positive", options.Duration, options.Timeout)
 	case !(options.UrgentFraction >= 0 && options.UrgentFraction <= 1):
 		return fmt.Errorf("--urgent is %v, expected 0 to 1", options.UrgentFraction)
+	case !(options.RedeemFraction >= 0 && options.RedeemFraction <= 1):
+		return fmt.Errorf("--redeem is %v, expected 0 to 1", options.RedeemFraction)
+	case options.MaxRedeemDelay < 0 || options.MaxRedeemDelay > workload.MaxUseDelay:
+		return fmt.Errorf("--redeem-delay is %v, expected at most %v", options.MaxRedeemDelay, workload.MaxUseDelay)
+	case options.MaxRedeemDelay > 0 && options.RedeemFraction == 0:
+		return errors.New("--redeem-delay needs --redeem")
 	case options.IsProfiling && options.Directory == "":
 		return errors.New("--profile needs --dir")
 	case f.councilPath == "" && (f.machine.Site != "" || f.startAt != ""):

@@ -11,7 +11,9 @@
 //     its client no quorum.
 //   - P5: every equivocator is convicted once, with valid evidence, and no other member is.
 //   - P6: no member stops by itself, and every member votes and catches up after the last fault.
-//   - policy: each outcome and its policy IDs are those of plain Cedar over the genesis state.
+//   - single use: by the responses and by the logs, each resource of an approval is redeemed or revoked at most
+//     once, before its expiry. No use of a forged or denied request is accepted, and none is denied for a use that never was.
+//   - policy: the outcome of each action and its policy IDs are those of plain Cedar over the genesis state.
 package lab
 
 import (
@@ -34,7 +36,7 @@ const referenceSiteCount = 5
 // InitCouncil creates a test council with the workload's principals and
 // resources and, unless options has one, its policy.
 func InitCouncil(options provision.Options) (council *certificate.Council, err error) {
-	options.Policy = cmp.Or(options.Policy, workload.BuildPolicy())
+	options.Policy = cmp.Or(options.Policy, workload.BuildPolicy()+workload.BuildUsePolicy())
 	if options.Sites == nil && len(options.Hosts) == options.MemberCount {
 		options.Sites = provision.SpreadMembers(options.MemberCount, referenceSiteCount)
 	}

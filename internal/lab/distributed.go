@@ -188,7 +188,7 @@ func (m *Machine) CheckHistories(ctx context.Context, paths []string, schedule [
 
 	first, last := records[0].Scheduled, records[0].Scheduled
 	for _, current := range records {
-		if current.Class != record.Retry {
+		if !current.Class.IsFollowUp() {
 			first, last = min(first, current.Scheduled), max(last, current.Scheduled)
 		}
 	}

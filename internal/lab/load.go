@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,6 +52,11 @@ type Load struct {
 	ColdRate float64
 	// BurstSite, if set, is a site whose clients send bursts of large requests instead of their share of the load.
 	BurstSite string
+	// RedeemFraction is the share of the approvals that devices redeem. If it is set, a few requests are reviewed ones or fleets.
+	RedeemFraction float64
+	// MaxRedeemDelay bounds the time from an approval to its use. It defaults to a quarter of the
+	// duration, so that most of a short run has the full load, and to at most workload.MaxUseDelay.
+	MaxRedeemDelay time.Duration
 	// Timeout is how long a client waits for one request.
 	Timeout time.Duration
 	// RetryCount is how many certified requests are repeated after the load.
@@ -78,12 +84,14 @@ type clientSide struct {
 	// networkPath is the file of the emulated network, if there is one.
 	networkPath string
 	clients     []load.SiteClient
-	flood       *floodProcess
-	closeOnce   sync.Once
-	recorder    load.Recorder
-	report      check.Report
-	origin      time.Time
-	cpuSeconds  float64
+	// devices is nil unless RedeemFraction is set.
+	devices    *load.Devices
+	flood      *floodProcess
+	closeOnce  sync.Once
+	recorder   load.Recorder
+	report     check.Report
+	origin     time.Time
+	cpuSeconds float64
 	// calibrationFraction is this process's share of the calls that measure the capacity.
 	calibrationFraction float64
 }
@@ -125,10 +133,27 @@ func (c *clientSide) connectClients(ctx context.Context, sites []string, newDial
 			return err
 		}
 	}
+	if err := c.connectDevices(ctx); err != nil {
+		return err
+	}
 	if slices.ContainsFunc(c.Faults, func(fault faults.Fault) bool { return fault.Kind.IsClientFlood() }) {
 		c.flood, err = startFloodProcess(floodConfig{c.directory, c.networkPath, sites, c.Seed, c.getDuration()})
 	}
 	return err
+}
+
+func (c *clientSide) connectDevices(ctx context.Context) (err error) {
+	if c.RedeemFraction == 0 {
+		return nil
+	}
+	if last := workload.GetPopulation().Devices[workload.DeviceCount-1].Name; !c.oracle.HasPrincipal(last) {
+		return fmt.Errorf("the council in %s has no principal %s to redeem approvals: create it with this program's `init`", c.directory, last)
+	}
+	mix := workload.UseMix{Fraction: c.RedeemFraction, MaxDelay: cmp.Or(c.MaxRedeemDelay, min(c.getDuration()/4, workload.MaxUseDelay))}
+	if c.devices, err = load.NewDevices(&c.recorder, c.clients, mix, c.Timeout); err != nil {
+		return err
+	}
+	return c.devices.Connect(ctx)
 }
 
 func (c *clientSide) close() {
@@ -141,6 +166,9 @@ func (c *clientSide) close() {
 func (c *clientSide) closeClients() {
 	for _, siteClient := range c.clients {
 		siteClient.Close()
+	}
+	if c.devices != nil {
+		c.devices.Close()
 	}
 }
 
@@ -177,11 +205,12 @@ func (c *clientSide) offerLoad(ctx context.Context) error {
 	defer context.AfterFunc(ctx, c.close)()
 	defer raiseGCPercent()()
 	startCPUSeconds, _ := harness.ReadUsage()
-	stream := load.Stream{Clients: c.clients, Timeout: c.Timeout}
+	stream := load.Stream{Clients: c.clients, Timeout: c.Timeout, Devices: c.devices}
 	if c.Trace != nil {
 		stream.Arrivals = c.Trace.Generate(c.origin)
 	} else {
-		stream.Arrivals = workload.Poisson{Seed: c.Seed, Phases: c.Phases, End: c.Duration, UrgentFraction: c.UrgentFraction}.Generate(c.origin)
+		arrivals := workload.Poisson{Seed: c.Seed, Phases: c.Phases, End: c.Duration, UrgentFraction: c.UrgentFraction, IsVaried: c.devices != nil}
+		stream.Arrivals = arrivals.Generate(c.origin)
 	}
 	var group errgroup.Group
 	if c.BurstSite != "" {

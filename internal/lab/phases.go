@@ -105,14 +105,9 @@ func (l *Load) summarizePhases(all []*record.Record, origin time.Time, measureme
 func summarizePhase(records []*record.Record, start, end certificate.Timestamp) PhaseSummary {
 	duration := end.Sub(start)
 	scheduled := record.SelectWindow(records, start, end)
-	phase := PhaseSummary{Statistics: record.Summarize(scheduled, duration), Sites: map[string]record.Statistics{}}
-	bySite := map[string][]*record.Record{}
-	for _, current := range scheduled {
-		bySite[current.Site] = append(bySite[current.Site], current)
-	}
-	for site, siteRecords := range bySite {
-		phase.Sites[site] = record.Summarize(siteRecords, duration)
-		phase.WorstSiteP99 = max(phase.WorstSiteP99, phase.Sites[site].P99)
+	phase := PhaseSummary{Statistics: record.Summarize(scheduled, duration), Sites: summarizeSites(scheduled, duration)}
+	for _, site := range phase.Sites {
+		phase.WorstSiteP99 = max(phase.WorstSiteP99, site.P99)
 	}
 	arrived := record.Select(records, func(r *record.Record) bool { return r.IsCertified() && r.Completed >= start && r.Completed < end })
 	phase.CertificateRate = roundHundredths(float64(len(arrived)) / duration.Seconds())

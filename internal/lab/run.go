@@ -179,9 +179,7 @@ func (e *experiment) checkRecovery(ctx context.Context) {
 	e.options.Logger.Info("waiting for all members to catch up")
 	var logSize uint64
 	for _, current := range e.recorder.ListRecords() {
-		if current.IsCertified() {
-			logSize = max(logSize, current.LogSize)
-		}
+		logSize = max(logSize, current.GetMinLogSize())
 	}
 	recoveryContext, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()

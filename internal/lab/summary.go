@@ -22,16 +22,17 @@ const (
 
 // Summary is the result of a run. A figure that the run could not measure is null or absent in JSON.
 //
-//   - offered_count, certified_count and failed_count leave out floods and retries. A denial counts as certified.
+//   - offered_count, certified_count and failed_count leave out floods, retries, reviews and uses. A denial counts as certified.
 //   - certified_per_second is over the duration, or until the last certificate if that is later.
 //   - In p50_ms, p99_ms, p999_ms and max_ms a failed request is an infinite wait, written as 1000000000.
 //   - sites, urgent, cold and flood have those keys by site, for urgent requests, for new clients and for floods.
 //   - phases, in the run of a scenario, has a PhaseSummary for each period with one rate and one set of faults.
+//   - redeem, in a run with redemptions, is a RedeemSummary.
 //   - longest_gap_ms is the longest time in which a request waited and no client got a certificate.
 //   - view_change_count counts the views whose new-view message reached a member. With --council it is
 //     the increase that f + 1 members report.
 //   - member_cpu_seconds includes the WAN emulation, and inter_site_bytes counts TLS bytes during the load.
-//   - disk_bytes_per_entry is one member's sealed frames and indexes, divided by the requests in the log.
+//   - disk_bytes_per_entry is one member's sealed frames and indexes, divided by the requests in the log, reviews and uses included.
 //   - violations has at most 10 for each promise, and a count of the rest.
 type Summary struct {
 	record.Statistics
@@ -42,6 +43,7 @@ type Summary struct {
 	Urgent       record.Statistics            `json:"urgent,omitzero"`
 	Flood        record.Statistics            `json:"flood,omitzero"`
 	Cold         record.Statistics            `json:"cold,omitzero"`
+	Redeem       *RedeemSummary               `json:"redeem,omitzero"`
 	RetryCount   int                          `json:"retry_count"`
 
 	// P99BySecond is indexed by the second in which requests were scheduled.
@@ -66,6 +68,8 @@ type FaultWindow struct {
 	faults.Fault
 	record.Statistics
 	Members []int `json:"members,omitzero"`
+	// Redeem covers the valid redemptions that were scheduled in the same 10 s.
+	Redeem record.Statistics `json:"redeem,omitzero"`
 	// Before covers the 10 s before the fault.
 	Before record.Statistics `json:"before,omitzero"`
 	// Settled starts settlingTime after the start, and lasts until the end of the fault.
@@ -88,24 +92,20 @@ type FaultWindow struct {
 
 // buildSummary computes what the records show. injections, if not nil, is parallel to schedule.
 func buildSummary(all []*record.Record, origin time.Time, duration time.Duration, schedule []faults.Fault, injections []*faults.Injection) *Summary {
-	selectClass := func(classes ...record.Class) []*record.Record {
-		return record.Select(all, func(r *record.Record) bool { return slices.Contains(classes, r.Class) })
-	}
+	selectClass := func(classes ...record.Class) []*record.Record { return record.SelectClasses(all, classes...) }
 	records := record.Deduplicate(selectClass(record.Normal, record.Urgent))
 	summary := &Summary{
-		Statistics: record.Summarize(records, duration), Sites: map[string]record.Statistics{}, FaultWindows: []FaultWindow{},
+		Statistics: record.Summarize(records, duration), Sites: summarizeSites(records, duration), FaultWindows: []FaultWindow{},
 		Urgent: record.Summarize(record.Deduplicate(selectClass(record.Urgent)), duration), Flood: record.Summarize(selectClass(record.Flood), 0),
-		Cold:            record.Summarize(selectClass(record.Cold), duration),
+		Cold: record.Summarize(selectClass(record.Cold), duration), Redeem: summarizeUses(all, duration),
 		ViewChangeCount: Unmeasured, EvidenceCount: Unmeasured, RejoinCount: Unmeasured, InterSiteBytes: Unmeasured,
 		RetryCount: len(selectClass(record.Retry)), LongestGap: record.ConvertToMilliseconds(record.FindLongestGap(records)),
 	}
-	bySite := map[string][]*record.Record{}
 	bySecond := make([][]*record.Record, (duration+time.Second-1)/time.Second)
 	for _, current := range records {
 		if second := int(current.Scheduled.Time().Sub(origin) / time.Second); second >= 0 && second < len(bySecond) {
 			bySecond[second] = append(bySecond[second], current)
 		}
-		bySite[current.Site] = append(bySite[current.Site], current)
 		if current.Outcome == record.Denied {
 			summary.DeniedCount++
 		}
@@ -113,11 +113,9 @@ func buildSummary(all []*record.Record, origin time.Time, duration time.Duration
 	for _, secondRecords := range bySecond {
 		summary.P99BySecond = append(summary.P99BySecond, record.Summarize(secondRecords, time.Second).P99)
 	}
-	for site, siteRecords := range bySite {
-		summary.Sites[site] = record.Summarize(siteRecords, duration)
-	}
 	for index, fault := range schedule {
 		window := summarizeFault(records, certificate.TimestampOf(origin), duration, fault)
+		window.Redeem = record.Summarize(record.SelectWindow(selectClass(record.Redeem), window.start, window.start.Add(faultWindowLength)), min(faultWindowLength, duration-fault.Start()))
 		if injections != nil && injections[index] != nil {
 			for _, id := range injections[index].Members {
 				window.Members = append(window.Members, int(id))
@@ -126,6 +124,17 @@ func buildSummary(all []*record.Record, origin time.Time, duration time.Duration
 		summary.FaultWindows = append(summary.FaultWindows, window)
 	}
 	return summary
+}
+
+func summarizeSites(records []*record.Record, duration time.Duration) map[string]record.Statistics {
+	bySite, statistics := map[string][]*record.Record{}, map[string]record.Statistics{}
+	for _, current := range records {
+		bySite[current.Site] = append(bySite[current.Site], current)
+	}
+	for site, siteRecords := range bySite {
+		statistics[site] = record.Summarize(siteRecords, duration)
+	}
+	return statistics
 }
 
 func summarizeFault(records []*record.Record, origin certificate.Timestamp, duration time.Duration, fault faults.Fault) FaultWindow {
@@ -168,7 +177,7 @@ func measureRecovery(records []*record.Record, start certificate.Timestamp, dura
 
 func (w *FaultWindow) countDeliveries(ledger *check.Ledger, records []*record.Record) {
 	for _, current := range record.SelectWindow(records, w.start, w.start.Add(w.End()-w.Start())) {
-		if current.Class == record.Retry || !ledger.HasRequest(current.Key()) {
+		if current.Class.IsFollowUp() || !ledger.HasRequest(current.Key()) {
 			continue
 		}
 		if w.CommittedCount++; current.IsCertified() {

@@ -31,13 +31,20 @@ func (s *Summary) WriteText(output io.Writer) error {
 	addRow("  urgent", s.Urgent)
 	addRow("cold", s.Cold)
 	addRow("flood", s.Flood)
+	if s.Redeem != nil {
+		s.Redeem.addRows(addRow)
+	}
 	for _, window := range s.FaultWindows {
 		addRow(fmt.Sprintf("%s at %v s", window.Kind, window.StartSeconds), window.Statistics)
+		addRow("  redemptions", window.Redeem)
 		addRow("  before", window.Before)
 		addRow("  settled", window.Settled)
 		addRow("  recovered", window.Recovered)
 	}
 	fmt.Fprintf(table, "\nLongest gap %.0f ms; view changes %s, convictions %s, rejoins %s.\n", s.LongestGap, s.ViewChangeCount, s.EvidenceCount, s.RejoinCount)
+	if s.Redeem != nil {
+		s.Redeem.writeCounts(table)
+	}
 	if s.Capacity > 0 {
 		fmt.Fprintf(table, "Capacity before the load: %.0f requests/s.\n", s.Capacity)
 	}

@@ -5,16 +5,22 @@ import (
 )
 
 // History checks that no two certificates conflict: a request has one entry, an
-// index has one entry, and a log size has one root.
+// index has one entry, and a log size has one root. It also checks the accepted uses.
 func History(records []*record.Record, report *Report) {
 	byKey := make(map[record.Key]*record.Record, len(records))
+	// A reviewed request has a pending entry besides its decision.
+	pendingByKey := map[record.Key]*record.Record{}
 	byIndex := make(map[uint64]*record.Record, len(records))
 	byLogSize := map[uint64]*record.Record{}
 	for _, current := range records {
 		if !current.IsCertified() {
 			continue
 		}
-		if first := loadOrStore(byKey, current.Key(), current); first.Index != current.Index || first.LeafHash != current.LeafHash {
+		entries := byKey
+		if current.Outcome == record.Pending {
+			entries = pendingByKey
+		}
+		if first := loadOrStore(entries, current.Key(), current); first.Index != current.Index || first.LeafHash != current.LeafHash {
 			report.Addf(OneDecision, "%s has two certified entries, at indexes %d and %d", current.Key(), first.Index, current.Index)
 		}
 		if first := loadOrStore(byIndex, current.Index, current); first.LeafHash != current.LeafHash {
@@ -25,6 +31,7 @@ func History(records []*record.Record, report *Report) {
 		}
 	}
 	checkConflicts(records, report)
+	checkUseResponses(records, report)
 }
 
 // checkConflicts requires other content under the ID of each conflict refusal.

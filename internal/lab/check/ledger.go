@@ -34,8 +34,9 @@ type Ledger struct {
 	lastTime certificate.Timestamp
 	hashes   storedHashes
 	// requests has the first index of each request, and pending the encoding of those that await a decision.
-	requests map[record.Key]uint64
-	pending  map[record.Key][]byte
+	requests  map[record.Key]uint64
+	pending   map[record.Key][]byte
+	approvals map[record.Key]*approvalState
 }
 
 // storedHashes is a Merkle tree in the order of tlog.StoredHashIndex.
@@ -52,11 +53,13 @@ func (s *storedHashes) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
 
 // NewLedger returns the empty log of council.
 func NewLedger(council *certificate.Council) *Ledger {
-	return &Ledger{Verifier: newVerifier(council), requests: map[record.Key]uint64{}, pending: map[record.Key][]byte{}}
+	return &Ledger{
+		Verifier: newVerifier(council), requests: map[record.Key]uint64{}, pending: map[record.Key][]byte{}, approvals: map[record.Key]*approvalState{},
+	}
 }
 
 // Append adds the next entry and returns it parsed. It checks the entry's time,
-// that no request is decided twice, and that evidence is valid and new.
+// that no request is decided twice and no approval used twice, and that evidence is valid and new.
 func (l *Ledger) Append(encoded []byte, report *Report) (*certificate.Entry, error) {
 	index := l.Size
 	hashes, err := tlog.StoredHashes(int64(index), encoded, &l.hashes)
@@ -74,6 +77,7 @@ func (l *Ledger) Append(encoded []byte, report *Report) (*certificate.Entry, err
 	switch {
 	case entry.Request != nil:
 		l.addRequest(index, entry, report)
+		l.followUses(index, entry, report)
 	case entry.Evidence != nil:
 		member, err := entry.Evidence.First.Signer, l.verifyDoubleVote(entry)
 		if report.Expect(ValidEvidence, err == nil, "entry %d: %v", index, err) &&
@@ -139,12 +143,14 @@ func (l *Ledger) HasRoot(logSize uint64, root certificate.Hash) bool {
 	return err == nil && actual == tlog.Hash(root)
 }
 
-// CheckDecisions checks that every certified entry is at its index, and that
+// CheckDecisions checks that every certified entry and accepted use is at its index, and that
 // every certified root is the root of the log at that size.
 func (l *Ledger) CheckDecisions(records []*record.Record, report *Report) {
 	isChecked := map[uint64]bool{}
 	for _, current := range records {
 		switch {
+		case current.Use != nil:
+			l.checkUseRecord(current, report)
 		case !current.IsCertified():
 		case current.LogSize > l.Size || current.Index >= l.Size:
 			report.Addf(Durability, "%s is certified at index %d of %d, but the longest log has %d entries", current.Key(), current.Index, current.LogSize, l.Size)
@@ -163,6 +169,11 @@ func (l *Ledger) CheckProvenance(records []*record.Record, report *Report) {
 	isSent := make(map[record.Key]bool, len(records))
 	for _, current := range records {
 		isSent[current.Key()] = true
+		if current.Use != nil {
+			for _, id := range current.Use.EarlierIDs {
+				isSent[record.Key{Principal: current.Principal, ID: id}] = true
+			}
+		}
 	}
 	for key, index := range l.requests {
 		report.Expect(Provenance, isSent[key], "entry %d holds %s, which no client sent", index, key)

@@ -28,7 +28,7 @@ func Outages(records []*record.Record, membership *certificate.Membership, injec
 			}
 			for _, current := range siteRecords {
 				if sent := firstSent[current.Key()].Time(); sent.After(latest.Began) && sent.Before(end) {
-					report.Expect(NoQuorum, !current.IsCertified() || !current.Completed.Time().Before(end),
+					report.Expect(NoQuorum, !current.IsCertified() && current.Outcome != record.Accepted || !current.Completed.Time().Before(end),
 						"%s was sent and certified at site %q without a quorum, %v into a %s fault",
 						current.Key(), site, current.Completed.Time().Sub(latest.Began).Round(time.Millisecond), latest.Kind)
 				}

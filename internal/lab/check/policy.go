@@ -81,13 +81,13 @@ func (o *Oracle) setPolicy(text string) error {
 	return nil
 }
 
-// CheckOutcomes compares every certified outcome, with its policy IDs, to the oracle's.
+// CheckOutcomes compares the certified outcome of every action, with its policy IDs, to the oracle's.
 func (o *Oracle) CheckOutcomes(records []*record.Record, report *Report) {
 	var group sync.WaitGroup
 	for chunk := range slices.Chunk(records, 1+len(records)/runtime.GOMAXPROCS(0)) {
 		group.Go(func() {
 			for _, current := range chunk {
-				if !current.IsCertified() {
+				if !current.IsCertified() || current.Class == record.Review {
 					continue
 				}
 				if err := o.checkOutcome(current, false); err != nil && (!o.canFreeze || o.checkOutcome(current, true) != nil) {
@@ -99,33 +99,49 @@ func (o *Oracle) CheckOutcomes(records []*record.Record, report *Report) {
 	group.Wait()
 }
 
+// decideAction returns the outcome before any review, and the policies that determine it.
+// The first denied resource of a fleet decides for all.
+func (o *Oracle) decideAction(actual *record.Record, isFrozen bool) (outcome record.Outcome, ids []string, annotations cedar.Annotations) {
+	annotations = cedar.Annotations{}
+	for resource := range (&certificate.Request{Resource: actual.Resource, Resources: actual.Resources}).AllResources() {
+		request, entities := o.buildRequest(actual, resource, isFrozen)
+		decision, diagnostic := cedar.Authorize(o.policies, entities, request)
+		var errorIDs, reasonIDs []string
+		for _, failure := range diagnostic.Errors {
+			errorIDs = append(errorIDs, string(failure.PolicyID))
+		}
+		for _, reason := range diagnostic.Reasons {
+			reasonIDs = append(reasonIDs, string(reason.PolicyID))
+			maps.Copy(annotations, o.policies.Get(reason.PolicyID).Annotations())
+		}
+		switch {
+		case len(errorIDs) > 0: // any error denies
+			return record.Denied, errorIDs, nil
+		case decision != cedar.Allow:
+			return record.Denied, reasonIDs, nil
+		}
+		ids = append(ids, reasonIDs...)
+	}
+	if annotations["reviewers"] != "" {
+		return record.Pending, ids, annotations
+	}
+	return record.Approved, ids, annotations
+}
+
 func (o *Oracle) checkOutcome(actual *record.Record, isFrozen bool) error {
-	request, entities := o.buildRequest(actual, isFrozen)
-	decision, diagnostic := cedar.Authorize(o.policies, entities, request)
 	if o.canTypeErrorDeny(actual) {
 		return nil
 	}
-	outcome, annotations := record.Denied, cedar.Annotations{}
-	var ids []string
-	for _, failure := range diagnostic.Errors {
-		ids = append(ids, string(failure.PolicyID))
-	}
-	if len(diagnostic.Errors) == 0 { // any error denies
-		for _, reason := range diagnostic.Reasons {
-			ids = append(ids, string(reason.PolicyID))
-			maps.Copy(annotations, o.policies.Get(reason.PolicyID).Annotations())
-		}
-		if decision == cedar.Allow {
-			outcome = record.Approved
-			if annotations["reviewers"] != "" {
-				outcome = record.Pending
-			}
-		}
-	}
-	if outcome != record.Denied && actual.Outcome == record.Denied && o.canStateDeny(actual.Reason, annotations) {
+	outcome, ids, annotations := o.decideAction(actual, isFrozen)
+	if outcome != record.Denied && actual.Outcome == record.Denied && o.canStateDeny(actual, annotations) {
 		return nil
 	}
+	// The lab's reviewers only approve.
+	if outcome == record.Pending && actual.Class.IsFollowUp() && actual.Reason == certificate.ReasonReviewed.String() {
+		outcome = record.Approved
+	}
 	slices.Sort(ids)
+	ids = slices.Compact(ids)
 	ids = ids[:min(len(ids), certificate.MaxPolicyIDCount)]
 	if actual.Outcome != outcome || !slices.Equal(actual.Policies, ids) {
 		return fmt.Errorf("the council says %s by %q, but Cedar says %s by %q", actual.Outcome, actual.Policies, outcome, ids)
@@ -148,22 +164,22 @@ func (o *Oracle) canTypeErrorDeny(actual *record.Record) bool {
 	})
 }
 
-// canStateDeny reports whether the council's state can deny, for reason, a
+// canStateDeny reports whether the council's state can deny, for the reason of actual, a
 // request that permits with these annotations allow.
-func (o *Oracle) canStateDeny(reason string, annotations cedar.Annotations) bool {
-	switch reason {
+func (o *Oracle) canStateDeny(actual *record.Record, annotations cedar.Annotations) bool {
+	switch actual.Reason {
 	case certificate.ReasonQuotaExhausted.String():
 		return annotations["quota"] != ""
 	case certificate.ReasonCapacityExceeded.String():
-		return annotations["reviewers"] != ""
+		return annotations["reviewers"] != "" || !actual.Resources.IsZero()
 	}
 	// A lease also blocks requests whose own permits do not mention it.
-	return o.canLease && reason == certificate.ReasonLeaseHeld.String()
+	return o.canLease && actual.Reason == certificate.ReasonLeaseHeld.String()
 }
 
-func (o *Oracle) buildRequest(actual *record.Record, isFrozen bool) (cedar.Request, cedar.EntityMap) {
+func (o *Oracle) buildRequest(actual *record.Record, resource string, isFrozen bool) (cedar.Request, cedar.EntityMap) {
 	principal, resourceAttributes := o.principals[actual.Principal], certificate.Context{}
-	for _, name := range slices.Backward(listLineage(actual.Resource, "/")) {
+	for _, name := range slices.Backward(listLineage(resource, "/")) {
 		if attributes, isRegistered := o.resources[name]; isRegistered {
 			resourceAttributes = attributes
 		}
@@ -177,14 +193,14 @@ func (o *Oracle) buildRequest(actual *record.Record, isFrozen bool) (cedar.Reque
 		return uid
 	}
 	addEntity("Request", "current", nil, certificate.Context{}, cedar.RecordMap{
-		"time": cedar.NewDatetime(actual.Time.Time()), "break_glass": cedar.False, "resource_count": cedar.Long(1),
+		"time": cedar.NewDatetime(actual.Time.Time()), "break_glass": cedar.False, "resource_count": cedar.Long(max(1, actual.Resources.Len())),
 	})
 	return cedar.Request{
 		Principal: addEntity("Principal", actual.Principal, listUIDs("Role", principal.Roles), principal.Attributes,
 			cedar.RecordMap{"name": cedar.String(actual.Principal)}),
 		Action: addEntity("Action", actual.Action, listUIDs("Action", listLineage(actual.Action, ".")[1:]), certificate.Context{}, nil),
-		Resource: addEntity("Resource", actual.Resource, listUIDs("Resource", listLineage(actual.Resource, "/")[1:]), resourceAttributes,
-			cedar.RecordMap{"path": cedar.String(actual.Resource), "frozen": cedar.Boolean(isFrozen)}),
+		Resource: addEntity("Resource", resource, listUIDs("Resource", listLineage(resource, "/")[1:]), resourceAttributes,
+			cedar.RecordMap{"path": cedar.String(resource), "frozen": cedar.Boolean(isFrozen)}),
 		Context: cedar.NewRecord(convertRecord(actual.Context.Map())),
 	}, entities
 }

@@ -39,6 +39,8 @@ const (
 	DueConviction    Name = P5 + " equivocators convicted"
 	ValidEvidence    Name = P5 + " evidence"
 	EntryTime        Name = "entry time"
+	// SingleUse is the promise that each resource of an approval is used at most once, and only while the approval is valid.
+	SingleUse Name = "single use"
 	// Policy is the promise that every outcome is the one that the policy gives.
 	Policy Name = "policy"
 )

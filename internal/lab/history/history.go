@@ -26,7 +26,9 @@ import (
 
 const (
 	progressInterval = 10 * time.Second
-	maxDuration      = 20 * 365 * 24 * time.Hour
+	// maxRedemptionRate keeps the uses of unexpired approvals within the state's shared rows.
+	maxRedemptionRate = 2000
+	maxDuration       = 20 * 365 * 24 * time.Hour
 )
 
 // Options describes a history.
@@ -34,6 +36,8 @@ type Options struct {
 	RequestCount uint64
 	// Rate is the mean of the Poisson arrivals, in requests a second.
 	Rate float64
+	// RedeemFraction is the share of the approvals that devices redeem, in entries besides the RequestCount requests.
+	RedeemFraction float64
 	// Lags lists extra templates, each that many requests behind the end.
 	Lags []uint64
 	Seed uint64
@@ -52,6 +56,10 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("the request count (%d) must be positive and the worker count (%d) not negative", o.RequestCount, o.WorkerCount)
 	case !(o.Rate > 0 && o.Rate <= maxRate):
 		return fmt.Errorf("the rate is %v, expected above 0 and at most %d", o.Rate, maxRate)
+	case !(o.RedeemFraction >= 0 && o.RedeemFraction <= 1):
+		return fmt.Errorf("the redeemed fraction is %v, expected 0 to 1", o.RedeemFraction)
+	case o.Rate*o.RedeemFraction > maxRedemptionRate:
+		return fmt.Errorf("the rate times the redeemed fraction is %v, expected at most %d", o.Rate*o.RedeemFraction, maxRedemptionRate)
 	case float64(o.RequestCount)/o.Rate > maxDuration.Seconds():
 		return fmt.Errorf("%d requests at %v a second take more than 20 years", o.RequestCount, o.Rate)
 	case slices.ContainsFunc(o.Lags, func(lag uint64) bool { return lag >= o.RequestCount }):
@@ -84,10 +92,10 @@ func Generate(ctx context.Context, councilDirectory string, options Options) (er
 	}
 	defer func() { err = errors.Join(err, writer.ledger.Close(), os.RemoveAll(workPath)) }()
 
-	workerCount := cmp.Or(options.WorkerCount, runtime.GOMAXPROCS(0))
+	options.WorkerCount = cmp.Or(options.WorkerCount, runtime.GOMAXPROCS(0))
 	group, ctx := errgroup.WithContext(ctx)
 	// Each batch goes to both channels: to any worker, and in order to the writer.
-	unsigned, ordered := make(chan *batch, 4*workerCount), make(chan *batch, 4*workerCount)
+	unsigned, ordered := make(chan *batch, 4*options.WorkerCount), make(chan *batch, 4*options.WorkerCount)
 	group.Go(func() error {
 		defer close(unsigned)
 		defer close(ordered)
@@ -102,7 +110,7 @@ func Generate(ctx context.Context, councilDirectory string, options Options) (er
 		return nil
 	})
 	genesisState := writer.ledger.Machine.Directory()
-	for range workerCount {
+	for range options.WorkerCount {
 		group.Go(func() error {
 			for next := range unsigned {
 				next.done <- next.buildEntries(workload.NewGenerator(next.seed), writer.council.ID(), genesisState)
@@ -115,12 +123,16 @@ func Generate(ctx context.Context, councilDirectory string, options Options) (er
 }
 
 func writeBatches(writer *chainWriter, batches <-chan *batch, councilDirectory string, options *Options) error {
-	lastReport := time.Now()
+	lastReport, commitBlocks := time.Now(), writer.commitBlocks
+	if options.RedeemFraction > 0 {
+		mix := workload.UseMix{Fraction: options.RedeemFraction, MaxDelay: workload.MaxUseDelay}
+		commitBlocks = (&redeemer{writer: writer, mix: mix, workerCount: options.WorkerCount}).commitBlocks
+	}
 	for next := range batches {
 		if err := <-next.done; err != nil {
 			return err
 		}
-		if err := writer.commitBlocks(next.blocks); err != nil {
+		if err := commitBlocks(next.blocks); err != nil {
 			return err
 		}
 		if options.hasTemplate(next.lag) {

@@ -22,7 +22,7 @@ func generateCouncil(t *testing.T, memberCount int, options Options) string {
 	require.NoError(t, err)
 	directory := t.TempDir()
 	_, err = provision.Init(provision.Options{
-		Directory: directory, MemberCount: memberCount, Policy: workload.BuildPolicy(), Changes: changes, Time: time.Now().Add(-options.GetDuration()),
+		Directory: directory, MemberCount: memberCount, Policy: workload.BuildPolicy() + workload.BuildUsePolicy(), Changes: changes, Time: time.Now().Add(-options.GetDuration()),
 	})
 	require.NoError(t, err)
 	require.NoError(t, Generate(t.Context(), directory, options))
@@ -111,6 +111,7 @@ func TestInvalidOptionsAreRefused(t *testing.T) {
 	for _, options := range []Options{
 		{Rate: 300}, {RequestCount: 10}, {RequestCount: 10, Rate: 1e6}, {RequestCount: 1e9, Rate: 1},
 		{RequestCount: 10, Rate: 300, Lags: []uint64{10}}, {RequestCount: 10, Rate: 300, WorkerCount: -1},
+		{RequestCount: 10, Rate: 300, RedeemFraction: 1.1}, {RequestCount: 10, Rate: 5000, RedeemFraction: 1},
 	} {
 		if options.Validate() == nil {
 			t.Errorf("Validate accepted %+v", options)

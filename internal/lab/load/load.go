@@ -39,6 +39,8 @@ type Stream struct {
 	Timeout time.Duration
 	// Class is record.Normal, record.Flood, or record.Cold for a new client for each request.
 	Class record.Class
+	// Devices, if set, follows up the responses.
+	Devices *Devices
 }
 
 // Recorder sends requests and keeps their records. It is safe for concurrent use.
@@ -64,10 +66,23 @@ type task struct {
 }
 
 // Offer sends each request at origin plus its offset, whatever the earlier
-// responses were, and returns when all have ended. If ctx ends it stops
-// sending; close the clients to end the requests in flight.
+// responses were, and returns when all have ended, with their reviews and uses. If ctx
+// ends it stops sending; close the clients and the devices to end the requests in flight.
 func (r *Recorder) Offer(ctx context.Context, origin time.Time, stream Stream) error {
-	return dispatchArrivals(ctx, origin, stream, func(next *task) { r.submit(next, stream.Timeout) })
+	if stream.Devices == nil {
+		return dispatchArrivals(ctx, origin, stream, func(next *task) { r.submit(next, stream.Timeout) })
+	}
+	stream.Devices.resetCallCounts()
+	err := dispatchArrivals(ctx, origin, stream, func(next *task) {
+		result, response := r.fetchResponse(next, stream.Timeout)
+		if result.IsCertified() && next.RepeatCount == 0 {
+			stream.Devices.followResponse(next, response)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return stream.Devices.finishUses(ctx)
 }
 
 // dispatchArrivals calls send concurrently for each arrival when it is due, and waits for the calls.
@@ -149,6 +164,12 @@ func (r *Recorder) ListRecords() []*record.Record {
 }
 
 func (r *Recorder) submit(task *task, timeout time.Duration) *record.Record {
+	result, _ := r.fetchResponse(task, timeout)
+	return result
+}
+
+// fetchResponse is submit, and also returns the response if the record is certified.
+func (r *Recorder) fetchResponse(task *task, timeout time.Duration) (*record.Record, *client.Result) {
 	// A shared parent would make every request contend for its mutex.
 	ctx, cancel := context.WithDeadline(context.Background(), task.scheduled.Add(timeout))
 	defer cancel()
@@ -164,22 +185,28 @@ func (r *Recorder) submit(task *task, timeout time.Duration) *record.Record {
 	if err == nil {
 		response, err = sender.SubmitSigned(ctx, request)
 	}
+	return r.addResponse(task, sender.Council(), response, err), response
+}
+
+// addResponse keeps and returns the record of task, which has just ended. council has verified response.
+func (r *Recorder) addResponse(task *task, council *certificate.Council, response *client.Result, err error) *record.Record {
+	request := &task.Request
 	scheduled := certificate.TimestampOf(task.scheduled)
 	result := &record.Record{
-		Principal: request.Principal, ID: request.ID, Action: request.Action, Resource: request.Resource, Context: request.Context,
+		Principal: request.Principal, ID: request.ID, Action: request.Action, Resource: request.Resource, Resources: request.Resources, Context: request.Context,
 		Class: task.class, Site: task.client.Site, Scheduled: scheduled, Completed: scheduled.Add(time.Since(task.scheduled)),
 	}
 	if err != nil {
 		result.Outcome, result.Error = classifyError(err), err.Error()
 	} else {
-		r.Certificates.Add(sender.Council(), request, response.Certificate, r.Report)
+		r.Certificates.Add(council, request, response.Certificate, r.Report)
 		result.Outcome, result.Decision = record.Outcome(response.Entry.Decision.Outcome.String()), describeDecision(response)
 	}
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.records = append(r.records, result)
-	if err == nil && task.class != record.Retry {
+	if err == nil && !task.class.IsFollowUp() {
 		r.certifiedCount++
 		if len(r.retrySample) < r.RetryCount {
 			r.retrySample = append(r.retrySample, task)
@@ -205,7 +232,7 @@ func describeDecision(response *client.Result) *record.Decision {
 	return &record.Decision{
 		Index: proven.Index, LeafHash: merkle.HashLeaf(proven.Entry),
 		Reason: response.Entry.Decision.Reason.String(), Policies: response.Entry.Decision.PolicyIDs, Time: response.Entry.Time,
-		LogSize: proven.Header.LogSize, Root: proven.Header.Root, Epoch: proven.QC.Epoch, View: proven.QC.View,
+		ValiditySeconds: response.Entry.Decision.ValiditySeconds, LogSize: proven.Header.LogSize, Root: proven.Header.Root, Epoch: proven.QC.Epoch, View: proven.QC.View,
 		SignerCount: len(proven.QC.Signers), Member: response.Member,
 	}
 }

@@ -20,11 +20,13 @@ import (
 // Outcome is what a client learned.
 type Outcome string
 
-// The first three outcomes come with a verified certificate.
+// The first four outcomes come with a verified certificate.
 const (
 	Approved Outcome = "approved"
 	Denied   Outcome = "denied"
 	Pending  Outcome = "pending"
+	// Accepted is a review, a redemption or a revocation that took effect.
+	Accepted Outcome = "accepted"
 	// Conflict is the refusal of an ID that was used with other content.
 	Conflict Outcome = "conflict"
 	// Refused is any other refusal.
@@ -48,23 +50,35 @@ const (
 	Calibration Class = "calibration"
 	// Retry repeats a certified request after the load has ended.
 	Retry Class = "retry"
+	// Review approves a pending request, and Reviewed fetches the decision after the last review.
+	Review   Class = "review"
+	Reviewed Class = "reviewed"
+	// Redeem is the only use of an unexpired approval, or of one resource of it. The classes from here on have a Use.
+	Redeem Class = "redeem"
+	// Contested is a redemption that competes with another use, or follows the expiry.
+	Contested Class = "contested"
+	Revoke    Class = "revoke"
+	// Forged is the redemption of a denial whose certificate was altered to approve.
+	Forged Class = "forged"
 )
 
 // Record is one request and its response: one line of a history file.
 type Record struct {
-	Principal string                `json:"principal"`
-	ID        certificate.RequestID `json:"id"`
-	Action    string                `json:"action"`
-	Resource  string                `json:"resource"`
-	Context   certificate.Context   `json:"context"`
-	Class     Class                 `json:"class,omitzero"`
-	Site      string                `json:"site"`
+	Principal string                  `json:"principal"`
+	ID        certificate.RequestID   `json:"id"`
+	Action    string                  `json:"action"`
+	Resource  string                  `json:"resource"`
+	Resources certificate.ResourceSet `json:"resources,omitzero"`
+	Context   certificate.Context     `json:"context"`
+	Class     Class                   `json:"class,omitzero"`
+	Site      string                  `json:"site"`
 	// Scheduled is when the request was due to be sent, in Unix microseconds.
 	Scheduled certificate.Timestamp `json:"scheduled_us"`
 	// Completed is when the client had verified the certificate, or gave up.
 	Completed certificate.Timestamp `json:"completed_us"`
 	Outcome   Outcome               `json:"outcome"`
 	Error     string                `json:"error,omitzero"`
+	Use       *Use                  `json:"use,omitzero"`
 	*Decision
 }
 
@@ -76,6 +90,8 @@ type Decision struct {
 	// Time is the time of the entry's block.
 	Time   certificate.Timestamp `json:"time_us"`
 	Reason string                `json:"reason"`
+	// ValiditySeconds is the use window of an approval, or the review period.
+	ValiditySeconds uint32 `json:"validity_seconds,omitzero"`
 	// Policies lists the IDs of the policies that determined the outcome.
 	Policies    []string             `json:"policies"`
 	LogSize     uint64               `json:"log_size"`
@@ -88,8 +104,8 @@ type Decision struct {
 
 // Key identifies a request. Records with one key are attempts at one request.
 type Key struct {
-	Principal string
-	ID        certificate.RequestID
+	Principal string                `json:"principal"`
+	ID        certificate.RequestID `json:"id"`
 }
 
 func (k Key) String() string { return fmt.Sprintf("request %s of %q", k.ID, k.Principal) }
@@ -150,6 +166,9 @@ func Read(path string) (records []*Record, err error) {
 		}
 		if record.ID == (certificate.RequestID{}) {
 			return nil, fmt.Errorf("read %s, record %d: it has no id", path, len(records)+1)
+		}
+		if needsUse := record.Class.IsUse() || record.Outcome == Accepted && !record.IsCertified(); needsUse && record.Use == nil {
+			return nil, fmt.Errorf("read %s, record %d: it has the class %q and the outcome %q, but no use", path, len(records)+1, record.Class, record.Outcome)
 		}
 		records = append(records, record)
 	}

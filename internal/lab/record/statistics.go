@@ -38,6 +38,11 @@ func Select(records []*Record, isSelected func(*Record) bool) []*Record {
 	return selected
 }
 
+// SelectClasses returns the records of these classes.
+func SelectClasses(records []*Record, classes ...Class) []*Record {
+	return Select(records, func(record *Record) bool { return slices.Contains(classes, record.Class) })
+}
+
 // SelectWindow returns the records scheduled from start until before end.
 func SelectWindow(records []*Record, start, end certificate.Timestamp) []*Record {
 	return Select(records, func(record *Record) bool { return record.Scheduled >= start && record.Scheduled < end })
@@ -79,7 +84,7 @@ func Summarize(records []*Record, duration time.Duration) Statistics {
 	for _, record := range records {
 		first = min(first, record.Scheduled)
 		switch {
-		case record.IsCertified():
+		case record.IsAnswered():
 			statistics.CertifiedCount++
 			last = max(last, record.Completed)
 			latencies = append(latencies, ConvertToMilliseconds(record.Latency()))

@@ -60,6 +60,8 @@ type Poisson struct {
 	Principals []*Principal
 	// RequestSize, if set, is the size in bytes of each signed request. It is at least MinPaddedSize.
 	RequestSize int
+	// IsVaried makes a few percent of the requests reviewed ones, fleets, and ones that expire before their use.
+	IsVaried bool
 }
 
 // Generate returns the arrivals of a load that starts at the time origin.
@@ -79,6 +81,9 @@ func (p Poisson) Generate(origin time.Time) iter.Seq[Arrival] {
 			}
 			arrivalCount++
 			request := generator.DrawRequest(principal, origin.Add(offset))
+			if p.IsVaried {
+				varyRequest(&request)
+			}
 			if request.Urgent = isUrgent; p.RequestSize > 0 {
 				padRequest(&request, p.RequestSize)
 			}

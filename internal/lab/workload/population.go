@@ -7,6 +7,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"sync"
 
 	fastsign "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -17,6 +18,8 @@ import (
 const (
 	// PrincipalCount is the number of engineers, eng-0000 to eng-3999.
 	PrincipalCount = 4000
+	// DeviceCount is the number of devices, device-0000 to device-0499.
+	DeviceCount = 500
 	// resourcesPerOperation is the number of registered resources that each operation acts on.
 	resourcesPerOperation = 500
 	// Every responderInterval-th engineer may mark requests urgent.
@@ -25,7 +28,7 @@ const (
 
 var regions = []string{"central", "north", "east", "south", "west"}
 
-// Principal is an engineer. It implements certificate.RequestSigner. Its key
+// Principal is an engineer or a device. It implements certificate.RequestSigner. Its key
 // is derived from its name, so that every load machine has it: such a council
 // protects nothing.
 type Principal struct {
@@ -58,7 +61,9 @@ type Resource struct {
 
 // Population is the fixed set of principals and resources. It is immutable.
 type Population struct {
+	// Principals are the engineers.
 	Principals []*Principal
+	Devices    []*Principal
 	// Resources holds resourcesPerOperation resources for each operation in turn.
 	Resources []Resource
 	byName    map[string]*Principal
@@ -72,6 +77,10 @@ var GetPopulation = sync.OnceValue(func() *Population {
 		population.Principals = append(population.Principals, principal)
 		population.byName[principal.Name] = principal
 	}
+	for i := range DeviceCount {
+		name := fmt.Sprintf("device-%04d", i)
+		population.Devices = append(population.Devices, &Principal{Name: name, Roles: []string{"device"}, key: deriveKey(name)})
+	}
 	for _, operation := range operations {
 		for i := range resourcesPerOperation {
 			region := regions[i%len(regions)]
@@ -84,13 +93,17 @@ var GetPopulation = sync.OnceValue(func() *Population {
 	return population
 })
 
+func deriveKey(name string) ed25519.PrivateKey {
+	seed := sha256.Sum256([]byte("bulwark-lab test key of " + name))
+	return ed25519.PrivateKey(fastsign.NewKeyFromSeed(seed[:]))
+}
+
 func newPrincipal(index int) *Principal {
 	name := fmt.Sprintf("eng-%04d", index)
-	seed := sha256.Sum256([]byte("bulwark-lab test key of " + name))
 	principal := &Principal{
 		Name:       name,
 		Attributes: buildContext(map[string]any{"region": regions[index%len(regions)], "clearance": 3 + index%3}),
-		key:        ed25519.PrivateKey(fastsign.NewKeyFromSeed(seed[:])),
+		key:        deriveKey(name),
 		discipline: index % len(disciplines),
 	}
 	principal.Roles = []string{"engineer", disciplines[principal.discipline]}
@@ -112,10 +125,10 @@ func (p *Population) FindPrincipal(name string) (*Principal, error) {
 	return principal, nil
 }
 
-// ListChanges returns the changes that register the principals and resources.
+// ListChanges returns the changes that register the engineers, devices and resources.
 func (p *Population) ListChanges() (certificate.ChangeSet, error) {
-	changes := make(certificate.ChangeSet, 0, len(p.Principals)+len(p.Resources))
-	for _, principal := range p.Principals {
+	changes := make(certificate.ChangeSet, 0, len(p.Principals)+len(p.Devices)+len(p.Resources))
+	for _, principal := range slices.Concat(p.Principals, p.Devices) {
 		key, err := certificate.NewPrincipalKey(principal.Public())
 		if err != nil {
 			return nil, fmt.Errorf("key of %s: %w", principal.Name, err)
