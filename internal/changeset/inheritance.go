@@ -38,14 +38,14 @@ func (r registrations) listAncestors(resource string) (ancestors []string) {
 	return ancestors
 }
 
-// hides reports whether resource is registered without an attribute that one of its ancestors has.
-func (r registrations) hides(resource, attribute string) bool {
-	hasAttribute := func(name string) bool {
-		_, ok := r[name].Get(attribute)
-		return ok
+// findAncestorWith returns the attributes of the nearest ancestor of resource that has attribute.
+func (r registrations) findAncestorWith(resource, attribute string) (attributes certificate.Context, isFound bool) {
+	for _, ancestor := range r.listAncestors(resource) {
+		if _, ok := r[ancestor].Get(attribute); ok {
+			return r[ancestor], true
+		}
 	}
-	_, isRegistered := r[resource]
-	return isRegistered && !hasAttribute(resource) && slices.ContainsFunc(r.listAncestors(resource), hasAttribute)
+	return attributes, false
 }
 
 // ListOverrides returns the overrides that changes introduce, sorted by resource and attribute. current
@@ -70,23 +70,40 @@ func ListOverrides(current map[string]certificate.Context, changes certificate.C
 }
 
 func listResourceOverrides(before, after registrations, resource, ancestor string) (overrides []Override) {
-	// inherited has the attributes that the resource had without a registration.
-	var inherited certificate.Context
-	if _, wasRegistered := before[resource]; !wasRegistered {
-		if ancestors := before.listAncestors(resource); len(ancestors) > 0 {
-			inherited = before[ancestors[0]]
-		}
-	}
 	for attribute := range after[ancestor].All() {
+		if hasEqualField(after[resource], after[ancestor], attribute) {
+			continue
+		}
 		_, isOwn := after[resource].Get(attribute)
-		_, wasInherited := inherited.Get(attribute)
-		isRemoved := !isOwn && !before.hides(resource, attribute)
-		isAltered := isOwn && wasInherited && !hasEqualField(after[resource], inherited, attribute) && !hasEqualField(after[resource], after[ancestor], attribute)
-		if isRemoved || isAltered {
-			overrides = append(overrides, Override{resource, ancestor, attribute, isRemoved, formatAttributes(after[ancestor])[attribute]})
+		if isOwn && before.isNewReplacement(resource, attribute, after[resource]) || !isOwn && !before.hides(resource, attribute, after[ancestor]) {
+			overrides = append(overrides, Override{resource, ancestor, attribute, !isOwn, formatAttributes(after[ancestor])[attribute]})
 		}
 	}
 	return overrides
+}
+
+// hides reports whether resource is registered without attribute, although an ancestor has the value that it has in inherited.
+func (r registrations) hides(resource, attribute string, inherited certificate.Context) bool {
+	own, isRegistered := r[resource]
+	_, isOwn := own.Get(attribute)
+	ancestor, _ := r.findAncestorWith(resource, attribute)
+	return isRegistered && !isOwn && hasEqualField(ancestor, inherited, attribute)
+}
+
+// isNewReplacement reports whether the attribute in next, the next attributes of resource, replaces a value that
+// resource inherits in r, or is a value that resource keeps and that differs from that of no ancestor in r.
+func (r registrations) isNewReplacement(resource, attribute string, next certificate.Context) bool {
+	own, isRegistered := r[resource]
+	if isRegistered {
+		ancestor, isFound := r.findAncestorWith(resource, attribute)
+		return hasEqualField(own, next, attribute) && (!isFound || hasEqualField(own, ancestor, attribute))
+	}
+	ancestors := r.listAncestors(resource)
+	if len(ancestors) == 0 {
+		return false
+	}
+	_, isInherited := r[ancestors[0]].Get(attribute)
+	return isInherited && !hasEqualField(next, r[ancestors[0]], attribute)
 }
 
 func hasEqualField(a, b certificate.Context, name string) bool {

@@ -13,6 +13,7 @@ func TestListOverrides(t *testing.T) {
 	current := registrations{}
 	for name, text := range map[string]string{
 		"a": `{"critical": true}`, "a/own": `{"critical": false}`, "a/plain": `{}`, "a/plain/1": `{}`, "b/1": `{"serial": "x"}`,
+		"d": `{"critical": false, "serial": "d"}`, "d/repeated": `{"critical": false, "serial": "r"}`, "e": `{"critical": false}`, "e/f/plain": `{}`, "g/1": `{"critical": false}`,
 	} {
 		current[name] = require.Value(certificate.ParseContextJSON([]byte(text)))
 	}
@@ -34,6 +35,12 @@ func TestListOverrides(t *testing.T) {
 		"new ancestor":               {certificate.ChangeSet{put("b", `{"locked": true}`)}, "b/1 locked of b removed=true"},
 		"new ancestor, repeated":     {certificate.ChangeSet{put("b", `{"locked": true}`), put("b/1", `{"locked": false}`)}, ""},
 		"new ancestor and new child": {certificate.ChangeSet{put("c/1", `{}`), put("c", `{"locked": true}`)}, "c/1 locked of c removed=true"},
+		"repeated value outdated":    {certificate.ChangeSet{put("d", `{"critical": true, "serial": "d"}`)}, "d/repeated critical of d removed=false"},
+		"repeated value updated":     {certificate.ChangeSet{put("d", `{"critical": true}`), put("d/repeated", `{"critical": true}`)}, ""},
+		"value that always differed": {certificate.ChangeSet{put("d", `{"critical": false, "serial": "e"}`)}, ""},
+		"hidden value changed":       {certificate.ChangeSet{put("e", `{"critical": true}`)}, "e/f/plain critical of e removed=true"},
+		"nearer ancestor":            {certificate.ChangeSet{put("e/f", `{"critical": false}`)}, ""},
+		"new ancestor, other value":  {certificate.ChangeSet{put("g", `{"critical": true}`)}, "g/1 critical of g removed=false"},
 	} {
 		var lines []string
 		for _, override := range ListOverrides(current, test.changes) {
