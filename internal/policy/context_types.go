@@ -9,6 +9,8 @@ import (
 
 	"github.com/cedar-policy/cedar-go/types"
 	"github.com/cedar-policy/cedar-go/x/exp/ast"
+
+	"github.com/bulwark-council/bulwark/certificate"
 )
 
 // A requester chooses the type of each context value, and a device may read the string "07" as the integer 7.
@@ -108,10 +110,14 @@ func findContextEquality(node ast.IsNode) *contextEquality {
 
 // appendBranches appends t, with each `if` in it replaced by both of its branches.
 func appendBranches(terms []term, t term) []term {
-	if choice, isChoice := t.expression.(ast.NodeTypeIfThenElse); isChoice {
-		ifTrue, ifFalse := newTerm(choice.Then), newTerm(choice.Else)
-		ifTrue.key, ifFalse.key = t.key, t.key
-		return appendBranches(appendBranches(terms, ifTrue), ifFalse)
+	switch findReadRoot(t.expression).(type) {
+	case ast.NodeTypeIfThenElse, ast.NodeTypeRecord:
+		for _, alternative := range appendAlternatives(nil, t.expression, nil) {
+			branch := newTerm(alternative)
+			branch.key = t.key
+			terms = appendBranches(terms, branch)
+		}
+		return terms
 	}
 	parts := t.parts
 	t.parts = make([]term, 0, len(parts))
@@ -119,6 +125,38 @@ func appendBranches(terms []term, t term) []term {
 		t.parts = appendBranches(t.parts, part)
 	}
 	return append(terms, t)
+}
+
+// maxReadCount exceeds the depth of every attribute and context value, and keeps appendAlternatives linear.
+const maxReadCount = 2 * certificate.MaxContextDepth
+
+// appendAlternatives appends the expressions from which node.path can take its value.
+// None is an `if`, or reads from one or from a record literal. It does not modify path.
+func appendAlternatives(alternatives []ast.IsNode, node ast.IsNode, path []types.String) []ast.IsNode {
+	if len(path) > maxReadCount {
+		return alternatives
+	}
+	switch node := node.(type) {
+	case ast.NodeTypeIfThenElse:
+		return appendAlternatives(appendAlternatives(alternatives, node.Then, path), node.Else, path)
+	case ast.NodeTypeAccess:
+		return appendAlternatives(alternatives, node.Arg, slices.Concat([]types.String{node.Value}, path))
+	case ast.NodeTypeRecord:
+		if len(path) == 0 {
+			break
+		}
+		for _, field := range node.Elements {
+			if field.Key == path[0] {
+				return appendAlternatives(alternatives, field.Value, path[1:])
+			}
+		}
+		return alternatives
+	}
+	read := ast.NewNode(node)
+	for _, name := range path {
+		read = read.Access(name)
+	}
+	return append(alternatives, read.AsIsNode())
 }
 
 func hasContextTerm(t term) bool { return t.isContext || slices.ContainsFunc(t.parts, hasContextTerm) }
@@ -167,14 +205,19 @@ func (e *evaluation) explainError(text string) string {
 	return text
 }
 
-// checkType is a contextVisitor that stops at a mismatch.
+// checkType is a contextVisitor that stops at a mismatch. A string that equals none of others
+// may spell any of them that has another type, as "07" does in `[7, "all"]`.
 func (e *evaluation) checkType(subject term, others []term) bool {
 	var otherValue types.Value
-	hasSameType := e.containsValue(others, func(_ *term, value types.Value) bool {
-		otherValue = value
-		return isSameType(value, subject.value)
+	text, isString := subject.value.(types.String)
+	isUnambiguous := e.containsValue(others, func(_ *term, value types.Value) bool {
+		if !isSameType(value, subject.value) {
+			otherValue = value
+			return false
+		}
+		return !isString || text.Equal(value)
 	})
-	if hasSameType || otherValue == nil {
+	if isUnambiguous || otherValue == nil {
 		return true
 	}
 	if e.expectedValues == nil {

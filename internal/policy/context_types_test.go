@@ -21,7 +21,7 @@ const (
 
 func evaluateContext(rules certificate.RulesVersion, text, context string) policy.Result {
 	request := newRequest()
-	request.Principal = &policy.Principal{Name: "ann", Attributes: parseContext(`{"slot": 7, "slots": [7, 8]}`)}
+	request.Principal = &policy.Principal{Name: "ann", Attributes: parseContext(`{"slot": 7, "slots": [7, 8], "mixed": [7, "all"]}`)}
 	request.Context = parseContext(context)
 	return require.Value(policy.CompileUnder(rules, text)).Evaluate(request)
 }
@@ -52,6 +52,17 @@ func TestValueOfAnotherTypeEvadesNoRestriction(t *testing.T) {
 		{`(if context has slot then context.slot else 0) == 7`, `{"slot": X}`, `7`, `"07"`, `8`},
 		{`context.slot == (if context has bank then 6 else 7)`, `{"slot": X}`, `7`, `"07"`, `8`},
 		{`context.slot == 7 || context.slot == "all"`, `{"slot": X}`, `7`, `"07"`, `8`},
+		{`[7, "all"].contains(context.slot)`, `{"slot": X}`, `"all"`, `"07"`, `8`},
+		{`context.slots.containsAny([7, "all"])`, `{"slots": [1, X]}`, `7`, `"07"`, `8`},
+		{`principal.mixed.contains(context.slot)`, `{"slot": X}`, `"all"`, `"07"`, `8`},
+		{`context.slot == (if context has bank then "all" else 7)`, `{"slot": X}`, `7`, `"07"`, `8`},
+		{`(if context has target then context.target else {slot: 0}).slot == 7`, `{"target": {"slot": X}}`, `7`, `"07"`, `8`},
+		{`{slot: context.slot}.slot == 7`, `{"slot": X}`, `7`, `"07"`, `8`},
+		{`context.slot == {north: 7}.north`, `{"slot": X}`, `7`, `"07"`, `8`},
+		{`context.slot == (if context has bank then resource else principal).slot`, `{"slot": X}`, `7`, `"07"`, `8`},
+		{`context.force == (principal.slot > 3)`, `{"force": X}`, `true`, `"true"`, `false`},
+		{`context.force == !(principal in Role::"manager")`, `{"force": X}`, `true`, `1`, `false`},
+		{`context.force == ip("10.0.0.1").isIpv4()`, `{"force": X}`, `true`, `1`, `false`},
 	} {
 		for _, text := range []string{
 			permitAll + forbidAll + "when { " + test.condition + " };",
@@ -89,6 +100,8 @@ func TestValueOfAnotherTypeIsDecidedAsBeforeWhereItEvadesNothing(t *testing.T) {
 		{permitAll + `forbid (principal, action == Action::"erase", resource) when { context.slot == 7 };`, `{"slot": "07"}`},
 		{permitAll + forbidAll + "when { context has slot && context.slot == 7 };", `{}`},
 		{permitAll + forbidAll + "when { [].contains(context.slot) };", `{"slot": "07"}`},
+		{permitAll + forbidAll + `when { ["all", "boot"].contains(context.slot) };`, `{"slot": "07"}`},
+		{permitAll + forbidAll + `when { [7, "all"].contains(context.slot) };` + conditionally + `when { context.slot == "spare" };`, `{"slot": "spare"}`},
 		{permitAll + forbidSlot + forbidAll + `when { context.slot == "all" };`, `{"slot": 8}`},
 		{permitAll + forbidSlot + forbidAll + `when { context.slot == "all" };`, `{"slot": "all"}`},
 		{forbidSlot + conditionally + `when { ["spare"].contains(context.slot) };`, `{"slot": "spare"}`},
@@ -114,7 +127,7 @@ func TestTypeGuardsOnlyAddErrors(t *testing.T) {
 		draw := func(items ...string) string { return rapid.SampledFrom(items).Draw(t, "item") }
 		drawOperand := func() string {
 			operand := draw("context.a", "context.b", "context.a.x", "context", "7", `"7"`, "true", "principal.slots", "principal", "1 + 1")
-			return fmt.Sprintf(draw("(%s)", "(%s)", "[%s]", `[%s, "x"]`, "{x: %s}", "(if context has b then %s else 7)"), operand)
+			return fmt.Sprintf(draw("(%s)", "(%s)", "[%s]", `[%s, "x"]`, "{x: %s}", "(if context has b then %s else 7)", "(if context has b then {x: %s} else context.a).x"), operand)
 		}
 		text := permitAll
 		for range rapid.IntRange(1, 3).Draw(t, "policy count") {
@@ -135,7 +148,12 @@ func TestTypeGuardsOnlyAddErrors(t *testing.T) {
 // BenchmarkTypeGuards compares the rules versions, and reports the time as a fraction of EstimateWork.
 func BenchmarkTypeGuards(b *testing.B) {
 	numbers := strings.Join(strings.Fields(fmt.Sprint(rapid.SliceOfNDistinct(rapid.IntRange(10, 1e6), 1000, 1000, rapid.ID).Example(1))), ",")
+	names := `["` + strings.ReplaceAll(strings.Trim(numbers, "[]"), ",", `","`) + `"]`
 	for _, test := range []struct{ name, condition, context string }{
+		{"long_string_attribute", `principal.names.contains(context.a)`, `{"a": "x"}`},
+		{"20_searches_of_strings", strings.Repeat(`principal.names.contains(context.a) || `, 19) + `false`, `{"a": "x"}`},
+		{"long_string_literal", names + `.contains(context.a)`, `{"a": "x"}`},
+		{"two_string_lists", `principal.names.containsAny(context.a)`, `{"a": ` + strings.ReplaceAll(names, `,"`, `,"x`) + `}`},
 		{"order", `context.a > 100`, `{"a": 8}`},
 		{"equality", `context.a == 7`, `{"a": 8}`},
 		{"set_literal", `[1, 2, 3, 7].contains(context.a)`, `{"a": 8}`},
@@ -152,7 +170,7 @@ func BenchmarkTypeGuards(b *testing.B) {
 				set, request := require.Value(policy.CompileUnder(rules, permitAll+forbidAll+"when { "+test.condition+" };")), newRequest()
 				request.Context = parseContext(test.context)
 				if strings.Contains(test.condition, "principal") {
-					request.Principal = &policy.Principal{Name: "ann", Attributes: parseContext(`{"numbers": ` + numbers + `}`)}
+					request.Principal = &policy.Principal{Name: "ann", Attributes: parseContext(`{"numbers": ` + numbers + `, "names": ` + names + `}`)}
 				}
 				b.ReportAllocs()
 				for b.Loop() {

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/cedar-policy/cedar-go/types"
@@ -25,7 +26,7 @@ type term struct {
 	name      string
 	isContext bool
 	// isAnyElement makes the term stand for each element of value, which is a set. A search
-	// usually ends at the first, so that a long list costs no more than a short one.
+	// for any value but a string usually ends at the first, so the elements are not copied.
 	isAnyElement bool
 }
 
@@ -55,10 +56,17 @@ func newTerm(node ast.IsNode) term {
 		}
 		return record
 	case ast.NodeTypeExtensionCall:
-		return term{value: resultExamples[node.Name], expression: node}
+		return term{value: cmp.Or[types.Value](resultExamples[node.Name], types.False), expression: node}
 	case ast.NodeTypeAdd, ast.NodeTypeSub, ast.NodeTypeMult, ast.NodeTypeNegate:
 		return term{value: types.Long(0), expression: node}
+	case ast.NodeTypeVariable, ast.NodeTypeAccess, ast.NodeTypeIfThenElse, ast.NodeTypeGetTag:
+		return newReadTerm(node)
 	}
+	return term{value: types.False, expression: node}
+}
+
+// newReadTerm returns the term of an expression that can have any type.
+func newReadTerm(node ast.IsNode) term {
 	if !isContext(findReadRoot(node)) {
 		return term{expression: node}
 	}
