@@ -74,6 +74,18 @@ func applyToRegistry(registry *policy.Registry, changes certificate.ChangeSet) *
 	return next
 }
 
+// fetchCompiledPolicy returns the policy and the rules version in force.
+func (s *session) fetchCompiledPolicy() (*policy.Set, certificate.RulesVersion, error) {
+	ctx, cancel := s.newContext()
+	defer cancel()
+	settings, err := s.client.GetSettings(ctx, s.signer)
+	if err != nil {
+		return nil, 0, err
+	}
+	set, err := policy.CompileUnder(settings.Rules, settings.Policy)
+	return set, settings.Rules, err
+}
+
 // findNewProblems returns the mismatches between the policy and the registry that changes would introduce.
 // resourceNames sets registrySelection.resourceNames.
 func (s *session) findNewProblems(changes certificate.ChangeSet, resourceNames []string) ([]policy.Problem, error) {
@@ -82,21 +94,19 @@ func (s *session) findNewProblems(changes certificate.ChangeSet, resourceNames [
 	if !affectsPrincipals && !affectsResources {
 		return nil, nil
 	}
-	ctx, cancel := s.newContext()
-	defer cancel()
-	settings, err := s.client.GetSettings(ctx, s.signer)
-	if err != nil {
-		return nil, err
-	}
-	current, err := policy.CompileUnder(settings.Rules, settings.Policy)
+	current, rules, err := s.fetchCompiledPolicy()
 	next := current
 	if i := slices.IndexFunc(changes, func(change certificate.Change) bool { return change.Kind == certificate.ChangeSetPolicy }); i >= 0 && err == nil {
-		next, err = policy.CompileUnder(settings.Rules, changes[i].Policy)
+		next, err = policy.CompileUnder(rules, changes[i].Policy)
 	}
 	if err != nil {
 		return nil, err
 	}
-	registry, err := s.fetchRegistry(registrySelection{affectsPrincipals, affectsResources && next.ReadsResourceAttributes(), resourceNames})
+	selection := registrySelection{affectsPrincipals, affectsResources && next.ReadsResourceAttributes(), resourceNames}
+	if next.ComparesPrincipalsWithResources() {
+		selection = registrySelection{hasPrincipals: true, hasResources: true}
+	}
+	registry, err := s.fetchRegistry(selection)
 	if err != nil {
 		return nil, err
 	}

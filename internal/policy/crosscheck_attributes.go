@@ -73,21 +73,31 @@ func (s *Set) listPermits(r *rule) (permits []*rule) {
 func (s *Set) findAttributeProblems(registry *Registry) (problems []Problem) {
 	principalNames, resourceNames := slices.Sorted(maps.Keys(registry.Principals)), slices.Sorted(maps.Keys(registry.Resources))
 	for _, r := range s.rules {
-		if r.readsAttributes(principalVariable) {
-			permits := s.listPermits(r)
+		readsPrincipal, readsResource := r.readsAttributes(principalVariable), r.readsAttributes(resourceVariable)
+		if !readsPrincipal && !readsResource {
+			continue
+		}
+		permits := s.listPermits(r)
+		registeredNames := r.selectResources(slices.Clone(resourceNames), permits)
+		inheritingNames := r.selectResources(r.listInheritingResources(registry, permits), permits)
+		var examples *attributeExamples
+		if r.mayRestrict() {
+			examples = &attributeExamples{r, registry, slices.Concat(registeredNames, inheritingNames), map[entityRead]types.Value{}}
+		}
+		if readsPrincipal {
 			for _, name := range principalNames {
 				principal := registry.Principals[name]
 				isInScope := func(r *rule) bool { return r.principal.matchesPrincipal(principal) }
 				if !isInScope(r) || !slices.ContainsFunc(permits, isInScope) {
 					continue
 				}
-				for _, err := range r.listFailures(principalVariable, Request{Principal: principal}) {
+				for _, err := range r.listFailures(principalVariable, Request{Principal: principal}, examples) {
 					problems = append(problems, r.newFailureProblem(err, principalVariable, name))
 				}
 			}
 		}
-		if r.readsAttributes(resourceVariable) {
-			problems = append(problems, r.findResourceProblems(registry, resourceNames, s.listPermits(r))...)
+		if readsResource {
+			problems = append(problems, r.findResourceProblems(registry, registeredNames, inheritingNames, examples)...)
 		}
 	}
 	principalAttributes, resourceAttributes := map[string]certificate.Context{}, map[string]certificate.Context{}
@@ -107,21 +117,41 @@ func (r *rule) newFailureProblem(err error, variable types.String, name string) 
 	return Problem{Text: text, Subject: name, BlocksChange: isMismatch && r.mayRestrict()}
 }
 
-func (r *rule) findResourceProblems(registry *Registry, names []string, permits []*rule) (problems []Problem) {
+// selectResources deletes from names those that are outside the scope of r, or of all of permits.
+func (r *rule) selectResources(names []string, permits []*rule) []string {
+	return slices.DeleteFunc(names, func(name string) bool {
+		isInScope := func(r *rule) bool { return r.resource.matchesResource(name) }
+		return !isInScope(r) || !slices.ContainsFunc(permits, isInScope)
+	})
+}
+
+// listInheritingResources returns, sorted, the resources that r or one of permits names, and that have the attributes
+// of an ancestor. That ancestor may itself be outside their scopes.
+func (r *rule) listInheritingResources(registry *Registry, permits []*rule) (names []string) {
+	for _, naming := range append([]*rule{r}, permits...) {
+		for _, name := range naming.listTestedNames(resourceType) {
+			registration := (&Request{Resource: name, Environment: registry}).findResource()
+			if registration != &unregisteredResource && registration.Name != name {
+				names = append(names, name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// findResourceProblems reports only the mismatches of inheritingNames, since no request may ever name such a resource.
+func (r *rule) findResourceProblems(registry *Registry, names, inheritingNames []string, examples *attributeExamples) (problems []Problem) {
 	getKind := func(name string) string {
 		kind, _, _ := strings.Cut(name, string(resourceSeparator))
 		return kind
 	}
 	check := func(name string) []error {
-		return r.listFailures(resourceVariable, Request{Principal: &Principal{}, Resource: name, Environment: registry})
+		return r.listFailures(resourceVariable, Request{Principal: &Principal{}, Resource: name, Environment: registry}, examples)
 	}
 	readsName := r.resourcePath || r.hierarchy || len(r.listLiteralNames(resourceType)) > 0
 	failures, passingKinds := map[certificate.Context][]error{}, map[string]bool{}
 	for _, name := range names {
-		isInScope := func(r *rule) bool { return r.resource.matchesResource(name) }
-		if !isInScope(r) || !slices.ContainsFunc(permits, isInScope) {
-			continue
-		}
 		attributes := registry.Resources[name].Attributes
 		errs, isCached := failures[attributes]
 		if !isCached || readsName {
@@ -135,7 +165,15 @@ func (r *rule) findResourceProblems(registry *Registry, names []string, permits 
 			problems = append(problems, r.newFailureProblem(err, resourceVariable, name))
 		}
 	}
-	if len(failures) == 0 {
+	for _, name := range inheritingNames {
+		for _, err := range check(name) {
+			if _, isMismatch := errors.AsType[typeMismatchError](err); isMismatch {
+				passingKinds[getKind(name)] = true
+				problems = append(problems, r.newFailureProblem(err, resourceVariable, name))
+			}
+		}
+	}
+	if len(failures) == 0 && len(problems) == 0 {
 		if errs := check(string(r.resource.entity.ID)); len(errs) > 0 {
 			return []Problem{{Text: fmt.Sprintf("policy %q can fail (%v), and no resource in its scope is registered", r.id, errs[len(errs)-1])}}
 		}

@@ -15,12 +15,9 @@ import (
 const noVariable types.String = ""
 
 // listFailures returns the type mismatches, and then at most one error, that r gives for some request
-// in which variable is the entity in request.
-func (r *rule) listFailures(variable types.String, request Request) []error {
-	known := &entities{request: request, usage: r.usage}
-	evaluator := partialEvaluator{variable: variable, conditions: r.bodies, env: eval.Env{
-		Entities: known, Principal: newUID(principalType, request.Principal.Name), Resource: newUID(resourceType, request.Resource),
-	}}
+// in which variable is the entity in request. examples may be nil.
+func (r *rule) listFailures(variable types.String, request Request, examples *attributeExamples) []error {
+	evaluator := partialEvaluator{variable: variable, conditions: r.bodies, env: r.newEnvironment(request), examples: examples}
 	for _, condition := range r.bodies {
 		value, err := evaluator.evaluateAs(condition.Body, types.True)
 		if err != nil {
@@ -43,12 +40,20 @@ func (r *rule) listFailures(variable types.String, request Request) []error {
 	return evaluator.mismatches
 }
 
+func (r *rule) newEnvironment(request Request) eval.Env {
+	return eval.Env{
+		Entities:  &entities{request: request, usage: r.usage},
+		Principal: newUID(principalType, request.Principal.Name), Resource: newUID(resourceType, request.Resource),
+	}
+}
+
 // partialEvaluator evaluates what depends on one variable alone. Every other
 // value is unknown, which is nil, and an unknown condition takes both branches.
 type partialEvaluator struct {
 	variable   types.String
 	conditions []ast.ConditionType
 	env        eval.Env
+	examples   *attributeExamples
 	// mismatches holds distinct values of typeMismatchError.
 	mismatches []error
 }
@@ -113,7 +118,7 @@ type typeMismatchError string
 
 func (e typeMismatchError) Error() string { return string(e) }
 
-// resolveTerm implements typeMatcher.resolve for the attributes of p.variable.
+// resolveTerm implements typeMatcher.resolve for the attributes of p.variable, and with p.examples for those of other entities.
 func (p *partialEvaluator) resolveTerm(t *term) {
 	access, isAccess := t.expression.(ast.NodeTypeAccess)
 	switch {
@@ -124,6 +129,8 @@ func (p *partialEvaluator) resolveTerm(t *term) {
 	case isAccess && isVariable(findReadRoot(access), p.variable):
 		t.value, _ = eval.Eval(access, p.env) // the evaluation of the comparison reports an error
 		t.name = fmt.Sprintf("the attribute %q", formatReadPath(access)[1:])
+	case isAccess && p.examples != nil:
+		t.value = p.examples.findExample(access)
 	}
 }
 

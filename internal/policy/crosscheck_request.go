@@ -95,7 +95,7 @@ func (s *Set) listRequestProblems(r *rule) (texts []string) {
 	if len(texts) > 0 { // a wrong comparison may also be the failure below
 		return texts
 	}
-	for _, err := range r.listFailures(noVariable, Request{Principal: &Principal{}}) {
+	for _, err := range r.listFailures(noVariable, Request{Principal: &Principal{}}, nil) {
 		texts = append(texts, fmt.Sprintf("has an expression that always fails (%v)", err))
 	}
 	return texts

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -162,6 +163,30 @@ func TestOnlyAMismatchThatLoosensADecisionBlocksAChange(t *testing.T) {
 		problems := require.Value(Compile("permit " + scope + ";" + text)).FindProblems(newTestRegistry())
 		if len(problems) != 1 || problems[0].BlocksChange != expected {
 			t.Errorf("%s has the problems %q, expected one with BlocksChange %t", text, problems, expected)
+		}
+	}
+}
+
+func TestMismatchOfAnInheritedOrComparedAttributeBlocksAChange(t *testing.T) {
+	const permit, forbid = `permit (principal, action, resource);`, `forbid (principal, action, resource) when `
+	for text, isMismatch := range map[string]bool{
+		permit + `forbid (principal, action, resource in Resource::"dam/1/gate") when { resource.level == "3" };`:                                       true,
+		permit + forbid + `{ resource in Resource::"dam/1/gate" && resource.level == "3" };`:                                                            true,
+		`permit (principal, action, resource in Resource::"dam/1/gate");` + forbid + `{ resource.level == "3" };`:                                       true,
+		permit + `forbid (principal, action, resource in Resource::"dam/1/gate") when { resource.level == 3 };`:                                         false,
+		permit + forbid + `{ resource has level && principal has site && principal.site == resource.level };`:                                           true,
+		permit + forbid + `{ resource has zones && principal has clearance && resource.zones.contains(principal.clearance) };`:                          true,
+		permit + forbid + `{ resource has level && principal.name == resource.level };`:                                                                 true,
+		permit + forbid + `{ resource has zones && principal has site && resource.zones.contains(principal.site) };`:                                    false,
+		permit + `forbid (principal == Principal::"ada", action, resource) when { resource.level == principal.clearance };`:                             false,
+		permit + `forbid (principal, action, resource in Resource::"dam/1/gate") when { resource.level == principal.site };`:                            true,
+		permit + `forbid (principal, action, resource in Resource::"valve") when { resource.level == principal.site };`:                                 false,
+		permit + `forbid (principal, action == Action::"approval.review", resource) when { principal.clearance == Request::"current".requester.site };`: true,
+		permit + `forbid (principal, action == Action::"approval.review", resource) when { principal.site == Request::"current".requester.site };`:      false,
+	} {
+		problems := require.Value(Compile(text)).FindProblems(newTestRegistry())
+		if slices.ContainsFunc(problems, func(problem Problem) bool { return problem.BlocksChange }) != isMismatch {
+			t.Errorf("%s has the problems %q, expected one that blocks a change: %t", text, problems, isMismatch)
 		}
 	}
 }
