@@ -48,6 +48,7 @@ func newImportCommand() *cobra.Command {
 		Long: `A principal file has the columns principal, roles and public_key; a resource file
 has the column resource. Every other column is an attribute, whose header may end
 in :int, :bool, :list or :string. Names that are in no file stay as they are.
+A row replaces all attributes, so its file needs a column for each that the policy reads.
 Unchanged rows, revoked principals and revoked keys are left out. If nothing remains,
 it proposes nothing and exits 0.`,
 		Args: cobra.MinimumNArgs(1),
@@ -58,7 +59,11 @@ it proposes nothing and exits 0.`,
 		if err != nil {
 			return nil, err
 		}
-		return roster.Load(policyText, paths...)
+		flags.imported, err = roster.Read(policyText, paths...)
+		if err != nil {
+			return nil, err
+		}
+		return flags.imported.Changes, nil
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/changeset"
 	"github.com/bulwark-council/bulwark/internal/policy"
+	"github.com/bulwark-council/bulwark/internal/provision/roster"
 )
 
 // changeChecks keep a change from disabling a restriction by mistake. The commands make them, and
@@ -19,6 +20,8 @@ import (
 type changeChecks struct {
 	ignoresProblems      bool
 	overriddenAttributes []string
+	// imported is nil for every command but import.
+	imported *roster.Roster
 }
 
 func (c *changeChecks) addProblemsFlag(command *cobra.Command) {
@@ -38,7 +41,7 @@ func (c *changeChecks) checkProposal(s *session, changes certificate.ChangeSet) 
 	if err != nil {
 		return s.explainError(fmt.Errorf("list the resources to find what they inherit: %w", err))
 	}
-	if err := errors.Join(c.checkOverrides(overrides), c.checkAgainstCouncil(s, changes)); err != nil {
+	if err := errors.Join(c.checkOverrides(overrides), c.checkMissingColumns(s, changes), c.checkAgainstCouncil(s, changes)); err != nil {
 		return fmt.Errorf("this command did not submit the proposal: %w", err)
 	}
 	return nil
@@ -50,10 +53,10 @@ func (c *changeChecks) checkAgainstCouncil(s *session, changes certificate.Chang
 	if c.ignoresProblems || !hasChangeKind(changes, certificate.ChangeSetPolicy, certificate.ChangePutPrincipal, certificate.ChangePutResource, certificate.ChangeDeleteResource) {
 		return nil
 	}
-	// Under an unchanged policy, only a changed resource can have a new problem that blocks. Listing
+	// Under an unchanged policy and without a deletion, only a changed resource can have a new problem that blocks. Listing
 	// the others takes seconds, and is needed only to tell which of the other problems are real.
 	var resourceNames []string
-	if !hasChangeKind(changes, certificate.ChangeSetPolicy) {
+	if !hasChangeKind(changes, certificate.ChangeSetPolicy, certificate.ChangeDeleteResource) {
 		resourceNames = changeset.ListResourceNames(changes)
 	}
 	problems, err := s.findNewProblems(changes, resourceNames)
@@ -113,6 +116,49 @@ func (c *changeChecks) describeUnnamedOverrides(overrides []changeset.Override) 
 	}))
 }
 
+// checkMissingColumns fails if listMissingColumns finds any.
+func (c *changeChecks) checkMissingColumns(s *session, changes certificate.ChangeSet) error {
+	lines, err := c.listMissingColumns(s, changes)
+	if err != nil || len(lines) == 0 {
+		return err
+	}
+	return fmt.Errorf("a row replaces all attributes; add these columns, with empty cells to remove the attribute, or pass --ignore-problems:\n  %s",
+		strings.Join(lines, "\n  "))
+}
+
+// listMissingColumns describes the attributes that a policy reads, and that an import would remove
+// only because a file has no column for them.
+func (c *changeChecks) listMissingColumns(s *session, changes certificate.ChangeSet) ([]string, error) {
+	if c.imported == nil || c.ignoresProblems {
+		return nil, nil
+	}
+	var attributes []string
+	namesByAttribute := map[string][]string{}
+	for _, change := range changes {
+		for _, attribute := range c.imported.ListMissingColumns(&change) {
+			if namesByAttribute[attribute] == nil {
+				attributes = append(attributes, attribute)
+			}
+			namesByAttribute[attribute] = append(namesByAttribute[attribute], change.Name)
+		}
+	}
+	if len(attributes) == 0 {
+		return nil, nil
+	}
+	set, _, err := s.fetchCompiledPolicy()
+	if err != nil {
+		return nil, s.explainError(err)
+	}
+	var problems []policy.Problem
+	for _, attribute := range slices.DeleteFunc(attributes, func(attribute string) bool { return !set.ReadsAttribute(attribute) }) {
+		text := fmt.Sprintf("the policy reads the attribute %q, which a file without that column would remove from", attribute)
+		for _, name := range namesByAttribute[attribute] {
+			problems = append(problems, policy.Problem{Text: text, Subject: name})
+		}
+	}
+	return policy.SummarizeProblems(problems), nil
+}
+
 // listDryRunProblems returns all that checkProposal would refuse or warn of. overrides are those of changes.
 func (c *changeChecks) listDryRunProblems(s *session, changes certificate.ChangeSet, overrides []changeset.Override) ([]string, error) {
 	lines := c.describeUnnamedOverrides(overrides)
@@ -122,8 +168,12 @@ func (c *changeChecks) listDryRunProblems(s *session, changes certificate.Change
 	if c.ignoresProblems {
 		return lines, nil
 	}
+	missingColumns, err := c.listMissingColumns(s, changes)
+	if err != nil {
+		return nil, err
+	}
 	problems, err := s.findNewProblems(changes, nil)
-	return append(lines, policy.SummarizeProblems(problems)...), s.explainError(err)
+	return slices.Concat(lines, missingColumns, policy.SummarizeProblems(problems)), s.explainError(err)
 }
 
 func hasChangeKind(changes certificate.ChangeSet, kinds ...certificate.ChangeKind) bool {

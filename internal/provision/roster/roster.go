@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
@@ -22,9 +23,44 @@ import (
 // maxErrorCount bounds the row errors that one call reports.
 const maxErrorCount = 10
 
-// Load returns one change for each row of the files at paths, or the errors of
-// the first few bad rows. A role must have the case in which policyText names it.
+// Roster is the contents of some files.
+type Roster struct {
+	// Changes has one change for each row.
+	Changes certificate.ChangeSet
+	// columns has those of the file of each row.
+	columns map[rowKey][]column
+}
+
+type rowKey struct {
+	kind certificate.ChangeKind
+	name string
+}
+
+// ListMissingColumns returns the attributes in change.Previous for which the file of change has no column.
+func (r *Roster) ListMissingColumns(change *certificate.Change) (attributes []string) {
+	if change.Previous == nil {
+		return nil
+	}
+	for attribute := range change.Previous.Attributes.All() {
+		if !slices.ContainsFunc(r.columns[rowKey{change.Kind, change.Name}], func(c column) bool { return c.name == attribute }) {
+			attributes = append(attributes, attribute)
+		}
+	}
+	return attributes
+}
+
+// Load returns the Changes of Read.
 func Load(policyText string, paths ...string) (certificate.ChangeSet, error) {
+	roster, err := Read(policyText, paths...)
+	if err != nil {
+		return nil, err
+	}
+	return roster.Changes, nil
+}
+
+// Read returns the rows of the files at paths, or the errors of the first
+// few bad rows. A role must have the case in which policyText names it.
+func Read(policyText string, paths ...string) (*Roster, error) {
 	parser := parser{roles: newRoleSpellings(policyText)}
 	for _, path := range paths {
 		data, err := codec.ReadFile(path, codec.MaxInputSize)
@@ -33,11 +69,20 @@ func Load(policyText string, paths ...string) (certificate.ChangeSet, error) {
 		}
 		parser.parseFile(path, data)
 	}
-	return parser.finish()
+	changes, err := parser.finish()
+	if err != nil {
+		return nil, err
+	}
+	roster := &Roster{changes, make(map[rowKey][]column, len(changes))}
+	for i, change := range changes {
+		roster.columns[rowKey{change.Kind, change.Name}] = parser.columns[i]
+	}
+	return roster, nil
 }
 
 type parser struct {
 	changes   certificate.ChangeSet
+	columns   [][]column // those of the file of each change
 	errs      []error
 	roles     roleSpellings
 	locations map[string]string // where each name and key was first used
@@ -72,6 +117,7 @@ func (p *parser) parseFile(name string, data []byte) {
 			p.errs = append(p.errs, fmt.Errorf("%s: %w", location, err))
 		}
 		p.changes = append(p.changes, change)
+		p.columns = append(p.columns, table.columns)
 	}
 }
 
