@@ -132,11 +132,21 @@ func decryptPrivateKey(data, passphrase []byte) (ssh.Signer, error) {
 	if len(passphrase) == 0 { // package pkcs8 would parse the key as plain text
 		return nil, x509.IncorrectPasswordError
 	}
-	privateKey, err := pkcs8.ParsePKCS8PrivateKey(block.Bytes, passphrase)
+	privateKey, err := decryptPKCS8(block.Bytes, passphrase)
 	if err != nil {
 		return nil, err
 	}
 	return ssh.NewSignerFromKey(privateKey)
+}
+
+// decryptPKCS8 returns an error where package pkcs8 panics: for an IV or a ciphertext of the wrong length.
+func decryptPKCS8(der, passphrase []byte) (privateKey any, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("the encrypted key is damaged: %v", cause)
+		}
+	}()
+	return pkcs8.ParsePKCS8PrivateKey(der, passphrase)
 }
 
 // readPublicFile returns the key and the comment in path + ".pub", or nil if that file has none.
