@@ -104,7 +104,7 @@ func listCostlyActions(random *rand.Rand) map[string]func() certificate.Request 
 		"like":              withContext("like", map[string]any{"a": strings.Repeat("a", 30000)}),
 		"parse_error":       withContext("parse", map[string]any{"a": strings.Repeat("\x01", 30000)}),
 		"scopes":            withContext("scopes", nil),
-		"review":            withContext("review", map[string]any{"a": 2}),
+		"review":            withContext("review", map[string]any{"a": []any{2}}),
 		"lease":             withContext("lease", nil),
 		"quotas":            withContext("quota", nil),
 		"errors":            func() certificate.Request { return newContextAction("errors", strings.Repeat("é", 127), nil) },

@@ -98,6 +98,9 @@ func TestCostGrowsWithEachKindOfWork(t *testing.T) {
 		if cost, sizeCost := h.leader.GetCost(input), input.GetMinCost(); isPaidBySize != (cost == sizeCost) || cost > MaxActionCost {
 			t.Errorf("%s costs %d units, and %d by its size", name, cost, sizeCost)
 		}
+		if name == "review" { // a denial would leave out the work of storing a pending request
+			h.submit("ann", build(), reviewRequired)
+		}
 	}
 }
 
