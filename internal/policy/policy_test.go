@@ -143,6 +143,8 @@ func TestHarmlessMistakesAreWarnings(t *testing.T) {
 	if len(set.Warnings()) != 2 {
 		t.Errorf("warnings %q, expected one for the annotation and one for the type", set.Warnings())
 	}
+	installable := require.Value(policy.Compile(`permit (principal == User::"ann", action, resource);`))
+	require.Equal(t, "the warning count of a new policy", len(installable.Warnings()), 1)
 }
 
 func TestRunCasesReportsAWrongExpectation(t *testing.T) {
