@@ -36,9 +36,9 @@ func (p Problem) String() string { return SummarizeProblems([]Problem{p})[0] }
 // registry is nil, it makes the checks that need none.
 func (s *Set) FindProblems(registry *Registry) []Problem {
 	if registry == nil {
-		return slices.Concat(s.FindRequestProblems(), s.findMisspelledRoles())
+		return slices.Concat(s.FindRequestProblems(), s.findMisspelledNames(), s.findMisspelledRoles())
 	}
-	return slices.Concat(s.FindRequestProblems(), s.findRoleProblems(registry), s.findAttributeProblems(registry))
+	return slices.Concat(s.FindRequestProblems(), s.findMisspelledNames(), s.findRoleProblems(registry), s.findAttributeProblems(registry))
 }
 
 // ReadsResourceAttributes reports whether FindProblems depends on Registry.Resources.

@@ -76,6 +76,8 @@ type rule struct {
 	isForbid            bool
 	principal, resource scope
 	actions             []string // the actions and groups in the scope, or nil for every action
+	// hasExactAction means that the scope is `action == A`.
+	hasExactAction bool
 	obligations
 
 	// conditions is the policy as an unscoped permit, or nil if it has none.
@@ -270,6 +272,7 @@ func (s *Set) indexByAction(compiled *rule, action ast.IsActionScopeNode) {
 	switch action := action.(type) {
 	case ast.ScopeTypeEq:
 		add(s.byAction, action.Entity)
+		compiled.hasExactAction = true
 	case ast.ScopeTypeIn:
 		add(s.byGroup, action.Entity)
 	case ast.ScopeTypeInSet:

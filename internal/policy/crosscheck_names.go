@@ -1,0 +1,141 @@
+package policy
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cedar-policy/cedar-go/types"
+	"github.com/cedar-policy/cedar-go/x/exp/ast"
+)
+
+// Actions and resources need no registration, so only the permits show that a restriction has misspelled one.
+// A forbid may name something that no permit covers yet, so that alone is no problem.
+
+// nameSpace is the names of actions, or those of resources.
+type nameSpace struct {
+	entityType types.EntityType
+	separator  byte
+	// listScope returns the names in the scope of a rule. It is nil if the scope covers every name.
+	listScope func(*rule) []string
+}
+
+var (
+	actionNameSpace   = nameSpace{actionType, actionSeparator, func(r *rule) []string { return r.actions }}
+	resourceNameSpace = nameSpace{resourceType, resourceSeparator, func(r *rule) []string {
+		if r.resource.entity.Type != resourceType {
+			return nil
+		}
+		return []string{string(r.resource.entity.ID)}
+	}}
+)
+
+// findMisspelledNames reports the actions and resources by which a forbid, or a permit with reviewers, misses the permitted requests.
+func (s *Set) findMisspelledNames() (problems []Problem) {
+	for _, r := range s.rules {
+		if !r.isForbid && len(r.requirements) == 0 {
+			continue
+		}
+		permits := slices.DeleteFunc(slices.Clone(s.rules), func(other *rule) bool { return other.isForbid || other == r })
+		actionPermits := append([]*rule{{actions: []string{ActionRedeem, ActionRevoke, ActionReview}}}, permits...)
+		texts := slices.Concat(actionNameSpace.listMisspellings(r, actionPermits), r.listImpossibleAncestors())
+		// Permits for similar resources, such as gate-a and gate-b, are common.
+		if r.isForbid {
+			texts = slices.Concat(texts, resourceNameSpace.listMisspellings(r, permits), r.listExactGroups(actionPermits))
+		}
+		for _, text := range texts {
+			problems = append(problems, Problem{Text: fmt.Sprintf("policy %q %s", r.id, text), BlocksChange: true})
+		}
+	}
+	return problems
+}
+
+func (n nameSpace) isWithin(inner, outer string) bool {
+	return inner == outer || strings.HasPrefix(inner, outer+string(n.separator))
+}
+
+// covers reports whether the scope of permit includes name or one of its descendants.
+func (n nameSpace) covers(permit *rule, name string) bool {
+	scope := n.listScope(permit)
+	return scope == nil || slices.ContainsFunc(scope, func(permitted string) bool { return n.isWithin(name, permitted) || n.isWithin(permitted, name) })
+}
+
+func (n nameSpace) listMisspellings(r *rule, permits []*rule) (texts []string) {
+	for _, name := range r.listTestedNames(n.entityType) {
+		if strings.Contains(name, "*") {
+			texts = append(texts, fmt.Sprintf("names %s::%q, but a name has no wildcard; use `in` with an ancestor, or `like`", n.entityType, name))
+			continue
+		}
+		if slices.ContainsFunc(permits, func(permit *rule) bool { return n.covers(permit, name) }) {
+			continue
+		}
+		if similar, ok := n.findSimilarPrefix(name, permits); ok {
+			texts = append(texts, fmt.Sprintf("names %s::%q, which no other policy permits; a similar name is %q", n.entityType, name, similar))
+		}
+	}
+	return texts
+}
+
+// findSimilarPrefix returns a name in the scope of one of permits up to its first segment that differs from that of name, if the two segments are similar.
+func (n nameSpace) findSimilarPrefix(name string, permits []*rule) (prefix string, ok bool) {
+	separator := string(n.separator)
+	segments := strings.Split(name, separator)
+	for _, permit := range permits {
+		for _, permitted := range n.listScope(permit) {
+			permittedSegments, index := strings.Split(permitted, separator), 0
+			for segments[index] == permittedSegments[index] { // permit does not cover name, so one segment differs
+				index++
+			}
+			if isSimilarSegment(segments[index], permittedSegments[index]) {
+				return strings.Join(permittedSegments[:index+1], separator), true
+			}
+		}
+	}
+	return "", false
+}
+
+// isSimilarSegment is findSimilarName, which also takes "opn" for "open", but not "get" for "set".
+func isSimilarSegment(segment, other string) bool {
+	if len(segment) != len(other) {
+		segment, other = "/"+segment, "/"+other
+	}
+	_, isSimilar := findSimilarName(segment, []string{other})
+	return isSimilar
+}
+
+// listExactGroups describes the scope `action == A` of r, if permits cover only actions in the group A.
+func (r *rule) listExactGroups(permits []*rule) (texts []string) {
+	if !r.hasExactAction || len(r.actions) == 0 {
+		return nil
+	}
+	name := r.actions[0]
+	includesName := func(permit *rule) bool {
+		return permit.actions == nil || slices.ContainsFunc(permit.actions, func(permitted string) bool { return actionNameSpace.isWithin(name, permitted) })
+	}
+	if slices.ContainsFunc(permits, includesName) || !slices.ContainsFunc(permits, func(permit *rule) bool { return actionNameSpace.covers(permit, name) }) {
+		return nil
+	}
+	return []string{fmt.Sprintf("forbids only %s::%q itself, and none of the permitted actions in that group; use `action in`", actionType, name)}
+}
+
+// ancestorTypes lists, by variable, the types of the entities that it can be in.
+var ancestorTypes = map[types.String][]types.EntityType{principalVariable: {principalType, roleType}, resourceVariable: {resourceType}, "action": {actionType}}
+
+// listImpossibleAncestors describes the conditions of r such as `resource in Role::"x"`, which Cedar evaluates to false.
+func (r *rule) listImpossibleAncestors() (texts []string) {
+	inspectConditions(&ast.Policy{Conditions: r.bodies}, func(node ast.IsNode) bool {
+		test, _ := node.(ast.NodeTypeIn)
+		variable, isVariable := test.Left.(ast.NodeTypeVariable)
+		if !isVariable {
+			return true
+		}
+		operand := newTerm(test.Right)
+		for _, ancestor := range append(operand.parts, operand) {
+			if entity, isEntity := ancestor.value.(types.EntityUID); isEntity && !slices.Contains(ancestorTypes[variable.Name], entity.Type) {
+				texts = append(texts, fmt.Sprintf("names %s, but %s is never in a %s", entity, string(variable.Name), entity.Type))
+			}
+		}
+		return true
+	})
+	return texts
+}
