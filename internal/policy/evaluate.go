@@ -249,6 +249,7 @@ func (e *evaluation) computeResult() (result Result) {
 	for _, failure := range diagnostic.Errors {
 		result.addError(string(failure.PolicyID), e.explainError(failure.Message))
 	}
+	e.checkKeyCase(&result)
 	permits, trueConditions, hasBreakGlass := e.candidates[:0], diagnostic.Reasons, false
 	for _, r := range e.candidates {
 		if r.conditions != nil {

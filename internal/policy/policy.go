@@ -88,6 +88,9 @@ type rule struct {
 	cedarID    cedar.PolicyID
 	// contextEqualities are, from Rules5, the tests for equality that have a context value.
 	contextEqualities []*contextEquality
+	// keyReads are, from Rules5, the keys that the conditions may read from the context. See context_keys.go.
+	keyReads          []keyRead
+	readsUpperCaseKey bool
 	usage
 	resourceUsage resourceUsage
 }
@@ -229,6 +232,7 @@ func (s *Set) addRule(id string, policy *ast.Policy) error {
 		unscoped.Conditions = policy.Conditions
 		if s.rulesVersion >= certificate.Rules5 && (compiled.wholeContext || len(compiled.contextFields) > 0) {
 			unscoped.Conditions = s.addTypeGuards(compiled)
+			compiled.recordKeyReads()
 		}
 		compiled.conditions = cedar.NewPolicyFromAST((*cedarast.Policy)(unscoped))
 	}
