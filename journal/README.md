@@ -58,6 +58,7 @@ before the work.
 - [fleet-approval](fleet-approval.md): One approval for many resources
 - [proposal-diffs](proposal-diffs.md): Showing what a proposal changes
 - [context-types](context-types.md): Denying a context value whose type would evade a restriction
+- [restrictions-review](restrictions-review.md): Further ways to lose a restriction, which a review of those checks found
 - [silent-restrictions](silent-restrictions.md): Refusing changes that disable a restriction, and who enforces each check
 - [csv-import](csv-import.md): Importing principals without misreading them
 - [successor-inheritance](successor-inheritance.md): What a successor council inherits, and how it loads a state of any size

@@ -127,3 +127,21 @@ By a model that wrote none of `8524ad5`, `7e52ff0` and `0b0f35e`. It ran the tes
 | console `TestCopiedCommandAndFrozenProcessInChromium` | The same assertions, by reading. It only logs more after a failure. |
 | state `TestNewRequestsDoNotProlongThePassAfterAChange` | As strict: it fails if that pass ignores its `endIndex`. |
 | state `TestNewRequestsDoNotProlongAPeriodicPass` | As strict for fleets, but it no longer covers single actions: no test in `recheck*_test.go` failed if their cursor ignored its `endIndex`. The reviewer added `TestNewRequestsDoNotProlongAPeriodicPassOverSingleActions`, which does. |
+
+## Review of the tests of policies and successors
+
+By a model that wrote none of these changes, against `12dbf6b1`. It ran the successor's tests with planted bugs.
+
+| Test | Verdict |
+|---|---|
+| lab `Oracle` | Weaker: it accepted any `policy_error` that named a policy with an equality on the context, whatever the request held. |
+| state `costPolicy` | Weaker: its shape `review` sent an integer to the new comparison with a set, so the benchmark timed a denial. It now sends a list, and `TestCostGrowsWithEachKindOfWork` requires a pending request. |
+| state `getExamplePolicy` | As strict: before rules version 4 the harness has the earlier example's policies, to which the example only appended. |
+| policy `TestUnknownAnnotationIsRefusedOnlyInANewPolicy`, cli `policy.txtar`, state `TestInvalidNewPolicyIsNotInstalledAndBlocksNoSwitch` | Stricter. The first still checks each name under rules version 4. |
+| policy `TestHarmlessMistakesAreWarnings` | Weaker: it no longer showed that a new permit may name an unknown entity type. That is restored. |
+| policy tests of random policies | As strict: they skip only the refusal of invalid literals, and the digests of the estimates are unchanged. |
+| provision `TestGenesisHoldsARegistryOfAnySize` | It fails if the resources go in the genesis. Its registry has 4 MB and not 80 MiB, so it would miss a new limit on the size of `inherited-state.bin`. |
+| state `TestSuccessorKeepsStatuses` | As strict: it fails if the export drops suspensions, and if it drops revocations. |
+| membership `TestSuccessorKeepsADecisionThatIsOnlyInWALs` | As strict: it fails if the export drops suspensions. |
+
+The reviewer changed cli `exec.txtar`, which sent `PERCENT` beside `percent`. The council now [denies that](restrictions-review.md), so the script sends such a pair that no policy reads.

@@ -43,7 +43,8 @@ The lab's policy and the example have no test that gets a guard. Both versions g
 
 ## What was wrong at first
 
-- The first version missed an `if` inside an operand, and copied an attribute's whole list for each test. It now follows both branches, and stops at the first item of the right type.
+- The first version missed an `if` inside an operand, and copied an attribute's whole list for each test. It now follows both branches, and copies no list.
+- [A review](restrictions-review.md) found three more evasions, such as `"07"` against `[7, "all"]`. A string is now compared with every item, so the row for an attribute with 1,000 items holds only for other types.
 - Two tests of costs sent a list to `context.a != 1` in a permit with reviewers, which is the evasion itself. They now compare with a set.
 
 ## Limits

@@ -55,7 +55,7 @@ They also need rules version 4, so the state's tests of earlier versions leave t
 ## Imports
 
 - A command whose changes all equalled the state proposed the first one, to get a certified outcome. Its acceptance made a pending removal of a role stale. Every command now reports `unchanged` and proposes nothing.
-  That answer is a read from the members, and has no certificate.
+  That answer has no certificate, so it is [read from a quorum](restrictions-review.md).
 - A row with a key that had since been rotated denied the whole import. So did any change in the row of a revoked principal, such as a new column. The import leaves both out, and says so.
   A revoked name with a new key is still denied, since that is another person.
 - A name above the header was noticed only in the name's column. Any cell now counts, under any delimiter. A test of this found that a stray quote also hid a row.
