@@ -63,6 +63,13 @@ func (m *member) makeInputs(e event, epoch uint64) (inputs []*state.Input) {
 	for range e.takeNumber("requests", 0) {
 		inputs = append(inputs, m.council.NewRequest(statetest.RequestSpec{Time: councilTime, PaddingSize: paddingSize}))
 	}
+	for range e.takeNumber("redemptions", 0) { // the use of a fleet approval needs no certificate
+		const action, resource = "floodgate.open", "floodgate/north/0001"
+		fleet := &certificate.Request{Kind: certificate.RequestAction, Action: action, Resources: require.Value(certificate.NewResourceSet([]string{resource}))}
+		inputs = append(inputs, m.council.SignRequest(0, councilTime, fleet))
+		redemption := &certificate.Request{Kind: certificate.RequestRedeem, Action: action, Resource: resource, Target: fleet.AsTarget()}
+		inputs = append(inputs, m.council.SignRequest(1, councilTime, redemption))
+	}
 	if id := e.takeString("rejoin", ""); id != "" {
 		nonce := m.nonce
 		nonce[0] = byte(e.takeNumber("process", uint64(nonce[0])))

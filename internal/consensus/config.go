@@ -38,6 +38,8 @@ type Host interface {
 	// cost. MayRejoinSeal reports whether it votes now for one that holds a rejoin. Both only delay a vote.
 	MayExtend(costInFlight int) bool
 	MayRejoinSeal() bool
+	// MayRedeem reports whether the member knows the age of every approval, which a vote for a redemption needs.
+	MayRedeem() bool
 	// IsIgnoring reports whether peer is serving a penalty.
 	IsIgnoring(peer certificate.MemberID) bool
 	// AcceptsEntries reports whether the entries of a proposal from peer, which is not the leader, are taken.

@@ -175,6 +175,7 @@ func (m *member) OrderLeaders(*certificate.Membership, *certificate.Header) []ce
 
 func (m *member) IsBehindPeers() bool                  { return m.switches["behind-peers"] }
 func (m *member) MayExtend(int) bool                   { return !m.switches["pace-exceeded"] }
+func (m *member) MayRedeem() bool                      { return !m.switches["time-discontinuity"] }
 func (m *member) MayRejoinSeal() bool                  { return !m.switches["leader-is-new"] }
 func (m *member) IsIgnoring(certificate.MemberID) bool { return m.switches["ignoring-peers"] }
 

@@ -118,7 +118,7 @@ func (c *Core) prepareProposal(node *blockNode) bool {
 	}
 	chain, err := c.executeChain(node.getID())
 	c.view.hasInvalidProposal = c.view.hasInvalidProposal || node.invalid != nil
-	if err != nil || node.layer.HasRejoin() && !c.host.MayRejoinSeal() {
+	if err != nil || node.layer.HasRejoin() && !c.host.MayRejoinSeal() || node.layer.HasRedemption() && !c.host.MayRedeem() {
 		return false
 	}
 	c.prepare(chain, parentQC)

@@ -75,6 +75,7 @@ func (r *Replica) observeCommit(commit *consensus.Commit) {
 	r.host.Commit(commit)
 	r.diskBacklog.addBlocks(commit.Blocks)
 	r.clock.Confirm(r.reading, r.core.Tip().Time)
+	r.trackDiscontinuity(commit)
 	r.pacemaker.ObserveCommit(commit.ArrivalTimes[len(commit.ArrivalTimes)-1])
 	r.pool.MarkCommitted(commit.Ordered)
 	if !r.IsQueueOpen() {

@@ -40,6 +40,11 @@ func (h *coreHost) MayRejoinSeal() bool {
 	return !h.isVoteDelayed
 }
 
+func (h *coreHost) MayRedeem() bool {
+	h.isVoteDelayed = !(*Replica)(h).mayRedeem()
+	return !h.isVoteDelayed
+}
+
 func (h *coreHost) IsIgnoring(peer certificate.MemberID) bool { return h.peers.IsIgnoring(peer) }
 
 func (h *coreHost) AcceptsEntries(peer certificate.MemberID) bool {

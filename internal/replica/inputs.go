@@ -48,6 +48,9 @@ func (r *Replica) Submit(now clock.Reading, inputs []*state.Input) {
 	for _, input := range inputs {
 		err := ErrNotReady
 		if r.core.IsVoting() && r.peers.Availability() != wire.AvailabilityStopping {
+			err = r.checkRedemption(input)
+		}
+		if err == nil {
 			err = r.pool.Submit(input)
 		}
 		if err != nil {

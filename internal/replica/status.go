@@ -52,7 +52,7 @@ type Status struct {
 	CanStop bool
 	// ClockStep is how far the wall clock has stepped without confirmation.
 	ClockStep time.Duration
-	// LeadEnd is the time at which the log is no longer ahead of the member's clock, or 0 if it is not ahead.
+	// LeadEnd is the time at which the log is no longer ahead of the member's clock, or 0 if it is not ahead and no discontinuity is open.
 	LeadEnd certificate.Timestamp
 
 	signals healthSignals
@@ -77,7 +77,7 @@ func (r *Replica) Status() Status {
 		ViewChangeCount: r.installedViewCount, CanStop: r.canStop(),
 		LivePeerCount: r.countLivePeers(), UnorderedCount: r.pool.Len(), IsBusy: r.pool.IsBusy(),
 		QuorumDelay: r.peers.Measurements().PeakDelay, ClockStep: r.clock.UnconfirmedStep(r.reading), clock: r.clock,
-		LeadEnd: r.clock.GetLeadEnd(r.reading, tip.Time), AbsentPeerEpochs: map[certificate.MemberID]uint64{},
+		LeadEnd: r.clock.GetStoredLeadEnd(r.reading, tip.Time), AbsentPeerEpochs: map[certificate.MemberID]uint64{},
 		signals: healthSignals{
 			reportedAt: r.now, writingSince: r.peers.GetWriteStart(), blockAge: r.getCouncilTime().Sub(tip.Time),
 			isIsolated: len(membership.Members())-1-len(reachable) >= membership.QuorumSize(), hasViewCommitted: r.core.HasViewCommitted(),

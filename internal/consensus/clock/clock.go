@@ -39,8 +39,9 @@ type Clock struct {
 	// leadEnd is the steady time at which the lead of the log has shrunk to 0.
 	leadEnd certificate.Timestamp
 	// recordedStep is the lowest unconfirmed step since steppedAt.
-	recordedStep time.Duration
-	steppedAt    certificate.Timestamp
+	recordedStep  time.Duration
+	steppedAt     certificate.Timestamp
+	discontinuity discontinuity
 }
 
 // New returns a clock that trusts the wall time of start.
@@ -94,11 +95,15 @@ func (c *Clock) getNetStep(now Reading) time.Duration {
 
 // setSteadyTime leaves council time unchanged if tipTime is still ahead of steady.
 func (c *Clock) setSteadyTime(now Reading, tipTime, steady certificate.Timestamp) {
-	councilTime := c.FollowLog(now, tipTime)
+	c.updateLead(now, tipTime)
+	councilTime, earlier := c.FollowLog(now, tipTime), c.discontinuity
 	netStep := steady.Add(c.getNetStep(now)).Sub(c.CouncilTime(now))
 	c.anchor, c.netStep = Reading{now.Monotonic, steady}, min(max(netStep, -stepTolerance), stepTolerance)
 	if c.isLogAhead(now, tipTime) {
 		c.setCouncilTime(now, councilTime)
 	}
 	c.updateLead(now, tipTime)
+	if councilTime.Sub(c.FollowLog(now, tipTime)) <= maxDroppedLead { // the step has replaced the lead
+		c.discontinuity = earlier
+	}
 }

@@ -46,9 +46,10 @@ func (c *Clock) GetLeadEnd(now Reading, tipTime certificate.Timestamp) certifica
 	return c.leadEnd + (shortfall+leadStep-1)/leadStep*leadStep*slewDivisor
 }
 
-// RestoreLead resumes from leadEnd, which GetLeadEnd returned in an earlier
-// process, so that the time since then passes in the log too.
+// RestoreLead resumes from leadEnd, which GetStoredLeadEnd returned in an earlier process, so that the
+// time since then passes in the log too. That is only a lower bound, so any lead opens a discontinuity.
 func (c *Clock) RestoreLead(now Reading, tipTime, leadEnd certificate.Timestamp) {
+	c.discontinuity.isOpen = leadEnd != 0 || c.isLogAhead(now, tipTime)
 	if tipTime.Sub(c.CouncilTime(now)) > minRestoredLead {
 		c.leadEnd = leadEnd
 	}
@@ -61,6 +62,9 @@ func (c *Clock) isLogAhead(now Reading, tipTime certificate.Timestamp) bool {
 // updateLead records the lead that tipTime requires. Of a lead that has ended it keeps the
 // remainder modulo leadStep, which gives the same lead if the next block is just over MaxLogLead ahead.
 func (c *Clock) updateLead(now Reading, tipTime certificate.Timestamp) {
+	if c.isLeadDropped(now, tipTime) {
+		c.discontinuity = discontinuity{isOpen: true}
+	}
 	if c.isLogAhead(now, tipTime) {
 		c.leadEnd = c.GetLeadEnd(now, tipTime)
 	} else {

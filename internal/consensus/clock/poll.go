@@ -20,6 +20,7 @@ type Sample struct {
 	// The peer read its clock between the monotonic times RequestedAt and ReceivedAt of this member.
 	RequestedAt, ReceivedAt time.Duration
 	Steady, Council         certificate.Timestamp
+	HasDiscontinuity        bool
 }
 
 func (s Sample) getCouncilBounds(now Reading) (lower, upper certificate.Timestamp) {
@@ -36,10 +37,11 @@ type Poll struct {
 	samples   []Sample
 }
 
-// StartRound starts a round, and reports that, if none is open and c has an unconfirmed step or a lead.
+// StartRound starts a round, and reports that, if none is open and c has an unconfirmed step, a lead or a discontinuity.
 func (p *Poll) StartRound(c *Clock, now Reading, tipTime certificate.Timestamp) bool {
 	c.updateLead(now, tipTime)
-	if _, isOpen := p.FindRound(now); isOpen || c.UnconfirmedStep(now).Abs() <= minPolledStep && !c.isLogAhead(now, tipTime) {
+	isNeeded := c.UnconfirmedStep(now).Abs() > minPolledStep || c.isLogAhead(now, tipTime) || c.discontinuity.isOpen
+	if _, isOpen := p.FindRound(now); isOpen || !isNeeded {
 		return false
 	}
 	p.startedAt, p.samples = now.Monotonic, p.samples[:0]
