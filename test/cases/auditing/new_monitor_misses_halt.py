@@ -13,9 +13,10 @@ require_condition(wait_until_ready(), "the members are not ready with correct cl
 request_approval(expected_code=0)
 time.sleep(2)
 run_audit("monitor", "--state", "healthy.json", "--max-age", "20s", expected_code=0)
+named = ["--membership", run_json("council", "show")["membership_hash"]]
 stop_member(2, 3)
 time.sleep(48)
-check_condition(print_result(run_audit("monitor", "--state", "monitor.json", "--max-age", "20s")).returncode == 4, "monitor exits 4 after a halt of 48 s")
-check_condition("the source is stale" in print_result(run_audit("search", "--action", "pump.start", "--since", "1h")).stderr, "search warns of the halt")
-check_condition(print_result(run_audit("monitor", "--state", "monitor.json", "--max-age", "1h")).returncode == 0, "monitor accepts a halt within --max-age")
+check_condition(print_result(run_audit("monitor", "--state", "monitor.json", *named, "--max-age", "20s")).returncode == 4, "monitor exits 4 after a halt of 48 s")
+check_condition("the source is stale" in print_result(run_audit("search", "--action", "pump.start", "--since", "1h", *named)).stderr, "search warns of the halt")
+check_condition(print_result(run_audit("monitor", "--state", "monitor.json", *named, "--max-age", "1h")).returncode == 0, "monitor accepts a halt within --max-age")
 exit_with_result()
