@@ -7,7 +7,9 @@ The lead is now state of `clock.Clock`, which shrinks by 1% of the elapsed time.
 
 Cost: if a quorum starts with slow clocks, and again with clocks that are less slow but still over a minute behind the log, the difference counts as an outage and the log moves ahead by it.
 
-## Still open
+## The remainder
+
+From rules version 5, such an outage [ends the approvals](time-discontinuity.md).
 
 A stopped member cannot tell elapsed time from a correction of its clock. So two outages of the whole council are not fully counted, and each extends approvals by at most about the lead:
 
@@ -19,4 +21,4 @@ Telling these apart needs a time source that outlives the process and is indepen
 No cautious estimate exists either: the readings fit an outage of any length with a correction that is as much larger.
 
 Tests: `TestLogThatIsAheadAgesWhileAllMembersAreStopped`, `TestLogThatIsAheadAgesWithoutAQuorum`, `TestCorrectionOfASlowClockIsNotAddedToCouncilTime`.
-Expected failure: `TestOutageThatHidesAClockCorrectionIsCounted`.
+
