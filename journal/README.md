@@ -85,6 +85,7 @@ before the work.
 - [export-integrity](export-integrity.md): Exports that are complete, or say that they are not
 - [pin-age](pin-age.md): An age limit on every client's `council.json`, and audits without a confirmation
 - [suspended-hosts](suspended-hosts.md): Expiring approvals in time that the members did not measure
+- [time-discontinuity](time-discontinuity.md): Ending approvals after an outage that nobody measured
 - [source-age](source-age.md): The age of a halted log and of a mirror, and a client's wrong clock
 
 ## Testing and layout
