@@ -103,7 +103,7 @@ func newClientSide(options Load, directory string) (*clientSide, error) {
 	}
 	c := &clientSide{Load: options, council: council, directory: directory, calibrationFraction: 1}
 	c.recorder = load.Recorder{Certificates: new(check.Certificates), Report: &c.report, RetryCount: options.RetryCount}
-	if c.oracle, err = check.NewOracle(genesisEntries); err != nil {
+	if c.oracle, err = loadOracle(directory, genesisEntries); err != nil {
 		return nil, err
 	}
 	if last := workload.GetPopulation().Principals[workload.PrincipalCount-1].Name; !c.oracle.HasPrincipal(last) {

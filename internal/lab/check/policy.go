@@ -3,7 +3,6 @@ package check
 import (
 	"fmt"
 	"maps"
-	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -26,17 +25,9 @@ type Oracle struct {
 	resources           map[string]certificate.Context
 }
 
-// NewOracle returns the oracle for the council with these genesis entries.
-func NewOracle(genesisEntries [][]byte) (*Oracle, error) {
-	var encoded []byte
-	for index, data := range genesisEntries {
-		entry, err := certificate.ParseEntry(data)
-		if err != nil {
-			return nil, fmt.Errorf("genesis entry %d: %w", index, err)
-		}
-		encoded = append(encoded, entry.Payload...)
-	}
-	changes, err := certificate.ParseChangeSet(encoded)
+// NewOracle returns the oracle for the council with these genesis entries and, for a successor, inheritedParts.
+func NewOracle(genesisEntries [][]byte, inheritedParts ...[]byte) (*Oracle, error) {
+	changes, err := listGenesisChanges(genesisEntries, inheritedParts)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +120,7 @@ func (o *Oracle) decideAction(actual *record.Record, isFrozen bool) (outcome rec
 }
 
 func (o *Oracle) checkOutcome(actual *record.Record, isFrozen bool) error {
-	if o.canTypeErrorDeny(actual) {
+	if o.canTypeErrorDeny(actual, isFrozen) {
 		return nil
 	}
 	outcome, ids, annotations := o.decideAction(actual, isFrozen)
@@ -149,19 +140,28 @@ func (o *Oracle) checkOutcome(actual *record.Record, isFrozen bool) error {
 	return nil
 }
 
-// contextEqualityPattern matches a policy's canonical text if that may test a context value for equality.
-var contextEqualityPattern = regexp.MustCompile(`context\S* [=!]= |[=!]= \S*context|context\S*\.contains|contains\w*\(\S*context`)
-
-// canTypeErrorDeny reports whether actual is a policy error, and names a policy in which
-// the council, unlike Cedar, can fail for a context value of an unexpected type.
-func (o *Oracle) canTypeErrorDeny(actual *record.Record) bool {
+// canTypeErrorDeny reports whether actual is a policy error and, for one of its resources, each policy
+// that it names fails in Cedar, compares a context value with another type or reads a key in another case. Not all fail in Cedar alone.
+func (o *Oracle) canTypeErrorDeny(actual *record.Record, isFrozen bool) bool {
 	if actual.Outcome != record.Denied || actual.Reason != certificate.ReasonPolicyError.String() {
 		return false
 	}
-	return slices.ContainsFunc(actual.Policies, func(id string) bool {
-		policy := o.policies.Get(cedar.PolicyID(id))
-		return policy != nil && contextEqualityPattern.Match(policy.MarshalCedar())
-	})
+	for resource := range (&certificate.Request{Resource: actual.Resource, Resources: actual.Resources}).AllResources() {
+		request, entities := o.buildRequest(actual, resource, isFrozen)
+		otherIDs := slices.DeleteFunc(slices.Clone(actual.Policies), func(id string) bool {
+			policy := o.policies.Get(cedar.PolicyID(id))
+			return policy != nil && (hasTypeMismatch(policy, request, entities) || hasKeyInOtherCase(policy, request.Context))
+		})
+		hasMismatch := len(otherIDs) < len(actual.Policies)
+		_, diagnostic := cedar.Authorize(o.policies, entities, request)
+		for _, failure := range diagnostic.Errors {
+			otherIDs = slices.DeleteFunc(otherIDs, func(id string) bool { return id == string(failure.PolicyID) })
+		}
+		if hasMismatch && len(otherIDs) == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // canStateDeny reports whether the council's state can deny, for the reason of actual, a
