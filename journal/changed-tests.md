@@ -134,7 +134,7 @@ By a model that wrote none of these changes, against `12dbf6b1`. It ran the succ
 
 | Test | Verdict |
 |---|---|
-| lab `Oracle` | Weaker: it accepted any `policy_error` that named a policy with an equality on the context, whatever the request held. |
+| lab `Oracle` | Weaker: it accepted any `policy_error` that named a policy with an equality on the context, whatever the request held. The request must now have a value of another type, or a key in another case, for each such policy. |
 | state `costPolicy` | Weaker: its shape `review` sent an integer to the new comparison with a set, so the benchmark timed a denial. It now sends a list, and `TestCostGrowsWithEachKindOfWork` requires a pending request. |
 | state `getExamplePolicy` | As strict: before rules version 4 the harness has the earlier example's policies, to which the example only appended. |
 | policy `TestUnknownAnnotationIsRefusedOnlyInANewPolicy`, cli `policy.txtar`, state `TestInvalidNewPolicyIsNotInstalledAndBlocksNoSwitch` | Stricter. The first still checks each name under rules version 4. |

@@ -50,6 +50,6 @@ The lab's policy and the example have no test that gets a guard. Both versions g
 ## Limits
 
 Two strings that a device reads alike, such as `"all"` and `"ALL"`, still differ for the policy. No rule about types can know that.
-The lab's oracle uses plain Cedar, so it accepts a `policy_error` that names a policy with such a test.
+The lab's oracle uses plain Cedar, so it accepts a `policy_error` if each policy that it names fails there, or compares a context value of that request with another type.
 
 **Tests.** `TestValueOfAnotherTypeEvadesNoRestriction`, `TestValueOfAnotherTypeIsDecidedAsBeforeWhereItEvadesNothing`, `TestTypeGuardsOnlyAddErrors` and `TestStringEvadesAForbidOnAnIntegerOnlyBeforeRules5`.

@@ -11,6 +11,7 @@ A model that wrote none of the [checks of proposals](silent-restrictions.md) or 
 | A forbid on `breaker.opn`, on `breaker/*`, or on a group with `==` passed every check. | The names are compared with those of the permits. | `TestRestrictionOnAMisspelledNameBlocksAChange` |
 | `"07"` evaded `[7, "all"].contains(context.slot)`, a field read from an `if` or a record literal, and a comparison with a computed Boolean. | The guard covers them. | `TestValueOfAnotherTypeEvadesNoRestriction` |
 | The key `Force` evaded a forbid on `context.options.force`, and Go's JSON decoder reads it as that field. | From rules version 5 the policy fails. | `TestKeyInAnotherCaseEvadesNoRestriction` |
+| `scripts/rehearse-runbook successor-council` failed, because the lab read the registry from the genesis. | The lab reads the inherited state. The rehearsal passes with 31 members at 50 requests a second. | `TestLoadAcceptsASuccessorCouncil` |
 | One changed length in an encrypted PKCS #8 file caused a panic in the library. | It is an error. | `TestDamagedEncryptedPKCS8KeyIsAnError` |
 
 ## Options that were rejected
