@@ -43,16 +43,6 @@ func (t *Transport) OpenStream(ctx context.Context, to certificate.MemberID) (ne
 	return t.dialStream(ctx, to)
 }
 
-// OpenRemovedMemberStream is OpenStream to a member of an earlier membership. Its key
-// is retired and may have leaked, so the caller must authenticate all its data.
-func (t *Transport) OpenRemovedMemberStream(ctx context.Context, to certificate.Member) (net.Conn, error) {
-	s, err := t.dialMember(ctx, func() certificate.Member { return to }, streamProtocol)
-	if err != nil {
-		return nil, err
-	}
-	return s.startStream()
-}
-
 // IsKeyRefusal reports whether a stream failed with err because either side refused the other's key.
 func IsKeyRefusal(err error) bool { return isAuthenticationError(err) }
 

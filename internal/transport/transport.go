@@ -109,6 +109,7 @@ type Transport struct {
 	// peers is indexed by member ID. A peer is never removed: it idles while no member has its ID.
 	peers         [math.MaxUint8 + 1]atomic.Pointer[peer]
 	streamHandler atomic.Pointer[StreamHandler]
+	removedKeys   removedKeySelector
 }
 
 // New returns a Transport that has no peers until SetMembership is called.

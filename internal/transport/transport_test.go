@@ -305,6 +305,37 @@ func TestReplacedMemberServesStreamsToItsSuccessor(t *testing.T) {
 	}
 }
 
+// The removed machine knows only the membership that removed it.
+func TestRemovedMemberServesAMemberThatHasRotatedSince(t *testing.T) {
+	const generationCount = 3
+	c := startCouncil(t, 4, slowTiming)
+	removed := c.members[3]
+	c.nodes[3].HandleStream(func(_ context.Context, from certificate.MemberID, stream net.Conn) {
+		_, _ = stream.Write([]byte{byte(from)})
+		_, _ = io.Copy(io.Discard, stream)
+	})
+	c.nodes[1].stop()
+	keys := []ed25519.PrivateKey{c.keys[1]}
+	for len(keys) < generationCount {
+		c.members[1].TransportKey, c.keys[1] = generateKey()
+		keys = append(keys, c.keys[1])
+	}
+	rotated := c.startNodeWith(1, c.buildMembership(), keys...)
+	isServed := func() bool {
+		stream := require.Value(rotated.OpenRemovedMemberStream(t.Context(), removed))
+		defer stream.Close()
+		_, err := io.ReadFull(stream, make([]byte, 1))
+		return err == nil
+	}
+	require.Equal(t, "served with the current key", isServed(), false)
+	for attemptCount := 2; !isServed(); attemptCount++ {
+		if attemptCount == generationCount {
+			t.Fatalf("%d streams were refused, expected one with the key that the removed machine knows", attemptCount)
+		}
+	}
+	require.Equal(t, "served again", isServed(), true)
+}
+
 func TestStreamsAreAuthenticatedAndBounded(t *testing.T) {
 	c := startCouncil(t, 4, slowTiming)
 	c.nodes[1].HandleStream(func(_ context.Context, from certificate.MemberID, stream net.Conn) {

@@ -31,7 +31,7 @@ type Config struct {
 	Ledger *ledger.Ledger
 	// OpenStream connects to a peer's Server.
 	OpenStream func(ctx context.Context, to certificate.MemberID) (net.Conn, error)
-	// OpenRemovedMemberStream, if set, connects to the Server of a member that the latest membership change removed.
+	// OpenRemovedMemberStream, if set, connects to the Server of a retiring member.
 	OpenRemovedMemberStream func(ctx context.Context, to certificate.Member) (net.Conn, error)
 	// GetLeader returns the member to spare. It is called on any goroutine.
 	GetLeader func() certificate.MemberID
