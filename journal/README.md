@@ -18,6 +18,7 @@ before the work.
 - [simulated-hosts](simulated-hosts.md): Making the simulator show a collapse under load
 - [evidence](evidence.md): Finding every equivocation
 - [crash-recovery](crash-recovery.md): A halt after a crash during a key rotation
+- [restart-fence](restart-fence.md): Why a restored disk causes no second vote
 - [retired-keys](retired-keys.md): Why catch-up distrusts retired keys
 - [retiring-members](retiring-members.md): Keeping a removed disk until the members have verified the log
 - [membership-guards](membership-guards.md): Erasing retired keys, dating a confirmation, convicted addresses and the limit on leaving machines

@@ -1,5 +1,7 @@
 # A leader that was restored from a recent backup proposed twice and was convicted
 
+**Status.** Fixed by the [restart fence](restart-fence.md), which replaced the rule below. The argument under "What remains" is wrong for votes: it assumes that a restarted member must vote in the view in which it stopped.
+
 **Found by** a model that tested the documented limits.
 
 **Symptom.** One peer alone saw the leader's last proposal. The leader restarted from an older disk while cut off from that peer, and signed another block for the height.
@@ -16,4 +18,4 @@ faulty peer, in which it must vote. So only trusted hardware can close this.
 
 Comparing the WAL's inode or birth time would expose restores of files. It was not built: it also flags every moved directory, so moving more than f would halt a sound council.
 
-**Tests.** `TestTranscripts/restarted_leader` and `restarted_leader_resumes`. `TestUndetectedRollbackCausesNoDoubleVote` is the expected failure.
+**Tests.** `TestTranscripts/restarted_leader` and `TestUndetectedRollbackCausesNoDoubleVote`.

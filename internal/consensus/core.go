@@ -59,6 +59,7 @@ type Core struct {
 	preverifyCount int
 
 	recovery recoveryState
+	fence    fenceState
 	evidence *evidence.Detector
 
 	// VerifiesEarly makes the Core verify a part of a quorum's votes while it waits for the rest.

@@ -22,6 +22,7 @@
 //  6. Between two calls of Settle, a Core executes blocks of less than twice
 //     state.MaxBlockCost, and leaves their client signatures to its caller.
 //  7. A block that a QC certifies stays cached until its height is committed.
+//  8. A process signs no prepare vote or new view where an earlier one may have, whatever its WAL lacks.
 //
 // docs/protocol.md describes the protocol.
 package consensus

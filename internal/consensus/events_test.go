@@ -40,6 +40,7 @@ func (m *member) start(e event) {
 	m.council, m.self = statetest.New(m.t, memberCount, 1, rules), e.takeMember("self", 0)
 	m.blocks, m.switches = make(map[string]*namedBlock), make(map[string]bool)
 	m.addBlock("genesis", nil, &certificate.Block{Header: m.council.Tip, Entries: m.council.Entries})
+	m.nonce = certificate.Hash{}
 	m.logTip, m.disk = m.blocks["genesis"], memdisk.New(1)
 	require.NoError(m.t, signer.InitializeWith(m.disk, dataPath, walOptions))
 	m.startProcess()
@@ -153,6 +154,11 @@ func (m *member) receiveNewView(e event) {
 
 func (m *member) receiveRecoveryReplies(e event) {
 	reply := &wire.RecoveryReply{Nonce: certificate.Hash{byte(e.takeNumber("process", uint64(m.nonce[0])))}}
+	if e.takeString("position", "known") == "known" {
+		reply.Position = &wire.SignerPosition{
+			Epoch: e.takeNumber("epoch", 1), View: e.takeNumber("view", 0), LockHeight: e.takeNumber("lock-height", 0), IsFirstProcess: reply.Nonce[0] == 1,
+		}
+	}
 	if name := e.takeString("prepare", ""); name != "" {
 		reply.Statements = append(reply.Statements, m.council.Sign(m.self, m.makeVote("prepare", name, 0)))
 		e.applySignatureOption(&reply.Statements[0].Signature)

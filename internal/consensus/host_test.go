@@ -153,6 +153,7 @@ func (m *member) describeStatus() string {
 	missing, qc := m.core.FindMissingBlock()
 	for part, isTrue := range map[string]bool{
 		"lacks " + m.findName(missing.Hash): qc != nil,
+		describeFence(m.core.GetFence()):    m.core.GetFence() != 0,
 		"awaits the stored seal":            !m.core.IsSealStored(),
 		"has an invalid proposal":           m.core.HasInvalidProposal(),
 		"has an untimely proposal":          m.core.HasUntimelyProposal(),
@@ -165,6 +166,13 @@ func (m *member) describeStatus() string {
 	}
 	slices.Sort(parts[1:])
 	return strings.Join(parts, ", ")
+}
+
+func describeFence(height uint64) string {
+	if height == consensus.UnknownFence {
+		return "has an unknown fence"
+	}
+	return fmt.Sprint("has fence ", height)
 }
 
 func (m *member) ReadClocks() (time.Duration, certificate.Timestamp) { return time.Second, councilTime }

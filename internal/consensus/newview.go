@@ -9,7 +9,7 @@ import (
 
 // sendNewView starts the view that this member leads, once a quorum has entered it.
 func (c *Core) sendNewView() {
-	if _, hasBase := c.findBase(); !hasBase && len(c.view.viewChanges) >= c.epoch.membership.QuorumSize() {
+	if _, hasBase := c.findBase(); !hasBase && c.fence.height == 0 && len(c.view.viewChanges) >= c.epoch.membership.QuorumSize() {
 		c.mustSign(c.signer.SignNewView(c.view.viewChanges[:c.epoch.membership.QuorumSize()], c.view.highestLock))
 		c.view.newView = c.signer.Current().NewView
 	}

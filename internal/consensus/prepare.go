@@ -70,7 +70,7 @@ func (c *Core) acceptProposalVote(sender *peer, proposal *wire.Proposal) bool {
 func (c *Core) sendPrepareVotes() {
 	current, committed := c.signer.Current(), c.tree.root.block.Height
 	base, hasBase := current.Base()
-	if _, hasHead := current.Head(); hasBase && !hasHead {
+	if _, hasHead := current.Head(); hasBase && !hasHead && base.Height > c.fence.height {
 		if chain, err := c.executeCertified(base); err == nil {
 			c.prepare(chain, nil)
 		}
@@ -78,7 +78,7 @@ func (c *Core) sendPrepareVotes() {
 	c.view.hasUntimelyProposal = false
 	last, _ := current.LastPrepared()
 	waitingCount := 0
-	for height := max(last.Height, committed) + 1; height <= min(c.view.highestProposal, committed+VoteWindow); height++ {
+	for height := max(last.Height, committed, min(c.fence.height, committed+VoteWindow)) + 1; height <= min(c.view.highestProposal, committed+VoteWindow); height++ {
 		round := c.findRoundInView(height)
 		if round == nil || round.proposal == nil {
 			continue

@@ -18,7 +18,11 @@ type Pipeline struct {
 func (c *Core) FindPipeline() (Pipeline, bool) {
 	current := c.signer.Current()
 	head, hasHead := current.Head()
-	if c.view.leader != c.self || !c.IsVoting() || current.Epoch != c.epoch.number || current.View != c.view.number || !hasHead || c.mayHaveLostProposal() {
+	if c.view.leader != c.self || !c.IsVoting() || current.Epoch != c.epoch.number || current.View != c.view.number || !hasHead {
+		return Pipeline{}, false
+	}
+	// A proposal is a prepare vote, and has the same limits.
+	if head.Height < c.fence.height || head.Height >= c.tree.root.block.Height+VoteWindow {
 		return Pipeline{}, false
 	}
 	chain, err := c.executeChain(head)

@@ -1,10 +1,11 @@
 package consensus_test
 
 import (
-	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -17,9 +18,19 @@ func TestUndetectedRollbackCausesNoDoubleVote(t *testing.T) {
 	} {
 		m.runEvent(strings.Fields(line))
 	}
-	var err error
-	if effects := m.output.String(); strings.Contains(effects, "send prepare A view=0") && strings.Contains(effects, "send prepare B view=0") {
-		err = errors.New("the member voted for two blocks at one height")
+	effects := m.output.String()
+	if !strings.Contains(effects, "send prepare A view=0") || strings.Contains(effects, "send prepare B view=0") {
+		t.Errorf("expected a vote for block A and none for block B, but the effects are:\n%s", effects)
 	}
-	require.ExpectFailure(t, "voted for two blocks", err)
+}
+
+// The fence rests on this limit, and a new leader's base can already be at the end of the window.
+func TestLeaderProposesOnlyWithinTheVoteWindow(t *testing.T) {
+	m := &member{t: t}
+	m.runEvent([]string{"start", "self=0"})
+	m.runEvent([]string{"recovery-reply", "from=2,3"})
+	for index := range consensus.VoteWindow + 1 {
+		m.runEvent([]string{"propose", fmt.Sprint("B", index)})
+	}
+	require.Equal(t, "proposal count", strings.Count(m.output.String(), "send proposal"), consensus.VoteWindow)
 }

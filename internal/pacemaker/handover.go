@@ -9,8 +9,8 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
-// A handover is a view change away from a leader that has done nothing wrong: it is stopping, it
-// has become slow, or the governed order prefers another site. The order selects the target view.
+// A handover is a view change away from a leader that has done nothing wrong: it is stopping, it has become
+// slow, restarts have fenced its view, or the governed order prefers another site. The order selects the target view.
 
 // siteRecord is what a member has seen of one site's fitness to lead. A site takes over once it has been
 // available for peers.ProvenPeriod and its hold-down, since it may hold the Byzantine members.
@@ -78,8 +78,9 @@ func (p *Pacemaker) findPreferredSite(isResigning bool) string {
 
 // findHandoverView returns the view to hand over to, or 0. Only a leader that has proved itself hands over to the
 // preferred site. After any other the views go on in sequence, or one site's Byzantine members could take turns for ever.
-func (p *Pacemaker) findHandoverView(isBusy bool) uint64 {
-	isResigning, site := p.isResigning(p.peers.GetPeer(p.core.Leader()), isBusy), ""
+func (p *Pacemaker) findHandoverView(watch Watch, observed Observation) uint64 {
+	isResigning := p.isResigning(p.peers.GetPeer(p.core.Leader()), observed.IsBusy) || p.isViewFenced(watch, observed)
+	var site string
 	if p.tenure.isProven {
 		site = p.findPreferredSite(isResigning)
 	}

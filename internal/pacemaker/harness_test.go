@@ -42,6 +42,7 @@ func (h *harness) View() uint64                           { return h.view }
 func (h *harness) Leader() certificate.MemberID           { return h.leaders[h.view%uint64(len(h.leaders))] }
 func (h *harness) Leaders() []certificate.MemberID        { return h.leaders }
 func (h *harness) Tip() *certificate.Header               { return &h.tip }
+func (h *harness) GetFence() uint64                       { return 0 }
 func (h *harness) IsVoting() bool                         { return !h.isSyncing }
 func (h *harness) CanChangeView() bool                    { return !h.lacksRollbackCheck }
 func (h *harness) HasViewCommitted() bool                 { return h.isCommitting }

@@ -22,6 +22,7 @@ type Core interface {
 	Tip() *certificate.Header
 
 	IsVoting() bool
+	GetFence() uint64
 	CanChangeView() bool
 	HasViewCommitted() bool
 	HasUntimelyProposal() bool

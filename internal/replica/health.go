@@ -81,6 +81,8 @@ func (s *Status) AssessHealth(now time.Duration) Health {
 		return Health{StateSyncing, "its disk has not finished a sync of the log in " + timeout}
 	case signals.isIsolated:
 		return Health{StateSyncing, s.Reason}
+	case s.Fence != 0:
+		return Health{StateSyncing, cmp.Or(s.Reason, "waiting until the council has passed the blocks for which it may have voted before its restart")}
 	case signals.otherViewSince != 0 && signals.committedAt-signals.otherViewSince > HealthTimeout:
 		return Health{StateSyncing, "the council commits blocks in another view"}
 	case s.Reason != "":

@@ -22,6 +22,7 @@ func TestAssessHealth(t *testing.T) {
 		"stalled WAL":     {func(s *Status, _ *uint64) { s.signals.writingSince = time.Second }, 0, StateSyncing, "WAL write"},
 		"stalled log":     {func(_ *Status, stored *uint64) { *stored = 1 }, 0, StateSyncing, "sync of the log"},
 		"alone in a view": {func(s *Status, _ *uint64) { s.signals.hasViewCommitted = false }, 0, StateSyncing, "another view"},
+		"restarted":       {func(s *Status, _ *uint64) { s.Fence = 40 }, 0, StateSyncing, "before its restart"},
 		"old blocks":      {func(s *Status, _ *uint64) { s.signals.blockAge = time.Minute }, 0, StateVoting, "of its clock"},
 		"halted council": {
 			func(s *Status, stored *uint64) { s.Height, *stored, s.signals.hasViewCommitted = 1, 1, false }, 0, StateVoting, "no block was committed",

@@ -28,12 +28,12 @@ func (r *Replica) SetConnected(now clock.Reading, id certificate.MemberID, isCon
 }
 
 // sendHeartbeats sends them once per peers.HeartbeatInterval, and early when this
-// member's state, availability, route, view, complaint or idleness changes.
+// member's state, fence, availability, route, view, complaint or idleness changes.
 func (r *Replica) sendHeartbeats() {
 	memberState, route := r.core.State(), r.router.Route()
 	isIdle := r.peers.UpdateIdleness(r.pool.Len() > 0 || r.fetcher.isMissing || r.pacemaker.Target() != 0)
 	if r.now < r.nextHeartbeatAt && memberState == r.announced.State && route == r.announced.Route &&
-		r.peers.Availability() == r.announced.Availability && isIdle == r.announced.IsIdle {
+		r.peers.Availability() == r.announced.Availability && isIdle == r.announced.IsIdle && r.core.GetFence() == r.announced.Fence {
 		return
 	}
 	if memberState != wire.StateVoting && r.announced.State == wire.StateVoting {
@@ -86,7 +86,8 @@ func (r *Replica) runMaintenance() {
 func (r *Replica) describePosition() wire.Heartbeat {
 	heartbeat := wire.Heartbeat{
 		State: r.core.State(), Availability: r.peers.Availability(), Epoch: r.core.Epoch(), View: r.core.View(), HasBase: r.core.HasBase(),
-		IsIdle: r.peers.IsIdle(), Route: r.router.Route(), CommittedHeight: r.core.Tip().Height, Watermark: r.core.SignWatermark(),
+		IsIdle: r.peers.IsIdle(), Route: r.router.Route(), CommittedHeight: r.core.Tip().Height, Fence: r.core.GetFence(),
+		Watermark: r.core.SignWatermark(),
 	}
 	if vote := r.signer.Released().Prepare; r.core.IsInView(vote) {
 		heartbeat.PreparedHeight = vote.Height
@@ -115,6 +116,9 @@ func (r *Replica) receiveHeartbeat(from certificate.MemberID, heartbeat *wire.He
 	if from == r.core.Leader() && heartbeat.Availability != peer.Heartbeat.Availability {
 		r.nextTickAt = r.now
 	}
+	if heartbeat.Fence != 0 {
+		r.proposer.hasFencedPeer = true
+	}
 	hasNewRoute := heartbeat.Route != peer.Heartbeat.Route
 	r.pacemaker.ObserveHeartbeat(&peer.Heartbeat, heartbeat)
 	r.peers.ReceiveHeartbeat(peer, heartbeat)
@@ -123,19 +127,6 @@ func (r *Replica) receiveHeartbeat(from certificate.MemberID, heartbeat *wire.He
 	}
 	if hasNewRoute {
 		r.serveNewRoute(peer)
-	}
-}
-
-func (r *Replica) sendRecoveryRequest(id certificate.MemberID) {
-	if request := r.core.MakeRecoveryRequest(id); request != nil {
-		r.host.Send(id, request)
-	}
-}
-
-// answerRecoveryRequest gives no answer while the WAL is unreadable, since that may hold the proof of the peer's rollback.
-func (r *Replica) answerRecoveryRequest(from certificate.MemberID, request *wire.RecoveryRequest) {
-	if !r.signer.IsWALUnreadable() && r.links[from].mayReply(r.now, 0) {
-		r.host.Send(from, r.core.MakeRecoveryReply(from, request))
 	}
 }
 

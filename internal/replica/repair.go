@@ -3,6 +3,8 @@ package replica
 import (
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/peers"
 	"github.com/bulwark-council/bulwark/internal/wire"
@@ -29,7 +31,12 @@ type link struct {
 	// blockRequestAt is when the peer was asked for the missing block, or 0. Peers are asked in the order of turnAt.
 	blockRequestAt, turnAt time.Duration
 
+	// deferredRecoveryRequest waits for a WAL batch, or is nil.
+	deferredRecoveryRequest *wire.RecoveryRequest
+
 	replies, resends byteBudget
+	// padding limits the empty blocks that the peer's fence causes. It is nil until the first.
+	padding *rate.Limiter
 }
 
 func (l *link) mayReply(now time.Duration, size int) bool {

@@ -52,6 +52,8 @@ type Replica struct {
 	largeCheckUntil time.Duration
 	// isVoteDelayed reports that the last Advance withheld a vote that only time can allow.
 	isVoteDelayed bool
+	// hasDeferredRecoveryRequests reports that a link may have one.
+	hasDeferredRecoveryRequests bool
 	// announced is the position in the last round of heartbeats.
 	announced wire.Heartbeat
 
@@ -111,7 +113,7 @@ func (r *Replica) Receive(now clock.Reading, from certificate.MemberID, message 
 	case *wire.Heartbeat:
 		r.receiveHeartbeat(from, message)
 	case *wire.RecoveryRequest:
-		r.answerRecoveryRequest(from, message)
+		r.receiveRecoveryRequest(from, message)
 	case *wire.QCRequest:
 		r.answerQCRequest(from, message)
 	}
@@ -182,6 +184,7 @@ func (r *Replica) FinishBatch(now clock.Reading, batch *signer.Batch, duration t
 			r.host.Broadcast(message)
 		}
 	}
+	r.answerDeferredRecoveryRequests()
 }
 
 // Advance acts on the events so far. It returns the next WAL batch, if there is
@@ -237,6 +240,7 @@ func (r *Replica) tick() {
 		observed = r.observeInputs(watch)
 		longestWait := min(observed.UnservedWait, r.now-watch.Since)
 		if header, arrivedAt := r.core.FindNextBlock(); header != nil {
+			observed.NextArrivedAt = arrivedAt
 			longestWait = max(longestWait, r.now-arrivedAt-r.getCommitLag())
 			if r.hasExpired(header) && r.pacemaker.HasLeaderCommitted() {
 				observed.ExpiredArrivedAt = arrivedAt
@@ -272,7 +276,7 @@ func (r *Replica) Deadline() time.Duration {
 		r.fetcher.isMissing || r.fetcher.isPeerAhead || !r.pacemaker.HasLeaderCommitted() || r.router.IsWaiting():
 		deadline = min(deadline, r.nextTickAt)
 	}
-	if r.proposer.nextProposalAt > r.now && r.isLeader() && r.pool.QueueLen() > 0 {
+	if r.proposer.nextProposalAt > r.now && r.isLeader() && (r.pool.QueueLen() > 0 || r.proposer.hasFencedPeer) {
 		deadline = min(deadline, r.proposer.nextProposalAt)
 	}
 	return min(deadline, r.core.Evidence().Deadline())

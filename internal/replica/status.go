@@ -23,6 +23,8 @@ type Status struct {
 	State wire.MemberState
 	// Reason says why the member or the council is not deciding, or is empty.
 	Reason string
+	// Fence is the result of consensus.Core.GetFence.
+	Fence uint64
 
 	Epoch, View uint64
 	Leader      certificate.MemberID
@@ -70,7 +72,7 @@ func (r *Replica) countLivePeers() int {
 func (r *Replica) Status() Status {
 	tip, membership, reachable := r.store.Tip().Header, r.core.Membership(), r.peers.ListReachablePeers(HealthTimeout)
 	status := Status{
-		State: r.core.State(), Reason: r.explainState(reachable),
+		State: r.core.State(), Reason: r.explainState(reachable), Fence: r.core.GetFence(),
 		Epoch: r.core.Epoch(), View: r.core.View(), Leader: r.core.Leader(),
 		Successors: pacemaker.OrderLeaders(r.core.Membership(), r.core.Leader())[1:],
 		Height:     tip.Height, LogSize: tip.LogSize, BlockTime: tip.Time,

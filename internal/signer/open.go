@@ -32,7 +32,7 @@ func Initialize(fileSystem disk.FS, dataPath string) error {
 
 // InitializeWith is Initialize with the given WAL options.
 func InitializeWith(fileSystem disk.FS, dataPath string, options wal.Options) error {
-	return createLog(fileSystem, dataPath, State{}, options)
+	return createLog(fileSystem, dataPath, State{FirstNonces: map[certificate.MemberID]certificate.Hash{}}, options)
 }
 
 func createLog(fileSystem disk.FS, dataPath string, state State, options wal.Options) error {

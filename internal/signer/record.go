@@ -2,7 +2,9 @@ package signer
 
 import (
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -21,6 +23,7 @@ const (
 	recordMessage                 // a view change or a new view, after one of the types below
 	recordWatermarks              // the peers' watermarks
 	recordRollbackKeys            // State.RollbackKeys, while the member is an observer
+	recordFirstNonces             // State.FirstNonces, until epoch 1 ends
 )
 
 // The stored encoding of these messages is fixed, whatever becomes of the one between members.
@@ -107,11 +110,37 @@ func encodeRollbackKeysRecord(keys []certificate.PublicKey) []byte {
 	return encodeRecord(recordRollbackKeys, 64, func(builder *cryptobyte.Builder) { codec.AddHashes(builder, keys) })
 }
 
+func encodeFirstNoncesRecord(nonces map[certificate.MemberID]certificate.Hash) []byte {
+	return encodeRecord(recordFirstNonces, 33*len(nonces), func(builder *cryptobyte.Builder) {
+		for _, id := range slices.Sorted(maps.Keys(nonces)) {
+			nonce := nonces[id]
+			builder.AddUint8(uint8(id))
+			builder.AddBytes(nonce[:])
+		}
+	})
+}
+
+func readFirstNoncesRecord(input *cryptobyte.String, state *State) bool {
+	state.FirstNonces = make(map[certificate.MemberID]certificate.Hash)
+	for !input.Empty() {
+		var id certificate.MemberID
+		var nonce certificate.Hash
+		if !codec.ReadByte(input, &id) || !input.CopyBytes(nonce[:]) {
+			return false
+		}
+		state.FirstNonces[id] = nonce
+	}
+	return true
+}
+
 // encodeState returns records that restore everything but blocks.
 func encodeState(state *State, commitQC *certificate.QC, peerWatermarks []certificate.SignedStatement) [][]byte {
 	records := [][]byte{encodeWatermarksRecord(peerWatermarks)}
 	if len(state.RollbackKeys) > 0 {
 		records = append(records, encodeRollbackKeysRecord(state.RollbackKeys))
+	}
+	if state.FirstNonces != nil {
+		records = append(records, encodeFirstNoncesRecord(state.FirstNonces))
 	}
 	if state.Prepare != nil {
 		records = append(records, encodePrepareRecord(state.Prepare))
@@ -175,6 +204,8 @@ func readRecord(input *cryptobyte.String, state *State, stored *Stored) bool {
 		return codec.ReadList(input, &stored.PeerWatermarks, certificate.MaxMemberCount, (*certificate.SignedStatement).Read)
 	case recordRollbackKeys:
 		return codec.ReadHashes(input, &state.RollbackKeys, math.MaxUint16)
+	case recordFirstNonces:
+		return readFirstNoncesRecord(input, state)
 	}
 	return false
 }
@@ -186,6 +217,9 @@ func dropSuperseded(state *State) {
 	}
 	if !state.Observer {
 		state.RollbackKeys = nil
+	}
+	if state.Epoch > 1 {
+		state.FirstNonces = nil
 	}
 	if state.Prepare != nil && state.Prepare.Epoch != state.Epoch {
 		state.Prepare = nil

@@ -114,7 +114,11 @@ func (s *Signer) Rejoin(epoch uint64, seal BlockID) error {
 	if epoch <= s.current.Epoch {
 		return ErrRuleViolation
 	}
-	s.current = State{Epoch: epoch, Seal: seal}
+	next := State{Epoch: epoch, Seal: seal}
+	if epoch == 1 {
+		next.FirstNonces = s.current.FirstNonces
+	}
+	s.current = next
 	s.next.isDirty = true
 	return nil
 }

@@ -303,9 +303,10 @@ func TestStateCoversTheStatementsThatAreNeverStored(t *testing.T) {
 	}
 }
 
-// makeSampleRecords returns a record of every type that a voting member has, and the state that they restore.
+// makeSampleRecords returns a record of every type that a voting member of the first release has, and the state that they restore.
 func makeSampleRecords(t testing.TB) ([][]byte, State) {
 	signer := createSigner(t, memdisk.New(0))
+	signer.current.FirstNonces = nil
 	block, id := makeChild(testSeal, 0)
 	qc := makePrepareQC(0, id)
 	require.NoError(t, errors.Join(signer.SignPrepare(block, nil, false), signer.SignCommit(qc), signer.SignViewChange(1), signer.SignNewView(nil, qc)))

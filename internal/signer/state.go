@@ -24,6 +24,9 @@ type State struct {
 	SignatureCount uint64
 	// Seal is the block that sealed the previous epoch.
 	Seal BlockID
+	// FirstNonces has the nonce of the first process of each peer that a founder has answered. It is nil after epoch 1,
+	// and in any WAL that Initialize of this release did not create. Copies of a State share it, so a change replaces it.
+	FirstNonces map[certificate.MemberID]certificate.Hash
 
 	// Prepare and Commit are the last votes in Epoch, or nil.
 	Prepare, Commit *certificate.SignedStatement

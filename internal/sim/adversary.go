@@ -179,7 +179,7 @@ func (a *adversary) sendLater(delay time.Duration, from *node, message wire.Mess
 	a.sim.scheduleAfter(delay, func() { a.sim.send(from, message, targets...) })
 }
 
-// hideStatements returns a recovery reply that shows no rollback.
+// hideStatements returns a recovery reply that shows no rollback, and gives its receiver the lowest fence.
 func hideStatements(reply *wire.RecoveryReply) *wire.RecoveryReply {
-	return &wire.RecoveryReply{Nonce: reply.Nonce, CommitQC: reply.CommitQC}
+	return &wire.RecoveryReply{Nonce: reply.Nonce, CommitQC: reply.CommitQC, Position: &wire.SignerPosition{IsFirstProcess: true}}
 }

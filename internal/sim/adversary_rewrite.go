@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
 
@@ -248,6 +249,7 @@ func (a *adversary) falsifyHeartbeats(from *node, message wire.Message, targets 
 	s, forged := a.sim, *original
 	forged.TargetView = choose(s, forged.View+1, forged.View+s.random.Uint64N(40), math.MaxUint64)
 	forged.ProcessingDelay = choose(s, 0, time.Hour)
+	forged.Fence = choose(s, 0, forged.CommittedHeight+consensus.VoteWindow, math.MaxUint64-1, math.MaxUint64)
 	if s.drawChance(0.3) {
 		forged.View, forged.Epoch = choose(s, 0, forged.View+1, math.MaxUint64), choose(s, forged.Epoch, forged.Epoch+1, 0)
 		forged.CommittedHeight, forged.PreparedHeight = choose[uint64](s, 0, math.MaxUint64), choose[uint64](s, 0, math.MaxUint64)
@@ -258,11 +260,12 @@ func (a *adversary) falsifyHeartbeats(from *node, message wire.Message, targets 
 	return true
 }
 
-// falsifyRecoveryReplies hides a rollback, or claims one that did not happen.
+// falsifyRecoveryReplies hides a rollback, or claims one that did not happen and reports a position that is too high, or none.
 func (a *adversary) falsifyRecoveryReplies(from *node, message wire.Message, targets []*node) bool {
 	original, isReply := message.(*wire.RecoveryReply)
 	if isReply {
 		forged := hideStatements(original)
+		forged.Position = choose(a.sim, nil, &wire.SignerPosition{Epoch: math.MaxUint64, View: math.MaxUint64, LockHeight: math.MaxUint64 - a.sim.random.Uint64N(64)})
 		for _, statement := range original.Statements {
 			statement.Height += 1000
 			forged.Statements = append(forged.Statements, statement)

@@ -225,7 +225,7 @@ func (c *checker) checkEntry(index uint64, entry *certificate.Entry) {
 		c.requestIndexes[entry.Request.Key()] = index
 		c.sim.count(CounterRequest)
 	case certificate.EntryEvidence:
-		if accused := c.sim.findNode(entry.Evidence.Member()); accused.isAccountable() {
+		if accused := c.sim.findNode(entry.Evidence.Member()); accused.isAccountable() || accused.isHonest() && !entry.Evidence.MayBeRollback() {
 			c.sim.reportViolation(ViolationConviction, "entry %d convicts %s", index, accused)
 		}
 		if entry.Evidence.MayBeRollback() {

@@ -16,7 +16,7 @@ type memberHistory struct {
 	// impaired member counts among the f faults.
 	isImpaired bool
 	// hasUndetectedRollback means that the member voted after a rollback that no
-	// honest responder could show it. It then counts as a Byzantine member for good.
+	// honest responder could show it. It then counts among the f faults for good, and its view changes may conflict.
 	hasUndetectedRollback bool
 }
 
@@ -35,7 +35,7 @@ type processHistory struct {
 	watermarks [MaxMemberCount + 1]*certificate.SignedStatement
 }
 
-// isAccountable reports that the member must never equivocate, fail or be convicted.
+// isAccountable reports that the member must never fail, or sign any conflicting statements.
 func (n *node) isAccountable() bool { return n.isHonest() && !n.history.hasUndetectedRollback }
 
 // isCorrect reports that the member does not count among the f faults.
@@ -92,24 +92,25 @@ func (p *process) mustRejoin() bool {
 // checkNewStatement checks a statement that the member sends for the first time.
 func (p *process) checkNewStatement(statement *certificate.Statement) {
 	member, history := p.node, &p.history
-	if !member.isAccountable() {
+	if !member.isHonest() {
 		return
 	}
-	if statement.Epoch <= history.lostEpoch {
+	if member.isAccountable() && statement.Epoch <= history.lostEpoch {
 		if p.mustRejoin() || history.replyCount < 2*p.machine.Membership().FaultLimit() {
 			p.sim.reportViolation(ViolationVoteAfterLoss, "%s signed %s after losing signatures of epoch %d, with %d recovery replies",
 				member, describeStatement(statement), history.lostEpoch, history.replyCount)
 		}
 		member.history.hasUndetectedRollback = true
 		p.sim.count(CounterUndetectedRollback)
-		return
 	}
 	statements := member.history.statements
 	if p.sim.isLivenessRun {
 		statements = getLast(statements, 8)
 	}
 	for i := range statements {
-		if earlier := &statements[i]; certificate.Conflicts(earlier, statement) {
+		earlier := &statements[i]
+		isExcused := member.history.hasUndetectedRollback && (earlier.Kind == certificate.KindViewChange || statement.Kind == certificate.KindViewChange)
+		if certificate.Conflicts(earlier, statement) && !isExcused {
 			p.sim.reportViolation(ViolationEquivocation, "%s signed %s and %s", member, describeStatement(earlier), describeStatement(statement))
 		}
 	}

@@ -27,8 +27,8 @@
 //     replays or equivocates in any message that their keys can sign.
 //
 // If no honest peer that answers had seen a rolled-back member's later signatures,
-// that member cannot know of its loss. It then counts as Byzantine, and the run
-// as an undetectable_rollback.
+// that member cannot know of its loss. It then counts among the f faults, and the run as an
+// undetectable_rollback. It must still sign no conflicting votes, and never be convicted.
 //
 // # Checks
 //

@@ -63,6 +63,8 @@ type livenessRun struct {
 	// From outageFrom to outageUntil fewer than a quorum of honest members are connected.
 	outageFrom, outageUntil time.Duration
 	restarted               *node
+	// fencedAt is the last view in which restarted had a fence, with the height that was committed when it first had one there.
+	fencedAt certificate.Rank
 	// viewAfterOutage is the highest view of an honest member at outageUntil.
 	viewAfterOutage certificate.Rank
 
@@ -206,6 +208,23 @@ func (r *livenessRun) isLeaderCorrect(view certificate.Rank) bool {
 		view.Compare(r.viewAfterOutage) >= 0
 }
 
+// isBlockedByFence reports that the honest members are no quorum in the view of last without the restarted one, and that
+// no block was committed there since it has had a fence, so the Byzantine members withhold their votes.
+func (r *livenessRun) isBlockedByFence(last *replica.Status) bool {
+	isFenced := last.Epoch == r.fencedAt.Epoch && last.View == r.fencedAt.View && last.Height <= r.fencedAt.Height
+	return isFenced && len(r.honest)-1 < r.getMembership().QuorumSize()
+}
+
+func (r *livenessRun) recordFence() {
+	if r.restarted == nil || r.restarted.process == nil {
+		return
+	}
+	status := r.restarted.process.replica.Status()
+	if status.Fence != 0 && (status.Epoch != r.fencedAt.Epoch || status.View != r.fencedAt.View) {
+		r.fencedAt = certificate.Rank{Epoch: status.Epoch, View: status.View, Height: r.checker.getTip().Height}
+	}
+}
+
 // isHandover reports that the last leader, which was not at the best site, has left after a tenure too long for a failed view.
 func (r *livenessRun) isHandover() bool {
 	last := r.tenures[len(r.tenures)-1]
@@ -218,13 +237,14 @@ func (r *livenessRun) pollLeader() {
 	if r.reference.process == nil {
 		return
 	}
+	r.recordFence()
 	previous := r.status
 	r.status = r.reference.process.replica.Status()
 	if r.status.Epoch == previous.Epoch && r.status.View == previous.View {
 		return
 	}
 	r.viewStartedAt = r.now
-	if r.status.Epoch == previous.Epoch && r.status.View > previous.View && r.isLeaderCorrect(getView(previous)) && !r.isHandover() {
+	if r.status.Epoch == previous.Epoch && r.status.View > previous.View && r.isLeaderCorrect(getView(previous)) && !r.isHandover() && !r.isBlockedByFence(&previous) {
 		r.outcome.addScore(r.classifyCorrectLeader(), Score{Ratio: replacementRatio, Detail: fmt.Sprintf(
 			"the correct leader %s of view %d was replaced at %s", r.getLeader(), previous.View, roundDuration(r.now-r.startedAt))})
 	}

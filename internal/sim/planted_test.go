@@ -34,6 +34,9 @@ var scenariosByBug = map[string]string{
 	"two new views in one view":    "TestSecondNewViewOfAViewIsIgnored",
 	"no retransmission":            "TestLostVotesAndProposalsAreResent",
 	"no wait for recovery replies": "TestRolledBackMemberWaitsForRecoveryReplies",
+	"no fence":                     "TestRolledBackMemberSignsNoSecondVoteInAWholeWindow",
+	"fence one too low":            "TestRolledBackMemberSignsNoSecondVoteInAWholeWindow",
+	"every process is the first":   "TestImageFromBeforeTheFirstStartHasAFence",
 }
 
 var plantedBugs = []plantedBug{
@@ -70,6 +73,15 @@ var plantedBugs = []plantedBug{
 	{"no wait for recovery replies", []edit{
 		{"internal/consensus/recovery.go", "c.countRecoveryReplies()+1 >= c.epoch.membership.QuorumSize()", "true"},
 	}, []ViolationKind{ViolationVoteAfterLoss}},
+	{"no fence", []edit{
+		{"internal/consensus/fence.go", "if r.isViewUnused(view) {", "if true {"},
+	}, []ViolationKind{ViolationEquivocation}},
+	{"fence one too low", []edit{
+		{"internal/consensus/fence.go", "sealHeight) + VoteWindow", "sealHeight) + VoteWindow - 1"},
+	}, []ViolationKind{ViolationEquivocation}},
+	{"every process is the first", []edit{
+		{"internal/signer/position.go", "isRecorded && firstNonce == nonce", "isRecorded || firstNonce == nonce"},
+	}, []ViolationKind{ViolationEquivocation}},
 	{"no retransmission", []edit{
 		{"internal/replica/heartbeat.go", "r.repairPeers()", ""},
 	}, nil},

@@ -110,10 +110,11 @@ func TestSequentialClientWaitsForNoBatch(t *testing.T) {
 // measureBlockInterval returns the mean time between blocks under load.
 func (s scenario) measureBlockInterval() time.Duration {
 	defer s.offerLoad(4*time.Millisecond, s.nodes[:1])()
+	view := getStatus(s.nodes[0]).View
 	s.runFor(2 * time.Second)
 	height := s.checker.getTip().Height
 	s.runFor(2 * time.Second)
-	s.require(getStatus(s.nodes[0]).View == 0, "no view change")
+	s.require(getStatus(s.nodes[0]).View == view, "no view change")
 	return 2 * time.Second / time.Duration(s.checker.getTip().Height-height)
 }
 
@@ -125,7 +126,7 @@ func TestBlockIntervalStretchesOnASlowNetwork(t *testing.T) {
 			if isRestarted { // which forgets the shortest round trips
 				cutPower(s.nodes)
 				restorePower(s.nodes)
-				s.requireVoting(s.nodes, 2*time.Second)
+				s.requireUnfenced(s.nodes, 2*time.Second)
 			}
 			interval := s.measureBlockInterval()
 			s.require(interval > 60*time.Millisecond, fmt.Sprintf("at least a fifth of the commit latency of 300ms, not %s", interval))

@@ -40,28 +40,32 @@ func TestDamagedWALWithCrashInRepair(t *testing.T) {
 
 func TestPowerLossAfterEachVoteGivesNoSecondVote(t *testing.T) {
 	t.Parallel()
-	s := startScenario(t, 4, 0)
-	leader, member := s.nodes[0], s.nodes[1]
-	// The other members see none of this, so only the WAL can prevent a second vote.
-	s.dropMessages(func(from, to *node, message wire.Message) bool {
-		return from == member && len(listStatements(message)) > 0 || from == leader && to != member && len(listStatements(message)) > 0
-	})
-	s.adversary.rewrites = []rewrite{(*adversary).withholdProposals}
-	parent := s.checker.getTip()
-	for range 3 {
-		first, block := s.adversary.forgeProposal(leader, 0, parent, s.getTrueTime().Add(time.Second))
-		second, _ := s.adversary.forgeProposal(leader, 0, parent, block.Time+1)
-		s.send(leader, first, member)
-		for deadline := s.now + time.Second; len(s.checker.honestSignatures[first.Vote.Statement]) == 0; {
-			s.require(s.runNextEvent(deadline), "a vote for the first proposal")
+	for earlierVoteCount := range 3 {
+		s := startScenario(t, 4, 0)
+		leader, member := s.nodes[0], s.nodes[1]
+		// The other members see none of this, so they cannot show the member a lost vote.
+		s.dropMessages(func(from, to *node, message wire.Message) bool {
+			return from == member && len(listStatements(message)) > 0 || from == leader && to != member && len(listStatements(message)) > 0
+		})
+		s.adversary.rewrites = []rewrite{(*adversary).withholdProposals}
+		var first, second *wire.Proposal
+		parent := s.checker.getTip()
+		for range earlierVoteCount + 1 {
+			blockTime := s.getTrueTime().Add(time.Second)
+			second, _ = s.adversary.forgeProposal(leader, 0, parent, blockTime+1)
+			first, parent = s.adversary.forgeProposal(leader, 0, parent, blockTime)
+			s.send(leader, first, member)
+			for deadline := s.now + time.Second; len(s.checker.honestSignatures[first.Vote.Statement]) == 0; {
+				s.require(s.runNextEvent(deadline), "a vote for the first proposal")
+			}
 		}
 		cutPower([]*node{member})
 		member.start()
 		s.requireVoting([]*node{member}, time.Second)
+		s.require(member.process.signer.Released().Covers(&first.Vote.Statement), "the vote in the WAL")
 		s.send(leader, second, member)
 		s.runFor(50 * time.Millisecond)
 		s.require(len(s.checker.honestSignatures[second.Vote.Statement]) == 0, "no vote for the second proposal")
-		parent = block
 	}
 }
 

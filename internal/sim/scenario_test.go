@@ -29,6 +29,15 @@ func startScenario(t *testing.T, memberCount int, byzantineIDs ...int) scenario 
 
 func startScenarioWith(t *testing.T, config Config, byzantineIDs ...int) scenario {
 	t.Helper()
+	s := createScenario(t, config, byzantineIDs...)
+	s.startAll()
+	s.requireVoting(s.nodes, 2*time.Second)
+	s.requireCertificate(s.nodes, time.Second)
+	return s
+}
+
+// createScenario returns a council whose members have never run.
+func createScenario(t *testing.T, config Config, byzantineIDs ...int) scenario {
 	if *isTraced {
 		config.Trace = t.Output()
 	}
@@ -43,9 +52,6 @@ func startScenarioWith(t *testing.T, config Config, byzantineIDs ...int) scenari
 		byzantineMembers = append(byzantineMembers, s.nodes[id])
 	}
 	s.makeByzantineNodes(byzantineMembers, false)
-	s.startAll()
-	s.requireVoting(s.nodes, 2*time.Second)
-	s.requireCertificate(s.nodes, time.Second)
 	return s
 }
 

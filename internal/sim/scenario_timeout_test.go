@@ -53,11 +53,7 @@ func TestRestartedMembersJoinComplaintOfBareQuorum(t *testing.T) {
 
 func TestStartupGraceCoversLateLeader(t *testing.T) {
 	t.Parallel()
-	s := startScenario(t, 4)
-	for _, member := range s.nodes {
-		must(member.process.store.Sync()) // a commit from the WAL would end the grace period
-	}
-	cutPower(s.nodes)
+	s := createScenario(t, Config{Seed: 1, MemberCount: 4})
 	for _, member := range slices.Backward(s.nodes[1:]) {
 		member.start()
 		s.runFor(300 * time.Millisecond)

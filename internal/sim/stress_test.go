@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"flag"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"reflect"
@@ -134,8 +135,10 @@ func TestAPIPortTakesTimeForRefusals(t *testing.T) {
 	queuedCount := len(stream.unread)
 	c.runFor(count * parseCost / 2)
 	unreadCount := len(stream.unread)
-	if c.runFor(count * signatureCost / 2); queuedCount != count || unreadCount == 0 || stream.isReading || len(port.waiters) > 0 {
-		t.Errorf("%d submissions were queued, %d were unread half-way and %d were admitted, expected %d, some and 0", queuedCount, unreadCount, len(port.waiters), count)
+	c.runFor(count * signatureCost / 2)
+	admittedCount := len(filter(slices.Collect(maps.Values(port.waiters)), func(waiter *apiStream) bool { return waiter == stream }))
+	if queuedCount != count || unreadCount == 0 || stream.isReading || admittedCount > 0 {
+		t.Errorf("%d submissions were queued, %d were unread half-way and %d were admitted, expected %d, some and 0", queuedCount, unreadCount, admittedCount, count)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/consensus"
 	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/wire"
 )
@@ -74,7 +75,7 @@ func (*livenessRun) falsifyHeartbeat(t *Tactic, message wire.Message) (wire.Mess
 const variantNever = "never"
 
 // setComplaint asks for the view that is Count ahead, or never complains.
-func (*livenessRun) setComplaint(t *Tactic, message wire.Message) (wire.Message, time.Duration) {
+func (r *livenessRun) setComplaint(t *Tactic, message wire.Message) (wire.Message, time.Duration) {
 	original, isHeartbeat := message.(*wire.Heartbeat)
 	if !isHeartbeat {
 		return message, 0
@@ -82,6 +83,9 @@ func (*livenessRun) setComplaint(t *Tactic, message wire.Message) (wire.Message,
 	forged := *original
 	if forged.TargetView = 0; t.Variant == "" {
 		forged.TargetView = forged.View + uint64(max(t.Count, 1))
+		if r.getLeader().isHonest() {
+			forged.Fence = consensus.UnknownFence // so that honest members join the complaint in any stall
+		}
 	}
 	return &forged, 0
 }

@@ -70,6 +70,8 @@ type Heartbeat struct {
 	CommittedHeight                     uint64
 	// PreparedHeight is the height of the sender's last prepare vote in View.
 	PreparedHeight uint64
+	// Fence is the height that must be committed before the sender, which has restarted, signs prepare votes in View, or 0.
+	Fence uint64
 	// SentAt is the sender's monotonic time. Echo is the SentAt last received
 	// from the addressee plus the time since then, or 0.
 	SentAt, Echo time.Duration
@@ -97,7 +99,7 @@ func (m *Heartbeat) write(builder *cryptobyte.Builder) {
 	codec.AddBool(builder, m.NeedsCommitVotes)
 	codec.AddBool(builder, m.IsIdle)
 	for _, value := range [...]uint64{
-		m.Epoch, m.View, m.TargetView, m.CommittedHeight, m.PreparedHeight,
+		m.Epoch, m.View, m.TargetView, m.CommittedHeight, m.PreparedHeight, m.Fence,
 		uint64(m.SentAt), uint64(m.Echo), uint64(m.ProcessingDelay), uint64(m.WriteDelay), uint64(m.UnitDelay),
 	} {
 		builder.AddUint64(value)
@@ -112,7 +114,7 @@ func (m *Heartbeat) read(input *cryptobyte.String) bool {
 		codec.ReadBool(input, &m.Route.HasRelay) && codec.ReadByte(input, &m.Route.Relay) && codec.ReadBool(input, &m.Route.TakesBundles) &&
 		codec.ReadBool(input, &m.NeedsPrepareVotes) && codec.ReadBool(input, &m.NeedsCommitVotes) &&
 		codec.ReadBool(input, &m.IsIdle) && input.ReadUint64(&m.Epoch) && input.ReadUint64(&m.View) && input.ReadUint64(&m.TargetView) &&
-		input.ReadUint64(&m.CommittedHeight) && input.ReadUint64(&m.PreparedHeight) &&
+		input.ReadUint64(&m.CommittedHeight) && input.ReadUint64(&m.PreparedHeight) && input.ReadUint64(&m.Fence) &&
 		codec.ReadInt64(input, &m.SentAt) && codec.ReadInt64(input, &m.Echo) && codec.ReadInt64(input, &m.ProcessingDelay) &&
 		codec.ReadInt64(input, &m.WriteDelay) && codec.ReadInt64(input, &m.UnitDelay) && input.ReadUint32(&m.BlockCost) &&
 		codec.ReadOptional(input, &m.Watermark, (*certificate.SignedStatement).Read)
@@ -211,43 +213,4 @@ func (m *Forward[I]) read(input *cryptobyte.String, parseInput func([]byte) (I, 
 			*out, err = parseInput(bytes.Clone(encoded)) // a queued input must not pin its whole frame
 			return err == nil
 		})
-}
-
-// RecoveryRequest asks a peer what it has seen the sender sign.
-type RecoveryRequest struct {
-	Nonce certificate.Hash
-	Epoch uint64
-}
-
-func (*RecoveryRequest) messageType() messageType { return typeRecoveryRequest }
-
-func (m *RecoveryRequest) write(builder *cryptobyte.Builder) {
-	builder.AddBytes(m.Nonce[:])
-	builder.AddUint64(m.Epoch)
-}
-
-func (m *RecoveryRequest) read(input *cryptobyte.String) bool {
-	return input.CopyBytes(m.Nonce[:]) && input.ReadUint64(&m.Epoch)
-}
-
-// RecoveryReply answers a RecoveryRequest.
-type RecoveryReply struct {
-	Nonce certificate.Hash
-	// Statements holds the requester's highest statement of each kind.
-	Statements []certificate.SignedStatement
-	// CommitQC is the sender's highest in the requester's epoch, or nil.
-	CommitQC *certificate.QC
-}
-
-func (*RecoveryReply) messageType() messageType { return typeRecoveryReply }
-
-func (m *RecoveryReply) write(builder *cryptobyte.Builder) {
-	builder.AddBytes(m.Nonce[:])
-	writeStatements(builder, m.Statements)
-	codec.AddOptional(builder, m.CommitQC, (*certificate.QC).Write)
-}
-
-func (m *RecoveryReply) read(input *cryptobyte.String) bool {
-	return input.CopyBytes(m.Nonce[:]) && readStatements(input, &m.Statements, int(certificate.KindWatermark)) &&
-		codec.ReadOptional(input, &m.CommitQC, (*certificate.QC).Read)
 }

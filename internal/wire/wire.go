@@ -16,7 +16,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
-const version = 3
+const version = 4
 
 // Limits on the contents of one message.
 const (

@@ -30,7 +30,7 @@ func makeSamples() []Message {
 	block := &certificate.Block{Header: certificate.Header{Epoch: 1, Height: 3, Time: 9, Sealed: true}, Entries: [][]byte{{1, 2}, {3}}}
 	return []Message{
 		&Heartbeat{
-			State: StateObserver, Availability: AvailabilityStopping, Epoch: 1, View: 2, TargetView: 3, HasBase: true, CommittedHeight: 4, PreparedHeight: 5,
+			State: StateObserver, Availability: AvailabilityStopping, Epoch: 1, View: 2, TargetView: 3, HasBase: true, CommittedHeight: 4, PreparedHeight: 5, Fence: 13,
 			SentAt: 6, Echo: 7, ProcessingDelay: 8, WriteDelay: 9, UnitDelay: 10, BlockCost: 11, Watermark: &watermark,
 			Route: Route{HasRelay: true, Relay: 12, TakesBundles: true}, NeedsPrepareVotes: true, NeedsCommitVotes: true,
 		},
@@ -44,7 +44,10 @@ func makeSamples() []Message {
 		&Blocks{Blocks: []*certificate.Block{block}},
 		&Forward[*state.Input]{Mode: ForwardTimed, Inputs: []*state.Input{state.NewRejoinInput(rejoin)}},
 		&RecoveryRequest{Nonce: certificate.Hash{1}, Epoch: 2},
-		&RecoveryReply{Nonce: certificate.Hash{1}, Statements: []certificate.SignedStatement{watermark}, CommitQC: qc},
+		&RecoveryReply{
+			Nonce: certificate.Hash{1}, Statements: []certificate.SignedStatement{watermark}, CommitQC: qc,
+			Position: &SignerPosition{Epoch: 2, View: 3, LockHeight: 4, IsFirstProcess: true},
+		},
 		&Cosignature{SignedStatement: cosignature},
 		&QCRequest{Epoch: 1},
 		&Bundle{QC: *qc},
@@ -54,7 +57,7 @@ func makeSamples() []Message {
 }
 
 func TestEveryTypeRoundTripsAndMatchesFixture(t *testing.T) {
-	const path = "testdata/messages-v3.txt"
+	const path = "testdata/messages-v4.txt"
 	var listing strings.Builder
 	for _, message := range makeSamples() {
 		if decoded, err := Decode(Encode(message), state.ParseInput); err != nil || !reflect.DeepEqual(decoded, message) {

@@ -107,16 +107,13 @@ func (l *load) checkApprovals(council *counciltest.Council) {
 }
 
 // checkEarlyMemberIsRefused restarts one member with the current program while the others run a release.
-// The member must vote with the third or fourth release, whose protocol it shares, and report the refusal of an earlier one.
-func checkEarlyMemberIsRefused(source release, outgoing *counciltest.Council, current commandLine) {
+// The member must report that they speak another protocol.
+func checkEarlyMemberIsRefused(outgoing *counciltest.Council, current commandLine) {
 	const id = memberCount - 1
 	outgoing.Stop(id)
 	logPath := filepath.Join(provision.GetMemberPath(current.directory, id), localcouncil.LogFile)
-	logOffset := len(require.Value(os.ReadFile(logPath))) // the released program has logged "voting" too
-	expected := "runs another release"
-	if source >= 3 {
-		expected = `"msg":"voting"`
-	}
+	logOffset := len(require.Value(os.ReadFile(logPath)))
+	const expected = "runs another release"
 	early := localcouncil.New(localcouncil.Options{Directory: current.directory, Command: localcouncil.NewMemberCommand(current.executable)})
 	defer early.Close()
 	require.NoError(current.t, early.StartMembers(id))
@@ -128,7 +125,7 @@ func checkEarlyMemberIsRefused(source release, outgoing *counciltest.Council, cu
 // upgradeUnderLoad follows docs/runbooks.md#upgrade, prints the outage, and returns the upgraded council.
 func upgradeUnderLoad(source release, outgoing *counciltest.Council, released, current commandLine) *counciltest.Council {
 	t := current.t
-	checkEarlyMemberIsRefused(source, outgoing, current)
+	checkEarlyMemberIsRefused(outgoing, current)
 	policyPath := current.getPath("policy.cedar")
 	policyText := counciltest.RunCommand(t, released.executable, exitSuccess, released.addSessionFlags("auditor-0", "policy", "show")...)
 	require.NoError(t, os.WriteFile(policyPath, policyText, 0o600))

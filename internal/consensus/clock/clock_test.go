@@ -81,21 +81,6 @@ func TestDelayedBlocksConfirmNoStepBack(t *testing.T) {
 	}
 }
 
-// Members of 263f522 answer no Poll.
-func TestCorrectionOfAFastClockIsFollowedWithoutAPoll(t *testing.T) {
-	councilClock := clock.New(makeReading(0, 30*time.Second))
-	var now clock.Reading
-	for elapsed := time.Second; elapsed <= time.Minute; elapsed += time.Second {
-		now = makeReading(elapsed, 0)
-		councilClock.Confirm(now, now.Wall)
-	}
-	var err error
-	if step := councilClock.UnconfirmedStep(now); step.Abs() > clock.MaxSkew {
-		err = fmt.Errorf("the step of %s is unconfirmed", step)
-	}
-	require.ExpectFailure(t, "is unconfirmed", err)
-}
-
 func TestStepTimeIsThatOfTheLastStepForward(t *testing.T) {
 	councilClock := clock.New(makeReading(0, 0))
 	for _, test := range []struct{ elapsed, offset, expectedStepAge time.Duration }{

@@ -160,7 +160,7 @@ def create_member_context(member_id, protocol):
 def connect_as_peer(sender_id, receiver_id):
     """Opens a peer connection with the transport key of sender_id, which must be greater than receiver_id."""
     context = create_member_context(sender_id, ssl.PROTOCOL_TLS_CLIENT)
-    context.set_alpn_protocols(["bulwark-peer/3"])
+    context.set_alpn_protocols(["bulwark-peer/4"])
     connection = context.wrap_socket(socket.create_connection(("127.0.0.1", BASE_PORT + 3 * receiver_id), 5))
     connection.sendall(os.urandom(8) + bytes(8))
     require_condition(len(connection.recv(16)) == 16, f"member {receiver_id} sent no hello")
@@ -168,7 +168,7 @@ def connect_as_peer(sender_id, receiver_id):
 
 
 def send_peer_message(connection, message_type, fields):
-    connection.sendall(struct.pack(">IBB", 1 << 24 | len(fields) + 2, 3, message_type) + fields)
+    connection.sendall(struct.pack(">IBB", 1 << 24 | len(fields) + 2, 4, message_type) + fields)
 
 
 def sign_prepare_vote(member_id, epoch, view, height, block_hash):

@@ -18,7 +18,7 @@ def route_during_partition(source, member_id, port_kind):
 
 def drop_consensus_connection(link, is_request, data):
     """Polls and catch-up streams still pass. The ClientHello has the protocol in plain text."""
-    if is_request and b"bulwark-peer/3" in data and (link[0] == RESTORED_NODE or link[1] == 0):
+    if is_request and b"bulwark-peer/4" in data and (link[0] == RESTORED_NODE or link[1] == 0):
         time.sleep(0.3)
         raise ConnectionResetError
 

@@ -25,7 +25,7 @@ def create_context(member_id, generation):
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
     context.load_cert_chain(write_text("peer.pem", (private_bytes + certificate.public_bytes(serialization.Encoding.PEM)).decode()))
-    context.set_alpn_protocols(["bulwark-peer/3"])
+    context.set_alpn_protocols(["bulwark-peer/4"])
     return context
 
 
@@ -43,7 +43,7 @@ def connect_as_peer(context, sender_id, receiver_id):
 
 def send_heartbeats(connections, epoch, view, height, is_done):
     """Sends the heartbeat of a voting, available member every 20 ms, and discards what it receives."""
-    message = b"\x03\x01" + bytes([STATE_VOTING, 0, 1]) + bytes(6) + struct.pack(">5Q", epoch, view, 0, height, 0) + bytes(5 * 8 + 4 + 1)
+    message = b"\x04\x01" + bytes([STATE_VOTING, 0, 1]) + bytes(6) + struct.pack(">5Q", epoch, view, 0, height, 0) + bytes(6 * 8 + 4 + 1)
     while not is_done():
         for connection in connections:
             connection.sendall(struct.pack(">I", 1 << 24 | len(message)) + message)

@@ -37,7 +37,7 @@ def connect_as_peer(sender_id, receiver):
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
     context.load_cert_chain(write_text("peer.pem", (private_bytes + certificate.public_bytes(serialization.Encoding.PEM)).decode()))
-    context.set_alpn_protocols(["bulwark-peer/3"])
+    context.set_alpn_protocols(["bulwark-peer/4"])
     connection = context.wrap_socket(socket.create_connection(("127.0.0.1", get_port(receiver, PEER)), 5))
     if sender_id < receiver[1]:
         connection.recv(16)
@@ -50,7 +50,7 @@ def connect_as_peer(sender_id, receiver):
 
 def exchange_messages(connection, messages):
     """Sends a heartbeat and messages, and returns the bytes that have arrived."""
-    heartbeat = b"\x03\x01\x01\0\1" + bytes(6) + struct.pack(">5Q", epoch, view, 0, 0, 0) + bytes(5 * 8 + 4 + 1)
+    heartbeat = b"\x04\x01\x01\0\1" + bytes(6) + struct.pack(">5Q", epoch, view, 0, 0, 0) + bytes(6 * 8 + 4 + 1)
     connection.sendall(b"".join(struct.pack(">I", 1 << 24 | len(message)) + message for message in (heartbeat, *messages)))
     time.sleep(0.05)
     received = b""
