@@ -46,6 +46,7 @@ func (c *Core) receiveNewView(sender *peer, message *wire.NewView) {
 		c.addStatement(round, sender, &message.ViewChanges[i], true)
 	}
 	c.addStatement(round, sender, statement, true)
+	c.evidence.ObserveEffect(c.getNow(), statement)
 }
 
 // checkNewView checks everything in a new view but its signatures.

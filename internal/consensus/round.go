@@ -163,10 +163,12 @@ func (c *Core) checkProposal(round *round, held *heldStatement) {
 	if round.proposal == nil && held.isVerified && held.Kind == certificate.KindPrepare &&
 		held.Epoch == c.epoch.number && held.Signer == c.epoch.getLeader(held.View) {
 		round.proposal = &held.SignedStatement
+		now := c.getNow()
+		c.evidence.ObserveProposal(now, round.proposal)
 		if held.View == c.view.number {
 			c.view.highestProposal = max(c.view.highestProposal, held.Height)
+			c.evidence.ObserveEffect(now, round.proposal)
 		}
-		c.evidence.ObserveProposal(c.getNow(), round.proposal)
 	}
 }
 

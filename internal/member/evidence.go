@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/consensus/clock"
+	"github.com/bulwark-council/bulwark/internal/consensus/evidence"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/replica"
 	"github.com/bulwark-council/bulwark/internal/wait"
@@ -28,13 +29,34 @@ func (h *host) StartQCLookup(height uint64) {
 	})
 }
 
-// restoreProofs gives r the proofs that earlier runs have stored.
+// restoreProofs gives r the proofs that earlier runs have stored, and the statements from which it may make more.
 func (m *member) restoreProofs(r *replica.Replica) {
 	proofs, err := memberdir.LoadProofs(m.options.FS, m.directory.DataPath, m.directory.Council.ID())
 	if err != nil {
 		m.logger.Error("ignoring stored evidence that cannot be loaded", "error", err)
 	}
 	r.RestoreProofs(proofs)
+	statements, err := memberdir.LoadStatements(m.options.FS, m.directory.DataPath)
+	if err != nil {
+		m.logger.Error("ignoring stored statements that cannot be loaded", "error", err)
+	}
+	r.RestorePinned(statements)
+}
+
+// storeNewPinned starts to write the statements that the replica has pinned. After a failure they remain only in memory.
+func (m *member) storeNewPinned(l *loop) {
+	statements := l.replica.TakeNewPinned()
+	if len(statements) == 0 {
+		return
+	}
+	m.group.Go(func() error {
+		l.statementsMutex.Lock()
+		defer l.statementsMutex.Unlock()
+		if err := memberdir.AppendStatements(m.options.FS, m.directory.DataPath, statements, evidence.MaxPinnedCount); err != nil {
+			m.logger.Error("cannot store unsettled statements", "count", len(statements), "error", err)
+		}
+		return nil
+	})
 }
 
 // storeNewProofs starts to write the proofs that r has found, since nobody can make them again.

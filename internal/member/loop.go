@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"github.com/bulwark-council/bulwark/internal/consensus/clock"
@@ -36,6 +37,8 @@ type loop struct {
 	deadline, nextStatusAt time.Duration
 	// failure ends the loop.
 	failure error
+	// statementsMutex serializes the goroutines that storeNewPinned starts.
+	statementsMutex sync.Mutex
 }
 
 // queueEvent blocks while the queue is full, which slows down the peer or client that the event came from.
@@ -150,6 +153,7 @@ func (m *member) advanceReplica(l *loop) (hasWork bool) {
 	r, now := l.replica, m.readClock()
 	batch, err := r.Advance(now)
 	m.storeNewProofs(r)
+	m.storeNewPinned(l)
 	if l.failure = err; err != nil {
 		return false
 	}

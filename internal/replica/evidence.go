@@ -33,6 +33,17 @@ func (r *Replica) RestoreProofs(proofs []*certificate.Evidence) {
 	}
 }
 
+// TakeNewPinned returns the unsettled statements that have had an effect since the last
+// call. The caller stores them, and passes them to RestorePinned after a restart.
+func (r *Replica) TakeNewPinned() []certificate.SignedStatement {
+	return r.core.Evidence().TakeNewPinned()
+}
+
+// RestorePinned takes the stored statements of earlier runs, before the first Advance.
+func (r *Replica) RestorePinned(statements []certificate.SignedStatement) {
+	r.core.Evidence().RestorePinned(r.now, statements)
+}
+
 // submitEvidence submits each proof until it is logged.
 func (r *Replica) submitEvidence() {
 	for _, proof := range r.core.Evidence().ListProofs() {

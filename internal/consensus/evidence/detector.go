@@ -50,6 +50,7 @@ type Detector struct {
 	committedHeight uint64
 
 	gossip gossipState
+	pins   pinState
 }
 
 // New returns the detector of member self. It ignores all statements until SetMembership.
@@ -80,6 +81,7 @@ func (d *Detector) SetMembership(membership *certificate.Membership, log Log) {
 		state := &d.members[current.ID]
 		if state.key != current.SigningKey {
 			d.store.discardReplacedKey(current.ID)
+			d.discardPinned(current.ID)
 		}
 		state.key, state.isMember, state.isConvicted = current.SigningKey, true, log.IsConvicted(current.SigningKey)
 		state.hasLoggedRollback = log.FindRollbackEvidence(state.key) != nil
@@ -141,7 +143,7 @@ func (d *Detector) ObserveProposal(now time.Duration, vote *certificate.SignedSt
 	}
 }
 
-// ObserveQC is ObserveVerified for each vote of a QC.
+// ObserveQC is ObserveVerified and ObserveEffect for each vote of a QC.
 func (d *Detector) ObserveQC(now time.Duration, qc *certificate.QC) {
 	d.expected.Add(getProposalSlot(&qc.Statement), qc.Hash)
 	if qc.Kind == certificate.KindCommit {
@@ -149,7 +151,10 @@ func (d *Detector) ObserveQC(now time.Duration, qc *certificate.QC) {
 	}
 	for i := range qc.Signers {
 		vote := qc.Vote(i)
-		d.ObserveVerified(now, &vote)
+		held, found := d.observe(now, vote.Signer, &vote, originVerified)
+		if found {
+			d.markEffect(held)
+		}
 	}
 }
 

@@ -18,6 +18,8 @@
 //     different one. Each verification is paid for beforehand, by a position in
 //     the sender's backlog or by a token of the sender's limiter.
 //  4. The detector never decides what consensus receives, so it cannot delay a vote.
+//  5. An unsettled statement that had an effect on the member is pinned: the caller
+//     stores it, and only MaxPinnedCount later ones of that kind evict it.
 //
 // The package has no goroutine, clock, socket or disk. Times are monotonic
 // durations that the caller passes.

@@ -101,6 +101,7 @@ func (d *Detector) TakeGossip(now time.Duration) []certificate.SignedStatement {
 	if now < d.gossip.nextPassAt {
 		return nil
 	}
+	d.pinUnsettled(now)
 	d.store.expire(now)
 	d.sweepViewChanges(now)
 	d.sweepArchives(now)

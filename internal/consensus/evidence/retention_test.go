@@ -60,18 +60,22 @@ func TestUnsettledStatementIsComparedLongAfterRetention(t *testing.T) {
 }
 
 // checkPairAroundDecoys sends two conflicting votes of member 30, and between them more decoys of decoySigner than are archived.
-func checkPairAroundDecoys(t *testing.T, decoySigner certificate.MemberID) error {
+func checkPairAroundDecoys(t *testing.T, decoySigner certificate.MemberID, isFirstInQC bool) error {
 	n := newNetwork(t)
-	n.send(0, 30, makeDecoy(0))
+	vote := certificate.Statement{Kind: certificate.KindPrepare, Epoch: 1, Height: 1}
+	n.send(0, 30, vote)
+	if isFirstInQC {
+		n.observeInQC(vote)
+	}
 	for sequence := range maxArchivedCount + 10 {
-		n.send(0, decoySigner, makeDecoy(1+sequence))
+		n.detectors[0].ObserveVerified(n.now, n.sign(decoySigner, makeDecoy(1+sequence))) // as from a bundle
 		n.runFor(passInterval)
 	}
-	n.runFor(retention + time.Second)
+	n.runFor(retention + 2*settleTimeout) // member 1 got each decoy by gossip, settleTimeout later
 	if slotCount := len(n.detectors[0].store.slots); slotCount > maxArchivedCount+1 {
 		t.Errorf("%d slots are retained, expected at most %d", slotCount, maxArchivedCount+1)
 	}
-	n.send(0, 30, alterHash(makeDecoy(0)))
+	n.send(0, 30, alterHash(vote))
 	if n.runFor(2 * settleTimeout); len(n.listAccused()) == 0 {
 		return errors.New("the conflicting votes left no proof")
 	}
@@ -79,11 +83,63 @@ func checkPairAroundDecoys(t *testing.T, decoySigner certificate.MemberID) error
 }
 
 func TestDecoysDoNotEvictTheStatementOfAnotherSource(t *testing.T) {
-	require.NoError(t, checkPairAroundDecoys(t, 29))
+	require.NoError(t, checkPairAroundDecoys(t, 29, false))
 }
 
 func TestVotesMinutesApartAreFoundDespiteOwnDecoys(t *testing.T) {
-	require.ExpectFailure(t, "left no proof", checkPairAroundDecoys(t, 30))
+	require.NoError(t, checkPairAroundDecoys(t, 30, true))
+}
+
+// observeInQC shows member 0 a QC with the vote of member 30.
+func (n *network) observeInQC(vote certificate.Statement) {
+	n.detectors[0].ObserveQC(n.now, &certificate.QC{Statement: vote, Signers: []certificate.MemberID{30}, Signatures: []certificate.Signature{n.sign(30, vote).Signature}})
+}
+
+func TestVoteInAnUnsettledQCIsComparedAfterARestart(t *testing.T) {
+	n := newNetwork(t)
+	settled, _ := n.commit(5)
+	vote := certificate.Statement{Kind: certificate.KindPrepare, Epoch: 1, Height: 6}
+	n.observeInQC(settled)
+	n.observeInQC(vote)
+	n.send(0, 29, vote)
+	n.runFor(2 * settleTimeout)
+	n.observeInQC(vote)
+	n.runFor(time.Second)
+	stored := n.detectors[0].TakeNewPinned()
+	if !slices.Equal(stored, []certificate.SignedStatement{*n.sign(30, vote)}) {
+		t.Fatalf("%d statements are pinned, expected only the unsettled vote in a QC", len(stored))
+	}
+
+	n = newNetwork(t)
+	n.detectors[0].RestorePinned(n.now, stored)
+	n.runFor(2 * retention)
+	n.send(1, 30, alterHash(vote))
+	n.runFor(2 * settleTimeout)
+	n.requireAccused(t, 30)
+}
+
+func TestPinnedStatementOfARetiredKeyDoesNotHideAConflict(t *testing.T) {
+	n := newNetwork(t)
+	vote := certificate.Statement{Kind: certificate.KindPrepare, Epoch: 1, Height: 6, Hash: certificate.Hash{1: 1}}
+	n.observeInQC(vote)
+	n.runFor(retention + time.Second)
+	stored := n.detectors[0].TakeNewPinned()
+	n.rotateKeys(t)
+	n.detectors[0].RestorePinned(n.now, stored)
+	vote.Hash = certificate.Hash{}
+	n.send(0, 30, vote)
+	n.send(0, 30, alterHash(vote))
+	n.requireAccused(t, 30)
+}
+
+func TestPinnedStatementsAreBounded(t *testing.T) {
+	n := newNetwork(t)
+	stored := make([]certificate.SignedStatement, MaxPinnedCount+10)
+	for index := range stored {
+		stored[index] = certificate.SignedStatement{Statement: makeDecoy(index), Signer: 30}
+	}
+	n.detectors[0].RestorePinned(n.now, stored)
+	require.Equal(t, "slot count", len(n.detectors[0].store.slots), MaxPinnedCount)
 }
 
 func TestStatementOfARetiredKeyDoesNotHideAConflict(t *testing.T) {

@@ -44,6 +44,8 @@ type signature struct {
 	signer, source certificate.MemberID
 
 	isVerified, isDiscarded, isQueued, isProposal, isArchived bool
+	// hasEffect and isPinned belong to pinState.
+	hasEffect, isPinned bool
 }
 
 // group holds the signatures of one statement that arrived within one duplicateWindow.
@@ -54,6 +56,8 @@ type group struct {
 	// sequence orders the groups of one rank.
 	sequence  uint64
 	isSettled bool
+	// isCandidate reports that the group is in pinState.candidates.
+	isCandidate bool
 }
 
 // record refers to one signed statement in the store.
@@ -170,9 +174,12 @@ func (s *store) discard(discarded record) {
 	}
 }
 
-// archive keeps an expired record in place of its source's oldest, unless it is settled or repeats an archived one.
+// archive keeps an expired record in place of its source's oldest, unless it is pinned, is settled or repeats an archived one.
 func (s *store) archive(expired record) {
 	held := expired.getSignature()
+	if held.isPinned {
+		return
+	}
 	isRepeated := func(other *group) bool {
 		return slices.ContainsFunc(other.signatures, func(kept signature) bool {
 			return kept.isArchived && !kept.isDiscarded && kept.signer == held.signer && kept.source == held.source
