@@ -82,8 +82,22 @@ Another model reviewed the design before it was built. It confirmed the intersec
 the three rules above as given, and the simulator checks those. The model was written after the first version of the code, not before it. It must fail with a quorum or a fence that is one too small.
 
 **A cost that remains.** If f members withhold their votes while an honest one restarts, the council now needs a view change, where it used to resume under the same leader. With the restarted
-member's slow start in the timeouts, that took 1.0 s in `restart-beside-costly-timed-requests`, which is within the bound on a wait. The simulator therefore no longer scores the replacement of a leader in a view in which
-an honest member still has a fence. A shorter timeout would let false fences replace the leader of slow machines, since ten fenced and ten silent members look like ten liars and ten slow ones.
+member's slow start in the timeouts, that took 1.0 s in `restart-beside-costly-timed-requests`, which is within the bound on a wait. The simulator therefore no longer scores the replacement of a leader if the honest members need the restarted one
+for a quorum, and nothing was committed in that view since it has had a fence. A shorter timeout would let false fences replace the leader of slow machines, since ten fenced and ten silent members look like ten liars and ten slow ones.
+
+## Measurements
+
+These are simulated times, for 31 members on the national WAN at 50 requests a second. Each seed is deterministic, so the order of the runs does not matter.
+
+| From the fault until | Before | With the fence |
+|---|---|---|
+| A certificate, after the leader is killed (40 seeds) | Mean 133 ms, 100 to 180 | Mean 132 ms, 100 to 150 |
+| The first prepare vote of a restarted follower (5 seeds) | 30, 30, 50, 90 and 110 ms | 360, 380, 390, 390 and 1,050 ms |
+| A certificate, after all members restart (5 seeds) | 250, 260, 280, 290 and 350 ms | 110, 190, 250, 380 and 390 ms |
+
+**Tests that depend on the schedule.** The new messages change every simulated run. `TestSeededStabilitySearchFindsNothing` then found a load that replaces the leader of hosts that are 2.5 times slower, with no restart in it.
+A first comparison gave 1 of 32 seeds before the fence and 3 with it. On 128 further seeds it was 12 before and 10 with it, so this is the open bug of overloaded hosts. The strategy that had shown that bug
+no longer did within its 32 seeds. The found one replaces it as `overload-of-slow-hosts`, and the search passes over exactly that strategy.
 
 ## Options that were rejected
 
