@@ -104,13 +104,28 @@ func (r *Replica) Status() Status {
 	return status
 }
 
+// countObservers counts a member in state and its peers. It omits a peer that is past
+// epoch, which a membership change that this member has yet to commit may have removed.
+func countObservers(state wire.MemberState, epoch uint64, reachable []*peers.Peer) (count int) {
+	if state == StateObserver {
+		count++
+	}
+	for _, peer := range reachable {
+		if peer.Heartbeat.State == StateObserver && peer.Heartbeat.Epoch <= epoch {
+			count++
+		}
+	}
+	return count
+}
+
 func (r *Replica) explainState(reachable []*peers.Peer) string {
 	membership, state := r.core.Membership(), r.core.State()
 	stateCounts := map[wire.MemberState]int{state: 1}
 	for _, peer := range reachable {
 		stateCounts[peer.Heartbeat.State]++
 	}
-	reachableCount, votingCount, observerCount := len(reachable)+1, stateCounts[StateVoting], stateCounts[StateObserver]
+	reachableCount, votingCount := len(reachable)+1, stateCounts[StateVoting]
+	observerCount := countObservers(state, r.core.Epoch(), reachable)
 	switch {
 	case len(membership.Members())-observerCount < membership.QuorumSize():
 		return fmt.Sprintf("council is halted: %d of %d members are observers, so no quorum of %d can readmit them; "+
