@@ -114,4 +114,5 @@ no longer did within its 32 seeds. The found one replaces it as `overload-of-slo
 The rule that a restarted leader waits for every member's reply is gone. Watermarks and rejoins stay: they stop a member whose rollback *is* seen from signing at all, which
 makes more than f restored disks a halt instead of a fork.
 
-Scripts that speak the member protocol need the ALPN name `bulwark-peer/4`, the version byte 4, and 8 more bytes in a heartbeat.
+Scripts that speak the member protocol need the ALPN name `bulwark-peer/4`, the version byte 4, and 8 more bytes in a heartbeat. The cases `limits/evidence_after_rotation`,
+`limits/proof_lost_in_restart` and `limits/votes_minutes_apart_not_logged` fail in their set-up until `limits_peer.py` has the first two.
