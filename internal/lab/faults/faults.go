@@ -21,11 +21,15 @@ type Kind string
 const (
 	// Kill sends SIGKILL, and restarts the member at the end.
 	Kill Kind = "kill"
+	// Terminate is Kill with SIGTERM, so a leader hands over first.
+	Terminate Kind = "terminate"
 	// Pause sends SIGSTOP, and SIGCONT at the end.
 	Pause Kind = "pause"
 	// Partition withholds all traffic between the target and the other members, without
 	// closing connections. With the target "all" it isolates every member.
 	Partition Kind = "partition"
+	// BrokenLinks is Partition only between the target and the members in peers. Both still reach the others.
+	BrokenLinks Kind = "broken_links"
 	// PowerLoss is Kill, and every write that was not synced is lost. Creates and renames
 	// are kept. In a run that has this fault, every kill loses such writes.
 	PowerLoss Kind = "power_loss"
@@ -47,6 +51,11 @@ const (
 	SlowFsync Kind = "slow_fsync"
 	// StalledFsync blocks each fsync until the end.
 	StalledFsync Kind = "stalled_fsync"
+	// IOError fails each write, fsync and rename with EIO, at probability (default 1). The member may
+	// exit with that error, and is restarted at the end.
+	IOError Kind = "io_error"
+	// DiskFull is IOError with ENOSPC, for writes only.
+	DiskFull Kind = "disk_full"
 	// MuteLeader sends heartbeats and new views, but no block proposals.
 	MuteLeader Kind = "mute_leader"
 	// SlowLeader delays its block proposals by delay_ms (default 500).
@@ -82,10 +91,13 @@ const (
 )
 
 var (
-	crashKinds     = []Kind{Kill, PowerLoss, DiskWipe, StaleDisk, BitFlip}
-	inProcessKinds = []Kind{ClockSkew, SlowFsync, StalledFsync, MuteLeader, SlowLeader, Censorship, Equivocation, Flood, CorruptResponses, SlowResponses, WithholdRequests, DropRelayed, CorruptRelayed, SlowRelayed}
-	allKinds       = slices.Concat(crashKinds, []Kind{Pause, Partition}, inProcessKinds, []Kind{RequestFlood, ConnectionFlood})
+	crashKinds     = []Kind{Kill, Terminate, PowerLoss, DiskWipe, StaleDisk, BitFlip}
+	inProcessKinds = []Kind{ClockSkew, SlowFsync, StalledFsync, IOError, DiskFull, MuteLeader, SlowLeader, Censorship, Equivocation, Flood, CorruptResponses, SlowResponses, WithholdRequests, DropRelayed, CorruptRelayed, SlowRelayed}
+	allKinds       = slices.Concat(crashKinds, []Kind{Pause, Partition, BrokenLinks}, inProcessKinds, []Kind{RequestFlood, ConnectionFlood})
 )
+
+// ListKinds returns every kind.
+func ListKinds() []Kind { return slices.Clone(allKinds) }
 
 // IsCrash reports whether the fault kills its target and restarts it at the end.
 func (k Kind) IsCrash() bool { return slices.Contains(crashKinds, k) }
@@ -95,6 +107,9 @@ func (k Kind) DamagesDisk() bool { return k == DiskWipe || k == StaleDisk || k =
 
 // DelaysFsync reports whether the fault makes a member wait for its disk.
 func (k Kind) DelaysFsync() bool { return k == SlowFsync || k == StalledFsync }
+
+// FailsWrites reports whether the fault makes a member's disk return errors.
+func (k Kind) FailsWrites() bool { return k == IOError || k == DiskFull }
 
 // IsInProcess reports whether the member's own process carries out the fault.
 func (k Kind) IsInProcess() bool { return slices.Contains(inProcessKinds, k) }
@@ -117,7 +132,9 @@ type Fault struct {
 	// Count extends the target "leader" to its Count - 1 successors.
 	Count int `json:"count,omitzero"`
 
-	// OneWay makes a partition block only what the target sends.
+	// Peers is the other end of broken_links, in the form of a target that does not depend on the leader.
+	Peers Target `json:"peers,omitzero"`
+	// OneWay makes a partition or broken_links block only what the target sends.
 	OneWay bool `json:"one_way,omitzero"`
 	// WithClients puts the clients of the target's sites on its side of a partition.
 	WithClients bool `json:"with_clients,omitzero"`
@@ -125,6 +142,8 @@ type Fault struct {
 	DelayMilliseconds float64 `json:"delay_ms,omitzero"`
 	// Directory limits slow_fsync and stalled_fsync to data/wal or data/log, with "wal" or "log".
 	Directory string `json:"directory,omitzero"`
+	// Probability is that with which io_error and disk_full fail one call.
+	Probability float64 `json:"probability,omitzero"`
 	// SkewMilliseconds is the step of clock_skew. It may be negative.
 	SkewMilliseconds float64 `json:"skew_ms,omitzero"`
 	// Principal is the target of censorship, or the only sender of a request_flood.
@@ -210,6 +229,8 @@ func (f *Fault) setDefaults() {
 		f.SkewMilliseconds = 3_600_000
 	case f.Kind == Censorship && f.Principal == "" && f.Site == "":
 		f.Principal = "eng-0000"
+	case f.Kind.FailsWrites() && f.Probability == 0:
+		f.Probability = 1
 	case f.Kind == Flood && f.Rate == 0:
 		f.Rate = 1000
 	case f.Kind == ConnectionFlood:
@@ -238,6 +259,10 @@ func (f *Fault) validate() error {
 		return fmt.Errorf("pattern is %q and connections is %d, expected one of %v and at most 10000", f.Pattern, f.ConnectionCount, Patterns)
 	case f.Directory != "" && (!f.Kind.DelaysFsync() || f.Directory != "wal" && f.Directory != "log"):
 		return fmt.Errorf(`directory is %q for %s, expected "wal" or "log" for %s or %s`, f.Directory, f.Kind, SlowFsync, StalledFsync)
+	case f.Probability < 0 || f.Probability > 1 || f.Probability != 0 && !f.Kind.FailsWrites():
+		return fmt.Errorf("probability is %v for %s, expected 0 to 1 for %s or %s", f.Probability, f.Kind, IOError, DiskFull)
+	case (f.Kind == BrokenLinks) == f.Peers.IsZero() || f.Peers.DependsOnLeader():
+		return fmt.Errorf(`%s, and no other kind, needs peers: "all", "site:NAME" or a list of member IDs`, BrokenLinks)
 	case f.Kind.IsClientFlood() && !f.Target.IsZero():
 		return fmt.Errorf("%s takes no target", f.Kind)
 	case !f.Kind.IsClientFlood() && f.Target.IsZero():

@@ -55,6 +55,9 @@ func (f *Fault) Resolve(leaderOrder []certificate.Member) ([]certificate.MemberI
 	if f.Site != "" && len(selectSite(leaderOrder, f.Site)) == 0 {
 		return nil, fmt.Errorf("%s: no member is at site %q", f.Kind, f.Site)
 	}
+	if _, err := f.ResolvePeers(leaderOrder); err != nil {
+		return nil, err
+	}
 	var members []certificate.Member
 	switch name := f.Target.Name; name {
 	case TargetAll:
@@ -85,6 +88,14 @@ func (f *Fault) Resolve(leaderOrder []certificate.Member) ([]certificate.MemberI
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids), nil
+}
+
+// ResolvePeers returns the sorted IDs of the members in Peers.
+func (f *Fault) ResolvePeers(members []certificate.Member) ([]certificate.MemberID, error) {
+	if f.Peers.IsZero() {
+		return nil, nil
+	}
+	return (&Fault{Kind: f.Kind, Target: f.Peers}).Resolve(members)
 }
 
 func selectSite(members []certificate.Member, site string) []certificate.Member {

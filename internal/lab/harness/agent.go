@@ -108,9 +108,11 @@ func RunAgent(ctx context.Context, input io.Reader, output io.Writer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	fileSystem := new(volatile.FS)
-	if options.FS = a.WrapFS(ctx, disk.OS{}); first.IsVolatile {
-		options.FS = a.WrapFS(ctx, fileSystem)
+	options.FS = disk.OS{}
+	if first.IsVolatile {
+		options.FS = fileSystem
 	}
+	options.FS = a.AddDiskErrors(a.WrapFS(ctx, options.FS))
 	if err := a.applyCommand(first); err != nil {
 		return err
 	}

@@ -129,8 +129,11 @@ func (i *injector) beginFault(current *injection) error {
 	i.waitUntilCopiesAreStale(current)
 	current.isActive = true
 	i.addEvent(faults.EventInjecting, current.Kind, current, current.Members...)
-	if current.Kind == faults.Partition {
+	switch current.Kind {
+	case faults.Partition:
 		current.heal = i.blockTraffic(&current.Injection)
+	case faults.BrokenLinks:
+		current.heal = i.breakLinks(&current.Injection)
 	}
 	if err := i.reconcileMembers(i.listLocalMembers(current)); err != nil {
 		return err
@@ -149,6 +152,13 @@ func (i *injector) endFault(current *injection) error {
 	if current.heal != nil {
 		current.heal()
 	}
+	if current.Kind.FailsWrites() {
+		// A member that still runs may be about to exit, so every one is restarted.
+		for _, id := range i.listLocalMembers(current) {
+			i.processes.Kill(id)
+			i.isDown[id] = true
+		}
+	}
 	return i.reconcileMembers(i.listLocalMembers(current))
 }
 
@@ -164,12 +174,16 @@ func (i *injector) listActiveFaults(id certificate.MemberID, matches func(faults
 
 // reconcileMembers puts members into the state that the active faults call for.
 func (i *injector) reconcileMembers(ids []certificate.MemberID) error {
-	var toKill, toStart []certificate.MemberID
+	var toKill, toTerminate, toStart []certificate.MemberID
 	for _, id := range ids {
 		isDown := len(i.listActiveFaults(id, faults.Kind.IsCrash)) > 0
-		if isDown && !i.isDown[id] {
+		isTerminated := len(i.listActiveFaults(id, func(kind faults.Kind) bool { return kind == faults.Terminate })) > 0
+		switch {
+		case isDown && !i.isDown[id] && isTerminated:
+			toTerminate = append(toTerminate, id)
+		case isDown && !i.isDown[id]:
 			toKill = append(toKill, id)
-		} else if !isDown && i.isDown[id] {
+		case !isDown && i.isDown[id]:
 			toStart = append(toStart, id)
 		}
 		i.isDown[id] = isDown
@@ -180,6 +194,9 @@ func (i *injector) reconcileMembers(ids []certificate.MemberID) error {
 	}
 	if len(toKill) > 0 {
 		i.processes.Kill(toKill...)
+	}
+	if len(toTerminate) > 0 {
+		i.processes.Stop(toTerminate...)
 	}
 	if err := i.processes.StartMembers(toStart...); err != nil {
 		return err
@@ -218,8 +235,28 @@ func (i *injector) blockTraffic(partition *faults.Injection) (heal func()) {
 			}
 		}
 	}
+	return i.blockEndpoints(inside, outside, partition.OneWay)
+}
+
+// breakLinks separates the target from the fault's peers.
+func (i *injector) breakLinks(links *faults.Injection) (heal func()) {
+	members := i.options.Council.Membership().Members()
+	peers, _ := links.ResolvePeers(members) // resolveTarget has checked them
+	var inside, outside []wan.Endpoint
+	for _, member := range members {
+		if slices.Contains(links.Members, member.ID) {
+			inside = append(inside, getEndpoint(i.sites, &member))
+		}
+		if slices.Contains(peers, member.ID) {
+			outside = append(outside, getEndpoint(i.sites, &member))
+		}
+	}
+	return i.blockEndpoints(inside, outside, links.OneWay)
+}
+
+func (i *injector) blockEndpoints(inside, outside []wan.Endpoint, isOneWay bool) (heal func()) {
 	healOutbound := i.network.Block(inside, outside)
-	if partition.OneWay {
+	if isOneWay {
 		return healOutbound
 	}
 	healInbound := i.network.Block(outside, inside)

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/lab/byzantine"
 	"github.com/bulwark-council/bulwark/internal/lab/faults"
 	"github.com/bulwark-council/bulwark/internal/lab/wan"
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
@@ -194,7 +195,11 @@ func (m *Members) readReports(id certificate.MemberID, reports io.Reader, latest
 	}
 }
 
+// recordExit ignores a member that exits with an injected disk error, as the manual says it does.
 func (m *Members) recordExit(id certificate.MemberID, err error) {
+	if strings.Contains(err.Error(), byzantine.InjectedErrorText) {
+		return
+	}
 	m.options.Events.Add(faults.Event{Kind: faults.EventExit, Members: []int{int(id)}, Error: err.Error()})
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
