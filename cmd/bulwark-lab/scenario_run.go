@@ -34,6 +34,7 @@ func (f *seriesFlags) addTo(command *cobra.Command) {
 	flags.Uint64Var(&f.settings.Seed, "seed", defaults.Seed, "seed of the load and of bit flips")
 	flags.Float64Var(&f.settings.RateFactor, "rate-factor", defaults.RateFactor, "multiply the rates of the load and of floods; the targets need 1")
 	flags.IntVar(&f.settings.LightClientCount, "clients", defaults.LightClientCount, "number of clients of a name that ends in "+scenario.LightSuffix)
+	flags.Float64Var(&f.settings.RedeemFraction, "redeem", 0, "have devices redeem this `FRACTION` of the approvals, as in run")
 	flags.BoolVar(&f.isJSON, "json", false, "print one line of JSON for each run")
 }
 
@@ -41,6 +42,8 @@ func (f *seriesFlags) parse(names []string) error {
 	switch settings := f.settings; {
 	case !(settings.RateFactor > 0 && settings.RateFactor <= maxRateFactor):
 		return fmt.Errorf("--rate-factor is %v, expected above 0 and at most %d", settings.RateFactor, maxRateFactor)
+	case !(settings.RedeemFraction >= 0 && settings.RedeemFraction <= 1):
+		return fmt.Errorf("--redeem is %v, expected 0 to 1", settings.RedeemFraction)
 	case settings.LightClientCount < 1 || settings.LightClientCount > maxClientCount:
 		return fmt.Errorf("--clients is %d, expected 1 to %d", settings.LightClientCount, maxClientCount)
 	}
@@ -183,7 +186,7 @@ func (f *joinFlags) parse(names []string) (err error) {
 	if err != nil {
 		return err
 	}
-	roles, err := scenario.AssignRoles(council.Membership(), series.MachineCount)
+	roles, err := scenario.AssignRoles(council.Membership().Members(), series.MachineCount)
 	if err != nil {
 		return err
 	}

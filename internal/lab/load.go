@@ -73,6 +73,10 @@ func (l *Load) getDuration() time.Duration {
 	return l.Duration
 }
 
+func (l *Load) getMaxRedeemDelay() time.Duration {
+	return cmp.Or(l.MaxRedeemDelay, min(l.getDuration()/4, workload.MaxUseDelay))
+}
+
 type dialFunc = func(context.Context, certificate.Member) (net.Conn, error)
 
 // clientSide is the clients of one run, and what they saw.
@@ -149,7 +153,7 @@ func (c *clientSide) connectDevices(ctx context.Context) (err error) {
 	if last := workload.GetPopulation().Devices[workload.DeviceCount-1].Name; !c.oracle.HasPrincipal(last) {
 		return fmt.Errorf("the council in %s has no principal %s to redeem approvals: create it with this program's `init`", c.directory, last)
 	}
-	mix := workload.UseMix{Fraction: c.RedeemFraction, MaxDelay: cmp.Or(c.MaxRedeemDelay, min(c.getDuration()/4, workload.MaxUseDelay))}
+	mix := workload.UseMix{Fraction: c.RedeemFraction, MaxDelay: c.getMaxRedeemDelay()}
 	if c.devices, err = load.NewDevices(&c.recorder, c.clients, mix, c.Timeout); err != nil {
 		return err
 	}

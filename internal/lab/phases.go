@@ -22,6 +22,8 @@ type PhaseSummary struct {
 	Sites map[string]record.Statistics `json:"sites"`
 	// WorstSiteP99 is the highest p99 of Sites.
 	WorstSiteP99 float64 `json:"worst_site_p99_ms"`
+	// Redeem covers the valid redemptions that were scheduled in the phase.
+	Redeem record.Statistics `json:"redeem,omitzero"`
 	// CertificateRate counts the certificates that arrived in the phase, whenever their requests were sent.
 	CertificateRate float64 `json:"certificates_per_second"`
 	// SubmissionsPerRequest is what the members received, divided by the requests of all clients, floods included.
@@ -74,12 +76,14 @@ func (l *Load) summarizePhases(all []*record.Record, origin time.Time, measureme
 	honest := record.Deduplicate(record.Select(all, func(r *record.Record) bool {
 		return (r.Class == record.Normal || r.Class == record.Urgent) && !isFlooding[r.Principal]
 	}))
+	redemptions := record.SelectClasses(all, record.Redeem)
 	boundaries := l.listBoundaries()
 	for index, start := range boundaries[:len(boundaries)-1] {
 		end := boundaries[index+1]
 		startTime, endTime := certificate.TimestampOf(origin.Add(start)), certificate.TimestampOf(origin.Add(end))
 		phase := summarizePhase(honest, startTime, endTime)
 		phase.StartSeconds, phase.EndSeconds = start.Seconds(), end.Seconds()
+		phase.Redeem = record.Summarize(record.SelectWindow(redemptions, startTime, endTime), end-start)
 		for _, fault := range l.Faults {
 			if fault.Start() <= start && fault.End() >= end && !slices.Contains(phase.Faults, fault.Kind) {
 				phase.Faults = append(phase.Faults, fault.Kind)

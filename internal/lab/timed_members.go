@@ -57,7 +57,7 @@ func RunTimedMembers(ctx context.Context, directory string, ids []certificate.Me
 	var report check.Report
 	// The members keep running after a late start, since the others may need them for a quorum.
 	if err := members.WaitUntilHealthy(startContext, 0); err != nil {
-		report.Addf(runValidity, "the members were not ready at the start of the load: %v", err)
+		report.Addf(runValidity, "the members were not ready within the setup time: %v", err)
 	}
 	result, err := measureMembers(ctx, members, load, timeline, isProfiling)
 	if err != nil {

@@ -35,6 +35,9 @@ func NewTimeline(load *Load, setupStart time.Time, setupTime, recoveryTime time.
 		start = start.Add(calibrationTime)
 	}
 	faultsEnd := start.Add(load.getDuration() + min(load.Timeout, maxDrainTime))
+	if load.RedeemFraction > 0 {
+		faultsEnd = faultsEnd.Add(2 * load.getMaxRedeemDelay()) // the last request's reviews, and then its use
+	}
 	return Timeline{Start: start, FaultsEnd: faultsEnd, End: faultsEnd.Add(recoveryTime)}
 }
 

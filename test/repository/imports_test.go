@@ -87,7 +87,7 @@ var layers = []layer{
 }
 
 // testPackages are in no layer, so the product cannot link them.
-const testPackages = "internal/sim internal/lab/... internal/testutil/... cmd/bulwark-lab examples/... scripts/... test/... verifiers"
+const testPackages = "internal/sim internal/lab/... internal/testutil/... cmd/bulwark-lab examples/... test/... verifiers"
 
 // matchesAny reports whether directory matches one of the space-separated patterns, as the go command reads them.
 func matchesAny(directory, patterns string) bool {

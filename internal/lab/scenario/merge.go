@@ -66,7 +66,11 @@ func FindOutputs(directories []string) ([]RunOutput, error) {
 // Merge returns the result of the run. It fails unless every machine has done its part.
 func (o RunOutput) Merge(membership *certificate.Membership) (*Result, error) {
 	first := o.parts[slices.Min(slices.Collect(maps.Keys(o.parts)))]
-	result, err := o.mergeParts(membership, first.Part)
+	scenario, err := Find(first.Scenario)
+	if err != nil {
+		return nil, err
+	}
+	result, err := o.mergeParts(&scenario, membership, first.Part)
 	if err != nil {
 		return nil, fmt.Errorf("%s at %d: %w", first.Scenario, first.Start.Unix(), err)
 	}
@@ -74,11 +78,7 @@ func (o RunOutput) Merge(membership *certificate.Membership) (*Result, error) {
 	return result, nil
 }
 
-func (o RunOutput) mergeParts(membership *certificate.Membership, first *Part) (*Result, error) {
-	scenario, err := Find(first.Scenario)
-	if err != nil {
-		return nil, err
-	}
+func (o RunOutput) mergeParts(scenario *Scenario, membership *certificate.Membership, first *Part) (*Result, error) {
 	load, err := scenario.BuildLoad(first.Settings)
 	if err := cmp.Or(err, o.checkCompleteness(first)); err != nil {
 		return nil, err

@@ -58,7 +58,7 @@ func restoreInfinity(milliseconds float64) float64 {
 // WriteText writes a table of the phases for a terminal.
 func (r *Result) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "%s: %d members, %d machines %s\n", r.Scenario, r.Settings.MemberCount, r.MachineCount, r.Label)
+	fmt.Fprintf(table, "%s (members: %d, machines: %d) %s\n", r.Scenario, r.Settings.MemberCount, r.MachineCount, r.Label)
 	fmt.Fprintln(table, "seconds\toffered\tfailed\tcertificates/s\tp50 ms\tworst p99 ms\tmax ms\tviews\tsubmissions\tcores\tmax cores\tmax MB/s\tmax stolen\tfaults; complaints")
 	for _, phase := range r.Phases {
 		var cores, maxCores, maxMegabytes, maxStolenCores float64
@@ -83,6 +83,9 @@ func (r *Result) WriteText(output io.Writer) error {
 			fmt.Fprintf(table, "%d×%q ", complaints[cause], cause)
 		}
 		fmt.Fprintln(table)
+	}
+	if r.Redeem != nil {
+		fmt.Fprintf(table, "%d of %d redemptions failed; p99 %.0f ms.\n", r.Redeem.FailedCount, r.Redeem.OfferedCount, restoreInfinity(r.Redeem.P99))
 	}
 	failures := r.ListFailures()
 	for _, failure := range failures {

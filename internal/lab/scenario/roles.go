@@ -7,7 +7,6 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/lab"
-	"github.com/bulwark-council/bulwark/internal/lab/workload"
 	"github.com/bulwark-council/bulwark/internal/provision"
 )
 
@@ -20,16 +19,19 @@ type Role struct {
 
 // AssignRoles returns the role of each machine. The first ones are the members' hosts, in the order of the member IDs.
 // The others offer the load, in one block of consecutive machines for each site. If they are fewer than the sites, each has several.
-func AssignRoles(membership *certificate.Membership, machineCount int) ([]Role, error) {
-	var hosts []string
+func AssignRoles(members []certificate.Member, machineCount int) ([]Role, error) {
+	var hosts, sites []string
 	var roles []Role
-	for _, member := range membership.Members() {
+	for _, member := range members {
 		host, _, err := net.SplitHostPort(member.PeerAddress)
 		if err != nil {
 			return nil, fmt.Errorf("the address of member %d: %w", member.ID, err)
 		}
 		if !slices.Contains(hosts, host) {
 			hosts, roles = append(hosts, host), append(roles, Role{})
+		}
+		if !slices.Contains(sites, member.Site) {
+			sites = append(sites, member.Site)
 		}
 		role := &roles[slices.Index(hosts, host)]
 		role.MemberIDs = append(role.MemberIDs, member.ID)
@@ -41,7 +43,6 @@ func AssignRoles(membership *certificate.Membership, machineCount int) ([]Role, 
 	if loadMachineCount < 1 {
 		return nil, fmt.Errorf("the run has %d machines, expected the council's %d hosts and at least one for the load", machineCount, len(hosts))
 	}
-	sites := workload.ListSites(membership)
 	siteFraction := 1 / float64(len(sites))
 	if loadMachineCount < len(sites) {
 		for _, group := range provision.SpreadMembers(len(sites), loadMachineCount) {

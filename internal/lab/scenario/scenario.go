@@ -70,6 +70,8 @@ type Settings struct {
 	RateFactor  float64 `json:"rate_factor"`
 	// LightClientCount applies to the names that end in LightSuffix.
 	LightClientCount int `json:"light_client_count"`
+	// RedeemFraction is that of lab.Load.
+	RedeemFraction float64 `json:"redeem_fraction,omitzero"`
 }
 
 // DefaultSettings are those for which the targets are set.
@@ -84,7 +86,7 @@ func (s Settings) isFullSize(isLight bool) bool {
 func (s *Scenario) BuildLoad(settings Settings) (load lab.Load, err error) {
 	load = lab.Load{
 		Seed: settings.Seed, Duration: s.Duration, Timeout: s.Timeout, RetryCount: retryCount,
-		UrgentFraction: s.UrgentFraction, BurstSite: s.BurstSite,
+		UrgentFraction: s.UrgentFraction, BurstSite: s.BurstSite, RedeemFraction: settings.RedeemFraction,
 	}
 	if s.IsLight {
 		load.ClientCount = settings.LightClientCount

@@ -143,7 +143,7 @@ func (s *Series) runPart(ctx context.Context, run *plannedRun) (*Part, error) {
 
 func (s *Series) measurePart(ctx context.Context, run *plannedRun, part *Part, outputDirectory string) (err error) {
 	if delay := time.Since(run.timeline.Start); delay > 0 {
-		return fmt.Errorf("this machine began its setup %v after the start of the load", delay.Round(time.Millisecond))
+		return fmt.Errorf("the setup time had ended %v before this machine began", delay.Round(time.Millisecond))
 	}
 	directory, err := os.MkdirTemp(s.DataDirectory, "bulwark-lab-")
 	if err != nil {

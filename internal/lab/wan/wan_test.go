@@ -205,3 +205,20 @@ func FuzzParseProfile(f *testing.F) {
 		}
 	})
 }
+
+func TestMemberWithholdsWritesToABlockedRemoteClient(t *testing.T) {
+	network, listener := listen(t, 0, "")
+	network.SetRemoteClients()
+	dialed, accepted := connect(t, network, listener)
+	transferData(t, dialed, accepted, 1)
+	heal := network.Block([]Endpoint{westMember}, []Endpoint{eastClient})
+	require.Equal(t, "the size written during the partition", require.Value(accepted.(nonblock.Conn).TryWrite([]byte{1})), 0)
+	require.NoError(t, accepted.SetWriteDeadline(time.Now().Add(time.Millisecond)))
+	if _, err := accepted.Write([]byte{1}); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("Write returned %v during the partition, expected it to wait until its deadline", err)
+	}
+	heal()
+	require.NoError(t, accepted.SetWriteDeadline(time.Time{}))
+	require.Equal(t, "the size written after it", require.Value(accepted.Write([]byte{1, 2})), 2)
+	require.Equal(t, "the member's sent bytes", network.CountSentBytes(westMember), 2)
+}

@@ -1,0 +1,99 @@
+package lab
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/lab/check"
+	"github.com/bulwark-council/bulwark/internal/lab/faults"
+	"github.com/bulwark-council/bulwark/internal/lab/harness"
+	"github.com/bulwark-council/bulwark/internal/lab/record"
+	"github.com/bulwark-council/bulwark/internal/lab/workload"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+func TestRootsShowLostAndDivergingLogs(t *testing.T) {
+	type roots = map[uint64]certificate.Hash
+	records := []*record.Record{{Decision: &record.Decision{LogSize: 10, Root: certificate.Hash{1}}}}
+	for name, testCase := range map[string]struct {
+		roots    roots
+		expected []check.Name
+	}{
+		"equal":                     {roots{10: {1}, 11: {2}}, nil},
+		"shorter":                   {roots{10: {1}}, nil},
+		"lost entry":                {roots{}, []check.Name{check.P2}},
+		"other certified root":      {roots{10: {3}}, []check.Name{check.P3}},
+		"other root of a later log": {roots{10: {1}, 11: {3}}, []check.Name{check.P3}},
+	} {
+		var report check.Report
+		checkRoots([]*MemberReport{{Roots: roots{10: {1}, 11: {2}}}, {Roots: testCase.roots}}, records, &report)
+		if actual := report.ListPromises(); !slices.Equal(actual, testCase.expected) {
+			t.Errorf("%s: the violated promises are %q, expected %q", name, actual, testCase.expected)
+		}
+	}
+}
+
+func TestMachinesMustAgreeOnTheTargetOfAFault(t *testing.T) {
+	schedule := []faults.Fault{{Kind: faults.Pause}, {Kind: faults.Kill}, {Kind: faults.RequestFlood}}
+	newReport := func(id certificate.MemberID) *MemberReport {
+		return &MemberReport{Injections: []*faults.Injection{{Members: []certificate.MemberID{id}}, nil, nil}}
+	}
+	var report check.Report
+	mergeInjections(schedule, []*MemberReport{newReport(0), newReport(1)}, &report)
+	violations := report.ListViolations()
+	if len(violations) != 2 || !strings.Contains(violations[0], "disagree") || !strings.Contains(violations[1], "no machine started the kill") {
+		t.Errorf("the violations are %q, expected a disagreement about the pause and a missing kill", violations)
+	}
+}
+
+func TestPhasesFollowRatesAndFaults(t *testing.T) {
+	load := Load{
+		Phases: []workload.Phase{{Rate: 1, Duration: 2 * time.Second}, {Rate: 2, Duration: 2 * time.Second}}, Duration: 4 * time.Second,
+		Faults: []faults.Fault{{StartSeconds: 3, Kind: faults.RequestFlood, PrincipalCount: 1}},
+	}
+	origin := time.Unix(1_800_000_000, 0)
+	var records []*record.Record
+	addRecord := func(principal, site string, class record.Class, offset, latency time.Duration) {
+		scheduled := certificate.TimestampOf(origin.Add(offset))
+		records = append(records, &record.Record{
+			Principal: principal, ID: certificate.NewRequestID(origin), Site: site, Class: class,
+			Scheduled: scheduled, Completed: scheduled.Add(latency), Decision: new(record.Decision),
+		})
+	}
+	addRecord("eng-0000", "north", record.Normal, 2500*time.Millisecond, 600*time.Millisecond)
+	addRecord("eng-0000", "north", record.Normal, 3*time.Second, 10*time.Millisecond)
+	addRecord("eng-0000", "west", record.Normal, 3*time.Second, 50*time.Millisecond)
+	addRecord("eng-3999", "west", record.Normal, 3*time.Second, time.Minute)
+	addRecord("eng-3999", "west", record.Flood, 3*time.Second, time.Minute)
+	phases := load.summarizePhases(records, origin, phaseMeasurements{
+		usage:       [][]harness.MachineUsage{{{}, {}, {Members: []harness.MemberUsage{{SubmissionCount: 6}}}}},
+		viewChanges: []harness.ViewChange{{Time: origin.Add(-time.Second)}, {Time: origin.Add(3100 * time.Millisecond)}},
+	})
+	require.Equal(t, "the phase count", len(phases), 3)
+	last := phases[2]
+	require.Equal(t, "start_s", last.StartSeconds, 3)
+	require.Equal(t, "offered_count", last.OfferedCount, 2)
+	require.Equal(t, "worst_site_p99_ms", last.WorstSiteP99, 50)
+	require.Equal(t, "certificates_per_second", last.CertificateRate, 3)
+	require.Equal(t, "submissions_per_request", last.SubmissionsPerRequest, 1.5)
+	require.Equal(t, "the view changes of the first phase", phases[0].ViewChangeCount, 0)
+	require.Equal(t, "the view changes of the last phase", last.ViewChangeCount, 1)
+}
+
+func TestShareDividesLoadAndFloods(t *testing.T) {
+	total := Load{
+		Phases: []workload.Phase{{Rate: 2000}}, ClientCount: 1000,
+		Faults: []faults.Fault{{Kind: faults.RequestFlood, Rate: 500}, {Kind: faults.Kill}},
+	}
+	first := (&LoadShare{MachineIndex: 5, Fraction: 0.1, AttackFraction: 0.2}).applyTo(total)
+	second := (&LoadShare{MachineIndex: 6, Fraction: 0.1}).applyTo(total)
+	if first.Phases[0].Rate != 200 || first.ClientCount != 100 || first.Faults[0].Rate != 100 || total.Phases[0].Rate != 2000 {
+		t.Errorf("the first share is %+v of %+v, expected a tenth of the load and a fifth of the flood", first, total)
+	}
+	if len(second.Faults) != 1 || second.Seed == first.Seed {
+		t.Errorf("the second share is %+v, expected no flood and another seed than %d", second, first.Seed)
+	}
+}
