@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/state"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
@@ -42,28 +43,54 @@ func (s *Server) confirmKeyRefusal(ctx context.Context, o outcome) outcome {
 	return outcome{refusal: refusal, needsLookup: o.needsLookup}
 }
 
+// checkKeyRefusal is confirmKeyRefusal without a wait, for when every slot is taken. Anyone can take them, since an unknown
+// key has no signature to verify. The client repeats a request whose refusal is not final yet.
+func (s *Server) checkKeyRefusal(o outcome) outcome {
+	// Only the voted blocks make a refusal current before Rules5.
+	if s.config.Machine.Directory().Rules() < certificate.Rules5 {
+		return outcome{refusal: overloadedRefusal}
+	}
+	remaining, cause := s.getRefusalDelay(o.keyRefusal)
+	return outcome{refusal: s.chooseKeyRefusal(o.keyRefusal, o.refusal, remaining, cause), needsLookup: o.needsLookup}
+}
+
 // waitForRefusalTime returns final if the state still refuses the key at state.Directory.GetRefusalTime.
 func (s *Server) waitForRefusalTime(ctx context.Context, refused *keyRefusal, final *bulwarkv1.Refusal) *bulwarkv1.Refusal {
 	ctx, cancel := context.WithTimeout(ctx, maxRefusalDelay)
 	defer cancel()
 	for {
 		nextCommit := s.waiters.watchNextCommit()
-		directory := s.config.Machine.Directory()
-		err := directory.CheckKeys(refused.input)
-		if err == nil || explainError(err).GetReason() != explainError(refused.cause).GetReason() {
-			return bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_NOT_READY,
-				"member %d has only now learned the key of %s; submit the request again", s.config.Self, refused.input.Principal())
-		}
-		remaining := directory.GetRefusalTime(refused.input.Request()).Sub(directory.Time())
-		if remaining <= 0 {
-			return final
+		remaining, cause := s.getRefusalDelay(refused)
+		if remaining <= 0 || ctx.Err() != nil {
+			return s.chooseKeyRefusal(refused, final, remaining, cause)
 		}
 		select {
 		case <-nextCommit:
 		case <-ctx.Done():
-			return bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_NOT_READY,
-				"%v; the request's ID is ahead of the council's time, so it could still be approved if that changes within %s; check this machine's clock",
-				err, remaining.Round(time.Second))
 		}
 	}
+}
+
+// getRefusalDelay returns the log time until refused is final, and its cause in the current state. It returns 0 and nil if that cause has ended.
+func (s *Server) getRefusalDelay(refused *keyRefusal) (remaining time.Duration, cause error) {
+	directory := s.config.Machine.Directory()
+	cause = directory.CheckKeys(refused.input)
+	if cause == nil || explainError(cause).GetReason() != explainError(refused.cause).GetReason() {
+		return 0, nil
+	}
+	return directory.GetRefusalTime(refused.input.Request()).Sub(directory.Time()), cause
+}
+
+// chooseKeyRefusal returns final if the results of getRefusalDelay allow it, and otherwise a temporary refusal.
+func (s *Server) chooseKeyRefusal(refused *keyRefusal, final *bulwarkv1.Refusal, remaining time.Duration, cause error) *bulwarkv1.Refusal {
+	switch {
+	case cause == nil:
+		return bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_NOT_READY,
+			"member %d has only now learned the key of %s; submit the request again", s.config.Self, refused.input.Principal())
+	case remaining > 0:
+		return bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_NOT_READY,
+			"%v; the request's ID is ahead of the council's time, so it could still be approved if that changes within %s; check this machine's clock",
+			cause, remaining.Round(time.Second))
+	}
+	return final
 }

@@ -44,6 +44,10 @@ func (s *Server) resolveOutcome(ctx context.Context, o outcome) (*certificate.Ce
 			}()
 			return nil, nil
 		}
+		if o.keyRefusal != nil {
+			o.post(s.checkKeyRefusal(o))
+			return nil, nil
+		}
 		o.certificate, o.refusal = nil, overloadedRefusal
 	}
 	if o.refusal == nil {
