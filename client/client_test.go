@@ -96,6 +96,14 @@ func TestBadRequestIsRefusedOnceEnoughMembersAgree(t *testing.T) {
 		expired.ID = certificate.NewRequestID(time.Now().Add(-time.Hour))
 		_, err = c.Submit(apitest.NewContext(t), engineer, expired)
 		checkRefusal(t, "expired ID", err, bulwarkv1.Reason_REASON_EXPIRED)
+		// A refusal that is final from the start needs no wait.
+		old := apitest.NewOpening(20)
+		old.ID, startedAt = certificate.NewRequestID(time.Now().Add(-time.Minute)), time.Now()
+		_, err = c.Submit(apitest.NewContext(t), apitest.NewSigner("unregistered"), old)
+		checkRefusal(t, "unknown principal with an old ID", err, bulwarkv1.Reason_REASON_UNKNOWN_PRINCIPAL)
+		if elapsed := time.Since(startedAt); elapsed > time.Second {
+			t.Errorf("the refusal of an old ID took %s, expected at most 1s", elapsed)
+		}
 		if council.LogSize() != logSize {
 			t.Error("a refused request was logged")
 		}

@@ -205,13 +205,22 @@ func TestRefusedRequestsDelayNoOtherOnTheirConnection(t *testing.T) {
 		stream, ordered := f.openRawStream(), f.signRequest(engineer, apitest.NewOpening(20)).Encode()
 		stream.send(ordered)
 		stream.receive(1)
-		for name, hostile := range map[string][]byte{"replays": ordered, "unknown principals": f.signRequest(apitest.NewSigner("unregistered"), apitest.NewOpening(20)).Encode()} {
+		unregistered, old := apitest.NewSigner("unregistered"), apitest.NewOpening(20)
+		old.ID = certificate.NewRequestID(time.Now().Add(-time.Minute))
+		const awaitedName = "unknown principals with a new ID"
+		for name, hostile := range map[string][]byte{
+			"replays": ordered, "unknown principals": f.signRequest(unregistered, old).Encode(), awaitedName: f.signRequest(unregistered, apitest.NewOpening(20)).Encode(),
+		} {
 			requests := append(slices.Repeat([][]byte{hostile}, 2000), f.signRequest(apitest.NewSigner("eng-0001"), apitest.NewOpening(20)).Encode())
 			startedAt := time.Now()
 			go stream.send(requests...)
 			// In full, each would cost at least 3 units, and all of them 1.2 s.
 			reason := stream.receive(len(requests))[2000]
-			if waited := stream.lastEntryAt.Sub(startedAt); reason != 0 || waited > 400*time.Millisecond {
+			waited := time.Since(startedAt)
+			if name == awaitedName { // these refusals come only once they are final
+				waited = stream.lastEntryAt.Sub(startedAt)
+			}
+			if reason != 0 || waited > 400*time.Millisecond {
 				t.Errorf("behind 2000 %s, a request got %s after %s, expected an entry within 400ms", name, reason, waited)
 			}
 			time.Sleep(time.Second)

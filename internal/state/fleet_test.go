@@ -208,6 +208,7 @@ func TestFleetIsRefused(t *testing.T) {
 	if cost := h.leader.GetCost(costly); cost < maxChangeSetCost {
 		t.Errorf("a full fleet costs %d units, expected at least %d", cost, maxChangeSetCost)
 	}
+	require.Equal(t, "whether the full fleet is too costly", h.isTooCostly(costly), true)
 	h.submitInput(costly, certificate.ReasonPolicyError)
 	h.submit("ann", newFleet("x", listUnits(100)...), certificate.ReasonNoPermit)
 }
