@@ -144,3 +144,19 @@ func TestUncountedReviewNamesItsCause(t *testing.T) {
 		})
 	}
 }
+
+// The state of rules version 4 is the same as if the second approval had renewed the first.
+func TestFreezeThatWasEndedAndStartedAgainBeforeRules5HasEnded(t *testing.T) {
+	apitest.RunWithRules(t, 4, certificate.Rules4, func(t *testing.T, council *apitest.Council) {
+		f := statusFixture{t, council, council.Connect(client.Options{})}
+		first := f.requestAction("manager-0", "freeze.start", certificate.OutcomeApproved, "rtu/south")
+		f.requestAction("manager-0", "freeze.end", certificate.OutcomeApproved, "rtu/south")
+		f.requestAction("manager-0", "freeze.start", certificate.OutcomeApproved, "rtu/south")
+		council.SwitchToLatestRules()
+		var err error
+		if status, _ := require.Value(f.client.GetHistory(apitest.NewContext(t), apitest.NewSigner("auditor-0"), first)).DescribeStatus(); status != "freeze ended" {
+			err = fmt.Errorf("the status is %q", status)
+		}
+		require.ExpectFailure(t, "freeze active", err)
+	})
+}

@@ -101,6 +101,22 @@ func TestApprovalFromRules3NeedsItsSurplusApprover(t *testing.T) {
 	}
 }
 
+// No certificate proves that an approval has no further approver, so voters accept a redemption that a faulty member admits before the proofs.
+func TestRedemptionWithoutApproverProofsNeedsTheSurplusApprover(t *testing.T) {
+	h, pending := newSurplusHarness(t, certificate.Rules3, pushFirmware, 1)
+	h.review("bob", pending, true, 0)
+	approval := h.review("boss", pending, true, reviewed)
+	h.switchToLatestRules()
+	h.suspend("bob")
+	var err error
+	for _, result := range h.commit(blockInterval, h.sign("device", h.newUse(certificate.RequestRedeem, approval))) {
+		if result.Decision.Outcome == certificate.OutcomeAccepted {
+			err = errors.New("the redemption was accepted")
+		}
+	}
+	require.ExpectFailure(t, "the redemption was accepted", err)
+}
+
 func TestApproverWhoWasInactiveAtTheDecisionIsNotProven(t *testing.T) {
 	for _, keyNames := range [][]string{nil, {"bob"}} {
 		h, pending := newSurplusHarness(t, certificate.Rules3, pushFirmware, 1)

@@ -3,6 +3,8 @@
 package upgrade
 
 import (
+	"fmt"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
 func TestRefusalOfAReleasedProgramIsFinal(t *testing.T) {
@@ -34,4 +37,20 @@ func TestRefusalOfAReleasedProgramIsFinal(t *testing.T) {
 		t.Errorf("the refusal does not ask for a new ID:\n%s", refusal.output)
 	}
 	request(exitSuccess)
+}
+
+// A released program corrects its clock only after the reason EXPIRED, and reports that reason as final.
+func TestReleasedProgramReportsNoRefusalOfAFutureID(t *testing.T) {
+	t.Parallel()
+	council := counciltest.Start(t, provision.Options{})
+	released := commandLine{t, buildRelease(t, 4), council.Directory}
+	futureID := certificate.NewRequestID(time.Now().Add(2 * certificate.RequestWindow)).String()
+	arguments := released.addSessionFlags("eng-0000", "request", "--id", futureID, "--action", "pump.start", "--resource", "pump/east/0001")
+	command := exec.CommandContext(counciltest.NewContext(t), released.executable, arguments...)
+	output, _ := command.CombinedOutput()
+	var err error
+	if exitCode := command.ProcessState.ExitCode(); exitCode != exitUnknown {
+		err = fmt.Errorf("the exit code is %d, expected %d: %s", exitCode, exitUnknown, output)
+	}
+	require.ExpectFailure(t, "refused (expired)", err)
 }
