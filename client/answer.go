@@ -11,9 +11,6 @@ import (
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
-// maxPendingAge is the age from which a pending entry needs a quorum of members that know of no decision.
-const maxPendingAge = 3 * time.Second
-
 // handleAnswers verifies and records the call's answers. Values or an error end the call.
 func (c *Client) handleAnswers(call *call) ([]any, error) {
 	c.mutex.Lock()
@@ -22,11 +19,7 @@ func (c *Client) handleAnswers(call *call) ([]any, error) {
 	c.mutex.Unlock()
 	for _, answer := range answers {
 		if answer.entry != nil {
-			result, err := c.verifyAnswer(call, answer)
-			if err == nil && result.IsPending() && c.Now().Sub(result.Entry.Time.Time()).Abs() >= maxPendingAge {
-				answer.claim = claimAbsence
-			}
-			answer.value, answer.err = result, err
+			answer.value, answer.err = c.verifyAnswer(call, answer)
 			if errors.Is(answer.err, ErrConflict) {
 				return nil, answer.err
 			}
@@ -51,7 +44,7 @@ func (c *Client) recordAnswer(call *call, answer answer) (values []any, err erro
 		verified.IsShed = hasReason(answer.err, bulwarkv1.Reason_REASON_OVERLOADED)
 		verified.Claim = claimNothing
 		if refusal, isLasting := findLastingRefusal(answer.err); isLasting {
-			verified.Claim, err = makeRefusalClaim(refusal.Reason), refusal
+			verified.Claim, err = makeRefusalClaim(call, refusal.Reason), refusal
 		}
 	} else if answer.header != nil {
 		verified.Header = &answer.header.Header
@@ -65,8 +58,16 @@ func (c *Client) recordAnswer(call *call, answer answer) (values []any, err erro
 	return values, err
 }
 
-func makeRefusalClaim(reason bulwarkv1.Reason) claim {
-	if reason == bulwarkv1.Reason_REASON_NOT_FOUND {
+// makeRefusalClaim requires a quorum for a refusal that an honest member could give because it lags. For a read, that member
+// lacks the entry, or the change that lets the signer read. For a submission, it takes a new ID for one in the future.
+func makeRefusalClaim(call *call, reason bulwarkv1.Reason) claim {
+	staleReasons := []bulwarkv1.Reason{bulwarkv1.Reason_REASON_NOT_FOUND, bulwarkv1.Reason_REASON_EXPIRED}
+	if call.request == nil {
+		staleReasons = []bulwarkv1.Reason{
+			bulwarkv1.Reason_REASON_NOT_FOUND, bulwarkv1.Reason_REASON_UNKNOWN_PRINCIPAL, bulwarkv1.Reason_REASON_REVOKED, bulwarkv1.Reason_REASON_PERMISSION_DENIED,
+		}
+	}
+	if slices.Contains(staleReasons, reason) {
 		return claim(reason.String()) + claimAbsence
 	}
 	return claim(reason.String())

@@ -82,9 +82,9 @@ func TestOneRequestMakesOneHandshakeAtNearestSite(t *testing.T) {
 func TestColdAgreementAsksNearestMembers(t *testing.T) {
 	apitest.Run(t, 31, func(t *testing.T, council *apitest.Council) {
 		startedAt := time.Now()
-		_, err := council.Connect(client.Options{}).GetIdentity(t.Context(), engineer)
+		_, err := council.Connect(client.Options{}).GetKeyOwner(t.Context(), engineer)
 		if elapsed := time.Since(startedAt); err != nil || elapsed > 4*26*time.Millisecond {
-			t.Errorf("got %v after %s, expected an identity within 104ms", err, elapsed)
+			t.Errorf("got %v after %s, expected a principal within 104ms", err, elapsed)
 		}
 		// The last two members of the nearest quorum are 36 ms away.
 		startedAt = time.Now()

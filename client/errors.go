@@ -24,7 +24,7 @@ var (
 	ErrConflict = errors.New("request ID was already used for other content")
 	// ErrRefused matches every *RefusalError.
 	ErrRefused = errors.New("refused")
-	// ErrNotFound means that f + 1 members have no such entry.
+	// ErrNotFound means that a quorum has no such entry.
 	ErrNotFound = errors.New("not found")
 
 	errBacklog = errors.New("the request was not sent, because the client has a backlog")

@@ -101,3 +101,15 @@ func TestRequestThatCanStillBeApprovedIsNotRefused(t *testing.T) {
 		requireResult(t, certificate.OutcomeApproved)(council.Connect(client.Options{}).SubmitSigned(apitest.NewContext(t), request))
 	})
 }
+
+func TestDryRunRefusesAnIDThatIsOlderThanItsKey(t *testing.T) {
+	runKeyScenarios(t, []time.Duration{-20 * time.Second}, func(t *testing.T, council *apitest.Council, c *client.Client, scenario keyScenario) {
+		council.Govern(scenario.activation)
+		request := apitest.NewOpening(20)
+		// Submit would sign again with a later ID.
+		require.Equal(t, "the outcome without an ID", require.Value(c.DryRun(apitest.NewContext(t), scenario.signer, request)).Decision.Outcome, certificate.OutcomeApproved)
+		request.ID = c.NewRequestID()
+		_, err := c.DryRun(apitest.NewContext(t), scenario.signer, request)
+		checkRefusal(t, "DryRun", err, bulwarkv1.Reason_REASON_EXPIRED)
+	})
+}

@@ -229,10 +229,10 @@ func (a historyAnswer) getClaim() claim {
 	return claim(fmt.Sprintf("progress %x", sha256.Sum256(encoded)))
 }
 
-// isFinal reports whether no later entry can change a history in a.
+// isFinal reports whether no later entry can change a history in a, or make one readable.
 func (a historyAnswer) isFinal(batch []*Result) bool {
 	for i, known := range batch {
-		if history := mergeHistory(known, i, []historyAnswer{a}); history != nil && !history.IsFinal() {
+		if history := mergeHistory(known, i, []historyAnswer{a}); history == nil || !history.IsFinal() {
 			return false
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
 )
@@ -38,15 +39,23 @@ func TestOneMemberCannotAnswerRetryWithOldPendingEntry(t *testing.T) {
 		requireResult(t, certificate.OutcomeAccepted)(c.Cancel(ctx, engineer, pending.Entry.Request, ""))
 		// The header is recent, and only the entry is old.
 		proved := requireResult(t, certificate.OutcomePending)(c.Prove(ctx, engineer, pending.Certificate.Index)).Certificate
-		setHomeStreamHandler(council, func(submission *bulwarkv1.Submission) *bulwarkv1.SubmitStreamResponse {
-			entry := &bulwarkv1.ProvenEntry{Tag: submission.GetTag(), Index: proved.Index, Entry: proved.Entry}
-			for _, hash := range proved.Proof {
-				entry.Proof = append(entry.Proof, hash[:]...)
-			}
-			return &bulwarkv1.SubmitStreamResponse{CertifiedHeader: proved.CertifiedHeader.Encode(), Entries: []*bulwarkv1.ProvenEntry{entry}}
-		})
+		replayEntryAtHome(council, proved)
 		requireResult(t, certificate.OutcomeDenied)(council.Connect(client.Options{Site: apitest.HomeSite}).SubmitSigned(ctx, pending.Entry.Request))
 	})
+}
+
+// replayEntryAtHome makes the members of apitest.HomeSite answer each submission on a stream with proved, and counts those answers.
+func replayEntryAtHome(council *apitest.Council, proved *certificate.Certificate) *atomic.Int32 {
+	answerCount := new(atomic.Int32)
+	setHomeStreamHandler(council, func(submission *bulwarkv1.Submission) *bulwarkv1.SubmitStreamResponse {
+		answerCount.Add(1)
+		entry := &bulwarkv1.ProvenEntry{Tag: submission.GetTag(), Index: proved.Index, Entry: proved.Entry}
+		for _, hash := range proved.Proof {
+			entry.Proof = append(entry.Proof, hash[:]...)
+		}
+		return &bulwarkv1.SubmitStreamResponse{CertifiedHeader: proved.CertifiedHeader.Encode(), Entries: []*bulwarkv1.ProvenEntry{entry}}
+	})
+	return answerCount
 }
 
 // newStreamFault makes a member open each stream without a header, and answer with buildResponse.
@@ -107,6 +116,18 @@ func TestStoppedMemberDoesNotPreventRefusal(t *testing.T) {
 func connectWithClockOffset(council *apitest.Council) (_ *client.Client, offset *atomic.Int64) {
 	offset = new(atomic.Int64)
 	return council.Connect(client.Options{Site: apitest.HomeSite, Clock: func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }}), offset
+}
+
+// Each request that members hold could be approved when its time comes.
+func TestSubmitSignsOneRequestAfterAStepOfTheClock(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		c, offset := connectWithClockOffset(council)
+		requestApproval(t, c)
+		offset.Store(int64(10 * time.Minute))
+		submissionCount := council.CountSubmissions()
+		requestApproval(t, c)
+		require.Equal(t, "the count of submissions", council.CountSubmissions()-submissionCount, 1)
+	})
 }
 
 func TestSubmitSignsNoSecondRequestAfterFutureID(t *testing.T) {

@@ -118,32 +118,37 @@ type Identity struct {
 	Roles     []string `json:"roles"`
 }
 
-// GetIdentity returns the principal that holds the signer's key, as f + 1
-// members report it.
+// GetIdentity returns the principal that holds the signer's key, as a quorum reports it.
 func (c *Client) GetIdentity(ctx context.Context, signer Signer) (Identity, error) {
 	return c.readIdentity(ctx, signer, &bulwarkv1.GetIdentityRequest{})
 }
 
-// GetKeyOwner is GetIdentity without the roles. It also works while the council is halted.
+// GetKeyOwner is GetIdentity without the roles. A key's owner never changes, so it needs
+// only f + 1 members, and also works while the council is halted.
 func (c *Client) GetKeyOwner(ctx context.Context, signer Signer) (string, error) {
 	identity, err := c.readIdentity(ctx, signer, &bulwarkv1.GetIdentityRequest{OmitRoles: true})
 	return identity.Principal, err
 }
 
 func (c *Client) readIdentity(ctx context.Context, signer Signer, request *bulwarkv1.GetIdentityRequest) (Identity, error) {
-	return takeFirst(runRead(ctx, c, signer, queryPlan{needsAgreement: true}, func(ctx context.Context, e *endpoint) (Identity, claim, error) {
+	plan := queryPlan{needsAgreement: true, expectsAbsence: !request.GetOmitRoles()}
+	return takeFirst(runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (Identity, claim, error) {
 		response, err := e.getService().GetIdentity(ctx, request)
 		identity := Identity{response.GetPrincipal(), response.GetRoles()}
-		return identity, claim(fmt.Sprintf("%q", identity)), err
+		if request.GetOmitRoles() {
+			return identity, claim(fmt.Sprintf("%q", identity)), err
+		}
+		return identity, claim(fmt.Sprintf("%q", identity)) + claimAbsence, err
 	}))
 }
 
-// GetPolicy returns the text of the policy in force, as f + 1 members report
+// GetPolicy returns the text of the policy in force, as a quorum reports
 // it. The signer must be an administrator or an auditor.
 func (c *Client) GetPolicy(ctx context.Context, signer Signer) (string, error) {
-	return takeFirst(runRead(ctx, c, signer, queryPlan{needsAgreement: true}, func(ctx context.Context, e *endpoint) (string, claim, error) {
+	plan := queryPlan{needsAgreement: true, expectsAbsence: true}
+	return takeFirst(runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (string, claim, error) {
 		response, err := e.getService().GetPolicy(ctx, &bulwarkv1.GetPolicyRequest{})
-		return response.GetText(), claim("policy " + response.GetText()), err
+		return response.GetText(), claim("policy "+response.GetText()) + claimAbsence, err
 	}))
 }
 
@@ -156,7 +161,7 @@ type Explanation struct {
 	Logged *Result `json:"-"`
 }
 
-// DryRun returns the decision on which f + 1 members agree, and logs nothing.
+// DryRun returns the decision on which a quorum agrees, and logs nothing.
 // The request is sent without a signature, so that no member can order it.
 // If it has an ID, CheckRequestID comes first.
 func (c *Client) DryRun(ctx context.Context, signer Signer, request certificate.Request) (*Explanation, error) {
@@ -165,7 +170,13 @@ func (c *Client) DryRun(ctx context.Context, signer Signer, request certificate.
 	} else if logged != nil {
 		return &Explanation{Decision: logged.Entry.Decision, Logged: logged}, nil
 	}
-	return c.runDryRun(ctx, signer, request, true)
+	return c.runDryRun(ctx, signer, request, queryPlan{needsAgreement: true, expectsAbsence: true})
+}
+
+// ScreenRedemption is DryRun for a redemption without an ID that the caller is about to submit.
+// That submission decides, so only a denial needs a quorum, and an acceptance comes from f + 1 members.
+func (c *Client) ScreenRedemption(ctx context.Context, signer Signer, request certificate.Request) (*Explanation, error) {
+	return c.runDryRun(ctx, signer, request, queryPlan{needsAgreement: true})
 }
 
 // CheckRequestID returns what Submit would return because of the ID of request alone: the logged
@@ -204,20 +215,20 @@ func (c *Client) GetDiagnostics(ctx context.Context, signer Signer, entry *certi
 	if entry.Request == nil {
 		return nil, errors.New("the entry holds no request")
 	}
-	explanation, err := c.runDryRun(ctx, signer, *entry.Request, false)
+	explanation, err := c.runDryRun(ctx, signer, *entry.Request, queryPlan{})
 	if err != nil || explanation.Decision.Reason != entry.Decision.Reason {
 		return nil, err
 	}
 	return explanation.Diagnostics, nil
 }
 
-func (c *Client) runDryRun(ctx context.Context, signer Signer, request certificate.Request, needsAgreement bool) (*Explanation, error) {
+func (c *Client) runDryRun(ctx context.Context, signer Signer, request certificate.Request, plan queryPlan) (*Explanation, error) {
 	unsigned, err := c.completeUnsigned(signer, request)
 	if err != nil {
 		return nil, err
 	}
-	message := &bulwarkv1.DryRunRequest{Request: unsigned.Encode()}
-	return takeFirst(runRead(ctx, c, signer, queryPlan{needsAgreement: needsAgreement}, func(ctx context.Context, e *endpoint) (*Explanation, claim, error) {
+	message := &bulwarkv1.DryRunRequest{Request: unsigned.Encode(), ChecksId: plan.needsAgreement && request.ID != (certificate.RequestID{})}
+	return takeFirst(runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (*Explanation, claim, error) {
 		response, err := e.getService().DryRun(ctx, message)
 		if err != nil {
 			return nil, claimNothing, err
@@ -230,10 +241,14 @@ func (c *Client) runDryRun(ctx context.Context, signer Signer, request certifica
 		for _, diagnostic := range response.GetDiagnostics() {
 			explanation.Diagnostics = append(explanation.Diagnostics, sanitizeMemberText(diagnostic))
 		}
-		if !needsAgreement {
+		if !plan.needsAgreement {
 			return explanation, claimNothing, nil
 		}
-		return explanation, claim(fmt.Sprintf("%#v", entry.Decision)), nil
+		decisionClaim := claim(fmt.Sprintf("%#v", entry.Decision))
+		if plan.expectsAbsence || entry.Decision.Outcome != certificate.OutcomeAccepted {
+			decisionClaim += claimAbsence
+		}
+		return explanation, decisionClaim, nil
 	}))
 }
 

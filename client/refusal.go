@@ -15,7 +15,7 @@ import (
 // refusalTimeout bounds the wait for the other copies of a request that f + 1 members have refused.
 const refusalTimeout = 5 * time.Second
 
-// confirmRefusal returns the refusal on which f + 1 members agree only if the request can no longer
+// confirmRefusal returns the refusal on which enough members agree only if the request can no longer
 // be approved. Otherwise it returns the entry from a member that held a copy, or an unknown outcome.
 func (c *Client) confirmRefusal(ctx context.Context, call *call, refusal *RefusalError) ([]any, error) {
 	c.mutex.Lock()

@@ -42,11 +42,11 @@ type RegisteredKey struct {
 	Status      PrincipalStatus          `json:"status"`
 }
 
-// ListPrincipals returns every principal, sorted by name. f + 1 members agree
+// ListPrincipals returns every principal, sorted by name. A quorum agrees
 // on each page of the list. The signer must be an administrator or an auditor.
 func (c *Client) ListPrincipals(ctx context.Context, signer Signer) (principals []Principal, err error) {
 	for startName := ""; ; {
-		page, nextName, err := c.fetchPrincipals(ctx, signer, &bulwarkv1.ListPrincipalsRequest{StartName: startName}, claimNothing)
+		page, nextName, err := c.fetchPrincipals(ctx, signer, &bulwarkv1.ListPrincipalsRequest{StartName: startName})
 		if err != nil {
 			return nil, err
 		}
@@ -63,7 +63,7 @@ func (c *Client) GetPrincipal(ctx context.Context, signer Signer, name string) (
 	if err := certificate.ValidateName("principal", name); err != nil {
 		return nil, err
 	}
-	page, _, err := c.fetchPrincipals(ctx, signer, &bulwarkv1.ListPrincipalsRequest{StartName: name, PageSize: 1}, claimNothing)
+	page, _, err := c.fetchPrincipals(ctx, signer, &bulwarkv1.ListPrincipalsRequest{StartName: name, PageSize: 1})
 	if err != nil {
 		return nil, err
 	}
@@ -73,8 +73,8 @@ func (c *Client) GetPrincipal(ctx context.Context, signer Signer, name string) (
 	return &page[0], nil
 }
 
-func (c *Client) fetchPrincipals(ctx context.Context, signer Signer, message *bulwarkv1.ListPrincipalsRequest, suffix claim) (page []Principal, nextName string, err error) {
-	response, err := readAgreed(ctx, c, signer, suffix, func(ctx context.Context, e *endpoint) (*bulwarkv1.ListPrincipalsResponse, error) {
+func (c *Client) fetchPrincipals(ctx context.Context, signer Signer, message *bulwarkv1.ListPrincipalsRequest) (page []Principal, nextName string, err error) {
+	response, err := readAgreed(ctx, c, signer, func(ctx context.Context, e *endpoint) (*bulwarkv1.ListPrincipalsResponse, error) {
 		return e.getService().ListPrincipals(ctx, message)
 	})
 	if err != nil {
@@ -118,12 +118,12 @@ type Resource struct {
 }
 
 // ListResources returns the registered resources whose names start with prefix,
-// sorted by name. f + 1 members agree on each page of the list. The signer must
+// sorted by name. A quorum agrees on each page of the list. The signer must
 // be an administrator or an auditor.
 func (c *Client) ListResources(ctx context.Context, signer Signer, prefix string) ([]Resource, error) {
 	resources := []Resource{}
 	for startName := prefix; ; {
-		page, nextName, err := c.fetchResources(ctx, signer, startName, claimNothing)
+		page, nextName, err := c.fetchResources(ctx, signer, startName)
 		if err != nil {
 			return nil, err
 		}
@@ -140,9 +140,9 @@ func (c *Client) ListResources(ctx context.Context, signer Signer, prefix string
 	}
 }
 
-func (c *Client) fetchResources(ctx context.Context, signer Signer, startName string, suffix claim) (page []Resource, nextName string, err error) {
+func (c *Client) fetchResources(ctx context.Context, signer Signer, startName string) (page []Resource, nextName string, err error) {
 	message := &bulwarkv1.ListResourcesRequest{StartName: startName}
-	response, err := readAgreed(ctx, c, signer, suffix, func(ctx context.Context, e *endpoint) (*bulwarkv1.ListResourcesResponse, error) {
+	response, err := readAgreed(ctx, c, signer, func(ctx context.Context, e *endpoint) (*bulwarkv1.ListResourcesResponse, error) {
 		return e.getService().ListResources(ctx, message)
 	})
 	if err != nil {
@@ -158,15 +158,15 @@ func (c *Client) fetchResources(ctx context.Context, signer Signer, startName st
 	return page, response.GetNextName(), nil
 }
 
-// readAgreed returns a response that f + 1 members give identically, or a quorum if suffix is claimAbsence.
-func readAgreed[M proto.Message](ctx context.Context, c *Client, signer Signer, suffix claim, call func(context.Context, *endpoint) (M, error)) (M, error) {
-	plan := queryPlan{needsAgreement: true, expectsAbsence: suffix == claimAbsence, hedgeDelay: scanHedgeDelay}
+// readAgreed returns a response that a quorum gives identically, so it includes every change that was certified before the call.
+func readAgreed[M proto.Message](ctx context.Context, c *Client, signer Signer, call func(context.Context, *endpoint) (M, error)) (M, error) {
+	plan := queryPlan{needsAgreement: true, expectsAbsence: true, hedgeDelay: scanHedgeDelay}
 	return takeFirst(runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (M, claim, error) {
 		response, err := call(ctx, e)
 		if err != nil {
 			return response, claimNothing, err
 		}
 		encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(response)
-		return response, claim(fmt.Sprintf("response %x", sha256.Sum256(encoded))) + suffix, err
+		return response, claim(fmt.Sprintf("response %x", sha256.Sum256(encoded))) + claimAbsence, err
 	}))
 }

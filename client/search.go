@@ -22,7 +22,7 @@ type SearchPage struct {
 // Search scans a bounded part of the log below endIndex, or below its end if endIndex
 // is 0, for requests that match all terms and that the signer may read. The results are
 // verified, and are the union of f + 1 scans of that part, so no member can hide one.
-// A Byzantine member can add entries that do not match, and an honest one may lack the last 3 seconds.
+// The log's end includes every entry that was certified before the call. A Byzantine member can add entries that do not match.
 func (c *Client) Search(ctx context.Context, signer Signer, terms []string, endIndex uint64) (*SearchPage, error) {
 	return c.SearchWithFilter(ctx, signer, SearchFilter{Terms: terms}, endIndex)
 }
@@ -53,8 +53,16 @@ func encodeTimeLimit(limit time.Time) int64 {
 // SearchWithFilter is Search with a time range.
 func (c *Client) SearchWithFilter(ctx context.Context, signer Signer, filter SearchFilter, endIndex uint64) (*SearchPage, error) {
 	filter.Since, filter.Until = filter.Since.Truncate(time.Microsecond), filter.Until.Truncate(time.Microsecond)
+	logSize, err := c.fetchCertifiedLogSize(ctx, signer)
+	if err != nil {
+		return nil, err
+	}
+	// Every scan must start at the same entry: one from a shorter log would leave a gap below a full page.
+	if logSize != 0 && (endIndex == 0 || endIndex > logSize) {
+		endIndex = logSize
+	}
 	request := &bulwarkv1.SearchRequest{
-		EndIndex: endIndex, Terms: filter.Terms, IncludesCandidates: filter.IncludesCandidates, IncludesFleets: true,
+		EndIndex: endIndex, MinLogSize: logSize, Terms: filter.Terms, IncludesCandidates: filter.IncludesCandidates, IncludesFleets: true,
 		StartTimeUs: encodeTimeLimit(filter.Since), EndTimeUs: encodeTimeLimit(filter.Until),
 	}
 	fetchPage := func(ctx context.Context, e *endpoint) (*SearchPage, error) {

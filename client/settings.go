@@ -20,19 +20,10 @@ type Settings struct {
 	LeaderOrder []string
 }
 
-// GetSettings returns the settings on which f + 1 members agree. The signer
+// GetSettings returns the settings on which a quorum agrees. The signer
 // must be an administrator or an auditor.
 func (c *Client) GetSettings(ctx context.Context, signer Signer) (*Settings, error) {
-	return c.fetchSettings(ctx, signer, claimNothing)
-}
-
-// GetCurrentSettings is GetSettings from a quorum, so the result includes every change that was certified before the call.
-func (c *Client) GetCurrentSettings(ctx context.Context, signer Signer) (*Settings, error) {
-	return c.fetchSettings(ctx, signer, claimAbsence)
-}
-
-func (c *Client) fetchSettings(ctx context.Context, signer Signer, suffix claim) (*Settings, error) {
-	response, err := readAgreed(ctx, c, signer, suffix, func(ctx context.Context, e *endpoint) (*bulwarkv1.GetPolicyResponse, error) {
+	response, err := readAgreed(ctx, c, signer, func(ctx context.Context, e *endpoint) (*bulwarkv1.GetPolicyResponse, error) {
 		return e.getService().GetPolicy(ctx, &bulwarkv1.GetPolicyRequest{})
 	})
 	if err != nil {
@@ -45,17 +36,17 @@ func (c *Client) fetchSettings(ctx context.Context, signer Signer, suffix claim)
 	}, nil
 }
 
-// FindPrincipals is ListPrincipals for those of names that are registered. As for GetCurrentSettings, a quorum agrees on each.
+// FindPrincipals is ListPrincipals for those of names that are registered.
 func (c *Client) FindPrincipals(ctx context.Context, signer Signer, names []string) (map[string]Principal, error) {
 	return findByName(names, func(principal Principal) string { return principal.Name }, func(startName string) ([]Principal, string, error) {
-		return c.fetchPrincipals(ctx, signer, &bulwarkv1.ListPrincipalsRequest{StartName: startName}, claimAbsence)
+		return c.fetchPrincipals(ctx, signer, &bulwarkv1.ListPrincipalsRequest{StartName: startName})
 	})
 }
 
-// FindResources is ListResources for those of names that are registered. As for GetCurrentSettings, a quorum agrees on each.
+// FindResources is ListResources for those of names that are registered.
 func (c *Client) FindResources(ctx context.Context, signer Signer, names []string) (map[string]Resource, error) {
 	return findByName(names, func(resource Resource) string { return resource.Name }, func(startName string) ([]Resource, string, error) {
-		return c.fetchResources(ctx, signer, startName, claimAbsence)
+		return c.fetchResources(ctx, signer, startName)
 	})
 }
 

@@ -27,8 +27,19 @@ func (c *Client) Sign(signer Signer, request certificate.Request) (*certificate.
 }
 
 // SubmitSigned submits a signed request and returns its verified entry: the
-// decision, or a pending entry. It is safe to repeat at any later time.
+// decision, or its pending entry if a quorum of members knows of no decision.
+// It is safe to repeat at any later time.
 func (c *Client) SubmitSigned(ctx context.Context, request *certificate.Request) (*Result, error) {
+	result, err := c.SubmitNew(ctx, request)
+	if err != nil || !result.IsPending() {
+		return result, err
+	}
+	return c.confirmPending(ctx, request)
+}
+
+// SubmitNew is SubmitSigned for a request that nobody has submitted before. No decision
+// can then precede the call, so a pending entry needs no further members.
+func (c *Client) SubmitNew(ctx context.Context, request *certificate.Request) (*Result, error) {
 	return c.runSubmission(ctx, request, time.Now())
 }
 
@@ -65,8 +76,8 @@ func (c *Client) runUnconfirmedSubmission(ctx context.Context, request *certific
 	return result, err
 }
 
-// Submit is Sign and then SubmitSigned. A new ID takes the council's time if
-// the local clock is wrong, or so far behind that the ID is older than the key.
+// Submit is Sign and then SubmitSigned, or SubmitNew if the ID is zero. A new ID takes the council's
+// time if the local clock is wrong, or so far behind that the ID is older than the key.
 func (c *Client) Submit(ctx context.Context, signer Signer, request certificate.Request) (*Result, error) {
 	if request.ID != (certificate.RequestID{}) {
 		signed, err := c.Sign(signer, request)

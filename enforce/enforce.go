@@ -189,7 +189,7 @@ func (g *Guard) checkRedeemable(ctx context.Context, approval *certificate.Certi
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	explanation, err := g.client.DryRun(ctx, g.signer, *request)
+	explanation, err := g.client.ScreenRedemption(ctx, g.signer, *request)
 	err = markKeyRefusal(err)
 	if err == nil && explanation.Decision.Outcome == certificate.OutcomeAccepted {
 		return nil

@@ -189,7 +189,8 @@ func (s service) GetIdentity(ctx context.Context, message *bulwarkv1.GetIdentity
 	if err != nil {
 		return nil, err
 	}
-	return &bulwarkv1.GetIdentityResponse{Principal: caller.Name, Roles: caller.Roles}, nil
+	tip := s.config.Store.Tip()
+	return &bulwarkv1.GetIdentityResponse{Principal: caller.Name, Roles: caller.Roles, CertifiedHeader: tip.Encode()}, nil
 }
 
 func (s service) GetPolicy(ctx context.Context, _ *bulwarkv1.GetPolicyRequest) (*bulwarkv1.GetPolicyResponse, error) {
@@ -219,6 +220,9 @@ func (s service) DryRun(ctx context.Context, message *bulwarkv1.DryRunRequest) (
 	}
 	if request.Principal != caller.Name {
 		return nil, s.refuse(bulwarkv1.Reason_REASON_PERMISSION_DENIED, "%s cannot evaluate a request of %s", caller.Name, request.Principal)
+	}
+	if err := caller.directory.CheckIDActivation(request); err != nil && message.GetChecksId() {
+		return nil, s.reportRefusal(explainError(err))
 	}
 	if caller, err = s.waitForCitedFleet(ctx, caller, request); err != nil {
 		return nil, err

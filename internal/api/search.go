@@ -27,6 +27,13 @@ func (s service) Search(ctx context.Context, message *bulwarkv1.SearchRequest) (
 	if count := len(message.GetTerms()); count > describe.MaxTermCount {
 		return nil, s.refuse(bulwarkv1.Reason_REASON_MALFORMED, "search has %d terms, the limit is %d", count, describe.MaxTermCount)
 	}
+	if logSize := message.GetMinLogSize(); logSize > s.config.Store.Tip().Header.LogSize {
+		return nil, s.refuse(bulwarkv1.Reason_REASON_NOT_READY, "member %d has no entry %d yet; try another member", s.config.Self, logSize-1)
+	}
+	caller, err = s.reloadReader(ctx) // with the roles at that log size
+	if err != nil {
+		return nil, err
+	}
 	terms := describe.FoldTerms(message.GetTerms())
 	indexes, nextIndex, refusal := s.scanLog(ctx, message, func(ctx context.Context, index uint64, entry *certificate.Entry) (bool, *bulwarkv1.Refusal) {
 		if entry.Request == nil || (entry.Request.IsFleet() || entry.Request.IsFleetUse()) && !message.GetIncludesFleets() {

@@ -31,6 +31,8 @@ func (s service) Submit(ctx context.Context, message *bulwarkv1.SubmitRequest) (
 			return nil, ctx.Err()
 		}
 		for _, o := range box.take() {
+			// Even the commit that this call has waited for may be that of an earlier call, and a later voted block may hold the decision.
+			o.isRetry = o.isRetry || o.certificate == nil && o.refusal == nil
 			proved, refusal := s.resolveOutcome(ctx, o)
 			if refusal != nil {
 				return nil, refusal.AsError()

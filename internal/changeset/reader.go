@@ -90,7 +90,7 @@ func (r Reader) FetchCurrent(changes certificate.ChangeSet) (current *Current, e
 	ctx, cancel := r.NewContext()
 	defer cancel()
 	current = &Current{}
-	if current.Settings, err = r.Client.GetCurrentSettings(ctx, r.Signer); err != nil {
+	if current.Settings, err = r.Client.GetSettings(ctx, r.Signer); err != nil {
 		return nil, err
 	}
 	if current.principals, err = r.Client.FindPrincipals(ctx, r.Signer, principalNames); err != nil {

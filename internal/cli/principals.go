@@ -30,7 +30,7 @@ func newPrincipalsCommand() *cobra.Command {
 		Use:   "principals [NAME]",
 		Short: "List principals with their roles and keys, as an administrator or auditor",
 		Long: `List every principal, or one, with their roles, attributes and keys. The list is
-not certified: it is the answer of f + 1 members, of which one at least is honest.
+not certified: it is the answer on which a quorum of members agrees.
 With --at or --source it is rebuilt from the verified log.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: flags.wrapRun(func(s *session, arguments []string) error {

@@ -18,7 +18,7 @@ func newResourcesCommand() *cobra.Command {
 		Short: "List registered resources with their attributes, as an administrator or auditor",
 		Long: `List the registered resources, or those whose names start with PREFIX. A request
 may also name a resource that is not registered. The list is not certified: it is
-the answer of f + 1 members, of which one at least is honest. With --at or
+the answer on which a quorum of members agrees. With --at or
 --source it is rebuilt from the verified log.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: flags.wrapRun(func(s *session, arguments []string) error {

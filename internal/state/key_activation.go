@@ -69,6 +69,11 @@ func (d *Directory) checkActivations(input *Input) error {
 		ErrIDBeforeActivation, request.ID, activation.Sub(request.ID.Time()).Round(time.Millisecond))
 }
 
+// CheckIDActivation returns ErrIDBeforeActivation if the ID of request is too old for its signing key.
+func (d *Directory) CheckIDActivation(request *certificate.Request) error {
+	return d.checkActivations(&Input{request: *request})
+}
+
 // CheckKeys returns ErrUnknownPrincipal, ErrInactiveKey or ErrUnknownMemberKey if a member must
 // not admit the request in input for a key that it names. It verifies no signature.
 func (d *Directory) CheckKeys(input *Input) error {

@@ -1910,11 +1910,14 @@ func (x *GetIdentityRequest) GetOmitRoles() bool {
 }
 
 type GetIdentityResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Principal     string                 `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
-	Roles         []string               `protobuf:"bytes,2,rep,name=roles,proto3" json:"roles,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Principal string                 `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
+	Roles     []string               `protobuf:"bytes,2,rep,name=roles,proto3" json:"roles,omitempty"`
+	// The member's latest header, after the blocks that it had voted for. The highest of a quorum
+	// includes every entry that was certified before the calls. It is empty with omit_roles.
+	CertifiedHeader []byte `protobuf:"bytes,3,opt,name=certified_header,json=certifiedHeader,proto3" json:"certified_header,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetIdentityResponse) Reset() {
@@ -1957,6 +1960,13 @@ func (x *GetIdentityResponse) GetPrincipal() string {
 func (x *GetIdentityResponse) GetRoles() []string {
 	if x != nil {
 		return x.Roles
+	}
+	return nil
+}
+
+func (x *GetIdentityResponse) GetCertifiedHeader() []byte {
+	if x != nil {
+		return x.CertifiedHeader
 	}
 	return nil
 }
@@ -2298,7 +2308,9 @@ type DryRunRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded request. Its signature is ignored and should be zero, so that
 	// the member cannot order it.
-	Request       []byte `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Request []byte `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// Refuses an ID that is older than its key with EXPIRED, as Submit would.
+	ChecksId      bool `protobuf:"varint,2,opt,name=checks_id,json=checksId,proto3" json:"checks_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2338,6 +2350,13 @@ func (x *DryRunRequest) GetRequest() []byte {
 		return x.Request
 	}
 	return nil
+}
+
+func (x *DryRunRequest) GetChecksId() bool {
+	if x != nil {
+		return x.ChecksId
+	}
+	return false
 }
 
 type DryRunResponse struct {
@@ -2925,8 +2944,10 @@ type SearchRequest struct {
 	IncludesCandidates bool `protobuf:"varint,5,opt,name=includes_candidates,json=includesCandidates,proto3" json:"includes_candidates,omitempty"`
 	// As in ListPendingRequest.
 	IncludesFleets bool `protobuf:"varint,6,opt,name=includes_fleets,json=includesFleets,proto3" json:"includes_fleets,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A member whose log has fewer entries refuses with NOT_READY, instead of leaving the rest out.
+	MinLogSize    uint64 `protobuf:"varint,7,opt,name=min_log_size,json=minLogSize,proto3" json:"min_log_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchRequest) Reset() {
@@ -2999,6 +3020,13 @@ func (x *SearchRequest) GetIncludesFleets() bool {
 		return x.IncludesFleets
 	}
 	return false
+}
+
+func (x *SearchRequest) GetMinLogSize() uint64 {
+	if x != nil {
+		return x.MinLogSize
+	}
+	return 0
 }
 
 // One call scans at most 16,384 entries, and returns at most 64.
@@ -3214,10 +3242,11 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"3\n" +
 	"\x12GetIdentityRequest\x12\x1d\n" +
 	"\n" +
-	"omit_roles\x18\x01 \x01(\bR\tomitRoles\"I\n" +
+	"omit_roles\x18\x01 \x01(\bR\tomitRoles\"t\n" +
 	"\x13GetIdentityResponse\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x14\n" +
-	"\x05roles\x18\x02 \x03(\tR\x05roles\"^\n" +
+	"\x05roles\x18\x02 \x03(\tR\x05roles\x12)\n" +
+	"\x10certified_header\x18\x03 \x01(\fR\x0fcertifiedHeader\"^\n" +
 	"\x12ListPendingRequest\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\x04R\n" +
 	"startIndex\x12'\n" +
@@ -3242,9 +3271,10 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x12ListEventsResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +
-	"next_index\x18\x02 \x01(\x04R\tnextIndex\")\n" +
+	"next_index\x18\x02 \x01(\x04R\tnextIndex\"F\n" +
 	"\rDryRunRequest\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\fR\arequest\"H\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\x12\x1b\n" +
+	"\tchecks_id\x18\x02 \x01(\bR\bchecksId\"H\n" +
 	"\x0eDryRunResponse\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12 \n" +
 	"\vdiagnostics\x18\x02 \x03(\tR\vdiagnostics\"\x12\n" +
@@ -3287,14 +3317,16 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x02 \x01(\tR\n" +
-	"attributes\"\xe0\x01\n" +
+	"attributes\"\x82\x02\n" +
 	"\rSearchRequest\x12\x1b\n" +
 	"\tend_index\x18\x01 \x01(\x04R\bendIndex\x12\x14\n" +
 	"\x05terms\x18\x02 \x03(\tR\x05terms\x12\"\n" +
 	"\rstart_time_us\x18\x03 \x01(\x03R\vstartTimeUs\x12\x1e\n" +
 	"\vend_time_us\x18\x04 \x01(\x03R\tendTimeUs\x12/\n" +
 	"\x13includes_candidates\x18\x05 \x01(\bR\x12includesCandidates\x12'\n" +
-	"\x0fincludes_fleets\x18\x06 \x01(\bR\x0eincludesFleets\"S\n" +
+	"\x0fincludes_fleets\x18\x06 \x01(\bR\x0eincludesFleets\x12 \n" +
+	"\fmin_log_size\x18\a \x01(\x04R\n" +
+	"minLogSize\"S\n" +
 	"\x0eSearchResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +
