@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// maxStaleness is how long after an entry was certified a member may still claim that it is absent.
+	// maxStaleness is how long after an entry was certified a single member may still claim that it is absent. The client never may.
 	maxStaleness = 3*time.Second + clockTolerance
 	// never is the time of an event that did not happen.
 	never = certificate.Timestamp(math.MaxInt64)
@@ -29,6 +29,7 @@ type observation struct {
 	*operation
 	startAt certificate.Timestamp
 	key     requestKey
+	idTime  certificate.Timestamp
 	indexes []uint64
 	// isLogged means that the log holds exactly the operation's request.
 	isLogged bool
@@ -71,7 +72,7 @@ func (c *checker) checkOperations() {
 
 func (c *checker) checkCertificate(recorded *operation) observation {
 	request := mustSucceed(certificate.ParseRequest(recorded.Request))
-	o := observation{operation: recorded, startAt: c.StartAt, key: getKey(request), indexes: c.indexes[getKey(request)]}
+	o := observation{operation: recorded, startAt: c.StartAt, key: getKey(request), idTime: request.ID.Time(), indexes: c.indexes[getKey(request)]}
 	o.isLogged = len(o.indexes) > 0 && bytes.Equal(c.entries[o.indexes[0]].Request.Encode(), o.Request)
 	if o.Answer != answerCertificate && o.Answer != answerMalformed {
 		return o
@@ -102,6 +103,17 @@ func (c *checker) checkAnswer(o *observation, times timeline) {
 	}
 	// wasCertified reports whether a client held the entry more than margin before o began.
 	wasCertified := func(index uint64, margin time.Duration) bool { return times.certifiedAt[index] < o.SentAt.Add(-margin) }
+	staleness := maxStaleness
+	if o.Member == viaClient {
+		staleness = 0
+	}
+	if o.Member == viaClient && !o.IsRead && o.Answer == answerRefusal {
+		c.Expect(checkRefusal, o.HasFutureID == (o.idTime.Sub(o.SentAt) > certificate.RequestWindow), "%v was refused; reported as an ID in the future: %t", o, o.HasFutureID)
+	}
+	if o.isProven && !o.MustFail && (o.IsRead || o.Member == viaClient) {
+		latest := o.indexes[len(o.indexes)-1]
+		c.Expect(checkRead, o.Index == latest || !wasCertified(latest, staleness), "%v is still pending after its decision", o)
+	}
 	switch {
 	case o.Answer == answerUnknown || o.Answer == answerMalformed:
 	case o.MustFail:
@@ -109,12 +121,9 @@ func (c *checker) checkAnswer(o *observation, times timeline) {
 	case o.Answer == answerConflict:
 		c.Expect(checkRefusal, len(o.indexes) > 0 && !o.isLogged, "%v got a false conflict", o)
 	case o.IsRead && o.Answer == answerRefusal:
-		isRecent := o.Refusal == bulwarkv1.Reason_REASON_NOT_FOUND && (len(o.indexes) == 0 || !wasCertified(o.indexes[0], maxStaleness))
+		isRecent := o.Refusal == bulwarkv1.Reason_REASON_NOT_FOUND && (len(o.indexes) == 0 || !wasCertified(o.indexes[0], staleness))
 		c.Expect(checkRead, isRecent, "%v was refused with %v", o, o.Refusal)
 		c.Counts["reads that missed a recent entry"]++
-	case o.IsRead && o.isProven:
-		latest := o.indexes[len(o.indexes)-1]
-		c.Expect(checkRead, o.Index == latest || !wasCertified(latest, maxStaleness), "%v is still pending after its decision", o)
 	case o.IsRead:
 	case o.isLogged && wasCertified(o.indexes[0], 0):
 		c.Expect(checkRetry, o.isProven, "the retry of %v got no entry: %v", o, o.Refusal)

@@ -131,14 +131,20 @@ func (r *recorder) signRequest(signer client.Signer, request certificate.Request
 }
 
 func (r *recorder) submitOperation(ctx context.Context, o operation, request *certificate.Request) *client.Result {
+	return r.submitWith(ctx, o, request, (*client.Client).SubmitSigned)
+}
+
+func (r *recorder) submitWith(ctx context.Context, o operation, request *certificate.Request,
+	submit func(*client.Client, context.Context, *certificate.Request) (*client.Result, error),
+) *client.Result {
 	o.Request, o.IsHostile, o.IsUrgent = request.Encode(), isHostile(request.Principal), request.Urgent
 	return r.callClient(ctx, o, func(ctx context.Context, c *client.Client) (*client.Result, error) {
-		return c.SubmitSigned(ctx, request)
+		return submit(c, ctx, request)
 	})
 }
 
 func (r *recorder) submitNew(ctx context.Context, signer client.Signer, request certificate.Request) *client.Result {
-	return r.submitOperation(ctx, operation{}, r.signRequest(signer, request))
+	return r.submitWith(ctx, operation{}, r.signRequest(signer, request), (*client.Client).SubmitNew)
 }
 
 func (r *recorder) submitConcurrently(ctx context.Context, requests ...*certificate.Request) {

@@ -102,6 +102,11 @@ var plantedViolations = []struct {
 		read.IsRead = true
 		refuseOperation(read, bulwarkv1.Reason_REASON_NOT_FOUND)
 	}},
+	{"read that the client misses by an instant", checkRead, func(m *mutator) {
+		read := m.addRetry()
+		read.IsRead, read.SentAt = true, m.findSubmission().EndedAt.Add(time.Millisecond)
+		refuseOperation(read, bulwarkv1.Reason_REASON_NOT_FOUND)
+	}},
 	{"timeout", checkAnswered, func(m *mutator) { m.addRetry().Answer = answerUnknown }},
 	{"false conflict", checkRefusal, func(m *mutator) { m.addRetry().Answer = answerConflict }},
 	{"invalid request certified", checkRefusal, func(m *mutator) { m.addRetry().MustFail = true }},

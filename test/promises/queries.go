@@ -52,18 +52,18 @@ type listItem struct {
 func (c *checker) findListItems(times timeline) map[uint64]listItem {
 	items := map[uint64]listItem{}
 	// A certificate also finalizes every earlier entry.
-	certifiedAt := never.Add(-maxStaleness)
+	certifiedAt := never
 	for index, entry := range slices.Backward(c.entries) {
 		certifiedAt = min(certifiedAt, times.certifiedAt[index])
-		switch from := certifiedAt.Add(maxStaleness); {
+		switch {
 		case entry.Evidence != nil:
-			items[uint64(index)] = listItem{queryEvidence, from, never}
+			items[uint64(index)] = listItem{queryEvidence, certifiedAt, never}
 		case entry.Request != nil && entry.Decision.Outcome == certificate.OutcomePending:
 			decidedAt := entry.Time.Add(time.Duration(entry.Decision.ValiditySeconds) * time.Second)
 			if indexes := c.indexes[getKey(entry.Request)]; len(indexes) > 1 {
 				decidedAt = min(decidedAt, c.entries[indexes[1]].Time)
 			}
-			items[uint64(index)] = listItem{queryPending, from, decidedAt.Add(-maxBlockSkew)}
+			items[uint64(index)] = listItem{queryPending, certifiedAt, decidedAt.Add(-maxBlockSkew)}
 		}
 	}
 	return items

@@ -50,6 +50,8 @@ type operation struct {
 	Refusal bulwarkv1.Reason
 	// HasUnrefusedCopy marks a refusal that the client reported as the hint of client.ErrUnrefusedCopy.
 	HasUnrefusedCopy bool
+	// HasFutureID marks a refusal that the client reported as the hint of client.ErrFutureID.
+	HasFutureID bool
 	// The certificate, whose certified header is record.Headers[HeaderIndex].
 	Entry       []byte
 	Index       uint64

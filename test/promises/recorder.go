@@ -151,7 +151,7 @@ func (r *recorder) callClient(ctx context.Context, o operation, call func(contex
 	}
 	// The refusal of an ID in the future is never final, and is checked in the same way.
 	if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok && errors.Is(err, client.ErrFutureID) {
-		err = unknown.Hint
+		err, o.HasFutureID = unknown.Hint, true
 	}
 	if errors.Is(err, client.ErrConflict) {
 		o.Answer = answerConflict
