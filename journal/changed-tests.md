@@ -145,3 +145,24 @@ By a model that wrote none of these changes, against `12dbf6b1`. It ran the succ
 | membership `TestSuccessorKeepsADecisionThatIsOnlyInWALs` | As strict: it fails if the export drops suspensions. |
 
 The reviewer changed cli `exec.txtar`, which sent `PERCENT` beside `percent`. The council now [denies that](restrictions-review.md), so the script sends such a pair that no policy reads.
+
+## Review of the refusals, the reads and the approver proofs
+
+By a model that wrote none of these changes, against `12dbf6b1`.
+
+| Test | Verdict |
+|---|---|
+| client `TestBadRequestIsRefusedOnceEnoughMembersAgree` | Required for a new ID, whose refusal is final only after 2 s. The old limit of 1 s is restored for an ID that is older. |
+| api `TestRefusedRequestsDelayNoOtherOnTheirConnection` | Needlessly weaker for replays, whose last answer was no longer timed. That is restored, also for unknown keys with an old ID. Only refusals that must wait are exempt. |
+| client `TestRefusalIsUnknownOutcomeWhileMemberHoldsCopy` | As strict for the client: the same three reasons and assertions. The members' mapping of errors to reasons is in `final_refusal_test.go`. |
+| client `TestSubmitSignsNoSecondRequestAfterFutureID` | Required, but it lost its scenario, a step of the client's clock. `TestSubmitSignsOneRequestAfterAStepOfTheClock` has it again, and counts the submissions. |
+| cli `bad_input.txtar` | Required. Exit code 4 is also that of a timeout, so the script now requires the cause too. |
+| promises `callClient` | Weaker: it took `ErrFutureID` as a refusal of any ID, and still accepted a final refusal of a future one. The checker now requires that error exactly for an ID in the future. |
+| promises `maxStaleness` | Unchanged, and so weaker than the new promise. The client's reads, lists and retries now get no tolerance; a single member keeps its 3 s. |
+| state's cost tests | As strict: `isTooCostly` requires `ErrTooCostly` where any error had passed. `TestFleetIsRefused` accepted any `policy_error`, and now checks the cause. |
+| sim `findCostliestShape`, `attacks.txt` | As strict, by reading: the search ends at the same shape, and the planted bug disables the same condition. |
+| state `key_status_upgrade_test.go` | Needlessly weaker: eight scenarios stopped at rules version 4, although all hold in version 5. They now run under both. |
+| state `TestReviewedFleetsDoNotDelayThePeriodicRecheck` | Required, since the fix is outside the state machine. It submits the statement itself, and `TestMemberAsksForTheRecheckOfAFleetBehindABacklog` has the old backlog on real members. |
+| client `TestColdHistoryTakesThreeRoundTripsAndAWarmOneTakesOne` | Required: the same round trips and margin, to the nearest quorum. One more round trip would exceed either limit. |
+| client `TestColdAgreementAsksNearestMembers` | Stricter for the list, which has three round trips instead of four. The read from f + 1 members keeps its 104 ms. |
+| client `TestDisputedEntriesDoNotDelayListPending` | Required, since two of four members are no quorum. Its limits fell from 20 s to 2 s and 500 ms. |
