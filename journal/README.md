@@ -5,7 +5,7 @@ its time. [The manual](../README.md) describes today's, and its [glossary](../do
 
 Models wrote the code and these entries, and did every review, trial and check that they report; no person took part. *The first release* is
 commit `0ca65fc`, *the second release* `27bbcc9`, and *the third* `263f522`. P1 to P8 are the [promises](../docs/threat-model.md#promises). A *target* is a figure that was set
-before the work.
+before the work. A path under `test/cases` names a script that commit `12dbf6b1` has. [open-leads](open-leads.md) lists what is suspected and unresolved.
 
 ## Consensus and liveness
 
@@ -96,6 +96,7 @@ before the work.
 - [adversary-search](adversary-search.md): Searching for attacks on liveness
 - [disabled-rules](disabled-rules.md): Testing that each rule is needed
 - [lab](lab.md): Byzantine members and faults on real processes
+- [one-rig](one-rig.md): One catalog of scenarios for one machine and for many, without a coordinator
 - [wan-emulation](wan-emulation.md): Emulating the WAN on one machine
 - [independent-check](independent-check.md): The check of the promises, and its runs
 - [second-verifier](second-verifier.md): A verifier that a model wrote from the manual alone

@@ -1,6 +1,6 @@
 # After a network outage, a client waits for TCP's retransmission
 
-**Open. Found by** a model that recorded histories, with [this case](../test/cases/record/client_waits_for_tcp_retransmission.md). It breaks the bound of 5 s on a wait.
+**Open. Found by** a model that recorded histories, with the case `test/cases/record/client_waits_for_tcp_retransmission`. It breaks the bound of 5 s on a wait.
 
 **Symptom.** After 15 s of dropped packets, a client got no answer for 11.5 s more. No call failed, and no answer was wrong.
 

@@ -1,6 +1,6 @@
 # Floods kept a leader from verifying honest requests
 
-**Found by** a model that tested the core, with [this case](../test/cases/failover/floods_delay_honest_requests.md). It came with [another fix](bug-timed-requests-wait-behind-verification.md), `b16d73e`, and was never released.
+**Found by** a model that tested the core, with the case `test/cases/failover/floods_delay_honest_requests`. It came with [another fix](bug-timed-requests-wait-behind-verification.md), `b16d73e`, and was never released.
 
 **Symptom.** Beside ten floods, on seven members that shared two cores, honest and urgent requests waited about 60% longer at the p99. None failed.
 

@@ -1,6 +1,6 @@
 # Jitter counted as a shortage of CPU
 
-**Found by** a model that tested the core, with [this case](../test/cases/durability/link_jitter_prevents_handover.md). It came with [another fix](bug-rebroadcasts-sustain-an-overload.md), and was never released.
+**Found by** a model that tested the core, with the case `test/cases/durability/link_jitter_prevents_handover`. It came with [another fix](bug-rebroadcasts-sustain-an-overload.md), and was never released.
 
 **Symptom.** With one of four members down, a leader whose link delay alternated between 20 and 120 ms kept its place for the whole 15 s, instead of 2.8 s.
 

@@ -1,6 +1,6 @@
 # Heartbeats under retired transport keys stopped a member's complaints until its restart
 
-A model that tested recorded runs found it: [the case](../test/cases/record/retired_keys_stop_complaints.md) kept a mute leader for 40 s, with three honest members of four.
+A model that tested recorded runs found it: the case `test/cases/record/retired_keys_stop_complaints` kept a mute leader for 40 s, with three honest members of four.
 
 **Cause.** A member does not blame its leader while it lacks a height that f + 1 peers reported. It sampled that height again only once it had reached it.
 A member that had missed a rotation took heartbeats with the height 2^40 under the retired keys. Peers that lost a reported height had the same effect.

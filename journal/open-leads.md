@@ -1,0 +1,55 @@
+# Open leads
+
+Models that tested the programs noted these leads, and nobody has resolved them. None is a confirmed bug unless it says so. Remove a lead when you fix it or rule it out.
+The list was compared with the code of rules version 5 by reading, unless an item says that it was repeated.
+
+## Could give a wrong answer
+
+- **A nested JSON key in another case.** `{"options": {"Force": true}}` passes a `forbid` on `context.options has force`, and a service whose decoder ignores case, as Go's does, reads it as `force`.
+  `policy check --cases` confirms the approval; it was not tried behind `proxy`. `proxy` refuses only an object with two keys that differ in case. A permit that compares the whole record is safe.
+- **A false report of a halt.** A member logged "council is halted ... start a successor council" for 0.1 to 3 s in two membership changes, and then continued.
+  `explainState` in `internal/replica/status.go` counts the removed members as observers until it has committed the change.
+- **A silent address.** `Reports` in `internal/trustroot` treats an address that was silent in one poll as failed in the next, so it gets no grace period there. Nobody has tried to exploit that.
+
+## Could make stored data unreadable
+
+- If a copy of a later frame is in the position of an earlier one in `active`, the intact frames between them cannot be read with `--source`. It was seen once, before the store recorded the start of the active segment.
+- A survivor whose old segments are evicted gives no tile export, because `--source` refuses `--archive`.
+- A refused review that cites an old ID may make a recent search or export need that old segment.
+
+## Could deny what should be allowed
+
+- With over 16 approvers, the suspension of one whose review did not count also denied the redemption. It was seen once, under rules version 4.
+- A fleet of `break` or freeze operations from before rules version 4 has no lease exemption.
+- A role that one policy added and the next removed loses access to the decision, unless its holder is a counted reviewer.
+- With an empty `PATH`, `exec` refuses a script whose `env` would find its command in the working directory. The approval stays unused.
+- A certificate with about 150 transitions of 31 members exceeds the limit of `proxy` on headers.
+
+## Could cause delays
+
+- The complaint timers might stop if some honest members are alone in a later view, so that a height that f + 1 peers reported cannot commit again. It needs f of at least 2.
+- `usualRoundTrip` in `internal/peers` rises by only 4 ms an hour. After a lasting change of route every member counts as distant, and none offers to take the leadership back to the preferred site.
+- Ten faulty senders can shrink a member's rebroadcast window (`internal/mempool/rebroadcast.go`), and one member's lasting refusal may end the pacing of a shed call.
+- A thousand light clients that were short of CPU spent a fifth of it on membership polls during `ten-leaders-mute`, and waited 20 s. Such polls may sustain themselves.
+- Small councils on 2 or 3 cores took 13 to 17 s to drain a backlog, or did not recover, when 15 to 50% of the calls came from new clients. Without new clients they took 0.1 s.
+- After a pause of 11 members for 30 s, 30 gateways took 35 s to drain 9,000 calls.
+- With 38 processes on three cores, 31 voting members certified nothing for 81 s after a restart, with WAL writes of over 5 s. It was seen once.
+- With a `jitter_ms` of 30 to 50, a leader with a slow disk handed over after 6 to 8 s instead of 3.
+- Nothing limits the redemptions that `proxy` has in progress, so a burst may need more of its CPU time than `--timeout`.
+- `pending` took 4 s for 200 lease fleets of 1,000 resources beside full tables, and may reach its timeout.
+
+## Unclear messages
+
+- `doctor --dir` says that all peers accept connections if a link completes the TCP handshake and then passes no data.
+- A member that is restored with retired keys answers `/readyz` with `syncing: starting`. `doctor --dir` names the cause.
+- `--source data/log` called evicted segments damaged, and also a log that has only the genesis. With a retired `council.json` it advised `council update`, which fails with f or fewer survivors.
+
+## Never tried on real processes
+
+| Area | Untried |
+|---|---|
+| Scale | Disk faults, archives and snapshot starts with 31 members; a split of 60 s with 31 members at 2,000 requests a second; outages of over 5 minutes with calls that have no timeout |
+| Disks | Lost renames and directory entries; torn sectors; power loss during an eviction or a repair; the loss of both copies of the membership changes on all members |
+| Attacks | A hostile uploader to the archive; forged frames in `damaged*`; removed members that send malformed or slow data; colluders against the table of uses or the recheck; a false `Bulwark-Log-Time` header; a leader that times its delays to the deadline |
+| Membership | The guards beside a link that fails in one direction; a client whose `council.json` is two replacements old while f members are down; a snapshot start during a recheck |
+| Platforms | `exec` and `proxy` on macOS and Windows, with BusyBox, and under systemd; gRPC clients on BoringSSL, which may not offer Ed25519 |
