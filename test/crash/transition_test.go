@@ -33,10 +33,17 @@ func (f sealStallingFS) OpenFile(path string, flag int) (disk.File, error) {
 func TestCouncilRecoversWhenAStoredMembershipChangeIsInNoLog(t *testing.T) {
 	source := newTemplate(t)
 	const offlineID = 3 // does not vote on the change, so its WAL lacks the block
-	for name, test := range map[string]struct{ informedIDs, restartedIDs []certificate.MemberID }{
-		"all know the change":                      {allIDs, allIDs},
-		"half know the change":                     {[]certificate.MemberID{2, offlineID}, allIDs},
-		"only a member without the block knows it": {[]certificate.MemberID{offlineID}, []certificate.MemberID{0, 1, offlineID}},
+	for name, test := range map[string]struct {
+		informedIDs, restartedIDs []certificate.MemberID
+		// hasErasedKeys rotates every member, and the informed ones have erased their retired signing keys.
+		hasErasedKeys bool
+	}{
+		"all know the change":                      {allIDs, allIDs, false},
+		"half know the change":                     {[]certificate.MemberID{2, offlineID}, allIDs, false},
+		"only a member without the block knows it": {[]certificate.MemberID{offlineID}, []certificate.MemberID{0, 1, offlineID}, false},
+		"all have erased their keys":               {allIDs, allIDs, true},
+		"half have erased their keys":              {[]certificate.MemberID{2, offlineID}, allIDs, true},
+		"two of three have erased their keys":      {[]certificate.MemberID{1, offlineID}, []certificate.MemberID{0, 1, offlineID}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -47,7 +54,11 @@ func TestCouncilRecoversWhenAStoredMembershipChangeIsInNoLog(t *testing.T) {
 				c.nodes[id].fileSystem = sealStallingFS{c.nodes[id].disk, resume}
 			}
 			c.startMembers(voterIDs...)
-			pending, _ := c.proposeRotation(targetID)
+			rotatedIDs := []certificate.MemberID{targetID}
+			if test.hasErasedKeys {
+				rotatedIDs = allIDs
+			}
+			pending, _ := c.proposeRotation(rotatedIDs...)
 			reviewed := make(chan error, 1)
 			go func() { _, err := c.approveGovernance(pending); reviewed <- err }()
 			for len(c.client.Council().Transitions()) == 0 && wait.Sleep(c.ctx, pollInterval) == nil {
@@ -69,6 +80,9 @@ func TestCouncilRecoversWhenAStoredMembershipChangeIsInNoLog(t *testing.T) {
 				require.NoError(t, disk.WriteFileAtomically(n.disk, filepath.Join(n.directory.DataPath, "council.json"), require.Value(changed.MarshalJSON())))
 				if _, found := c.openLedger(id).FindNextTransition(); !found {
 					t.Fatalf("the log of member %d holds the membership change", id)
+				}
+				if test.hasErasedKeys {
+					require.NoError(t, n.directory.KeyGenerations[0].EraseSigningKey(n.directory.Path))
 				}
 			}
 			c.checkInspection(changed.Transitions()[0].Header.LogSize)

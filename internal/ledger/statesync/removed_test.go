@@ -6,6 +6,7 @@ import (
 	"net"
 	"path"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -112,8 +113,10 @@ func TestHistoryForgedByRemovedMembersIsNotStored(t *testing.T) {
 				h := ledgertest.NewHistory(t, 13)
 				removed := newNetwork(t, serveForgedHistory(t, h, h.Chain.Fork(), 30).ledger)
 				genuine := NewServer(h.Grow(20).RotateKeys(6).RotateKeys(4).Source, 1<<40)
+				var hasServedFrames atomic.Bool
 				for id := range certificate.MemberID(13) {
 					removed.behaviors[id] = func(stream net.Conn, r request, chunks [][]byte) {
+						hasServedFrames.CompareAndSwap(false, r.kind == requestFrames && len(chunks) > 0)
 						if isSealReported && r.kind == requestStatus {
 							chunks = listChunks(genuine, r)
 						}
@@ -123,6 +126,7 @@ func TestHistoryForgedByRemovedMembersIsNotStored(t *testing.T) {
 				local := openCurrentLedger(t, h, memdisk.New(1), 0, ledgertest.NoSnapshotLag)
 				require.NoError(t, newShrunkClient(local, newNetwork(t, local), removed).CatchUp(newTestContext(t)))
 				require.Equal(t, "tip height", local.Store.Tip().Header.Height, 0)
+				require.Equal(t, "the removed members have served forged frames", hasServedFrames.Load(), isSealReported)
 			})
 		})
 	}
