@@ -6,15 +6,29 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/assignment"
+	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 )
 
 // verificationBytesPerSecond reads the 10 TB of seven years in under four days.
 const verificationBytesPerSecond = 32 << 20
 
 func (m *member) newAssignment() *assignment.Tracker {
+	wholeLogSequence, err := memberdir.LoadWholeLogSequence(m.options.FS, m.directory.DataPath)
+	if err != nil {
+		wholeLogSequence = m.ledger.Council().Membership().Sequence()
+		m.logger.Warn("assuming that this member has stated to keep the whole log", "sequence", wholeLogSequence, "error", err)
+	}
 	return assignment.NewTracker(assignment.Config{
 		Self: m.self, GetCouncil: m.ledger.Council, GetVerifiedSequence: m.getVerifiedSequence, IsMember: m.isMemberOf,
+		WholeLogSequence: wholeLogSequence, ListVerifiers: m.listLogVerifiers,
 	})
+}
+
+func (m *member) listLogVerifiers(membership *certificate.Membership) []certificate.MemberID {
+	if directory := m.ledger.Machine.Directory(); directory.Membership().Hash() == membership.Hash() {
+		return directory.ListLogVerifiers()
+	}
+	return nil
 }
 
 // getVerifiedSequence returns the sequence of the latest membership whose members have logged that they hold their segments.

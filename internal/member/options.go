@@ -35,6 +35,8 @@ type Options struct {
 	WrapStream func(net.Conn) net.Conn
 	// Ledger lets a test fill segments with few entries.
 	Ledger ledger.Options
+	// StorageTaskInterval, unless 0, lets a test shorten the time between the passes of the scrub and of the archiver.
+	StorageTaskInterval time.Duration
 }
 
 // Interceptor filters a member's traffic. Each filter returns false to drop its

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,6 +38,7 @@ func (m *member) startStorage() error {
 		return err
 	}
 	m.registerStorageMetrics(factory)
+	m.registerVerificationMetrics(factory)
 	m.group.Go(func() error { m.checkSegmentFiles(); return nil })
 	completedAt := factory.NewGauge(prometheus.GaugeOpts{
 		Name: "bulwark_scrub_completed_time_seconds", Help: "Unix time at which this process last finished a scrub of the whole log, or 0.",
@@ -126,7 +128,7 @@ func (m *member) runStorageTask(name string, factory promauto.Factory, task func
 	failures := factory.NewCounter(prometheus.CounterOpts{
 		Name: "bulwark_storage_task_failures_total", Help: "Failed passes of a background task.", ConstLabels: prometheus.Labels{"task": name},
 	})
-	m.runPeriodically(storageTaskInterval, func() error {
+	m.runPeriodically(cmp.Or(m.options.StorageTaskInterval, storageTaskInterval), func() error {
 		if err := task(); err != nil && m.ctx.Err() == nil {
 			failures.Inc()
 			m.logger.Error("storage task failed and will be repeated", "task", name, "error", err)

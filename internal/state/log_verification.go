@@ -64,10 +64,10 @@ func (d *Directory) ListLogVerifiers() (ids []certificate.MemberID) {
 }
 
 // IsLogVerificationDue reports whether the member id has yet to get its verification logged.
-// It is not due once the statements of the others have verified the membership.
+// It stays due once the others have verified the membership, because they cannot evict the member's segments without it.
 func (d *Directory) IsLogVerificationDue(id certificate.MemberID) bool {
 	_, isMember := d.Membership().Find(id)
-	return isMember && d.Rules() >= certificate.Rules5 && !d.members.isVerified() && !slices.Contains(d.ListLogVerifiers(), id)
+	return isMember && d.Rules() >= certificate.Rules5 && d.Membership().Sequence() > 0 && !slices.Contains(d.ListLogVerifiers(), id)
 }
 
 // MakeLogVerification returns the statement of the member id that it has verified its log for the current membership.

@@ -42,6 +42,17 @@ func TestMembershipIsVerifiedOnceEverySegmentHasAnHonestCopy(t *testing.T) {
 	}
 }
 
+func TestLogVerificationOfAMemberIsLoggedAfterTheOthersSuffice(t *testing.T) {
+	h := newHarness(t)
+	h.applyChanges(h.newMembershipChange())
+	h.commit(blockInterval, h.newLogVerifications(true, 0, 1, 2)...)
+	h.requireVerifiedSequence(1)
+	h.commit(blockInterval, h.newLogVerifications(false, 3)...)
+	h.requireVerifiedSequence(1)
+	require.Equal(t, "verifier count", len(h.leader.Directory().ListLogVerifiers()), 4)
+	h.requireRefusal(h.newLogVerifications(true, 3)[0], ErrObsolete)
+}
+
 func TestLogVerificationIsUnforgeableAndCountsOnce(t *testing.T) {
 	h := newHarness(t)
 	h.requireRefusal(h.newLogVerifications(true, 0)[0], ErrObsolete) // the genesis needs none

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
@@ -58,13 +59,20 @@ func runWithArchive(t *testing.T, directory string, id certificate.MemberID, con
 
 // runMembers runs four members until the end of the test, and returns the path of the log messages of member id.
 func runMembers(t *testing.T, directory string, id certificate.MemberID) string {
+	return runSelectedMembers(t, directory, id, 0, 1, 2, 3)
+}
+
+// runSelectedMembers is runMembers for runningIDs.
+func runSelectedMembers(t *testing.T, directory string, id certificate.MemberID, runningIDs ...certificate.MemberID) string {
 	messages := require.Value(os.Create(filepath.Join(t.TempDir(), "messages")))
 	var members sync.WaitGroup
 	t.Cleanup(func() { members.Wait(); require.NoError(t, messages.Close()) })
-	for current := range certificate.MemberID(4) {
+	for _, current := range runningIDs {
 		options := member.Options{
 			Directory: provision.GetMemberPath(directory, current), Logger: slog.New(slog.DiscardHandler),
 			Ledger: ledger.Options{Store: logstore.Options{Layout: smallLayout}, SnapshotLag: 3 << smallLayout.SegmentBits},
+
+			StorageTaskInterval: 100 * time.Millisecond,
 		}
 		if current == id {
 			options.Logger = slog.New(slog.NewTextHandler(messages, nil))

@@ -106,3 +106,40 @@ func TestFormerHolderEvictsOnlyAfterAVerifiedMembership(t *testing.T) {
 	isMember = false
 	checkRoles()
 }
+
+func TestStatementOfAWholeLogBindsUntilOthersVouchForASegment(t *testing.T) {
+	t.Parallel()
+	const self, absentID = 2, 3
+	chain, verifiedSequence, verifiers := chaintest.New(t, 4), uint64(1), []certificate.MemberID{0, 1, self}
+	tracker := NewTracker(Config{
+		Self: self, GetCouncil: func() *certificate.Council { return chain.Council }, WholeLogSequence: 1,
+		GetVerifiedSequence: func() uint64 { return verifiedSequence }, IsMember: func(*certificate.Membership) bool { return true },
+		ListVerifiers: func(*certificate.Membership) []certificate.MemberID { return verifiers },
+	})
+	rotateKeys := func() (changeHeight uint64) {
+		for range 30 {
+			chain.Append(1)
+		}
+		chain.Seal(chain.NewMembership(chain.Council.Membership().Sequence()+1, 4))
+		return chain.Tip.Height
+	}
+	statedHeight := rotateKeys()
+	// checkEvictions expects that only the segments of keptIDs stay below statedHeight, and only the member's own above it.
+	checkEvictions := func(keptIDs ...certificate.MemberID) {
+		t.Helper()
+		for firstHeight := range 3 * statedHeight {
+			isKept := slices.ContainsFunc(ListHolders(chain.Council.Membership(), firstHeight), func(id certificate.MemberID) bool {
+				return id == self || firstHeight <= statedHeight && slices.Contains(keptIDs, id)
+			})
+			require.Equal(t, fmt.Sprint("CanEvict at height ", firstHeight), tracker.CanEvict(firstHeight), !isKept)
+		}
+	}
+	checkEvictions(absentID)
+	verifiers = append(verifiers, absentID)
+	checkEvictions()
+	rotateKeys()
+	verifiers = nil
+	checkEvictions(0, 1, absentID)
+	verifiedSequence = 2
+	checkEvictions()
+}

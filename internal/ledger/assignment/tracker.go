@@ -16,6 +16,11 @@ type Config struct {
 	GetVerifiedSequence func() uint64
 	// IsMember reports whether this machine has the keys of Self in a membership.
 	IsMember func(*certificate.Membership) bool
+	// WholeLogSequence is that of the last membership for which this machine has stated that it keeps the whole log, or 0.
+	// It is constant, because a process that can make that statement has no retention.
+	WholeLogSequence uint64
+	// ListVerifiers returns the members whose verification for a membership is logged, or none if it is not the current one.
+	ListVerifiers func(*certificate.Membership) []certificate.MemberID
 }
 
 // A Tracker follows one member's segments across membership changes. It
@@ -44,7 +49,25 @@ func (t *Tracker) IsAssigned(firstHeight uint64) bool { return t.getRole(firstHe
 // CanEvict reports whether other members are responsible for the segment at firstHeight. A former holder stays responsible until a
 // later membership is verified. A machine outside the latest membership evicts nothing, since the members may still need its disk.
 func (t *Tracker) CanEvict(firstHeight uint64) bool {
-	return t.getRole(firstHeight) == role{} && t.config.IsMember(t.config.GetCouncil().Membership())
+	return t.getRole(firstHeight) == role{} && t.config.IsMember(t.config.GetCouncil().Membership()) && !t.isBoundByWholeLogStatement(firstHeight)
+}
+
+// isBoundByWholeLogStatement reports whether this machine may have the only honest copy of the segment at firstHeight. Statements of whole
+// logs verify a membership without the holders, so they bind until a later one is verified, or every holder of the segment has stated too.
+func (t *Tracker) isBoundByWholeLogStatement(firstHeight uint64) bool {
+	if t.config.WholeLogSequence == 0 || t.config.WholeLogSequence < t.config.GetVerifiedSequence() {
+		return false
+	}
+	council := t.config.GetCouncil()
+	transitions := council.Transitions()
+	if t.config.WholeLogSequence > uint64(len(transitions)) { // the member has yet to fetch a change that it had before
+		return true
+	}
+	if firstHeight > transitions[t.config.WholeLogSequence-1].Header.Height {
+		return false
+	}
+	verifiers := t.config.ListVerifiers(council.Membership())
+	return slices.ContainsFunc(ListHolders(council.Membership(), firstHeight), func(id certificate.MemberID) bool { return !slices.Contains(verifiers, id) })
 }
 
 func (t *Tracker) getRole(firstHeight uint64) role {
