@@ -79,6 +79,15 @@ groups:
           summary: The log proves that a current member is faulty or has lost part of its disk.
           runbook: docs/runbooks.md#rolled-back-member
 
+      # The verification of seven years takes under four days.
+      - alert: BulwarkVerificationOverdue
+        expr: quantile(0.5, bulwark_unverified_membership_age_seconds{job="bulwark"}) > 5 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: The members have not verified their logs within 5 days of a membership change, so keep the disks of removed machines.
+          runbook: docs/runbooks.md#other-alerts
+
       - alert: BulwarkBreakGlassUsed
         expr: quantile(0.5, increase(bulwark_break_glass_total{job="bulwark"}[10m])) > 0
         labels: {severity: page}

@@ -94,6 +94,21 @@ tests:
         exp_samples:
           - {labels: 'ALERTS{alertname="BulwarkSegmentsUnfetched", alertstate="firing", instance="1", job="bulwark", severity="ticket"}', value: 1}
 
+  - name: one member claims an overdue verification, and after 10 minutes all report it
+    interval: 1m
+    input_series:
+      - {series: 'bulwark_unverified_membership_age_seconds{job="bulwark", instance="0"}', values: 9000000x75}
+      - {series: 'bulwark_unverified_membership_age_seconds{job="bulwark", instance="1"}', values: 431400+60x75}
+      - {series: 'bulwark_unverified_membership_age_seconds{job="bulwark", instance="2"}', values: 431400+60x75}
+    promql_expr_test:
+      - expr: &overdue count by (alertname) (ALERTS{alertname="BulwarkVerificationOverdue", alertstate="firing"})
+        eval_time: 65m
+        exp_samples: []
+      - expr: *overdue
+        eval_time: 75m
+        exp_samples:
+          - {labels: '{alertname="BulwarkVerificationOverdue"}', value: 1}
+
   - name: no member can be scraped
     interval: 1m
     input_series:

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/member/memberdir"
 	"github.com/bulwark-council/bulwark/internal/provision"
 	"github.com/bulwark-council/bulwark/internal/testutil/counciltest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
@@ -33,6 +36,19 @@ type memberReport struct {
 func (c *council) fetchStatus() (report statusReport) {
 	require.NoError(c.t, json.NewDecoder(bytes.NewReader(c.runAs("admin-0", exitSuccess, "status"))).Decode(&report))
 	return report
+}
+
+// fetchVerificationMetrics reports whether member 0 exports a due verification, and an unverified membership.
+func (c *council) fetchVerificationMetrics() (arePositive [2]bool) {
+	config := require.Value(memberdir.LoadConfig(provision.GetMemberPath(c.Directory, 0)))
+	request := require.Value(http.NewRequestWithContext(c.t.Context(), http.MethodGet, "http://"+config.MetricsListen+"/metrics", nil))
+	response := require.Value(http.DefaultClient.Do(request)) //nolint:bodyclose // closed below
+	defer response.Body.Close()
+	metrics := require.Value(io.ReadAll(response.Body))
+	for i, name := range []string{"bulwark_log_verification_due", "bulwark_unverified_membership_age_seconds"} {
+		arePositive[i] = !bytes.Contains(metrics, []byte("\n"+name+" 0\n")) && bytes.Contains(metrics, []byte("\n"+name+" "))
+	}
+	return arePositive
 }
 
 // fillFrame logs entries until the active file of each of ids has a complete frame.
@@ -78,6 +94,7 @@ func TestRemovedMemberRetiresOnlyOnceItsLastIntactCopyIsRestored(t *testing.T) {
 	})
 	verification := c.fetchStatus().Verification
 	require.Equal(t, "the verified sequence and the retiring members", fmt.Sprint(verification), "{0 [{4}]}")
+	require.Equal(t, "the metrics of a pending verification", c.fetchVerificationMetrics(), [2]bool{true, true})
 	const refusal = `have not yet verified the log for membership 2; do not dispose of the disks of the retiring machines: member 4 at`
 	if output := c.runAs("admin-0", exitError, "doctor"); !bytes.Contains(output, []byte(refusal)) {
 		t.Fatalf("doctor printed %s, expected %q", output, refusal)
@@ -89,6 +106,7 @@ func TestRemovedMemberRetiresOnlyOnceItsLastIntactCopyIsRestored(t *testing.T) {
 		return report.Verification.VerifiedSequence == 2 && !slices.ContainsFunc(report.Members, func(member memberReport) bool { return member.DamagedSegmentCount > 0 })
 	})
 	require.Equal(t, "retiring member count", len(c.fetchStatus().Verification.Retiring), 0)
+	c.WaitUntil("the metrics show no pending verification", func() bool { return c.fetchVerificationMetrics() == [2]bool{} })
 	c.Stop(removedID)
 	require.NoError(t, os.RemoveAll(provision.GetMemberPath(c.Directory, removedID)))
 	for _, id := range stayingIDs {
