@@ -20,6 +20,23 @@ Without a retention that is a quorum, which leaves f + 1 honest copies where one
 "Keeps the whole log" means that the member has no retention, and not only that it has evicted nothing yet. Otherwise three members with a young log could
 verify a membership, and then evict what only a liar and a member without its history hold.
 
+### A retention that is set after the statement
+
+A review of this argument found that it ended with the statement. A member could state that it keeps the whole log, be restarted with a retention, and evict at once.
+The membership was verified without the holders, so a segment could then be left with a liar, a new member that had not fetched it, and the bucket.
+`TestRetentionEvictsNoSegmentThatOnlyAWholeLogVouchedFor` reproduced the eviction with four members.
+
+| Option | Result |
+|---|---|
+| Make every eviction wait for the holders' statements | Rejected: two new members would [wait for each other](segment-holders.md). |
+| List the whole logs of the verified membership in the state | Rejected: it would have to name a disk, and a member ID outlives its disk while a key does not last as long. |
+| The member records its statement in `data/whole-log-sequence` before it signs | Chosen |
+
+Such a member evicts a segment from before the change once all its holders have stated, or a later membership is verified without its statement of a whole log.
+So a statement now stays due after the others have verified the membership. That costs up to f more entries for each change, and those members finish reading their logs.
+
+The review found no gap across two changes in a row: a member that holds a segment in the last verified membership, or in any since, keeps it until a later one is verified.
+
 ## What the state stores
 
 I expected a table of retiring members. It is not needed: they follow from the certified membership changes and one number, the sequence of the last verified membership.
@@ -45,7 +62,10 @@ I first meant to delete it too, but a machine that is replaced at its own addres
 
 - Each change makes every member read its local log at 32 MiB/s, and log one entry. A further change restarts that. Nothing is added to a request's path.
 - If fewer than f + 1 members keep the whole log, one that withholds its statement delays the disposal until it is replaced. `status` names it.
-- A retiring machine learns of later changes from the members' API ports, since they refuse its key on the peer port. Behind a firewall it needs a current `council.json` after a rotation.
+- A retiring machine learns of later changes from the members' API ports, since they refuse its key on the peer port. Behind a firewall it refused them after a rotation.
+  A member now presents its earlier transport keys in turn (`TestRemovedMemberServesAMemberThatHasRotatedSince`), so only a machine that knows none of those needs a current `council.json`.
+- A machine whose address was taken over cannot serve. In a trial with its last intact copies of two segments, the removal stayed open, and completed 3 s after those files were copied to one member.
+- `BulwarkVerificationOverdue` fires after 5 days. An alert on any pending verification would fire for days after each planned change.
 
 **Tests.** `TestRemovedMemberRetiresOnlyOnceItsLastIntactCopyIsRestored` runs five processes, damages the four that stay, removes the fifth and rotates all keys.
 Also `TestMembershipIsVerifiedOnceEverySegmentHasAnHonestCopy`, `TestLogVerificationEndsWithItsMembershipAndItsDisk`, `TestRetiringMembersStaySourcesAfterFurtherChanges`,

@@ -37,9 +37,16 @@ It does not stop at damage, so one pass finds everything that the retiring machi
 **Tests.** `TestCouncilOutlivesItsOnlyArchive` runs four members and an S3 server. The others are in `internal/ledger/assignment`, and in the files `assignment_test.go` of the log store and of catch-up.
 
 A trial moved three of four running members to one site, with eight evicted segments. In each of three runs, the new holders fetched their segments and the former ones evicted theirs within 20 s,
-and no poll found a segment on fewer than two disks. It is no test, because it waits for the archiver's interval.
+and no poll found a segment on fewer than two disks. `TestSegmentsMoveToTheirNewHolders` now does that with a shorter interval of the archiver.
+Its first form passed without the rule for former holders, since it could end before any pass. It now waits for the eviction of extra copies.
+
+**A trial with random faults** ran councils of 4 to 7 processes with small segments and a real S3 server. It added, removed, replaced and rotated members, once or twice in a row, changed retentions, damaged the
+segments of those that stayed, emptied the bucket, and killed one or all members within 2.5 s of each change. Two of the three councils started with evictions by the fourth release.
+Each verified membership left at least f + 1 intact copies of every segment, and the final `audit replay --full` passed after the bucket was emptied.
+The first two runs damaged other bytes on each disk, which the members repaired from each other, so only the third needed the retiring machines.
 
 **Cases whose set-up this breaks.** Several scripts wait until every member with a retention has evicted the first segment, which its two holders now keep. That ended `archive_stall_blocks_reads`,
 `backfill_from_evicted_peers`, `genesis_replay_after_one_refusal` and `lost_object_not_uploaded_again` with a set-up error. They must give a retention only to the other two members, 0 and 2 in those councils,
 and stop the holders where no local copy may answer. `two_repairs_discard_progress` and `lost_archive_counts_as_whole_log` have the same set-up, as may other cases that wait for an eviction.
 All six pass on a build that sets no assignment, which checks the changes to the repair.
+`backfill_ignores_retention` fails because it allows 6 local segments, and the member keeps 8 for good. It must count only those that are later evicted, and passes then.
