@@ -166,3 +166,18 @@ By a model that wrote none of these changes, against `12dbf6b1`.
 | client `TestColdHistoryTakesThreeRoundTripsAndAWarmOneTakesOne` | Required: the same round trips and margin, to the nearest quorum. One more round trip would exceed either limit. |
 | client `TestColdAgreementAsksNearestMembers` | Stricter for the list, which has three round trips instead of four. The read from f + 1 members keeps its 104 ms. |
 | client `TestDisputedEntriesDoNotDelayListPending` | Required, since two of four members are no quorum. Its limits fell from 20 s to 2 s and 500 ms. |
+
+## Review of the holders and the retiring machines
+
+By a model that wrote none of these changes, against `12dbf6b1`. It ran the tests with planted bugs, unless a row says otherwise.
+
+| Test | Verdict |
+|---|---|
+| archive `TestDamageWithAnUnchangedListingFailsTheVerification` | Required: the old expected failure demanded that a listing show damage which changes no listing. The fault is the same. It fails if the verification accepts an evicted assigned segment, and if it counts evicted segments as whole. |
+| statesync's three tests that shrink 13 members to 4 | Required, since one such change is now denied. All three fail without removed sources. The forged history's test had never shown that its frames were served, and now does. |
+| membership `TestRotateAllKeysAndReplaceMembersUnderLoad`, promises `signHeader` | As strict, by reading: the same keys sign, and are only read earlier. A verifier that pins the genesis must still accept the forgery. |
+| cli's two tests of `CheckLocalCopies` | Deleted with that check. `TestRemovedMemberRetiresOnlyOnceItsLastIntactCopyIsRestored` and `TestSegmentsMoveToTheirNewHolders` cover the loss that it prevented. Before the switch to rules version 5, `doctor` only warns where the commands refused. |
+| logstore `TestOpenKeepsCopyOfDamagedActiveSegment` | As strict: it also removes `segment-start`, without which its path is not reached. It fails if the file is not kept. |
+| logstore `TestEachUnusableActiveSegmentIsKeptWithoutReadingIt` | Stricter: it also requires the tip. It fails if the file is dropped, copied by reading, or kept under a name in use. |
+| logstore `TestFlippedBitIsNeverServedAndIsRepaired` | As strict: it skips only a flip in the new `segment-start` under a running store, and fails if `Open` does not rewrite that file. |
+| history `TestCouncilOutlivesItsOnlyArchive` | Without the holders, both of its parts fail. Its wait now also fails if a holder evicts. |
