@@ -26,8 +26,8 @@ always has a quorum's lists, drops only such entries as are over 10 s old, and c
 **Cost.** On the simulated national network of 31 members, a warm history of a pending request takes one round trip of 36 ms instead of 26 ms, and a cold one 108 ms instead of at most 83 ms.
 It makes 21 calls instead of 11. A client that reaches 11 to 20 members gets an unknown outcome. The console uses the same rule, since it already polls every member each second. A first submission is unchanged.
 
-**Not changed.** The Go client accepts a pending entry that is under 3 s old from one member as the answer to a submission, because it cannot tell a retry from a first attempt without
-adding a round to every reviewed request. The policy, the registry and refusals of access still come from f + 1 members.
+**Left for [a later fix](stale-answers.md).** The Go client accepted a pending entry that is under 3 s old from one member as the answer to a submission, because it could not tell a retry from a first attempt without
+adding a round to every reviewed request. The policy, the registry and refusals of access still came from f + 1 members.
 
 ## The console's search
 
