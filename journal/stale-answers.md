@@ -46,6 +46,11 @@ any "pending", since the commit that it has waited for may be that of an earlier
 On 7 real members, with two paused or killed, every read, retry and refusal of an expired ID took under 0.4 s. In five random runs of leases, freezes, fleets and uses, three of them across an upgrade from the second,
 third and fourth release, `get` and `audit report` agreed with a model of the leases and freezes, except for the last row above.
 
+## A slower benchmark
+
+In alternating runs on a loaded machine, `BenchmarkExecute` with 1,000 policies for one action took 19.1, 19.3 and 19.2 µs an entry at `12dbf6b1`, and 21.1, 20.7 and 22.2 now. With 50 policies it went from
+3.7 to 4.4 µs to 3.5 to 3.7. The allocations are the same. One guess was the larger `rule` struct, of 528 bytes instead of 464, but the loop over the scopes alone is no slower. The cause was not found.
+
 ## Changed tests
 
 `TestColdAgreementAsksNearestMembers` uses `GetKeyOwner` as its read from f + 1 members. `TestPromises` sends a request with a new ID through `SubmitNew`, and its retries and duplicates through `SubmitSigned` as before.
