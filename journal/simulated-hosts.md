@@ -12,7 +12,7 @@ same flood on 31 members with no view change and a p99 of 200 to 240 ms. Its mem
 | Charge the API port and share the cores in every liveness run | Not taken. The bounds on a wait assume members of a stated speed, and every saved strategy would become another run. |
 | A second kind of run, selected by the strategy | Chosen. Four saved strategies that I compared have the same digests as before. |
 | A count of running tasks that stretches each new one | Not built: a long task that starts during a burst of 30 frames would keep that factor to its end. Time slices cost about one event in 2 ms for each core. |
-| Run package `api` and package `client` themselves | They use goroutines and the real clock, so a seed would not replay. The models must follow their changes by hand. |
+| Run package `api` and package `client` themselves | They use goroutines and the real clock, so a seed would not replay. The models had to follow their changes by hand, until [the rules moved into deterministic packages](real-client-in-simulator.md). |
 
 ## Calibration
 
@@ -69,3 +69,6 @@ simulated p99 is about 72 ms, against 80 ms on real processes.
 
 The times that only a stress run charges are estimated: 10 µs more to send a frame, 2 µs for an input on each goroutine that handles it, and at the API port 40 µs for a
 message, 2 for parsing, 6 for admission, 1 for a refusal and 5 for a certificate. A `cpu_percent` of 130 and 160 gives the highest and lowest capacity of five real machines.
+
+A client on a host pays the same for a message, a signature and the 21 signatures of a QC that it has not seen. It also pays an estimated 15 µs for a call, 10 for each wake-up of
+one, and 10 for an entry. That is 0.6 ms for a call of a light client, and 0.8 ms at 130%. The profile of `BenchmarkSubmission/light` has 0.7 ms, without a real socket.

@@ -7,9 +7,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/admission"
 	"github.com/bulwark-council/bulwark/internal/consensus"
-	"github.com/bulwark-council/bulwark/internal/mempool"
 	"github.com/bulwark-council/bulwark/internal/state"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
 // CPU times of the API port. journal/simulated-hosts.md gives the source of each.
@@ -23,203 +24,199 @@ const (
 	certificateCost = 5 * time.Microsecond
 )
 
-// These are the values of package api, with four threads.
-const (
-	apiWorkerCount     = 2
-	maxSubmissionCount = 256
-	principalUnitRate  = 4000
-	shedDuration       = 200 * time.Millisecond
-)
+// apiWorkerCount is the number of signature batches that package api verifies at once, with four threads.
+const apiWorkerCount = 2
 
-// maxUnreadCount is the submissions of a colluding principal that a connection and its sender hold. Further ones are lost.
-const maxUnreadCount = 1024
+var errWaitTimeout = errors.New("the request was not committed within admission.WaitTimeout")
 
-// apiPort is the API server of one process in a stress run. It serves its streams in round-robin order.
+// apiPort drives package admission for one process of a liveness run, as package api does.
 type apiPort struct {
-	run     *stressRun
+	run     *livenessRun
 	process *process
-	// streams is indexed by client: a site's gateway, or a colluding principal.
-	streams map[string]*apiStream
-	// ready holds the streams that have unread submissions and no worker.
-	ready           []*apiStream
+	gate    admission.Gate
+	waiters *admission.Table[apiTicket]
+	// The connections share these, by whether they have shown a valid signature.
+	signedBudget, unsignedBudget sharedBudget
+	// floods holds the stream of each colluding principal.
+	floods map[string]*apiStream
+	// jobs wait for one of apiWorkerCount workers.
+	jobs            []authenticationJob
 	busyWorkerCount int
-	// waiters holds the stream of each submission that the replica has.
-	waiters map[certificate.RequestKey]*apiStream
-	// budgets and shedUntil are indexed by principal.
-	budgets   map[string]*rate.Limiter
-	shedUntil map[string]time.Duration
 }
 
-type apiStream struct {
-	unread []*state.Input
-	// isReading is true while the stream is in apiPort.ready, or has a worker.
-	isReading bool
-	// unsent holds the answers that wait for the message in progress, if isSending.
-	unsent    []apiAnswer
-	isSending bool
+// authenticationJob is the candidates of one message.
+type authenticationJob struct {
+	stream     *apiStream
+	candidates []apiCandidate
 }
 
-// apiAnswer is a certificate, or a refusal.
-type apiAnswer struct {
-	key       certificate.RequestKey
-	size      int
-	isRefusal bool
+// sharedBudget is a rate limit that its owners share equally.
+type sharedBudget struct {
+	limiter *rate.Limiter
+	turns   admission.FairQueue[string]
 }
 
-func (r *stressRun) getPort(member *process) *apiPort {
-	port := r.ports[member.node.index]
-	if port == nil || port.process != member {
-		port = &apiPort{
-			run: r, process: member, streams: make(map[string]*apiStream), waiters: make(map[certificate.RequestKey]*apiStream),
-			budgets: make(map[string]*rate.Limiter), shedUntil: make(map[string]time.Duration),
-		}
-		r.ports[member.node.index] = port
+func newSharedBudget(costPerSecond int) sharedBudget {
+	return sharedBudget{rate.NewLimiter(rate.Limit(costPerSecond), costPerSecond/4), admission.FairQueue[string]{FreeCount: 1}}
+}
+
+// draw calls finish when owner has been given admission.TurnCost.
+func (b *sharedBudget) draw(s *simulation, owner string, usage int, finish func()) {
+	grant := func() {
+		now := s.getTime()
+		s.scheduleAfter(b.limiter.ReserveN(now, admission.TurnCost).DelayFrom(now), func() {
+			b.turns.Release()
+			finish()
+		})
 	}
+	if b.turns.TryAcquire() {
+		grant()
+	} else {
+		b.turns.Enqueue(owner, &admission.Turn{Usage: usage, Grant: grant})
+	}
+}
+
+func (r *livenessRun) getPort(member *process) *apiPort {
+	port := r.load.ports[member.node.index]
+	if port != nil && port.process == member {
+		return port
+	}
+	port = &apiPort{
+		run: r, process: member, waiters: admission.NewTable[apiTicket](), floods: make(map[string]*apiStream),
+		signedBudget: newSharedBudget(admission.SignedRate), unsignedBudget: newSharedBudget(admission.UnsignedRate),
+	}
+	port.gate = admission.Gate{Machine: member.machine, Accounts: admission.NewAccounts(), Waiters: port.waiters}
+	r.load.ports[member.node.index] = port
+	r.repeatEvery(admission.SweepInterval, func() {
+		for _, expired := range port.waiters.Expire(r.getTime()) {
+			expired.answer(apiAnswer{err: errWaitTimeout})
+		}
+	})
 	return port
 }
 
-// receiveSubmission adds input to the stream of client.
-func (a *apiPort) receiveSubmission(client string, input *state.Input) {
-	stream := a.streams[client]
-	if stream == nil {
-		stream = new(apiStream)
-		a.streams[client] = stream
-	}
-	if client == input.Principal() && len(stream.unread) >= maxUnreadCount {
-		return
-	}
-	if stream.unread = append(stream.unread, input); !stream.isReading {
-		stream.isReading, a.ready = true, append(a.ready, stream)
-		a.run.scheduleAfter(0, a.readMessage) // after the rest of the client's message
+func (a *apiPort) hasEnded() bool { return a.process.node.process != a.process }
+
+// runTask calls finish after work of the given cost, once the process is not paused. Only an honest member on a host pays.
+func (a *apiPort) runTask(cost time.Duration, finish func()) {
+	switch p := a.process; {
+	case a.hasEnded():
+	case p.isPaused:
+		p.handleEvent(func() { a.run.scheduleAfter(0, func() { a.runTask(cost, finish) }) })
+	case p.node.host != nil && p.node.isHonest():
+		p.node.host.runTask(cost, finish)
+	default:
+		finish()
 	}
 }
 
-// readMessage admits the next message, if a worker is free.
-func (a *apiPort) readMessage() {
-	p := a.process
-	if len(a.ready) == 0 || a.busyWorkerCount == apiWorkerCount || p.node.process != p {
+// receiveSubmission adds input to the stream of a sender that reads no answers.
+func (a *apiPort) receiveSubmission(sender string, input *state.Input) {
+	stream := a.floods[sender]
+	if stream == nil {
+		stream = a.openStream(nil)
+		a.floods[sender] = stream
+	}
+	stream.appendSubmission(input, sender == input.Principal())
+}
+
+// authenticateJobs verifies the oldest jobs as one batch, if a worker is free.
+func (a *apiPort) authenticateJobs() {
+	if len(a.jobs) == 0 || a.busyWorkerCount == apiWorkerCount {
 		return
 	}
-	if p.isPaused {
-		p.handleEvent(func() { a.run.scheduleAfter(0, a.readMessage) })
-		return
+	var jobs []authenticationJob
+	var inputs []*state.Input
+	cost := batchCost
+	for len(a.jobs) > 0 && len(inputs) < bulwarkv1.MaxSubmissionCount {
+		for _, next := range a.jobs[0].candidates {
+			inputs = append(inputs, next.Input)
+			cost += admissionCost + signatureCost + 2*byteCost*time.Duration(len(next.Input.Bytes()))
+		}
+		jobs, a.jobs = append(jobs, a.jobs[0]), a.jobs[1:]
 	}
-	stream := a.ready[0]
-	count := min(len(stream.unread), maxSubmissionCount)
-	inputs := stream.unread[:count]
-	a.ready, stream.unread = a.ready[1:], stream.unread[count:]
 	a.busyWorkerCount++
-	var admitted, refused []*state.Input
-	cost := streamMessageCost
-	for _, input := range inputs {
-		isAdmitted, inputCost := a.admitInput(input)
-		if cost += inputCost; isAdmitted {
-			admitted = append(admitted, input)
-		} else {
-			refused = append(refused, input)
-		}
-	}
-	if len(admitted) > 0 {
-		cost += batchCost
-	}
-	p.node.host.runTask(cost, func() {
-		for _, input := range refused {
-			a.queueAnswer(stream, apiAnswer{key: input.Key(), isRefusal: true})
-		}
-		a.submitInputs(stream, admitted)
-		if stream.isReading = len(stream.unread) > 0; stream.isReading {
-			a.ready = append(a.ready, stream)
-		}
+	a.runTask(cost, func() {
 		a.busyWorkerCount--
-		a.readMessage()
+		a.process.machine.Authenticate(inputs)
+		for _, job := range jobs {
+			job.stream.submitAuthentic(job.candidates)
+		}
+		a.authenticateJobs()
 	})
 }
 
-// admitInput refuses, before it verifies a signature, a principal that was just shed or is over its budget.
-func (a *apiPort) admitInput(input *state.Input) (isAdmitted bool, cost time.Duration) {
-	principal, bytesCost := input.Principal(), byteCost*time.Duration(len(input.Bytes()))
-	if cost = parseCost + 2*bytesCost; !input.Request().Urgent && a.run.now < a.shedUntil[principal] {
-		return false, cost
-	}
-	if a.budgets[principal] == nil {
-		a.budgets[principal] = rate.NewLimiter(principalUnitRate, principalUnitRate)
-	}
-	if cost += admissionCost; !a.budgets[principal].AllowN(a.run.getTrueTime().Time(), a.process.machine.GetCost(input)) {
-		return false, cost
-	}
-	return true, cost + signatureCost + 2*bytesCost
-}
-
-func (a *apiPort) submitInputs(stream *apiStream, inputs []*state.Input) {
-	if len(inputs) == 0 {
+// submitInputs passes admitted inputs to the replica. A member that withholds them still answers those that others get ordered.
+func (a *apiPort) submitInputs(inputs []*state.Input) {
+	r, p := a.run, a.process
+	if len(inputs) == 0 || p.node.isByzantine && r.strategy.ByzantineAPI != apiServe {
 		return
 	}
-	p := a.process
-	p.machine.Authenticate(inputs)
-	p.handleEvent(func() {
-		for _, input := range inputs {
-			a.waiters[input.Key()] = stream
+	for _, input := range inputs {
+		if sent := r.load.waiting[input.Key()]; sent != nil && sent.admittedAt == 0 {
+			sent.admittedAt = r.now
 		}
-		a.run.chargeCost((itemCost + inputCost) * time.Duration(len(inputs)))
+	}
+	p.handleEvent(func() {
+		r.chargeCost(itemCost * time.Duration(len(inputs)))
+		p.node.chargeHostCost(inputCost * time.Duration(len(inputs)))
 		p.replica.Submit(p.readClocks(), inputs)
 	})
 }
 
 func (a *apiPort) resolveCommit(commit *consensus.Commit) {
-	size := 0
+	r, size := a.run, 0
 	for _, block := range commit.Blocks {
 		for _, entry := range block.Entries {
 			size += len(entry)
 		}
 	}
-	for i := range commit.Ordered {
-		a.finishWaiter(apiAnswer{key: commit.Ordered[i].Key, size: size / len(commit.Ordered)})
+	header := &commit.Blocks[len(commit.Blocks)-1].Header
+	if header.Height > r.load.committedHeight {
+		r.load.committedHeight = header.Height
+		for i := range commit.Ordered {
+			if sent := r.load.waiting[commit.Ordered[i].Key]; sent != nil && sent.committedAt == 0 {
+				sent.committedAt = r.now
+			}
+		}
 	}
+	a.waiters.Resolve(commit.Ordered, r.getTime(), func(w admission.Waiter[apiTicket], _ uint64) {
+		w.Ticket.answer(apiAnswer{header: header, size: size / len(commit.Ordered)})
+	})
 }
 
 func (a *apiPort) resolveRefusal(input *state.Input, err error) {
-	if errors.Is(err, mempool.ErrBacklog) {
-		a.shedUntil[input.Principal()] = a.run.now + shedDuration
+	answer := apiAnswer{err: err}
+	if _, isOrdered := errors.AsType[*state.OrderedError](err); isOrdered {
+		answer = apiAnswer{header: new(a.process.store.Tip().Header), size: len(input.Bytes())}
 	}
-	_, isOrdered := errors.AsType[*state.OrderedError](err)
-	a.finishWaiter(apiAnswer{key: input.Key(), size: len(input.Bytes()), isRefusal: !isOrdered})
+	a.waiters.Refuse(input, err, a.run.getTime(), func(refused apiTicket) { refused.answer(answer) })
 }
 
-func (a *apiPort) finishWaiter(answer apiAnswer) {
-	if stream := a.waiters[answer.key]; stream != nil {
-		delete(a.waiters, answer.key)
-		a.queueAnswer(stream, answer)
-	}
+// apiTicket is an admission.Ticket.
+type apiTicket struct {
+	stream     *apiStream
+	tag        uint64
+	input      *state.Input
+	receivedAt time.Time
 }
 
-func (a *apiPort) queueAnswer(stream *apiStream, answer apiAnswer) {
-	if stream.unsent = append(stream.unsent, answer); !stream.isSending {
-		stream.isSending = true
-		a.run.scheduleAfter(0, func() { a.sendAnswers(stream) })
-	}
+func (t apiTicket) GetCall() *admission.Call  { return &t.stream.call }
+func (t apiTicket) IsAbandoned() bool         { return t.stream.client != nil && t.stream.client.isClosed }
+func (t apiTicket) GetPrincipal() string      { return t.input.Principal() }
+func (t apiTicket) GetReceiveTime() time.Time { return t.receivedAt }
+
+func (t apiTicket) answer(answer apiAnswer) {
+	answer.tag, answer.key = t.tag, t.input.Key()
+	t.stream.unsent = append(t.stream.unsent, answer)
+	t.stream.wakeSender()
 }
 
-func (a *apiPort) sendAnswers(stream *apiStream) {
-	p, answers, cost := a.process, stream.unsent, streamMessageCost
-	if stream.isSending = len(answers) > 0 && p.node.process == p; !stream.isSending {
-		return
-	}
-	if p.isPaused {
-		p.handleEvent(func() { a.run.scheduleAfter(0, func() { a.sendAnswers(stream) }) })
-		return
-	}
-	stream.unsent = nil
-	for _, answer := range answers {
-		if answer.isRefusal {
-			cost += refusalCost
-		} else {
-			cost += certificateCost + 2*byteCost*time.Duration(answer.size)
-		}
-	}
-	p.node.host.runTask(cost, func() {
-		for _, answer := range answers {
-			a.run.deliverAnswer(p, answer)
-		}
-		a.sendAnswers(stream)
-	})
+// apiAnswer is an entry of size bytes under header, or else the refusal err.
+type apiAnswer struct {
+	tag    uint64
+	key    certificate.RequestKey
+	header *certificate.Header
+	size   int
+	err    error
 }

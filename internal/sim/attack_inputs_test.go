@@ -54,7 +54,7 @@ func (r *livenessRun) requireScoresWithinBounds(t *testing.T, duration time.Dura
 
 // sendHonestCall sends one call of an honest principal, which is scored like those of the load.
 func (r *livenessRun) sendHonestCall(sender principal, shape requestShape) {
-	r.startCall(makeInput(r.makeRequest(sender, r.getTrueTime(), shape)), 0, r.load.preferred[0])
+	r.startCall(makeInput(r.makeRequest(sender, r.getTrueTime(), shape)), 0)
 }
 
 // The leader charges a principal's share for inputs that Build refuses, for which no member gives credit.

@@ -147,7 +147,7 @@ func TestProgressHeldRequests(t *testing.T) {
 				{Action: actionCensor, Count: 1, Mode: 1}, {Action: actionCensor, Count: 1, DelayMs: 70}}})
 			// A gateway without a hedge budget keeps its member.
 			send := func(shape requestShape) {
-				c.startUnhedgedCall(c.createInput(c.clients.engineers[0], shape, false), 0, c.load.preferred[0])
+				c.startUnhedgedCall(c.createInput(c.clients.engineers[0], shape, false))
 			}
 			if name == "steady" {
 				c.repeatEvery(time.Second/8, func() { send(requestShape{paddingSize: 12_500}) })

@@ -137,8 +137,8 @@ func (r *livenessRun) scoreWait(sent *call) (Class, Score) {
 		if sent.answeredAt == 0 {
 			verb = "had no certificate after"
 		}
-		score.Detail = fmt.Sprintf("the request sent at %s %s %s; the bound for %d Byzantine leaders is %s",
-			roundDuration(sent.sentAt-r.startedAt), verb, roundDuration(wait), leaderCount, roundDuration(computeBound(leaderCount)))
+		score.Detail = fmt.Sprintf("the request sent at %s %s %s; the bound for %d Byzantine leaders is %s; %s",
+			roundDuration(sent.sentAt-r.startedAt), verb, roundDuration(wait), leaderCount, roundDuration(computeBound(leaderCount)), sent.describeStages())
 	}
 	return class, score
 }

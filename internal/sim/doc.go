@@ -63,6 +63,10 @@
 //     members. No correct leader may be replaced.
 //   - stability: a run with a [Stress]. Latency must return to normal, with no view change.
 //
+// The clients run package failover, and each member's API port runs package admission. The clients are a gateway at
+// each site, or with light_clients 1,000 clients. They start connected, and make no reads. byzantine_api says whether
+// Byzantine members serve or withhold the clients' requests. Without it they withhold, and gateways use only honest members.
+//
 // Byzantine members follow the protocol except for the strategy's tactics:
 //
 //	{"version": 1, "seed": 1, "member_count": 31, "byzantine": "first",
@@ -83,7 +87,7 @@
 //   - propose: proposes a chain of up to 48 uncommitted blocks.
 //   - pad, flood, submit: sends count inputs to the leader, to peers or to the API.
 //
-// In a stress run the members of a site share 4 cores for every 3. TestStability
+// In a stress run the members of a site share 4 cores for every 3, unless the [Stress] has member_cores. TestStability
 // runs the known overloads, and takes -stress-members 31. [Search] runs each action
 // alone, and then mutates the worst strategies and draws random ones.
 package sim

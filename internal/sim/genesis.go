@@ -23,6 +23,9 @@ var genesisTime = certificate.TimestampOf(time.Date(2027, time.January, 1, 0, 0,
 
 func (s *simulation) getTrueTime() certificate.Timestamp { return genesisTime.Add(s.now) }
 
+// getTime is getTrueTime with the resolution of the scheduler.
+func (s *simulation) getTime() time.Time { return genesisTime.Time().Add(s.now) }
+
 func (s *simulation) generateKey() ed25519.PrivateKey {
 	seed := s.drawHash()
 	key := ed25519.NewKeyFromSeed(seed[:])

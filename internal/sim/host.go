@@ -22,7 +22,7 @@ const (
 	slowHostPercent = 160
 )
 
-// host is the machine of one site in a stress run. All goroutines of its members share its cores, in round-robin order.
+// host is a machine in a stress run. All goroutines of its members or clients share its cores, in round-robin order.
 type host struct {
 	sim            *simulation
 	coresBusyUntil []time.Duration
@@ -30,16 +30,20 @@ type host struct {
 	cpuPercent int
 }
 
+func (s *simulation) newHost(coreCount, cpuPercent int) *host {
+	return &host{s, make([]time.Duration, coreCount), cpuPercent}
+}
+
 // createHosts moves the members of each site to one host. They must not have started.
 func (s *simulation) createHosts(cpuPercent int) {
 	siteCount := s.network.siteCount
 	coreCount := (2*coresPerThreeMembers*len(s.nodes) + 3*siteCount) / (6 * siteCount) // rounded
-	hosts := make([]host, siteCount)
+	hosts := make([]*host, siteCount)
 	for site := range hosts {
-		hosts[site] = host{s, make([]time.Duration, coreCount), cpuPercent}
+		hosts[site] = s.newHost(coreCount, cpuPercent)
 	}
 	for _, member := range s.nodes {
-		member.host = &hosts[member.site]
+		member.host = hosts[member.site]
 	}
 }
 

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"math/rand/v2"
 	"strings"
 	"time"
@@ -16,11 +15,6 @@ const (
 	colluderPrefix       = "colluder-"
 	colluderCount        = 10
 	honestPrincipalCount = 100
-	// These are the values of package client.
-	hedgeDelay      = 100 * time.Millisecond
-	firstHedgeCount = 2
-	// retryDelay follows a refusal.
-	retryDelay = 20 * time.Millisecond
 )
 
 // A skewed load has the distribution of bulwark-lab's, in which the busiest principal sends 13.5%.
@@ -38,28 +32,19 @@ var largeShapes = []requestShape{{paddingSize: 1000}, {paddingSize: 1000}, {padd
 // placeholderSignature is valid for any request in a liveness run, which saves signing and verifying it.
 var placeholderSignature = certificate.Signature{1}
 
-// call is an honest client's wait for one certificate.
-type call struct {
-	input      *state.Input
-	site       int
-	sentAt     time.Duration
-	answeredAt time.Duration
-	// first got the call first, and hedges are the members that will get it next.
-	first  *node
-	hedges []*node
-	// A gateway sets openedAt when it sends a call that is open at no member.
-	openedAt   time.Duration
-	wasRefused bool
-	// isWaitingAt marks the processes at which the call is open.
-	isWaitingAt [MaxMemberCount]*process
-}
-
 // honestLoad is the open-loop load of a liveness run.
 type honestLoad struct {
 	calls   []*call
 	waiting map[certificate.RequestKey]*call
-	// preferred holds the member of each site's gateway.
-	preferred [maxSiteCount]*node
+	// clients holds a gateway for each site, or else the light clients. Each is created by its first call.
+	clients []*client
+	// pinnedClient has only one member.
+	pinnedClient *client
+	ports        [maxNodeCount]*apiPort
+	// committedHeight is the highest that any member has committed.
+	committedHeight uint64
+	// These count what the clients have sent, their refusals for overload, and the QCs that those on a host have verified.
+	submissionCount, pingCount, queryCount, refusalCount, verifiedQCCount int
 	// answeredCount is the length of a prefix of calls that is answered.
 	answeredCount int
 	contexts      map[requestShape]certificate.Context
@@ -130,89 +115,59 @@ func (r *livenessRun) drawHonestRequest() *certificate.Request {
 	return r.makeRequest(r.clients.engineers[index], r.getTrueTime(), shape)
 }
 
-// startLoad sends requests from every site. A gateway keeps its member until a hedge wins.
-// A light client tries any member of its site, and a Byzantine one never answers.
+// startLoad sends requests from every site.
 func (r *livenessRun) startLoad() {
 	r.load.waiting, r.load.contexts = make(map[certificate.RequestKey]*call), make(map[requestShape]certificate.Context)
 	r.load.ranks = rand.NewZipf(r.random, zipfExponent, 1, zipfRankCount-1)
-	r.clients.observeCommit, r.clients.observeRefusal = r.answerCalls, r.handleRefusal
-	nearby := make([][]*node, r.network.siteCount)
-	for site := range nearby {
-		nearby[site] = filter(r.nodes, func(member *node) bool { return member.site == site })
-		candidates := filter(nearby[site], (*node).isHonest)
-		if len(candidates) == 0 {
-			candidates = r.honest
-		}
-		r.load.preferred[site] = choose(r.simulation, candidates...)
+	r.load.clients = make([]*client, r.network.siteCount)
+	if r.strategy.LightClients {
+		r.load.clients = make([]*client, lightClientCount)
 	}
+	r.clients.observeCommit = func(member *process, commit *consensus.Commit) { r.getPort(member).resolveCommit(commit) }
+	r.clients.observeRefusal = func(member *process, input *state.Input, err error) { r.getPort(member).resolveRefusal(input, err) }
 	if r.strategy.Stress != nil {
 		r.startStress()
 		return
 	}
 	r.repeat(time.Second/time.Duration(r.strategy.RequestRate), func() bool {
-		input, site := makeInput(r.drawHonestRequest()), r.random.IntN(len(nearby))
-		first := r.load.preferred[site]
-		if r.strategy.LightClients {
-			first = choose(r.simulation, nearby[site]...)
-		}
-		r.startCall(input, site, first)
+		r.startCall(makeInput(r.drawHonestRequest()), r.drawSite())
 		return true
 	})
 }
 
-// startCall sends input from a client at site to first, and later to other members.
-func (r *livenessRun) startCall(input *state.Input, site int, first *node) *call {
-	sent := r.startUnhedgedCall(input, site, first)
-	r.scheduleHedge(sent, hedgeDelay)
-	return sent
-}
+func (r *livenessRun) drawSite() int { return r.random.IntN(r.network.siteCount) }
 
-func (r *livenessRun) startUnhedgedCall(input *state.Input, site int, first *node) *call {
-	sent := &call{input: input, site: site, sentAt: r.now, first: first}
-	r.load.calls, r.load.waiting[input.Key()] = append(r.load.calls, sent), sent
-	r.sendCall(sent, first)
-	return sent
-}
-
-// scheduleHedge sends the call to more members once it has waited for wait. As in package client, a light
-// client adds two, and then f+1 in all. A gateway's retry budget allows it one, each time that the wait doubles.
-func (r *livenessRun) scheduleHedge(sent *call, wait time.Duration) {
-	r.scheduleAt(sent.sentAt+wait, func() {
-		if sent.answeredAt != 0 {
-			return
+// startCall sends input from the gateway of site, or from a random light client there.
+func (r *livenessRun) startCall(input *state.Input, site int) *call {
+	siteCount := r.network.siteCount
+	index := site + siteCount*r.random.IntN(len(r.load.clients)/siteCount)
+	if r.load.clients[index] == nil {
+		members := r.nodes
+		if !r.strategy.LightClients && r.strategy.ByzantineAPI == "" {
+			members = r.honest
 		}
-		switch {
-		case !r.strategy.LightClients || wait > 2*hedgeDelay:
-			untried := filter(shuffle(r.simulation, r.honest), func(member *node) bool { return sent.isWaitingAt[member.index] == nil })
-			sent.hedges = getLast(untried, 1)
-		case wait == hedgeDelay:
-			sent.hedges = filter(shuffle(r.simulation, r.nodes), func(member *node) bool { return member != sent.first })
-			sent.hedges = sent.hedges[:max(r.memberships[0].FaultLimit(), firstHedgeCount)]
-		}
-		targets := sent.hedges
-		if wait == hedgeDelay {
-			targets = targets[:min(len(targets), firstHedgeCount)]
-		}
-		sent.hedges = sent.hedges[len(targets):]
-		for _, target := range targets {
-			r.sendCall(sent, target)
-		}
-		r.scheduleHedge(sent, 2*wait)
-	})
-}
-
-func (r *livenessRun) sendCall(sent *call, target *node) {
-	if p := target.process; p != nil && target.isHonest() && sent.answeredAt == 0 && sent.isWaitingAt[target.index] != p {
-		sent.isWaitingAt[target.index] = p
-		r.submitInputs(r.network.siteDelays[sent.site][target.site], p, sent.input)
+		r.load.clients[index] = r.newClient(site, members)
 	}
+	return r.load.clients[index].startCall(input)
 }
 
-// submitInputs does what the API server does, which verifies signatures before the replica sees them.
+// startUnhedgedCall sends input from a client at the first site that is restricted to one honest member, of that site if it has one.
+func (r *livenessRun) startUnhedgedCall(input *state.Input) *call {
+	if r.load.pinnedClient == nil {
+		candidates := filter(r.honest, func(member *node) bool { return member.site == 0 })
+		if len(candidates) == 0 {
+			candidates = r.honest
+		}
+		r.load.pinnedClient = r.newClient(0, []*node{choose(r.simulation, candidates...)})
+	}
+	return r.load.pinnedClient.startCall(input)
+}
+
+// submitInputs sends the inputs of an attacker. Outside a stress run they bypass the budgets of the API port.
 func (r *livenessRun) submitInputs(delay time.Duration, target *process, inputs ...*state.Input) {
 	if r.stress != nil {
 		for _, input := range inputs {
-			r.stress.getPort(target).receiveSubmission(input.Principal(), input)
+			r.getPort(target).receiveSubmission(input.Principal(), input)
 		}
 		return
 	}
@@ -221,44 +176,4 @@ func (r *livenessRun) submitInputs(delay time.Duration, target *process, inputs 
 		r.chargeCost(itemCost * time.Duration(len(inputs)))
 		target.replica.Submit(target.readClocks(), inputs)
 	})
-}
-
-func (r *livenessRun) findCall(member *process, key certificate.RequestKey) *call {
-	if sent := r.load.waiting[key]; sent != nil && sent.isWaitingAt[member.node.index] == member {
-		return sent
-	}
-	return nil
-}
-
-func (r *livenessRun) answerCalls(member *process, commit *consensus.Commit) {
-	for i := range commit.Ordered {
-		if sent := r.findCall(member, commit.Ordered[i].Key); sent != nil {
-			r.answerCall(member, sent)
-		}
-	}
-}
-
-func (r *livenessRun) answerCall(member *process, sent *call) {
-	r.scheduleAfter(r.network.siteDelays[member.node.site][sent.site], func() {
-		if sent.answeredAt == 0 {
-			if sent.answeredAt = r.now; member.node != sent.first && r.load.preferred[sent.site] == sent.first {
-				r.load.preferred[sent.site] = member.node
-			}
-			delete(r.load.waiting, sent.input.Key())
-			r.outcome.addScore(r.scoreWait(sent))
-		}
-	})
-}
-
-func (r *livenessRun) handleRefusal(member *process, input *state.Input, err error) {
-	sent := r.findCall(member, input.Key())
-	if sent == nil {
-		return
-	}
-	if _, isOrdered := errors.AsType[*state.OrderedError](err); isOrdered {
-		r.answerCall(member, sent)
-		return
-	}
-	sent.isWaitingAt[member.node.index] = nil
-	r.scheduleAfter(r.network.siteDelays[member.node.site][sent.site]+retryDelay, func() { r.sendCall(sent, choose(r.simulation, r.honest...)) })
 }

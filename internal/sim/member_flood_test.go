@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// The members' part of the lab's scenario ten-members-flood. The simulated gateways prefer honest members.
+// The members' part of the lab's scenario ten-members-flood. The gateways use only honest members.
 func TestTenFloodingMembersAtMostDoubleTheP99(t *testing.T) {
 	t.Parallel()
 	measureP99 := func(label string, tactics ...Tactic) time.Duration {

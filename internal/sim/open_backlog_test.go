@@ -17,7 +17,7 @@ func checkBacklogOfASplit(t *testing.T, seed uint64, memberCount int) error {
 	})
 	heal := r.partition(r.nodes[memberCount*2/3:])
 	for i := range backlogCount {
-		r.stress.getPort(r.nodes[i%memberCount].process).receiveSubmission("gateway", makeInput(r.drawHonestRequest()))
+		r.getPort(r.nodes[i%memberCount].process).receiveSubmission("gateway", makeInput(r.drawHonestRequest()))
 		r.runFor(time.Millisecond)
 	}
 	heal()

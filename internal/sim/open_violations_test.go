@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,20 +19,40 @@ type openViolation struct {
 }
 
 var (
-	replacementByLoad  = openViolation{ClassStability, "was replaced"}
-	slowRecovery       = openViolation{ClassStability, "3s later the bound is 250ms"}
-	waitUnderOneLeader = openViolation{ClassOneLeader, "the bound for 1 Byzantine leaders"}
+	replacementByLoad      = openViolation{ClassStability, "was replaced"}
+	slowRecovery           = openViolation{ClassStability, "3s later the bound is 250ms"}
+	waitUnderOneLeader     = openViolation{ClassOneLeader, "the bound for 1 Byzantine leaders"}
+	waitUnderCorrectLeader = openViolation{ClassCorrectLeader, "the bound for 0 Byzantine leaders"}
 )
 
-// expectViolation is an expected failure of strategy, with the extra load of addLoad unless that is nil. Any change
-// to the members' messages changes every run, so it tries consecutive seeds from strategy.Seed until one fails.
-func expectViolation(t *testing.T, expected openViolation, strategy *Strategy, addLoad func(*livenessRun)) {
+// expectFailureAtSomeSeed is an expected failure of check. Any change to the members'
+// messages changes every run, so it tries consecutive seeds from firstSeed until one fails.
+func expectFailureAtSomeSeed(t *testing.T, reason string, firstSeed uint64, check func(seed uint64) error) {
 	t.Helper()
 	const maxSeedCount = 32
-	var err error
-	for offset := uint64(0); offset < maxSeedCount && err == nil; offset++ {
+	for seed := firstSeed; seed < firstSeed+maxSeedCount; seed++ {
+		if err := check(seed); err != nil {
+			require.ExpectFailure(t, reason, fmt.Errorf("seed %d: %w", seed, err))
+			return
+		}
+	}
+	require.ExpectFailure(t, reason, nil)
+}
+
+// findIn returns an error if outcome has the violation.
+func (v openViolation) findIn(outcome *Outcome) error {
+	if score := outcome.Scores[v.class]; score.Ratio > 1 && strings.Contains(score.Detail, v.reason) {
+		return errors.New(score.Detail)
+	}
+	return nil
+}
+
+// expectViolation is an expected failure of strategy, with the extra load of addLoad unless that is nil.
+func expectViolation(t *testing.T, expected openViolation, strategy *Strategy, addLoad func(*livenessRun)) {
+	t.Helper()
+	expectFailureAtSomeSeed(t, expected.reason, strategy.Seed, func(seed uint64) error {
 		seeded := strategy.clone()
-		seeded.Seed += offset
+		seeded.Seed = seed
 		r := startLivenessRun(t, seeded)
 		if addLoad != nil {
 			addLoad(r)
@@ -40,19 +61,35 @@ func expectViolation(t *testing.T, expected openViolation, strategy *Strategy, a
 			r.runFor(100 * time.Millisecond)
 		}
 		r.addFinalScores()
-		if score := r.outcome.Scores[expected.class]; score.Ratio > 1 && strings.Contains(score.Detail, expected.reason) {
-			err = fmt.Errorf("seed %d: %s", seeded.Seed, score.Detail)
+		return expected.findIn(&r.outcome)
+	})
+}
+
+// expectLongWait is an expected failure of a small progress case that runAttack completes. Its other scores must meet their bounds.
+func expectLongWait(t *testing.T, strategy Strategy, runAttack func(*progressCase)) {
+	t.Helper()
+	t.Parallel()
+	expectFailureAtSomeSeed(t, waitUnderOneLeader.reason, *stressSeed, func(seed uint64) error {
+		c := newSmallProgressCase(t, strategy, seed)
+		runAttack(c)
+		c.scoreWaitingCalls()
+		err := waitUnderOneLeader.findIn(&c.outcome)
+		if err != nil {
+			delete(c.outcome.Scores, waitUnderOneLeader.class)
 		}
-	}
-	require.ExpectFailure(t, expected.reason, err)
+		c.checkScores()
+		return err
+	})
 }
 
 // Each file is a strategy that breaks a bound. Once it is fixed, move it to testdata/strategies.
 func TestOpenViolations(t *testing.T) {
 	t.Parallel()
 	for name, expected := range map[string]openViolation{
-		"overload-of-slow-hosts":    replacementByLoad,
-		"principal-above-its-share": waitUnderOneLeader,
+		"overload-of-slow-hosts":       replacementByLoad,
+		"withheld-call-beside-a-flood": waitUnderCorrectLeader,
+		"withheld-call-beside-padding": waitUnderOneLeader,
+		"principal-above-its-share":    waitUnderOneLeader,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -37,13 +37,13 @@ func startProgressCase(t *testing.T, strategy Strategy) *progressCase {
 		c.receiveAsByzantine(receiver, from, message)
 	}
 	c.clients.observeRefusal = func(member *process, input *state.Input, err error) {
-		if c.findCall(member, input.Key()) != nil && errors.Is(err, mempool.ErrOverloaded) {
+		if c.load.waiting[input.Key()] != nil && c.getPort(member).waiters.HasSubmission(input.Key()) && errors.Is(err, mempool.ErrOverloaded) {
 			if c.refusalCount++; c.refusalCount == 1 {
 				c.firstRefusalAt = c.now
 			}
 			c.lastRefusalAt = c.now
 		}
-		c.handleRefusal(member, input, err)
+		c.getPort(member).resolveRefusal(input, err)
 	}
 	return c
 }
@@ -59,7 +59,7 @@ func (c *progressCase) censorOneRequest(sender principal, isUrgent bool, timeout
 	input := c.createInput(sender, requestShape{}, isUrgent)
 	previous := c.isCensored
 	c.isCensored = func(other *state.Input) bool { return other.Key() == input.Key() || previous(other) }
-	sent := c.startCall(input, 0, c.load.preferred[0])
+	sent := c.startCall(input, 0)
 	firstChange := time.Duration(0)
 	for sent.answeredAt == 0 && c.now-sent.sentAt < timeout {
 		if c.runFor(20 * time.Millisecond); firstChange == 0 && len(c.tenures) > 1 {
@@ -75,6 +75,10 @@ func (c *progressCase) censorOneRequest(sender principal, isUrgent bool, timeout
 
 func (c *progressCase) checkOutcome() {
 	c.scoreWaitingCalls()
+	c.checkScores()
+}
+
+func (c *progressCase) checkScores() {
 	var waits []time.Duration
 	for _, sent := range c.load.calls {
 		waits = append(waits, c.measureWait(sent))

@@ -161,7 +161,7 @@ func TestReviewColludersCannotHoldTheSample(t *testing.T) {
 				w.timed = delayed
 			})
 			c.runFor(300 * time.Millisecond)
-			c.startCall(target, 0, c.load.preferred[0])
+			c.startCall(target, 0)
 			c.runFor(10 * time.Second)
 			c.checkOutcome()
 		})

@@ -19,7 +19,7 @@ func TestReviewSuccessorWithoutAnExtension(t *testing.T) {
 	for name, strategy := range map[string]Strategy{
 		"incident_rebroadcasts": {RequestRate: 2000, Tactics: []Tactic{censorship, padding, complaint, votes, rebroadcasts}},
 		"urgent_flood":          {RequestRate: 2000, IsLoadSkewed: true, Stress: &Stress{CPUPercent: 200}, Tactics: []Tactic{lateCensorship, complaint, votes, urgentCostlyFlood}},
-		"overload_and_flood": {RequestRate: 300, IsLoadSkewed: true, Stress: &Stress{200, []int{6000}}, Tactics: []Tactic{
+		"overload_and_flood": {RequestRate: 300, IsLoadSkewed: true, Stress: &Stress{CPUPercent: 200, PeakRates: []int{6000}}, Tactics: []Tactic{
 			lateCensorship, complaint, votes, {Action: actionSubmit, IntervalMs: 10, Count: 10, SetSize: 300, CopyCount: 3}}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -92,7 +92,7 @@ func TestProgressOfSamplesUnderTenLeaders(t *testing.T) {
 	c.runFor(400 * time.Millisecond)
 	var last *call
 	for _, sender := range c.clients.engineers[:20] {
-		last = c.startUnhedgedCall(c.createInput(sender, requestShape{}, false), 0, c.load.preferred[0])
+		last = c.startUnhedgedCall(c.createInput(sender, requestShape{}, false))
 		c.runFor(time.Millisecond)
 	}
 	for last.answeredAt == 0 && c.now-last.sentAt < 10*time.Second {

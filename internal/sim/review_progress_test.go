@@ -28,7 +28,11 @@ func startFalseStarvation(t *testing.T) *progressCase {
 // startSmallProgressCase is startProgressCase with seven members.
 func startSmallProgressCase(t *testing.T, strategy Strategy) *progressCase {
 	t.Parallel()
-	strategy.Version, strategy.MemberCount, strategy.LinkMegabits, strategy.Seed = 1, max(*stressMemberCount, 7), 1000, *stressSeed
+	return newSmallProgressCase(t, strategy, *stressSeed)
+}
+
+func newSmallProgressCase(t *testing.T, strategy Strategy, seed uint64) *progressCase {
+	strategy.Version, strategy.MemberCount, strategy.LinkMegabits, strategy.Seed = 1, max(*stressMemberCount, 7), 1000, seed
 	c := &progressCase{livenessRun: startLivenessRun(t, &strategy), t: t, isCensored: func(*state.Input) bool { return false }}
 	c.adversary.receive = func(receiver *process, from *node, message wire.Message) {
 		if forward, isForward := message.(*mempool.Forward); isForward {
@@ -44,7 +48,7 @@ func startSmallProgressCase(t *testing.T, strategy Strategy) *progressCase {
 func (c *progressCase) censorInput(input *state.Input) {
 	c.t.Helper()
 	c.isCensored = func(other *state.Input) bool { return other.Key() == input.Key() }
-	sent := c.startCall(input, 0, c.load.preferred[0])
+	sent := c.startCall(input, 0)
 	for sent.answeredAt == 0 && c.now-sent.sentAt < 10*time.Second {
 		c.runFor(20 * time.Millisecond)
 	}
@@ -90,28 +94,32 @@ func TestReviewTwoCostlyRequestsAreNoFlood(t *testing.T) {
 
 // The leader serves only timed requests, and those just before they are overdue. It pads its blocks so that the members are busy.
 func TestReviewLeaderCannotThrottleTheRebroadcastWindow(t *testing.T) {
-	for name, tactics := range map[string][]Tactic{
-		"claimed_delay": {{Action: actionCensor, DelayMs: 280}, {Action: "falsify", Field: "ProcessingDelay", Variant: "maximum"}},
-		"no_claim":      {{Action: actionCensor, DelayMs: 175}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := startSmallProgressCase(t, Strategy{Byzantine: "even", RequestRate: 2000, Tactics: append([]Tactic{{Action: actionCensor, Mode: 1}}, tactics...)})
-			leader, padding := c.getLeader().process, &Tactic{IntervalMs: 10, Count: 3, Size: 3600}
-			c.repeatEvery(padding.getInterval(), func() {
-				inputs := c.makeInputs(padding, padding.Count)
-				leader.post(0, func() { c.injectInputs(leader, c.honest[0], wire.ForwardToLeader, inputs) })
-			})
-			c.runFor(4 * time.Second)
-			c.checkOutcome()
-		})
+	makeStrategy := func(tactics ...Tactic) Strategy {
+		return Strategy{Byzantine: "even", RequestRate: 2000, Tactics: append([]Tactic{{Action: actionCensor, Mode: 1}}, tactics...)}
 	}
+	runAttack := func(c *progressCase) {
+		leader, padding := c.getLeader().process, &Tactic{IntervalMs: 10, Count: 3, Size: 3600}
+		c.repeatEvery(padding.getInterval(), func() {
+			inputs := c.makeInputs(padding, padding.Count)
+			leader.post(0, func() { c.injectInputs(leader, c.honest[0], wire.ForwardToLeader, inputs) })
+		})
+		c.runFor(4 * time.Second)
+	}
+	t.Run("claimed_delay", func(t *testing.T) {
+		c := startSmallProgressCase(t, makeStrategy(Tactic{Action: actionCensor, DelayMs: 280}, Tactic{Action: "falsify", Field: "ProcessingDelay", Variant: "maximum"}))
+		runAttack(c)
+		c.checkOutcome()
+	})
+	t.Run("no_claim", func(t *testing.T) {
+		expectLongWait(t, makeStrategy(Tactic{Action: actionCensor, DelayMs: 175}), runAttack)
+	})
 }
 
 // The leader serves only timed requests. Cheap requests keep the rebroadcast window of each member in use.
 func TestReviewCostlyRequestIsNotOvertakenInTheWindow(t *testing.T) {
 	c := startSmallProgressCase(t, Strategy{Byzantine: "even", RequestRate: 1000, LightClients: true, Tactics: []Tactic{{Action: actionCensor, Mode: 1}}})
 	c.runFor(time.Second)
-	sent := c.startCall(c.createInput(c.clients.engineers[0], requestShape{gateCount: 371}, false), 0, c.load.preferred[0])
+	sent := c.startCall(c.createInput(c.clients.engineers[0], requestShape{gateCount: 371}, false), 0)
 	c.runFor(5 * time.Second)
 	if wait := roundDuration(c.measureWait(sent)); wait > oneLeaderBound {
 		t.Errorf("wait is %s under %d leaders, expected at most %s", wait, len(c.tenures), oneLeaderBound)

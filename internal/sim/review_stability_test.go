@@ -25,7 +25,7 @@ func (c stressCase) addHonestLoad(requestRate, principalCount int, shape request
 		if index++; c.now < c.loadEndsAt {
 			request := c.makeRequest(c.clients.engineers[index%principalCount], c.getTrueTime(), shape)
 			request.Urgent = isUrgent
-			c.startGatewayCall(makeInput(request), c.random.IntN(len(c.gateways)))
+			c.startCall(makeInput(request), c.drawSite())
 		}
 	})
 }
@@ -85,7 +85,7 @@ func TestReviewOverloadBesideAFlood(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			startStressCase(t, Strategy{
-				Byzantine: "last", RequestRate: 100, DurationMs: 2500, Stress: &Stress{testCase.cpuPercent, []int{testCase.peakRate}},
+				Byzantine: "last", RequestRate: 100, DurationMs: 2500, Stress: &Stress{CPUPercent: testCase.cpuPercent, PeakRates: []int{testCase.peakRate}},
 				Tactics: []Tactic{complaints, withheldVotes, testCase.flood},
 			}).finishRun(0)
 		})

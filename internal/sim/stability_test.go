@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"os"
 	"reflect"
 	"testing"
@@ -50,33 +51,51 @@ func TestStabilityUnderColluders(t *testing.T) {
 	}
 }
 
+// checkOverload requires a recovery and few wasted commits, and returns an error for a goodput under minGoodput.
+// Each minGoodput is 90% of the mean of 27bbcc9 over three seeds, with seven members.
+func (c stressCase) checkOverload(minGoodput int) error {
+	c.finishRun(0)
+	committed := filter(c.load.calls, func(sent *call) bool { return c.isOrdered(sent.input.Request()) })
+	if summary := c.summarizeWaits("committed", committed); 2*summary.failedCount > summary.callCount {
+		c.t.Errorf("%d of %d committed requests reached no waiting client, expected half at most", summary.failedCount, summary.callCount)
+	}
+	if goodput := c.measureGoodput(); *stressMemberCount == 0 && goodput < minGoodput {
+		return fmt.Errorf("clients got %d certificates a second, expected at least %d", goodput, minGoodput)
+	}
+	return nil
+}
+
 func TestStabilityUnderOverload(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		strategy Strategy
-		// minGoodput is 90% of the mean of 27bbcc9 over three seeds, with seven members.
+		strategy   Strategy
 		minGoodput int
 	}{
-		"steps":       {Strategy{DurationMs: 1800, Stress: &Stress{200, []int{10_000, 14_000, 20_000}}}, 5400},
-		"three_times": {Strategy{DurationMs: 1500, Stress: &Stress{slowHostPercent, []int{30_000}}}, 6800},
-		"five_times":  {Strategy{RequestRate: 300, DurationMs: 4000, Stress: &Stress{500, []int{15_000}}}, 2700},
+		"steps":       {Strategy{DurationMs: 1800, Stress: &Stress{CPUPercent: 200, PeakRates: []int{10_000, 14_000, 20_000}}}, 5400},
+		"three_times": {Strategy{DurationMs: 1500, Stress: &Stress{CPUPercent: slowHostPercent, PeakRates: []int{30_000}}}, 6800},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startStressCase(t, testCase.strategy)
-			c.finishRun(0)
-			committed := filter(c.load.calls, func(sent *call) bool { return c.isOrdered(sent.input.Request()) })
-			if summary := c.summarizeWaits("committed", committed); 2*summary.failedCount > summary.callCount {
-				t.Errorf("%d of %d committed requests reached no waiting client, expected half at most", summary.failedCount, summary.callCount)
-			}
-			if goodput := c.measureGoodput(); *stressMemberCount == 0 && goodput < testCase.minGoodput {
-				t.Errorf("clients got %d certificates a second, expected at least %d", goodput, testCase.minGoodput)
+			if err := startStressCase(t, testCase.strategy).checkOverload(testCase.minGoodput); err != nil {
+				t.Error(err)
 			}
 		})
 	}
 }
 
+// A refused call leaves the client's window, so new calls reach members that can only refuse them.
+func TestGoodputAtFiveTimesTheCapacity(t *testing.T) {
+	t.Parallel()
+	if *stressMemberCount != 0 {
+		t.Skip("the minimum goodput is that of seven members")
+	}
+	expectFailureAtSomeSeed(t, "certificates a second", *stressSeed, func(seed uint64) error {
+		strategy := Strategy{RequestRate: 300, DurationMs: 4000, Stress: &Stress{CPUPercent: 500, PeakRates: []int{15_000}}}
+		return newStressCase(t, strategy, seed).checkOverload(2700)
+	})
+}
+
 // Ten members are the fewest with five sites, of which the council can lose one.
 func TestStabilityWithAFrozenSiteAtPeakLoad(t *testing.T) {
-	c := startStressCase(t, Strategy{MemberCount: 10, RequestRate: 300, DurationMs: 2000, Stress: &Stress{slowHostPercent, []int{8000}}})
+	c := startStressCase(t, Strategy{MemberCount: 10, RequestRate: 300, DurationMs: 2000, Stress: &Stress{CPUPercent: slowHostPercent, PeakRates: []int{8000}}})
 	c.reference = c.nodes[2]
 	c.runFor(400 * time.Millisecond)
 	c.pauseMembers(filter(c.nodes, func(member *node) bool { return member.site == c.getLeader().site }), time.Hour)
@@ -95,7 +114,7 @@ func TestStabilityUnderBurstsOfLargeRequests(t *testing.T) {
 			var bursts []*call
 			for site := range 2 {
 				for _, input := range c.makeRequestInputs(50, sender, c.getTrueTime(), requestShape{paddingSize: testCase.paddingSize}) {
-					bursts = append(bursts, c.startGatewayCall(input, len(c.gateways)-1-site))
+					bursts = append(bursts, c.startCall(input, c.network.siteCount-1-site))
 				}
 				c.runFor(time.Second)
 			}

@@ -26,6 +26,9 @@ type Strategy struct {
 	Byzantine    string `json:"byzantine,omitempty"`
 	RequestRate  int    `json:"request_rate"`
 	LightClients bool   `json:"light_clients,omitempty"`
+	// ByzantineAPI is what Byzantine members do with the requests of clients. If it is empty,
+	// they withhold those of light clients, and gateways are restricted to the honest members.
+	ByzantineAPI string `json:"byzantine_api,omitempty"`
 	// IsLoadSkewed gives the honest load a few busy principals and some larger requests.
 	IsLoadSkewed bool `json:"skewed_load,omitempty"`
 	LinkMegabits int  `json:"link_megabits"`
@@ -83,6 +86,12 @@ type Tactic struct {
 const (
 	whenByzantineLeader = "byzantine_leader"
 	whenCorrectLeader   = "correct_leader"
+)
+
+// The values of Strategy.ByzantineAPI.
+const (
+	apiServe    = "serve"
+	apiWithhold = "withhold"
 )
 
 // Limits on a strategy, which bound the time and memory of its run.
@@ -163,6 +172,7 @@ func (s *Strategy) validate() error {
 		checkRange("duration_ms", s.DurationMs, 1, maxMilliseconds),
 		checkRange("the number of tactics", len(s.Tactics), 0, maxTacticCount),
 		checkName("byzantine", s.Byzantine, listKeys(placements)),
+		checkName("byzantine_api", s.ByzantineAPI, []string{apiServe, apiWithhold}),
 	)
 	if restart := s.Restart; restart != nil {
 		err = cmp.Or(err, checkName("restart.member", restart.Member, listKeys(memberSets)),
@@ -211,7 +221,8 @@ func (s *Strategy) clone() *Strategy {
 		cloned.Restart = new(*s.Restart)
 	}
 	if s.Stress != nil {
-		cloned.Stress = &Stress{s.Stress.CPUPercent, slices.Clone(s.Stress.PeakRates)}
+		cloned.Stress = new(*s.Stress)
+		cloned.Stress.PeakRates = slices.Clone(s.Stress.PeakRates)
 	}
 	return &cloned
 }

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"time"
-
-	"github.com/bulwark-council/bulwark/internal/consensus"
-	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 const (
+	defaultCallTimeout = 3 * time.Second
 	// leadInDuration is the ordinary load before a stress run's own.
 	leadInDuration = 300 * time.Millisecond
 	// The calls of recoveredDuration, from recoveryBound after the load has ended, may wait normalWaitBound at most.
@@ -21,51 +19,67 @@ const (
 // Limits on Stress.
 const (
 	minCPUPercent, maxCPUPercent = 100, 1000
+	maxCoreCount                 = 64
 	maxPeakRate                  = 100_000
 )
 
 // Stress makes a strategy a test of stability. The members of a site share one host, their API ports take CPU time, and
-// the clients have a window and a retry budget. The tactics and PeakRates end after the strategy's duration.
+// calls time out. The tactics and PeakRates end after the strategy's duration.
 type Stress struct {
 	// CPUPercent scales every CPU time.
 	CPUPercent int `json:"cpu_percent"`
 	// PeakRates replace the strategy's request rate, each for an equal part of its duration.
 	PeakRates []int `json:"peak_rates,omitempty"`
+	// MemberCores, unless it is 0, gives each member a host of its own with that many cores.
+	MemberCores int `json:"member_cores,omitempty"`
+	// ClientCores, unless it is 0, has the clients of each site share a host with that many cores. Otherwise they take no CPU time.
+	ClientCores int `json:"client_cores,omitempty"`
+	// TimeoutMs replaces defaultCallTimeout.
+	TimeoutMs int `json:"timeout_ms,omitempty"`
 }
 
 func (s *Stress) validate() error {
-	err := checkRange("stress.cpu_percent", s.CPUPercent, minCPUPercent, maxCPUPercent)
+	err := cmp.Or(
+		checkRange("stress.cpu_percent", s.CPUPercent, minCPUPercent, maxCPUPercent),
+		checkRange("stress.member_cores", s.MemberCores, 0, maxCoreCount),
+		checkRange("stress.client_cores", s.ClientCores, 0, maxCoreCount),
+		checkRange("stress.timeout_ms", s.TimeoutMs, 0, maxMilliseconds),
+	)
 	for _, peakRate := range s.PeakRates {
 		err = cmp.Or(err, checkRange("stress.peak_rates", peakRate, 1, maxPeakRate))
 	}
 	return err
 }
 
-// stressRun is the clients and the API ports of a liveness run whose strategy has a Stress.
+// stressRun is a liveness run whose strategy has a Stress.
 type stressRun struct {
 	*livenessRun
-	gateways []*gateway
-	ports    [maxNodeCount]*apiPort
+	// clientHosts is indexed by site, and has no hosts unless the Stress has ClientCores.
+	clientHosts [maxSiteCount]*host
 	// loadEndsAt is 0 during the lead-in.
 	loadEndsAt time.Duration
-	// These count the gateways' submissions, and the refusals that they got.
-	submissionCount, refusalCount int
 }
 
 // startStress starts the honest load, and returns after the lead-in.
 func (r *livenessRun) startStress() {
 	stress := &stressRun{livenessRun: r}
 	r.stress = stress
-	for site := range r.network.siteCount {
-		stress.gateways = append(stress.gateways, &gateway{run: stress, site: site, name: formatSite(site), preferred: r.load.preferred[site], tokenCount: baseTokenCount, shedAt: map[string]time.Duration{}})
+	options := r.strategy.Stress
+	if options.MemberCores > 0 {
+		for _, member := range r.nodes {
+			member.host = r.newHost(options.MemberCores, options.CPUPercent)
+		}
 	}
-	r.clients.observeCommit = func(member *process, commit *consensus.Commit) { stress.getPort(member).resolveCommit(commit) }
-	r.clients.observeRefusal = func(member *process, input *state.Input, err error) {
-		stress.getPort(member).resolveRefusal(input, err)
+	for site := 0; options.ClientCores > 0 && site < r.network.siteCount; site++ {
+		stress.clientHosts[site] = r.newHost(options.ClientCores, options.CPUPercent)
 	}
 	stress.scheduleRequest()
 	r.runFor(leadInDuration)
 	r.startedAt, stress.loadEndsAt = r.now, r.now+convertToDuration(r.strategy.DurationMs)
+}
+
+func (r *stressRun) getCallTimeout() time.Duration {
+	return cmp.Or(convertToDuration(r.strategy.Stress.TimeoutMs), defaultCallTimeout)
 }
 
 func (r *stressRun) getRequestRate() int {
@@ -78,25 +92,9 @@ func (r *stressRun) getRequestRate() int {
 
 func (r *stressRun) scheduleRequest() {
 	r.scheduleAfter(r.drawDuration(0, 2*time.Second/time.Duration(r.getRequestRate())), func() {
-		r.startGatewayCall(makeInput(r.drawHonestRequest()), r.random.IntN(len(r.gateways)))
+		r.startCall(makeInput(r.drawHonestRequest()), r.drawSite())
 		r.scheduleRequest()
 	})
-}
-
-func (r *stressRun) startGatewayCall(input *state.Input, site int) *call {
-	sent := &call{input: input, site: site, sentAt: r.now}
-	r.load.calls, r.load.waiting[input.Key()] = append(r.load.calls, sent), sent
-	r.gateways[site].startCall(sent)
-	return sent
-}
-
-// deliverAnswer sends an answer of member to the gateway that waits for it. Colluding principals ignore theirs.
-func (r *stressRun) deliverAnswer(member *process, answer apiAnswer) {
-	if sent := r.findCall(member, answer.key); sent != nil {
-		r.scheduleAfter(r.network.siteDelays[member.node.site][sent.site], func() {
-			r.gateways[sent.site].receiveAnswer(sent, member.node, answer.isRefusal)
-		})
-	}
 }
 
 func (r *stressRun) getEndTime() time.Duration {
@@ -109,7 +107,7 @@ func (r *stressRun) scoreRecovery() (score Score) {
 	const maxWaitRatio = 0.1
 	for _, sent := range r.load.calls {
 		wait := r.measureWait(sent)
-		ratio := maxWaitRatio * min(float64(wait)/float64(callTimeout), 1)
+		ratio := maxWaitRatio * min(float64(wait)/float64(r.getCallTimeout()), 1)
 		if wait > normalWaitBound {
 			ratio = max(ratio, float64(sent.sentAt-r.loadEndsAt)/float64(recoveryBound))
 		}

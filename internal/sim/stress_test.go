@@ -3,13 +3,15 @@ package sim
 import (
 	"cmp"
 	"flag"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"reflect"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/bulwark-council/bulwark/internal/mempool"
+	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 var (
@@ -26,7 +28,11 @@ type stressCase struct {
 
 func startStressCase(t *testing.T, strategy Strategy) stressCase {
 	t.Parallel()
-	strategy.Seed, strategy.MemberCount = *stressSeed, cmp.Or(*stressMemberCount, strategy.MemberCount, 7)
+	return newStressCase(t, strategy, *stressSeed)
+}
+
+func newStressCase(t *testing.T, strategy Strategy, seed uint64) stressCase {
+	strategy.Seed, strategy.MemberCount = seed, cmp.Or(*stressMemberCount, strategy.MemberCount, 7)
 	strategy.RequestRate, strategy.LinkMegabits, strategy.IsLoadSkewed = cmp.Or(strategy.RequestRate, 2000), cmp.Or(strategy.LinkMegabits, 1000), true
 	r := newLivenessRun(&strategy, Trace{})
 	if *isStressTraced {
@@ -78,7 +84,7 @@ func (c stressCase) finishRun(viewChangeCount uint64) waitSummary {
 	if score := c.scoreRecovery(); score.Ratio > 1 {
 		c.t.Errorf("no recovery: %s", score.Detail)
 	}
-	c.t.Logf("%d certificates a second; %.2f submissions a request; %d refusals", c.measureGoodput(), float64(c.submissionCount)/float64(len(c.load.calls)), c.refusalCount)
+	c.t.Logf("%d certificates a second; %.2f submissions a request; %d refusals", c.measureGoodput(), float64(c.load.submissionCount)/float64(len(c.load.calls)), c.load.refusalCount)
 	return c.summarizeWaits("during the load", filter(c.load.calls, func(sent *call) bool { return c.isDuringLoad(sent.sentAt) }))
 }
 
@@ -129,14 +135,16 @@ func TestAPIPortTakesTimeForRefusals(t *testing.T) {
 	const count = maxUnreadCount
 	member, colluder := c.nodes[1].process, c.clients.colluders[0]
 	port := c.getPort(member)
-	port.shedUntil[colluder.name] = c.now + time.Minute
-	c.submitInputs(0, member, c.makeRequestInputs(2*count, colluder, c.getTrueTime(), requestShape{})...)
-	stream := port.streams[colluder.name]
-	queuedCount := len(stream.unread)
+	inputs := c.makeRequestInputs(2*count, colluder, c.getTrueTime(), requestShape{})
+	port.resolveRefusal(inputs[0], mempool.ErrBacklog)
+	c.submitInputs(0, member, inputs...)
+	stream := port.floods[colluder.name]
+	stream.MarkSigned()
+	queuedCount := stream.unreadCount
 	c.runFor(count * parseCost / 2)
-	unreadCount := len(stream.unread)
+	unreadCount := stream.unreadCount
 	c.runFor(count * signatureCost / 2)
-	admittedCount := len(filter(slices.Collect(maps.Values(port.waiters)), func(waiter *apiStream) bool { return waiter == stream }))
+	admittedCount := len(filter(inputs, func(input *state.Input) bool { return port.waiters.HasSubmission(input.Key()) }))
 	if queuedCount != count || unreadCount == 0 || stream.isReading || admittedCount > 0 {
 		t.Errorf("%d submissions were queued, %d were unread half-way and %d were admitted, expected %d, some and 0", queuedCount, unreadCount, admittedCount, count)
 	}
