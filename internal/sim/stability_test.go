@@ -2,8 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"os"
-	"reflect"
 	"testing"
 	"time"
 )
@@ -130,11 +128,7 @@ func TestSeededStabilitySearchFindsNothing(t *testing.T) {
 	t.Parallel()
 	const runCount = 8
 	summary := Search(t.Context(), SearchConfig{Seed: 1, WorkerCount: 1, MemberCount: 4, LinkMegabits: 1000, RunCount: runCount, IsStability: true})
-	open := must(ParseStrategy(must(os.ReadFile("testdata/open-violations/overload-of-slow-hosts.json"))))
 	for _, finding := range summary.Findings {
-		if reflect.DeepEqual(finding.Strategy, open) {
-			continue // TestOpenViolations has exactly this strategy as an expected failure
-		}
 		t.Errorf("%s: %s\nreplay with bulwark-lab search --replay:\n%s", finding.Class, finding.Detail, finding.Strategy.Encode())
 	}
 	if summary.RunCount < runCount || summary.Worst[ClassStability] == nil {
