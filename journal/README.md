@@ -16,6 +16,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [liveness](liveness.md): Long waits after outages and under overload
 - [admission](admission.md): Admission control under floods
 - [simulated-hosts](simulated-hosts.md): Making the simulator show a collapse under load
+- [real-client-in-simulator](real-client-in-simulator.md): Simulating the real routing and admission, what their copies hid, and why light clients collapse
 - [evidence](evidence.md): Finding every equivocation
 - [crash-recovery](crash-recovery.md): A halt after a crash during a key rotation
 - [restart-fence](restart-fence.md): Why a restored disk causes no second vote
