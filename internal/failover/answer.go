@@ -86,7 +86,7 @@ func listAgreedValues(a *Attempt) (values []any) {
 	}
 	// A member whose key was rotated during the call has two endpoints.
 	var members []certificate.MemberID
-	for _, other := range a.call.attempts {
+	for _, other := range slices.Concat(a.call.attempts, a.call.earlierAttempts) {
 		if id := other.endpoint.member.ID; other.claim == a.claim && (other.err == nil) == (a.err == nil) && !slices.Contains(members, id) {
 			values, members = append(values, other.value), append(members, id)
 		}

@@ -41,6 +41,8 @@ type Call struct {
 
 	// attempts has at most one element for each member, in the order of sending.
 	attempts []*Attempt
+	// earlierAttempts has, for each member of a read that has started over, its last attempt that claimed an absence.
+	earlierAttempts []*Attempt
 	// agreedCount is the size of the largest group of equal claims, and agreedClaim is its claim.
 	agreedCount int
 	agreedClaim Claim

@@ -15,11 +15,26 @@ func (r *Router) expireAttempts(call *Call, now time.Time) {
 	isExhausted := !canAgree && now.Sub(r.pool.startedAt) >= minHedgeDelay && r.chooseUnfrozenEndpoint(call, now) == nil
 	if isExhausted {
 		call.agreedCount, call.agreedClaim = 0, ClaimNothing
+		call.keepAbsenceClaims()
 	}
 	call.attempts = slices.DeleteFunc(call.attempts, func(a *Attempt) bool {
 		isTemporaryFailure := a.err != nil && a.claim == ClaimNothing
 		return a.isFinished && isExhausted || isTemporaryFailure && now.Sub(a.sentAt) >= maxRetryDelay
 	})
+}
+
+// keepAbsenceClaims lets the answers of a read count after it starts over. Each shows that its member lacked the
+// entry after the read began. Without them, members that are slow enough to seem frozen would never complete a quorum.
+func (c *Call) keepAbsenceClaims() {
+	if c.isSubmission() {
+		return
+	}
+	for _, a := range c.attempts {
+		if a.isFinished && a.claim.NeedsQuorum() {
+			c.earlierAttempts = slices.DeleteFunc(c.earlierAttempts, func(earlier *Attempt) bool { return earlier.endpoint == a.endpoint })
+			c.earlierAttempts = append(c.earlierAttempts, a)
+		}
+	}
 }
 
 func (r *Router) chooseUnfrozenEndpoint(call *Call, now time.Time) *Endpoint {
