@@ -91,3 +91,15 @@ So light clients wait about a second longer after mute leaders than they did in 
 | Longest wait in ms of ten withholding members beside a slow leader | 3,969, 2,264, 3,833 | 1,059, 975, 931 |
 
 The gateways' latency follows what the host withheld, so these runs cannot show a cost below about 5 ms.
+
+## After the fixes of rules version 5
+
+`12dbf6b1` and `df6da041` ran alternately on an otherwise idle 32-core AMD EPYC virtual machine, with 31 members, 2,000 requests a second for 25 s, and the national round trips. No request failed, and no leader was replaced.
+
+| | `12dbf6b1` | `df6da041` |
+|---|---|---|
+| p99 in ms at the worst site | 84.4, 77.3, 75.0 | 76.6, 74.3, 74.6 |
+| p50 in ms | 53.8, 53.8, 53.1 | 53.6, 53.1, 52.9 |
+| Members' CPU seconds | 401, 401, 381 | 388, 376, 366 |
+
+Both commits got faster from run to run, and the release always ran first, so these runs show no cost and no gain.

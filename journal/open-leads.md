@@ -5,10 +5,10 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 ## Could give a wrong answer
 
-- **A nested JSON key in another case.** `{"options": {"Force": true}}` passes a `forbid` on `context.options has force`, and a service whose decoder ignores case, as Go's does, reads it as `force`.
-  `policy check --cases` confirms the approval; it was not tried behind `proxy`. `proxy` refuses only an object with two keys that differ in case. A permit that compares the whole record is safe.
-- **A false report of a halt.** A member logged "council is halted ... start a successor council" for 0.1 to 3 s in two membership changes, and then continued.
-  `explainState` in `internal/replica/status.go` counts the removed members as observers until it has committed the change.
+- **A retry on a slow clock.** `needsHistory` in `internal/cli/submit.go` takes an entry for new if it is later than the local clock and proved under its own block. A faulty member can
+  supply such a proof, so `request --id` on a slow clock may print a revoked approval as valid. A redemption is still denied.
+- **An incomplete search.** `audit search --resource` omits the registrations of the genesis and the leases that a successor inherited. This was seen on real processes.
+- **A reviewer without the command.** Only the commands check a proposal against the registry and for overridden attributes, so a reviewer who uses the Go client gets neither check.
 - **A silent address.** `Reports` in `internal/trustroot` treats an address that was silent in one poll as failed in the next, so it gets no grace period there. Nobody has tried to exploit that.
 
 ## Could make stored data unreadable

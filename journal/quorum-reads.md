@@ -48,3 +48,9 @@ range of its f + 1 longest scans, which reaches as far as an honest one. A searc
 
 `TestColdAgreementAsksNearestMembers` keeps its limit for a read from f + 1 members, and has a second one for a quorum. `TestColdHistoryTakesThreeRoundTripsAndAWarmOneTakesOne` counts the same round trips, to
 the nearest quorum. `TestDisputedEntriesDoNotDelayListPending` expected a list from two of four members, which is now an unknown outcome; it instead forces the faulty member into the quorum, with lower limits.
+
+## A read that started over never finished
+
+With every answer 3 s late, `TestTimeoutAppliesToEachHistoryBatch` then failed in 2 of 60 runs. The first guess was a fourth round trip within its timeout, but a trace showed a livelock. Two of four members
+seemed frozen, so the read started over after the other two had answered, and had dropped those answers when the slow ones arrived. A read now keeps each member's claim of an absence, which stays valid because it
+was made after the read began. The test is unchanged, and passed 200 runs. `TestSlowMembersCompleteTheQuorumOfAReadThatStartedOver` fails without the fix.

@@ -78,3 +78,8 @@ start, the switch and the replay at any age.
 
 The third release's council also logs decisions that version 4 makes differently, and keeps a misspelled annotation in force. The files
 `bug-*.md` give the reason for each change of version 4.
+
+## The snapshot of version 5
+
+Each earlier version added its tables at five points of the code: the format, the writer, the reader, the pruning and the estimate of the hashing time. Version 5 has named sections instead, which are declared once and
+omitted while they are empty. A new table therefore changes the digest of no state that lacks it. The reader refuses a section that is unknown, out of order or empty, so a state still has one encoding.
