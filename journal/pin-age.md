@@ -19,6 +19,9 @@ and one flag supplies it: `--membership HASH` names the latest membership. No re
 An audit used to allow 3 s for a confirmation, because it went on without one. It now allows `--timeout`, and 3 s only with the flag. A command that follows the log treats
 a failed confirmation as an outage. `audit prove` needs one too, although f + 1 members of a halted council report its entry: the checkpoint could still be forged.
 
+`status` and `sign` need no confirmation for their result, so at first they renewed nothing, and a job that ran only those would have failed after 30 days.
+They now confirm the membership if its record is over an hour old.
+
 **Costs.** A machine that neither reaches the council nor gets new files for 30 days needs the hash. So does the first run after the upgrade, if the membership is older than that
 and neither `request` nor `council update` of the fourth release ran within that time. A clock that is over 30 days fast makes a pin stale.
 A submission reads the wall clock twice more, and no file.

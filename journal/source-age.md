@@ -33,6 +33,10 @@ The bulk audit commands failed with a clock that was 3 minutes off. Reading ever
 | With a fast clock, a current log was stale, and `monitor` exited 4. | The reader then asks f + 1 members for their latest header. One member's unsigned time still cannot make a block newer. |
 | `sign token` and `sign request` never compared the clock. | They do, for up to 3 s, and otherwise warn. |
 
+The first fix turned a failure into a wrong answer, which a trial on real processes found. With a clock that was 30 minutes fast, `audit search --since 10m`
+printed "No entry matches" and exited 0, because an age still counted from the local clock. The same happened with a right clock after a suspension of all members.
+`--since`, `--until` and `--at` now count from the council's time (`TestAgeFlagsCountFromTheCouncilTime`). `--source` has only the local clock.
+
 A lone survivor cannot correct the clock, because one member could then obtain a token for a future time.
 
 **Tests.** `client/clock_test.go` and `TestFastClockMakesNoCurrentLogStale`. `TestSubmitSignsNoSecondRequestAfterFutureID` stepped the client's clock to get an ID in the future, which no longer works. It now suspends the council.

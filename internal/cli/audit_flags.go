@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -53,6 +54,8 @@ type readerFlags struct {
 	workerCount int
 	archive     archive.Config
 	resume      resumeFunc
+	// session is nil with --source.
+	session *session
 }
 
 func (f *readerFlags) addTo(command *cobra.Command) {
@@ -82,11 +85,11 @@ func (f *bulkAuditFlags) addTo(command *cobra.Command) {
 	flags.StringVar(&f.until, "until", "", "end before this `time`")
 }
 
-func (f *bulkAuditFlags) parse(command *cobra.Command) (err error) {
-	if f.selection.Since, err = parseTimeFlag("since", f.since); err != nil {
+func (f *bulkAuditFlags) parse(command *cobra.Command, readTime func() time.Time) (err error) {
+	if f.selection.Since, err = parseTimeFlag("since", f.since, readTime); err != nil {
 		return err
 	}
-	if f.selection.Until, err = parseTimeFlag("until", f.until); err != nil {
+	if f.selection.Until, err = parseTimeFlag("until", f.until, readTime); err != nil {
 		return err
 	}
 	switch {
@@ -98,7 +101,8 @@ func (f *bulkAuditFlags) parse(command *cobra.Command) (err error) {
 	return nil
 }
 
-func parseTimeFlag(name, text string) (time.Time, error) {
+// parseTimeFlag calls readTime only for an age.
+func parseTimeFlag(name, text string, readTime func() time.Time) (time.Time, error) {
 	if text == "" {
 		return time.Time{}, nil
 	}
@@ -108,7 +112,7 @@ func parseTimeFlag(name, text string) (time.Time, error) {
 		}
 	}
 	if age, err := policy.ParseDuration(text); err == nil && age >= 0 {
-		return time.Now().Add(-age).UTC(), nil
+		return readTime().Add(-age).UTC(), nil
 	}
 	return time.Time{}, newUsageError("--%s %q is not a time such as 2027-01-31T08:00:00Z, a date or an age such as 24h", name, text)
 }
@@ -125,10 +129,18 @@ func (f *bulkAuditFlags) checkResumable(cursorPath string) error {
 
 func (f *bulkAuditFlags) wrapRun(run func(command *cobra.Command, reader *audit.Reader) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
-		if err := f.parse(command); err != nil {
+		if err := f.parse(command, time.Now); err != nil {
 			return err
 		}
-		return f.readerFlags.wrapRun(run)(command, arguments)
+		return f.readerFlags.wrapRun(func(command *cobra.Command, reader *audit.Reader) error {
+			// Entries have the council's time, so an age by a wrong local clock would select other ones.
+			if f.session != nil {
+				if err := f.parse(command, sync.OnceValue(f.session.fetchCouncilTime)); err != nil {
+					return err
+				}
+			}
+			return run(command, reader)
+		})(command, arguments)
 	}
 }
 
@@ -151,6 +163,7 @@ func (f *readerFlags) wrapRun(run func(command *cobra.Command, reader *audit.Rea
 func (f *readerFlags) wrapSessionRun(run func(command *cobra.Command, reader *audit.Reader) error) func(*cobra.Command, []string) error {
 	f.mayFollowToMembership = true
 	return f.sessionFlags.wrapRun(func(s *session, _ []string) error {
+		f.session = s
 		config := audit.Config{Site: f.getSite(), WorkerCount: f.workerCount, Timeout: f.timeout}
 		if s.command.Flag("member").Changed {
 			config.Member = (*certificate.MemberID)(&f.memberID)

@@ -90,7 +90,7 @@ func (f *pastStateFlags) wrapRun(showCurrent func(s *session, arguments []string
 			return f.sessionFlags.wrapRun(showCurrent)(command, arguments)
 		}
 		index, indexErr := strconv.ParseUint(f.at, 10, 63)
-		at, err := f.parseTime()
+		at, err := f.parseTime(time.Now)
 		if err != nil && indexErr != nil {
 			return err
 		}
@@ -115,14 +115,19 @@ func (f *pastStateFlags) wrapRun(showCurrent func(s *session, arguments []string
 		}
 		f.mayFollowToMembership = true
 		return f.sessionFlags.wrapRun(func(s *session, _ []string) error {
-			return explainAuditError(run(f.newAuditReader(command, s.client, s.signer, audit.Config{Site: f.getSite(), Timeout: f.timeout})))
+			reader := f.newAuditReader(command, s.client, s.signer, audit.Config{Site: f.getSite(), Timeout: f.timeout})
+			at, err = f.parseTime(s.fetchCouncilTime)
+			if err != nil && indexErr != nil {
+				return err
+			}
+			return explainAuditError(run(reader))
 		})(command, arguments)
 	}
 }
 
-func (f *pastStateFlags) parseTime() (time.Time, error) {
+func (f *pastStateFlags) parseTime(readTime func() time.Time) (time.Time, error) {
 	if f.at != "genesis" {
-		at, err := parseTimeFlag("at", f.at)
+		at, err := parseTimeFlag("at", f.at, readTime)
 		if err == nil && at.IsZero() && f.at != "" { // the zero time selects the latest state
 			err = newUsageError("--at %s is before any council existed", f.at)
 		}

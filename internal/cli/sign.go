@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 func newSignCommand() *cobra.Command {
@@ -68,9 +67,7 @@ func newSignTokenCommand() *cobra.Command {
 
 // checkClock corrects the time of a signature that no retry can follow. Signing also works without a network.
 func (s *session) checkClock() {
-	ctx, cancel := s.newContextWithTimeout(min(s.flags.timeout, hintTimeout))
-	defer cancel()
-	if err := s.client.CheckClock(ctx); err != nil {
-		fmt.Fprintf(s.command.ErrOrStderr(), "warning: signing with this machine's time: %s\n", codec.EscapeLines(err.Error()))
+	if s.correctClock("signing with") {
+		s.renewPin()
 	}
 }

@@ -80,6 +80,9 @@ The exit code is 0 whatever the members' states; use "doctor" for a health check
 			if err := s.client.CheckRetirement(); err != nil {
 				report.MembershipNote = err.Error()
 			}
+			if report.FaultMargin >= 0 {
+				s.renewPin()
+			}
 			return printResult(s.command, report, report.print)
 		}),
 	}
