@@ -107,10 +107,9 @@ func TestSequentialClientWaitsForNoBatch(t *testing.T) {
 	s.require(s.now-start < 500*time.Millisecond, fmt.Sprintf("50 requests within 500ms, not %s", s.now-start))
 }
 
-// measureBlockInterval returns the mean time between blocks under load.
-func (s scenario) measureBlockInterval() time.Duration {
+// measureBlockInterval returns the mean time between blocks under load, which must all be in view.
+func (s scenario) measureBlockInterval(view uint64) time.Duration {
 	defer s.offerLoad(4*time.Millisecond, s.nodes[:1])()
-	view := getStatus(s.nodes[0]).View
 	s.runFor(2 * time.Second)
 	height := s.checker.getTip().Height
 	s.runFor(2 * time.Second)
@@ -123,12 +122,14 @@ func TestBlockIntervalStretchesOnASlowNetwork(t *testing.T) {
 	for name, isRestarted := range map[string]bool{"measured as one site": false, "measured as a WAN": true} {
 		t.Run(name, func(t *testing.T) {
 			s := startWithDelay(t, 100*time.Millisecond)
+			var view uint64
 			if isRestarted { // which forgets the shortest round trips
 				cutPower(s.nodes)
 				restorePower(s.nodes)
 				s.requireUnfenced(s.nodes, 2*time.Second)
+				view = getStatus(s.nodes[0]).View
 			}
-			interval := s.measureBlockInterval()
+			interval := s.measureBlockInterval(view)
 			s.require(interval > 60*time.Millisecond, fmt.Sprintf("at least a fifth of the commit latency of 300ms, not %s", interval))
 		})
 	}
@@ -142,7 +143,7 @@ func TestBlockIntervalStaysFarBelowTheLeadersDeadline(t *testing.T) {
 		}
 		return 0
 	}})
-	interval := s.measureBlockInterval()
+	interval := s.measureBlockInterval(0)
 	s.require(interval < 70*time.Millisecond, fmt.Sprintf("a quarter of T, not %s", interval))
 }
 
