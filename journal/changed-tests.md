@@ -181,3 +181,28 @@ By a model that wrote none of these changes, against `12dbf6b1`. It ran the test
 | logstore `TestEachUnusableActiveSegmentIsKeptWithoutReadingIt` | Stricter: it also requires the tip. It fails if the file is dropped, copied by reading, or kept under a name in use. |
 | logstore `TestFlippedBitIsNeverServedAndIsRepaired` | As strict: it skips only a flip in the new `segment-start` under a running store, and fails if `Open` does not rewrite that file. |
 | history `TestCouncilOutlivesItsOnlyArchive` | Without the holders, both of its parts fail. Its wait now also fails if a holder evicts. |
+
+## Review of the clocks, the pin's age and the restart fence
+
+By a model that wrote none of these changes, against `12dbf6b1`, by reading.
+
+| Test | Verdict |
+|---|---|
+| clock `TestOutageThatHidesAClockCorrectionOpensADiscontinuity`, approvals `TestOutageThatHidesAClockCorrectionEndsApprovals` | Required, since nobody can measure the outage. The first keeps both old outages. The second requires the denial on real members, for the first outage only. |
+| replica `TestLogTimeIsUnknownAfterARestartInAHalt`, audit `TestHaltBeforeARestartOfAllMembersHasAnUnknownAge` | Required for the same reason, with the old state. They also cover a WAL replay, a catch-up and a growing log. No Go test joins the member and the reader; a trial on real processes held. |
+| audit `TestMirrorThatIsAheadAgesFromItsLastNewBlock`, `TestMirrorOfVersion1HasAnUnknownAge` | Stricter for a dated mirror and its copy. Slightly weaker for an undated one: nothing checks that old files turn "may be stale" into "is stale". Both set `stale`. |
+| audit `TestUpdateWithoutNewBlocksLeavesAMirrorStaleInALogThatIsAhead` | Stricter: it requires exactly an hour, when the clock has reached the last block. |
+| client `TestSubmitSignsNoSecondRequestAfterFutureID` | As strict, together with `TestSubmitSignsOneRequestAfterAStepOfTheClock`. A second request would succeed and fail the test. |
+| `apitest.Connect` | Harmless: a test's own `MaxPinAge` wins, and `stale_pin.txtar` has the default limit on a genesis of 31 days. |
+| `provision.Connect` | The commands `demo` and `dev` reach it. `demo` has just created its council, and `dev` only waits for the status of its own members. No decision of a user depends on it. |
+| sim `checkEntry`, `checkNewStatement` | Stricter: a member with an undetected rollback is now checked, except for its view changes. |
+| sim's adversary and `setComplaint` | Stricter: they also forge positions and fences. |
+| sim `isBlockedByFence` | Weaker, as is the promise: one replacement of a correct leader is not scored. It applies only to a view in which the restarted member has a fence, is needed, and nothing was committed. The waits are still scored. |
+| sim `TestSeededStabilitySearchFindsNothing` | Weaker: it passes over one finding that the fence's schedule exposed. The journal's 128 seeds show the same rate before the fence. |
+| sim `overload-of-slow-hosts` | Weaker: the earlier strategy, with 7 members and no Byzantine one, was deleted instead of joining the passing ones. |
+| sim `TestStartupGraceCoversLateLeader` | Weaker: it now has a first start, where it had a restart of all members. A restart needs a view change now, but no test has a leader that restarts late. |
+| sim `measureBlockInterval` | Needlessly weaker: it accepted any view in all three cases. The two without a restart require view 0 again. |
+| sim `TestPowerLossAfterEachVoteGivesNoSecondVote` | As strict: the fence would hide a lost vote, so it now requires the vote in the WAL. |
+| sim `TestRollingRestartAfterClockCorrectionKeepsDeciding` | Slightly weaker: the first certificate after the restart may take 3 s instead of 2. The rolling restart is unchanged. |
+| sim `TestAPIPortTakesTimeForRefusals` | As strict: it counts the admissions of the stream under test. |
+| consensus `restarted_leader_resumes`, clock `TestCorrectionOfAFastClockIsFollowedWithoutAPoll` | Deleted with their subjects: a restarted leader no longer resumes, and members without a poll are refused. |
