@@ -39,6 +39,23 @@ func TestSuspensionOfAllHostsAgesAnApproval(t *testing.T) {
 	})
 }
 
+func TestTimeWindowOfAPolicyEndsDuringASuspension(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		windowEnd := time.Now().Add(suspension / 2).UTC().Format(time.RFC3339)
+		f.Govern(certificate.Change{Kind: certificate.ChangeSetPolicy, Policy: `permit (principal, action == Action::"approval.redeem", resource);
+permit (principal, action == Action::"floodgate.open", resource) when { Request::"current".time < datetime("` + windowEnd + `") };`})
+		require.NoError(t, f.redeem(f.approve()))
+		f.suspendHosts()
+		f.guard = f.newGuard(client.Options{}) // it compares its clock with the council's before its first redemption
+		result := require.Value(f.Connect(client.Options{}).Submit(apitest.NewContext(t), apitest.NewSigner("eng-0000"), apitest.NewOpening(20)))
+		var violation error
+		if result.Entry.IsApproval() && f.redeem(result.Certificate) == nil {
+			violation = errors.New("a request was approved and redeemed after its time window")
+		}
+		require.ExpectFailure(t, "after its time window", violation)
+	})
+}
+
 func TestApprovalFromAfterASuspensionIsUsable(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.suspendHosts()

@@ -24,7 +24,7 @@ and calls only if it has none from the last 30 s. A retry with the ID of a logge
 Review periods, leases, freezes and quotas run in log time, so a suspension prolongs them until the members restart.
 
 **Open: time windows.** A policy reads log time too. With a permit that ended in 10 minutes, and a step of 30 minutes on four real members and the client,
-a new request was approved and `exec` ran it. The exemption of approvals from after the step lets it pass. Without that exemption, nothing could be redeemed until the members restart.
+a new request was approved and `exec` ran it (`TestTimeWindowOfAPolicyEndsDuringASuspension`). The exemption of approvals from after the step lets it pass. Without that exemption, nothing could be redeemed until the members restart.
 A fix could refuse such an approval only if its policies read `time`, which its certificate does not show.
 
-**Tests.** `enforce/suspension_test.go` and `TestStepTimeIsThatOfTheLastStepForward`. Five of the six in that file failed before the change; the sixth checks a fast device.
+**Tests.** `enforce/suspension_test.go` and `TestStepTimeIsThatOfTheLastStepForward`. Five in that file failed before the change, and another checks a fast device.
