@@ -198,7 +198,7 @@ By a model that wrote none of these changes, against `12dbf6b1`, by reading.
 | sim `checkEntry`, `checkNewStatement` | Stricter: a member with an undetected rollback is now checked, except for its view changes. |
 | sim's adversary and `setComplaint` | Stricter: they also forge positions and fences. |
 | sim `isBlockedByFence` | Weaker, as is the promise: one replacement of a correct leader is not scored. It applies only to a view in which the restarted member has a fence, is needed, and nothing was committed. The waits are still scored. |
-| sim `TestSeededStabilitySearchFindsNothing` | Weaker: it passes over one finding that the fence's schedule exposed. The journal's 128 seeds show the same rate before the fence. |
+| sim `TestSeededStabilitySearchFindsNothing` | As strict again: for a while it passed over one finding that the fence's schedule exposed. That strategy stays an expected failure. |
 | sim `overload-of-slow-hosts` | Weaker: the earlier strategy, with 7 members and no Byzantine one, was deleted instead of joining the passing ones. |
 | sim `TestStartupGraceCoversLateLeader` | Weaker: it now has a first start, where it had a restart of all members. A restart needs a view change now, but no test has a leader that restarts late. |
 | sim `measureBlockInterval` | Needlessly weaker: it accepted any view in all three cases. The two without a restart require view 0 again. |
@@ -206,3 +206,12 @@ By a model that wrote none of these changes, against `12dbf6b1`, by reading.
 | sim `TestRollingRestartAfterClockCorrectionKeepsDeciding` | Slightly weaker: the first certificate after the restart may take 3 s instead of 2. The rolling restart is unchanged. |
 | sim `TestAPIPortTakesTimeForRefusals` | As strict: it counts the admissions of the stream under test. |
 | consensus `restarted_leader_resumes`, clock `TestCorrectionOfAFastClockIsFollowedWithoutAPoll` | Deleted with their subjects: a restarted leader no longer resumes, and members without a poll are refused. |
+
+The real client in the simulator and the fixes of stale answers changed these.
+
+| Test | Verdict |
+|---|---|
+| sim `TestReviewLeaderCannotThrottleTheRebroadcastWindow/no_claim`, `TestGoodputAtFiveTimesTheCapacity` | The bounds and loads are the same, and the other scores are still checked. As expected failures they no longer limit how long the wait or how low the goodput may get. |
+| sim's two strategies with withheld calls | The originals are expected failures. The passing copies differ only in that Byzantine members serve clients, which is a weaker attack. |
+| client `TestColdAgreementAsksNearestMembers` | As strict: 104 ms for the read from f + 1 members, and three round trips for the list. |
+| promises `submitNew` | As strict: the operation is recorded in the same way, and only the client's method differs. |
