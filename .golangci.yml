@@ -34,6 +34,12 @@ linters:
       disabled-checks:
         - appendAssign
         - ifElseChain
+      enabled-checks:
+        - ruleguard
+      settings:
+        ruleguard:
+          failOn: all
+          rules: ${base-path}/.ci/rules.go
     nolintlint:
       require-explanation: true
       require-specific: true

@@ -160,10 +160,12 @@ func parseCheckpointNote(councilID Hash, note []byte) (*checkpointNote, error) {
 	}
 	parsed := &checkpointNote{signatures: make(map[noteKey][]byte)}
 	var err error
-	if parsed.logSize, err = parseDecimal(lines[1]); err != nil {
+	parsed.logSize, err = parseDecimal(lines[1])
+	if err != nil {
 		return nil, err
 	}
-	if parsed.root, err = parseBase64Hash(lines[2]); err != nil {
+	parsed.root, err = parseBase64Hash(lines[2])
+	if err != nil {
 		return nil, err
 	}
 	for i, line := range lines[4 : len(lines)-1] {

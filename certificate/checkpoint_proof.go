@@ -56,7 +56,8 @@ func parseTlogProof(file string) (*TlogProof, error) {
 		return nil, errors.New(`line 3 does not start with "index"`)
 	}
 	proof := &TlogProof{Entry: entry, Checkpoint: []byte(checkpoint)}
-	if proof.Index, err = parseDecimal(index); err != nil {
+	proof.Index, err = parseDecimal(index)
+	if err != nil {
 		return nil, err
 	}
 	for _, line := range lines[3:] {

@@ -78,7 +78,8 @@ func ParseCouncil(data []byte) (*Council, error) {
 	}
 	transitions := make([]Transition, len(file.Transitions))
 	for i, encoded := range file.Transitions {
-		if transitions[i], err = ParseTransition(encoded); err != nil {
+		transitions[i], err = ParseTransition(encoded)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -153,7 +153,8 @@ func ParseEntry(data []byte) (*Entry, error) {
 	if !entry.Kind.HasRequest() {
 		return entry, nil
 	}
-	if entry.Request, err = ParseRequest(summary.Request); err != nil {
+	entry.Request, err = ParseRequest(summary.Request)
+	if err != nil {
 		return nil, fmt.Errorf("malformed %s entry: %w", entry.Kind, err)
 	}
 	if !entry.isOutcomePossible() {

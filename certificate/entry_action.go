@@ -21,7 +21,8 @@ type ActionSummary struct {
 // field, and reports false for every other entry and for a fleet.
 func PeekAction(data []byte, action *ActionSummary) bool {
 	var err error
-	if action.EntrySummary, err = PeekEntry(data); err != nil || action.RequestKind != RequestAction || action.IsFleet() {
+	action.EntrySummary, err = PeekEntry(data)
+	if err != nil || action.RequestKind != RequestAction || action.IsFleet() {
 		return false
 	}
 	const idOffset, keyAndFlagsSize, validitySize = 2, 4 + 1, 4

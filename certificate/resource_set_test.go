@@ -35,7 +35,8 @@ func TestFleetSizeLimits(t *testing.T) {
 			names[i] = makeName(i)
 		}
 		request := *newExampleFleet("x").Request
-		if request.Resources, err = certificate.NewResourceSet(names); err != nil {
+		request.Resources, err = certificate.NewResourceSet(names)
+		if err != nil {
 			return err
 		}
 		return request.Validate()

@@ -20,7 +20,8 @@ func TestPartitionCountsOnceWithoutPeerList(t *testing.T) {
 	} {
 		statuses := make([]MemberStatus, len(test.livePeerCounts))
 		for i, count := range test.livePeerCounts {
-			if statuses[i] = (MemberStatus{State: StateVoting, LivePeerCount: count}); count+1 < test.quorumSize {
+			statuses[i] = (MemberStatus{State: StateVoting, LivePeerCount: count})
+			if count+1 < test.quorumSize {
 				statuses[i].Reason = "no quorum"
 			}
 		}

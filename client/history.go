@@ -250,7 +250,8 @@ func (c *Client) fetchHistories(ctx context.Context, signer Signer, e *endpoint,
 		if err != nil {
 			return answer, err
 		}
-		if answer.progress = response.GetProgress(); len(answer.progress) != len(batch) {
+		answer.progress = response.GetProgress()
+		if len(answer.progress) != len(batch) {
 			return answer, fmt.Errorf("got the progress of %d requests, expected %d", len(answer.progress), len(batch))
 		}
 		answer.header = response.GetCertifiedHeader()
@@ -323,7 +324,8 @@ func mergeHistory(known *Result, offset int, answers []historyAnswer) *History {
 	byIndex[known.Certificate.Index] = known
 	history := &History{}
 	for _, index := range slices.Sorted(maps.Keys(byIndex)) {
-		if history.Entries = append(history.Entries, byIndex[index]); byIndex[index].Entry.Request.Key() == key {
+		history.Entries = append(history.Entries, byIndex[index])
+		if byIndex[index].Entry.Request.Key() == key {
 			history.Current = byIndex[index]
 		}
 	}

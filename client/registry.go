@@ -82,7 +82,8 @@ func (c *Client) fetchPrincipals(ctx context.Context, signer Signer, message *bu
 	}
 	page = make([]Principal, len(response.GetPrincipals()))
 	for i, described := range response.GetPrincipals() {
-		if page[i], err = parsePrincipal(described); err != nil {
+		page[i], err = parsePrincipal(described)
+		if err != nil {
 			return nil, "", fmt.Errorf("principal %.80q: %w", described.GetName(), err)
 		}
 	}

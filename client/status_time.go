@@ -37,7 +37,8 @@ func (p *timePoll) addStatus(status MemberStatus) {
 		p.offsets = append(p.offsets, reported.Sub(p.readLocal()))
 	}
 	p.agreedOffset, p.isAgreed = findAgreedOffset(p.offsets, p.requiredCount)
-	if p.pendingCount--; p.isAgreed || p.pendingCount == 0 {
+	p.pendingCount--
+	if p.isAgreed || p.pendingCount == 0 {
 		close(p.done)
 	}
 }

@@ -176,7 +176,8 @@ type proxyCall struct {
 }
 
 func (c *proxyCall) readQuery() (err error) {
-	if c.query, err = url.ParseQuery(c.request.URL.RawQuery); err != nil {
+	c.query, err = url.ParseQuery(c.request.URL.RawQuery)
+	if err != nil {
 		return fmt.Errorf("invalid query: %w", err)
 	}
 	for name, texts := range c.query {
@@ -228,7 +229,8 @@ func (c *proxyCall) rewrite(proxied *httputil.ProxyRequest, upstream *url.URL, a
 	header.Set("Bulwark-Index", strconv.FormatUint(approval.Index, 10))
 	out.Header, out.Trailer, out.TransferEncoding = header, nil, nil
 	out.URL = &url.URL{Path: proxied.In.URL.Path, RawQuery: c.query.Encode()}
-	if out.Body, out.ContentLength = nil, int64(len(c.body)); len(c.body) > 0 {
+	out.Body, out.ContentLength = nil, int64(len(c.body))
+	if len(c.body) > 0 {
 		out.Body = io.NopCloser(bytes.NewReader(c.body))
 	}
 	proxied.SetURL(upstream)

@@ -70,13 +70,15 @@ func getAddress(target *url.URL) string {
 func (e *upstreamExchange) openConnection(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, defaultRequestTimeout)
 	defer cancel()
-	if e.socket, err = new(net.Dialer).DialContext(ctx, "tcp", getAddress(e.upstream)); err != nil {
+	e.socket, err = new(net.Dialer).DialContext(ctx, "tcp", getAddress(e.upstream))
+	if err != nil {
 		return err
 	}
 	if socket, ok := e.socket.(*net.TCPConn); ok {
 		_ = socket.SetWriteBuffer(sendBufferSize) // the default only measures progress less precisely
 	}
-	if e.conn = e.socket; e.upstream.Scheme == "https" {
+	e.conn = e.socket
+	if e.upstream.Scheme == "https" {
 		conn := tls.Client(e.socket, &tls.Config{ServerName: e.upstream.Hostname(), MinVersion: tls.VersionTLS12})
 		e.conn, err = conn, conn.HandshakeContext(ctx)
 	}

@@ -55,7 +55,8 @@ func (f *catchUpFlags) parse() (err error) {
 		return err
 	}
 	f.options.Returning = f.behind.memberIDs
-	if f.options.Logger = newLogger(); f.faultsPath != "" {
+	f.options.Logger = newLogger()
+	if f.faultsPath != "" {
 		f.options.Faults, err = faults.Load(f.faultsPath)
 	}
 	return err

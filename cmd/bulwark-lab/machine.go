@@ -53,7 +53,8 @@ func (f *machineFlags) parse() (err error) {
 	slices.Sort(f.machine.MemberIDs)
 	f.machine.MemberIDs = slices.Compact(f.machine.MemberIDs)
 	if f.startAt != "" {
-		if f.machine.StartAt, err = parseStartTime(f.startAt); err != nil {
+		f.machine.StartAt, err = parseStartTime(f.startAt)
+		if err != nil {
 			return err
 		}
 	}

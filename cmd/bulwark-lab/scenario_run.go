@@ -176,7 +176,8 @@ func (f *joinFlags) parse(names []string) (err error) {
 	case series.SetupTime <= 0 || series.RecoveryTime <= 0:
 		return fmt.Errorf("--setup-time (%v) and --recovery-time (%v) must be positive", series.SetupTime, series.RecoveryTime)
 	}
-	if series.Start, err = parseStartTime(f.startAt); err != nil {
+	series.Start, err = parseStartTime(f.startAt)
+	if err != nil {
 		return err
 	}
 	if err := f.seriesFlags.parse(names); err != nil {

@@ -87,7 +87,8 @@ func (o *searchOptions) prepare() error {
 	if err != nil {
 		return err
 	}
-	if o.strategy, err = sim.ParseStrategy(data); err != nil {
+	o.strategy, err = sim.ParseStrategy(data)
+	if err != nil {
 		return fmt.Errorf("strategy %s: %w", o.replayPath, err)
 	}
 	if o.config.MemberCount != 0 {

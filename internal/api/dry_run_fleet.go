@@ -15,7 +15,8 @@ func (s *Server) waitForCitedFleet(ctx context.Context, caller reader, request *
 		if refusal := s.waitForHeight(ctx, height); refusal != nil {
 			return caller, s.reportRefusal(refusal)
 		}
-		if caller.directory = s.config.Machine.Directory(); caller.directory.HasFleetApproval(&request.Target) || caller.directory.Time() >= calledAt {
+		caller.directory = s.config.Machine.Directory()
+		if caller.directory.HasFleetApproval(&request.Target) || caller.directory.Time() >= calledAt {
 			break
 		}
 	}

@@ -120,7 +120,8 @@ func (l *meteredListener) removeLocked(c *connection) {
 	if held == nil {
 		return
 	}
-	if held.connections = slices.DeleteFunc(held.connections, func(other *connection) bool { return other == c }); len(held.connections) == 0 {
+	held.connections = slices.DeleteFunc(held.connections, func(other *connection) bool { return other == c })
+	if len(held.connections) == 0 {
 		delete(l.holdings, c.owner)
 	}
 	held.callCount -= c.callCount
@@ -145,7 +146,8 @@ func (l *meteredListener) getOwner(c *connection) owner {
 func (l *meteredListener) offerOwner(c *connection, principal string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if c.usedAt = time.Now(); c.holding == nil || c.owner.principal == principal {
+	c.usedAt = time.Now()
+	if c.holding == nil || c.owner.principal == principal {
 		return
 	}
 	getLoad := func(held *holding) int {

@@ -53,7 +53,8 @@ func (s *streamCounter) countStreams(data []byte) (count int) {
 			s.skipCount, data = s.skipCount-skipped, data[skipped:]
 			continue
 		}
-		if s.header, data = append(s.header, data[0]), data[1:]; len(s.header) < headerSize {
+		s.header, data = append(s.header, data[0]), data[1:]
+		if len(s.header) < headerSize {
 			continue
 		}
 		if s.header[3] == typeHeaders {

@@ -190,7 +190,8 @@ func (s *streamSession) sendOutcomes(ctx context.Context, outcomes []outcome) er
 			s.size += len(refusal.GetMessage())
 		}
 	}
-	if s.response.HasSpareCapacity = s.isReportDue.Swap(false); s.size == 0 && !s.response.GetHasSpareCapacity() {
+	s.response.HasSpareCapacity = s.isReportDue.Swap(false)
+	if s.size == 0 && !s.response.GetHasSpareCapacity() {
 		return nil
 	}
 	return s.flushResponse()

@@ -284,13 +284,15 @@ func (c *chunkRead) addFrame(data []byte) error {
 }
 
 func (c *chunkRead) addBlock(block *certificate.Block) {
-	if c.byteCount += max(block.EncodedSize(), minEntryMemory*len(block.Entries)); block.Height < c.start || block.Height >= c.end {
+	c.byteCount += max(block.EncodedSize(), minEntryMemory*len(block.Entries))
+	if block.Height < c.start || block.Height >= c.end {
 		return
 	}
 	if block.Height == c.start {
 		c.result.start = getPositionBefore(block)
 	}
-	if c.result.last = block.Header; c.mode.keepsBlocks {
+	c.result.last = block.Header
+	if c.mode.keepsBlocks {
 		c.result.blocks = append(c.result.blocks, new(*block))
 	}
 	for i := 0; c.mode.selectEntry != nil && i < len(block.Entries); i++ {

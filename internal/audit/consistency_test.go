@@ -70,7 +70,8 @@ func TestResumedAndRangedReadsEqualOneScan(t *testing.T) {
 	}
 	for range 30 {
 		filter, first := filters[random.IntN(len(filters))], all[1+random.IntN(len(all)-1)]
-		if filter.FromIndex, filter.ToIndex = first.Index, first.Index+1+random.Uint64N(30); random.IntN(2) == 0 {
+		filter.FromIndex, filter.ToIndex = first.Index, first.Index+1+random.Uint64N(30)
+		if random.IntN(2) == 0 {
 			filter.Since = first.BlockTime.Add(-time.Minute)
 		}
 		expected := filter.selectRecords(slices.Clone(all))

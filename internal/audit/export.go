@@ -84,13 +84,15 @@ func (r *Reader) Export(ctx context.Context, options ExportOptions) (*ExportResu
 
 // open loads the cursor and opens the output file, and says what may be repeated or missing.
 func (e *exporter) open() (err error) {
-	if e.cursor, err = e.file.load(); err != nil {
+	e.cursor, err = e.file.load()
+	if err != nil {
 		return err
 	}
 	warn := func(format string, arguments ...any) { e.reader.config.OnWarning(fmt.Errorf(format, arguments...)) }
 	if e.OutputPath != "" {
 		var droppedSize int64
-		if e.output, droppedSize, err = openOutputFile(e.OutputPath, e.cursor); err != nil {
+		e.output, droppedSize, err = openOutputFile(e.OutputPath, e.cursor)
+		if err != nil {
 			return err
 		}
 		if droppedSize > 0 {

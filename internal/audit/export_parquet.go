@@ -70,10 +70,12 @@ func (r *Reader) OpenParquetExport(path string, filter Filter) (_ *ParquetExport
 	}
 	e := &ParquetExport{reader: r, directory: path, filter: filter}
 	e.file = stateFile[parquetCursor]{filepath.Join(path, parquetCursorName), r.config.Council().ID(), describeTask("export parquet", filter)}
-	if e.fileLock, err = lockFile(filepath.Join(path, lockExtension)); err != nil {
+	e.fileLock, err = lockFile(filepath.Join(path, lockExtension))
+	if err != nil {
 		return nil, err
 	}
-	if e.cursor, err = e.file.load(); err == nil && e.cursor == nil {
+	e.cursor, err = e.file.load()
+	if err == nil && e.cursor == nil {
 		e.cursor = &parquetCursor{Parts: make(map[uint64]parquetPart)}
 		err = e.checkNoOtherFiles()
 	}

@@ -69,7 +69,8 @@ func (w *partWriter) startRow(blockTime certificate.Timestamp) (err error) {
 		}
 		dayStart := blockTime.Time().Truncate(day)
 		w.name, w.dayEnd = fmt.Sprintf("day=%s/part-%06d.parquet", dayStart.Format(time.DateOnly), w.number), certificate.TimestampOf(dayStart.Add(day))
-		if w.file, err = createParquetFile(filepath.Join(w.directory, w.name)); err != nil {
+		w.file, err = createParquetFile(filepath.Join(w.directory, w.name))
+		if err != nil {
 			return err
 		}
 	}
@@ -79,7 +80,8 @@ func (w *partWriter) startRow(blockTime certificate.Timestamp) (err error) {
 
 func (w *partWriter) commitDay() (err error) {
 	if w.file != nil {
-		if w.part.Files[w.name], err = w.file.commit(); err == nil {
+		w.part.Files[w.name], err = w.file.commit()
+		if err == nil {
 			w.file = nil
 		}
 	}

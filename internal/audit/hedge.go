@@ -49,7 +49,8 @@ func readHedged[T any](ctx context.Context, r *Reader, size readSize, members []
 		select {
 		case <-hedge:
 		case attempt := <-attempts:
-			if hasEnded[attempt.index] = true; attempt.err == nil {
+			hasEnded[attempt.index] = true
+			if attempt.err == nil {
 				for index, member := range members[:attempt.index] {
 					if !hasEnded[index] {
 						r.countFailure(member.String())

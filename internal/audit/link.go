@@ -77,7 +77,8 @@ func (l *linker) scanRecords(ctx context.Context, tip *certificate.Header, start
 			})
 		}
 		records, err := parseRecords(next.entries)
-		if next.entries = unparsed; err == nil {
+		next.entries = unparsed
+		if err == nil {
 			select {
 			case <-getTurn(next.start.Height):
 				turns.Delete(next.start.Height)

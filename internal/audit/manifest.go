@@ -101,7 +101,8 @@ func loadManifest(directory string, pinned *certificate.Council) (*manifest, err
 	if stored.ID() != pinned.ID() {
 		return nil, fmt.Errorf("%w in %s: it is of council %s, expected %s", errForeignMirror, directory, stored.ID(), pinned.ID())
 	}
-	if m.council, err = pinned.Follow(stored.Transitions()...); err != nil {
+	m.council, err = pinned.Follow(stored.Transitions()...)
+	if err != nil {
 		return nil, fmt.Errorf("%w in %s: %w", errForeignMirror, directory, err)
 	}
 	if m.Tail == nil {
@@ -123,7 +124,8 @@ func LoadMirrorCouncil(directory string, pinned *certificate.Council) *certifica
 }
 
 func (m *manifest) save(directory string, council *certificate.Council) (err error) {
-	if m.Council, err = council.MarshalJSON(); err != nil {
+	m.Council, err = council.MarshalJSON()
+	if err != nil {
 		return err
 	}
 	path, encoded := filepath.Join(directory, manifestName), m.encode(manifestVersion)

@@ -144,7 +144,8 @@ func (m *Mirror) runPass(ctx context.Context, onProgress ProgressFunc) (*MirrorR
 	}
 	coverage := r.checkCoverage(ctx, &tip.Header, Range{})
 	m.manifest.dateTail(&tip.Header, coverage.committedAt)
-	if m.manifest.Tail, err = m.writer.Sync(); err != nil {
+	m.manifest.Tail, err = m.writer.Sync()
+	if err != nil {
 		return nil, err
 	}
 	if checkpoint != nil && !m.hasLaterCheckpoint(checkpoint) {
@@ -203,7 +204,8 @@ func (m *Mirror) loadManifest() (err error) {
 		return err
 	}
 	if err != nil {
-		if m.manifest = new(manifest); isMirror(m.directory) {
+		m.manifest = new(manifest)
+		if isMirror(m.directory) {
 			m.reader.config.OnWarning(fmt.Errorf("%s: %w; writing it again", filepath.Join(m.directory, manifestName), err))
 		}
 		m.closeWriter()

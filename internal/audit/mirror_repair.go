@@ -47,7 +47,8 @@ func (m *Mirror) repairFiles(ctx context.Context, tip *certificate.Header, onGap
 	if last, err = m.fillGapBeforeActive(ctx, tip, &last); onGap(err) != nil {
 		return err
 	}
-	if m.writer, err = logstore.NewCopyWriter(m.directory, m.reader.layout, last, m.verifyQC, m.recordSegment); err != nil {
+	m.writer, err = logstore.NewCopyWriter(m.directory, m.reader.layout, last, m.verifyQC, m.recordSegment)
+	if err != nil {
 		return err
 	}
 	if written, tail := m.writer.LastWritten(), m.manifest.tail; tail != nil && getPositionAfterCopy(&written).Height < tail.FirstHeight() {

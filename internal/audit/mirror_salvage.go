@@ -19,7 +19,8 @@ func (m *Mirror) runPassWithSalvage(ctx context.Context, onProgress ProgressFunc
 	if !isUnreadable(err) {
 		return result, err
 	}
-	if m.salvaged = m.findSalvagedFrames(ctx); len(m.salvaged) == 0 {
+	m.salvaged = m.findSalvagedFrames(ctx)
+	if len(m.salvaged) == 0 {
 		return nil, err
 	}
 	defer func() { m.salvaged = nil }()

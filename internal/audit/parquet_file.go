@@ -199,7 +199,8 @@ func (f *parquetFile) writeFleetRows(isCited bool) error {
 		} else {
 			row.Resource = []byte(resource)
 		}
-		if f.rows, row.Resources = append(f.rows, row), nil; len(f.rows) >= rowBatchSize {
+		f.rows, row.Resources = append(f.rows, row), nil
+		if len(f.rows) >= rowBatchSize {
 			if err := f.writeRows(); err != nil {
 				return err
 			}
@@ -216,7 +217,8 @@ func (f *parquetFile) writeFleetRows(isCited bool) error {
 
 func (f *parquetFile) writeRows() error {
 	_, err := f.writer.Write(f.rows)
-	if f.rows, f.contexts = f.rows[:0], f.contexts[:0]; err == nil && f.writer.Size() >= f.flushedSize+rowGroupSize {
+	f.rows, f.contexts = f.rows[:0], f.contexts[:0]
+	if err == nil && f.writer.Size() >= f.flushedSize+rowGroupSize {
 		err = f.writer.Flush()
 		f.flushedSize = f.writer.Size()
 	}

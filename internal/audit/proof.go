@@ -254,7 +254,8 @@ func (t *tileReader) ReadTiles(tiles []tlog.Tile) ([][]byte, error) {
 	for i, tile := range tiles {
 		group.Go(func() (err error) {
 			var isCached bool
-			if data[i], isCached = t.cache.Get(tile); !isCached {
+			data[i], isCached = t.cache.Get(tile)
+			if !isCached {
 				data[i], err = t.member.fetchTile(ctx, tile)
 			}
 			return err

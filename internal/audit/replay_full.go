@@ -97,7 +97,8 @@ func (e *executor) startRuns(ctx context.Context, group *errgroup.Group, workers
 			defer close(next.done)
 			workers <- struct{}{}
 			defer func() { <-workers }()
-			if next.err = applyErr; before != nil {
+			next.err = applyErr
+			if before != nil {
 				next.err = selectEarlierError(before.Reexecute(next.blocks...), applyErr)
 			}
 			return nil

@@ -311,7 +311,8 @@ func (r *reporter) recordEarlierRequest(record *Record, key certificate.RequestK
 	known := Filter{Range: r.filter.Range, Action: r.filter.Action, Resource: r.filter.Resource}
 	earliest := id.Time().Add(-certificate.RequestWindow).Time()
 	if r.earlierKeys != nil && !r.isDeferring && r.firstIndex > 0 && !earliest.After(r.firstTime) && known.selectsRecord(record) {
-		if r.earlierKeys[key] = true; earliest.Before(r.earliestTime) {
+		r.earlierKeys[key] = true
+		if earliest.Before(r.earliestTime) {
 			r.earliestTime = earliest
 		}
 	}

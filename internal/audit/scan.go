@@ -217,7 +217,8 @@ func (s *scanner) finishTask(ctx context.Context, task *scanTask) error {
 		if err := task.finish(); err != nil {
 			return err
 		}
-		if s.next = getPositionAfter(&task.chunk.last); s.next.Height == task.end {
+		s.next = getPositionAfter(&task.chunk.last)
+		if s.next.Height == task.end {
 			return nil
 		}
 		task.chunk, task.finish, task.err = s.prepareChunk(ctx, s.next.Height, task.end)

@@ -117,7 +117,8 @@ func (s *Source) openMirror(version *sourceVersion) error {
 	isBeyondTail := func(transition certificate.Transition) bool {
 		return transition.Header.Height > loaded.tail.Last.Height
 	}
-	if version.council, err = s.pinned.Follow(slices.DeleteFunc(slices.Clone(loaded.council.Transitions()), isBeyondTail)...); err != nil {
+	version.council, err = s.pinned.Follow(slices.DeleteFunc(slices.Clone(loaded.council.Transitions()), isBeyondTail)...)
+	if err != nil {
 		return err
 	}
 	return s.openCopy(version, loaded.tail, manifestName, nil)

@@ -131,7 +131,8 @@ func (r *Reader) restoreSnapshot(ctx context.Context, tip *certificate.Header, b
 			r.config.OnWarning(source.convertError(err))
 			continue
 		}
-		if builder.machine, err = state.Restore(builder.council, data, builder.options); err != nil {
+		builder.machine, err = state.Restore(builder.council, data, builder.options)
+		if err != nil {
 			return position{}, err
 		}
 		// The empty blocks after the snapshot's last entry also change the state.

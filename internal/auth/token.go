@@ -149,7 +149,8 @@ func NewSession(councilID certificate.Hash, signer certificate.RequestSigner, no
 		return nil, fmt.Errorf("generate session key: %w", err)
 	}
 	session := &Session{grant{Key: key, sessionKey: certificate.PublicKeyOf(privateKey), grantedAt: now}, councilID, privateKey}
-	if session.grantSignature, err = signer.Sign(buildMessage(grantDomain, councilID, session.writeUnsigned)); err != nil {
+	session.grantSignature, err = signer.Sign(buildMessage(grantDomain, councilID, session.writeUnsigned))
+	if err != nil {
 		return nil, err
 	}
 	return session, nil

@@ -38,7 +38,8 @@ func Fetch(request *certificate.Request, getUpload func(certificate.RequestID) (
 			if err != nil {
 				return fmt.Errorf("fetch part %d of %d: %w", i+1, len(parts), err)
 			}
-			if parts[i] = result.Entry.Request.Payload; certificate.HashPart(parts[i]) != hash {
+			parts[i] = result.Entry.Request.Payload
+			if certificate.HashPart(parts[i]) != hash {
 				return fmt.Errorf("part %d of %d does not have the proposed hash %s", i+1, len(parts), hash)
 			}
 			return nil

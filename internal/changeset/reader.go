@@ -90,10 +90,12 @@ func (r Reader) FetchCurrent(changes certificate.ChangeSet) (current *Current, e
 	ctx, cancel := r.NewContext()
 	defer cancel()
 	current = &Current{}
-	if current.Settings, err = r.Client.GetSettings(ctx, r.Signer); err != nil {
+	current.Settings, err = r.Client.GetSettings(ctx, r.Signer)
+	if err != nil {
 		return nil, err
 	}
-	if current.principals, err = r.Client.FindPrincipals(ctx, r.Signer, principalNames); err != nil {
+	current.principals, err = r.Client.FindPrincipals(ctx, r.Signer, principalNames)
+	if err != nil {
 		return nil, err
 	}
 	current.resources, err = r.Client.FindResources(ctx, r.Signer, resourceNames)

@@ -28,7 +28,8 @@ func TestAttributeLargerThanARequestIsShownAndListed(t *testing.T) {
 	change := certificate.Change{Kind: certificate.ChangePutResource, Name: "pump/large"}
 	require.Equal(t, "Read", change.Attributes.Read(new(cryptobyte.String(append(binary.BigEndian.AppendUint16(nil, uint16(len(field))), field...)))), true)
 	update := change
-	if update.Previous = (&certificate.Previous{Exists: true}); !strings.Contains(FormatChange(&update), value) {
+	update.Previous = (&certificate.Previous{Exists: true})
+	if !strings.Contains(FormatChange(&update), value) {
 		t.Errorf("the change is shown as %.100s", FormatChange(&update))
 	}
 	var parsed certificate.Context

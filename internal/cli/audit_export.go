@@ -37,7 +37,8 @@ day. --format tiles writes the whole log as a C2SP tlog-tiles directory.`,
 		Args: cobra.NoArgs,
 		RunE: flags.wrapRun(func(command *cobra.Command, reader *audit.Reader) (err error) {
 			options := &flags.options
-			if options.Filter, err = flags.buildFilter(); err != nil {
+			options.Filter, err = flags.buildFilter()
+			if err != nil {
 				return err
 			}
 			switch options.Format {

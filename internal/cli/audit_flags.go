@@ -86,10 +86,12 @@ func (f *bulkAuditFlags) addTo(command *cobra.Command) {
 }
 
 func (f *bulkAuditFlags) parse(command *cobra.Command, readTime func() time.Time) (err error) {
-	if f.selection.Since, err = parseTimeFlag("since", f.since, readTime); err != nil {
+	f.selection.Since, err = parseTimeFlag("since", f.since, readTime)
+	if err != nil {
 		return err
 	}
-	if f.selection.Until, err = parseTimeFlag("until", f.until, readTime); err != nil {
+	f.selection.Until, err = parseTimeFlag("until", f.until, readTime)
+	if err != nil {
 		return err
 	}
 	switch {

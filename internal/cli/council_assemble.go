@@ -36,7 +36,8 @@ func (f *genesisFlags) assembleGenesis(command *cobra.Command, descriptorPaths [
 	} else if f.options.Time.After(time.Now()) {
 		return newUsageError("--time %s is in the future, and blocks cannot be older than the genesis", formatTime(f.options.Time))
 	}
-	if f.options.Members, err = provision.LoadDescriptors(descriptorPaths); err != nil {
+	f.options.Members, err = provision.LoadDescriptors(descriptorPaths)
+	if err != nil {
 		return err
 	}
 	council, err := provision.AssembleGenesis(f.outputDirectory, f.options)

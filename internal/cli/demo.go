@@ -73,11 +73,13 @@ func runDemo(ctx context.Context, output io.Writer, options provision.Options) e
 	fmt.Fprintf(output, "Starting %d member processes. A decision needs %d signatures, and %d members may be down or Byzantine.\n",
 		len(ids), membership.QuorumSize(), membership.FaultLimit())
 	d := &demo{output: output, directory: options.Directory}
-	if d.processes, err = startMembers(ctx, d.directory, ids, nil); err != nil {
+	d.processes, err = startMembers(ctx, d.directory, ids, nil)
+	if err != nil {
 		return err
 	}
 	defer d.processes.Close()
-	if d.client, d.signer, err = provision.Connect(d.directory, provision.GetEngineerName(0)); err != nil {
+	d.client, d.signer, err = provision.Connect(d.directory, provision.GetEngineerName(0))
+	if err != nil {
 		return err
 	}
 	defer d.client.Close()

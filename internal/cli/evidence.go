@@ -120,7 +120,8 @@ func (s *session) listEvidence(outputDirectory string) ([]*evidenceReport, error
 	reports := make([]*evidenceReport, len(results))
 	for i, result := range results {
 		evidence := result.Evidence()
-		if reports[i], err = newEvidenceReport(s.client.Council(), evidence); err != nil {
+		reports[i], err = newEvidenceReport(s.client.Council(), evidence)
+		if err != nil {
 			return nil, fmt.Errorf("entry %d: %w", result.Certificate.Index, err)
 		}
 		reports[i].Index = result.Certificate.Index

@@ -33,7 +33,8 @@ func (f *expectFlags) addTo(command *cobra.Command) {
 
 func (f *expectFlags) parse() (expected expectations, err error) {
 	expected.refusesOthers = f.refusesOthers
-	if expected.values, err = f.values.parse(); err != nil {
+	expected.values, err = f.values.parse()
+	if err != nil {
 		return expected, err
 	}
 	expected.files, err = parseExpectedFiles(f.filePairs)

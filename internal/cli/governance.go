@@ -82,7 +82,8 @@ func newPutPrincipalCommand() *cobra.Command {
 	return newCheckedChangeCommand(command, func(_ *session, arguments []string) (_ certificate.ChangeSet, err error) {
 		slices.Sort(roles)
 		change := certificate.Change{Kind: certificate.ChangePutPrincipal, Name: arguments[0], Roles: slices.Compact(roles)}
-		if change.Attributes, err = attributes.parse(); err != nil {
+		change.Attributes, err = attributes.parse()
+		if err != nil {
 			return nil, err
 		}
 		change.Keys, err = readPublicKeys(keyPaths)

@@ -91,7 +91,8 @@ func (f *proposalFlags) proposeChanges(s *session, changes certificate.ChangeSet
 		}
 	}
 	if f.id == (certificate.RequestID{}) && len(uploads) > 0 {
-		if f.id, err = s.newRequestID(); err != nil {
+		f.id, err = s.newRequestID()
+		if err != nil {
 			return err
 		}
 	}
@@ -151,7 +152,8 @@ func (f *proposalFlags) previewChanges(s *session, changes certificate.ChangeSet
 		if report, err = s.runDryRun(request); err != nil {
 			return err
 		}
-		if report.Changes, report.Diff = changes, diff; report.Outcome == certificate.OutcomeDenied {
+		report.Changes, report.Diff = changes, diff
+		if report.Outcome == certificate.OutcomeDenied {
 			return report.printWithExitCode(s.command)
 		}
 	}
@@ -230,7 +232,8 @@ func (s *session) addChanges(report *decisionReport) (err error) {
 	}
 	reader := s.newChangeSetReader()
 	if report.Changes == nil {
-		if report.Changes, err = reader.FetchChanges(report.Request); err != nil {
+		report.Changes, err = reader.FetchChanges(report.Request)
+		if err != nil {
 			return fmt.Errorf("cannot show the proposed changes: %w", s.explainError(err))
 		}
 	}

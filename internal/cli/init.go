@@ -38,7 +38,8 @@ func (f *initFlags) createCouncil(command *cobra.Command) (council *certificate.
 		return nil, &exitError{exitUsage, err}
 	}
 	if f.policyPath != "" {
-		if f.options.Policy, err = readPolicy(command, f.policyPath); err != nil {
+		f.options.Policy, err = readPolicy(command, f.policyPath)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -34,11 +34,13 @@ func (f *actionFlags) addTo(command *cobra.Command) {
 func (f *actionFlags) buildRequest(command *cobra.Command, labels labelFlags) (request certificate.Request, err error) {
 	request = f.request
 	request.Kind, request.ID, request.Justification = certificate.RequestAction, labels.id, labels.justification
-	if request.Context, err = f.context.parse(); err != nil {
+	request.Context, err = f.context.parse()
+	if err != nil {
 		return request, err
 	}
 	if command.Flags().Changed("resources-file") {
-		if request.Resources, err = parseTextFile(f.resourcesPath, parseResourceList); err != nil {
+		request.Resources, err = parseTextFile(f.resourcesPath, parseResourceList)
+		if err != nil {
 			return request, err
 		}
 	}

@@ -67,7 +67,8 @@ func (f *sessionFlags) openSession(command *cobra.Command) (*session, error) {
 	if f.timeout <= 0 {
 		return nil, newUsageError("--timeout must be positive, not %v", f.timeout)
 	}
-	if f.keyPath = cmp.Or(f.keyPath, os.Getenv("BULWARK_KEY")); f.keyPath == "" {
+	f.keyPath = cmp.Or(f.keyPath, os.Getenv("BULWARK_KEY"))
+	if f.keyPath == "" {
 		return nil, newUsageError("--key is required, unless BULWARK_KEY is set")
 	}
 	council, err := f.loadCouncil()

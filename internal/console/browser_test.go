@@ -215,7 +215,8 @@ func TestPageInChromium(t *testing.T) {
 	const markup = `<img src=x onerror="document.title='injected'">`
 	hostile := certificate.Request{Action: markup, Resource: "gate"}
 	var err error
-	if hostile.Context, err = certificate.NewContext(map[string]any{"serial": int64(9007199254740993), "unit": "gate\u202e1000"}); err != nil {
+	hostile.Context, err = certificate.NewContext(map[string]any{"serial": int64(9007199254740993), "unit": "gate\u202e1000"})
+	if err != nil {
 		t.Fatal(err)
 	}
 	approval := apitest.Submit(t, c, "eng-0000", apitest.NewOpening(20), certificate.OutcomeApproved)

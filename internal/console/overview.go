@@ -79,7 +79,8 @@ func newOverview(council *certificate.Council, observed observation) *overview {
 			}
 		}
 	}
-	if view.ReaderError = findReaderError(observed.statuses, membership.FaultLimit()); view.ReaderError != "" {
+	view.ReaderError = findReaderError(observed.statuses, membership.FaultLimit())
+	if view.ReaderError != "" {
 		return view
 	}
 	reference := findReference(observed.statuses, membership.FaultLimit())
@@ -114,7 +115,8 @@ func findReaderError(statuses []client.MemberStatus, faultLimit int) string {
 	counts := map[string]int{}
 	for _, status := range statuses {
 		explanation := explainReaderError(status.Err)
-		if counts[explanation]++; explanation != "" && counts[explanation] > faultLimit {
+		counts[explanation]++
+		if explanation != "" && counts[explanation] > faultLimit {
 			return explanation
 		}
 	}

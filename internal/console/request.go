@@ -113,13 +113,16 @@ func (c *Console) describeEntry(request *http.Request) (any, error) {
 	history, err := c.fetchHistory(historyCtx, result)
 	if err != nil {
 		view.Errors = append(view.Errors, "The history is unknown. "+explainError(err))
-	} else if view.History = c.newStepViews(historyCtx, history, result); history.Current.Entry.Request.Key() == result.Entry.Request.Key() {
-		view.entryView = c.newCurrentView(result, history)
-		if view.FleetUse != "" {
+	} else {
+		view.History = c.newStepViews(historyCtx, history, result)
+		if history.Current.Entry.Request.Key() == result.Entry.Request.Key() {
+			view.entryView = c.newCurrentView(result, history)
+			if view.FleetUse != "" {
+				view.Fleet = history.Fleet
+			}
+		} else if view.Resources != "" { // the entry cites a whole fleet, and may have affected only a part
 			view.Fleet = history.Fleet
 		}
-	} else if view.Resources != "" { // the entry cites a whole fleet, and may have affected only a part
-		view.Fleet = history.Fleet
 	}
 	if result.Entry.Request.Kind.HasTarget() && describe.HasUnloggedCause(result.Entry) { // the history above is that of the cited request
 		if own, err := c.client.GetHistory(historyCtx, c.signer, result); err == nil {
@@ -128,7 +131,8 @@ func (c *Console) describeEntry(request *http.Request) (any, error) {
 		}
 	}
 	if result.Entry.Request.Kind == certificate.RequestGovernance {
-		if view.Diff, err = c.fetchDiff(ctx, result, view.Outcome == certificate.OutcomePending.String()); err != nil {
+		view.Diff, err = c.fetchDiff(ctx, result, view.Outcome == certificate.OutcomePending.String())
+		if err != nil {
 			view.Errors = append(view.Errors, "The changes cannot be shown. "+explainError(err))
 		}
 	}

@@ -123,10 +123,12 @@ func parseTimeRange(since, until string) (filter client.SearchFilter, err error)
 		}
 		return time.Time{}, fmt.Errorf("%s %.40q is not a time such as 2027-01-31T14:00:00", name, text)
 	}
-	if filter.Since, err = parseTime("the start", since); err != nil {
+	filter.Since, err = parseTime("the start", since)
+	if err != nil {
 		return filter, err
 	}
-	if filter.Until, err = parseTime("the end", until); err != nil || until == "" {
+	filter.Until, err = parseTime("the end", until)
+	if err != nil || until == "" {
 		return filter, err
 	}
 	if filter.Until.Before(filter.Since) {
@@ -165,7 +167,8 @@ func (c *Console) scanEntries(ctx context.Context, filter client.SearchFilter, f
 				}
 			}
 		}
-		if endIndex, found.NextIndex = page.NextIndex, page.NextIndex; endIndex == 0 {
+		endIndex, found.NextIndex = page.NextIndex, page.NextIndex
+		if endIndex == 0 {
 			break
 		}
 	}
@@ -212,7 +215,8 @@ func (c *Console) describeResults(ctx context.Context, results []*client.Result)
 	histories, _ := c.client.GetHistories(ctx, c.signer, open) // a view without its history says so
 	for i, history := range histories {
 		view := c.newCurrentView(open[i], history)
-		if views[slices.Index(results, open[i])] = view; history != nil && history.IsFinal() {
+		views[slices.Index(results, open[i])] = view
+		if history != nil && history.IsFinal() {
 			c.finalViews.Add(open[i].Certificate.Index, view)
 		}
 	}

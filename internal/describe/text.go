@@ -63,7 +63,8 @@ func NewText(index uint64, entry *certificate.Entry, cited *certificate.Request)
 	for _, effect := range decision.Effects {
 		effects = append(effects, effect.String())
 	}
-	if text.Effects = codec.EscapeText(strings.Join(effects, ", ")); decision.ValiditySeconds > 0 {
+	text.Effects = codec.EscapeText(strings.Join(effects, ", "))
+	if decision.ValiditySeconds > 0 {
 		text.ExpiresAt = formatTime(entry.ExpiresAt())
 	}
 	return text

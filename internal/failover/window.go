@@ -51,7 +51,8 @@ func (w *Window) Release(call *Call, now time.Time) {
 	}
 	call.hasSlot = false
 	w.activeCount--
-	if w.activeCounts[call.principal]--; w.activeCounts[call.principal] == 0 {
+	w.activeCounts[call.principal]--
+	if w.activeCounts[call.principal] == 0 {
 		delete(w.activeCounts, call.principal)
 	}
 	if call.hasWaited {

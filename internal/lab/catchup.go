@@ -84,7 +84,8 @@ func MeasureCatchUp(ctx context.Context, options CatchUpOptions) (_ *CatchUpSumm
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	e := &catchUpExperiment{options: options}
-	if e.clientSide, err = newClientSide(Load{Faults: options.Faults}, options.Directory); err != nil {
+	e.clientSide, err = newClientSide(Load{Faults: options.Faults}, options.Directory)
+	if err != nil {
 		return nil, err
 	}
 	ids, err := provision.ListMembers(options.Directory)
@@ -95,7 +96,8 @@ func MeasureCatchUp(ctx context.Context, options CatchUpOptions) (_ *CatchUpSumm
 	if len(present)+len(options.Returning) != len(ids) || len(present) < e.council.Membership().QuorumSize() {
 		return nil, fmt.Errorf("the returning members %v must be distinct members and leave a quorum", options.Returning)
 	}
-	if e.present, err = e.startMembers(present); err != nil {
+	e.present, err = e.startMembers(present)
+	if err != nil {
 		return nil, err
 	}
 	defer func() { e.close(); err = errors.Join(err, e.present.Close()) }()
@@ -177,7 +179,8 @@ func (e *catchUpExperiment) waitUntilComplete(ctx context.Context, returning *ha
 		})
 	}
 	err := returning.WaitUntilHealthy(ctx, logSize)
-	if e.summary.VotingSeconds = roundHundredths(time.Since(e.returnedAt).Seconds()); err == nil {
+	e.summary.VotingSeconds = roundHundredths(time.Since(e.returnedAt).Seconds())
+	if err == nil {
 		err = returning.WaitUntilBackfilled(ctx)
 	}
 	e.completedAt = time.Now()

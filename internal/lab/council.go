@@ -40,7 +40,8 @@ func InitCouncil(options provision.Options) (council *certificate.Council, err e
 	if options.Sites == nil && len(options.Hosts) == options.MemberCount {
 		options.Sites = provision.SpreadMembers(options.MemberCount, referenceSiteCount)
 	}
-	if options.Changes, err = workload.GetPopulation().ListChanges(); err != nil {
+	options.Changes, err = workload.GetPopulation().ListChanges()
+	if err != nil {
 		return nil, err
 	}
 	return provision.Init(options)

@@ -77,7 +77,8 @@ func (m *Machine) OfferLoad(ctx context.Context, options Load) (*Summary, error)
 		return nil, err
 	}
 	statusesBefore := c.fetchStatuses(ctx)
-	if c.origin, err = m.getOrigin(); err != nil {
+	c.origin, err = m.getOrigin()
+	if err != nil {
 		return nil, err
 	}
 	m.Logger.Info("offering load", "start", c.origin, "duration", c.getDuration())
@@ -119,7 +120,8 @@ func (m *Machine) RunMembers(ctx context.Context, schedule []faults.Fault, seed 
 	}
 	options := harness.Options{Directory: m.Directory, Council: council, IDs: ids, Profile: new(wan.Profile), IsVolatile: hasPowerLoss(schedule)}
 	if m.EventsPath != "" {
-		if options.Events, err = faults.OpenEventLog(m.EventsPath); err != nil {
+		options.Events, err = faults.OpenEventLog(m.EventsPath)
+		if err != nil {
 			return totals, err
 		}
 		defer func() { err = errors.Join(err, options.Events.Close()) }()

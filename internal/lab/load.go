@@ -107,7 +107,8 @@ func newClientSide(options Load, directory string) (*clientSide, error) {
 	}
 	c := &clientSide{Load: options, council: council, directory: directory, calibrationFraction: 1}
 	c.recorder = load.Recorder{Certificates: new(check.Certificates), Report: &c.report, RetryCount: options.RetryCount}
-	if c.oracle, err = loadOracle(directory, genesisEntries); err != nil {
+	c.oracle, err = loadOracle(directory, genesisEntries)
+	if err != nil {
 		return nil, err
 	}
 	if last := workload.GetPopulation().Principals[workload.PrincipalCount-1].Name; !c.oracle.HasPrincipal(last) {
@@ -154,7 +155,8 @@ func (c *clientSide) connectDevices(ctx context.Context) (err error) {
 		return fmt.Errorf("the council in %s has no principal %s to redeem approvals: create it with this program's `init`", c.directory, last)
 	}
 	mix := workload.UseMix{Fraction: c.RedeemFraction, MaxDelay: c.getMaxRedeemDelay()}
-	if c.devices, err = load.NewDevices(&c.recorder, c.clients, mix, c.Timeout); err != nil {
+	c.devices, err = load.NewDevices(&c.recorder, c.clients, mix, c.Timeout)
+	if err != nil {
 		return err
 	}
 	return c.devices.Connect(ctx)

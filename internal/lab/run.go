@@ -67,7 +67,8 @@ type experiment struct {
 // Run creates a council, starts it, runs the load and the faults, and checks the result.
 func Run(ctx context.Context, options Options) (summary *Summary, err error) {
 	if options.Directory == "" {
-		if options.Directory, err = os.MkdirTemp("", "bulwark-lab-"); err != nil {
+		options.Directory, err = os.MkdirTemp("", "bulwark-lab-")
+		if err != nil {
 			return nil, err
 		}
 		defer func() { err = errors.Join(err, os.RemoveAll(options.Directory)) }()
@@ -80,7 +81,8 @@ func Run(ctx context.Context, options Options) (summary *Summary, err error) {
 	if err := e.waitUntilReady(ctx); err != nil {
 		return nil, err
 	}
-	if e.capacity, err = e.calibrateFloods(ctx); err != nil {
+	e.capacity, err = e.calibrateFloods(ctx)
+	if err != nil {
 		return nil, err
 	}
 	if err := e.runLoadAndFaults(ctx); err != nil {
@@ -110,10 +112,12 @@ func (e *experiment) startCouncil() (err error) {
 	if _, err := InitCouncil(layout); err != nil {
 		return err
 	}
-	if e.clientSide, err = newClientSide(options.Load, options.Directory); err != nil {
+	e.clientSide, err = newClientSide(options.Load, options.Directory)
+	if err != nil {
 		return err
 	}
-	if e.ids, err = provision.ListMembers(options.Directory); err != nil {
+	e.ids, err = provision.ListMembers(options.Directory)
+	if err != nil {
 		return err
 	}
 	options.Logger.Info("starting the council", "member_count", len(e.ids), "directory", options.Directory)
@@ -159,7 +163,8 @@ func (e *experiment) runLoadAndFaults(ctx context.Context) (resultError error) {
 	faultResult := make(chan error)
 	go func() {
 		var err error
-		if e.injections, err = e.members.InjectFaults(faultContext, e.Faults, e.origin, e.Seed); err != nil {
+		e.injections, err = e.members.InjectFaults(faultContext, e.Faults, e.origin, e.Seed)
+		if err != nil {
 			cancel(err)
 		}
 		faultResult <- err

@@ -180,7 +180,8 @@ func (w *FaultWindow) countDeliveries(ledger *check.Ledger, records []*record.Re
 		if current.Class.IsFollowUp() || !ledger.HasRequest(current.Key()) {
 			continue
 		}
-		if w.CommittedCount++; current.IsCertified() {
+		w.CommittedCount++
+		if current.IsCertified() {
 			w.DeliveredCount++
 		}
 	}

@@ -95,7 +95,8 @@ func measureMembers(ctx context.Context, members *harness.Members, load *Load, t
 	group.Go(func() (err error) {
 		faultContext, cancel := context.WithDeadline(ctx, timeline.FaultsEnd)
 		defer cancel()
-		if result.Injections, err = members.InjectFaults(faultContext, load.Faults, timeline.Start, load.Seed); err != nil {
+		result.Injections, err = members.InjectFaults(faultContext, load.Faults, timeline.Start, load.Seed)
+		if err != nil {
 			return err
 		}
 		return wait.Sleep(ctx, time.Until(timeline.FaultsEnd))

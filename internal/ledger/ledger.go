@@ -76,13 +76,15 @@ func Open(fileSystem disk.FS, directory string, council *certificate.Council, ge
 		councilChanged: wait.NewSignal(),
 	}
 	var err error
-	if l.Machine, err = state.New(council, genesisEntries, options.State); err != nil {
+	l.Machine, err = state.New(council, genesisEntries, options.State)
+	if err != nil {
 		return nil, err
 	}
 	if err = l.loadCouncil(council); err != nil {
 		return nil, fmt.Errorf("restore the state in %s: %w", directory, err)
 	}
-	if l.Store, err = logstore.Open(fileSystem, filepath.Join(directory, LogDirectory), l.Council(), genesisEntries, options.Store); err != nil {
+	l.Store, err = logstore.Open(fileSystem, filepath.Join(directory, LogDirectory), l.Council(), genesisEntries, options.Store)
+	if err != nil {
 		return nil, err
 	}
 	err = l.RestoreLocalState(context.Background(), options.SnapshotLag)

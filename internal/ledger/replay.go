@@ -114,7 +114,8 @@ func decodeStoredFrame(data []byte, firstHeight uint64) (decoded decodedFrame) {
 	if err != nil {
 		return decodedFrame{err: err}
 	}
-	if decoded.run.Blocks, decoded.err = frame.Blocks(); decoded.err == nil && firstHeight > frame.FirstHeight() {
+	decoded.run.Blocks, decoded.err = frame.Blocks()
+	if decoded.err == nil && firstHeight > frame.FirstHeight() {
 		decoded.run.Blocks = decoded.run.Blocks[firstHeight-frame.FirstHeight():]
 	}
 	if frame.Certified != nil {

@@ -154,7 +154,8 @@ func (m *member) advanceReplica(l *loop) (hasWork bool) {
 	batch, err := r.Advance(now)
 	m.storeNewProofs(r)
 	m.storeNewPinned(l)
-	if l.failure = err; err != nil {
+	l.failure = err
+	if err != nil {
 		return false
 	}
 	if batch != nil {

@@ -85,7 +85,8 @@ func (h *harness) requireConsistent() {
 				costs[index] += tracked.cost
 			}
 		}
-		if laneCosts[tracked.getLane()] = costs; tracked.timed != nil {
+		laneCosts[tracked.getLane()] = costs
+		if tracked.timed != nil {
 			timedCosts[tracked.principal] += tracked.cost
 		}
 		require.Equal(h.t, "the principal of an item", tracked.principal, h.principals[tracked.input.Author()])

@@ -62,7 +62,8 @@ func (p *Pool) countDemand(now time.Duration, author *principal, cost int) {
 	total := &p.demand
 	total.busy.add(now, p.limits.Late, cost, busyQuotaCount*p.limits.Quota)
 	limit := now + convertToDuration(p.limits.Quota, p.limits.MinServiceRate)
-	if author.drainedAt = max(author.drainedAt, now) + convertToDuration(cost, p.limits.MinServiceRate); author.drainedAt <= limit && !author.isOverShare {
+	author.drainedAt = max(author.drainedAt, now) + convertToDuration(cost, p.limits.MinServiceRate)
+	if author.drainedAt <= limit && !author.isOverShare {
 		total.overload.add(now, p.limits.Late, cost, (overloadQuotaCount-min(len(total.overShare), colluderCount))*p.limits.Quota)
 		return
 	}
@@ -73,7 +74,8 @@ func (p *Pool) countDemand(now time.Duration, author *principal, cost int) {
 }
 
 func (p *Pool) markOverShare(now time.Duration, author *principal) {
-	if author.aheadUntil = now + overShareDuration; !author.isOverShare {
+	author.aheadUntil = now + overShareDuration
+	if !author.isOverShare {
 		author.aheadSince, author.isOverShare, p.demand.overShare = now, true, append(p.demand.overShare, author)
 	}
 }
@@ -97,7 +99,8 @@ func (p *Pool) mayFlood(now time.Duration, author *principal) bool {
 func (p *Pool) updateFloods(now time.Duration) {
 	unservedCount := 0
 	p.demand.overShare = slices.DeleteFunc(p.demand.overShare, func(author *principal) bool {
-		if author.isOverShare = now < author.aheadUntil; author.isOverShare && !p.isServed(now, author) {
+		author.isOverShare = now < author.aheadUntil
+		if author.isOverShare && !p.isServed(now, author) {
 			unservedCount++
 		}
 		return !author.isOverShare

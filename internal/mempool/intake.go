@@ -151,7 +151,8 @@ func (p *Pool) TakeJob() *Job {
 	if timedCount := len(job.Inputs); mayVerifyForwards && in.costlyJob != job && (timedCount == 0 || in.forwardJobLimit == MaxJobCount) {
 		cost = 0
 		in.forwarded.serve(decide)
-		if job.hasForwards = len(job.Inputs) > timedCount && in.costlyJob != job; job.hasForwards {
+		job.hasForwards = len(job.Inputs) > timedCount && in.costlyJob != job
+		if job.hasForwards {
 			in.forwardJobCount++
 		}
 	}
@@ -165,11 +166,13 @@ func (p *Pool) TakeJob() *Job {
 // FinishJob takes the results of Job.Run, or nil to abandon it.
 func (p *Pool) FinishJob(job *Job, errs []error) {
 	in := &p.intake
-	if in.jobCount--; in.costlyJob == job {
+	in.jobCount--
+	if in.costlyJob == job {
 		in.costlyJob = nil
 	}
 	if job.hasForwards {
-		if in.forwardJobCount--; p.getNow()-job.startedAt > p.limits.Delay {
+		in.forwardJobCount--
+		if p.getNow()-job.startedAt > p.limits.Delay {
 			in.forwardJobLimit = max(in.forwardJobLimit-1, 1)
 		} else {
 			in.forwardJobLimit = min(in.forwardJobLimit+1, MaxJobCount)

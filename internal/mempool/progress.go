@@ -33,7 +33,8 @@ func (g *progress) addWithin(now, period time.Duration, cost, quota, tolerance i
 	if now > g.periodEnd {
 		g.cost, g.periodEnd = 0, now+period
 	}
-	if g.cost += cost; g.cost < quota-tolerance {
+	g.cost += cost
+	if g.cost < quota-tolerance {
 		return false
 	}
 	*g = progress{periodEnd: now + period, reachedUntil: now + period*time.Duration(min(g.cost, quota))/time.Duration(quota)}
@@ -105,7 +106,8 @@ func (p *Pool) countPrincipalProgress(now time.Duration, ordered []state.Ordered
 		if known == nil || known.timed == nil {
 			author.untimed.addRounded(now, &p.limits, cost, true)
 		}
-		if author.resumesAt = min(max(author.resumesAt, now-burst), now) + convertToDuration(cost, rate); author.resumesAt > now+p.limits.Delay {
+		author.resumesAt = min(max(author.resumesAt, now-burst), now) + convertToDuration(cost, rate)
+		if author.resumesAt > now+p.limits.Delay {
 			author.debtUntil = author.resumesAt
 		}
 		if isEarlier(author.highestID, proposed.ID) || now > author.highestAt+p.limits.Late {
@@ -145,7 +147,8 @@ func (p *Pool) countBroadProgress(now time.Duration, ordered []state.Ordered) {
 		clear(p.broadCosts)
 	}
 	for tracked := range iterateItems(&p.timed) {
-		if tracked.overtakingCost += broadCost; isReached && wasSaturated && tracked.overtakingCost < maxOvertakingCost &&
+		tracked.overtakingCost += broadCost
+		if isReached && wasSaturated && tracked.overtakingCost < maxOvertakingCost &&
 			!tracked.isInherited && tracked.priority == priorityOrdinary {
 			tracked.startedAt = tracked.creditProgress(now, p.limits.Late)
 		}

@@ -79,7 +79,8 @@ func (q *queue) countFlows() (flowCount int) {
 
 func (q *queue) setClass(key certificate.RequestKey, next class) {
 	q.forget(key)
-	if q.classes[key] = next; next != classProposed {
+	q.classes[key] = next
+	if next != classProposed {
 		q.queuedCount++
 	}
 }

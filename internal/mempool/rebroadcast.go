@@ -37,7 +37,8 @@ func (p *Pool) rebroadcastItem(tracked *item) bool {
 	}
 	p.startTiming(tracked)
 	tracked.isOwn, tracked.principal.sampledAt = true, tracked.timedSince
-	if p.unsent[wire.ForwardTimedBroadcast] = append(p.unsent[wire.ForwardTimedBroadcast], tracked); p.host.IsLeader() {
+	p.unsent[wire.ForwardTimedBroadcast] = append(p.unsent[wire.ForwardTimedBroadcast], tracked)
+	if p.host.IsLeader() {
 		p.forward(tracked)
 	}
 	tracked.markSent(tracked.timedSince)
@@ -53,7 +54,8 @@ func (p *Pool) observeCommit(now time.Duration, committed *item) {
 		p.served = recentCost{}
 	}
 	promptCost := 0
-	if p.openUntil = now + p.limits.Late; now < committed.startedAt+p.limits.Overdue {
+	p.openUntil = now + p.limits.Late
+	if now < committed.startedAt+p.limits.Overdue {
 		promptCost = committed.cost
 	}
 	p.served.add(now, p.limits.QueueTime, promptCost)

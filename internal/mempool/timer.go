@@ -118,7 +118,8 @@ func (p *Pool) startTiming(tracked *item) {
 	author.timedItems, author.timedCost = append(author.timedItems, tracked), author.timedCost+tracked.cost
 	tracked.lastCheckIndex = p.checks.nextIndex
 	p.restartTimer(tracked, p.getNow())
-	if tracked.startedAt = max(tracked.startedAt, author.debtUntil); tracked.isHeld {
+	tracked.startedAt = max(tracked.startedAt, author.debtUntil)
+	if tracked.isHeld {
 		p.enterWindow(tracked)
 	}
 }

@@ -89,7 +89,8 @@ func (b *batch) addMessage(output *Hash, size int) {
 	}
 	b.outputs[b.count] = output
 	b.digests[b.count].Reset()
-	if b.count++; b.count == batchSize {
+	b.count++
+	if b.count == batchSize {
 		b.flush()
 	}
 }

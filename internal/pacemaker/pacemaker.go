@@ -178,7 +178,8 @@ func (p *Pacemaker) ObserveView(cause ViewCause) (isNewTenure bool) {
 
 // ObserveProposal reports a proposal of the current view, whose block isNew unless the member already held it.
 func (p *Pacemaker) ObserveProposal(isNew bool) {
-	if p.tenure.hasProposed = true; isNew {
+	p.tenure.hasProposed = true
+	if isNew {
 		p.tenure.extendedAt = p.now
 	}
 }

@@ -125,7 +125,8 @@ func TestBusyCouncilExtendsANewLeadersDeadlineByItsWork(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := startSettled(t)
 			h.failViews(1)
-			if h.observed.IsBusy, h.isCommitting = true, test.isCommitting; test.isProposing {
+			h.observed.IsBusy, h.isCommitting = true, test.isCommitting
+			if test.isProposing {
 				h.ObserveProposal(true)
 			}
 			if test.isExtensionUsed {

@@ -81,7 +81,8 @@ func (p *Peer) observeRoundTrip(now, sample time.Duration) {
 	if !p.hasBaseline {
 		p.minRoundTrip, p.usualRoundTrip, p.hasBaseline = sample, sample, true
 	}
-	if p.usualRoundTrip = min(sample, p.usualRoundTrip+100*time.Nanosecond); sample < p.usualRoundTrip+slowMargin {
+	p.usualRoundTrip = min(sample, p.usualRoundTrip+100*time.Nanosecond)
+	if sample < p.usualRoundTrip+slowMargin {
 		p.usualRoundTripAt = now
 	}
 	p.minRoundTrip = min(sample, p.minRoundTrip+p.minRoundTrip/128+time.Microsecond)

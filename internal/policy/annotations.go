@@ -210,7 +210,8 @@ func parseQuota(text string) (quota quotaRule, err error) {
 		return quota, errors.New(`expected "COUNT per DURATION", optionally followed by "by principal", "by resource", "by parent" or "by resource.ATTRIBUTE"`)
 	}
 	quota.groupBy = match[3]
-	if quota.limit, _ = strconv.Atoi(match[1]); quota.limit == 0 || quota.limit > maxQuotaLimit {
+	quota.limit, _ = strconv.Atoi(match[1])
+	if quota.limit == 0 || quota.limit > maxQuotaLimit {
 		return quota, fmt.Errorf("the count must be 1 to %d", maxQuotaLimit)
 	}
 	quota.seconds, err = parseSeconds(match[2], certificate.MaxValidity)

@@ -235,7 +235,8 @@ func (f *Fleet) EvaluateEach(request Request) iter.Seq2[string, *Result] {
 			if *result == nil {
 				single := request
 				single.Resource, single.Environment = f.groups[index].first, fixedFreeze{request.Environment, isFrozen}
-				if *result = new(f.set.Evaluate(single)); request.isReview() {
+				*result = new(f.set.Evaluate(single))
+				if request.isReview() {
 					**result = permitUnlessForbidden(**result)
 				}
 			}

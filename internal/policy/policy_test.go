@@ -234,7 +234,8 @@ func FuzzCompile(f *testing.F) {
 			return
 		}
 		first, second := set.Evaluate(newRequest()), set.Evaluate(newRequest())
-		if first.Errors, second.Errors = nil, nil; !reflect.DeepEqual(first, second) {
+		first.Errors, second.Errors = nil, nil
+		if !reflect.DeepEqual(first, second) {
 			t.Fatalf("two evaluations gave %+v and %+v", first, second)
 		}
 	})

@@ -59,7 +59,8 @@ func (s *Set) estimateCandidates(e *evaluation, scopeCount int, limit time.Durat
 	work := Work{Duration: time.Duration(scopeCount) * (scopeWork + time.Duration(len(request.Principal.Roles))*roleWork)}
 	estimator, hasConditions, quotaCount := estimator{request: request, contextFields: e.contextShapes}, false, 0
 	for _, r := range e.candidates {
-		if work.Duration += ruleWork; work.Duration+estimator.inputWork > limit {
+		work.Duration += ruleWork
+		if work.Duration+estimator.inputWork > limit {
 			break
 		}
 		if r.quota.limit > 0 && quotaCount < certificate.MaxEffectCount {

@@ -22,7 +22,8 @@ func drawValue(random *rand.Rand, itemCount, depth int) any {
 	items, fields := make([]any, width), map[string]any{}
 	isPairs := random.IntN(4) == 0 && depth+1 < certificate.MaxContextDepth
 	for i := range items {
-		if items[i] = drawValue(random, itemCount/width, depth+1); isPairs {
+		items[i] = drawValue(random, itemCount/width, depth+1)
+		if isPairs {
 			items[i] = []any{i, -i}
 		}
 		fields[string(rune('a'+i))] = items[i]

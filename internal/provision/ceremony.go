@@ -64,7 +64,8 @@ func RotateKeys(path string) (certificate.Member, error) {
 }
 
 func generateMemberKeys(path string, member certificate.Member) (_ certificate.Member, err error) {
-	if member.SigningKey, member.TransportKey, err = memberdir.GenerateKeys(path); err != nil {
+	member.SigningKey, member.TransportKey, err = memberdir.GenerateKeys(path)
+	if err != nil {
 		return member, err
 	}
 	if err := member.Validate(); err != nil {

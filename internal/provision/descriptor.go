@@ -69,7 +69,8 @@ func loadDescriptor(path string) (certificate.Member, error) {
 func LoadDescriptors(paths []string) (members []certificate.Member, err error) {
 	members = make([]certificate.Member, len(paths))
 	for i, path := range paths {
-		if members[i], err = loadDescriptor(path); err != nil {
+		members[i], err = loadDescriptor(path)
+		if err != nil {
 			return nil, err
 		}
 	}

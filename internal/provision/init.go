@@ -106,7 +106,8 @@ func Init(options Options) (council *certificate.Council, err error) {
 	if options.BasePort == 0 && len(options.Hosts) > 0 {
 		options.BasePort = remoteBasePort
 	} else if options.BasePort == 0 {
-		if options.BasePort, err = FindFreeBasePort(options.countMembers()); err != nil {
+		options.BasePort, err = FindFreeBasePort(options.countMembers())
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -68,7 +68,8 @@ func startHarness(t *testing.T, self certificate.MemberID) *harness {
 	h.router = New(self, h, tracker, func() bool { return !h.isLeaderNew }, h)
 	for id := range certificate.MemberID(memberCount) {
 		tracker.GetPeer(id).IsConnected = true
-		if h.heartbeats[id] = (wire.Heartbeat{State: wire.StateVoting, Route: takeBundles}); id >= 2 {
+		h.heartbeats[id] = (wire.Heartbeat{State: wire.StateVoting, Route: takeBundles})
+		if id >= 2 {
 			h.heartbeats[id].Route = useRelay(id % 2)
 		}
 	}

@@ -65,7 +65,8 @@ func (r *Replica) fetchMissingBlocks() {
 		return
 	}
 	missing, qc := r.core.FindMissingBlock()
-	if fetcher.isMissing = qc != nil; !fetcher.isMissing {
+	fetcher.isMissing = qc != nil
+	if !fetcher.isMissing {
 		fetcher.missing = signer.BlockID{} // a view change can hide the need for it, and then the reply is lost
 		return
 	}

@@ -15,7 +15,8 @@ const watermarkStoreInterval = time.Second
 func (r *Replica) SetConnected(now clock.Reading, id certificate.MemberID, isConnected bool) {
 	r.setTime(now)
 	peer := r.peers.GetPeer(id)
-	if peer.IsConnected = isConnected; !isConnected {
+	peer.IsConnected = isConnected
+	if !isConnected {
 		return
 	}
 	r.connectedPeers[id], r.links[id].connectedAt = peer, r.now

@@ -113,7 +113,8 @@ func (r *Replica) observeInputs(watch pacemaker.Watch) pacemaker.Observation {
 	observed.TimerWait, observed.UnservedWait = r.pool.CheckTimers()
 	observed.IsBusy = r.pool.WasBusyWithin(observed.TimerWait) // a timer keeps the extension with which it started
 	// The check of a large change set delays every other input, as a high load does.
-	if observed.CheckTime = r.pool.GetCheckTime(); observed.CheckTime > 0 {
+	observed.CheckTime = r.pool.GetCheckTime()
+	if observed.CheckTime > 0 {
 		r.largeCheckUntil = r.now + r.pacemaker.Timeouts().Delay
 	}
 	observed.IsBusy = observed.IsBusy || r.largeCheckUntil != 0 && r.now-observed.TimerWait < r.largeCheckUntil

@@ -15,7 +15,8 @@ func TestLongBacklogGetsOneTurnInEachRound(t *testing.T) {
 	var served []rune
 	for key, backlog := queue.Front(); backlog != nil; key, backlog = queue.Front() {
 		served = append(served, key)
-		if *backlog--; *backlog == 0 {
+		*backlog--
+		if *backlog == 0 {
 			queue.Remove(key)
 		}
 		queue.EndTurn(key)

@@ -244,7 +244,8 @@ func TestStateDoesNotCoverAnotherVoteOfTheSameRank(t *testing.T) {
 	block, _ := makeChild(testSeal, 0)
 	require.NoError(t, signer.SignPrepare(block, nil, false))
 	other := signer.Current().Prepare.Statement
-	if other.Hash[0] ^= 1; signer.Current().Covers(&other) {
+	other.Hash[0] ^= 1
+	if signer.Current().Covers(&other) {
 		t.Error("the state covers a vote for another block")
 	}
 }

@@ -53,7 +53,8 @@ func (l *unreadableLog) writeBatch(state *State, batch wal.Batch) (err error) {
 		return nil
 	}
 	if l.replacement == nil {
-		if l.replacement, _, err = replaceLog(l.fileSystem, l.dataPath, batch.StoredHeight, l.options); err != nil {
+		l.replacement, _, err = replaceLog(l.fileSystem, l.dataPath, batch.StoredHeight, l.options)
+		if err != nil {
 			return err
 		}
 	}

@@ -164,7 +164,8 @@ func (c *checker) addBlock(block *certificate.Block) *knownBlock {
 	}
 	c.blocks[added.hash] = added
 	c.proposedSize += block.EncodedSize()
-	if c.childCount[block.Parent]++; c.childCount[block.Parent] == 2 {
+	c.childCount[block.Parent]++
+	if c.childCount[block.Parent] == 2 {
 		c.sim.count(CounterCompetingBlocks)
 	}
 	return added

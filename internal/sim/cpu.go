@@ -159,7 +159,8 @@ func (p *process) runTurn() {
 }
 
 func (p *process) queuePreverification(block *certificate.Block) {
-	if p.cpu.preverifications = append(p.cpu.preverifications, block); len(p.cpu.preverifications) == 1 {
+	p.cpu.preverifications = append(p.cpu.preverifications, block)
+	if len(p.cpu.preverifications) == 1 {
 		p.sim.scheduleAfter(0, p.runPreverifier)
 	}
 }
@@ -174,7 +175,8 @@ func (p *process) runPreverifier() {
 	})
 	p.runTask(cost, func(duration time.Duration) {
 		p.handleEvent(func() { p.replica.FinishPreverify(p.readClocks(), block, body, duration+p.pausedTotal-pausedBefore) })
-		if cpu.preverifications = cpu.preverifications[1:]; len(cpu.preverifications) > 0 {
+		cpu.preverifications = cpu.preverifications[1:]
+		if len(cpu.preverifications) > 0 {
 			p.runPreverifier()
 		}
 	})

@@ -179,7 +179,8 @@ func (s *simulation) isWithinFaultLimit() bool {
 func (s *simulation) damageDisks(damage func(target *node)) (isApplied bool) {
 	for _, target := range filter(s.chooseTargets(), (*node).isHonest) {
 		wasImpaired := target.history.isImpaired
-		if target.history.isImpaired = true; !s.isWithinFaultLimit() {
+		target.history.isImpaired = true
+		if !s.isWithinFaultLimit() {
 			target.history.isImpaired = wasImpaired
 			continue
 		}

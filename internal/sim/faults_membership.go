@@ -10,7 +10,8 @@ import (
 // it would exceed the fault limit.
 func (s *simulation) proposeMembership(members []certificate.Member) bool {
 	next := must(certificate.NewMembership(uint64(len(s.memberships)), members))
-	if s.memberships = append(s.memberships, next); !s.isWithinFaultLimit() {
+	s.memberships = append(s.memberships, next)
+	if !s.isWithinFaultLimit() {
 		s.memberships = s.memberships[:len(s.memberships)-1]
 		return false
 	}
@@ -32,7 +33,8 @@ func (s *simulation) rotateKeys(targets []*node) bool {
 		key := s.generateKey()
 		members[i].SigningKey = certificate.PublicKeyOf(key)
 		for _, holder := range filter(s.nodes, func(candidate *node) bool { return candidate.id == members[i].ID }) {
-			if holder.keys = append(slices.Clip(holder.keys), key); holder.process != nil {
+			holder.keys = append(slices.Clip(holder.keys), key)
+			if holder.process != nil {
 				holder.process.keyring.SetKeys(holder.keys)
 			}
 		}

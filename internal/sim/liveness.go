@@ -274,7 +274,8 @@ func (r *livenessRun) isFinished() bool {
 	if r.outcome.GetWorstRatio() >= haltRatio || overrun >= maxExtension {
 		return true
 	}
-	if r.outcome.IsTruncated = r.checker.proposedSize*len(r.nodes) > maxStoredSize; r.outcome.IsTruncated {
+	r.outcome.IsTruncated = r.checker.proposedSize*len(r.nodes) > maxStoredSize
+	if r.outcome.IsTruncated {
 		return true
 	}
 	if r.stress != nil {

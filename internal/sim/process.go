@@ -70,9 +70,10 @@ func (p *process) open() (err error) {
 	if err := disk.CreateDirectory(node.disk, dataPath); err != nil {
 		return err
 	}
-	if p.ledger, err = ledger.Open(node.disk, dataPath, s.council, s.genesisEntries, ledger.Options{
+	p.ledger, err = ledger.Open(node.disk, dataPath, s.council, s.genesisEntries, ledger.Options{
 		Store: logstore.Options{Layout: s.layout}, State: state.Options{Verify: s.verifyAndCharge, ObserveExecution: p.chargeExecution, IsSynchronous: true}, Logger: logger,
-	}); err != nil {
+	})
+	if err != nil {
 		return err
 	}
 	if err := p.repairActiveSegment(); err != nil {
@@ -85,15 +86,17 @@ func (p *process) open() (err error) {
 	p.storedHeight = p.store.Tip().Header.Height
 	p.keyring = signer.NewKeyring(s.council.ID(), node.id, node.keys)
 	var stored *signer.Stored
-	if p.signer, stored, err = signer.Open(node.disk, dataPath, p.keyring, p.storedHeight, s.walOptions); err != nil {
+	p.signer, stored, err = signer.Open(node.disk, dataPath, p.keyring, p.storedHeight, s.walOptions)
+	if err != nil {
 		return err
 	}
 	s.checker.observeRestored(node, stored, p.signer.Current().Commit)
 	p.checkRestoredState(stored)
-	if p.replica, err = replica.New(replica.Config{Store: p.store, Host: p, Config: consensus.Config{
+	p.replica, err = replica.New(replica.Config{Store: p.store, Host: p, Config: consensus.Config{
 		CouncilID: s.council.ID(), Self: node.id, Nonce: p.nonce, Machine: p.machine,
 		Signer: p.signer, Stored: stored, Logger: logger, Verify: s.verifyAndCharge,
-	}}, p.readClocks()); err != nil {
+	}}, p.readClocks())
+	if err != nil {
 		return err
 	}
 	p.post(s.drawDuration(0, storeSyncInterval), p.syncStore)
@@ -142,7 +145,8 @@ func (p *process) scheduleAdvance(at time.Duration) {
 	p.advanceAt = at
 	p.sim.scheduleAt(at, func() {
 		if p.advanceAt == at && p.node.process == p {
-			if p.advanceAt = 0; p.cpu != nil {
+			p.advanceAt = 0
+			if p.cpu != nil {
 				p.scheduleTurn(p.sim.now)
 			} else {
 				p.advance()
@@ -191,7 +195,8 @@ func (p *process) syncStore() {
 		return
 	}
 	var err error
-	if p.storedHeight, err = p.ledger.Sync(); err == nil {
+	p.storedHeight, err = p.ledger.Sync()
+	if err == nil {
 		err = p.ledger.SaveSnapshot()
 	}
 	if err != nil {
@@ -270,7 +275,8 @@ func (p *process) StartAuthenticate(job *mempool.Job) {
 func (p *process) StartLogSync(epoch uint64) {
 	p.post(p.sim.drawDuration(0, 4*p.node.fsyncDelay)+max(p.node.storeStalledUntil-p.sim.now, 0), func() {
 		var err error
-		if p.storedHeight, err = p.ledger.Sync(); err != nil {
+		p.storedHeight, err = p.ledger.Sync()
+		if err != nil {
 			p.node.handleFailure(err)
 			return
 		}

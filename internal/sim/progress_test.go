@@ -38,7 +38,8 @@ func startProgressCase(t *testing.T, strategy Strategy) *progressCase {
 	}
 	c.clients.observeRefusal = func(member *process, input *state.Input, err error) {
 		if c.load.waiting[input.Key()] != nil && c.getPort(member).waiters.HasSubmission(input.Key()) && errors.Is(err, mempool.ErrOverloaded) {
-			if c.refusalCount++; c.refusalCount == 1 {
+			c.refusalCount++
+			if c.refusalCount == 1 {
 				c.firstRefusalAt = c.now
 			}
 			c.lastRefusalAt = c.now

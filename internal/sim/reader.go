@@ -47,7 +47,8 @@ func (r *reader) expectFrame(delay time.Duration, sent delivery) {
 	}
 	r.unreadSize += len(sent.frame)
 	r.process.sim.scheduleAfter(delay, func() {
-		if r.arrived = append(r.arrived, sent); !r.isBusy {
+		r.arrived = append(r.arrived, sent)
+		if !r.isBusy {
 			r.readNextFrame()
 		}
 	})
@@ -55,7 +56,8 @@ func (r *reader) expectFrame(delay time.Duration, sent delivery) {
 
 func (r *reader) readNextFrame() {
 	p, s := r.process, r.process.sim
-	if r.isBusy = len(r.arrived) > 0 && p.node.process == p; !r.isBusy {
+	r.isBusy = len(r.arrived) > 0 && p.node.process == p
+	if !r.isBusy {
 		return
 	}
 	if s.now < r.readyAt {
@@ -114,7 +116,8 @@ func (r *reader) finishFrame(read delivery) {
 	p := r.process
 	r.readyAt = max(r.readyAt, p.sim.now)
 	pause := r.limiter.FinishFrame(r, read.message, len(read.frame))
-	if r.readyAt += pause; pause > 0 && read.from.isHonest() {
+	r.readyAt += pause
+	if pause > 0 && read.from.isHonest() {
 		p.sim.tracef("%s stops reading from the honest %s for %s, with %d bytes unread", p.node, read.from, roundDuration(pause), r.unreadSize)
 	}
 	r.readNextFrame()

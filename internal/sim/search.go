@@ -130,7 +130,8 @@ func Search(ctx context.Context, config SearchConfig) *SearchSummary {
 func (s *search) chooseStrategy(g generator) *Strategy {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.startedCount++; s.config.RunCount > 0 && s.startedCount > s.config.RunCount {
+	s.startedCount++
+	if s.config.RunCount > 0 && s.startedCount > s.config.RunCount {
 		return nil
 	}
 	if s.config.IsStability {

@@ -77,7 +77,8 @@ func (r *livenessRun) makeHostileInput(t *Tactic, position int) *state.Input {
 	}
 	r.attacker.requestCount++
 	request := r.makeRequest(r.clients.colluders[r.attacker.requestCount%cmp.Or(t.PrincipalCount, colluderCount)], idTime, requestShape{t.Size, t.SetSize})
-	if request.Urgent = t.Variant == variantUrgent; t.Variant == variantForged {
+	request.Urgent = t.Variant == variantUrgent
+	if t.Variant == variantForged {
 		request.Signature = certificate.Signature{}
 	}
 	return makeInput(request)

@@ -81,7 +81,8 @@ func (r *livenessRun) setComplaint(t *Tactic, message wire.Message) (wire.Messag
 		return message, 0
 	}
 	forged := *original
-	if forged.TargetView = 0; t.Variant == "" {
+	forged.TargetView = 0
+	if t.Variant == "" {
 		forged.TargetView = forged.View + uint64(max(t.Count, 1))
 		if r.getLeader().isHonest() {
 			forged.Fence = consensus.UnknownFence // so that honest members join the complaint in any stall
@@ -148,7 +149,8 @@ func (r *livenessRun) listReadyTargets(t *Tactic, sender *node) []*node {
 
 func (r *livenessRun) forgeMessages(t *Tactic, senders []*node) {
 	for _, sender := range senders {
-		if r.adversary.recipients = r.listReadyTargets(t, sender); len(r.adversary.recipients) > 0 {
+		r.adversary.recipients = r.listReadyTargets(t, sender)
+		if len(r.adversary.recipients) > 0 {
 			for range min(max(t.Count, 1), maxCopyCount) {
 				namedForgeries[cmp.Or(t.Variant, "invalid_vote")](&r.adversary, sender)
 			}
@@ -195,7 +197,8 @@ func (r *livenessRun) reportLocks(t *Tactic, senders []*node) {
 				continue
 			}
 		}
-		if r.attacker.reportedLocks[key] = lock; lock != nil {
+		r.attacker.reportedLocks[key] = lock
+		if lock != nil {
 			statement.LockView, statement.Height, statement.Hash = lock.View, lock.Height, lock.Hash
 		}
 		for _, sender := range senders {

@@ -16,8 +16,11 @@ func (d *Directory) authenticateBatch(inputs []*Input) []error {
 	for i, input := range inputs {
 		if check, ok := d.findBatchCheck(input); ok {
 			checks, batched = append(checks, check), append(batched, i)
-		} else if errs[i] = d.checkObsolete(input); errs[i] == nil {
-			errs[i] = d.authenticateCommitted(input)
+		} else {
+			errs[i] = d.checkObsolete(input)
+			if errs[i] == nil {
+				errs[i] = d.authenticateCommitted(input)
+			}
 		}
 	}
 	if len(checks) == 0 {
@@ -99,7 +102,8 @@ func (d *Directory) findBatchCheck(input *Input) (check certificate.SignatureChe
 	if err != nil || d.checkRequestNames(&input.request) != nil {
 		return check, false
 	}
-	if check.Key, ok = key.PublicKey.Ed25519(); ok {
+	check.Key, ok = key.PublicKey.Ed25519()
+	if ok {
 		check.Message, check.Signature = certificate.RequestSigningBytes(d.councilID, input.encoded), input.request.Signature
 	}
 	return check, ok

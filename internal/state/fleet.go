@@ -137,7 +137,8 @@ func (d *Directory) hasCapacityForFleet(request *certificate.Request) bool {
 
 func (e *executor) applyFleetApproval(input *Input, decision *certificate.Decision) error {
 	request, effects := &input.request, e.concludedFleet
-	if e.concludedFleet = nil; len(decision.Effects) > 0 {
+	e.concludedFleet = nil
+	if len(decision.Effects) > 0 {
 		if requester, ok := e.FindPrincipal(request.Principal); effects == nil && ok {
 			effects = e.evaluateFleet(requester, input).fleet
 		}

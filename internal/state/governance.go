@@ -317,7 +317,8 @@ func (e *executor) decideReviewedGovernance(proposer *Principal, pending *Pendin
 	}
 	if reviewers, ok := assignReviewers(e.listGovernanceRequirements(), e.listReviewers(pending, true)); ok && mayApprove {
 		decision = e.decideChanges(pending.Changes, pending.Index)
-		if decision.Reviewers = listNames(reviewers); decision.Outcome == certificate.OutcomeAccepted {
+		decision.Reviewers = listNames(reviewers)
+		if decision.Outcome == certificate.OutcomeAccepted {
 			decision.Reason = certificate.ReasonReviewed
 		}
 		return decision, true

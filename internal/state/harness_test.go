@@ -126,7 +126,8 @@ func (h *harness) newID(offset time.Duration) certificate.RequestID {
 }
 
 func (h *harness) signWith(signer *keys.Signer, principal string, request certificate.Request) *Input {
-	if request.Principal = principal; request.ID == (certificate.RequestID{}) {
+	request.Principal = principal
+	if request.ID == (certificate.RequestID{}) {
 		request.ID = h.newID(0)
 	}
 	require.Value(&request, request.Sign(h.chain.Council.ID(), signer))

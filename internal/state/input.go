@@ -114,12 +114,14 @@ func NewRequestInput(encoded []byte) (*Input, error) {
 	}
 	input.key = request.Key()
 	if request.Kind.IsUse() && !request.IsFleetUse() {
-		if input.approval, err = parseApproval(request, request.Certificate); err != nil {
+		input.approval, err = parseApproval(request, request.Certificate)
+		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrBadCertificate, err)
 		}
 	}
 	if request.Kind == certificate.RequestEvidence {
-		if input.evidence, err = certificate.ParseEvidence(request.Payload); err != nil {
+		input.evidence, err = certificate.ParseEvidence(request.Payload)
+		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrBadEvidence, err)
 		}
 	}

@@ -67,7 +67,8 @@ func (e *executor) takeDueRechecks() (due []*Pending) {
 	cursor, isPeriodicStep := &e.recheck, e.Rules() >= certificate.Rules4 && e.time/interval != e.base.time/interval
 	switch {
 	case cursor.afterChange.nextIndex != 0:
-		if due, cursor.afterChange = e.listRechecks(cursor.afterChange, func(*Pending) bool { return true }); cursor.afterChange.nextIndex == 0 && cursor.mustRepeat {
+		due, cursor.afterChange = e.listRechecks(cursor.afterChange, func(*Pending) bool { return true })
+		if cursor.afterChange.nextIndex == 0 && cursor.mustRepeat {
 			e.scheduleRecheck()
 		}
 	case isPeriodicStep:

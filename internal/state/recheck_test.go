@@ -74,7 +74,8 @@ func TestRecheckIsBoundedAndSurvivesASnapshotAndAnotherChange(t *testing.T) {
 		t.Fatalf("%d of %d requests are pending after two blocks, expected a part of them", count, requestCount)
 	}
 	h.commit(snapshotPeriod / 2)
-	if h.voter = h.restore(); h.voter == nil {
+	h.voter = h.restore()
+	if h.voter == nil {
 		t.Fatal("no snapshot is certified")
 	}
 	for range 20 {
@@ -143,7 +144,8 @@ func TestPeriodicRecheckReachesEveryRequestAfterATimeCondition(t *testing.T) {
 	}
 	h.requireDecisions()
 	h.commit(recheckInterval)
-	if h.voter = h.restore(); h.voter == nil {
+	h.voter = h.restore()
+	if h.voter == nil {
 		t.Fatal("no snapshot is certified")
 	}
 	for range 10 {

@@ -150,7 +150,8 @@ func (r *registry) applyChange(change *certificate.Change) (err error) {
 		}
 		r.attributeSize -= previous.Attributes.EncodedSize()
 	case certificate.ChangeSetThreshold:
-		if r.threshold = int(change.Value); change.Value < minThreshold || change.Value > certificate.MaxReviewerCount {
+		r.threshold = int(change.Value)
+		if change.Value < minThreshold || change.Value > certificate.MaxReviewerCount {
 			return fmt.Errorf("threshold %d must be %d to %d", change.Value, minThreshold, certificate.MaxReviewerCount)
 		}
 	case certificate.ChangeSetSnapshotPeriod:
@@ -159,7 +160,8 @@ func (r *registry) applyChange(change *certificate.Change) (err error) {
 			return fmt.Errorf("snapshot period %s must be %s to %s", r.snapshotPeriod, minSnapshotPeriod, maxSnapshotPeriod)
 		}
 	case certificate.ChangeSetLeaderOrder:
-		if r.leaderOrder = change.Sites; r.rules < certificate.Rules2 {
+		r.leaderOrder = change.Sites
+		if r.rules < certificate.Rules2 {
 			return fmt.Errorf("a leader order needs rules version %d", certificate.Rules2)
 		}
 	default:

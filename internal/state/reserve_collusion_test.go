@@ -88,7 +88,8 @@ func TestRequesterCannotExhaustTheUsesOfADevice(t *testing.T) {
 		uses.putFor(fmt.Sprint(uses.countRows()), owner, limits.shared, use{}, own.ExpiresAt())
 	}
 	otherRedemption := require.Value(certificate.NewApprovalRequest(certificate.RequestRedeem, h.chain.Prove(other.index)))
-	if otherRedemption.Principal = "device"; !uses.hasCapacityFor(d.getUseOwner(otherRedemption), limits, "new") {
+	otherRedemption.Principal = "device"
+	if !uses.hasCapacityFor(d.getUseOwner(otherRedemption), limits, "new") {
 		t.Errorf("after %d redemptions for ann, the device cannot redeem an approval of dee", uses.countRows())
 	}
 }

@@ -55,7 +55,8 @@ func (e *executor) applyPending(input *Input, decision *certificate.Decision) (e
 	if input.request.Kind != certificate.RequestGovernance {
 		return e.addPending(pending, input.encoded)
 	}
-	if pending.Changes, err = e.takeChanges(&input.request); err != nil {
+	pending.Changes, err = e.takeChanges(&input.request)
+	if err != nil {
 		return err
 	}
 	if err := e.addPending(pending, input.encoded); err != nil {
@@ -66,7 +67,8 @@ func (e *executor) applyPending(input *Input, decision *certificate.Decision) (e
 
 // addPending copies request, which would otherwise keep its whole block in memory.
 func (d *Directory) addPending(pending *Pending, request []byte) (err error) {
-	if pending.input, err = NewRequestInput(bytes.Clone(request)); err != nil {
+	pending.input, err = NewRequestInput(bytes.Clone(request))
+	if err != nil {
 		return err
 	}
 	pending.Request = &pending.input.request

@@ -65,7 +65,8 @@ func (m roleMatching) withReviewer(reviewer *Principal) (extended roleMatching, 
 			if visited[i] || !reviewer.HasRole(slot.role) {
 				continue
 			}
-			if visited[i] = true; slot.reviewer == nil || fillSlot(slot.reviewer) {
+			visited[i] = true
+			if slot.reviewer == nil || fillSlot(slot.reviewer) {
 				extended[i].reviewer = reviewer
 				return true
 			}

@@ -228,10 +228,12 @@ func (c *connection) exchangeHello() error {
 			return err
 		}
 	}
-	if c.hello, err = readHello(c.tls); err != nil {
+	c.hello, err = readHello(c.tls)
+	if err != nil {
 		return err
 	}
-	if local.sequence, err = c.peer.installConnection(c); err != nil {
+	local.sequence, err = c.peer.installConnection(c)
+	if err != nil {
 		return err
 	}
 	if c.peer.isChooser() {

@@ -67,7 +67,8 @@ func (c *connection) writeBatch(batch [][]byte) (err error) {
 	defer plaintextPool.Put(plaintext)
 	*plaintext = c.appendDeferredFrame((*plaintext)[:0])
 	if c.isKeyCheckDue.Swap(false) {
-		if *plaintext, err = c.appendKeyProof(*plaintext); err != nil {
+		*plaintext, err = c.appendKeyProof(*plaintext)
+		if err != nil {
 			return err
 		}
 	}

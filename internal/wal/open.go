@@ -52,7 +52,8 @@ func Read(fileSystem disk.FS, directory string, storedHeight uint64) ([][]byte, 
 }
 
 func (l *Log) readRecords(fileSystem disk.FS, directory string, storedHeight uint64) (records [][]byte, frames [2][]frame, err error) {
-	if l.header, frames, err = readFrames(fileSystem, directory); err == nil {
+	l.header, frames, err = readFrames(fileSystem, directory)
+	if err == nil {
 		records, err = l.replayFrames(frames, storedHeight)
 	}
 	return records, frames, err
@@ -63,7 +64,8 @@ func (l *Log) readRecords(fileSystem disk.FS, directory string, storedHeight uin
 // may release signatures from it.
 func (l *Log) openFiles(fileSystem disk.FS, directory string, frames [2][]frame) (err error) {
 	for index := range l.files {
-		if l.files[index], err = fileSystem.OpenFile(getFilePath(directory, index), os.O_RDWR); err != nil {
+		l.files[index], err = fileSystem.OpenFile(getFilePath(directory, index), os.O_RDWR)
+		if err != nil {
 			return err
 		}
 		// Erase the header of a torn file switch. A later torn switch could

@@ -148,7 +148,8 @@ func TestFleetIsRedeemedOnceByEachDevice(t *testing.T) {
 		group.Go(func() {
 			for i := worker; i < len(devices) && !t.Failed(); i += fleetClientCount {
 				var err error
-				if fetched[i], err = clients[worker].Get(ctx, devices[i], fleet.Principal, fleet.ID); err != nil || !fetched[i].Entry.IsApproval() {
+				fetched[i], err = clients[worker].Get(ctx, devices[i], fleet.Principal, fleet.ID)
+				if err != nil || !fetched[i].Entry.IsApproval() {
 					t.Errorf("device %d fetched %v, %v", i, fetched[i], err)
 				}
 			}

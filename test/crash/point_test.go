@@ -51,7 +51,8 @@ func (c *council) armTrigger(id certificate.MemberID, firstPath string, target c
 		}
 		armed.counts[point]++
 		point.occurrence = armed.counts[point]
-		if armed.points = append(armed.points, point); point != target {
+		armed.points = append(armed.points, point)
+		if point != target {
 			return nil
 		}
 		n.isCrashed.Store(true)

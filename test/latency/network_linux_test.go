@@ -70,7 +70,8 @@ func (s *site) createNamespace() (err error) {
 	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
 		return err
 	}
-	if s.namespace, err = os.Open("/proc/thread-self/ns/net"); err != nil {
+	s.namespace, err = os.Open("/proc/thread-self/ns/net")
+	if err != nil {
 		return err
 	}
 	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)

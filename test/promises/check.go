@@ -77,7 +77,8 @@ func checkRecord(recorded *record) (*report, error) {
 		record: recorded, report: newReport(), genesis: genesis, councilID: council.ID(), memberCount: len(genesis.Members()),
 		ledger: check.NewLedger(council), indexes: map[requestKey][]uint64{},
 	}
-	if c.faultHistory, err = buildFaultHistory(recorded, c.memberCount); err != nil {
+	c.faultHistory, err = buildFaultHistory(recorded, c.memberCount)
+	if err != nil {
 		return nil, err
 	}
 	c.addTotals(recorded)

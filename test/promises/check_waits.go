@@ -91,7 +91,8 @@ func (c *checker) checkWaits(submissions []*observation, exemptPeriods []period,
 			if slices.ContainsFunc(exemptPeriods, waited.overlaps) {
 				cause = "more than f faults"
 			}
-			if c.Counts["waits with "+cause]++; wait > bound {
+			c.Counts["waits with "+cause]++
+			if wait > bound {
 				c.Counts["waits over a bound with "+cause]++
 			}
 			wait, bound = waited.measureLongestGap(ignoredPeriods), tenLeaderBound

@@ -80,11 +80,13 @@ func generateMemberships(directory string, genesis *certificate.Membership, chan
 	for i := range changes {
 		members := slices.Clone(previous.Members())
 		for _, id := range changes[i].IDs {
-			if members[id], err = provision.RotateKeys(provision.GetMemberPath(directory, members[id].ID)); err != nil {
+			members[id], err = provision.RotateKeys(provision.GetMemberPath(directory, members[id].ID))
+			if err != nil {
 				return err
 			}
 		}
-		if changes[i].Next, err = certificate.NewMembership(previous.Sequence()+1, members); err != nil {
+		changes[i].Next, err = certificate.NewMembership(previous.Sequence()+1, members)
+		if err != nil {
 			return err
 		}
 		previous = changes[i].Next

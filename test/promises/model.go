@@ -94,7 +94,8 @@ func (c *checker) checkDecisions() {
 	m := newModel()
 	m.membershipSequence = c.genesis.Sequence()
 	for index, entry := range c.entries {
-		if m.now = entry.Time; entry.Request == nil {
+		m.now = entry.Time
+		if entry.Request == nil {
 			continue
 		}
 		expected := m.applyEntry(entry)
@@ -212,7 +213,8 @@ func (m *model) decideReview(request *certificate.Request) prediction {
 		return denied
 	}
 	pending.approvers = append(pending.approvers, request.Principal)
-	if pending.final = denied; !isCancellation && request.Approve {
+	pending.final = denied
+	if !isCancellation && request.Approve {
 		pending.final = m.decideByApprovals(pending)
 	}
 	return accepted

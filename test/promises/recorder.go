@@ -60,19 +60,24 @@ type recorder struct {
 func recordRun(ctx context.Context, directory, recordPath string, startAt time.Time, rate float64) error {
 	r := &recorder{createdAt: time.Now(), headerIndexes: map[[sha256.Size]byte]int{}}
 	var err error
-	if r.record.Faults, err = faults.Load(getSchedulePath(directory)); err != nil {
+	r.record.Faults, err = faults.Load(getSchedulePath(directory))
+	if err != nil {
 		return err
 	}
-	if r.record.CouncilFile, err = os.ReadFile(provision.GetCouncilPath(directory)); err != nil {
+	r.record.CouncilFile, err = os.ReadFile(provision.GetCouncilPath(directory))
+	if err != nil {
 		return err
 	}
-	if r.council, err = certificate.ParseCouncil(r.record.CouncilFile); err != nil {
+	r.council, err = certificate.ParseCouncil(r.record.CouncilFile)
+	if err != nil {
 		return err
 	}
-	if r.record.ChangesFile, err = os.ReadFile(getChangesPath(directory)); err != nil {
+	r.record.ChangesFile, err = os.ReadFile(getChangesPath(directory))
+	if err != nil {
 		return err
 	}
-	if r.changes, err = parseChanges(r.record.ChangesFile); err != nil {
+	r.changes, err = parseChanges(r.record.ChangesFile)
+	if err != nil {
 		return err
 	}
 	defer r.closeClients()
@@ -82,7 +87,8 @@ func recordRun(ctx context.Context, directory, recordPath string, startAt time.T
 	if time.Now().After(startAt) {
 		return fmt.Errorf("the start time %s has passed", startAt.Format(time.RFC3339))
 	}
-	if r.writer, err = createRecord(recordPath); err != nil {
+	r.writer, err = createRecord(recordPath)
+	if err != nil {
 		return err
 	}
 	r.record.StartAt = certificate.TimestampOf(startAt)

@@ -116,7 +116,8 @@ func (c commandLine) getPath(name string) string { return filepath.Join(c.direct
 func (c commandLine) runOffline(expectedExitCode int, arguments ...string) (result report) {
 	c.t.Helper()
 	output := counciltest.RunCommand(c.t, c.executable, expectedExitCode, append(arguments, "--json")...)
-	if result.output = string(output); expectedExitCode != exitError {
+	result.output = string(output)
+	if expectedExitCode != exitError {
 		require.NoError(c.t, json.NewDecoder(bytes.NewReader(output)).Decode(&result))
 	}
 	return result

@@ -29,7 +29,8 @@ func (t *streamTable) release(auditor string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.totalCount--
-	if t.counts[auditor]--; t.counts[auditor] == 0 {
+	t.counts[auditor]--
+	if t.counts[auditor] == 0 {
 		delete(t.counts, auditor)
 	}
 }

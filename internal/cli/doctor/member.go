@@ -98,7 +98,8 @@ func checkPeerPorts(ctx context.Context, self certificate.MemberID, membership *
 	for i, peer := range peers {
 		dials.Go(func() {
 			connection, err := (&net.Dialer{Timeout: timeout}).DialContext(ctx, "tcp", peer.PeerAddress)
-			if errs[i] = err; err == nil {
+			errs[i] = err
+			if err == nil {
 				connection.Close()
 			}
 		})

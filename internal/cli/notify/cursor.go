@@ -49,7 +49,8 @@ func (n *Notifier) openCursor(ctx context.Context) (*cursor, error) {
 	data, err := codec.ReadFile(n.CursorPath, codec.MaxInputSize)
 	if errors.Is(err, os.ErrNotExist) {
 		position.Version, position.CouncilID = cursorVersion, councilID
-		if position.NextIndex, err = retryRead(ctx, n, n.findStartIndex); err != nil {
+		position.NextIndex, err = retryRead(ctx, n, n.findStartIndex)
+		if err != nil {
 			return nil, err
 		}
 		return position, n.recordRoles(ctx, position)

@@ -135,7 +135,8 @@ func (n *Notifier) deliverRange(ctx context.Context, position *cursor, endIndex 
 			return err
 		}
 	}
-	if position.NextIndex = endIndex; time.Since(position.savedAt) < idleSaveInterval {
+	position.NextIndex = endIndex
+	if time.Since(position.savedAt) < idleSaveInterval {
 		return nil
 	}
 	return position.save()

@@ -169,7 +169,8 @@ func (s *store) discard(discarded record) {
 		return
 	}
 	key := getSlot(&discarded.statement)
-	if s.slots[key] = slices.DeleteFunc(s.slots[key], func(other *group) bool { return other == discarded.group }); len(s.slots[key]) == 0 {
+	s.slots[key] = slices.DeleteFunc(s.slots[key], func(other *group) bool { return other == discarded.group })
+	if len(s.slots[key]) == 0 {
 		delete(s.slots, key)
 	}
 }
@@ -191,7 +192,8 @@ func (s *store) archive(expired record) {
 	}
 	held.isArchived = true
 	archived := &s.archives[held.source]
-	if *archived = append(*archived, expired); len(*archived) > maxArchivedCount {
+	*archived = append(*archived, expired)
+	if len(*archived) > maxArchivedCount {
 		s.discard(popFront(archived))
 	}
 }

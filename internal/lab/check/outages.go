@@ -75,7 +75,8 @@ func canReachQuorum(clientSite string, membership *certificate.Membership, activ
 			}
 		}
 		if isUsable {
-			if groupSizes[string(sides)]++; groupSizes[string(sides)] == GetQuorumSize(len(membership.Members())) {
+			groupSizes[string(sides)]++
+			if groupSizes[string(sides)] == GetQuorumSize(len(membership.Members())) {
 				return true
 			}
 		}

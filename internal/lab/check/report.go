@@ -89,7 +89,8 @@ func (r *Report) Expect(name Name, holds bool, format string, arguments ...any) 
 	result.CaseCount++
 	if !holds {
 		r.ViolationCount++
-		if result.ViolationCount++; result.ViolationCount <= maxExampleCount {
+		result.ViolationCount++
+		if result.ViolationCount <= maxExampleCount {
 			example := fmt.Sprintf(format, arguments...)
 			result.Examples = append(result.Examples, example)
 			r.violations = append(r.violations, string(name.getPromise())+": "+example)

@@ -43,7 +43,8 @@ const reconnectDelay = 10 * time.Millisecond
 // until ctx ends. The key of member is pinned, so no other server gets the traffic.
 func FloodConnections(ctx context.Context, dial func(context.Context, certificate.Member) (net.Conn, error), member certificate.Member, pattern Pattern, count int) {
 	config := auth.NewClientConfig(member.TransportKey)
-	if config.NextProtos = []string{"h2"}; pattern == PipelinedReads {
+	config.NextProtos = []string{"h2"}
+	if pattern == PipelinedReads {
 		config.NextProtos = []string{"http/1.1"}
 	}
 	opening, repeated := pattern.buildPayloads()

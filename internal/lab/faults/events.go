@@ -97,7 +97,8 @@ func (l *EventLog) Add(event Event) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if event.Time = time.Now(); l.err == nil {
+	event.Time = time.Now()
+	if l.err == nil {
 		l.err = json.NewEncoder(l.file).Encode(event)
 	}
 }

@@ -237,7 +237,8 @@ func (f *Fault) setDefaults() {
 		f.Pattern, f.ConnectionCount = cmp.Or(f.Pattern, PipelinedReads), cmp.Or(f.ConnectionCount, 500)
 	case f.Kind == RequestFlood:
 		// The timeout is short, so that a flood ends soon after its last request.
-		if f.TimeoutSeconds = cmp.Or(f.TimeoutSeconds, 1); f.CapacityFactor == 0 {
+		f.TimeoutSeconds = cmp.Or(f.TimeoutSeconds, 1)
+		if f.CapacityFactor == 0 {
 			f.Rate = cmp.Or(f.Rate, 20_000)
 		}
 	}

@@ -100,7 +100,8 @@ func Start(options Options) (_ *Members, err error) {
 	for _, id := range options.IDs {
 		m.states[id] = &memberState{latest: new(report)}
 	}
-	if m.executable, err = os.Executable(); err != nil {
+	m.executable, err = os.Executable()
+	if err != nil {
 		return nil, err
 	}
 	if options.CPUs != "" {
@@ -108,11 +109,13 @@ func Start(options Options) (_ *Members, err error) {
 			return nil, fmt.Errorf("confine the members to CPUs %q: %w: %.200q", options.CPUs, err, output)
 		}
 	}
-	if m.scratch, err = os.MkdirTemp(options.Directory, "scratch-"); err != nil {
+	m.scratch, err = os.MkdirTemp(options.Directory, "scratch-")
+	if err != nil {
 		return nil, err
 	}
 	m.processes = localcouncil.New(localcouncil.Options{Directory: options.Directory, Command: m.buildCommand, OnExit: m.recordExit})
-	if m.network, err = wan.Create(m.GetNetworkPath(), options.Profile); err != nil {
+	m.network, err = wan.Create(m.GetNetworkPath(), options.Profile)
+	if err != nil {
 		return nil, errors.Join(err, m.Close())
 	}
 	if options.HasRemoteClients {
@@ -143,7 +146,8 @@ func (m *Members) buildCommand(id certificate.MemberID, _ string) *exec.Cmd {
 	}
 	commands, inputError := process.StdinPipe()
 	reports, outputError := process.StdoutPipe()
-	if process.Err = errors.Join(process.Err, inputError, outputError); process.Err != nil {
+	process.Err = errors.Join(process.Err, inputError, outputError)
+	if process.Err != nil {
 		return process
 	}
 	latest := new(report)

@@ -61,7 +61,8 @@ func scheduleBatches(genesisTime certificate.Timestamp, options *Options) iter.S
 				next.blocks = append(next.blocks, &certificate.Block{Header: certificate.Header{Time: blockTime}, Entries: make([][]byte, entryCount)})
 			}
 			// Empty blocks after a template must not save it again.
-			if next.lag = lag; len(next.sendTimes) == 0 {
+			next.lag = lag
+			if len(next.sendTimes) == 0 {
 				next.lag = options.RequestCount
 			}
 			if !yield(next) {

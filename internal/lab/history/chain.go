@@ -77,7 +77,8 @@ func (w *chainWriter) commitBlocks(blocks []*certificate.Block) error {
 	if err := store.Append(blocks, w.certifyHeader(&parent)); err != nil {
 		return err
 	}
-	if w.commitCount++; w.commitCount%syncCommitCount != 0 {
+	w.commitCount++
+	if w.commitCount%syncCommitCount != 0 {
 		return nil
 	}
 	_, err := store.Sync()

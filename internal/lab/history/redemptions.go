@@ -90,7 +90,8 @@ func (r *redeemer) planBlock(block *certificate.Block, startTime certificate.Tim
 		for _, use := range r.mix.PlanRedemptions(entry.Request) {
 			approval := &certificate.Certificate{Entry: encoded, Index: block.FirstIndex() + uint64(offset)}
 			approval.Header, approval.QC = block.Header, *certifyBlock()
-			if approval.Proof, err = r.writer.proveEntry(approval.Index, block.LogSize); err != nil {
+			approval.Proof, err = r.writer.proveEntry(approval.Index, block.LogSize)
+			if err != nil {
 				return nil, err
 			}
 			planned = append(planned, redemption{use, startTime.Add(use.Delay), approval})

@@ -19,7 +19,8 @@ import (
 // CreateArchive writes a new council to a ZIP file at path. Every run on several machines starts from a copy of it.
 // It is small, since most of a new member's data is the zeros of its WAL.
 func CreateArchive(path string, options provision.Options) (err error) {
-	if options.Directory, err = os.MkdirTemp("", "bulwark-lab-"); err != nil {
+	options.Directory, err = os.MkdirTemp("", "bulwark-lab-")
+	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(options.Directory)) }()

@@ -18,7 +18,8 @@ func (s *Scenario) RunLocally(ctx context.Context, settings Settings, options la
 	load.HistoryPath = options.HistoryPath
 	options.Load, options.MemberCount, options.MeasuresPhases = load, settings.MemberCount, true
 	if options.Profile == nil && !s.OmitsWAN {
-		if options.Profile, err = wan.ParseProfile(examples.NationalWAN); err != nil {
+		options.Profile, err = wan.ParseProfile(examples.NationalWAN)
+		if err != nil {
 			return nil, err
 		}
 	}

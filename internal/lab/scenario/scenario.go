@@ -91,7 +91,8 @@ func (s *Scenario) BuildLoad(settings Settings) (load lab.Load, err error) {
 	if s.IsLight {
 		load.ClientCount = settings.LightClientCount
 	}
-	if load.Phases, err = workload.ParsePhases(s.Phases); err != nil {
+	load.Phases, err = workload.ParsePhases(s.Phases)
+	if err != nil {
 		return load, fmt.Errorf("scenario %s: %w", s.Name, err)
 	}
 	for index := range load.Phases {

@@ -134,7 +134,8 @@ func (f *file) Close() error {
 		f.mutex.RLock()
 		defer f.mutex.RUnlock()
 		err = nil
-		if f.handleCount--; f.handleCount == 0 && len(f.changes) == 0 {
+		f.handleCount--
+		if f.handleCount == 0 && len(f.changes) == 0 {
 			delete(f.fileSystem.inodes, f.id)
 			err = f.backing.Close()
 		}

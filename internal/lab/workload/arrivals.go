@@ -84,7 +84,8 @@ func (p Poisson) Generate(origin time.Time) iter.Seq[Arrival] {
 			if p.IsVaried {
 				varyRequest(&request)
 			}
-			if request.Urgent = isUrgent; p.RequestSize > 0 {
+			request.Urgent = isUrgent
+			if p.RequestSize > 0 {
 				padRequest(&request, p.RequestSize)
 			}
 			if !yield(Arrival{Offset: offset, Principal: principal, Request: request}) {

@@ -91,7 +91,8 @@ func parseTraceLine(data []byte) (arrival labelledArrival, err error) {
 	if line.AtMilliseconds < 0 || line.AtMilliseconds > maxTraceMilliseconds {
 		return arrival, fmt.Errorf("at_ms is %v, expected 0 to %v", line.AtMilliseconds, maxTraceMilliseconds)
 	}
-	if arrival.Principal, err = GetPopulation().FindPrincipal(line.Principal); err != nil {
+	arrival.Principal, err = GetPopulation().FindPrincipal(line.Principal)
+	if err != nil {
 		return arrival, err
 	}
 	if label := string(line.Label); label != "null" {

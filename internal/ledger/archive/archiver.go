@@ -88,7 +88,8 @@ func (a *Archiver) CountUnarchived() int {
 }
 
 func (a *Archiver) setArchived(segment logstore.SegmentRange, isArchived bool) {
-	if a.archived[segment.Start.BlockCount] = true; !isArchived {
+	a.archived[segment.Start.BlockCount] = true
+	if !isArchived {
 		delete(a.archived, segment.Start.BlockCount)
 	}
 	a.archivedCount.Store(int64(len(a.archived)))

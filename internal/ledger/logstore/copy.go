@@ -133,7 +133,8 @@ func OpenArchiveCopy(directory string, councilID Hash) (*Copy, error) {
 		if err != nil {
 			return nil, result.describeDamage(height, err)
 		}
-		if result.end = last.Start(); last.Certified != nil {
+		result.end = last.Start()
+		if last.Certified != nil {
 			return result, result.setLast(last, result.getFileName(height))
 		}
 	}

@@ -94,7 +94,8 @@ func FindIntactFrames(path string) (frames []IntactFrame, err error) {
 	search := frameSearch{file: file, readFrameAt: func(file io.ReaderAt, offset int64) (*Frame, []byte) {
 		return readConsistentFrame(file, offset, ParseFrame)
 	}}
-	if search.size, err = file.Size(); err != nil {
+	search.size, err = file.Size()
+	if err != nil {
 		return nil, err
 	}
 	for frame, offset := search.findFrame(); frame != nil; frame, offset = search.findFrame() {

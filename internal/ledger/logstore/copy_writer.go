@@ -151,7 +151,8 @@ func (w *CopyWriter) Add(frame CopiedFrame) error {
 			return err
 		}
 	}
-	if w.held = frame; isFirstOfSegment && w.detached != nil {
+	w.held = frame
+	if isFirstOfSegment && w.detached != nil {
 		return w.restartActive(frame.Parent)
 	}
 	if isFirstOfSegment && w.scan.last != nil {
@@ -215,7 +216,8 @@ func (w *CopyWriter) FinishGap() error {
 // Close releases the writer's file. It may be called again.
 func (w *CopyWriter) Close() error {
 	file := w.file
-	if w.file = nil; file == nil {
+	w.file = nil
+	if file == nil {
 		return nil
 	}
 	return errors.Join(w.syncs.Wait(), file.Close(), w.releaseDetached())

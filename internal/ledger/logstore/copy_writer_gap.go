@@ -63,7 +63,8 @@ func (w *CopyWriter) restartActive(parent certificate.Header) error {
 // releaseDetached deletes a detached file on which no manifest relies. Its frames may be of retired keys, and not yet authentic.
 func (w *CopyWriter) releaseDetached() error {
 	detached := w.detached
-	if w.detached = nil; detached == nil || detached.isNeeded {
+	w.detached = nil
+	if detached == nil || detached.isNeeded {
 		return nil
 	}
 	return os.Remove(detached.path)

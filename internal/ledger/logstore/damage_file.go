@@ -26,7 +26,8 @@ func (s *Store) storeDamage() error {
 	if maps.Equal(current, s.storedDamage) {
 		return nil
 	}
-	if s.storedDamage = current; len(current) == 0 {
+	s.storedDamage = current
+	if len(current) == 0 {
 		return errors.Join(s.removeIfPresent(s.getPath(knownDamageName)), s.fileSystem.SyncDirectory(s.directory))
 	}
 	var data []byte

@@ -96,7 +96,8 @@ func (f *Frame) Parse(data []byte) error {
 	if err != nil {
 		return err
 	}
-	if f.Frontier, err = merkle.NewFrontier(f.Parent.LogSize, hashes); err != nil || !f.hasValidHeaders() {
+	f.Frontier, err = merkle.NewFrontier(f.Parent.LogSize, hashes)
+	if err != nil || !f.hasValidHeaders() {
 		return fmt.Errorf("%w: frame that ends at height %d has inconsistent headers", ErrDamaged, f.Last.Height)
 	}
 	f.tree.Reset(&f.Frontier)

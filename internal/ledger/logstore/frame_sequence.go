@@ -32,7 +32,8 @@ func verifyFetchedFrame(frame *Frame, verifyQC VerifyQCFunc) error {
 type uncertifiedRun struct{ byteCount int }
 
 func (r *uncertifiedRun) addFrame(frame *Frame, encodedSize int) error {
-	if r.byteCount += encodedSize + frame.entryBytes + decodedBlockSize*len(frame.blocks); frame.hasTip() {
+	r.byteCount += encodedSize + frame.entryBytes + decodedBlockSize*len(frame.blocks)
+	if frame.hasTip() {
 		r.byteCount = 0
 	}
 	if r.byteCount > maxUncertifiedBytes {

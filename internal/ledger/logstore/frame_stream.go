@@ -53,7 +53,8 @@ type frameStream struct {
 // requests all frames up to lastHeight. The caller sets nextHeight once it has verified the frame.
 func (s *frameStream) readFrame(ctx context.Context, source Source, height, lastHeight uint64) ([]byte, error) {
 	isConsecutive := height > 0 && height == s.nextHeight
-	if s.nextHeight = 0; !isConsecutive {
+	s.nextHeight = 0
+	if !isConsecutive {
 		lastHeight = height
 	} else if s.next != nil && height <= s.lastHeight {
 		if data, err, ok := s.next(); ok && (err == nil || IsMissing(err)) {

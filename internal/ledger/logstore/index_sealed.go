@@ -156,7 +156,8 @@ func openSealedIndex(file io.ReaderAt, size int64, expected SegmentRange) (*seal
 	index.bucketsOffset = index.nodesOffset + int64(nodeCount)*int64(len(Hash{}))
 	index.keysOffset = index.bucketsOffset + 4*(bucketCount+1)
 	index.endOffset = index.keysOffset + int64(index.keyCount)*keyRecordSize
-	if index.fileOffset = size - footerSize - computePagedSize(index.endOffset); index.fileOffset < 0 {
+	index.fileOffset = size - footerSize - computePagedSize(index.endOffset)
+	if index.fileOffset < 0 {
 		return nil, fmt.Errorf("%w: a file of %d bytes is shorter than its index", ErrDamaged, size)
 	}
 	return index, nil

@@ -51,7 +51,8 @@ func (s *Store) open(genesisEntries [][]byte, verifyQC VerifyQCFunc) (err error)
 	if err := s.layout.validate(); err != nil {
 		return err
 	}
-	if s.cache, err = lru.New[Hash, *Frame](cachedFrameCount); err != nil {
+	s.cache, err = lru.New[Hash, *Frame](cachedFrameCount)
+	if err != nil {
 		return err
 	}
 	for _, path := range []string{s.directory, s.getPath(sealsDirectory), s.getPath(segmentsDirectory)} {
@@ -64,7 +65,8 @@ func (s *Store) open(genesisEntries [][]byte, verifyQC VerifyQCFunc) (err error)
 		return err
 	}
 	initial := new(view)
-	if initial.sealed, err = s.listSealed(); err != nil {
+	initial.sealed, err = s.listSealed()
+	if err != nil {
 		return err
 	}
 	tails, err := s.readTails()

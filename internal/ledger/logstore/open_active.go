@@ -42,7 +42,8 @@ func (s *Store) scanActive(sealedEnd Position, tail *Frame) (scan activeScan, er
 			if next.err != nil && !errors.Is(next.err, ErrDamaged) {
 				return scan, next.err
 			}
-			if scan.stopReason = next.err; next.err != nil || !s.isNextFrame(sealedEnd, scan.last, next.frame) {
+			scan.stopReason = next.err
+			if next.err != nil || !s.isNextFrame(sealedEnd, scan.last, next.frame) {
 				return scan, nil
 			}
 			if next.frame.hasTip() {
@@ -77,7 +78,8 @@ func (s *Store) scanBatch(reader io.Reader) []scannedFrame {
 	for i := range batch {
 		next := &batch[i]
 		data, err := ReadFrame(reader)
-		if next.err = err; err != nil {
+		next.err = err
+		if err != nil {
 			if !errors.Is(err, ErrUnsupportedVersion) && !errors.Is(err, ErrDamaged) {
 				next.err = fmt.Errorf("%w: %w", ErrDamaged, err)
 			}

@@ -126,7 +126,8 @@ func (r Reader) ReadHashes(level int, start, end uint64) ([]Hash, error) {
 				return nil, err
 			}
 		}
-		if hashes[i], err = t.readNode(level, index); err != nil {
+		hashes[i], err = t.readNode(level, index)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -66,7 +66,8 @@ func (s *Store) runRestoration(ctx context.Context, gap Gap, successor *Frame, s
 	}
 	job.cursor, job.source, job.verifyQC, job.canResume = s.newCursor(ctx), source, verifyQC, false
 	job.successor = successor
-	if job.lastHash = job.readLastHash(); job.lastHash == (Hash{}) {
+	job.lastHash = job.readLastHash()
+	if job.lastHash == (Hash{}) {
 		err = job.fetchEvictedSuccessor(gap.LastHeight + 1)
 	}
 	switch {
@@ -94,7 +95,8 @@ func (g Gap) isSameAs(other Gap) bool {
 
 // openRestoration resumes the interrupted restoration of gap, or starts one.
 func (s *Store) openRestoration(gap Gap) (job *restoration, err error) {
-	if job, s.interrupted = s.interrupted, nil; job != nil && job.gap.isSameAs(gap) {
+	job, s.interrupted = s.interrupted, nil
+	if job != nil && job.gap.isSameAs(gap) {
 		job.writer.file, err = s.fileSystem.OpenFile(s.getPath(restoreName), os.O_RDWR)
 		return job, err
 	}
@@ -162,15 +164,19 @@ func (r *restoration) fetchEvictedSuccessor(height uint64) error {
 	}
 	if sourceErr == nil {
 		r.successor, err = ParseFrame(data)
-	} else if r.successor, err = r.loadFrame(block); err != nil {
-		return fmt.Errorf("fetch the evicted frame at height %d: %w", height, errors.Join(sourceErr, err))
+	} else {
+		r.successor, err = r.loadFrame(block)
+		if err != nil {
+			return fmt.Errorf("fetch the evicted frame at height %d: %w", height, errors.Join(sourceErr, err))
+		}
 	}
 	return err
 }
 
 func (r *restoration) backfillSegment(gap Gap) (err error) {
 	if r.last == nil {
-		if r.nextHeight, err = r.source.FindSegment(r.ctx, gap.LastHeight); err != nil {
+		r.nextHeight, err = r.source.FindSegment(r.ctx, gap.LastHeight)
+		if err != nil {
 			return err
 		}
 		if r.nextHeight < gap.FirstHeight || r.nextHeight > gap.LastHeight {
@@ -271,7 +277,8 @@ func (r *restoration) addLocalOrFetched(sources *repairSources, segment SegmentR
 			return r.addFrame(frame, data)
 		}
 		// The read error that made Open record a hole may have been transient.
-		if sources.skipsArchive = r.isEvicted; !r.isEvicted {
+		sources.skipsArchive = r.isEvicted
+		if !r.isEvicted {
 			offset := max(location.offset, sources.holeOffset)
 			if frame, data := r.store.readFrameAt(r.segment.data, offset); frame != nil && frame.FirstHeight() == r.nextHeight && location.canHold(frame) {
 				sources.holeOffset = offset + int64(len(data))
@@ -310,7 +317,8 @@ func (r *restoration) addFrame(frame *Frame, data []byte) error {
 	if err := r.writer.add(frame, data); err != nil {
 		return err
 	}
-	if r.unsyncedBytes += len(data); r.unsyncedBytes < maxUnsyncedBytes {
+	r.unsyncedBytes += len(data)
+	if r.unsyncedBytes < maxUnsyncedBytes {
 		return nil
 	}
 	r.unsyncedBytes = 0

@@ -46,7 +46,8 @@ func parseName(name, extension string) (SegmentRange, bool) {
 		var field string
 		var err error
 		field, rest, _ = strings.Cut(rest, "-")
-		if values[i], err = strconv.ParseUint(field, 10, 63); err != nil {
+		values[i], err = strconv.ParseUint(field, 10, 63)
+		if err != nil {
 			return SegmentRange{}, false
 		}
 	}

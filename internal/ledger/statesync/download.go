@@ -126,7 +126,8 @@ func (c *Client) fetchRange(ctx context.Context, peers *peerSet, first, last uin
 			if err == nil || !canSkip || len(batch) > 0 || source.isRemoved() {
 				return err
 			}
-			if hasFailed[source.id] = true; len(hasFailed) > c.ledger.Council().Membership().FaultLimit() && time.Now().After(deadline) {
+			hasFailed[source.id] = true
+			if len(hasFailed) > c.ledger.Council().Membership().FaultLimit() && time.Now().After(deadline) {
 				cancel()
 				return fmt.Errorf("%w: %d peers have failed, the last: %w", errNoSource, len(hasFailed), err)
 			}

@@ -57,7 +57,8 @@ func Load(path string) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	if directory.KeyGenerations, err = LoadKeyGenerations(path); err != nil {
+	directory.KeyGenerations, err = LoadKeyGenerations(path)
+	if err != nil {
 		return nil, err
 	}
 	directory.SigningKeys, directory.TransportKeys = SplitGenerations(directory.KeyGenerations)
@@ -68,10 +69,12 @@ func Load(path string) (*Directory, error) {
 func LoadWithoutKeys(path string) (*Directory, error) {
 	directory := &Directory{Path: path, DataPath: filepath.Join(path, DataDirectory)}
 	var err error
-	if directory.Config, err = LoadConfig(path); err != nil {
+	directory.Config, err = LoadConfig(path)
+	if err != nil {
 		return nil, err
 	}
-	if directory.Council, directory.GenesisEntries, err = LoadGenesis(path); err != nil {
+	directory.Council, directory.GenesisEntries, err = LoadGenesis(path)
+	if err != nil {
 		return nil, err
 	}
 	return directory, nil

@@ -159,7 +159,8 @@ func (t *table) parseRow(cells []string) (certificate.Change, error) {
 		}
 	}
 	var err error
-	if change.Attributes, err = certificate.NewContext(attributes); err == nil && t.kind == certificate.ChangePutResource {
+	change.Attributes, err = certificate.NewContext(attributes)
+	if err == nil && t.kind == certificate.ChangePutResource {
 		err = cmp.Or(t.checkResourceRow(&change), certificate.ValidateCanonicalResource(change.Name))
 	}
 	return change, err

@@ -39,7 +39,8 @@ func (s *Set) Edit(count int, edit func(*Peer)) {
 func (s *Set) IterateHeartbeats(now time.Duration) iter.Seq2[certificate.MemberID, *wire.Heartbeat] {
 	return func(yield func(certificate.MemberID, *wire.Heartbeat) bool) {
 		for id, peer := range s {
-			if peer.Echo = now - peer.RoundTrip; !peer.IsSilent && !yield(certificate.MemberID(id), &peer.Heartbeat) {
+			peer.Echo = now - peer.RoundTrip
+			if !peer.IsSilent && !yield(certificate.MemberID(id), &peer.Heartbeat) {
 				return
 			}
 		}

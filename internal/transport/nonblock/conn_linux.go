@@ -58,7 +58,8 @@ func (t *transfer) attempt(descriptor uintptr) (isDone bool) {
 func (t *transfer) run(buffer []byte, mayWait bool) (int, error) {
 	t.buffer, t.mayWait, t.count, t.errno = buffer[:min(len(buffer), maxTransferSize)], mayWait, 0, 0
 	err := t.poll(t.callback)
-	if t.buffer = nil; t.errno != 0 {
+	t.buffer = nil
+	if t.errno != 0 {
 		err = &net.OpError{Op: t.name, Net: "tcp", Err: os.NewSyscallError(t.name, t.errno)}
 	}
 	return t.count, err

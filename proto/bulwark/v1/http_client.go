@@ -56,8 +56,10 @@ func (r *envelopeReader) Read(buffer []byte) (count int, err error) {
 		return count, err
 	}
 	count, err = r.ReadCloser.Read(buffer[:min(len(buffer), envelopePrefixSize-len(r.prefix))])
-	if r.prefix = append(r.prefix, buffer[:count]...); len(r.prefix) == envelopePrefixSize {
-		if r.remainingSize = int64(binary.BigEndian.Uint32(r.prefix[1:])); r.prefix[0] != 0 && r.remainingSize > maxErrorSize {
+	r.prefix = append(r.prefix, buffer[:count]...)
+	if len(r.prefix) == envelopePrefixSize {
+		r.remainingSize = int64(binary.BigEndian.Uint32(r.prefix[1:]))
+		if r.prefix[0] != 0 && r.remainingSize > maxErrorSize {
 			r.err = fmt.Errorf("the stream ends with a message of %d bytes, the limit is %d", r.remainingSize, maxErrorSize)
 		}
 		r.prefix = r.prefix[:0]
