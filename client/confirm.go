@@ -101,7 +101,8 @@ func runConfirmed[T any](ctx context.Context, c *Client, haltedOperation func(co
 		membership := c.renewConfirmation(ctx)
 		value, err := operation()
 		if unknown, ok := errors.AsType[*UnknownOutcomeError](err); ok {
-			if retirement := c.CheckRetirement(); retirement != nil {
+			hasAgreedRefusal := errors.Is(err, ErrUnrefusedCopy) || errors.Is(err, ErrFutureID) // which is their Hint
+			if retirement := c.CheckRetirement(); retirement != nil && !hasAgreedRefusal {
 				unknown.Hint = retirement
 			}
 			return empty, err

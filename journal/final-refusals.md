@@ -63,3 +63,9 @@ rejected: an earlier call may have sent the same request, and its retry would th
 - `TestRefusalIsUnknownOutcomeWhileMemberHoldsCopy` injects its refusals into the streams, since a real member no longer refuses a key that its state knows.
 - A future ID gives an unknown outcome in `TestSubmitSignsNoSecondRequestAfterFutureID` and the script `bad_input`. `TestPromises` checks that outcome as its refusal.
 - The tests of costs in `internal/state` and the simulator's search for the costliest action look for the denial in place of the refusal.
+
+## A refusal that a membership change hid
+
+`TestPromises` failed in 1 of 20 runs, because an unregistered key got an unknown outcome without its refusal. The call ended 7 s after its ID: 2 s until the refusal was final, and 5 s for a member that held a copy.
+It had therefore ended with `ErrUnrefusedCopy`, whose hint is the refusal. The only code that replaces a hint does so while the client confirms a new membership, and the run had such a change. That cause is inferred, since the
+record has no error text. The client now keeps an agreed refusal as the hint, and `TestRetirementDoesNotReplaceAnAgreedRefusal` fails without that.
