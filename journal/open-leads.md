@@ -7,8 +7,6 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 - **A retry on a slow clock.** `needsHistory` in `internal/cli/submit.go` takes an entry for new if it is later than the local clock and proved under its own block. A faulty member can
   supply such a proof, so `request --id` on a slow clock may print a revoked approval as valid. A redemption is still denied.
-- **An incomplete search.** `audit search --resource` omits the registrations of the genesis and the leases that a successor inherited. This was seen on real processes.
-- **A reviewer without the command.** Only the commands check a proposal against the registry and for overridden attributes, so a reviewer who uses the Go client gets neither check.
 - **A silent address.** `Reports` in `internal/trustroot` treats an address that was silent in one poll as failed in the next, so it gets no grace period there. Nobody has tried to exploit that.
 
 ## Could make stored data unreadable
