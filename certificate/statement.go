@@ -44,9 +44,12 @@ const (
 	// KindTimeDiscontinuity declares that the member, in the membership Hash, does
 	// not know how much time has passed since the first Height entries.
 	KindTimeDiscontinuity
+	// KindTimeLag declares that the wall clock of the member, in the membership Hash, is Height seconds
+	// ahead of the log's time. View is the log time of the member's previous such statement, or 0.
+	KindTimeLag
 )
 
-var statementKindNames = [...]string{"", "prepare", "commit", "view-change", "new-view", "watermark", "rejoin", "checkpoint", "readiness", "log-verification", "recheck", "time-discontinuity"}
+var statementKindNames = [...]string{"", "prepare", "commit", "view-change", "new-view", "watermark", "rejoin", "checkpoint", "readiness", "log-verification", "recheck", "time-discontinuity", "time-lag"}
 
 func (k StatementKind) isKnown() bool { return k >= KindPrepare && int(k) < len(statementKindNames) }
 

@@ -22,6 +22,21 @@ const suspension = 16 * time.Minute
 func (f *fixture) suspendHosts() {
 	f.SuspendHosts(suspension)
 	time.Sleep(5 * time.Second) // simulated, for the first blocks
+	f.ReportTimeLag()
+}
+
+// A faulty leader can order a request before the members' statements of the lag.
+func TestApprovalFromBeforeTheReportsOfASuspensionAgesByTheWallClocks(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.SuspendHosts(suspension)
+		time.Sleep(5 * time.Second)
+		f.client = f.Connect(client.Options{})
+		approval := f.approve()
+		checkDenial(t, f.redeem(approval), certificate.ReasonApprovalExpired)
+		f.ReportTimeLag()
+		f.guard = f.newGuard(client.Options{})
+		checkDenial(t, f.redeem(approval), certificate.ReasonApprovalExpired)
+	})
 }
 
 func TestSuspensionOfAllHostsAgesAnApproval(t *testing.T) {
@@ -46,13 +61,8 @@ func TestTimeWindowOfAPolicyEndsDuringASuspension(t *testing.T) {
 permit (principal, action == Action::"floodgate.open", resource) when { Request::"current".time < datetime("` + windowEnd + `") };`})
 		require.NoError(t, f.redeem(f.approve()))
 		f.suspendHosts()
-		f.guard = f.newGuard(client.Options{}) // it compares its clock with the council's before its first redemption
 		result := require.Value(f.Connect(client.Options{}).Submit(apitest.NewContext(t), apitest.NewSigner("eng-0000"), apitest.NewOpening(20)))
-		var violation error
-		if result.Entry.IsApproval() && f.redeem(result.Certificate) == nil {
-			violation = errors.New("a request was approved and redeemed after its time window")
-		}
-		require.ExpectFailure(t, "after its time window", violation)
+		require.Equal(t, "reason", result.Entry.Decision.Reason, certificate.ReasonPolicyError)
 	})
 }
 

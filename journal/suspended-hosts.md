@@ -23,8 +23,25 @@ and calls only if it has none from the last 30 s. A retry with the ID of a logge
 **Limits.** A JSON client that redeems without this package gets no such check. Neither does a log that is ahead of the clocks, where the device's clock is before every expiry.
 Review periods, leases, freezes and quotas run in log time, so a suspension prolongs them until the members restart.
 
-**Open: time windows.** A policy reads log time too. With a permit that ended in 10 minutes, and a step of 30 minutes on four real members and the client,
-a new request was approved and `exec` ran it (`TestTimeWindowOfAPolicyEndsDuringASuspension`). The exemption of approvals from after the step lets it pass. Without that exemption, nothing could be redeemed until the members restart.
-A fix could refuse such an approval only if its policies read `time`, which its certificate does not show.
+## Time windows
+
+A policy reads log time too. With a permit that ended in 10 minutes, and a step of 30 minutes on four real members and the client,
+a new request was approved and `exec` ran it. The exemption of approvals from after the step let it pass.
+
+**Decision.** From rules version 5 each member logs how far its wall clock is ahead, and the state keeps the lag that f + 1 reach. One of the two times is true, and nobody knows which.
+So a request whose policies read `time` is evaluated at both. If they disagree, it is denied with `policy_error`, which is accurate whichever clock is right.
+A member withholds the exemption from devices until the lag is logged, so a request that a leader orders before the statements ages by the wall clocks.
+It is then worth no more than one from just before the suspension, when the window was still open. Delaying the votes for it would also delay the statements behind it.
+
+| Option | Verdict |
+|---|---|
+| Follow a step that a quorum of wall clocks shows | A shared time source could move the log years ahead, which cannot be undone. |
+| Read `CLOCK_BOOTTIME` | It counts a suspension by the kernel, but not a paused or restored virtual machine. |
+| Let the device refuse every approval while the clocks disagree | Nothing could be redeemed until the members restart, and `request` would still print an approval. |
+| Deny whatever reads `time` | One forbid with a date would stop every action that it covers, break-glass included. |
+| Require the reports of a quorum | Ten faulty members could hide the lag if one honest member had not been suspended. With f + 1, they and one stepped clock can cause denials near the end of a window, until that clock is repaired. |
+
+**Cost.** Without a lag, an evaluation has one more comparison. With one, policies that read `time` take twice their charge.
 
 **Tests.** `enforce/suspension_test.go` and `TestStepTimeIsThatOfTheLastStepForward`. Five in that file failed before the change, and another checks a fast device.
+`TestTimeWindowEndsWithAStepOfAllClocks` runs real members, and `time_lag_test.go` in `state` and `policy` has the rules.

@@ -18,7 +18,7 @@ func (s service) GetCouncil(_ context.Context, message *bulwarkv1.GetCouncilRequ
 	times := s.config.Backend.GetTimes()
 	return &bulwarkv1.GetCouncilResponse{
 		IsVoting: isVoting, CertifiedHeader: header, Transitions: s.encodeTransitions(message.GetMembershipSequence()),
-		WallTimeUs: int64(times.Wall), CouncilTimeUs: int64(times.Council), ClockSteppedAtUs: int64(times.SteppedAt),
+		WallTimeUs: int64(times.Wall), CouncilTimeUs: int64(times.Council), ClockSteppedAtUs: int64(s.findStepEnd(times)),
 	}, nil
 }
 

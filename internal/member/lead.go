@@ -25,12 +25,13 @@ func (m *member) loadLeadEnd() certificate.Timestamp {
 }
 
 // saveLeadEnds stores Status.LeadEnd whenever it differs from stored, and checks once more when the member stops.
-// It also reports an outage that the stored lead could not measure.
+// It also reports an outage that the stored lead could not measure, and a step of the wall clock.
 func (m *member) saveLeadEnds(stored certificate.Timestamp) error {
 	for isRunning := true; isRunning; {
 		isRunning = wait.Sleep(m.ctx, leadSaveInterval) == nil
 		if isRunning {
 			m.submitDiscontinuity()
+			m.submitTimeLag()
 		}
 		leadEnd := m.status.Load().LeadEnd
 		if leadEnd.Sub(stored).Abs() <= leadEndTolerance {

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cedar-policy/cedar-go/types"
 
@@ -77,7 +78,9 @@ type Request struct {
 	Action, Resource string
 	Context          certificate.Context
 	Time             certificate.Timestamp
-	BreakGlass       bool
+	// TimeLag is how far Time may be behind the true time. A request whose policies read the time is then evaluated twice.
+	TimeLag    time.Duration
+	BreakGlass bool
 	// FleetSize is the number of resources of a fleet request, or of the one
 	// that is reviewed, redeemed or revoked. It is 0 for any other request.
 	FleetSize int

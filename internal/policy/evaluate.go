@@ -102,16 +102,19 @@ func (s *Set) Evaluate(request Request) Result {
 func (s *Set) EvaluateForAnyTime(request Request) (result Result, ok bool) {
 	e := startEvaluation(request)
 	defer e.release()
-	if s.findCandidates(e); slices.ContainsFunc(e.candidates, func(r *rule) bool { return r.time }) {
+	s.findCandidates(e)
+	if e.readsTime() {
 		return result, false
 	}
 	return s.evaluateCandidates(e), true
 }
 
-func (s *Set) evaluateCandidates(e *evaluation) Result {
-	e.hasResourceCount, e.inheritsBreakGlass = s.hasResourceCount, s.inheritsBreakGlass
-	e.guards = s.typeGuards
-	result := e.computeResult()
+func (s *Set) evaluateCandidates(e *evaluation) (result Result) {
+	if e.request.TimeLag != 0 && e.readsTime() {
+		result = s.computeResultAtBothTimes(e)
+	} else {
+		result = s.computeResult(e)
+	}
 	slices.Sort(result.PolicyIDs)
 	result.PolicyIDs = result.PolicyIDs[:min(len(result.PolicyIDs), certificate.MaxPolicyIDCount)]
 	return result
@@ -244,7 +247,9 @@ func (e *evaluation) evaluateConditions() cedar.Diagnostic {
 	return diagnostic
 }
 
-func (e *evaluation) computeResult() (result Result) {
+func (s *Set) computeResult(e *evaluation) (result Result) {
+	e.hasResourceCount, e.inheritsBreakGlass = s.hasResourceCount, s.inheritsBreakGlass
+	e.guards = s.typeGuards
 	diagnostic := e.evaluateConditions()
 	for _, failure := range diagnostic.Errors {
 		result.addError(string(failure.PolicyID), e.explainError(failure.Message))

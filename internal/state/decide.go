@@ -78,7 +78,7 @@ func (d *Directory) evaluateAction(principal *Principal, input *Input) verdict {
 func (d *Directory) newActionRequest(principal *Principal, request *certificate.Request) policy.Request {
 	return policy.Request{
 		Principal: principal.Principal, Action: request.Action, Resource: request.Resource, Context: request.Context,
-		Time: d.time, BreakGlass: request.BreakGlass, FleetSize: request.Resources.Len(), Environment: d,
+		Time: d.time, TimeLag: d.timeLag.duration, BreakGlass: request.BreakGlass, FleetSize: request.Resources.Len(), Environment: d,
 	}
 }
 

@@ -65,6 +65,9 @@ type Directory struct {
 	// discontinuityReports holds, by member ID, that member's last statement of a time discontinuity.
 	discontinuityReports table[discontinuityReport]
 	discontinuityIndex   uint64
+	// timeLagReports holds, by member ID, that member's last statement of a time lag.
+	timeLagReports table[timeLag]
+	timeLag        timeLag
 
 	// inheritance is zero unless IsLoading, and so is in no snapshot.
 	inheritance certificate.InheritanceLink

@@ -258,6 +258,7 @@ func TestEveryFieldOfTheStateIsInheritedOrExplained(t *testing.T) {
 			"fleets", "fleetSize", "uses", "keyDeactivations", "unnamedApprovers", "provenApprovals", "rules4Index", "switchRecords",
 		},
 		"ends only approvals, which are not inherited":      {"discontinuityReports", "discontinuityIndex"},
+		"describes the clocks of the predecessor's members": {"timeLagReports", "timeLag"},
 		"limits only the load on the predecessor's members": {"proposers", "recheckStatements"},
 	}
 	isListed := map[string]bool{}

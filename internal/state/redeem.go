@@ -117,7 +117,7 @@ func (d *Directory) newUseRequest(principal *Principal, kind certificate.Request
 	}
 	request := policy.Request{
 		Principal: principal.Principal, Action: action, Resource: resource, Context: approved.Context,
-		Time: d.time, FleetSize: approved.Resources.Len(), Approved: approved, Environment: d,
+		Time: d.time, TimeLag: d.timeLag.duration, FleetSize: approved.Resources.Len(), Approved: approved, Environment: d,
 	}
 	if requester, ok := d.FindPrincipal(approved.Principal); ok {
 		request.Requester = requester.Principal

@@ -31,6 +31,8 @@ var snapshotSections = []snapshotSection{
 	recheckStatementSection,
 	discontinuityIndexSection,
 	discontinuityReportSection,
+	timeLagSection,
+	timeLagReportSection,
 }
 
 // newTableSection returns the section whose body is table<V>.

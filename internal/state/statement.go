@@ -19,6 +19,7 @@ var statementRules = map[certificate.StatementKind]statementRule{
 	certificate.KindLogVerification:   {(*Directory).checkLogVerification, (*executor).applyLogVerification},
 	certificate.KindRecheck:           {(*Directory).checkRecheckStatement, (*executor).applyRecheckStatement},
 	certificate.KindTimeDiscontinuity: {(*Directory).checkDiscontinuity, (*executor).applyDiscontinuity},
+	certificate.KindTimeLag:           {(*Directory).checkTimeLag, (*executor).applyTimeLag},
 }
 
 func (d *Directory) checkStatement(statement *certificate.SignedStatement) error {

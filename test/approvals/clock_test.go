@@ -23,12 +23,16 @@ import (
 
 // runWithClockOffset runs the members ids in this process, with wall clocks that are offset ahead.
 func (c *council) runWithClockOffset(ids []certificate.MemberID, offset time.Duration) (stopMembers func()) {
+	return c.runWithWallClock(ids, func() time.Time { return time.Now().Add(offset) })
+}
+
+func (c *council) runWithWallClock(ids []certificate.MemberID, wallClock func() time.Time) (stopMembers func()) {
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var members errgroup.Group
 	for _, id := range ids {
 		members.Go(func() error {
 			return member.Run(ctx, member.Options{
-				Directory: provision.GetMemberPath(c.Directory, id), Logger: slog.New(slog.DiscardHandler), WallClock: func() time.Time { return time.Now().Add(offset) },
+				Directory: provision.GetMemberPath(c.Directory, id), Logger: slog.New(slog.DiscardHandler), WallClock: wallClock,
 			})
 		})
 	}

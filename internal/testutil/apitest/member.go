@@ -142,6 +142,19 @@ func (c *Council) SuspendHosts(duration time.Duration) {
 	time.Sleep(duration)
 }
 
+// ReportTimeLag has every member log the step of its wall clock.
+func (c *Council) ReportTimeLag() {
+	for _, member := range c.Members {
+		if statement, isDue := c.machine.Directory().FindDueTimeLag(member.ID, time.Duration(c.ClockStep.Load())); isDue {
+			c.mutex.Lock()
+			signed := c.chain.Sign(member.ID, statement)
+			c.mutex.Unlock()
+			c.checkError(c.Enqueue(state.NewStatementInput(signed)))
+		}
+	}
+	time.Sleep(time.Second)
+}
+
 // isBusy reports whether submissions are queued at Capacity.
 func (c *Council) isBusy() bool {
 	c.mutex.Lock()
