@@ -40,7 +40,11 @@ it corrects only an error of over a minute. It gets `EXPIRED` with the cause, an
 **Who waits.** The plan had members report their log time, and the client compare it. Waiting in the member needs no new field, and also makes the refusals of released clients and of `curl` final.
 It holds one of 1,024 slots for at most 5 s. An ID that is further ahead gets `NOT_READY`, with the cause in the message.
 
-**Future IDs** keep the reason `EXPIRED`, since a released client corrects its clock only on that. Such a client still reports them as refused. Refusing them in the client before they are sent was
+**Future IDs** keep the reason `EXPIRED`, since a released client corrects its clock only on that. Such a client still reports them as refused.
+I tried `NOT_READY` in the members of the fourth release. Its client then reports an unknown outcome, but never corrects its clock: after a step of one hour it got 0 of the next 30 requests decided, against 29.
+A suspension of the members' hosts would stop every such gateway in the same way, until its restart. These programs take any new reason for a final one. The log could instead record each refused ID until its time has passed,
+but that is a table which a principal can fill for years, only for programs that an upgrade replaces.
+Refusing them in the client before they are sent was
 rejected: an earlier call may have sent the same request, and its retry would then claim a final answer.
 
 ## Costs

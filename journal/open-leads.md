@@ -5,8 +5,6 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 ## Could give a wrong answer
 
-- **A retry on a slow clock.** `needsHistory` in `internal/cli/submit.go` takes an entry for new if it is later than the local clock and proved under its own block. A faulty member can
-  supply such a proof, so `request --id` on a slow clock may print a revoked approval as valid. A redemption is still denied.
 - **A silent address.** `Reports` in `internal/trustroot` treats an address that was silent in one poll as failed in the next, so it gets no grace period there. Nobody has tried to exploit that.
 
 ## Could make stored data unreadable
@@ -17,6 +15,7 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 
 ## Could deny what should be allowed
 
+- A clock that is 35 days slow replaces a good confirmation of the pin with an old one, so the pin is stale once the clock is corrected. The error names the remedy. It was seen once.
 - With over 16 approvers, the suspension of one whose review did not count also denied the redemption. It was seen once, under rules version 4.
 - A fleet of `break` or freeze operations from before rules version 4 has no lease exemption.
 - A role that one policy added and the next removed loses access to the decision, unless its holder is a counted reviewer.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -119,7 +118,6 @@ func (f *submitFlags) runCall(s *session, submit func(context.Context) (*client.
 	}
 	ctx, cancel := s.newContext()
 	defer cancel()
-	submittedAt := time.Now()
 	result, err := submit(ctx)
 	if err != nil {
 		return s.explainSubmissionError(err)
@@ -130,7 +128,7 @@ func (f *submitFlags) runCall(s *session, submit func(context.Context) (*client.
 		}
 	}
 	report := newDecisionReport(result.Entry, result.Certificate)
-	if f.needsHistory(result, submittedAt) {
+	if f.needsHistory(result) {
 		result, report = s.fetchHistory(result)
 	}
 	report.Changes, report.Notes = f.changes, append(s.fetchDiagnostics(result.Entry), report.Notes...)
@@ -138,17 +136,15 @@ func (f *submitFlags) runCall(s *session, submit func(context.Context) (*client.
 	return f.finishReport(s.command, result, report)
 }
 
-// needsHistory reports whether the history adds to result, which answers a submission at submittedAt:
+// needsHistory reports whether the history adds to result:
 // the reviewers' reasons, the holder of a lease, or what has become of the request before a retry.
-func (f *submitFlags) needsHistory(result *client.Result, submittedAt time.Time) bool {
+func (f *submitFlags) needsHistory(result *client.Result) bool {
 	entry := result.Entry
 	if entry.Kind == certificate.EntryDecision || entry.Decision.Reason == certificate.ReasonLeaseHeld {
 		return true
 	}
-	// The first use of an ID asks no further members. Its entry is newer than the submission, and
-	// is proved under its own block, which exposes a retry also if the local clock is slow.
-	isNew := !entry.Time.Time().Before(submittedAt) && result.Certificate.Header.Time == entry.Time
-	return f.id != (certificate.RequestID{}) && !isNew && (entry.IsApproval() || result.IsPending())
+	// Any ID that the user supplies may be a retry. The time of its entry cannot show that, since the local clock may be slow.
+	return f.id != (certificate.RequestID{}) && (entry.IsApproval() || result.IsPending())
 }
 
 // wrapApprovalCall returns the RunE function of a command whose argument is the
