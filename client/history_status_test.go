@@ -149,14 +149,27 @@ func TestUncountedReviewNamesItsCause(t *testing.T) {
 func TestFreezeThatWasEndedAndStartedAgainBeforeRules5HasEnded(t *testing.T) {
 	apitest.RunWithRules(t, 4, certificate.Rules4, func(t *testing.T, council *apitest.Council) {
 		f := statusFixture{t, council, council.Connect(client.Options{})}
-		first := f.requestAction("manager-0", "freeze.start", certificate.OutcomeApproved, "rtu/south")
-		f.requestAction("manager-0", "freeze.end", certificate.OutcomeApproved, "rtu/south")
-		f.requestAction("manager-0", "freeze.start", certificate.OutcomeApproved, "rtu/south")
-		council.SwitchToLatestRules()
-		var err error
-		if status, _ := require.Value(f.client.GetHistory(apitest.NewContext(t), apitest.NewSigner("auditor-0"), first)).DescribeStatus(); status != "freeze ended" {
-			err = fmt.Errorf("the status is %q", status)
+		const approved = certificate.OutcomeApproved
+		first := f.requestAction("manager-0", "freeze.start", approved, "rtu/south")
+		f.requestAction("manager-0", "freeze.end", approved, "rtu/south")
+		second := f.requestAction("manager-0", "freeze.start", approved, "rtu/south")
+		f.requestAction("manager-0", "freeze.end", approved, "rtu/north")
+		f.requestAction("manager-0", "freeze.start", approved, "rtu/south")
+		fleet := f.requestAction("eng-0000", "lease.acquire", approved, "pump/south/1", "pump/south/2")
+		f.requestAction("eng-0000", "lease.release", approved, "pump/south/1")
+		renewal := f.requestAction("eng-0000", "lease.acquire", approved, "pump/south/1", "pump/south/2")
+		checkStatuses := func() {
+			f.checkStatus(first, "freeze ended")
+			f.checkStatus(second, "freeze active")
+			f.checkStatus(fleet, "lease active", "on 1 of its 2 resources")
+			f.checkStatus(renewal, "lease active", "on 2 of its 2 resources")
 		}
-		require.ExpectFailure(t, "freeze active", err)
+		checkStatuses()
+		unqueried := f.requestAction("eng-0000", "lease.acquire", approved, "pump/south/3")
+		f.requestAction("eng-0000", "lease.release", approved, "pump/south/3")
+		f.requestAction("eng-0000", "lease.acquire", approved, "pump/south/3")
+		council.SwitchToLatestRules()
+		checkStatuses()
+		f.checkStatus(unqueried, "lease ended")
 	})
 }

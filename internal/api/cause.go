@@ -24,9 +24,6 @@ func encodeCause(cause state.Cause) *bulwarkv1.Cause {
 
 // describeApproval adds to progress what the state has about the approval at index. status is its use.
 func describeApproval(caller reader, approval *certificate.Entry, index uint64, status *describe.Status, progress *bulwarkv1.Progress) {
-	if operation := describe.NewOperation(approval); operation.IsLasting() && !status.IsExpired {
-		progress.ActiveResourceCount = new(uint32(caller.directory.CountActiveResources(approval, index, operation.Kind)))
-	}
 	if !status.IsOpen() {
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/describe"
@@ -21,8 +22,9 @@ func (s service) GetHistory(ctx context.Context, message *bulwarkv1.GetHistoryRe
 	}
 	response := &bulwarkv1.GetHistoryResponse{}
 	var related []uint64
+	searchDeadline := time.Now().Add(endSearchTimeout)
 	for _, index := range message.GetIndexes() {
-		indexes, progress, err := s.readHistory(ctx, caller, index, message.GetFleetEndIndex())
+		indexes, progress, err := s.readHistory(ctx, caller, index, message.GetFleetEndIndex(), searchDeadline)
 		if err != nil {
 			return nil, err
 		}
@@ -36,7 +38,7 @@ func (s service) GetHistory(ctx context.Context, message *bulwarkv1.GetHistoryRe
 }
 
 // readHistory returns the indexes of the entries of the request at index and of its citations.
-func (s *Server) readHistory(ctx context.Context, caller reader, index, fleetEndIndex uint64) ([]uint64, *bulwarkv1.Progress, error) {
+func (s *Server) readHistory(ctx context.Context, caller reader, index, fleetEndIndex uint64, searchDeadline time.Time) ([]uint64, *bulwarkv1.Progress, error) {
 	// These come first, because the member may catch up during the search.
 	notCurrent, tip := s.checkCurrent(), s.config.Store.Tip().Header
 	if logSize := max(index+1, fleetEndIndex); index >= tip.LogSize || logSize > tip.LogSize {
@@ -66,7 +68,7 @@ func (s *Server) readHistory(ctx context.Context, caller reader, index, fleetEnd
 		if caller, err = s.waitForExpiry(ctx, latest); err != nil {
 			return nil, nil, err
 		}
-		return s.readHistory(ctx, caller, index, fleetEndIndex)
+		return s.readHistory(ctx, caller, index, fleetEndIndex, searchDeadline)
 	}
 	progress := &bulwarkv1.Progress{IsReadable: true, IsExpired: latest.IsApproval() && tip.Time >= latest.ExpiresAt()}
 	// No citation follows isFinal, so even the member of a halted council knows the whole history.
@@ -107,6 +109,9 @@ func (s *Server) readHistory(ctx context.Context, caller reader, index, fleetEnd
 		progress.ResourceStates, progress.UsedResourceCount = status.EncodeStates(), uint32(status.CountSingleUses())
 	}
 	status.IsExpired = progress.GetIsExpired()
+	if !status.IsExpired {
+		progress.ActiveResourceCount = s.countActiveResources(ctx, caller, latest, slices.Max(indexes), searchDeadline)
+	}
 	describeApproval(caller, latest, slices.Max(indexes), status, progress)
 	return append(indexes, citations...), progress, nil
 }

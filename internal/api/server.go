@@ -97,6 +97,7 @@ type Server struct {
 	provenFleets     sync.Map
 	keyRefusalSlots  semaphore
 	suspendedLimiter *denialLimiter
+	endSearcher      *endSearcher
 	handlers         sync.RWMutex
 }
 
@@ -113,6 +114,7 @@ func NewServer(config Config) (*Server, error) {
 	s := &Server{
 		config: config, keyring: keyring, mux: http.NewServeMux(), metrics: newMetrics(config.Registerer),
 		authenticator:    newBatchAuthenticator(config.Machine.Authenticate, workerCount),
+		endSearcher:      newEndSearcher(),
 		waiters:          newWaiterTable(),
 		suspendedLimiter: newDenialLimiter(),
 		tokens:           newCache[*auth.Token](maxCachedTokenCount),
@@ -174,6 +176,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	var background sync.WaitGroup
 	background.Go(func() { s.votes.runSampler(ctx, s.config.Backend) })
+	background.Go(func() { s.endSearcher.run(ctx, s.config.Store) })
 	background.Go(func() {
 		s.waiters.runSweeper(ctx)
 		_ = server.Close() // its only errors come from closing the listener

@@ -11,21 +11,14 @@ type operationKey struct {
 	resource string
 }
 
-// endedKinds maps each effect that ends an operation to the kind of that operation.
-var endedKinds = map[certificate.EffectKind]certificate.EffectKind{
-	certificate.EffectRelease:  certificate.EffectLease,
-	certificate.EffectUnfreeze: certificate.EffectFreeze,
-}
-
 // operationEnds maps each lease or freeze that a row has started to the index of the latest approval that
 // ended it, or 0. It keeps the highest index, so a pass that reads entries again changes nothing.
 type operationEnds map[operationKey]uint64
 
 // addRecord applies the releases, breaks and ends of freezes in record.
 func (ends operationEnds) addRecord(record *Record) {
-	for _, effect := range record.Decision.Effects {
-		kind, isEnd := endedKinds[effect.Kind]
-		if !isEnd {
+	for _, kind := range [...]certificate.EffectKind{certificate.EffectLease, certificate.EffectFreeze} {
+		if !describe.EndsOperation(record.Entry, kind) {
 			continue
 		}
 		for resource := range record.Request.AllResources() {

@@ -2,6 +2,7 @@ package describe
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
 )
@@ -33,6 +34,15 @@ func NewOperation(entry *certificate.Entry) (operation *Operation) {
 		}
 	}
 	return operation
+}
+
+// EndsOperation reports whether entry ends the lease or the freeze, as kind says, of each of its resources.
+func EndsOperation(entry *certificate.Entry, kind certificate.EffectKind) bool {
+	endKind := certificate.EffectRelease
+	if kind == certificate.EffectFreeze {
+		endKind = certificate.EffectUnfreeze
+	}
+	return slices.ContainsFunc(entry.Decision.Effects, func(effect certificate.Effect) bool { return effect.Kind == endKind })
 }
 
 // IsLasting reports whether o starts a lease or a freeze. o may be nil.

@@ -53,6 +53,8 @@ type Directory struct {
 	unnamedApprovers table[[]string]
 	// rules4Index is the index of the first entry after the switch to Rules4, or 0 if there was no such switch.
 	rules4Index uint64
+	// rules5Index is the same for Rules5.
+	rules5Index uint64
 	// switchRecords has at most one row.
 	switchRecords table[switchRecord]
 	recheck       recheckCursor

@@ -255,7 +255,7 @@ func TestEveryFieldOfTheStateIsInheritedOrExplained(t *testing.T) {
 			"pending", "pendingByIndex", "pendingSizes", "recheck", "uploads", "changed", "largeChanges", "pendingRevocations", "keyActivations",
 		},
 		"serves only approvals of the predecessor, which the successor never redeems": {
-			"fleets", "fleetSize", "uses", "keyDeactivations", "unnamedApprovers", "provenApprovals", "rules4Index", "switchRecords",
+			"fleets", "fleetSize", "uses", "keyDeactivations", "unnamedApprovers", "provenApprovals", "rules4Index", "rules5Index", "switchRecords",
 		},
 		"ends only approvals, which are not inherited":      {"discontinuityReports", "discontinuityIndex"},
 		"describes the clocks of the predecessor's members": {"timeLagReports", "timeLag"},

@@ -54,24 +54,38 @@ func updateRows[V any](t *table[V], update func(*V) bool) bool {
 	return true
 }
 
-// CountActiveResources returns the number of resources on which the lease or the freeze, as kind
-// says, that approval started is in force. approval is the entry at index.
-func (d *Directory) CountActiveResources(approval *certificate.Entry, index uint64, kind certificate.EffectKind) (count int) {
-	end := approval.ExpiresAt()
+// rules5IndexSection has rules5Index as a u64.
+var rules5IndexSection = snapshotSection{
+	name:      "rules5_index",
+	countRows: func(d *Directory) int { return int(min(d.rules5Index, 1)) },
+	write:     func(d *Directory, builder *cryptobyte.Builder) { builder.AddUint64(d.rules5Index) },
+	read:      func(d *Directory, input *cryptobyte.String) bool { return input.ReadUint64(&d.rules5Index) },
+}
+
+// ListActiveResources returns the resources on which the lease or the freeze, as kind says, that approval started is
+// in force, unless an entry before searchEndIndex has ended it. approval is the entry at index. The state has no
+// record of an end before Rules5 if a new start followed it, so only the log can tell.
+func (d *Directory) ListActiveResources(approval *certificate.Entry, index uint64, kind certificate.EffectKind) (resources []string, searchEndIndex uint64) {
+	end, unrecordedEndIndex := approval.ExpiresAt(), d.rules5Index
+	if d.Rules() < certificate.Rules5 {
+		unrecordedEndIndex = d.logSize
+	}
 	// Nothing shortens a lease or a freeze, so one that ends earlier has replaced that of approval.
 	isUnbroken := func(startIndex uint64, expiry certificate.Timestamp) bool {
 		return startIndex <= index && expiry >= end && d.time < end
 	}
 	for resource := range approval.Request.AllResources() {
 		frozen, _ := d.freezes.get(resource, d.time)
-		isActive := isUnbroken(frozen.value.startIndex, frozen.expiry)
+		isActive, lastStartIndex := isUnbroken(frozen.value.startIndex, frozen.expiry), unrecordedEndIndex
 		if kind == certificate.EffectLease {
 			held, _ := d.leases.get(resource, d.time)
 			isActive = isUnbroken(held.value.startIndex, held.expiry) && held.value.holder.Value() == approval.Request.Principal
+			lastStartIndex = min(lastStartIndex, held.value.index)
 		}
 		if isActive || d.logSize <= index { // the log may be ahead of d
-			count++
+			resources = append(resources, resource)
+			searchEndIndex = max(searchEndIndex, lastStartIndex)
 		}
 	}
-	return count
+	return resources, searchEndIndex
 }

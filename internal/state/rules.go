@@ -105,6 +105,9 @@ func (e *executor) switchRulesIfDue() {
 		e.markChanged(untrackedSubject)
 	}
 	e.registry, e.members, e.layer.seals = next, e.members.withReady(), true
+	if e.Rules() == certificate.Rules5 {
+		e.rules5Index = e.logSize
+	}
 	if e.Rules() == certificate.Rules4 {
 		e.rules4Index = e.logSize
 		e.recordEarlierRevocations()

@@ -29,6 +29,7 @@ var snapshotSections = []snapshotSection{
 	operationStartSection,
 	provenApprovalSection,
 	recheckStatementSection,
+	rules5IndexSection,
 	discontinuityIndexSection,
 	discontinuityReportSection,
 	timeLagSection,
