@@ -12,8 +12,8 @@ import (
 	"github.com/bulwark-council/bulwark/internal/policy"
 )
 
-// Filter selects entries. An empty field matches every entry, and a field that
-// is set matches only entries with a request.
+// Filter selects entries. An empty field matches every entry. A field that is set matches entries with a request.
+// Principal and Resource also match the state with which the council began: its genesis, and what it inherited.
 type Filter struct {
 	Range
 	// Principal matches the requester, the reviewers, the author of a cited
@@ -53,8 +53,11 @@ func (f *Filter) selectsRecord(record *Record) bool {
 }
 
 func (f *Filter) matches(record *Record) bool {
-	if f.selectsAll() || !record.Kind.HasRequest() {
-		return f.selectsAll()
+	if f.selectsAll() {
+		return true
+	}
+	if !record.Kind.HasRequest() {
+		return f.matchesInitialState(record)
 	}
 	subject := record.Subject
 	if subject == nil {

@@ -127,3 +127,37 @@ func TestFilteredRowShowsTheMatchingPart(t *testing.T) {
 		require.Equal(t, "the resources for "+pattern, (&Filter{Resource: pattern}).FormatResources(fleet), expected)
 	}
 }
+
+func TestFilterMatchesTheGenesis(t *testing.T) {
+	records := searchRecords(t, newTestReader(t, newOperationLog(t).testLog, Config{}), Filter{Principal: "bob", Range: Range{ToIndex: 1}})
+	require.Equal(t, "the match count", len(records), 1)
+	require.Equal(t, "the kind", records[0].Kind, certificate.EntryGenesis)
+}
+
+func TestFilterMatchesRegistrationsAndInheritedRows(t *testing.T) {
+	hour := []time.Duration{time.Hour}
+	record := &Record{
+		Entry:   &certificate.Entry{Kind: certificate.EntryInheritance},
+		Changes: certificate.ChangeSet{{Kind: certificate.ChangePutResource, Name: "valve/north"}, {Kind: certificate.ChangePutPrincipal, Name: "ada"}},
+		Inheritance: &certificate.InheritancePart{Rows: []certificate.InheritedRow{
+			{Kind: certificate.InheritedLease, Key: "pump/1", Holder: "bob", Durations: hour},
+			{Kind: certificate.InheritedFreeze, Key: "rtu/south", Durations: hour},
+			{Kind: certificate.InheritedQuota, Key: "daily:gate/7", Durations: hour},
+			{Kind: certificate.InheritedQuota, Key: "ops:personal:eve", Durations: hour},
+			{Kind: certificate.InheritedQuota, Key: "global:", Durations: hour},
+			{Kind: certificate.InheritedMemberKey, Key: "key"},
+		}},
+	}
+	for filter, expected := range map[Filter]string{
+		{Resource: "valve/north/1"}: "valve/north", {Principal: "ada"}: "ada",
+		{Resource: "pump"}: "inherited lease pump/1 of bob for 1h0m0s", {Principal: "bob"}: "lease pump/1",
+		{Resource: "rtu/*/1"}: "freeze rtu/south", {Resource: "gate/7"}: "quota daily:gate/7", {Principal: "eve"}: "quota ops:personal:eve",
+		{Resource: "pump/2"}: "", {Resource: "key"}: "", {Principal: "valve/north"}: "", {Principal: "ann", Resource: "pump"}: "",
+		{Resource: "pump", Action: "pump.start"}: "", {Resource: "pump", Outcome: certificate.OutcomeDenied}: "", {BreakGlass: true}: "",
+	} {
+		require.Equal(t, fmt.Sprintf("whether %+v matches", filter), filter.matches(record), expected != "")
+		if text := filter.FormatInitialState(record, 200); expected != "" && (!strings.Contains(text, expected) || strings.Contains(text, "|")) {
+			t.Errorf("%+v shows %q, expected only %q", filter, text, expected)
+		}
+	}
+}

@@ -131,7 +131,11 @@ func (r *Record) formatRow(filter *Filter) ([]string, error) {
 			row = append(row, r.Subject.Action, r.Subject.DescribeResources())
 		}
 	}
-	row = append(row[:len(csvColumns)-1], filter.FormatChanges(r.Changes, maxChangesCellSize))
+	changes := filter.FormatChanges(r.Changes, maxChangesCellSize)
+	if r.Inheritance != nil && !filter.selectsAll() {
+		changes = filter.FormatInitialState(r, maxChangesCellSize)
+	}
+	row = append(row[:len(csvColumns)-1], changes)
 	for i, cell := range row {
 		row[i] = escapeCell(cell)
 	}

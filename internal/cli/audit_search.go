@@ -149,7 +149,7 @@ var recordColumns = []any{"INDEX", "TIME", "PRINCIPAL", "ACTION", "RESOURCE", "O
 
 func formatRecordRow(record *audit.Record, filter *audit.Filter) []any {
 	if !record.Kind.HasRequest() {
-		return []any{record.Index, formatTime(record.BlockTime), "-", "(" + record.Kind.String() + ")", "-", "-", "-", ""}
+		return []any{record.Index, formatTime(record.BlockTime), "-", "(" + record.Kind.String() + ")", "-", "-", "-", filter.FormatInitialState(record, maxListedChangesSize)}
 	}
 	request := record.Request
 	action, resource := "("+request.Kind.String()+")", filter.FormatResources(describe.NewSubject(request, nil))

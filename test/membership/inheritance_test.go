@@ -135,6 +135,7 @@ func (s *successorCouncil) requireInheritedState() {
 	}
 	readMirror("audit", "replay", "--full")
 	requireOutput(s.t, readMirror("audit", "search"), `"eng-0001"`, `"holder"`)
+	requireOutput(s.t, readMirror("audit", "search", "--resource", leasedResource+"/coil"), `"kind":"inheritance"`, `"holder"`)
 	for _, arguments := range [][]string{{"resources"}, {"resources", "--at", "genesis"}, {"resources", "--at", "3"}} {
 		if count := bytes.Count(readMirror(arguments...), []byte(`"pump/`)); count != inheritedResourceCount {
 			s.t.Errorf("%q lists %d inherited resources, expected %d", arguments, count, inheritedResourceCount)
