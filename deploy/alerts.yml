@@ -115,7 +115,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The p99 of the time to a certificate is above 500 ms.
-          runbook: docs/runbooks.md#other-alerts
+          runbook: docs/runbooks.md#slow-decisions
 
   - name: bulwark-member
     rules:

@@ -17,6 +17,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [admission](admission.md): Admission control under floods
 - [simulated-hosts](simulated-hosts.md): Making the simulator show a collapse under load
 - [real-client-in-simulator](real-client-in-simulator.md): Simulating the real routing and admission, what their copies hid, and why light clients collapse
+- [stage-timings](stage-timings.md): Where a member measures the stages of a request, and why only the slowest is logged
 - [evidence](evidence.md): Finding every equivocation
 - [crash-recovery](crash-recovery.md): A halt after a crash during a key rotation
 - [restart-fence](restart-fence.md): Why a restored disk causes no second vote

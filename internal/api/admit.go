@@ -66,7 +66,7 @@ func (s *Server) selectCandidates(conn admission.Connection, t ticket, submissio
 			continue
 		}
 		request := input.Request()
-		t.key, t.principal, t.idTime = input.Key(), request.Principal, request.ID.Time()
+		t.key, t.principal, t.id = input.Key(), request.Principal, request.ID
 		next := candidate{t, admission.NewCandidate(input, len(submission.GetRequest()))}
 		refusal := notReady
 		if refusal == nil {
@@ -84,9 +84,10 @@ func (s *Server) selectCandidates(conn admission.Connection, t ticket, submissio
 
 // submitAuthentic verifies the candidates, and submits those that pass.
 func (s *Server) submitAuthentic(current *call, candidates []candidate) {
-	inputs := make([]*state.Input, len(candidates))
+	inputs, admittedAfter := make([]*state.Input, len(candidates)), time.Since(candidates[0].receivedAt)
 	for i := range candidates {
 		inputs[i] = candidates[i].Input
+		candidates[i].stages.finishStage(admittedAfter)
 	}
 	errs := s.authenticator.authenticateInputs(inputs)
 	s.metrics.authenticateSeconds.Observe(time.Since(candidates[0].receivedAt).Seconds())
@@ -142,9 +143,10 @@ func newStatusRefusal(input *state.Input, status state.Status) *bulwarkv1.Refusa
 // addWaiter charges for an authentic request and registers its ticket, or else refuses it.
 // An inactive key may be stolen, so its principal does not pay.
 func (s *Server) addWaiter(conn admission.Connection, next *candidate, isActive bool) bool {
-	added, isAffordable := waiter{Ticket: next.ticket}, true
+	added, isAffordable, now := waiter{Ticket: next.ticket}, true, time.Now()
+	added.Ticket.stages.finishStage(now.Sub(next.receivedAt))
 	if isActive {
-		added.Payment, isAffordable = s.gate.Charge(conn, &next.Candidate, time.Now())
+		added.Payment, isAffordable = s.gate.Charge(conn, &next.Candidate, now)
 	}
 	if !isAffordable {
 		next.post(outcome{refusal: overBudgetRefusal})
@@ -158,9 +160,11 @@ func (s *Server) addWaiter(conn admission.Connection, next *candidate, isActive 
 	return true
 }
 
-// Resolve reports a commit with the entries that it ordered. The store must
-// already hold them. It does not block.
-func (s *Server) Resolve(ordered []state.Ordered) { s.waiters.resolve(ordered) }
+// Resolve reports a commit with the entries that it ordered, and its blocks in
+// ascending order. The store must already hold them. It does not block.
+func (s *Server) Resolve(ordered []state.Ordered, blocks []BlockArrival) {
+	s.waiters.resolve(ordered, blocks)
+}
 
 // Refuse reports that a submitted input will not be ordered. It does not block.
 func (s *Server) Refuse(input *state.Input, err error) {

@@ -32,7 +32,7 @@ func TestMemberThatCommitsOldBlocksDoesNotClaimAbsence(t *testing.T) {
 		checkGet(bulwarkv1.Reason_REASON_NOT_FOUND)
 		f.IsHalted.Store(true)
 		time.Sleep(10 * time.Second)
-		f.Members[0].Server.Resolve(nil) // reports a commit, while the tip is 10 s old
+		f.Members[0].Server.Resolve(nil, nil) // reports a commit, while the tip is 10 s old
 		checkGet(bulwarkv1.Reason_REASON_NOT_READY)
 	})
 }

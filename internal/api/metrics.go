@@ -11,11 +11,13 @@ type metrics struct {
 	refusals    *prometheus.CounterVec
 	// Authentication is timed for each batch, and the response for each request.
 	authenticateSeconds, responseSeconds prometheus.Histogram
+	stages                               *stageRecorder
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
 	factory := promauto.With(registerer)
 	return &metrics{
+		stages:      newStageRecorder(factory),
 		connections: factory.NewGauge(prometheus.GaugeOpts{Name: "bulwark_api_connections", Help: "Open client connections."}),
 		submissions: factory.NewCounter(prometheus.CounterOpts{Name: "bulwark_api_submissions_total", Help: "Requests submitted, including retries."}),
 		refusals: factory.NewCounterVec(prometheus.CounterOpts{

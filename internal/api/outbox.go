@@ -21,8 +21,9 @@ type ticket struct {
 	tag        uint64
 	key        certificate.RequestKey
 	principal  string
-	idTime     certificate.Timestamp
+	id         certificate.RequestID
 	receivedAt time.Time
+	stages     stageClock
 	// inactiveSubmission is nil unless the signer is suspended or revoked.
 	inactiveSubmission *inactiveSubmission
 }

@@ -53,10 +53,12 @@ func (s *Server) resolveOutcome(ctx context.Context, o outcome) (*certificate.Ce
 	if o.refusal == nil {
 		o.refusal = o.inactiveSubmission.checkEntry(o.certificate)
 	}
+	elapsed := time.Since(o.receivedAt)
+	s.metrics.stages.recordAnswer(&o.ticket, o.refusal, elapsed)
 	if o.refusal != nil {
 		return nil, s.countRefusal(o.refusal)
 	}
-	s.metrics.responseSeconds.Observe(time.Since(o.receivedAt).Seconds())
+	s.metrics.responseSeconds.Observe(elapsed.Seconds())
 	return o.certificate, nil
 }
 
@@ -67,12 +69,12 @@ func (s *Server) lookUpRetry(ctx context.Context, o outcome) outcome {
 	}
 	defer s.handlers.RUnlock()
 	tipTime := s.config.Store.Tip().Header.Time
-	proved, refusal := s.proveLatest(ctx, o.key, o.idTime)
+	proved, refusal := s.proveLatest(ctx, o.key, o.id.Time())
 	if refusal.GetReason() != bulwarkv1.Reason_REASON_NOT_FOUND || o.refusal == nil {
 		return outcome{certificate: proved, refusal: refusal}
 	}
 	// Only the log's time is final: by it, a block in flight may still hold the request.
-	if o.refusal.GetReason() == bulwarkv1.Reason_REASON_EXPIRED && tipTime.Sub(o.idTime).Abs() <= certificate.RequestWindow {
+	if o.refusal.GetReason() == bulwarkv1.Reason_REASON_EXPIRED && tipTime.Sub(o.id.Time()).Abs() <= certificate.RequestWindow {
 		return outcome{refusal: timeoutRefusal}
 	}
 	return outcome{refusal: o.refusal}

@@ -63,7 +63,7 @@ func (t *waiterTable) IsShed(principal string, now time.Time) bool {
 }
 
 // resolve records a commit, and ends the waits for its entries.
-func (t *waiterTable) resolve(ordered []state.Ordered) {
+func (t *waiterTable) resolve(ordered []state.Ordered, blocks []BlockArrival) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.nextCommit != nil {
@@ -75,6 +75,10 @@ func (t *waiterTable) resolve(ordered []state.Ordered) {
 	t.table.Resolve(ordered, now, func(w waiter, index uint64) {
 		if !w.IsWatcher && len(t.samples) < maxLatencySampleCount {
 			t.samples = append(t.samples, now.Sub(w.Ticket.receivedAt))
+		}
+		if !w.IsWatcher {
+			w.Ticket.stages.finishStage(findArrival(blocks, index, now).Sub(w.Ticket.receivedAt))
+			w.Ticket.stages.finishStage(now.Sub(w.Ticket.receivedAt))
 		}
 		if w.Ticket.enqueue(outcome{index: index}) {
 			filled = append(filled, w.Ticket.outbox)

@@ -54,6 +54,10 @@ func TestDefaultLoadOverAWAN(t *testing.T) {
 	if len(summary.Sites) != 2 || summary.P50 < 20 {
 		t.Errorf("p50 is %v ms at sites %v, expected at least 20 ms at two sites", summary.P50, summary.Sites)
 	}
+	// The votes on a block cross the sites at least once after it has arrived.
+	if stages := summary.MemberStages; len(stages) != 5 || stages["commit"].Mean < 10 || stages["commit"].Max < stages["commit"].Mean {
+		t.Errorf("the members' stages are %+v, expected five, with at least 10 ms in commit", stages)
+	}
 	if share := float64(summary.DeniedCount) / float64(summary.OfferedCount); share < 0.07 || share > 0.13 {
 		t.Errorf("the denied share is %v, expected about 0.1", share)
 	}

@@ -28,6 +28,7 @@ const (
 //   - sites, urgent, cold and flood have those keys by site, for urgent requests, for new clients and for floods.
 //   - phases, in the run of a scenario, has a PhaseSummary for each period with one rate and one set of faults.
 //   - redeem, in a run with redemptions, is a RedeemSummary.
+//   - member_stages has a StageSummary for each stage of a request at the member that answered it. It is absent with --council.
 //   - longest_gap_ms is the longest time in which a request waited and no client got a certificate.
 //   - view_change_count counts the views whose new-view message reached a member. With --council it is
 //     the increase that f + 1 members report.
@@ -44,6 +45,7 @@ type Summary struct {
 	Flood        record.Statistics            `json:"flood,omitzero"`
 	Cold         record.Statistics            `json:"cold,omitzero"`
 	Redeem       *RedeemSummary               `json:"redeem,omitzero"`
+	MemberStages map[string]StageSummary      `json:"member_stages,omitempty"`
 	RetryCount   int                          `json:"retry_count"`
 
 	// P99BySecond is indexed by the second in which requests were scheduled.

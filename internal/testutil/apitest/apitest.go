@@ -8,6 +8,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"log/slog"
 	"maps"
 	"net"
 	"slices"
@@ -33,7 +34,9 @@ import (
 const (
 	blockInterval = 10 * time.Millisecond
 	// commitDelay is the least time from a submission to its block.
-	commitDelay   = 20 * time.Millisecond
+	commitDelay = 20 * time.Millisecond
+	// VoteDelay is the part of commitDelay for which members report that they had the block.
+	VoteDelay     = 15 * time.Millisecond
 	maxQueueDelay = 750 * time.Millisecond
 	// unlimitedPinAge is needed under the real clock, by which the fixed time of the genesis ages.
 	unlimitedPinAge = 100 * 365 * 24 * time.Hour
@@ -230,6 +233,7 @@ func (c *Council) startMember(description certificate.Member, machine *state.Mac
 	member.Server, err = api.NewServer(api.Config{
 		Self: member.ID, Council: c.latest.Load, Store: c.store, Machine: machine, Backend: member,
 		Keys: []ed25519.PrivateKey{c.chain.PrivateKey(description.TransportKey)}, Wrap: member.wrapHandler, Registerer: member.registry,
+		Logger: slog.New(slog.NewJSONHandler(&member.log, nil)),
 	})
 	c.checkError(err)
 	c.group.Go(func() {
@@ -326,7 +330,7 @@ func (c *Council) commitBlock() {
 	c.machine.Commit(layer)
 	c.latest.Store(c.chain.Council)
 	for _, member := range c.Members {
-		member.Server.Resolve(layer.Ordered())
+		member.Server.Resolve(layer.Ordered(), []api.BlockArrival{{LogSize: block.Header.LogSize, ArrivedAt: time.Now().Add(-VoteDelay)}})
 	}
 }
 

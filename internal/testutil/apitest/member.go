@@ -66,6 +66,7 @@ type Member struct {
 	council  *Council
 	listener *listener
 	registry *prometheus.Registry
+	log      lineLog
 	fault    atomic.Pointer[Fault]
 }
 
