@@ -43,4 +43,3 @@ after a kill of all members, and after a wiped disk without `inherited-state.bin
 
 - A permit on a whole group hides a misspelled action in that group, and a permit on an ancestor hides a misspelled resource.
 - A string of digits needs `--context-json` if a restriction compares its field only with strings, and the proxy's query parameters cannot carry one. A policy that also compares the field with an integer accepts both types.
-- `audit search --resource` matches only requests, so it omits a registration in the genesis and an inherited lease. The denial names that lease's entry.

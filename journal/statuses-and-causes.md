@@ -11,6 +11,17 @@ There are two states, `active` and `ended`. A third for "ended early" was droppe
 The state had only the expiry of a freeze, so one that was ended and started again looked like a renewal. From rules version 5 each row also has the index at which it started. A table
 of its own would have been simpler to add, but the cost of an operation is charged for one row. A report follows the releases in its scan, whatever its filter, and keeps a row open while the lease lasts.
 
+An end before version 5 stayed invisible, because the snapshots of those versions are certified and cannot gain a field. Only the log has it, and no index leads from a resource to its entries.
+
+| Option | Verdict |
+|---|---|
+| Take an equal expiry as proof that a freeze was never restarted | A restart in the same block has the same expiry, and a renewal has another. |
+| Search within the call | A freeze may last 30 days, which is 780 million entries at 300 a second. |
+| One table of all ends since the oldest open approval | A principal who may take leases can invent names without bound. |
+| One search in the background for each approval that is asked for | Chosen. A call waits 1 s for it and then omits the state. A member keeps 1,024 results. |
+
+The state now has the index of the switch, so a search ends there, and a council that began with version 5 never searches. Nor does it for a lease that was never renewed, whose row names its approval.
+
 ## Causes
 
 | Option | Verdict |
@@ -27,6 +38,9 @@ lease, so its holder is named only while that lease lasts. A lease that is newer
 ## Filtered rows
 
 A row had room for 200 bytes of a bulk import, or 30,000 in CSV, and showed the first changes. It now shows those that the filter matches. The same held for a fleet, whose row named its first and last resource.
+
+A filter tested only entries with a request, so `--resource` omitted the registrations of the genesis and an inherited lease. `--principal` had the same gap, and both missed inherited freezes and quota uses.
+`--action`, `--outcome` and `--break-glass` test fields that those entries lack. `TestFilterMatchesTheGenesis` and `TestFilterMatchesRegistrationsAndInheritedRows` cover them.
 
 ## The console
 
