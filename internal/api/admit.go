@@ -87,7 +87,7 @@ func (s *Server) submitAuthentic(current *call, candidates []candidate) {
 	inputs, admittedAfter := make([]*state.Input, len(candidates)), time.Since(candidates[0].receivedAt)
 	for i := range candidates {
 		inputs[i] = candidates[i].Input
-		candidates[i].stages.finishStage(admittedAfter)
+		candidates[i].stages.finishStage(stageAdmit, admittedAfter)
 	}
 	errs := s.authenticator.authenticateInputs(inputs)
 	s.metrics.authenticateSeconds.Observe(time.Since(candidates[0].receivedAt).Seconds())
@@ -144,7 +144,7 @@ func newStatusRefusal(input *state.Input, status state.Status) *bulwarkv1.Refusa
 // An inactive key may be stolen, so its principal does not pay.
 func (s *Server) addWaiter(conn admission.Connection, next *candidate, isActive bool) bool {
 	added, isAffordable, now := waiter{Ticket: next.ticket}, true, time.Now()
-	added.Ticket.stages.finishStage(now.Sub(next.receivedAt))
+	added.Ticket.stages.finishStage(stageVerify, now.Sub(next.receivedAt))
 	if isActive {
 		added.Payment, isAffordable = s.gate.Charge(conn, &next.Candidate, now)
 	}

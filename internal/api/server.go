@@ -175,6 +175,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		},
 	}
 	var background sync.WaitGroup
+	background.Go(func() { s.metrics.stages.runSlowLog(ctx, s.config.Logger) })
 	background.Go(func() { s.votes.runSampler(ctx, s.config.Backend) })
 	background.Go(func() { s.endSearcher.run(ctx, s.config.Store) })
 	background.Go(func() {

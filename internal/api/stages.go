@@ -43,10 +43,10 @@ type stageClock struct {
 	finishedCount stage
 }
 
-// finishStage ends the current stage at elapsed. A copy can arrive after its block, so a stage may be empty.
-func (c *stageClock) finishStage(elapsed time.Duration) {
-	c.ends[c.finishedCount] = max(elapsed, c.getTotal())
-	c.finishedCount++
+// finishStage ends current, the first unfinished stage, at elapsed. A copy can arrive after its block, so a stage may be empty.
+func (c *stageClock) finishStage(current stage, elapsed time.Duration) {
+	c.ends[current] = max(elapsed, c.getStart(current))
+	c.finishedCount = current + 1
 }
 
 func (c *stageClock) getStart(current stage) time.Duration {
@@ -111,8 +111,8 @@ func newStageRecorder(factory promauto.Factory) *stageRecorder {
 // every stage, so their means add up. The log also has refusals and retries, whose last stage is the one in which they were answered.
 func (r *stageRecorder) recordAnswer(answered *ticket, refusal *bulwarkv1.Refusal, elapsed time.Duration) {
 	clock := &answered.stages
-	clock.finishStage(elapsed)
-	if clock.finishedCount == stageCount && refusal == nil {
+	clock.finishStage(clock.finishedCount, elapsed)
+	if clock.finishedCount > stageRespond && refusal == nil {
 		for finished := range stageCount {
 			r.histograms[finished].Observe(clock.getDuration(finished).Seconds())
 		}

@@ -77,8 +77,8 @@ func (t *waiterTable) resolve(ordered []state.Ordered, blocks []BlockArrival) {
 			t.samples = append(t.samples, now.Sub(w.Ticket.receivedAt))
 		}
 		if !w.IsWatcher {
-			w.Ticket.stages.finishStage(findArrival(blocks, index, now).Sub(w.Ticket.receivedAt))
-			w.Ticket.stages.finishStage(now.Sub(w.Ticket.receivedAt))
+			w.Ticket.stages.finishStage(stageOrder, findArrival(blocks, index, now).Sub(w.Ticket.receivedAt))
+			w.Ticket.stages.finishStage(stageCommit, now.Sub(w.Ticket.receivedAt))
 		}
 		if w.Ticket.enqueue(outcome{index: index}) {
 			filled = append(filled, w.Ticket.outbox)
