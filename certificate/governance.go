@@ -84,10 +84,26 @@ const (
 	// ChangeSetLeaderOrder sets the preferred sites of the leader to Sites, best
 	// first. An empty list clears the preference. It needs Rules2.
 	ChangeSetLeaderOrder
+	// ChangeSetPeriod limits the principal Name to Period. This kind and all later ones need Rules5.
+	ChangeSetPeriod
+	// ChangeSetGrants replaces the role grants of the principal Name with Grants. They add to the Roles of ChangePutPrincipal.
+	ChangeSetGrants
+	// ChangeSetKeyPeriod limits Keys of the principal Name to Period.
+	ChangeSetKeyPeriod
+	// ChangeSetKeyClass registers KeyClass and IsAttested for Keys of the principal Name.
+	ChangeSetKeyClass
+	// ChangeSetReviewStart sets to Period.StartsAt the time from which Keys of the principal Name count for reviews.
+	ChangeSetReviewStart
 )
 
 var changeKindNames = []string{"", "set-policy", "put-principal", "add-keys", "revoke", "suspend", "resume",
-	"put-resource", "delete-resource", "set-threshold", "set-membership", "set-snapshot-period", "set-rules", "set-leader-order"}
+	"put-resource", "delete-resource", "set-threshold", "set-membership", "set-snapshot-period", "set-rules", "set-leader-order",
+	"set-period", "set-grants", "set-key-period", "set-key-class", "set-review-start"}
+
+// hasName reports whether a change of this kind is about one principal or resource.
+func (k ChangeKind) hasName() bool {
+	return k >= ChangePutPrincipal && k <= ChangeDeleteResource || k >= ChangeSetPeriod && k <= ChangeSetReviewStart
+}
 
 func (k ChangeKind) String() string { return formatEnum(changeKindNames, k) }
 
@@ -105,6 +121,11 @@ type Change struct {
 	Value      uint32         `json:"value,omitzero"`
 	Membership *Membership    `json:"membership,omitzero"`
 	Sites      []string       `json:"sites,omitempty"`
+	Period     Period         `json:"period,omitzero"`
+	Grants     []RoleGrant    `json:"grants,omitempty"`
+	KeyClass   KeyClass       `json:"key_class,omitzero"`
+	// IsAttested says that an attestation by the authenticator's maker proves KeyClass.
+	IsAttested bool `json:"attested,omitzero"`
 	// Previous names the state that a change replaces, if Kind.ReplacesValue().
 	// It is optional, and needs Rules2.
 	Previous *Previous `json:"previous,omitzero"`
@@ -132,7 +153,7 @@ func (c *Change) write(builder *cryptobyte.Builder) {
 		c.Previous.write(builder, c.Kind)
 	}
 	builder.AddUint8(uint8(c.Kind))
-	if c.Kind >= ChangePutPrincipal && c.Kind <= ChangeDeleteResource {
+	if c.Kind.hasName() {
 		codec.AddString8(builder, c.Name)
 	}
 	switch c.Kind {
@@ -151,6 +172,20 @@ func (c *Change) write(builder *cryptobyte.Builder) {
 		builder.AddUint32(c.Value)
 	case ChangeSetLeaderOrder:
 		codec.AddList(builder, c.Sites, writeName)
+	case ChangeSetPeriod:
+		c.Period.write(builder)
+	case ChangeSetGrants:
+		codec.AddList(builder, c.Grants, (*RoleGrant).write)
+	case ChangeSetKeyPeriod:
+		codec.AddList(builder, c.Keys, (*PrincipalKey).Write)
+		c.Period.write(builder)
+	case ChangeSetKeyClass:
+		codec.AddList(builder, c.Keys, (*PrincipalKey).Write)
+		builder.AddUint8(uint8(c.KeyClass))
+		codec.AddBool(builder, c.IsAttested)
+	case ChangeSetReviewStart:
+		codec.AddList(builder, c.Keys, (*PrincipalKey).Write)
+		builder.AddUint64(uint64(c.Period.StartsAt))
 	case ChangeSetMembership:
 		builder.AddUint24LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes(c.Membership.Encode()) })
 	default:
@@ -168,11 +203,30 @@ func ParseProposal(data []byte) (ChangeSet, error) { return LatestRules.ParsePro
 
 // ParseProposal is ParseChangeSet, and fails as soon as the changes exceed
 // MaxProposalItemCount or MaxProposalKeyCount or, from Rules3 on, hold thousands of members.
+// It also fails if v lacks a kind of change.
 func (v RulesVersion) ParseProposal(data []byte) (ChangeSet, error) {
+	maxMemberCount := maxProposalMemberCount
 	if v < Rules3 {
-		return parseChangeSet(data, MaxProposalItemCount, MaxProposalKeyCount, math.MaxInt)
+		maxMemberCount = math.MaxInt
 	}
-	return parseChangeSet(data, MaxProposalItemCount, MaxProposalKeyCount, maxProposalMemberCount)
+	changes, err := parseChangeSet(data, MaxProposalItemCount, MaxProposalKeyCount, maxMemberCount)
+	if err == nil {
+		err = v.CheckChangeKinds(changes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return changes, nil
+}
+
+// CheckChangeKinds fails if one of changes needs a later version than v.
+func (v RulesVersion) CheckChangeKinds(changes ChangeSet) error {
+	for i := range changes {
+		if v < Rules5 && changes[i].needsRules5() {
+			return fmt.Errorf("change %d (%s) needs rules version %d, and the council uses version %d", i+1, changes[i].Kind, Rules5, v)
+		}
+	}
+	return nil
 }
 
 func parseChangeSet(data []byte, maxItemCount, maxKeyCount, maxMemberCount int) (changes ChangeSet, err error) {
@@ -186,7 +240,7 @@ func parseChangeSet(data []byte, maxItemCount, maxKeyCount, maxMemberCount int) 
 			changes = append(changes, Change{})
 			change := &changes[len(changes)-1]
 			ok = change.read(input)
-			itemCount, keyCount = itemCount+1+len(change.Roles)+len(change.Sites), keyCount+len(change.Keys)
+			itemCount, keyCount = itemCount+1+len(change.Roles)+len(change.Grants)+len(change.Sites), keyCount+len(change.Keys)
 			if change.Membership != nil {
 				memberCount += len(change.Membership.Members())
 			}
@@ -210,13 +264,13 @@ func (c *Change) read(input *cryptobyte.String) bool {
 	if !codec.ReadByte(input, &c.Kind) {
 		return false
 	}
-	if c.Kind == previousTag {
+	if tag := c.Kind; tag == previousTag || tag == previousTermsTag {
 		c.Previous = new(Previous)
-		if !c.Previous.read(input) || !codec.ReadByte(input, &c.Kind) || !c.Kind.ReplacesValue() {
+		if !c.Previous.read(input, tag) || !codec.ReadByte(input, &c.Kind) || !c.Kind.ReplacesValue() || c.Kind.getPreviousTag() != tag {
 			return false
 		}
 	}
-	if c.Kind >= ChangePutPrincipal && c.Kind <= ChangeDeleteResource && !codec.ReadString8(input, &c.Name) {
+	if c.Kind.hasName() && !codec.ReadString8(input, &c.Name) {
 		return false
 	}
 	var contents cryptobyte.String
@@ -226,10 +280,9 @@ func (c *Change) read(input *cryptobyte.String) bool {
 		c.Policy = string(contents)
 		return ok
 	case ChangePutPrincipal:
-		return codec.ReadList(input, &c.Roles, MaxRoleCount, readName) && c.Attributes.Read(input) &&
-			codec.ReadList(input, &c.Keys, MaxKeyCount, (*PrincipalKey).Read)
+		return codec.ReadList(input, &c.Roles, MaxRoleCount, readName) && c.Attributes.Read(input) && c.readKeys(input)
 	case ChangeAddKeys, ChangeRevoke, ChangeSuspend, ChangeResume:
-		return codec.ReadList(input, &c.Keys, MaxKeyCount, (*PrincipalKey).Read)
+		return c.readKeys(input)
 	case ChangePutResource:
 		return c.Attributes.Read(input)
 	case ChangeDeleteResource:
@@ -238,6 +291,16 @@ func (c *Change) read(input *cryptobyte.String) bool {
 		return input.ReadUint32(&c.Value)
 	case ChangeSetLeaderOrder:
 		return codec.ReadList(input, &c.Sites, MaxMemberCount, readName)
+	case ChangeSetPeriod:
+		return c.Period.read(input)
+	case ChangeSetGrants:
+		return codec.ReadList(input, &c.Grants, MaxGrantCount, (*RoleGrant).read)
+	case ChangeSetKeyPeriod:
+		return c.readKeys(input) && c.Period.read(input)
+	case ChangeSetKeyClass:
+		return c.readKeys(input) && codec.ReadByte(input, &c.KeyClass) && isEnumKnown(keyClassNames, c.KeyClass) && codec.ReadBool(input, &c.IsAttested)
+	case ChangeSetReviewStart:
+		return c.readKeys(input) && codec.ReadInt64(input, &c.Period.StartsAt)
 	case ChangeSetMembership:
 		if !input.ReadUint24LengthPrefixed(&contents) {
 			return false
@@ -248,6 +311,13 @@ func (c *Change) read(input *cryptobyte.String) bool {
 	}
 	return false
 }
+
+func (c *Change) readKeys(input *cryptobyte.String) bool {
+	return codec.ReadList(input, &c.Keys, MaxKeyCount, (*PrincipalKey).Read)
+}
+
+// needsRules5 reports whether the releases before Rules5 could not parse c.
+func (c *Change) needsRules5() bool { return c.Kind > ChangeSetLeaderOrder }
 
 func writeName(name *string, builder *cryptobyte.Builder) { codec.AddString8(builder, *name) }
 

@@ -9,14 +9,27 @@ import (
 	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
-// previousTag starts an encoded change that has a Previous.
-const previousTag ChangeKind = 0xff
+// One of these tags starts an encoded change that has a Previous.
+const (
+	previousTag ChangeKind = 0xff
+	// previousTermsTag is for ChangeSetPeriod and ChangeSetGrants.
+	previousTermsTag ChangeKind = 0xfe
+)
+
+// getPreviousTag requires k.ReplacesValue().
+func (k ChangeKind) getPreviousTag() ChangeKind {
+	if k == ChangeSetPeriod || k == ChangeSetGrants {
+		return previousTermsTag
+	}
+	return previousTag
+}
 
 // ReplacesValue reports whether a change of this kind overwrites or deletes a
 // value, and so can have a Previous.
 func (k ChangeKind) ReplacesValue() bool {
 	switch k {
-	case ChangeSetPolicy, ChangePutPrincipal, ChangePutResource, ChangeDeleteResource, ChangeSetThreshold, ChangeSetSnapshotPeriod, ChangeSetLeaderOrder:
+	case ChangeSetPolicy, ChangePutPrincipal, ChangePutResource, ChangeDeleteResource, ChangeSetThreshold, ChangeSetSnapshotPeriod, ChangeSetLeaderOrder,
+		ChangeSetPeriod, ChangeSetGrants:
 		return true
 	}
 	return false
@@ -35,21 +48,28 @@ type Previous struct {
 	Policy     string   `json:"policy,omitzero"`
 	Value      uint32   `json:"value,omitzero"`
 	Sites      []string `json:"sites,omitempty"`
+	Period     Period   `json:"period,omitzero"`
+	// Grants is in the order of SortGrants.
+	Grants []RoleGrant `json:"grants,omitempty"`
 }
 
 // Equal reports whether p and other are the same value.
 func (p *Previous) Equal(other *Previous) bool {
 	return p.Exists == other.Exists && slices.Equal(p.Roles, other.Roles) && p.Attributes == other.Attributes &&
-		p.Policy == other.Policy && p.Value == other.Value && slices.Equal(p.Sites, other.Sites)
+		p.Policy == other.Policy && p.Value == other.Value && slices.Equal(p.Sites, other.Sites) &&
+		p.Period == other.Period && slices.Equal(p.Grants, other.Grants)
 }
 
 func (p *Previous) write(builder *cryptobyte.Builder, kind ChangeKind) {
 	if !kind.ReplacesValue() {
 		builder.SetError(fmt.Errorf("a change of kind %s cannot have a previous value", kind))
 	}
-	builder.AddUint8(uint8(previousTag))
+	builder.AddUint8(uint8(kind.getPreviousTag()))
 	codec.AddBool(builder, p.Exists)
-	if p.Exists {
+	if p.Exists && kind.getPreviousTag() == previousTermsTag {
+		p.Period.write(builder)
+		codec.AddList(builder, p.Grants, (*RoleGrant).write)
+	} else if p.Exists {
 		codec.AddList(builder, p.Roles, writeName)
 		p.Attributes.Write(builder)
 		builder.AddUint24LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes([]byte(p.Policy)) })
@@ -58,10 +78,13 @@ func (p *Previous) write(builder *cryptobyte.Builder, kind ChangeKind) {
 	}
 }
 
-// read reads what write adds after the tag.
-func (p *Previous) read(input *cryptobyte.String) bool {
+// read reads what write adds after tag.
+func (p *Previous) read(input *cryptobyte.String, tag ChangeKind) bool {
 	if ok := codec.ReadBool(input, &p.Exists); !ok || !p.Exists {
 		return ok
+	}
+	if tag == previousTermsTag {
+		return p.Period.read(input) && codec.ReadList(input, &p.Grants, MaxGrantCount, (*RoleGrant).read)
 	}
 	var policy cryptobyte.String
 	ok := codec.ReadList(input, &p.Roles, MaxRoleCount, readName) && p.Attributes.Read(input) &&

@@ -247,7 +247,7 @@ func (d *Directory) CheckSigningKey(request *certificate.Request) error {
 	if d.Rules() < certificate.Rules4 { // a block with such a request stays valid, so that old logs replay
 		return d.checkKeyMayUseID(request, StatusRevoked)
 	}
-	return d.checkKeyMayUseID(request, StatusSuspended)
+	return d.checkKeyMayUseID(request, StatusNotStarted)
 }
 
 // checkKeyMayUseID refuses a request whose key has minStatus or a less active one, if its principal can sign. The

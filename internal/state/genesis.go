@@ -42,7 +42,7 @@ func BuildGenesisEntries(spec GenesisSpec) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	registry, err := buildGenesisRegistry(encoded)
+	registry, err := buildGenesisRegistry(encoded, spec.Time)
 	if err == nil && exportedRules == 0 { // a successor keeps the policy in force
 		err = registry.policy.CheckInstallable()
 	}
@@ -60,7 +60,27 @@ func BuildGenesisEntries(spec GenesisSpec) ([][]byte, error) {
 	return append(entries, (&certificate.Entry{Kind: certificate.EntryInheritance, Time: spec.Time, Payload: firstPart}).Encode()), err
 }
 
-func buildGenesisRegistry(encoded []byte) (*registry, error) {
+// buildGenesisRegistry accepts a council without administrators, but none with too few.
+func buildGenesisRegistry(encoded []byte, now certificate.Timestamp) (*registry, error) {
+	built, err := buildRegistry(encoded, now)
+	if err == nil && built.hasAdministrator() {
+		err = built.checkLockout()
+	}
+	return built, err
+}
+
+// hasAdministrator reports whether a principal can govern now or, by a start of a period, later.
+func (r *registry) hasAdministrator() bool {
+	for principal := range r.transitions.iterateFrom("") {
+		if principal.MayHoldRole(certificate.RoleAdministrator) {
+			return true
+		}
+	}
+	return r.administratorCount > 0
+}
+
+// buildRegistry applies the changes of a genesis or a snapshot, whose time is now.
+func buildRegistry(encoded []byte, now certificate.Timestamp) (*registry, error) {
 	changes, err := certificate.ParseChangeSet(encoded)
 	if err != nil {
 		return nil, err
@@ -69,14 +89,11 @@ func buildGenesisRegistry(encoded []byte) (*registry, error) {
 		return nil, errors.New("the genesis entries cannot change the membership")
 	}
 	rules, changes := cutRules(changes, certificate.Rules1)
-	if err := rules.Validate(); err != nil {
+	if err := cmp.Or(rules.Validate(), rules.CheckChangeKinds(changes)); err != nil {
 		return nil, err
 	}
-	result, err := (&Directory{registry: newRegistry(rules)}).tryChanges(changes)
-	if errors.Is(err, ErrLockout) && result.registry.countAdministrators("") == 0 {
-		err = nil
-	}
-	if err != nil {
+	result, err := (&Directory{registry: newRegistry(rules), time: now}).tryChanges(changes)
+	if err != nil && !errors.Is(err, ErrLockout) {
 		return nil, err
 	}
 	return result.registry, nil
@@ -109,7 +126,7 @@ func New(council *certificate.Council, genesisEntries [][]byte, options Options)
 	if frontier.Size() != genesis.LogSize || frontier.Root() != genesis.Root {
 		return nil, fmt.Errorf("the %d genesis entries have the root %s, but the council has %d with the root %s", frontier.Size(), frontier.Root(), genesis.LogSize, genesis.Root)
 	}
-	registry, err := buildGenesisRegistry(changes)
+	registry, err := buildGenesisRegistry(changes, genesis.Time)
 	if err != nil {
 		return nil, fmt.Errorf("genesis entries: %w", err)
 	}
@@ -143,13 +160,14 @@ func (r *registry) visitChanges(visit func(batch certificate.ChangeSet)) {
 		add(certificate.Change{Kind: certificate.ChangePutResource, Name: resource.Name, Attributes: resource.Attributes})
 	}
 	for principal := range r.principals.iterateFrom("") {
-		add(certificate.Change{Kind: certificate.ChangePutPrincipal, Name: principal.Name, Roles: principal.Roles, Attributes: principal.Attributes})
+		add(certificate.Change{Kind: certificate.ChangePutPrincipal, Name: principal.Name, Roles: principal.PermanentRoles, Attributes: principal.Attributes})
+		changes = principal.appendTerms(changes)
 		for _, key := range principal.Keys {
 			keys := []certificate.PrincipalKey{key.PublicKey}
 			add(certificate.Change{Kind: certificate.ChangeAddKeys, Name: principal.Name, Keys: keys})
-			changes = appendStatusChange(changes, principal.Name, keys, key.Status)
+			changes = appendStatusChange(key.appendTerms(changes, principal.Name, keys), principal.Name, keys, key.registeredStatus)
 		}
-		changes = appendStatusChange(changes, principal.Name, nil, principal.Status)
+		changes = appendStatusChange(changes, principal.Name, nil, principal.registeredStatus)
 	}
 	visit(changes)
 }

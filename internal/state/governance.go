@@ -114,7 +114,7 @@ func (d *Directory) tryChanges(changes certificate.ChangeSet) (*changeResult, er
 	if len(changes) == 0 {
 		return nil, errors.New("the change set is empty")
 	}
-	result := &changeResult{registry: d.registry.clone(), logSize: d.logSize, changes: changes, onlySuspends: true}
+	result := &changeResult{registry: d.cloneRegistry(), logSize: d.logSize, changes: changes, onlySuspends: true}
 	for i := range changes {
 		change := &changes[i]
 		result.onlySuspends = result.onlySuspends && change.Kind == certificate.ChangeSuspend
@@ -138,11 +138,7 @@ func (d *Directory) tryChanges(changes certificate.ChangeSet) (*changeResult, er
 			return nil, &ChangeError{i, change, err}
 		}
 	}
-	if count := result.registry.countAdministrators(""); count < result.registry.threshold {
-		return result, fmt.Errorf("%w: %d principals would have the role %q and an active key, and the threshold would be %d",
-			ErrLockout, count, certificate.RoleAdministrator, result.registry.threshold)
-	}
-	return result, nil
+	return result, result.registry.checkLockout()
 }
 
 // parseNewChangeSet parses a change set within the limits that keep its check short.
@@ -289,10 +285,11 @@ func (e *executor) decideGovernance(input *Input) certificate.Decision {
 
 // isImmediate reports whether proposer may make a change alone. That is a
 // suspension which leaves the other administrators able to undo it and to revoke
-// the proposer, whose own key may be the stolen one.
+// the proposer, whose own key may be the stolen one. That must also hold after all expiries.
 func (d *Directory) isImmediate(result *changeResult, proposer string) bool {
 	return result.onlySuspends &&
-		result.registry.countAdministrators(proposer) >= min(d.registry.threshold, d.registry.countAdministrators(proposer))
+		result.registry.countAdministrators(proposer) >= min(d.registry.threshold, d.registry.countAdministrators(proposer)) &&
+		result.registry.countPermanentAdministrators(proposer) >= min(d.registry.threshold, d.registry.countPermanentAdministrators(proposer))
 }
 
 func (d *Directory) listGovernanceRequirements() []certificate.Requirement {

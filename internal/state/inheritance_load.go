@@ -86,7 +86,7 @@ func (e *executor) applyInheritedPart(encoded []byte) error {
 	if err != nil {
 		return &EntryError{e.logSize, err}
 	}
-	e.registry = e.registry.clone()
+	e.registry = e.cloneRegistry()
 	for i := range part.Changes {
 		err = e.registry.applyChange(&part.Changes[i])
 		if err != nil {

@@ -24,8 +24,6 @@ func makeMemberKeyRowKey(key certificate.PublicKey) string { return " " + string
 
 // recordActivations records the keys that result adds or resumes. previous is the registry that result has replaced.
 func (e *executor) recordActivations(previous *registry, result *changeResult) {
-	// An ID from before the activation has expired by then.
-	expiry := e.time.Add(certificate.RequestWindow)
 	for i := range result.changes {
 		change := &result.changes[i]
 		if change.Kind == certificate.ChangeSuspend || change.Kind == certificate.ChangeRevoke {
@@ -34,7 +32,7 @@ func (e *executor) recordActivations(previous *registry, result *changeResult) {
 		for _, key := range change.Keys {
 			id := key.ID()
 			if !previous.isKeyActive(change.Name, id) && e.registry.isKeyActive(change.Name, id) {
-				e.keyActivations.put(makeKeyRowKey(change.Name, id), e.time, expiry)
+				e.recordActivation(makeKeyRowKey(change.Name, id))
 			}
 		}
 	}
@@ -43,9 +41,14 @@ func (e *executor) recordActivations(previous *registry, result *changeResult) {
 	}
 	for _, member := range result.membership.Members() {
 		if !e.members.hasHeldKey(member.ID, member.SigningKey) {
-			e.keyActivations.put(makeMemberKeyRowKey(member.SigningKey), e.time, expiry)
+			e.recordActivation(makeMemberKeyRowKey(member.SigningKey))
 		}
 	}
+}
+
+func (e *executor) recordActivation(rowKey string) {
+	// An ID from before the activation has expired by then.
+	e.keyActivations.put(rowKey, e.time, e.time.Add(certificate.RequestWindow))
 }
 
 // checkActivations returns ErrIDBeforeActivation if the ID of input is too
@@ -65,7 +68,7 @@ func (d *Directory) checkActivations(input *Input) error {
 	if activation <= latestActivation {
 		return nil
 	}
-	return fmt.Errorf("%w: the time in ID %s is %s before the key was added or resumed; make the request again with a new ID, and check this machine's clock",
+	return fmt.Errorf("%w: the time in ID %s is %s before the key was added, resumed or due to start; make the request again with a new ID, and check this machine's clock",
 		ErrIDBeforeActivation, request.ID, activation.Sub(request.ID.Time()).Round(time.Millisecond))
 }
 

@@ -53,16 +53,24 @@ func (e *executor) installRegistry(result *changeResult) {
 
 func (e *executor) recordDeactivations(previous *registry, change *certificate.Change) {
 	switch change.Kind {
-	case certificate.ChangeRevoke, certificate.ChangeSuspend, certificate.ChangeResume:
+	case certificate.ChangeRevoke, certificate.ChangeSuspend, certificate.ChangeResume, certificate.ChangeSetKeyPeriod:
 	default:
 		return
 	}
 	for _, key := range change.Keys {
-		if id := key.ID(); e.registry.isKeyActive(change.Name, id) {
-			e.keyDeactivations.remove(makeKeyRowKey(change.Name, id))
-		} else if previous.isKeyActive(change.Name, id) {
-			e.keyDeactivations.put(makeKeyRowKey(change.Name, id), e.logSize, e.time.Add(certificate.MaxValidity))
+		id := key.ID()
+		if isActive := e.registry.isKeyActive(change.Name, id); isActive || previous.isKeyActive(change.Name, id) {
+			e.recordDeactivation(change.Name, id, !isActive)
 		}
+	}
+}
+
+// recordDeactivation records that a key of the principal name becomes inactive at the next entry, or else removes that record.
+func (e *executor) recordDeactivation(name string, id certificate.KeyID, isInactive bool) {
+	if isInactive {
+		e.keyDeactivations.put(makeKeyRowKey(name, id), e.logSize, e.time.Add(certificate.MaxValidity))
+	} else {
+		e.keyDeactivations.remove(makeKeyRowKey(name, id))
 	}
 }
 
@@ -78,10 +86,10 @@ func (d *Directory) isReviewerInactive(name string, approvalIndex uint64) bool {
 	return !ok || !principal.canSign() || approvalIndex < d.rules4Index && d.hasUndatedDeactivation(principal)
 }
 
-// mayBecomeActive reports whether a key is active or, from Rules4, could be resumed.
+// mayBecomeActive reports whether a key is active or, from Rules4, is not revoked.
 func (r *registry) mayBecomeActive(name string, id certificate.KeyID) bool {
 	status := r.getKeyStatus(name, id)
-	return status == StatusActive || status == StatusSuspended && r.rules >= certificate.Rules4
+	return status == StatusActive || status != StatusRevoked && r.rules >= certificate.Rules4
 }
 
 // recordPendingRevocations records the keys that the changes of pending would revoke.
@@ -130,7 +138,7 @@ func (e *executor) suspendKeysPendingRevocation(changes certificate.ChangeSet) e
 	if len(suspensions) == 0 {
 		return nil
 	}
-	next := e.registry.clone()
+	next := e.cloneRegistry()
 	for i := range suspensions {
 		if err := next.applyChange(&suspensions[i]); err != nil {
 			return err
@@ -148,7 +156,7 @@ func (d *Directory) listKeysPendingRevocation(name string) (keys []certificate.P
 		return nil
 	}
 	for _, key := range principal.Keys {
-		if _, isPending := d.findPendingRevocation(makeKeyRowKey(name, key.ID)); isPending && key.Status == StatusActive {
+		if _, isPending := d.findPendingRevocation(makeKeyRowKey(name, key.ID)); isPending && key.registeredStatus == StatusActive {
 			keys = append(keys, key.PublicKey)
 		}
 	}

@@ -28,6 +28,12 @@ func listSubjects(change *certificate.Change) (subjects []string) {
 		return []string{"resource " + change.Name}
 	case certificate.ChangePutPrincipal:
 		return []string{"principal " + change.Name}
+	case certificate.ChangeSetPeriod, certificate.ChangeSetGrants:
+		return []string{change.Kind.String() + " " + change.Name}
+	case certificate.ChangeSetKeyPeriod, certificate.ChangeSetKeyClass, certificate.ChangeSetReviewStart:
+		for _, key := range change.Keys {
+			subjects = append(subjects, fmt.Sprintf("%s %s %08x", change.Kind, change.Name, uint32(key.ID())))
+		}
 	case certificate.ChangeSuspend, certificate.ChangeResume:
 		for _, key := range change.Keys {
 			subjects = append(subjects, fmt.Sprintf("key %s %08x", change.Name, uint32(key.ID())))
@@ -56,7 +62,15 @@ func (d *Directory) findPrevious(change *certificate.Change) (previous certifica
 		return certificate.Previous{Exists: true, Sites: d.LeaderOrder()}
 	case certificate.ChangePutPrincipal:
 		if principal, ok := d.FindPrincipal(change.Name); ok {
-			return certificate.Previous{Exists: true, Roles: principal.Roles, Attributes: principal.Attributes}
+			return certificate.Previous{Exists: true, Roles: principal.PermanentRoles, Attributes: principal.Attributes}
+		}
+	case certificate.ChangeSetPeriod:
+		if principal, ok := d.FindPrincipal(change.Name); ok {
+			return certificate.Previous{Exists: true, Period: principal.Period}
+		}
+	case certificate.ChangeSetGrants:
+		if principal, ok := d.FindPrincipal(change.Name); ok {
+			return certificate.Previous{Exists: true, Grants: principal.Grants}
 		}
 	case certificate.ChangePutResource, certificate.ChangeDeleteResource:
 		if resource, ok := d.FindResource(change.Name); ok {

@@ -76,6 +76,9 @@ func (e *executor) tryChangeSetOnce(encoded []byte, proposedAt uint64) (*changeR
 	if checked == nil || checked.registry != e.registry || checked.members != e.members || checked.proposedAt != proposedAt || !bytes.Equal(checked.encoded, encoded) {
 		return e.tryChangeSet(encoded, proposedAt)
 	}
+	if checked.result != nil && !checked.result.registry.isCurrentAt(e.getPeriodClock()) { // a period in the change set has started or expired since
+		return e.tryChangeSet(encoded, proposedAt)
+	}
 	if checked.err != nil {
 		return nil, checked.err
 	}

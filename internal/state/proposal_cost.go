@@ -24,6 +24,7 @@ const (
 	changeWork        = 1200 * time.Nanosecond // a change, or a key that it suspends or resumes
 	principalWork     = 2 * time.Microsecond
 	roleWork          = 200 * time.Nanosecond
+	grantWork         = 500 * time.Nanosecond
 	keyWork           = 7 * time.Microsecond // validating a key and recording its owner
 	memberWork        = 25 * time.Microsecond
 )
@@ -39,7 +40,7 @@ func estimateChanges(changes certificate.ChangeSet, size int, limit time.Duratio
 		change := &changes[i]
 		work += changeWork + time.Duration(change.Attributes.EncodedSize())*attributeByteWork
 		if previous := change.Previous; previous != nil {
-			work += time.Duration(previous.Attributes.EncodedSize())*attributeByteWork + time.Duration(len(previous.Roles)+len(previous.Sites))*roleWork
+			work += time.Duration(previous.Attributes.EncodedSize())*attributeByteWork + time.Duration(len(previous.Roles)+len(previous.Sites)+len(previous.Grants))*roleWork
 		}
 		switch keyCount := time.Duration(len(change.Keys)); change.Kind {
 		case certificate.ChangePutResource, certificate.ChangeDeleteResource:
@@ -51,6 +52,8 @@ func estimateChanges(changes certificate.ChangeSet, size int, limit time.Duratio
 			work += memberWork + time.Duration(len(change.Sites))*changeWork
 		case certificate.ChangePutPrincipal, certificate.ChangeAddKeys:
 			work += principalWork + time.Duration(len(change.Roles))*roleWork + keyCount*keyWork
+		case certificate.ChangeSetGrants:
+			work += 2*principalWork + time.Duration(len(change.Grants))*grantWork
 		default:
 			work += principalWork + keyCount*changeWork
 		}
@@ -71,23 +74,29 @@ func newChangeSummary(encoded []byte, rules certificate.RulesVersion) *changeSum
 	return &changeSummary{estimateChanges(changes, len(encoded), maxChangeSetCost*changeUnitWork), rules, setsMembership}
 }
 
-// summarizeChanges parses encoded, which is the change set of input i, on the first call.
-// It must be inline or pending, since only then do all rules versions parse it alike.
+// summarizeChanges is summarizeChangesUnder for a pending change set, which every later rules version parses alike.
 func (i *Input) summarizeChanges(encoded []byte) *changeSummary {
-	if i.changes.Load() == nil {
-		i.changes.Store(newChangeSummary(encoded, certificate.LatestRules))
+	return i.summarizeChangesUnder(certificate.LatestRules, encoded)
+}
+
+// summarizeChangesUnder parses encoded, which is the change set of input i, on the first call with rules.
+func (i *Input) summarizeChangesUnder(rules certificate.RulesVersion, encoded []byte) *changeSummary {
+	summary := i.changes.Load()
+	if summary == nil || summary.rules != rules {
+		summary = newChangeSummary(encoded, rules)
+		i.changes.Store(summary)
 	}
-	return i.changes.Load()
+	return summary
 }
 
 // getChangeSetCost returns the charge for the change set of input i. A
 // governance request in parts, for which encoded is nil, has the highest charge, because
 // reading them is work that its sender must be charged for first.
-func (i *Input) getChangeSetCost(encoded []byte) int {
+func (i *Input) getChangeSetCost(rules certificate.RulesVersion, encoded []byte) int {
 	if len(encoded) == 0 {
 		return maxChangeSetCost
 	}
-	return min(divideUp(i.summarizeChanges(encoded).work, changeUnitWork), maxChangeSetCost)
+	return min(divideUp(i.summarizeChangesUnder(rules, encoded).work, changeUnitWork), maxChangeSetCost)
 }
 
 func checkChangeWork(work time.Duration) error {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,27 +30,57 @@ const (
 // Status says whether a principal or a key may sign.
 type Status uint8
 
-// The statuses. StatusRevoked is permanent.
+// The statuses. Where several apply, the highest counts. StatusRevoked is permanent.
 const (
 	StatusActive Status = iota
+	StatusNotStarted
+	StatusExpired
 	StatusSuspended
 	StatusRevoked
 )
 
-func (s Status) String() string { return [...]string{"active", "suspended", "revoked"}[s] }
+func (s Status) String() string {
+	return [...]string{"active", "not_started", "expired", "suspended", "revoked"}[s]
+}
 
 // Key is one of a principal's keys.
 type Key struct {
 	PublicKey certificate.PrincipalKey
 	ID        certificate.KeyID
-	Status    Status
+	// Status is that at the time of the Directory, which depends on Period.
+	Status Status
+	Period certificate.Period
+	Class  certificate.KeyClass
+	// IsAttested says that an attestation proved Class.
+	IsAttested bool
+	// ReviewsFrom is the time from which the key counts for reviews, or 0.
+	ReviewsFrom certificate.Timestamp
+
+	// registeredStatus is the result of the last suspension, resumption or revocation.
+	registeredStatus Status
 }
 
-// Principal is a person or a device that signs requests.
+// canGovern reports whether the key can sign an administrator's proposals and reviews.
+func (k *Key) canGovern() bool {
+	return k.Status == StatusActive && k.Class != certificate.KeyClassPasskey
+}
+
+// Principal is a person or a device that signs requests. Its Status and Roles are those at the time of the Directory.
 type Principal struct {
 	*policy.Principal
 	Status Status
 	Keys   []Key
+	Period certificate.Period
+	// PermanentRoles are those of the last certificate.ChangePutPrincipal. Roles also has those of the Grants in force.
+	PermanentRoles []string
+	Grants         []certificate.RoleGrant
+
+	// registeredStatus is the result of the last suspension, resumption or revocation.
+	registeredStatus Status
+	// keepsAdministratorRole says that the principal has that role without an expiry.
+	keepsAdministratorRole bool
+	// transition is the next block time at which a period of the principal starts or expires, or noTransition.
+	transition certificate.Timestamp
 }
 
 // GetKeyStatus returns the status of one of p.Keys to report. A principal's revocation
@@ -75,10 +106,10 @@ func (p *Principal) canSign() bool {
 }
 
 func (p *Principal) isActiveAdministrator() bool {
-	return p.HasRole(certificate.RoleAdministrator) && p.canSign()
+	return p.HasRole(certificate.RoleAdministrator) && p.Status == StatusActive && slices.ContainsFunc(p.Keys, func(key Key) bool { return key.canGovern() })
 }
 
-// registry is the part of the state that only governance changes. A change set
+// registry is the part of the state that only governance and the bounds of periods change. A change set
 // works on a clone, which shares all that it does not change.
 type registry struct {
 	rules          certificate.RulesVersion
@@ -91,6 +122,12 @@ type registry struct {
 	resources      sortedMap[string, *policy.Resource]
 	// administratorCount counts the principals for which isActiveAdministrator is true.
 	administratorCount int
+	// permanentAdministratorCount does so for isPermanentAdministrator.
+	permanentAdministratorCount int
+	// clock is the time at which the last change evaluated periods. Their results hold until findNextTransition.
+	clock periodClock
+	// transitions holds, by makeTransitionKey, the principals that have a transition.
+	transitions sortedMap[string, *Principal]
 	// attributeSize is the encoded size of all registered attributes.
 	attributeSize int
 
@@ -111,8 +148,15 @@ func newRegistry(rules certificate.RulesVersion) *registry {
 	return &registry{rules: rules, policy: denyAll, threshold: DefaultThreshold, snapshotPeriod: DefaultSnapshotPeriod}
 }
 
-func (r *registry) clone() *registry {
+// clone keeps the clock of r, which may be earlier than the block time. A change of a principal therefore needs Directory.cloneRegistry.
+func (r *registry) clone() *registry { return r.cloneAt(r.clock) }
+
+// cloneRegistry returns a copy of the registry to which changes apply at the time of d.
+func (d *Directory) cloneRegistry() *registry { return d.registry.cloneAt(d.getPeriodClock()) }
+
+func (r *registry) cloneAt(clock periodClock) *registry {
 	return &registry{
+		clock: clock, transitions: r.transitions.clone(), permanentAdministratorCount: r.permanentAdministratorCount,
 		rules: r.rules, policy: r.policy, threshold: r.threshold, snapshotPeriod: r.snapshotPeriod, leaderOrder: r.leaderOrder,
 		principals: r.principals.clone(), keyOwners: r.keyOwners.clone(), resources: r.resources.clone(), administratorCount: r.administratorCount, attributeSize: r.attributeSize,
 	}
@@ -172,13 +216,8 @@ func (r *registry) applyChange(change *certificate.Change) (err error) {
 
 func (r *registry) changePrincipal(change *certificate.Change) error {
 	principal := new(Principal)
-	if previous, ok := r.principals.Set(change.Name, principal); ok {
-		if previous.isActiveAdministrator() {
-			r.administratorCount--
-		}
-		r.attributeSize -= previous.Attributes.EncodedSize()
-		*principal = *previous
-		principal.Keys = slices.Clone(previous.Keys)
+	if previous, ok := r.principals.Get(change.Name); ok {
+		principal = r.detachPrincipal(previous)
 	} else if change.Kind != certificate.ChangePutPrincipal {
 		return errors.New("the principal is not registered")
 	}
@@ -188,18 +227,48 @@ func (r *registry) changePrincipal(change *certificate.Change) error {
 	if err := r.modifyPrincipal(principal, change); err != nil {
 		return err
 	}
-	if principal.isActiveAdministrator() {
-		r.administratorCount++
-	}
-	r.attributeSize += principal.Attributes.EncodedSize()
+	r.addPrincipal(principal)
 	return nil
+}
+
+// detachPrincipal removes previous from the totals and the transitions of r, and returns a modifiable copy for addPrincipal.
+func (r *registry) detachPrincipal(previous *Principal) *Principal {
+	r.addToTotals(previous, -1)
+	if previous.transition != noTransition {
+		r.transitions.Delete(makeTransitionKey(previous))
+	}
+	principal := *previous
+	principal.Keys = slices.Clone(previous.Keys)
+	return &principal
+}
+
+// addPrincipal evaluates the periods of principal, and stores it.
+func (r *registry) addPrincipal(principal *Principal) {
+	principal.evaluatePeriods(r.clock)
+	r.principals.Set(principal.Name, principal)
+	r.addToTotals(principal, 1)
+	if principal.transition != noTransition {
+		r.transitions.Set(makeTransitionKey(principal), principal)
+	}
+}
+
+// addToTotals takes a sign of 1 or -1.
+func (r *registry) addToTotals(principal *Principal, sign int) {
+	if principal.isActiveAdministrator() {
+		r.administratorCount += sign
+	}
+	if principal.isPermanentAdministrator() {
+		r.permanentAdministratorCount += sign
+	}
+	r.attributeSize += sign * principal.Attributes.EncodedSize()
 }
 
 func (r *registry) modifyPrincipal(principal *Principal, change *certificate.Change) error {
 	switch change.Kind {
 	case certificate.ChangePutPrincipal:
 		principal.Principal = &policy.Principal{Name: change.Name, Roles: slices.Compact(slices.Sorted(slices.Values(change.Roles))), Attributes: change.Attributes}
-		if err := validateNames(principal.Principal); err != nil {
+		principal.PermanentRoles = principal.Roles
+		if err := cmp.Or(validateNames(principal.Principal), principal.checkRoleCount()); err != nil {
 			return err
 		}
 		return r.addKeys(principal, change.Keys)
@@ -211,6 +280,8 @@ func (r *registry) modifyPrincipal(principal *Principal, change *certificate.Cha
 		return principal.setStatus(change.Keys, StatusSuspended)
 	case certificate.ChangeResume:
 		return principal.setStatus(change.Keys, StatusActive)
+	case certificate.ChangeSetPeriod, certificate.ChangeSetGrants, certificate.ChangeSetKeyPeriod, certificate.ChangeSetKeyClass, certificate.ChangeSetReviewStart:
+		return principal.changeTerms(change)
 	}
 	return fmt.Errorf("change kind %s is not allowed here", change.Kind)
 }
@@ -246,7 +317,7 @@ func (r *registry) addKeys(principal *Principal, publicKeys []certificate.Princi
 			return fmt.Errorf("the principal already has %d keys, counting revoked ones, which is the limit", maxKeyRecordCount)
 		}
 		r.keyOwners.Set(ownerKey, principal.Name)
-		principal.Keys = append(principal.Keys, Key{PublicKey: publicKey, ID: id})
+		principal.Keys = append(principal.Keys, Key{PublicKey: publicKey, ID: id, Class: publicKey.DefaultClass()})
 	}
 	return nil
 }
@@ -254,8 +325,16 @@ func (r *registry) addKeys(principal *Principal, publicKeys []certificate.Princi
 // setStatus changes the given keys or, if there are none, the principal.
 func (p *Principal) setStatus(publicKeys []certificate.PrincipalKey, status Status) error {
 	if len(publicKeys) == 0 {
-		p.Status = status
+		p.registeredStatus = status
 	}
+	return p.visitKeys(publicKeys, func(key *Key) error {
+		key.Status, key.registeredStatus = status, status
+		return nil
+	})
+}
+
+// visitKeys calls modify for the record of each of publicKeys, none of which may be revoked.
+func (p *Principal) visitKeys(publicKeys []certificate.PrincipalKey, modify func(*Key) error) error {
 	for _, publicKey := range publicKeys {
 		key := p.findKey(publicKey.ID())
 		if key == nil || key.PublicKey != publicKey {
@@ -264,7 +343,9 @@ func (p *Principal) setStatus(publicKeys []certificate.PrincipalKey, status Stat
 		if key.Status == StatusRevoked {
 			return fmt.Errorf("key %s is already revoked", publicKey.Fingerprint())
 		}
-		key.Status = status
+		if err := modify(key); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -155,7 +155,7 @@ func (d *Directory) write(builder *cryptobyte.Builder) {
 func (d *Directory) read(input *cryptobyte.String, registryErr *error) bool {
 	var magic []byte
 	d.members = new(memberState)
-	return input.ReadBytes(&magic, len(snapshotMagicV1)) && input.CopyBytes(d.councilID[:]) &&
+	ok := input.ReadBytes(&magic, len(snapshotMagicV1)) && input.CopyBytes(d.councilID[:]) &&
 		codec.ReadInt64(input, &d.time) && input.ReadUint64(&d.logSize) && input.ReadUint64(&d.epoch) &&
 		codec.ReadList(input, &d.marks, math.MaxUint16, func(mark *windowMark, input *cryptobyte.String) bool {
 			return codec.ReadInt64(input, &mark.expiry) && input.ReadUint64(&mark.index) && mark.index <= d.logSize
@@ -179,6 +179,10 @@ func (d *Directory) read(input *cryptobyte.String, registryErr *error) bool {
 		(d.Rules() < certificate.Rules4 || d.readVersion4(input, registryErr)) &&
 		(d.Rules() < certificate.Rules5 || d.readSections(input)) &&
 		d.readReservations(input) && string(magic) == d.getSnapshotMagic()
+	if ok { // the time lag follows the registry
+		d.registry, _ = d.registry.advanceTo(d.getPeriodClock())
+	}
+	return ok
 }
 
 func (l *lease) read(input *cryptobyte.String) bool {
@@ -273,7 +277,7 @@ func (d *Directory) readRegistry(input *cryptobyte.String, err *error) bool {
 	if !readBytes32(input, &encoded) {
 		return false
 	}
-	d.registry, *err = buildGenesisRegistry(encoded)
+	d.registry, *err = buildRegistry(encoded, d.time)
 	return *err == nil
 }
 

@@ -116,4 +116,5 @@ func (e *executor) applyTimeLag(statement *certificate.SignedStatement) {
 	default:
 		e.timeLag.duration = duration
 	}
+	e.applyTransitions()
 }
