@@ -94,11 +94,17 @@ const (
 	ChangeSetKeyClass
 	// ChangeSetReviewStart sets to Period.StartsAt the time from which Keys of the principal Name count for reviews.
 	ChangeSetReviewStart
+	// ChangeSetRetention lets entries expire once they are Value days old, after a notice period. 0 keeps them.
+	ChangeSetRetention
+	// ChangePlaceHold adds the legal hold LegalHold, which stops all deletion. A change set of only this kind needs no reviewers.
+	ChangePlaceHold
+	// ChangeReleaseHold ends the legal hold LegalHold.
+	ChangeReleaseHold
 )
 
 var changeKindNames = []string{"", "set-policy", "put-principal", "add-keys", "revoke", "suspend", "resume",
 	"put-resource", "delete-resource", "set-threshold", "set-membership", "set-snapshot-period", "set-rules", "set-leader-order",
-	"set-period", "set-grants", "set-key-period", "set-key-class", "set-review-start"}
+	"set-period", "set-grants", "set-key-period", "set-key-class", "set-review-start", "set-retention", "place-hold", "release-hold"}
 
 // hasName reports whether a change of this kind is about one principal or resource.
 func (k ChangeKind) hasName() bool {
@@ -124,6 +130,7 @@ type Change struct {
 	Period     Period         `json:"period,omitzero"`
 	Grants     []RoleGrant    `json:"grants,omitempty"`
 	KeyClass   KeyClass       `json:"key_class,omitzero"`
+	LegalHold  string         `json:"legal_hold,omitzero"`
 	// IsAttested says that an attestation by the authenticator's maker proves KeyClass.
 	IsAttested bool `json:"attested,omitzero"`
 	// Previous names the state that a change replaces, if Kind.ReplacesValue().
@@ -168,8 +175,10 @@ func (c *Change) write(builder *cryptobyte.Builder) {
 	case ChangePutResource:
 		c.Attributes.Write(builder)
 	case ChangeDeleteResource:
-	case ChangeSetThreshold, ChangeSetSnapshotPeriod, ChangeSetRules:
+	case ChangeSetThreshold, ChangeSetSnapshotPeriod, ChangeSetRules, ChangeSetRetention:
 		builder.AddUint32(c.Value)
+	case ChangePlaceHold, ChangeReleaseHold:
+		codec.AddString8(builder, c.LegalHold)
 	case ChangeSetLeaderOrder:
 		codec.AddList(builder, c.Sites, writeName)
 	case ChangeSetPeriod:
@@ -287,8 +296,10 @@ func (c *Change) read(input *cryptobyte.String) bool {
 		return c.Attributes.Read(input)
 	case ChangeDeleteResource:
 		return true
-	case ChangeSetThreshold, ChangeSetSnapshotPeriod, ChangeSetRules:
+	case ChangeSetThreshold, ChangeSetSnapshotPeriod, ChangeSetRules, ChangeSetRetention:
 		return input.ReadUint32(&c.Value)
+	case ChangePlaceHold, ChangeReleaseHold:
+		return codec.ReadString8(input, &c.LegalHold)
 	case ChangeSetLeaderOrder:
 		return codec.ReadList(input, &c.Sites, MaxMemberCount, readName)
 	case ChangeSetPeriod:

@@ -283,11 +283,11 @@ func (e *executor) decideGovernance(input *Input) certificate.Decision {
 	})
 }
 
-// isImmediate reports whether proposer may make a change alone. That is a
+// isImmediate reports whether proposer may make a change alone. That is a legal hold, or a
 // suspension which leaves the other administrators able to undo it and to revoke
 // the proposer, whose own key may be the stolen one. That must also hold after all expiries.
 func (d *Directory) isImmediate(result *changeResult, proposer string) bool {
-	return result.onlySuspends &&
+	return onlyPlacesHolds(result.changes) || result.onlySuspends &&
 		result.registry.countAdministrators(proposer) >= min(d.registry.threshold, d.registry.countAdministrators(proposer)) &&
 		result.registry.countPermanentAdministrators(proposer) >= min(d.registry.threshold, d.registry.countPermanentAdministrators(proposer))
 }

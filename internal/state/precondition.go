@@ -28,6 +28,8 @@ func listSubjects(change *certificate.Change) (subjects []string) {
 		return []string{"resource " + change.Name}
 	case certificate.ChangePutPrincipal:
 		return []string{"principal " + change.Name}
+	case certificate.ChangePlaceHold, certificate.ChangeReleaseHold:
+		return []string{"hold " + change.LegalHold}
 	case certificate.ChangeSetPeriod, certificate.ChangeSetGrants:
 		return []string{change.Kind.String() + " " + change.Name}
 	case certificate.ChangeSetKeyPeriod, certificate.ChangeSetKeyClass, certificate.ChangeSetReviewStart:
@@ -58,6 +60,8 @@ func (d *Directory) findPrevious(change *certificate.Change) (previous certifica
 		return certificate.Previous{Exists: true, Value: uint32(d.Threshold())}
 	case certificate.ChangeSetSnapshotPeriod:
 		return certificate.Previous{Exists: true, Value: uint32(d.SnapshotPeriod().Milliseconds())}
+	case certificate.ChangeSetRetention:
+		return certificate.Previous{Exists: true, Value: d.registry.retention.dayCount}
 	case certificate.ChangeSetLeaderOrder:
 		return certificate.Previous{Exists: true, Sites: d.LeaderOrder()}
 	case certificate.ChangePutPrincipal:

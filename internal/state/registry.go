@@ -117,6 +117,7 @@ type registry struct {
 	threshold      int
 	snapshotPeriod time.Duration
 	leaderOrder    []string
+	retention      retentionSettings
 	principals     sortedMap[string, *Principal]
 	keyOwners      sortedMap[string, string] // by makeOwnerKey
 	resources      sortedMap[string, *policy.Resource]
@@ -157,7 +158,7 @@ func (d *Directory) cloneRegistry() *registry { return d.registry.cloneAt(d.getP
 func (r *registry) cloneAt(clock periodClock) *registry {
 	return &registry{
 		clock: clock, transitions: r.transitions.clone(), permanentAdministratorCount: r.permanentAdministratorCount,
-		rules: r.rules, policy: r.policy, threshold: r.threshold, snapshotPeriod: r.snapshotPeriod, leaderOrder: r.leaderOrder,
+		rules: r.rules, policy: r.policy, threshold: r.threshold, snapshotPeriod: r.snapshotPeriod, leaderOrder: r.leaderOrder, retention: r.retention,
 		principals: r.principals.clone(), keyOwners: r.keyOwners.clone(), resources: r.resources.clone(), administratorCount: r.administratorCount, attributeSize: r.attributeSize,
 	}
 }
@@ -203,6 +204,8 @@ func (r *registry) applyChange(change *certificate.Change) (err error) {
 		if r.snapshotPeriod < minSnapshotPeriod || r.snapshotPeriod > maxSnapshotPeriod {
 			return fmt.Errorf("snapshot period %s must be %s to %s", r.snapshotPeriod, minSnapshotPeriod, maxSnapshotPeriod)
 		}
+	case certificate.ChangeSetRetention, certificate.ChangePlaceHold, certificate.ChangeReleaseHold:
+		return r.applyRetentionChange(change)
 	case certificate.ChangeSetLeaderOrder:
 		r.leaderOrder = change.Sites
 		if r.rules < certificate.Rules2 {

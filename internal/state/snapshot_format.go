@@ -155,12 +155,7 @@ func (d *Directory) write(builder *cryptobyte.Builder) {
 func (d *Directory) read(input *cryptobyte.String, registryErr *error) bool {
 	var magic []byte
 	d.members = new(memberState)
-	ok := input.ReadBytes(&magic, len(snapshotMagicV1)) && input.CopyBytes(d.councilID[:]) &&
-		codec.ReadInt64(input, &d.time) && input.ReadUint64(&d.logSize) && input.ReadUint64(&d.epoch) &&
-		codec.ReadList(input, &d.marks, math.MaxUint16, func(mark *windowMark, input *cryptobyte.String) bool {
-			return codec.ReadInt64(input, &mark.expiry) && input.ReadUint64(&mark.index) && mark.index <= d.logSize
-		}) &&
-		d.readRegistry(input, registryErr) && d.members.read(input) && repeatCounted(input, func() bool { return d.readPending(input) }) &&
+	ok := d.readHeader(input, &magic) && d.readRegistry(input, registryErr) && d.members.read(input) && repeatCounted(input, func() bool { return d.readPending(input) }) &&
 		d.uploads.read(input, func(part *[]byte) bool {
 			ok := codec.ReadBytes16(input, part)
 			*part = bytes.Clone(*part)
