@@ -47,9 +47,12 @@ const (
 	// KindTimeLag declares that the wall clock of the member, in the membership Hash, is Height seconds
 	// ahead of the log's time. View is the log time of the member's previous such statement, or 0.
 	KindTimeLag
+	// KindApproverScan declares that the member, in the membership Hash, has found that no approval
+	// among the last Height entries before the switch to Rules4 lacks an approver proof.
+	KindApproverScan
 )
 
-var statementKindNames = [...]string{"", "prepare", "commit", "view-change", "new-view", "watermark", "rejoin", "checkpoint", "readiness", "log-verification", "recheck", "time-discontinuity", "time-lag"}
+var statementKindNames = [...]string{"", "prepare", "commit", "view-change", "new-view", "watermark", "rejoin", "checkpoint", "readiness", "log-verification", "recheck", "time-discontinuity", "time-lag", "approver-scan"}
 
 func (k StatementKind) isKnown() bool { return k >= KindPrepare && int(k) < len(statementKindNames) }
 

@@ -37,7 +37,7 @@ any "pending", since the commit that it has waited for may be that of an earlier
 
 | Expected failure | Why |
 |---|---|
-| `TestRedemptionWithoutApproverProofsNeedsTheSurplusApprover` | Voters would have to refuse every older approval until f + 1 members had logged the end of their scans, which stops such redemptions for that long. It was not built. |
+| `TestRedemptionWithoutApproverProofsNeedsTheSurplusApprover` | Voters would have to refuse every older approval until f + 1 members had logged the end of their scans, which stops such redemptions for that long. It is [fixed since](approver-proofs.md), with statements of the scans' progress. |
 | `TestReleasedProgramReportsNoRefusalOfAFutureID` | A released program corrects its clock only after `EXPIRED`, so members cannot answer with another reason. |
 | `TestFreezeThatWasEndedAndStartedAgainBeforeRules5HasEnded` | The earlier state has no start index, and the log has no index by resource. Reporting no state would hide a renewed lease that is in force, whereas this resource is at least restricted again. `audit report` is right. |
 

@@ -99,9 +99,6 @@ func (s *Server) submitAuthentic(current *call, candidates []candidate) {
 			current.connection.addCredit(-next.GetIntakeCost() - turnCost) // for a proof from the disk, and its verification
 			next.Input, errs[i] = s.proveApproval(current.ctx, next.Input, errs[i])
 		}
-		if errs[i] == nil && next.IsNew {
-			errs[i] = s.proveApprovers(current, directory, next)
-		}
 		if status != state.StatusActive && !state.IsForged(errs[i]) {
 			next.inactiveSubmission = newInactiveSubmission(inputs[i].Request())
 		}

@@ -93,12 +93,10 @@ type Server struct {
 	readSlots, scanSlots readSlots
 	archiveSlots         *fairSemaphore
 	lookupSlots          semaphore
-	// provenFleets has the indexes of the fleets for which proveApprovers has found nothing to prove.
-	provenFleets     sync.Map
-	keyRefusalSlots  semaphore
-	suspendedLimiter *denialLimiter
-	endSearcher      *endSearcher
-	handlers         sync.RWMutex
+	keyRefusalSlots      semaphore
+	suspendedLimiter     *denialLimiter
+	endSearcher          *endSearcher
+	handlers             sync.RWMutex
 }
 
 // NewServer returns a server that does not listen yet.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -47,10 +48,16 @@ func (h *harness) newApproverProof(index uint64) *Input {
 	return require.Value(newApproverProofInput(h.chain.Prove(index), require.Value(certificate.ParseEntry(h.chain.Entries[index]))))
 }
 
-// switchAndProve ends with every approver proof logged, and a voter that has restored them from a snapshot.
+func (h *harness) newApproverScan(id certificate.MemberID, startIndex uint64) *Input {
+	statement, _ := h.leader.Directory().FindDueApproverScan(id, startIndex)
+	return NewStatementInput(h.chain.Sign(id, statement))
+}
+
+// switchAndProve ends with every approver proof and the scans of f + 1 members logged, and a voter that has restored them from a snapshot.
 func (h *harness) switchAndProve() (proofCount int) {
 	h.switchToLatestRules()
 	proofCount = h.commitApproverProofs()
+	h.commit(blockInterval, h.newApproverScan(0, 0), h.newApproverScan(1, 0))
 	h.switchToLatestRules()
 	return proofCount
 }
@@ -101,20 +108,51 @@ func TestApprovalFromRules3NeedsItsSurplusApprover(t *testing.T) {
 	}
 }
 
-// No certificate proves that an approval has no further approver, so voters accept a redemption that a faulty member admits before the proofs.
+// A faulty member admits the redemption before the proofs, and reports a scan that it has not made.
 func TestRedemptionWithoutApproverProofsNeedsTheSurplusApprover(t *testing.T) {
-	h, pending := newSurplusHarness(t, certificate.Rules3, pushFirmware, 1)
-	h.review("bob", pending, true, 0)
-	approval := h.review("boss", pending, true, reviewed)
-	h.switchToLatestRules()
-	h.suspend("bob")
-	var err error
-	for _, result := range h.commit(blockInterval, h.sign("device", h.newUse(certificate.RequestRedeem, approval))) {
-		if result.Decision.Outcome == certificate.OutcomeAccepted {
-			err = errors.New("the redemption was accepted")
-		}
+	for name, request := range reviewedRequests {
+		t.Run(name, func(t *testing.T) {
+			h, pending := newSurplusHarness(t, certificate.Rules3, request, 1)
+			h.review("bob", pending, true, 0)
+			approval := h.review("boss", pending, true, reviewed)
+			h.switchToLatestRules()
+			h.suspend("bob")
+			redemption := h.sign("device", *require.Value(certificate.NewUseRequest(certificate.RequestRedeem, h.chain.Prove(approval.index), slices.Collect(request.AllResources())[0])))
+			h.requireRefusal(redemption, ErrUnprovenApproval)
+			require.Equal(t, "the entry count of the false statement", len(h.commit(blockInterval, h.newApproverScan(0, 0))), 1)
+			h.requireRefusal(redemption, ErrUnprovenApproval)
+			h.commit(blockInterval, h.newApproverScan(1, approval.index+1))
+			h.requireRefusal(redemption, ErrUnprovenApproval)
+
+			h.commitApproverProofs()
+			h.commit(minApproverScanGap, h.newApproverScan(1, approval.index))
+			h.switchToLatestRules() // it restores the voter from a snapshot
+			require.Equal(t, "the inactive reviewers", fmt.Sprint(h.submitInput(redemption, requesterInactive).Decision.Reviewers), "[bob]")
+		})
 	}
-	require.ExpectFailure(t, "the redemption was accepted", err)
+}
+
+func TestApproverScanDelaysOnlyRedemptionsOfReviewedApprovals(t *testing.T) {
+	h := newHarnessWithRules(t, certificate.Rules3)
+	approval, unreviewed := h.approveFirmware(pushFirmware), h.submit("ann", newAction("floodgate.open", gate), permitted)
+	h.switchToLatestRules()
+	h.submit("device", h.newUse(certificate.RequestRedeem, unreviewed), permitted)
+	h.submit("ann", h.newUse(certificate.RequestRevoke, approval), permitted)
+	h.submit("device", h.newUse(certificate.RequestRedeem, approval), certificate.ReasonApprovalRevoked)
+}
+
+func TestFaultyMemberCannotLogUselessApproverScans(t *testing.T) {
+	h, _ := newSurplusHarness(t, certificate.Rules3, pushFirmware, 1)
+	h.switchToRules(certificate.Rules4)
+	h.requireRefusal(h.newApproverScan(0, 0), ErrObsolete)
+	h.switchToLatestRules()
+	h.requireRefusal(h.newApproverScan(0, math.MaxUint64), ErrObsolete) // more entries than precede the switch
+	first := h.newApproverScan(0, 2)
+	require.Equal(t, "the entry count", len(h.commit(blockInterval, first)), 1)
+	h.requireRefusal(h.newApproverScan(0, 1), ErrObsolete) // within minApproverScanGap
+	h.commit(minApproverScanGap)
+	h.requireRefusal(first, ErrObsolete)
+	require.Equal(t, "the entry count", len(h.commit(blockInterval, h.newApproverScan(0, 0), h.newApproverScan(1, 0), h.newApproverScan(2, 0))), 2)
 }
 
 func TestApproverWhoWasInactiveAtTheDecisionIsNotProven(t *testing.T) {
@@ -171,7 +209,7 @@ func TestFaultyMemberCannotLogUselessOrFalseApproverProofs(t *testing.T) {
 func TestApproverProofCanPrecedeARedemption(t *testing.T) {
 	h, pending := newSurplusHarness(t, certificate.Rules3, pushFirmware, 1)
 	approval := h.review("boss", pending, true, reviewed)
-	h.switchToLatestRules()
+	require.Equal(t, "the number of proofs", h.switchAndProve(), 0)
 	results := h.commit(blockInterval, h.newApproverProof(approval.index), h.sign("device", h.newUse(certificate.RequestRedeem, approval)))
 	require.Equal(t, "the entry count", len(results), 2)
 	h.requireReason(results[1], permitted)

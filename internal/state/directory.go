@@ -62,10 +62,14 @@ type Directory struct {
 	keyActivations table[certificate.Timestamp]
 	// provenApprovals holds, by citedApproval.wholeKey, the approvers that proofs have shown, until the approval expires.
 	provenApprovals table[provenApproval]
+	// approverScanReports holds, by member ID, that member's last statement of its scan for approver proofs.
+	approverScanReports table[heightReport]
+	// approverScanLength is the number of entries before rules4Index that f + 1 members have scanned.
+	approverScanLength uint64
 	// recheckStatements holds, by member ID, the time of that member's last recheck statement.
 	recheckStatements table[certificate.Timestamp]
 	// discontinuityReports holds, by member ID, that member's last statement of a time discontinuity.
-	discontinuityReports table[discontinuityReport]
+	discontinuityReports table[heightReport]
 	discontinuityIndex   uint64
 	// timeLagReports holds, by member ID, that member's last statement of a time lag.
 	timeLagReports table[timeLag]

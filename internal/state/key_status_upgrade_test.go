@@ -43,7 +43,7 @@ func TestKeyRevokedUnderRules2EndsTheApprovalsThatItReviewed(t *testing.T) {
 	h := newHarnessWithRules(t, certificate.Rules2)
 	approval := h.approveFirmware(pushFirmware)
 	h.applyChanges(newRotation("bob", "bob", "bob-2")...)
-	h.switchToLatestRules()
+	h.switchAndProve()
 	h.redeemChecked(approval, "", requesterInactive)
 
 	pending := h.submit("ann", pushFirmware, reviewRequired)
@@ -55,7 +55,7 @@ func TestApprovalsFromRules3OutliveUnrelatedDeactivations(t *testing.T) {
 	h := newHarnessWithRules(t, certificate.Rules3, changeKeys(certificate.ChangeAddKeys, "bob", "bob-2"))
 	h.suspend("bob", "bob-2")
 	single, fleet := h.approveFirmware(pushFirmware), h.approveFirmware(newFleet(pushFirmware.Action, pushFirmware.Resource))
-	h.switchToLatestRules()
+	h.switchAndProve()
 	h.suspend("dee")
 	h.redeemChecked(single, "", permitted)
 	h.redeemChecked(fleet, pushFirmware.Resource, permitted)

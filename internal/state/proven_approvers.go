@@ -1,8 +1,6 @@
 package state
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -14,9 +12,6 @@ import (
 // the log, which a voter may lack. From Rules5 members therefore log approver proofs: first the certificate of such
 // an approval, which adds a row to Directory.provenApprovals, and then that of each review by a surplus approver.
 // The order bounds both the rows and the entries by the reviews of approvals that have not expired.
-
-// ErrUnprovenApproval means that a redemption must wait until the log holds a proof of its approval's approvers.
-var ErrUnprovenApproval = errors.New("the approvers of this approval from an earlier release are not proven yet")
 
 // provenApproval is an approval from before Rules4.
 type provenApproval struct {
@@ -37,11 +32,6 @@ var provenApprovalSection = newTableSection("proven_approvals", func(d *Director
 func (p *approverProof) getRowKey() string {
 	key := p.target.Key()
 	return string(key[:])
-}
-
-// GetApproverProofRange returns the index before which an approval may need approver proofs. ok is false before Rules5.
-func (d *Directory) GetApproverProofRange() (endIndex uint64, ok bool) {
-	return d.rules4Index, d.Rules() >= certificate.Rules5
 }
 
 // checkApproverProof admits one proof for each approval, and for each of its surplus approvers. It verifies nothing.
@@ -122,42 +112,10 @@ func (d *Directory) listProvenApprovers(cited *citedApproval) []string {
 	return slices.DeleteFunc(slices.Clone(proven.approvers), func(name string) bool { return slices.Contains(cited.reviewers, name) })
 }
 
-// findEarlierApproval returns the approval that input redeems, if that is from before Rules4 and has not ended.
-func (d *Directory) findEarlierApproval(input *Input) (cited citedApproval, ok bool) {
-	if input.request.Kind != certificate.RequestRedeem || d.rules4Index == 0 || d.Rules() < certificate.Rules5 {
-		return cited, false
-	}
-	cited, denial := d.findCitedApproval(input)
-	if denial != 0 || cited.index >= d.rules4Index {
-		return cited, false
-	}
-	_, hasEnded := d.checkUnused(&cited)
-	return cited, !hasEnded
-}
-
-// FindEarlierApproval returns the index of the approval that input redeems, if the state may lack some of its approvers.
-func (d *Directory) FindEarlierApproval(input *Input) (index uint64, ok bool) {
-	cited, ok := d.findEarlierApproval(input)
-	return cited.index, ok
-}
-
 // lacksReviewers reports whether cited is a fleet whose reviewers, if it had any, are not in the state.
 func (d *Directory) lacksReviewers(cited *citedApproval) bool {
 	_, isProven := d.findProvenApproval(cited)
 	return !isProven && cited.fleet != nil && cited.index < d.rules4Index && hasUnknownReviewers(cited.request, cited.reviewers)
-}
-
-// checkApprovalIsProven returns ErrUnprovenApproval if input redeems a fleet that lacks its reviewers.
-// No such rule can cover surplus approvers, because no certificate proves that there are none.
-func (d *Directory) checkApprovalIsProven(input *Input) error {
-	if !input.request.IsFleetUse() {
-		return nil
-	}
-	cited, ok := d.findEarlierApproval(input)
-	if ok && d.lacksReviewers(&cited) {
-		return fmt.Errorf("%w: the log needs a proof of entry %d", ErrUnprovenApproval, cited.index)
-	}
-	return nil
 }
 
 // ReadReviews returns the certificates of the entries that cite the request with key, between its pending entry and its decision.

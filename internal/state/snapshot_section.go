@@ -24,6 +24,8 @@ type snapshotSection struct {
 
 // snapshotSections is sorted by name.
 var snapshotSections = []snapshotSection{
+	approverScanLengthSection,
+	approverScanReportSection,
 	keyActivationSection,
 	logVerificationSection,
 	operationStartSection,

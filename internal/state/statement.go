@@ -16,6 +16,7 @@ type statementRule struct {
 
 // statementRules has each kind that a certificate.EntryStatement can hold.
 var statementRules = map[certificate.StatementKind]statementRule{
+	certificate.KindApproverScan:      {(*Directory).checkApproverScan, (*executor).applyApproverScan},
 	certificate.KindLogVerification:   {(*Directory).checkLogVerification, (*executor).applyLogVerification},
 	certificate.KindRecheck:           {(*Directory).checkRecheckStatement, (*executor).applyRecheckStatement},
 	certificate.KindTimeDiscontinuity: {(*Directory).checkDiscontinuity, (*executor).applyDiscontinuity},

@@ -5,6 +5,7 @@ package approverproof
 import (
 	"context"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -14,8 +15,8 @@ import (
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
-// ListMissing returns the proofs that the log needs next for the entry at index. Once they are committed it may return more.
-func ListMissing(reader logstore.Reader, directory *state.Directory, index uint64) ([]*state.Input, error) {
+// listMissing returns the proofs that the log needs next for the entry at index. Once they are committed it may return more.
+func listMissing(reader logstore.Reader, directory *state.Directory, index uint64) ([]*state.Input, error) {
 	proved, err := reader.Prove(index)
 	if err != nil {
 		return nil, err
@@ -53,47 +54,68 @@ const (
 	commitTimeout = 200 * time.Millisecond
 	// idleRatio keeps the scan within a quarter of one core.
 	idleRatio = 3
-	// switchPollInterval is the time between two looks at the rules version.
-	switchPollInterval = 250 * time.Millisecond
+	// pollInterval is the time between two looks at the rules version, or at the other members' progress.
+	pollInterval = 250 * time.Millisecond
 	// retryInterval follows a failed read, as of entries that the member has yet to download.
 	retryInterval = 10 * time.Second
 )
 
-// Scanner submits every missing proof. A member that admits a redemption submits those of
-// its approval first, so the scan only keeps a faulty member from admitting one without them.
+// Scanner submits every missing proof, and the statements of its progress for which redemptions wait.
 type Scanner struct {
-	Store   *logstore.Store
-	Machine *state.Machine
-	Submit  func([]*state.Input)
-	Logger  *slog.Logger
+	Self            certificate.MemberID
+	Store           *logstore.Store
+	Machine         *state.Machine
+	Submit          func([]*state.Input)
+	SubmitStatement func(*state.Directory, certificate.Statement)
+	Logger          *slog.Logger
+
+	reportedAt time.Time
 }
 
 // Run waits for rules version 5, and scans the log back from the switch to version 4.
-// It returns once every earlier approval has expired or has its proofs, or when ctx ends.
+// It returns once f + 1 members have logged the end of their scans, or when ctx ends.
 func (s *Scanner) Run(ctx context.Context) {
-	endIndex, ok := s.Machine.Directory().GetApproverProofRange()
-	for !ok {
-		if wait.Sleep(ctx, switchPollInterval) != nil {
-			return
-		}
-		endIndex, ok = s.Machine.Directory().GetApproverProofRange()
-	}
-	for endIndex > 0 {
-		startedAt := time.Now()
-		nextEndIndex, hasSubmitted, err := s.scanChunk(ctx, endIndex)
-		delay := idleRatio * time.Since(startedAt)
-		switch {
-		case err != nil:
-			s.Logger.Debug("cannot search the log for the approvers of earlier approvals", "end_index", endIndex, "error", err)
-			delay = retryInterval
-		case hasSubmitted:
-			delay = max(delay, commitTimeout)
-		default:
-			endIndex = nextEndIndex
+	endIndex := uint64(math.MaxUint64)
+	for {
+		delay := pollInterval
+		if loggedEndIndex, ok := s.Machine.Directory().GetApproverProofRange(); ok {
+			if loggedEndIndex == 0 {
+				return
+			}
+			endIndex, delay = s.advanceScan(ctx, min(endIndex, loggedEndIndex))
+			s.reportProgress(endIndex)
 		}
 		if wait.Sleep(ctx, delay) != nil {
 			return
 		}
+	}
+}
+
+// advanceScan returns the index from which no approval lacks a proof, and the delay before the next call.
+func (s *Scanner) advanceScan(ctx context.Context, endIndex uint64) (uint64, time.Duration) {
+	if endIndex == 0 {
+		return 0, pollInterval
+	}
+	startedAt := time.Now()
+	nextEndIndex, hasSubmitted, err := s.scanChunk(ctx, endIndex)
+	delay := idleRatio * time.Since(startedAt)
+	switch {
+	case err != nil:
+		s.Logger.Warn("cannot search the log for the approvers of earlier approvals", "end_index", endIndex, "error", err)
+		return endIndex, retryInterval
+	case hasSubmitted:
+		return endIndex, max(delay, commitTimeout)
+	}
+	return nextEndIndex, delay
+}
+
+// reportProgress waits pollInterval between two statements, since each chunk would otherwise add one to the pool.
+func (s *Scanner) reportProgress(startIndex uint64) {
+	directory := s.Machine.Directory()
+	statement, isDue := directory.FindDueApproverScan(s.Self, startIndex)
+	if isDue && time.Since(s.reportedAt) >= pollInterval {
+		s.reportedAt = time.Now()
+		s.SubmitStatement(directory, statement)
 	}
 }
 
@@ -118,7 +140,7 @@ func (s *Scanner) scanChunk(ctx context.Context, endIndex uint64) (nextEndIndex 
 		if summary.Outcome != certificate.OutcomeApproved || summary.Kind != certificate.EntryDecision && !summary.IsFleet() {
 			continue
 		}
-		proofs, err := ListMissing(reader, directory, startIndex+uint64(offset))
+		proofs, err := listMissing(reader, directory, startIndex+uint64(offset))
 		if err != nil {
 			return 0, false, err
 		}
