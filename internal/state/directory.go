@@ -78,6 +78,8 @@ type Directory struct {
 	// inheritance is zero unless IsLoading, and so is in no snapshot.
 	inheritance certificate.InheritanceLink
 
+	expirySchedule expirySchedule
+
 	marks    []windowMark
 	schedule snapshotSchedule
 }

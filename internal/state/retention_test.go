@@ -1,9 +1,12 @@
 package state
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/testutil/chaintest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
 
@@ -41,4 +44,68 @@ func TestMinRetentionOutlastsEveryRequest(t *testing.T) {
 	if lifetime >= MinRetentionDays*day {
 		t.Fatalf("a request can matter for %s, which is above the minimum retention", lifetime)
 	}
+}
+
+// runFor commits an empty block each hour.
+func (h *harness) runFor(duration time.Duration) Retention {
+	for range duration / time.Hour {
+		h.commit(time.Hour)
+	}
+	return h.leader.Directory().GetRetention()
+}
+
+func TestNothingExpiresBeforeTheNoticeHasRun(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.commit(400 * day)
+	require.Equal(t, "the expiry time without a retention", h.runFor(day).ExpiryTime, 0)
+	h.applyChanges(setRetention(100))
+	noticeEnd := h.now().Add(DeletionNotice)
+	retention := h.runFor(DeletionNotice - time.Hour)
+	require.Equal(t, "the end of the notice", retention.NoticeEnd, noticeEnd)
+	require.Equal(t, "the expiry time during the notice", retention.ExpiryTime, 0)
+	h.requireSameState(h.restore())
+	require.Equal(t, "the expiry time after the notice", h.runFor(time.Hour).ExpiryTime, noticeEnd.Add(-100*day))
+	expiryTime := h.runFor(2 * day).ExpiryTime
+	require.Equal(t, "the expiry time two days later", expiryTime, noticeEnd.Add(-98*day))
+	h.runFor(2 * time.Hour)
+	snapshot, _ := h.leader.LatestSnapshot()
+	require.Equal(t, "the expiry time in the snapshot of an idle council", snapshot.directory.GetRetention().ExpiryTime, expiryTime)
+
+	h.applyChanges(setRetention(90))
+	require.Equal(t, "the expiry time during the notice of a shorter retention", h.runFor(DeletionNotice-time.Hour).ExpiryTime, expiryTime)
+	h.applyChanges(setRetention(0))
+	require.Equal(t, "the expiry time after the end of the retention", h.runFor(2*day).ExpiryTime, expiryTime)
+	h.requireSameState(h.restore())
+}
+
+func TestLegalHoldStopsTheExpiryUntilANoticeAfterItsRelease(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, setRetention(90), changeHold(certificate.ChangePlaceHold, "a"), changeHold(certificate.ChangePlaceHold, "b"))
+	h.applyChanges(changeHold(certificate.ChangeReleaseHold, "a"))
+	require.Equal(t, "the expiry time under one hold", h.runFor(DeletionNotice+day).ExpiryTime, 0)
+	h.requireSameState(h.restore())
+	h.applyChanges(changeHold(certificate.ChangeReleaseHold, "b"))
+	require.Equal(t, "the expiry time during the notice", h.runFor(DeletionNotice-time.Hour).ExpiryTime, 0)
+	require.Equal(t, "the expiry time after the notice", h.runFor(time.Hour).ExpiryTime, h.now().Add(-90*day))
+}
+
+func TestWrongDateNeitherEndsTheNoticeNorExpiresEntries(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, setRetention(90))
+	h.commit(time.Hour)
+	h.commit(3650 * day)
+	require.Equal(t, "the expiry time after a jump during the notice", h.runFor(day).ExpiryTime, 0)
+	h.runFor(DeletionNotice)
+	h.commit(3650 * day)
+	if expiryTime := h.runFor(2 * day).ExpiryTime; expiryTime == 0 || expiryTime > chaintest.GenesisTime.Add(-55*day) {
+		t.Fatalf("the expiry time is %s after 34 days of running time", expiryTime.Time())
+	}
+}
+
+func TestSuccessorKeepsTheRetentionAndItsHolds(t *testing.T) {
+	h := newHarness(t, setRetention(90), changeHold(certificate.ChangePlaceHold, "a"))
+	inheritance := require.Value(h.leader.Directory().ExportInheritance())
+	successor := require.Value(buildRegistry(require.Value(inheritance.Settings.Encode()), h.now()))
+	require.Equal(t, "the successor's settings", fmt.Sprint(successor.retention), "{90 [a]}")
 }

@@ -39,3 +39,6 @@ func (d *Directory) readHeader(input *cryptobyte.String, magic *[]byte) bool {
 			return codec.ReadInt64(input, &mark.expiry) && input.ReadUint64(&mark.index) && mark.index <= d.logSize
 		})
 }
+
+// ComputeDigest returns the hash that a snapshot of d would have. It takes time in proportion to the state.
+func (d *Directory) ComputeDigest() certificate.Hash { return (&Snapshot{directory: d}).Digest() }

@@ -31,6 +31,7 @@ var snapshotSections = []snapshotSection{
 	operationStartSection,
 	provenApprovalSection,
 	recheckStatementSection,
+	retentionSection,
 	rules5IndexSection,
 	discontinuityIndexSection,
 	discontinuityReportSection,

@@ -1,0 +1,95 @@
+package state
+
+import (
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
+)
+
+// expirySchedule follows retentionSettings in running time: the log's time, with at most maxRunningTimeStep for each block.
+type expirySchedule struct {
+	// dayCount is the retention for which cutoff was set.
+	dayCount uint32
+	// cutoff is the time of the newest entries that are older than the retention.
+	cutoff          certificate.Timestamp
+	remainingNotice time.Duration
+	// expiryTime follows cutoff once a day, while no notice runs. It never falls.
+	expiryTime certificate.Timestamp
+}
+
+// retentionSection has the body day_count: u32 ‖ cutoff: time ‖ remaining_notice_us: u64 ‖ expiry_time: time.
+var retentionSection = snapshotSection{
+	name: "retention",
+	countRows: func(d *Directory) int {
+		if d.expirySchedule == (expirySchedule{}) {
+			return 0
+		}
+		return 1
+	},
+	write: func(d *Directory, builder *cryptobyte.Builder) {
+		builder.AddUint32(d.expirySchedule.dayCount)
+		builder.AddUint64(uint64(d.expirySchedule.cutoff))
+		builder.AddUint64(uint64(d.expirySchedule.remainingNotice.Microseconds()))
+		builder.AddUint64(uint64(d.expirySchedule.expiryTime))
+	},
+	read: func(d *Directory, input *cryptobyte.String) bool {
+		schedule := &d.expirySchedule
+		ok := input.ReadUint32(&schedule.dayCount) && codec.ReadInt64(input, &schedule.cutoff) &&
+			codec.ReadInt64(input, &schedule.remainingNotice) && codec.ReadInt64(input, &schedule.expiryTime)
+		schedule.remainingNotice *= time.Microsecond
+		return ok
+	},
+}
+
+// advanceExpiry runs at the end of each block.
+func (e *executor) advanceExpiry() {
+	settings, schedule := &e.registry.retention, &e.expirySchedule
+	if settings.dayCount == 0 {
+		*schedule = expirySchedule{expiryTime: schedule.expiryTime}
+		return
+	}
+	step := min(e.time.Sub(e.base.time), maxRunningTimeStep)
+	maxCutoff := max(e.time.Add(-time.Duration(settings.dayCount)*day), 0)
+	schedule.cutoff = min(schedule.cutoff.Add(step), maxCutoff)
+	schedule.remainingNotice = max(schedule.remainingNotice-step, 0)
+	if schedule.dayCount != settings.dayCount {
+		*schedule = expirySchedule{settings.dayCount, maxCutoff, DeletionNotice, schedule.expiryTime}
+	}
+	if len(settings.legalHolds) > 0 || len(e.base.registry.retention.legalHolds) > 0 {
+		schedule.remainingNotice = DeletionNotice
+	}
+	if schedule.remainingNotice == 0 && schedule.cutoff.Sub(schedule.expiryTime) >= day {
+		schedule.expiryTime = schedule.cutoff
+		e.schedule.hasNewEntries = true // members delete only what a certified snapshot calls expired
+	}
+}
+
+// Retention describes which entries the council lets its members delete.
+type Retention struct {
+	// DayCount is 0 if no further entry expires.
+	DayCount uint32
+	// LegalHolds has the sorted names of the holds in force. Each stops all expiry.
+	LegalHolds []string
+	// NoticeEnd is the earliest time of the next expiry, or 0 unless a notice is running.
+	NoticeEnd certificate.Timestamp
+	// ExpiryTime is the block time up to which entries have expired, or 0.
+	ExpiryTime certificate.Timestamp
+}
+
+// IsPaused reports that members must delete nothing now, not even what has expired.
+func (r Retention) IsPaused() bool {
+	return r.DayCount == 0 || len(r.LegalHolds) > 0 || r.NoticeEnd != 0
+}
+
+// GetRetention returns the retention in force.
+func (d *Directory) GetRetention() Retention {
+	settings := &d.registry.retention
+	retention := Retention{DayCount: settings.dayCount, LegalHolds: settings.legalHolds, ExpiryTime: d.expirySchedule.expiryTime}
+	if d.expirySchedule.remainingNotice > 0 && len(settings.legalHolds) == 0 {
+		retention.NoticeEnd = d.time.Add(d.expirySchedule.remainingNotice)
+	}
+	return retention
+}
