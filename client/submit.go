@@ -11,7 +11,8 @@ import (
 )
 
 // Sign returns a signed copy of request. It sets the principal, the ID if that
-// is zero, and the kind certificate.RequestAction if that is zero.
+// is zero, and the kind certificate.RequestAction if that is zero. It asks
+// no member, so call CheckProposal before you sign a proposal or its approval.
 func (c *Client) Sign(signer Signer, request certificate.Request) (*certificate.Request, error) {
 	request.Principal = signer.Principal()
 	if request.Kind == 0 {
@@ -76,9 +77,9 @@ func (c *Client) runUnconfirmedSubmission(ctx context.Context, request *certific
 	return result, err
 }
 
-// Submit is Sign and then SubmitSigned, or SubmitNew if the ID is zero. A new ID takes the council's
+// SubmitUnchecked is Sign and then SubmitSigned, or SubmitNew if the ID is zero. A new ID takes the council's
 // time if the local clock is wrong, or so far behind that the ID is older than the key.
-func (c *Client) Submit(ctx context.Context, signer Signer, request certificate.Request) (*Result, error) {
+func (c *Client) SubmitUnchecked(ctx context.Context, signer Signer, request certificate.Request) (*Result, error) {
 	if request.ID != (certificate.RequestID{}) {
 		signed, err := c.Sign(signer, request)
 		if err != nil {
@@ -118,16 +119,20 @@ func (c *Client) Submit(ctx context.Context, signer Signer, request certificate.
 	})
 	if id, ok := findReplacementID(err); ok {
 		request.ID = id
-		return c.Submit(ctx, signer, request)
+		return c.SubmitUnchecked(ctx, signer, request)
 	}
 	return result, err
 }
 
 // Review approves or denies the pending request that the reviewer has seen. The
 // signature covers the digest of its exact parameters. The review was counted
-// if the result's outcome is certificate.OutcomeAccepted.
+// if the result's outcome is certificate.OutcomeAccepted. The approval of a proposal must pass CheckProposal.
 func (c *Client) Review(ctx context.Context, signer Signer, pending *certificate.Request, approve bool, justification string) (*Result, error) {
-	return c.Submit(ctx, signer, certificate.Request{Kind: certificate.RequestReview, Target: pending.AsTarget(), Approve: approve, Justification: justification})
+	review := certificate.Request{Kind: certificate.RequestReview, Target: pending.AsTarget(), Approve: approve, Justification: justification}
+	if !mayDisableRestriction(pending) {
+		return c.SubmitUnchecked(ctx, signer, review)
+	}
+	return c.Submit(ctx, signer, review)
 }
 
 // Cancel withdraws the signer's own pending request.

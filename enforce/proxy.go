@@ -65,7 +65,7 @@ func (p *proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		if resource, variables, ok := p.routes[i].match(request); ok {
 			call := &proxyCall{route: &p.routes[i], request: request, budget: p.budgets.selectBudget(&p.routes[i]), values: map[string]any{}}
 			for name, text := range variables {
-				call.values[name] = certificate.ParseContextValue(text)
+				call.values[name] = call.route.parseValue(name, text)
 			}
 			p.serveCall(writer, call, resource)
 			return
@@ -184,7 +184,7 @@ func (c *proxyCall) readQuery() (err error) {
 		if !slices.Contains(c.route.Query, name) || len(texts) > 1 {
 			return fmt.Errorf("the query parameter %.80q is repeated or unknown; expected %q, once each", name, c.route.Query)
 		}
-		c.values[name] = certificate.ParseContextValue(texts[0])
+		c.values[name] = c.route.parseValue(name, texts[0])
 	}
 	return nil
 }

@@ -26,7 +26,8 @@ const routesText = "\ufeff" + `{"version": 1, "routes": [
 	{"method": "POST", "path": "/gates/{site}/{gate}/open", "action": "floodgate.open", "resource": "floodgate/{site}/{gate}", "query": ["percent", "note"], "headers": ["Authorization", "X-Trace", "x-forwarded-proto"]},
 	{"method": "PUT", "path": "/gates/{site}/{gate}", "action": "floodgate.open", "resource": "floodgate/{site}/{gate}", "json": ["percent", "steps"]},
 	{"method": "PUT", "path": "/pumps/{pump}/program/{slot}", "action": "pump.start", "resource": "pump/east/{pump}", "body_sha256": "sha256"},
-	{"method": "GET", "path": "/pumps/{pump}/stop", "action": "pump.stop", "resource": "pump/east/{pump}"}]}`
+	{"method": "GET", "path": "/pumps/{pump}/stop", "action": "pump.stop", "resource": "pump/east/{pump}"},
+	{"method": "POST", "path": "/pumps/{pump}/batches/{batch}", "action": "pump.start", "resource": "pump/east/{pump}", "query": ["recipe"], "strings": ["recipe", "batch"]}]}`
 
 func newLogger(output io.Writer) *slog.Logger { return slog.New(slog.NewTextHandler(output, nil)) }
 
@@ -131,6 +132,14 @@ func TestProxyPassesOnlyTheApprovedQuery(t *testing.T) {
 	f.checkStatus(200, approval, "POST "+path+query, "", "Connection: Upgrade", "Upgrade: protocol-\u00e9")
 }
 
+func TestProxyPassesAStringOfDigitsOnlyAsAString(t *testing.T) {
+	f := startProxy(t)
+	const line = "POST /pumps/0001/batches/7?recipe=42"
+	f.checkStatus(403, f.approveAction("pump.start", `{"recipe": 42, "batch": "7"}`, "pump/east/0001"), line, "")
+	f.checkStatus(403, f.approveAction("pump.start", `{"recipe": "42", "batch": 7}`, "pump/east/0001"), line, "")
+	f.checkStatus(200, f.approveAction("pump.start", `{"recipe": "42", "batch": "7"}`, "pump/east/0001"), line, "")
+}
+
 func TestProxyPassesOnlyTheApprovedBody(t *testing.T) {
 	f := startProxy(t)
 	const line, ambiguous = "PUT /gates/north/0001", `{"percent": 20, "steps": [{"to": 1, "TO": 99}]}`
@@ -176,6 +185,7 @@ func TestInvalidRoutesAreRefused(t *testing.T) {
 		{`pump/east/{pump}`, `pump/east/{id}`, "not a variable of the path"},
 		{`"note"`, `"Percent"`, "distinct"},
 		{`"note"`, `"gate"`, "distinct"},
+		{`["recipe", "batch"]`, `["recipes"]`, `"recipes" in "strings"`},
 		{`"X-Trace"`, `"bulwark-principal"`, "cannot be forwarded"},
 		{`"json"`, `"headers": ["content-type"], "json"`, "cannot be forwarded"},
 		{`pump/east/{pump}`, `pump/east /{pump}`, "space at the start or end"},

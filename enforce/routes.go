@@ -28,6 +28,8 @@ type Route struct {
 	Resource string `json:"resource"`
 	// Query names the parameters that the query may have.
 	Query []string `json:"query,omitempty"`
+	// Strings names those of Query and of the variables of Path that are strings, even if they read as an integer or a Boolean.
+	Strings []string `json:"strings,omitempty"`
 	// JSON names the fields that the body may have. If it is set, the body must be a JSON object.
 	JSON []string `json:"json,omitempty"`
 	// BodySHA256 names the parameter that holds the digest of a body of any format.
@@ -116,6 +118,11 @@ func (r *Route) validate() error {
 	if slices.Contains(names, "") || hasEqualNames(names) {
 		return fmt.Errorf("the parameter names %q must be distinct in any case, and not empty", names)
 	}
+	for _, name := range r.Strings {
+		if !slices.Contains(r.Query, name) && !variables["{"+name+"}"] {
+			return fmt.Errorf(`%q in "strings" is neither in "query" nor a variable of the path`, name)
+		}
+	}
 	for _, name := range r.Headers {
 		if !tokenPattern.MatchString(name) || reservedHeaderPattern.MatchString(name) || len(r.JSON) > 0 && strings.EqualFold(name, "Content-Type") {
 			return fmt.Errorf("the header %q cannot be forwarded", name)
@@ -142,6 +149,15 @@ func hasAmbiguousKeys(value any) bool {
 		return hasEqualNames(slices.Collect(maps.Keys(value))) || hasAmbiguousKeys(slices.Collect(maps.Values(value)))
 	}
 	return false
+}
+
+// parseValue returns the value of a parameter of the query or the path. The route fixes the
+// type, because a requester who could choose it could evade a restriction on the other type.
+func (r *Route) parseValue(name, text string) any {
+	if slices.Contains(r.Strings, name) {
+		return text
+	}
+	return certificate.ParseContextValue(text)
 }
 
 func splitPath(path string) []string { return strings.Split(path, "/")[1:] }

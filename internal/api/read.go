@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
 )
 
@@ -242,6 +243,11 @@ func (s service) DryRun(ctx context.Context, message *bulwarkv1.DryRunRequest) (
 	if explanation.Decision.Reason == certificate.ReasonLeaseHeld && request.Kind == certificate.RequestAction {
 		if cause := caller.directory.ExplainAction(request); cause.LeaseHolder != "" {
 			explanation.Details = append(explanation.Details, cause.LeaseHolder+" holds a lease on the resource")
+		}
+	}
+	if message.GetChecksProposal() {
+		for _, problem := range caller.directory.ListProposalProblems(request) {
+			response.ProposalProblems = append(response.ProposalProblems, codec.EscapeText(problem))
 		}
 	}
 	for _, detail := range explanation.Details {

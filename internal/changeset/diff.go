@@ -9,6 +9,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/codec"
+	"github.com/bulwark-council/bulwark/internal/policy"
 )
 
 // Diff is what a change set changes.
@@ -17,14 +18,14 @@ type Diff struct {
 	Text  string `json:"diff"`
 	Gains []Gain `json:"gains,omitempty"`
 	// Overrides are known only until the decision, because they depend on the current state.
-	Overrides []Override `json:"overrides,omitempty"`
+	Overrides []policy.Override `json:"overrides,omitempty"`
 	// ReadErr is set if the diff lacks the current state that it needs, and so may not show a gain or an override.
 	ReadErr error `json:"-"`
 }
 
-func (d *Diff) addOverrides(overrides []Override) {
+func (d *Diff) addOverrides(overrides []policy.Override) {
 	d.Overrides = overrides
-	for _, line := range SummarizeOverrides(overrides) {
+	for _, line := range policy.SummarizeOverrides(overrides) {
 		d.Text += codec.EscapeText("! "+line) + "\n"
 	}
 }

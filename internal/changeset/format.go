@@ -2,7 +2,6 @@ package changeset
 
 import (
 	"crypto/sha256"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -161,8 +160,7 @@ func compareAttributes(previous, next certificate.Context) (differences []string
 func formatAttributes(attributes certificate.Context) map[string]string {
 	texts := map[string]string{}
 	for name, value := range attributes.All() {
-		single, _ := json.Marshal(map[string]any{name: value}) // a context has plain values
-		texts[name] = codec.FormatJSONForDisplay(string(single))
+		texts[name] = policy.FormatAttribute(name, value)
 	}
 	return texts
 }

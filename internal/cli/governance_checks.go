@@ -10,13 +10,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bulwark-council/bulwark/certificate"
-	"github.com/bulwark-council/bulwark/internal/changeset"
 	"github.com/bulwark-council/bulwark/internal/policy"
 	"github.com/bulwark-council/bulwark/internal/provision/roster"
 )
 
-// changeChecks keep a change from disabling a restriction by mistake. The commands make them, and
-// the members do not: they read the whole registry, and some are guesses that an administrator may overrule.
+// changeChecks keep a change from disabling a restriction by mistake. They take the place of
+// client.CheckProposal, because they also warn, come before any upload, and can be overruled one at a time.
 type changeChecks struct {
 	ignoresProblems      bool
 	overriddenAttributes []string
@@ -50,18 +49,13 @@ func (c *changeChecks) checkProposal(s *session, changes certificate.ChangeSet) 
 // checkAgainstCouncil is checkProblems for those that changes would introduce in the council. It reads
 // nothing for a change of keys, statuses or settings, so that no listing delays a revocation.
 func (c *changeChecks) checkAgainstCouncil(s *session, changes certificate.ChangeSet) error {
-	if c.ignoresProblems || !hasChangeKind(changes, certificate.ChangeSetPolicy, certificate.ChangePutPrincipal, certificate.ChangePutResource, certificate.ChangeDeleteResource) {
+	if c.ignoresProblems || !changes.MayDisableRestriction() {
 		return nil
 	}
-	// Under an unchanged policy and without a deletion, only a changed resource can have a new problem that blocks. Listing
-	// the others takes seconds, and is needed only to tell which of the other problems are real.
-	var resourceNames []string
-	if !hasChangeKind(changes, certificate.ChangeSetPolicy, certificate.ChangeDeleteResource) {
-		resourceNames = changeset.ListResourceNames(changes)
-	}
-	problems, err := s.findNewProblems(changes, resourceNames)
-	if len(problems) > 0 && resourceNames != nil {
-		problems, err = s.findNewProblems(changes, nil)
+	var problems []policy.Problem
+	check, err := s.newProposalCheck()
+	if err == nil {
+		problems, err = check.ScreenChanges(changes)
 	}
 	if isReadDenied(err) {
 		return nil
@@ -78,8 +72,8 @@ func (c *changeChecks) checkGenesis(output io.Writer, policyText string, changes
 	if err != nil {
 		return err
 	}
-	problems := set.FindProblems(applyToRegistry(newEmptyRegistry(), changes))
-	return errors.Join(c.checkOverrides(changeset.ListOverrides(nil, changes)), c.checkProblems(output, problems))
+	problems := set.FindProblems(policy.NewRegistry().WithChanges(changes))
+	return errors.Join(c.checkOverrides(policy.ListOverrides(nil, changes)), c.checkProblems(output, problems))
 }
 
 // checkProblems fails for the problems that block a change, and prints the others as warnings.
@@ -101,7 +95,7 @@ func (c *changeChecks) checkProblems(output io.Writer, problems []policy.Problem
 }
 
 // checkOverrides fails unless --override-inherited names the attribute of each of overrides.
-func (c *changeChecks) checkOverrides(overrides []changeset.Override) error {
+func (c *changeChecks) checkOverrides(overrides []policy.Override) error {
 	lines := c.describeUnnamedOverrides(overrides)
 	if len(lines) == 0 {
 		return nil
@@ -110,8 +104,8 @@ func (c *changeChecks) checkOverrides(overrides []changeset.Override) error {
 		strings.Join(lines, "\n  "))
 }
 
-func (c *changeChecks) describeUnnamedOverrides(overrides []changeset.Override) []string {
-	return changeset.SummarizeOverrides(slices.DeleteFunc(slices.Clone(overrides), func(override changeset.Override) bool {
+func (c *changeChecks) describeUnnamedOverrides(overrides []policy.Override) []string {
+	return policy.SummarizeOverrides(slices.DeleteFunc(slices.Clone(overrides), func(override policy.Override) bool {
 		return slices.Contains(c.overriddenAttributes, override.Attribute)
 	}))
 }
@@ -160,7 +154,7 @@ func (c *changeChecks) listMissingColumns(s *session, changes certificate.Change
 }
 
 // listDryRunProblems returns all that checkProposal would refuse or warn of. overrides are those of changes.
-func (c *changeChecks) listDryRunProblems(s *session, changes certificate.ChangeSet, overrides []changeset.Override) ([]string, error) {
+func (c *changeChecks) listDryRunProblems(s *session, changes certificate.ChangeSet, overrides []policy.Override) ([]string, error) {
 	lines := c.describeUnnamedOverrides(overrides)
 	for i := range lines {
 		lines[i] += "; repeat it, or name it in --override-inherited"
@@ -172,10 +166,13 @@ func (c *changeChecks) listDryRunProblems(s *session, changes certificate.Change
 	if err != nil {
 		return nil, err
 	}
-	problems, err := s.findNewProblems(changes, nil)
+	if !changes.MayDisableRestriction() && !changes.HasKind(certificate.ChangeRevoke) {
+		return lines, nil
+	}
+	check, err := s.newProposalCheck()
+	if err != nil {
+		return nil, s.explainError(err)
+	}
+	problems, err := check.FindNewProblems(changes)
 	return slices.Concat(lines, missingColumns, policy.SummarizeProblems(problems)), s.explainError(err)
-}
-
-func hasChangeKind(changes certificate.ChangeSet, kinds ...certificate.ChangeKind) bool {
-	return slices.ContainsFunc(changes, func(change certificate.Change) bool { return slices.Contains(kinds, change.Kind) })
 }

@@ -76,20 +76,20 @@ func (f *policyCheckFlags) loadRegistry(command *cobra.Command, set *policy.Set)
 	if !isOnline && len(f.registryPaths) == 0 {
 		return nil, nil
 	}
-	registry := newEmptyRegistry()
+	registry := policy.NewRegistry()
 	if isOnline {
 		s, err := f.openSession(command)
 		if err != nil {
 			return nil, err
 		}
 		defer s.close()
-		registry, err = s.fetchRegistry(registrySelection{hasPrincipals: true, hasResources: set.ReadsResourceAttributes()})
+		registry, err = s.fetchRegistry(policy.RegistrySelection{HasPrincipals: true, HasResources: set.DependsOnResources()})
 		if err != nil || len(f.registryPaths) == 0 {
 			return registry, s.explainError(err)
 		}
 	}
 	changes, err := roster.Load(set.Text(), f.registryPaths...)
-	return applyToRegistry(registry, changes), err
+	return registry.WithChanges(changes), err
 }
 
 func (f *policyCheckFlags) checkPolicy(command *cobra.Command, path string) (*policyReport, error) {

@@ -12,39 +12,28 @@ import (
 	"github.com/bulwark-council/bulwark/internal/policy"
 )
 
-func newEmptyRegistry() *policy.Registry {
-	return &policy.Registry{Principals: map[string]*policy.Principal{}, Resources: map[string]*policy.Resource{}}
-}
-
-// registrySelection says which parts of a registry to read.
-type registrySelection struct {
-	hasPrincipals, hasResources bool
-	// resourceNames, if not nil, limits the resources.
-	resourceNames []string
-}
-
 // fetchRegistry returns the selected parts of the council's registry.
-func (s *session) fetchRegistry(selection registrySelection) (_ *policy.Registry, err error) {
+func (s *session) fetchRegistry(selection policy.RegistrySelection) (_ *policy.Registry, err error) {
 	ctx, cancel := s.newListingContext()
 	defer cancel()
 	var principals []client.Principal
-	if selection.hasPrincipals {
+	if selection.HasPrincipals {
 		principals, err = s.client.ListPrincipals(ctx, s.signer)
 	}
 	var resources []client.Resource
 	switch {
-	case err != nil || !selection.hasResources:
-	case selection.resourceNames == nil:
+	case err != nil || !selection.HasResources:
+	case selection.ResourceNames == nil:
 		resources, err = s.client.ListResources(ctx, s.signer, "")
 	default:
 		var found map[string]client.Resource
-		found, err = s.client.FindResources(ctx, s.signer, selection.resourceNames)
+		found, err = s.client.FindResources(ctx, s.signer, selection.ResourceNames)
 		resources = slices.Collect(maps.Values(found))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("list the registry to check the policy against it: %w", err)
 	}
-	registry := newEmptyRegistry()
+	registry := policy.NewRegistry()
 	for _, principal := range principals {
 		if principal.Status != client.PrincipalRevoked {
 			registry.Principals[principal.Name] = &policy.Principal{Name: principal.Name, Roles: principal.Roles, Attributes: principal.Attributes}
@@ -54,24 +43,6 @@ func (s *session) fetchRegistry(selection registrySelection) (_ *policy.Registry
 		registry.Resources[resource.Name] = &policy.Resource{Name: resource.Name, Attributes: resource.Attributes}
 	}
 	return registry, nil
-}
-
-// applyToRegistry returns a copy of registry with changes.
-func applyToRegistry(registry *policy.Registry, changes certificate.ChangeSet) *policy.Registry {
-	next := &policy.Registry{Principals: maps.Clone(registry.Principals), Resources: maps.Clone(registry.Resources)}
-	for _, change := range changes {
-		switch {
-		case change.Kind == certificate.ChangePutPrincipal:
-			next.Principals[change.Name] = &policy.Principal{Name: change.Name, Roles: change.Roles, Attributes: change.Attributes}
-		case change.Kind == certificate.ChangeRevoke && len(change.Keys) == 0:
-			delete(next.Principals, change.Name)
-		case change.Kind == certificate.ChangePutResource:
-			next.Resources[change.Name] = &policy.Resource{Name: change.Name, Attributes: change.Attributes}
-		case change.Kind == certificate.ChangeDeleteResource:
-			delete(next.Resources, change.Name)
-		}
-	}
-	return next
 }
 
 // fetchCompiledPolicy returns the policy and the rules version in force.
@@ -86,36 +57,10 @@ func (s *session) fetchCompiledPolicy() (*policy.Set, certificate.RulesVersion, 
 	return set, settings.Rules, err
 }
 
-// findNewProblems returns the mismatches between the policy and the registry that changes would introduce.
-// resourceNames sets registrySelection.resourceNames.
-func (s *session) findNewProblems(changes certificate.ChangeSet, resourceNames []string) ([]policy.Problem, error) {
-	affectsPrincipals := hasChangeKind(changes, certificate.ChangeSetPolicy, certificate.ChangePutPrincipal, certificate.ChangeRevoke)
-	affectsResources := hasChangeKind(changes, certificate.ChangeSetPolicy, certificate.ChangePutResource, certificate.ChangeDeleteResource)
-	if !affectsPrincipals && !affectsResources {
-		return nil, nil
-	}
+// newProposalCheck returns the check against the council's policy and registry.
+func (s *session) newProposalCheck() (policy.ProposalCheck, error) {
 	current, rules, err := s.fetchCompiledPolicy()
-	next := current
-	if i := slices.IndexFunc(changes, func(change certificate.Change) bool { return change.Kind == certificate.ChangeSetPolicy }); i >= 0 && err == nil {
-		next, err = policy.CompileUnder(rules, changes[i].Policy)
-	}
-	if err != nil {
-		return nil, err
-	}
-	selection := registrySelection{affectsPrincipals, affectsResources && next.ReadsResourceAttributes(), resourceNames}
-	if next.ComparesPrincipalsWithResources() {
-		selection = registrySelection{hasPrincipals: true, hasResources: true}
-	}
-	registry, err := s.fetchRegistry(selection)
-	if err != nil {
-		return nil, err
-	}
-	isOld := map[policy.Problem]bool{}
-	for _, problem := range current.FindProblems(registry) {
-		isOld[problem] = true
-	}
-	problems := next.FindProblems(applyToRegistry(registry, changes))
-	return slices.DeleteFunc(problems, func(problem policy.Problem) bool { return isOld[problem] }), nil
+	return policy.ProposalCheck{Current: current, Rules: rules, LoadRegistry: s.fetchRegistry}, err
 }
 
 func printProblems(output io.Writer, problems []string) {

@@ -108,7 +108,9 @@ func (f *submitFlags) submitRequest(s *session, request *certificate.Request) er
 		}
 		return report.printWithExitCode(s.command)
 	}
-	return f.runCall(s, func(ctx context.Context) (*client.Result, error) { return s.client.Submit(ctx, s.signer, *request) })
+	return f.runCall(s, func(ctx context.Context) (*client.Result, error) {
+		return s.client.SubmitUnchecked(ctx, s.signer, *request)
+	})
 }
 
 // runCall reports the decision for the request that submit logs.

@@ -36,15 +36,15 @@ func (p Problem) String() string { return SummarizeProblems([]Problem{p})[0] }
 // registry is nil, it makes the checks that need none.
 func (s *Set) FindProblems(registry *Registry) []Problem {
 	if registry == nil {
-		return slices.Concat(s.FindRequestProblems(), s.findMisspelledNames(), s.findMisspelledRoles())
+		return slices.Concat(s.FindRequestProblems(), s.findMisspelledNames(nil), s.findMisspelledRoles())
 	}
-	return slices.Concat(s.FindRequestProblems(), s.findMisspelledNames(), s.findRoleProblems(registry), s.findAttributeProblems(registry))
+	return slices.Concat(s.FindRequestProblems(), s.findMisspelledNames(registry.Resources), s.findRoleProblems(registry), s.findAttributeProblems(registry))
 }
 
-// ReadsResourceAttributes reports whether FindProblems depends on Registry.Resources.
-func (s *Set) ReadsResourceAttributes() bool {
+// DependsOnResources reports whether FindProblems depends on Registry.Resources.
+func (s *Set) DependsOnResources() bool {
 	return slices.ContainsFunc(s.rules, func(r *rule) bool {
-		return r.readsAttributes(resourceVariable) || len(r.findAttributeNames(resourceVariable)) > 0
+		return r.readsAttributes(resourceVariable) || len(r.findAttributeNames(resourceVariable)) > 0 || r.isForbid && len(r.listTestedNames(resourceType)) > 0
 	})
 }
 

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -9,7 +10,7 @@ import (
 	"github.com/cedar-policy/cedar-go/x/exp/ast"
 )
 
-// Actions and resources need no registration, so only the permits show that a restriction has misspelled one.
+// Actions and resources need no registration, so only the other names in use show that a restriction has misspelled one.
 // A forbid may name something that no permit covers yet, so that alone is no problem.
 
 // nameSpace is the names of actions, or those of resources.
@@ -31,17 +32,18 @@ var (
 )
 
 // findMisspelledNames reports the actions and resources by which a forbid, or a permit with reviewers, misses the permitted requests.
-func (s *Set) findMisspelledNames() (problems []Problem) {
+func (s *Set) findMisspelledNames(resources map[string]*Resource) (problems []Problem) {
+	resourceNames := slices.Sorted(maps.Keys(resources))
 	for _, r := range s.rules {
 		if !r.isForbid && len(r.requirements) == 0 {
 			continue
 		}
 		permits := slices.DeleteFunc(slices.Clone(s.rules), func(other *rule) bool { return other.isForbid || other == r })
 		actionPermits := append([]*rule{{actions: []string{ActionRedeem, ActionRevoke, ActionReview}}}, permits...)
-		texts := slices.Concat(actionNameSpace.listMisspellings(r, actionPermits), r.listImpossibleAncestors())
+		texts := slices.Concat(actionNameSpace.listMisspellings(r, actionPermits, s.rules, nil), r.listImpossibleAncestors())
 		// Permits for similar resources, such as gate-a and gate-b, are common.
 		if r.isForbid {
-			texts = slices.Concat(texts, resourceNameSpace.listMisspellings(r, permits), r.listExactGroups(actionPermits))
+			texts = slices.Concat(texts, resourceNameSpace.listMisspellings(r, permits, s.rules, resourceNames), r.listExactGroups(actionPermits))
 		}
 		for _, text := range texts {
 			problems = append(problems, Problem{Text: fmt.Sprintf("policy %q %s", r.id, text), BlocksChange: true})
@@ -60,13 +62,17 @@ func (n nameSpace) covers(permit *rule, name string) bool {
 	return scope == nil || slices.ContainsFunc(scope, func(permitted string) bool { return n.isWithin(name, permitted) || n.isWithin(permitted, name) })
 }
 
-func (n nameSpace) listMisspellings(r *rule, permits []*rule) (texts []string) {
+// listMisspellings compares the names in r with those in permits, in all of rules, and in the sorted registeredNames.
+func (n nameSpace) listMisspellings(r *rule, permits, rules []*rule, registeredNames []string) (texts []string) {
 	for _, name := range r.listTestedNames(n.entityType) {
 		if strings.Contains(name, "*") {
 			texts = append(texts, fmt.Sprintf("names %s::%q, but a name has no wildcard; use `in` with an ancestor, or `like`", n.entityType, name))
 			continue
 		}
 		if slices.ContainsFunc(permits, func(permit *rule) bool { return n.covers(permit, name) }) {
+			if similar, ok := n.findSimilarNameInUse(name, r, rules, registeredNames); ok {
+				texts = append(texts, fmt.Sprintf("names %s::%q, which nothing else names; a similar name is %q", n.entityType, name, similar))
+			}
 			continue
 		}
 		if similar, ok := n.findSimilarPrefix(name, permits); ok {
@@ -93,6 +99,55 @@ func (n nameSpace) findSimilarPrefix(name string, permits []*rule) (prefix strin
 	}
 	return "", false
 }
+
+// findSimilarNameInUse serves a name of r that a permit on a group or an ancestor covers, whatever its spelling. If no other of rules names
+// it and no registered name is within it, it returns the prefix of such a name that differs from it by one misspelled word.
+func (n nameSpace) findSimilarNameInUse(name string, r *rule, rules []*rule, registeredNames []string) (prefix string, ok bool) {
+	var policyNames []string
+	for _, other := range rules {
+		if other != r {
+			policyNames = append(policyNames, other.listTestedNames(n.entityType)...)
+		}
+	}
+	separator := string(n.separator)
+	segments := strings.Split(name, separator)
+	// Only the first segment that no name in use has can be the misspelled one.
+	for index, segment := range segments {
+		parent := strings.Join(append(segments[:index:index], ""), separator)
+		isInUse, similar := false, ""
+		for _, names := range [][]string{policyNames, registeredNames} {
+			for _, other := range names {
+				rest, isSibling := strings.CutPrefix(other, parent)
+				otherSegment, _, _ := strings.Cut(rest, separator)
+				isInUse = isInUse || isSibling && otherSegment == segment
+				if isSibling && !isInUse && similar == "" && isMisspelledWord(segment, otherSegment) {
+					similar = parent + otherSegment
+				}
+			}
+		}
+		if !isInUse {
+			return similar, similar != ""
+		}
+	}
+	return "", false
+}
+
+// isMisspelledWord is isSimilarSegment without the labels of siblings, such as "ab12c" and "ab12d", or "gate-a" and "gate-b".
+func isMisspelledWord(segment, other string) bool {
+	if strings.EqualFold(segment, other) {
+		return true
+	}
+	if strings.ContainsAny(segment, "0123456789") || !isSimilarSegment(segment, other) {
+		return false
+	}
+	const maxLabelSize = 2
+	otherWords := strings.FieldsFunc(other, isWordSeparator)
+	return !slices.ContainsFunc(strings.FieldsFunc(segment, isWordSeparator), func(word string) bool {
+		return len(word) <= maxLabelSize && !slices.Contains(otherWords, word)
+	})
+}
+
+func isWordSeparator(c rune) bool { return c == '-' || c == '_' || c == ' ' }
 
 // isSimilarSegment is findSimilarName, which also takes "opn" for "open", but not "get" for "set".
 func isSimilarSegment(segment, other string) bool {

@@ -2310,9 +2310,11 @@ type DryRunRequest struct {
 	// the member cannot order it.
 	Request []byte `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	// Refuses an ID that is older than its key with EXPIRED, as Submit would.
-	ChecksId      bool `protobuf:"varint,2,opt,name=checks_id,json=checksId,proto3" json:"checks_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ChecksId bool `protobuf:"varint,2,opt,name=checks_id,json=checksId,proto3" json:"checks_id,omitempty"`
+	// Asks for proposal_problems.
+	ChecksProposal bool `protobuf:"varint,3,opt,name=checks_proposal,json=checksProposal,proto3" json:"checks_proposal,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DryRunRequest) Reset() {
@@ -2359,14 +2361,25 @@ func (x *DryRunRequest) GetChecksId() bool {
 	return false
 }
 
+func (x *DryRunRequest) GetChecksProposal() bool {
+	if x != nil {
+		return x.ChecksProposal
+	}
+	return false
+}
+
 type DryRunResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The entry that the request would produce now.
 	Entry []byte `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
 	// Evaluation errors, which the log does not record.
-	Diagnostics   []string `protobuf:"bytes,2,rep,name=diagnostics,proto3" json:"diagnostics,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Diagnostics []string `protobuf:"bytes,2,rep,name=diagnostics,proto3" json:"diagnostics,omitempty"`
+	// For an administrator's proposal or its approval: one line for each mismatch
+	// of the policy and the registry that would disable a restriction, and for
+	// each attribute that resources would no longer inherit.
+	ProposalProblems []string `protobuf:"bytes,3,rep,name=proposal_problems,json=proposalProblems,proto3" json:"proposal_problems,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DryRunResponse) Reset() {
@@ -2409,6 +2422,13 @@ func (x *DryRunResponse) GetEntry() []byte {
 func (x *DryRunResponse) GetDiagnostics() []string {
 	if x != nil {
 		return x.Diagnostics
+	}
+	return nil
+}
+
+func (x *DryRunResponse) GetProposalProblems() []string {
+	if x != nil {
+		return x.ProposalProblems
 	}
 	return nil
 }
@@ -3271,13 +3291,15 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x12ListEventsResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x1d\n" +
 	"\n" +
-	"next_index\x18\x02 \x01(\x04R\tnextIndex\"F\n" +
+	"next_index\x18\x02 \x01(\x04R\tnextIndex\"o\n" +
 	"\rDryRunRequest\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12\x1b\n" +
-	"\tchecks_id\x18\x02 \x01(\bR\bchecksId\"H\n" +
+	"\tchecks_id\x18\x02 \x01(\bR\bchecksId\x12'\n" +
+	"\x0fchecks_proposal\x18\x03 \x01(\bR\x0echecksProposal\"u\n" +
 	"\x0eDryRunResponse\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12 \n" +
-	"\vdiagnostics\x18\x02 \x03(\tR\vdiagnostics\"\x12\n" +
+	"\vdiagnostics\x18\x02 \x03(\tR\vdiagnostics\x12+\n" +
+	"\x11proposal_problems\x18\x03 \x03(\tR\x10proposalProblems\"\x12\n" +
 	"\x10GetPolicyRequest\"\xbb\x01\n" +
 	"\x11GetPolicyResponse\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12#\n" +

@@ -1,0 +1,14 @@
+package certificate
+
+import "slices"
+
+// HasKind reports whether c has a change of one of kinds.
+func (c ChangeSet) HasKind(kinds ...ChangeKind) bool {
+	return slices.ContainsFunc(c, func(change Change) bool { return slices.Contains(kinds, change.Kind) })
+}
+
+// MayDisableRestriction reports whether c can make the policy and the registry disagree. A change of keys,
+// statuses or settings cannot, so no check of the registry delays a revocation.
+func (c ChangeSet) MayDisableRestriction() bool {
+	return c.HasKind(ChangeSetPolicy, ChangePutPrincipal, ChangePutResource, ChangeDeleteResource)
+}
