@@ -62,6 +62,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [fleet-approval](fleet-approval.md): One approval for many resources
 - [proposal-diffs](proposal-diffs.md): Showing what a proposal changes
 - [context-types](context-types.md): Denying a context value whose type would evade a restriction
+- [proposal-checks](proposal-checks.md): The checks of a proposal for every client, and why members do not decide by them
 - [restrictions-review](restrictions-review.md): Further ways to lose a restriction, which a review of those checks found
 - [silent-restrictions](silent-restrictions.md): Refusing changes that disable a restriction, and who enforces each check
 - [csv-import](csv-import.md): Importing principals without misreading them

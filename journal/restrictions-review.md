@@ -41,5 +41,4 @@ after a kill of all members, and after a wiped disk without `inherited-state.bin
 
 ## Limits
 
-- A permit on a whole group hides a misspelled action in that group, and a permit on an ancestor hides a misspelled resource.
-- A string of digits needs `--context-json` if a restriction compares its field only with strings, and the proxy's query parameters cannot carry one. A policy that also compares the field with an integer accepts both types.
+- A permit on a whole group hid a misspelled name, and the proxy could not carry a string of digits. Both are [fixed](proposal-checks.md).

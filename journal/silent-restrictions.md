@@ -5,7 +5,7 @@ Models that used the commands as administrators found seven ways to lose a restr
 ## Who enforces each check
 
 Members must agree on a check for ever, and make it while they order a block. So they get a check only if it is exact and takes linear time in the proposal.
-The commands make the others. `review` repeats the check against the registry and shows the inherited attributes, so a proposal from the Go client or the JSON API meets both once a reviewer uses the command.
+The commands make the others. `review` repeats the check against the registry and shows the inherited attributes, so a proposal from the Go client or the JSON API meets both once a reviewer uses the command. The Go client [now makes them too](proposal-checks.md).
 
 | Check | Members | Reason |
 |---|---|---|
