@@ -212,7 +212,7 @@ func ParseProposal(data []byte) (ChangeSet, error) { return LatestRules.ParsePro
 
 // ParseProposal is ParseChangeSet, and fails as soon as the changes exceed
 // MaxProposalItemCount or MaxProposalKeyCount or, from Rules3 on, hold thousands of members.
-// It also fails if v lacks a kind of change.
+// It also fails if v lacks a kind of change or of key.
 func (v RulesVersion) ParseProposal(data []byte) (ChangeSet, error) {
 	maxMemberCount := maxProposalMemberCount
 	if v < Rules3 {
@@ -328,7 +328,9 @@ func (c *Change) readKeys(input *cryptobyte.String) bool {
 }
 
 // needsRules5 reports whether the releases before Rules5 could not parse c.
-func (c *Change) needsRules5() bool { return c.Kind > ChangeSetLeaderOrder }
+func (c *Change) needsRules5() bool {
+	return c.Kind > ChangeSetLeaderOrder || slices.ContainsFunc(c.Keys, PrincipalKey.NeedsAssertion)
+}
 
 func writeName(name *string, builder *cryptobyte.Builder) { codec.AddString8(builder, *name) }
 

@@ -1,5 +1,10 @@
 package certificate
 
+import (
+	"fmt"
+	"slices"
+)
+
 // KeyClass says where a principal's private key is stored. It is registered under review, and policies can read it.
 type KeyClass uint8
 
@@ -21,4 +26,22 @@ func (c KeyClass) String() string { return formatEnum(keyClassNames, c) }
 func (c KeyClass) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
 
 // DefaultClass returns the class of k until a ChangeSetKeyClass sets one.
-func (k PrincipalKey) DefaultClass() KeyClass { return KeyClassFile }
+func (k PrincipalKey) DefaultClass() KeyClass {
+	switch {
+	case k.IsPasskey():
+		return KeyClassPasskey
+	case k.NeedsAssertion():
+		return KeyClassHardware
+	}
+	return KeyClassFile
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (c *KeyClass) UnmarshalText(text []byte) error {
+	index := slices.Index(keyClassNames, string(text))
+	if index < 1 {
+		return fmt.Errorf("key class %.40q is not one of %q", text, keyClassNames[1:])
+	}
+	*c = KeyClass(index)
+	return nil
+}

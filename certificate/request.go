@@ -99,15 +99,16 @@ type Request struct {
 	Payload []byte `json:"payload,omitempty"`
 	Parts   []Hash `json:"parts,omitempty"`
 
-	// Sign sets KeyID and Signature.
-	KeyID     KeyID     `json:"key_id"`
-	Signature Signature `json:"-"`
+	// Sign sets KeyID, Signature and, for a FIDO key or a passkey, Assertion.
+	KeyID     KeyID      `json:"key_id"`
+	Signature Signature  `json:"-"`
+	Assertion *Assertion `json:"assertion,omitzero"`
 }
 
 // Key returns the key under which the request is deduplicated and indexed.
 func (r *Request) Key() RequestKey { return NewRequestKey(r.Principal, r.ID) }
 
-// Digest hashes the request's content: every field but KeyID, Signature and
+// Digest hashes the request's content: every field but KeyID, Signature, Assertion and
 // Certificate, which may differ between retries. r must be valid.
 func (r *Request) Digest() Hash {
 	content := *r
@@ -124,9 +125,14 @@ type RequestSigner interface {
 	Sign(message []byte) ([64]byte, error)
 }
 
-// Sign validates r, and sets its KeyID and Signature.
+// GetSignerKey is NewPrincipalKey for the key of signer, without the time that its validation takes.
+func GetSignerKey(signer RequestSigner) (PrincipalKey, error) {
+	return convertPublicKey(signer.Public())
+}
+
+// Sign validates r, and sets its KeyID, Signature and Assertion.
 func (r *Request) Sign(councilID Hash, signer RequestSigner) error {
-	key, err := convertPublicKey(signer.Public())
+	key, err := GetSignerKey(signer)
 	if err != nil {
 		return err
 	}
@@ -134,17 +140,17 @@ func (r *Request) Sign(councilID Hash, signer RequestSigner) error {
 		return err
 	}
 	r.KeyID = key.ID()
-	r.Signature, err = signer.Sign(r.SigningBytes(councilID))
+	r.Signature, r.Assertion, err = SignMessage(signer, r.SigningBytes(councilID))
 	return err
 }
 
 // SigningBytes returns the message that the principal signs. r must be valid,
 // with its KeyID set.
 func (r *Request) SigningBytes(councilID Hash) []byte {
-	return RequestSigningBytes(councilID, r.Encode())
+	return slices.Concat([]byte(requestDomain), councilID[:], codec.Encode(r.estimateSize(), r.writeUnsigned))
 }
 
-// RequestSigningBytes is SigningBytes for a request that ParseRequest accepts.
+// RequestSigningBytes is SigningBytes for a request that ParseRequest accepts, and that has no Assertion.
 func RequestSigningBytes(councilID Hash, encoded []byte) []byte {
 	return slices.Concat([]byte(requestDomain), councilID[:], encoded[:len(encoded)-len(Signature{})])
 }
@@ -153,6 +159,9 @@ func RequestSigningBytes(councilID Hash, encoded []byte) []byte {
 func (r *Request) Encode() []byte {
 	return codec.Encode(r.estimateSize(), func(builder *cryptobyte.Builder) {
 		r.writeUnsigned(builder)
+		if r.Assertion != nil {
+			r.Assertion.Write(builder)
+		}
 		builder.AddBytes(r.Signature[:])
 	})
 }
@@ -161,7 +170,7 @@ func (r *Request) Encode() []byte {
 func (r *Request) estimateSize() int {
 	const fixedSize = 1 + 1 + 16 + 1 + 4 + 1 + 2 + (1 + 16 + 32 + 2) + 64
 	return fixedSize + len(r.Principal) + len(r.Justification) + len(r.Action) + len(r.Resource) + len(r.Context.encoded) +
-		len(r.Resources.encoded) + len(r.Target.Principal) + len(r.Certificate) + len(r.Payload) + len(r.Parts)*len(Hash{})
+		len(r.Resources.encoded) + len(r.Target.Principal) + len(r.Certificate) + len(r.Payload) + len(r.Parts)*len(Hash{}) + r.Assertion.getEncodedSize()
 }
 
 func (r *Request) writeUnsigned(builder *cryptobyte.Builder) {
@@ -248,7 +257,18 @@ func (r *Request) read(input *cryptobyte.String) bool {
 		input.ReadUint32((*uint32)(&r.KeyID)) && input.ReadUint8(&flags) && flags <= flagUrgent|flagBreakGlass &&
 		readString16(input, &r.Justification)
 	r.Urgent, r.BreakGlass = flags&flagUrgent != 0, flags&flagBreakGlass != 0
-	return ok && r.readBody(input, version == fleetRequestVersion) && r.getVersion() == version && input.CopyBytes(r.Signature[:])
+	return ok && r.readBody(input, version == fleetRequestVersion) && r.getVersion() == version && r.readSignature(input)
+}
+
+// readSignature takes the bytes before the last 64, if there are any, for an assertion.
+func (r *Request) readSignature(input *cryptobyte.String) bool {
+	if len(*input) > len(r.Signature) {
+		r.Assertion = new(Assertion)
+		if !r.Assertion.Read(input) {
+			return false
+		}
+	}
+	return input.CopyBytes(r.Signature[:])
 }
 
 func (r *Request) readBody(input *cryptobyte.String, isFleet bool) bool {

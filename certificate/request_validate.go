@@ -90,7 +90,7 @@ func (r *Request) validateFields() error {
 	if r.BreakGlass && strings.Trim(r.Justification, " \t\r\n") == "" {
 		return errors.New("a break-glass request needs a justification")
 	}
-	return errors.Join(r.ID.Validate(), ValidateName("principal", r.Principal), r.validateBody())
+	return errors.Join(r.ID.Validate(), ValidateName("principal", r.Principal), r.validateBody(), r.Assertion.Validate())
 }
 
 func (r *Request) validateBody() error {

@@ -54,6 +54,10 @@ type namedSigner struct {
 
 func (s namedSigner) Principal() string { return s.principal }
 
+func (s namedSigner) SignWithAssertion(message []byte) ([64]byte, *certificate.Assertion, error) {
+	return certificate.SignMessage(s.RequestSigner, message)
+}
+
 type ed25519Signer struct{ key ed25519.PrivateKey }
 
 func (s *ed25519Signer) Public() crypto.PublicKey { return s.key.Public() }

@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"crypto/x509"
 	"fmt"
 	"io"
 	"net/http"
@@ -32,7 +31,7 @@ type sessionCache struct {
 }
 
 type sessionKey struct {
-	publicKey string
+	publicKey certificate.PrincipalKey
 	// isSkewed selects a second session for times far from Client.Now, so that two times do not replace each other's grant.
 	isSkewed bool
 }
@@ -50,11 +49,11 @@ type issuedToken struct {
 }
 
 func (c *sessionCache) find(signer Signer, isSkewed bool) (*session, error) {
-	der, err := x509.MarshalPKIXPublicKey(signer.Public())
+	key, err := certificate.GetSignerKey(signer)
 	if err != nil {
-		return nil, fmt.Errorf("encode the signer's public key: %w", err)
+		return nil, err
 	}
-	name := sessionKey{string(der), isSkewed}
+	name := sessionKey{key, isSkewed}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.sessions == nil {

@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"bytes"
 	"context"
 	"crypto"
 	"crypto/ed25519"
@@ -75,6 +76,12 @@ func loadSigner(ctx context.Context, path string, data []byte, options Options) 
 	}
 	if block.Type == encryptedPKCS8Type {
 		return loadEncrypted(ctx, path, data, nil, options)
+	}
+	if publicKey, isFIDO := findFIDOKey(block.Bytes); isFIDO {
+		if options.AgentSocket == "" {
+			return nil, errors.New("a FIDO key can sign only through ssh-agent, and SSH_AUTH_SOCK is not set")
+		}
+		return loadFromAgent(ctx, options, publicKey, readPublicComment(path, publicKey))
 	}
 	signer, err := ssh.ParsePrivateKey(data)
 	if encrypted, ok := errors.AsType[*ssh.PassphraseMissingError](err); ok {
@@ -168,21 +175,28 @@ func readPublicComment(path string, publicKey ssh.PublicKey) string {
 	return comment
 }
 
+// privateEnvelope is the outer structure of an openssh-key-v1 file.
+type privateEnvelope struct {
+	Cipher, KDF, KDFOptions string
+	KeyCount                uint32
+	PublicKey, PrivateKey   []byte
+}
+
+func parsePrivateEnvelope(data []byte) (envelope privateEnvelope, isValid bool) {
+	rest, hasMagic := bytes.CutPrefix(data, []byte("openssh-key-v1\x00"))
+	isValid = hasMagic && ssh.Unmarshal(rest, &envelope) == nil
+	return envelope, isValid
+}
+
 // parsePrivateComment returns the comment of an unencrypted openssh-key-v1
 // Ed25519 or ECDSA key, which package ssh parses but does not expose.
 func parsePrivateComment(data []byte) string {
-	const magic = "openssh-key-v1\x00"
-	var envelope struct {
-		Cipher, KDF, KDFOptions string
-		KeyCount                uint32
-		PublicKey, PrivateKey   []byte
-	}
 	var header struct {
 		Check1, Check2 uint32
 		KeyType        string
 		Rest           []byte `ssh:"rest"`
 	}
-	if len(data) < len(magic) || ssh.Unmarshal(data[len(magic):], &envelope) != nil || ssh.Unmarshal(envelope.PrivateKey, &header) != nil {
+	if envelope, isValid := parsePrivateEnvelope(data); !isValid || ssh.Unmarshal(envelope.PrivateKey, &header) != nil {
 		return ""
 	}
 	// The comment follows two strings for Ed25519 and three for ECDSA.

@@ -1,18 +1,19 @@
 // Package keys loads the keys with which principals sign requests: Ed25519 and
 // ECDSA P-256 keys in OpenSSH files, with or without a passphrase, or held by
-// ssh-agent, which covers smart cards.
+// ssh-agent, which covers smart cards and FIDO keys.
 package keys
 
 import (
 	"context"
 	"crypto"
-	"crypto/ed25519"
 	"crypto/elliptic"
 	"crypto/rand"
 	"fmt"
 	"math/big"
 
 	"golang.org/x/crypto/ssh"
+
+	"github.com/bulwark-council/bulwark/certificate"
 )
 
 // SignatureSize is the size in bytes of a signature of either key type.
@@ -43,7 +44,7 @@ func newSigner(signer ssh.Signer, comment string) (*Signer, error) {
 	return &Signer{signer: signer, publicKey: publicKey, comment: comment}, nil
 }
 
-// Public returns an ed25519.PublicKey or a P-256 *ecdsa.PublicKey.
+// Public returns an ed25519.PublicKey, a P-256 *ecdsa.PublicKey or, for a FIDO key, a certificate.PrincipalKey.
 func (s *Signer) Public() crypto.PublicKey { return s.publicKey }
 
 // Comment returns the comment stored with the key, or "" if there is none.
@@ -54,13 +55,31 @@ func (s *Signer) Fingerprint() string { return ssh.FingerprintSHA256(s.signer.Pu
 
 // Sign returns the Ed25519 signature of message or, for a P-256 key, the
 // big-endian r and s of the ECDSA signature of its SHA-256 hash, with s in the
-// lower half of its range.
+// lower half of its range. It fails for a FIDO key, which needs SignWithAssertion.
 func (s *Signer) Sign(message []byte) ([SignatureSize]byte, error) {
-	signature, err := s.signer.Sign(rand.Reader, message)
-	if err != nil {
-		return [SignatureSize]byte{}, fmt.Errorf("sign with key %s: %w", s.Fingerprint(), err)
+	if isFIDOKey(s.signer.PublicKey()) {
+		return [SignatureSize]byte{}, fmt.Errorf("FIDO key %s signs only through SignWithAssertion", s.Fingerprint())
 	}
-	if _, ok := s.publicKey.(ed25519.PublicKey); !ok {
+	signature, _, err := s.SignWithAssertion(message)
+	return signature, err
+}
+
+// SignWithAssertion implements certificate.AssertionSigner.
+func (s *Signer) SignWithAssertion(message []byte) (signature [SignatureSize]byte, assertion *certificate.Assertion, err error) {
+	sshSignature, err := s.signer.Sign(rand.Reader, message)
+	if err != nil {
+		return signature, nil, fmt.Errorf("sign with key %s: %w", s.Fingerprint(), err)
+	}
+	signature, err = s.convertSignature(sshSignature)
+	if key, isFIDO := s.publicKey.(certificate.PrincipalKey); isFIDO && err == nil {
+		assertion = newFIDOAssertion(key, sshSignature)
+		err = key.VerifyWithAssertion(message, signature, assertion)
+	}
+	return signature, assertion, err
+}
+
+func (s *Signer) convertSignature(signature *ssh.Signature) ([SignatureSize]byte, error) {
+	if keyType := s.signer.PublicKey().Type(); keyType == ssh.KeyAlgoECDSA256 || keyType == ssh.KeyAlgoSKECDSA256 {
 		return convertECDSASignature(signature.Blob)
 	}
 	if len(signature.Blob) != SignatureSize {

@@ -56,7 +56,11 @@ func (c *Credit) Add(amount int, now time.Time) int {
 // getSignatureCost counts the signature of request, and those of a certificate that it cites.
 func getSignatureCost(request *certificate.Request) int {
 	const signaturesPerUnit = 3
-	return Unit * (1 + len(request.Certificate)/len(certificate.Signature{})/signaturesPerUnit)
+	unitCount := 1 + len(request.Certificate)/len(certificate.Signature{})/signaturesPerUnit
+	if request.Assertion != nil { // it is verified outside a batch
+		unitCount++
+	}
+	return Unit * unitCount
 }
 
 func getRetryCost(request *certificate.Request) int { return getSignatureCost(request) + TurnCost/2 }

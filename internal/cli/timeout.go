@@ -26,6 +26,12 @@ func (k *timedKey) Sign(message []byte) ([64]byte, error) {
 	return k.RequestSigner.Sign(message)
 }
 
+func (k *timedKey) SignWithAssertion(message []byte) ([64]byte, *certificate.Assertion, error) {
+	k.updateSigningTime(1)
+	defer k.updateSigningTime(-1)
+	return certificate.SignMessage(k.RequestSigner, message)
+}
+
 // updateSigningTime adds delta to activeCount, and returns the total time with a signature in progress.
 func (k *timedKey) updateSigningTime(delta int) time.Duration {
 	k.mutex.Lock()

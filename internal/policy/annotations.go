@@ -59,6 +59,7 @@ type obligations struct {
 	quota                          quotaRule
 	operation                      Operation
 	isBreakGlass                   bool
+	passkeyLimit                   int
 }
 
 // hasObligations reports whether an approval under the permit has a limit or an effect.
@@ -76,6 +77,10 @@ func (s *Set) parseAnnotations(compiled *rule, annotations []ast.AnnotationType)
 	for _, annotation := range annotations {
 		name, value := string(annotation.Key), string(annotation.Value)
 		isObligation, err := compiled.parseObligation(name, value)
+		if name == passkeysAnnotation && s.rulesVersion >= certificate.Rules5 {
+			isObligation = true
+			compiled.passkeyLimit, err = parsePasskeyLimit(value)
+		}
 		switch {
 		case err != nil:
 			return fmt.Errorf("@%s(%.80q): %w", name, value, err)
@@ -102,7 +107,7 @@ func isDescriptive(annotation string) bool {
 }
 
 func newUnknownAnnotationError(name string) error {
-	return fmt.Errorf("@%.80s is unknown, expected @reviewers, @review_period, @validity, @quota, @lease, @freeze or @break_glass; "+
+	return fmt.Errorf("@%.80s is unknown, expected @reviewers, @review_period, @validity, @quota, @lease, @freeze, @break_glass or @passkeys; "+
 		"if it is only a note for readers, rename it to @%s_%.80[1]s", name, noteAnnotation)
 }
 

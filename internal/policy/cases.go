@@ -36,6 +36,7 @@ type Case struct {
 	Context    certificate.Context `json:"context"`
 	BreakGlass bool                `json:"break_glass"`
 	Frozen     bool                `json:"frozen"`
+	SigningKey
 	// ResourceCount makes Resource one of a fleet of that size.
 	ResourceCount int `json:"resource_count"`
 	// Time defaults to the current time.
@@ -115,7 +116,7 @@ func (s *Set) runCase(file *CaseFile, example *Case) CaseResult {
 	request := Request{
 		Principal: &Principal{Name: example.Principal, Roles: principal.Roles, Attributes: principal.Attributes},
 		Action:    example.Action, Resource: example.Resource, Context: example.Context, BreakGlass: example.BreakGlass, FleetSize: example.ResourceCount,
-		Time: certificate.TimestampOf(example.Time), Environment: caseEnvironment{file.Resources, example.Frozen},
+		Time: certificate.TimestampOf(example.Time), Environment: caseEnvironment{file.Resources, example.Frozen}, Key: example.SigningKey,
 	}
 	if example.Time.IsZero() {
 		request.Time = certificate.TimestampOf(time.Now())

@@ -110,7 +110,7 @@ func findRequestAccess(node ast.IsNode) (access ast.StrOpNode, ok bool) {
 
 // buildExampleAttributes returns the attributes of Request::"current" for action.
 func (s *Set) buildExampleAttributes(action string) types.Record {
-	example := entities{hasResourceCount: s.hasResourceCount}
+	example := entities{hasResourceCount: s.hasResourceCount, hasKeyAttributes: s.rulesVersion >= certificate.Rules5, usage: usage{readsKey: true}}
 	switch action {
 	case ActionReview:
 		example.request = Request{Action: action, Approved: &certificate.Request{}, Requester: &Principal{}}
@@ -144,6 +144,9 @@ func (s *Set) findAccessProblem(r *rule, name types.String, isGuarded bool) stri
 	if !hasAttribute(ActionReview) {
 		if name == resourceCountAttribute {
 			return fmt.Sprintf("reads %s.%s, which needs rules version %d", currentUID, string(name), certificate.Rules3)
+		}
+		if isKeyAttribute(name) {
+			return fmt.Sprintf("reads %s.%s, which needs rules version %d", currentUID, string(name), certificate.Rules5)
 		}
 		return fmt.Sprintf("reads the attribute %s, but %s has only %s", name.MarshalCedar(), currentUID, slices.Sorted(s.buildExampleAttributes(ActionReview).Keys()))
 	}

@@ -18,7 +18,7 @@ func TestFindRequestProblems(t *testing.T) {
 	)
 	for _, test := range []struct{ scope, condition, expected string }{
 		{breaker, `R.break_glass && R.resource_count > 1 && R.time > datetime("2027-01-01")`, ""},
-		{breaker, `R.breakglass`, `the attribute "breakglass", but Request::"current" has only [approved_action break_glass justification requester resource_count time]`},
+		{breaker, `R.breakglass`, `the attribute "breakglass", but Request::"current" has only [approved_action break_glass justification key_attested key_class requester resource_count time user_verified]`},
 		{breaker, `R has breakglass && R["breakglass"]`, `the attribute "breakglass"`},
 		{breaker, `Request::"this".break_glass`, `names Request::"this"`},
 		{breaker, `R.justification like "CHG-*"`, "only [approval.review] have it"},

@@ -81,6 +81,8 @@ type Request struct {
 	// TimeLag is how far Time may be behind the true time. A request whose policies read the time is then evaluated twice.
 	TimeLag    time.Duration
 	BreakGlass bool
+	// Key describes the signature of Principal.
+	Key SigningKey
 	// FleetSize is the number of resources of a fleet request, or of the one
 	// that is reviewed, redeemed or revoked. It is 0 for any other request.
 	FleetSize int
@@ -110,8 +112,8 @@ func (r *Request) findResource() *Resource {
 type entities struct {
 	request Request
 	usage
-	hasResourceCount, inheritsBreakGlass    bool
-	principal, requester, resource, current types.Entity
+	hasResourceCount, inheritsBreakGlass, hasKeyAttributes bool
+	principal, requester, resource, current                types.Entity
 }
 
 // Get implements types.EntityGetter.
@@ -188,6 +190,9 @@ func (e *entities) buildCurrent(uid types.EntityUID) types.Entity {
 	}
 	if e.hasResourceCount {
 		attributes[resourceCountAttribute] = types.Long(max(1, e.request.FleetSize))
+	}
+	if e.hasKeyAttributes && e.readsKey {
+		e.request.Key.addAttributes(attributes)
 	}
 	if approved := e.request.Approved; approved != nil {
 		attributes["approved_action"] = types.String(approved.Action)

@@ -38,6 +38,9 @@ type Result struct {
 	Requirements                   []certificate.Requirement
 	Quotas                         []Quota
 	Operation                      Operation
+	// PasskeyLimit is the number of signatures, of the request and its approvals, that one portal
+	// may supply. It is 0 unless every satisfied permit has @passkeys. A forbid does not change it.
+	PasskeyLimit int
 
 	// deniedRequirements combines the reviewers of the satisfied permits, unless IsAllowed.
 	deniedRequirements []certificate.Requirement
@@ -220,6 +223,7 @@ func (e *evaluation) evaluateConditions() cedar.Diagnostic {
 		hasConditions = hasConditions || r.conditions != nil
 		e.wholeContext, e.hierarchy = e.wholeContext || r.wholeContext, e.hierarchy || r.hierarchy
 		e.principalName, e.resourcePath = e.principalName || r.principalName, e.resourcePath || r.resourcePath
+		e.readsKey = e.readsKey || r.readsKey
 		for _, name := range r.contextFields {
 			if _, ok := e.context[types.String(name)]; ok {
 				continue
@@ -249,7 +253,7 @@ func (e *evaluation) evaluateConditions() cedar.Diagnostic {
 
 func (s *Set) computeResult(e *evaluation) (result Result) {
 	e.hasResourceCount, e.inheritsBreakGlass = s.hasResourceCount, s.inheritsBreakGlass
-	e.guards = s.typeGuards
+	e.guards, e.hasKeyAttributes = s.typeGuards, s.rulesVersion >= certificate.Rules5
 	diagnostic := e.evaluateConditions()
 	for _, failure := range diagnostic.Errors {
 		result.addError(string(failure.PolicyID), e.explainError(failure.Message))
@@ -285,6 +289,7 @@ func (s *Set) computeResult(e *evaluation) (result Result) {
 	for _, permit := range permits {
 		result.deniedRequirements = mergeRequirements(result.deniedRequirements, permit.requirements)
 	}
+	result.PasskeyLimit = findPasskeyLimit(permits)
 	return result
 }
 
@@ -295,7 +300,10 @@ func (r *Result) addError(policyID, message string) {
 }
 
 func combinePermits(permits []*rule, request *Request) Result {
-	result := Result{IsAllowed: true, Reason: certificate.ReasonPermitted, PolicyIDs: make([]string, 0, len(permits))}
+	result := Result{IsAllowed: true, Reason: certificate.ReasonPermitted, PolicyIDs: make([]string, 0, len(permits)), PasskeyLimit: findPasskeyLimit(permits)}
+	if request.Key.Class == certificate.KeyClassPasskey && result.PasskeyLimit == 0 {
+		return denyPasskey(permits)
+	}
 	for _, permit := range permits {
 		if err := result.addPermit(permit, request); err != nil {
 			var failure Result

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -262,11 +263,13 @@ func (f *Fleet) Evaluate(request Request, visit func(resource string, result *Re
 	}
 	combined, merged := Result{IsAllowed: true}, map[*Result]bool{}
 	var requirements []certificate.Requirement
+	passkeyLimit := math.MaxInt
 	for resource, result := range f.EvaluateEach(request) {
 		isNew := !merged[result]
 		if isNew {
 			merged[result] = true
 			requirements = mergeRequirements(requirements, result.GetPermitRequirements())
+			passkeyLimit = min(passkeyLimit, result.PasskeyLimit)
 		}
 		if isNew && combined.IsAllowed {
 			if result.IsAllowed {
@@ -288,6 +291,7 @@ func (f *Fleet) Evaluate(request Request, visit func(resource string, result *Re
 	if !combined.IsAllowed {
 		combined.deniedRequirements = requirements
 	}
+	combined.PasskeyLimit = passkeyLimit
 	return combined
 }
 

@@ -33,7 +33,7 @@ const EntityHelp = `Policies see these entities:
   action     Action::"floodgate.open", which is in Action::"floodgate"
   resource   Resource::"floodgate/north/0001", which is in Resource::"floodgate/north" and Resource::"floodgate"
   context    the request's parameters, such as context.percent
-  Request::"current" has the attributes time, break_glass and resource_count`
+  Request::"current" has the attributes time, break_glass, resource_count, key_class, key_attested and user_verified`
 
 var (
 	syntaxErrorPattern = regexp.MustCompile(`^parser error: parse error at <input>:(\d+):(\d+) "(?:[^"\\]|\\.)*": (.*)$`)
@@ -104,6 +104,7 @@ type usage struct {
 	hierarchy      bool
 	time           bool
 	readsRequester bool
+	readsKey       bool
 }
 
 // Compile parses and checks a new policy text under the latest rules version.
@@ -304,6 +305,7 @@ func (u *usage) recordUsage(node ast.IsNode) (visitChildren bool) {
 		u.principalName = u.principalName || access.Value == nameAttribute
 		u.resourcePath = u.resourcePath || access.Value == pathAttribute
 		u.time, u.readsRequester = u.time || access.Value == timeAttribute, u.readsRequester || access.Value == requesterAttribute
+		u.readsKey = u.readsKey || isKeyAttribute(access.Value)
 		return true
 	}
 	u.contextFields = append(u.contextFields, string(access.Value))

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/policy"
 )
 
 // These queries tell the API who may read a request. No decision depends on them.
@@ -15,7 +16,7 @@ func (d *Directory) CanReview(principal *Principal, pending *Pending) bool {
 }
 
 func (d *Directory) isPermittedReviewer(principal *Principal, pending *Pending) bool {
-	return d.isEligibleReviewer(principal, pending, d.evaluateWithinLimit) && d.passesReviewRules(principal, pending)
+	return d.isEligibleReviewer(principal, pending, d.evaluateWithinLimit) && d.hasKeyForReviewRules(principal, pending)
 }
 
 // evaluateWithinLimit returns an empty verdict unless canEvaluate.
@@ -40,7 +41,7 @@ func (d *Directory) CanReviewEntry(principal *Principal, entry *certificate.Entr
 		pending = &Pending{Request: request, Requirements: entry.Decision.Requirements, input: &Input{request: *request}}
 	}
 	if principal.Name != request.Principal && slices.ContainsFunc(pending.Requirements, principal.meetsRequirement) {
-		return d.passesReviewRules(principal, pending)
+		return d.hasKeyForReviewRules(principal, pending)
 	}
 	return d.isPermittedReviewer(principal, pending)
 }
@@ -59,6 +60,13 @@ func (d *Directory) CanWithdrawFromEntry(principal *Principal, entry *certificat
 // approval of the request approved for any of its resources. It returns false once ctx ends.
 func (d *Directory) MayUseAnyResource(ctx context.Context, principal *Principal, kind certificate.RequestKind, approved *certificate.Request) bool {
 	request := d.newUseRequest(principal, kind, approved, approved.Resource)
+	return slices.ContainsFunc(principal.listDistinctKeys(), func(key *Key) bool {
+		request.Key = principal.describeKey(key.ID, key.PublicKey.NeedsAssertion())
+		return d.isAllowedForAnyResource(ctx, request, approved)
+	})
+}
+
+func (d *Directory) isAllowedForAnyResource(ctx context.Context, request policy.Request, approved *certificate.Request) bool {
 	if !approved.IsFleet() {
 		return d.estimateEvaluation(request) <= MaxInputCost*unitWork && d.Policy().Evaluate(request).IsAllowed
 	}

@@ -95,7 +95,7 @@ func (d *Directory) authenticateAll(inputs []*Input) (unverified []*Input) {
 
 // findBatchCheck succeeds if one Ed25519 signature is all that input needs verified.
 func (d *Directory) findBatchCheck(input *Input) (check certificate.SignatureCheck, ok bool) {
-	if input.Request() == nil || input.approval != nil || input.evidence != nil || input.isAuthentic.Load() {
+	if input.Request() == nil || input.approval != nil || input.evidence != nil || input.request.Assertion != nil || input.isAuthentic.Load() {
 		return check, false
 	}
 	_, key, err := d.findSigner(&input.request)
@@ -138,19 +138,33 @@ func (d *Directory) authenticateInput(input *Input) error {
 		if err := d.checkRequestNames(&input.request); err != nil {
 			return err
 		}
-		if !input.isAuthentic.Load() && !d.isSignedBy(key.PublicKey, input) {
-			return newSignatureError(&input.request)
+		if err := d.verifyRequestSignature(key.PublicKey, input); err != nil {
+			return err
 		}
 	}
 	return d.authenticateAttachment(input)
 }
 
-func (d *Directory) isSignedBy(key certificate.PrincipalKey, input *Input) bool {
-	message := certificate.RequestSigningBytes(d.councilID, input.encoded)
-	if ed25519Key, ok := key.Ed25519(); ok {
-		return d.verify([]certificate.SignatureCheck{{Key: ed25519Key, Message: message, Signature: input.request.Signature}})[0]
+// verifyRequestSignature returns ErrBadSignature unless input is known to be authentic, or key has signed its request.
+func (d *Directory) verifyRequestSignature(key certificate.PrincipalKey, input *Input) error {
+	request := &input.request
+	if input.isAuthentic.Load() {
+		return nil
 	}
-	return key.Verify(message, input.request.Signature)
+	if ed25519Key, ok := key.Ed25519(); ok && request.Assertion == nil {
+		check := certificate.SignatureCheck{Key: ed25519Key, Message: certificate.RequestSigningBytes(d.councilID, input.encoded), Signature: request.Signature}
+		if d.verify([]certificate.SignatureCheck{check})[0] {
+			return nil
+		}
+		return newSignatureError(request)
+	}
+	switch err := key.VerifyWithAssertion(request.SigningBytes(d.councilID), request.Signature, request.Assertion); {
+	case errors.Is(err, certificate.ErrInvalidSignature):
+		return newSignatureError(request)
+	case err != nil:
+		return fmt.Errorf("%w: request %s of %s: %w", ErrBadSignature, request.ID, request.Principal, err)
+	}
+	return nil
 }
 
 func newSignatureError(request *certificate.Request) error {

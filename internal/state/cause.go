@@ -69,12 +69,12 @@ func (d *Directory) ExplainAction(request *certificate.Request) Cause {
 }
 
 // explainUncountedReview returns why review of pending does not count now.
-func (d *Directory) explainUncountedReview(pending *Pending, review Review, hasEligibleRole bool) Cause {
+func (d *Directory) explainUncountedReview(pending *Pending, review Review, isEligible bool) Cause {
 	reviewer, denial := d.checkSigner(review.Principal, review.KeyID)
 	if denial != 0 {
 		return Cause{Reason: denial}
 	}
-	if !hasEligibleRole {
+	if !isEligible {
 		return Cause{Reason: certificate.ReasonNotReviewer}
 	}
 	if limit := getReviewWorkLimit(pending); d.estimateReviewRules(reviewer, pending, limit) > limit {

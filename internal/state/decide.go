@@ -34,6 +34,9 @@ func addSeconds(start certificate.Timestamp, seconds uint32) certificate.Timesta
 func (e *executor) decideRequest(input *Input) certificate.Decision {
 	request := &input.request
 	principal, denial := e.checkSigner(request.Principal, request.KeyID)
+	if denial == 0 && request.Assertion.IsFromPasskey() {
+		denial = e.checkPasskeyKind(request.Kind)
+	}
 	if denial != 0 {
 		return deny(denial)
 	}
@@ -79,6 +82,7 @@ func (d *Directory) newActionRequest(principal *Principal, request *certificate.
 	return policy.Request{
 		Principal: principal.Principal, Action: request.Action, Resource: request.Resource, Context: request.Context,
 		Time: d.time, TimeLag: d.timeLag.duration, BreakGlass: request.BreakGlass, FleetSize: request.Resources.Len(), Environment: d,
+		Key: principal.describeSignature(request),
 	}
 }
 
@@ -150,6 +154,9 @@ func (d *Directory) Explain(request *certificate.Request, now certificate.Timest
 		active := slices.IndexFunc(principal.Keys, func(key Key) bool { return key.Status == StatusActive })
 		signed.KeyID = principal.Keys[max(active, 0)].ID
 	}
+	if _, key, err := d.findSigner(&signed); err == nil {
+		signed.Assertion = certificate.NewPlaceholderAssertion(key.PublicKey)
+	}
 	if err := signed.Validate(); err != nil {
 		return Explanation{}, err
 	}
@@ -173,7 +180,7 @@ func (d *Directory) Explain(request *certificate.Request, now certificate.Timest
 	}
 	decision := e.decideMetered(input, metering)
 	decision.PolicyDigest = d.registry.policy.Digest()
-	if decision.Reason == certificate.ReasonNoPermit && !signed.IsFleet() {
+	if decision.Reason == certificate.ReasonNoPermit && len(e.details) == 0 && !signed.IsFleet() {
 		e.details = append(e.details, d.describeEntities(&signed))
 	}
 	return Explanation{decision, e.details}, nil

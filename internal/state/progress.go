@@ -27,31 +27,33 @@ func (d *Directory) GetProgress(pending *Pending) Progress {
 	if pending.isAction() && !d.canEvaluate(pending) { // every review is refused for its cost
 		return Progress{Remaining: pending.Requirements, BlockingReason: cmp.Or(d.CheckPending(pending), certificate.ReasonCapacityExceeded)}
 	}
-	required, eligible, cause := d.predictDecision(pending)
+	required, eligible, limited, cause := d.predictDecision(pending)
 	if denial := d.CheckPending(pending); denial != 0 {
 		cause = Cause{Reason: denial}
 	}
-	progress := Progress{Remaining: d.listUnfilledRequirements(pending, required), BlockingReason: cause.Reason, Cause: cause}
-	counted := append(d.listApprovers(pending), d.listReviewers(pending, false)...)
+	progress := Progress{Remaining: d.listUnfilledRequirements(limited, required), BlockingReason: cause.Reason, Cause: cause}
+	counted := append(d.listApprovers(limited), d.listReviewers(pending, false)...)
 	for _, review := range pending.Reviews {
 		reviewer, _ := d.FindPrincipal(review.Principal) // a principal is never removed
-		hasEligibleRole := slices.ContainsFunc(eligible, reviewer.meetsRequirement)
-		if !slices.Contains(counted, reviewer) || !hasEligibleRole {
+		_, isWithinPasskeyLimit := limited.findReview(review.Principal)
+		isEligible := isWithinPasskeyLimit && slices.ContainsFunc(eligible, reviewer.meetsRequirement)
+		if !slices.Contains(counted, reviewer) || !isEligible {
 			progress.UncountedReviewers = append(progress.UncountedReviewers, review.Principal)
-			progress.UncountedReviewCauses = append(progress.UncountedReviewCauses, d.explainUncountedReview(pending, review, hasEligibleRole))
+			progress.UncountedReviewCauses = append(progress.UncountedReviewCauses, d.explainUncountedReview(pending, review, isEligible))
 		}
 	}
 	return progress
 }
 
-// predictDecision returns the reviewers that pending needs now, the roles that may review it, and why it would be denied after those reviews.
-func (d *Directory) predictDecision(pending *Pending) (required, eligible []certificate.Requirement, cause Cause) {
+// predictDecision returns the reviewers that pending needs now, the roles that may review it,
+// the result of limitPasskeyApprovals, and why it would be denied after those reviews.
+func (d *Directory) predictDecision(pending *Pending) (required, eligible []certificate.Requirement, limited *Pending, cause Cause) {
 	if !pending.isAction() {
 		required = d.listGovernanceRequirements()
-		return required, required, Cause{Reason: d.checkPendingChanges(pending)}
+		return required, required, pending, Cause{Reason: d.checkPendingChanges(pending)}
 	}
 	result := d.evaluatePending(pending)
-	return result.Requirements, d.listEligibleRoles(pending, result), d.explainAction(pending, result)
+	return result.Requirements, d.listEligibleRoles(pending, result), d.limitPasskeyApprovals(pending, result.PasskeyLimit), d.explainAction(pending, result)
 }
 
 // denialRecord caches the result of checkPendingChanges, which holds for the same states as a precheck.
@@ -91,10 +93,16 @@ func (d *Directory) listUnfilledRequirements(pending *Pending, required []certif
 	return remaining
 }
 
-// AwaitsReview reports whether a review of pending by principal would count now.
+// AwaitsReview reports whether a review of pending by principal, with any of its keys, would count now.
 func (d *Directory) AwaitsReview(principal *Principal, pending *Pending) bool {
-	explanation, err := d.Explain(&certificate.Request{
-		Kind: certificate.RequestReview, ID: pending.Request.ID, Principal: principal.Name, Target: pending.Request.AsTarget(), Approve: true,
-	}, d.time)
-	return err == nil && explanation.Decision.Outcome == certificate.OutcomeAccepted
+	if _, hasReviewed := pending.findReview(principal.Name); hasReviewed && len(principal.listDistinctKeys()) > 1 &&
+		!slices.Contains(d.GetProgress(pending).UncountedReviewers, principal.Name) {
+		return false // an approval with another key would be accepted, and add nothing
+	}
+	return slices.ContainsFunc(principal.listDistinctKeys(), func(key *Key) bool {
+		explanation, err := d.Explain(&certificate.Request{
+			Kind: certificate.RequestReview, ID: pending.Request.ID, Principal: principal.Name, KeyID: key.ID, Target: pending.Request.AsTarget(), Approve: true,
+		}, d.time)
+		return err == nil && explanation.Decision.Outcome == certificate.OutcomeAccepted
+	})
 }

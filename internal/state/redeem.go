@@ -127,6 +127,7 @@ func (d *Directory) newUseRequest(principal *Principal, kind certificate.Request
 
 func (d *Directory) evaluateUse(principal *Principal, input *Input, cited *citedApproval) policy.Result {
 	request := d.newUseRequest(principal, input.request.Kind, cited.request, cited.resource)
+	request.Key = principal.describeSignature(&input.request)
 	if cited.resource == "" {
 		return d.groupResources(input, request, cited.request.Resources).Evaluate(request, nil)
 	}
@@ -167,6 +168,8 @@ func (e *executor) decideUse(principal *Principal, input *Input) certificate.Dec
 			return e.denyByPolicy(&result)
 		}
 		decision.PolicyIDs = result.PolicyIDs
+	} else if !e.mayWithdraw(request, cited.request.KeyID) {
+		return deny(certificate.ReasonNoPermit)
 	}
 	if denial != 0 {
 		return denyBecauseOf(denial, cited.index)

@@ -15,6 +15,8 @@ type Review struct {
 	Principal string
 	KeyID     certificate.KeyID
 	Approve   bool
+	// IsUserVerified is that of the signature's assertion.
+	IsUserVerified bool
 }
 
 // Pending is a request that waits for reviewers.
@@ -165,18 +167,23 @@ func (e *executor) decideReviewOrCancel(principal *Principal, request *certifica
 	switch {
 	case pending.Request.Digest() != request.Target.Digest:
 		denial = certificate.ReasonDigestMismatch
-	case isCancel && isRequester:
+	case isCancel && isRequester && e.mayWithdraw(request, pending.Request.KeyID):
 	case isCancel:
 		denial = certificate.ReasonNotRequester
 	case isRequester:
 		denial = certificate.ReasonSelfReview
 	case e.isWithdrawal(principal, pending, request):
+		if approval, _ := pending.findReview(principal.Name); !e.mayWithdraw(request, approval.KeyID) {
+			denial = certificate.ReasonNotReviewer
+		}
 	case !e.isEligibleReviewer(principal, pending, e.evaluatePendingOnce):
 		denial = certificate.ReasonNotReviewer
-	case e.hasValidReview(principal, pending):
+	case !e.mayCountPasskeyReview(pending, request):
+		denial = certificate.ReasonNotReviewer
+	case e.hasValidReview(principal, pending) && !e.changesKeyOfApproval(principal, pending, request):
 		denial = certificate.ReasonAlreadyReviewed
 	default:
-		if result := e.evaluateReview(principal, pending); !result.IsAllowed {
+		if result := e.evaluateReview(principal, pending.withReview(newReviewRecord(request))); !result.IsAllowed {
 			decision := e.denyByPolicy(&result)
 			decision.RelatedIndex = pending.Index
 			return decision
@@ -199,6 +206,7 @@ func (d *Directory) newReviewRequest(reviewer *Principal, pending *Pending) poli
 	return policy.Request{
 		Principal: reviewer.Principal, Action: policy.ActionReview, Resource: pending.Request.Resource, Context: pending.Request.Context,
 		Time: d.time, TimeLag: d.timeLag.duration, FleetSize: pending.Request.Resources.Len(), Approved: pending.Request, Requester: requester.Principal, Environment: d,
+		Key: reviewer.describeReviewKey(pending),
 	}
 }
 
@@ -237,16 +245,13 @@ func (d *Directory) canWithdraw(principal *Principal, pending *Pending) bool {
 		slices.ContainsFunc(pending.Reviews, func(review Review) bool { return review.Approve && review.Principal == principal.Name })
 }
 
-// applyReview replaces the principal's earlier review, which is withdrawn or whose key is no longer active.
+// applyReview replaces the principal's earlier review, which is withdrawn, or whose key is no longer active or of another class.
 func (e *executor) applyReview(request *certificate.Request) error {
 	previous, ok := e.FindPending(request.Target.Principal, request.Target.ID)
 	if !ok {
 		return errors.New("the reviewed request is not pending")
 	}
-	pending := *previous
-	pending.Reviews = slices.DeleteFunc(slices.Clone(previous.Reviews), func(review Review) bool { return review.Principal == request.Principal })
-	pending.Reviews = append(pending.Reviews, Review{request.Principal, request.KeyID, request.Approve})
-	e.putPending(&pending)
+	e.putPending(previous.withReview(newReviewRecord(request)))
 	return nil
 }
 
@@ -351,6 +356,7 @@ func (e *executor) decideReviewed(pending *Pending, mayApprove bool) (decision c
 		return decision, false
 	}
 	result := e.evaluatePendingOnce(pending)
+	pending = e.limitPasskeyApprovals(pending, result.PasskeyLimit)
 	reviewers, ok := e.findDecidingApprovers(pending, result)
 	if !ok {
 		return decision, false

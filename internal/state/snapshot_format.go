@@ -40,7 +40,7 @@ import (
 //	           ‖ sections, which snapshotSection defines
 //	           ‖ only if a row is reserved: owners of the uses, quotas, leases and freezes, in that order
 //	pending  = index: u64 ‖ time ‖ deadline: time ‖ request: bytes16 ‖ change_set: bytes32 ‖ list<requirement>
-//	           ‖ reviews: list32<principal: bytes8 ‖ key_id: u32 ‖ approve: bool>
+//	           ‖ reviews: list32<principal: bytes8 ‖ key_id: u32 ‖ flags: u8, with 1 for approve and 2 for user_verified>
 //	pass     = next_index: u64 ‖ end_index: u64
 //	table<V> = list32<key: bytes16 ‖ expiry: time ‖ V>, sorted by key
 //	owners   = list32<key: bytes16 ‖ principal: bytes8>, sorted by key
@@ -354,8 +354,30 @@ func (p *Pending) write(builder *cryptobyte.Builder) {
 	for _, review := range p.Reviews {
 		codec.AddString8(builder, review.Principal)
 		builder.AddUint32(uint32(review.KeyID))
-		codec.AddBool(builder, review.Approve)
+		builder.AddUint8(review.encodeFlags())
 	}
+}
+
+const (
+	reviewFlagApprove = 1 << iota
+	reviewFlagUserVerified
+)
+
+func (r *Review) encodeFlags() (flags uint8) {
+	if r.Approve {
+		flags |= reviewFlagApprove
+	}
+	if r.IsUserVerified {
+		flags |= reviewFlagUserVerified
+	}
+	return flags
+}
+
+func (r *Review) readFlags(input *cryptobyte.String) bool {
+	var flags uint8
+	ok := input.ReadUint8(&flags)
+	r.Approve, r.IsUserVerified = flags&reviewFlagApprove != 0, flags&reviewFlagUserVerified != 0
+	return ok && flags == r.encodeFlags()
 }
 
 func (d *Directory) readPending(input *cryptobyte.String) bool {
@@ -368,7 +390,7 @@ func (d *Directory) readPending(input *cryptobyte.String) bool {
 		}) &&
 		repeatCounted(input, func() bool {
 			var review Review
-			ok := codec.ReadString8(input, &review.Principal) && input.ReadUint32((*uint32)(&review.KeyID)) && codec.ReadBool(input, &review.Approve)
+			ok := codec.ReadString8(input, &review.Principal) && input.ReadUint32((*uint32)(&review.KeyID)) && review.readFlags(input)
 			p.Reviews = append(p.Reviews, review)
 			return ok
 		})

@@ -47,7 +47,7 @@ func checkEntry(request *certificate.Request, candidate *certificate.Certificate
 
 // encodeWithoutSignature omits the signature, because a retry is signed again and ECDSA is randomized.
 func encodeWithoutSignature(request certificate.Request) []byte {
-	request.Signature = certificate.Signature{}
+	request.Signature, request.Assertion = certificate.Signature{}, nil
 	return request.Encode()
 }
 
