@@ -2,22 +2,14 @@ package certificate
 
 import (
 	"fmt"
-	"slices"
-	"sync"
 	"sync/atomic"
 )
-
-// verifiedHeaderCount is the size of the direct-mapped cache of verified QCs.
-const verifiedHeaderCount = 256
 
 // Verifier verifies certificates offline under the latest membership that it
 // knows. It verifies a recent QC only once, and is safe for concurrent use.
 type Verifier struct {
 	council  atomic.Pointer[Council]
-	verified [verifiedHeaderCount]struct {
-		sync.Mutex
-		CertifiedHeader
-	}
+	verified HeaderCache
 }
 
 // NewVerifier returns a verifier that trusts council.
@@ -62,18 +54,5 @@ func (v *Verifier) VerifyHeader(certified *CertifiedHeader) error {
 		}
 		return fmt.Errorf("%w; fetch a fresh certificate", newHeaderError(header, ErrSupersededMembership))
 	}
-	// Holding the lock makes concurrent callers with one QC share one verification.
-	slot := &v.verified[header.Height%verifiedHeaderCount]
-	slot.Lock()
-	defer slot.Unlock()
-	if len(slot.QC.Signers) > 0 && slot.Header == *header && slot.QC.Statement == certified.QC.Statement &&
-		slices.Equal(slot.QC.Signers, certified.QC.Signers) && slices.Equal(slot.QC.Signatures, certified.QC.Signatures) {
-		return nil
-	}
-	if err := certified.Verify(council.ID(), council.Membership()); err != nil {
-		return err
-	}
-	slot.Header = *header
-	slot.QC = QC{certified.QC.Statement, slices.Clone(certified.QC.Signers), slices.Clone(certified.QC.Signatures)}
-	return nil
+	return v.verified.Verify(certified, council.ID(), council.Membership())
 }
