@@ -22,7 +22,7 @@ func (g *Guard) UpdatePin(ctx context.Context) error {
 
 // loadPin reads the council file, unless it is older than MaxPinAge.
 func (g *Guard) loadPin() (*certificate.Council, error) {
-	confirmation := pinfile.LoadConfirmation(g.councilPath) // first, because another process writes it last
+	confirmation := g.loadConfirmation() // first, because another process writes it last
 	pinned, err := g.pinCache.loadCouncil(g.councilPath)
 	if err != nil {
 		return nil, fmt.Errorf("read the pin: %w", err)
@@ -37,6 +37,10 @@ func (g *Guard) loadPin() (*certificate.Council, error) {
 	return pinned, nil
 }
 
+func (g *Guard) loadConfirmation() pinfile.Confirmation {
+	return g.pinCache.loadConfirmation(g.councilPath, g.getRenewalAge())
+}
+
 // getRenewalAge is also the error of the clock that a confirmation's time may have.
 func (g *Guard) getRenewalAge() time.Duration { return pinfile.GetRenewalAge(g.MaxPinAge) }
 
@@ -48,7 +52,7 @@ func (g *Guard) confirmPin(ctx context.Context, pinned *certificate.Council) (*c
 	if err != nil {
 		return nil, fmt.Errorf("confirm %s: %w", g.councilPath, err)
 	}
-	recordedAt := pinfile.NewPin(pinned, pinfile.LoadConfirmation(g.councilPath), g.getRenewalAge()).ConfirmedAt
+	recordedAt := pinfile.NewPin(pinned, g.loadConfirmation(), g.getRenewalAge()).ConfirmedAt
 	if latest == pinned && startedAt.Sub(recordedAt) <= g.getRenewalAge() {
 		return latest, nil
 	}

@@ -1,6 +1,8 @@
 package enforce
 
 import (
+	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -28,5 +30,38 @@ func TestPinIsParsedOnlyAfterItChanges(t *testing.T) {
 		}
 		require.NoError(t, os.WriteFile(path, append(data, '\n'), 0o600))
 		require.Equal(t, "the council of a changed file is reused", require.Value(guard.loadPin()) == first, false)
+	})
+}
+
+func TestSettledPinIsReadAgainOnlyAfterItChanges(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		path, modifiedAt := filepath.Join(t.TempDir(), "council.json"), time.Now().Add(-time.Minute)
+		require.Value(pinfile.Store(path, council.Pinned, time.Now()))
+		data := require.Value(os.ReadFile(path))
+		damaged := bytes.Repeat([]byte("x"), len(data))
+		writeFile := func(path string, data []byte, modifiedAt time.Time) {
+			require.NoError(t, errors.Join(os.WriteFile(path, data, 0o600), os.Chtimes(path, modifiedAt, modifiedAt)))
+		}
+		guard := New(council.Connect(client.Options{}), apitest.NewSigner("device-0"), path)
+		for name, test := range map[string]struct {
+			firstModifiedAt time.Time
+			change          func()
+			isRead          bool
+		}{
+			"the same metadata": {modifiedAt, func() { writeFile(path, damaged, modifiedAt) }, false},
+			"a recent write":    {time.Now(), func() { writeFile(path, damaged, time.Now()) }, true},
+			"another time":      {modifiedAt, func() { writeFile(path, damaged, modifiedAt.Add(time.Second)) }, true},
+			"another size":      {modifiedAt, func() { writeFile(path, damaged[1:], modifiedAt) }, true},
+			"another file": {modifiedAt, func() {
+				writeFile(path+".new", damaged, modifiedAt)
+				require.NoError(t, os.Rename(path+".new", path))
+			}, true},
+		} {
+			writeFile(path, data, test.firstModifiedAt)
+			require.Value(guard.loadPin())
+			test.change()
+			_, err := guard.loadPin()
+			require.Equal(t, "whether the damage is found after "+name, err != nil, test.isRead)
+		}
 	})
 }
