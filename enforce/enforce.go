@@ -88,12 +88,13 @@ type Guard struct {
 	councilPath string
 	unverified  unverifiedQueue
 	pinCache    *pinCache
+	limiter     *redemptionLimiter
 }
 
 // New returns a guard that redeems as signer. It reads the pin from the council
 // file at councilPath for each redemption, and stores membership changes there.
 func New(councilClient *client.Client, signer client.Signer, councilPath string) *Guard {
-	return &Guard{DefaultMaxPinAge, defaultRequestTimeout, DefaultUpstreamTimeout, slog.Default(), councilClient, signer, councilPath, newUnverifiedQueue(), new(pinCache)}
+	return &Guard{DefaultMaxPinAge, defaultRequestTimeout, DefaultUpstreamTimeout, slog.Default(), councilClient, signer, councilPath, newUnverifiedQueue(), new(pinCache), newRedemptionLimiter()}
 }
 
 // Redeem uses the approval in the contents of a certificate file. It succeeds
@@ -117,6 +118,10 @@ func (g *Guard) Redeem(ctx context.Context, encoded []byte, action, resource str
 			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
 	}
+	if err := g.limiter.acquireSlot(ctx); err != nil {
+		return nil, err
+	}
+	defer g.limiter.releaseSlot()
 	// One member can pass a redemption on, but acting on it takes a confirmation by f + 1.
 	if time.Since(g.client.GetConfirmation().Time) >= client.ConfirmationLifetime {
 		if pinned, err = g.confirmPin(ctx, pinned); err != nil {

@@ -34,7 +34,7 @@ func FromContext(ctx context.Context) (*Approval, bool) {
 // for the action and resource that getTarget names. Otherwise it answers 401
 // without a certificate, 409 for one that has been used, 410 for an expired one,
 // which may have been used, 403 for any other that permits nothing, 429 in a
-// flood of forged ones, and 503 if the council cannot be asked or the pin is stale.
+// flood of forged ones or after ErrBusy, and 503 if the council cannot be asked or the pin is stale.
 func (g *Guard) Middleware(getTarget func(*http.Request) (action, resource string), next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		encoded, ok := readCertificateHeader(writer, request)
@@ -106,7 +106,7 @@ func chooseStatus(err error) int {
 		return http.StatusRequestEntityTooLarge
 	case isMalformed:
 		return http.StatusBadRequest
-	case errors.Is(err, errBodyMemoryFull), errors.Is(err, errUnverifiedMemoryFull):
+	case errors.Is(err, errBodyMemoryFull), errors.Is(err, errUnverifiedMemoryFull), errors.Is(err, ErrBusy):
 		return http.StatusTooManyRequests
 	case isDenied && denied.Reason == certificate.ReasonApprovalExpired: // the council forgets a use at the expiry
 		return http.StatusGone
