@@ -44,7 +44,8 @@ type confirmer struct {
 	// poolQueriedAt is the start of the last renewal at the connected members.
 	poolQueriedAt time.Time
 	// round is the one in progress, which all calls share, or nil.
-	round *confirmationRound
+	round     *confirmationRound
+	refresher refresher
 }
 
 // confirmationRound follows the membership changes until the members confirm the latest.
@@ -71,6 +72,7 @@ func (c *Client) UpdateCouncil(ctx context.Context) (*certificate.Council, error
 		return c.Council(), err
 	}
 	startedAt := time.Now()
+	c.refreshConfirmation(ctx)
 	err := c.confirmUntil(ctx, func() bool { return c.isConfirmed(ConfirmationLifetime) && !c.confirmer.latest.Time.Before(startedAt) })
 	return c.Council(), err
 }
@@ -305,11 +307,8 @@ func (c *Client) startPoolRenewal() {
 	}
 	c.confirmer.poolQueriedAt = startedAt
 	c.streams.Go(func() {
-		currentCount := c.countCurrentMembers(council, connected[:requiredCount])
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if currentCount == requiredCount && c.Council() == council && startedAt.After(c.confirmer.latest.Time) {
-			c.recordConfirmation(Confirmation{council.Membership().Hash(), startedAt})
+		if c.countCurrentMembers(council, connected[:requiredCount]) == requiredCount {
+			c.recordRenewal(council, startedAt)
 		}
 	})
 }

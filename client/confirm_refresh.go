@@ -1,0 +1,84 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/wait"
+)
+
+// A device needs a confirmation that began after its redemption did. Calls that shared confirmationRounds would wait for the
+// rest of one round and the whole next one, and would start a round in each round trip, however short. So a client
+// whose membership is confirmed first tries a refresh: the first step of a round, at a fixed pace and overlapping others.
+
+const (
+	// refreshInterval is the least time between the starts of two refreshes. With the
+	// longest round trip of a national network it is below the time of a decision.
+	refreshInterval = 10 * time.Millisecond
+	// maxRefreshCount bounds the refreshes in progress, so that a slow council gets fewer.
+	maxRefreshCount = 8
+)
+
+// refresher is guarded by Client.mutex.
+type refresher struct {
+	// next is closed at the end of the refresh that has not started yet. It is nil if no call waits for one.
+	next      chan struct{}
+	startedAt time.Time
+	// slots has an element for each refresh in progress.
+	slots chan struct{}
+}
+
+// refreshConfirmation returns at the end of a refresh that starts during the call. That records a confirmation, unless a member knows
+// of a successor or too few are current. It returns at once if the last confirmation has expired, since only a round can replace that.
+func (c *Client) refreshConfirmation(ctx context.Context) {
+	c.mutex.Lock()
+	r, membershipEnded := &c.confirmer.refresher, c.membershipLifetime.Done()
+	if c.lifetime.Err() != nil || !c.isConfirmed(ConfirmationLifetime) {
+		c.mutex.Unlock()
+		return
+	}
+	if r.slots == nil {
+		r.slots = make(chan struct{}, maxRefreshCount)
+	}
+	if r.next == nil {
+		r.next = make(chan struct{})
+		delay := refreshInterval - time.Since(r.startedAt)
+		c.streams.Go(func() { c.runRefresh(delay) })
+	}
+	finished := r.next
+	c.mutex.Unlock()
+	select {
+	case <-finished:
+	case <-membershipEnded:
+	case <-ctx.Done():
+	}
+}
+
+func (c *Client) runRefresh(delay time.Duration) {
+	r := &c.confirmer.refresher
+	if delay > 0 {
+		_ = wait.Sleep(c.lifetime, delay) // after Close the query fails at once
+	}
+	r.slots <- struct{}{}
+	defer func() { <-r.slots }()
+
+	c.mutex.Lock()
+	finished, council, startedAt := r.next, c.Council(), time.Now()
+	defer close(finished)
+	r.next, r.startedAt = nil, startedAt
+	hasEndpoints, ctx := council.Membership() == c.membership, c.membershipLifetime
+	c.mutex.Unlock()
+	if hasEndpoints && c.queryNearestMembers(ctx, council) {
+		c.recordRenewal(council, startedAt)
+	}
+}
+
+// recordRenewal records that f + 1 current members, asked at startedAt, knew of no successor of the membership of council.
+func (c *Client) recordRenewal(council *certificate.Council, startedAt time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.Council() == council && startedAt.After(c.confirmer.latest.Time) {
+		c.recordConfirmation(Confirmation{council.Membership().Hash(), startedAt})
+	}
+}
