@@ -12,8 +12,8 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 )
 
-// A principal's row proves itself by its public key. Almost any text is a valid
-// resource name, so the checks below find the rows that annotate a sheet.
+// Almost any text is a valid resource name, and any word is a valid principal, so the checks
+// below find the rows that annotate a sheet. A principal's row with a public key needs none.
 
 var (
 	totalPattern = regexp.MustCompile(`^(?i:(?:sub|grand )?totals?|sum):?$`)
@@ -28,7 +28,7 @@ func (t *table) checkNotHeader(cells []string) error {
 	hasColumn := func(name string) bool {
 		return slices.ContainsFunc(cells, func(cell string) bool { return parseColumn(cell).name == name })
 	}
-	if hasColumn(principalColumn) && hasColumn(publicKeyColumn) || hasColumn(resourceColumn) && t.kind == certificate.ChangePutResource {
+	if hasColumn(principalColumn) && hasColumn(rolesColumn) || hasColumn(resourceColumn) && t.kind == certificate.ChangePutResource {
 		return fmt.Errorf("row looks like a header, and differs from the header on line %d; delete the title, or save each table as its own file", t.headerLine)
 	}
 	return nil
@@ -81,6 +81,24 @@ func (t *table) checkResourceRow(change *certificate.Change) error {
 	}
 	return fmt.Errorf("column %s: %.40q could be a heading or a footer, because %s; delete the row, or register the resource with `governance put-resource`",
 		resourceColumn, change.Name, cause)
+}
+
+// checkKeylessRow refuses the row of a principal without keys if it could be a total, a heading or a footer.
+func checkKeylessRow(change *certificate.Change) error {
+	lacksLetter := func(name string) bool { return !strings.ContainsFunc(name, unicode.IsLetter) }
+	var cause string
+	switch {
+	case totalPattern.MatchString(change.Name):
+		return fmt.Errorf("column %s: %q looks like a total row; delete it", principalColumn, change.Name)
+	case slices.ContainsFunc(change.Roles, lacksLetter):
+		cause = "it has no key, and a role that is a number or a date"
+	case len(change.Roles) == 0 && change.Attributes.IsZero():
+		cause = "it has no key, no role and no attribute"
+	default:
+		return nil
+	}
+	return fmt.Errorf("column %s: %q could be a heading or a footer, because %s; delete the row, or register the principal with `governance put-principal`",
+		principalColumn, change.Name, cause)
 }
 
 // checkLowerCasePaths reports whether some resource is a path, and no path starts with a capital.

@@ -19,7 +19,7 @@ type roleSpellings map[string][]string
 
 // newRoleSpellings returns the built-in roles and those that policyText names.
 func newRoleSpellings(policyText string) roleSpellings {
-	roles := []string{certificate.RoleAdministrator, certificate.RoleAuditor, certificate.RoleResponder}
+	roles := certificate.ListBuiltInRoles()
 	for _, match := range policyRolePattern.FindAllStringSubmatch(policyText, -1) {
 		roles = append(roles, strings.Fields(strings.ReplaceAll(match[1]+match[2], ",", " "))...)
 	}

@@ -1,7 +1,7 @@
 // Package roster reads principals and resources from CSV files as spreadsheets
 // save them.
 //
-// A principal file has the columns principal, roles and public_key; a resource
+// A principal file has the columns principal and roles, and may have public_key; a resource
 // file has the column resource. Every other column is an attribute, and its
 // header may end in :int, :bool, :list or :string.
 package roster
@@ -163,6 +163,9 @@ func (t *table) parseRow(cells []string) (certificate.Change, error) {
 	if err == nil && t.kind == certificate.ChangePutResource {
 		err = cmp.Or(t.checkResourceRow(&change), certificate.ValidateCanonicalResource(change.Name))
 	}
+	if err == nil && t.kind == certificate.ChangePutPrincipal && len(change.Keys) == 0 {
+		err = checkKeylessRow(&change)
+	}
 	return change, err
 }
 
@@ -182,9 +185,12 @@ func parseCell(change *certificate.Change, attributes map[string]any, column col
 		change.Name, err = cell, certificate.ValidateResource(cell)
 	case isPrincipal && column.name == rolesColumn:
 		change.Roles, err = parseRoles(cell)
+	case cell == "":
 	case isPrincipal && column.name == publicKeyColumn:
 		change.Keys, err = ParseKeys(cell)
-	case cell != "":
+	case isPrincipal && publicKeyPattern.MatchString(cell):
+		err = fmt.Errorf("the cell holds a public key, which would become an attribute; name the column %s", publicKeyColumn)
+	default:
 		attributes[column.name], err = parseAttribute(column, cell)
 	}
 	return err

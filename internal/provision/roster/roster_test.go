@@ -100,7 +100,6 @@ func TestErrorsNameTheRowAndCause(t *testing.T) {
 		{"jose,", "ada,", `line 3: principal "ada" is already in f.csv line 2`},
 		{joseKey, adaKey, "line 3: key SHA256:"},
 		{joseKey, joseKey[:40], "line 3: column public_key"},
-		{joseKey, "", "line 3: column public_key: expected 1 to 16 public keys"},
 		{joseKey, joseKey + " " + adaKey, "line 3: column public_key: two public keys are on one line"},
 		{"jose,", "josé,", "line 3: column principal"},
 		{"1200", `"1,200"`, `line 2: column grade: "1,200" is not an integer`},
@@ -114,7 +113,7 @@ func TestErrorsNameTheRowAndCause(t *testing.T) {
 		{",,true\n", "", "line 4: row has 5 cells, but the header has 7"},
 		{",false", ",false,extra", "line 3: cell 8 holds \"extra\", but has no header"},
 		{`Ada"`, "Ada", "line 2"},
-		{"public_key", "key", "header on line 1: column public_key is missing"},
+		{"public_key", "key", "line 2: column key: the cell holds a public key"},
 		{"site", "full name", "header on line 1: column full_name appears twice"},
 		{"engineer;manager", "former admin", `line 2: column roles: role "former admin" contains a space`},
 		{"engineer;manager", "engineer;not\u00a0admin", "line 2: column roles: role \"not\\u00a0admin\" contains a space"},
@@ -131,6 +130,25 @@ func TestErrorsNameTheRowAndCause(t *testing.T) {
 		changes, err := roster.Parse(policyText, "f.csv", []byte(strings.Replace(clean, test.old, test.replacement, 1)))
 		if changes != nil || err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("%q as %q: got %d changes and %v, expected an error with %q", test.old, test.replacement, len(changes), err, test.expected)
+		}
+	}
+}
+
+func TestExportWithoutKeysHasOnlyPeople(t *testing.T) {
+	const clean = "principal,roles,site\nada,engineer,north\nbob,,south\n"
+	for text, expected := range map[string]string{
+		clean: "",
+		"Staff,,\nExported,2027-01-08,\n" + clean:                             "",
+		"principal,roles,site,public_key\nada,engineer,north,\nbob,,south,\n": "",
+		clean + "Total,2,\n":             `line 4: column principal: "Total" looks like a total row`,
+		clean + "Headcount,2,\n":         `line 4: column principal: "Headcount" could be a heading or a footer`,
+		clean + "Confidential,,\n":       `line 4: column principal: "Confidential" could be a heading or a footer`,
+		clean + "principal,site,roles\n": "line 4: row looks like a header",
+		"zoe,engineer,north\n" + clean:   "line 1 looks like a row",
+	} {
+		changes, err := roster.Parse(policyText, "f.csv", []byte(text))
+		if expected == "" && (err != nil || len(changes) != 2) || expected != "" && (err == nil || !strings.Contains(err.Error(), expected)) {
+			t.Errorf("%q: got %d changes and the error %v, expected %q", text, len(changes), err, expected)
 		}
 	}
 }

@@ -209,10 +209,8 @@ func parseHeader(cells []string) (*table, error) {
 	}
 	if names[principalColumn] {
 		t.kind = certificate.ChangePutPrincipal
-		for _, required := range []string{rolesColumn, publicKeyColumn} {
-			if !names[required] {
-				return nil, fmt.Errorf("column %s is missing", required)
-			}
+		if !names[rolesColumn] {
+			return nil, fmt.Errorf("column %s is missing", rolesColumn)
 		}
 	}
 	for _, column := range t.columns {
