@@ -100,11 +100,17 @@ const (
 	ChangePlaceHold
 	// ChangeReleaseHold ends the legal hold LegalHold.
 	ChangeReleaseHold
+	// ChangeSetHelpdeskThreshold sets to Value the number of holders of RoleHelpdesk, counting the
+	// proposer, who must agree to an enrollment or a revocation. 0 leaves the role without powers.
+	ChangeSetHelpdeskThreshold
+	// ChangeSetEnrollmentDelay sets to Value seconds the time until a key that the help desk enrolls counts for reviews.
+	ChangeSetEnrollmentDelay
 )
 
 var changeKindNames = []string{"", "set-policy", "put-principal", "add-keys", "revoke", "suspend", "resume",
 	"put-resource", "delete-resource", "set-threshold", "set-membership", "set-snapshot-period", "set-rules", "set-leader-order",
-	"set-period", "set-grants", "set-key-period", "set-key-class", "set-review-start", "set-retention", "place-hold", "release-hold"}
+	"set-period", "set-grants", "set-key-period", "set-key-class", "set-review-start", "set-retention", "place-hold", "release-hold",
+	"set-helpdesk-threshold", "set-enrollment-delay"}
 
 // hasName reports whether a change of this kind is about one principal or resource.
 func (k ChangeKind) hasName() bool {
@@ -175,7 +181,7 @@ func (c *Change) write(builder *cryptobyte.Builder) {
 	case ChangePutResource:
 		c.Attributes.Write(builder)
 	case ChangeDeleteResource:
-	case ChangeSetThreshold, ChangeSetSnapshotPeriod, ChangeSetRules, ChangeSetRetention:
+	case ChangeSetThreshold, ChangeSetSnapshotPeriod, ChangeSetRules, ChangeSetRetention, ChangeSetHelpdeskThreshold, ChangeSetEnrollmentDelay:
 		builder.AddUint32(c.Value)
 	case ChangePlaceHold, ChangeReleaseHold:
 		codec.AddString8(builder, c.LegalHold)
@@ -296,7 +302,7 @@ func (c *Change) read(input *cryptobyte.String) bool {
 		return c.Attributes.Read(input)
 	case ChangeDeleteResource:
 		return true
-	case ChangeSetThreshold, ChangeSetSnapshotPeriod, ChangeSetRules, ChangeSetRetention:
+	case ChangeSetThreshold, ChangeSetSnapshotPeriod, ChangeSetRules, ChangeSetRetention, ChangeSetHelpdeskThreshold, ChangeSetEnrollmentDelay:
 		return input.ReadUint32(&c.Value)
 	case ChangePlaceHold, ChangeReleaseHold:
 		return codec.ReadString8(input, &c.LegalHold)

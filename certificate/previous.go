@@ -29,7 +29,7 @@ func (k ChangeKind) getPreviousTag() ChangeKind {
 func (k ChangeKind) ReplacesValue() bool {
 	switch k {
 	case ChangeSetPolicy, ChangePutPrincipal, ChangePutResource, ChangeDeleteResource, ChangeSetThreshold, ChangeSetSnapshotPeriod, ChangeSetLeaderOrder,
-		ChangeSetPeriod, ChangeSetGrants, ChangeSetRetention:
+		ChangeSetPeriod, ChangeSetGrants, ChangeSetRetention, ChangeSetHelpdeskThreshold, ChangeSetEnrollmentDelay:
 		return true
 	}
 	return false

@@ -23,9 +23,16 @@ func (r reader) mayReadWithoutPolicy(entry *certificate.Entry) bool {
 	case certificate.RequestEvidence:
 		return entry.Decision.Outcome == certificate.OutcomeAccepted
 	case certificate.RequestGovernance, certificate.RequestUpload:
-		return r.HasRole(certificate.RoleAdministrator)
+		return r.HasRole(certificate.RoleAdministrator) || r.mayReadHelpdeskProposal(entry.Request, entry.Decision.Requirements)
 	}
 	return false
+}
+
+// mayReadHelpdeskProposal reports whether request, which is pending with requirements, is a
+// proposal of the help desk, and r is of its staff or owns a key in it. An owner must learn of an enrollment under its name.
+func (r reader) mayReadHelpdeskProposal(request *certificate.Request, requirements []certificate.Requirement) bool {
+	return request.Kind == certificate.RequestGovernance && certificate.NeedsHelpdesk(requirements) &&
+		(r.directory.IsHelpdesk(r.Principal) || request.ChangesKeysOf(r.Name))
 }
 
 // mayRead reports whether the entry itself shows that r may read it. It may evaluate the policy.

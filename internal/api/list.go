@@ -44,7 +44,8 @@ func (s *Server) findPendingPage(ctx context.Context, caller reader, message *bu
 		if pending.Request.IsFleet() && !message.GetIncludesFleets() {
 			continue
 		}
-		if caller.HasRole(certificate.RoleAuditor) || pending.Request.Principal == caller.Name || caller.directory.CanReview(caller.Principal, pending) {
+		if caller.HasRole(certificate.RoleAuditor) || pending.Request.Principal == caller.Name || caller.directory.CanReview(caller.Principal, pending) ||
+			caller.mayReadHelpdeskProposal(pending.Request, pending.Requirements) {
 			indexes = append(indexes, pending.Index)
 		}
 	}

@@ -26,7 +26,7 @@ type registryPageRequest interface {
 
 func (s service) ListPrincipals(ctx context.Context, message *bulwarkv1.ListPrincipalsRequest) (*bulwarkv1.ListPrincipalsResponse, error) {
 	getName := func(principal *state.Principal) string { return principal.Name }
-	page, nextName, err := readRegistryPage(ctx, s, message, (*state.Directory).IteratePrincipals, getName, describePrincipal)
+	page, nextName, err := readRegistryPage(ctx, s, message, (*state.Directory).IteratePrincipals, getName, describePrincipal, true)
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +35,7 @@ func (s service) ListPrincipals(ctx context.Context, message *bulwarkv1.ListPrin
 
 func (s service) ListResources(ctx context.Context, message *bulwarkv1.ListResourcesRequest) (*bulwarkv1.ListResourcesResponse, error) {
 	getName := func(resource *policy.Resource) string { return resource.Name }
-	page, nextName, err := readRegistryPage(ctx, s, message, (*state.Directory).IterateResources, getName, describeResource)
+	page, nextName, err := readRegistryPage(ctx, s, message, (*state.Directory).IterateResources, getName, describeResource, false)
 	if err != nil {
 		return nil, err
 	}
@@ -44,13 +44,13 @@ func (s service) ListResources(ctx context.Context, message *bulwarkv1.ListResou
 
 // readRegistryPage describes a part of what iterate yields, which is sorted by getName.
 func readRegistryPage[T any, M proto.Message](ctx context.Context, s service, request registryPageRequest,
-	iterate func(*state.Directory, string) iter.Seq[T], getName func(T) string, describe func(T) M,
+	iterate func(*state.Directory, string) iter.Seq[T], getName func(T) string, describe func(T) M, isOpenToHelpdesk bool,
 ) (page []M, nextName string, err error) {
 	caller, err := s.startCurrentRead(ctx)
 	if err != nil {
 		return nil, "", err
 	}
-	if !caller.HasRole(certificate.RoleAdministrator) && !caller.HasRole(certificate.RoleAuditor) {
+	if !caller.HasRole(certificate.RoleAdministrator) && !caller.HasRole(certificate.RoleAuditor) && (!isOpenToHelpdesk || !caller.directory.IsHelpdesk(caller.Principal)) {
 		return nil, "", s.refuse(bulwarkv1.Reason_REASON_PERMISSION_DENIED, "listing principals or resources needs the role %s or %s", certificate.RoleAdministrator, certificate.RoleAuditor)
 	}
 	_, release, hasSlot := s.readSlots.acquire(ctx)

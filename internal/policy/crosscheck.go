@@ -102,7 +102,7 @@ func (r *rule) listTestedNames(entityType types.EntityType) []string {
 
 // listRoles returns, sorted, the built-in roles and those that the selected rules name.
 func (s *Set) listRoles(isSelected func(*rule) bool) []string {
-	roles := []string{certificate.RoleAdministrator, certificate.RoleAuditor, certificate.RoleResponder}
+	roles := certificate.ListBuiltInRoles()
 	for _, r := range s.rules {
 		if isSelected(r) {
 			roles = append(roles, r.listTestedRoles()...)
@@ -113,6 +113,14 @@ func (s *Set) listRoles(isSelected func(*rule) bool) []string {
 	}
 	slices.Sort(roles)
 	return slices.Compact(roles)
+}
+
+// NamesRole reports whether a policy tests role, or requires reviewers with it.
+func (s *Set) NamesRole(role string) bool {
+	return slices.ContainsFunc(s.rules, func(r *rule) bool {
+		return slices.Contains(r.listTestedRoles(), role) ||
+			slices.ContainsFunc(r.requirements, func(requirement certificate.Requirement) bool { return requirement.Role == role })
+	})
 }
 
 // findMisspelledRoles reports a role in a forbid that only resembles one of the permits' roles.

@@ -54,7 +54,7 @@ func (e *executor) decideRequest(input *Input) certificate.Decision {
 		return accept(0)
 	}
 	if !principal.HasRole(certificate.RoleAdministrator) {
-		return deny(certificate.ReasonNotAdministrator)
+		return e.decideDelegatedRequest(principal, input)
 	}
 	if request.Kind == certificate.RequestUpload {
 		return e.decideUpload(request)

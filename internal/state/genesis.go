@@ -149,7 +149,7 @@ func (r *registry) visitChanges(visit func(batch certificate.ChangeSet)) {
 	if len(r.leaderOrder) > 0 {
 		changes = append(changes, certificate.Change{Kind: certificate.ChangeSetLeaderOrder, Sites: r.leaderOrder})
 	}
-	changes = r.retention.appendChanges(changes)
+	changes = r.helpdesk.appendChanges(r.retention.appendChanges(changes))
 	add := func(change certificate.Change) {
 		if len(changes) >= batchLength {
 			visit(changes)

@@ -309,17 +309,37 @@ func (d *Directory) awaitsResumption(pending *Pending) bool {
 // stolen key could block its own revocation. Reviewers deny a change set only
 // once the others cannot reach the threshold.
 func (e *executor) decideReviewedGovernance(proposer *Principal, pending *Pending, mayApprove bool) (decision certificate.Decision, isFinal bool) {
+	if pending.IsHelpdeskProposal() {
+		return e.decideReviewedHelpdeskProposal(pending, mayApprove)
+	}
 	if !proposer.HasRole(certificate.RoleAdministrator) {
 		return deny(certificate.ReasonNotAdministrator), true
 	}
-	if reviewers, ok := assignReviewers(e.listGovernanceRequirements(), e.listReviewers(pending, true)); ok && mayApprove {
-		decision = e.decideChanges(pending.Changes, pending.Index)
-		decision.Reviewers = listNames(reviewers)
-		if decision.Outcome == certificate.OutcomeAccepted {
-			decision.Reason = certificate.ReasonReviewed
-		}
+	if decision, isFinal := e.decideApprovedProposal(pending, mayApprove); isFinal {
 		return decision, true
 	}
 	deniers := slices.DeleteFunc(e.listReviewers(pending, false), func(denier *Principal) bool { return !denier.isActiveAdministrator() })
 	return denyByReviewers(deniers), e.registry.countAdministrators("")-len(deniers) < e.registry.threshold
+}
+
+// decideApprovedProposal decides the governance request pending if mayApprove is true, and its approvals are enough.
+func (e *executor) decideApprovedProposal(pending *Pending, mayApprove bool) (decision certificate.Decision, isFinal bool) {
+	reviewers, ok := assignReviewers(e.listProposalRequirements(pending), e.listReviewers(pending, true))
+	if !ok || !mayApprove {
+		return decision, false
+	}
+	decision = e.decideChanges(pending.Changes, pending.Index)
+	decision.Reviewers = listNames(reviewers)
+	if decision.Outcome == certificate.OutcomeAccepted {
+		decision.Reason = certificate.ReasonReviewed
+	}
+	return decision, true
+}
+
+// applyAcceptedProposal applies the changes of the governance request pending.
+func (e *executor) applyAcceptedProposal(pending *Pending) error {
+	if err := e.applyChanges(pending.Changes); err != nil || !pending.IsHelpdeskProposal() {
+		return err
+	}
+	return e.delayEnrolledKeys(e.checked.changes)
 }

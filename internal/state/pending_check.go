@@ -14,7 +14,8 @@ func (d *Directory) CheckPending(pending *Pending) certificate.Reason {
 	if denial != 0 || pending.isAction() {
 		return denial
 	}
-	if !requester.HasRole(certificate.RoleAdministrator) {
+	isHelpdeskProposal := pending.IsHelpdeskProposal()
+	if isHelpdeskProposal && d.checkPendingHelpdeskScope(pending) != nil || !isHelpdeskProposal && !requester.HasRole(certificate.RoleAdministrator) {
 		return certificate.ReasonNotAdministrator
 	}
 	changes, _ := certificate.ParseChangeSet(pending.Changes) // they were parsed when they became pending

@@ -60,6 +60,10 @@ func (d *Directory) findPrevious(change *certificate.Change) (previous certifica
 		return certificate.Previous{Exists: true, Value: uint32(d.Threshold())}
 	case certificate.ChangeSetSnapshotPeriod:
 		return certificate.Previous{Exists: true, Value: uint32(d.SnapshotPeriod().Milliseconds())}
+	case certificate.ChangeSetHelpdeskThreshold:
+		return certificate.Previous{Exists: true, Value: uint32(d.HelpdeskThreshold())}
+	case certificate.ChangeSetEnrollmentDelay:
+		return certificate.Previous{Exists: true, Value: uint32(d.EnrollmentDelay().Seconds())}
 	case certificate.ChangeSetRetention:
 		return certificate.Previous{Exists: true, Value: d.registry.retention.dayCount}
 	case certificate.ChangeSetLeaderOrder:

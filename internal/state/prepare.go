@@ -38,6 +38,9 @@ func (d *Directory) tryChangeSet(encoded []byte, proposedAt uint64) (*changeResu
 		return nil, err
 	}
 	result, err := d.tryChanges(changes)
+	if err == nil {
+		err = result.registry.checkEnrolledKeys(changes)
+	}
 	if err == nil && result.setsPolicy && d.Rules() >= certificate.Rules4 {
 		err = result.registry.policy.CheckInstallable()
 	}

@@ -49,7 +49,7 @@ func (d *Directory) GetProgress(pending *Pending) Progress {
 // the result of limitPasskeyApprovals, and why it would be denied after those reviews.
 func (d *Directory) predictDecision(pending *Pending) (required, eligible []certificate.Requirement, limited *Pending, cause Cause) {
 	if !pending.isAction() {
-		required = d.listGovernanceRequirements()
+		required = d.listProposalRequirements(pending)
 		return required, required, pending, Cause{Reason: d.checkPendingChanges(pending)}
 	}
 	result := d.evaluatePending(pending)

@@ -118,6 +118,7 @@ type registry struct {
 	snapshotPeriod time.Duration
 	leaderOrder    []string
 	retention      retentionSettings
+	helpdesk       helpdeskSettings
 	principals     sortedMap[string, *Principal]
 	keyOwners      sortedMap[string, string] // by makeOwnerKey
 	resources      sortedMap[string, *policy.Resource]
@@ -146,7 +147,7 @@ type registry struct {
 
 func newRegistry(rules certificate.RulesVersion) *registry {
 	denyAll, _ := policy.Compile("") // an empty text is valid
-	return &registry{rules: rules, policy: denyAll, threshold: DefaultThreshold, snapshotPeriod: DefaultSnapshotPeriod}
+	return &registry{rules: rules, policy: denyAll, threshold: DefaultThreshold, snapshotPeriod: DefaultSnapshotPeriod, helpdesk: defaultHelpdeskSettings}
 }
 
 // clone keeps the clock of r, which may be earlier than the block time. A change of a principal therefore needs Directory.cloneRegistry.
@@ -158,7 +159,7 @@ func (d *Directory) cloneRegistry() *registry { return d.registry.cloneAt(d.getP
 func (r *registry) cloneAt(clock periodClock) *registry {
 	return &registry{
 		clock: clock, transitions: r.transitions.clone(), permanentAdministratorCount: r.permanentAdministratorCount,
-		rules: r.rules, policy: r.policy, threshold: r.threshold, snapshotPeriod: r.snapshotPeriod, leaderOrder: r.leaderOrder, retention: r.retention,
+		rules: r.rules, policy: r.policy, threshold: r.threshold, snapshotPeriod: r.snapshotPeriod, leaderOrder: r.leaderOrder, retention: r.retention, helpdesk: r.helpdesk,
 		principals: r.principals.clone(), keyOwners: r.keyOwners.clone(), resources: r.resources.clone(), administratorCount: r.administratorCount, attributeSize: r.attributeSize,
 	}
 }
@@ -206,6 +207,8 @@ func (r *registry) applyChange(change *certificate.Change) (err error) {
 		}
 	case certificate.ChangeSetRetention, certificate.ChangePlaceHold, certificate.ChangeReleaseHold:
 		return r.applyRetentionChange(change)
+	case certificate.ChangeSetHelpdeskThreshold, certificate.ChangeSetEnrollmentDelay:
+		return r.helpdesk.applyChange(change)
 	case certificate.ChangeSetLeaderOrder:
 		r.leaderOrder = change.Sites
 		if r.rules < certificate.Rules2 {

@@ -206,7 +206,7 @@ func (e *executor) applyDecision(kind certificate.EntryKind, input *Input, decis
 		return e.applyPending(input, decision)
 	case certificate.OutcomeAccepted:
 		if pending != nil {
-			return e.applyChanges(pending.Changes)
+			return e.applyAcceptedProposal(pending)
 		}
 		return e.applyAccepted(input)
 	}

@@ -172,6 +172,8 @@ func (e *executor) decideReviewOrCancel(principal *Principal, request *certifica
 		denial = certificate.ReasonNotRequester
 	case isRequester:
 		denial = certificate.ReasonSelfReview
+	case !e.hasKeyPassedReviewDelay(principal, request):
+		denial = certificate.ReasonNotReviewer
 	case e.isWithdrawal(principal, pending, request):
 		if approval, _ := pending.findReview(principal.Name); !e.mayWithdraw(request, approval.KeyID) {
 			denial = certificate.ReasonNotReviewer

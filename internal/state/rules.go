@@ -45,6 +45,9 @@ func (r *registry) withRules(rules certificate.RulesVersion) (*registry, error) 
 	}
 	next := r.clone()
 	next.rules, next.policy = rules, compiled
+	if rules == certificate.Rules5 {
+		next.disableHelpdeskIfRoleIsInUse()
+	}
 	return next, nil
 }
 
