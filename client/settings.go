@@ -18,6 +18,30 @@ type Settings struct {
 	SnapshotPeriod time.Duration
 	// LeaderOrder lists the preferred sites of the leader, best first.
 	LeaderOrder []string
+	Retention   Retention
+}
+
+// Retention says which entries the council lets its members delete.
+type Retention struct {
+	// DayCount is the age at which an entry expires, or 0 if none does.
+	DayCount uint32
+	// LegalHolds has the names of the holds in force. Each stops all deletion.
+	LegalHolds []string
+	// NoticeEnd is the earliest time of the next expiry, or zero unless a notice period is running.
+	NoticeEnd time.Time
+	// ExpiryTime is the block time up to which entries have expired, or zero.
+	ExpiryTime time.Time
+}
+
+func parseRetention(response *bulwarkv1.GetPolicyResponse) Retention {
+	retention := Retention{DayCount: response.GetRetentionDays(), LegalHolds: response.GetLegalHolds()}
+	if microseconds := response.GetDeletionNoticeEndUs(); microseconds != 0 {
+		retention.NoticeEnd = certificate.Timestamp(microseconds).Time()
+	}
+	if microseconds := response.GetEntryExpiryTimeUs(); microseconds != 0 {
+		retention.ExpiryTime = certificate.Timestamp(microseconds).Time()
+	}
+	return retention
 }
 
 // GetSettings returns the settings on which a quorum agrees. The signer
@@ -32,7 +56,7 @@ func (c *Client) GetSettings(ctx context.Context, signer Signer) (*Settings, err
 	return &Settings{
 		Rules: certificate.RulesVersion(response.GetRulesVersion()), Policy: response.GetText(),
 		Threshold: response.GetThreshold(), SnapshotPeriod: time.Duration(response.GetSnapshotPeriodMs()) * time.Millisecond,
-		LeaderOrder: response.GetLeaderOrder(),
+		LeaderOrder: response.GetLeaderOrder(), Retention: parseRetention(response),
 	}, nil
 }
 

@@ -88,6 +88,13 @@ groups:
           summary: The members have not verified their logs within 5 days of a membership change, so keep the disks of removed machines.
           runbook: docs/runbooks.md#other-alerts
 
+      - alert: BulwarkDeletionNotice
+        expr: quantile(0.5, bulwark_deletion_notice_end_time_seconds{job="bulwark"}) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: A notice period is running, after which the members delete the entries that are older than the retention.
+          runbook: docs/runbooks.md#other-alerts
+
       - alert: BulwarkBreakGlassUsed
         expr: quantile(0.5, increase(bulwark_break_glass_total{job="bulwark"}[10m])) > 0
         labels: {severity: page}

@@ -46,6 +46,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [wal](wal.md): The signer's write-ahead log
 - [log-store](log-store.md): The log's format, compression and hashing
 - [segment-holders](segment-holders.md): Each segment has f + 1 holders
+- [retention](retention.md): Deleting old entries without losing a retained one or excusing a liar
 - [catch-up](catch-up.md): Snapshot starts, backfill and their cost
 - [transport](transport.md): Connections between members
 - [api-port](api-port.md): Protecting the API port from callers without a key
@@ -88,6 +89,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [runbooks](runbooks.md): The key ceremony and the rehearsed procedures
 - [audit](audit.md): Reading the log without trusting or slowing members
 - [mirror](mirror.md): Auditing without the council
+- [shards](shards.md): Replaying the log on many machines without a coordinator
 - [export-integrity](export-integrity.md): Exports that are complete, or say that they are not
 - [pin-age](pin-age.md): An age limit on every client's `council.json`, and audits without a confirmation
 - [suspended-hosts](suspended-hosts.md): Expiring approvals in time that the members did not measure

@@ -156,6 +156,9 @@ func (s *Server) convertStoreError(err error) *bulwarkv1.Refusal {
 		return cmp.Or(s.checkCurrent(), notFoundRefusal)
 	case errors.Is(err, errNoSlot):
 		return overloadedRefusal
+	case errors.Is(err, logstore.ErrDeleted): // not NOT_FOUND, which a client takes for proof that the request was never decided
+		return bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_NOT_READY, "member %d has deleted the entries before index %d after the council's retention; a mirror may have them",
+			s.config.Self, s.config.Store.GetStart().LogSize)
 	case logstore.IsMissing(err):
 		return bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_NOT_READY, "member %d lacks this part of the log; try another member", s.config.Self)
 	}

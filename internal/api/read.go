@@ -203,10 +203,12 @@ func (s service) GetPolicy(ctx context.Context, _ *bulwarkv1.GetPolicyRequest) (
 		return nil, s.refuse(bulwarkv1.Reason_REASON_PERMISSION_DENIED, "reading the policy needs the role %s or %s", certificate.RoleAdministrator, certificate.RoleAuditor)
 	}
 	directory := caller.directory
+	retention := directory.GetRetention()
 	return &bulwarkv1.GetPolicyResponse{
 		Text: directory.Policy().Text(), RulesVersion: uint32(directory.Rules()),
 		Threshold: uint32(directory.Threshold()), SnapshotPeriodMs: uint32(directory.SnapshotPeriod().Milliseconds()),
-		LeaderOrder: directory.LeaderOrder(),
+		LeaderOrder: directory.LeaderOrder(), RetentionDays: retention.DayCount, LegalHolds: retention.LegalHolds,
+		DeletionNoticeEndUs: int64(retention.NoticeEnd), EntryExpiryTimeUs: int64(retention.ExpiryTime),
 	}, nil
 }
 

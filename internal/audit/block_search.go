@@ -28,7 +28,17 @@ type blockSearch struct {
 // low that satisfies a monotonic predicate. It probes verified blocks: a
 // member's answer would be faster, but could hide entries from a search.
 // An unreadable block fails it only if the other probes do not exclude that block.
+// It passes over the blocks that the council has deleted.
 func (r *Reader) searchBlocks(ctx context.Context, tip *certificate.Header, low uint64, predicate func(*certificate.Block) bool) (position, error) {
+	start, err := r.findStart(ctx, tip)
+	if err != nil {
+		return position{}, err
+	}
+	return r.searchBlocksFrom(ctx, tip, max(low, start.Height), predicate)
+}
+
+// searchBlocksFrom is searchBlocks for a caller that knows where the retained log starts.
+func (r *Reader) searchBlocksFrom(ctx context.Context, tip *certificate.Header, low uint64, predicate func(*certificate.Block) bool) (position, error) {
 	found, mode := getPositionAfter(tip), keepBlocks
 	search := blockSearch{low: low, high: found.Height, tipHeight: tip.Height}
 	var deadline time.Time

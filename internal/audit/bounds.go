@@ -19,13 +19,24 @@ type Coverage struct {
 	TipTime time.Time `json:"tip_time"`
 	// IsStale means that the range reaches beyond a tip that is older than maxTipAge, or whose age is unknown.
 	IsStale bool `json:"stale"`
+	// RetainedFromIndex and RetainedSince describe the source's first entry if the council has deleted the earlier ones.
+	RetainedFromIndex uint64    `json:"retained_from_index,omitzero"`
+	RetainedSince     time.Time `json:"retained_since,omitzero"`
 	// committedAt is the wall time of the block at TipTime, or zero if that is unknown.
 	committedAt time.Time
 }
 
+func (r *Reader) newCoverage(tip *certificate.Header) Coverage {
+	coverage := Coverage{TipTime: tip.Time.Time()}
+	if start := r.getStart(); start.Height > 0 {
+		coverage.RetainedFromIndex, coverage.RetainedSince = start.LogSize, start.firstTime.Time()
+	}
+	return coverage
+}
+
 // checkCoverage also warns if tip was stale when it was fetched.
 func (r *Reader) checkCoverage(ctx context.Context, tip *certificate.Header, selection Range) Coverage {
-	coverage := Coverage{TipTime: tip.Time.Time()}
+	coverage := r.newCoverage(tip)
 	if selection.isEndedBy(tip.LogSize, tip.Time) {
 		return coverage
 	}
@@ -53,22 +64,37 @@ func (r *Reader) checkCoverage(ctx context.Context, tip *certificate.Header, sel
 	return coverage
 }
 
-// findBounds returns the positions between which the selected blocks lie.
+// findBounds returns the positions between which the selected blocks lie. It warns if some of them are deleted.
 func (r *Reader) findBounds(ctx context.Context, tip *certificate.Header, selection Range) (start, end position, err error) {
+	retained, err := r.findStart(ctx, tip)
+	if err != nil {
+		return start, end, err
+	}
+	r.warnIfDeleted(retained, selection)
+	start = retained.position
 	if selection.FromIndex != 0 || !selection.Since.IsZero() {
 		start, err = r.searchBlocks(ctx, tip, 0, func(block *certificate.Block) bool { return selection.isStartedBy(block.LogSize, block.Time) })
-		if err == nil && start.LogSize > 0 {
+		if err == nil && start.LogSize > retained.LogSize {
 			err = r.confirmBoundary(ctx, tip, start.LogSize-1, func(at certificate.Timestamp) bool { return !selection.isStartedBy(start.LogSize, at) })
 		}
 	}
-	if err != nil || selection.ToIndex == 0 && selection.Until.IsZero() {
-		return start, getPositionAfter(tip), err
+	if err != nil {
+		return start, end, err
 	}
-	end, err = r.searchBlocks(ctx, tip, start.Height, func(block *certificate.Block) bool { return selection.isEndedBy(block.FirstIndex(), block.Time) })
+	end, err = r.findEnd(ctx, tip, start.Height, selection)
+	return start, end, err
+}
+
+// findEnd returns the position, at or above minHeight, at which selection ends. It ignores where that starts.
+func (r *Reader) findEnd(ctx context.Context, tip *certificate.Header, minHeight uint64, selection Range) (position, error) {
+	if selection.ToIndex == 0 && selection.Until.IsZero() {
+		return getPositionAfter(tip), nil
+	}
+	end, err := r.searchBlocks(ctx, tip, minHeight, func(block *certificate.Block) bool { return selection.isEndedBy(block.FirstIndex(), block.Time) })
 	if err == nil && end.LogSize < tip.LogSize {
 		err = r.confirmBoundary(ctx, tip, end.LogSize, func(at certificate.Timestamp) bool { return selection.isEndedBy(end.LogSize, at) })
 	}
-	return start, end, err
+	return end, err
 }
 
 // confirmBoundary checks with the entry's own time that the entry at index lies
@@ -90,11 +116,23 @@ func (r *Reader) confirmBoundary(ctx context.Context, tip *certificate.Header, i
 }
 
 // readEntry returns the verified entry at index.
-func (r *Reader) readEntry(ctx context.Context, tip *certificate.Header, index uint64) (entry []byte, err error) {
+func (r *Reader) readEntry(ctx context.Context, tip *certificate.Header, index uint64) ([]byte, error) {
+	start, err := r.findStart(ctx, tip)
+	if err != nil {
+		return nil, err
+	}
+	if index < start.LogSize {
+		return nil, start.newDeletedError(fmt.Sprintf("entry %d", index))
+	}
+	return r.readEntryFrom(ctx, tip, start.Height, index)
+}
+
+// readEntryFrom is readEntry for an entry that is in no block below minHeight.
+func (r *Reader) readEntryFrom(ctx context.Context, tip *certificate.Header, minHeight, index uint64) (entry []byte, err error) {
 	if index >= tip.LogSize {
 		return nil, newBeyondTipError(tip, index)
 	}
-	_, err = r.searchBlocks(ctx, tip, 0, func(block *certificate.Block) bool {
+	_, err = r.searchBlocksFrom(ctx, tip, minHeight, func(block *certificate.Block) bool {
 		if block.FirstIndex() <= index && index < block.LogSize {
 			entry = block.Entries[index-block.FirstIndex()]
 		}

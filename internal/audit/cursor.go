@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
-	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/codec"
@@ -129,8 +128,10 @@ func (r *Reader) findRemainder(ctx context.Context, tip *certificate.Header, sel
 	if after := getPositionAfter(tip); progress.Next.Height == after.Height && progress.Next != after {
 		return start, end, fmt.Errorf("%w: the cursor has header %s at height %d, and the source %s", ErrFork, progress.Next.Parent, tip.Height, after.Parent)
 	}
-	selection.FromIndex, selection.Since = 0, time.Time{}
-	_, end, err = r.findBounds(ctx, tip, selection)
+	end, err = r.findEnd(ctx, tip, 0, selection)
+	if err == nil {
+		err = r.checkNotDeleted(ctx, tip, progress.Next.LogSize)
+	}
 	return progress.Next, end, err
 }
 
@@ -139,6 +140,9 @@ func (r *Reader) checkCursorRoot(ctx context.Context, tip *certificate.Header, p
 	logSize := progress.Next.LogSize
 	if logSize > tip.LogSize {
 		return newBeyondTipError(tip, logSize-1)
+	}
+	if err := r.checkNotDeleted(ctx, tip, logSize); err != nil {
+		return err
 	}
 	// The cursor's height may be missing or forged.
 	isPrefix, err := r.isPrefix(ctx, newTree(tip.LogSize, tip.Root), tip, &certificate.Header{LogSize: logSize, Root: progress.Root})

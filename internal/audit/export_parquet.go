@@ -53,6 +53,8 @@ type parquetCursor struct {
 }
 
 type parquetPart struct {
+	// FromIndex is where the retained log started when the part was written.
+	FromIndex uint64 `json:"from,omitzero"`
 	// ToIndex is the index before which the part ends.
 	ToIndex uint64 `json:"to"`
 	// RowCount counts each entry once.
@@ -114,6 +116,10 @@ func (e *ParquetExport) Update(ctx context.Context, onProgress ProgressFunc) (*E
 			outdatedCount++
 		}
 		if isOutdated || written.ToIndex < part.ToIndex {
+			// Writing the part again would drop the rows that the council has deleted since.
+			if retained := r.getStart(); written.ToIndex != 0 && max(written.FromIndex, index>>bits<<bits, e.filter.FromIndex) < retained.LogSize {
+				return nil, fmt.Errorf("%w; export the later entries to a new directory", retained.newDeletedError(fmt.Sprintf("the start of part %d", index>>bits)))
+			}
 			parts, totalCount = append(parts, part), totalCount+part.ToIndex-part.FromIndex
 		}
 	}
@@ -229,7 +235,7 @@ func (e *ParquetExport) writePart(ctx context.Context, tip *certificate.Header, 
 	}
 	writer := &partWriter{directory: e.directory, filter: e.filter, number: selection.FromIndex >> e.reader.layout.SegmentBits}
 	writer.filter.FromIndex, writer.filter.ToIndex = max(e.filter.FromIndex, selection.FromIndex), min(cmp.Or(e.filter.ToIndex, logstore.MaxLogSize), selection.ToIndex)
-	writer.part = parquetPart{ToIndex: selection.ToIndex, Version: parquetVersion, Files: make(map[string]certificate.Hash)}
+	writer.part = parquetPart{FromIndex: e.reader.getStart().LogSize, ToIndex: selection.ToIndex, Version: parquetVersion, Files: make(map[string]certificate.Hash)}
 	err = e.reader.newLinker(&e.filter).scanRecords(ctx, tip, start, end, mode, func(records []Record, next *chunk) func() error {
 		return func() error { return writer.addChunk(records, next.entries) }
 	})

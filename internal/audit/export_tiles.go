@@ -68,6 +68,9 @@ func (e *TileExport) Update(ctx context.Context, onProgress ProgressFunc) (*cert
 		return nil, err
 	}
 	earlierSize := tip.LogSize
+	if err := e.checkResumable(ctx, tip, old.LogSize); err != nil {
+		return nil, err
+	}
 	checkpoint, laterTip, err := r.fetchCheckpointAndTip(ctx, old.LogSize, tip)
 	if err != nil {
 		return nil, err
@@ -113,6 +116,15 @@ func (e *TileExport) Update(ctx context.Context, onProgress ProgressFunc) (*cert
 	}
 	r.checkCoverage(ctx, tip, Range{})
 	return checkpoint, directory.writeFile("checkpoint", checkpoint.Note)
+}
+
+// checkResumable fails if the council has deleted entries that an export of exportedSize entries lacks.
+func (e *TileExport) checkResumable(ctx context.Context, tip *certificate.Header, exportedSize uint64) error {
+	start, err := e.reader.findStart(ctx, tip)
+	if index := exportedSize &^ (logstore.TileWidth - 1); err == nil && index < start.LogSize {
+		err = fmt.Errorf("%w; a tile export holds the whole log, so use another format, or a mirror from the genesis", start.newDeletedError(fmt.Sprintf("entry %d", index)))
+	}
+	return err
 }
 
 func (e *TileExport) warnOfChange(index uint64) {
@@ -184,6 +196,9 @@ func (r *Reader) fetchFinalCheckpoint(ctx context.Context, minLogSize uint64, ti
 
 // writeLeafTiles writes the entry bundles and level-0 tiles of a range that starts at a tile.
 func (r *Reader) writeLeafTiles(ctx context.Context, tip *certificate.Header, directory tileDirectory, selection Range, onProgress ProgressFunc) error {
+	if retained := r.getStart(); selection.FromIndex < retained.LogSize {
+		return retained.newDeletedError(fmt.Sprintf("entry %d, whose tile is damaged", selection.FromIndex))
+	}
 	start, end, err := r.findBounds(ctx, tip, selection)
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -159,6 +160,9 @@ func (l *linker) findSubject(ctx context.Context, tip *certificate.Header, key c
 		return subject, nil
 	}
 	data, err := l.reader.readEntry(ctx, tip, relatedIndex)
+	if errors.Is(err, ErrDeleted) {
+		return nil, nil
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -18,9 +18,11 @@ import (
 )
 
 const (
-	manifestName       = "mirror.json"
-	manifestVersion    = 2
-	snapshotsDirectory = "snapshots"
+	manifestName = "mirror.json"
+	// manifestVersion 3 has StartHeight. A mirror from the genesis keeps version 2, which earlier releases read.
+	manifestVersion         = 3
+	wholeLogManifestVersion = 2
+	snapshotsDirectory      = logstore.SnapshotsDirectory
 )
 
 // errForeignMirror means that a manifest is intact, but not one to read or to replace.
@@ -44,6 +46,9 @@ type manifest struct {
 	Snapshots map[uint64]certificate.Hash `json:"snapshots,omitempty"`
 	// SnapshotLogSize is the number of entries for which snapshots have been computed.
 	SnapshotLogSize uint64 `json:"snapshot_log_size,omitzero"`
+	// StartHeight is that of the mirror's first block. HasStartSnapshots means that Snapshots has those of storeStartFiles.
+	StartHeight       uint64 `json:"start_height,omitzero"`
+	HasStartSnapshots bool   `json:"has_start_snapshots,omitzero"`
 	// Checksum is the SHA-256 of the file with this field left out.
 	Checksum certificate.Hash `json:"checksum,omitzero"`
 
@@ -128,7 +133,11 @@ func (m *manifest) save(directory string, council *certificate.Council) (err err
 	if err != nil {
 		return err
 	}
-	path, encoded := filepath.Join(directory, manifestName), m.encode(manifestVersion)
+	version := wholeLogManifestVersion
+	if m.StartHeight > 0 {
+		version = manifestVersion
+	}
+	path, encoded := filepath.Join(directory, manifestName), m.encode(version)
 	// A reader opens the mirror again after each change of its directory.
 	if stored, err := codec.ReadFile(path, codec.MaxStateSize); err == nil && bytes.Equal(stored, encoded) {
 		return disk.OS{}.SyncDirectory(directory)

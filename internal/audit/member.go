@@ -9,6 +9,7 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -36,10 +37,12 @@ type memberSource struct {
 	// receivedSize counts the bytes of all of the member's frame streams, which share a connection.
 	receivedSize *atomic.Int64
 	onLogTime    func(certificate.MemberID, string)
+	// startHeight takes the value of logstore.LogStartHeader.
+	startHeight *atomic.Uint64
 }
 
 func (r *Reader) newMemberSource(id certificate.MemberID) memberSource {
-	return memberSource{id, r.config.Connect, &r.receivedSizes[id], r.recordLogTime}
+	return memberSource{id, r.config.Connect, &r.receivedSizes[id], r.recordLogTime, &r.starts.heights[id]}
 }
 
 // Write records received bytes.
@@ -76,6 +79,10 @@ func (m memberSource) open(ctx context.Context, path string) (io.ReadCloser, err
 	}
 	if response.StatusCode == http.StatusOK {
 		m.onLogTime(m.id, response.Header.Get(logstore.LogTimeHeader))
+		if path == "tip" {
+			height, _ := strconv.ParseUint(response.Header.Get(logstore.LogStartHeader), 10, 63) // a member that has deleted nothing sends none
+			m.startHeight.Store(height)
+		}
 		return response.Body, nil
 	}
 	defer response.Body.Close()

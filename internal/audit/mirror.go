@@ -117,6 +117,9 @@ func (m *Mirror) runPass(ctx context.Context, onProgress ProgressFunc) (*MirrorR
 	if err := m.checkExtension(ctx, &tip.Header); err != nil {
 		return nil, err
 	}
+	if err := m.selectStart(ctx, &tip.Header); err != nil {
+		return nil, err
+	}
 	if m.writer == nil {
 		m.schedule = recheckSchedule{}
 	}
@@ -213,6 +216,9 @@ func (m *Mirror) loadManifest() (err error) {
 	if m.manifest.Segments == nil {
 		m.manifest.Segments = make(map[string]certificate.Hash)
 	}
+	if m.manifest.Snapshots == nil {
+		m.manifest.Snapshots = make(map[uint64]certificate.Hash)
+	}
 	return nil
 }
 
@@ -243,6 +249,9 @@ func (m *Mirror) checkExtension(ctx context.Context, tip *certificate.Header) er
 	last := &m.manifest.tail.Last
 	if tip.Height < last.Height {
 		return fmt.Errorf("%w: the source ends at %s, before the mirror does", ErrNoSource, tip.Time.Time().Format(time.RFC3339))
+	}
+	if err := m.reader.checkNotDeleted(ctx, tip, m.manifest.tail.FirstIndex()); err != nil {
+		return err
 	}
 	found, err := m.reader.readChunk(ctx, tip, last.Height, last.Height+1, discardBlocks)
 	if err == nil && found.last != *last {

@@ -32,10 +32,13 @@ func (m *Mirror) repairFiles(ctx context.Context, tip *certificate.Header, onGap
 	for _, segment := range intact {
 		m.manifest.Segments[segment.FileName()] = segment.Digest
 	}
-	if err := m.saveManifest(); err != nil {
+	last, err := m.findFirstParent(ctx, tip, intact)
+	if err != nil {
 		return err
 	}
-	var last certificate.Header
+	if err := errors.Join(onGap(m.storeStartFiles(ctx, tip, &last)), m.saveManifest()); err != nil {
+		return err
+	}
 	for _, segment := range intact {
 		if segment.Parent != last {
 			if err := onGap(m.fillGap(ctx, tip, &last, &segment.Parent)); err != nil {
@@ -87,7 +90,7 @@ func (m *Mirror) listIntactSegments(ctx context.Context) (intact []logstore.Segm
 			return nil, m.explainConflict(ranges[i].Start.BlockCount,
 				fmt.Errorf("%s overlaps the segment before it; remove the one that does not belong to this mirror", ranges[i].FileName()))
 		}
-		if ranges[i].Start != end {
+		if ranges[i].Start != end && ranges[i].Start.BlockCount != m.manifest.StartHeight {
 			m.warnOfDamage(end.LogSize, errors.New("a segment is missing"))
 		}
 		end = ranges[i].End

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -12,10 +13,7 @@ import (
 	"github.com/bulwark-council/bulwark/internal/state"
 )
 
-// snapshotIntervalBits gives a mirror one snapshot for every four segments.
-const snapshotIntervalBits = 2
-
-func (m *Mirror) getIntervalBits() uint8 { return m.reader.layout.SegmentBits + snapshotIntervalBits }
+func (m *Mirror) getIntervalBits() uint8 { return m.reader.layout.SnapshotIntervalBits() }
 
 // checkSnapshots forgets the damaged snapshots, so that they are computed again.
 func (m *Mirror) checkSnapshots() {
@@ -23,14 +21,14 @@ func (m *Mirror) checkSnapshots() {
 		if _, err := readSnapshot(m.directory, index, digest); err != nil {
 			m.warnOfDamage(index, err)
 			delete(m.manifest.Snapshots, index)
-			m.attemptedInterval = 0
+			m.attemptedInterval, m.manifest.HasStartSnapshots = 0, false
 			m.manifest.SnapshotLogSize = min(m.manifest.SnapshotLogSize, index>>m.getIntervalBits()<<m.getIntervalBits()-1)
 		}
 	}
 }
 
 // updateSnapshots applies the mirror's new blocks, and stores the first certified
-// snapshot of each interval. Members keep only their latest one.
+// snapshot of each interval.
 func (m *Mirror) updateSnapshots(ctx context.Context, logSize uint64) error {
 	intervalBits := m.getIntervalBits()
 	if logSize>>intervalBits <= max(m.manifest.SnapshotLogSize>>intervalBits, m.attemptedInterval) {
@@ -48,7 +46,11 @@ func (m *Mirror) updateSnapshots(ctx context.Context, logSize uint64) error {
 		return err
 	}
 	taker := m.newSnapshotTaker(source.Council())
-	err = reader.buildState(ctx, tip, &taker.stateBuilder, m.manifest.SnapshotLogSize, getPositionAfter(tip))
+	startSize := m.manifest.SnapshotLogSize
+	if m.manifest.StartHeight > 0 && len(m.manifest.Snapshots) > 0 {
+		startSize = max(startSize, slices.Min(slices.Collect(maps.Keys(m.manifest.Snapshots)))+1)
+	}
+	err = reader.buildState(ctx, tip, &taker.stateBuilder, startSize, getPositionAfter(tip))
 	return errors.Join(err, m.recordSnapshots(taker))
 }
 
@@ -69,11 +71,7 @@ func (m *Mirror) newSnapshotTaker(council *certificate.Council) *snapshotTaker {
 	taker.council, taker.options = council, state.Options{SkipsDeduplication: true}
 	taker.onBlock = func(block *certificate.Block) error {
 		if snapshot, index := taker.machine.LatestSnapshot(); snapshot != nil && !isStored[index>>m.getIntervalBits()] {
-			path := getSnapshotPath(m.directory, index)
-			if err := createDirectories(disk.OS{}, filepath.Dir(path)); err != nil {
-				return err
-			}
-			if err := disk.WriteFileAtomically(disk.OS{}, path, snapshot.Encode()); err != nil {
+			if err := m.writeSnapshot(index, snapshot.Encode()); err != nil {
 				return err
 			}
 			isStored[index>>m.getIntervalBits()], taker.digests[index] = true, snapshot.Digest()
@@ -84,10 +82,15 @@ func (m *Mirror) newSnapshotTaker(council *certificate.Council) *snapshotTaker {
 	return taker
 }
 
-func (m *Mirror) recordSnapshots(taker *snapshotTaker) error {
-	if m.manifest.Snapshots == nil {
-		m.manifest.Snapshots = make(map[uint64]certificate.Hash)
+func (m *Mirror) writeSnapshot(digestIndex uint64, data []byte) error {
+	path := getSnapshotPath(m.directory, digestIndex)
+	if err := createDirectories(disk.OS{}, filepath.Dir(path)); err != nil {
+		return err
 	}
+	return disk.WriteFileAtomically(disk.OS{}, path, data)
+}
+
+func (m *Mirror) recordSnapshots(taker *snapshotTaker) error {
 	maps.Copy(m.manifest.Snapshots, taker.digests)
 	m.manifest.SnapshotLogSize = max(m.manifest.SnapshotLogSize, taker.logSize)
 	return m.saveManifest()

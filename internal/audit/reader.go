@@ -54,6 +54,8 @@ type logSource interface {
 	FrameSource
 	fetchNote(ctx context.Context) ([]byte, error)
 	fetchTile(ctx context.Context, tile tlog.Tile) ([]byte, error)
+	// fetchSnapshot returns an unverified snapshot, and the index of its digest entry.
+	fetchSnapshot(ctx context.Context, query snapshotQuery) (digestIndex uint64, data []byte, err error)
 }
 
 // Config configures a Reader.
@@ -84,6 +86,8 @@ type Config struct {
 	WorkerCount int
 	// Timeout bounds the retries of one read while no source answers.
 	Timeout time.Duration
+	// Layout is that of the council's log. Only the lab changes the default.
+	Layout logstore.Layout
 	// OnWarning, if set, receives concurrently what the reader works around, such
 	// as the *Fault of a source that serves wrong data.
 	OnWarning func(error)
@@ -108,6 +112,7 @@ type Reader struct {
 	maxLogLead time.Duration
 	// progressTimeout bounds the wait for a new block.
 	progressTimeout time.Duration
+	starts          startClaims
 	receivedSizes   [certificate.MaxMemberCount]atomic.Int64
 
 	mutex            sync.Mutex
@@ -129,7 +134,7 @@ type Reader struct {
 func NewReader(config Config) *Reader {
 	config.WorkerCount = cmp.Or(config.WorkerCount, runtime.GOMAXPROCS(0))
 	if config.Source != nil {
-		config = Config{Source: config.Source, Council: config.Source.Council, WorkerCount: config.WorkerCount, OnWarning: config.OnWarning}
+		config = Config{Source: config.Source, Council: config.Source.Council, WorkerCount: config.WorkerCount, OnWarning: config.OnWarning, Layout: config.Source.layout}
 	}
 	if config.OnWarning == nil {
 		config.OnWarning = func(error) {}
@@ -137,7 +142,7 @@ func NewReader(config Config) *Reader {
 	return &Reader{
 		config: config, chunkEntryCount: defaultChunkEntryCount, archiveLagLimit: 2 << logstore.DefaultLayout.SegmentBits,
 		staleWarning: rate.Sometimes{Interval: time.Minute}, readClock: time.Now, reportBacklog: defaultReportBacklog,
-		failureCounts: make(map[string]int), layout: logstore.DefaultLayout, turn: rand.IntN(certificate.MaxMemberCount), site: config.Site,
+		failureCounts: make(map[string]int), layout: cmp.Or(config.Layout, logstore.DefaultLayout), turn: rand.IntN(certificate.MaxMemberCount), site: config.Site,
 		councilUpdatedAt: time.Now(), hedgeDelays: initialHedgeDelays, maxLogLead: defaultMaxLogLead, progressTimeout: defaultProgressTimeout,
 	}
 }

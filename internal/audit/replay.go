@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
 )
 
 // cursorSaveInterval bounds the work that an interrupted replay repeats.
@@ -19,6 +20,8 @@ type ReplayOptions struct {
 	Range Range `json:"range,omitzero"`
 	// Full also checks every client signature, and decides every request again.
 	Full bool `json:"full,omitzero"`
+	// Shard, if set, selects a part of Range. It excludes CursorPath.
+	Shard Shard `json:"-"`
 	// CursorPath, if set, is the file from which a later call resumes.
 	CursorPath string       `json:"-"`
 	OnProgress ProgressFunc `json:"-"`
@@ -37,6 +40,8 @@ type ReplayResult struct {
 	Coverage
 	// EntriesPerSecond covers this call only.
 	EntriesPerSecond uint64 `json:"entries_per_second"`
+	// Shard is set for ReplayOptions.Shard.
+	Shard *ShardReport `json:"shard,omitzero"`
 }
 
 // Replay recomputes every hash and header in a range of the log, up to a
@@ -59,19 +64,20 @@ func (r *Reader) Replay(ctx context.Context, options ReplayOptions) (*ReplayResu
 		return nil, err
 	}
 	startedAt, resumedCount := time.Now(), progress.EntryCount
-	start, end, err := r.findRemainder(ctx, tip, options.Range, progress)
+	start, end, err := r.findReplayBounds(ctx, tip, &options, progress)
 	if err != nil {
 		return nil, err
 	}
-	if progress.Next.Height == 0 && !hasBlocksBetween(start, end) {
-		return nil, fmt.Errorf("the range selects nothing in a log of %d entries", tip.LogSize)
-	}
+	report := &ShardReport{Version: shardVersion, Shard: options.Shard, CouncilID: tip.CouncilID, Range: options.Range}
+	report.Start.position, report.End.position = start, end
+	var last *certificate.Header
 
 	savedAt, verifyFiles := startedAt, r.config.Source.newFileVerifier()
 	onVerified := func(verified *chunk) error {
 		if err := verifyFiles(ctx, verified); err != nil {
 			return err
 		}
+		last = &verified.last
 		progress.advance(&verified.last, verified.countEntries())
 		options.OnProgress.report(start, end, &verified.last)
 		if time.Since(savedAt) < cursorSaveInterval {
@@ -80,8 +86,8 @@ func (r *Reader) Replay(ctx context.Context, options ReplayOptions) (*ReplayResu
 		savedAt = time.Now()
 		return file.save(progress)
 	}
-	if options.Full {
-		err = r.executeBlocks(ctx, tip, start, end, onVerified)
+	if options.Full && (start != end || options.Shard.Count > 0) {
+		report.Start.StateDigest, report.End.StateDigest, err = r.executeBlocks(ctx, tip, start, end, onVerified)
 	} else {
 		err = r.scanBlocks(ctx, tip, start, end, discardBlocks, func(_ context.Context, next *chunk) func() error {
 			return func() error { return onVerified(next) }
@@ -90,10 +96,10 @@ func (r *Reader) Replay(ctx context.Context, options ReplayOptions) (*ReplayResu
 	if err := errors.Join(err, file.save(progress)); err != nil {
 		return nil, err
 	}
-	if r.isUnderRetiredKeys(progress.Next.Height - 1) {
+	if options.Shard.Number == options.Shard.Count && r.isUnderRetiredKeys(progress.Next.Height-1) {
 		r.config.OnWarning(fmt.Errorf("the range ends under retired keys: its entries are in today's log, but only a replay that continues from index %d proves its block headers", progress.Next.LogSize))
 	}
-	return &ReplayResult{
+	result := &ReplayResult{
 		EntryCount:       progress.EntryCount,
 		FirstIndex:       progress.Next.LogSize - progress.EntryCount,
 		LogSize:          progress.Next.LogSize,
@@ -101,7 +107,49 @@ func (r *Reader) Replay(ctx context.Context, options ReplayOptions) (*ReplayResu
 		Coverage:         r.checkCoverage(ctx, tip, options.Range),
 		Full:             options.Full,
 		EntriesPerSecond: uint64(float64(progress.EntryCount-resumedCount) / max(time.Since(startedAt), time.Microsecond).Seconds()),
-	}, nil
+	}
+	if options.Shard.Count == 0 {
+		return result, nil
+	}
+	if last != nil {
+		report.LastHeader = codec.Encode(certificate.HeaderSize, last.Write)
+	}
+	result.FirstIndex, result.LogSize, result.Shard = start.LogSize, end.LogSize, report
+	report.Checksum = result.computeChecksum()
+	return result, nil
+}
+
+// findReplayBounds returns the bounds of the blocks that remain for a replay.
+func (r *Reader) findReplayBounds(ctx context.Context, tip *certificate.Header, options *ReplayOptions, progress *cursor) (start, end position, err error) {
+	start, end, err = r.findRemainder(ctx, tip, options.Range, progress)
+	if err != nil || progress.Next.Height > 0 {
+		return start, end, err
+	}
+	retained := r.getStart()
+	if options.Full && retained.Height > 0 {
+		start, err = r.skipToBase(ctx, tip, start)
+		if err != nil {
+			return start, end, err
+		}
+	}
+	switch isEmpty := !hasBlocksBetween(start, end); {
+	case isEmpty && retained.Height > 0 && options.Range.isEndedBy(start.LogSize, retained.firstTime):
+		return start, end, retained.newDeletedError("the range")
+	case isEmpty:
+		return start, end, fmt.Errorf("the range selects nothing in a log of %d entries", tip.LogSize)
+	case options.Shard.Count == 0:
+		return start, end, nil
+	}
+	return r.findShardBounds(ctx, tip, options.Range, options.Shard, start, end)
+}
+
+// skipToBase returns the first position from start on that has a state, in a log whose genesis is deleted.
+func (r *Reader) skipToBase(ctx context.Context, tip *certificate.Header, start position) (position, error) {
+	base, err := r.findBase(ctx, tip, r.getStart())
+	if err != nil || base.LogSize < start.LogSize {
+		return start, err
+	}
+	return r.searchBlocks(ctx, tip, start.Height, func(block *certificate.Block) bool { return block.LogSize > base.LogSize })
 }
 
 // resetForgedCursor empties progress if its header is not in the log. The headers that it has passed are

@@ -33,16 +33,31 @@ type executor struct {
 	runs chan *run
 }
 
-// executeBlocks is scanBlocks that also decides every request from start on again.
-func (r *Reader) executeBlocks(ctx context.Context, tip *certificate.Header, start, end position, onVerified func(*chunk) error) error {
-	if start.Height >= end.Height {
-		return r.scanBlocks(ctx, tip, start, end, discardBlocks, nil) // only checks the bounds
+// executeBlocks is scanBlocks that also decides every request from start on again. It returns the digests of the states at start and at end.
+func (r *Reader) executeBlocks(ctx context.Context, tip *certificate.Header, start, end position, onVerified func(*chunk) error) (startDigest, endDigest certificate.Hash, err error) {
+	if start.Height >= end.Height && start != end {
+		return startDigest, endDigest, r.scanBlocks(ctx, tip, start, end, discardBlocks, nil) // only checks the bounds
 	}
 	e := &executor{stateBuilder{council: r.config.Council()}, make(chan *run, 2*r.config.WorkerCount)}
 	if err := r.buildState(ctx, tip, &e.stateBuilder, start.LogSize, start); err != nil {
-		return err
+		return startDigest, endDigest, err
 	}
+	startDigest = e.computeDigest()
+	if err := r.executeFromState(ctx, tip, e, start, end, onVerified); err != nil {
+		return startDigest, endDigest, err
+	}
+	return startDigest, e.computeDigest(), nil
+}
 
+// computeDigest returns zero before the genesis.
+func (e *executor) computeDigest() certificate.Hash {
+	if e.machine == nil {
+		return certificate.Hash{}
+	}
+	return e.machine.Directory().ComputeDigest()
+}
+
+func (r *Reader) executeFromState(ctx context.Context, tip *certificate.Header, e *executor, start, end position, onVerified func(*chunk) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	workers := make(chan struct{}, r.config.WorkerCount)
 	var scanErr error

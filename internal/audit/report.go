@@ -214,7 +214,7 @@ func (r *Reader) scanReportPass(ctx context.Context, tip *certificate.Header, re
 		}
 	})
 	if errors.Is(err, errScanStopped) {
-		return Coverage{TipTime: tip.Time.Time()}, nil
+		return r.newCoverage(tip), nil
 	}
 	if err != nil {
 		return Coverage{}, err

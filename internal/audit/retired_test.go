@@ -64,9 +64,8 @@ func TestRetiredKeysCannotEndAReportEarly(t *testing.T) {
 func TestEntriesBetweenBoundsOfOneHeightAreNotSkipped(t *testing.T) {
 	log := newTestLog(t).grow(1000).rotateKeys()
 	reader, start, end := newTestReader(t, log, Config{}), position{Height: 50, LogSize: 100}, position{Height: 50, LogSize: 400}
-	for _, err := range []error{
-		reader.scanBlocks(t.Context(), &log.Tip, start, end, discardBlocks, nil), reader.executeBlocks(t.Context(), &log.Tip, start, end, nil),
-	} {
+	_, _, executeErr := reader.executeBlocks(t.Context(), &log.Tip, start, end, nil)
+	for _, err := range []error{reader.scanBlocks(t.Context(), &log.Tip, start, end, discardBlocks, nil), executeErr} {
 		if !errors.Is(err, errRetiredForgery) {
 			t.Errorf("error %v, expected errRetiredForgery", err)
 		}

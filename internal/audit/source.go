@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,6 +47,9 @@ type sourceVersion struct {
 	caveat error
 	// endErr, if not nil, says why a mirror's last frame is unknown. It fails every read that reaches beyond tip.
 	endErr error
+	// startHeight is where the files say that the log starts, which a Reader verifies.
+	startHeight  uint64
+	getSnapshots func() logstore.KeptSnapshots
 	// modifiedAt is the time of the last change in the directory that lists the files.
 	modifiedAt time.Time
 }
@@ -92,6 +97,8 @@ func (s *Source) refresh() error {
 	if err != nil {
 		return s.convertError(err)
 	}
+	next.startHeight = s.findStartHeight(next)
+	next.getSnapshots = sync.OnceValue(func() logstore.KeptSnapshots { return next.listSnapshots(s.path) })
 	if err := next.selectTip(); err != nil {
 		next.Close()
 		return errors.Join(next.endErr, fmt.Errorf("%s: %w", s.path, err))
@@ -100,6 +107,15 @@ func (s *Source) refresh() error {
 		previous.Close()
 	}
 	return nil
+}
+
+// findStartHeight never takes the first file of a mirror for its start, since a mirror may keep what the council has deleted.
+func (s *Source) findStartHeight(version *sourceVersion) uint64 {
+	stored, _ := logstore.ReadCopyStart(s.path, s.pinned.ID())
+	if isMemberLog(s.path) || !isMirror(s.path) {
+		return cmp.Or(stored.BlockCount, version.GetFirstPosition().BlockCount)
+	}
+	return max(stored.BlockCount, version.manifest.StartHeight)
 }
 
 func (s *Source) openMirror(version *sourceVersion) error {

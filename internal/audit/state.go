@@ -3,8 +3,6 @@ package audit
 import (
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -12,7 +10,7 @@ import (
 )
 
 // ReadState returns the state after the last block at or before at, or at the
-// tip if at is zero. It starts from the nearest snapshot of a mirror.
+// tip if at is zero. It starts from the nearest snapshot of its source.
 func (r *Reader) ReadState(ctx context.Context, at time.Time) (*state.Directory, Coverage, error) {
 	var selection Range
 	if !at.IsZero() {
@@ -39,7 +37,7 @@ func (r *Reader) readState(ctx context.Context, selection Range) (*state.Directo
 	if selection.ToIndex > tip.LogSize {
 		return nil, Coverage{}, newBeyondTipError(tip, selection.ToIndex-1)
 	}
-	_, end, err := r.findBounds(ctx, tip, selection)
+	end, err := r.findEnd(ctx, tip, 0, selection)
 	if err != nil {
 		return nil, Coverage{}, err
 	}
@@ -109,35 +107,16 @@ func (r *Reader) applyRange(ctx context.Context, tip *certificate.Header, builde
 	})
 }
 
-// restoreSnapshot returns the position from which builder needs the log. It passes over a damaged snapshot.
+// restoreSnapshot returns the position from which builder needs the log.
 func (r *Reader) restoreSnapshot(ctx context.Context, tip *certificate.Header, builder *stateBuilder, logSize uint64) (position, error) {
-	source := r.config.Source
-	if source == nil {
-		return position{}, nil
+	snapshot, err := r.findSnapshotBefore(ctx, tip, logSize)
+	if err != nil || snapshot == nil {
+		return position{}, err
 	}
-	for _, index := range slices.Backward(slices.Sorted(maps.Keys(source.current.Load().manifest.Snapshots))) {
-		if index >= logSize {
-			continue
-		}
-		data, err := r.readEntry(ctx, tip, index)
-		if err != nil {
-			return position{}, err
-		}
-		record, err := ParseRecord(index, data)
-		if err != nil {
-			return position{}, err
-		}
-		if data, err = readSnapshot(source.path, index, record.Snapshot.Digest); err != nil {
-			r.config.OnWarning(source.convertError(err))
-			continue
-		}
-		builder.machine, err = state.Restore(builder.council, data, builder.options)
-		if err != nil {
-			return position{}, err
-		}
-		// The empty blocks after the snapshot's last entry also change the state.
-		start, _, err := r.findBounds(ctx, tip, Range{FromIndex: min(builder.machine.WindowStart(), record.Snapshot.LogSize-1)})
-		return start, err
+	builder.machine, err = state.Restore(builder.council, snapshot.data, builder.options)
+	if err != nil {
+		return position{}, err
 	}
-	return position{}, nil
+	start, _, err := r.findBounds(ctx, tip, Range{FromIndex: snapshot.FirstNeededIndex})
+	return start, err
 }

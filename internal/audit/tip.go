@@ -33,6 +33,7 @@ func (r *Reader) fetchCertifiedTip(ctx context.Context, selection Range) (*certi
 	if source := r.config.Source; source != nil {
 		err := source.refresh()
 		version := source.current.Load()
+		r.starts.heights[0].Store(version.startHeight)
 		if last := &version.tip.Header; version.endErr != nil && !selection.isEndedBy(last.LogSize, last.Time) {
 			return nil, fmt.Errorf("%w; only the entries before index %d are readable", version.endErr, last.LogSize)
 		}

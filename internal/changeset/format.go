@@ -79,6 +79,15 @@ func formatFields(change *certificate.Change) string {
 		return formatValue(formatNumber)
 	case certificate.ChangeSetSnapshotPeriod:
 		return formatValue(func(value uint32) string { return (time.Duration(value) * time.Millisecond).String() })
+	case certificate.ChangeSetRetention:
+		return formatValue(func(dayCount uint32) string {
+			if dayCount == 0 {
+				return "keep every entry"
+			}
+			return fmt.Sprintf("DELETE entries after %d days", dayCount)
+		})
+	case certificate.ChangePlaceHold, certificate.ChangeReleaseHold:
+		return strconv.Quote(change.LegalHold)
 	case certificate.ChangeSetLeaderOrder:
 		if change.Previous == nil {
 			return fmt.Sprintf("to %q", change.Sites)

@@ -114,6 +114,8 @@ func (c *Current) Complete(change certificate.Change) (completed certificate.Cha
 		previous.Value = c.Settings.Threshold
 	case certificate.ChangeSetSnapshotPeriod:
 		previous.Value = uint32(c.Settings.SnapshotPeriod.Milliseconds())
+	case certificate.ChangeSetRetention:
+		previous.Value = c.Settings.Retention.DayCount
 	case certificate.ChangeSetLeaderOrder:
 		previous.Sites = c.Settings.LeaderOrder
 	case certificate.ChangePutPrincipal:

@@ -23,7 +23,7 @@ const councilUpdateTimeout = 3 * time.Second
 func newAuditCommand() *cobra.Command {
 	return newParentCommand("audit", "Mirror, verify, search and export the log",
 		newAuditProveCommand(), newAuditVerifyCommand(), newAuditCheckCommand(), newAuditMonitorCommand(),
-		newAuditMirrorCommand(), newAuditReplayCommand(), newAuditSearchCommand(), newAuditReportCommand(), newAuditExportCommand(), newAuditKeysCommand())
+		newAuditMirrorCommand(), newAuditReplayCommand(), newAuditJoinCommand(), newAuditSearchCommand(), newAuditReportCommand(), newAuditExportCommand(), newAuditKeysCommand())
 }
 
 // newAuditReader completes config with a connection. signer is nil for public reads.
@@ -68,7 +68,7 @@ func (f *councilFlags) confirmMembership(ctx context.Context, councilClient *cli
 
 func explainAuditError(err error) error {
 	switch {
-	case errors.Is(err, audit.ErrNoSource):
+	case errors.Is(err, audit.ErrNoSource), errors.Is(err, audit.ErrDeleted):
 		return &exitError{exitUnknown, err}
 	case errors.Is(err, audit.ErrPermission):
 		return fmt.Errorf("%w\nreading entries in bulk needs the role %s; check --key and --as", err, certificate.RoleAuditor)

@@ -121,12 +121,20 @@ func parseTimeFlag(name, text string, readTime func() time.Time) (time.Time, err
 
 // checkResumable refuses an age, which would select another range on every run.
 func (f *bulkAuditFlags) checkResumable(cursorPath string) error {
-	for _, text := range []string{f.since, f.until} {
-		if _, err := policy.ParseDuration(text); err == nil && cursorPath != "" {
-			return newUsageError("a resumable run needs absolute times, not the age %s", text)
-		}
+	if age := f.findAge(); age != "" && cursorPath != "" {
+		return newUsageError("a resumable run needs absolute times, not the age %s", age)
 	}
 	return nil
+}
+
+// findAge returns --since or --until if it is an age, or else "".
+func (f *bulkAuditFlags) findAge() string {
+	for _, text := range []string{f.since, f.until} {
+		if _, err := policy.ParseDuration(text); err == nil {
+			return text
+		}
+	}
+	return ""
 }
 
 func (f *bulkAuditFlags) wrapRun(run func(command *cobra.Command, reader *audit.Reader) error) func(*cobra.Command, []string) error {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/audit"
 )
@@ -15,6 +16,7 @@ import (
 func newAuditReplayCommand() *cobra.Command {
 	var flags bulkAuditFlags
 	var options audit.ReplayOptions
+	var shard string
 	command := &cobra.Command{
 		Use:   "replay",
 		Short: "Recompute every hash of the log, or with --full every decision",
@@ -23,7 +25,8 @@ quorum certified. With --full, also verify every client signature and decide eve
 request again under the policy then in force.
 
 A source that serves wrong data is reported with the index, and another is used.
-Several machines can share the work with --from and --to.
+With --shard K/N, N processes on any machines share the work, and "bulwark audit join"
+checks their saved JSON outputs. Give them one --to if the log grows meanwhile.
 
 Exit codes: 0 verified, 1 not verified, 2 usage, 4 no source answered.`,
 		Args: cobra.NoArgs,
@@ -38,19 +41,22 @@ Exit codes: 0 verified, 1 not verified, 2 usage, 4 no source answered.`,
 			if err != nil {
 				return err
 			}
-			return printResult(command, result, func(output io.Writer) {
-				checks := "hashes and headers"
-				if result.Full {
-					checks = "hashes, headers, client signatures and decisions"
-				}
-				fmt.Fprintf(output, "Verified the %s of %d entries from index %d, at %d entries/s.\nRoot at size %d: %s\nThe source is complete up to %s.\n",
-					checks, result.EntryCount, result.FirstIndex, result.EntriesPerSecond, result.LogSize, result.Root, formatTime(result.TipTime))
-			})
+			return printResult(command, result, func(output io.Writer) { printReplay(output, result) })
 		}),
 	}
 	// Opening --source can also find damage.
 	run := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if command.Flags().Changed("shard") {
+			var err error
+			options.Shard, err = audit.ParseShard(shard)
+			if err != nil {
+				return newUsageError("--shard %v", err)
+			}
+			if options.CursorPath != "" || flags.findAge() != "" {
+				return newUsageError("--shard cannot be combined with --cursor, or with an age in --since or --until")
+			}
+		}
 		return reportReplayError(command, run(command, arguments))
 	}
 	flags.resume = func(command *cobra.Command, councilClient *client.Client) func() {
@@ -59,7 +65,23 @@ Exit codes: 0 verified, 1 not verified, 2 usage, 4 no source answered.`,
 	flags.addTo(command)
 	command.Flags().BoolVar(&options.Full, "full", false, "also verify client signatures and decisions")
 	command.Flags().StringVar(&options.CursorPath, "cursor", "", "save progress in this `file`, and resume from it")
+	command.Flags().StringVar(&shard, "shard", "", "replay only part `K/N` of the range, with K from 1 to N")
 	return command
+}
+
+func printReplay(output io.Writer, result *audit.ReplayResult) {
+	checks := "hashes and headers"
+	if result.Full {
+		checks = "hashes, headers, client signatures and decisions"
+	}
+	fmt.Fprintf(output, "Verified the %s of %d entries from index %d, at %d entries/s.\n", checks, result.EntryCount, result.FirstIndex, result.EntriesPerSecond)
+	if result.Root != (certificate.Hash{}) { // a shard may be empty
+		fmt.Fprintf(output, "Root at size %d: %s\n", result.LogSize, result.Root)
+	}
+	if result.RetainedFromIndex > 0 {
+		fmt.Fprintf(output, "The retained log starts at index %d, at %s.\n", result.RetainedFromIndex, formatTime(result.RetainedSince))
+	}
+	fmt.Fprintf(output, "The source is complete up to %s.\n", formatTime(result.TipTime))
 }
 
 // reportReplayError gives the index of a failure its own JSON key.

@@ -23,7 +23,9 @@ func newGovernanceCommand() *cobra.Command {
 		newKeyChangeCommand(certificate.ChangeSuspend, "Suspend a principal, or only some of their keys, without waiting for reviewers"),
 		newKeyChangeCommand(certificate.ChangeResume, "Undo the suspension of a principal or of some of their keys"),
 		newPutResourceCommand(), newDeleteResourceCommand(), newSetThresholdCommand(), newSetSnapshotPeriodCommand(),
-		newSetLeaderOrderCommand(), newSetRulesCommand(),
+		newSetLeaderOrderCommand(), newSetRulesCommand(), newSetRetentionCommand(),
+		newHoldCommand(certificate.ChangePlaceHold, "Stop all deletion of entries under a named legal hold, without waiting for reviewers"),
+		newHoldCommand(certificate.ChangeReleaseHold, "End a legal hold; deletion resumes a notice period after the last"),
 		newPutMembersCommand(), newRemoveMembersCommand())
 	command.Long = `Propose a change as an administrator. It takes effect, wholly or not at all, when
 enough other administrators have approved it with "bulwark review".`

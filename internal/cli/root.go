@@ -59,7 +59,7 @@ func newRootCommand() *cobra.Command {
 	root.SilenceErrors, root.SilenceUsage = true, true
 	addGroup(root, "Approvals:", newCancelCommand(), newExecCommand(), newGetCommand(), newKeygenCommand(), newIDCommand(), newPendingCommand(),
 		newNotifyCommand(), newProxyCommand(), newRedeemCommand(), newRequestCommand(), newReviewCommand(), newRevokeCommand(), newSignCommand(), newVerifyCommand())
-	addGroup(root, "Governance:", newGovernanceCommand(), newPolicyCommand(), newPrincipalsCommand(), newResourcesCommand())
+	addGroup(root, "Governance:", newGovernanceCommand(), newPolicyCommand(), newPrincipalsCommand(), newResourcesCommand(), newRetentionCommand())
 	addGroup(root, "Audit:", newAuditCommand(), newEvidenceCommand())
 	addGroup(root, "Operations:", newConsoleCommand(), newCouncilCommand(), newDoctorCommand(), newMemberCommand(), newStatusCommand(), newVersionCommand())
 	addGroup(root, "Local test councils:", newDemoCommand(), newDevCommand(), newInitCommand())

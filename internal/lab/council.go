@@ -40,10 +40,11 @@ func InitCouncil(options provision.Options) (council *certificate.Council, err e
 	if options.Sites == nil && len(options.Hosts) == options.MemberCount {
 		options.Sites = provision.SpreadMembers(options.MemberCount, referenceSiteCount)
 	}
-	options.Changes, err = workload.GetPopulation().ListChanges()
+	population, err := workload.GetPopulation().ListChanges()
 	if err != nil {
 		return nil, err
 	}
+	options.Changes = slices.Concat(population, options.Changes)
 	return provision.Init(options)
 }
 

@@ -62,6 +62,11 @@ type Ledger struct {
 	snapshotMutex sync.Mutex
 	// savedDigestIndex identifies the stored snapshot, and is 0 if there is no usable one.
 	savedDigestIndex uint64
+
+	// These belong to DeleteExpired. baseIndex is the first entry that base needs.
+	expiry    certifiedExpiry
+	base      logstore.KeptSnapshot
+	baseIndex uint64
 }
 
 // Open opens or creates the ledger in directory, and rebuilds the state

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/state"
@@ -15,8 +16,8 @@ const decodeAheadCount = 16
 // isRepairable reports whether data from peers can remove the cause of err.
 func isRepairable(err error) bool { return errors.Is(err, errNoSnapshot) || logstore.IsMissing(err) }
 
-// RestoreLocalState rebuilds the state from the stored snapshot, or else from
-// genesis if the log has at most maxReplayCount entries.
+// RestoreLocalState rebuilds the state from the stored snapshot, or else from a
+// kept one or from genesis, if that is at most maxReplayCount entries before the tip.
 func (l *Ledger) RestoreLocalState(ctx context.Context, maxReplayCount uint64) error {
 	snapshot, err := l.ReadSnapshot()
 	if err == nil {
@@ -26,7 +27,20 @@ func (l *Ledger) RestoreLocalState(ctx context.Context, maxReplayCount uint64) e
 			l.savedDigestIndex = snapshot.DigestIndex
 		}
 	}
-	if errors.Is(err, errNoSnapshot) && l.Store.Tip().Header.LogSize <= maxReplayCount {
+	if !errors.Is(err, errNoSnapshot) {
+		return err
+	}
+	logSize := l.Store.Tip().Header.LogSize
+	snapshots, _ := l.Store.ListSnapshots().Split(logSize)
+	for _, kept := range slices.Backward(snapshots) {
+		if logSize-kept.DigestIndex > maxReplayCount {
+			break
+		}
+		if snapshot, keptErr := l.readKeptSnapshot(kept); keptErr == nil {
+			return l.RestoreState(ctx, snapshot)
+		}
+	}
+	if logSize <= maxReplayCount {
 		return l.RestoreState(ctx, nil)
 	}
 	return err
@@ -40,7 +54,7 @@ func (l *Ledger) RestoreState(ctx context.Context, snapshot *SnapshotFile) error
 	if _, err := l.Store.ReadSeal(tip.ChildEpoch() - 1); err != nil {
 		return err
 	}
-	machine, firstHeight, err := l.newMachine(snapshot)
+	machine, firstHeight, err := l.newMachine(snapshot, l.options.State)
 	if err != nil {
 		return err
 	}
@@ -53,12 +67,12 @@ func (l *Ledger) RestoreState(ctx context.Context, snapshot *SnapshotFile) error
 }
 
 // newMachine returns a machine and the height from which it needs the log.
-func (l *Ledger) newMachine(snapshot *SnapshotFile) (machine *state.Machine, firstHeight uint64, err error) {
+func (l *Ledger) newMachine(snapshot *SnapshotFile, options state.Options) (machine *state.Machine, firstHeight uint64, err error) {
 	if snapshot == nil {
-		machine, err = state.New(l.Council(), l.genesisEntries, l.options.State)
+		machine, err = state.New(l.Council(), l.genesisEntries, options)
 		return machine, 1, err
 	}
-	if machine, err = state.Restore(l.Council(), snapshot.Data, l.options.State); err != nil {
+	if machine, err = state.Restore(l.Council(), snapshot.Data, options); err != nil {
 		return nil, 0, err
 	}
 	if _, isKnown := l.Council().FindMembership(machine.Membership().Hash()); !isKnown {

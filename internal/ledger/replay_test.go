@@ -6,6 +6,7 @@ import (
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
+	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
 )
@@ -27,7 +28,7 @@ func TestEmptyBlocksAfterASnapshotWithAnEmptyWindowAreReplayed(t *testing.T) {
 	}
 
 	restarted := h.OpenLedger(h.SourceDisk.Clone(1), ledgertest.TestSnapshotLag)
-	if _, firstHeight, err := ledger.NewMachine(restarted, require.Value(restarted.ReadSnapshot())); err != nil || firstHeight != emptyHeight {
+	if _, firstHeight, err := ledger.NewMachine(restarted, require.Value(restarted.ReadSnapshot()), state.Options{}); err != nil || firstHeight != emptyHeight {
 		t.Errorf("the replay starts at height %d with error %v, expected height %d", firstHeight, err, emptyHeight)
 	}
 	h.CommitBlockAfter(time.Minute)

@@ -64,16 +64,21 @@ func (l *Ledger) ReadSnapshot() (*SnapshotFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	entries, err := l.Store.ReadEntries(snapshot.DigestIndex, snapshot.DigestIndex+1)
-	if errors.Is(err, logstore.ErrOutOfRange) {
-		return nil, fmt.Errorf("%w: its digest entry %d is beyond the log", errNoSnapshot, snapshot.DigestIndex)
-	} else if err != nil {
-		return nil, err
-	}
-	if _, err := snapshot.Verify(entries[0]); err != nil {
+	if err := l.verifySnapshot(snapshot); err != nil {
 		return nil, err
 	}
 	return snapshot, nil
+}
+
+func (l *Ledger) verifySnapshot(snapshot *SnapshotFile) error {
+	entries, err := l.Store.ReadEntries(snapshot.DigestIndex, snapshot.DigestIndex+1)
+	if errors.Is(err, logstore.ErrOutOfRange) || errors.Is(err, logstore.ErrDeleted) {
+		return fmt.Errorf("%w: its digest entry %d is outside the log", errNoSnapshot, snapshot.DigestIndex)
+	} else if err != nil {
+		return err
+	}
+	_, err = snapshot.Verify(entries[0])
+	return err
 }
 
 // SaveSnapshot stores the latest certified snapshot, unless it is stored

@@ -39,6 +39,7 @@ func (m *member) startStorage() error {
 	}
 	m.registerStorageMetrics(factory)
 	m.registerVerificationMetrics(factory)
+	m.startRetention(factory)
 	m.group.Go(func() error { m.checkSegmentFiles(); return nil })
 	completedAt := factory.NewGauge(prometheus.GaugeOpts{
 		Name: "bulwark_scrub_completed_time_seconds", Help: "Unix time at which this process last finished a scrub of the whole log, or 0.",
@@ -92,7 +93,7 @@ func (m *member) startArchiver(factory promauto.Factory) error {
 	countUnarchived, m.archiver = archiver.CountUnarchived, archiver
 	m.group.Go(func() error { m.monitorArchive(); return nil })
 	m.runStorageTask("archive", factory, func() error {
-		return errors.Join(archiver.Synchronize(m.ctx), archiver.Scrub(m.ctx, time.Now()))
+		return errors.Join(archiver.Synchronize(m.ctx), archiver.UploadSnapshots(m.ctx), m.deleteArchivedObjects(), archiver.Scrub(m.ctx, time.Now()))
 	})
 	return nil
 }
@@ -128,13 +129,17 @@ func (m *member) runStorageTask(name string, factory promauto.Factory, task func
 	failures := factory.NewCounter(prometheus.CounterOpts{
 		Name: "bulwark_storage_task_failures_total", Help: "Failed passes of a background task.", ConstLabels: prometheus.Labels{"task": name},
 	})
-	m.runPeriodically(cmp.Or(m.options.StorageTaskInterval, storageTaskInterval), func() error {
+	m.runPeriodically(m.getStorageTaskInterval(), func() error {
 		if err := task(); err != nil && m.ctx.Err() == nil {
 			failures.Inc()
 			m.logger.Error("storage task failed and will be repeated", "task", name, "error", err)
 		}
 		return nil
 	})
+}
+
+func (m *member) getStorageTaskInterval() time.Duration {
+	return cmp.Or(m.options.StorageTaskInterval, storageTaskInterval)
 }
 
 // scrubLog scrubs the newest segment and then the others from a random one, so
@@ -152,7 +157,7 @@ func scrubLog(ctx context.Context, store *logstore.Store, throttle logstore.Thro
 			}
 		}
 	}
-	return errors.Join(failures...)
+	return errors.Join(append(failures, store.ScrubSnapshots(ctx, throttle))...)
 }
 
 func newThrottle(bytesPerSecond int) logstore.Throttle {

@@ -1,5 +1,5 @@
 // Package logserver serves a member's log to auditors: the checkpoint, hash tiles,
-// entry bundles and stored frames. docs/audit.md lists the routes.
+// entry bundles, stored frames and kept snapshots. docs/audit.md lists the routes.
 package logserver
 
 import (
@@ -51,6 +51,7 @@ func NewHandler(config Config) http.Handler {
 	mux.HandleFunc("GET "+logstore.RoutePrefix+"tile/", s.serveHashTile)
 	mux.Handle("GET "+logstore.RoutePrefix+"tile/entries/", config.RequireAuditor(http.HandlerFunc(s.serveBundle)))
 	mux.Handle("GET "+logstore.RoutePrefix+"frames", config.RequireAuditor(http.HandlerFunc(s.serveFrames)))
+	mux.Handle("GET "+logstore.RoutePrefix+"snapshot", config.RequireAuditor(http.HandlerFunc(s.serveSnapshot)))
 	return mux
 }
 
@@ -71,6 +72,9 @@ func (s *server) serveTip(w http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	s.setLogTime(w)
+	if start := s.Store.GetStart(); start.BlockCount > 0 {
+		w.Header().Set(logstore.LogStartHeader, strconv.FormatUint(start.BlockCount, 10))
+	}
 	writeBody(w, binaryContentType, "no-store", tip.Encode())
 }
 
@@ -132,15 +136,11 @@ func (s *server) serveFrames(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "first and last must be heights with first <= last", http.StatusBadRequest)
 		return
 	}
-	auditor := s.GetAuditorName(r.Context())
-	if !s.streams.tryAcquire(auditor) {
-		writeRetryLater(w, http.StatusTooManyRequests, "this auditor already has its share of the member's streams")
+	release, isAdmitted := s.admitStream(w, r)
+	if !isAdmitted {
 		return
 	}
-	defer s.streams.release(auditor)
-	if !admitRequest(w, r, s.auditorThrottle, storedTileCost) {
-		return
-	}
+	defer release()
 	w.Header().Set("Content-Type", binaryContentType)
 	w.Header().Set("Cache-Control", "no-store")
 	hasStarted := false
@@ -161,6 +161,20 @@ func (s *server) serveFrames(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// admitStream takes one of the auditor's streams and waits for the throttle, or refuses the request.
+func (s *server) admitStream(w http.ResponseWriter, r *http.Request) (release func(), isAdmitted bool) {
+	auditor := s.GetAuditorName(r.Context())
+	if !s.streams.tryAcquire(auditor) {
+		writeRetryLater(w, http.StatusTooManyRequests, "this auditor already has its share of the member's streams")
+		return nil, false
+	}
+	if !admitRequest(w, r, s.auditorThrottle, storedTileCost) {
+		s.streams.release(auditor)
+		return nil, false
+	}
+	return func() { s.streams.release(auditor) }, true
+}
+
 // admitRequest waits for the throttle, or refuses the request.
 func admitRequest(w http.ResponseWriter, r *http.Request, limit *throttle, cost int) bool {
 	isAdmitted := limit.wait(r.Context(), cost)
@@ -172,6 +186,8 @@ func admitRequest(w http.ResponseWriter, r *http.Request, limit *throttle, cost 
 
 func writeStoreError(w http.ResponseWriter, err error) {
 	switch {
+	case errors.Is(err, logstore.ErrDeleted):
+		http.Error(w, "that part of the log has been deleted after its retention", http.StatusNotFound)
 	case errors.Is(err, logstore.ErrOutOfRange), errors.Is(err, logstore.ErrUnavailable) && !errors.Is(err, logstore.ErrArchiveFailed):
 		http.Error(w, "this member does not hold that part of the log", http.StatusNotFound)
 	default: // The store has logged the cause, which may name local paths.

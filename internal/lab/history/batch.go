@@ -22,6 +22,9 @@ const (
 	// batchWeight is the number of requests and blocks that share one QC. It
 	// gives every frame a QC, as in a real log.
 	batchWeight = 512
+	// The idle period of Options.RetentionDays has one block an hour, the fewest with which all of it counts as running time.
+	idleBatchDuration = 24 * time.Hour
+	longBlockInterval = time.Hour
 )
 
 // batch is a run of blocks that one worker fills.
@@ -47,7 +50,15 @@ func scheduleBatches(genesisTime certificate.Timestamp, options *Options) iter.S
 			return genesisTime + certificate.Timestamp(elapsedSeconds*1e6)
 		}
 		blockTime, arrival := genesisTime, drawArrival()
+		idleDuration := options.getIdleDuration()
 		for lag := options.RequestCount; lag > 0; {
+			for ; idleDuration > 0 && lag <= options.RequestCount/2; idleDuration -= idleBatchDuration {
+				if !yield(newIdleBatch(blockTime, options.RequestCount)) {
+					return
+				}
+				blockTime, arrival = blockTime.Add(idleBatchDuration), arrival.Add(idleBatchDuration)
+				elapsedSeconds += idleBatchDuration.Seconds()
+			}
 			next := &batch{seed: random.Uint64(), done: make(chan error, 1)}
 			for isAtTemplate := false; !isAtTemplate && len(next.sendTimes)+len(next.blocks) < batchWeight; {
 				earliest := blockTime.Add(minBlockInterval + drawJitter(time.Millisecond))
@@ -70,6 +81,14 @@ func scheduleBatches(genesisTime certificate.Timestamp, options *Options) iter.S
 			}
 		}
 	}
+}
+
+func newIdleBatch(startTime certificate.Timestamp, lag uint64) *batch {
+	idle := &batch{lag: lag, done: make(chan error, 1)}
+	for elapsed := longBlockInterval; elapsed <= idleBatchDuration; elapsed += longBlockInterval {
+		idle.blocks = append(idle.blocks, &certificate.Block{Header: certificate.Header{Time: startTime.Add(elapsed)}})
+	}
+	return idle
 }
 
 // buildEntries signs and decides the batch's requests. Deciding against the

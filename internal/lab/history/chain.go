@@ -77,6 +77,9 @@ func (w *chainWriter) commitBlocks(blocks []*certificate.Block) error {
 	if err := store.Append(blocks, w.certifyHeader(&parent)); err != nil {
 		return err
 	}
+	if err := w.ledger.KeepSnapshot(); err != nil {
+		return err
+	}
 	w.commitCount++
 	if w.commitCount%syncCommitCount != 0 {
 		return nil

@@ -20,8 +20,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/lab/workload"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/state"
 )
 
 const (
@@ -41,6 +44,10 @@ type Options struct {
 	// Lags lists extra templates, each that many requests behind the end.
 	Lags []uint64
 	Seed uint64
+	// RetentionDays, unless 0, puts an idle period in the middle that lets the first half expire. The genesis must have ListChanges.
+	RetentionDays uint32
+	// SegmentBits, unless 0, gives segments of 1 << SegmentBits entries. Only the lab's benchmarks can open such a log.
+	SegmentBits uint8
 	// WorkerCount goroutines sign and decide requests. The default is GOMAXPROCS.
 	WorkerCount int
 	Logger      *slog.Logger
@@ -62,6 +69,10 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("the rate times the redeemed fraction is %v, expected at most %d", o.Rate*o.RedeemFraction, maxRedemptionRate)
 	case float64(o.RequestCount)/o.Rate > maxDuration.Seconds():
 		return fmt.Errorf("%d requests at %v a second take more than 20 years", o.RequestCount, o.Rate)
+	case o.RetentionDays != 0 && (o.RetentionDays < state.MinRetentionDays || o.getIdleDuration() > maxDuration):
+		return fmt.Errorf("the retention is %d days, expected 0, or %d days to 19 years", o.RetentionDays, state.MinRetentionDays)
+	case o.SegmentBits > logstore.DefaultLayout.SegmentBits:
+		return fmt.Errorf("the segments have %d bits, expected at most %d", o.SegmentBits, logstore.DefaultLayout.SegmentBits)
 	case slices.ContainsFunc(o.Lags, func(lag uint64) bool { return lag >= o.RequestCount }):
 		return fmt.Errorf("every lag in %v must be below the request count %d", o.Lags, o.RequestCount)
 	}
@@ -72,7 +83,23 @@ func (o *Options) Validate() error {
 // to end in the past. It allows for 8 standard deviations of the arrivals.
 func (o *Options) GetDuration() time.Duration {
 	count := float64(o.RequestCount)
-	return time.Duration((count+8*math.Sqrt(count)+16)/o.Rate*float64(time.Second)) + time.Second
+	return time.Duration((count+8*math.Sqrt(count)+16)/o.Rate*float64(time.Second)) + time.Second + o.getIdleDuration()
+}
+
+// getIdleDuration exceeds the retention by the week in which members keep a snapshot, and a day's step of the expiry.
+func (o *Options) getIdleDuration() time.Duration {
+	if o.RetentionDays == 0 {
+		return 0
+	}
+	return time.Duration(min(o.RetentionDays, state.MaxRetentionDays)+9) * 24 * time.Hour
+}
+
+// ListChanges returns what the genesis needs besides the population of package workload.
+func (o *Options) ListChanges() certificate.ChangeSet {
+	if o.RetentionDays == 0 {
+		return nil
+	}
+	return certificate.ChangeSet{{Kind: certificate.ChangeSetRetention, Value: o.RetentionDays}}
 }
 
 // Generate writes the templates of a new test council. The council must have
@@ -85,6 +112,12 @@ func Generate(ctx context.Context, councilDirectory string, options Options) (er
 	workPath := getTemplatePath(councilDirectory, 0) + ".tmp"
 	if err := os.MkdirAll(workPath, 0o700); err != nil {
 		return err
+	}
+	if options.SegmentBits != 0 {
+		options.layout = logstore.Layout{FrameBits: min(options.SegmentBits-1, logstore.DefaultLayout.FrameBits), SegmentBits: options.SegmentBits}
+		if err := os.WriteFile(getLayoutPath(councilDirectory), codec.EncodeJSON(options.layout), 0o600); err != nil {
+			return err
+		}
 	}
 	writer, err := newChainWriter(councilDirectory, workPath, options.layout)
 	if err != nil {

@@ -22,7 +22,7 @@ func generateCouncil(t *testing.T, memberCount int, options Options) string {
 	require.NoError(t, err)
 	directory := t.TempDir()
 	_, err = provision.Init(provision.Options{
-		Directory: directory, MemberCount: memberCount, Policy: workload.BuildPolicy() + workload.BuildUsePolicy(), Changes: changes, Time: time.Now().Add(-options.GetDuration()),
+		Directory: directory, MemberCount: memberCount, Policy: workload.BuildPolicy() + workload.BuildUsePolicy(), Changes: append(changes, options.ListChanges()...), Time: time.Now().Add(-options.GetDuration()),
 	})
 	require.NoError(t, err)
 	require.NoError(t, Generate(t.Context(), directory, options))

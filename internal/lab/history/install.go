@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/codec"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
 	"github.com/bulwark-council/bulwark/internal/member/memberdir"
@@ -30,7 +31,28 @@ func getTemplatePath(councilDirectory string, lag uint64) string {
 // The history's votes are in no WAL, which members would take for a rolled-back
 // disk. So Install seals the epoch, and starts every WAL in the next one.
 func Install(councilDirectory string, lags map[certificate.MemberID]uint64) error {
-	return installTemplates(councilDirectory, lags, logstore.DefaultLayout)
+	layout, err := readLayout(councilDirectory)
+	if err != nil {
+		return err
+	}
+	return installTemplates(councilDirectory, lags, layout)
+}
+
+func getLayoutPath(councilDirectory string) string {
+	return filepath.Join(councilDirectory, "history", "layout.json")
+}
+
+// readLayout returns the layout with which Generate has written the history.
+func readLayout(councilDirectory string) (layout logstore.Layout, err error) {
+	data, err := os.ReadFile(getLayoutPath(councilDirectory))
+	if errors.Is(err, fs.ErrNotExist) {
+		return logstore.DefaultLayout, nil
+	}
+	if err != nil {
+		return layout, err
+	}
+	err = codec.DecodeJSON(data, &layout)
+	return layout, err
 }
 
 func installTemplates(councilDirectory string, lags map[certificate.MemberID]uint64, layout logstore.Layout) (err error) {
@@ -118,7 +140,7 @@ func findStoppedDataPath(memberPath string) (string, error) {
 	return directory.DataPath, release()
 }
 
-// cloneDirectory replaces a directory. It hard-links sealed segments and copies all other files.
+// cloneDirectory replaces a directory. It hard-links sealed segments and kept snapshots, and copies all other files.
 func cloneDirectory(sourcePath, destinationPath string) error {
 	if err := os.RemoveAll(destinationPath); err != nil {
 		return err
@@ -131,7 +153,8 @@ func cloneDirectory(sourcePath, destinationPath string) error {
 		if entry.IsDir() {
 			return os.MkdirAll(destination, 0o700)
 		}
-		if _, isSealed := logstore.ParseSegmentName(entry.Name()); isSealed {
+		_, isSnapshot := logstore.ParseSnapshotName(entry.Name())
+		if _, isSealed := logstore.ParseSegmentName(entry.Name()); isSealed || isSnapshot {
 			return os.Link(source, destination)
 		}
 		return copyFile(source, destination)

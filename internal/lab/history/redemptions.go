@@ -32,6 +32,9 @@ type redeemer struct {
 
 // commitBlocks is chainWriter.commitBlocks with the redemptions that are due.
 func (r *redeemer) commitBlocks(blocks []*certificate.Block) error {
+	if blocks[0].Time.Sub(r.writer.ledger.Store.Tip().Header.Time) >= longBlockInterval {
+		r.waiting = nil // their approvals have expired
+	}
 	if err := r.addDueRedemptions(blocks); err != nil {
 		return err
 	}

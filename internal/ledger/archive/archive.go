@@ -1,7 +1,7 @@
 // Package archive keeps sealed log segments in S3-compatible object storage.
 //
-// An object is a copy of a segment file, at PREFIX/COUNCIL-ID/FILE-NAME. There
-// is no manifest: the names give the ranges. Readers do not trust an archive,
+// An object is a copy of a segment file, at PREFIX/COUNCIL-ID/FILE-NAME, or of a kept snapshot, under snapshots/ there.
+// There is no manifest: the names give the ranges. Readers do not trust an archive,
 // and verify its frames as they would a peer's.
 package archive
 
@@ -106,14 +106,9 @@ func (a *Archive) List(ctx context.Context, height uint64) iter.Seq2[Object, err
 
 func (a *Archive) listObjects(ctx context.Context, height uint64, pageSize int) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
-		if err := a.credentials.refresh(ctx); err != nil {
-			yield(Object{}, err)
-			return
-		}
-		options := minio.ListObjectsOptions{Prefix: a.prefix, StartAfter: a.prefix + logstore.FormatNameBound(height), MaxKeys: pageSize}
-		for info := range a.client.ListObjectsIter(ctx, a.bucket, options) {
-			if info.Err != nil {
-				yield(Object{}, fmt.Errorf("list archive %s/%s: %w", a.bucket, a.prefix, info.Err))
+		for info, err := range a.listKeys(ctx, "", logstore.FormatNameBound(height), pageSize) {
+			if err != nil {
+				yield(Object{}, err)
 				return
 			}
 			segment, isSegment := logstore.ParseSegmentName(strings.TrimPrefix(info.Key, a.prefix))
@@ -121,9 +116,29 @@ func (a *Archive) listObjects(ctx context.Context, height uint64, pageSize int) 
 				return
 			}
 		}
+	}
+}
+
+// listKeys yields the objects in directory, which is empty or ends with a slash, whose names sort after startAfter. It ends after an error.
+func (a *Archive) listKeys(ctx context.Context, directory, startAfter string, pageSize int) iter.Seq2[minio.ObjectInfo, error] {
+	return func(yield func(minio.ObjectInfo, error) bool) {
+		if err := a.credentials.refresh(ctx); err != nil {
+			yield(minio.ObjectInfo{}, err)
+			return
+		}
+		options := minio.ListObjectsOptions{Prefix: a.prefix + directory, StartAfter: a.prefix + directory + startAfter, MaxKeys: pageSize}
+		for info := range a.client.ListObjectsIter(ctx, a.bucket, options) {
+			if info.Err != nil {
+				yield(minio.ObjectInfo{}, fmt.Errorf("list archive %s/%s: %w", a.bucket, options.Prefix, info.Err))
+				return
+			}
+			if !yield(info, nil) {
+				return
+			}
+		}
 		// The client's iterator ends without an error when ctx is done.
 		if err := ctx.Err(); err != nil {
-			yield(Object{}, err)
+			yield(minio.ObjectInfo{}, err)
 		}
 	}
 }

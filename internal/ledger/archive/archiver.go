@@ -40,6 +40,9 @@ type Archiver struct {
 	failureCounts map[uint64]int
 	// isEvictionBlocked means that the last pass could not evict an expired segment.
 	isEvictionBlocked atomic.Bool
+	// archivedSnapshots holds the digest indexes of the kept snapshots seen in the archive.
+	archivedSnapshots map[uint64]bool
+	deletion          deletionSchedule
 	// probeOrdinal counts the turns of CheckReachability.
 	probeOrdinal atomic.Uint64
 
@@ -62,6 +65,7 @@ func NewArchiver(archive *Archive, store *logstore.Store, config Config, verifyQ
 	return &Archiver{
 		archive: archive, store: store, config: config, throttle: throttle, verifyQC: verifyQC, logger: logger,
 		archived: make(map[uint64]bool), damaged: make(map[uint64]bool), failureCounts: make(map[uint64]int),
+		archivedSnapshots: make(map[uint64]bool),
 	}
 }
 
@@ -99,6 +103,7 @@ func (a *Archiver) setArchived(segment logstore.SegmentRange, isArchived bool) {
 // missing on either side, and stops at any other error. The segments that have failed least
 // often come first, so none blocks the others. The error includes the damage that reads have found.
 func (a *Archiver) Synchronize(ctx context.Context) error {
+	a.forgetSegmentsBefore(a.store.GetStart())
 	sealed, expired, failures := a.store.ListSealed(), a.listExpired(), a.takeDamageReports()
 	defer func() { a.isEvictionBlocked.Store(len(expired) > 0) }()
 	if err := cmp.Or(a.archive.credentials.refresh(ctx), a.probeEvicted(ctx, sealed), a.refreshListing(ctx, sealed)); err != nil {
@@ -166,6 +171,7 @@ func (a *Archiver) takeDamageReports() (failures []error) {
 		}
 	}
 	clear(a.archived)
+	clear(a.archivedSnapshots)
 	a.archivedCount.Store(0)
 	return []error{fmt.Errorf("the archive cannot serve %d evicted segments, the first %s: %w", len(reports), reports[0].Segment.FileName(), reports[0].Cause)}
 }

@@ -35,8 +35,9 @@ func (s *Store) CanEvict(segment SegmentRange) bool {
 // ListEvictedAssigned returns the assigned segments that are evicted, newest first, for Restore.
 // It omits those that are among Gaps, and Gaps omits the others, since the archive serves them.
 func (s *Store) ListEvictedAssigned() (gaps []Gap) {
-	for _, segment := range slices.Backward(s.ListSealed()) {
-		if segment.IsEvicted && s.IsAssigned(segment.SegmentRange) && !s.isDamaged(segment.SegmentRange) {
+	current := s.view.Load()
+	for _, segment := range slices.Backward(current.sealed) {
+		if segment.IsEvicted && !current.start.isExpired(segment.End) && s.IsAssigned(segment.SegmentRange) && !s.isDamaged(segment.SegmentRange) {
 			gaps = append(gaps, Gap{FirstHeight: segment.Start.BlockCount, LastHeight: segment.End.BlockCount - 1, IsEvicted: true})
 		}
 	}

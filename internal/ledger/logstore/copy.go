@@ -162,6 +162,8 @@ func OpenCopy(directory string, councilID Hash, layout Layout, tail *Frame, veri
 	}
 	result, overlap, err := openSegments(fileSystem, councilID, layout)
 	if err == nil {
+		start, _ := readLogStart(disk.OS{}, directory, councilID) // without it, the tiles at the start are unavailable
+		result.store.updateView(func(v *view) { v.start = start })
 		err = result.scanUpTo(tail, overlap, activePath, verifyQC)
 	}
 	if err != nil {
@@ -221,6 +223,14 @@ func (c *Copy) Close() {
 	if c.active != nil {
 		_ = c.active.Close() // read-only, so closing cannot lose data
 	}
+}
+
+// GetFirstPosition returns the position before the first segment that the copy holds.
+func (c *Copy) GetFirstPosition() Position {
+	if len(c.gaps) > 0 && c.gaps[0].Start.BlockCount == 0 {
+		return c.gaps[0].End
+	}
+	return Position{}
 }
 
 // LastFrame returns the frame with which the copy ends. It has a QC.

@@ -61,7 +61,7 @@ func (c *cursor) seek(block target) error {
 	if !block.isBefore(current.open.End()) {
 		return fmt.Errorf("%s: %w", block, ErrOutOfRange)
 	}
-	return fmt.Errorf("%s: %w", block, ErrUnavailable)
+	return current.explainAbsence(block)
 }
 
 func (c *cursor) openFile(path string) error {

@@ -14,6 +14,8 @@
 //	known-damage        the segments that await repair; a hint, absent if there is none
 //	verified-copies     the versions of the archive's objects that passed VerifyCopy
 //	verification        the progress of VerifyLocal
+//	log-start           the first entry that must be kept, and the Edge of the deleted segments
+//	snapshots/*         encoded states, named DIGEST-INDEX, time and SHA-256; immutable
 //	partial-HEIGHT      the frames of an incomplete segment before a gap, until it is restored
 //
 // The name of a segment file gives its range, so the directory listing is the
@@ -27,6 +29,7 @@
 //  3. The tail is replaced only after every earlier frame is durable.
 //  4. A sealed file is never modified, so it may be a hard link.
 //  5. No stored byte is returned without passing its checksum.
+//  6. A segment is deleted only if it ends at or before the durable minimum index, and after its Edge is durable.
 //
 // All I/O runs on the caller's goroutine, so a simulator can replay it. One
 // goroutine at a time may call Append or AppendAfterGap; all other methods are
@@ -51,7 +54,7 @@
 // # Records
 //
 //	magic     4 bytes  BWLF for a frame, BWLS for a seal, BWLI for an index footer,
-//	                   BWLV for the progress of a verification, BWLA for segment-start
+//	                   BWLV for the progress of a verification, BWLA for segment-start, BWLR for log-start
 //	version   1 byte   1
 //	length    4 bytes  the size of the body
 //	body
@@ -59,7 +62,8 @@
 //
 // The body of a seal is a certified header, and that of a progress is the pass's ID and the
 // next height, as two uint64. That of segment-start is the council ID, the segment's start
-// position, and its weight >> 20 as a uint64. A frame is at most 32 MiB, and its body is:
+// position, and its weight >> 20 as a uint64. That of log-start is the council ID, the minimum index
+// as a uint64, and the position and the hashes of an Edge. A frame is at most 32 MiB, and its body is:
 //
 //	parent     the header before the first block; all zero in the genesis frame
 //	frontier   a uint16 count, then the roots of the complete subtrees at

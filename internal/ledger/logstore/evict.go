@@ -36,7 +36,7 @@ func (s *Store) FindFirstLocalIndex() uint64 {
 			return segment.Start.LogSize
 		}
 	}
-	return s.CountMissingEntries() // no segment is sealed, since the last is never evicted
+	return s.view.Load().getUnsealedStart().LogSize // no segment is sealed, since the last is never evicted
 }
 
 // FindEvictedEndIndex returns the index after the last evicted entry, or 0.

@@ -99,25 +99,13 @@ func (s *Store) clearDamage(segment SegmentRange) {
 func (s *Store) Gaps() []Gap {
 	current := s.view.Load()
 	var gaps []Gap
-	nextHeight := uint64(0)
-	addMissing := func(endHeight uint64) {
-		if nextHeight < endHeight {
-			gaps = append(gaps, Gap{FirstHeight: nextHeight, LastHeight: endHeight - 1})
-		}
-	}
-	for _, segment := range current.sealed {
-		addMissing(segment.Start.BlockCount)
-		nextHeight = segment.End.BlockCount
-	}
-	if current.active.isEmpty() {
-		addMissing(current.listUnwritten()[0].FirstHeight())
-	} else {
-		addMissing(current.active.Start.BlockCount)
+	for _, missing := range current.listMissing() {
+		gaps = append(gaps, Gap{FirstHeight: missing.Start.BlockCount, LastHeight: missing.End.BlockCount - 1})
 	}
 	s.damageMutex.Lock()
 	defer s.damageMutex.Unlock()
 	for height := range s.damaged {
-		if segment, found := current.findWritten(newHeightTarget(height)); found {
+		if segment, found := current.findWritten(newHeightTarget(height)); found && !current.start.isExpired(segment.End) {
 			gaps = append(gaps, Gap{FirstHeight: height, LastHeight: segment.End.BlockCount - 1, IsDamaged: true})
 		}
 	}
@@ -125,15 +113,27 @@ func (s *Store) Gaps() []Gap {
 	return gaps
 }
 
-// CountMissingEntries returns the number of entries in the gaps that are not damaged.
-func (s *Store) CountMissingEntries() uint64 {
-	current := s.view.Load()
-	count := current.active.Start.LogSize
-	if current.active.isEmpty() {
-		count = current.listUnwritten()[0].FirstIndex()
+// listMissing returns, in order, the ranges that no segment holds, without those that are expired.
+func (v *view) listMissing() (missing []SegmentRange) {
+	var previousEnd Position
+	addMissing := func(end Position) {
+		if previousEnd.BlockCount < end.BlockCount && !v.start.isExpired(end) {
+			missing = append(missing, SegmentRange{previousEnd, end})
+		}
 	}
-	for _, segment := range current.sealed {
-		count -= segment.End.LogSize - segment.Start.LogSize
+	for _, segment := range v.sealed {
+		addMissing(segment.Start)
+		previousEnd = segment.End
+	}
+	addMissing(v.getUnsealedStart())
+	return missing
+}
+
+// CountMissingEntries returns the number of entries, from the minimum index on, in the gaps that are not damaged.
+func (s *Store) CountMissingEntries() (count uint64) {
+	current := s.view.Load()
+	for _, missing := range current.listMissing() {
+		count += missing.End.LogSize - max(missing.Start.LogSize, current.start.minIndex)
 	}
 	return count
 }

@@ -64,7 +64,7 @@ func (s *Store) open(genesisEntries [][]byte, verifyQC VerifyQCFunc) (err error)
 	if err := errors.Join(s.fileSystem.SyncDirectory(s.getPath(segmentsDirectory)), s.removeIfPresent(s.getPath(restoreName))); err != nil {
 		return err
 	}
-	initial := new(view)
+	initial := &view{start: s.loadLogStart(), snapshots: s.loadSnapshots()}
 	initial.sealed, err = s.listSealed()
 	if err != nil {
 		return err

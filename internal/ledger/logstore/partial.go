@@ -73,7 +73,7 @@ func (s *Store) scanPartials(ctx context.Context, height, lastHeight uint64, yie
 			return nil
 		}
 	}
-	return cmp.Or(ctx.Err(), errors.Join(fmt.Errorf("height %d: %w", height, ErrUnavailable), err))
+	return cmp.Or(ctx.Err(), errors.Join(s.view.Load().explainAbsence(newHeightTarget(height)), err))
 }
 
 // scanPartial calls visit for the frames of one partial segment from height on, until it returns false.

@@ -41,6 +41,9 @@ func (t *tree) readNode(level int, index uint64) (Hash, error) {
 	if hash, found := t.view.open.tree.FindNode(level, index); found {
 		return hash, nil
 	}
+	if hash, found := t.view.start.edge.findNode(level, index); found {
+		return hash, nil
+	}
 	leaf := newIndexTarget(merkle.LastLeaf(level, index))
 	frame := t.view.findFrame(leaf)
 	if frame == nil {
@@ -121,7 +124,8 @@ func (r Reader) ReadHashes(level int, start, end uint64) ([]Hash, error) {
 	for i := range hashes {
 		var err error
 		index := start + uint64(i)
-		if _, found := t.frame.tree.FindNode(level, index); !found && level < tileHeight {
+		isRetained := merkle.LastLeaf(level, index) >= t.view.start.edge.Start.LogSize
+		if _, found := t.frame.tree.FindNode(level, index); !found && level < tileHeight && isRetained {
 			if err = t.selectFrame(merkle.LastLeaf(level, index)); err != nil {
 				return nil, err
 			}

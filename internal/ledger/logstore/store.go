@@ -62,6 +62,11 @@ type Store struct {
 
 	// The mutexes are listed in locking order.
 
+	// deletionMutex serializes the changes of view.start, and guards cleanedStart, before which no file is left.
+	deletionMutex sync.Mutex
+	cleanedStart  Position
+	// snapshotMutex serializes the changes of view.snapshots.
+	snapshotMutex sync.Mutex
 	// restoreMutex serializes Restore and Evict, and guards interrupted.
 	restoreMutex sync.Mutex
 	// interrupted is the last restoration, if its source failed. Its file is closed.

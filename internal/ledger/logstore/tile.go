@@ -17,6 +17,9 @@ const RoutePrefix = "/log/"
 // plus the time since the member committed it, in RFC 3339, or UnknownLogTime.
 const LogTimeHeader = "Bulwark-Log-Time"
 
+// LogStartHeader accompanies the tip of a member that has deleted entries. It holds the height of the first retained block.
+const LogStartHeader = "Bulwark-Log-Start"
+
 // UnknownLogTime is the LogTimeHeader of a member that has committed no block since its start.
 const UnknownLogTime = "unknown"
 

@@ -18,6 +18,9 @@ type view struct {
 	closed         []*Frame
 	unwrittenCount int
 	open           *Frame
+
+	start     logStart
+	snapshots KeptSnapshots
 }
 
 // SealedSegment describes a complete, immutable segment.
@@ -83,6 +86,14 @@ func (v *view) getSealedEnd() Position {
 		return Position{}
 	}
 	return v.sealed[len(v.sealed)-1].End
+}
+
+// getUnsealedStart returns the position before the active segment or, if that is empty, before the frames in memory.
+func (v *view) getUnsealedStart() Position {
+	if v.active.isEmpty() {
+		return v.listUnwritten()[0].Start()
+	}
+	return v.active.Start
 }
 
 // listUnwritten returns the frames after the active segment, ending with the open one.

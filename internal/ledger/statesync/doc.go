@@ -18,6 +18,9 @@
 //	3, segment   the first height of the segment that holds the height first (8 bytes)
 //	4, seal      the certified header that sealed the epoch first
 //	5, snapshot  a certificate of the digest entry, then the encoded state in parts
+//	6, list      the names of the kept snapshots from the digest index first on, separated by newlines
+//	7, kept      the same as 5, for the kept snapshot with the digest index first
+//	8, edge      the hashes of a logstore.Edge at the log size first
 //
 // Invariants:
 //

@@ -36,6 +36,12 @@ const (
 	requestSeal
 	// requestSnapshot returns a certificate of the snapshot's digest entry, and then the snapshot in parts.
 	requestSnapshot
+	// requestSnapshotList returns the file names of the kept snapshots from the digest index first on, one a line.
+	requestSnapshotList
+	// requestKeptSnapshot is requestSnapshot for the kept snapshot with the digest index first.
+	requestKeptSnapshot
+	// requestEdge returns the hashes of a logstore.Edge at the log size first.
+	requestEdge
 	requestKindLimit
 )
 

@@ -11,6 +11,7 @@ import (
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/state"
 	"github.com/bulwark-council/bulwark/internal/wait"
 )
 
@@ -117,11 +118,27 @@ func (c *Client) runUntilSnapshot(ctx context.Context, fallback func(context.Con
 
 // fetchSnapshot returns a recent snapshot, and the header under which the latest membership certifies it.
 func (c *Client) fetchSnapshot(ctx context.Context, source *peer, target *certificate.Header) (*ledger.SnapshotFile, *certificate.Header, error) {
+	snapshot, proof, err := c.downloadSnapshot(ctx, source, request{kind: requestSnapshot})
+	if err != nil {
+		return nil, nil, err
+	}
+	header, err := state.ParseSnapshotHeader(snapshot.Data)
+	if err != nil {
+		return nil, nil, err
+	}
+	if newest := max(target.LogSize, proof.Header.LogSize); newest-header.LogSize > c.ledger.Options().SnapshotLag {
+		return nil, nil, fmt.Errorf("%w: its snapshot is of log size %d, far below %d", errUnavailable, header.LogSize, newest)
+	}
+	return snapshot, &proof.Header, nil
+}
+
+// downloadSnapshot returns the response to r, and the certificate of its digest entry.
+func (c *Client) downloadSnapshot(ctx context.Context, source *peer, r request) (*ledger.SnapshotFile, *certificate.Certificate, error) {
 	var (
 		snapshot ledger.SnapshotFile
 		proof    *certificate.Certificate
 	)
-	for chunk, err := range source.fetchChunks(ctx, request{kind: requestSnapshot}, maxValueSize) {
+	for chunk, err := range source.fetchChunks(ctx, r, maxValueSize) {
 		switch {
 		case err != nil:
 		case proof == nil:
@@ -144,14 +161,10 @@ func (c *Client) fetchSnapshot(ctx context.Context, source *peer, target *certif
 		return nil, nil, errUnavailable
 	}
 	snapshot.DigestIndex = proof.Index
-	logSize, err := snapshot.Verify(proof.Entry)
-	if err != nil {
+	if _, err := snapshot.Verify(proof.Entry); err != nil {
 		return nil, nil, err
 	}
-	if newest := max(target.LogSize, proof.Header.LogSize); newest-logSize > c.ledger.Options().SnapshotLag {
-		return nil, nil, fmt.Errorf("%w: its snapshot is of log size %d, far below %d", errUnavailable, logSize, newest)
-	}
-	return &snapshot, &proof.Header, nil
+	return &snapshot, proof, nil
 }
 
 func (c *Client) parseDigestProof(data []byte) (*certificate.Certificate, error) {

@@ -94,8 +94,18 @@ func (s *Server) answerRequest(ctx context.Context, r request, output io.Writer)
 			return err
 		}
 		return writeChunk(output, chunkData, seal.Encode())
+	case requestSnapshotList:
+		return s.writeSnapshotList(r.first, output)
+	case requestKeptSnapshot:
+		return s.writeKeptSnapshot(ctx, r.first, output)
+	case requestEdge:
+		return s.writeEdge(ctx, r.first, output)
 	default:
-		return s.writeSnapshot(output)
+		stored, err := s.ledger.ReadSnapshot()
+		if err != nil {
+			return err
+		}
+		return s.writeSnapshot(ctx, stored, output)
 	}
 }
 
@@ -117,12 +127,8 @@ func (s *Server) writeStatus(knownSequence uint64, asksCurrent bool, output io.W
 	return writeChunk(output, chunkData, []byte(currentMarker))
 }
 
-func (s *Server) writeSnapshot(output io.Writer) error {
-	stored, err := s.ledger.ReadSnapshot()
-	if err != nil {
-		return err
-	}
-	proof, err := s.ledger.Store.Prove(stored.DigestIndex)
+func (s *Server) writeSnapshot(ctx context.Context, stored *ledger.SnapshotFile, output io.Writer) error {
+	proof, err := s.ledger.Store.NewReader(ctx, nil).Prove(stored.DigestIndex)
 	if err != nil {
 		return err
 	}

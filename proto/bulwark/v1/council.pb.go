@@ -2477,8 +2477,16 @@ type GetPolicyResponse struct {
 	Threshold        uint32   `protobuf:"varint,3,opt,name=threshold,proto3" json:"threshold,omitempty"`
 	SnapshotPeriodMs uint32   `protobuf:"varint,4,opt,name=snapshot_period_ms,json=snapshotPeriodMs,proto3" json:"snapshot_period_ms,omitempty"`
 	LeaderOrder      []string `protobuf:"bytes,5,rep,name=leader_order,json=leaderOrder,proto3" json:"leader_order,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The age at which entries expire, or 0 if none does.
+	RetentionDays uint32 `protobuf:"varint,20,opt,name=retention_days,json=retentionDays,proto3" json:"retention_days,omitempty"`
+	// The names of the legal holds in force. Each stops all deletion.
+	LegalHolds []string `protobuf:"bytes,21,rep,name=legal_holds,json=legalHolds,proto3" json:"legal_holds,omitempty"`
+	// The earliest time of the next expiry, or 0 unless a notice period is running.
+	DeletionNoticeEndUs int64 `protobuf:"varint,22,opt,name=deletion_notice_end_us,json=deletionNoticeEndUs,proto3" json:"deletion_notice_end_us,omitempty"`
+	// The block time up to which entries have expired, or 0.
+	EntryExpiryTimeUs int64 `protobuf:"varint,23,opt,name=entry_expiry_time_us,json=entryExpiryTimeUs,proto3" json:"entry_expiry_time_us,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetPolicyResponse) Reset() {
@@ -2544,6 +2552,34 @@ func (x *GetPolicyResponse) GetLeaderOrder() []string {
 		return x.LeaderOrder
 	}
 	return nil
+}
+
+func (x *GetPolicyResponse) GetRetentionDays() uint32 {
+	if x != nil {
+		return x.RetentionDays
+	}
+	return 0
+}
+
+func (x *GetPolicyResponse) GetLegalHolds() []string {
+	if x != nil {
+		return x.LegalHolds
+	}
+	return nil
+}
+
+func (x *GetPolicyResponse) GetDeletionNoticeEndUs() int64 {
+	if x != nil {
+		return x.DeletionNoticeEndUs
+	}
+	return 0
+}
+
+func (x *GetPolicyResponse) GetEntryExpiryTimeUs() int64 {
+	if x != nil {
+		return x.EntryExpiryTimeUs
+	}
+	return 0
 }
 
 type ListPrincipalsRequest struct {
@@ -3300,13 +3336,18 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12 \n" +
 	"\vdiagnostics\x18\x02 \x03(\tR\vdiagnostics\x12+\n" +
 	"\x11proposal_problems\x18\x03 \x03(\tR\x10proposalProblems\"\x12\n" +
-	"\x10GetPolicyRequest\"\xbb\x01\n" +
+	"\x10GetPolicyRequest\"\xe9\x02\n" +
 	"\x11GetPolicyResponse\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12#\n" +
 	"\rrules_version\x18\x02 \x01(\rR\frulesVersion\x12\x1c\n" +
 	"\tthreshold\x18\x03 \x01(\rR\tthreshold\x12,\n" +
 	"\x12snapshot_period_ms\x18\x04 \x01(\rR\x10snapshotPeriodMs\x12!\n" +
-	"\fleader_order\x18\x05 \x03(\tR\vleaderOrder\"S\n" +
+	"\fleader_order\x18\x05 \x03(\tR\vleaderOrder\x12%\n" +
+	"\x0eretention_days\x18\x14 \x01(\rR\rretentionDays\x12\x1f\n" +
+	"\vlegal_holds\x18\x15 \x03(\tR\n" +
+	"legalHolds\x123\n" +
+	"\x16deletion_notice_end_us\x18\x16 \x01(\x03R\x13deletionNoticeEndUs\x12/\n" +
+	"\x14entry_expiry_time_us\x18\x17 \x01(\x03R\x11entryExpiryTimeUs\"S\n" +
 	"\x15ListPrincipalsRequest\x12\x1d\n" +
 	"\n" +
 	"start_name\x18\x01 \x01(\tR\tstartName\x12\x1b\n" +

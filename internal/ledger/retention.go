@@ -1,0 +1,159 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/state"
+)
+
+// Members delete by two kept snapshots, which together let an auditor check the deletion. The newest gives the time up
+// to which entries have expired. The last one at that time, the base, gives the state from which the rest can be replayed.
+
+// KeepSnapshot keeps the latest certified snapshot beside the log, if its interval has none. It is safe for concurrent use.
+func (l *Ledger) KeepSnapshot() error {
+	if !l.HasState() {
+		return nil
+	}
+	return l.keepLatestSnapshot(l.Machine)
+}
+
+func (l *Ledger) keepLatestSnapshot(machine *state.Machine) error {
+	snapshot, digestIndex := machine.LatestSnapshot()
+	if snapshot == nil {
+		return nil
+	}
+	kept := logstore.KeptSnapshot{DigestIndex: digestIndex, Time: snapshot.Time, Digest: snapshot.Digest()}
+	if !l.Store.NeedsSnapshot(kept) {
+		return nil
+	}
+	return l.PutKeptSnapshot(&SnapshotFile{DigestIndex: digestIndex, Data: snapshot.Encode()})
+}
+
+// PutKeptSnapshot keeps a snapshot that is verified against its digest entry, unless the log lacks the entries that it needs for good.
+func (l *Ledger) PutKeptSnapshot(snapshot *SnapshotFile) error {
+	header, err := state.ParseSnapshotHeader(snapshot.Data)
+	if err != nil || header.FirstNeededIndex < l.Store.GetMinIndex() {
+		return err
+	}
+	if _, err := l.Sync(); err != nil { // the digest entry must be durable first
+		return err
+	}
+	kept := logstore.KeptSnapshot{DigestIndex: snapshot.DigestIndex, Time: header.Time, Digest: state.HashSnapshot(snapshot.Data)}
+	return l.Store.PutSnapshot(kept, snapshot.Data)
+}
+
+// NeedsKeptSnapshot reports whether a peer's snapshot fills an interval, or is a later base than this ledger has.
+func (l *Ledger) NeedsKeptSnapshot(candidate logstore.KeptSnapshot) bool {
+	if candidate.DigestIndex >= l.Store.Tip().Header.LogSize || candidate.DigestIndex < l.Store.GetMinIndex() {
+		return false
+	}
+	if l.Store.NeedsSnapshot(candidate) {
+		return true
+	}
+	expiryTime := l.Machine.Directory().GetRetention().ExpiryTime
+	base, _ := l.Store.ListSnapshots().FindLastAt(expiryTime)
+	return base.Time < candidate.Time && candidate.Time <= expiryTime
+}
+
+// certifiedExpiry caches the expiry time in a kept snapshot, which only a whole Restore reads.
+type certifiedExpiry struct {
+	snapshot   logstore.KeptSnapshot
+	expiryTime certificate.Timestamp
+}
+
+// DeleteExpired deletes the segments and the snapshots before the base. fetchEdge supplies the Merkle nodes that this
+// ledger cannot read itself. It is safe for concurrent use, except with itself.
+func (l *Ledger) DeleteExpired(ctx context.Context, fetchEdge logstore.EdgeSource) error {
+	if !l.HasState() {
+		return nil
+	}
+	retention := l.Machine.Directory().GetRetention()
+	if retention.ExpiryTime == 0 {
+		return nil
+	}
+	base, minIndex, err := l.findBase(retention.IsPaused())
+	if err != nil {
+		return err
+	}
+	// A pause also keeps what expired before it. A member that lacks those segments still needs to know its start.
+	if retention.IsPaused() && l.Store.HasSegmentBefore(max(minIndex, l.Store.GetMinIndex())) {
+		return nil
+	}
+	if minIndex > l.Store.GetMinIndex() {
+		// The snapshot from which the member restarts must be later than the base.
+		if err := l.SaveSnapshot(); err != nil {
+			return err
+		}
+		if err := l.Store.SetMinIndex(minIndex); err != nil {
+			return err
+		}
+	}
+	err = l.Store.DeleteExpired(ctx, func(logSize uint64) ([]logstore.Hash, error) {
+		if hashes, err := l.Store.NewReader(ctx, nil).ReadEdgeHashes(logSize); err == nil {
+			return hashes, nil
+		}
+		return fetchEdge(logSize)
+	})
+	if err != nil {
+		return err
+	}
+	return l.Store.RemoveSnapshotsBefore(base.DigestIndex)
+}
+
+// findBase returns the base and the first entry that it needs, or zero values. It reads the file of a new base, so it never relies on a damaged one.
+// If isPaused, the base is the first snapshot, at which the peers stopped deleting.
+func (l *Ledger) findBase(isPaused bool) (base logstore.KeptSnapshot, minIndex uint64, err error) {
+	snapshots, _ := l.Store.ListSnapshots().Split(l.Store.Tip().Header.LogSize)
+	if len(snapshots) == 0 {
+		return base, 0, nil
+	}
+	if newest := snapshots[len(snapshots)-1]; newest != l.expiry.snapshot {
+		machine, err := l.restoreKeptSnapshot(newest)
+		if err != nil {
+			return base, 0, err
+		}
+		l.expiry = certifiedExpiry{newest, machine.Directory().GetRetention().ExpiryTime}
+	}
+	base, found := snapshots.FindLastAt(l.expiry.expiryTime)
+	if found && isPaused {
+		base = snapshots[0]
+	}
+	if !found || base == l.base && l.baseIndex <= l.Store.GetMinIndex() {
+		return base, 0, nil
+	}
+	data, err := l.Store.ReadSnapshot(base)
+	if err != nil {
+		return base, 0, err
+	}
+	header, err := state.ParseSnapshotHeader(data)
+	if err == nil && header.Time != base.Time {
+		err = fmt.Errorf("snapshot %s has the time %d; remove it", base.FileName(), header.Time)
+	}
+	if err != nil {
+		return base, 0, err
+	}
+	l.base, l.baseIndex = base, header.FirstNeededIndex
+	return base, header.FirstNeededIndex, nil
+}
+
+// restoreKeptSnapshot checks kept against its digest entry, since the name of a file proves nothing.
+func (l *Ledger) restoreKeptSnapshot(kept logstore.KeptSnapshot) (*state.Machine, error) {
+	snapshot, err := l.readKeptSnapshot(kept)
+	if err != nil {
+		return nil, err
+	}
+	return state.Restore(l.Council(), snapshot.Data, state.Options{SkipsDeduplication: true})
+}
+
+// readKeptSnapshot returns kept, verified against the log.
+func (l *Ledger) readKeptSnapshot(kept logstore.KeptSnapshot) (*SnapshotFile, error) {
+	data, err := l.Store.ReadSnapshot(kept)
+	if err != nil {
+		return nil, err
+	}
+	snapshot := &SnapshotFile{DigestIndex: kept.DigestIndex, Data: data}
+	return snapshot, l.verifySnapshot(snapshot)
+}

@@ -1,0 +1,115 @@
+package ledger_test
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+	"testing"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/disk"
+	"github.com/bulwark-council/bulwark/internal/ledger"
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/state"
+	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
+	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+func TestStorageStaysConstantUnderARetention(t *testing.T) {
+	t.Parallel()
+	h := ledgertest.NewHistory(t, 4).Govern(certificate.Change{Kind: certificate.ChangeSetRetention, Value: 90})
+	h.RunFor(90 * ledgertest.Day).DeleteExpired(h.Source)
+	h.CheckEntries(h.Source)
+	limit := h.SourceDisk.UsedBytes() * 3 / 2
+	for range 6 {
+		h.RunFor(20 * ledgertest.Day).DeleteExpired(h.Source)
+		if usedBytes := h.SourceDisk.UsedBytes(); usedBytes > limit {
+			t.Fatalf("the ledger has %d bytes, expected at most %d", usedBytes, limit)
+		}
+		require.Value(h.Source.Store.FindPosition(h.Chain.Tip.Time.Add(-90 * ledgertest.Day)))
+	}
+	h.CheckRetained(h.Source, require.Value(h.Source.Store.FindPosition(h.Chain.Tip.Time.Add(-90*ledgertest.Day))).LogSize)
+}
+
+func TestLedgerRestartsAfterACrashAtEveryStepOfADeletion(t *testing.T) {
+	t.Parallel()
+	h := ledgertest.NewHistory(t, 4)
+	retainedIndex := h.GrowUntilExpiry()
+	for operationCount, isComplete := 0, false; !isComplete; operationCount++ {
+		fileSystem := h.SourceDisk.Clone(uint64(operationCount))
+		local := h.OpenLedger(fileSystem, ledgertest.TestSnapshotLag)
+		fileSystem.FailAfter(operationCount)
+		isComplete = local.DeleteExpired(t.Context(), h.Source.Store.NewReader(t.Context(), nil).ReadEdgeHashes) == nil
+		fileSystem.Crash(memdisk.TearUnsynced)
+		local = h.OpenLedger(fileSystem, ledgertest.TestSnapshotLag)
+		h.CheckState(local)
+		require.Value(local.Store.ReadEntries(retainedIndex, h.Chain.Tip.LogSize))
+		h.DeleteExpired(local)
+		if isComplete || operationCount%10 == 0 {
+			h.CheckRetained(local, retainedIndex)
+		}
+	}
+}
+
+func TestStateIsRebuiltFromAnyKeptSnapshotOnceTheGenesisIsDeleted(t *testing.T) {
+	t.Parallel()
+	h := ledgertest.NewHistory(t, 4)
+	retainedIndex := h.GrowUntilExpiry()
+	h.DeleteExpired(h.Source)
+	require.NoError(t, h.SourceDisk.Remove(path.Join(ledgertest.DataDirectory, ledger.SnapshotName)))
+	for _, kept := range slices.Backward(h.Source.Store.ListSnapshots()) {
+		local := h.OpenLedger(h.SourceDisk, ledgertest.NoSnapshotLag)
+		h.CheckState(local)
+		damageSnapshot(t, h.SourceDisk, kept)
+	}
+	if base := h.Source.Store.ListSnapshots()[0]; base.DigestIndex > retainedIndex || h.OpenLedger(h.SourceDisk, ledgertest.NoSnapshotLag).HasState() {
+		t.Fatalf("the base is at index %d, after %d, or a damaged snapshot gave a state", base.DigestIndex, retainedIndex)
+	}
+}
+
+func damageSnapshot(t *testing.T, fileSystem disk.FS, kept logstore.KeptSnapshot) {
+	filePath := path.Join(ledgertest.DataDirectory, ledger.LogDirectory, logstore.SnapshotsDirectory, kept.FileName())
+	require.NoError(t, disk.WriteFileAtomically(fileSystem, filePath, []byte("damaged")))
+}
+
+func TestDamagedBaseJustifiesNoDeletion(t *testing.T) {
+	t.Parallel()
+	h := ledgertest.NewHistory(t, 4)
+	retainedIndex := h.GrowUntilExpiry()
+	expired, _ := h.Source.Store.ListSnapshots().Split(retainedIndex)
+	damageSnapshot(t, h.SourceDisk, expired[len(expired)-1])
+	if err := h.Source.DeleteExpired(t.Context(), nil); !errors.Is(err, logstore.ErrDamaged) {
+		t.Fatalf("the deletion gives %v, expected damage", err)
+	}
+	h.CheckEntries(h.Source)
+	h.DeleteExpired(h.Source)
+	h.CheckRetained(h.Source, expired[len(expired)-2].DigestIndex)
+}
+
+func TestLegalHoldAlsoKeepsWhatHasExpiredBeforeIt(t *testing.T) {
+	t.Parallel()
+	h := ledgertest.NewHistory(t, 4)
+	retainedIndex := h.GrowUntilExpiry()
+	h.Govern(certificate.Change{Kind: certificate.ChangePlaceHold, LegalHold: "case"}).DeleteExpired(h.Source)
+	h.CheckEntries(h.Source)
+	h.Govern(certificate.Change{Kind: certificate.ChangeReleaseHold, LegalHold: "case"}).RunFor(state.DeletionNotice - ledgertest.Day).DeleteExpired(h.Source)
+	h.CheckEntries(h.Source)
+	h.RunFor(2 * ledgertest.Day).DeleteExpired(h.Source)
+	h.CheckRetained(h.Source, retainedIndex)
+}
+
+func TestSnapshotsOfAnEarlierReleasesLogAreComputed(t *testing.T) {
+	t.Parallel()
+	h := ledgertest.NewHistory(t, 4).Grow(1000).GrowKept(20)
+	intervalCount := int(h.Source.Store.ListSnapshots()[0].DigestIndex>>h.Source.Options().Store.Layout.SnapshotIntervalBits()) + 1
+	skipThrottle := func(context.Context, int) error { return nil }
+	require.Value(h.Source.ComputeSnapshots(t.Context(), 0, skipThrottle))
+	require.Equal(t, "the number of snapshots", len(h.Source.Store.ListSnapshots()), intervalCount)
+	for _, kept := range h.Source.Store.ListSnapshots() {
+		snapshot := ledger.SnapshotFile{Data: require.Value(h.Source.Store.ReadSnapshot(kept))}
+		require.Value(snapshot.Verify(h.Chain.Entries[kept.DigestIndex]))
+	}
+	require.Equal(t, "the end of the next range", require.Value(h.Source.ComputeSnapshots(t.Context(), 0, skipThrottle)), 0)
+}

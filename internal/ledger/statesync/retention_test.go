@@ -1,0 +1,93 @@
+package statesync
+
+import (
+	"net"
+	"testing"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/internal/ledger"
+	"github.com/bulwark-council/bulwark/internal/testutil/ledgertest"
+	"github.com/bulwark-council/bulwark/internal/testutil/memdisk"
+	"github.com/bulwark-council/bulwark/internal/testutil/require"
+)
+
+// joinAfterDeletion runs the tasks of a member on local.
+func joinAfterDeletion(t *testing.T, client *Client) {
+	ctx := newTestContext(t)
+	require.NoError(t, client.CatchUp(ctx))
+	require.Value(client.FetchSnapshots(ctx))
+	require.NoError(t, client.DeleteExpired(ctx))
+	require.NoError(t, client.Repair(ctx))
+	require.NoError(t, client.DeleteExpired(ctx))
+}
+
+func TestMemberJoinsOrReturnsAfterADeletion(t *testing.T) {
+	t.Parallel()
+	h := ledgertest.NewHistory(t, 4).Grow(30).RotateKeys(4)
+	retainedIndex := h.GrowUntilExpiry()
+	h.DeleteExpired(h.Source)
+	for name, local := range map[string]*ledger.Ledger{
+		"new":                       h.OpenLedger(memdisk.New(1), ledgertest.TestSnapshotLag),
+		"new beside a short log":    h.OpenLedger(memdisk.New(1), ledgertest.NoSnapshotLag),
+		"stopped before the start":  h.OpenPrefix(memdisk.New(1), 100, ledgertest.TestSnapshotLag),
+		"stopped during the notice": h.OpenPrefix(memdisk.New(1), len(h.Runs)-300, ledgertest.NoSnapshotLag),
+	} {
+		t.Log(name)
+		joinAfterDeletion(t, newNetwork(t, h.Source).newClient(local))
+		h.CheckState(local)
+		h.CheckRetained(local, retainedIndex)
+		require.Equal(t, "the start", local.Store.GetStart(), h.Source.Store.GetStart())
+		require.Equal(t, "the base", local.Store.ListSnapshots()[0], h.Source.Store.ListSnapshots()[0])
+	}
+}
+
+func TestMemberJoinsDuringALegalHold(t *testing.T) {
+	t.Parallel()
+	h := ledgertest.NewHistory(t, 4)
+	retainedIndex := h.GrowUntilExpiry()
+	h.DeleteExpired(h.Source)
+	// Further entries expire before the hold, and nobody has deleted them yet.
+	h.RunFor(70 * ledgertest.Day).Govern(certificate.Change{Kind: certificate.ChangePlaceHold, LegalHold: "case"}).GrowKept(20).DeleteExpired(h.Source)
+	local := h.OpenLedger(memdisk.New(1), ledgertest.TestSnapshotLag)
+	joinAfterDeletion(t, newNetwork(t, h.Source).newClient(local))
+	h.CheckRetained(local, retainedIndex)
+}
+
+func TestFaultyPeerCannotMoveTheStartBeyondTheExpiry(t *testing.T) {
+	t.Parallel()
+	h := ledgertest.NewHistory(t, 4)
+	retainedIndex := h.GrowUntilExpiry()
+	h.DeleteExpired(h.Source)
+	snapshots := h.Source.Store.ListSnapshots()
+	backdated := snapshots[len(snapshots)-1]
+	backdated.Time = snapshots[0].Time + 1
+	for name, answer := range map[string]func(r request, honest [][]byte) [][]byte{
+		"a recent snapshot with an expired time": func(r request, honest [][]byte) [][]byte {
+			if r.kind == requestSnapshotList {
+				return [][]byte{[]byte(backdated.FileName())}
+			}
+			return honest
+		},
+		"a changed snapshot": func(r request, honest [][]byte) [][]byte {
+			if r.kind == requestKeptSnapshot {
+				honest[1][len(honest[1])/2]++
+			}
+			return honest
+		},
+		"a malformed list": func(request, [][]byte) [][]byte { return [][]byte{[]byte("../tail")} },
+	} {
+		n := newNetwork(t, h.Source)
+		local := h.OpenLedger(memdisk.New(1), ledgertest.TestSnapshotLag)
+		client := n.newClient(local)
+		require.NoError(t, client.CatchUp(newTestContext(t)))
+		faulty := newNetwork(t, h.Source)
+		for id := range certificate.MemberID(4) {
+			faulty.behaviors[id] = func(stream net.Conn, r request, honest [][]byte) { writeResponse(stream, answer(r, honest)) }
+		}
+		if count, err := faulty.newClient(local).FetchSnapshots(newTestContext(t)); err == nil || count > 0 || len(local.Store.ListSnapshots()) > 0 {
+			t.Fatalf("%s gives %d snapshots and the error %v", name, count, err)
+		}
+		joinAfterDeletion(t, client)
+		h.CheckRetained(local, retainedIndex)
+	}
+}

@@ -1,0 +1,88 @@
+package member
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
+	"github.com/bulwark-council/bulwark/internal/ledger/statesync"
+	"github.com/bulwark-council/bulwark/internal/state"
+)
+
+const (
+	// snapshotSyncPassCount passes of a storage task separate two comparisons of the kept snapshots with a peer's.
+	snapshotSyncPassCount = 30
+	// archiveDeletionPassCount passes separate a deletion from that of its objects, so every member has compared its snapshots meanwhile.
+	archiveDeletionPassCount = 45
+	// snapshotReplayBytesPerSecond is about 50,000 entries a second, and a fifteenth of a core.
+	snapshotReplayBytesPerSecond = 16 << 20
+	snapshotFetchBytesPerSecond  = 12 << 20
+)
+
+// startRetention keeps snapshots beside the log, and deletes the entries that the council has let expire.
+func (m *member) startRetention(factory promauto.Factory) {
+	client := m.newSyncClient(snapshotFetchBytesPerSecond)
+	m.runStorageTask("retention", factory, func() error {
+		if err := m.ledger.KeepSnapshot(); err != nil {
+			return err
+		}
+		if err := client.DeleteExpired(m.ctx); !logstore.IsMissing(err) || len(m.ledger.Store.Gaps()) == 0 {
+			return err
+		}
+		return nil // the repair comes first
+	})
+	synchronizer := &snapshotSynchronizer{member: m, client: m.newSyncClient(snapshotFetchBytesPerSecond)}
+	m.runStorageTask("snapshots", factory, synchronizer.runPass)
+	addGauge := func(name, help string, read func(state.Retention) float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return read(m.ledger.Machine.Directory().GetRetention()) })
+	}
+	addGauge("bulwark_log_start_index", "Index of the first entry that this member has not deleted.",
+		func(state.Retention) float64 { return float64(m.ledger.Store.GetStart().LogSize) })
+	addGauge("bulwark_legal_holds", "Legal holds in force. Each stops all deletion.",
+		func(retention state.Retention) float64 { return float64(len(retention.LegalHolds)) })
+	addGauge("bulwark_deletion_notice_end_time_seconds", "Log time at which the running notice of a deletion ends, or 0.",
+		func(retention state.Retention) float64 { return float64(retention.NoticeEnd.Time().Unix()) })
+}
+
+// deleteArchivedObjects follows the member's own deletions, unless the council has paused them.
+func (m *member) deleteArchivedObjects() error {
+	if !m.ledger.HasState() || m.ledger.Machine.Directory().GetRetention().IsPaused() {
+		return nil
+	}
+	return m.archiver.DeleteExpired(m.ctx, time.Now(), archiveDeletionPassCount*m.getStorageTaskInterval())
+}
+
+// snapshotSynchronizer obtains the kept snapshots that the member did not take itself.
+type snapshotSynchronizer struct {
+	member *member
+	client *statesync.Client
+	// remainingPassCount passes are skipped while the log has no gap.
+	remainingPassCount int
+	// replayedIndex is the end of the last range whose snapshots were computed.
+	replayedIndex uint64
+}
+
+func (s *snapshotSynchronizer) runPass() (err error) {
+	m := s.member
+	hasGaps := len(m.ledger.Store.Gaps()) > 0 // a later base may show that a gap has been deleted
+	s.remainingPassCount--
+	if !m.ledger.HasState() || s.remainingPassCount > 0 && !hasGaps {
+		return nil
+	}
+	fetchedCount, err := s.client.FetchSnapshots(m.ctx)
+	if err != nil {
+		m.logger.Debug("cannot compare the kept snapshots with a peer's", "error", err)
+	}
+	if err != nil || fetchedCount > 0 || hasGaps {
+		s.remainingPassCount = 0
+		return nil
+	}
+	previousIndex := s.replayedIndex
+	s.replayedIndex, err = m.ledger.ComputeSnapshots(m.ctx, previousIndex, newThrottle(snapshotReplayBytesPerSecond))
+	if s.replayedIndex == previousIndex {
+		s.remainingPassCount = snapshotSyncPassCount
+	}
+	return err
+}
