@@ -52,7 +52,7 @@ func (c *Client) confirmNextMembership(ctx context.Context, council *certificate
 		if err != nil {
 			return trustroot.Answer{}, err
 		}
-		return c.queryNextMembership(ctx, e, council)
+		return c.queryNextMembership(ctx, e, council, false)
 	}
 	c.updateEndpoints() // a concurrent Follow may not have done so yet
 	c.mutex.Lock()
@@ -64,7 +64,7 @@ func (c *Client) confirmNextMembership(ctx context.Context, council *certificate
 	if len(poll.Members) == 0 {
 		return nil, fmt.Errorf("membership %d has none of Options.Members", council.Membership().Sequence())
 	}
-	if !c.isRetired(council.Membership()) && !reports.HasSuccessor(council) && c.queryNearestMembers(ctx, council) {
+	if !c.isRetired(council.Membership()) && !reports.HasSuccessor(council) && c.queryNearestMembers(ctx, council, false) {
 		return council, nil
 	}
 	poll.IsRetired = c.isRetired(council.Membership())
@@ -76,7 +76,7 @@ func (c *Client) confirmNextMembership(ctx context.Context, council *certificate
 
 // queryNearestMembers reports whether the nearest f + 1 members are current and know of no
 // successor. A trustroot.Poll ends on such answers, so the other members need not be asked.
-func (c *Client) queryNearestMembers(ctx context.Context, council *certificate.Council) bool {
+func (c *Client) queryNearestMembers(ctx context.Context, council *certificate.Council, usesStreams bool) bool {
 	timeout := nearestQueryTimeout
 	c.mutex.Lock()
 	if c.isConfirmed(ConfirmationLifetime) {
@@ -86,7 +86,7 @@ func (c *Client) queryNearestMembers(ctx context.Context, council *certificate.C
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	isCurrent, _ := takeFirst(runQuery(ctx, c, queryPlan{needsAgreement: true}, func(ctx context.Context, e *endpoint) (bool, claim, error) {
-		answer, err := c.queryNextMembership(ctx, e, council)
+		answer, err := c.queryNextMembership(ctx, e, council, usesStreams)
 		if answer.Next != nil {
 			return false, claimNothing, err
 		}
@@ -103,7 +103,7 @@ func (c *Client) countCurrentMembers(council *certificate.Council, endpoints []*
 	var queries sync.WaitGroup
 	for _, e := range endpoints {
 		queries.Go(func() {
-			if answer, err := c.queryNextMembership(ctx, e, council); err == nil && answer.IsCurrent {
+			if answer, err := c.queryNextMembership(ctx, e, council, false); err == nil && answer.IsCurrent {
 				currentCount.Add(1)
 			}
 		})
@@ -113,8 +113,10 @@ func (c *Client) countCurrentMembers(council *certificate.Council, endpoints []*
 }
 
 // queryNextMembership asks one member for the successor of the membership of council.
-func (c *Client) queryNextMembership(ctx context.Context, e *endpoint, council *certificate.Council) (trustroot.Answer, error) {
-	response, err := c.callGetCouncil(ctx, e, council)
+func (c *Client) queryNextMembership(ctx context.Context, e *endpoint, council *certificate.Council, usesStream bool) (trustroot.Answer, error) {
+	request := trustroot.NewRequest(council)
+	request.OmitHeader = true
+	response, err := c.sendCouncilRequest(ctx, e, council, request, usesStream)
 	if err != nil {
 		return trustroot.Answer{}, err
 	}

@@ -66,10 +66,12 @@ func (c *Client) runRefresh(delay time.Duration) {
 	c.mutex.Lock()
 	finished, council, startedAt := r.next, c.Council(), time.Now()
 	defer close(finished)
+	// A process that redeems once, or rarely, would open each stream for a single query.
+	usesStreams := startedAt.Sub(r.startedAt) < confirmStreamLifetime
 	r.next, r.startedAt = nil, startedAt
 	hasEndpoints, ctx := council.Membership() == c.membership, c.membershipLifetime
 	c.mutex.Unlock()
-	if hasEndpoints && c.queryNearestMembers(ctx, council) {
+	if hasEndpoints && c.queryNearestMembers(ctx, council, usesStreams) {
 		c.recordRenewal(council, startedAt)
 	}
 }

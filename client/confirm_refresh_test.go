@@ -1,21 +1,31 @@
 package client_test
 
 import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
 	"github.com/bulwark-council/bulwark/internal/testutil/apitest"
 	"github.com/bulwark-council/bulwark/internal/testutil/require"
+	bulwarkv1 "github.com/bulwark-council/bulwark/proto/bulwark/v1"
+	"github.com/bulwark-council/bulwark/proto/bulwark/v1/bulwarkv1connect"
 )
 
-// updateEachMillisecond calls UpdateCouncil for a second, and returns the longest wait.
+// updateEachMillisecond calls UpdateCouncil for 200 ms, and returns the longest wait.
 func updateEachMillisecond(t *testing.T, c *client.Client) (longest time.Duration) {
 	var mutex sync.Mutex
 	var group sync.WaitGroup
-	for range 1000 {
+	for range 200 {
 		group.Go(func() {
 			startedAt := time.Now()
 			require.Value(c.UpdateCouncil(apitest.NewContext(t)))
@@ -43,8 +53,104 @@ func TestConfirmationsOfAGatewayArePacedAndOverlap(t *testing.T) {
 			require.Value(c.UpdateCouncil(apitest.NewContext(t)))
 			single := time.Since(startedAt)
 			callCount.Store(0)
-			if longest := updateEachMillisecond(t, c); longest > single+10*time.Millisecond || callCount.Load() > 2*101 {
+			if longest := updateEachMillisecond(t, c); longest > single+10*time.Millisecond || callCount.Load() > 2*21 {
 				t.Errorf("with a round trip of %s the longest wait is %s after %d calls, expected %s and 10 ms, and 2 calls each 10 ms", roundTrip, longest, callCount.Load(), single)
+			}
+		})
+	}
+}
+
+const confirmStreamPath = bulwarkv1connect.CouncilServiceConfirmStreamProcedure
+
+// connectDevice returns a client that has made enough confirmations to use streams, and its counts of calls and of queries on streams.
+func connectDevice(t *testing.T, council *apitest.Council, dial func(context.Context, certificate.Member) (net.Conn, error)) (c *client.Client, callCount, streamedCount *atomic.Int64) {
+	callCount, streamedCount = new(atomic.Int64), new(atomic.Int64)
+	c = client.New(council.Pinned, client.Options{Site: apitest.HomeSite, Dial: dial, OnCall: func(procedure string) {
+		if procedure == confirmStreamPath {
+			streamedCount.Add(1)
+		} else {
+			callCount.Add(1)
+		}
+	}})
+	t.Cleanup(c.Close)
+	for range 3 {
+		require.Value(c.UpdateCouncil(apitest.NewContext(t)))
+		time.Sleep(time.Second)
+	}
+	return c, callCount, streamedCount
+}
+
+func TestDeviceConfirmsOnStreamsBeyondTheirLifetime(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		c, callCount, streamedCount := connectDevice(t, council, council.Dial)
+		callCount.Store(0)
+		streamedCount.Store(0)
+		for range 30 {
+			require.Value(c.UpdateCouncil(apitest.NewContext(t)))
+			time.Sleep(3 * time.Second)
+		}
+		require.Equal(t, "the counts of calls and of streamed queries", [2]int64{callCount.Load(), streamedCount.Load()}, [2]int64{0, 2 * 30})
+	})
+}
+
+// The faulty member answers every query on its stream from a second council, which has the retired keys.
+func TestOpenStreamsConfirmNoRetiredMembership(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		forger := apitest.Start(t, 4)
+		c, _, streamedCount := connectDevice(t, council, func(ctx context.Context, member certificate.Member) (net.Conn, error) {
+			if member.ID == 0 {
+				return forger.Dial(ctx, member)
+			}
+			return council.Dial(ctx, member)
+		})
+		members := slices.Clone(council.Pinned.Membership().Members())
+		members[3].PeerAddress = "moved-" + members[3].PeerAddress // the connections stay open
+		council.Govern(certificate.Change{Kind: certificate.ChangeSetMembership, Membership: require.Value(certificate.NewMembership(1, members))})
+		streamedCount.Store(0)
+		require.Equal(t, "the confirmed membership", require.Value(c.UpdateCouncil(apitest.NewContext(t))).Membership().Sequence(), 1)
+		require.Equal(t, "whether a stream was asked", streamedCount.Load() > 0, true)
+	})
+}
+
+func TestOpenStreamsOfMembersWithoutARecentBlockConfirmNothing(t *testing.T) {
+	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+		c, _, _ := connectDevice(t, council, council.Dial)
+		council.IsHalted.Store(true)
+		time.Sleep(4 * time.Second)
+		council.Members[2].SetFault(apitest.Fault{IsFrozen: true})
+		council.Members[3].SetFault(apitest.Fault{IsFrozen: true})
+		if _, err := c.UpdateCouncil(newShortContext(t)); !errors.Is(err, client.ErrUnknownOutcome) {
+			t.Errorf("got %v, expected an unknown outcome", err)
+		}
+	})
+}
+
+func TestFaultyConfirmStreamsDelayNoConfirmationForLong(t *testing.T) {
+	type stream = connect.BidiStream[bulwarkv1.GetCouncilRequest, bulwarkv1.GetCouncilResponse]
+	for name, test := range map[string]struct {
+		faultyCount int
+		handler     http.Handler
+	}{
+		"an earlier release": {4, http.NotFoundHandler()},
+		"silent": {1, connect.NewBidiStreamHandler(confirmStreamPath, func(ctx context.Context, _ *stream) error {
+			<-ctx.Done()
+			return nil
+		})},
+		"unsolicited answers": {1, connect.NewBidiStreamHandler(confirmStreamPath, func(_ context.Context, s *stream) (err error) {
+			for err == nil {
+				err = s.Send(new(bulwarkv1.GetCouncilResponse))
+				time.Sleep(time.Millisecond)
+			}
+			return err
+		})},
+	} {
+		apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
+			for _, member := range council.Members[:test.faultyCount] {
+				member.SetFault(apitest.Fault{HandlerPath: confirmStreamPath, Handler: test.handler})
+			}
+			c, _, _ := connectDevice(t, council, council.Dial)
+			if longest := updateEachMillisecond(t, c); longest > 500*time.Millisecond {
+				t.Errorf("with the fault %q the longest wait is %s, expected at most 500 ms", name, longest)
 			}
 		})
 	}

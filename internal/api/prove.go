@@ -210,10 +210,14 @@ func (s *Server) encodeTransitions(sequence uint64) (encoded [][]byte) {
 // encodeRecentHeader returns the tip if clients can take the time from it, or else nil.
 func (s *Server) encodeRecentHeader() []byte {
 	tip := s.config.Store.Tip()
-	if s.checkCurrent() != nil || !isAcceptable(&tip.Header) {
+	if !s.isRecentHeader(&tip.Header) {
 		return nil
 	}
 	return tip.Encode()
+}
+
+func (s *Server) isRecentHeader(tip *certificate.Header) bool {
+	return s.checkCurrent() == nil && isAcceptable(tip)
 }
 
 func buildSummary(proved *certificate.Certificate, entry *certificate.Entry) *bulwarkv1.Summary {

@@ -14,13 +14,22 @@ import (
 )
 
 func (s service) GetCouncil(_ context.Context, message *bulwarkv1.GetCouncilRequest) (*bulwarkv1.GetCouncilResponse, error) {
+	return s.describeCouncil(message), nil
+}
+
+func (s *Server) describeCouncil(message *bulwarkv1.GetCouncilRequest) *bulwarkv1.GetCouncilResponse {
 	// In this order, the transitions reach the header's membership.
-	isVoting, header := s.checkVoting() == nil, s.encodeRecentHeader()
+	response := &bulwarkv1.GetCouncilResponse{IsVoting: s.checkVoting() == nil}
+	if message.GetOmitHeader() {
+		tip := s.config.Store.Tip()
+		response.HasRecentHeader = s.isRecentHeader(&tip.Header)
+	} else {
+		response.CertifiedHeader = s.encodeRecentHeader()
+	}
+	response.Transitions = s.encodeTransitions(message.GetMembershipSequence())
 	times := s.config.Backend.GetTimes()
-	return &bulwarkv1.GetCouncilResponse{
-		IsVoting: isVoting, CertifiedHeader: header, Transitions: s.encodeTransitions(message.GetMembershipSequence()),
-		WallTimeUs: int64(times.Wall), CouncilTimeUs: int64(times.Council), ClockSteppedAtUs: int64(s.findStepEnd(times)),
-	}, nil
+	response.WallTimeUs, response.CouncilTimeUs, response.ClockSteppedAtUs = int64(times.Wall), int64(times.Council), int64(s.findStepEnd(times))
+	return response
 }
 
 func (s service) Get(ctx context.Context, message *bulwarkv1.GetRequest) (*bulwarkv1.GetResponse, error) {

@@ -40,7 +40,8 @@ type Answer struct {
 // ReadAnswer verifies the first transition of a response to NewRequest(council).
 func ReadAnswer(council *certificate.Council, response *bulwarkv1.GetCouncilResponse) (Answer, error) {
 	if len(response.GetTransitions()) == 0 {
-		return Answer{IsCurrent: response.GetIsVoting() && len(response.GetCertifiedHeader()) > 0}, nil
+		hasRecentHeader := response.GetHasRecentHeader() || len(response.GetCertifiedHeader()) > 0
+		return Answer{IsCurrent: response.GetIsVoting() && hasRecentHeader}, nil
 	}
 	next, err := extendCouncil(council, response.GetTransitions()[0])
 	return Answer{Next: next, later: response.GetTransitions()[1:]}, err

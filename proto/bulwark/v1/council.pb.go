@@ -706,8 +706,10 @@ type GetCouncilRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The latest membership that the client knows.
 	MembershipSequence uint64 `protobuf:"varint,1,opt,name=membership_sequence,json=membershipSequence,proto3" json:"membership_sequence,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Leaves out certified_header, of about 1.6 KB.
+	OmitHeader    bool `protobuf:"varint,2,opt,name=omit_header,json=omitHeader,proto3" json:"omit_header,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetCouncilRequest) Reset() {
@@ -747,6 +749,13 @@ func (x *GetCouncilRequest) GetMembershipSequence() uint64 {
 	return 0
 }
 
+func (x *GetCouncilRequest) GetOmitHeader() bool {
+	if x != nil {
+		return x.OmitHeader
+	}
+	return false
+}
+
 type GetCouncilResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Transitions [][]byte               `protobuf:"bytes,1,rep,name=transitions,proto3" json:"transitions,omitempty"`
@@ -760,8 +769,10 @@ type GetCouncilResponse struct {
 	CouncilTimeUs int64 `protobuf:"varint,5,opt,name=council_time_us,json=councilTimeUs,proto3" json:"council_time_us,omitempty"`
 	// The council time at which the wall clock last stepped forward, or 0.
 	ClockSteppedAtUs int64 `protobuf:"varint,6,opt,name=clock_stepped_at_us,json=clockSteppedAtUs,proto3" json:"clock_stepped_at_us,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set if the member would have sent certified_header, but for omit_header.
+	HasRecentHeader bool `protobuf:"varint,7,opt,name=has_recent_header,json=hasRecentHeader,proto3" json:"has_recent_header,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetCouncilResponse) Reset() {
@@ -834,6 +845,13 @@ func (x *GetCouncilResponse) GetClockSteppedAtUs() int64 {
 		return x.ClockSteppedAtUs
 	}
 	return 0
+}
+
+func (x *GetCouncilResponse) GetHasRecentHeader() bool {
+	if x != nil {
+		return x.HasRecentHeader
+	}
+	return false
 }
 
 type GetRequest struct {
@@ -3184,9 +3202,11 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x05proof\x18\x04 \x01(\fR\x05proof\"P\n" +
 	"\rTaggedRefusal\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12-\n" +
-	"\arefusal\x18\x02 \x01(\v2\x13.bulwark.v1.RefusalR\arefusal\"D\n" +
+	"\arefusal\x18\x02 \x01(\v2\x13.bulwark.v1.RefusalR\arefusal\"e\n" +
 	"\x11GetCouncilRequest\x12/\n" +
-	"\x13membership_sequence\x18\x01 \x01(\x04R\x12membershipSequence\"\xf7\x01\n" +
+	"\x13membership_sequence\x18\x01 \x01(\x04R\x12membershipSequence\x12\x1f\n" +
+	"\vomit_header\x18\x02 \x01(\bR\n" +
+	"omitHeader\"\xa3\x02\n" +
 	"\x12GetCouncilResponse\x12 \n" +
 	"\vtransitions\x18\x01 \x03(\fR\vtransitions\x12)\n" +
 	"\x10certified_header\x18\x02 \x01(\fR\x0fcertifiedHeader\x12\x1b\n" +
@@ -3194,7 +3214,8 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\fwall_time_us\x18\x04 \x01(\x03R\n" +
 	"wallTimeUs\x12&\n" +
 	"\x0fcouncil_time_us\x18\x05 \x01(\x03R\rcouncilTimeUs\x12-\n" +
-	"\x13clock_stepped_at_us\x18\x06 \x01(\x03R\x10clockSteppedAtUs\"y\n" +
+	"\x13clock_stepped_at_us\x18\x06 \x01(\x03R\x10clockSteppedAtUs\x12*\n" +
+	"\x11has_recent_header\x18\a \x01(\bR\x0fhasRecentHeader\"y\n" +
 	"\n" +
 	"GetRequest\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x0e\n" +
@@ -3410,12 +3431,14 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x16REASON_UNAUTHENTICATED\x10\v\x12\x1c\n" +
 	"\x18REASON_PERMISSION_DENIED\x10\f\x12\x14\n" +
 	"\x10REASON_NOT_FOUND\x10\r\x12\x13\n" +
-	"\x0fREASON_INTERNAL\x10\x0e2\xbd\t\n" +
+	"\x0fREASON_INTERNAL\x10\x0e2\x91\n" +
+	"\n" +
 	"\x0eCouncilService\x12?\n" +
 	"\x06Submit\x12\x19.bulwark.v1.SubmitRequest\x1a\x1a.bulwark.v1.SubmitResponse\x12U\n" +
 	"\fSubmitStream\x12\x1f.bulwark.v1.SubmitStreamRequest\x1a .bulwark.v1.SubmitStreamResponse(\x010\x01\x12K\n" +
 	"\n" +
-	"GetCouncil\x12\x1d.bulwark.v1.GetCouncilRequest\x1a\x1e.bulwark.v1.GetCouncilResponse\x126\n" +
+	"GetCouncil\x12\x1d.bulwark.v1.GetCouncilRequest\x1a\x1e.bulwark.v1.GetCouncilResponse\x12R\n" +
+	"\rConfirmStream\x12\x1d.bulwark.v1.GetCouncilRequest\x1a\x1e.bulwark.v1.GetCouncilResponse(\x010\x01\x126\n" +
 	"\x03Get\x12\x16.bulwark.v1.GetRequest\x1a\x17.bulwark.v1.GetResponse\x12K\n" +
 	"\n" +
 	"GetHistory\x12\x1d.bulwark.v1.GetHistoryRequest\x1a\x1e.bulwark.v1.GetHistoryResponse\x12<\n" +
@@ -3515,37 +3538,39 @@ var file_bulwark_v1_council_proto_depIdxs = []int32{
 	3,  // 17: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
 	5,  // 18: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
 	10, // 19: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
-	12, // 20: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
-	14, // 21: bulwark.v1.CouncilService.GetHistory:input_type -> bulwark.v1.GetHistoryRequest
-	19, // 22: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
-	21, // 23: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
-	23, // 24: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
-	25, // 25: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
-	27, // 26: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
-	29, // 27: bulwark.v1.CouncilService.ListEvents:input_type -> bulwark.v1.ListEventsRequest
-	31, // 28: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
-	33, // 29: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
-	35, // 30: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
-	39, // 31: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
-	42, // 32: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
-	4,  // 33: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
-	7,  // 34: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
-	11, // 35: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
-	13, // 36: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
-	15, // 37: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
-	20, // 38: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
-	22, // 39: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
-	24, // 40: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
-	26, // 41: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
-	28, // 42: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
-	30, // 43: bulwark.v1.CouncilService.ListEvents:output_type -> bulwark.v1.ListEventsResponse
-	32, // 44: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
-	34, // 45: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
-	36, // 46: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
-	40, // 47: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
-	43, // 48: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
-	33, // [33:49] is the sub-list for method output_type
-	17, // [17:33] is the sub-list for method input_type
+	10, // 20: bulwark.v1.CouncilService.ConfirmStream:input_type -> bulwark.v1.GetCouncilRequest
+	12, // 21: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
+	14, // 22: bulwark.v1.CouncilService.GetHistory:input_type -> bulwark.v1.GetHistoryRequest
+	19, // 23: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
+	21, // 24: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
+	23, // 25: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
+	25, // 26: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
+	27, // 27: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
+	29, // 28: bulwark.v1.CouncilService.ListEvents:input_type -> bulwark.v1.ListEventsRequest
+	31, // 29: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
+	33, // 30: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
+	35, // 31: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
+	39, // 32: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
+	42, // 33: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
+	4,  // 34: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
+	7,  // 35: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
+	11, // 36: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
+	11, // 37: bulwark.v1.CouncilService.ConfirmStream:output_type -> bulwark.v1.GetCouncilResponse
+	13, // 38: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
+	15, // 39: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
+	20, // 40: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
+	22, // 41: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
+	24, // 42: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
+	26, // 43: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
+	28, // 44: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
+	30, // 45: bulwark.v1.CouncilService.ListEvents:output_type -> bulwark.v1.ListEventsResponse
+	32, // 46: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
+	34, // 47: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
+	36, // 48: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
+	40, // 49: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
+	43, // 50: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
+	34, // [34:51] is the sub-list for method output_type
+	17, // [17:34] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name

@@ -44,6 +44,9 @@ const (
 	// CouncilServiceGetCouncilProcedure is the fully-qualified name of the CouncilService's GetCouncil
 	// RPC.
 	CouncilServiceGetCouncilProcedure = "/bulwark.v1.CouncilService/GetCouncil"
+	// CouncilServiceConfirmStreamProcedure is the fully-qualified name of the CouncilService's
+	// ConfirmStream RPC.
+	CouncilServiceConfirmStreamProcedure = "/bulwark.v1.CouncilService/ConfirmStream"
 	// CouncilServiceGetProcedure is the fully-qualified name of the CouncilService's Get RPC.
 	CouncilServiceGetProcedure = "/bulwark.v1.CouncilService/Get"
 	// CouncilServiceGetHistoryProcedure is the fully-qualified name of the CouncilService's GetHistory
@@ -91,6 +94,9 @@ type CouncilServiceClient interface {
 	SubmitStream(context.Context) (*connect.BidiStreamForClientSimple[v1.SubmitStreamRequest, v1.SubmitStreamResponse], error)
 	// GetCouncil returns the membership changes and the latest certified header.
 	GetCouncil(context.Context, *v1.GetCouncilRequest) (*v1.GetCouncilResponse, error)
+	// ConfirmStream is GetCouncil for a device that asks for each redemption. It answers
+	// each message in order, and lasts at most a minute.
+	ConfirmStream(context.Context) (*connect.BidiStreamForClientSimple[v1.GetCouncilRequest, v1.GetCouncilResponse], error)
 	// Reader. Get returns the current decision for a request.
 	Get(context.Context, *v1.GetRequest) (*v1.GetResponse, error)
 	// Reader. GetHistory returns the reviews, the decision and the use of requests.
@@ -146,6 +152,12 @@ func NewCouncilServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+CouncilServiceGetCouncilProcedure,
 			connect.WithSchema(councilServiceMethods.ByName("GetCouncil")),
+			connect.WithClientOptions(opts...),
+		),
+		confirmStream: connect.NewClient[v1.GetCouncilRequest, v1.GetCouncilResponse](
+			httpClient,
+			baseURL+CouncilServiceConfirmStreamProcedure,
+			connect.WithSchema(councilServiceMethods.ByName("ConfirmStream")),
 			connect.WithClientOptions(opts...),
 		),
 		get: connect.NewClient[v1.GetRequest, v1.GetResponse](
@@ -234,6 +246,7 @@ type councilServiceClient struct {
 	submit         *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
 	submitStream   *connect.Client[v1.SubmitStreamRequest, v1.SubmitStreamResponse]
 	getCouncil     *connect.Client[v1.GetCouncilRequest, v1.GetCouncilResponse]
+	confirmStream  *connect.Client[v1.GetCouncilRequest, v1.GetCouncilResponse]
 	get            *connect.Client[v1.GetRequest, v1.GetResponse]
 	getHistory     *connect.Client[v1.GetHistoryRequest, v1.GetHistoryResponse]
 	prove          *connect.Client[v1.ProveRequest, v1.ProveResponse]
@@ -270,6 +283,11 @@ func (c *councilServiceClient) GetCouncil(ctx context.Context, req *v1.GetCounci
 		return response.Msg, err
 	}
 	return nil, err
+}
+
+// ConfirmStream calls bulwark.v1.CouncilService.ConfirmStream.
+func (c *councilServiceClient) ConfirmStream(ctx context.Context) (*connect.BidiStreamForClientSimple[v1.GetCouncilRequest, v1.GetCouncilResponse], error) {
+	return c.confirmStream.CallBidiStreamSimple(ctx)
 }
 
 // Get calls bulwark.v1.CouncilService.Get.
@@ -399,6 +417,9 @@ type CouncilServiceHandler interface {
 	SubmitStream(context.Context, *connect.BidiStream[v1.SubmitStreamRequest, v1.SubmitStreamResponse]) error
 	// GetCouncil returns the membership changes and the latest certified header.
 	GetCouncil(context.Context, *v1.GetCouncilRequest) (*v1.GetCouncilResponse, error)
+	// ConfirmStream is GetCouncil for a device that asks for each redemption. It answers
+	// each message in order, and lasts at most a minute.
+	ConfirmStream(context.Context, *connect.BidiStream[v1.GetCouncilRequest, v1.GetCouncilResponse]) error
 	// Reader. Get returns the current decision for a request.
 	Get(context.Context, *v1.GetRequest) (*v1.GetResponse, error)
 	// Reader. GetHistory returns the reviews, the decision and the use of requests.
@@ -450,6 +471,12 @@ func NewCouncilServiceHandler(svc CouncilServiceHandler, opts ...connect.Handler
 		CouncilServiceGetCouncilProcedure,
 		svc.GetCouncil,
 		connect.WithSchema(councilServiceMethods.ByName("GetCouncil")),
+		connect.WithHandlerOptions(opts...),
+	)
+	councilServiceConfirmStreamHandler := connect.NewBidiStreamHandler(
+		CouncilServiceConfirmStreamProcedure,
+		svc.ConfirmStream,
+		connect.WithSchema(councilServiceMethods.ByName("ConfirmStream")),
 		connect.WithHandlerOptions(opts...),
 	)
 	councilServiceGetHandler := connect.NewUnaryHandlerSimple(
@@ -538,6 +565,8 @@ func NewCouncilServiceHandler(svc CouncilServiceHandler, opts ...connect.Handler
 			councilServiceSubmitStreamHandler.ServeHTTP(w, r)
 		case CouncilServiceGetCouncilProcedure:
 			councilServiceGetCouncilHandler.ServeHTTP(w, r)
+		case CouncilServiceConfirmStreamProcedure:
+			councilServiceConfirmStreamHandler.ServeHTTP(w, r)
 		case CouncilServiceGetProcedure:
 			councilServiceGetHandler.ServeHTTP(w, r)
 		case CouncilServiceGetHistoryProcedure:
@@ -583,6 +612,10 @@ func (UnimplementedCouncilServiceHandler) SubmitStream(context.Context, *connect
 
 func (UnimplementedCouncilServiceHandler) GetCouncil(context.Context, *v1.GetCouncilRequest) (*v1.GetCouncilResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("bulwark.v1.CouncilService.GetCouncil is not implemented"))
+}
+
+func (UnimplementedCouncilServiceHandler) ConfirmStream(context.Context, *connect.BidiStream[v1.GetCouncilRequest, v1.GetCouncilResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("bulwark.v1.CouncilService.ConfirmStream is not implemented"))
 }
 
 func (UnimplementedCouncilServiceHandler) Get(context.Context, *v1.GetRequest) (*v1.GetResponse, error) {
