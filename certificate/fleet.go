@@ -75,6 +75,12 @@ func NewApprovalRequest(kind RequestKind, approval *Certificate) (*Request, erro
 // resource, without ID, Principal and signature. An empty resource stands for
 // the whole approval, which for a fleet can be revoked but not redeemed.
 func NewUseRequest(kind RequestKind, approval *Certificate, resource string) (*Request, error) {
+	proof := *approval
+	proof.Transitions = nil
+	return newUseRequest(kind, approval, resource, proof.Encode)
+}
+
+func newUseRequest(kind RequestKind, approval *Certificate, resource string, encodeProof func() []byte) (*Request, error) {
 	entry, err := ParseEntry(approval.Entry)
 	switch {
 	case err != nil:
@@ -84,9 +90,7 @@ func NewUseRequest(kind RequestKind, approval *Certificate, resource string) (*R
 	case resource != "" && !entry.Request.Covers(resource):
 		return nil, fmt.Errorf("cannot %s entry %d for resource %q: it approves %q", kind, approval.Index, resource, entry.Request.DescribeResources())
 	case !entry.Request.IsFleet():
-		proof := *approval
-		proof.Transitions = nil
-		return &Request{Kind: kind, Target: entry.Request.AsTarget(), Certificate: proof.Encode()}, nil
+		return &Request{Kind: kind, Target: entry.Request.AsTarget(), Certificate: encodeProof()}, nil
 	case kind == RequestRedeem && resource == "":
 		return nil, fmt.Errorf("entry %d is a fleet approval, so a redemption must name one of its %d resources", approval.Index, entry.Request.Resources.Len())
 	}

@@ -93,7 +93,7 @@ type Request struct {
 
 	Target  Target `json:"target,omitzero"`
 	Approve bool   `json:"approve,omitzero"`
-	// Certificate is an encoded certificate. Rules1 refuses one with transitions, and Rules2 ignores them.
+	// Certificate is an encoded certificate or, from Rules5, a Citation. Rules1 refuses one with transitions, and Rules2 ignores them.
 	Certificate []byte `json:"-"`
 
 	Payload []byte `json:"payload,omitempty"`

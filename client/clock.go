@@ -38,6 +38,9 @@ type councilClock struct {
 	confirmed   chan struct{}
 	confirmOnce sync.Once
 
+	// citationRefusedAt is the certificate.Timestamp at which the council last refused a citation and took the certificate.
+	citationRefusedAt atomic.Int64
+
 	// synchronizing is a semaphore that guards synchronizedAt.
 	synchronizing  chan struct{}
 	synchronizedAt time.Time

@@ -171,25 +171,3 @@ func (c *Client) Revoke(ctx context.Context, signer Signer, approval *certificat
 func (c *Client) RevokeResource(ctx context.Context, signer Signer, approval *certificate.Certificate, resource, justification string) (*Result, error) {
 	return c.submitWithApproval(ctx, signer, certificate.Request{Kind: certificate.RequestRevoke, Resource: resource, Justification: justification}, approval)
 }
-
-// submitWithApproval submits the request of template's kind, ID, resource and
-// justification that cites approval.
-func (c *Client) submitWithApproval(ctx context.Context, signer Signer, template certificate.Request, approval *certificate.Certificate) (*Result, error) {
-	for {
-		current, err := c.Refresh(ctx, signer, approval)
-		if err != nil {
-			return nil, err
-		}
-		request, err := certificate.NewUseRequest(template.Kind, current, template.Resource)
-		if err != nil {
-			return nil, err
-		}
-		request.ID, request.Justification = template.ID, template.Justification
-		result, err := c.Submit(ctx, signer, *request)
-		// The council refuses a certificate of a membership that the client has
-		// only now learned is superseded.
-		if !errors.Is(err, ErrRefused) || current.Header.MembershipHash == c.Council().Membership().Hash() {
-			return result, err
-		}
-	}
-}

@@ -56,7 +56,10 @@ func (c *Credit) Add(amount int, now time.Time) int {
 // getSignatureCost counts the signature of request, and those of a certificate that it cites.
 func getSignatureCost(request *certificate.Request) int {
 	const signaturesPerUnit = 3
-	unitCount := 1 + len(request.Certificate)/len(certificate.Signature{})/signaturesPerUnit
+	unitCount := 1
+	if !request.HasCitation() {
+		unitCount += len(request.Certificate) / len(certificate.Signature{}) / signaturesPerUnit
+	}
 	if request.Assertion != nil { // it is verified outside a batch
 		unitCount++
 	}

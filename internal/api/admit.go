@@ -96,8 +96,7 @@ func (s *Server) submitAuthentic(current *call, candidates []candidate) {
 	for i := range candidates {
 		next, status := &candidates[i], admission.GetSignerStatus(directory, inputs[i].Request())
 		if needsProof(directory, errs[i]) {
-			current.connection.addCredit(-next.GetIntakeCost() - turnCost) // for a proof from the disk, and its verification
-			next.Input, errs[i] = s.proveApproval(current.ctx, next.Input, errs[i])
+			next.Input, errs[i] = s.resolveApproval(current, next, errs[i])
 		}
 		if status != state.StatusActive && !state.IsForged(errs[i]) {
 			next.inactiveSubmission = newInactiveSubmission(inputs[i].Request())
@@ -173,7 +172,7 @@ func (s *Server) Refuse(input *state.Input, err error) {
 		s.waiters.refuse(input, err, newKeyOutcome(input, err))
 		return
 	}
-	if errors.Is(err, state.ErrStaleCertificate) { // the membership has changed since its admission
+	if errors.Is(err, state.ErrStaleCertificate) { // since its admission, the membership has changed or the approval has ceased to be recent
 		err = errApprovalNotProven
 	}
 	// The state forgets a request after its window, but the log does not.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/mempool"
@@ -21,25 +22,57 @@ func needsProof(directory *state.Directory, err error) bool {
 	return errors.Is(err, state.ErrStaleCertificate) || errors.Is(err, state.ErrBadCertificate) && directory.Rules() >= certificate.Rules5
 }
 
-// proveApproval handles a redemption or a revocation whose signature is valid, and whose
-// certificate failed with staleErr. It returns the input with a current proof from this member's log.
+// maxApprovalWait bounds the wait, from a submission's arrival, for the block of the approval that it cites.
+// A device can have that approval from a member which has committed it a moment before this one.
+const maxApprovalWait = 200 * time.Millisecond
+
+// resolveApproval handles a redemption or a revocation whose signature is valid, and whose approval failed with cause.
+// It returns the input to submit, which has a current proof from this member's log if the approval is not recent.
+func (s *Server) resolveApproval(current *call, next *candidate, cause error) (*state.Input, error) {
+	if next.Input.Request().HasCitation() {
+		_, approvedAt, _ := next.Input.GetCitation()
+		s.waitForLogTime(current.ctx, approvedAt, next.receivedAt.Add(maxApprovalWait))
+		if s.config.Machine.Authenticate([]*state.Input{next.Input})[0] == nil {
+			return next.Input, nil
+		}
+	}
+	current.connection.addCredit(-next.GetIntakeCost() - turnCost) // for a proof from the disk, and its verification
+	return s.proveApproval(current.ctx, next.Input, cause)
+}
+
+// waitForLogTime returns once the committed state has reached logTime, or at deadline.
+func (s *Server) waitForLogTime(ctx context.Context, logTime certificate.Timestamp, deadline time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	for ctx.Err() == nil {
+		nextCommit := s.waiters.watchNextCommit()
+		if s.config.Machine.Directory().Time() >= logTime {
+			return
+		}
+		select {
+		case <-nextCommit:
+		case <-ctx.Done():
+		}
+	}
+}
+
 func (s *Server) proveApproval(ctx context.Context, input *state.Input, staleErr error) (*state.Input, error) {
-	cited, tip := input.CitedCertificate(), s.config.Store.Tip().Header
-	summary, _ := certificate.PeekEntry(cited.Entry) // NewRequestInput has parsed it
-	if cited.Header.Height > tip.Height || summary.Time > tip.Time {
+	index, approvedAt, height := input.GetCitation()
+	tip := s.config.Store.Tip().Header
+	if height > tip.Height || approvedAt > tip.Time {
 		return input, errApprovalNotProven
 	}
 	if s.config.Machine.Directory().Rules() < certificate.Rules2 {
 		return input, staleErr
 	}
-	if cited.Index >= tip.LogSize {
-		return input, fmt.Errorf("%w: it cites index %d, and the log has %d entries", state.ErrBadCertificate, cited.Index, tip.LogSize)
+	if index >= tip.LogSize {
+		return input, fmt.Errorf("%w: it cites index %d, and the log has %d entries", state.ErrBadCertificate, index, tip.LogSize)
 	}
 	if !s.lookupSlots.tryAcquire() {
 		return input, mempool.ErrOverloaded
 	}
 	defer s.lookupSlots.release()
-	proof, err := s.getStore(ctx).Prove(cited.Index)
+	proof, err := s.getStore(ctx).Prove(index)
 	if err != nil {
 		return input, fmt.Errorf("%w: %s", errApprovalNotProven, s.convertStoreError(err).GetMessage())
 	}

@@ -63,7 +63,7 @@ func TestCertificateOfAnotherMembershipIsJudgedByTheLog(t *testing.T) {
 		f.redeemByJSON(forged.Encode(), http.StatusBadRequest, "invalid approval certificate")
 
 		// To a member that lags, a valid certificate has an unknown membership and a future height.
-		ahead := require.Value(certificate.ParseCertificate(issued))
+		ahead := *forged
 		ahead.Header.MembershipHash[0]++
 		ahead.Header.Height += 1 << 20
 		f.redeemByJSON(ahead.Encode(), http.StatusServiceUnavailable, "cannot prove the approval")

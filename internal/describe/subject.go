@@ -41,8 +41,8 @@ func ReadCitedSubject(entry *certificate.Entry) *Subject {
 			return &Subject{Kind: certificate.RequestAction, Action: request.Action, Resource: request.Resource}
 		}
 	case request.Kind.HasCertificate():
-		// The council orders such a request only with a valid certificate of its target.
-		if approval, _, err := certificate.PeekCertificate(request.Certificate); err == nil {
+		// The council orders such a request only if the log holds the entry that it cites.
+		if approval, err := request.ReadCitation(); err == nil {
 			if approved, err := certificate.ParseEntry(approval.Entry); err == nil && approved.Request != nil {
 				return NewSubject(approved.Request, nil)
 			}

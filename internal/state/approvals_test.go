@@ -231,8 +231,9 @@ func TestRedemptionNeedsAnActiveRequester(t *testing.T) {
 }
 
 func TestRedemptionNeedsAValidCertificate(t *testing.T) {
-	h := newHarness(t)
+	h := newHarnessWithRules(t, certificate.Rules4)
 	approval := h.submit("ann", openGate, permitted)
+	h.switchRules() // the state has no leaf hash of an earlier approval
 	useProof := func(change func(*certificate.Certificate)) certificate.Request {
 		proof := h.chain.Prove(approval.index)
 		change(proof)

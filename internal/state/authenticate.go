@@ -29,6 +29,7 @@ func (d *Directory) authenticateBatch(inputs []*Input) []error {
 	for j, isValid := range d.verify(checks) {
 		if i := batched[j]; isValid {
 			inputs[i].isAuthentic.Store(true)
+			errs[i] = d.authenticateAttachment(inputs[i])
 		} else {
 			errs[i] = newSignatureError(&inputs[i].request)
 		}
@@ -95,7 +96,7 @@ func (d *Directory) authenticateAll(inputs []*Input) (unverified []*Input) {
 
 // findBatchCheck succeeds if one Ed25519 signature is all that input needs verified.
 func (d *Directory) findBatchCheck(input *Input) (check certificate.SignatureCheck, ok bool) {
-	if input.Request() == nil || input.approval != nil || input.evidence != nil || input.request.Assertion != nil || input.isAuthentic.Load() {
+	if input.Request() == nil || d.needsQC(input) || input.evidence != nil || input.request.Assertion != nil || input.isAuthentic.Load() {
 		return check, false
 	}
 	_, key, err := d.findSigner(&input.request)
@@ -200,32 +201,6 @@ func (d *Directory) checkAccusedKey(evidence *certificate.Evidence) error {
 		return nil
 	}
 	return fmt.Errorf("%w: %s has never been the key of member %d", ErrUnknownMemberKey, evidence.Key, evidence.Member())
-}
-
-func (d *Directory) authenticateApproval(input *Input) error {
-	proof, membership := input.approval.certificate, d.Membership()
-	if d.Rules() < certificate.Rules2 {
-		membership, _ = d.members.findRecentMembership(proof.Header.MembershipHash, d.time)
-	}
-	if proof.Header.MembershipHash != membership.Hash() {
-		return fmt.Errorf("%w: membership %s signed it; fetch a fresh certificate", ErrStaleCertificate, proof.Header.MembershipHash)
-	}
-	if d.Rules() < certificate.Rules2 && (input.approval.transitionCount > 0 || input.proof != nil) {
-		return fmt.Errorf("%w: rules version 1 needs a certificate without transitions", ErrBadCertificate)
-	}
-	if input.isAuthentic.Load() {
-		return nil
-	}
-	err := proof.Verify(d.councilID, membership)
-	for _, encoded := range [...][]byte{input.request.Certificate, input.proof} {
-		if err == nil && encoded != nil {
-			_, err = certificate.ParseCertificate(encoded) // the transitions are ignored, and must be well formed
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrBadCertificate, err)
-	}
-	return nil
 }
 
 // findSigner returns the principal and the key that request names, whatever their status.

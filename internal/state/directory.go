@@ -33,6 +33,8 @@ type Directory struct {
 	// fleetSize is the sum of getStoredSize over fleets.
 	fleetSize int
 
+	recentApprovals recentApprovals
+
 	uploads table[[]byte]                  // by makeUploadKey
 	uses    table[use]                     // by citedApproval.useKey, until the approval expires
 	quotas  table[[]certificate.Timestamp] // by quota key: when each used unit is free again

@@ -22,9 +22,9 @@ var (
 	ErrBadSignature = errors.New("invalid signature")
 	// ErrBadCertificate means that a redemption or revocation does not prove its approval.
 	ErrBadCertificate = errors.New("invalid approval certificate")
-	// ErrStaleCertificate means that another membership signed the approval's
-	// certificate. The same ID can be retried with a fresh certificate, or with Input.WithProof.
-	ErrStaleCertificate = errors.New("approval certificate is not from the current membership")
+	// ErrStaleCertificate means that the state lacks an approval's leaf hash, and that the input has no
+	// certificate or one that another membership signed. The same ID can be retried with a fresh certificate, or with Input.WithProof.
+	ErrStaleCertificate = errors.New("the approval needs a certificate from the current membership")
 	// ErrBadEvidence means that evidence does not convict a member.
 	ErrBadEvidence = errors.New("invalid evidence")
 	// ErrUnknownMemberKey means that evidence accuses a key that its member has never had. It also matches ErrBadEvidence.

@@ -40,7 +40,7 @@ type Input struct {
 	// proof is the encoded certificate that replaces the request's own in approval, or nil.
 	proof []byte
 
-	// isAuthentic records that every signature in a request or in evidence
+	// isAuthentic records that a request's own signature, and those in evidence,
 	// verified against committed state (invariant 4), or that a QC certifies its block.
 	isAuthentic atomic.Bool
 	cost        atomic.Pointer[costRecord]
@@ -55,14 +55,6 @@ type Input struct {
 	isPrepared atomic.Bool
 	// prepareDuration is the time that this work took.
 	prepareDuration atomic.Int64
-}
-
-// approval is the parsed certificate of a redemption or revocation.
-type approval struct {
-	// certificate lacks its transitions, which are parsed only once the input's signatures are verified.
-	certificate     *certificate.Certificate
-	transitionCount int
-	entry           *certificate.Entry
 }
 
 // ParseInput is the inverse of Input.Bytes. The result aliases data.
@@ -114,7 +106,7 @@ func NewRequestInput(encoded []byte) (*Input, error) {
 	}
 	input.key = request.Key()
 	if request.Kind.IsUse() && !request.IsFleetUse() {
-		input.approval, err = parseApproval(request, request.Certificate)
+		input.approval, err = parseCitedApproval(request)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrBadCertificate, err)
 		}
@@ -126,46 +118,6 @@ func NewRequestInput(encoded []byte) (*Input, error) {
 		}
 	}
 	return input, nil
-}
-
-// CitedCertificate returns the certificate of a redemption or a revocation, which the caller must not modify.
-func (i *Input) CitedCertificate() *certificate.Certificate { return i.approval.certificate }
-
-// WithProof returns a copy of a redemption or a revocation that is judged by
-// the encoded certificate proof, which must hold the same entry at the same
-// index as the request's own. The QC of a retired membership proves nothing, so
-// a member adds the current one from its log. The result aliases proof.
-func (i *Input) WithProof(proof []byte) (*Input, error) {
-	if i.approval == nil || len(proof) > certificate.MaxEncodedRequestSize {
-		return nil, fmt.Errorf("%w: a proof of %d bytes cannot accompany this input", ErrBadCertificate, len(proof))
-	}
-	proved, err := parseApproval(&i.request, proof)
-	if err == nil && (proved.certificate.Index != i.approval.certificate.Index || !bytes.Equal(proved.certificate.Entry, i.approval.certificate.Entry)) {
-		err = fmt.Errorf("the log holds another entry at index %d", i.approval.certificate.Index)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrBadCertificate, err)
-	}
-	return &Input{encoded: i.encoded, key: i.key, request: i.request, approval: proved, proof: proof}, nil
-}
-
-// parseApproval checks everything but the QC and the transitions about the encoded certificate of request's target.
-func parseApproval(request *certificate.Request, encoded []byte) (*approval, error) {
-	proof, transitionCount, err := certificate.PeekCertificate(encoded)
-	if err != nil {
-		return nil, err
-	}
-	entry, err := certificate.ParseEntry(proof.Entry)
-	if err != nil {
-		return nil, err
-	}
-	if !entry.IsApproval() || entry.Request.AsTarget() != request.Target {
-		return nil, fmt.Errorf("entry %d is not the approval of request %s of %s", proof.Index, request.Target.ID, request.Target.Principal)
-	}
-	if entry.Request.IsFleet() {
-		return nil, fmt.Errorf("entry %d is a fleet approval, whose uses name a resource and carry no certificate", proof.Index)
-	}
-	return &approval{proof, transitionCount, entry}, proof.VerifyInclusion()
 }
 
 // NewEvidenceInput wraps evidence that a member found. All evidence against one
@@ -278,6 +230,9 @@ func ParseCertifiedBody(entries [][]byte) *Body {
 	body := parseBody(entries, true)
 	for _, input := range body.inputs {
 		input.isAuthentic.Store(true)
+		if input.approval != nil {
+			input.approval.isCertified.Store(true)
+		}
 	}
 	return body
 }

@@ -18,7 +18,7 @@ const (
 
 // use records the redemption or revocation of an approval, or of one resource of
 // a fleet. Only fleet approvals are in the state: a request that cites any other
-// carries its certificate.
+// carries its entry.
 type use struct {
 	isRevoked bool
 	index     uint64
@@ -82,7 +82,7 @@ func (d *Directory) findCitedApproval(input *Input) (citedApproval, certificate.
 	if request := &input.request; request.IsFleetUse() {
 		return d.citeFleet(&request.Target, request.Action, request.Resource)
 	}
-	return citeApproval(input.approval.entry, input.approval.certificate.Index), 0
+	return citeApproval(input.approval.entry, input.approval.Index), 0
 }
 
 func isOwnRevocation(request *certificate.Request) bool {

@@ -92,7 +92,7 @@ func (e *executor) replayEntry(encoded []byte, window *window) error {
 			return err
 		}
 	}
-	e.countEntry(summary.Kind)
+	e.countEntry(encoded, summary.Kind)
 	return nil
 }
 

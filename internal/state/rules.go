@@ -134,6 +134,9 @@ func (d *Directory) checkRequestNames(request *certificate.Request) error {
 	if (request.IsFleet() || request.IsFleetUse()) && d.Rules() < certificate.Rules2 {
 		return fmt.Errorf("a fleet request needs rules version %d, and the council uses version %d", certificate.Rules2, d.Rules())
 	}
+	if request.HasCitation() && d.Rules() < certificate.Rules5 {
+		return fmt.Errorf("a citation needs rules version %d, and the council uses version %d; send the approval's certificate", certificate.Rules5, d.Rules())
+	}
 	if request.IsFleet() {
 		return certificate.ValidateCanonicalAction(request.Action)
 	}

@@ -30,6 +30,7 @@ var snapshotSections = []snapshotSection{
 	logVerificationSection,
 	operationStartSection,
 	provenApprovalSection,
+	recentApprovalSection,
 	recheckStatementSection,
 	retentionSection,
 	rules5IndexSection,

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	fastsign "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
@@ -29,8 +28,7 @@ type chainWriter struct {
 	signers     []certificate.MemberID
 	keys        []ed25519.PrivateKey
 	commitCount int
-	// tree has the nodes that the last commit completed.
-	tree merkle.Extension
+	tree        merkle.Extension
 }
 
 func newChainWriter(councilDirectory, path string, layout logstore.Layout) (*chainWriter, error) {
@@ -86,25 +84,6 @@ func (w *chainWriter) commitBlocks(blocks []*certificate.Block) error {
 	}
 	_, err := store.Sync()
 	return err
-}
-
-// proveEntry returns the inclusion proof of the entry at index in the log of logSize entries. Both must lie in the last commit.
-func (w *chainWriter) proveEntry(index, logSize uint64) (proof []certificate.Hash, err error) {
-	hashes, err := tlog.ProveRecord(int64(logSize), int64(index), tlog.HashReaderFunc(func(storedIndexes []int64) (nodes []tlog.Hash, _ error) {
-		for _, storedIndex := range storedIndexes {
-			level, nodeIndex := tlog.SplitStoredHashIndex(storedIndex)
-			node, found := w.tree.FindNode(level, uint64(nodeIndex))
-			if !found {
-				return nil, fmt.Errorf("the last commit lacks node %d of level %d", nodeIndex, level)
-			}
-			nodes = append(nodes, tlog.Hash(node))
-		}
-		return nodes, nil
-	}))
-	for _, hash := range hashes {
-		proof = append(proof, certificate.Hash(hash))
-	}
-	return proof, err
 }
 
 // sealEpoch commits a block with a rejoin, which seals the epoch.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,12 +15,13 @@ import (
 // redemption is a planned redemption of an approval in a committed block.
 type redemption struct {
 	workload.Use
-	dueAt    certificate.Timestamp
+	dueAt certificate.Timestamp
+	// approval has only Entry and Index.
 	approval *certificate.Certificate
 }
 
 // redeemer adds to each batch the redemptions of the approvals of earlier ones. It runs
-// on the writer's goroutine, because a redemption needs the certificate of its approval.
+// on the writer's goroutine, because a redemption needs the index of its approval.
 type redeemer struct {
 	writer      *chainWriter
 	mix         workload.UseMix
@@ -44,8 +44,7 @@ func (r *redeemer) commitBlocks(blocks []*certificate.Block) error {
 	return r.planRedemptions(blocks)
 }
 
-// planRedemptions certifies the approvals in blocks, which are committed. Each block gets its own
-// QC, as on a running council: shared ones would compress better and could be verified once.
+// planRedemptions plans the uses of the approvals in blocks, which are committed.
 func (r *redeemer) planRedemptions(blocks []*certificate.Block) error {
 	planned := make([][]redemption, len(blocks))
 	var group errgroup.Group
@@ -81,7 +80,6 @@ func mergeRedemptions(sorted, added []redemption) []redemption {
 
 // planBlock counts the delays from startTime.
 func (r *redeemer) planBlock(block *certificate.Block, startTime certificate.Timestamp) (planned []redemption, err error) {
-	certifyBlock := sync.OnceValue(func() *certificate.QC { return r.writer.certifyHeader(&block.Header) })
 	for offset, encoded := range block.Entries {
 		if summary, err := certificate.PeekEntry(encoded); err != nil || summary.Outcome != certificate.OutcomeApproved {
 			continue // the state machine has accepted every entry
@@ -92,11 +90,6 @@ func (r *redeemer) planBlock(block *certificate.Block, startTime certificate.Tim
 		}
 		for _, use := range r.mix.PlanRedemptions(entry.Request) {
 			approval := &certificate.Certificate{Entry: encoded, Index: block.FirstIndex() + uint64(offset)}
-			approval.Header, approval.QC = block.Header, *certifyBlock()
-			approval.Proof, err = r.writer.proveEntry(approval.Index, block.LogSize)
-			if err != nil {
-				return nil, err
-			}
 			planned = append(planned, redemption{use, startTime.Add(use.Delay), approval})
 		}
 	}
@@ -105,9 +98,13 @@ func (r *redeemer) planBlock(block *certificate.Block, startTime certificate.Tim
 
 // addDueRedemptions appends to each of blocks the redemptions that are due and fit within state.MaxBlockCost.
 func (r *redeemer) addDueRedemptions(blocks []*certificate.Block) error {
-	// This is above the cost of a redemption, which is mostly that of its signatures.
-	maxCost := 3 + len(r.writer.signers)/3
-	committed := r.writer.ledger.Machine.Directory()
+	// This is above the cost of a redemption.
+	const maxCost = 3
+	committed, logSize := r.writer.ledger.Machine.Directory(), r.writer.ledger.Store.Tip().Header.LogSize
+	// Above 8,000 entries a second an approval can cease to be recent within its delay, and a history has no proof entries.
+	r.waiting = slices.DeleteFunc(r.waiting, func(planned redemption) bool {
+		return logSize-planned.approval.Index > certificate.RecentApprovalRange/2
+	})
 	var group errgroup.Group
 	group.SetLimit(r.workerCount)
 	for _, block := range blocks {
@@ -128,7 +125,7 @@ func (r *redeemer) addDueRedemptions(blocks []*certificate.Block) error {
 
 // buildEntry decides against the state before the batch, which is right because no approval is redeemed twice.
 func (r redemption) buildEntry(councilID certificate.Hash, committed *state.Directory, blockTime certificate.Timestamp) ([]byte, error) {
-	request, err := certificate.NewUseRequest(certificate.RequestRedeem, r.approval, r.Resource)
+	request, err := certificate.NewCitingUseRequest(certificate.RequestRedeem, r.approval, r.Resource)
 	if err != nil {
 		return nil, err
 	}
