@@ -389,8 +389,10 @@ type SubmitStreamRequest struct {
 	MembershipSequence uint64 `protobuf:"varint,2,opt,name=membership_sequence,json=membershipSequence,proto3" json:"membership_sequence,omitempty"`
 	// Asks for a response with has_spare_capacity. A member without any sends none.
 	QueriesCapacity bool `protobuf:"varint,3,opt,name=queries_capacity,json=queriesCapacity,proto3" json:"queries_capacity,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Asks for a response with load_report at once.
+	QueriesLoad   bool `protobuf:"varint,4,opt,name=queries_load,json=queriesLoad,proto3" json:"queries_load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitStreamRequest) Reset() {
@@ -444,11 +446,20 @@ func (x *SubmitStreamRequest) GetQueriesCapacity() bool {
 	return false
 }
 
+func (x *SubmitStreamRequest) GetQueriesLoad() bool {
+	if x != nil {
+		return x.QueriesLoad
+	}
+	return false
+}
+
 type Submission struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the client, and repeated in the response.
-	Tag           uint64 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
-	Request       []byte `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	Tag     uint64 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	Request []byte `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	// The client has sent the request to another member earlier, so its wait here understates the latency.
+	IsCopy        bool `protobuf:"varint,3,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -497,6 +508,13 @@ func (x *Submission) GetRequest() []byte {
 	return nil
 }
 
+func (x *Submission) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
+	}
+	return false
+}
+
 // The member answers the first message at once with its transitions and its
 // latest header, or ends the stream with REASON_NOT_READY.
 type SubmitStreamResponse struct {
@@ -510,8 +528,10 @@ type SubmitStreamResponse struct {
 	// The member has lately refused nothing for overload, and no submission has waited
 	// long at it. It accepts copies of the requests that other members may be withholding.
 	HasSpareCapacity bool `protobuf:"varint,5,opt,name=has_spare_capacity,json=hasSpareCapacity,proto3" json:"has_spare_capacity,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set in the first response, after queries_load, and at the end of a stall that the stream has reported.
+	LoadReport    *LoadReport `protobuf:"bytes,6,opt,name=load_report,json=loadReport,proto3" json:"load_report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitStreamResponse) Reset() {
@@ -579,6 +599,150 @@ func (x *SubmitStreamResponse) GetHasSpareCapacity() bool {
 	return false
 }
 
+func (x *SubmitStreamResponse) GetLoadReport() *LoadReport {
+	if x != nil {
+		return x.LoadReport
+	}
+	return nil
+}
+
+// LoadReport says how long submissions take at the member. A request that has
+// waited longer than that at another member may be withheld, and is worth a copy.
+type LoadReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The delay of a principal is the highest of those that match it. Without any, the member knows of no delay.
+	Delays []*Delay `protobuf:"bytes,1,rep,name=delays,proto3" json:"delays,omitempty"`
+	// Submissions wait, and nothing is committed. Another report follows the next commit.
+	IsStalled     bool `protobuf:"varint,2,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadReport) Reset() {
+	*x = LoadReport{}
+	mi := &file_bulwark_v1_council_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadReport) ProtoMessage() {}
+
+func (x *LoadReport) ProtoReflect() protoreflect.Message {
+	mi := &file_bulwark_v1_council_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
+func (*LoadReport) Descriptor() ([]byte, []int) {
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LoadReport) GetDelays() []*Delay {
+	if x != nil {
+		return x.Delays
+	}
+	return nil
+}
+
+func (x *LoadReport) GetIsStalled() bool {
+	if x != nil {
+		return x.IsStalled
+	}
+	return false
+}
+
+type Delay struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first 8 bytes of the SHA-256 hash of the principal's name, big-endian. Zero matches every principal.
+	PrincipalHash uint64 `protobuf:"fixed64,1,opt,name=principal_hash,json=principalHash,proto3" json:"principal_hash,omitempty"`
+	// About the longest time from a recent submission to its commit.
+	LatencyMs uint32 `protobuf:"varint,2,opt,name=latency_ms,json=latencyMs,proto3" json:"latency_ms,omitempty"`
+	// The age of the oldest submission that still waits.
+	WaitMs uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// The time since the member last refused a submission for overload, if it has in the last 10 s.
+	RefusalAgeMs *uint32 `protobuf:"varint,4,opt,name=refusal_age_ms,json=refusalAgeMs,proto3,oneof" json:"refusal_age_ms,omitempty"`
+	// The time since latency_ms was measured.
+	LatencyAgeMs  uint32 `protobuf:"varint,5,opt,name=latency_age_ms,json=latencyAgeMs,proto3" json:"latency_age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delay) Reset() {
+	*x = Delay{}
+	mi := &file_bulwark_v1_council_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delay) ProtoMessage() {}
+
+func (x *Delay) ProtoReflect() protoreflect.Message {
+	mi := &file_bulwark_v1_council_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delay.ProtoReflect.Descriptor instead.
+func (*Delay) Descriptor() ([]byte, []int) {
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Delay) GetPrincipalHash() uint64 {
+	if x != nil {
+		return x.PrincipalHash
+	}
+	return 0
+}
+
+func (x *Delay) GetLatencyMs() uint32 {
+	if x != nil {
+		return x.LatencyMs
+	}
+	return 0
+}
+
+func (x *Delay) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *Delay) GetRefusalAgeMs() uint32 {
+	if x != nil && x.RefusalAgeMs != nil {
+		return *x.RefusalAgeMs
+	}
+	return 0
+}
+
+func (x *Delay) GetLatencyAgeMs() uint32 {
+	if x != nil {
+		return x.LatencyAgeMs
+	}
+	return 0
+}
+
 // ProvenEntry is the entry logged under a submission's principal and ID. If it
 // holds other content than the submission, it proves a conflict.
 type ProvenEntry struct {
@@ -594,7 +758,7 @@ type ProvenEntry struct {
 
 func (x *ProvenEntry) Reset() {
 	*x = ProvenEntry{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[7]
+	mi := &file_bulwark_v1_council_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +770,7 @@ func (x *ProvenEntry) String() string {
 func (*ProvenEntry) ProtoMessage() {}
 
 func (x *ProvenEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[7]
+	mi := &file_bulwark_v1_council_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +783,7 @@ func (x *ProvenEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvenEntry.ProtoReflect.Descriptor instead.
 func (*ProvenEntry) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{7}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProvenEntry) GetTag() uint64 {
@@ -660,7 +824,7 @@ type TaggedRefusal struct {
 
 func (x *TaggedRefusal) Reset() {
 	*x = TaggedRefusal{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[8]
+	mi := &file_bulwark_v1_council_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +836,7 @@ func (x *TaggedRefusal) String() string {
 func (*TaggedRefusal) ProtoMessage() {}
 
 func (x *TaggedRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[8]
+	mi := &file_bulwark_v1_council_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +849,7 @@ func (x *TaggedRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaggedRefusal.ProtoReflect.Descriptor instead.
 func (*TaggedRefusal) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{8}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TaggedRefusal) GetTag() uint64 {
@@ -714,7 +878,7 @@ type GetCouncilRequest struct {
 
 func (x *GetCouncilRequest) Reset() {
 	*x = GetCouncilRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[9]
+	mi := &file_bulwark_v1_council_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +890,7 @@ func (x *GetCouncilRequest) String() string {
 func (*GetCouncilRequest) ProtoMessage() {}
 
 func (x *GetCouncilRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[9]
+	mi := &file_bulwark_v1_council_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +903,7 @@ func (x *GetCouncilRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCouncilRequest.ProtoReflect.Descriptor instead.
 func (*GetCouncilRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{9}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetCouncilRequest) GetMembershipSequence() uint64 {
@@ -777,7 +941,7 @@ type GetCouncilResponse struct {
 
 func (x *GetCouncilResponse) Reset() {
 	*x = GetCouncilResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[10]
+	mi := &file_bulwark_v1_council_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +953,7 @@ func (x *GetCouncilResponse) String() string {
 func (*GetCouncilResponse) ProtoMessage() {}
 
 func (x *GetCouncilResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[10]
+	mi := &file_bulwark_v1_council_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +966,7 @@ func (x *GetCouncilResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCouncilResponse.ProtoReflect.Descriptor instead.
 func (*GetCouncilResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{10}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetCouncilResponse) GetTransitions() [][]byte {
@@ -869,7 +1033,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[11]
+	mi := &file_bulwark_v1_council_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +1045,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[11]
+	mi := &file_bulwark_v1_council_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +1058,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{11}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetRequest) GetPrincipal() string {
@@ -935,7 +1099,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[12]
+	mi := &file_bulwark_v1_council_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1111,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[12]
+	mi := &file_bulwark_v1_council_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1124,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{12}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetResponse) GetCertificate() []byte {
@@ -992,7 +1156,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[13]
+	mi := &file_bulwark_v1_council_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1168,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[13]
+	mi := &file_bulwark_v1_council_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1181,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{13}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetHistoryRequest) GetIndexes() []uint64 {
@@ -1060,7 +1224,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[14]
+	mi := &file_bulwark_v1_council_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1236,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[14]
+	mi := &file_bulwark_v1_council_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1249,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{14}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetHistoryResponse) GetCertificates() [][]byte {
@@ -1155,7 +1319,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[15]
+	mi := &file_bulwark_v1_council_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1331,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[15]
+	mi := &file_bulwark_v1_council_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1344,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{15}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Progress) GetIsReadable() bool {
@@ -1286,7 +1450,7 @@ type Cause struct {
 
 func (x *Cause) Reset() {
 	*x = Cause{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[16]
+	mi := &file_bulwark_v1_council_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1462,7 @@ func (x *Cause) String() string {
 func (*Cause) ProtoMessage() {}
 
 func (x *Cause) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[16]
+	mi := &file_bulwark_v1_council_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1475,7 @@ func (x *Cause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cause.ProtoReflect.Descriptor instead.
 func (*Cause) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{16}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Cause) GetReason() uint32 {
@@ -1366,7 +1530,7 @@ type Requirement struct {
 
 func (x *Requirement) Reset() {
 	*x = Requirement{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[17]
+	mi := &file_bulwark_v1_council_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1542,7 @@ func (x *Requirement) String() string {
 func (*Requirement) ProtoMessage() {}
 
 func (x *Requirement) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[17]
+	mi := &file_bulwark_v1_council_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1555,7 @@ func (x *Requirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requirement.ProtoReflect.Descriptor instead.
 func (*Requirement) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{17}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Requirement) GetRole() string {
@@ -1422,7 +1586,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[18]
+	mi := &file_bulwark_v1_council_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1598,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[18]
+	mi := &file_bulwark_v1_council_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1611,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{18}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProveRequest) GetIndex() uint64 {
@@ -1481,7 +1645,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[19]
+	mi := &file_bulwark_v1_council_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1657,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[19]
+	mi := &file_bulwark_v1_council_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1670,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{19}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ProveResponse) GetCertificate() []byte {
@@ -1531,7 +1695,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[20]
+	mi := &file_bulwark_v1_council_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1707,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[20]
+	mi := &file_bulwark_v1_council_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1720,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{20}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{22}
 }
 
 type GetStatusResponse struct {
@@ -1616,7 +1780,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[21]
+	mi := &file_bulwark_v1_council_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1792,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[21]
+	mi := &file_bulwark_v1_council_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1805,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{21}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetStatusResponse) GetMemberId() uint32 {
@@ -1892,7 +2056,7 @@ type GetIdentityRequest struct {
 
 func (x *GetIdentityRequest) Reset() {
 	*x = GetIdentityRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[22]
+	mi := &file_bulwark_v1_council_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2068,7 @@ func (x *GetIdentityRequest) String() string {
 func (*GetIdentityRequest) ProtoMessage() {}
 
 func (x *GetIdentityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[22]
+	mi := &file_bulwark_v1_council_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2081,7 @@ func (x *GetIdentityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIdentityRequest.ProtoReflect.Descriptor instead.
 func (*GetIdentityRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{22}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetIdentityRequest) GetOmitRoles() bool {
@@ -1940,7 +2104,7 @@ type GetIdentityResponse struct {
 
 func (x *GetIdentityResponse) Reset() {
 	*x = GetIdentityResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[23]
+	mi := &file_bulwark_v1_council_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2116,7 @@ func (x *GetIdentityResponse) String() string {
 func (*GetIdentityResponse) ProtoMessage() {}
 
 func (x *GetIdentityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[23]
+	mi := &file_bulwark_v1_council_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2129,7 @@ func (x *GetIdentityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIdentityResponse.ProtoReflect.Descriptor instead.
 func (*GetIdentityResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{23}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetIdentityResponse) GetPrincipal() string {
@@ -2001,7 +2165,7 @@ type ListPendingRequest struct {
 
 func (x *ListPendingRequest) Reset() {
 	*x = ListPendingRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[24]
+	mi := &file_bulwark_v1_council_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +2177,7 @@ func (x *ListPendingRequest) String() string {
 func (*ListPendingRequest) ProtoMessage() {}
 
 func (x *ListPendingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[24]
+	mi := &file_bulwark_v1_council_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +2190,7 @@ func (x *ListPendingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPendingRequest.ProtoReflect.Descriptor instead.
 func (*ListPendingRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{24}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListPendingRequest) GetStartIndex() uint64 {
@@ -2055,7 +2219,7 @@ type ListPendingResponse struct {
 
 func (x *ListPendingResponse) Reset() {
 	*x = ListPendingResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[25]
+	mi := &file_bulwark_v1_council_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2231,7 @@ func (x *ListPendingResponse) String() string {
 func (*ListPendingResponse) ProtoMessage() {}
 
 func (x *ListPendingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[25]
+	mi := &file_bulwark_v1_council_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2244,7 @@ func (x *ListPendingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPendingResponse.ProtoReflect.Descriptor instead.
 func (*ListPendingResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{25}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListPendingResponse) GetCertificates() [][]byte {
@@ -2106,7 +2270,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[26]
+	mi := &file_bulwark_v1_council_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2282,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[26]
+	mi := &file_bulwark_v1_council_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2295,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{26}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListEvidenceRequest) GetStartIndex() uint64 {
@@ -2151,7 +2315,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[27]
+	mi := &file_bulwark_v1_council_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2327,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[27]
+	mi := &file_bulwark_v1_council_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2340,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{27}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListEvidenceResponse) GetCertificates() [][]byte {
@@ -2210,7 +2374,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[28]
+	mi := &file_bulwark_v1_council_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2386,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[28]
+	mi := &file_bulwark_v1_council_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2399,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{28}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListEventsRequest) GetStartIndex() uint64 {
@@ -2280,7 +2444,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[29]
+	mi := &file_bulwark_v1_council_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2456,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[29]
+	mi := &file_bulwark_v1_council_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2469,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{29}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListEventsResponse) GetCertificates() [][]byte {
@@ -2337,7 +2501,7 @@ type DryRunRequest struct {
 
 func (x *DryRunRequest) Reset() {
 	*x = DryRunRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[30]
+	mi := &file_bulwark_v1_council_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2513,7 @@ func (x *DryRunRequest) String() string {
 func (*DryRunRequest) ProtoMessage() {}
 
 func (x *DryRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[30]
+	mi := &file_bulwark_v1_council_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2526,7 @@ func (x *DryRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunRequest.ProtoReflect.Descriptor instead.
 func (*DryRunRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{30}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DryRunRequest) GetRequest() []byte {
@@ -2402,7 +2566,7 @@ type DryRunResponse struct {
 
 func (x *DryRunResponse) Reset() {
 	*x = DryRunResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[31]
+	mi := &file_bulwark_v1_council_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2578,7 @@ func (x *DryRunResponse) String() string {
 func (*DryRunResponse) ProtoMessage() {}
 
 func (x *DryRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[31]
+	mi := &file_bulwark_v1_council_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2591,7 @@ func (x *DryRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunResponse.ProtoReflect.Descriptor instead.
 func (*DryRunResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{31}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DryRunResponse) GetEntry() []byte {
@@ -2459,7 +2623,7 @@ type GetPolicyRequest struct {
 
 func (x *GetPolicyRequest) Reset() {
 	*x = GetPolicyRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[32]
+	mi := &file_bulwark_v1_council_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2635,7 @@ func (x *GetPolicyRequest) String() string {
 func (*GetPolicyRequest) ProtoMessage() {}
 
 func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[32]
+	mi := &file_bulwark_v1_council_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2648,7 @@ func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*GetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{32}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{34}
 }
 
 type GetPolicyResponse struct {
@@ -2509,7 +2673,7 @@ type GetPolicyResponse struct {
 
 func (x *GetPolicyResponse) Reset() {
 	*x = GetPolicyResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[33]
+	mi := &file_bulwark_v1_council_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2685,7 @@ func (x *GetPolicyResponse) String() string {
 func (*GetPolicyResponse) ProtoMessage() {}
 
 func (x *GetPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[33]
+	mi := &file_bulwark_v1_council_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2698,7 @@ func (x *GetPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyResponse.ProtoReflect.Descriptor instead.
 func (*GetPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{33}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetPolicyResponse) GetText() string {
@@ -2612,7 +2776,7 @@ type ListPrincipalsRequest struct {
 
 func (x *ListPrincipalsRequest) Reset() {
 	*x = ListPrincipalsRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[34]
+	mi := &file_bulwark_v1_council_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2624,7 +2788,7 @@ func (x *ListPrincipalsRequest) String() string {
 func (*ListPrincipalsRequest) ProtoMessage() {}
 
 func (x *ListPrincipalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[34]
+	mi := &file_bulwark_v1_council_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +2801,7 @@ func (x *ListPrincipalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsRequest.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{34}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListPrincipalsRequest) GetStartName() string {
@@ -2666,7 +2830,7 @@ type ListPrincipalsResponse struct {
 
 func (x *ListPrincipalsResponse) Reset() {
 	*x = ListPrincipalsResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[35]
+	mi := &file_bulwark_v1_council_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2842,7 @@ func (x *ListPrincipalsResponse) String() string {
 func (*ListPrincipalsResponse) ProtoMessage() {}
 
 func (x *ListPrincipalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[35]
+	mi := &file_bulwark_v1_council_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2855,7 @@ func (x *ListPrincipalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPrincipalsResponse.ProtoReflect.Descriptor instead.
 func (*ListPrincipalsResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{35}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListPrincipalsResponse) GetPrincipals() []*Principal {
@@ -2724,7 +2888,7 @@ type Principal struct {
 
 func (x *Principal) Reset() {
 	*x = Principal{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[36]
+	mi := &file_bulwark_v1_council_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2736,7 +2900,7 @@ func (x *Principal) String() string {
 func (*Principal) ProtoMessage() {}
 
 func (x *Principal) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[36]
+	mi := &file_bulwark_v1_council_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2749,7 +2913,7 @@ func (x *Principal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Principal.ProtoReflect.Descriptor instead.
 func (*Principal) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{36}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Principal) GetName() string {
@@ -2799,7 +2963,7 @@ type PrincipalKey struct {
 
 func (x *PrincipalKey) Reset() {
 	*x = PrincipalKey{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[37]
+	mi := &file_bulwark_v1_council_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +2975,7 @@ func (x *PrincipalKey) String() string {
 func (*PrincipalKey) ProtoMessage() {}
 
 func (x *PrincipalKey) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[37]
+	mi := &file_bulwark_v1_council_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +2988,7 @@ func (x *PrincipalKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrincipalKey.ProtoReflect.Descriptor instead.
 func (*PrincipalKey) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{37}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PrincipalKey) GetPublicKey() string {
@@ -2853,7 +3017,7 @@ type ListResourcesRequest struct {
 
 func (x *ListResourcesRequest) Reset() {
 	*x = ListResourcesRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[38]
+	mi := &file_bulwark_v1_council_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +3029,7 @@ func (x *ListResourcesRequest) String() string {
 func (*ListResourcesRequest) ProtoMessage() {}
 
 func (x *ListResourcesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[38]
+	mi := &file_bulwark_v1_council_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +3042,7 @@ func (x *ListResourcesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResourcesRequest.ProtoReflect.Descriptor instead.
 func (*ListResourcesRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{38}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListResourcesRequest) GetStartName() string {
@@ -2907,7 +3071,7 @@ type ListResourcesResponse struct {
 
 func (x *ListResourcesResponse) Reset() {
 	*x = ListResourcesResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[39]
+	mi := &file_bulwark_v1_council_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2919,7 +3083,7 @@ func (x *ListResourcesResponse) String() string {
 func (*ListResourcesResponse) ProtoMessage() {}
 
 func (x *ListResourcesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[39]
+	mi := &file_bulwark_v1_council_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2932,7 +3096,7 @@ func (x *ListResourcesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResourcesResponse.ProtoReflect.Descriptor instead.
 func (*ListResourcesResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{39}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListResourcesResponse) GetResources() []*Resource {
@@ -2960,7 +3124,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[40]
+	mi := &file_bulwark_v1_council_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2972,7 +3136,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[40]
+	mi := &file_bulwark_v1_council_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2985,7 +3149,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{40}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Resource) GetName() string {
@@ -3026,7 +3190,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[41]
+	mi := &file_bulwark_v1_council_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +3202,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[41]
+	mi := &file_bulwark_v1_council_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +3215,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{41}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SearchRequest) GetEndIndex() uint64 {
@@ -3116,7 +3280,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[42]
+	mi := &file_bulwark_v1_council_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3128,7 +3292,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[42]
+	mi := &file_bulwark_v1_council_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3141,7 +3305,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{42}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SearchResponse) GetCertificates() [][]byte {
@@ -3180,21 +3344,38 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x10omit_transitions\x18\x02 \x01(\bR\x0fomitTransitions\"a\n" +
 	"\x0eSubmitResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12-\n" +
-	"\asummary\x18\x02 \x01(\v2\x13.bulwark.v1.SummaryR\asummary\"\xab\x01\n" +
+	"\asummary\x18\x02 \x01(\v2\x13.bulwark.v1.SummaryR\asummary\"\xce\x01\n" +
 	"\x13SubmitStreamRequest\x128\n" +
 	"\vsubmissions\x18\x01 \x03(\v2\x16.bulwark.v1.SubmissionR\vsubmissions\x12/\n" +
 	"\x13membership_sequence\x18\x02 \x01(\x04R\x12membershipSequence\x12)\n" +
-	"\x10queries_capacity\x18\x03 \x01(\bR\x0fqueriesCapacity\"8\n" +
+	"\x10queries_capacity\x18\x03 \x01(\bR\x0fqueriesCapacity\x12!\n" +
+	"\fqueries_load\x18\x04 \x01(\bR\vqueriesLoad\"Q\n" +
 	"\n" +
 	"Submission\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\"\xfb\x01\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\x12\x17\n" +
+	"\ais_copy\x18\x03 \x01(\bR\x06isCopy\"\xb4\x02\n" +
 	"\x14SubmitStreamResponse\x12 \n" +
 	"\vtransitions\x18\x01 \x03(\fR\vtransitions\x12)\n" +
 	"\x10certified_header\x18\x02 \x01(\fR\x0fcertifiedHeader\x121\n" +
 	"\aentries\x18\x03 \x03(\v2\x17.bulwark.v1.ProvenEntryR\aentries\x125\n" +
 	"\brefusals\x18\x04 \x03(\v2\x19.bulwark.v1.TaggedRefusalR\brefusals\x12,\n" +
-	"\x12has_spare_capacity\x18\x05 \x01(\bR\x10hasSpareCapacity\"a\n" +
+	"\x12has_spare_capacity\x18\x05 \x01(\bR\x10hasSpareCapacity\x127\n" +
+	"\vload_report\x18\x06 \x01(\v2\x16.bulwark.v1.LoadReportR\n" +
+	"loadReport\"V\n" +
+	"\n" +
+	"LoadReport\x12)\n" +
+	"\x06delays\x18\x01 \x03(\v2\x11.bulwark.v1.DelayR\x06delays\x12\x1d\n" +
+	"\n" +
+	"is_stalled\x18\x02 \x01(\bR\tisStalled\"\xca\x01\n" +
+	"\x05Delay\x12%\n" +
+	"\x0eprincipal_hash\x18\x01 \x01(\x06R\rprincipalHash\x12\x1d\n" +
+	"\n" +
+	"latency_ms\x18\x02 \x01(\rR\tlatencyMs\x12\x17\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12)\n" +
+	"\x0erefusal_age_ms\x18\x04 \x01(\rH\x00R\frefusalAgeMs\x88\x01\x01\x12$\n" +
+	"\x0elatency_age_ms\x18\x05 \x01(\rR\flatencyAgeMsB\x11\n" +
+	"\x0f_refusal_age_ms\"a\n" +
 	"\vProvenEntry\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -3468,7 +3649,7 @@ func file_bulwark_v1_council_proto_rawDescGZIP() []byte {
 }
 
 var file_bulwark_v1_council_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_bulwark_v1_council_proto_goTypes = []any{
 	(Reason)(0),                    // 0: bulwark.v1.Reason
 	(*Refusal)(nil),                // 1: bulwark.v1.Refusal
@@ -3478,102 +3659,106 @@ var file_bulwark_v1_council_proto_goTypes = []any{
 	(*SubmitStreamRequest)(nil),    // 5: bulwark.v1.SubmitStreamRequest
 	(*Submission)(nil),             // 6: bulwark.v1.Submission
 	(*SubmitStreamResponse)(nil),   // 7: bulwark.v1.SubmitStreamResponse
-	(*ProvenEntry)(nil),            // 8: bulwark.v1.ProvenEntry
-	(*TaggedRefusal)(nil),          // 9: bulwark.v1.TaggedRefusal
-	(*GetCouncilRequest)(nil),      // 10: bulwark.v1.GetCouncilRequest
-	(*GetCouncilResponse)(nil),     // 11: bulwark.v1.GetCouncilResponse
-	(*GetRequest)(nil),             // 12: bulwark.v1.GetRequest
-	(*GetResponse)(nil),            // 13: bulwark.v1.GetResponse
-	(*GetHistoryRequest)(nil),      // 14: bulwark.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),     // 15: bulwark.v1.GetHistoryResponse
-	(*Progress)(nil),               // 16: bulwark.v1.Progress
-	(*Cause)(nil),                  // 17: bulwark.v1.Cause
-	(*Requirement)(nil),            // 18: bulwark.v1.Requirement
-	(*ProveRequest)(nil),           // 19: bulwark.v1.ProveRequest
-	(*ProveResponse)(nil),          // 20: bulwark.v1.ProveResponse
-	(*GetStatusRequest)(nil),       // 21: bulwark.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 22: bulwark.v1.GetStatusResponse
-	(*GetIdentityRequest)(nil),     // 23: bulwark.v1.GetIdentityRequest
-	(*GetIdentityResponse)(nil),    // 24: bulwark.v1.GetIdentityResponse
-	(*ListPendingRequest)(nil),     // 25: bulwark.v1.ListPendingRequest
-	(*ListPendingResponse)(nil),    // 26: bulwark.v1.ListPendingResponse
-	(*ListEvidenceRequest)(nil),    // 27: bulwark.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),   // 28: bulwark.v1.ListEvidenceResponse
-	(*ListEventsRequest)(nil),      // 29: bulwark.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),     // 30: bulwark.v1.ListEventsResponse
-	(*DryRunRequest)(nil),          // 31: bulwark.v1.DryRunRequest
-	(*DryRunResponse)(nil),         // 32: bulwark.v1.DryRunResponse
-	(*GetPolicyRequest)(nil),       // 33: bulwark.v1.GetPolicyRequest
-	(*GetPolicyResponse)(nil),      // 34: bulwark.v1.GetPolicyResponse
-	(*ListPrincipalsRequest)(nil),  // 35: bulwark.v1.ListPrincipalsRequest
-	(*ListPrincipalsResponse)(nil), // 36: bulwark.v1.ListPrincipalsResponse
-	(*Principal)(nil),              // 37: bulwark.v1.Principal
-	(*PrincipalKey)(nil),           // 38: bulwark.v1.PrincipalKey
-	(*ListResourcesRequest)(nil),   // 39: bulwark.v1.ListResourcesRequest
-	(*ListResourcesResponse)(nil),  // 40: bulwark.v1.ListResourcesResponse
-	(*Resource)(nil),               // 41: bulwark.v1.Resource
-	(*SearchRequest)(nil),          // 42: bulwark.v1.SearchRequest
-	(*SearchResponse)(nil),         // 43: bulwark.v1.SearchResponse
-	nil,                            // 44: bulwark.v1.GetStatusResponse.RoundTripsUsEntry
-	nil,                            // 45: bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
+	(*LoadReport)(nil),             // 8: bulwark.v1.LoadReport
+	(*Delay)(nil),                  // 9: bulwark.v1.Delay
+	(*ProvenEntry)(nil),            // 10: bulwark.v1.ProvenEntry
+	(*TaggedRefusal)(nil),          // 11: bulwark.v1.TaggedRefusal
+	(*GetCouncilRequest)(nil),      // 12: bulwark.v1.GetCouncilRequest
+	(*GetCouncilResponse)(nil),     // 13: bulwark.v1.GetCouncilResponse
+	(*GetRequest)(nil),             // 14: bulwark.v1.GetRequest
+	(*GetResponse)(nil),            // 15: bulwark.v1.GetResponse
+	(*GetHistoryRequest)(nil),      // 16: bulwark.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),     // 17: bulwark.v1.GetHistoryResponse
+	(*Progress)(nil),               // 18: bulwark.v1.Progress
+	(*Cause)(nil),                  // 19: bulwark.v1.Cause
+	(*Requirement)(nil),            // 20: bulwark.v1.Requirement
+	(*ProveRequest)(nil),           // 21: bulwark.v1.ProveRequest
+	(*ProveResponse)(nil),          // 22: bulwark.v1.ProveResponse
+	(*GetStatusRequest)(nil),       // 23: bulwark.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 24: bulwark.v1.GetStatusResponse
+	(*GetIdentityRequest)(nil),     // 25: bulwark.v1.GetIdentityRequest
+	(*GetIdentityResponse)(nil),    // 26: bulwark.v1.GetIdentityResponse
+	(*ListPendingRequest)(nil),     // 27: bulwark.v1.ListPendingRequest
+	(*ListPendingResponse)(nil),    // 28: bulwark.v1.ListPendingResponse
+	(*ListEvidenceRequest)(nil),    // 29: bulwark.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),   // 30: bulwark.v1.ListEvidenceResponse
+	(*ListEventsRequest)(nil),      // 31: bulwark.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),     // 32: bulwark.v1.ListEventsResponse
+	(*DryRunRequest)(nil),          // 33: bulwark.v1.DryRunRequest
+	(*DryRunResponse)(nil),         // 34: bulwark.v1.DryRunResponse
+	(*GetPolicyRequest)(nil),       // 35: bulwark.v1.GetPolicyRequest
+	(*GetPolicyResponse)(nil),      // 36: bulwark.v1.GetPolicyResponse
+	(*ListPrincipalsRequest)(nil),  // 37: bulwark.v1.ListPrincipalsRequest
+	(*ListPrincipalsResponse)(nil), // 38: bulwark.v1.ListPrincipalsResponse
+	(*Principal)(nil),              // 39: bulwark.v1.Principal
+	(*PrincipalKey)(nil),           // 40: bulwark.v1.PrincipalKey
+	(*ListResourcesRequest)(nil),   // 41: bulwark.v1.ListResourcesRequest
+	(*ListResourcesResponse)(nil),  // 42: bulwark.v1.ListResourcesResponse
+	(*Resource)(nil),               // 43: bulwark.v1.Resource
+	(*SearchRequest)(nil),          // 44: bulwark.v1.SearchRequest
+	(*SearchResponse)(nil),         // 45: bulwark.v1.SearchResponse
+	nil,                            // 46: bulwark.v1.GetStatusResponse.RoundTripsUsEntry
+	nil,                            // 47: bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
 }
 var file_bulwark_v1_council_proto_depIdxs = []int32{
 	0,  // 0: bulwark.v1.Refusal.reason:type_name -> bulwark.v1.Reason
 	2,  // 1: bulwark.v1.SubmitResponse.summary:type_name -> bulwark.v1.Summary
 	6,  // 2: bulwark.v1.SubmitStreamRequest.submissions:type_name -> bulwark.v1.Submission
-	8,  // 3: bulwark.v1.SubmitStreamResponse.entries:type_name -> bulwark.v1.ProvenEntry
-	9,  // 4: bulwark.v1.SubmitStreamResponse.refusals:type_name -> bulwark.v1.TaggedRefusal
-	1,  // 5: bulwark.v1.TaggedRefusal.refusal:type_name -> bulwark.v1.Refusal
-	2,  // 6: bulwark.v1.GetResponse.summary:type_name -> bulwark.v1.Summary
-	16, // 7: bulwark.v1.GetHistoryResponse.progress:type_name -> bulwark.v1.Progress
-	18, // 8: bulwark.v1.Progress.remaining:type_name -> bulwark.v1.Requirement
-	17, // 9: bulwark.v1.Progress.uncounted_review_causes:type_name -> bulwark.v1.Cause
-	17, // 10: bulwark.v1.Progress.cause:type_name -> bulwark.v1.Cause
-	2,  // 11: bulwark.v1.ProveResponse.summary:type_name -> bulwark.v1.Summary
-	44, // 12: bulwark.v1.GetStatusResponse.round_trips_us:type_name -> bulwark.v1.GetStatusResponse.RoundTripsUsEntry
-	45, // 13: bulwark.v1.GetStatusResponse.absent_peer_epochs:type_name -> bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
-	37, // 14: bulwark.v1.ListPrincipalsResponse.principals:type_name -> bulwark.v1.Principal
-	38, // 15: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
-	41, // 16: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
-	3,  // 17: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
-	5,  // 18: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
-	10, // 19: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
-	10, // 20: bulwark.v1.CouncilService.ConfirmStream:input_type -> bulwark.v1.GetCouncilRequest
-	12, // 21: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
-	14, // 22: bulwark.v1.CouncilService.GetHistory:input_type -> bulwark.v1.GetHistoryRequest
-	19, // 23: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
-	21, // 24: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
-	23, // 25: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
-	25, // 26: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
-	27, // 27: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
-	29, // 28: bulwark.v1.CouncilService.ListEvents:input_type -> bulwark.v1.ListEventsRequest
-	31, // 29: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
-	33, // 30: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
-	35, // 31: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
-	39, // 32: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
-	42, // 33: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
-	4,  // 34: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
-	7,  // 35: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
-	11, // 36: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
-	11, // 37: bulwark.v1.CouncilService.ConfirmStream:output_type -> bulwark.v1.GetCouncilResponse
-	13, // 38: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
-	15, // 39: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
-	20, // 40: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
-	22, // 41: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
-	24, // 42: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
-	26, // 43: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
-	28, // 44: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
-	30, // 45: bulwark.v1.CouncilService.ListEvents:output_type -> bulwark.v1.ListEventsResponse
-	32, // 46: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
-	34, // 47: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
-	36, // 48: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
-	40, // 49: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
-	43, // 50: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
-	34, // [34:51] is the sub-list for method output_type
-	17, // [17:34] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	10, // 3: bulwark.v1.SubmitStreamResponse.entries:type_name -> bulwark.v1.ProvenEntry
+	11, // 4: bulwark.v1.SubmitStreamResponse.refusals:type_name -> bulwark.v1.TaggedRefusal
+	8,  // 5: bulwark.v1.SubmitStreamResponse.load_report:type_name -> bulwark.v1.LoadReport
+	9,  // 6: bulwark.v1.LoadReport.delays:type_name -> bulwark.v1.Delay
+	1,  // 7: bulwark.v1.TaggedRefusal.refusal:type_name -> bulwark.v1.Refusal
+	2,  // 8: bulwark.v1.GetResponse.summary:type_name -> bulwark.v1.Summary
+	18, // 9: bulwark.v1.GetHistoryResponse.progress:type_name -> bulwark.v1.Progress
+	20, // 10: bulwark.v1.Progress.remaining:type_name -> bulwark.v1.Requirement
+	19, // 11: bulwark.v1.Progress.uncounted_review_causes:type_name -> bulwark.v1.Cause
+	19, // 12: bulwark.v1.Progress.cause:type_name -> bulwark.v1.Cause
+	2,  // 13: bulwark.v1.ProveResponse.summary:type_name -> bulwark.v1.Summary
+	46, // 14: bulwark.v1.GetStatusResponse.round_trips_us:type_name -> bulwark.v1.GetStatusResponse.RoundTripsUsEntry
+	47, // 15: bulwark.v1.GetStatusResponse.absent_peer_epochs:type_name -> bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
+	39, // 16: bulwark.v1.ListPrincipalsResponse.principals:type_name -> bulwark.v1.Principal
+	40, // 17: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
+	43, // 18: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
+	3,  // 19: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
+	5,  // 20: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
+	12, // 21: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
+	12, // 22: bulwark.v1.CouncilService.ConfirmStream:input_type -> bulwark.v1.GetCouncilRequest
+	14, // 23: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
+	16, // 24: bulwark.v1.CouncilService.GetHistory:input_type -> bulwark.v1.GetHistoryRequest
+	21, // 25: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
+	23, // 26: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
+	25, // 27: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
+	27, // 28: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
+	29, // 29: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
+	31, // 30: bulwark.v1.CouncilService.ListEvents:input_type -> bulwark.v1.ListEventsRequest
+	33, // 31: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
+	35, // 32: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
+	37, // 33: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
+	41, // 34: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
+	44, // 35: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
+	4,  // 36: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
+	7,  // 37: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
+	13, // 38: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
+	13, // 39: bulwark.v1.CouncilService.ConfirmStream:output_type -> bulwark.v1.GetCouncilResponse
+	15, // 40: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
+	17, // 41: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
+	22, // 42: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
+	24, // 43: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
+	26, // 44: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
+	28, // 45: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
+	30, // 46: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
+	32, // 47: bulwark.v1.CouncilService.ListEvents:output_type -> bulwark.v1.ListEventsResponse
+	34, // 48: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
+	36, // 49: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
+	38, // 50: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
+	42, // 51: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
+	45, // 52: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
+	36, // [36:53] is the sub-list for method output_type
+	19, // [19:36] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_bulwark_v1_council_proto_init() }
@@ -3581,14 +3766,15 @@ func file_bulwark_v1_council_proto_init() {
 	if File_bulwark_v1_council_proto != nil {
 		return
 	}
-	file_bulwark_v1_council_proto_msgTypes[15].OneofWrappers = []any{}
+	file_bulwark_v1_council_proto_msgTypes[8].OneofWrappers = []any{}
+	file_bulwark_v1_council_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulwark_v1_council_proto_rawDesc), len(file_bulwark_v1_council_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
