@@ -2659,6 +2659,10 @@ type GetPolicyResponse struct {
 	Threshold        uint32   `protobuf:"varint,3,opt,name=threshold,proto3" json:"threshold,omitempty"`
 	SnapshotPeriodMs uint32   `protobuf:"varint,4,opt,name=snapshot_period_ms,json=snapshotPeriodMs,proto3" json:"snapshot_period_ms,omitempty"`
 	LeaderOrder      []string `protobuf:"bytes,5,rep,name=leader_order,json=leaderOrder,proto3" json:"leader_order,omitempty"`
+	// The number of the help desk who must agree to its changes, or 0 if it has no powers.
+	HelpdeskThreshold uint32 `protobuf:"varint,6,opt,name=helpdesk_threshold,json=helpdeskThreshold,proto3" json:"helpdesk_threshold,omitempty"`
+	// The time until a key that the help desk enrolls counts for reviews.
+	EnrollmentDelaySeconds uint32 `protobuf:"varint,7,opt,name=enrollment_delay_seconds,json=enrollmentDelaySeconds,proto3" json:"enrollment_delay_seconds,omitempty"`
 	// The age at which entries expire, or 0 if none does.
 	RetentionDays uint32 `protobuf:"varint,20,opt,name=retention_days,json=retentionDays,proto3" json:"retention_days,omitempty"`
 	// The names of the legal holds in force. Each stops all deletion.
@@ -2734,6 +2738,20 @@ func (x *GetPolicyResponse) GetLeaderOrder() []string {
 		return x.LeaderOrder
 	}
 	return nil
+}
+
+func (x *GetPolicyResponse) GetHelpdeskThreshold() uint32 {
+	if x != nil {
+		return x.HelpdeskThreshold
+	}
+	return 0
+}
+
+func (x *GetPolicyResponse) GetEnrollmentDelaySeconds() uint32 {
+	if x != nil {
+		return x.EnrollmentDelaySeconds
+	}
+	return 0
 }
 
 func (x *GetPolicyResponse) GetRetentionDays() uint32 {
@@ -3538,13 +3556,15 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12 \n" +
 	"\vdiagnostics\x18\x02 \x03(\tR\vdiagnostics\x12+\n" +
 	"\x11proposal_problems\x18\x03 \x03(\tR\x10proposalProblems\"\x12\n" +
-	"\x10GetPolicyRequest\"\xe9\x02\n" +
+	"\x10GetPolicyRequest\"\xd2\x03\n" +
 	"\x11GetPolicyResponse\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12#\n" +
 	"\rrules_version\x18\x02 \x01(\rR\frulesVersion\x12\x1c\n" +
 	"\tthreshold\x18\x03 \x01(\rR\tthreshold\x12,\n" +
 	"\x12snapshot_period_ms\x18\x04 \x01(\rR\x10snapshotPeriodMs\x12!\n" +
-	"\fleader_order\x18\x05 \x03(\tR\vleaderOrder\x12%\n" +
+	"\fleader_order\x18\x05 \x03(\tR\vleaderOrder\x12-\n" +
+	"\x12helpdesk_threshold\x18\x06 \x01(\rR\x11helpdeskThreshold\x128\n" +
+	"\x18enrollment_delay_seconds\x18\a \x01(\rR\x16enrollmentDelaySeconds\x12%\n" +
 	"\x0eretention_days\x18\x14 \x01(\rR\rretentionDays\x12\x1f\n" +
 	"\vlegal_holds\x18\x15 \x03(\tR\n" +
 	"legalHolds\x123\n" +
