@@ -13,39 +13,47 @@ import (
 
 const portalOrigin = "https://portal.example"
 
-func TestVerifyWithAssertionChecksEachField(t *testing.T) {
+// passkeyCase makes a passkey misbehave, unless expectedError is empty.
+type passkeyCase struct {
+	name          string
+	modify        func(*authenticatortest.Authenticator)
+	expectedError string
+}
+
+func listPasskeyCases() []passkeyCase {
 	type authenticator = authenticatortest.Authenticator
 	replaceClientData := func(old, replacement string) func(*authenticator) {
 		return func(a *authenticator) { a.ClientDataFormat = strings.Replace(a.ClientDataFormat, old, replacement, 1) }
 	}
-	for name, test := range map[string]struct {
-		modify        func(*authenticator)
-		expectedError string
-	}{
-		"unchanged":             {func(*authenticator) {}, ""},
-		"further fields":        {replaceClientData("false}", `false,"other":"text"}`), ""},
-		"without crossOrigin":   {replaceClientData(`,"crossOrigin":false`, ""), ""},
-		"registration":          {replaceClientData("webauthn.get", "webauthn.create"), "another type"},
-		"longer challenge":      {replaceClientData("%s", "%sAA"), "another challenge"},
-		"subdomain":             {replaceClientData("https://", "https://login."), "another origin"},
-		"longer origin":         {replaceClientData(portalOrigin, portalOrigin+".test"), "another origin"},
-		"other port":            {replaceClientData(portalOrigin, portalOrigin+":8443"), "another origin"},
-		"frame":                 {replaceClientData("false", "true"), "in a frame"},
-		"later crossOrigin":     {replaceClientData(`"crossOrigin":false`, `"a":1,"crossOrigin":true`), "in a frame"},
-		"without client data":   {func(a *authenticator) { a.ClientDataFormat = "" }, "another type"},
-		"oversized client data": {replaceClientData("false}", `false,"a":"`+strings.Repeat("a", certificate.MaxClientDataSize)+`"}`), "the limit is"},
-		"parent relying party":  {func(a *authenticator) { a.RelyingPartyID = "example" }, "another relying party"},
-		"user not verified":     {func(a *authenticator) { a.Flags = certificate.FlagUserPresent }, "without verifying"},
-		"user not present":      {func(a *authenticator) { a.Flags = certificate.FlagUserVerified }, "without a touch"},
-		"other key":             {func(a *authenticator) { a.Key = authenticatortest.NewPasskey("other", portalOrigin).Key }, "does not verify"},
-	} {
+	return []passkeyCase{
+		{"unchanged", func(*authenticator) {}, ""},
+		{"further fields", replaceClientData("false}", `false,"other":"text"}`), ""},
+		{"without crossOrigin", replaceClientData(`,"crossOrigin":false`, ""), ""},
+		{"registration", replaceClientData("webauthn.get", "webauthn.create"), "another type"},
+		{"longer challenge", replaceClientData("%s", "%sAA"), "another challenge"},
+		{"subdomain", replaceClientData("https://", "https://login."), "another origin"},
+		{"longer origin", replaceClientData(portalOrigin, portalOrigin+".test"), "another origin"},
+		{"other port", replaceClientData(portalOrigin, portalOrigin+":8443"), "another origin"},
+		{"frame", replaceClientData("false", "true"), "in a frame"},
+		{"later crossOrigin", replaceClientData(`"crossOrigin":false`, `"a":1,"crossOrigin":true`), "in a frame"},
+		{"without client data", func(a *authenticator) { a.ClientDataFormat = "" }, "another type"},
+		{"oversized client data", replaceClientData("false}", `false,"a":"`+strings.Repeat("a", certificate.MaxClientDataSize)+`"}`), "the limit is"},
+		{"parent relying party", func(a *authenticator) { a.RelyingPartyID = "example" }, "another relying party"},
+		{"user not verified", func(a *authenticator) { a.Flags = certificate.FlagUserPresent }, "without verifying"},
+		{"user not present", func(a *authenticator) { a.Flags = certificate.FlagUserVerified }, "without a touch"},
+		{"other key", func(a *authenticator) { a.Key = authenticatortest.NewPasskey("other", portalOrigin).Key }, "does not verify"},
+	}
+}
+
+func TestVerifyWithAssertionChecksEachField(t *testing.T) {
+	for _, test := range listPasskeyCases() {
 		passkey, message := authenticatortest.NewPasskey("ann", portalOrigin), []byte("message")
 		test.modify(passkey)
 		signature, assertion, err := passkey.SignWithAssertion(message)
 		require.NoError(t, err)
 		err = passkey.Key.VerifyWithAssertion(message, signature, assertion)
 		if (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
-			t.Errorf("%s: VerifyWithAssertion returned %v, expected an error with %q", name, err, test.expectedError)
+			t.Errorf("%s: VerifyWithAssertion returned %v, expected an error with %q", test.name, err, test.expectedError)
 		}
 	}
 }

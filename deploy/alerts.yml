@@ -102,6 +102,14 @@ groups:
           summary: An approval was given without its reviewers.
           runbook: docs/runbooks.md#other-alerts
 
+      # A client may ask only one member, so one member's count is enough.
+      - alert: BulwarkInactiveKeyUsed
+        expr: sum by (instance) (increase(bulwark_api_inactive_key_attempts_total{job="bulwark", status!="not_started"}[10m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: Member {{ $labels.instance }} has received a valid signature of a revoked, suspended or expired key.
+          runbook: docs/runbooks.md#other-alerts
+
       - alert: BulwarkReviewWaiting
         expr: quantile(0.5, bulwark_oldest_pending_age_seconds{job="bulwark"}) > 900
         labels: {severity: ticket}

@@ -244,3 +244,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="BulwarkQuorumLost"}', value: 1}
           - {labels: '{alertname="BulwarkNoProgress"}', value: 1}
+
+  - name: a key is used before its start, and an expired one at 5 minutes
+    interval: 1m
+    input_series:
+      - {series: 'bulwark_api_inactive_key_attempts_total{job="bulwark", instance="0", status="not_started"}', values: 0+1x20}
+      - {series: 'bulwark_api_inactive_key_attempts_total{job="bulwark", instance="0", status="expired"}', values: 0x4 1x15}
+    promql_expr_test:
+      - expr: &inactive_key count by (alertname) (ALERTS{alertstate="firing", alertname="BulwarkInactiveKeyUsed"})
+        eval_time: 4m
+        exp_samples: []
+      - expr: *inactive_key
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="BulwarkInactiveKeyUsed"}', value: 1}
+      - expr: *inactive_key
+        eval_time: 17m
+        exp_samples: []

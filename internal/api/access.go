@@ -36,13 +36,16 @@ func (s *Server) authenticateReader(ctx context.Context, header string) (reader,
 	if err := s.checkTokenTime(token, directory); err != nil {
 		return reader{}, s.refuse(bulwarkv1.Reason_REASON_EXPIRED, "%v", err)
 	}
-	caller, refusal := findReader(directory, token)
+	caller, refusal := s.findReader(directory, token)
 	if refusal != nil {
 		if refusal = s.waitForVotedBlocks(ctx); refusal == nil {
-			caller, refusal = findReader(s.config.Machine.Directory(), token)
+			caller, refusal = s.findReader(s.config.Machine.Directory(), token)
 		}
 	}
 	if refusal != nil {
+		if principal, key, found := s.findTokenKey(s.config.Machine.Directory(), token); found && max(principal.Status, key.Status) != state.StatusActive {
+			s.inactiveKeys.recordAttempt(current, "read", principal, key)
+		}
 		return reader{}, s.reportRefusal(refusal)
 	}
 	s.tokens.ContainsOrAdd(header, token)
@@ -77,7 +80,7 @@ func (s *Server) reloadReader(ctx context.Context) (reader, error) {
 		case <-ctx.Done():
 		}
 	}
-	caller, refusal := findReader(s.config.Machine.Directory(), getCall(ctx).token)
+	caller, refusal := s.findReader(s.config.Machine.Directory(), getCall(ctx).token)
 	if refusal != nil {
 		return reader{}, s.reportRefusal(refusal)
 	}
@@ -93,16 +96,24 @@ func checkLoaded(directory *state.Directory) *bulwarkv1.Refusal {
 	return nil
 }
 
-func findReader(directory *state.Directory, token *auth.Token) (reader, *bulwarkv1.Refusal) {
+func (s *Server) findTokenKey(directory *state.Directory, token *auth.Token) (*state.Principal, *state.Key, bool) {
+	return directory.FindReader(token.Key, s.config.Backend.GetTimes().Council)
+}
+
+func (s *Server) findReader(directory *state.Directory, token *auth.Token) (reader, *bulwarkv1.Refusal) {
 	if refusal := checkLoaded(directory); refusal != nil {
 		return reader{}, refusal
 	}
-	principal, key, found := directory.FindPrincipalByKey(token.Key)
+	principal, key, found := s.findTokenKey(directory, token)
 	switch {
 	case !found:
 		return reader{}, bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_UNKNOWN_PRINCIPAL, "no principal has the key %s", token.Key.Fingerprint())
-	case principal.Status != state.StatusActive || key.Status != state.StatusActive:
+	case max(principal.Status, key.Status) >= state.StatusSuspended:
 		return reader{}, bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_REVOKED, "principal %s or its key is suspended or revoked", principal.Name)
+	case principal.Status != state.StatusActive:
+		return reader{}, bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_REVOKED, "principal %s is %s: it is registered %s", principal.Name, principal.Status, principal.Period)
+	case key.Status != state.StatusActive:
+		return reader{}, bulwarkv1.NewRefusal(bulwarkv1.Reason_REASON_REVOKED, "the key of %s is %s: it is registered %s", principal.Name, key.Status, key.Period)
 	}
 	return reader{principal, directory}, nil
 }

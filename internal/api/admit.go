@@ -95,6 +95,9 @@ func (s *Server) submitAuthentic(current *call, candidates []candidate) {
 	accepted := make([]*state.Input, 0, len(inputs))
 	for i := range candidates {
 		next, status := &candidates[i], admission.GetSignerStatus(directory, inputs[i].Request())
+		if status != state.StatusActive {
+			s.recordInactiveRequest(current, directory, inputs[i].Request(), errs[i])
+		}
 		if needsProof(directory, errs[i]) {
 			next.Input, errs[i] = s.resolveApproval(current, next, errs[i])
 		}
@@ -109,11 +112,11 @@ func (s *Server) submitAuthentic(current *call, candidates []candidate) {
 			next.post(outcome{refusal: explainError(errs[i]), needsLookup: errors.Is(errs[i], state.ErrStaleCertificate)})
 		case status == state.StatusRevoked:
 			next.post(outcome{needsLookup: true, refusal: newStatusRefusal(next.Input, status)})
-		case status == state.StatusSuspended && directory.CheckSigningKey(inputs[i].Request()) != nil:
+		case status != state.StatusActive && directory.CheckSigningKey(inputs[i].Request()) != nil:
 			next.post(outcome{needsLookup: true, refusal: newStatusRefusal(next.Input, status), keyRefusal: &keyRefusal{next.Input, state.ErrInactiveKey}})
-		// A suspension can end while some member still holds the request, so a
+		// A suspension or an expiry can end while some member still holds the request, so a
 		// refusal would not be final. The request is ordered, and so permanently denied.
-		case status == state.StatusSuspended && !s.suspendedLimiter.admitInput(next.Input):
+		case status != state.StatusActive && !s.suspendedLimiter.admitInput(next.Input):
 			next.post(outcome{refusal: overloadedRefusal})
 		case !s.gate.CheckFullCost(payingCall{current}, &next.Candidate, time.Now()):
 			next.post(outcome{refusal: overBudgetRefusal})

@@ -96,6 +96,7 @@ type Server struct {
 	keyRefusalSlots      semaphore
 	suspendedLimiter     *denialLimiter
 	endSearcher          *endSearcher
+	inactiveKeys         *inactiveKeyLog
 	handlers             sync.RWMutex
 }
 
@@ -113,6 +114,7 @@ func NewServer(config Config) (*Server, error) {
 		config: config, keyring: keyring, mux: http.NewServeMux(), metrics: newMetrics(config.Registerer),
 		authenticator:    newBatchAuthenticator(config.Machine.Authenticate, workerCount),
 		endSearcher:      newEndSearcher(),
+		inactiveKeys:     newInactiveKeyLog(config.Logger, config.Registerer),
 		waiters:          newWaiterTable(),
 		suspendedLimiter: newDenialLimiter(),
 		tokens:           newCache[*auth.Token](maxCachedTokenCount),

@@ -1,4 +1,4 @@
-import { concatBytes, decodeText, ensure, hashBytes, InvalidError, Reader } from "./bytes.js";
+import { concatBytes, decodeText, encodeUint, ensure, hashBytes, InvalidError, Reader } from "./bytes.js";
 
 const requestKinds = ["action", "review", "cancel", "redeem", "revoke", "governance", "upload", "evidence"] as const;
 const maxContextDepth = 8;
@@ -125,7 +125,13 @@ function readBody(reader: Reader, kind: (typeof requestKinds)[number], isFleet: 
   }
 }
 
-/** Reads a request that fills `reader`. The quorum attests its signature, which is not verified. */
+function readAssertion(reader: Reader) {
+  const authenticatorData = reader.readBytes(1);
+  ensure(authenticatorData.length >= 37, `authenticator data has ${authenticatorData.length} bytes, fewer than 37`);
+  return { authenticatorData, clientData: reader.readBytes(2, 768) };
+}
+
+/** Reads a request that fills `reader`. The quorum attests its signature, which only `verifyRequestSignature` verifies. */
 export function readRequest(reader: Reader) {
   const byteCount = reader.remainingCount;
   const [{ version, kind, id, principal }, identityBytes] = reader.captureBytes(() => {
@@ -139,6 +145,7 @@ export function readRequest(reader: Reader) {
     justification: decodeText(reader.readBytes(2, 1024)),
     body: readBody(reader, kind, version === 2),
   }));
+  const assertion = reader.remainingCount > 64 ? readAssertion(reader) : undefined;
   const signature = reader.readFixed(64);
 
   const isBreakGlass = (flags & 2) !== 0;
@@ -150,7 +157,8 @@ export function readRequest(reader: Reader) {
   // The certificate is the last field, and the digest covers it as an empty bytes16.
   const digestedBytes = body.certificate ? concatBytes(contentBytes.subarray(0, -certificateSize - 2), "\0\0") : contentBytes;
   return {
-    ...body, id, principal, keyId, isUrgent: (flags & 1) !== 0, isBreakGlass, justification, signature,
+    ...body, id, principal, keyId, isUrgent: (flags & 1) !== 0, isBreakGlass, justification, signature, assertion,
+    unsignedBytes: concatBytes(identityBytes, encodeUint(keyId, 4), contentBytes),
     requestKey: hashBytes("bulwark/key/v1\0", id, principal).subarray(0, 16),
     digest: hashBytes("bulwark/request-digest/v1\0", identityBytes, Buffer.alloc(4), digestedBytes),
   };

@@ -91,6 +91,15 @@ test("forms of the council file and of the flags", (context) => {
   }
 });
 
+test("the request's own signature", () => {
+  obtainCertificate("eng-0000", "request", ...floodgateFlags, "--context", "percent=20");
+  for (const [principal, expectedCode] of [["eng-0000", 0], ["eng-0001", 1]] as const) {
+    const keyPath = join(directory, `council/keys/${principal}.pub`);
+    const { status, stderr } = spawnSync(process.execPath, [cliPath, "verify", "--signer-key", keyPath, councilPath, certificatePath], { encoding: "utf8" });
+    assert.equal(status, expectedCode, stderr);
+  }
+});
+
 test("denial", () => {
   const denial = obtainCertificate("eng-0000", "request", ...floodgateFlags, "--context", "percent=120");
   assertVerifiersAgree(denial, 3);
