@@ -19,6 +19,10 @@ type Settings struct {
 	// LeaderOrder lists the preferred sites of the leader, best first.
 	LeaderOrder []string
 	Retention   Retention
+	// HelpdeskThreshold is the number of the help desk who must agree to its changes, or 0 if it has no powers.
+	HelpdeskThreshold uint32
+	// EnrollmentDelay is the time until a key that the help desk enrolls counts for reviews.
+	EnrollmentDelay time.Duration
 }
 
 // Retention says which entries the council lets its members delete.
@@ -57,6 +61,7 @@ func (c *Client) GetSettings(ctx context.Context, signer Signer) (*Settings, err
 		Rules: certificate.RulesVersion(response.GetRulesVersion()), Policy: response.GetText(),
 		Threshold: response.GetThreshold(), SnapshotPeriod: time.Duration(response.GetSnapshotPeriodMs()) * time.Millisecond,
 		LeaderOrder: response.GetLeaderOrder(), Retention: parseRetention(response),
+		HelpdeskThreshold: response.GetHelpdeskThreshold(), EnrollmentDelay: time.Duration(response.GetEnrollmentDelaySeconds()) * time.Second,
 	}, nil
 }
 

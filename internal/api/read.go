@@ -218,6 +218,7 @@ func (s service) GetPolicy(ctx context.Context, _ *bulwarkv1.GetPolicyRequest) (
 		Threshold: uint32(directory.Threshold()), SnapshotPeriodMs: uint32(directory.SnapshotPeriod().Milliseconds()),
 		LeaderOrder: directory.LeaderOrder(), RetentionDays: retention.DayCount, LegalHolds: retention.LegalHolds,
 		DeletionNoticeEndUs: int64(retention.NoticeEnd), EntryExpiryTimeUs: int64(retention.ExpiryTime),
+		HelpdeskThreshold: uint32(directory.HelpdeskThreshold()), EnrollmentDelaySeconds: uint32(directory.EnrollmentDelay().Seconds()),
 	}, nil
 }
 

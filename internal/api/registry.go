@@ -26,31 +26,46 @@ type registryPageRequest interface {
 
 func (s service) ListPrincipals(ctx context.Context, message *bulwarkv1.ListPrincipalsRequest) (*bulwarkv1.ListPrincipalsResponse, error) {
 	getName := func(principal *state.Principal) string { return principal.Name }
-	page, nextName, err := readRegistryPage(ctx, s, message, (*state.Directory).IteratePrincipals, getName, describePrincipal, true)
+	isOwnRecord := false
+	mayList := func(caller reader) bool {
+		if caller.mayListRegistry() || caller.directory.IsHelpdesk(caller.Principal) {
+			return true
+		}
+		isOwnRecord = message.GetStartName() == caller.Name && message.GetPageSize() == 1
+		return isOwnRecord
+	}
+	page, nextName, err := readRegistryPage(ctx, s, message, (*state.Directory).IteratePrincipals, getName, describePrincipal, mayList)
 	if err != nil {
 		return nil, err
+	}
+	if isOwnRecord {
+		nextName = ""
 	}
 	return &bulwarkv1.ListPrincipalsResponse{Principals: page, NextName: nextName}, nil
 }
 
 func (s service) ListResources(ctx context.Context, message *bulwarkv1.ListResourcesRequest) (*bulwarkv1.ListResourcesResponse, error) {
 	getName := func(resource *policy.Resource) string { return resource.Name }
-	page, nextName, err := readRegistryPage(ctx, s, message, (*state.Directory).IterateResources, getName, describeResource, false)
+	page, nextName, err := readRegistryPage(ctx, s, message, (*state.Directory).IterateResources, getName, describeResource, reader.mayListRegistry)
 	if err != nil {
 		return nil, err
 	}
 	return &bulwarkv1.ListResourcesResponse{Resources: page, NextName: nextName}, nil
 }
 
+func (r reader) mayListRegistry() bool {
+	return r.HasRole(certificate.RoleAdministrator) || r.HasRole(certificate.RoleAuditor)
+}
+
 // readRegistryPage describes a part of what iterate yields, which is sorted by getName.
 func readRegistryPage[T any, M proto.Message](ctx context.Context, s service, request registryPageRequest,
-	iterate func(*state.Directory, string) iter.Seq[T], getName func(T) string, describe func(T) M, isOpenToHelpdesk bool,
+	iterate func(*state.Directory, string) iter.Seq[T], getName func(T) string, describe func(T) M, mayList func(reader) bool,
 ) (page []M, nextName string, err error) {
 	caller, err := s.startCurrentRead(ctx)
 	if err != nil {
 		return nil, "", err
 	}
-	if !caller.HasRole(certificate.RoleAdministrator) && !caller.HasRole(certificate.RoleAuditor) && (!isOpenToHelpdesk || !caller.directory.IsHelpdesk(caller.Principal)) {
+	if !mayList(caller) {
 		return nil, "", s.refuse(bulwarkv1.Reason_REASON_PERMISSION_DENIED, "listing principals or resources needs the role %s or %s", certificate.RoleAdministrator, certificate.RoleAuditor)
 	}
 	_, release, hasSlot := s.readSlots.acquire(ctx)

@@ -14,8 +14,8 @@ import (
 	"github.com/bulwark-council/bulwark/internal/policy"
 )
 
-// privilegedRoles change the council or read its whole log.
-var privilegedRoles = []string{certificate.RoleAdministrator, certificate.RoleAuditor}
+// privilegedRoles change the council, read its whole log, or enroll keys.
+var privilegedRoles = []string{certificate.RoleAdministrator, certificate.RoleAuditor, certificate.RoleHelpdesk}
 
 // Summarize describes a governance request on one line, without fetching its parts.
 func Summarize(request *certificate.Request) string {
@@ -79,6 +79,10 @@ func formatFields(change *certificate.Change) string {
 		return formatValue(formatNumber)
 	case certificate.ChangeSetSnapshotPeriod:
 		return formatValue(func(value uint32) string { return (time.Duration(value) * time.Millisecond).String() })
+	case certificate.ChangeSetHelpdeskThreshold:
+		return formatValue(formatNumber) + " of the help desk (0 gives it no powers)"
+	case certificate.ChangeSetEnrollmentDelay:
+		return formatValue(func(value uint32) string { return (time.Duration(value) * time.Second).String() })
 	case certificate.ChangeSetRetention:
 		return formatValue(func(dayCount uint32) string {
 			if dayCount == 0 {

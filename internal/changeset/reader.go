@@ -44,7 +44,9 @@ func (r Reader) Describe(entry *certificate.Entry, changes certificate.ChangeSet
 // records no replaced value, so while it is open it is compared with the current state.
 func (r Reader) describeValues(entry *certificate.Entry, changes certificate.ChangeSet, isOpen bool) *Diff {
 	lacksValue := func(change certificate.Change) bool { return change.Previous == nil && change.Kind.ReplacesValue() }
-	if !isOpen || !slices.ContainsFunc(changes, func(change certificate.Change) bool { return lacksValue(change) || extendsAccess(&change) }) {
+	// The help desk can give nobody a privilege, and the owner of a key may not read the state.
+	if !isOpen || certificate.NeedsHelpdesk(entry.Decision.Requirements) ||
+		!slices.ContainsFunc(changes, func(change certificate.Change) bool { return lacksValue(change) || extendsAccess(&change) }) {
 		return DescribeLogged(entry, changes, r.Client.Council())
 	}
 	current, err := r.FetchCurrent(changes)
@@ -81,7 +83,7 @@ func (r Reader) FetchCurrent(changes certificate.ChangeSet) (current *Current, e
 	var principalNames, resourceNames []string
 	for _, change := range changes {
 		switch change.Kind {
-		case certificate.ChangePutPrincipal, certificate.ChangeAddKeys, certificate.ChangeResume:
+		case certificate.ChangePutPrincipal, certificate.ChangeAddKeys, certificate.ChangeResume, certificate.ChangeSuspend:
 			principalNames = append(principalNames, change.Name)
 		case certificate.ChangePutResource, certificate.ChangeDeleteResource:
 			resourceNames = append(resourceNames, change.Name)
@@ -90,9 +92,12 @@ func (r Reader) FetchCurrent(changes certificate.ChangeSet) (current *Current, e
 	ctx, cancel := r.NewContext()
 	defer cancel()
 	current = &Current{}
-	current.Settings, err = r.Client.GetSettings(ctx, r.Signer)
-	if err != nil {
-		return nil, err
+	// The help desk, whose changes replace no value, may not read the settings.
+	if slices.ContainsFunc(changes, func(change certificate.Change) bool { return change.Kind.ReplacesValue() }) {
+		current.Settings, err = r.Client.GetSettings(ctx, r.Signer)
+		if err != nil {
+			return nil, err
+		}
 	}
 	current.principals, err = r.Client.FindPrincipals(ctx, r.Signer, principalNames)
 	if err != nil {
@@ -114,6 +119,12 @@ func (c *Current) Complete(change certificate.Change) (completed certificate.Cha
 		previous.Value = c.Settings.Threshold
 	case certificate.ChangeSetSnapshotPeriod:
 		previous.Value = uint32(c.Settings.SnapshotPeriod.Milliseconds())
+	case certificate.ChangeSetHelpdeskThreshold:
+		previous.Value = c.Settings.HelpdeskThreshold
+	case certificate.ChangeSetEnrollmentDelay:
+		previous.Value = uint32(c.Settings.EnrollmentDelay.Seconds())
+	case certificate.ChangeSuspend:
+		return change, len(change.Keys) == 0 && c.principals[change.Name].Status == client.PrincipalSuspended
 	case certificate.ChangeSetRetention:
 		previous.Value = c.Settings.Retention.DayCount
 	case certificate.ChangeSetLeaderOrder:
@@ -140,6 +151,21 @@ func (c *Current) Complete(change certificate.Change) (completed certificate.Cha
 	}
 	change.Previous = previous
 	return change, isUnchanged(&change)
+}
+
+// RequireReview returns effective, which holds those of changes that are not redundant. If only suspensions remain, it adds
+// one unchanged row, since they would take effect without review, and a truncated roster could suspend everybody.
+func (c *Current) RequireReview(effective, changes certificate.ChangeSet) certificate.ChangeSet {
+	if len(effective) == 0 || slices.ContainsFunc(effective, func(change certificate.Change) bool { return change.Kind != certificate.ChangeSuspend }) {
+		return effective
+	}
+	for _, change := range changes {
+		if change.Kind == certificate.ChangePutPrincipal && c.principals[change.Name].Status != client.PrincipalRevoked {
+			return slices.Concat(certificate.ChangeSet{change}, effective)
+		}
+	}
+	// Every row is of a revoked principal. The council denies this, with that cause.
+	return slices.Concat(changes[:1], effective)
 }
 
 // DescribeRevoked returns one line for each kind of thing in changes that c.OmitsRevoked leaves out, with its first principals.

@@ -27,8 +27,12 @@ func newGovernanceCommand() *cobra.Command {
 		newHoldCommand(certificate.ChangePlaceHold, "Stop all deletion of entries under a named legal hold, without waiting for reviewers"),
 		newHoldCommand(certificate.ChangeReleaseHold, "End a legal hold; deletion resumes a notice period after the last"),
 		newPutMembersCommand(), newRemoveMembersCommand())
+	command.AddCommand(listHelpdeskCommands()...)
 	command.Long = `Propose a change as an administrator. It takes effect, wholly or not at all, when
-enough other administrators have approved it with "bulwark review".`
+enough other administrators have approved it with "bulwark review".
+
+The help desk can use enroll, add-keys, rotate-key and revoke --public-key, and reviews
+those proposals itself. Anyone can suspend themselves, or their own keys.`
 	return command
 }
 
@@ -47,15 +51,17 @@ func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import FILE...",
 		Short: "Create or update principals and resources from CSV files",
-		Long: `A principal file has the columns principal, roles and public_key; a resource file
-has the column resource. Every other column is an attribute, whose header may end
-in :int, :bool, :list or :string. Names that are in no file stay as they are.
+		Long: `A principal file has the columns principal and roles, and may have public_key; a resource
+file has the column resource. Every other column is an attribute, whose header may end in :int,
+:bool, :list or :string. Names that are in no file stay as they are, unless --suspend-missing applies.
 A row replaces all attributes, so its file needs a column for each that the policy reads.
 Unchanged rows, revoked principals and revoked keys are left out. If nothing remains,
 it proposes nothing and exits 0.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	flags := proposalFlags{omitsRevoked: true}
+	var leaverRoles []string
+	command.Flags().StringSliceVar(&leaverRoles, "suspend-missing", nil, "also suspend each holder of this `role` who is in no file (repeatable)")
 	return flags.completeResourceCommand(command, func(s *session, paths []string) (certificate.ChangeSet, error) {
 		policyText, err := s.fetchPolicy()
 		if err != nil {
@@ -65,7 +71,8 @@ it proposes nothing and exits 0.`,
 		if err != nil {
 			return nil, err
 		}
-		return flags.imported.Changes, nil
+		suspensions, err := s.listLeaverSuspensions(flags.imported.Changes, leaverRoles)
+		return slices.Concat(flags.imported.Changes, suspensions), err
 	})
 }
 

@@ -84,7 +84,7 @@ func (s *session) completeNewChanges(id certificate.RequestID, current *changese
 	if omittedCount := len(changes) - len(effective); omittedCount > 0 && len(effective) > 0 {
 		fmt.Fprintf(s.command.ErrOrStderr(), "Left out %d of %d changes, which would change nothing.\n", omittedCount, len(changes))
 	}
-	return effective, nil
+	return current.RequireReview(effective, attached), nil
 }
 
 // attachPrevious returns changes with the values that they replace in current, and those of them that change something.

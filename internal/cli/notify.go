@@ -9,9 +9,11 @@ import (
 	"io"
 	"net/url"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/cli/notify"
 	"github.com/bulwark-council/bulwark/internal/disk"
 	"github.com/bulwark-council/bulwark/internal/resolver"
@@ -22,6 +24,7 @@ const webhookSecretSize = 32
 func newNotifyCommand() *cobra.Command {
 	var flags sessionFlags
 	var address, cursorPath, secretPath string
+	var portals []string
 	var allowsPlainHTTP bool
 	command := &cobra.Command{
 		Use:   "notify --webhook URL --cursor FILE",
@@ -46,6 +49,12 @@ The cursor file records the progress; a new one starts at the oldest review that
 				return newUsageError("the webhook is not on loopback, and http would send its URL and the events in plain text; " +
 					"use https, or --allow-plain-http if the network is encrypted in another way")
 			}
+			for i := range portals {
+				portals[i] = strings.TrimSuffix(portals[i], "/")
+				if err := certificate.ValidateOrigin(portals[i]); err != nil {
+					return newUsageError("--portal: %v", err)
+				}
+			}
 			if err := checkFilePath("--cursor", cursorPath); err != nil {
 				return err
 			}
@@ -60,7 +69,7 @@ The cursor file records the progress; a new one starts at the oldest review that
 				return err
 			}
 			defer cacheMemberships(s.command, s.client, cursorPath)()
-			notifier := notify.Notifier{Client: s.client, Signer: s.signer, Webhook: webhook, CursorPath: cursorPath, Timeout: flags.timeout, Logger: s.newLogger()}
+			notifier := notify.Notifier{Client: s.client, Signer: s.signer, Webhook: webhook, CursorPath: cursorPath, Portals: portals, Timeout: flags.timeout, Logger: s.newLogger()}
 			err = notifier.Run(s.command.Context(), func(index uint64) error {
 				return printResult(s.command, map[string]any{"next_index": index, "secret_file": secretPath}, func(output io.Writer) {
 					fmt.Fprintf(output, "Posting events from index %d, signed with the secret in %s\n", index, secretPath)
@@ -77,6 +86,7 @@ The cursor file records the progress; a new one starts at the oldest review that
 	command.Flags().StringVar(&cursorPath, "cursor", "", "the `file` that records the progress")
 	command.Flags().StringVar(&secretPath, "secret-file", "", "the `file` with the whsec_ signing secret of 24 to 64 bytes (default: the cursor's path and .secret, created with a new cursor)")
 	command.Flags().BoolVar(&allowsPlainHTTP, "allow-plain-http", false, "post to an http URL outside loopback, where the network can read the events")
+	command.Flags().StringSliceVar(&portals, "portal", nil, "link each request to the portal with this `origin` (repeatable)")
 	requireFlags(command, "cursor")
 	return command
 }

@@ -57,7 +57,7 @@ func newRootCommand() *cobra.Command {
 	root := newParentCommand("bulwark", "Approve privileged actions with a Byzantine fault-tolerant council")
 	root.Example = "  bulwark demo"
 	root.SilenceErrors, root.SilenceUsage = true, true
-	addGroup(root, "Approvals:", newCancelCommand(), newExecCommand(), newGetCommand(), newKeygenCommand(), newIDCommand(), newPendingCommand(),
+	addGroup(root, "Approvals:", newCancelCommand(), newEnrollCommand(), newExecCommand(), newGetCommand(), newKeygenCommand(), newIDCommand(), newPendingCommand(),
 		newNotifyCommand(), newProxyCommand(), newRedeemCommand(), newRequestCommand(), newReviewCommand(), newRevokeCommand(), newSignCommand(), newVerifyCommand())
 	addGroup(root, "Governance:", newGovernanceCommand(), newPolicyCommand(), newPrincipalsCommand(), newResourcesCommand(), newRetentionCommand())
 	addGroup(root, "Audit:", newAuditCommand(), newEvidenceCommand())

@@ -165,7 +165,8 @@ func (f *submitFlags) wrapApprovalCall(submit func(context.Context, *session, *c
 // a reason code, so the text comes from a dry run of the same request.
 func (s *session) fetchDiagnostics(entry *certificate.Entry) []string {
 	switch entry.Decision.Reason {
-	case certificate.ReasonPolicyError, certificate.ReasonInvalidChange, certificate.ReasonGovernanceLockout, certificate.ReasonMissingPart:
+	case certificate.ReasonPolicyError, certificate.ReasonInvalidChange, certificate.ReasonGovernanceLockout, certificate.ReasonMissingPart,
+		certificate.ReasonNotAdministrator, certificate.ReasonNotReviewer:
 	case certificate.ReasonNoPermit, certificate.ReasonForbidden, certificate.ReasonBreakGlassNotGranted, certificate.ReasonQuotaExhausted:
 		if !entry.Request.IsFleet() { // for a fleet, the text names the denied resource
 			return nil

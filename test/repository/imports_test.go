@@ -54,7 +54,7 @@ const (
 	memberPackages    = serverPackages + keyPackages + "internal/resolver internal/transport internal/pinfile internal/trustroot internal/member/... "
 	auditPackages     = clientPackages + ledgerPackages + "internal/changeset "
 	provisionPackages = clientPackages + statePackages + signerPackages + storagePackages + "internal/provision/... internal/member/memberdir examples/policy "
-	toolPackages      = memberPackages + auditPackages + provisionPackages + "enforce internal/audit internal/console internal/cli/... "
+	toolPackages      = memberPackages + auditPackages + provisionPackages + "enforce internal/audit internal/console internal/enrollment internal/cli/... "
 )
 
 // layers lists every package of the product, lowest first.
@@ -63,7 +63,7 @@ var layers = []layer{
 	{"proto/...", "proto/..."},
 	{"certificate internal/auth internal/describe internal/wire internal/policy internal/consensus/clock internal/consensus/evidence", formatPackages},
 	{"internal/trustroot", formatPackages + "internal/auth internal/wait proto/..."},
-	{"keys internal/member/memberdir internal/pinfile", keyPackages},
+	{"keys internal/enrollment internal/member/memberdir internal/pinfile", keyPackages},
 	{"internal/failover", formatPackages + "internal/roundrobin internal/wait proto/..."},
 	{"client enforce", clientPackages},
 	{"internal/state", statePackages},
@@ -82,7 +82,7 @@ var layers = []layer{
 	{"internal/member", memberPackages},
 	{"internal/changeset internal/audit", auditPackages},
 	{"examples/policy internal/provision/...", provisionPackages},
-	{"internal/console", clientPackages + "internal/changeset internal/policy"},
+	{"internal/console", clientPackages + "internal/changeset internal/enrollment internal/policy"},
 	{"internal/cli/... cmd/bulwark", toolPackages},
 }
 

@@ -63,6 +63,11 @@ type messageData struct {
 	ExpiresAt     time.Time                 `json:"expires_at,omitzero"`
 	Suspensions   []suspension              `json:"suspensions,omitzero"`
 
+	// KeyChanges has the keys that a small proposal, such as one of the help desk, adds or revokes, so that a receiver can tell their owners.
+	KeyChanges []keyChange `json:"key_changes,omitzero"`
+	// Links open the entry in each portal.
+	Links []string `json:"links,omitzero"`
+
 	Member *certificate.MemberID `json:"member,omitzero"`
 	// IsSummary marks the result of summarize.
 	IsSummary bool `json:"summary,omitzero"`
@@ -120,7 +125,7 @@ func (m message) summarize() *message {
 	}
 	data := &m.Data
 	data.Resources, data.Context, data.Justification, data.Reviewers, data.Suspensions = nil, certificate.Context{}, "", nil, nil
-	data.IsSummary = true
+	data.KeyChanges, data.IsSummary = nil, true
 	return &m
 }
 
@@ -164,11 +169,12 @@ func newMessage(councilID certificate.Hash, event *client.Result) *message {
 		data.ExpiresAt = entry.ExpiresAt().Time().UTC()
 	}
 	data.Suspensions = listSuspensions(request)
-	m.Text = describeRequestEvent(m.Type, entry, data.Suspensions)
+	data.KeyChanges = listKeyChanges(request)
+	m.Text = describeRequestEvent(m.Type, entry, data)
 	return m
 }
 
-func describeRequestEvent(event certificate.Event, entry *certificate.Entry, suspensions []suspension) string {
+func describeRequestEvent(event certificate.Event, entry *certificate.Entry, data *messageData) string {
 	request, decision := entry.Request, entry.Decision
 	title := "Review " + decision.Outcome.String()
 	switch event {
@@ -196,7 +202,10 @@ func describeRequestEvent(event certificate.Event, entry *certificate.Entry, sus
 	if !request.Context.IsZero() {
 		addLine("Parameters", codec.FormatJSONForDisplay(request.Context.String()))
 	}
-	addLine("Suspends", formatSuspensions(suspensions))
+	addLine("Suspends", formatSuspensions(data.Suspensions))
+	for _, change := range data.KeyChanges {
+		addLine(change.formatLabel(), change.Fingerprint)
+	}
 	addLine("Justification", request.Justification)
 	addLine("Reviewers", strings.Join(decision.Reviewers, ", "))
 	if decision.Outcome == certificate.OutcomeDenied {

@@ -37,6 +37,8 @@ type Notifier struct {
 	Signer     client.Signer
 	Webhook    *Webhook
 	CursorPath string
+	// Portals has the origins to which each message about a request links.
+	Portals []string
 	// Timeout bounds one attempt to read from the council.
 	Timeout time.Duration
 	Logger  *slog.Logger
@@ -126,7 +128,7 @@ func (n *Notifier) deliverRange(ctx context.Context, position *cursor, endIndex 
 		if evidence := event.Evidence(); evidence != nil && !evidence.IsKeyCurrentAt(n.Client.Council(), event.Certificate.Index) {
 			continue
 		}
-		if err := n.Webhook.deliver(ctx, newMessage(position.CouncilID, event), n.Logger); err != nil {
+		if err := n.Webhook.deliver(ctx, newMessage(position.CouncilID, event).withLinks(n.Portals), n.Logger); err != nil {
 			return err
 		}
 		position.NextIndex = event.Certificate.Index + 1

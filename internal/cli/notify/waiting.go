@@ -94,7 +94,7 @@ func (n *Notifier) deliverSkippedRequests(ctx context.Context, position *cursor,
 		if err != nil {
 			return err
 		}
-		if err := n.Webhook.deliver(ctx, newMessage(position.CouncilID, request), n.Logger); err != nil {
+		if err := n.Webhook.deliver(ctx, newMessage(position.CouncilID, request).withLinks(n.Portals), n.Logger); err != nil {
 			return err
 		}
 		position.recordDelivery(request)

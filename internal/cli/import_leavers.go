@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
+)
+
+// listLeaverSuspensions returns a suspension of each principal that holds one of roles and has no row in imported.
+// It includes those that are suspended already, so that a retry names the same principals.
+func (s *session) listLeaverSuspensions(imported certificate.ChangeSet, roles []string) (suspensions certificate.ChangeSet, _ error) {
+	if len(roles) == 0 {
+		return nil, nil
+	}
+	hasRow, isRoleImported := map[string]bool{}, map[string]bool{}
+	for _, change := range imported {
+		if change.Kind == certificate.ChangePutPrincipal {
+			hasRow[change.Name] = true
+		}
+		for _, role := range change.Roles {
+			isRoleImported[role] = true
+		}
+	}
+	for _, role := range roles {
+		if !isRoleImported[role] {
+			return nil, fmt.Errorf("no row has the role %.80q, so --suspend-missing would suspend all who hold it; check the files and the role's spelling", role)
+		}
+	}
+	principals, err := s.listPrincipals(nil)
+	for _, principal := range principals {
+		mayHoldRole := func(role string) bool { return slices.Contains(principal.Roles, role) }
+		if principal.Status != client.PrincipalRevoked && !hasRow[principal.Name] && slices.ContainsFunc(roles, mayHoldRole) {
+			suspensions = append(suspensions, certificate.Change{Kind: certificate.ChangeSuspend, Name: principal.Name})
+		}
+	}
+	return suspensions, err
+}
