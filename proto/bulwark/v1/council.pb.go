@@ -2098,8 +2098,10 @@ type GetIdentityResponse struct {
 	// The member's latest header, after the blocks that it had voted for. The highest of a quorum
 	// includes every entry that was certified before the calls. It is empty with omit_roles.
 	CertifiedHeader []byte `protobuf:"bytes,3,opt,name=certified_header,json=certifiedHeader,proto3" json:"certified_header,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Those of roles that only a grant gives.
+	GrantedRoles  []string `protobuf:"bytes,4,rep,name=granted_roles,json=grantedRoles,proto3" json:"granted_roles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetIdentityResponse) Reset() {
@@ -2149,6 +2151,13 @@ func (x *GetIdentityResponse) GetRoles() []string {
 func (x *GetIdentityResponse) GetCertifiedHeader() []byte {
 	if x != nil {
 		return x.CertifiedHeader
+	}
+	return nil
+}
+
+func (x *GetIdentityResponse) GetGrantedRoles() []string {
+	if x != nil {
+		return x.GrantedRoles
 	}
 	return nil
 }
@@ -2893,13 +2902,18 @@ func (x *ListPrincipalsResponse) GetNextName() string {
 type Principal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// "active", "suspended" or "revoked".
-	Status string   `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
-	Roles  []string `protobuf:"bytes,3,rep,name=roles,proto3" json:"roles,omitempty"`
+	// "active", "not_started", "expired", "suspended" or "revoked".
+	Status string `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	// The permanent roles.
+	Roles []string `protobuf:"bytes,3,rep,name=roles,proto3" json:"roles,omitempty"`
 	// A JSON object.
 	Attributes string `protobuf:"bytes,4,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// Every key that the principal has had, oldest first.
-	Keys          []*PrincipalKey `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys   []*PrincipalKey `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
+	Period *Period         `protobuf:"bytes,6,opt,name=period,proto3" json:"period,omitempty"`
+	Grants []*RoleGrant    `protobuf:"bytes,7,rep,name=grants,proto3" json:"grants,omitempty"`
+	// The further roles that the grants give now.
+	GrantedRoles  []string `protobuf:"bytes,8,rep,name=granted_roles,json=grantedRoles,proto3" json:"granted_roles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2969,19 +2983,152 @@ func (x *Principal) GetKeys() []*PrincipalKey {
 	return nil
 }
 
+func (x *Principal) GetPeriod() *Period {
+	if x != nil {
+		return x.Period
+	}
+	return nil
+}
+
+func (x *Principal) GetGrants() []*RoleGrant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *Principal) GetGrantedRoles() []string {
+	if x != nil {
+		return x.GrantedRoles
+	}
+	return nil
+}
+
+// Block times in microseconds since the Unix epoch, from the start up to the expiry. A bound of 0 is absent.
+type Period struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartsAtUs    int64                  `protobuf:"varint,1,opt,name=starts_at_us,json=startsAtUs,proto3" json:"starts_at_us,omitempty"`
+	ExpiresAtUs   int64                  `protobuf:"varint,2,opt,name=expires_at_us,json=expiresAtUs,proto3" json:"expires_at_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Period) Reset() {
+	*x = Period{}
+	mi := &file_bulwark_v1_council_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Period) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Period) ProtoMessage() {}
+
+func (x *Period) ProtoReflect() protoreflect.Message {
+	mi := &file_bulwark_v1_council_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Period.ProtoReflect.Descriptor instead.
+func (*Period) Descriptor() ([]byte, []int) {
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *Period) GetStartsAtUs() int64 {
+	if x != nil {
+		return x.StartsAtUs
+	}
+	return 0
+}
+
+func (x *Period) GetExpiresAtUs() int64 {
+	if x != nil {
+		return x.ExpiresAtUs
+	}
+	return 0
+}
+
+type RoleGrant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Role          string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Period        *Period                `protobuf:"bytes,2,opt,name=period,proto3" json:"period,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoleGrant) Reset() {
+	*x = RoleGrant{}
+	mi := &file_bulwark_v1_council_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoleGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoleGrant) ProtoMessage() {}
+
+func (x *RoleGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_bulwark_v1_council_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoleGrant.ProtoReflect.Descriptor instead.
+func (*RoleGrant) Descriptor() ([]byte, []int) {
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *RoleGrant) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *RoleGrant) GetPeriod() *Period {
+	if x != nil {
+		return x.Period
+	}
+	return nil
+}
+
 type PrincipalKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In OpenSSH's authorized_keys format.
+	// In OpenSSH's authorized_keys format, or for a passkey its type, its point in base64 and its origin.
 	PublicKey string `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	// "active", "suspended" or "revoked".
-	Status        string `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	// One of the statuses of a principal.
+	Status string  `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	Period *Period `protobuf:"bytes,3,opt,name=period,proto3" json:"period,omitempty"`
+	// "hardware" or "passkey", or empty for "file".
+	KeyClass string `protobuf:"bytes,4,opt,name=key_class,json=keyClass,proto3" json:"key_class,omitempty"`
+	// Whether an attestation proved the class.
+	Attested bool `protobuf:"varint,5,opt,name=attested,proto3" json:"attested,omitempty"`
+	// The block time from which the key counts for reviews, or 0.
+	ReviewsFromUs int64 `protobuf:"varint,6,opt,name=reviews_from_us,json=reviewsFromUs,proto3" json:"reviews_from_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PrincipalKey) Reset() {
 	*x = PrincipalKey{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[39]
+	mi := &file_bulwark_v1_council_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2993,7 +3140,7 @@ func (x *PrincipalKey) String() string {
 func (*PrincipalKey) ProtoMessage() {}
 
 func (x *PrincipalKey) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[39]
+	mi := &file_bulwark_v1_council_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3006,7 +3153,7 @@ func (x *PrincipalKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrincipalKey.ProtoReflect.Descriptor instead.
 func (*PrincipalKey) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{39}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PrincipalKey) GetPublicKey() string {
@@ -3023,6 +3170,34 @@ func (x *PrincipalKey) GetStatus() string {
 	return ""
 }
 
+func (x *PrincipalKey) GetPeriod() *Period {
+	if x != nil {
+		return x.Period
+	}
+	return nil
+}
+
+func (x *PrincipalKey) GetKeyClass() string {
+	if x != nil {
+		return x.KeyClass
+	}
+	return ""
+}
+
+func (x *PrincipalKey) GetAttested() bool {
+	if x != nil {
+		return x.Attested
+	}
+	return false
+}
+
+func (x *PrincipalKey) GetReviewsFromUs() int64 {
+	if x != nil {
+		return x.ReviewsFromUs
+	}
+	return 0
+}
+
 type ListResourcesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The lowest name to return.
@@ -3035,7 +3210,7 @@ type ListResourcesRequest struct {
 
 func (x *ListResourcesRequest) Reset() {
 	*x = ListResourcesRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[40]
+	mi := &file_bulwark_v1_council_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3222,7 @@ func (x *ListResourcesRequest) String() string {
 func (*ListResourcesRequest) ProtoMessage() {}
 
 func (x *ListResourcesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[40]
+	mi := &file_bulwark_v1_council_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3235,7 @@ func (x *ListResourcesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResourcesRequest.ProtoReflect.Descriptor instead.
 func (*ListResourcesRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{40}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListResourcesRequest) GetStartName() string {
@@ -3089,7 +3264,7 @@ type ListResourcesResponse struct {
 
 func (x *ListResourcesResponse) Reset() {
 	*x = ListResourcesResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[41]
+	mi := &file_bulwark_v1_council_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3101,7 +3276,7 @@ func (x *ListResourcesResponse) String() string {
 func (*ListResourcesResponse) ProtoMessage() {}
 
 func (x *ListResourcesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[41]
+	mi := &file_bulwark_v1_council_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3114,7 +3289,7 @@ func (x *ListResourcesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResourcesResponse.ProtoReflect.Descriptor instead.
 func (*ListResourcesResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{41}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListResourcesResponse) GetResources() []*Resource {
@@ -3142,7 +3317,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[42]
+	mi := &file_bulwark_v1_council_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3329,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[42]
+	mi := &file_bulwark_v1_council_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3342,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{42}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Resource) GetName() string {
@@ -3208,7 +3383,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[43]
+	mi := &file_bulwark_v1_council_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3220,7 +3395,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[43]
+	mi := &file_bulwark_v1_council_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3233,7 +3408,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{43}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SearchRequest) GetEndIndex() uint64 {
@@ -3298,7 +3473,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_bulwark_v1_council_proto_msgTypes[44]
+	mi := &file_bulwark_v1_council_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3485,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_bulwark_v1_council_proto_msgTypes[44]
+	mi := &file_bulwark_v1_council_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3498,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{44}
+	return file_bulwark_v1_council_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SearchResponse) GetCertificates() [][]byte {
@@ -3518,11 +3693,12 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"3\n" +
 	"\x12GetIdentityRequest\x12\x1d\n" +
 	"\n" +
-	"omit_roles\x18\x01 \x01(\bR\tomitRoles\"t\n" +
+	"omit_roles\x18\x01 \x01(\bR\tomitRoles\"\x99\x01\n" +
 	"\x13GetIdentityResponse\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x14\n" +
 	"\x05roles\x18\x02 \x03(\tR\x05roles\x12)\n" +
-	"\x10certified_header\x18\x03 \x01(\fR\x0fcertifiedHeader\"^\n" +
+	"\x10certified_header\x18\x03 \x01(\fR\x0fcertifiedHeader\x12#\n" +
+	"\rgranted_roles\x18\x04 \x03(\tR\fgrantedRoles\"^\n" +
 	"\x12ListPendingRequest\x12\x1f\n" +
 	"\vstart_index\x18\x01 \x01(\x04R\n" +
 	"startIndex\x12'\n" +
@@ -3578,7 +3754,7 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\n" +
 	"principals\x18\x01 \x03(\v2\x15.bulwark.v1.PrincipalR\n" +
 	"principals\x12\x1b\n" +
-	"\tnext_name\x18\x02 \x01(\tR\bnextName\"\x9b\x01\n" +
+	"\tnext_name\x18\x02 \x01(\tR\bnextName\"\x9b\x02\n" +
 	"\tPrincipal\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\tR\x06status\x12\x14\n" +
@@ -3586,11 +3762,25 @@ const file_bulwark_v1_council_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x04 \x01(\tR\n" +
 	"attributes\x12,\n" +
-	"\x04keys\x18\x05 \x03(\v2\x18.bulwark.v1.PrincipalKeyR\x04keys\"E\n" +
+	"\x04keys\x18\x05 \x03(\v2\x18.bulwark.v1.PrincipalKeyR\x04keys\x12*\n" +
+	"\x06period\x18\x06 \x01(\v2\x12.bulwark.v1.PeriodR\x06period\x12-\n" +
+	"\x06grants\x18\a \x03(\v2\x15.bulwark.v1.RoleGrantR\x06grants\x12#\n" +
+	"\rgranted_roles\x18\b \x03(\tR\fgrantedRoles\"N\n" +
+	"\x06Period\x12 \n" +
+	"\fstarts_at_us\x18\x01 \x01(\x03R\n" +
+	"startsAtUs\x12\"\n" +
+	"\rexpires_at_us\x18\x02 \x01(\x03R\vexpiresAtUs\"K\n" +
+	"\tRoleGrant\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\tR\x04role\x12*\n" +
+	"\x06period\x18\x02 \x01(\v2\x12.bulwark.v1.PeriodR\x06period\"\xd2\x01\n" +
 	"\fPrincipalKey\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\tR\tpublicKey\x12\x16\n" +
-	"\x06status\x18\x02 \x01(\tR\x06status\"R\n" +
+	"\x06status\x18\x02 \x01(\tR\x06status\x12*\n" +
+	"\x06period\x18\x03 \x01(\v2\x12.bulwark.v1.PeriodR\x06period\x12\x1b\n" +
+	"\tkey_class\x18\x04 \x01(\tR\bkeyClass\x12\x1a\n" +
+	"\battested\x18\x05 \x01(\bR\battested\x12&\n" +
+	"\x0freviews_from_us\x18\x06 \x01(\x03R\rreviewsFromUs\"R\n" +
 	"\x14ListResourcesRequest\x12\x1d\n" +
 	"\n" +
 	"start_name\x18\x01 \x01(\tR\tstartName\x12\x1b\n" +
@@ -3669,7 +3859,7 @@ func file_bulwark_v1_council_proto_rawDescGZIP() []byte {
 }
 
 var file_bulwark_v1_council_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_bulwark_v1_council_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_bulwark_v1_council_proto_goTypes = []any{
 	(Reason)(0),                    // 0: bulwark.v1.Reason
 	(*Refusal)(nil),                // 1: bulwark.v1.Refusal
@@ -3711,14 +3901,16 @@ var file_bulwark_v1_council_proto_goTypes = []any{
 	(*ListPrincipalsRequest)(nil),  // 37: bulwark.v1.ListPrincipalsRequest
 	(*ListPrincipalsResponse)(nil), // 38: bulwark.v1.ListPrincipalsResponse
 	(*Principal)(nil),              // 39: bulwark.v1.Principal
-	(*PrincipalKey)(nil),           // 40: bulwark.v1.PrincipalKey
-	(*ListResourcesRequest)(nil),   // 41: bulwark.v1.ListResourcesRequest
-	(*ListResourcesResponse)(nil),  // 42: bulwark.v1.ListResourcesResponse
-	(*Resource)(nil),               // 43: bulwark.v1.Resource
-	(*SearchRequest)(nil),          // 44: bulwark.v1.SearchRequest
-	(*SearchResponse)(nil),         // 45: bulwark.v1.SearchResponse
-	nil,                            // 46: bulwark.v1.GetStatusResponse.RoundTripsUsEntry
-	nil,                            // 47: bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
+	(*Period)(nil),                 // 40: bulwark.v1.Period
+	(*RoleGrant)(nil),              // 41: bulwark.v1.RoleGrant
+	(*PrincipalKey)(nil),           // 42: bulwark.v1.PrincipalKey
+	(*ListResourcesRequest)(nil),   // 43: bulwark.v1.ListResourcesRequest
+	(*ListResourcesResponse)(nil),  // 44: bulwark.v1.ListResourcesResponse
+	(*Resource)(nil),               // 45: bulwark.v1.Resource
+	(*SearchRequest)(nil),          // 46: bulwark.v1.SearchRequest
+	(*SearchResponse)(nil),         // 47: bulwark.v1.SearchResponse
+	nil,                            // 48: bulwark.v1.GetStatusResponse.RoundTripsUsEntry
+	nil,                            // 49: bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
 }
 var file_bulwark_v1_council_proto_depIdxs = []int32{
 	0,  // 0: bulwark.v1.Refusal.reason:type_name -> bulwark.v1.Reason
@@ -3735,50 +3927,54 @@ var file_bulwark_v1_council_proto_depIdxs = []int32{
 	19, // 11: bulwark.v1.Progress.uncounted_review_causes:type_name -> bulwark.v1.Cause
 	19, // 12: bulwark.v1.Progress.cause:type_name -> bulwark.v1.Cause
 	2,  // 13: bulwark.v1.ProveResponse.summary:type_name -> bulwark.v1.Summary
-	46, // 14: bulwark.v1.GetStatusResponse.round_trips_us:type_name -> bulwark.v1.GetStatusResponse.RoundTripsUsEntry
-	47, // 15: bulwark.v1.GetStatusResponse.absent_peer_epochs:type_name -> bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
+	48, // 14: bulwark.v1.GetStatusResponse.round_trips_us:type_name -> bulwark.v1.GetStatusResponse.RoundTripsUsEntry
+	49, // 15: bulwark.v1.GetStatusResponse.absent_peer_epochs:type_name -> bulwark.v1.GetStatusResponse.AbsentPeerEpochsEntry
 	39, // 16: bulwark.v1.ListPrincipalsResponse.principals:type_name -> bulwark.v1.Principal
-	40, // 17: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
-	43, // 18: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
-	3,  // 19: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
-	5,  // 20: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
-	12, // 21: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
-	12, // 22: bulwark.v1.CouncilService.ConfirmStream:input_type -> bulwark.v1.GetCouncilRequest
-	14, // 23: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
-	16, // 24: bulwark.v1.CouncilService.GetHistory:input_type -> bulwark.v1.GetHistoryRequest
-	21, // 25: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
-	23, // 26: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
-	25, // 27: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
-	27, // 28: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
-	29, // 29: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
-	31, // 30: bulwark.v1.CouncilService.ListEvents:input_type -> bulwark.v1.ListEventsRequest
-	33, // 31: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
-	35, // 32: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
-	37, // 33: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
-	41, // 34: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
-	44, // 35: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
-	4,  // 36: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
-	7,  // 37: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
-	13, // 38: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
-	13, // 39: bulwark.v1.CouncilService.ConfirmStream:output_type -> bulwark.v1.GetCouncilResponse
-	15, // 40: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
-	17, // 41: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
-	22, // 42: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
-	24, // 43: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
-	26, // 44: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
-	28, // 45: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
-	30, // 46: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
-	32, // 47: bulwark.v1.CouncilService.ListEvents:output_type -> bulwark.v1.ListEventsResponse
-	34, // 48: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
-	36, // 49: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
-	38, // 50: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
-	42, // 51: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
-	45, // 52: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
-	36, // [36:53] is the sub-list for method output_type
-	19, // [19:36] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	42, // 17: bulwark.v1.Principal.keys:type_name -> bulwark.v1.PrincipalKey
+	40, // 18: bulwark.v1.Principal.period:type_name -> bulwark.v1.Period
+	41, // 19: bulwark.v1.Principal.grants:type_name -> bulwark.v1.RoleGrant
+	40, // 20: bulwark.v1.RoleGrant.period:type_name -> bulwark.v1.Period
+	40, // 21: bulwark.v1.PrincipalKey.period:type_name -> bulwark.v1.Period
+	45, // 22: bulwark.v1.ListResourcesResponse.resources:type_name -> bulwark.v1.Resource
+	3,  // 23: bulwark.v1.CouncilService.Submit:input_type -> bulwark.v1.SubmitRequest
+	5,  // 24: bulwark.v1.CouncilService.SubmitStream:input_type -> bulwark.v1.SubmitStreamRequest
+	12, // 25: bulwark.v1.CouncilService.GetCouncil:input_type -> bulwark.v1.GetCouncilRequest
+	12, // 26: bulwark.v1.CouncilService.ConfirmStream:input_type -> bulwark.v1.GetCouncilRequest
+	14, // 27: bulwark.v1.CouncilService.Get:input_type -> bulwark.v1.GetRequest
+	16, // 28: bulwark.v1.CouncilService.GetHistory:input_type -> bulwark.v1.GetHistoryRequest
+	21, // 29: bulwark.v1.CouncilService.Prove:input_type -> bulwark.v1.ProveRequest
+	23, // 30: bulwark.v1.CouncilService.GetStatus:input_type -> bulwark.v1.GetStatusRequest
+	25, // 31: bulwark.v1.CouncilService.GetIdentity:input_type -> bulwark.v1.GetIdentityRequest
+	27, // 32: bulwark.v1.CouncilService.ListPending:input_type -> bulwark.v1.ListPendingRequest
+	29, // 33: bulwark.v1.CouncilService.ListEvidence:input_type -> bulwark.v1.ListEvidenceRequest
+	31, // 34: bulwark.v1.CouncilService.ListEvents:input_type -> bulwark.v1.ListEventsRequest
+	33, // 35: bulwark.v1.CouncilService.DryRun:input_type -> bulwark.v1.DryRunRequest
+	35, // 36: bulwark.v1.CouncilService.GetPolicy:input_type -> bulwark.v1.GetPolicyRequest
+	37, // 37: bulwark.v1.CouncilService.ListPrincipals:input_type -> bulwark.v1.ListPrincipalsRequest
+	43, // 38: bulwark.v1.CouncilService.ListResources:input_type -> bulwark.v1.ListResourcesRequest
+	46, // 39: bulwark.v1.CouncilService.Search:input_type -> bulwark.v1.SearchRequest
+	4,  // 40: bulwark.v1.CouncilService.Submit:output_type -> bulwark.v1.SubmitResponse
+	7,  // 41: bulwark.v1.CouncilService.SubmitStream:output_type -> bulwark.v1.SubmitStreamResponse
+	13, // 42: bulwark.v1.CouncilService.GetCouncil:output_type -> bulwark.v1.GetCouncilResponse
+	13, // 43: bulwark.v1.CouncilService.ConfirmStream:output_type -> bulwark.v1.GetCouncilResponse
+	15, // 44: bulwark.v1.CouncilService.Get:output_type -> bulwark.v1.GetResponse
+	17, // 45: bulwark.v1.CouncilService.GetHistory:output_type -> bulwark.v1.GetHistoryResponse
+	22, // 46: bulwark.v1.CouncilService.Prove:output_type -> bulwark.v1.ProveResponse
+	24, // 47: bulwark.v1.CouncilService.GetStatus:output_type -> bulwark.v1.GetStatusResponse
+	26, // 48: bulwark.v1.CouncilService.GetIdentity:output_type -> bulwark.v1.GetIdentityResponse
+	28, // 49: bulwark.v1.CouncilService.ListPending:output_type -> bulwark.v1.ListPendingResponse
+	30, // 50: bulwark.v1.CouncilService.ListEvidence:output_type -> bulwark.v1.ListEvidenceResponse
+	32, // 51: bulwark.v1.CouncilService.ListEvents:output_type -> bulwark.v1.ListEventsResponse
+	34, // 52: bulwark.v1.CouncilService.DryRun:output_type -> bulwark.v1.DryRunResponse
+	36, // 53: bulwark.v1.CouncilService.GetPolicy:output_type -> bulwark.v1.GetPolicyResponse
+	38, // 54: bulwark.v1.CouncilService.ListPrincipals:output_type -> bulwark.v1.ListPrincipalsResponse
+	44, // 55: bulwark.v1.CouncilService.ListResources:output_type -> bulwark.v1.ListResourcesResponse
+	47, // 56: bulwark.v1.CouncilService.Search:output_type -> bulwark.v1.SearchResponse
+	40, // [40:57] is the sub-list for method output_type
+	23, // [23:40] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_bulwark_v1_council_proto_init() }
@@ -3794,7 +3990,7 @@ func file_bulwark_v1_council_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_bulwark_v1_council_proto_rawDesc), len(file_bulwark_v1_council_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   47,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
