@@ -89,6 +89,7 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [runbooks](runbooks.md): The key ceremony and the rehearsed procedures
 - [audit](audit.md): Reading the log without trusting or slowing members
 - [mirror](mirror.md): Auditing without the council
+- [mirror-updates](mirror-updates.md): Which files an update of a large mirror checks
 - [shards](shards.md): Replaying the log on many machines without a coordinator
 - [export-integrity](export-integrity.md): Exports that are complete, or say that they are not
 - [pin-age](pin-age.md): An age limit on every client's `council.json`, and audits without a confirmation

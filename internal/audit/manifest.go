@@ -40,7 +40,7 @@ type manifest struct {
 	// TailCommittedAt is the wall time at which the last block was new, which differs from its own time in a log
 	// that is ahead of the clocks. It is zero if that is unknown, as in version 1.
 	TailCommittedAt time.Time `json:"tail_committed_at,omitzero"`
-	// Segments has the SHA-256 of each verified segment file, by name.
+	// Segments has the SHA-256 of the newest segment files, by name. The file digestsName has the others.
 	Segments map[string]certificate.Hash `json:"segments,omitempty"`
 	// Snapshots has the digest of each snapshot, by the index of the entry that certifies it.
 	Snapshots map[uint64]certificate.Hash `json:"snapshots,omitempty"`

@@ -28,6 +28,10 @@ type Mirror struct {
 	// attemptedInterval is the last snapshot interval for which updateSnapshots has run.
 	attemptedInterval uint64
 	schedule          recheckSchedule
+	// scrub is the plan of the last check of the files, until a pass has left no damage.
+	scrub          *scrubPlan
+	checksAllFiles bool
+	suspectIndex   *uint64
 	// writer continues the active segment. It is nil until the files have been checked.
 	writer *logstore.CopyWriter
 	// damagedPaths has the segments that failed the last check.
@@ -82,7 +86,7 @@ func (m *Mirror) closeWriter() {
 }
 
 // Update extends the mirror to a current tip. The first call, and later ones from
-// time to time, check every file and fetch the missing or changed ones again.
+// time to time, check the files of a scrubPlan, and fetch the missing or changed ones again.
 func (m *Mirror) Update(ctx context.Context, onProgress ProgressFunc) (*MirrorResult, error) {
 	for attemptCount := 1; ; attemptCount++ {
 		result, err := m.runPassWithSalvage(ctx, onProgress)
@@ -91,7 +95,7 @@ func (m *Mirror) Update(ctx context.Context, onProgress ProgressFunc) (*MirrorRe
 			if err := m.updateSnapshots(ctx, result.EntryCount); err != nil && ctx.Err() == nil {
 				m.reader.config.OnWarning(fmt.Errorf("the log is copied, but not all of its snapshots are computed: %w", err))
 			}
-			return result, context.Cause(ctx)
+			return result, errors.Join(m.finishScrub(result.EntryCount), context.Cause(ctx))
 		}
 		m.closeWriter()
 		if errors.Is(err, errRetiredForgery) {
@@ -223,6 +227,9 @@ func (m *Mirror) loadManifest() (err error) {
 }
 
 func (m *Mirror) saveManifest() error {
+	if err := m.spillDigests(); err != nil {
+		return err
+	}
 	return m.manifest.save(m.directory, m.reader.config.Council())
 }
 

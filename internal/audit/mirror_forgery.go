@@ -70,13 +70,17 @@ func (m *Mirror) discardForgedFiles(ctx context.Context) error {
 
 // listStoredFiles omits the damaged segments, which repairFiles replaces.
 func (m *Mirror) listStoredFiles(ctx context.Context) (files []storedFile, err error) {
-	ranges, segments, failures, err := m.verifySegments(ctx)
+	ranges, err := logstore.ListSegmentFiles(logstore.GetSegmentsPath(m.directory))
 	if err != nil {
 		return nil, err
 	}
-	for i, segment := range segments {
-		if failures[i] == nil {
-			path := filepath.Join(logstore.GetSegmentsPath(m.directory), ranges[i].FileName())
+	checks, err := m.checkSegments(ctx, ranges, nil)
+	if err != nil {
+		return nil, err
+	}
+	for _, segment := range checks {
+		if segment.err == nil {
+			path := filepath.Join(logstore.GetSegmentsPath(m.directory), segment.FileName())
 			files = append(files, storedFile{path, getPositionAfterCopy(&segment.Parent), getPositionAfter(&segment.Last)})
 		}
 	}

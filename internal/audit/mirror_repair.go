@@ -8,8 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-
-	"golang.org/x/sync/errgroup"
+	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/ledger/logstore"
@@ -19,19 +18,25 @@ func (m *Mirror) warnOfDamage(index uint64, cause error) {
 	m.reader.config.OnWarning(fmt.Errorf("the mirror is damaged from index %d, and is being repaired: %w", index, cause))
 }
 
-// repairFiles checks every file, fills the gaps before the intact segments and the active file, and opens m.writer.
+// repairFiles checks the files of a scrubPlan, fills the gaps before the intact segments and the active file, and opens m.writer.
 // It passes the error of each gap to onGap, which returns nil to leave that gap open.
 func (m *Mirror) repairFiles(ctx context.Context, tip *certificate.Header, onGap func(error) error) error {
 	m.closeWriter()
-	intact, err := m.listIntactSegments(ctx)
+	m.scrub = m.loadScrubPlan()
+	ranges, err := logstore.ListSegmentFiles(logstore.GetSegmentsPath(m.directory))
 	if err != nil {
 		return err
 	}
-	m.checkSnapshots()
-	clear(m.manifest.Segments)
-	for _, segment := range intact {
-		m.manifest.Segments[segment.FileName()] = segment.Digest
+	checks, err := m.checkSegments(ctx, ranges, m.selectSegments(ranges))
+	if err != nil {
+		return err
 	}
+	intact, err := m.listIntactSegments(checks)
+	if err != nil {
+		return err
+	}
+	m.checkSnapshots(m.selectSnapshots(checks))
+	m.updateDigests(checks)
 	last, err := m.findFirstParent(ctx, tip, intact)
 	if err != nil {
 		return err
@@ -39,8 +44,9 @@ func (m *Mirror) repairFiles(ctx context.Context, tip *certificate.Header, onGap
 	if err := errors.Join(onGap(m.storeStartFiles(ctx, tip, &last)), m.saveManifest()); err != nil {
 		return err
 	}
-	for _, segment := range intact {
-		if segment.Parent != last {
+	// Both neighbours of every gap are checked, so they have their headers.
+	for i, segment := range intact {
+		if segment.isChecked && (i == 0 || intact[i-1].isChecked) && segment.Parent != last {
 			if err := onGap(m.fillGap(ctx, tip, &last, &segment.Parent)); err != nil {
 				return err
 			}
@@ -60,45 +66,26 @@ func (m *Mirror) repairFiles(ctx context.Context, tip *certificate.Header, onGap
 	return nil
 }
 
-// verifySegments returns the range of each segment file, and at the same index its description or its failure.
-func (m *Mirror) verifySegments(ctx context.Context) (ranges []logstore.SegmentRange, segments []logstore.SegmentFile, failures []error, err error) {
-	if ranges, err = logstore.ListSegmentFiles(logstore.GetSegmentsPath(m.directory)); err != nil {
-		return nil, nil, nil, err
-	}
-	segments, failures = make([]logstore.SegmentFile, len(ranges)), make([]error, len(ranges))
-	var group errgroup.Group
-	group.SetLimit(m.reader.config.WorkerCount)
-	for i := 0; i < len(ranges) && ctx.Err() == nil; i++ {
-		group.Go(func() error {
-			segments[i], failures[i] = logstore.VerifySegmentFile(m.directory, ranges[i], m.reader.layout, m.verifyQC)
-			return nil
-		})
-	}
-	return ranges, segments, failures, errors.Join(group.Wait(), context.Cause(ctx))
-}
-
 // listIntactSegments leaves a damaged file in place until its replacement is complete.
-func (m *Mirror) listIntactSegments(ctx context.Context) (intact []logstore.SegmentFile, err error) {
-	ranges, segments, failures, err := m.verifySegments(ctx)
-	if err != nil {
-		return nil, err
-	}
+func (m *Mirror) listIntactSegments(checks []segmentCheck) (intact []segmentCheck, err error) {
 	var end logstore.Position
-	m.damagedPaths = nil
-	for i, segment := range segments {
-		if ranges[i].Start.BlockCount < end.BlockCount {
-			return nil, m.explainConflict(ranges[i].Start.BlockCount,
-				fmt.Errorf("%s overlaps the segment before it; remove the one that does not belong to this mirror", ranges[i].FileName()))
+	m.damagedPaths, intact = nil, make([]segmentCheck, 0, len(checks))
+	for _, segment := range checks {
+		if segment.Start.BlockCount < end.BlockCount {
+			return nil, m.explainConflict(segment.Start.BlockCount,
+				fmt.Errorf("%s overlaps the segment before it; remove the one that does not belong to this mirror", segment.FileName()))
 		}
-		if ranges[i].Start != end && ranges[i].Start.BlockCount != m.manifest.StartHeight {
+		if segment.Start != end && segment.Start.BlockCount != m.manifest.StartHeight {
 			m.warnOfDamage(end.LogSize, errors.New("a segment is missing"))
 		}
-		end = ranges[i].End
-		if damage, isDamage := errors.AsType[*logstore.CopyError](failures[i]); isDamage {
+		end = segment.End
+		if damage, isDamage := errors.AsType[*logstore.CopyError](segment.err); isDamage {
 			m.warnOfDamage(damage.Index, damage)
-			m.damagedPaths = append(m.damagedPaths, filepath.Join(logstore.GetSegmentsPath(m.directory), ranges[i].FileName()))
-		} else if failures[i] != nil {
-			return nil, failures[i]
+			path := filepath.Join(logstore.GetSegmentsPath(m.directory), segment.FileName())
+			m.damagedPaths = append(m.damagedPaths, path)
+			_ = os.Chtimes(path, time.Time{}, time.Now()) // so that every update checks it until it is repaired; if this fails, its turn does
+		} else if segment.err != nil {
+			return nil, segment.err
 		} else {
 			intact = append(intact, segment)
 		}
@@ -109,7 +96,7 @@ func (m *Mirror) listIntactSegments(ctx context.Context) (intact []logstore.Segm
 // fillGapBeforeActive writes the segments between the header previous and the active file, and returns the
 // header that the active file must follow, also if the gap is unreadable. A CopyWriter truncates any other active file.
 func (m *Mirror) fillGapBeforeActive(ctx context.Context, tip, previous *certificate.Header) (certificate.Header, error) {
-	parent, _, err := logstore.ReadActiveBounds(m.directory, m.reader.layout, m.verifyQC)
+	parent, err := logstore.ReadActiveParent(m.directory, m.reader.layout, m.verifyQC)
 	intactHeight := getPositionAfterCopy(previous).Height
 	if err == nil && getPositionAfterCopy(&parent).Height <= intactHeight {
 		parent, err = m.fetchActiveParent(ctx, tip, intactHeight)

@@ -16,9 +16,9 @@ import (
 func (m *Mirror) getIntervalBits() uint8 { return m.reader.layout.SnapshotIntervalBits() }
 
 // checkSnapshots forgets the damaged snapshots, so that they are computed again.
-func (m *Mirror) checkSnapshots() {
-	for index, digest := range m.manifest.Snapshots {
-		if _, err := readSnapshot(m.directory, index, digest); err != nil {
+func (m *Mirror) checkSnapshots(digestIndexes []uint64) {
+	for _, index := range digestIndexes {
+		if _, err := readSnapshot(m.directory, index, m.manifest.Snapshots[index]); err != nil {
 			m.warnOfDamage(index, err)
 			delete(m.manifest.Snapshots, index)
 			m.attemptedInterval, m.manifest.HasStartSnapshots = 0, false

@@ -32,7 +32,7 @@ func (m *Mirror) selectStart(ctx context.Context, tip *certificate.Header) error
 }
 
 // findFirstParent returns the header before the mirror's first block, which is zero at the genesis.
-func (m *Mirror) findFirstParent(ctx context.Context, tip *certificate.Header, intact []logstore.SegmentFile) (certificate.Header, error) {
+func (m *Mirror) findFirstParent(ctx context.Context, tip *certificate.Header, intact []segmentCheck) (certificate.Header, error) {
 	height := m.manifest.StartHeight
 	switch {
 	case height == 0:
@@ -40,7 +40,7 @@ func (m *Mirror) findFirstParent(ctx context.Context, tip *certificate.Header, i
 	case len(intact) > 0 && intact[0].Start.BlockCount == height:
 		return intact[0].Parent, nil
 	}
-	if parent, _, err := logstore.ReadActiveBounds(m.directory, m.reader.layout, m.verifyQC); err != nil || getPositionAfterCopy(&parent).Height == height {
+	if parent, err := logstore.ReadActiveParent(m.directory, m.reader.layout, m.verifyQC); err != nil || getPositionAfterCopy(&parent).Height == height {
 		return parent, err
 	}
 	found, err := m.reader.readChunk(ctx, tip, height, height+1, readMode{keepsFrames: true, salvaged: m.salvaged})

@@ -100,6 +100,7 @@ type Reader struct {
 	// chunkEntryCount is the intended size of a chunk.
 	chunkEntryCount float64
 	reportBacklog   int
+	scrubEntryCount uint64
 	// archiveLagLimit is the number of entries before the tip that a working archive may lack.
 	archiveLagLimit uint64
 	archiveWarning  sync.Once
@@ -141,7 +142,7 @@ func NewReader(config Config) *Reader {
 	}
 	return &Reader{
 		config: config, chunkEntryCount: defaultChunkEntryCount, archiveLagLimit: 2 << logstore.DefaultLayout.SegmentBits,
-		staleWarning: rate.Sometimes{Interval: time.Minute}, readClock: time.Now, reportBacklog: defaultReportBacklog,
+		staleWarning: rate.Sometimes{Interval: time.Minute}, readClock: time.Now, reportBacklog: defaultReportBacklog, scrubEntryCount: defaultScrubEntryCount,
 		failureCounts: make(map[string]int), layout: cmp.Or(config.Layout, logstore.DefaultLayout), turn: rand.IntN(certificate.MaxMemberCount), site: config.Site,
 		councilUpdatedAt: time.Now(), hedgeDelays: initialHedgeDelays, maxLogLead: defaultMaxLogLead, progressTimeout: defaultProgressTimeout,
 	}

@@ -60,6 +60,11 @@ func OpenSource(path string, council *certificate.Council) (*Source, error) {
 	return openSource(path, council, logstore.DefaultLayout)
 }
 
+// OpenSourceWithLayout is OpenSource for a log that the lab has written with small segments.
+func OpenSourceWithLayout(path string, council *certificate.Council, layout logstore.Layout) (*Source, error) {
+	return openSource(path, council, layout)
+}
+
 func openSource(path string, council *certificate.Council, layout logstore.Layout) (*Source, error) {
 	// The objects of an archive are under the council's ID.
 	if info, err := os.Stat(filepath.Join(path, council.ID().String())); err == nil && info.IsDir() {

@@ -18,14 +18,16 @@ const mirrorFollowInterval = 2 * time.Second
 func newAuditMirrorCommand() *cobra.Command {
 	var flags readerFlags
 	var outputPath string
-	var shouldFollow bool
+	var shouldFollow, checksAll bool
+	var suspectIndex uint64
 	command := &cobra.Command{
 		Use:   "mirror --out DIRECTORY",
 		Short: "Keep a verified copy of the log, for audits without the council",
 		Long: `Copy the log, its membership changes and its latest checkpoint to a directory, and
-verify all of it. Running the command again checks every file, repairs those that
-are missing or changed, and adds what is new. The other audit commands read the
-directory with --source, also while it is being updated.`,
+verify all of it. Running the command again adds what is new, and repairs the files that
+are missing or have been modified. It also checks a million of the older entries in
+turn; --check-all checks all of them. The other audit commands read the directory with
+--source, also while it is being updated.`,
 		Args: cobra.NoArgs,
 		RunE: flags.wrapRun(func(command *cobra.Command, reader *audit.Reader) error {
 			mirror, err := reader.OpenMirror(outputPath)
@@ -33,6 +35,12 @@ directory with --source, also while it is being updated.`,
 				return err
 			}
 			defer mirror.Close()
+			if checksAll {
+				mirror.CheckAllFiles()
+			}
+			if command.Flags().Changed("check-index") {
+				mirror.CheckIndex(suspectIndex)
+			}
 			return repeatUpdate(command, shouldFollow, mirrorFollowInterval, mirror.Update, func(result *audit.MirrorResult) error {
 				return printResult(command, result, func(output io.Writer) {
 					fmt.Fprintf(output, "%s holds %d entries with root %s, and is complete up to %s.\n", outputPath, result.EntryCount, result.Root, formatTime(result.TipTime))
@@ -47,6 +55,8 @@ directory with --source, also while it is being updated.`,
 	flags.addTo(command)
 	command.Flags().Var((*filePathValue)(&outputPath), "out", "the `directory` of the mirror")
 	command.Flags().BoolVar(&shouldFollow, "follow", false, "keep copying new entries until interrupted")
+	command.Flags().BoolVar(&checksAll, "check-all", false, "first verify every stored file, and repair the damaged ones")
+	command.Flags().Uint64Var(&suspectIndex, "check-index", 0, "also verify and repair the files that hold the entry at this `index`")
 	requireFlags(command, "out")
 	return command
 }

@@ -49,8 +49,8 @@ func (f *sourceFlag) runOnSource(command *cobra.Command, council *councilFlags, 
 		defer source.Close()
 		err = run(audit.NewReader(audit.Config{Source: source, WorkerCount: workerCount, OnWarning: func(err error) { printAuditWarning(command, err) }}))
 	}
-	if _, isFault := errors.AsType[*audit.Fault](err); isFault {
-		return fmt.Errorf("%w\n`bulwark audit mirror` repairs a mirror", err)
+	if fault, isFault := errors.AsType[*audit.Fault](err); isFault {
+		return fmt.Errorf("%w\n`bulwark audit mirror` repairs a mirror; for a large one, add --check-index %d", err, fault.Index)
 	}
 	return explainAuditError(err)
 }

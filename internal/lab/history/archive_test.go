@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -65,25 +66,32 @@ func runMembers(t *testing.T, directory string, id certificate.MemberID) string 
 // runSelectedMembers is runMembers for runningIDs.
 func runSelectedMembers(t *testing.T, directory string, id certificate.MemberID, runningIDs ...certificate.MemberID) string {
 	messages := require.Value(os.Create(filepath.Join(t.TempDir(), "messages")))
-	var members sync.WaitGroup
-	t.Cleanup(func() { members.Wait(); require.NoError(t, messages.Close()) })
+	t.Cleanup(func() { require.NoError(t, messages.Close()) })
 	for _, current := range runningIDs {
 		options := member.Options{
-			Directory: provision.GetMemberPath(directory, current), Logger: slog.New(slog.DiscardHandler),
-			Ledger: ledger.Options{Store: logstore.Options{Layout: smallLayout}, SnapshotLag: 3 << smallLayout.SegmentBits},
+			Directory: provision.GetMemberPath(directory, current),
+			Ledger:    ledger.Options{Store: logstore.Options{Layout: smallLayout}, SnapshotLag: 3 << smallLayout.SegmentBits},
 
 			StorageTaskInterval: 100 * time.Millisecond,
 		}
 		if current == id {
 			options.Logger = slog.New(slog.NewTextHandler(messages, nil))
 		}
-		members.Go(func() {
-			if err := member.Run(t.Context(), options); err != nil {
-				t.Errorf("member %d: %v", current, err)
-			}
-		})
+		startMember(t, options)
 	}
 	return messages.Name()
+}
+
+// startMember runs a member until the end of the test.
+func startMember(t testing.TB, options member.Options) {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() {
+		if err := member.Run(t.Context(), options); err != nil {
+			t.Errorf("member %s: %v", options.Directory, err)
+		}
+	})
 }
 
 func countMessages(path, message string) int {

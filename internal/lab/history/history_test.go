@@ -29,7 +29,7 @@ func generateCouncil(t *testing.T, memberCount int, options Options) string {
 	return directory
 }
 
-func openLedger(t *testing.T, directory string, id certificate.MemberID, layout logstore.Layout) (*ledger.Ledger, *memberdir.Directory) {
+func openLedger(t testing.TB, directory string, id certificate.MemberID, layout logstore.Layout) (*ledger.Ledger, *memberdir.Directory) {
 	member, err := memberdir.Load(provision.GetMemberPath(directory, id))
 	require.NoError(t, err)
 	// A SnapshotLag of 1 forbids a replay from genesis.

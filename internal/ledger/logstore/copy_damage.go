@@ -22,13 +22,13 @@ func checkReadable(stopReason error) error {
 	return nil
 }
 
-// readValidFrames adds the frames of file up to the first invalid one.
-func (s *frameScan) readValidFrames(file disk.File, verifyQC VerifyQCFunc) error {
+// readValidFrames adds the frames of file up to endHeight or the first invalid one.
+func (s *frameScan) readValidFrames(file disk.File, endHeight uint64, verifyQC VerifyQCFunc) error {
 	reader, err := newFileReader(file)
 	if err != nil {
 		return err
 	}
-	return checkReadable(s.readFrames(reader, maxLogSize, verifyQC))
+	return checkReadable(s.readFrames(reader, endHeight, verifyQC))
 }
 
 // preserveSuffix copies the bytes after the valid frames to a new file. They may be the last copy of intact frames.

@@ -18,7 +18,7 @@ func (unreadableActive) ReadAt([]byte, int64) (int, error) { return 0, syscall.E
 
 func TestReadErrorIsNotTheEndOfACopy(t *testing.T) {
 	scan := newFrameScan(smallLayout)
-	if err := scan.readValidFrames(unreadableActive{}, nil); !errors.Is(err, syscall.EIO) {
+	if err := scan.readValidFrames(unreadableActive{}, maxLogSize, nil); !errors.Is(err, syscall.EIO) {
 		t.Errorf("readValidFrames returned %v, expected EIO", err)
 	}
 }

@@ -57,13 +57,23 @@ func GetActivePath(directory string) string { return filepath.Join(directory, ac
 // ReadActiveBounds returns the header before the valid frames of the active file of the
 // copy in directory, and their last header. Both are zero if it has no valid frame.
 func ReadActiveBounds(directory string, layout Layout, verifyQC VerifyQCFunc) (parent, last certificate.Header, err error) {
+	return readActiveBounds(directory, layout, maxLogSize, verifyQC)
+}
+
+// ReadActiveParent returns the first result of ReadActiveBounds, and reads only one frame.
+func ReadActiveParent(directory string, layout Layout, verifyQC VerifyQCFunc) (certificate.Header, error) {
+	parent, _, err := readActiveBounds(directory, layout, 1, verifyQC)
+	return parent, err
+}
+
+func readActiveBounds(directory string, layout Layout, endHeight uint64, verifyQC VerifyQCFunc) (parent, last certificate.Header, err error) {
 	file, err := disk.OS{}.OpenFile(GetActivePath(directory), os.O_RDWR|os.O_CREATE)
 	if err != nil {
 		return parent, last, err
 	}
 	defer func() { _ = file.Close() }() // nothing is written
 	scan := newFrameScan(layout)
-	if err := scan.readValidFrames(file, verifyQC); err != nil || scan.last == nil {
+	if err := scan.readValidFrames(file, endHeight, verifyQC); err != nil || scan.last == nil {
 		return parent, last, err
 	}
 	return scan.parent, scan.last.Last, nil
@@ -104,7 +114,7 @@ func NewCopyWriter(directory string, layout Layout, parent certificate.Header, v
 		return nil, err
 	}
 	if verifyQC != nil {
-		if err = w.scan.readValidFrames(w.file, verifyQC); w.scan.parent != parent {
+		if err = w.scan.readValidFrames(w.file, maxLogSize, verifyQC); w.scan.parent != parent {
 			w.scan = newFrameScan(layout)
 		}
 		if err == nil {

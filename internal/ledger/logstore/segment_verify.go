@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/disk"
@@ -47,28 +48,58 @@ func (s *frameScan) add(frame CopiedFrame) {
 	s.digest.Write(frame.encoded)
 }
 
-// readFrames adds the frames of reader up to endHeight, and stops with the first error.
+// readFrames adds the frames of reader up to endHeight, and stops with the first error. It may read further.
 func (s *frameScan) readFrames(reader io.Reader, endHeight uint64, verifyQC VerifyQCFunc) error {
 	var uncertified uncertifiedRun
-	for s.index.End.BlockCount < endHeight {
-		data, err := ReadFrame(reader)
-		if err != nil {
+	var batch []verifiedFrame
+	for batchSize := 1; s.index.End.BlockCount < endHeight; batch = batch[1:] {
+		if len(batch) == 0 {
+			batch = readVerifiedFrames(reader, batchSize, verifyQC)
+			batchSize = min(2*batchSize, scanBatchSize)
+		}
+		next := &batch[0]
+		if next.err != nil {
+			return next.err
+		}
+		if err := errors.Join(s.layout.checkBoundaries(s.last, next.Frame), uncertified.addFrame(next.Frame, len(next.encoded))); err != nil {
 			return err
 		}
-		frame, err := ParseFrame(data)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(frame.VerifyChain(), s.layout.checkBoundaries(s.last, frame), uncertified.addFrame(frame, len(data))); err != nil {
-			return err
-		}
-		copied, err := NewCopiedFrame(frame, data, verifyQC)
-		if err != nil {
-			return err
-		}
-		s.add(copied)
+		s.add(next.CopiedFrame)
 	}
 	return nil
+}
+
+type verifiedFrame struct {
+	CopiedFrame
+	err error
+}
+
+// readVerifiedFrames reads at most maxCount frames, or about 8 MiB, and verifies them in parallel. A failed read ends the result.
+func readVerifiedFrames(reader io.Reader, maxCount int, verifyQC VerifyQCFunc) []verifiedFrame {
+	batch := make([]verifiedFrame, 0, maxCount)
+	var group sync.WaitGroup
+	defer group.Wait()
+	for byteCount := 0; len(batch) < maxCount && byteCount < MaxFrameSize/4; {
+		data, err := ReadFrame(reader)
+		batch, byteCount = append(batch, verifiedFrame{err: err}), byteCount+len(data)
+		if err != nil {
+			break
+		}
+		next := &batch[len(batch)-1]
+		group.Go(func() { next.CopiedFrame, next.err = verifyCopiedFrame(data, verifyQC) })
+	}
+	return batch
+}
+
+func verifyCopiedFrame(data []byte, verifyQC VerifyQCFunc) (CopiedFrame, error) {
+	frame, err := ParseFrame(data)
+	if err == nil {
+		err = frame.VerifyChain()
+	}
+	if err != nil {
+		return CopiedFrame{}, err
+	}
+	return NewCopiedFrame(frame, data, verifyQC)
 }
 
 // finish returns the encoded index, and the description of the file that it completes.
@@ -96,7 +127,7 @@ func VerifySegmentFile(directory string, segment SegmentRange, layout Layout, ve
 		return SegmentFile{}, &CopyError{max(scan.index.End.LogSize, segment.Start.LogSize), path, err}
 	}
 	expectedIndex, result := scan.finish()
-	storedIndex, err := io.ReadAll(io.LimitReader(reader, int64(len(expectedIndex))+1))
+	storedIndex, err := io.ReadAll(io.NewSectionReader(reader, scan.index.getDataSize(), int64(len(expectedIndex))+1))
 	if err != nil || result.SegmentRange != segment || !bytes.Equal(storedIndex, expectedIndex) {
 		return SegmentFile{}, &CopyError{segment.Start.LogSize, path, fmt.Errorf("%w: its index or its name does not match its frames", ErrDamaged)}
 	}
