@@ -49,6 +49,9 @@ type issuedToken struct {
 }
 
 func (c *sessionCache) find(signer Signer, isSkewed bool) (*session, error) {
+	if granted, ok := signer.(*grantedSigner); ok {
+		return granted.session, nil
+	}
 	key, err := certificate.GetSignerKey(signer)
 	if err != nil {
 		return nil, err

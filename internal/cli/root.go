@@ -61,7 +61,7 @@ func newRootCommand() *cobra.Command {
 		newNotifyCommand(), newProxyCommand(), newRedeemCommand(), newRequestCommand(), newReviewCommand(), newRevokeCommand(), newSignCommand(), newVerifyCommand())
 	addGroup(root, "Governance:", newGovernanceCommand(), newPolicyCommand(), newPrincipalsCommand(), newResourcesCommand(), newRetentionCommand())
 	addGroup(root, "Audit:", newAuditCommand(), newEvidenceCommand())
-	addGroup(root, "Operations:", newConsoleCommand(), newCouncilCommand(), newDoctorCommand(), newMemberCommand(), newStatusCommand(), newVersionCommand())
+	addGroup(root, "Operations:", newConsoleCommand(), newCouncilCommand(), newDoctorCommand(), newMemberCommand(), newPortalCommand(), newStatusCommand(), newVersionCommand())
 	addGroup(root, "Local test councils:", newDemoCommand(), newDevCommand(), newInitCommand())
 	return root
 }

@@ -34,7 +34,7 @@ type browser struct {
 
 // startBrowser skips the test if there is no Chromium, unless BULWARK_TEST_CHROMIUM names one.
 // It makes the test parallel, since most of its time is spent waiting for the page's timers.
-func startBrowser(t *testing.T) browser {
+func startBrowser(t *testing.T, extraOptions ...chromedp.ExecAllocatorOption) browser {
 	t.Helper()
 	t.Parallel()
 	path, err := exec.LookPath(cmp.Or(os.Getenv("BULWARK_TEST_CHROMIUM"), "chromium"))
@@ -45,6 +45,7 @@ func startBrowser(t *testing.T) browser {
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.WindowSize(1280, 900), chromedp.DisableGPU,
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.WSURLReadTimeout(time.Minute))
+	options = append(options, extraOptions...)
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox)
 	}
@@ -189,7 +190,7 @@ func (b browser) checkLayout(name string) {
 	}
 	if directory := os.Getenv("BULWARK_TEST_SCREENSHOTS"); directory != "" {
 		capture := chromedp.FullScreenshot(100)
-		if b.evaluate("document.getElementById('details').open") == "true" {
+		if b.evaluate("document.querySelector('dialog[open]') !== null") == "true" {
 			capture = chromedp.CaptureScreenshot()
 		}
 		path := filepath.Join(directory, strings.ReplaceAll(b.t.Name(), "/", "-")+"-"+name+".png")

@@ -1,6 +1,8 @@
 // Package console serves a read-only web page about a council to the user's own
 // browser. The page holds no key: this process reads with the user's key, and
 // forwards only entries whose certificates it has verified.
+//
+// A Portal serves the same page to many people, and lets them sign with passkeys.
 package console
 
 import (
@@ -65,10 +67,26 @@ func Listen(address string, councilClient *client.Client, signer client.Signer, 
 	if err != nil {
 		return nil, err
 	}
-	finalViews, _ := lru.New[uint64, entryView](cachedViewCount) // the sizes are positive
-	diffs, _ := lru.New[uint64, cachedDiff](cachedDiffCount)
-	decisions, _ := lru.New[certificate.RequestKey, *client.Result](cachedDecisionCount)
-	return &Console{councilClient, signer, listener, rand.Text(), &monitor{client: councilClient, signer: signer}, commandFlags, finalViews, diffs, decisions}, nil
+	c := newConsole(councilClient, signer, &monitor{client: councilClient, findSigner: func() client.Signer { return signer }}, 1)
+	c.listener, c.secret, c.commandFlags = listener, rand.Text(), commandFlags
+	return c, nil
+}
+
+// newConsole returns the part of a Console that answers the page's calls. cacheDivisor divides the sizes of its caches.
+func newConsole(councilClient *client.Client, signer client.Signer, monitor *monitor, cacheDivisor int) *Console {
+	c := &Console{client: councilClient, signer: signer, monitor: monitor}
+	c.finalViews, _ = lru.New[uint64, entryView](cachedViewCount / cacheDivisor) // the sizes are positive
+	c.diffs, _ = lru.New[uint64, cachedDiff](cachedDiffCount / cacheDivisor)
+	c.decisions, _ = lru.New[certificate.RequestKey, *client.Result](cachedDecisionCount / cacheDivisor)
+	return c
+}
+
+// newFileServer serves the page's own code, which holds no data.
+func newFileServer() http.Handler {
+	static, _ := fs.Sub(staticFiles, "static") // the name is valid
+	files := http.NewServeMux()
+	files.Handle("GET /", http.FileServerFS(static))
+	return files
 }
 
 // URL returns the address of the page. Whoever has it can read as the user.
@@ -76,13 +94,7 @@ func (c *Console) URL() string { return "http://" + c.listener.Addr().String() +
 
 // Serve polls the council and serves the page until ctx ends.
 func (c *Console) Serve(ctx context.Context) error {
-	static, err := fs.Sub(staticFiles, "static")
-	if err != nil {
-		return err
-	}
-	mux := c.newAPIRoutes()
-	files := http.NewServeMux()
-	files.Handle("GET /", http.FileServerFS(static))
+	mux, files := c.newAPIRoutes(), newFileServer()
 	mux.Handle("GET /", files)
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -102,7 +114,7 @@ func (c *Console) Serve(ctx context.Context) error {
 
 func (c *Console) newAPIRoutes() *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.Handle("GET /api/overview", serveJSON(newReadContext, func(*http.Request) (any, error) { return c.monitor.getOverview(), nil }))
+	mux.Handle("GET /api/overview", serveJSON(newReadContext, func(*http.Request) (any, error) { return c.monitor.getOverview(c.signer.Principal()), nil }))
 	mux.Handle("GET /api/pending", serveJSON(newListingContext, c.listPending))
 	mux.Handle("GET /api/search", serveJSON(newReadContext, c.searchEntries))
 	mux.Handle("GET /api/entries/{index}", serveJSON(newReadContext, c.describeEntry))
@@ -115,14 +127,7 @@ func (c *Console) newAPIRoutes() *http.ServeMux {
 func (c *Console) requireSecret(next, files http.Handler) http.Handler {
 	next = http.StripPrefix("/"+c.secret, next)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		header := writer.Header()
-		header.Set("Content-Security-Policy", contentSecurityPolicy)
-		header.Set("Cross-Origin-Resource-Policy", "same-origin")
-		header.Set("Cross-Origin-Opener-Policy", "same-origin")
-		header.Set("Referrer-Policy", "no-referrer")
-		header.Set("X-Content-Type-Options", "nosniff")
-		header.Set("Cache-Control", "no-store")
-
+		setSecurityHeaders(writer.Header())
 		secret, rest, hasSlash := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
 		site := request.Header.Get("Sec-Fetch-Site")
 		// A link in a chat or a ticket may open the page, which has no data, and which its opener cannot read.
@@ -138,6 +143,15 @@ func (c *Console) requireSecret(next, files http.Handler) http.Handler {
 		}
 		next.ServeHTTP(writer, request)
 	})
+}
+
+func setSecurityHeaders(header http.Header) {
+	header.Set("Content-Security-Policy", contentSecurityPolicy)
+	header.Set("Cross-Origin-Resource-Policy", "same-origin")
+	header.Set("Cross-Origin-Opener-Policy", "same-origin")
+	header.Set("Referrer-Policy", "no-referrer")
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Cache-Control", "no-store")
 }
 
 func newReadContext(parent context.Context) (context.Context, context.CancelFunc) {

@@ -62,7 +62,8 @@ func (o *observation) dropHeaderFromBeforeQuorumLoss(membership *certificate.Mem
 // monitor polls the council, and keeps the recent history.
 type monitor struct {
 	client *client.Client
-	signer client.Signer
+	// findSigner returns the key with which to poll, or nil to skip a poll.
+	findSigner func() client.Signer
 
 	mutex   sync.Mutex
 	latest  observation
@@ -74,11 +75,17 @@ func (m *monitor) run(ctx context.Context) {
 	defer ticker.Stop()
 	var current observation
 	for pollCount := 0; ctx.Err() == nil; pollCount++ {
-		previous := current.header
-		m.poll(ctx, &current, pollCount%evidencePeriod == 0 || !current.hasEvidence)
+		signer, previous := m.findSigner(), current.header
+		if signer != nil {
+			m.poll(ctx, signer, &current, pollCount%evidencePeriod == 0 || !current.hasEvidence)
+		}
 		m.mutex.Lock()
+		if signer == nil { // the page waits for a new sample, and shows no old one as current
+			current, m.samples = observation{}, nil
+		} else {
+			m.samples = append(m.samples[max(0, len(m.samples)+1-sampleCount):], newSample(previous, current))
+		}
 		m.latest = current
-		m.samples = append(m.samples[max(0, len(m.samples)+1-sampleCount):], newSample(previous, current))
 		m.mutex.Unlock()
 		select {
 		case <-ticker.C:
@@ -88,15 +95,15 @@ func (m *monitor) run(ctx context.Context) {
 }
 
 // poll updates current. A read that fails shows on the page as missing data.
-func (m *monitor) poll(ctx context.Context, current *observation, listsEvidence bool) {
+func (m *monitor) poll(ctx context.Context, signer client.Signer, current *observation, listsEvidence bool) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	current.startedAt = time.Now()
 	var group sync.WaitGroup
-	group.Go(func() { current.statuses = m.client.Status(ctx, m.signer) })
+	group.Go(func() { current.statuses = m.client.Status(ctx, signer) })
 	group.Go(func() { current.header, _ = m.client.GetLatestHeader(ctx) })
 	if listsEvidence {
-		if evidence, err := m.client.ListEvidence(ctx, m.signer); err == nil {
+		if evidence, err := m.client.ListEvidence(ctx, signer); err == nil {
 			current.evidence, current.hasEvidence = evidence, true
 		}
 	}
@@ -134,12 +141,12 @@ func findMedian(values []float64) *float64 {
 	return &values[len(values)/2]
 }
 
-func (m *monitor) getOverview() *overview {
+func (m *monitor) getOverview(principal string) *overview {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	view := newOverview(m.client.Council(), m.latest)
 	// The monotonic clock may stand still while the machine sleeps, and the wall clock may step back.
 	view.AgeMilliseconds = max(time.Since(m.latest.startedAt), time.Since(m.latest.startedAt.Round(0))).Milliseconds()
-	view.Principal, view.Samples = codec.EscapeText(m.signer.Principal()), append([]sample{}, m.samples...)
+	view.Principal, view.Samples = codec.EscapeText(principal), append([]sample{}, m.samples...)
 	return view
 }

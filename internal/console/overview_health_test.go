@@ -24,12 +24,12 @@ func TestOverviewCountsOnlyReadyMembersAndShowsGaps(t *testing.T) {
 
 func TestHeaderFromBeforeQuorumLossIsNotDeciding(t *testing.T) {
 	apitest.Run(t, 4, func(t *testing.T, council *apitest.Council) {
-		m := &monitor{client: council.Connect(client.Options{}), signer: apitest.NewSigner("auditor-0")}
+		m := &monitor{client: council.Connect(client.Options{})}
 		checkOverview := func(expectedMargin int, isDeciding bool) {
 			t.Helper()
-			m.poll(t.Context(), &m.latest, false)
-			require.Equal(t, "FaultMargin", m.getOverview().FaultMargin, expectedMargin)
-			require.Equal(t, "IsDeciding", m.getOverview().IsDeciding, isDeciding)
+			m.poll(t.Context(), apitest.NewSigner("auditor-0"), &m.latest, false)
+			require.Equal(t, "FaultMargin", m.getOverview("auditor-0").FaultMargin, expectedMargin)
+			require.Equal(t, "IsDeciding", m.getOverview("auditor-0").IsDeciding, isDeciding)
 		}
 		checkOverview(1, true)
 		council.IsHalted.Store(true)

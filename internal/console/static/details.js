@@ -1,20 +1,30 @@
-import { fetchJSON, repeatWhileVisible } from "./api.js";
-import { createElement, createField, createProse, createSpan, findElement, formatNumber, renderIfChanged, setFocusKey, setText } from "./dom.js";
+import { fetchJSON, repeatWhileVisible, returnError } from "./api.js";
+import { createElement, createField, createProse, createSpan, findDialog, findElement, formatNumber, renderIfChanged, setFocusKey, setText } from "./dom.js";
 import { createCommand, createEntryButton, createStatus } from "./entries.js";
 import { getParameter, setParameters, watchParameters } from "./location.js";
+import { isPortal } from "./mode.js";
+import { offerResponses } from "./signing.js";
 
-const dialog = findElement("details");
+const dialog = findDialog("details");
 
-// The entry that the dialog shows. A response for an earlier one is dropped.
+/**
+ * The entry that the dialog shows. A response for an earlier one is dropped.
+ * @type {{ index: string, openerKey?: string, openerTable?: HTMLElement | null }}
+ */
 let shown = { index: "" };
 
+/** @param {Record<string, Child>} fields */
 const createTerms = (fields) => Object.entries(fields).filter(([, value]) => value)
   .flatMap(([name, value]) => [createElement("dt", {}, name), createElement("dd", {}, value)]);
 
-function createHistory(entry) {
-  const steps = entry.history.map((step, stepIndex) => {
+/**
+ * @param {EntryView} entry
+ * @param {StepView[]} history
+ */
+function createHistory(entry, history) {
+  const steps = history.map((step, stepIndex) => {
     // A decision repeats its request's justification, and the fields above show the entry's own.
-    const isRepetition = [entry, ...entry.history.slice(0, stepIndex)].some((other) => other.id === step.id && other.principal === step.principal);
+    const isRepetition = [entry, ...history.slice(0, stepIndex)].some((other) => other.id === step.id && other.principal === step.principal);
     return createElement("li", {}, step.is_unreadable ? step.index : createEntryButton(step), createSpan("muted", ` ${step.time} `), step.step,
       !isRepetition && createProse(step.justification));
   });
@@ -22,20 +32,30 @@ function createHistory(entry) {
   return createElement("ol", {}, ...steps, next && createElement("li", { className: "muted" }, next));
 }
 
+/** @param {string} text */
 function createDiff(text) {
-  const findClass = (line) => /^[A-Z ]+ (admin|auditor): /.test(line) ? "gain" : { "    +": "good", "    -": "bad", "    ~": "warning" }[line.slice(0, 5)] ?? "";
+  /** @param {string} line */
+  const findClass = (line) => /^[A-Z ]+ (admin|auditor|helpdesk): /.test(line) ? "gain" : { "    +": "good", "    -": "bad", "    ~": "warning" }[line.slice(0, 5)] ?? "";
   const lines = text.trimEnd().split("\n").map((line) => createElement("div", { className: findClass(line) }, createField(line)));
   const diff = setFocusKey(createElement("pre", { tabIndex: 0 }), "diff");
   for (const line of lines) diff.append(line); // a large diff has more lines than a call has arguments
   return diff;
 }
 
+/**
+ * @param {string[]} names
+ * @param {string} focusKey
+ */
 function createResourceList(names, focusKey) {
   const lines = names.map((name) => createElement("div", {}, createField(name)));
   return lines.length > 0 && setFocusKey(createElement("pre", { tabIndex: 0 }, ...lines), focusKey);
 }
 
-function createFields(entry) {
+/**
+ * @param {Omit<DetailsView, "certificate">} entry
+ * @param {boolean} hasButtons
+ */
+function createFields(entry, hasButtons) {
   return createTerms({
     "Status": entry.outcome && createElement("span", {}, createStatus(entry), `: ${entry.explanation}`),
     "Time (UTC)": entry.time,
@@ -56,17 +76,22 @@ function createFields(entry) {
     "Reviewers": entry.reviewers,
     "Effects": createField(entry.effects),
     "Expires (UTC)": entry.expires_at,
-    "History": entry.history && createHistory(entry),
-    "To approve": entry.review_command && createCommand(entry, "approve"),
-    "To deny": entry.review_command && createCommand(entry, "deny"),
+    "History": entry.history && createHistory(entry, entry.history),
+    "To approve": !hasButtons && entry.review_command && createCommand(entry, "approve"),
+    "To deny": !hasButtons && entry.review_command && createCommand(entry, "deny"),
   });
 }
 
+/**
+ * @param {string} index
+ * @param {CertificateView} certificate
+ */
 function createCertificateFields(index, certificate) {
+  /** @param {string[]} hashes */
   const createHashes = (hashes) => createElement("div", {}, ...hashes.map((hash) => createElement("code", {}, hash)));
   const href = `data:application/octet-stream;base64,${certificate.file}`;
   return createTerms({
-    "Certificate": createElement("span", {}, `Verified on this machine${certificate.outcome && `; it proves the outcome ${certificate.outcome}`}. `, createElement("a", { href, download: `entry-${index}.cert` }, "Download")),
+    "Certificate": createElement("span", {}, `Verified ${isPortal ? "by the portal" : "on this machine"}${certificate.outcome && `; it proves the outcome ${certificate.outcome}`}. `, createElement("a", { href, download: `entry-${index}.cert` }, "Download")),
     "Signers": `${certificate.signers.length} members: ${certificate.signers.join(", ")}`,
     "Signed header": `height ${formatNumber(certificate.height)}, log size ${formatNumber(certificate.log_size)}`,
     "Log root": createHashes([certificate.root]),
@@ -74,16 +99,19 @@ function createCertificateFields(index, certificate) {
   });
 }
 
-async function updateDetails() {
+export async function updateDetails() {
   const current = shown;
   if (!current.index) return;
-  const { certificate, ...entry } = await fetchJSON(`api/entries/${encodeURIComponent(current.index)}`).catch((error) => ({ errors: [error.message] }));
+  /** @type {DetailsView | Error} */
+  const details = await fetchJSON(`api/entries/${encodeURIComponent(current.index)}`).catch(returnError);
   if (current !== shown) return;
   dialog.ariaBusy = "false";
-  dialog.classList.toggle("has-error", !certificate);
-  setText("details-status", (entry.errors ?? []).join(" "), "bad");
-  if (!certificate) return;
-  renderIfChanged(findElement("details-fields"), entry, () => createFields(entry));
+  dialog.classList.toggle("has-error", details instanceof Error);
+  setText("details-status", details instanceof Error ? details.message : (details.errors ?? []).join(" "), "bad");
+  if (details instanceof Error) return;
+  const { certificate, ...entry } = details;
+  const hasButtons = offerResponses(entry);
+  renderIfChanged(findElement("details-fields"), entry, () => createFields(entry, hasButtons));
   // Each response proves the entry under a newer header, and the first proof stays valid.
   renderIfChanged(findElement("details-certificate"), current.index, () => createCertificateFields(current.index, certificate));
 }
@@ -92,12 +120,14 @@ function followLocation() {
   const index = getParameter("entry");
   if (index === shown.index) return;
   const previousIndex = shown.index;
-  shown = { index, openerKey: previousIndex ? shown.openerKey : `#${index}`, openerTable: previousIndex ? shown.openerTable : document.activeElement.closest(".table") };
+  shown = { index, openerKey: previousIndex ? shown.openerKey : `#${index}`, openerTable: previousIndex ? shown.openerTable : document.activeElement?.closest(".table") };
   for (const id of ["details-fields", "details-certificate"]) renderIfChanged(findElement(id), null, () => []);
   if (!index) {
     dialog.close();
     // A refresh may have replaced the button to which the browser would return the focus.
-    (shown.openerTable?.querySelector(`[data-focus="${CSS.escape(shown.openerKey)}"]`) ?? shown.openerTable)?.focus();
+    /** @type {HTMLElement | null | undefined} */
+    const opener = shown.openerTable?.querySelector(`[data-focus="${CSS.escape(shown.openerKey ?? "")}"]`);
+    (opener ?? shown.openerTable)?.focus();
     return;
   }
   setText("details-title", `Entry #${index}`);

@@ -1,10 +1,15 @@
 // The search and the open entry are parameters of the page's URL.
 
+/** @type {(() => void)[]} */
 const listeners = [];
 
+/** @param {string} name */
 export const getParameter = (name) => new URLSearchParams(location.search).get(name) ?? "";
 
-// Returns the page's URL with the given parameters replaced. An empty value removes one.
+/**
+ * Returns the page's URL with the given parameters replaced. An empty value removes one.
+ * @param {Record<string, string>} changes
+ */
 export function buildURL(changes) {
   const url = new URL(location.href);
   for (const [name, value] of Object.entries(changes)) {
@@ -14,12 +19,16 @@ export function buildURL(changes) {
   return url.href;
 }
 
+/** @param {Record<string, string>} changes */
 export function setParameters(changes) {
   if (buildURL(changes) !== location.href) history.pushState(null, "", buildURL(changes));
   for (const listener of listeners) listener();
 }
 
-// Calls listener now, and whenever the parameters may have changed.
+/**
+ * Calls listener now, and whenever the parameters may have changed.
+ * @param {() => void} listener
+ */
 export function watchParameters(listener) {
   listeners.push(listener);
   addEventListener("popstate", listener);

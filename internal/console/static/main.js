@@ -1,15 +1,28 @@
-import { NO_CONSOLE_MESSAGE, fetchJSON, recordOutage, repeatWhileVisible } from "./api.js";
-import { startDetails } from "./details.js";
+import { NO_CONSOLE_MESSAGE, ResponseError, fetchJSON, recordOutage, repeatWhileVisible, returnError } from "./api.js";
+import { startDetails, updateDetails } from "./details.js";
 import { findElement, setText } from "./dom.js";
 import { renderTable } from "./entries.js";
+import { isPortal } from "./mode.js";
 import { renderOverview, renderUnknown } from "./overview.js";
-import { startSearch } from "./search.js";
+import { refreshResults, startSearch } from "./search.js";
+import { waitForSignIn } from "./sign_in.js";
+import { startSigning } from "./signing.js";
 
 // A poll of the council starts every second, and takes up to two.
 const MAX_AGE_MILLISECONDS = 6000;
+// Each listing asks a quorum of the members, and a portal has many readers.
+const PENDING_INTERVAL_MILLISECONDS = isPortal ? 5000 : 2000;
 const PENDING_COLUMNS = ["Index", "Time (UTC)", "Principal", "Action", "Resource", "Parameters", "Still needs", "Deadline (UTC)"];
 
-// observedAt is when the poll that overview describes began.
+if (isPortal) {
+  document.body.classList.add("is-portal");
+  startSigning(await waitForSignIn(), () => Promise.all([updateDetails(), updatePending(), refreshResults()]));
+}
+
+/**
+ * observedAt is when the poll that overview describes began.
+ * @type {{ overview: Overview | null, observedAt: number }}
+ */
 let latest = { overview: null, observedAt: Date.now() };
 
 // The console's answer if the page lacks the secret.
@@ -29,8 +42,11 @@ function renderFreshness() {
 
 async function updateOverview() {
   const requestedAt = Date.now();
-  const overview = await fetchJSON("api/overview", MAX_AGE_MILLISECONDS).catch((error) => error);
-  refusal = overview.status === 403 ? overview.message : "";
+  /** @type {Overview | Error} */
+  const overview = await fetchJSON("api/overview", MAX_AGE_MILLISECONDS).catch(returnError);
+  const status = overview instanceof ResponseError && overview.status;
+  if (status === 401) location.reload(); // the session has ended, and the page then shows nothing but the sign-in
+  refusal = overview instanceof Error && status === 403 ? overview.message : "";
   if (overview instanceof Error || overview.samples.length === 0) return;
   latest = { overview, observedAt: requestedAt - overview.age_ms };
   if (renderFreshness()) renderOverview(overview);
@@ -38,7 +54,8 @@ async function updateOverview() {
 
 async function updatePending() {
   // bulwark console times each page of a long listing. The overview shows whether the process is stuck.
-  const entries = await fetchJSON("api/pending", null).catch((error) => error);
+  /** @type {EntryView[] | Error} */
+  const entries = await fetchJSON("api/pending", null).catch(returnError);
   const hasError = entries instanceof Error;
   findElement("pending").classList.toggle("has-error", hasError);
   setText("pending-status", hasError ? entries.message : "");
@@ -50,6 +67,6 @@ async function updatePending() {
 setInterval(renderFreshness, 500);
 document.addEventListener("visibilitychange", renderFreshness);
 repeatWhileVisible(1000, updateOverview, 0);
-repeatWhileVisible(2000, updatePending);
+repeatWhileVisible(PENDING_INTERVAL_MILLISECONDS, updatePending);
 startSearch();
 startDetails();

@@ -2,14 +2,20 @@ import { createElement, createSpan, findElement, formatNumber, renderIfChanged, 
 import { renderMessage, renderTable } from "./entries.js";
 import { drawPlot } from "./plot.js";
 
+/**
+ * @param {number} count
+ * @param {string} noun
+ */
 const countNoun = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s"}`;
 
+/** @param {Overview} overview */
 function renderProgress(overview) {
   setText("state", overview.is_deciding ? "Deciding" : "Not deciding", overview.is_deciding ? "good" : "bad");
   setText("log-size", overview.is_deciding ? formatNumber(overview.log_size) : "–");
   setText("log-note", overview.is_deciding ? `certified at height ${formatNumber(overview.height)}` : "no recent certified header");
 }
 
+/** @param {string} note */
 function renderMembersUnknown(note) {
   for (const id of ["margin", "leader"]) setText(id, "Unknown", "muted");
   for (const id of ["state-note", "margin-note", "leader-note"]) setText(id, note);
@@ -20,6 +26,7 @@ export function renderUnknown() {
   renderMembersUnknown("this page is out of date");
 }
 
+/** @param {Overview} overview */
 function renderHealth(overview) {
   const margin = overview.fault_margin;
   setText("state-note", `${overview.healthy_count} of ${overview.member_count} members healthy, quorum ${overview.quorum_size}`);
@@ -34,10 +41,11 @@ function renderHealth(overview) {
   }
 
   const leaderSite = overview.sites.find((site) => site.members.some((member) => member.is_leader));
-  setText("leader", leaderSite ? `Member ${leaderSite.members.find((member) => member.is_leader).id}` : "None", "");
+  setText("leader", leaderSite ? `Member ${leaderSite.members.find((member) => member.is_leader)?.id}` : "None", "");
   setText("leader-note", leaderSite ? `at ${leaderSite.name}` : "no live member has enough support");
 }
 
+/** @param {MemberView} member */
 function createMember(member) {
   const state = member.is_lagging && member.state === "voting" ? "lagging" : member.state;
   return createElement("div", { className: "member", title: [member.reason, member.log_gaps].filter(Boolean).join("; ") },
@@ -49,13 +57,19 @@ function createMember(member) {
     !["unreachable", "refusing"].includes(state) && createSpan("value muted", `lag ${formatNumber(member.lag_entries)}`));
 }
 
+/** @param {SiteView} site */
 function createSite(site) {
   const count = createSpan("value muted", `${site.healthy_count} of ${site.members.length}`);
   return createElement("div", { className: "card site" }, createElement("h2", {}, site.name, count), ...site.members.map(createMember));
 }
 
+/** @param {Sample[]} samples */
 function renderPlots(samples) {
-  const formatLatest = (field, label, unit) => samples.at(-1)[field] === null ? "" : `${label}${formatNumber(samples.at(-1)[field])}${unit}`;
+  /** @type {(field: SampleField, label: string, unit: string) => string} */
+  const formatLatest = (field, label, unit) => {
+    const value = samples[samples.length - 1][field];
+    return value === null ? "" : `${label}${formatNumber(value)}${unit}`;
+  };
   drawPlot(findElement("rate-plot"), samples, ["entries_per_second"]);
   drawPlot(findElement("latency-plot"), samples, ["p50_ms", "p99_ms"]);
   setText("rate-value", formatLatest("entries_per_second", "", "/s"));
@@ -63,6 +77,7 @@ function renderPlots(samples) {
   setText("p99-value", formatLatest("p99_ms", "p99 ", " ms"));
 }
 
+/** @param {Overview} overview */
 export function renderOverview(overview) {
   setText("council", `${overview.name} · ${overview.council_id.slice(0, 12)}`);
   setText("reader", `Reading as ${overview.principal}`);

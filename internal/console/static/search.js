@@ -1,16 +1,26 @@
-import { fetchJSON, repeatWhileVisible } from "./api.js";
-import { findElement, setText } from "./dom.js";
+import { fetchJSON, repeatWhileVisible, returnError } from "./api.js";
+import { findElement, findInput, setText } from "./dom.js";
 import { renderTable } from "./entries.js";
 import { getParameter, setParameters, watchParameters } from "./location.js";
+import { isPortal } from "./mode.js";
 
+// A search scans the log at several members, and a portal has many readers.
+const INTERVAL_MILLISECONDS = isPortal ? 30000 : 2000;
 const INPUT_NAMES = ["query", "since", "until"];
 const COLUMNS = ["Index", "Time (UTC)", "Principal", "Action", "Resource", "Parameters", "Status"];
 
 const table = findElement("decisions");
 
-// The search that the table shows. A response to an earlier one is dropped.
+/**
+ * The search that the table shows. A response to an earlier one is dropped.
+ * @type {{ parameters?: string, hasResults?: boolean, nextIndex?: number }}
+ */
 let search = {};
 
+/**
+ * @param {string} id
+ * @param {boolean} isAvailable
+ */
 function setAvailable(id, isAvailable) {
   // A disabled button would lose the focus.
   findElement(id).ariaDisabled = String(!isAvailable);
@@ -18,12 +28,13 @@ function setAvailable(id, isAvailable) {
 
 async function updateResults() {
   const current = search;
-  const page = await fetchJSON(`api/search?${current.parameters}`).catch((error) => ({ error }));
+  /** @type {SearchView | Error} */
+  const page = await fetchJSON(`api/search?${current.parameters}`).catch(returnError);
   if (current !== search) return;
   table.ariaBusy = "false";
-  table.classList.toggle("has-error", Boolean(page.error));
-  if (page.error) {
-    setText("search-status", page.error.message, "bad");
+  table.classList.toggle("has-error", page instanceof Error);
+  if (page instanceof Error) {
+    setText("search-status", page.message, "bad");
     // The rows of another search would pass for results.
     table.hidden = !current.hasResults;
     return;
@@ -40,7 +51,7 @@ function followLocation() {
   const parameters = new URLSearchParams([...INPUT_NAMES, "before"].map((name) => [name, getParameter(name)])).toString();
   if (parameters === search.parameters) return;
   search = { parameters };
-  for (const name of INPUT_NAMES) findElement(name).value = getParameter(name);
+  for (const name of INPUT_NAMES) findInput(name).value = getParameter(name);
   table.ariaBusy = "true";
   setText("search-status", "Searching…", "muted");
   setAvailable("newest", getParameter("before") !== "");
@@ -48,14 +59,18 @@ function followLocation() {
   updateResults();
 }
 
+export async function refreshResults() {
+  if (findInput("live").checked && table.ariaBusy !== "true") await updateResults();
+}
+
 export function startSearch() {
   findElement("search-form").addEventListener("submit", (event) => {
     event.preventDefault();
     search = {};
-    setParameters({ ...Object.fromEntries(INPUT_NAMES.map((name) => [name, findElement(name).value.trim()])), before: "" });
+    setParameters({ ...Object.fromEntries(INPUT_NAMES.map((name) => [name, findInput(name).value.trim()])), before: "" });
   });
-  findElement("older").addEventListener("click", () => { if (search.nextIndex) setParameters({ before: search.nextIndex }); });
+  findElement("older").addEventListener("click", () => { if (search.nextIndex) setParameters({ before: String(search.nextIndex) }); });
   findElement("newest").addEventListener("click", () => setParameters({ before: "" }));
   watchParameters(followLocation);
-  repeatWhileVisible(2000, async () => { if (findElement("live").checked && table.ariaBusy !== "true") await updateResults(); });
+  repeatWhileVisible(INTERVAL_MILLISECONDS, refreshResults);
 }

@@ -1,0 +1,182 @@
+package console
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/bulwark-council/bulwark/certificate"
+	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/internal/codec"
+)
+
+// maxDraftCount bounds the requests of one session that wait for its passkey, or for a retry.
+const maxDraftCount = 8
+
+// actionForm is the form for a new request.
+type actionForm struct {
+	Action string `json:"action"`
+	// Resources has one name a line.
+	Resources string `json:"resources"`
+	// Parameters has one NAME=VALUE a line, or is a JSON object.
+	Parameters    string `json:"parameters"`
+	Justification string `json:"justification"`
+	IsUrgent      bool   `json:"urgent"`
+	IsBreakGlass  bool   `json:"break_glass"`
+}
+
+func (f *actionForm) buildRequest() (request certificate.Request, err error) {
+	request = certificate.Request{
+		Kind: certificate.RequestAction, Action: strings.TrimSpace(f.Action), Justification: strings.TrimSpace(f.Justification), Urgent: f.IsUrgent, BreakGlass: f.IsBreakGlass,
+	}
+	request.Context, err = parseParameters(f.Parameters)
+	if err != nil {
+		return request, err
+	}
+	if resources := trimLines(f.Resources); len(resources) > 1 {
+		request.Resources, err = certificate.NewResourceSet(resources)
+	} else {
+		request.Resource = strings.Join(resources, "")
+	}
+	return request, err
+}
+
+// parseParameters types the values as the flags --context and --context-json do.
+func parseParameters(text string) (certificate.Context, error) {
+	if strings.HasPrefix(strings.TrimSpace(text), "{") {
+		return certificate.ParseContextJSON([]byte(text))
+	}
+	values := map[string]any{}
+	for _, line := range trimLines(text) {
+		name, value, hasValue := strings.Cut(line, "=")
+		name = strings.TrimSpace(name)
+		if !hasValue || name == "" {
+			return certificate.Context{}, fmt.Errorf("parameter %.80q must have the form NAME=VALUE", line)
+		}
+		if _, isRepeated := values[name]; isRepeated {
+			return certificate.Context{}, fmt.Errorf("parameter %.80q is given twice", name)
+		}
+		values[name] = certificate.ParseContextValue(strings.TrimSpace(value))
+	}
+	return certificate.NewContext(values)
+}
+
+func (s *portalSession) draftAction(httpRequest *http.Request) (any, error) {
+	form, err := decodeBody[actionForm](httpRequest)
+	if err != nil {
+		return nil, err
+	}
+	request, err := form.buildRequest()
+	if err != nil {
+		return nil, err
+	}
+	return s.addDraft(httpRequest.Context(), request)
+}
+
+// draftResponse drafts a review or a cancellation of the request in the entry that the page shows.
+func (s *portalSession) draftResponse(httpRequest *http.Request) (any, error) {
+	ctx := httpRequest.Context()
+	form, err := decodeBody[struct {
+		Index         string `json:"index"`
+		Response      string `json:"response"`
+		Justification string `json:"justification"`
+	}](httpRequest)
+	if err != nil {
+		return nil, err
+	}
+	kind := map[string]certificate.RequestKind{"approve": certificate.RequestReview, "deny": certificate.RequestReview, "cancel": certificate.RequestCancel}[form.Response]
+	if kind == 0 {
+		return nil, fmt.Errorf("response %.40q must be approve, deny or cancel", form.Response)
+	}
+	index, err := parseIndex(form.Index)
+	if err != nil {
+		return nil, err
+	}
+	shown, err := s.client.Prove(ctx, s.signer, index)
+	if err != nil {
+		return nil, err
+	}
+	if !shown.IsPending() {
+		return nil, fmt.Errorf("entry %d is not a request that waits for reviews", index)
+	}
+	request := certificate.Request{Kind: kind, Target: shown.Entry.Request.AsTarget(), Approve: form.Response == "approve", Justification: strings.TrimSpace(form.Justification)}
+	// Nobody is asked to sign a review that would not count.
+	explanation, err := s.client.DryRun(ctx, s.signer, request)
+	if err != nil {
+		return nil, err
+	}
+	if explanation.Decision.Outcome == certificate.OutcomeDenied {
+		return nil, fmt.Errorf("it would not count: %s", cmp.Or(strings.Join(explanation.Diagnostics, "; "), explanation.Decision.Reason.Description()))
+	}
+	return s.addDraft(ctx, request)
+}
+
+// addDraft completes request as one of the session's passkey, and returns the challenge that signs it.
+func (s *portalSession) addDraft(ctx context.Context, request certificate.Request) (any, error) {
+	if err := s.client.CheckClock(ctx); err != nil {
+		return nil, err
+	}
+	request.ID, request.Principal, request.KeyID = s.client.NewRequestID(), s.signer.Principal(), s.key.ID()
+	if err := request.Validate(); err != nil {
+		return nil, err
+	}
+	challenge := certificate.NewChallenge(request.SigningBytes(s.client.Council().ID()))
+	s.drafts.Add(challenge, request)
+	return challengeView{challenge[:]}, nil
+}
+
+// submissionView is the verified outcome of a draft.
+type submissionView struct {
+	Index   string `json:"index"`
+	Outcome string `json:"outcome"`
+	// Explanation is empty unless the request was denied.
+	Explanation string `json:"explanation"`
+}
+
+// submitDraft submits a draft with its passkey's signature. A repetition gets the same answer, and logs nothing.
+func (s *portalSession) submitDraft(httpRequest *http.Request) (any, error) {
+	ctx := httpRequest.Context()
+	signed, err := decodeAssertion(httpRequest)
+	if err != nil {
+		return nil, err
+	}
+	request, isFound := s.drafts.Get(signed.challenge)
+	if !isFound {
+		return nil, errors.New("the portal no longer has this request; look for it among the decisions before you make it again")
+	}
+	err = s.key.VerifyWithAssertion(request.SigningBytes(s.client.Council().ID()), signed.signature, signed.assertion)
+	if errors.Is(err, certificate.ErrInvalidSignature) {
+		return nil, errors.New("that is not the passkey with which you signed in")
+	} else if err != nil {
+		return nil, err
+	}
+	request.Signature, request.Assertion = signed.signature, signed.assertion
+	result, err := s.client.SubmitSigned(ctx, &request)
+	if err != nil {
+		return nil, err
+	}
+	return s.newSubmissionView(ctx, result), nil
+}
+
+func (s *portalSession) newSubmissionView(ctx context.Context, result *client.Result) submissionView {
+	view := submissionView{Index: strconv.FormatUint(result.Certificate.Index, 10), Outcome: result.Entry.Decision.Outcome.String()}
+	if result.Entry.Decision.Outcome == certificate.OutcomeDenied {
+		diagnostics, _ := s.client.GetDiagnostics(ctx, s.signer, result.Entry) // the decision stands without them
+		view.Explanation = codec.EscapeText(strings.Join(append([]string{result.Entry.DescribeReason()}, diagnostics...), "; "))
+	}
+	return view
+}
+
+// trimLines returns the lines of text that are not blank, without the spaces that a phone's keyboard adds around them.
+func trimLines(text string) (lines []string) {
+	for line := range strings.Lines(text) {
+		if trimmed := strings.TrimSpace(line); trimmed != "" {
+			lines = append(lines, trimmed)
+		}
+	}
+	return lines
+}
