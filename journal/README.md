@@ -66,6 +66,8 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [proposal-checks](proposal-checks.md): The checks of a proposal for every client, and why members do not decide by them
 - [restrictions-review](restrictions-review.md): Further ways to lose a restriction, which a review of those checks found
 - [silent-restrictions](silent-restrictions.md): Refusing changes that disable a restriction, and who enforces each check
+- [helpdesk](helpdesk.md): Enrolling keys without administrators, and exports from HR
+- [portal](portal.md): Passkeys in a browser, with a server that has no keys and no storage
 - [csv-import](csv-import.md): Importing principals without misreading them
 - [successor-inheritance](successor-inheritance.md): What a successor council inherits, and how it loads a state of any size
 
