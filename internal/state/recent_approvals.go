@@ -17,12 +17,8 @@ import (
 // certificate.RecentApprovalRange entries. A use repeats the approval's entry, so that hash replaces the QC.
 // The table only spares a use its proof: a row that is gone, as after a flood of approvals, changes no decision.
 
-const (
-	// recentChunkLength balances the copy of the open chunk in each block against that of the list for each full one.
-	recentChunkLength = 256
-	// recentRowsPerEstimate is the number of rows that take as long to hash as a row of a table.
-	recentRowsPerEstimate = 4
-)
+// recentRowsPerEstimate is the number of rows that take as long to hash as a row of a table.
+const recentRowsPerEstimate = 4
 
 type recentApproval struct {
 	index    uint64
@@ -41,7 +37,7 @@ type recentChunk struct {
 // may stay in memory, and is in no snapshot, so the division into chunks is not part of the state.
 type recentApprovals struct {
 	chunks []*recentChunk
-	open   []recentApproval
+	open   rowBuffer[recentApproval]
 	// time and firstIndex advance at the end of a block, so that the parent state alone says whether a use needs a proof.
 	time       certificate.Timestamp
 	firstIndex uint64
@@ -55,7 +51,7 @@ func (r *recentApprovals) isLive(row *recentApproval) bool {
 }
 
 func (r *recentApprovals) contains(index uint64, leafHash certificate.Hash) bool {
-	rows := r.open
+	rows := r.open.listRows()
 	if offset := sort.Search(len(r.chunks), func(i int) bool { return r.chunks[i].lastIndex >= index }); offset < len(r.chunks) {
 		rows = r.chunks[offset].rows
 	}
@@ -65,11 +61,10 @@ func (r *recentApprovals) contains(index uint64, leafHash certificate.Hash) bool
 
 // add needs a higher index than every earlier row's.
 func (r *recentApprovals) add(row recentApproval) {
-	r.open = append(r.open, row)
 	r.addedCount, r.lastExpiry = r.addedCount+1, max(r.lastExpiry, row.expiry)
-	if len(r.open) == recentChunkLength {
-		last := slices.MaxFunc(r.open, func(a, b recentApproval) int { return cmp.Compare(a.expiry, b.expiry) })
-		r.chunks, r.open = append(r.chunks, &recentChunk{slices.Clone(r.open), row.index, last.expiry}), r.open[:0]
+	if full := r.open.add(row); full != nil {
+		last := slices.MaxFunc(full, func(a, b recentApproval) int { return cmp.Compare(a.expiry, b.expiry) })
+		r.chunks = append(r.chunks, &recentChunk{full, row.index, last.expiry})
 	}
 }
 
@@ -82,7 +77,7 @@ func (r *recentApprovals) expire(now certificate.Timestamp, logSize uint64) {
 	for len(r.chunks) > 0 && (r.chunks[0].lastIndex < r.firstIndex || r.chunks[0].lastExpiry <= now) {
 		r.chunks = r.chunks[1:]
 	}
-	r.chunks, r.open = slices.Clip(r.chunks), slices.Clip(r.open)
+	r.chunks = slices.Clip(r.chunks)
 }
 
 // recordApproval adds the entry at e.logSize, if that approves an action on one resource.
@@ -114,7 +109,7 @@ func (r *recentApprovals) write(builder *cryptobyte.Builder, logSize uint64) {
 	builder.AddUint64(r.addedCount)
 	builder.AddUint64(uint64(r.lastExpiry))
 	var encoded []byte
-	for _, chunk := range append(slices.Clip(r.chunks), &recentChunk{rows: r.open}) {
+	for _, chunk := range append(slices.Clip(r.chunks), &recentChunk{rows: r.open.listRows()}) {
 		encoded = encoded[:0]
 		for i := range chunk.rows {
 			if row := &chunk.rows[i]; r.isLive(row) {

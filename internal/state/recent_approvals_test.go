@@ -245,7 +245,7 @@ func TestRecentApprovalsMatchAList(t *testing.T) {
 		for range rapid.IntRange(1, 12).Draw(t, "block count") {
 			now += certificate.Timestamp(rapid.IntRange(1, 40).Draw(t, "time step"))
 			validities := rapid.SliceOfN(rapid.SampledFrom([]certificate.Timestamp{0, 1, 30, 1000}), 1, 3).Draw(t, "validities")
-			for i := range rapid.SampledFrom([]int{0, 1, recentChunkLength - 1, 2 * recentChunkLength}).Draw(t, "row count") {
+			for i := range rapid.SampledFrom([]int{0, 1, rowBufferLength - 1, 2 * rowBufferLength}).Draw(t, "row count") {
 				row := recentApproval{logSize, now + validities[i%len(validities)], certificate.Hash{byte(logSize), 1}}
 				rows, logSize = append(rows, row), logSize+2
 				table.add(row)
