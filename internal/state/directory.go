@@ -34,6 +34,7 @@ type Directory struct {
 	fleetSize int
 
 	recentApprovals recentApprovals
+	singleUses      singleUses
 
 	uploads table[[]byte]                  // by makeUploadKey
 	uses    table[use]                     // by citedApproval.useKey, until the approval expires

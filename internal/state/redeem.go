@@ -136,6 +136,11 @@ func (d *Directory) evaluateUse(principal *Principal, input *Input, cited *cited
 
 // findEarlierUse returns the use that leaves nothing of what cited stands for.
 func (d *Directory) findEarlierUse(cited *citedApproval) (earlier use, ok bool) {
+	if cited.fleet == nil {
+		if earlier, ok := d.singleUses.find(cited.expiry, cited.index); ok {
+			return earlier, true
+		}
+	}
 	found, ok := d.uses.get(cited.useKey, d.time)
 	switch {
 	case ok:
@@ -177,7 +182,7 @@ func (e *executor) decideUse(principal *Principal, input *Input) certificate.Dec
 	if denial, isDenied := e.checkUnused(&cited); isDenied {
 		return denial
 	}
-	if !e.hasCapacityForUse(request, cited.useKey) {
+	if !e.isSingleUse(&cited) && !e.hasCapacityForUse(request, cited.useKey) {
 		return deny(certificate.ReasonCapacityExceeded)
 	}
 	if request.Kind == certificate.RequestRedeem {
@@ -286,9 +291,12 @@ func (e *executor) applyUse(input *Input) error {
 		e.layer.hasRedemption = true
 	}
 	value := use{request.Kind == certificate.RequestRevoke, e.logSize}
-	if e.isUseReservable(request) {
+	switch {
+	case e.isSingleUse(&cited):
+		e.singleUses.add(newSingleUse(cited.expiry, cited.index, value))
+	case e.isUseReservable(request):
 		e.uses.putFor(cited.useKey, e.getUseOwner(request), sharedUseCount, value, cited.expiry)
-	} else {
+	default:
 		e.uses.put(cited.useKey, value, cited.expiry)
 	}
 	return nil
