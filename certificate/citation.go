@@ -52,10 +52,12 @@ func (r *Request) ReadCitation() (citation Citation, err error) {
 	if err != nil {
 		return citation, err
 	}
-	err = codec.Parse("citation", body, func(input *cryptobyte.String) bool {
-		return codec.ReadBytes16(input, &citation.Entry) && input.ReadUint64(&citation.Index)
-	})
+	err = codec.Parse("citation", body, citation.read)
 	return citation, err
+}
+
+func (c *Citation) read(input *cryptobyte.String) bool {
+	return codec.ReadBytes16(input, &c.Entry) && input.ReadUint64(&c.Index)
 }
 
 // NewCitingUseRequest is NewUseRequest with a Citation in place of the certificate. It needs Rules5, unless approval is of a fleet.

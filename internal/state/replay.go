@@ -87,7 +87,7 @@ func (e *executor) replayEntry(encoded []byte, window *window) error {
 	// Most entries change nothing but the window, and need no parsing.
 	isInert := summary.Kind == certificate.EntryRequest && summary.RequestKind == certificate.RequestAction &&
 		summary.Outcome != certificate.OutcomePending && !summary.HasEffects && !summary.IsFleet()
-	if !isInert {
+	if !isInert && !e.replaySingleUse(&summary) {
 		if err := e.parseAndApply(encoded, summary.Request); err != nil {
 			return err
 		}

@@ -179,3 +179,17 @@ func readSingleUses(input *cryptobyte.String, add func(singleUse)) bool {
 func (d *Directory) isSingleUse(cited *citedApproval) bool {
 	return cited.fleet == nil && d.Rules() >= certificate.Rules5 && d.singleUses.hasCapacity()
 }
+
+// replaySingleUse applies the entry at e.logSize without parsing it, if that is a use with a citation, and reports whether
+// it has. It must do what applyUse does. Such entries are nearly half of a log, and a replay applies them on one core.
+func (e *executor) replaySingleUse(summary *certificate.EntrySummary) bool {
+	citation, ok := summary.PeekCitation()
+	if !ok || e.Rules() < certificate.Rules5 || !e.singleUses.hasCapacity() {
+		return false
+	}
+	expiry, ok := certificate.PeekApproval(citation.Entry)
+	if ok && summary.Outcome == certificate.OutcomeAccepted {
+		e.singleUses.add(newSingleUse(expiry, citation.Index, use{summary.RequestKind == certificate.RequestRevoke, e.logSize}))
+	}
+	return ok
+}
