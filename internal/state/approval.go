@@ -14,6 +14,8 @@ type approval struct {
 	certificate.Citation
 	entry    *certificate.Entry
 	leafHash certificate.Hash
+	// cited is computed once, because it hashes the request's key.
+	cited citedApproval
 	// certificate is nil for a citation without a proof. It lacks its transitions,
 	// which are parsed only once the input's signatures are verified.
 	certificate     *certificate.Certificate
@@ -59,7 +61,7 @@ func newApproval(request *certificate.Request, citation certificate.Citation) (*
 	if entry.Request.IsFleet() {
 		return nil, fmt.Errorf("entry %d is a fleet approval, whose uses name a resource and carry no certificate", citation.Index)
 	}
-	return &approval{Citation: citation, entry: entry, leafHash: merkle.HashLeaf(citation.Entry)}, nil
+	return &approval{Citation: citation, entry: entry, leafHash: merkle.HashLeaf(citation.Entry), cited: citeApproval(entry, citation.Index)}, nil
 }
 
 // GetCitation returns the unverified index and time of the approval in a redemption or a revocation, and the
@@ -135,4 +137,12 @@ func (d *Directory) authenticateApproval(input *Input) error {
 	}
 	cited.isCertified.Store(true)
 	return nil
+}
+
+// getResource returns the resource of an action, or that of the approval in a use which is not of a fleet.
+func (i *Input) getResource() string {
+	if i.approval != nil {
+		return i.approval.cited.resource
+	}
+	return i.request.Resource
 }

@@ -2,26 +2,30 @@ package state
 
 import "github.com/bulwark-council/bulwark/internal/policy"
 
-// evaluationRecord is the policy's result for an action, computed outside the consensus goroutine.
+// evaluationRecord is the policy's result for an action or a use, computed outside the consensus goroutine.
 // It holds in every state that has the same registry, and in which the resource is not frozen.
 type evaluationRecord struct {
 	registry *registry
 	result   policy.Result
 }
 
-// Preevaluate evaluates the policy for an ordinary action that has passed PrepareCheck,
+// Preevaluate evaluates the policy for an ordinary action or use that has passed PrepareCheck,
 // so that Build need not. It ignores other inputs, and is safe for concurrent use.
 func (m *Machine) Preevaluate(input *Input) { m.Directory().preevaluate(input) }
 
 // preevaluate should directly follow the estimate, which has brought the same policies and entities
 // into the processor's cache. It leaves costly actions out, whose time would pass for that of a slow verifier.
 func (d *Directory) preevaluate(input *Input) {
-	estimate, request := input.cost.Load(), &input.request // only an action on one resource has a costRecord
-	if estimate == nil || estimate.registry != d.registry || estimate.work > unitWork || d.IsFrozen(request.Resource, d.time) {
+	estimate, request := input.cost.Load(), &input.request // only an action on one resource, and its use, have a costRecord
+	if estimate == nil || estimate.registry != d.registry || estimate.work > unitWork || d.IsFrozen(input.getResource(), d.time) {
 		return
 	}
 	principal, _ := d.FindPrincipal(request.Principal) // it has an estimate
-	if result, ok := d.registry.policy.EvaluateForAnyTime(d.newActionRequest(principal, request)); ok {
+	evaluated := d.newActionRequest(principal, request)
+	if input.approval != nil {
+		evaluated = d.newSignedUseRequest(principal, input, &input.approval.cited)
+	}
+	if result, ok := d.registry.policy.EvaluateForAnyTime(evaluated); ok {
 		input.evaluation.Store(&evaluationRecord{d.registry, result})
 	}
 }
@@ -29,7 +33,7 @@ func (d *Directory) preevaluate(input *Input) {
 // findPreevaluated returns the result of preevaluate if that holds in d, or else nil.
 func (d *Directory) findPreevaluated(input *Input) *policy.Result {
 	record := input.evaluation.Load()
-	if record == nil || record.registry != d.registry || d.IsFrozen(input.request.Resource, d.time) {
+	if record == nil || record.registry != d.registry || d.IsFrozen(input.getResource(), d.time) {
 		return nil
 	}
 	return &record.result

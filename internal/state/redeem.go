@@ -82,7 +82,7 @@ func (d *Directory) findCitedApproval(input *Input) (citedApproval, certificate.
 	if request := &input.request; request.IsFleetUse() {
 		return d.citeFleet(&request.Target, request.Action, request.Resource)
 	}
-	return citeApproval(input.approval.entry, input.approval.Index), 0
+	return input.approval.cited, 0
 }
 
 func isOwnRevocation(request *certificate.Request) bool {
@@ -125,9 +125,17 @@ func (d *Directory) newUseRequest(principal *Principal, kind certificate.Request
 	return request
 }
 
-func (d *Directory) evaluateUse(principal *Principal, input *Input, cited *citedApproval) policy.Result {
+func (d *Directory) newSignedUseRequest(principal *Principal, input *Input, cited *citedApproval) policy.Request {
 	request := d.newUseRequest(principal, input.request.Kind, cited.request, cited.resource)
 	request.Key = principal.describeSignature(&input.request)
+	return request
+}
+
+func (d *Directory) evaluateUse(principal *Principal, input *Input, cited *citedApproval) policy.Result {
+	if result := d.findPreevaluated(input); result != nil {
+		return *result
+	}
+	request := d.newSignedUseRequest(principal, input, cited)
 	if cited.resource == "" {
 		return d.groupResources(input, request, cited.request.Resources).Evaluate(request, nil)
 	}
