@@ -266,8 +266,11 @@ func attachLoggedProof(input *Input, preceding []byte) (*Input, error) {
 	if input.approval == nil {
 		return input, nil
 	}
+	if summary, _ := certificate.PeekEntry(preceding); summary.Kind != certificate.EntryProof { // extractInput has accepted it
+		return input, nil
+	}
 	entry, err := certificate.ParseEntry(preceding)
-	if err != nil || entry.Kind != certificate.EntryProof || isApproverProof(entry.Payload) {
+	if err != nil || isApproverProof(entry.Payload) {
 		return input, err
 	}
 	return input.WithProof(entry.Payload)
