@@ -187,7 +187,11 @@ func TestPendingBudgetIsPerPrincipal(t *testing.T) {
 }
 
 func TestApprovalIsUsedOnce(t *testing.T) {
-	h := newHarness(t)
+	runUnderEveryRulesVersion(t, checkApprovalIsUsedOnce)
+}
+
+func checkApprovalIsUsedOnce(t *testing.T, rules certificate.RulesVersion) {
+	h := newHarnessWithRules(t, rules)
 	approval := h.submit("ann", openGate, permitted)
 	redeem := h.newUse(certificate.RequestRedeem, approval)
 	h.submit("ann", redeem, certificate.ReasonNoPermit)
