@@ -10,5 +10,5 @@ func (c ChangeSet) HasKind(kinds ...ChangeKind) bool {
 // MayDisableRestriction reports whether c can make the policy and the registry disagree. A change of keys,
 // statuses or settings cannot, so no check of the registry delays a revocation.
 func (c ChangeSet) MayDisableRestriction() bool {
-	return c.HasKind(ChangeSetPolicy, ChangePutPrincipal, ChangePutResource, ChangeDeleteResource)
+	return c.HasKind(ChangeSetPolicy, ChangePutPrincipal, ChangeSetGrants, ChangePutResource, ChangeDeleteResource)
 }

@@ -116,6 +116,8 @@ func (c *Client) Refresh(ctx context.Context, signer Signer, old *certificate.Ce
 type Identity struct {
 	Principal string   `json:"principal"`
 	Roles     []string `json:"roles"`
+	// GrantedRoles are those of Roles that only a grant gives.
+	GrantedRoles []string `json:"granted_roles,omitempty"`
 }
 
 // GetIdentity returns the principal that holds the signer's key, as a quorum reports it.
@@ -134,7 +136,7 @@ func (c *Client) readIdentity(ctx context.Context, signer Signer, request *bulwa
 	plan := queryPlan{needsAgreement: true, expectsAbsence: !request.GetOmitRoles()}
 	return takeFirst(runRead(ctx, c, signer, plan, func(ctx context.Context, e *endpoint) (Identity, claim, error) {
 		response, err := e.getService().GetIdentity(ctx, request)
-		identity := Identity{response.GetPrincipal(), response.GetRoles()}
+		identity := Identity{response.GetPrincipal(), response.GetRoles(), response.GetGrantedRoles()}
 		if request.GetOmitRoles() {
 			return identity, claim(fmt.Sprintf("%q", identity)), err
 		}

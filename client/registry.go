@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -19,27 +20,39 @@ type PrincipalStatus string
 
 // The statuses. PrincipalRevoked is permanent.
 const (
-	PrincipalActive    PrincipalStatus = "active"
-	PrincipalSuspended PrincipalStatus = "suspended"
-	PrincipalRevoked   PrincipalStatus = "revoked"
+	PrincipalActive     PrincipalStatus = "active"
+	PrincipalNotStarted PrincipalStatus = "not_started"
+	PrincipalExpired    PrincipalStatus = "expired"
+	PrincipalSuspended  PrincipalStatus = "suspended"
+	PrincipalRevoked    PrincipalStatus = "revoked"
 )
 
 // Principal is a registered person or device.
 type Principal struct {
-	Name       string              `json:"name"`
-	Status     PrincipalStatus     `json:"status"`
-	Roles      []string            `json:"roles"`
-	Attributes certificate.Context `json:"attributes"`
+	Name   string          `json:"name"`
+	Status PrincipalStatus `json:"status"`
+	// Roles are permanent. GrantedRoles are the further ones that Grants give now.
+	Roles        []string                `json:"roles"`
+	GrantedRoles []string                `json:"granted_roles,omitempty"`
+	Grants       []certificate.RoleGrant `json:"grants,omitempty"`
+	Period       certificate.Period      `json:"period,omitzero"`
+	Attributes   certificate.Context     `json:"attributes"`
 	// Keys holds every key that the principal has had, oldest first.
 	Keys []RegisteredKey `json:"keys"`
 }
 
 // RegisteredKey is one of a principal's keys. It is revoked with its principal. It keeps
-// its Status while its principal is suspended, and cannot sign then.
+// its Status while its principal is suspended or expired, and cannot sign then.
 type RegisteredKey struct {
 	PublicKey   certificate.PrincipalKey `json:"public_key"`
 	Fingerprint string                   `json:"fingerprint"`
+	Class       certificate.KeyClass     `json:"class"`
 	Status      PrincipalStatus          `json:"status"`
+	Period      certificate.Period       `json:"period,omitzero"`
+	// IsAttested says that an attestation proved Class.
+	IsAttested bool `json:"attested,omitzero"`
+	// ReviewPeriod starts when the key counts for reviews.
+	ReviewPeriod certificate.Period `json:"review_period,omitzero"`
 }
 
 // ListPrincipals returns every principal, sorted by name. A quorum agrees
@@ -58,7 +71,7 @@ func (c *Client) ListPrincipals(ctx context.Context, signer Signer) (principals 
 }
 
 // GetPrincipal is ListPrincipals for one name. If the name is not registered,
-// the error matches ErrNotFound.
+// the error matches ErrNotFound. Every principal may read their own record.
 func (c *Client) GetPrincipal(ctx context.Context, signer Signer, name string) (*Principal, error) {
 	if err := certificate.ValidateName("principal", name); err != nil {
 		return nil, err
@@ -94,6 +107,10 @@ func parsePrincipal(described *bulwarkv1.Principal) (principal Principal, err er
 	principal = Principal{
 		Name: described.GetName(), Status: PrincipalStatus(described.GetStatus()),
 		Roles: append([]string{}, described.GetRoles()...), Keys: make([]RegisteredKey, len(described.GetKeys())),
+		GrantedRoles: described.GetGrantedRoles(), Period: parsePeriod(described.GetPeriod()),
+	}
+	for _, grant := range described.GetGrants() {
+		principal.Grants = append(principal.Grants, certificate.RoleGrant{Role: grant.GetRole(), Period: parsePeriod(grant.GetPeriod())})
 	}
 	if err = principal.Attributes.UnmarshalJSON([]byte(described.GetAttributes())); err != nil {
 		return Principal{}, err
@@ -107,7 +124,13 @@ func parsePrincipal(described *bulwarkv1.Principal) (principal Principal, err er
 		if err != nil {
 			return Principal{}, err
 		}
-		principal.Keys[i] = RegisteredKey{publicKey, publicKey.Fingerprint(), PrincipalStatus(key.GetStatus())}
+		principal.Keys[i] = RegisteredKey{
+			PublicKey: publicKey, Fingerprint: publicKey.Fingerprint(), Status: PrincipalStatus(key.GetStatus()), Period: parsePeriod(key.GetPeriod()),
+			IsAttested: key.GetAttested(), ReviewPeriod: certificate.Period{StartsAt: certificate.Timestamp(key.GetReviewsFromUs())},
+		}
+		if err := principal.Keys[i].Class.UnmarshalText([]byte(cmp.Or(key.GetKeyClass(), certificate.KeyClassFile.String()))); err != nil {
+			return Principal{}, err
+		}
 	}
 	return principal, nil
 }

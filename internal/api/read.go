@@ -200,7 +200,7 @@ func (s service) GetIdentity(ctx context.Context, message *bulwarkv1.GetIdentity
 		return nil, err
 	}
 	tip := s.config.Store.Tip()
-	return &bulwarkv1.GetIdentityResponse{Principal: caller.Name, Roles: caller.Roles, CertifiedHeader: tip.Encode()}, nil
+	return &bulwarkv1.GetIdentityResponse{Principal: caller.Name, Roles: caller.Roles, GrantedRoles: caller.ListGrantedRoles(), CertifiedHeader: tip.Encode()}, nil
 }
 
 func (s service) GetPolicy(ctx context.Context, _ *bulwarkv1.GetPolicyRequest) (*bulwarkv1.GetPolicyResponse, error) {

@@ -90,10 +90,28 @@ func describeResource(resource *policy.Resource) *bulwarkv1.Resource {
 
 func describePrincipal(principal *state.Principal) *bulwarkv1.Principal {
 	described := &bulwarkv1.Principal{
-		Name: principal.Name, Status: principal.Status.String(), Roles: principal.Roles, Attributes: principal.Attributes.String(),
+		Name: principal.Name, Status: principal.Status.String(), Roles: principal.PermanentRoles, Attributes: principal.Attributes.String(),
+		Period: describePeriod(principal.Period), GrantedRoles: principal.ListGrantedRoles(),
+	}
+	for _, grant := range principal.Grants {
+		described.Grants = append(described.Grants, &bulwarkv1.RoleGrant{Role: grant.Role, Period: describePeriod(grant.Period)})
 	}
 	for _, key := range principal.Keys {
-		described.Keys = append(described.Keys, &bulwarkv1.PrincipalKey{PublicKey: key.PublicKey.String(), Status: principal.GetKeyStatus(key).String()})
+		describedKey := &bulwarkv1.PrincipalKey{
+			PublicKey: key.PublicKey.String(), Status: principal.GetKeyStatus(key).String(),
+			Period: describePeriod(key.Period), Attested: key.IsAttested, ReviewsFromUs: int64(key.ReviewsFrom),
+		}
+		if key.Class != certificate.KeyClassFile {
+			describedKey.KeyClass = key.Class.String()
+		}
+		described.Keys = append(described.Keys, describedKey)
 	}
 	return described
+}
+
+func describePeriod(period certificate.Period) *bulwarkv1.Period {
+	if period == (certificate.Period{}) {
+		return nil
+	}
+	return &bulwarkv1.Period{StartsAtUs: int64(period.StartsAt), ExpiresAtUs: int64(period.ExpiresAt)}
 }

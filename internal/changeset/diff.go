@@ -91,7 +91,7 @@ func chainPrevious(changes certificate.ChangeSet) certificate.ChangeSet {
 		switch change.Kind {
 		case certificate.ChangeDeleteResource:
 			key.kind = certificate.ChangePutResource
-		case certificate.ChangeAddKeys, certificate.ChangeResume:
+		case certificate.ChangeAddKeys, certificate.ChangeResume, certificate.ChangeSetKeyPeriod:
 			key.kind = certificate.ChangePutPrincipal
 		}
 		if earlier := written[key]; earlier != nil {
@@ -109,6 +109,7 @@ func getResult(change *certificate.Change) *certificate.Previous {
 	return &certificate.Previous{
 		Exists: change.Kind != certificate.ChangeDeleteResource, Roles: subtractRoles(change.Roles, nil),
 		Attributes: change.Attributes, Policy: change.Policy, Value: change.Value, Sites: change.Sites,
+		Period: change.Period, Grants: certificate.SortGrants(change.Grants),
 	}
 }
 

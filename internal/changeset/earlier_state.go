@@ -52,6 +52,8 @@ func (c *Current) undoChange(change certificate.Change) {
 			principal.Roles, principal.Attributes = change.Previous.Roles, change.Previous.Attributes
 			c.principals[change.Name] = principal
 		}
+	case certificate.ChangeSetPeriod, certificate.ChangeSetGrants:
+		c.undoTerms(change)
 	case certificate.ChangeAddKeys, certificate.ChangeRevoke:
 		c.undoKeyChange(change)
 	}

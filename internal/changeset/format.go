@@ -101,6 +101,9 @@ func formatFields(change *certificate.Change) string {
 		membership := change.Membership
 		return fmt.Sprintf("%d, of %d members with a quorum of %d", membership.Sequence(), len(membership.Members()), membership.QuorumSize())
 	}
+	if isTermsKind(change.Kind) {
+		return formatTerms(change)
+	}
 	text := strconv.Quote(change.Name)
 	if hasPreviousRecord(change) && change.Kind.ReplacesValue() {
 		return text
@@ -112,7 +115,7 @@ func formatFields(change *certificate.Change) string {
 		text += " attributes " + codec.FormatJSONForDisplay(change.Attributes.String())
 	}
 	for _, key := range change.Keys {
-		text += " key " + key.Fingerprint()
+		text += " key " + key.Describe()
 	}
 	if change.Previous != nil && !change.Previous.Exists {
 		text += " (not registered before)"
@@ -139,12 +142,14 @@ func listDifferences(change *certificate.Change) (differences []string) {
 		for _, warning := range comparison.Warnings {
 			differences = append(differences, "! warning: "+warning)
 		}
-	case hasPreviousRecord(change) && change.Kind.ReplacesValue():
+	case change.Kind == certificate.ChangeSetGrants:
+		return compareGrants(change)
+	case hasPreviousRecord(change) && change.Kind.ReplacesValue() && !isTermsKind(change.Kind):
 		addAll("- role", subtractRoles(previous.Roles, change.Roles))
 		addAll("+ role", subtractRoles(change.Roles, previous.Roles))
 		differences = append(differences, compareAttributes(previous.Attributes, change.Attributes)...)
 		for _, key := range change.Keys {
-			differences = append(differences, "+ key "+key.Fingerprint())
+			differences = append(differences, "+ key "+key.Describe())
 		}
 	}
 	return differences

@@ -17,6 +17,8 @@ const (
 	GainKey GainKind = "key"
 	// GainResume ends the suspension of a principal that has the role, or of its key.
 	GainResume GainKind = "resume"
+	// GainPeriod may extend the period of a principal that has the role, or of its key.
+	GainPeriod GainKind = "period"
 	// GainUnknown sets the role, and the log does not record whether the principal had it.
 	GainUnknown GainKind = "unknown"
 )
@@ -29,7 +31,7 @@ type Gain struct {
 }
 
 func (g Gain) formatMark() string {
-	return map[GainKind]string{GainRole: "GAINS ", GainKey: "NEW KEY FOR ", GainResume: "REGAINS ", GainUnknown: "HAS OR GAINS "}[g.Kind] + g.Role
+	return map[GainKind]string{GainRole: "GAINS ", GainKey: "NEW KEY FOR ", GainResume: "REGAINS ", GainPeriod: "NEW PERIOD FOR ", GainUnknown: "HAS OR GAINS "}[g.Kind] + g.Role
 }
 
 // listGains takes the roles of a principal whose keys or status change from
@@ -38,20 +40,23 @@ func listGains(change *certificate.Change) (gains []Gain) {
 	for _, role := range privilegedRoles {
 		hadRole := change.Previous != nil && slices.Contains(change.Previous.Roles, role)
 		isSet := slices.Contains(change.Roles, role)
+		mayHaveHeld := mayHaveHeldRole(change.Previous, role)
 		var kind GainKind
 		switch {
+		case isTermsKind(change.Kind):
+			kind = findTermsGain(change, role)
 		case isSet && change.Previous == nil:
 			kind = GainUnknown
 		case isSet && !hadRole:
 			kind = GainRole
-		case isSet && len(change.Keys) > 0, hadRole && change.Kind == certificate.ChangeAddKeys:
+		case len(change.Keys) > 0 && (isSet || mayHaveHeld && !hadRole && change.Kind == certificate.ChangePutPrincipal), mayHaveHeld && change.Kind == certificate.ChangeAddKeys:
 			kind = GainKey
-		case hadRole && change.Kind == certificate.ChangeResume:
+		case mayHaveHeld && change.Kind == certificate.ChangeResume:
 			kind = GainResume
-		default:
-			continue
 		}
-		gains = append(gains, Gain{change.Name, role, kind})
+		if kind != "" {
+			gains = append(gains, Gain{change.Name, role, kind})
+		}
 	}
 	return gains
 }

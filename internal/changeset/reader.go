@@ -1,6 +1,7 @@
 package changeset
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -62,9 +63,13 @@ func (r Reader) describeValues(entry *certificate.Entry, changes certificate.Cha
 	return diff
 }
 
-// extendsAccess reports whether change lets another key sign with a principal's roles, and does not name them.
+// extendsAccess reports whether change may let a key sign with roles of its principal that it does not name.
 func extendsAccess(change *certificate.Change) bool {
-	return change.Kind == certificate.ChangeAddKeys || change.Kind == certificate.ChangeResume
+	switch change.Kind {
+	case certificate.ChangeAddKeys, certificate.ChangeResume, certificate.ChangeSetPeriod, certificate.ChangeSetKeyPeriod:
+		return true
+	}
+	return change.Kind == certificate.ChangePutPrincipal && len(change.Keys) > 0 && hasPreviousRecord(change) // it does not name the grants
 }
 
 // Current holds the part of the council's state that a change set replaces, as a quorum reports it.
@@ -83,7 +88,8 @@ func (r Reader) FetchCurrent(changes certificate.ChangeSet) (current *Current, e
 	var principalNames, resourceNames []string
 	for _, change := range changes {
 		switch change.Kind {
-		case certificate.ChangePutPrincipal, certificate.ChangeAddKeys, certificate.ChangeResume, certificate.ChangeSuspend:
+		case certificate.ChangePutPrincipal, certificate.ChangeAddKeys, certificate.ChangeResume, certificate.ChangeSuspend,
+			certificate.ChangeSetPeriod, certificate.ChangeSetGrants, certificate.ChangeSetKeyPeriod:
 			principalNames = append(principalNames, change.Name)
 		case certificate.ChangePutResource, certificate.ChangeDeleteResource:
 			resourceNames = append(resourceNames, change.Name)
@@ -143,6 +149,8 @@ func (c *Current) Complete(change certificate.Change) (completed certificate.Cha
 			change.Previous = previous
 			return change, true
 		}
+	case certificate.ChangeSetPeriod, certificate.ChangeSetGrants:
+		return c.completeTerms(change)
 	case certificate.ChangePutResource, certificate.ChangeDeleteResource:
 		resource, exists := c.resources[change.Name]
 		previous = &certificate.Previous{Exists: exists, Attributes: resource.Attributes}
@@ -190,14 +198,21 @@ func (c *Current) DescribeRevoked(changes certificate.ChangeSet) []string {
 }
 
 // fillMissing returns a copy of changes, for display, in which those without a Previous have the current value.
+// The Previous of a change that extendsAccess also gets the roles and the grants of its principal.
 func (c *Current) fillMissing(changes certificate.ChangeSet) certificate.ChangeSet {
 	changes = slices.Clone(changes)
 	for i, change := range changes {
-		if principal, exists := c.principals[change.Name]; exists && extendsAccess(&change) {
-			changes[i].Previous = &certificate.Previous{Exists: true, Roles: principal.Roles}
-		} else if change.Previous == nil {
-			changes[i], _ = c.Complete(change)
+		if change.Previous == nil {
+			change, _ = c.Complete(change)
 		}
+		if principal, exists := c.principals[change.Name]; exists && extendsAccess(&change) {
+			previous := *cmp.Or(change.Previous, &certificate.Previous{Exists: true})
+			if change.Kind != certificate.ChangePutPrincipal {
+				previous.Roles = principal.Roles
+			}
+			previous.Grants, change.Previous = principal.Grants, &previous
+		}
+		changes[i] = change
 	}
 	return changes
 }

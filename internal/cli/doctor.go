@@ -22,9 +22,9 @@ func newDoctorCommand() *cobra.Command {
 		Use:   "doctor",
 		Short: "Check site placement, reachability, clocks and disk space",
 		Long: `Check the site placement of the council. With --key, also check the quorum and every
-member's reachability, lag and clock, and whether the disks of removed machines are
-still needed. With --dir, on a member's machine, also check its keys, its disk space
-and its route to each peer.
+member's reachability, lag and clock, whether the disks of removed machines are
+still needed, and which access expires within 14 days. With --dir, on a member's
+machine, also check its keys, its disk space and its route to each peer.
 
 Exits 1 if a check fails, and 0 if there are only warnings.`,
 		Args: cobra.NoArgs,
@@ -79,6 +79,11 @@ func checkRunningCouncil(command *cobra.Command, flags *sessionFlags, stored *ce
 	council := s.client.Council()
 	findings := doctor.CheckStatuses(council.Membership(), statuses, askedAt)
 	findings = append(findings, doctor.CheckVerification(council, statuses)...)
+	if err == nil && !slices.ContainsFunc(findings, isFailure) { // the listing needs a quorum
+		ctx, cancel := s.newListingContext()
+		defer cancel()
+		findings = append(findings, doctor.CheckExpiries(s.client.ListExpiries(ctx, s.signer, doctor.ExpiryLeadTime))...)
+	}
 	if retirement := s.client.CheckRetirement(); retirement != nil {
 		// The other findings stay, because a council that halts at a membership change also gets here.
 		findings = slices.DeleteFunc(findings, func(finding doctor.Finding) bool {
@@ -89,8 +94,10 @@ func checkRunningCouncil(command *cobra.Command, flags *sessionFlags, stored *ce
 	return council, findings, err
 }
 
+func isFailure(finding doctor.Finding) bool { return finding.Level == doctor.LevelFailure }
+
 func printFindings(command *cobra.Command, findings []doctor.Finding) error {
-	isHealthy := !slices.ContainsFunc(findings, func(finding doctor.Finding) bool { return finding.Level == doctor.LevelFailure })
+	isHealthy := !slices.ContainsFunc(findings, isFailure)
 	err := printResult(command, map[string]any{"healthy": isHealthy, "findings": findings}, func(output io.Writer) {
 		rows := newTable(output)
 		for _, finding := range findings {

@@ -17,8 +17,7 @@ import (
 
 func newGovernanceCommand() *cobra.Command {
 	command := newParentCommand("governance", "Propose a change of policy, principals, resources or members",
-		newSetPolicyCommand(), newImportCommand(), newPutPrincipalCommand(), newRotateKeyCommand(),
-		newKeyChangeCommand(certificate.ChangeAddKeys, "Add keys to a principal"),
+		newSetPolicyCommand(), newImportCommand(), newPutPrincipalCommand(), newRotateKeyCommand(), newAddKeysCommand(), newSetPeriodCommand(), newSetKeyClassCommand(),
 		newKeyChangeCommand(certificate.ChangeRevoke, "Permanently revoke a principal, or only some of their keys"),
 		newKeyChangeCommand(certificate.ChangeSuspend, "Suspend a principal, or only some of their keys, without waiting for reviewers"),
 		newKeyChangeCommand(certificate.ChangeResume, "Undo the suspension of a principal or of some of their keys"),
@@ -56,9 +55,15 @@ file has the column resource. Every other column is an attribute, whose header m
 :bool, :list or :string. Names that are in no file stay as they are, unless --suspend-missing applies.
 A row replaces all attributes, so its file needs a column for each that the policy reads.
 Unchanged rows, revoked principals and revoked keys are left out. If nothing remains,
-it proposes nothing and exits 0.`,
+it proposes nothing and exits 0.
+
+The optional columns starts_at and expires_at hold a principal's period, in RFC 3339.
+A rota has the columns principal, role, starts_at and expires_at, and a row for each
+shift. From its first shift of a role on, it replaces its principals' grants of that role.`,
 		Args: cobra.MinimumNArgs(1),
 	}
+	var endsOtherGrants bool
+	command.Flags().BoolVar(&endsOtherGrants, "end-other-grants", false, "with a rota, also end the grants of its roles to principals who are not in it")
 	flags := proposalFlags{omitsRevoked: true}
 	var leaverRoles []string
 	command.Flags().StringSliceVar(&leaverRoles, "suspend-missing", nil, "also suspend each holder of this `role` who is in no file (repeatable)")
@@ -71,24 +76,34 @@ it proposes nothing and exits 0.`,
 		if err != nil {
 			return nil, err
 		}
+		grants, err := s.mergeRota(flags.imported, endsOtherGrants)
+		if err != nil {
+			return nil, err
+		}
 		suspensions, err := s.listLeaverSuspensions(flags.imported.Changes, leaverRoles)
-		return slices.Concat(flags.imported.Changes, suspensions), err
+		return slices.Concat(flags.imported.Changes, grants, suspensions), err
 	})
 }
 
 func newPutPrincipalCommand() *cobra.Command {
 	var roles, keyPaths []string
 	var attributes recordFlags
+	var periods periodFlags
+	var keepsGrants bool
 	command := &cobra.Command{
 		Use:   "put-principal NAME",
 		Short: "Create a principal, or replace their roles and attributes",
-		Long:  "An existing principal keeps their keys.",
-		Args:  cobra.ExactArgs(1),
+		Long: `An existing principal keeps their keys and their period. A time in --starts-at or
+--expires-at applies to the principal. ROLE=TIME applies to one --role instead,
+and FILE=TIME to one --public-key.`,
+		Args: cobra.ExactArgs(1),
 	}
 	command.Flags().StringSliceVar(&roles, "role", nil, "a `role` (repeatable)")
 	attributes.addTo(command, "attribute", "an attribute")
 	addPublicKeyFlag(command, &keyPaths, "public-key")
-	return newCheckedChangeCommand(command, func(_ *session, arguments []string) (_ certificate.ChangeSet, err error) {
+	periods.addTo(command, "the principal can sign; ROLE=TIME and FILE=TIME limit one role or key (repeatable)")
+	command.Flags().BoolVar(&keepsGrants, "keep-grants", false, "keep the principal's grants of other roles, such as the shifts of a rota")
+	return newCheckedChangeCommand(command, func(s *session, arguments []string) (_ certificate.ChangeSet, err error) {
 		slices.Sort(roles)
 		change := certificate.Change{Kind: certificate.ChangePutPrincipal, Name: arguments[0], Roles: slices.Compact(roles)}
 		change.Attributes, err = attributes.parse()
@@ -96,7 +111,10 @@ func newPutPrincipalCommand() *cobra.Command {
 			return nil, err
 		}
 		change.Keys, err = readPublicKeys(keyPaths)
-		return certificate.ChangeSet{change}, err
+		if err != nil {
+			return nil, err
+		}
+		return s.putPrincipalWithPeriods(change, keyPaths, &periods, keepsGrants)
 	})
 }
 
@@ -105,12 +123,7 @@ func newPutPrincipalCommand() *cobra.Command {
 func newKeyChangeCommand(kind certificate.ChangeKind, summary string) *cobra.Command {
 	var keyPaths []string
 	command := &cobra.Command{Use: kind.String() + " PRINCIPAL", Short: summary, Args: cobra.ExactArgs(1)}
-	if kind == certificate.ChangeAddKeys {
-		addPublicKeyFlag(command, &keyPaths, "public-key")
-		requireFlags(command, "public-key")
-	} else {
-		addRegisteredKeyFlag(command, &keyPaths, "public-key")
-	}
+	addRegisteredKeyFlag(command, &keyPaths, "public-key")
 	return newChangeCommand(command, func(s *session, arguments []string) (certificate.ChangeSet, error) {
 		principalKeys, err := s.resolveKeys(arguments[0], keyPaths)
 		return certificate.ChangeSet{{Kind: kind, Name: arguments[0], Keys: principalKeys}}, err
@@ -128,6 +141,8 @@ func newRotateKeyCommand() *cobra.Command {
 	addRegisteredKeyFlag(command, &oldReferences, "old")
 	addPublicKeyFlag(command, &newPaths, "new")
 	requireFlags(command, "new")
+	var terms newKeyFlags
+	terms.addTo(command)
 	return newChangeCommand(command, func(s *session, arguments []string) (certificate.ChangeSet, error) {
 		newKeys, err := readPublicKeys(newPaths)
 		if err != nil {
@@ -145,10 +160,8 @@ func newRotateKeyCommand() *cobra.Command {
 				return nil, newUsageError("key %s is both the old and the new key of %s", key.Fingerprint(), arguments[0])
 			}
 		}
-		return certificate.ChangeSet{
-			{Kind: certificate.ChangeAddKeys, Name: arguments[0], Keys: newKeys},
-			{Kind: certificate.ChangeRevoke, Name: arguments[0], Keys: oldKeys},
-		}, nil
+		changes, err := terms.buildAddition(s, arguments[0], newPaths, newKeys)
+		return append(changes, certificate.Change{Kind: certificate.ChangeRevoke, Name: arguments[0], Keys: oldKeys}), err
 	})
 }
 

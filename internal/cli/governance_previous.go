@@ -81,10 +81,16 @@ func (s *session) completeNewChanges(id certificate.RequestID, current *changese
 	for _, line := range current.DescribeRevoked(changes) {
 		fmt.Fprintln(s.command.ErrOrStderr(), codec.EscapeText(line))
 	}
-	if omittedCount := len(changes) - len(effective); omittedCount > 0 && len(effective) > 0 {
-		fmt.Fprintf(s.command.ErrOrStderr(), "Left out %d of %d changes, which would change nothing.\n", omittedCount, len(changes))
+	// A command adds the period and the grants to a principal's change, so the unchanged ones are not reported.
+	omittedCount := len(slices.DeleteFunc(slices.Clone(changes), isPeriodOrGrants)) - len(slices.DeleteFunc(slices.Clone(effective), isPeriodOrGrants))
+	if omittedCount > 0 && len(effective) > 0 {
+		fmt.Fprintf(s.command.ErrOrStderr(), "Left out %d of %d changes, which would change nothing.\n", omittedCount, omittedCount+len(effective))
 	}
 	return current.RequireReview(effective, attached), nil
+}
+
+func isPeriodOrGrants(change certificate.Change) bool {
+	return change.Kind == certificate.ChangeSetPeriod || change.Kind == certificate.ChangeSetGrants
 }
 
 // attachPrevious returns changes with the values that they replace in current, and those of them that change something.
@@ -96,7 +102,12 @@ func attachPrevious(current *changeset.Current, changes certificate.ChangeSet) (
 		if current.Settings.Rules < certificate.Rules2 {
 			change.Previous = nil
 		}
-		if attached = append(attached, change); !isUnchanged || isWritten[change.Name] {
+		attached = append(attached, change)
+		if isPeriodOrGrants(change) { // no command sets either twice, and no other change writes them
+			if !isUnchanged {
+				effective = append(effective, change)
+			}
+		} else if !isUnchanged || isWritten[change.Name] {
 			effective, isWritten[change.Name] = append(effective, change), true
 		}
 	}
@@ -183,7 +194,8 @@ func containsChanges(changes, subset certificate.ChangeSet) bool {
 	}
 	keysByChange := map[string][]certificate.PrincipalKey{}
 	for _, change := range changes {
-		keysByChange[encode(change)] = change.Keys
+		encoded := encode(change)
+		keysByChange[encoded] = append(keysByChange[encoded], change.Keys...)
 	}
 	return !slices.ContainsFunc(subset, func(change certificate.Change) bool {
 		keys, isPresent := keysByChange[encode(change)]

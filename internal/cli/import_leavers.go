@@ -30,8 +30,7 @@ func (s *session) listLeaverSuspensions(imported certificate.ChangeSet, roles []
 	}
 	principals, err := s.listPrincipals(nil)
 	for _, principal := range principals {
-		mayHoldRole := func(role string) bool { return slices.Contains(principal.Roles, role) }
-		if principal.Status != client.PrincipalRevoked && !hasRow[principal.Name] && slices.ContainsFunc(roles, mayHoldRole) {
+		if principal.Status != client.PrincipalRevoked && !hasRow[principal.Name] && slices.ContainsFunc(roles, principal.MayHoldRole) {
 			suspensions = append(suspensions, certificate.Change{Kind: certificate.ChangeSuspend, Name: principal.Name})
 		}
 	}

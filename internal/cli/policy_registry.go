@@ -36,7 +36,7 @@ func (s *session) fetchRegistry(selection policy.RegistrySelection) (_ *policy.R
 	registry := policy.NewRegistry()
 	for _, principal := range principals {
 		if principal.Status != client.PrincipalRevoked {
-			registry.Principals[principal.Name] = &policy.Principal{Name: principal.Name, Roles: principal.Roles, Attributes: principal.Attributes}
+			registry.PutPrincipal(principal.Name, principal.Roles, principal.Grants, principal.Attributes)
 		}
 	}
 	for _, resource := range resources {

@@ -22,7 +22,7 @@ func newPrincipalsCommand() *cobra.Command {
 	var role string
 	printMatches := func(command *cobra.Command, principals []client.Principal) error {
 		principals = slices.DeleteFunc(principals, func(principal client.Principal) bool {
-			return role != "" && !slices.Contains(principal.Roles, role)
+			return role != "" && !principal.HasRole(role)
 		})
 		return printResult(command, map[string]any{"principals": principals}, func(output io.Writer) { printPrincipals(output, principals) })
 	}
@@ -31,6 +31,7 @@ func newPrincipalsCommand() *cobra.Command {
 		Short: "List principals with their roles and keys, as an administrator or auditor",
 		Long: `List every principal, or one, with their roles, attributes and keys. The list is
 not certified: it is the answer on which a quorum of members agrees.
+Any principal may show their own record.
 With --at or --source it is rebuilt from the verified log.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: flags.wrapRun(func(s *session, arguments []string) error {
@@ -48,7 +49,7 @@ With --at or --source it is rebuilt from the verified log.`,
 		}),
 	}
 	flags.addTo(command)
-	command.Flags().StringVar(&role, "role", "", "only principals with this `role`")
+	command.Flags().StringVar(&role, "role", "", "only principals who have this `role` now")
 	return command
 }
 
@@ -61,11 +62,15 @@ func describePrincipals(directory *state.Directory, names []string) []client.Pri
 		}
 		keys := make([]client.RegisteredKey, len(principal.Keys))
 		for i, key := range principal.Keys {
-			keys[i] = client.RegisteredKey{PublicKey: key.PublicKey, Fingerprint: key.PublicKey.Fingerprint(), Status: client.PrincipalStatus(principal.GetKeyStatus(key).String())}
+			keys[i] = client.RegisteredKey{
+				PublicKey: key.PublicKey, Fingerprint: key.PublicKey.Fingerprint(), Status: client.PrincipalStatus(principal.GetKeyStatus(key).String()),
+				Period: key.Period, Class: key.Class, IsAttested: key.IsAttested, ReviewPeriod: certificate.Period{StartsAt: key.ReviewsFrom},
+			}
 		}
 		principals = append(principals, client.Principal{
 			Name: principal.Name, Status: client.PrincipalStatus(principal.Status.String()),
-			Roles: append([]string{}, principal.Roles...), Attributes: principal.Attributes, Keys: keys,
+			Roles: append([]string{}, principal.PermanentRoles...), Attributes: principal.Attributes, Keys: keys,
+			GrantedRoles: principal.ListGrantedRoles(), Grants: principal.Grants, Period: principal.Period,
 		})
 	}
 	return principals
@@ -106,10 +111,58 @@ func printPrincipals(output io.Writer, principals []client.Principal) {
 			if principal.Status == client.PrincipalSuspended && key.Status == client.PrincipalActive {
 				key.Status = "blocked until resume"
 			}
-			rows.addRow(principal.Name, principal.Status, cmp.Or(strings.Join(principal.Roles, ","), "-"), key.Fingerprint, key.Status, codec.FormatJSONForDisplay(principal.Attributes.String()))
+			rows.addRow(principal.Name, principal.Status, cmp.Or(strings.Join(slices.Concat(principal.Roles, principal.GrantedRoles), ","), "-"), key.Fingerprint, key.Status, codec.FormatJSONForDisplay(principal.Attributes.String()))
 		}
 	}
 	rows.flush()
+	printTerms(output, principals)
+}
+
+// printTerms prints a second table if there is a period, a role grant, or a key that is not a plain file.
+func printTerms(output io.Writer, principals []client.Principal) {
+	var terms [][]any
+	for _, principal := range principals {
+		if principal.Period != (certificate.Period{}) {
+			terms = append(terms, []any{principal.Name, "principal", principal.Period})
+		}
+		for _, grant := range principal.Grants {
+			terms = append(terms, []any{principal.Name, "role " + grant.Role, grant.Period})
+		}
+		for _, key := range principal.Keys {
+			if text := describeKeyTerms(key); text != "" && key.Status != client.PrincipalRevoked {
+				terms = append(terms, []any{principal.Name, "key " + key.Fingerprint, text})
+			}
+		}
+	}
+	if len(terms) == 0 {
+		return
+	}
+	fmt.Fprintln(output)
+	rows := newTable(output)
+	rows.addRow("PRINCIPAL", "SUBJECT", "TERMS")
+	for _, row := range terms {
+		rows.addRow(row...)
+	}
+	rows.flush()
+}
+
+func describeKeyTerms(key client.RegisteredKey) string {
+	var terms []string
+	if key.Period != (certificate.Period{}) {
+		terms = append(terms, key.Period.String())
+	}
+	switch {
+	case key.PublicKey.IsPasskey():
+		terms = append(terms, "passkey for "+key.PublicKey.Origin())
+	case key.IsAttested:
+		terms = append(terms, key.Class.String()+", attested")
+	case key.Class != certificate.KeyClassFile:
+		terms = append(terms, key.Class.String()+", not attested")
+	}
+	if key.ReviewPeriod != (certificate.Period{}) {
+		terms = append(terms, "counts for reviews "+key.ReviewPeriod.String())
+	}
+	return strings.Join(terms, "; ")
 }
 
 // resolveKeys returns the keys that references name. Each is the path of a

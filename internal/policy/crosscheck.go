@@ -17,6 +17,8 @@ import (
 type Registry struct {
 	Principals map[string]*Principal
 	Resources  map[string]*Resource
+	// granted holds the principals who have role grants. Their Roles in Principals include every granted role.
+	granted map[string]grantedRoles
 }
 
 // Problem is a mismatch between a policy and a registry.

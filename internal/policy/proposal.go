@@ -11,16 +11,46 @@ import (
 
 // NewRegistry returns an empty registry.
 func NewRegistry() *Registry {
-	return &Registry{Principals: map[string]*Principal{}, Resources: map[string]*Resource{}}
+	return &Registry{Principals: map[string]*Principal{}, Resources: map[string]*Resource{}, granted: map[string]grantedRoles{}}
+}
+
+type grantedRoles struct {
+	permanentRoles []string
+	grants         []certificate.RoleGrant
+}
+
+// PutPrincipal stores a principal with every role that it has at any time, since the policy must apply to it then. r must be from NewRegistry.
+func (r *Registry) PutPrincipal(name string, permanentRoles []string, grants []certificate.RoleGrant, attributes certificate.Context) {
+	roles := slices.Clip(permanentRoles)
+	for _, grant := range grants {
+		if !slices.Contains(roles, grant.Role) {
+			roles = append(roles, grant.Role)
+		}
+	}
+	r.Principals[name] = &Principal{Name: name, Roles: roles, Attributes: attributes}
+	delete(r.granted, name)
+	if len(grants) > 0 {
+		r.granted[name] = grantedRoles{permanentRoles, grants}
+	}
+}
+
+func (r *Registry) getPermanentRoles(name string) []string {
+	if granted, hasGrants := r.granted[name]; hasGrants {
+		return granted.permanentRoles
+	}
+	return r.Principals[name].Roles
 }
 
 // WithChanges returns a copy of r with changes.
 func (r *Registry) WithChanges(changes certificate.ChangeSet) *Registry {
-	next := &Registry{Principals: maps.Clone(r.Principals), Resources: maps.Clone(r.Resources)}
+	next := &Registry{Principals: maps.Clone(r.Principals), Resources: maps.Clone(r.Resources), granted: map[string]grantedRoles{}}
+	maps.Copy(next.granted, r.granted)
 	for _, change := range changes {
 		switch {
 		case change.Kind == certificate.ChangePutPrincipal:
-			next.Principals[change.Name] = &Principal{Name: change.Name, Roles: change.Roles, Attributes: change.Attributes}
+			next.PutPrincipal(change.Name, change.Roles, next.granted[change.Name].grants, change.Attributes)
+		case change.Kind == certificate.ChangeSetGrants && next.Principals[change.Name] != nil:
+			next.PutPrincipal(change.Name, next.getPermanentRoles(change.Name), change.Grants, next.Principals[change.Name].Attributes)
 		case change.Kind == certificate.ChangeRevoke && len(change.Keys) == 0:
 			delete(next.Principals, change.Name)
 		case change.Kind == certificate.ChangePutResource:
@@ -67,7 +97,7 @@ func (c ProposalCheck) ScreenChanges(changes certificate.ChangeSet) ([]Problem, 
 }
 
 func (c ProposalCheck) compareProblems(changes certificate.ChangeSet, resourceNames []string) (_ []Problem, err error) {
-	affectsPrincipals := changes.HasKind(certificate.ChangeSetPolicy, certificate.ChangePutPrincipal, certificate.ChangeRevoke)
+	affectsPrincipals := changes.HasKind(certificate.ChangeSetPolicy, certificate.ChangePutPrincipal, certificate.ChangeSetGrants, certificate.ChangeRevoke)
 	affectsResources := changes.HasKind(certificate.ChangeSetPolicy, certificate.ChangePutResource, certificate.ChangeDeleteResource)
 	if !affectsPrincipals && !affectsResources {
 		return nil, nil

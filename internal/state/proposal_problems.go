@@ -45,7 +45,7 @@ func (d *Directory) copyRegistry(selection policy.RegistrySelection) (*policy.Re
 	if selection.HasPrincipals {
 		for principal := range d.IteratePrincipals("") {
 			if principal.Status != StatusRevoked {
-				copied.Principals[principal.Name] = principal.Principal
+				copied.PutPrincipal(principal.Name, principal.PermanentRoles, principal.Grants, principal.Attributes)
 			}
 		}
 	}

@@ -34,7 +34,10 @@ type cursor struct {
 	Roles []string `json:"roles,omitempty"`
 	// KeyOwners maps the fingerprint of the key to its principal, which the members do not tell an inactive key.
 	KeyOwners map[string]string `json:"key_owners,omitempty"`
+	// PostedExpiries are the IDs of the warnings that have been delivered, until their expiry.
+	PostedExpiries []string `json:"posted_expiries,omitempty"`
 
+	expiries                       expiryWatch
 	path                           string
 	savedAt, rolesReadAt, listedAt time.Time
 	hasListedAsAuditor             bool

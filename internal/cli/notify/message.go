@@ -18,7 +18,7 @@ const (
 	messageVersion = 1
 	// maxQuotedLength bounds each value in the text, in characters.
 	maxQuotedLength = 300
-	// eventNotifierStopped is the one type of message that no entry records.
+	// eventNotifierStopped is a type of message that no entry records.
 	eventNotifierStopped certificate.Event = "notifier.stopped"
 )
 
@@ -67,6 +67,10 @@ type messageData struct {
 	KeyChanges []keyChange `json:"key_changes,omitzero"`
 	// Links open the entry in each portal.
 	Links []string `json:"links,omitzero"`
+
+	// Fingerprint or Role is what expires, unless that is the principal.
+	Fingerprint string `json:"key,omitzero"`
+	Role        string `json:"role,omitzero"`
 
 	Member *certificate.MemberID `json:"member,omitzero"`
 	// IsSummary marks the result of summarize.

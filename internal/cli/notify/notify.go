@@ -103,6 +103,9 @@ func (n *Notifier) followLog(ctx context.Context, position *cursor) error {
 			err = n.advanceListing(ctx, position)
 		}
 		if err == nil {
+			err = n.advanceExpiries(ctx, position)
+		}
+		if err == nil {
 			err = wait.Sleep(ctx, pollInterval-time.Since(polledAt))
 		}
 		if err != nil {
@@ -174,7 +177,8 @@ func (n *Notifier) recordRoles(ctx context.Context, position *cursor) error {
 	if slices.Contains(identity.Roles, certificate.RoleAuditor) {
 		position.Roles = []string{certificate.RoleAuditor} // it reads every event without the others
 	} else if !slices.ContainsFunc(position.Roles, func(role string) bool { return !slices.Contains(identity.Roles, role) }) {
-		position.Roles = identity.Roles
+		// The end of a shift is no loss.
+		position.Roles = slices.DeleteFunc(identity.Roles, func(role string) bool { return slices.Contains(identity.GrantedRoles, role) })
 	}
 	position.KeyOwners, position.rolesReadAt = map[string]string{n.getKeyFingerprint(): identity.Principal}, time.Now()
 	return position.save()

@@ -3,7 +3,8 @@
 //
 // A principal file has the columns principal and roles, and may have public_key; a resource
 // file has the column resource. Every other column is an attribute, and its
-// header may end in :int, :bool, :list or :string.
+// header may end in :int, :bool, :list or :string. The columns starts_at and expires_at
+// hold a principal's period. A rota has those two, principal and role.
 package roster
 
 import (
@@ -25,8 +26,9 @@ const maxErrorCount = 10
 
 // Roster is the contents of some files.
 type Roster struct {
-	// Changes has one change for each row.
+	// Changes has one change for each row of a principal or a resource, and then the principals' periods.
 	Changes certificate.ChangeSet
+	Rota    Rota
 	// columns has those of the file of each row.
 	columns map[rowKey][]column
 }
@@ -49,19 +51,20 @@ func (r *Roster) ListMissingColumns(change *certificate.Change) (attributes []st
 	return attributes
 }
 
-// Load returns the Changes of Read.
+// Load returns the Changes of Read, and its Rota for principals without grants.
 func Load(policyText string, paths ...string) (certificate.ChangeSet, error) {
 	roster, err := Read(policyText, paths...)
 	if err != nil {
 		return nil, err
 	}
-	return roster.Changes, nil
+	grants, _, err := roster.Rota.Merge(nil, 0)
+	return append(roster.Changes, grants...), err
 }
 
 // Read returns the rows of the files at paths, or the errors of the first
 // few bad rows. A role must have the case in which policyText names it.
 func Read(policyText string, paths ...string) (*Roster, error) {
-	parser := parser{roles: newRoleSpellings(policyText)}
+	parser := parser{roles: newRoleSpellings(policyText), grants: Rota{}}
 	for _, path := range paths {
 		data, err := codec.ReadFile(path, codec.MaxInputSize)
 		if err != nil {
@@ -73,7 +76,7 @@ func Read(policyText string, paths ...string) (*Roster, error) {
 	if err != nil {
 		return nil, err
 	}
-	roster := &Roster{changes, make(map[rowKey][]column, len(changes))}
+	roster := &Roster{slices.Concat(changes, parser.periods), parser.grants, make(map[rowKey][]column, len(changes))}
 	for i, change := range changes {
 		roster.columns[rowKey{change.Kind, change.Name}] = parser.columns[i]
 	}
@@ -83,6 +86,8 @@ func Read(policyText string, paths ...string) (*Roster, error) {
 type parser struct {
 	changes   certificate.ChangeSet
 	columns   [][]column // those of the file of each change
+	periods   certificate.ChangeSet
+	grants    Rota
 	errs      []error
 	roles     roleSpellings
 	locations map[string]string // where each name and key was first used
@@ -110,14 +115,17 @@ func (p *parser) parseFile(name string, data []byte) {
 		if err == nil {
 			err = p.roles.addRoles(change.Roles)
 		}
-		if err == nil {
+		isRota := table.kind == certificate.ChangeSetGrants
+		if err == nil && !isRota {
 			err = p.checkUnique(&change, location)
 		}
 		if err != nil {
 			p.errs = append(p.errs, fmt.Errorf("%s: %w", location, err))
 		}
-		p.changes = append(p.changes, change)
-		p.columns = append(p.columns, table.columns)
+		change = p.addTerms(table, change)
+		if !isRota {
+			p.changes, p.columns = append(p.changes, change), append(p.columns, table.columns)
+		}
 	}
 }
 
@@ -158,6 +166,13 @@ func (t *table) parseRow(cells []string) (certificate.Change, error) {
 			return change, fmt.Errorf("column %s: %w", t.columns[i].name, err)
 		}
 	}
+	if err := change.Period.Validate(); err != nil {
+		return change, err
+	}
+	if t.kind == certificate.ChangeSetGrants {
+		err := convertToGrants(&change)
+		return change, err
+	}
 	var err error
 	change.Attributes, err = certificate.NewContext(attributes)
 	if err == nil && t.kind == certificate.ChangePutResource {
@@ -173,7 +188,7 @@ func parseCell(change *certificate.Change, attributes map[string]any, column col
 	if err := checkCellText(cell); err != nil {
 		return err
 	}
-	isPrincipal := change.Kind == certificate.ChangePutPrincipal
+	isPrincipal, isRota := change.Kind != certificate.ChangePutResource, change.Kind == certificate.ChangeSetGrants
 	if isName := !isPrincipal && column.name == resourceColumn || column.valueType == "list"; isName && !norm.NFC.IsNormalString(cell) {
 		return fmt.Errorf("%+.80q is not in Unicode NFC, and names compare byte for byte; save the file in NFC, or use `governance put-resource` or `put-principal` for these bytes", cell)
 	}
@@ -183,7 +198,9 @@ func parseCell(change *certificate.Change, attributes map[string]any, column col
 		change.Name, err = cell, cmp.Or(certificate.ValidateName("principal", cell), certificate.ValidateCanonicalName("principal", cell))
 	case !isPrincipal && column.name == resourceColumn:
 		change.Name, err = cell, certificate.ValidateResource(cell)
-	case isPrincipal && column.name == rolesColumn:
+	case isPrincipal && column.isBound():
+		err = parseBound(&change.Period, column, cell)
+	case isPrincipal && column.name == rolesColumn, isRota && column.name == roleColumn:
 		change.Roles, err = parseRoles(cell)
 	case cell == "":
 	case isPrincipal && column.name == publicKeyColumn:

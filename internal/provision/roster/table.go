@@ -209,6 +209,10 @@ func parseHeader(cells []string) (*table, error) {
 	}
 	if names[principalColumn] {
 		t.kind = certificate.ChangePutPrincipal
+		if !names[rolesColumn] && names[roleColumn] && t.hasPeriod() {
+			t.kind = certificate.ChangeSetGrants
+			return t, t.checkRotaHeader()
+		}
 		if !names[rolesColumn] {
 			return nil, fmt.Errorf("column %s is missing", rolesColumn)
 		}

@@ -1,0 +1,141 @@
+package roster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bulwark-council/bulwark/certificate"
+)
+
+// The columns of a period. With a type, such as expires_at:string, either is an attribute.
+var (
+	startColumn  = column{name: "starts_at"}
+	expiryColumn = column{name: "expires_at"}
+)
+
+// roleColumn, instead of rolesColumn, makes a file a rota.
+const roleColumn = "role"
+
+// ParseTime parses the bound of a period. It needs an offset, since a wrong guess of the time zone would move the bound by hours.
+func ParseTime(text string) (certificate.Timestamp, error) {
+	for _, layout := range []string{time.RFC3339, "2006-01-02 15:04:05Z07:00"} {
+		if parsed, err := time.Parse(layout, text); err == nil && parsed.Unix() > 0 {
+			return certificate.TimestampOf(parsed), nil
+		}
+	}
+	return 0, fmt.Errorf("%.40q is not a time after 1970 in RFC 3339 with an offset, such as 2027-03-05T17:00:00Z or 2027-03-05T17:00:00+01:00", text)
+}
+
+func (c column) isBound() bool { return c == startColumn || c == expiryColumn }
+
+func (t *table) hasPeriod() bool {
+	return t.kind != certificate.ChangePutResource && slices.ContainsFunc(t.columns, column.isBound)
+}
+
+// parseBound sets the bound of period that column names, unless cell is empty.
+func parseBound(period *certificate.Period, column column, cell string) (err error) {
+	switch {
+	case cell == "":
+	case column == startColumn:
+		period.StartsAt, err = ParseTime(cell)
+	default:
+		period.ExpiresAt, err = ParseTime(cell)
+	}
+	return err
+}
+
+// checkRotaHeader refuses any other column, which a rota could only ignore.
+func (t *table) checkRotaHeader() error {
+	for _, c := range t.columns {
+		if c.name != "" && c.name != principalColumn && c.name != roleColumn && !c.isBound() {
+			return fmt.Errorf("a file with the column %s is a rota, which has only %s, %[1]s, %[3]s and %[4]s; remove the column %[5]s, or rename %[1]s to %[6]s to replace permanent roles",
+				roleColumn, principalColumn, startColumn.name, expiryColumn.name, c.name, rolesColumn)
+		}
+	}
+	return nil
+}
+
+// convertToGrants turns the Roles and the Period of a rota's row into its Grants.
+func convertToGrants(row *certificate.Change) error {
+	if len(row.Roles) == 0 {
+		return fmt.Errorf("column %s is empty", roleColumn)
+	}
+	if row.Period == (certificate.Period{}) {
+		return fmt.Errorf("a grant needs %s or %s; a permanent role belongs in a file with the column %s", startColumn.name, expiryColumn.name, rolesColumn)
+	}
+	for _, role := range row.Roles {
+		row.Grants = append(row.Grants, certificate.RoleGrant{Role: role, Period: row.Period})
+	}
+	return nil
+}
+
+// addTerms records the period or the grants of row, which t has parsed, and returns row without its period.
+func (p *parser) addTerms(t *table, row certificate.Change) certificate.Change {
+	if t.kind == certificate.ChangeSetGrants {
+		p.grants[row.Name] = append(p.grants[row.Name], row.Grants...)
+	} else if t.hasPeriod() {
+		p.periods = append(p.periods, certificate.Change{Kind: certificate.ChangeSetPeriod, Name: row.Name, Period: row.Period})
+	}
+	row.Period = certificate.Period{}
+	return row
+}
+
+// Rota holds the grants of all rota files, by principal.
+type Rota map[string][]certificate.RoleGrant
+
+// findStarts returns the earliest start of each role of r.
+func (r Rota) findStarts() map[string]certificate.Timestamp {
+	starts := map[string]certificate.Timestamp{}
+	for _, grants := range r {
+		for _, grant := range grants {
+			if start, exists := starts[grant.Role]; !exists || grant.Period.StartsAt < start {
+				starts[grant.Role] = grant.Period.StartsAt
+			}
+		}
+	}
+	return starts
+}
+
+// Merge returns a certificate.ChangeSetGrants for each principal of r, sorted by name. current holds the grants in force.
+//
+// For each of its roles, r replaces those principals' grants from its earliest start of that role on, so next month's rota keeps
+// the rest of this month's. Grants that ended before obsoleteAt are dropped. others are the changes that would
+// also end those roles at that start for the principals who are not in r.
+func (r Rota) Merge(current map[string][]certificate.RoleGrant, obsoleteAt certificate.Timestamp) (changes, others certificate.ChangeSet, err error) {
+	starts := r.findStarts()
+	cutGrants := func(name string) (kept []certificate.RoleGrant, isCut bool) {
+		for _, grant := range current[name] {
+			start, isReplaced := starts[grant.Role]
+			if isReplaced && !grant.Period.HasExpired(start) {
+				isCut, grant.Period.ExpiresAt = isCut || !grant.Period.HasExpired(obsoleteAt), start
+				if grant.Period.StartsAt >= start {
+					continue
+				}
+			}
+			if !grant.Period.HasExpired(obsoleteAt) {
+				kept = append(kept, grant)
+			}
+		}
+		return kept, isCut
+	}
+	for name, grants := range r {
+		kept, _ := cutGrants(name)
+		merged := certificate.SortGrants(append(kept, slices.DeleteFunc(slices.Clone(grants), func(grant certificate.RoleGrant) bool { return grant.Period.HasExpired(obsoleteAt) })...))
+		if len(merged) > certificate.MaxGrantCount {
+			err = errors.Join(err, fmt.Errorf("principal %q would have %d grants, and the limit is %d; import a shorter rota", name, len(merged), certificate.MaxGrantCount))
+		}
+		changes = append(changes, certificate.Change{Kind: certificate.ChangeSetGrants, Name: name, Grants: merged})
+	}
+	for name := range current {
+		if kept, isCut := cutGrants(name); isCut && r[name] == nil {
+			others = append(others, certificate.Change{Kind: certificate.ChangeSetGrants, Name: name, Grants: kept})
+		}
+	}
+	compareNames := func(a, b certificate.Change) int { return cmp.Compare(a.Name, b.Name) }
+	slices.SortFunc(changes, compareNames)
+	slices.SortFunc(others, compareNames)
+	return changes, others, err
+}
