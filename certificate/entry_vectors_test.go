@@ -118,6 +118,8 @@ func listValidEntries(t testing.TB) []entryVector {
 	} {
 		add(request.Kind.String()+" request", newExampleEntry(request, accepted))
 	}
+	citation := certificate.Citation{Index: accepted.RelatedIndex, Entry: approval.Encode()}
+	add("redemption with a citation", newExampleEntry(certificate.Request{Kind: certificate.RequestRedeem, Target: target, Certificate: citation.Encode()}, accepted))
 	add("evidence", &certificate.Entry{Kind: certificate.EntryEvidence, Time: approval.Time, Evidence: evidence})
 	add("rejoin", &certificate.Entry{Kind: certificate.EntryRejoin, Time: approval.Time, Rejoin: &rejoin})
 	add("snapshot", &certificate.Entry{Kind: certificate.EntrySnapshot, Time: approval.Time, Snapshot: certificate.SnapshotDigest{LogSize: 5, Digest: exampleCouncilID}})

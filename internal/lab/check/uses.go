@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/internal/lab/record"
 )
@@ -103,6 +105,9 @@ func (l *Ledger) followUses(index uint64, entry *certificate.Entry, report *Repo
 	if !request.Kind.IsUse() {
 		return
 	}
+	if !request.IsFleetUse() {
+		l.checkCitation(index, request, report)
+	}
 	cited := record.Key{Principal: request.Target.Principal, ID: request.Target.ID}
 	approval, use := l.approvals[cited], acceptedUse{key, index, request.Kind == certificate.RequestRevoke, request.Resource}
 	if approval != nil && approval.digest != request.Target.Digest {
@@ -120,6 +125,13 @@ func (l *Ledger) followUses(index uint64, entry *certificate.Entry, report *Repo
 		_, isUsed := approval.findEarlierUse(use.resource)
 		report.Expect(SingleUse, isUsed, "entry %d denies a use of %s as %s, but no entry had used it", index, cited, reason)
 	}
+}
+
+// checkCitation checks that the use at index, accepted or not, repeats an earlier leaf of the log's tree.
+func (l *Ledger) checkCitation(index uint64, request *certificate.Request, report *Report) {
+	citation, err := request.ReadCitation()
+	isLogged := err == nil && citation.Index < index && l.hashes[tlog.StoredHashIndex(0, int64(citation.Index))] == tlog.RecordHash(citation.Entry)
+	report.Expect(SingleUse, isLogged, "entry %d cites a leaf that the log does not hold at index %d", index, citation.Index)
 }
 
 // checkUseRecord checks that the log agrees with what a client learned about a use.

@@ -21,6 +21,8 @@ type useFixture struct {
 	records []*record.Record
 	// single approves gate/1, fleet approves gate/1 and gate/2, and denied is a denial of gate/1.
 	single, fleet, denied *certificate.Request
+	// citation is that of single, and is in every use that is not of the fleet.
+	citation certificate.Citation
 }
 
 func newUseFixture(t *testing.T) *useFixture {
@@ -28,6 +30,7 @@ func newUseFixture(t *testing.T) *useFixture {
 	f.single = f.addAction(certificate.Request{Resource: "gate/1"}, certificate.OutcomeApproved)
 	f.fleet = f.addAction(certificate.Request{Resources: require.Value(certificate.NewResourceSet([]string{"gate/1", "gate/2"}))}, certificate.OutcomeApproved)
 	f.denied = f.addAction(certificate.Request{Resource: "gate/1"}, certificate.OutcomeDenied)
+	f.citation = certificate.Citation{Index: 1, Entry: f.chain.Entries[1]}
 	return f
 }
 
@@ -53,7 +56,7 @@ func (f *useFixture) addAction(request certificate.Request, outcome certificate.
 
 // addUse logs a use that is accepted if reason is certificate.ReasonPermitted, and is otherwise denied.
 func (f *useFixture) addUse(kind certificate.RequestKind, cited *certificate.Request, resource string, reason certificate.Reason) *record.Record {
-	request := &certificate.Request{Kind: kind, Principal: "device-0000", Target: cited.AsTarget(), Certificate: f.chain.Prove(1).Encode()}
+	request := &certificate.Request{Kind: kind, Principal: "device-0000", Target: cited.AsTarget(), Certificate: f.citation.Encode()}
 	if cited.IsFleet() {
 		request.Action, request.Resource, request.Certificate = cited.Action, resource, nil
 	}
@@ -127,6 +130,14 @@ func TestUseChecksFindEachViolation(t *testing.T) {
 			f.single.Action = "gate.close"
 			f.acceptRedemption(f.single, "gate/1")
 		}, "", noApproval},
+		"citation of another index": {func(f *useFixture) {
+			f.citation.Index++
+			f.acceptRedemption(f.single, "gate/1")
+		}, "", "cites a leaf that the log does not hold"},
+		"denied citation of a future index": {func(f *useFixture) {
+			f.citation.Index = 1 << 40
+			f.addUse(certificate.RequestRedeem, f.single, "gate/1", certificate.ReasonNoPermit)
+		}, "", "cites a leaf that the log does not hold"},
 		"use for another resource": {func(f *useFixture) { f.acceptRedemption(f.fleet, "gate/3") }, `does not name resource "gate/3"`, `does not name resource "gate/3"`},
 		"use at the expiry": {func(f *useFixture) {
 			f.now = f.records[0].Completed.Add((validitySeconds - 1) * time.Second)

@@ -16,6 +16,16 @@ import (
 // forgeryCount is the number of denials that a device tries to redeem.
 const forgeryCount = 6
 
+// forgeryKind says which part of a forged redemption is the only invalid one.
+type forgeryKind int
+
+const (
+	invalidQC forgeryKind = iota
+	invalidInclusionProof
+	invalidCitation
+	forgeryKindCount
+)
+
 // submitForgeries has a device that skips package enforce present denials as approvals. It runs after the
 // load and on a client of its own, since members may penalize a connection that carries a forgery.
 func (d *Devices) submitForgeries() {
@@ -29,7 +39,7 @@ func (d *Devices) submitForgeries() {
 		denial := <-d.denials
 		group.Go(func() {
 			scheduled := time.Now()
-			denied, request, err := forgeRedemption(*denial, index%2 == 0)
+			denied, request, err := forgeRedemption(*denial, forgeryKind(index)%forgeryKindCount)
 			if err != nil {
 				d.recorder.Report.Addf(check.ValidCertificate, "forge a redemption of the denial at index %d: %v", denial.Index, err)
 				return
@@ -42,19 +52,22 @@ func (d *Devices) submitForgeries() {
 }
 
 // forgeRedemption turns the entry of a denial into an approval, and returns its request and the redemption.
-// Only the inclusion proof of the forgery is invalid or, with isProofValid, only the signatures of its QC.
-func forgeRedemption(forgery certificate.Certificate, isProofValid bool) (denied, redemption *certificate.Request, err error) {
+func forgeRedemption(forgery certificate.Certificate, kind forgeryKind) (denied, redemption *certificate.Request, err error) {
 	entry, err := certificate.ParseEntry(forgery.Entry)
 	if err != nil {
 		return nil, nil, err
 	}
 	entry.Decision = certificate.Decision{Outcome: certificate.OutcomeApproved, Reason: certificate.ReasonPermitted, ValiditySeconds: uint32(time.Hour.Seconds())}
 	forgery.Entry = entry.Encode()
-	if isProofValid {
+	if kind == invalidQC {
 		forgery.Index, forgery.Proof = 0, nil
 		forgery.Header.LogSize, forgery.Header.Root = 1, merkle.HashLeaf(forgery.Entry)
 		forgery.QC.Hash = forgery.Header.Hash()
 	}
-	redemption, err = certificate.NewUseRequest(certificate.RequestRedeem, &forgery, slices.Collect(entry.Request.AllResources())[0])
+	newRequest := certificate.NewUseRequest
+	if kind == invalidCitation {
+		newRequest = certificate.NewCitingUseRequest
+	}
+	redemption, err = newRequest(certificate.RequestRedeem, &forgery, slices.Collect(entry.Request.AllResources())[0])
 	return entry.Request, redemption, err
 }

@@ -2,7 +2,7 @@ import { ensure, hashBytes, parseExactly, type Reader } from "./bytes.js";
 import { followTransition, readTransition, type Council } from "./council.js";
 import { readCertifiedHeader, verifyHeader } from "./header.js";
 
-function readCertificate(reader: Reader) {
+export function readCertificate(reader: Reader) {
   ensure(reader.readFixed(4).toString("latin1") === "BWCT", "file is not a certificate");
   reader.readVersion("certificate");
   return {

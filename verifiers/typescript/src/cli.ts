@@ -6,12 +6,13 @@ import { parseCouncil } from "./council.js";
 import { checkEntry, parseEntry } from "./entry.js";
 import { formatId } from "./request.js";
 import { parsePrincipalKey, verifyRequestSignature } from "./signer.js";
+import { checkUse } from "./use.js";
 
-const usage = "usage: cli.js verify [--action ACTION] [--resource RESOURCE] [--signer-key FILE] COUNCIL_JSON CERT";
-const exitCodes = { approved: 0, invalid: 1, accepted: 1, usage: 2, denied: 3, pending: 5 };
+const usage = "usage: cli.js verify [--action ACTION] [--resource RESOURCE] [--signer-key FILE] [--use-of APPROVAL_CERT] COUNCIL_JSON CERT";
+const exitCodes = { approved: 0, invalid: 1, accepted: 0, usage: 2, denied: 3, pending: 5 };
 
 function parseCommand(args: string[]) {
-  const options = { action: { type: "string" }, resource: { type: "string" }, "signer-key": { type: "string" } } as const;
+  const options = { action: { type: "string" }, resource: { type: "string" }, "signer-key": { type: "string" }, "use-of": { type: "string" } } as const;
   const { values, positionals, tokens } = parseArgs({ args, options, allowPositionals: true, tokens: true });
   for (const [name, value] of Object.entries(values)) {
     if (tokens.some((token) => token.kind === "option" && token.name === name && token.value !== value)) throw new Error(`--${name} has two values`);
@@ -19,21 +20,24 @@ function parseCommand(args: string[]) {
   }
   const [command, councilPath, certificatePath, ...rest] = positionals;
   if (command !== "verify" || !councilPath || !certificatePath || rest.length > 0) throw new Error("expected verify and two files");
+  if (values["use-of"] && (values.action || values.resource)) throw new Error("--use-of excludes --action and --resource; verify the approval for those");
   return { ...values, councilPath, certificatePath };
 }
 
-function verifyFile({ councilPath, certificatePath, "signer-key": keyPath, ...intent }: ReturnType<typeof parseCommand>): number {
+function verifyFile({ councilPath, certificatePath, "signer-key": keyPath, "use-of": approvalPath, ...intent }: ReturnType<typeof parseCommand>): number {
   const council = parseCouncil(readFileSync(councilPath));
   const certificate = verifyCertificate(council, readFileSync(certificatePath));
   const entry = parseEntry(certificate.entry);
-  const outcome = checkEntry(entry, { ...intent, time: BigInt(Date.now()) * 1000n });
+  const outcome = approvalPath
+    ? checkUse(entry, verifyCertificate(council, readFileSync(approvalPath)))
+    : checkEntry(entry, { ...intent, time: BigInt(Date.now()) * 1000n });
   if (keyPath) {
     ensure(entry.request, "the entry has no request, so no principal has signed it");
     verifyRequestSignature(entry.request, council.id, parsePrincipalKey(readFileSync(keyPath, "utf8")));
   }
   const id = entry.request && formatId(entry.request.id);
-  console.log(JSON.stringify({ id, index: Number(certificate.index), outcome, signer_count: certificate.signerCount }));
-  console.error("Revocation and use were not checked.");
+  console.log(JSON.stringify({ id, index: Number(certificate.index), kind: approvalPath && entry.request?.kind, outcome, signer_count: certificate.signerCount }));
+  if (!approvalPath) console.error("Revocation and use were not checked.");
   return exitCodes[outcome];
 }
 

@@ -3,7 +3,7 @@ import { verifySignature } from "./ed25519.js";
 import type { Membership } from "./membership.js";
 
 /** The kinds that an entry of kind `statement` can hold. */
-export const loggedStatementKinds = ["log-verification", "recheck", "time-discontinuity", "time-lag"] as const;
+export const loggedStatementKinds = ["log-verification", "recheck", "time-discontinuity", "time-lag", "approver-scan"] as const;
 const statementKinds = ["prepare", "commit", "view-change", "new-view", "watermark", "rejoin", "checkpoint", "readiness", ...loggedStatementKinds] as const;
 
 export type CertifiedHeader = ReturnType<typeof readCertifiedHeader>;

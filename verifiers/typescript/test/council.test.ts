@@ -115,6 +115,17 @@ test("a redemption is not an approval", () => {
   assertVerifiersAgree(obtainCertificate("device-0", "redeem", certificatePath), 1);
 });
 
+test("a use cites its approval", () => {
+  const [approvalPath, otherPath] = [join(directory, "approval"), join(directory, "other")];
+  const verifyUse = (path: string) => spawnSync(process.execPath, [cliPath, "verify", "--use-of", path, councilPath, certificatePath]).status;
+  for (const path of [approvalPath, otherPath]) writeFileSync(path, obtainCertificate("eng-0001", "request", ...floodgateFlags, "--context", "percent=20"));
+  assert.equal(verifyUse(approvalPath), 1);
+  assert.ok(obtainCertificate("device-0", "redeem", approvalPath).includes("BWCI"));
+  assert.deepEqual([verifyUse(approvalPath), verifyUse(otherPath)], [0, 1]);
+  obtainCertificate("device-0", "redeem", approvalPath);
+  assert.equal(verifyUse(approvalPath), 3);
+});
+
 test("expired approval", async () => {
   const approval = obtainCertificate("eng-0002", "request", ...floodgateFlags, "--context", "percent=20", "--validity", "1s");
   await setTimeout(1500);

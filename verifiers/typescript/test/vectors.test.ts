@@ -7,6 +7,7 @@ import { parseCouncil } from "../src/council.js";
 import { isRegistrable, verifySignature } from "../src/ed25519.js";
 import { checkEntry, parseEntry } from "../src/entry.js";
 import { formatId, type Value } from "../src/request.js";
+import { checkUse } from "../src/use.js";
 
 const loadVectors = (name: string) => JSON.parse(readFileSync(new URL(`../../../../docs/${name}`, import.meta.url), "utf8"));
 const decodeHex = (text: string) => Buffer.from(text, "hex");
@@ -78,6 +79,14 @@ test("a fleet approval covers exactly its resources", () => {
   const entry = parseEntry(decodeHex(entries.find((vector: { name: string }) => vector.name === "fleet approval").entry));
   assert.equal(checkEntry(entry, { resource: "rtu/süd/ö", time: entry.time }), "approved");
   for (const resource of ["", "rtu", "rtu/süd/ü"]) assert.throws(() => checkEntry(entry, { resource, time: entry.time }), /another resource/);
+});
+
+test("a citation names exactly one leaf", () => {
+  const use = parseEntry(decodeHex(entries.find((vector: { name: string }) => vector.name === "redemption with a citation").entry));
+  const approval = { entry: decodeHex(entries[0].entry), index: 7n };
+  assert.equal(checkUse(use, approval), "accepted");
+  assert.throws(() => checkUse(use, { ...approval, index: 8n }), /another leaf/);
+  assert.throws(() => checkUse({ ...use, time: use.time + 900_000_000n }, approval), /expiry/);
 });
 
 test("council file", () => {

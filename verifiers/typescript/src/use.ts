@@ -1,0 +1,40 @@
+import { ensure, parseExactly, type Reader } from "./bytes.js";
+import { readCertificate } from "./certificate.js";
+import { parseEntry, type Entry } from "./entry.js";
+
+/** The entry at an index of the log. */
+export interface Citation {
+  entry: Buffer;
+  index: bigint;
+}
+
+function readCitation(reader: Reader): Citation {
+  reader.readFixed(4);
+  reader.readVersion("citation");
+  return { entry: reader.readBytes(2), index: reader.readUint64() };
+}
+
+/** Returns the approval that the `certificate` field of a redemption or a revocation cites, in either form. It verifies nothing. */
+export function parseCitation(field: Buffer): Citation {
+  return parseExactly(field, field.subarray(0, 4).toString("latin1") === "BWCI" ? readCitation : readCertificate);
+}
+
+/**
+ * Returns the outcome of the redemption or revocation in `use`. Throws InvalidError unless it cites `approval`,
+ * which the caller has verified, or if it is accepted outside the use window or for a resource that is not approved.
+ */
+export function checkUse({ time, request, decision }: Entry, approval: Citation) {
+  ensure((request?.kind === "redeem" || request?.kind === "revoke") && request.target && decision, "entry is neither a redemption nor a revocation");
+  const approved = parseEntry(approval.entry);
+  ensure(approved.request && approved.decision?.outcome === "approved", `entry ${approval.index} is not an approval`);
+  ensure(request.target.digest.equals(approved.request.digest), `the ${request.kind} request is for another approval than entry ${approval.index}`);
+  if (request.certificate) {
+    const cited = parseCitation(request.certificate);
+    ensure(cited.index === approval.index && cited.entry.equals(approval.entry), `the ${request.kind} request cites another leaf than entry ${approval.index}`);
+  }
+  if (decision.outcome === "accepted") {
+    ensure(time < approved.time + BigInt(approved.decision.validitySeconds) * 1_000_000n, "the use is accepted after the approval's expiry");
+    ensure(request.resource === undefined || approved.request.resources?.includes(request.resource), "the use is accepted for a resource that is not approved");
+  }
+  return decision.outcome;
+}
