@@ -45,8 +45,8 @@ type Principal struct {
 // its Status while its principal is suspended or expired, and cannot sign then.
 type RegisteredKey struct {
 	PublicKey   certificate.PrincipalKey `json:"public_key"`
-	Fingerprint string                   `json:"fingerprint"`
 	Class       certificate.KeyClass     `json:"class"`
+	Fingerprint string                   `json:"fingerprint"`
 	Status      PrincipalStatus          `json:"status"`
 	Period      certificate.Period       `json:"period,omitzero"`
 	// IsAttested says that an attestation proved Class.
