@@ -246,6 +246,12 @@ func (g *Guard) redeemUnderLatestMembership(ctx context.Context, pinned *certifi
 	redemption, redeemErr := g.client.RedeemResource(ctx, g.signer, approval, resource, certificate.RequestID{})
 	redeemErr = markKeyRefusal(redeemErr)
 	for group.Wait(); confirmErr == nil; pinned, confirmErr = g.confirmPin(ctx, pinned) {
+		// The client has verified each certificate under the membership that it names.
+		confirmed := pinned.Membership().Hash()
+		if redeemErr == nil && approval.Header.MembershipHash == confirmed && redemption.Certificate.Header.MembershipHash == confirmed &&
+			g.client.Council().Membership().Hash() == confirmed {
+			return redemption, nil
+		}
 		// ErrInvalid would claim that nothing was redeemed.
 		if _, err := g.client.Refresh(ctx, g.signer, approval); err != nil {
 			return nil, fmt.Errorf("verify the approval under the new membership: %w", err)
