@@ -9,6 +9,9 @@ import (
 	"github.com/bulwark-council/bulwark/internal/merkle"
 )
 
+// verifiedHeaders serves every Machine. The approvals of one block share a QC, and a busy log has many in each.
+var verifiedHeaders certificate.HeaderCache
+
 // approval is what a redemption or a revocation claims about its approval, unless that is of a fleet.
 type approval struct {
 	certificate.Citation
@@ -124,7 +127,7 @@ func (d *Directory) authenticateApproval(input *Input) error {
 	if cited.isCertified.Load() {
 		return nil
 	}
-	err := cited.certificate.Verify(d.councilID, membership)
+	err := verifiedHeaders.Verify(&cited.certificate.CertifiedHeader, d.councilID, membership)
 	// The transitions are ignored, and must be well formed.
 	if err == nil && !input.request.HasCitation() {
 		_, err = certificate.ParseCertificate(input.request.Certificate)
