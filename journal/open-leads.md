@@ -32,7 +32,6 @@ The list was compared with the code of rules version 5 by reading, unless an ite
 - After a pause of 11 members for 30 s, 30 gateways took 35 s to drain 9,000 calls.
 - With 38 processes on three cores, 31 voting members certified nothing for 81 s after a restart, with WAL writes of over 5 s. It was seen once.
 - With a `jitter_ms` of 30 to 50, a leader with a slow disk handed over after 6 to 8 s instead of 3.
-- Nothing limits the redemptions that `proxy` has in progress, so a burst may need more of its CPU time than `--timeout`.
 - `pending` took 4 s for 200 lease fleets of 1,000 resources beside full tables, and may reach its timeout.
 
 ## Unclear messages
