@@ -50,9 +50,12 @@ const (
 	// KindApproverScan declares that the member, in the membership Hash, has found that no approval
 	// among the last Height entries before the switch to Rules4 lacks an approver proof.
 	KindApproverScan
+	// KindSearchRoot declares that Hash is the root of the search index of the segment that ends before the block Epoch and
+	// the entry Height. View is the log time of the member's previous statement for that segment, or 0.
+	KindSearchRoot
 )
 
-var statementKindNames = [...]string{"", "prepare", "commit", "view-change", "new-view", "watermark", "rejoin", "checkpoint", "readiness", "log-verification", "recheck", "time-discontinuity", "time-lag", "approver-scan"}
+var statementKindNames = [...]string{"", "prepare", "commit", "view-change", "new-view", "watermark", "rejoin", "checkpoint", "readiness", "log-verification", "recheck", "time-discontinuity", "time-lag", "approver-scan", "search-root"}
 
 func (k StatementKind) isKnown() bool { return k >= KindPrepare && int(k) < len(statementKindNames) }
 

@@ -69,6 +69,7 @@ type Directory struct {
 	approverScanReports table[heightReport]
 	// approverScanLength is the number of entries before rules4Index that f + 1 members have scanned.
 	approverScanLength uint64
+	searchRoots        searchRoots
 	// recheckStatements holds, by member ID, the time of that member's last recheck statement.
 	recheckStatements table[certificate.Timestamp]
 	// discontinuityReports holds, by member ID, that member's last statement of a time discontinuity.

@@ -34,6 +34,7 @@ var snapshotSections = []snapshotSection{
 	recheckStatementSection,
 	retentionSection,
 	rules5IndexSection,
+	searchRootSection,
 	singleUseSection,
 	discontinuityIndexSection,
 	discontinuityReportSection,

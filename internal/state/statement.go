@@ -19,6 +19,7 @@ var statementRules = map[certificate.StatementKind]statementRule{
 	certificate.KindApproverScan:      {(*Directory).checkApproverScan, (*executor).applyApproverScan},
 	certificate.KindLogVerification:   {(*Directory).checkLogVerification, (*executor).applyLogVerification},
 	certificate.KindRecheck:           {(*Directory).checkRecheckStatement, (*executor).applyRecheckStatement},
+	certificate.KindSearchRoot:        {(*Directory).checkSearchRoot, (*executor).applySearchRoot},
 	certificate.KindTimeDiscontinuity: {(*Directory).checkDiscontinuity, (*executor).applyDiscontinuity},
 	certificate.KindTimeLag:           {(*Directory).checkTimeLag, (*executor).applyTimeLag},
 }
