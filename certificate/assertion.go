@@ -50,6 +50,19 @@ func (a *Assertion) IsUserVerified() bool { return a.hasFlag(FlagUserVerified) }
 // IsFromPasskey reports whether a has the form that only a passkey's signature can have. a may be nil.
 func (a *Assertion) IsFromPasskey() bool { return a != nil && len(a.ClientDataJSON) > 0 }
 
+// Describe says what kind of key has signed, or returns "" if a is nil.
+func (a *Assertion) Describe() string {
+	switch {
+	case a == nil:
+		return ""
+	case a.IsFromPasskey():
+		return "a passkey, user verified"
+	case a.IsUserVerified():
+		return "a FIDO key, user verified"
+	}
+	return "a FIDO key, user not verified"
+}
+
 // MarshalJSON gives both fields, and whether the user was verified.
 func (a *Assertion) MarshalJSON() ([]byte, error) {
 	return json.Marshal(struct {

@@ -139,6 +139,8 @@ type Change struct {
 	LegalHold  string         `json:"legal_hold,omitzero"`
 	// IsAttested says that an attestation by the authenticator's maker proves KeyClass.
 	IsAttested bool `json:"attested,omitzero"`
+	// Attestation is that proof, for the reviewers and the auditors, who check it with keys.VerifyAttestation. Members ignore it.
+	Attestation []byte `json:"attestation,omitempty"`
 	// Previous names the state that a change replaces, if Kind.ReplacesValue().
 	// It is optional, and needs Rules2.
 	Previous *Previous `json:"previous,omitzero"`
@@ -198,6 +200,7 @@ func (c *Change) write(builder *cryptobyte.Builder) {
 		codec.AddList(builder, c.Keys, (*PrincipalKey).Write)
 		builder.AddUint8(uint8(c.KeyClass))
 		codec.AddBool(builder, c.IsAttested)
+		codec.AddBytes16(builder, c.Attestation)
 	case ChangeSetReviewStart:
 		codec.AddList(builder, c.Keys, (*PrincipalKey).Write)
 		builder.AddUint64(uint64(c.Period.StartsAt))
@@ -315,7 +318,8 @@ func (c *Change) read(input *cryptobyte.String) bool {
 	case ChangeSetKeyPeriod:
 		return c.readKeys(input) && c.Period.read(input)
 	case ChangeSetKeyClass:
-		return c.readKeys(input) && codec.ReadByte(input, &c.KeyClass) && isEnumKnown(keyClassNames, c.KeyClass) && codec.ReadBool(input, &c.IsAttested)
+		return c.readKeys(input) && codec.ReadByte(input, &c.KeyClass) && isEnumKnown(keyClassNames, c.KeyClass) &&
+			codec.ReadBool(input, &c.IsAttested) && codec.ReadBytes16(input, &c.Attestation)
 	case ChangeSetReviewStart:
 		return c.readKeys(input) && codec.ReadInt64(input, &c.Period.StartsAt)
 	case ChangeSetMembership:

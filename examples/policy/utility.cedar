@@ -67,6 +67,7 @@ permit (principal in Role::"manager", action == Action::"lease.break", resource)
 // Firmware and keys
 
 @id("firmware-push")
+@passkeys("1 per portal")
 @reviewers("2 engineer")
 @review_period("24h")
 @validity("1h")
@@ -74,6 +75,7 @@ permit (principal in Role::"engineer", action == Action::"firmware.push", resour
 
 @id("key-rotate")
 @description("A peer and a manager, who are two different people.")
+@passkeys("1 per portal")
 @reviewers("1 engineer, 1 manager")
 @review_period("4h")
 @validity("1h")

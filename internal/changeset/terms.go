@@ -1,12 +1,14 @@
 package changeset
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strconv"
 
 	"github.com/bulwark-council/bulwark/certificate"
 	"github.com/bulwark-council/bulwark/client"
+	"github.com/bulwark-council/bulwark/keys"
 )
 
 // isTermsKind reports whether a change of kind sets a period, the role grants or the class of a key.
@@ -41,11 +43,19 @@ func formatTerms(change *certificate.Change) string {
 	return text
 }
 
+// describeAttestation verifies the attestation, so that a reviewer need not trust the proposer's command.
 func describeAttestation(change *certificate.Change) string {
-	if change.IsAttested {
-		return ", attested"
+	if !change.IsAttested {
+		return ", not attested"
 	}
-	return ", not attested"
+	if len(change.Keys) != 1 {
+		return fmt.Sprintf(", attested WITHOUT A VALID PROOF: an attestation proves one key, not %d", len(change.Keys))
+	}
+	root, err := keys.VerifyAttestation(change.Keys[0], change.Attestation)
+	if err != nil {
+		return fmt.Sprintf(", attested WITHOUT A VALID PROOF: %.300q", err)
+	}
+	return fmt.Sprintf(", attested under the root %.200q with SHA-256 %x", root.Subject, sha256.Sum256(root.Raw))
 }
 
 // compareGrants is listDifferences for a certificate.ChangeSetGrants.

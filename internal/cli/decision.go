@@ -158,6 +158,7 @@ func addRequestFields(fields table, request *certificate.Request, uses map[strin
 		fields.addField("BREAK-GLASS", true)
 	}
 	fields.addField("justification", request.Justification)
+	fields.addField("signed with", request.Assertion.Describe())
 }
 
 func formatDeadline(deadline time.Time) string {

@@ -3,6 +3,7 @@ package cli_test
 import (
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -37,6 +38,9 @@ func TestMain(m *testing.M) { counciltest.Main(m) }
 //	expand FILE                    replace the variables in FILE
 //	resave utf-8|utf-16 SOURCE TARGET  copy a text file with CRLF and a byte order mark
 //	double-vote MEMBER FILE        write evidence, signed with the member's own key
+//	attest NAME                    write NAME.attestation and NAME.pem for NAME.pub and the file challenge
+//
+// The condition [sk-provider] says that $SSH_SK_PROVIDER is a software authenticator.
 func TestScripts(t *testing.T) {
 	binaryDirectory := filepath.Dir(counciltest.BuildBinary(t))
 	repository, err := filepath.Abs("../..")
@@ -48,13 +52,20 @@ func TestScripts(t *testing.T) {
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("PATH", binaryDirectory+string(os.PathListSeparator)+env.Getenv("PATH"))
 			env.Setenv("EXAMPLES", filepath.Join(repository, "examples"))
+			env.Setenv("SSH_SK_PROVIDER", findSecurityKeyProvider())
 			env.Values[scriptStateKey{}] = &scriptState{t: env.T().(testing.TB)}
 			return nil
+		},
+		Condition: func(name string) (bool, error) {
+			if name != "sk-provider" {
+				return false, fmt.Errorf("unknown condition %q", name)
+			}
+			return findSecurityKeyProvider() != "", nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"start-council": startCouncil, "members": controlMembers, "exits": checkExitCode, "wait-until": waitUntilOutput,
 			"capture": captureOutput, "new-id": setRequestID, "repeat-text": setRepeatedText, "flip-bit": flipBit,
-			"expand": expandFile, "free-addresses": setFreeAddresses, "double-vote": writeDoubleVote, "resave": resaveText,
+			"expand": expandFile, "free-addresses": setFreeAddresses, "double-vote": writeDoubleVote, "resave": resaveText, "attest": writeAttestation,
 		},
 	})
 }
