@@ -35,7 +35,10 @@ const (
 	// surgePrefix names the honest engineers that cause the overloads.
 	surgePrefix = "surge"
 	// newcomerPrefix names the engineers that are registered during a run.
-	newcomerPrefix      = "newcomer"
+	newcomerPrefix = "newcomer"
+	// joinerPrefix names the engineers that are registered without a key, which the help desk then enrolls.
+	joinerPrefix        = "joiner"
+	helpdeskPrefix      = "desk"
 	devicePrefix        = "device"
 	administratorPrefix = "admin"
 	auditorPrefix       = "auditor"
@@ -52,6 +55,8 @@ var principalGroups = map[string]struct {
 	colluderPrefix:      {[]string{"engineer", "responder"}, 9},
 	surgePrefix:         {[]string{"engineer"}, 1000},
 	newcomerPrefix:      {[]string{"engineer"}, 0},
+	joinerPrefix:        {[]string{"engineer"}, 0},
+	helpdeskPrefix:      {[]string{"helpdesk"}, 2},
 	devicePrefix:        {[]string{"device"}, 8},
 	administratorPrefix: {[]string{"admin"}, 2},
 	auditorPrefix:       {[]string{"auditor"}, 1},

@@ -23,7 +23,7 @@ func (r *recorder) approvePending(ctx context.Context, signer client.Signer, pen
 	return r.submitNew(ctx, signer, certificate.Request{Kind: certificate.RequestReview, Target: pending.Entry.Request.AsTarget(), Approve: true})
 }
 
-// suspendContractor suspends a contractor for about a second. Resuming needs a second administrator.
+// suspendContractor has an administrator or the contractor itself suspend a contractor for about a second. Resuming needs a second administrator.
 // Meanwhile one approval that the contractor has reviewed is redeemed, and another request gets its second review.
 func (r *recorder) suspendContractor(ctx context.Context) {
 	administrators, contractor := getSigners()[administratorPrefix], drawSigner(contractorPrefix)
@@ -45,7 +45,7 @@ func (r *recorder) suspendContractor(ctx context.Context) {
 	}
 	suspension := certificate.Change{Kind: certificate.ChangeSuspend, Name: contractor.Principal()}
 	resumption := certificate.Change{Kind: certificate.ChangeResume, Name: contractor.Principal()}
-	r.proposeChanges(ctx, administrators[0], suspension)
+	r.proposeChanges(ctx, drawItem([]client.Signer{administrators[0], contractor}), suspension)
 	redeemApproval()
 	r.approvePending(ctx, engineers[1], halfReviewed)
 	r.proposeChanges(ctx, drawSigner(engineerPrefix), resumption)
@@ -63,5 +63,24 @@ func (r *recorder) registerNewcomer(ctx context.Context) {
 	administrators, newcomer := getSigners()[administratorPrefix], deriveSigner(fmt.Sprintf("%s-%016x", newcomerPrefix, rand.Uint64()))
 	if r.approvePending(ctx, administrators[0], r.proposeChanges(ctx, administrators[1], newRegistration(newcomer))) != nil {
 		r.submitNew(ctx, newcomer, drawGateRequest())
+	}
+}
+
+// enrollJoiner has the help desk enroll the key of a new engineer, which may then request but not review.
+// The help desk also tries to enroll that key for an administrator, and to suspend its owner.
+func (r *recorder) enrollJoiner(ctx context.Context) {
+	administrators, desk := getSigners()[administratorPrefix], getSigners()[helpdeskPrefix]
+	joiner := deriveSigner(fmt.Sprintf("%s-%016x", joinerPrefix, rand.Uint64()))
+	registration := newRegistration(joiner)
+	enrollment := certificate.Change{Kind: certificate.ChangeAddKeys, Name: registration.Name, Keys: registration.Keys}
+	registration.Keys = nil
+	if r.approvePending(ctx, administrators[0], r.proposeChanges(ctx, administrators[1], registration)) == nil {
+		return
+	}
+	r.proposeChanges(ctx, desk[0], certificate.Change{Kind: certificate.ChangeAddKeys, Name: administrators[0].Principal(), Keys: enrollment.Keys})
+	r.proposeChanges(ctx, desk[0], certificate.Change{Kind: certificate.ChangeSuspend, Name: joiner.Principal()})
+	if r.approvePending(ctx, desk[1], r.proposeChanges(ctx, desk[0], enrollment)) != nil {
+		r.submitNew(ctx, joiner, drawGateRequest())
+		r.approvePending(ctx, joiner, r.submitNew(ctx, drawSigner(engineerPrefix), newAction("firmware.push", 500)))
 	}
 }

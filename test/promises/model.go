@@ -3,6 +3,7 @@ package main
 import (
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/bulwark-council/bulwark/certificate"
@@ -208,7 +209,8 @@ func (m *model) decideReview(request *certificate.Request) prediction {
 	}
 	isRequester, isCancellation := request.Principal == pending.request.Principal, request.Kind == certificate.RequestCancel
 	isRepeated := request.Approve && slices.Contains(pending.approvers, request.Principal)
-	mayReview := !isRequester && hasRole(request.Principal, pending.reviewerRole) && !isRepeated
+	isInEnrollmentDelay := strings.HasPrefix(request.Principal, joinerPrefix) // the delay is longer than any run
+	mayReview := !isRequester && !isInEnrollmentDelay && hasRole(request.Principal, pending.reviewerRole) && !isRepeated
 	if isCancellation && !isRequester || !isCancellation && !mayReview {
 		return denied
 	}

@@ -18,7 +18,14 @@ func (m *model) isInvalidChange(change certificate.Change) bool {
 
 func (m *model) decideGovernance(request *certificate.Request) prediction {
 	changes := getChanges(request)
-	switch {
+	isBuiltIn := func(role string) bool {
+		return slices.Contains([]string{"admin", "auditor", "helpdesk", "responder"}, role)
+	}
+	switch first := changes[0]; {
+	case len(changes) == 1 && first.Kind == certificate.ChangeSuspend && first.Name == request.Principal:
+		return accepted
+	case hasRole(request.Principal, "helpdesk") && first.Kind == certificate.ChangeAddKeys && !slices.ContainsFunc(getRoles(first.Name), isBuiltIn):
+		return m.addPending(request, governanceReviewPeriod, "helpdesk", 1)
 	case !hasRole(request.Principal, "admin"), slices.ContainsFunc(changes, m.isInvalidChange):
 		return denied
 	case changes[0].Kind == certificate.ChangeSuspend:
