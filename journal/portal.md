@@ -27,6 +27,7 @@ It uses the grant of whoever looked last, because the portal has no key. A sessi
 
 - The first version turned off the refresh of the decisions, to spare the members. A screenshot then showed `pending` for a request that the reader had just approved. It now refreshes every 30 s and after each submission.
 - `SameSite` does not separate `north.example` from `south.example`, so the portal also checks `Origin` and `Sec-Fetch-Site`.
+- A compromised portal could put a file key, or a passkey of another host, into an enrollment, and show its fingerprint. That escaped the limit on one portal. `governance enroll` now needs the source that the owner names.
 - A new draft after a timeout has a new ID, and both could be approved. The page keeps the signed draft, and sends that again.
 
 The page's types are JSDoc comments that `tsc` checks, so the binary embeds the source and needs no build step.

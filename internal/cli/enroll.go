@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,7 +17,11 @@ import (
 	"github.com/bulwark-council/bulwark/internal/provision"
 )
 
-const enrollmentSuffix = ".enrollment"
+const (
+	enrollmentSuffix = ".enrollment"
+	// terminalSource is the source of every key that is no passkey.
+	terminalSource = "terminal"
+)
 
 type enrollFlags struct {
 	councilFlags
@@ -101,13 +106,17 @@ func listHelpdeskCommands() []*cobra.Command {
 }
 
 func newProposeEnrollmentCommand() *cobra.Command {
+	var source string
 	command := &cobra.Command{
-		Use:   "enroll FILE...",
+		Use:   "enroll --source (terminal | ORIGIN) FILE...",
 		Short: "Add the keys in enrollments to their principals, as the help desk or an administrator",
 		Long: `Each FILE is from "bulwark enroll" or the portal. Anyone can write one under any name, so
-ask the owner for the fingerprint, in person or at a number that you already have.`,
+ask the owner for the fingerprint and for where they made the key, in person or at a number
+that you already have. Do not take --source from the file, which a portal could have forged.`,
 		Args: cobra.MinimumNArgs(1),
 	}
+	command.Flags().StringVar(&source, "source", "", "where the owner says they made the key: terminal, or the `origin` of a portal")
+	requireFlags(command, "source")
 	return newChangeCommand(command, func(s *session, paths []string) (changes certificate.ChangeSet, _ error) {
 		for _, path := range paths {
 			parsed, err := parseTextFile(path, enrollment.Parse)
@@ -116,6 +125,10 @@ ask the owner for the fingerprint, in person or at a number that you already hav
 			}
 			if councilID := s.client.Council().ID(); parsed.CouncilID != councilID {
 				return nil, fmt.Errorf("%s is for the council %.16s, and this is the council %.16s", path, parsed.CouncilID, councilID)
+			}
+			// A portal that could enroll any other key than its own passkey would escape the limit on its signatures.
+			if actual := cmp.Or(parsed.Key.Origin(), terminalSource); actual != strings.TrimSuffix(source, "/") {
+				return nil, fmt.Errorf("%s holds a key from %q, and --source is %.140q; if the owner is sure, the enrollment was replaced, so tell the administrators", path, actual, source)
 			}
 			changes = append(changes, certificate.Change{Kind: certificate.ChangeAddKeys, Name: parsed.Principal, Keys: []certificate.PrincipalKey{parsed.Key}})
 		}

@@ -139,7 +139,9 @@ func TestEnrollRequestAndReviewWithPasskeysInChromium(t *testing.T) {
 	f.clickElement("#sign-in button")
 	f.waitForText("#sign-in-status", "not registered")
 	f.checkLayout("enrollment")
-	f.govern("enroll", requesterEnrollment, reviewerEnrollment)
+	f.runAs("admin-0", 1, "governance", "enroll", "--source", north, reviewerEnrollment)
+	f.govern("enroll", "--source", north, requesterEnrollment)
+	f.govern("enroll", "--source", south, reviewerEnrollment)
 	f.clickElement("#sign-in button")
 	f.waitForText("#reader", "eng-0000")
 
