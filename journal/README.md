@@ -67,6 +67,8 @@ before the work. A path under `test/cases` names a script that commit `12dbf6b1`
 - [proposal-checks](proposal-checks.md): The checks of a proposal for every client, and why members do not decide by them
 - [restrictions-review](restrictions-review.md): Further ways to lose a restriction, which a review of those checks found
 - [silent-restrictions](silent-restrictions.md): Refusing changes that disable a restriction, and who enforces each check
+- [periods](periods.md): Starts and expiries of principals, keys and roles, and rotas
+- [hardware-keys](hardware-keys.md): Assertions in a request, the rules for a portal, and attestation
 - [helpdesk](helpdesk.md): Enrolling keys without administrators, and exports from HR
 - [portal](portal.md): Passkeys in a browser, with a server that has no keys and no storage
 - [csv-import](csv-import.md): Importing principals without misreading them
