@@ -21,7 +21,8 @@ func TestHistoryWithRedemptionsIsValid(t *testing.T) {
 	var report check.Report
 	check.Logs(member.Council, []check.MemberLog{{Size: local.Store.Tip().Header.LogSize, ReadEntries: local.Store.ReadEntries}}, &report)
 	require.Equal(t, "the violation count", report.ViolationCount, 0)
-	if redemptionCount < 350 || redemptionCount > 600 || report.Checks[check.SingleUse].CaseCount != redemptionCount {
+	// Each redemption has one check of its citation, and one of its use.
+	if redemptionCount < 350 || redemptionCount > 600 || report.Checks[check.SingleUse].CaseCount != 2*redemptionCount {
 		t.Errorf("the log has %d redemptions and the checks are %+v, expected 350 to 600 accepted ones", redemptionCount, report.Checks[check.SingleUse])
 	}
 }
